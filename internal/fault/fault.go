@@ -1,0 +1,80 @@
+// Package fault sorts errors by what the caller does next. A kind survives RPC
+// and the catalog, and decides the code that a SQL client sees.
+package fault
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Kind is stored in job records, so its values never change.
+type Kind string
+
+const (
+	Internal      Kind = "internal"       // a bug or an unclassified failure: stop
+	Unavailable   Kind = "unavailable"    // a member is out of reach, and may have acted: retry
+	NotLeader     Kind = "not_leader"     // nothing was done: ask another replica
+	Fenced        Kind = "fenced"         // the caller's epoch is over: stop, change nothing
+	SchemaChanged Kind = "schema_changed" // the fence moved: re-plan
+	LockWait      Kind = "lock_wait"      // waited too long for a table (1205): retry
+	Conflict      Kind = "conflict"       // lost to a transaction, migration or import (1213): retry
+	Duplicate     Kind = "duplicate"      // a unique key is taken (1062)
+	BadInput      Kind = "bad_input"      // the statement or a source file must be fixed
+	Unsupported   Kind = "unsupported"    // refused by name (1235)
+	NotFound      Kind = "not_found"
+	Exists        Kind = "exists"
+	Denied        Kind = "denied"
+	Cancelled     Kind = "cancelled"
+	Corrupt       Kind = "corrupt"  // stored or sent bytes fail their check: make them again
+	NoSpace       Kind = "no_space" // a disk is full, or would be
+	TooOld        Kind = "too_old"  // the snapshot is below the safe point: begin again
+)
+
+// Error is a failure of a known kind.
+type Error struct {
+	Kind    Kind   `json:"kind"`
+	Message string `json:"message"`
+	// Code is the MySQL error number, where the kind alone doesn't give it.
+	Code int `json:"code,omitempty"`
+
+	cause error
+}
+
+func (e *Error) Error() string { return e.Message }
+func (e *Error) Unwrap() error { return e.cause }
+
+// New makes an error of the given kind. The format may wrap a cause with %w.
+func New(kind Kind, format string, args ...any) *Error {
+	err := fmt.Errorf(format, args...)
+	return &Error{Kind: kind, Message: err.Error(), cause: errors.Unwrap(err)}
+}
+
+// WithCode sets the MySQL error number.
+func (e *Error) WithCode(code int) *Error {
+	e.Code = code
+	return e
+}
+
+// From flattens err into a value that can be sent or stored, keeping its
+// outermost kind and its whole message. It returns nil for nil.
+func From(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	flat := &Error{Kind: Internal, Message: err.Error(), cause: err}
+	if known, ok := errors.AsType[*Error](err); ok {
+		flat.Kind, flat.Code = known.Kind, known.Code
+	}
+	return flat
+}
+
+// Is reports whether err's outermost kind is one of kinds.
+func Is(err error, kinds ...Kind) bool {
+	known, ok := errors.AsType[*Error](err)
+	for _, kind := range kinds {
+		if ok && known.Kind == kind {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,36 @@
+// Package mvcc defines versions, and how versioned keys lie in Pebble and in SSTs.
+package mvcc
+
+// Timestamp is (catalog revision, counter). Transactions get counters from 1.
+// Counter 0 belongs to the load whose claim was written at that revision.
+type Timestamp uint64
+
+const (
+	counterBits = 20
+	// MaxCounter is the last counter of a revision.
+	MaxCounter = 1<<counterBits - 1
+)
+
+// At joins a revision and a counter.
+func At(revision int64, counter uint32) Timestamp {
+	return Timestamp(revision)<<counterBits | Timestamp(counter)
+}
+
+// Revision is the catalog revision that t sees.
+func (t Timestamp) Revision() int64 { return int64(t >> counterBits) }
+
+// IsLoad reports whether t is the version of an import or an index build.
+func (t Timestamp) IsLoad() bool { return t&MaxCounter == 0 }
+
+// Snapshot is what one reader sees of one table.
+type Snapshot struct {
+	At Timestamp
+	// LastLoad is the version of the table's newest load that was published at At.
+	LastLoad Timestamp
+}
+
+// Sees reports whether a version is visible. A load takes its version when it
+// claims, long before it publishes, so the timestamp alone cannot tell.
+func (s Snapshot) Sees(version Timestamp) bool {
+	return version <= s.At && (!version.IsLoad() || version <= s.LastLoad)
+}

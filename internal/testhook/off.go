@@ -1,0 +1,19 @@
+//go:build !testhooks
+
+// Package testhook lets a test build take out a guard or hold a step, to show
+// that the tests can fail. Without the testhooks tag it compiles to nothing.
+package testhook
+
+import "context"
+
+// On reports whether a test has set the named hook.
+func On(string) bool { return false }
+
+// Wait blocks while the named hook is set.
+func Wait(context.Context, string) {}
+
+// Set sets a hook in this process, and returns the function that clears it.
+func Set(name string) func() { panic("hook " + name + " needs the testhooks build tag") }
+
+// Enabled reports whether this build has hooks.
+const Enabled = false

@@ -1,0 +1,45 @@
+//go:build testhooks
+
+package testhook
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// Enabled reports whether this build has hooks.
+const Enabled = true
+
+// A test sets a hook for other processes by making a file of its name in this folder.
+var (
+	dir   = os.Getenv("BULKHEAD_HOOKS")
+	local sync.Map
+)
+
+// On reports whether a test has set the named hook.
+func On(name string) bool {
+	if _, set := local.Load(name); set || dir == "" {
+		return set
+	}
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+// Wait blocks while the named hook is set, and tells the test so by a file NAME.reached.
+func Wait(ctx context.Context, name string) {
+	for ctx.Err() == nil && On(name) {
+		if dir != "" {
+			_ = os.WriteFile(filepath.Join(dir, name+".reached"), nil, 0o600) // the test times out without it
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// Set sets a hook in this process, and returns the function that clears it.
+func Set(name string) func() {
+	local.Store(name, true)
+	return func() { local.Delete(name) }
+}
