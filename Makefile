@@ -1,0 +1,39 @@
+export CGO_ENABLED := 0
+TAGS    := gms_pure_go
+BIN     := $(CURDIR)/bin
+VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+BUILD   := go build -trimpath -tags $(TAGS) -ldflags '-X main.version=$(VERSION)'
+RELEASE := bulkhead-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+
+.PHONY: build demo test lint bench release clean
+
+build:
+	$(BUILD) -o bin/bulkhead ./cmd/bulkhead
+
+demo: build
+	bin/bulkhead demo
+
+bench: build
+	bin/bulkhead bench run
+
+test: bin/versitygw
+	go test -trimpath -tags $(TAGS),testhooks -timeout 14m ./...
+
+lint: bin/golangci-lint
+	bin/golangci-lint run ./...
+	go vet -trimpath -tags $(TAGS) ./...
+
+release:
+	$(BUILD) -o dist/$(RELEASE)/bulkhead ./cmd/bulkhead
+	cp -R $(wildcard README.md) docs deploy dist/$(RELEASE)/
+	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	rm -r dist/$(RELEASE)
+
+clean:
+	rm -rf bin dist
+
+bin/versitygw:
+	GOBIN=$(BIN) go install -trimpath github.com/versity/versitygw/cmd/versitygw@v1.8.0
+
+bin/golangci-lint:
+	GOBIN=$(BIN) go install -trimpath github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
