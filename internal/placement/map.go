@@ -1,0 +1,74 @@
+// Package placement says which nodes hold each shard, and works out which should.
+// It does no I/O: the elected meta stores its answers, and the shards' leaders act on them.
+package placement
+
+import (
+	"maps"
+	"slices"
+)
+
+// Copies is how many replicas a shard has, where there are that many nodes.
+const Copies = 3
+
+// NodeID names a node for good. Ids start at 1, and a node keeps its id across restarts.
+type NodeID uint32
+
+// Node is a member that holds replicas.
+type Node struct {
+	ID      NodeID
+	Name    string
+	Addr    string // for other members
+	SQLAddr string
+	Machine string // nodes with the same value fail together
+	Cores   int
+	Memory  int64
+
+	// Incarnation rises each time that the node's process joins.
+	Incarnation uint64
+	// Live says that the node holds its lease. It is a hint, and never makes anything safe.
+	Live bool
+	// Away marks a node that has had no lease for so long that its replicas are rebuilt elsewhere.
+	Away bool
+	// Draining and GivenUp are the operator's words. Nobody waits for a node that was given up.
+	Draining bool
+	GivenUp  bool
+}
+
+// Shard is one Raft group's place.
+type Shard struct {
+	_ struct{} `cbor:",toarray"`
+	// Replicas are the members as the group's leader last recorded them.
+	Replicas []NodeID
+	// Target are the members that meta wants. The first should lead.
+	Target []NodeID
+	// Born is set once the group has been bootstrapped, and never cleared.
+	Born bool
+	// Version orders the leaders' records, so that a late one is ignored.
+	Version uint64
+}
+
+// Map is the cluster's layout at one revision. It is never modified.
+type Map struct {
+	Revision int64
+	Nodes    map[NodeID]Node
+	// Shards is empty until the expected nodes have joined. After that its length never changes.
+	Shards []Shard
+}
+
+// SortedNodes lists the nodes by id.
+func (m *Map) SortedNodes() []Node {
+	nodes := make([]Node, 0, len(m.Nodes))
+	for _, id := range slices.Sorted(maps.Keys(m.Nodes)) {
+		nodes = append(nodes, m.Nodes[id])
+	}
+	return nodes
+}
+
+// Moving reports whether the shard's members are not yet the wanted ones.
+func (s Shard) Moving() bool {
+	return len(s.Replicas) != len(s.Target) ||
+		slices.ContainsFunc(s.Target, func(id NodeID) bool { return !slices.Contains(s.Replicas, id) })
+}
+
+// DefaultShards is the shard count for a cluster that is meant to reach the given size.
+func DefaultShards(nodes int) int { return max(48, 8*nodes) }
