@@ -2,7 +2,12 @@
 // A Table that has been shared is never modified: change a Clone.
 package schema
 
-import "bulkhead/internal/mvcc"
+import (
+	"slices"
+	"strings"
+
+	"bulkhead/internal/mvcc"
+)
 
 // Ids are never reused. Table ids start at 1.
 type (
@@ -83,8 +88,9 @@ type Type struct {
 	// Length is the most characters of CHAR and VARCHAR, or bytes of the other Text and Binary types.
 	Length int64 `json:"length,omitempty"`
 	// Fixed marks CHAR and BINARY, and Large the TEXT and BLOB families.
-	Fixed     bool     `json:"fixed,omitempty"`
-	Large     bool     `json:"large,omitempty"`
+	Fixed bool `json:"fixed,omitempty"`
+	Large bool `json:"large,omitempty"`
+	// Collation is empty for the default, utf8mb4_0900_bin.
 	Collation string   `json:"collation,omitempty"`
 	Labels    []string `json:"labels,omitempty"`
 }
@@ -105,9 +111,64 @@ type Index struct {
 type Check struct {
 	Name       string `json:"name"`
 	Expression string `json:"expression"`
+	// Columns are the positions that Expression names.
+	Columns []int `json:"columns,omitempty"`
 }
 
 // Snapshot is what a reader at the given timestamp sees of t, which must be the table as of then.
 func (t *Table) Snapshot(at mvcc.Timestamp) mvcc.Snapshot {
 	return mvcc.Snapshot{At: at, LastLoad: t.LastLoad}
+}
+
+// Clone returns a copy whose columns, indexes and checks may be replaced, added and removed.
+func (t *Table) Clone() *Table {
+	clone := *t
+	clone.Columns = slices.Clone(t.Columns)
+	clone.Visible = slices.Clone(t.Visible)
+	clone.Indexes = slices.Clone(t.Indexes)
+	clone.Checks = slices.Clone(t.Checks)
+	return &clone
+}
+
+// Column finds a visible column by name, ignoring case, and returns its position in Columns.
+func (t *Table) Column(name string) (position int, ok bool) {
+	for _, position := range t.Visible {
+		if strings.EqualFold(t.Columns[position].Name, name) {
+			return position, true
+		}
+	}
+	return 0, false
+}
+
+// Index returns the position in Indexes of the index with the given id.
+func (t *Table) Index(id IndexID) (position int, ok bool) {
+	position = slices.IndexFunc(t.Indexes, func(index Index) bool { return index.ID == id })
+	return position, position >= 0
+}
+
+// IndexNamed finds a readable index by name, ignoring case.
+func (t *Table) IndexNamed(name string) (position int, ok bool) {
+	position = slices.IndexFunc(t.Indexes, func(index Index) bool {
+		return !index.WriteOnly && strings.EqualFold(index.Name, name)
+	})
+	return position, position >= 0
+}
+
+// RowIDColumn returns the position of the hidden key, if the table declares no primary key.
+func (t *Table) RowIDColumn() (position int, ok bool) {
+	position = t.Indexes[0].Columns[0]
+	return position, t.Columns[position].Type.Kind == RowID
+}
+
+// AutoIncrementColumn returns the position of the AUTO_INCREMENT column.
+func (t *Table) AutoIncrementColumn() (position int, ok bool) {
+	position = slices.IndexFunc(t.Columns, func(c Column) bool { return c.AutoIncrement && !c.Dropped })
+	return position, position >= 0
+}
+
+// Pending reports whether a running migration is adding the column. Until that
+// publishes, every row holds the column's Backfill.
+func (t *Table) Pending(position int) bool {
+	column := t.Columns[position]
+	return !column.Dropped && column.Type.Kind != RowID && !slices.Contains(t.Visible, position)
 }

@@ -1,0 +1,211 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"golang.org/x/text/unicode/norm"
+)
+
+// In a key a string ends with a terminator, which sorts above NULL and below every character.
+const (
+	terminator = 0x01
+	escape     = 0x02
+	firstPlain = 0x03
+)
+
+func appendEscaped(dst, s []byte) []byte {
+	if !needsEscape(s) {
+		return append(append(dst, s...), terminator)
+	}
+	for _, c := range s {
+		if c < firstPlain {
+			dst, c = append(dst, escape), c+firstPlain
+		}
+		dst = append(dst, c)
+	}
+	return append(dst, terminator)
+}
+
+func needsEscape(s []byte) bool {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; len(s) >= 8; s = s[8:] {
+		if word := binary.LittleEndian.Uint64(s); (word-firstPlain*ones)&^word&highs != 0 {
+			return true
+		}
+	}
+	for _, c := range s {
+		if c < firstPlain {
+			return true
+		}
+	}
+	return false
+}
+
+// unescape reads a string without its terminator. It copies only if there are escapes.
+func unescape(b []byte) []byte {
+	if bytes.IndexByte(b, escape) < 0 {
+		return b
+	}
+	s := make([]byte, 0, len(b))
+	for i := 0; i < len(b); i++ {
+		if b[i] == escape && i+1 < len(b) {
+			i++
+			s = append(s, b[i]-firstPlain)
+		} else {
+			s = append(s, b[i])
+		}
+	}
+	return s
+}
+
+// collations are those that keys honour, besides the default. The others
+// compare on several levels or by a language's rules, and CREATE refuses them.
+var collations = map[string]func() *collation{
+	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, "ß", "ss", "ẞ", "ss", "æ", "ae", "Æ", "ae", "œ", "oe", "Œ", "oe"),
+	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci, "ß", "ss", "œ", "oe", "Œ", "oe"),
+	"utf8mb4_general_ci": lazyCollation(sql.Collation_utf8mb4_general_ci),
+	"utf8mb4_bin":        lazyCollation(sql.Collation_utf8mb4_bin),
+}
+
+// HasCollation reports whether keys honour the named collation. The default's name is empty.
+func HasCollation(name string) bool { return name == "" || collations[name] != nil }
+
+// collation writes one code per weight. A weight that a printable ASCII
+// character has is one even byte. Any other is the odd byte of the gap that it
+// falls in, followed by the weight itself.
+type collation struct {
+	sorter   sql.CollationSorter
+	padSpace bool
+	// expansions is set for the Unicode algorithm's collations. They also ignore
+	// accents and controls, and read a ligature as its letters.
+	expansions map[rune]string
+	landmarks  []int32
+	ascii      [utf8.RuneSelf]byte
+}
+
+const (
+	weightLen = 3
+	// unlisted is where the weights of characters that the engine's tables lack begin.
+	unlisted = 1 << 22
+)
+
+func lazyCollation(id sql.CollationID, expansions ...string) func() *collation {
+	return sync.OnceValue(func() *collation {
+		c := &collation{sorter: id.Sorter(), padSpace: id.PadAttribute() == "PAD SPACE", expansions: map[rune]string{}}
+		for i := 0; i < len(expansions); i += 2 {
+			c.expansions[[]rune(expansions[i])[0]] = expansions[i+1]
+		}
+		for r := ' '; r <= '~'; r++ {
+			c.landmarks = append(c.landmarks, c.sorter(r))
+		}
+		slices.Sort(c.landmarks)
+		c.landmarks = slices.Compact(c.landmarks)
+		for r := ' '; r <= '~'; r++ {
+			c.ascii[r] = c.appendWeight(nil, r)[0]
+		}
+		return c
+	})
+}
+
+func (c *collation) appendKey(dst, s []byte) []byte {
+	end := len(dst) // just after the last code that is not a space
+	for len(s) > 0 {
+		start := len(dst)
+		if s[0] < utf8.RuneSelf && c.ascii[s[0]] != 0 {
+			dst, s = append(dst, c.ascii[s[0]]), s[1:]
+		} else {
+			_, size := utf8.DecodeRune(s)
+			dst, s = c.appendCharacter(dst, s[:size]), s[size:]
+		}
+		if added := len(dst) - start; added > 1 || added == 1 && dst[start] != c.ascii[' '] {
+			end = len(dst)
+		}
+	}
+	if c.padSpace {
+		dst = dst[:end]
+	}
+	return append(dst, terminator)
+}
+
+func (c *collation) appendCharacter(dst, character []byte) []byte {
+	r, _ := utf8.DecodeRune(character)
+	if len(c.expansions) == 0 {
+		return c.appendWeight(dst, r)
+	}
+	letters, ok := c.expansions[r]
+	if !ok {
+		letters = string(character)
+		if parts := norm.NFKD.Properties(character).Decomposition(); c.countWeighted(parts) > 1 {
+			letters = string(parts)
+		}
+	}
+	for _, letter := range letters {
+		if !c.ignores(letter) {
+			dst = c.appendWeight(dst, letter)
+		}
+	}
+	return dst
+}
+
+func (c *collation) ignores(r rune) bool { return c.sorter(r) == c.sorter(0) }
+
+func (c *collation) countWeighted(s []byte) (n int) {
+	for _, r := range string(s) {
+		if !c.ignores(r) {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *collation) weight(r rune) int32 {
+	if weight := c.sorter(r); weight < unlisted {
+		return weight
+	}
+	return unlisted + r
+}
+
+func (c *collation) appendWeight(dst []byte, r rune) []byte {
+	weight := c.weight(r)
+	i, exact := slices.BinarySearch(c.landmarks, weight)
+	gap := firstPlain + 2*byte(i)
+	if exact {
+		return append(dst, gap+1)
+	}
+	return appendLow(append(dst, gap), uint64(weight), weightLen)
+}
+
+func codeLen(first byte) int { return 1 + weightLen*int(first&1) }
+
+// collatedLen is the length of the key at the start of b, or more than len(b) if it has no end.
+func collatedLen(b []byte) int {
+	n := 0
+	for n < len(b) && b[n] != terminator {
+		n += codeLen(b[n])
+	}
+	return n + 1
+}
+
+// spell returns one of the strings that have the given codes. It is slow, and meant for messages.
+func (c *collation) spell(codes []byte) (s []byte) {
+	for ; len(codes) > 0; codes = codes[codeLen(codes[0]):] {
+		r := unicode.ReplacementChar
+		if i := bytes.LastIndexByte(c.ascii[:], codes[0]); i >= 0 {
+			r = rune(i)
+		} else if weight := int32(bigEndian(codes[1:codeLen(codes[0])])); weight >= unlisted {
+			r = weight - unlisted
+		} else {
+			for r = 0; r < unicode.MaxRune && c.sorter(r) != weight; {
+				r++
+			}
+		}
+		s = utf8.AppendRune(s, r)
+	}
+	return s
+}
