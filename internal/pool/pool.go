@@ -1,0 +1,39 @@
+// Package pool recycles large buffers. Touching a page for the first time costs
+// more than filling it, so the data plane passes its memory from step to step.
+// What lies unused is left to the garbage collector.
+package pool
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Slices recycles slices whose capacities are powers of two. T should hold no
+// pointers, since nothing is cleared. The zero value is ready for use.
+type Slices[T any] struct {
+	classes [bits.UintSize]sync.Pool
+}
+
+// Get returns a slice of length n with arbitrary contents.
+func (p *Slices[T]) Get(n int) []T {
+	class := bits.Len(uint(max(n, 1) - 1))
+	if s, ok := p.classes[class].Get().(*[]T); ok {
+		return (*s)[:n]
+	}
+	return make([]T, n, 1<<class)
+}
+
+// Put takes back a slice, which nobody may use afterwards.
+func (p *Slices[T]) Put(s []T) {
+	if cap(s) > 0 {
+		p.classes[bits.Len(uint(cap(s)))-1].Put(&s)
+	}
+}
+
+var bytes Slices[byte]
+
+// Get returns n bytes with arbitrary contents from the process's shared pool.
+func Get(n int) []byte { return bytes.Get(n) }
+
+// Put returns a buffer to the shared pool.
+func Put(b []byte) { bytes.Put(b) }
