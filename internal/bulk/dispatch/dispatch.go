@@ -1,0 +1,160 @@
+// Package dispatch spreads units of work over the live nodes. A node gets its
+// next unit when it returns one, so fast machines do more; failed units and
+// stragglers run again elsewhere, and exactly one attempt of each counts.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+)
+
+const (
+	// tries bounds the attempts of a unit whose failure may or may not be its node's.
+	tries = 3
+	// patience is how long a unit waits for unreachable members. With a lease and
+	// a last attempt on top, it stays well inside the promised two minutes.
+	patience = 40 * time.Second
+	sweep    = 100 * time.Millisecond
+)
+
+// Drain, returned by Done or Failed, starts no more units and lets the running ones end.
+var Drain = errors.New("dispatch: drain") //nolint:staticcheck // a signal, like fs.SkipDir
+
+// Work is a set of units and the way to run one.
+type Work[R any] struct {
+	// Hosts has an element for each unit: the nodes that may run it, best first, or nil for any.
+	Hosts [][]placement.NodeID
+	Map   func() (*placement.Map, <-chan struct{})
+	// Slots is how many units a node runs at once. It may change at any time.
+	Slots func(*placement.Map) func(placement.Node) int
+	Run   func(ctx context.Context, node placement.Node, unit int) (R, error)
+
+	// Done gets each unit's one result. Calls of Done and Failed never overlap.
+	Done func(unit int, node placement.NodeID, result R) error
+	// Failed, if set, sees each failure that would be retried.
+	Failed func(node placement.NodeID, err error) error
+}
+
+type attempt struct {
+	unit int
+	node placement.NodeID
+}
+
+type outcome[R any] struct {
+	attempt
+	result R
+	err    error
+}
+
+type run[R any] struct {
+	Work[R]
+	ctx      context.Context
+	queue    *queue
+	cancels  map[attempt]context.CancelFunc
+	outcomes chan outcome[R]
+	layout   *placement.Map
+	slots    func(placement.Node) int
+	draining bool
+}
+
+// Do runs the units until all are done, one fails for good, or the work is drained.
+func (w Work[R]) Do(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &run[R]{Work: w, ctx: ctx, queue: newQueue(w.Hosts), cancels: map[attempt]context.CancelFunc{}, outcomes: make(chan outcome[R])}
+	ticker := time.NewTicker(sweep)
+	defer ticker.Stop()
+	lastBusy := time.Now()
+	for r.fillAll(); r.queue.left > 0 && (!r.draining || len(r.cancels) > 0); {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case o := <-r.outcomes:
+			if err := r.settle(o); errors.Is(err, Drain) {
+				r.draining = true
+			} else if err != nil {
+				return err
+			}
+			r.fill(r.layout.Nodes[o.node])
+			lastBusy = time.Now()
+		case <-ticker.C:
+			if r.fillAll(); len(r.cancels) == 0 && time.Since(lastBusy) > patience {
+				return fault.New(fault.Unavailable, "no live node can do the rest of the work")
+			}
+		}
+	}
+	return nil
+}
+
+// fillAll hands out one unit per node and pass, so that small jobs spread evenly.
+func (r *run[R]) fillAll() {
+	r.layout, _ = r.Map()
+	r.slots = r.Slots(r.layout)
+	for started := true; started; {
+		started = false
+		for _, node := range r.layout.Nodes {
+			started = r.fill(node) || started
+		}
+	}
+}
+
+func (r *run[R]) fill(node placement.Node) bool {
+	if r.draining || !node.Live {
+		return false
+	}
+	unit, ok := r.queue.start(node.ID, r.slots(node), time.Now())
+	if !ok {
+		return false
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.cancels[attempt{unit, node.ID}] = cancel
+	go func() {
+		result, err := r.Run(ctx, node, unit)
+		select {
+		case r.outcomes <- outcome[R]{attempt{unit, node.ID}, result, err}:
+		case <-r.ctx.Done():
+		}
+	}()
+	return true
+}
+
+func (r *run[R]) settle(o outcome[R]) error {
+	r.cancels[o.attempt]()
+	delete(r.cancels, o.attempt)
+	switch {
+	case r.ctx.Err() != nil:
+		return context.Cause(r.ctx)
+	case r.queue.units[o.unit].done:
+		r.queue.end(o.unit, o.node)
+		return nil
+	case o.err == nil:
+		r.queue.succeed(o.unit, o.node, time.Now())
+		for rival := range r.queue.units[o.unit].attempts {
+			r.cancels[attempt{o.unit, rival}]()
+		}
+		return r.Done(o.unit, o.node, o.result)
+	}
+	failures, failing := r.queue.fail(o.unit, o.node, time.Now())
+	if !retry(o.err, failures, failing) {
+		return o.err
+	}
+	if r.Failed != nil {
+		return r.Failed(o.node, o.err)
+	}
+	return nil
+}
+
+func retry(err error, failures int, failing time.Duration) bool {
+	switch fault.From(err).Kind {
+	case fault.Unavailable, fault.NotLeader, fault.NoSpace:
+		return failures < tries || failing < patience
+	case fault.Internal, fault.Corrupt:
+		return failures < tries
+	default:
+		return false
+	}
+}

@@ -1,0 +1,90 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+)
+
+// simulate runs units on three one-slot nodes in virtual time, and returns who won each.
+func simulate(t *testing.T, hosts [][]placement.NodeID, run func(context.Context, placement.NodeID) error) (map[int]placement.NodeID, error) {
+	layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {ID: 1, Live: true}, 2: {ID: 2, Live: true}, 3: {ID: 3, Live: true}, 4: {ID: 4}}}
+	winners := map[int]placement.NodeID{}
+	err := Work[struct{}]{
+		Hosts: hosts,
+		Map:   func() (*placement.Map, <-chan struct{}) { return layout, nil },
+		Slots: func(*placement.Map) func(placement.Node) int { return func(placement.Node) int { return 1 } },
+		Run: func(ctx context.Context, node placement.Node, _ int) (struct{}, error) {
+			return struct{}{}, run(ctx, node.ID)
+		},
+		Done: func(unit int, node placement.NodeID, _ struct{}) error {
+			require.NotContains(t, winners, unit)
+			winners[unit] = node
+			return nil
+		},
+	}.Do(t.Context())
+	return winners, err
+}
+
+func TestHungAndFailingNodesDoNotSetThePace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		winners, err := simulate(t, make([][]placement.NodeID, 50), func(ctx context.Context, node placement.NodeID) error {
+			switch node {
+			case 1:
+				<-ctx.Done()
+				return ctx.Err()
+			case 2:
+				return fault.New(fault.Unavailable, "down")
+			}
+			time.Sleep(100 * time.Millisecond)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Len(t, winners, 50)
+		require.Less(t, time.Since(began), 6*time.Second, "in virtual time")
+	})
+}
+
+func TestUnitsStayOnTheirHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		winners, err := simulate(t, [][]placement.NodeID{{1}, {4, 2}, {3, 4}, {1}}, func(context.Context, placement.NodeID) error { return nil })
+		require.NoError(t, err)
+		require.Equal(t, map[int]placement.NodeID{0: 1, 1: 2, 2: 3, 3: 1}, winners)
+	})
+}
+
+func TestRetriesEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		err         error
+		least, most int
+	}{
+		"bad input":   {fault.New(fault.BadInput, "no"), 1, 1},
+		"unknown":     {errors.New("i/o error"), tries, tries},
+		"unreachable": {fault.New(fault.Unavailable, "down"), tries + 1, 100},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			calls := 0
+			_, err := simulate(t, make([][]placement.NodeID, 1), func(context.Context, placement.NodeID) error {
+				calls++
+				return c.err
+			})
+			require.ErrorIs(t, err, c.err, name)
+			require.True(t, c.least <= calls && calls <= c.most, "%s: %d calls", name, calls)
+		})
+	}
+}
+
+func TestNoLiveHostIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := simulate(t, [][]placement.NodeID{{4}}, nil)
+		require.True(t, fault.Is(err, fault.Unavailable), err)
+	})
+}

@@ -1,0 +1,175 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"bulkhead/internal/placement"
+)
+
+const (
+	// A node that failed a call rests, longer each time, so that the others take its units.
+	firstRest = 200 * time.Millisecond
+	longRest  = 4 * time.Second
+	// avoidFor keeps a unit from the node that failed it while others may take it.
+	avoidFor = 2 * time.Second
+	// A unit is a straggler once it has run this much longer than 2.5 times the mean.
+	stragglerSlack = time.Second
+	assumedMean    = 2 * time.Second
+)
+
+type unit struct {
+	hosts    []placement.NodeID // nil: any node
+	done     bool
+	attempts map[placement.NodeID]time.Time
+
+	failures     int
+	firstFailure time.Time
+	lastFailure  time.Time
+	failedOn     placement.NodeID
+}
+
+type host struct {
+	units     []int // those tied to this node, its own first
+	busy      int
+	rest      time.Duration
+	restUntil time.Time
+}
+
+// queue decides which node runs which unit next. It has no clock and does no I/O.
+type queue struct {
+	units    []unit
+	anywhere []int // waiting units that any node may run
+	running  map[int]struct{}
+	nodes    map[placement.NodeID]*host
+	left     int
+	spent    time.Duration // by the attempts that won
+}
+
+func newQueue(hosts [][]placement.NodeID) *queue {
+	q := &queue{units: make([]unit, len(hosts)), running: map[int]struct{}{}, nodes: map[placement.NodeID]*host{}, left: len(hosts)}
+	for u, ids := range hosts {
+		q.units[u].hosts = ids
+		if ids == nil {
+			q.anywhere = append(q.anywhere, u)
+		} else if len(ids) > 0 {
+			q.host(ids[0]).units = append(q.host(ids[0]).units, u)
+		}
+	}
+	// Helpers start from the far end, so they rarely take what the owner would run next.
+	for u, ids := range slices.Backward(hosts) {
+		for _, id := range ids[min(1, len(ids)):] {
+			q.host(id).units = append(q.host(id).units, u)
+		}
+	}
+	return q
+}
+
+func (q *queue) host(id placement.NodeID) *host {
+	if q.nodes[id] == nil {
+		q.nodes[id] = new(host)
+	}
+	return q.nodes[id]
+}
+
+// start gives the node its next unit, if it has a free slot and there is one.
+func (q *queue) start(id placement.NodeID, slots int, now time.Time) (int, bool) {
+	h := q.host(id)
+	if h.busy >= slots || now.Before(h.restUntil) {
+		return 0, false
+	}
+	u, ok := q.waiting(id, now)
+	if !ok && h.busy == 0 {
+		u, ok = q.straggler(id, now)
+	}
+	if !ok {
+		return 0, false
+	}
+	if q.units[u].attempts == nil {
+		q.units[u].attempts = map[placement.NodeID]time.Time{}
+	}
+	q.units[u].attempts[id] = now
+	q.running[u] = struct{}{}
+	h.busy++
+	return u, true
+}
+
+func (q *queue) waiting(id placement.NodeID, now time.Time) (int, bool) {
+	ready := func(u int) bool {
+		return !q.units[u].done && len(q.units[u].attempts) == 0 && !q.units[u].avoids(id, now)
+	}
+	if i := slices.IndexFunc(q.host(id).units, ready); i >= 0 {
+		return q.host(id).units[i], true
+	}
+	i := slices.IndexFunc(q.anywhere, ready)
+	if i < 0 {
+		return 0, false
+	}
+	u := q.anywhere[i]
+	q.anywhere[i] = q.anywhere[0]
+	q.anywhere = q.anywhere[1:]
+	return u, true
+}
+
+func (u *unit) avoids(id placement.NodeID, now time.Time) bool {
+	return u.failedOn == id && now.Sub(u.lastFailure) < avoidFor
+}
+
+// straggler picks the longest-running unit that is worth a second attempt on an idle node.
+func (q *queue) straggler(id placement.NodeID, now time.Time) (found int, ok bool) {
+	mean := assumedMean
+	if won := len(q.units) - q.left; won > 0 {
+		mean = q.spent / time.Duration(won)
+	}
+	oldest := now.Add(-mean*5/2 - stragglerSlack)
+	for u := range q.running {
+		candidate := &q.units[u]
+		if candidate.done || len(candidate.attempts) != 1 || candidate.avoids(id, now) ||
+			candidate.hosts != nil && !slices.Contains(candidate.hosts, id) {
+			continue
+		}
+		for _, since := range candidate.attempts {
+			if since.Before(oldest) {
+				found, ok, oldest = u, true, since
+			}
+		}
+	}
+	return found, ok
+}
+
+// end removes an attempt, and returns when it began.
+func (q *queue) end(u int, id placement.NodeID) time.Time {
+	since := q.units[u].attempts[id]
+	delete(q.units[u].attempts, id)
+	if len(q.units[u].attempts) == 0 {
+		delete(q.running, u)
+	}
+	q.host(id).busy--
+	return since
+}
+
+func (q *queue) succeed(u int, id placement.NodeID, now time.Time) {
+	q.spent += now.Sub(q.end(u, id))
+	q.units[u].done = true
+	q.left--
+	q.host(id).rest = 0
+}
+
+// fail puts the unit back, and returns how often and for how long it has been failing.
+func (q *queue) fail(u int, id placement.NodeID, now time.Time) (int, time.Duration) {
+	q.end(u, id)
+	if h := q.host(id); !now.Before(h.restUntil) {
+		h.rest = min(max(2*h.rest, firstRest), longRest)
+		h.restUntil = now.Add(h.rest)
+	}
+	failed := &q.units[u]
+	if failed.failures == 0 {
+		failed.firstFailure = now
+	}
+	failed.failures++
+	failed.lastFailure, failed.failedOn = now, id
+	if failed.hosts == nil && len(failed.attempts) == 0 {
+		q.anywhere = append(q.anywhere, u)
+	}
+	return failed.failures, now.Sub(failed.firstFailure)
+}
