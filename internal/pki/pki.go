@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -88,3 +89,6 @@ func ReadPassword(path string) (string, error) {
 	}
 	return password, nil
 }
+
+// Loopback reports whether host is this machine, where passwords may travel without TLS.
+func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

@@ -1,0 +1,69 @@
+package testcluster
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+)
+
+// Root is the checkout's folder.
+var Root = sync.OnceValues(func() (string, error) {
+	out, err := exec.Command("go", "env", "GOMOD").Output()
+	return filepath.Dir(strings.TrimSpace(string(out))), err
+})
+
+var (
+	plainBinary  = sync.OnceValues(func() (string, error) { return compile("plain", "gms_pure_go") })
+	hookedBinary = sync.OnceValues(func() (string, error) { return compile("hooks", "gms_pure_go,testhooks") })
+)
+
+func build(hooks bool) (string, error) {
+	if hooks {
+		return hookedBinary()
+	}
+	return plainBinary()
+}
+
+// Binary is the path of a bulkhead built from this checkout, without hooks.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := plainBinary()
+	require.NoError(t, err)
+	return path
+}
+
+func compile(name, tags string) (string, error) {
+	output := filepath.Join("bin", "test-"+name, "bulkhead")
+	return produce(output, "go", "build", "-trimpath", "-buildvcs=false", "-tags", tags, "-o", output, "./cmd/bulkhead")
+}
+
+// produce runs a command that brings a file of the checkout up to date. Test
+// packages run at once and take turns, so only the first does the work.
+func produce(output string, command ...string) (string, error) {
+	root, err := Root()
+	if err != nil {
+		return "", err
+	}
+	output = filepath.Join(root, output)
+	if err := os.MkdirAll(filepath.Dir(output), 0o755); err != nil {
+		return "", err
+	}
+	lock := flock.New(output + ".lock")
+	if err := lock.Lock(); err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", strings.Join(command, " "), err, out)
+	}
+	return output, nil
+}
