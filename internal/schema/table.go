@@ -82,6 +82,8 @@ type Type struct {
 	// Bits is the width of an Int (8, 16, 24, 32, 64) or a Float (32, 64).
 	Bits     int  `json:"bits,omitempty"`
 	Unsigned bool `json:"unsigned,omitempty"`
+	// Boolean marks TINYINT(1), which some clients read as true or false.
+	Boolean bool `json:"boolean,omitempty"`
 	// Precision counts a Decimal's digits. Scale counts those after the point, for times too.
 	Precision int `json:"precision,omitempty"`
 	Scale     int `json:"scale,omitempty"`
