@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/fault"
 )
@@ -28,7 +31,9 @@ func (w writable) Abort()        { _ = w.to.Close() } // the writer reports the 
 
 // SST reads a file outside any store, in key order.
 type SST struct {
+	file   *hashedFile
 	reader *sstable.Reader
+	blocks block.BufferPool
 	iter   sstable.Iterator
 	begun  bool
 	err    error
@@ -40,22 +45,24 @@ func OpenSST(path string) (*SST, error) {
 	if err != nil {
 		return nil, err
 	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
+	s := &SST{file: &hashedFile{File: f, hash: xxh3.New()}}
+	readable, err := sstable.NewSimpleReadable(s.file)
+	if err == nil {
+		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{
+			Comparer:   Comparer,
+			KeySchemas: sstable.MakeKeySchemas(&keySchema),
+		})
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{
-		Comparer:   Comparer,
-		KeySchemas: sstable.MakeKeySchemas(&keySchema),
-	})
 	if err != nil {
-		return nil, errors.Join(corrupt(err), readable.Close())
+		return nil, errors.Join(corrupt(err), f.Close())
 	}
-	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	s.blocks.Init(4)
+	s.iter, err = s.reader.NewCompactionIter(sstable.NoTransforms, sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &s.blocks}},
+		sstable.MakeTrivialReaderProvider(s.reader), sstable.AssertNoBlobHandles)
 	if err != nil {
-		return nil, errors.Join(corrupt(err), reader.Close())
+		return nil, errors.Join(corrupt(err), s.reader.Close())
 	}
-	return &SST{reader: reader, iter: iter}, nil
+	return s, nil
 }
 
 // Next returns the next stored key and stored value, which are valid until the
@@ -80,8 +87,35 @@ func (s *SST) Next() (key, value []byte, ok bool) {
 // Err returns the error that ended Next.
 func (s *SST) Err() error { return corrupt(errors.Join(s.err, s.iter.Error())) }
 
+// Hash returns the xxh3-128 of the whole file. The entries that Next has
+// returned were decoded from the very bytes that went into it.
+func (s *SST) Hash() ([16]byte, error) {
+	_, err := io.Copy(s.file.hash, io.NewSectionReader(s.file.File, s.file.hashed, math.MaxInt64))
+	return s.file.hash.Sum128().Bytes(), err
+}
+
 // Close releases the file.
-func (s *SST) Close() error { return errors.Join(s.iter.Close(), s.reader.Close()) }
+func (s *SST) Close() error {
+	defer s.blocks.Release()
+	return errors.Join(s.iter.Close(), s.reader.Close())
+}
+
+// hashedFile hashes the reads that go on where the last such read ended, as
+// those of data blocks do, which saves reading the file twice.
+type hashedFile struct {
+	vfs.File
+	hash   *xxh3.Hasher
+	hashed int64
+}
+
+func (f *hashedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if offset == f.hashed {
+		_, _ = f.hash.Write(p[:n]) // it never fails
+		f.hashed += int64(n)
+	}
+	return n, err
+}
 
 func corrupt(err error) error {
 	if pebble.IsCorruptionError(err) {
