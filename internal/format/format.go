@@ -37,6 +37,8 @@ type TargetColumn struct {
 	Name string
 	// Required columns must be in every file.
 	Required bool
+	// JSON columns get a JSON Lines value as it is written, quotes included.
+	JSON bool
 }
 
 // Target is what the files' columns are matched to.
@@ -46,6 +48,9 @@ type Target struct {
 	// Known holds all of the table's names. A file's column that is known but
 	// not among Columns is dropped.
 	Known []string
+	// IsRow reports whether the table would take these fields. It keeps a row
+	// above the header from passing for a title. If nil, any fields are a row.
+	IsRow func(fields []Field) bool
 }
 
 // Piece is a unit of reading: the rows of Object that begin in [Start, End).

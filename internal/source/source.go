@@ -4,12 +4,15 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/fault"
 )
@@ -29,6 +32,8 @@ type Config struct {
 	FileRoot string
 	// Forbidden folders are never read, even below FileRoot.
 	Forbidden []string
+	// Memory is the node's budget in bytes. A quarter of it backs the leases.
+	Memory int64
 }
 
 // Object is one version of one file.
@@ -47,15 +52,21 @@ type Sources struct {
 	store  func() (*objectStore, error)
 	// ahead has an element for each request that was sent before its reader needs it.
 	ahead chan struct{}
+
+	shared     *semaphore.Weighted
+	sharedSize int64
 }
 
 // New touches neither the disk nor the network, so a node starts whatever
 // state its sources are in.
 func New(config Config) *Sources {
+	shared := cmp.Or(config.Memory, defaultMemory) / 4
 	return &Sources{
-		folder: sync.OnceValues(func() (*folder, error) { return newFolder(config) }),
-		store:  sync.OnceValues(newObjectStore),
-		ahead:  make(chan struct{}, maxAhead),
+		shared:     semaphore.NewWeighted(shared),
+		sharedSize: shared,
+		folder:     sync.OnceValues(func() (*folder, error) { return newFolder(config) }),
+		store:      sync.OnceValues(newObjectStore),
+		ahead:      make(chan struct{}, maxAhead),
 	}
 }
 

@@ -1,0 +1,119 @@
+package format
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Where a file's column goes, if not to a position in the target.
+const (
+	dropped = -1
+	// unnamed columns, which spreadsheets add, are dropped if they hold nothing.
+	unnamed = -2
+)
+
+// matcher finds a target's columns by the names that files give them.
+type matcher struct {
+	Target
+	ignoreUnknown bool
+	slots         map[string]int
+}
+
+func newMatcher(target Target, ignoreUnknown bool) matcher {
+	m := matcher{Target: target, ignoreUnknown: ignoreUnknown, slots: map[string]int{}}
+	for _, name := range target.Known {
+		m.slots[foldName(name)] = dropped
+	}
+	for i, column := range target.Columns {
+		m.slots[foldName(column.Name)] = i
+	}
+	return m
+}
+
+func foldName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
+// mapping says where each of a file's columns goes.
+type mapping struct {
+	names []string
+	slots []int
+	// direct is set if the file's columns are the target's, in order.
+	direct bool
+}
+
+// inOrder is the mapping of a file that doesn't name its columns.
+func (m matcher) inOrder() mapping {
+	result := mapping{direct: true}
+	for i, column := range m.Columns {
+		result.names, result.slots = append(result.names, column.Name), append(result.slots, i)
+	}
+	return result
+}
+
+// match maps a file's column names. Its error has no line.
+func (m matcher) match(names []string) (mapping, *Error) {
+	if len(names) > MaxFields {
+		return mapping{}, fatal(0, "the file has more than %d columns", MaxFields)
+	}
+	result := mapping{names: names, slots: make([]int, len(names)), direct: len(names) == len(m.Columns)}
+	seen := make(map[string]bool, len(names))
+	for i, name := range names {
+		folded := foldName(name)
+		slot, known := m.slots[folded]
+		switch {
+		case known && seen[folded]:
+			return mapping{}, fatal(0, "column %s is named twice", excerpt(name))
+		case known:
+			seen[folded] = true
+		case m.ignoreUnknown:
+			slot = dropped
+		case folded == "":
+			slot = unnamed
+		default:
+			return mapping{}, fatal(0, "%s", unknownColumn(name))
+		}
+		result.slots[i] = slot
+		result.direct = result.direct && slot == i
+	}
+	if !slices.ContainsFunc(result.slots, func(slot int) bool { return slot >= 0 }) {
+		return mapping{}, fatal(0, "the file has none of the columns to import")
+	}
+	for _, column := range m.Columns {
+		if column.Required && !seen[foldName(column.Name)] {
+			return mapping{}, &Error{Column: column.Name, Cause: "the file lacks this column, which belongs to a unique key"}
+		}
+	}
+	return result, nil
+}
+
+func unknownColumn(name string) string {
+	return fmt.Sprintf("the table has no column %s: rename it, or give ignore_unknown_columns", excerpt(name))
+}
+
+// excerpt quotes the start of a file's text for a message.
+func excerpt[T string | []byte](text T) string {
+	const most = 60
+	if len(text) > most {
+		return fmt.Sprintf("%q...", text[:most])
+	}
+	return fmt.Sprintf("%q", text)
+}
+
+// arrange copies a file's fields to their places in row. It returns the
+// position of a value that has no place, or -1.
+func (m *mapping) arrange(row, fields []Field) int {
+	for i, slot := range m.slots {
+		if slot >= 0 {
+			row[slot] = fields[i]
+		} else if slot == unnamed && len(fields[i].Text) > 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+func markAbsent(row []Field) {
+	for i := range row {
+		row[i] = Field{Absent: true}
+	}
+}

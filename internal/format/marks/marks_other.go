@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package marks
+
+func findBlocks(masks []uint64, data []byte, set Set) bool { return findWords(masks, data, set) }

@@ -1,0 +1,43 @@
+package source
+
+import "context"
+
+// defaultMemory stands in for a Config.Memory of 0.
+const defaultMemory = 4 << 30
+
+// Lease is one reader's part of the memory that a node's readers share for
+// unusually large needs: long rows, compression windows and Parquet pages.
+// Many readers that meet such files take turns, so the node's budget holds.
+type Lease struct {
+	sources *Sources
+	held    int64
+}
+
+// NewLease returns a lease that holds nothing.
+func (s *Sources) NewLease() *Lease { return &Lease{sources: s} }
+
+// Limit is all the memory that there is to share.
+func (l *Lease) Limit() int64 { return l.sources.sharedSize }
+
+// Grow waits until the lease holds n more bytes, or all that there is.
+func (l *Lease) Grow(ctx context.Context, n int64) error {
+	want := min(l.held+n, l.Limit())
+	if l.sources.shared.TryAcquire(want - l.held) {
+		l.held = want
+		return nil
+	}
+	l.Release() // two readers that waited while holding could wait for each other
+	if err := l.sources.shared.Acquire(ctx, want); err != nil {
+		return err
+	}
+	l.held = want
+	return nil
+}
+
+// Release gives back all that the lease holds.
+func (l *Lease) Release() {
+	if l.held > 0 {
+		l.sources.shared.Release(l.held)
+		l.held = 0
+	}
+}
