@@ -1,0 +1,111 @@
+package sqlclient
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"encoding/json"
+	"errors"
+	"net"
+	"strings"
+
+	"github.com/go-sql-driver/mysql"
+
+	"bulkhead/internal/fault"
+)
+
+// Row is a result row by column name, in JSON's types. It keeps the columns
+// that this client doesn't know, so that --json shows all that the server said.
+type Row map[string]any
+
+// Query runs a statement and returns all of its rows.
+func Query(ctx context.Context, db *sql.DB, statement string, args ...any) ([]Row, error) {
+	rows, err := db.QueryContext(ctx, statement, args...)
+	if err != nil {
+		return nil, classify(err)
+	}
+	defer rows.Close()
+	columns, err := rows.ColumnTypes()
+	if err != nil {
+		return nil, err
+	}
+	result := []Row{}
+	values := make([]any, len(columns))
+	for rows.Next() {
+		for i := range values {
+			values[i] = new(any)
+		}
+		if err := rows.Scan(values...); err != nil {
+			return nil, classify(err)
+		}
+		row := Row{}
+		for i, column := range columns {
+			value := *values[i].(*any)
+			if text, ok := value.([]byte); ok && column.DatabaseTypeName() == "JSON" {
+				value = json.RawMessage(text)
+			} else if ok {
+				value = string(text)
+			}
+			row[strings.ToLower(column.Name())] = value
+		}
+		result = append(result, row)
+	}
+	return result, classify(rows.Err())
+}
+
+// Exec runs a statement that returns no rows.
+func Exec(ctx context.Context, db *sql.DB, statement string, args ...any) error {
+	_, err := db.ExecContext(ctx, statement, args...)
+	return classify(err)
+}
+
+// Decode fills a struct from the row, by its json tags.
+func (r Row) Decode(into any) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return json.NewDecoder(bytes.NewReader(text)).Decode(into)
+}
+
+// QuoteName makes "table" or "database.table" safe to put in a statement.
+func QuoteName(name string) string {
+	parts := strings.SplitN(name, ".", 2)
+	for i, part := range parts {
+		parts[i] = quoteIdentifier(part)
+	}
+	return strings.Join(parts, ".")
+}
+
+func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+var kindOfCode = map[uint16]fault.Kind{
+	1062: fault.Duplicate,
+	1205: fault.LockWait,
+	1213: fault.Conflict,
+	1053: fault.Unavailable, // the node is shutting down
+	1180: fault.Unavailable, // a commit's outcome is unknown
+	1297: fault.Unavailable,
+}
+
+// classify gives the driver's errors the kinds that tell whether to try again.
+func classify(err error) error {
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		kind, known := kindOfCode[refusal.Number]
+		if !known {
+			kind = fault.BadInput
+		}
+		return fault.New(kind, "%w", err).WithCode(int(refusal.Number))
+	}
+	_, network := errors.AsType[net.Error](err)
+	if network || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) {
+		return fault.New(fault.Unavailable, "%w", err)
+	}
+	return err
+}
+
+// Retryable reports whether the same request may succeed later with nothing changed.
+func Retryable(err error) bool {
+	return fault.Is(err, fault.Unavailable, fault.NotLeader, fault.Fenced, fault.LockWait, fault.Conflict, fault.TooOld)
+}
