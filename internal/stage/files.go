@@ -15,9 +15,10 @@ type files struct {
 	config *Config
 	index  schema.Index
 
-	sst  *sstable.Writer
-	set  setFunc
-	size int64 // of the entries in sst
+	sst   *sstable.Writer
+	set   setFunc
+	size  int64 // of the entries in sst
+	count int   // of files begun
 
 	key, value []byte // as last stored; at first, just the prefix and the tag
 }
@@ -49,6 +50,7 @@ func (f *files) add(key, payload []byte) error {
 			return err
 		}
 		f.sst, f.size = mvcc.NewSSTWriter(w, mvcc.WriterOptions(f.index.Unique)), 0
+		f.count++
 		f.set = f.sabotage(f.sst.Set)
 	}
 	f.key = mvcc.AppendVersion(append(f.key[:codec.PrefixLen], key...), f.config.Version)
@@ -56,7 +58,7 @@ func (f *files) add(key, payload []byte) error {
 	if err := f.set(f.key, f.value); err != nil {
 		return err
 	}
-	if f.size += int64(len(key) + len(payload)); f.size >= f.config.FileSize {
+	if f.size += int64(len(key) + len(payload)); f.size >= f.config.FileSize && f.count != f.config.MaxFiles {
 		return f.finish()
 	}
 	return nil

@@ -26,18 +26,14 @@ type Config struct {
 	Sort runs.Config
 	// FileSize is how many bytes of keys, without prefix, and payloads fill a file.
 	FileSize int64
+	// MaxFiles, unless 0, bounds the files of each index: the last takes all
+	// that remains. Nothing else, such as workers or memory, cuts a file.
+	MaxFiles int
 	// Create opens the next file of an index. One file is open at a time, and
 	// each is closed. If Build fails, they are all to be thrown away.
 	Create func(schema.IndexID) (io.WriteCloser, error)
 	// MaxDuplicates is how many duplicates Build names; at least one.
 	MaxDuplicates int
-}
-
-// FileBound is the most files that a load writes whose entries, the derived
-// ones included, have the given size: each index of each shard ends in one file
-// that is not full. Nothing else, such as workers or memory, cuts a file.
-func FileBound(shards, indexes int, bytes, fileSize int64) int {
-	return shards*indexes + int(bytes/fileSize)
 }
 
 // Shard collects entries and then builds the files. It is for one goroutine at a time.
@@ -86,7 +82,7 @@ func (s *Shard) Buffer(index, n int) ([]byte, error) {
 	return s.sorters[index].Buffer(n)
 }
 
-// Build writes the files, which depend on nothing but the entries and FileSize.
+// Build writes the files, which depend on nothing but the entries, FileSize and MaxFiles.
 // It returns user keys that came more than once; the files hold each key once.
 func (s *Shard) Build(ctx context.Context) (duplicates [][]byte, err error) {
 	// The indexes that came as input go before the rows, and leave their memory to the derived ones.
