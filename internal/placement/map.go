@@ -15,15 +15,16 @@ type NodeID uint32
 
 // Node is a member that holds replicas.
 type Node struct {
-	ID      NodeID
-	Name    string
-	Addr    string // for other members
-	SQLAddr string
-	Machine string // nodes with the same value fail together
-	Cores   int
-	Memory  int64
+	ID       NodeID
+	Name     string
+	Addr     string // for other members
+	SQLAddr  string
+	HTTPAddr string
+	Machine  string // nodes with the same value fail together
+	Cores    int
+	Memory   int64
 
-	// Incarnation rises each time that the node's process joins.
+	// Incarnation is drawn anew each time that the node's process starts.
 	Incarnation uint64
 	// Live says that the node holds its lease. It is a hint, and never makes anything safe.
 	Live bool
@@ -43,8 +44,8 @@ type Shard struct {
 	Target []NodeID
 	// Born is set once the group has been bootstrapped, and never cleared.
 	Born bool
-	// Version orders the leaders' records, so that a late one is ignored.
-	Version uint64
+	// ConfIndex is the Raft index at which Replicas took effect, so that a late record is ignored.
+	ConfIndex uint64
 }
 
 // Map is the cluster's layout at one revision. It is never modified.

@@ -1,0 +1,64 @@
+// Package batch serves concurrent requests together, one batch at a time.
+package batch
+
+import (
+	"context"
+	"sync"
+)
+
+// Batcher gathers the requests that arrive while a batch is served into the next
+// one. So the work for a request always begins after the request arrived.
+type Batcher[Req, Resp any] struct {
+	// Serve returns one response for each request. It must return in bounded time.
+	Serve func([]Req) ([]Resp, error)
+
+	mu      sync.Mutex
+	next    *group[Req, Resp]
+	serving bool
+}
+
+type group[Req, Resp any] struct {
+	requests  []Req
+	responses []Resp
+	err       error
+	done      chan struct{}
+}
+
+// Do returns the response to a request. A caller that gives up doesn't disturb the others.
+func (b *Batcher[Req, Resp]) Do(ctx context.Context, request Req) (response Resp, err error) {
+	b.mu.Lock()
+	if b.next == nil {
+		b.next = &group[Req, Resp]{done: make(chan struct{})}
+	}
+	g, i := b.next, len(b.next.requests)
+	g.requests = append(g.requests, request)
+	if !b.serving {
+		b.serving = true
+		go b.drain()
+	}
+	b.mu.Unlock()
+
+	select {
+	case <-ctx.Done():
+		return response, context.Cause(ctx)
+	case <-g.done:
+	}
+	if g.err != nil {
+		return response, g.err
+	}
+	return g.responses[i], nil
+}
+
+func (b *Batcher[Req, Resp]) drain() {
+	for {
+		b.mu.Lock()
+		g := b.next
+		b.next, b.serving = nil, g != nil
+		b.mu.Unlock()
+		if g == nil {
+			return
+		}
+		g.responses, g.err = b.Serve(g.requests)
+		close(g.done)
+	}
+}

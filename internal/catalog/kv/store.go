@@ -1,0 +1,72 @@
+// Package kv is the small key-value interface under the catalog, and the one
+// compare-and-swap routine that applies every transition to it.
+package kv
+
+import "context"
+
+// Store is a versioned key-value store. An error from Commit leaves open whether it took effect.
+type Store interface {
+	Read(ctx context.Context, q Query) (Result, error)
+	Commit(ctx context.Context, c Commit) (Committed, error)
+}
+
+// Span is one key, or every key that starts with it.
+type Span struct {
+	Key    string
+	Prefix bool
+}
+
+// Query reads a span at a revision, or at 0 linearizably.
+type Query struct {
+	Span
+	Revision int64
+	// Known leaves out the values that were written at or before this revision.
+	Known int64
+}
+
+// Entry is a key, and the revision that last wrote it.
+type Entry struct {
+	_        struct{} `cbor:",toarray"`
+	Key      string
+	Value    []byte
+	Revision int64
+}
+
+// Result holds a query's entries in key order, and the revision that it read.
+type Result struct {
+	Revision int64
+	Entries  []Entry
+}
+
+// Guard holds if a key was last written at Revision (0 for absent), or if no
+// key under a prefix was written after it.
+type Guard struct {
+	Span
+	Revision int64
+}
+
+// Write sets a key, or with a nil Value deletes a span.
+type Write struct {
+	Span
+	Value []byte
+}
+
+// Commit makes its writes at one new revision, if all its guards hold.
+type Commit struct {
+	Guards []Guard
+	Writes []Write
+}
+
+// Committed is the answer to a Commit.
+type Committed struct {
+	OK       bool
+	Revision int64
+}
+
+// Delta brings a copy of a prefix up to Revision. An entry with a nil Value was deleted.
+type Delta struct {
+	Revision int64
+	// Full says that the entries replace the copy.
+	Full    bool
+	Entries []Entry
+}

@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bulkhead/internal/catalog/kv"
+	"bulkhead/internal/catalog/ledger"
+	"bulkhead/internal/catalog/metarpc"
+)
+
+// pacePerNode spaces a node's polls while the map is changing, so that meta
+// answers at most 2,000 a second in all, and many changes come as one.
+const (
+	pacePerNode = 500 * time.Microsecond
+	maxPace     = time.Second
+)
+
+// signal hands out a channel that is closed at the next raise.
+type signal struct {
+	mu      sync.Mutex
+	waiting chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting == nil {
+		s.waiting = make(chan struct{})
+	}
+	return s.waiting
+}
+
+func (s *signal) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting != nil {
+		close(s.waiting)
+		s.waiting = nil
+	}
+}
+
+// mirror is this node's copy of the watched keys, with a signal for each part.
+type mirror struct {
+	state                                     atomic.Pointer[ledger.State]
+	layout, fence, settings, users, safePoint signal
+
+	applying sync.Mutex
+}
+
+func newMirror() *mirror {
+	m := &mirror{}
+	m.state.Store(ledger.NewState())
+	return m
+}
+
+// watch returns the state, and a channel that is closed once the part has changed since.
+func (m *mirror) watch(part *signal) (*ledger.State, <-chan struct{}) {
+	changed := part.next()
+	return m.state.Load(), changed
+}
+
+// apply takes a delta from any revision that the mirror has had: entries are whole
+// records, so it is harmless that some may have been applied already.
+func (m *mirror) apply(d kv.Delta) error {
+	m.applying.Lock()
+	defer m.applying.Unlock()
+	old := m.state.Load()
+	if d.Revision <= old.Revision {
+		return nil
+	}
+	state, err := old.Apply(d)
+	if err != nil {
+		return err
+	}
+	m.state.Store(state)
+	for part, changed := range map[*signal]bool{
+		&m.layout:    state.Map != old.Map,
+		&m.fence:     state.FenceRevision != old.FenceRevision,
+		&m.settings:  state.Settings != old.Settings,
+		&m.users:     state.Users.Version != old.Users.Version,
+		&m.safePoint: state.SafePoint != old.SafePoint,
+	} {
+		if changed {
+			part.raise()
+		}
+	}
+	return nil
+}
+
+// follow keeps the mirror current. Its polls also renew the node's lease.
+func (c *Catalog) follow() {
+	for c.life.Err() == nil {
+		before := c.mirror.state.Load().Map
+		if err := c.pollCurrentMeta(); err != nil {
+			slog.Error("the catalog cannot be followed", "error", err)
+			sleep(c.life, metarpc.PollTime)
+		}
+		if m := c.mirror.state.Load().Map; m != before {
+			sleep(c.life, min(maxPace, time.Duration(len(m.Nodes))*pacePerNode))
+		}
+		c.rejoinIfReplaced()
+	}
+}
+
+// pollCurrentMeta ends early when another call finds that the meta is gone.
+func (c *Catalog) pollCurrentMeta() error {
+	ctx, cancel := context.WithCancel(c.life)
+	defer cancel()
+	moved := c.metas.moved.next()
+	go func() {
+		select {
+		case <-moved:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if err := c.poll(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *Catalog) poll(ctx context.Context) error {
+	poll := metarpc.Poll{After: c.mirror.state.Load().Revision, Lease: c.lease()}
+	return c.fetchDelta(ctx, poll, metarpc.PollTime+hedgeAfter)
+}
+
+// refresh makes the mirror show every write that has finished.
+func (c *Catalog) refresh(ctx context.Context) error {
+	return c.fetchDelta(ctx, metarpc.Poll{After: c.mirror.state.Load().Revision, Fresh: true}, hedgeAfter)
+}
+
+func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.Duration) error {
+	delta, err := call(ctx, c.metas, metarpc.Sync, poll, hedge)
+	if err != nil {
+		return err
+	}
+	return c.mirror.apply(delta)
+}

@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"bulkhead/internal/catalog/ledger"
+	"bulkhead/internal/fault"
+)
+
+const saveEvery = time.Second
+
+// witness is the newest state of the catalog that this node has seen. Every call
+// carries it, and it is kept on disk for the node's next start.
+type witness struct {
+	path string
+	news chan struct{}
+
+	mu   sync.Mutex
+	seen ledger.Witness
+}
+
+func loadWitness(dir string) (*witness, error) {
+	w := &witness{path: filepath.Join(dir, "catalog.json"), news: make(chan struct{}, 1)}
+	text, err := os.ReadFile(w.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return w, os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, &w.seen); err != nil {
+		return nil, fault.New(fault.Corrupt, "%s: %w", w.path, err)
+	}
+	return w, nil
+}
+
+func (w *witness) get() ledger.Witness {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.seen
+}
+
+func (w *witness) note(seen ledger.Witness) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if seen.Revision > w.seen.Revision {
+		w.seen = seen
+		select {
+		case w.news <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (w *witness) keepSaved(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.news:
+		}
+		if err := w.save(); err != nil {
+			slog.Warn("could not note the catalog's revision", "error", err)
+		}
+		sleep(ctx, saveEvery)
+	}
+}
+
+func (w *witness) save() error {
+	text, err := json.Marshal(w.get())
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(w.path, text, 0o600)
+}
