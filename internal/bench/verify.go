@@ -32,8 +32,8 @@ func (r *run) verify(ctx context.Context) error {
 	}
 
 	start = time.Now()
-	if rows, err := sqlclient.Check(ctx, r.db, "shipments"); err != nil {
-		return fmt.Errorf("%w: %v", err, rows)
+	if result, err := sqlclient.Check(ctx, r.db, "shipments"); err != nil {
+		return fmt.Errorf("%w: %v", err, result.Rows)
 	}
 	r.result.CheckSeconds = round(time.Since(start).Seconds())
 	fmt.Fprintf(r.Log, "sums in %.2f s, CHECK TABLE in %.2f s\n", r.result.SumSeconds, r.result.CheckSeconds)

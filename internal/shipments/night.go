@@ -71,7 +71,7 @@ func (n Night) writeFile(path string, start, end int64) (sums Sums, err error) {
 		return sums, err
 	}
 	out := bufio.NewWriterSize(file, 128<<10)
-	_, _ = out.WriteString(header) // Flush returns the first error
+	_, _ = out.WriteString(Header) // Flush returns the first error
 	rows := n.newRowMaker(start)
 	var line []byte
 	for position := start; position < end; position++ {

@@ -31,7 +31,8 @@ const (
 	// SelectSums gives the table's count, charge, customers and tracking checksum.
 	SelectSums = "SELECT COUNT(*), SUM(charge), SUM(customer_id), SUM(CRC32(tracking_number)) FROM shipments"
 
-	header = "id,tracking_number,invoice_ref,customer_id,origin,destination,status,weight_kg,charge,shipped_at,note\n"
+	// Header is the first line of each file.
+	Header = "id,tracking_number,invoice_ref,customer_id,origin,destination,status,weight_kg,charge,shipped_at,note\n"
 )
 
 // Sums identifies a set of rows. The sums of disjoint sets add up.

@@ -64,6 +64,16 @@ func (j Job) Seconds() (seconds float64) {
 	return seconds
 }
 
+// WorkingSeconds is the time since the job got its table, which is what its rate is of.
+func (j Job) WorkingSeconds() (seconds float64) {
+	for _, phase := range j.Timeline {
+		if seconds += phase.Seconds; phase.Phase == "claim" {
+			seconds = 0
+		}
+	}
+	return seconds
+}
+
 // Err is why the job failed or was cancelled, or else nil.
 func (j Job) Err() error {
 	switch j.State {
@@ -77,12 +87,12 @@ func (j Job) Err() error {
 
 // Jobs runs a statement that returns jobs' rows.
 func Jobs(ctx context.Context, db *sql.DB, statement string, args ...any) ([]Job, error) {
-	rows, err := Query(ctx, db, statement, args...)
+	result, err := Query(ctx, db, statement, args...)
 	if err != nil {
 		return nil, err
 	}
-	jobs := make([]Job, len(rows))
-	for i, row := range rows {
+	jobs := make([]Job, len(result.Rows))
+	for i, row := range result.Rows {
 		if err := row.Decode(&jobs[i]); err != nil {
 			return nil, fmt.Errorf("read a job's row: %w", err)
 		}
@@ -209,10 +219,10 @@ func sleep(ctx context.Context, d time.Duration) error {
 }
 
 // Check runs CHECK TABLE. It returns the rows, and an error unless the last one says OK.
-func Check(ctx context.Context, db *sql.DB, table string) ([]Row, error) {
-	rows, err := Query(ctx, db, "CHECK TABLE "+QuoteName(table))
-	if err == nil && (len(rows) == 0 || rows[len(rows)-1]["msg_text"] != "OK") {
+func Check(ctx context.Context, db *sql.DB, table string) (Result, error) {
+	result, err := Query(ctx, db, "CHECK TABLE "+QuoteName(table))
+	if rows := result.Rows; err == nil && (len(rows) == 0 || rows[len(rows)-1]["Msg_text"] != "OK") {
 		err = fault.New(fault.Corrupt, "%s failed its check", table)
 	}
-	return rows, err
+	return result, err
 }

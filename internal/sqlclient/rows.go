@@ -1,13 +1,13 @@
 package sqlclient
 
 import (
-	"bytes"
 	"context"
 	"database/sql"
 	"database/sql/driver"
 	"encoding/json"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
@@ -19,25 +19,38 @@ import (
 // that this client doesn't know, so that --json shows all that the server said.
 type Row map[string]any
 
+// Result is all that a statement returned.
+type Result struct {
+	Columns []string
+	Rows    []Row
+}
+
 // Query runs a statement and returns all of its rows.
-func Query(ctx context.Context, db *sql.DB, statement string, args ...any) ([]Row, error) {
+func Query(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
+	result := Result{Rows: []Row{}}
 	rows, err := db.QueryContext(ctx, statement, args...)
 	if err != nil {
-		return nil, classify(err)
+		return result, classify(err)
 	}
 	defer rows.Close()
 	columns, err := rows.ColumnTypes()
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	result := []Row{}
+	for _, column := range columns {
+		name := column.Name()
+		for slices.Contains(result.Columns, name) {
+			name += "'"
+		}
+		result.Columns = append(result.Columns, name)
+	}
 	values := make([]any, len(columns))
 	for rows.Next() {
 		for i := range values {
 			values[i] = new(any)
 		}
 		if err := rows.Scan(values...); err != nil {
-			return nil, classify(err)
+			return result, classify(err)
 		}
 		row := Row{}
 		for i, column := range columns {
@@ -47,9 +60,9 @@ func Query(ctx context.Context, db *sql.DB, statement string, args ...any) ([]Ro
 			} else if ok {
 				value = string(text)
 			}
-			row[strings.ToLower(column.Name())] = value
+			row[result.Columns[i]] = value
 		}
-		result = append(result, row)
+		result.Rows = append(result.Rows, row)
 	}
 	return result, classify(rows.Err())
 }
@@ -66,7 +79,7 @@ func (r Row) Decode(into any) error {
 	if err != nil {
 		return err
 	}
-	return json.NewDecoder(bytes.NewReader(text)).Decode(into)
+	return json.Unmarshal(text, into)
 }
 
 // QuoteName makes "table" or "database.table" safe to put in a statement.
