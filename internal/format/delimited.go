@@ -181,6 +181,7 @@ func (r *Reader) sendRecords(l *layout, end int64) (outcome, error) {
 		}
 		line := r.extent.Lines + 1
 		r.extent.Lines += int64(1 + s.breaks)
+		s.noteSemicolons()
 		var err error
 		if l.direct && len(s.fields) == width && !s.fields[0].Null && s.start >= s.asciiFrom {
 			err = r.sink.Row(r.piece, line, s.fields)

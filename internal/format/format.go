@@ -30,6 +30,9 @@ type Field struct {
 	// SQL's own spelling whatever date_format and decimal_separator say. A
 	// Parquet instant ends in +00:00.
 	Typed bool
+	// Semicolons means that they separate the file's fields, as spreadsheets have
+	// it where the comma is the decimal separator.
+	Semicolons bool
 }
 
 // TargetColumn is a column that an import fills.

@@ -140,6 +140,7 @@ func (h headerSearch) rowAbove(header candidate, columns mapping) (candidate, bo
 	row := make([]Field, len(h.Columns))
 	markAbsent(row)
 	for c := range h.lines(header.syntax, header.start) {
+		h.split.noteSemicolons()
 		if len(h.split.fields) == len(columns.slots) && !h.split.isEmptyRow() &&
 			columns.arrange(row, h.split.fields) < 0 && (h.IsRow == nil || h.IsRow(row)) {
 			return c, true

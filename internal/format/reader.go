@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"bulkhead/internal/format/parquet"
 	"bulkhead/internal/source"
 )
 
@@ -116,7 +117,7 @@ func (r *Reader) firstSpan(piece Piece) source.Span {
 	kind, _, _ := r.dialect.fileType(piece.Object.URL) // readPiece reports the error
 	switch {
 	case kind == Parquet:
-		return parquetTail(piece.Object)
+		return parquet.Tail(piece.Object)
 	case piece.Start == 0:
 		return source.Span{End: max(piece.End+readPast, windowSize)}
 	case piece.Exact:

@@ -266,6 +266,14 @@ func (s *splitter) join(text pieces, end int) []byte {
 	return s.unescaped[text.copyStart:]
 }
 
+func (s *splitter) noteSemicolons() {
+	if s.delimiter == ';' {
+		for i := range s.fields {
+			s.fields[i].Semicolons = true
+		}
+	}
+}
+
 // isEmptyRow reports whether the record is blank, or nothing but delimiters.
 func (s *splitter) isEmptyRow() bool {
 	for _, field := range s.fields {

@@ -1,0 +1,226 @@
+package parquet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/andybalholm/brotli"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+	library "github.com/parquet-go/parquet-go"
+	meta "github.com/parquet-go/parquet-go/format"
+	"github.com/pierrec/lz4/v4"
+)
+
+var errShortPage = errors.New("a page holds fewer values than its header says")
+
+// texts holds a page's values, spelt out.
+type texts struct {
+	data []byte
+	// Value i is data[offsets[i]:offsets[i+1]].
+	offsets []uint32
+}
+
+func (t *texts) len() int         { return max(len(t.offsets)-1, 0) }
+func (t *texts) at(i int) []byte  { return t.data[t.offsets[i]:t.offsets[i+1]] }
+func (t *texts) reset()           { t.data, t.offsets = t.data[:0], append(t.offsets[:0], 0) }
+func (t *texts) grow(data []byte) { t.data, t.offsets = data, append(t.offsets, uint32(len(data))) }
+
+// scratch holds a page between its decompression and its spelling. A row group's columns share one.
+type scratch struct {
+	plain  []byte
+	int32s []int32
+	int64s []int64
+	bytes  texts
+}
+
+// decodeValues spells out count values.
+func (c *column) decodeValues(out *texts, encoding meta.Encoding, data []byte, count int) (err error) {
+	if out.reset(); count == 0 {
+		return nil
+	}
+	if err := checkDeltaCount(encoding, data, count); err != nil {
+		return err
+	}
+	s, decoder := c.scratch, library.LookupEncoding(encoding)
+	switch c.Type.V {
+	case meta.Boolean:
+		s.int32s, err = decodeBooleans(s.int32s, encoding, data, count)
+		spellIntegers(out, s.int32s, c.spelling)
+	case meta.Int32:
+		s.int32s, err = decoder.DecodeInt32(s.int32s[:0], data)
+		spellIntegers(out, s.int32s[:min(count, len(s.int32s))], c.spelling)
+	case meta.Int64:
+		s.int64s, err = decoder.DecodeInt64(s.int64s[:0], data)
+		spellIntegers(out, s.int64s[:min(count, len(s.int64s))], c.spelling)
+	case meta.ByteArray:
+		if c.spelling.bytes == nil {
+			out.data, out.offsets, err = decoder.DecodeByteArray(out.data, data, out.offsets[:0])
+			break
+		}
+		s.bytes.data, s.bytes.offsets, err = decoder.DecodeByteArray(s.bytes.data[:0], data, s.bytes.offsets[:0])
+		for i := 0; err == nil && i < min(count, s.bytes.len()); i++ {
+			out.grow(c.spelling.bytes(out.data, s.bytes.at(i)))
+		}
+	default:
+		// FLOAT, DOUBLE and INT96 are encoded as byte strings of their size are.
+		size := int(map[meta.Type]int32{meta.Float: 4, meta.Double: 8, meta.Int96: 12, meta.FixedLenByteArray: c.TypeLength.V}[c.Type.V])
+		s.bytes.data, err = decoder.DecodeFixedLenByteArray(s.bytes.data[:0], data, size)
+		for rest := s.bytes.data; err == nil && len(rest) >= size && out.len() < count; rest = rest[size:] {
+			if c.spelling.bytes == nil {
+				out.grow(append(out.data, rest[:size]...))
+			} else {
+				out.grow(c.spelling.bytes(out.data, rest[:size]))
+			}
+		}
+	}
+	if err == nil && out.len() < count {
+		err = errShortPage
+	}
+	return err
+}
+
+func spellIntegers[T int32 | int64](out *texts, values []T, s spelling) {
+	for _, v := range values {
+		out.grow(s.integer(out.data, int64(v)))
+	}
+}
+
+// checkDeltaCount looks at the count that a delta decoder would allocate for.
+func checkDeltaCount(encoding meta.Encoding, data []byte, count int) error {
+	if encoding != meta.DeltaBinaryPacked && encoding != meta.DeltaLengthByteArray && encoding != meta.DeltaByteArray {
+		return nil
+	}
+	var stated uint64
+	for range 3 { // block size, miniblocks, values
+		var n int
+		if stated, n = binary.Uvarint(data); n <= 0 {
+			return errShortPage
+		}
+		data = data[n:]
+	}
+	if stated != uint64(count) {
+		return fmt.Errorf("a page of %d values says that it has %d", count, stated)
+	}
+	return nil
+}
+
+func decodeBooleans(dst []int32, encoding meta.Encoding, data []byte, count int) ([]int32, error) {
+	switch {
+	case encoding == meta.RLE && len(data) >= 4:
+		return decodeRuns(dst, data[4:], 1, count)
+	case encoding == meta.Plain && 8*len(data) >= count:
+		return unpack(dst[:0], data, 1, count), nil
+	}
+	return dst[:0], errShortPage
+}
+
+// decodeRuns decodes exactly count values of Parquet's mix of repeated and bit-packed runs.
+func decodeRuns(dst []int32, data []byte, width, count int) ([]int32, error) {
+	dst = slices.Grow(dst[:0], count)
+	for len(dst) < count {
+		header, n := binary.Uvarint(data)
+		if n <= 0 || width > 32 {
+			return dst, errShortPage
+		}
+		data = data[n:]
+		length := int(min(header>>1, uint64(count-len(dst))))
+		size := (width + 7) / 8
+		if header&1 == 1 {
+			length = min(8*length, count-len(dst))
+			size = (length*width + 7) / 8
+		}
+		if size > len(data) {
+			return dst, errShortPage
+		}
+		if header&1 == 1 {
+			dst = unpack(dst, data, width, length)
+		} else {
+			var value [4]byte
+			copy(value[:], data[:size])
+			run, repeated := dst[len(dst):len(dst)+length], int32(binary.LittleEndian.Uint32(value[:]))
+			for i := range run {
+				run[i] = repeated
+			}
+			dst = dst[:len(dst)+length]
+		}
+		data = data[size:]
+	}
+	return dst, nil
+}
+
+func unpack(dst []int32, data []byte, width, count int) []int32 {
+	var word uint64
+	for have := 0; count > 0; count-- {
+		for ; have < width; have += 8 {
+			word, data = word|uint64(data[0])<<have, data[1:]
+		}
+		dst = append(dst, int32(word&(1<<width-1)))
+		word, have = word>>width, have-width
+	}
+	return dst
+}
+
+var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+})
+
+// decompress gives exactly size bytes, and never allocates more.
+func (s *scratch) decompress(codec meta.CompressionCodec, packed []byte, size int) ([]byte, error) {
+	if codec == meta.Uncompressed || size == 0 {
+		return packed[:min(size, len(packed))], nil
+	}
+	s.plain = slices.Grow(s.plain[:0], size)
+	plain := s.plain[:size]
+	n, err := decompressInto(plain, packed, codec)
+	if err == nil && n != size {
+		err = fmt.Errorf("a page expands to %d bytes, not the %d that its header says", n, size)
+	}
+	return plain, err
+}
+
+func decompressInto(plain, packed []byte, codec meta.CompressionCodec) (int, error) {
+	switch codec {
+	case meta.Snappy:
+		if n, err := snappy.DecodedLen(packed); err != nil || n != len(plain) {
+			return n, err
+		}
+		result, err := snappy.Decode(plain, packed)
+		return len(result), err
+	case meta.Zstd:
+		decoder, err := zstdDecoder()
+		if err != nil {
+			return 0, err
+		}
+		result, err := decoder.DecodeAll(packed, plain[:0])
+		return copy(plain, result), err
+	case meta.Gzip:
+		in, err := gzip.NewReader(bytes.NewReader(packed))
+		if err != nil {
+			return 0, err
+		}
+		return readExactly(plain, in)
+	case meta.Brotli:
+		return readExactly(plain, brotli.NewReader(bytes.NewReader(packed)))
+	case meta.Lz4Raw:
+		return lz4.UncompressBlock(packed, plain)
+	default:
+		return 0, refuse("%v compression can't be read: use Snappy, Zstandard, gzip, Brotli or LZ4_RAW", codec)
+	}
+}
+
+// readExactly reads on to the end of in, where its checksum is.
+func readExactly(plain []byte, in io.Reader) (int, error) {
+	n, err := io.ReadFull(in, plain)
+	if err != nil {
+		return n, err
+	}
+	extra, err := io.Copy(io.Discard, io.LimitReader(in, 1))
+	return n + int(extra), err
+}
