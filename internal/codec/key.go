@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -89,21 +90,56 @@ func (c *Table) RowKeyOf(dst []byte, index int, entryKey, entryValue []byte) ([]
 	return dst, nil
 }
 
+// Covers reports whether an index's entries give back a column's exact value.
+func (c *Table) Covers(index, position int) bool {
+	holds := func(f *field) bool { return f.position == position && !f.lossy() }
+	return slices.ContainsFunc(c.indexes[index].fields, holds) || slices.ContainsFunc(c.indexes[0].fields, holds)
+}
+
+// DecodeEntry is DecodeRow for an entry of a secondary index. It sets only columns that the index Covers.
+func (c *Table) DecodeEntry(row []Value, index int, key, value []byte, want []bool) error {
+	set := setter(row, want)
+	primary, err := c.decodeKey(index, key, set)
+	if err != nil {
+		return err
+	}
+	if c.indexes[index].unique {
+		primary = value
+	}
+	if _, ok := c.indexes[0].split(primary, set); !ok {
+		return c.damaged(key)
+	}
+	return nil
+}
+
+func setter(row []Value, want []bool) func(*field, []byte) {
+	return func(f *field, encoded []byte) {
+		if !f.lossy() && (want == nil || want[f.position]) {
+			row[f.position] = f.readKey(encoded)
+		}
+	}
+}
+
 // decodeKey visits the index's columns in key, and returns what follows them.
 func (c *Table) decodeKey(index int, key []byte, visit func(f *field, encoded []byte)) ([]byte, error) {
-	if len(key) < PrefixLen {
-		return nil, c.damaged(key)
-	}
-	rest := key[PrefixLen:]
-	for _, f := range c.indexes[index].fields {
-		n := f.keyLen(rest)
-		if n > len(rest) {
-			return nil, c.damaged(key)
+	if len(key) >= PrefixLen {
+		if rest, ok := c.indexes[index].split(key[PrefixLen:], visit); ok {
+			return rest, nil
 		}
-		visit(f, rest[:n])
-		rest = rest[n:]
 	}
-	return rest, nil
+	return nil, c.damaged(key)
+}
+
+func (l *indexLayout) split(columns []byte, visit func(f *field, encoded []byte)) (rest []byte, ok bool) {
+	for _, f := range l.fields {
+		n := f.keyLen(columns)
+		if n > len(columns) {
+			return nil, false
+		}
+		visit(f, columns[:n])
+		columns = columns[n:]
+	}
+	return columns, true
 }
 
 // Describe spells a key's values as error 1062 does. A key under a collation

@@ -116,12 +116,7 @@ func (c *Table) finishEntry(key []byte, start int, exclusive bool, rowKey []byte
 // DecodeRow sets the columns of row that want marks, or all if want is nil.
 // Their Bytes may point into key and value.
 func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
-	_, err := c.decodeKey(0, key, func(f *field, encoded []byte) {
-		if !f.lossy() && (want == nil || want[f.position]) {
-			row[f.position] = f.readKey(encoded)
-		}
-	})
-	if err != nil {
+	if _, err := c.decodeKey(0, key, setter(row, want)); err != nil {
 		return err
 	}
 	stored := c.stored
