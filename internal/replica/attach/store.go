@@ -1,0 +1,215 @@
+// Package attach keeps the files that Raft entries refer to. A file is named by
+// its content, so any peer's copy will do and a damaged one is recognised.
+package attach
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/placement"
+	"bulkhead/internal/wire"
+)
+
+// File names some bytes.
+type File struct {
+	Hash [16]byte // xxh3-128
+	Size int64
+}
+
+// smallFile is the size up to which a copy inside the entry costs less than a stream and its fsyncs.
+const smallFile = 64 << 10
+
+// Small reports whether the file travels inside its entry.
+func (f File) Small() bool { return f.Size <= smallFile }
+
+// Large lists the files that travel on their own.
+func Large(files []File) []File { return slices.DeleteFunc(slices.Clone(files), File.Small) }
+
+func fileOf(data []byte) File { return File{xxh3.Hash128(data).Bytes(), int64(len(data))} }
+
+// Path is where a store in dir keeps a shard's file.
+func Path(dir string, shard int, f File) string {
+	return filepath.Join(dir, fmt.Sprintf("%d-%x-%d", shard, f.Hash, f.Size))
+}
+
+func parseName(name string) (k key, ok bool) {
+	var hash string
+	if _, err := fmt.Sscanf(name, "%d-%32s-%d", &k.Shard, &hash, &k.File.Size); err != nil {
+		return k, false
+	}
+	n, err := hex.Decode(k.File.Hash[:], []byte(hash))
+	return k, err == nil && n == len(k.File.Hash)
+}
+
+// Config sets up a Store.
+type Config struct {
+	Dir    string
+	Memory int64 // the whole node's budget
+	// Grace is how long a file that nothing refers to is kept after its last use.
+	Grace time.Duration
+	// Peers lists a shard's other members, the live ones first.
+	Peers  func(shard int) []placement.Node
+	Server *wire.Server
+	Client *wire.Client
+}
+
+// Store is a node's folder of attached files.
+type Store struct {
+	config  Config
+	ctx     context.Context // ends with the node
+	buffers *buffers
+
+	mu      sync.Mutex
+	records map[key]*record
+	shunned map[placement.NodeID]time.Time // peers that get no streams until then
+}
+
+type key struct {
+	Shard int
+	File  File
+}
+
+type condition int
+
+const (
+	unchecked condition = iota
+	hashed
+	synced
+)
+
+type record struct {
+	// work admits one check, sync or fetch at a time.
+	work sync.Mutex
+
+	// Store.mu guards the rest.
+	condition condition
+	keepUntil time.Time
+	keepers   []context.Context
+}
+
+// Open adopts the files in config.Dir, unchecked, and serves them to peers until ctx ends.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	s := &Store{
+		config: config, ctx: ctx, buffers: newBuffers(config.Memory),
+		records: map[key]*record{}, shunned: map[placement.NodeID]time.Time{},
+	}
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if k, ok := parseName(entry.Name()); ok {
+			s.use(k)
+		} else if err := os.Remove(filepath.Join(config.Dir, entry.Name())); err != nil {
+			return nil, err
+		}
+	}
+	s.serve()
+	return s, syncPath(filepath.Dir(config.Dir))
+}
+
+func (s *Store) path(k key) string { return Path(s.config.Dir, k.Shard, k.File) }
+
+// use returns a file's record, which Sweep then leaves alone for the grace period.
+func (s *Store) use(k key) (*record, condition) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.records[k]
+	if r == nil {
+		r = new(record)
+		s.records[k] = r
+	}
+	r.keepUntil = time.Now().Add(s.config.Grace)
+	return r, r.condition
+}
+
+func (s *Store) mark(k key, c condition) {
+	r, _ := s.use(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.condition = c
+}
+
+// Keep protects files from Sweep until ctx ends.
+func (s *Store) Keep(ctx context.Context, shard int, files ...File) {
+	for _, f := range files {
+		r, _ := s.use(key{shard, f})
+		s.mu.Lock()
+		r.keepers = append(r.keepers, ctx)
+		s.mu.Unlock()
+	}
+}
+
+// Release ends the grace period of files whose entry has left the log.
+func (s *Store) Release(shard int, files []File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range files {
+		if r := s.records[key{shard, f}]; r != nil {
+			r.keepUntil = time.Time{}
+		}
+	}
+}
+
+// Sweep deletes the files that are past their grace, not kept and not needed.
+func (s *Store) Sweep(needed func(shard int) ([]File, error)) error {
+	var failures error
+	for shard, files := range s.expired() {
+		wanted, err := needed(shard)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		for _, f := range files {
+			if !slices.Contains(wanted, f) {
+				failures = errors.Join(failures, s.remove(key{shard, f}))
+			}
+		}
+	}
+	return failures
+}
+
+func (s *Store) expired() map[int][]File {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	expired := map[int][]File{}
+	for k, r := range s.records {
+		r.keepers = slices.DeleteFunc(r.keepers, func(ctx context.Context) bool { return ctx.Err() != nil })
+		if len(r.keepers) > 0 {
+			r.keepUntil = time.Now().Add(s.config.Grace)
+		} else if time.Now().After(r.keepUntil) {
+			expired[k.Shard] = append(expired[k.Shard], k.File)
+		}
+	}
+	return expired
+}
+
+// remove renames under the lock, which is quick, and frees the blocks outside it.
+func (s *Store) remove(k key) error {
+	doomed := filepath.Join(s.config.Dir, "swept")
+	s.mu.Lock()
+	if time.Now().Before(s.records[k].keepUntil) { // used since it expired
+		s.mu.Unlock()
+		return nil
+	}
+	delete(s.records, k)
+	err := os.Rename(s.path(k), doomed)
+	s.mu.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, os.Remove(doomed))
+}

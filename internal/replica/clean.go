@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A log is not worth a sync of the state machine until it has this much, or a file.
+	fewEntries, fewBytes = 1000, 1 << 20
+	// Beyond this, a member that lags gets a snapshot.
+	mostBytes = 256 << 20
+)
+
+// truncation is what decides how much of a log can go.
+type truncation struct {
+	everyoneHas uint64    // as the leader last said
+	heldAt      uint64    // everyoneHas when it began to hold the log back
+	heldSince   time.Time // zero if it doesn't
+}
+
+// clean truncates logs, and then deletes the files that neither a log nor the Machine needs.
+func (h *Host) clean() {
+	for h.pause(h.ticks(cleanTicks)) {
+		err := h.truncateLogs()
+		if err == nil {
+			err = h.files.Sweep(h.neededFiles)
+		}
+		if err != nil && h.ctx.Err() == nil {
+			slog.Warn("cannot clean up logs and files", "error", err)
+		}
+	}
+}
+
+func (h *Host) truncateLogs() error {
+	type cut struct {
+		group        *group
+		index, needs uint64
+	}
+	var cuts []cut
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		if index := g.truncatable(); index > 0 {
+			cuts = append(cuts, cut{g, index, min(index, g.machineAt)})
+		}
+		g.mu.Unlock()
+	}
+	if len(cuts) == 0 {
+		return nil
+	}
+	if err := h.config.Machine.Sync(); err != nil {
+		return err
+	}
+	for _, c := range cuts {
+		g := c.group
+		g.mu.Lock()
+		if !g.closed && !g.joining {
+			h.files.Release(g.shard, g.loggedFiles(c.index))
+			g.landmarks = slices.DeleteFunc(g.landmarks, func(mark landmark) bool { return mark.index <= c.index })
+			g.log.Truncate(c.index, max(c.needs, g.log.Needs))
+		}
+		g.mu.Unlock()
+	}
+	return h.logs.Sync(h.ctx)
+}
+
+// truncatable returns the index up to which the log should go now, or 0.
+func (g *group) truncatable() uint64 {
+	t, base := &g.truncation, g.log.Base.Index
+	index := g.appliedWithFiles
+	if !g.trusted || index <= base {
+		return 0
+	}
+	switch {
+	case t.everyoneHas >= index:
+		t.heldSince = time.Time{}
+	case t.heldSince.IsZero() || t.heldAt != t.everyoneHas:
+		t.heldAt, t.heldSince = t.everyoneHas, time.Now()
+	}
+	givenUpOn := !t.heldSince.IsZero() && time.Since(t.heldSince) > g.host.ticks(laggardTicks) || g.log.Bytes() > mostBytes
+	if !givenUpOn || len(g.sending) > 0 {
+		index = min(index, t.everyoneHas)
+	}
+	if index <= base || index-base < fewEntries && g.log.Bytes() < fewBytes && len(g.loggedFiles(index)) == 0 {
+		return 0
+	}
+	return index
+}
+
+// neededFiles asks the log before the Machine, which is the way that a file passes.
+func (h *Host) neededFiles(shard int) ([]File, error) {
+	var logged []File
+	if g := h.group(shard); g != nil {
+		g.mu.Lock()
+		logged = g.loggedFiles(math.MaxUint64)
+		g.mu.Unlock()
+	}
+	held, err := h.config.Machine.Files(shard)
+	return append(logged, held...), err
+}

@@ -1,0 +1,32 @@
+// Package headroom keeps the last of a disk free. Pebble ends the process when
+// its own writes fail, so writers that can wait or fail cleanly stop first.
+package headroom
+
+import (
+	"golang.org/x/sys/unix"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/testhook"
+)
+
+// Reserve is the space that a kind of writer leaves free: so many bytes, or a share of a small disk.
+type Reserve struct{ bytes, oneIn uint64 }
+
+// ForFiles is the larger reserve, so that rows can still be written when an import no longer fits.
+func ForFiles() Reserve { return Reserve{512 << 20, 10} }
+
+// ForLog leaves room for the stores to flush what they have accepted.
+func ForLog() Reserve { return Reserve{128 << 20, 25} }
+
+// Check gives fault.NoSpace if dir's disk is down to the reserve.
+func (r Reserve) Check(dir string) error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return err
+	}
+	free, size := disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
+	if free < min(r.bytes, size/r.oneIn) || (r == ForFiles() && testhook.On("disk-full")) {
+		return fault.New(fault.NoSpace, "the disk that holds %s is full: %d MiB are left", dir, free>>20)
+	}
+	return nil
+}
