@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	blockSize   = 32 << 10
 	filter      = bloom.FilterPolicy(10)
 )
-
-var keySchema = colblk.DefaultKeySchema(Comparer, 16)
 
 // StoreOptions returns the options of a node's store, whose block cache and
 // memtables together take about the given number of bytes.
