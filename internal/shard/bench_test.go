@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// nightKeys is one shard's share of 20 million keys, with 48 shards.
+const nightKeys = 20_000_000 / 48
+
+func (r *rig) prepareNight(random *rand.Rand, payload string) *Load {
+	numbers := make([]uint64, nightKeys)
+	for i := range numbers {
+		numbers[i] = random.Uint64()
+	}
+	slices.Sort(numbers)
+	load := r.claim(false)
+	r.stageWith(load, func(add func(name, payload string)) {
+		for _, n := range numbers {
+			add(fmt.Sprintf("%x", binary.BigEndian.AppendUint64(nil, n)), payload)
+		}
+	})
+	r.prepare(load)
+	return load
+}
+
+func rigWithNights(b *testing.B, random *rand.Rand, nights int, payload string) *rig {
+	r := openRig(b, vfs.Default, b.TempDir())
+	b.Cleanup(func() { require.NoError(b, r.Close()) })
+	for range nights {
+		load := r.prepareNight(random, payload)
+		r.publish(load)
+		r.end(load, true)
+	}
+	return r
+}
+
+func reportPerKey(b *testing.B, keys int) {
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keys), "ns/key")
+}
+
+func BenchmarkConflicts(b *testing.B) {
+	for _, nights := range []int{1, 3, 11} {
+		b.Run(fmt.Sprint(nights, " nights"), func(b *testing.B) {
+			random := rand.New(rand.NewPCG(1, 2))
+			r := rigWithNights(b, random, nights, "12345678")
+			load := r.prepareNight(random, "12345678")
+			for b.Loop() {
+				require.Empty(b, r.conflicts(load))
+			}
+			reportPerKey(b, nightKeys)
+		})
+	}
+}
+
+func BenchmarkScan(b *testing.B) {
+	r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), 1, strings.Repeat("x", 80))
+	for b.Loop() {
+		c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+		require.NoError(b, err)
+		n := 0
+		for c.Next() {
+			n++
+		}
+		require.NoError(b, c.Close())
+		require.Equal(b, nightKeys, n)
+	}
+	reportPerKey(b, nightKeys)
+}
+
+func BenchmarkLink(b *testing.B) {
+	r := rigWithNights(b, nil, 0, "")
+	for b.Loop() {
+		b.StopTimer()
+		load := r.claim(false)
+		r.stage(load, map[string]string{fmt.Sprint(load.Version): "x"})
+		r.prepare(load)
+		b.StartTimer()
+		r.end(load, true)
+	}
+}

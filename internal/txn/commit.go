@@ -1,0 +1,93 @@
+package txn
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/shard"
+	"bulkhead/internal/store/remote"
+	"bulkhead/internal/testhook"
+)
+
+// parallelProposals bounds the calls that one commit has in flight.
+const parallelProposals = 32
+
+// Commit ends the transaction and makes its writes visible, all at once. It
+// rides out failovers. Every error means that nothing was written, except one
+// that holds ErrUnknown; after fault.Conflict or fault.TooOld it is worth running again.
+func (t *Txn) Commit(ctx context.Context) error {
+	defer t.unpin()
+	writes, wasOpen := t.end()
+	if !wasOpen {
+		return errEnded
+	}
+	mutations := writes.all()
+	if len(mutations) == 0 {
+		return nil
+	}
+	p, err := NewProtocol(t.start, lookUp(t.view), mutations)
+	if err != nil {
+		return err
+	}
+	c := t.client
+	defer c.keepAlive(ctx, p.Txn())()
+	// A client that leaves must neither strand locks nor turn a commit into an unknown.
+	detached := context.WithoutCancel(ctx)
+	defer func() { go c.cleanUp(detached, p.Cleanup()) }()
+
+	if err := c.proposeAll(ctx, p.Prewrites()); err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "after-prewrite")
+	at, view, err := c.catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	decision, err := p.Decision(at, lookUp(view))
+	if err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "before-decision")
+	return p.Decided(c.shards.Propose(detached, decision))
+}
+
+func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal) error {
+	// One failure doesn't cancel the calls in flight: a lock that landed after the
+	// cleanup would stay until somebody met it.
+	calls, failed := errgroup.WithContext(context.Background())
+	calls.SetLimit(parallelProposals)
+	for _, proposal := range proposals {
+		if failed.Err() != nil && proposal.Command.Prewrite != nil {
+			break
+		}
+		calls.Go(func() error {
+			_, err := c.shards.Propose(ctx, proposal)
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (c *Client) cleanUp(ctx context.Context, proposals []remote.Proposal) {
+	testhook.Wait(ctx, "before-cleanup")
+	if err := c.proposeAll(ctx, proposals); err != nil {
+		slog.Debug("locks are left for others to resolve", "error", err)
+	}
+}
+
+// keepAlive tells the primary that a slow commit is not an abandoned one.
+func (c *Client) keepAlive(ctx context.Context, txn shard.Txn) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(remote.KeepAlive, func() {
+		for ticks := time.Tick(remote.KeepAlive); ctx.Err() == nil; <-ticks {
+			_, _ = c.shards.Status(ctx, remote.Inquiry{Txn: txn, Own: true}) // at worst, the commit is refused
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
