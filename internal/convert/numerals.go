@@ -137,14 +137,14 @@ func (n *numerals) wholeDigits(field *format.Field) (int, error) {
 		return 0, errNotNumber
 	case point != 0:
 		return 0, errOtherMarker
-	case !pointFits && lone == ',':
+	case !pointFits && lone == ',' && !field.Semicolons:
 		// Where the comma is decimal, spreadsheets separate fields with semicolons.
 		return 0, errComma
 	case !pointFits:
 		return byComma, nil
 	case !commaFits || byPoint == byComma:
 		return byPoint, nil
-	case lone == '.':
+	case lone == '.' && (!field.Semicolons || n.Scale >= 3 || n.Kind == schema.Float):
 		// This is SQL's own spelling. It is in doubt only in a file from such a
 		// spreadsheet, and with more decimals than the column keeps.
 		return byPoint, nil

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,12 +11,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
+// The formats are fixed, so that upgrading Pebble never changes what is on disk.
+// Blocks are laid out by row: Snappy then folds an entry's lengths, version and
+// trailer into one back reference, which beats Pebble's columns on size.
 const (
-	// storeFormat is fixed, so that upgrading Pebble never changes what is on disk.
-	storeFormat = pebble.FormatTableFormatV6
-	blockSize   = 32 << 10
-	filter      = bloom.FilterPolicy(10)
+	storeFormat     = pebble.FormatTableFormatV6
+	tableFormat     = sstable.TableFormatPebblev4
+	blockSize       = 32 << 10
+	restartInterval = 32
+	filter          = bloom.FilterPolicy(10)
 )
+
+// A night's index files overlap those of every earlier night, so merging them
+// at once would rewrite the whole index each night. Instead they stay as they
+// were ingested, stacked in L0, until stackDepth of them can be merged together.
+const (
+	stackDepth = 16
+	// baseLevelBytes is about what such a stack holds. A store below it has no
+	// level between L0 and L6, where an ingested file would land and be pushed on.
+	baseLevelBytes = 4 << 30
+)
+
+// DataEnd is above the keys of every shard's tables. From it on lies the
+// shards' own state, which changes with every write.
+const DataEnd = "\xFF\x00"
 
 // StoreOptions returns the options of a node's store, whose block cache and
 // memtables together take about the given number of bytes.
@@ -24,36 +43,46 @@ func StoreOptions(memory int64) *pebble.Options {
 	o := &pebble.Options{
 		Comparer:           Comparer,
 		FormatMajorVersion: storeFormat,
-		KeySchema:          keySchema.Name,
-		KeySchemas:         sstable.MakeKeySchemas(&keySchema),
 		Logger:             Logger{},
 		// Pebble charges its memtables to the cache.
 		CacheSize:                   max(memory, 4*memTable),
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       16,
-		L0StopWritesThreshold:       1000,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/8) },
+		MaxOpenFiles:                8192,
+
+		L0CompactionThreshold:      2 * stackDepth, // Pebble counts each sublevel twice
+		L0CompactionFileThreshold:  math.MaxInt32,
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              baseLevelBytes,
+		FlushSplitBytes:            baseLevelBytes / 8,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/8) },
 	}
+	o.TargetFileSizes[0] = 32 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize:    blockSize,
-		FilterPolicy: filter,
-		Compression:  func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+		BlockSize:            blockSize,
+		BlockRestartInterval: restartInterval,
+		FilterPolicy:         filter,
+		Compression:          func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
-	o.TargetFileSizes[0] = 16 << 20
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	// Every conflict check reads through the whole stack, which must not set off its compaction.
+	o.Experimental.ReadSamplingMultiplier = -1
+	// No file spans both data and state, or compacting the state would drag the data along.
+	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(compare,
+		pebble.KeyRange{Start: Bare(nil), End: Bare([]byte(DataEnd))}, pebble.SpanPolicy{})
 	return o
 }
 
-// WriterOptions returns the options of an SST that a store will ingest.
-// Files of unique keys should be filtered: every later load probes them.
+// WriterOptions returns the options of an SST that a store will ingest. Files
+// of unique keys should be filtered, so that a lookup passes over most of a stack.
 func WriterOptions(filtered bool) sstable.WriterOptions {
 	o := sstable.WriterOptions{
-		Comparer:           Comparer,
-		TableFormat:        storeFormat.MaxTableFormat(),
-		KeySchema:          &keySchema,
-		BlockSize:          blockSize,
-		Compression:        sstable.NoCompression,
-		DisableValueBlocks: true,
+		Comparer:             Comparer,
+		TableFormat:          tableFormat,
+		BlockSize:            blockSize,
+		BlockRestartInterval: restartInterval,
+		Compression:          sstable.SnappyCompression,
+		DisableValueBlocks:   true,
 	}
 	if filtered {
 		o.FilterPolicy = filter

@@ -48,10 +48,7 @@ func OpenSST(path string) (*SST, error) {
 	s := &SST{file: &hashedFile{File: f, hash: xxh3.New()}}
 	readable, err := sstable.NewSimpleReadable(s.file)
 	if err == nil {
-		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{
-			Comparer:   Comparer,
-			KeySchemas: sstable.MakeKeySchemas(&keySchema),
-		})
+		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: Comparer})
 	}
 	if err != nil {
 		return nil, errors.Join(corrupt(err), f.Close())

@@ -70,26 +70,28 @@ func sortedFiles(b *testing.B) (files [][]storedEntry) {
 // BenchmarkLayout writes, scans and probes the same sorted entries in each layout, in memory.
 func BenchmarkLayout(b *testing.B) {
 	files := sortedFiles(b)
-	plainColumns := colblk.DefaultKeySchema(mvcc.Comparer, 16)
-	for _, keys := range []string{"rows", "columns", "versioned-columns"} {
-		for _, compression := range []*sstable.CompressionProfile{sstable.NoCompression, sstable.SnappyCompression, sstable.MinLZCompression} {
-			for _, kib := range []int{4, 16, 32, 64} {
-				if keys == "rows" && compression == sstable.MinLZCompression || keys != "versioned-columns" && kib != 32 {
-					continue
-				}
-				b.Run(fmt.Sprintf("%s/%s/%dKiB", keys, compression.Name, kib), func(b *testing.B) {
-					measureLayout(b, files, func(o *sstable.WriterOptions) {
-						o.Compression, o.BlockSize = compression, kib<<10
-						switch keys {
-						case "rows":
-							o.TableFormat = sstable.TableFormatPebblev4
-						case "columns":
-							o.KeySchema = &plainColumns
-						}
-					})
-				})
-			}
-		}
+	const byRow, byColumn = sstable.TableFormatPebblev4, sstable.TableFormatPebblev6
+	for _, layout := range []struct {
+		name        string
+		format      sstable.TableFormat
+		compression *sstable.CompressionProfile
+		kib         int
+	}{
+		{"rows", byRow, sstable.NoCompression, 32},
+		{"rows", byRow, sstable.SnappyCompression, 4},
+		{"rows", byRow, sstable.SnappyCompression, 16},
+		{"rows", byRow, sstable.SnappyCompression, 32},
+		{"rows", byRow, sstable.SnappyCompression, 64},
+		{"rows", byRow, sstable.ZstdCompression, 32},
+		{"columns", byColumn, sstable.NoCompression, 32},
+		{"columns", byColumn, sstable.MinLZCompression, 32},
+	} {
+		b.Run(fmt.Sprintf("%s/%s/%dKiB", layout.name, layout.compression.Name, layout.kib), func(b *testing.B) {
+			measureLayout(b, files, func(o *sstable.WriterOptions) {
+				o.TableFormat, o.Compression, o.BlockSize = layout.format, layout.compression, layout.kib<<10
+				o.KeySchema = new(colblk.DefaultKeySchema(mvcc.Comparer, 16))
+			})
+		})
 	}
 }
 
