@@ -43,14 +43,15 @@ func (d *Deriver) Derive(rowKey, rowValue []byte, emit func(index int, key, valu
 	}
 	for _, index := range d.indexes {
 		layout := &d.table.indexes[index]
-		key, hasNull := append(d.key[:0], layout.prefix[:]...), false
+		key, hasNull := layout.appendPrefix(d.key[:0]), false
 		for _, f := range layout.fields {
 			encoded := d.encoded[f.position]
 			hasNull = hasNull || encoded[0] == nullTag
 			if f.form < formFloat || d.inKey[f.position] {
 				key = append(key, encoded...)
 			} else {
-				v := f.readValue(encoded)
+				var v Value
+				f.readValue(&v, encoded)
 				key = f.appendKey(key, &v)
 			}
 		}
@@ -76,11 +77,15 @@ func (d *Deriver) split(key, value []byte) error {
 	}
 	for i := range d.stored {
 		f := &d.stored[i]
-		var encoded []byte
-		if encoded, value = f.next(value); encoded == nil {
+		if len(value) == 0 {
+			d.encoded[f.position] = f.absent
+			continue
+		}
+		n := f.quickLen(value)
+		if n > len(value) {
 			return d.table.damaged(key)
 		}
-		d.encoded[f.position] = encoded
+		d.encoded[f.position], value = value[:n], value[n:]
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ const (
 // field encodes one column.
 type field struct {
 	form      form
+	lengths   *[256]uint8
 	collation *collation
 	position  int
 	// absent is what a row holds that was written before the column was added.
@@ -34,25 +35,33 @@ type field struct {
 }
 
 func newField(t schema.Type) field {
+	f := field{form: formOf(t), lengths: &lengthsByTag[formOf(t)]}
+	if f.form == formCollated {
+		f.collation = collations[t.Collation]()
+	}
+	return f
+}
+
+func formOf(t schema.Type) form {
 	switch t.Kind {
 	case schema.Decimal:
-		return field{form: formDecimal}
+		return formDecimal
 	case schema.DateTime, schema.Timestamp, schema.Time:
-		return field{form: formInstant}
+		return formInstant
 	case schema.RowID:
-		return field{form: formRowID}
+		return formRowID
 	case schema.Float:
-		return field{form: formFloat}
+		return formFloat
 	case schema.Text, schema.Binary, schema.JSON:
 		if t.Collation != "" {
-			return field{form: formCollated, collation: collations[t.Collation]()}
+			return formCollated
 		}
-		return field{form: formBytes}
+		return formBytes
 	default:
 		if t.Unsigned {
-			return field{form: formUint}
+			return formUint
 		}
-		return field{form: formInt}
+		return formInt
 	}
 }
 
@@ -128,6 +137,29 @@ func (f *field) valueLen(b []byte) int {
 	}
 }
 
+// quickLen is valueLen by a table, where the first byte is enough to tell.
+func (f *field) quickLen(b []byte) int {
+	if n := f.lengths[b[0]]; n != 0 {
+		return int(n)
+	}
+	return f.valueLen(b)
+}
+
+// lengthsByTag gives, for each form, the length of a value from its first byte, or 0 if more must be read.
+var lengthsByTag = func() (lengths [formCollated + 1][256]uint8) {
+	for form := range formCollated + 1 {
+		for tag := range 256 {
+			switch {
+			case form <= formDecimal || form == formFloat || tag == nullTag:
+				lengths[form][tag] = uint8(numberLen(byte(tag)))
+			case form >= formBytes && tag >= zeroTag && tag <= lastSmallTag:
+				lengths[form][tag] = uint8(1 + tag - zeroTag)
+			}
+		}
+	}
+	return lengths
+}()
+
 // keyLen is valueLen for a column of a key.
 func (f *field) keyLen(b []byte) int {
 	switch {
@@ -144,37 +176,37 @@ func (f *field) keyLen(b []byte) int {
 	return len(b) + 1
 }
 
-// readValue reads b, which is exactly one value.
-func (f *field) readValue(b []byte) Value {
-	if b[0] == nullTag {
-		return Value{Null: true}
-	}
-	switch f.form {
-	case formInt, formUint:
-		return Value{Int: readInt(b)}
-	case formDecimal:
-		return readDecimal(b)
-	case formInstant:
-		return Value{Int: readInstant(b)}
-	case formRowID:
-		n := numberLen(b[0])
-		return Value{Origin: uint64(readInt(b[:n])), Int: readInt(b[n:])}
-	case formFloat:
-		return Value{Int: orderFloat(readInt(b))}
+// readValue sets v from b, which is exactly one value.
+func (f *field) readValue(v *Value, b []byte) {
+	*v = Value{}
+	switch {
+	case b[0] == nullTag:
+		v.Null = true
+	case f.form >= formBytes:
+		v.Bytes = b[numberLen(b[0]):len(b):len(b)]
+	case f.form <= formUint:
+		v.Int = readInt(b)
+	case f.form == formDecimal:
+		v.Int, v.Bytes = readDecimal(b)
+	case f.form == formInstant:
+		v.Int = readInstant(b)
+	case f.form == formFloat:
+		v.Int = orderFloat(readInt(b))
 	default:
-		return Value{Bytes: b[numberLen(b[0]):len(b):len(b)]}
+		n := numberLen(b[0])
+		v.Origin, v.Int = uint64(readInt(b[:n])), readInt(b[n:])
 	}
 }
 
-// readKey reads b, which is exactly one column of a key. For a lossy field it
-// gives one of the values that have this key.
-func (f *field) readKey(b []byte) Value {
+// readKey sets v from b, which is exactly one column of a key. For a lossy
+// field it gives one of the values that have this key.
+func (f *field) readKey(v *Value, b []byte) {
 	switch end := len(b) - 1; {
 	case f.form < formBytes || b[0] == nullTag:
-		return f.readValue(b)
+		f.readValue(v, b)
 	case f.form == formBytes:
-		return Value{Bytes: unescape(b[:end:end])}
+		*v = Value{Bytes: unescape(b[:end:end])}
 	default:
-		return Value{Bytes: f.collation.spell(b[:end])}
+		*v = Value{Bytes: f.collation.spell(b[:end])}
 	}
 }

@@ -64,7 +64,7 @@ func (c *Table) AppendValues(dst []byte, index int, values []Value) []byte {
 // index. There is one value for each of the index's columns, and none is NULL.
 func (c *Table) AppendKey(dst []byte, index int, values []Value) []byte {
 	start := len(dst)
-	dst = c.AppendValues(append(dst, c.indexes[index].prefix[:]...), index, values)
+	dst = c.AppendValues(c.indexes[index].appendPrefix(dst), index, values)
 	c.place(dst[start:])
 	return dst
 }
@@ -85,7 +85,7 @@ func (c *Table) RowKeyOf(dst []byte, index int, entryKey, entryValue []byte) ([]
 		}
 	}
 	start := len(dst)
-	dst = append(append(dst, c.indexes[0].prefix[:]...), primary...)
+	dst = append(c.indexes[0].appendPrefix(dst), primary...)
 	c.place(dst[start:])
 	return dst, nil
 }
@@ -115,7 +115,7 @@ func (c *Table) DecodeEntry(row []Value, index int, key, value []byte, want []bo
 func setter(row []Value, want []bool) func(*field, []byte) {
 	return func(f *field, encoded []byte) {
 		if !f.lossy() && (want == nil || want[f.position]) {
-			row[f.position] = f.readKey(encoded)
+			f.readKey(&row[f.position], encoded)
 		}
 	}
 }
@@ -147,7 +147,9 @@ func (l *indexLayout) split(columns []byte, visit func(f *field, encoded []byte)
 func (c *Table) Describe(index int, key []byte) string {
 	var parts []string
 	_, err := c.decodeKey(index, key, func(f *field, encoded []byte) {
-		parts = append(parts, Format(c.Schema.Columns[f.position].Type, f.readKey(encoded)))
+		var v Value
+		f.readKey(&v, encoded)
+		parts = append(parts, Format(c.Schema.Columns[f.position].Type, v))
 	})
 	if err != nil {
 		return err.Error()

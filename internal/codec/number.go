@@ -92,17 +92,18 @@ func readInt(b []byte) int64 {
 	}
 }
 
-func readDecimal(b []byte) Value {
+// readDecimal returns the Int and the Bytes of a Value.
+func readDecimal(b []byte) (int64, []byte) {
 	negative := b[0] < zeroTag
 	if len(b) <= 9 {
 		if i := readInt(b); i != 0 && (i < 0) == negative || len(b) == 1 {
-			return Value{Int: i}
+			return i, nil
 		}
 	}
 	if negative {
-		return Value{Int: -1, Bytes: appendInverted(nil, b[1:])}
+		return -1, appendInverted(nil, b[1:])
 	}
-	return Value{Int: 1, Bytes: b[1:]}
+	return 1, b[1:]
 }
 
 // orderFloat maps a float64's bits to an integer that sorts as the float does. It is its own inverse.

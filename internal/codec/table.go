@@ -30,7 +30,8 @@ type Table struct {
 }
 
 type indexLayout struct {
-	prefix [PrefixLen]byte // of shard 0
+	table  schema.TableID
+	id     schema.IndexID
 	unique bool
 	fields []*field
 }
@@ -48,7 +49,8 @@ func New(t *schema.Table, shards int) *Table {
 		if column.Dropped {
 			f.fixed = &Value{Null: true}
 		} else if t.Pending(position) {
-			f.fixed = new(f.readValue(f.absent))
+			f.fixed = new(Value)
+			f.readValue(f.fixed, f.absent)
 		}
 		fields[position] = f
 		if f.lossy() || !slices.Contains(t.Indexes[0].Columns, position) {
@@ -56,7 +58,7 @@ func New(t *schema.Table, shards int) *Table {
 		}
 	}
 	for _, index := range t.Indexes {
-		layout := indexLayout{prefix: [PrefixLen]byte(AppendPrefix(nil, 0, t.ID, index.ID)), unique: index.Unique}
+		layout := indexLayout{table: t.ID, id: index.ID, unique: index.Unique}
 		for _, position := range index.Columns {
 			layout.fields = append(layout.fields, &fields[position])
 		}
@@ -69,8 +71,17 @@ func New(t *schema.Table, shards int) *Table {
 func (c *Table) AppendRow(key, value []byte, row []Value) (k, v []byte) {
 	key = c.AppendRowKey(key, row)
 	for i := range c.stored {
-		f := &c.stored[i]
-		value = f.appendValue(value, f.of(row))
+		// Short strings and small numbers are most of most rows, and are worth a call less.
+		switch f, v := &c.stored[i], c.stored[i].of(row); {
+		case v.Null:
+			value = append(value, nullTag)
+		case f.form >= formBytes && len(v.Bytes) <= maxSmall:
+			value = append(append(value, zeroTag+byte(len(v.Bytes))), v.Bytes...)
+		case f.form <= formDecimal && v.Int >= 0 && len(v.Bytes) == 0:
+			value = appendUint(value, uint64(v.Int))
+		default:
+			value = f.appendValue(value, v)
+		}
 	}
 	return key, value
 }
@@ -93,8 +104,11 @@ func (c *Table) AppendEntry(key, value []byte, index int, row []Value, rowKey []
 	return c.finishEntry(key, start, layout.unique && !hasNull, rowKey), value
 }
 
+// appendPrefix leaves the shard 0, to be set once the key is complete.
+func (l *indexLayout) appendPrefix(key []byte) []byte { return AppendPrefix(key, 0, l.table, l.id) }
+
 func (l *indexLayout) appendColumns(key []byte, row []Value) (k []byte, hasNull bool) {
-	key = append(key, l.prefix[:]...)
+	key = l.appendPrefix(key)
 	for _, f := range l.fields {
 		v := f.of(row)
 		key, hasNull = f.appendKey(key, v), hasNull || v.Null
@@ -125,27 +139,19 @@ func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
 	}
 	for i := range stored {
 		f := &stored[i]
-		var encoded []byte
-		if encoded, value = f.next(value); encoded == nil {
-			return c.damaged(key)
+		encoded := f.absent
+		if len(value) > 0 {
+			n := f.quickLen(value)
+			if n > len(value) {
+				return c.damaged(key)
+			}
+			encoded, value = value[:n], value[n:]
 		}
 		if want == nil || want[f.position] {
-			row[f.position] = f.readValue(encoded)
+			f.readValue(&row[f.position], encoded)
 		}
 	}
 	return nil
-}
-
-// next cuts f's bytes off the rest of a row's value. It returns nil if they are cut short.
-func (f *field) next(value []byte) (encoded, rest []byte) {
-	if len(value) == 0 {
-		return f.absent, nil
-	}
-	n := f.valueLen(value)
-	if n > len(value) {
-		return nil, nil
-	}
-	return value[:n], value[n:]
 }
 
 func (c *Table) damaged(key []byte) error {
