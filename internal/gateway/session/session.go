@@ -1,0 +1,91 @@
+// Package session holds what one SQL connection remembers between statements,
+// above all its transaction.
+//
+// The engine's own transaction handling is not used: it commits the leftovers of
+// failed statements, and commits after DDL where MySQL commits before. A Session
+// is therefore no sql.TransactionSession, and the gateway brackets each statement
+// with StartStatement and FinishStatement.
+package session
+
+import (
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/schema"
+	"bulkhead/internal/txn"
+)
+
+// Session is the state of one connection.
+type Session struct {
+	*sql.BaseSession
+	txns *txn.Client
+
+	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
+	transaction
+	statement statement
+}
+
+var _ sql.LifecycleAwareSession = (*Session)(nil)
+
+// New adds transactions to the engine's session.
+func New(base *sql.BaseSession, txns *txn.Client) *Session {
+	return &Session{BaseSession: base, txns: txns}
+}
+
+// Of returns the session of a statement that the gateway runs.
+func Of(ctx *sql.Context) *Session { return ctx.Session.(*Session) }
+
+// CommandBegin implements sql.LifecycleAwareSession.
+func (s *Session) CommandBegin() error { return nil }
+
+// CommandEnd implements sql.LifecycleAwareSession.
+func (s *Session) CommandEnd() {}
+
+// SessionEnd rolls back what a closed connection left open.
+func (s *Session) SessionEnd() { s.Rollback() }
+
+// View returns the databases and tables as of the statement's snapshot.
+func View(ctx *sql.Context) (*catalog.View, error) {
+	t, err := Txn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return t.View(), nil
+}
+
+// Stored returns the definition behind one of the gateway's tables.
+func Stored(t sql.Table) (*schema.Table, bool) {
+	if node, ok := t.(sql.TableNode); ok {
+		t = node.UnderlyingTable()
+	}
+	stored, ok := sql.GetUnderlyingTable(t).(interface{ Stored() *schema.Table })
+	if !ok {
+		return nil, false
+	}
+	return stored.Stored(), true
+}
+
+// LockWait is how long a schema change or an import may wait for its table.
+func LockWait(ctx *sql.Context) time.Duration {
+	return time.Duration(variable[int64](ctx, "lock_wait_timeout")) * time.Second
+}
+
+// RetryWait is how long an autocommit statement is tried again after conflicts.
+func RetryWait(ctx *sql.Context) time.Duration {
+	return time.Duration(variable[int64](ctx, "innodb_lock_wait_timeout")) * time.Second
+}
+
+// TimeZone is the session's time_zone.
+func TimeZone(ctx *sql.Context) string { return variable[string](ctx, "time_zone") }
+
+// variable reads a system variable that the engine defines, which cannot fail.
+func variable[T any](ctx *sql.Context, name string) T {
+	value, err := ctx.GetSessionVariable(ctx, name)
+	if err != nil {
+		panic(err)
+	}
+	return value.(T)
+}

@@ -1,0 +1,86 @@
+package session
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/txn"
+)
+
+// statement is the state of one try of one statement.
+type statement struct {
+	writes bool
+	start  txn.Savepoint
+	began  bool // the transaction's snapshot was taken by this statement
+	// failure is why no snapshot could be taken. Some of the engine's lookups
+	// cannot return an error, and would report a database as missing instead.
+	failure error
+	locals  map[any]any
+}
+
+// StartStatement marks the point that a failure of the statement goes back to.
+func (s *Session) StartStatement(writes bool) {
+	s.statement = statement{writes: writes}
+	if s.txn != nil {
+		s.statement.start = s.txn.Savepoint()
+	}
+}
+
+// Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
+func (s *Session) Writes() bool { return s.statement.writes }
+
+// FinishStatement takes the statement's result and returns its outcome. Success commits
+// in autocommit mode. Failure undoes the statement, and a conflict the whole transaction.
+func FinishStatement(ctx *sql.Context, err error) error {
+	s := Of(ctx)
+	ended := s.statement
+	s.statement = statement{}
+	if ended.failure != nil {
+		err = ended.failure
+	} else if err == nil {
+		err = ctx.Err() // the engine may report a killed statement as complete
+	}
+	err = sql.UnwrapError(err)
+
+	switch {
+	case err == nil && Autocommit(ctx):
+		return Commit(ctx)
+	case err == nil:
+	case Autocommit(ctx) || fault.Is(err, fault.Conflict, fault.TooOld):
+		s.Rollback()
+	case s.txn != nil:
+		s.txn.RollbackTo(ended.start)
+	}
+	return err
+}
+
+// Peek runs a look at the catalog, such as a prepare, that must not fix the snapshot of a later transaction.
+func Peek(ctx *sql.Context, look func() error) error {
+	s := Of(ctx)
+	s.StartStatement(false)
+	err := look()
+	if s.statement.failure != nil {
+		err = s.statement.failure
+	}
+	if s.statement.began {
+		s.txn.Rollback()
+		s.txn = nil
+	}
+	return err
+}
+
+// Local returns the value that the running statement keeps under key, making it on first use.
+func Local[T any](ctx *sql.Context, key any, create func() T) T {
+	s := Of(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if value, ok := s.statement.locals[key]; ok {
+		return value.(T)
+	}
+	if s.statement.locals == nil {
+		s.statement.locals = map[any]any{}
+	}
+	value := create()
+	s.statement.locals[key] = value
+	return value
+}

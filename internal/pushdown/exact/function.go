@@ -1,0 +1,168 @@
+package exact
+
+import (
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// averageDigits is how many more decimal places AVG has than its argument.
+const averageDigits = 4
+
+// Functions returns SUM and AVG by name, to take the place of the engine's.
+func Functions() map[string]sql.Function {
+	return map[string]sql.Function{
+		"sum": sql.Function1{Name: "sum", Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
+			return &Sum{Aggregation: aggregation.NewSum(e)}
+		}},
+		"avg": sql.Function1{Name: "avg", Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
+			return &Sum{Aggregation: aggregation.NewAvg(e), average: true}
+		}},
+	}
+}
+
+// Sum is SUM or AVG. The engine's function keeps its name, argument and window.
+type Sum struct {
+	sql.Aggregation
+	average bool
+}
+
+// Argument is the expression that is added up.
+func (s *Sum) Argument() sql.Expression { return s.Children()[0] }
+
+// IsExact reports whether values of a type are added without rounding.
+func IsExact(t sql.Type) bool { return types.IsInteger(t) || types.IsDecimal(t) || types.IsYear(t) }
+
+// Type implements sql.Expression.
+func (s *Sum) Type(ctx *sql.Context) sql.Type {
+	argument := s.Argument().Type(ctx)
+	if !IsExact(argument) {
+		return types.Float64
+	}
+	var scale uint8
+	if d, ok := argument.(sql.DecimalType); ok {
+		scale = d.Scale()
+	}
+	if s.average {
+		scale = min(scale+averageDigits, types.DecimalTypeMaxScale)
+	}
+	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
+}
+
+// IsNullable is true, since the sum of no rows is NULL.
+func (s *Sum) IsNullable(*sql.Context) bool { return true }
+
+// WithChildren implements sql.Expression.
+func (s *Sum) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	inner, err := s.Aggregation.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	return s.around(inner), nil
+}
+
+// WithId implements sql.IdExpression.
+func (s *Sum) WithId(id sql.ColumnId) sql.IdExpression { //nolint:revive,staticcheck // the engine's name
+	return s.around(s.Aggregation.WithId(id))
+}
+
+// WithWindow implements sql.WindowAdaptableExpression.
+func (s *Sum) WithWindow(ctx *sql.Context, window *sql.WindowDefinition) sql.WindowAdaptableExpression {
+	return s.around(s.Aggregation.WithWindow(ctx, window))
+}
+
+func (s *Sum) around(inner sql.Expression) *Sum {
+	return &Sum{Aggregation: inner.(sql.Aggregation), average: s.average}
+}
+
+// Result is the function's value for a total.
+func (s *Sum) Result(ctx *sql.Context, t *Total) any {
+	switch exactly := IsExact(s.Argument().Type(ctx)); {
+	case t.Count == 0:
+		return nil
+	case !exactly && s.average:
+		return t.float / float64(t.Count)
+	case !exactly:
+		return t.float
+	}
+	t.carry()
+	sum := new(apd.Decimal).Set(&t.large)
+	if s.average {
+		return types.DecimalDiv(sum, apd.New(t.Count, 0), max(-sum.Exponent, 0)+averageDigits, false)
+	}
+	return sum
+}
+
+// NewBuffer implements sql.Aggregation.
+func (s *Sum) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
+	argument, err := transform.Clone(ctx, s.Argument()) // DISTINCT keeps state
+	if err != nil {
+		return nil, err
+	}
+	return &buffer{sum: s, argument: argument, exactly: IsExact(argument.Type(ctx))}, nil
+}
+
+type buffer struct {
+	sum      *Sum
+	argument sql.Expression
+	exactly  bool
+	total    Total
+}
+
+func (b *buffer) Update(ctx *sql.Context, row sql.Row) error {
+	value, err := b.argument.Eval(ctx, row)
+	if err != nil {
+		return err
+	}
+	return b.total.Add(ctx, value, b.exactly)
+}
+
+func (b *buffer) Eval(ctx *sql.Context) (any, error) { return b.sum.Result(ctx, &b.total), nil }
+func (b *buffer) Dispose(ctx *sql.Context)           { expression.Dispose(ctx, b.argument) }
+
+// NewWindowFunction implements sql.WindowAdaptableExpression.
+func (s *Sum) NewWindowFunction(ctx *sql.Context) (sql.WindowFunction, error) {
+	inner, err := s.Aggregation.NewWindowFunction(ctx)
+	if err != nil || !IsExact(s.Argument().Type(ctx)) {
+		return inner, err
+	}
+	return &window{WindowFunction: inner, sum: s}, nil
+}
+
+// window answers any frame of a partition from the totals of its prefixes.
+type window struct {
+	sql.WindowFunction
+	sum    *Sum
+	start  int
+	sums   []apd.Decimal
+	counts []int64
+}
+
+func (w *window) StartPartition(ctx *sql.Context, partition sql.WindowInterval, rows sql.WindowBuffer) error {
+	size := partition.End - partition.Start + 1
+	w.start, w.sums, w.counts = partition.Start, make([]apd.Decimal, size), make([]int64, size)
+	running := buffer{argument: w.sum.Argument(), exactly: true}
+	for i, row := range rows[partition.Start:partition.End] {
+		if err := running.Update(ctx, row); err != nil {
+			return err
+		}
+		running.total.carry()
+		w.sums[i+1].Set(&running.total.large)
+		w.counts[i+1] = running.total.Count
+	}
+	return nil
+}
+
+func (w *window) Compute(ctx *sql.Context, frame sql.WindowInterval, _ sql.WindowBuffer) (any, error) {
+	var total Total
+	if from, to := frame.Start-w.start, frame.End-w.start; from < to {
+		total.Count = w.counts[to] - w.counts[from]
+		if _, err := apd.BaseContext.Sub(&total.large, &w.sums[to], &w.sums[from]); err != nil {
+			return nil, err
+		}
+	}
+	return w.sum.Result(ctx, &total), nil
+}

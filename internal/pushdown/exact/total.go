@@ -1,0 +1,117 @@
+// Package exact has SUM and AVG as MySQL defines them: exact over integers and
+// decimals. The engine's own add in floating point.
+package exact
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// Total is a running sum. The zero value is empty.
+type Total struct {
+	Count int64
+	// The exact sum is small at the given scale, plus large. Most values only touch small.
+	small int64
+	scale int32
+	large apd.Decimal
+	float float64
+}
+
+// AddScaled adds digits × 10^-scale.
+func (t *Total) AddScaled(digits int64, scale int32) {
+	t.Count++
+	sum := t.small + digits
+	if overflows := (sum > t.small) != (digits > 0); overflows || scale != t.scale {
+		t.carry()
+		sum, t.scale = digits, scale
+	}
+	t.small = sum
+}
+
+func (t *Total) carry() {
+	t.addLarge(apd.New(t.small, -t.scale))
+	t.small = 0
+}
+
+func (t *Total) addLarge(d *apd.Decimal) {
+	_, _ = apd.BaseContext.Add(&t.large, &t.large, d) // fails only on exponents far beyond SQL's
+}
+
+// Add adds one of the engine's values, exactly or else in floating point. NULL is left out.
+func (t *Total) Add(ctx *sql.Context, value any, exactly bool) error {
+	if value == nil {
+		return nil
+	}
+	if !exactly {
+		f, _, err := types.Float64.Convert(ctx, value)
+		if f, ok := f.(float64); ok && (err == nil || sql.ErrTruncatedIncorrect.Is(err)) {
+			t.float += f
+		}
+		t.Count++ // as in MySQL, text that is no number counts as 0
+		return nil
+	}
+	if digits, ok := asInt(value); ok {
+		t.AddScaled(digits, 0)
+		return nil
+	}
+	d, ok := value.(*apd.Decimal)
+	if !ok {
+		converted, _, err := types.InternalDecimalType.Convert(ctx, value)
+		if err != nil {
+			return err
+		}
+		d = converted.(*apd.Decimal)
+	}
+	t.addLarge(d)
+	t.Count++
+	return nil
+}
+
+func asInt(value any) (int64, bool) {
+	switch v := value.(type) {
+	case int64:
+		return v, true
+	case uint32:
+		return int64(v), true
+	case int32:
+		return int64(v), true
+	case int8:
+		return int64(v), true
+	case uint64:
+		return int64(v), v <= math.MaxInt64
+	default:
+		return 0, false
+	}
+}
+
+// Merge adds another total.
+func (t *Total) Merge(other *Total) {
+	other.carry()
+	t.addLarge(&other.large)
+	t.Count += other.Count
+	t.float += other.float
+}
+
+const textForm = "%d %s %d"
+
+// MarshalBinary lets a total travel to another node.
+func (t *Total) MarshalBinary() ([]byte, error) {
+	t.carry()
+	return fmt.Appendf(nil, textForm, t.Count, t.large.String(), math.Float64bits(t.float)), nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (t *Total) UnmarshalBinary(data []byte) error {
+	var large string
+	var float uint64
+	if _, err := fmt.Sscanf(string(data), textForm, &t.Count, &large, &float); err != nil {
+		return err
+	}
+	t.float = math.Float64frombits(float)
+	_, _, err := t.large.SetString(large)
+	return err
+}
