@@ -55,7 +55,7 @@ func Main(version string) int {
 	}
 	addGroup(root, "On one machine", demoCommand(), upCommand(), downCommand(), benchCommand())
 	addGroup(root, "Clients", importCommand(), jobsCommand(), checkCommand(), statusCommand(), sqlCommand(), drainCommand(), giveUpCommand())
-	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand())
+	addGroup(root, "On real machines", certsCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
