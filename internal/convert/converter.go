@@ -196,4 +196,16 @@ func (s spelling) parser(t schema.Type) func(*codec.Value, *format.Field) error 
 	}
 }
 
-func outOfRange(t schema.Type) error { return fmt.Errorf("is out of range for %s", t) }
+// Parser returns what reads text as a value of type t, for INSERT to share. It
+// needs v to be zero, and its errors read as a sentence about the text.
+func Parser(t schema.Type, zone *time.Location) func(v *codec.Value, field *format.Field) error {
+	return spelling{zone: zone}.parser(t)
+}
+
+// Causes that MySQL gives codes of their own.
+var (
+	ErrOutOfRange = errors.New("is out of range")
+	ErrTooLong    = errors.New("is too long")
+)
+
+func outOfRange(t schema.Type) error { return fmt.Errorf("%w for %s", ErrOutOfRange, t) }

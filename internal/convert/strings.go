@@ -37,7 +37,7 @@ func (t *text) parse(v *codec.Value, field *format.Field) error {
 		// Only spaces may be cut off.
 		excess := max(length-int(t.Length), 0)
 		if len(b)-len(bytes.TrimRight(b, " ")) < excess {
-			return fmt.Errorf("is too long for %s: it has %d %s", t.Type, length, unit)
+			return fmt.Errorf("%w for %s: it has %d %s", ErrTooLong, t.Type, length, unit)
 		}
 		b = b[:len(b)-excess]
 	}
@@ -72,7 +72,7 @@ func (t *binaryString) parse(v *codec.Value, field *format.Field) error {
 	v.Bytes = field.Text
 	switch missing := t.Length - int64(len(v.Bytes)); {
 	case missing < 0:
-		return fmt.Errorf("is too long for %s: it has %d bytes", t.Type, len(v.Bytes))
+		return fmt.Errorf("%w for %s: it has %d bytes", ErrTooLong, t.Type, len(v.Bytes))
 	case missing > 0 && t.Fixed:
 		t.padded = append(append(t.padded[:0], v.Bytes...), make([]byte, missing)...)
 		v.Bytes = t.padded
