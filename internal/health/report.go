@@ -25,34 +25,34 @@ type Report struct {
 
 // Meta is one member of the catalog.
 type Meta struct {
-	Addr    string `json:"addr"`
-	Name    string `json:"name"`
-	Up      bool   `json:"up"`
-	Elected bool   `json:"elected"`
+	Addr    string      `json:"addr"`
+	Name    string      `json:"name"`
+	State   MemberState `json:"state"`
+	Elected bool        `json:"elected"`
 }
 
-// NodeState is a word for how a node is.
-type NodeState string
+// MemberState is a word for how a member is.
+type MemberState string
 
 const (
-	Up         NodeState = "up"
-	CatchingUp NodeState = "catching_up" // some of its replicas don't count yet
-	Draining   NodeState = "draining"
-	Drained    NodeState = "drained" // it holds nothing, and may be switched off
-	Down       NodeState = "down"
-	GivenUp    NodeState = "given_up"
+	Up         MemberState = "up"
+	CatchingUp MemberState = "catching_up" // some of its replicas don't count yet
+	Draining   MemberState = "draining"
+	Drained    MemberState = "drained" // it holds nothing, and may be switched off
+	Down       MemberState = "down"
+	GivenUp    MemberState = "given_up"
 )
 
 // Node is one node.
 type Node struct {
-	Name     string    `json:"name"`
-	Machine  string    `json:"machine"`
-	SQLAddr  string    `json:"sql_addr"`
-	State    NodeState `json:"state"`
-	Replicas int       `json:"replicas"`
-	Leads    int       `json:"leads"`
-	DiskFree uint64    `json:"disk_free_bytes"`
-	Version  string    `json:"version"`
+	Name     string      `json:"name"`
+	Machine  string      `json:"machine"`
+	SQLAddr  string      `json:"sql_addr"`
+	State    MemberState `json:"state"`
+	Replicas int         `json:"replicas"`
+	Leads    int         `json:"leads"`
+	DiskFree uint64      `json:"disk_free_bytes"`
+	Version  string      `json:"version"`
 }
 
 // ShardState is a word for how a shard is.
@@ -107,8 +107,11 @@ const maxProblems = 20
 func Assess(m *placement.Map, metas []Meta, answers map[placement.NodeID]Answer) Report {
 	r := Report{Metas: metas, Problems: []string{}, Fences: []Fence{}}
 	for _, meta := range metas {
-		if !meta.Up {
-			r.Problems = append(r.Problems, fmt.Sprintf("the meta at %s is down", meta.Addr))
+		switch meta.State {
+		case Down:
+			r.Problems = append(r.Problems, meta.Name+" is down")
+		case CatchingUp:
+			r.Problems = append(r.Problems, meta.Name+" is waiting for the other metas, or catching up with them")
 		}
 	}
 	metasUp := len(r.Problems) == 0
