@@ -23,6 +23,9 @@ const (
 	idleConnection = 90 * time.Second
 )
 
+// ErrUnreachable marks the fault.Unavailable errors that come from the connection, not from the handler.
+var ErrUnreachable = errors.New("cannot reach member")
+
 var errSilent = errors.New("no sign of life for " + silence.String())
 
 // Client calls other members. It is safe for concurrent use.
@@ -117,7 +120,7 @@ func (a *answer) broken(err error) error {
 		err = cause
 	}
 	// Not wrapped: a cut must never pass for io.EOF, or for the caller's own deadline.
-	return fault.New(fault.Unavailable, "member %s: %v", a.addr, err)
+	return fault.New(fault.Unavailable, "%w %s: %v", ErrUnreachable, a.addr, err)
 }
 
 func (a *answer) Read(p []byte) (int, error) {

@@ -1,0 +1,68 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+)
+
+func (l *load) inputIsBad(t plan.Totals) bool {
+	return len(t.Failures) > 0 || len(t.BadRows) > l.plan.Options.Tolerance()
+}
+
+// refuseInput keeps the faults that were found, and returns the error that names the deciding one.
+func (l *load) refuseInput(ctx context.Context, t plan.Totals) error {
+	options := l.plan.Options
+	tooMany := len(t.BadRows) > options.Tolerance()
+	found := t.BadRows[:min(len(t.BadRows), options.Tolerance()+1)]
+	if !tooMany {
+		found = append(found, t.Failures[0])
+	}
+	if err := l.saveBadRows(ctx, found); err != nil {
+		return err
+	}
+	last := found[len(found)-1]
+	switch {
+	case options.DryRun && tooMany:
+		return fault.New(fault.BadInput, "%s; the dry run stopped after %d bad rows: see SHOW IMPORT ERRORS %d", listSome(found), len(found), l.job.ID)
+	case tooMany && options.MaxBadRows > 0:
+		return fault.New(fault.BadInput, "%s; that is one more bad row than max_bad_rows = %d allows: see SHOW IMPORT ERRORS %d", last, options.MaxBadRows, l.job.ID)
+	}
+	return fault.New(fault.BadInput, "%s", last)
+}
+
+func (l *load) saveBadRows(ctx context.Context, places []plan.Place) error {
+	if len(places) == 0 {
+		return nil
+	}
+	rows := make([]catalog.BadRow, len(places))
+	for i, place := range places {
+		rows[i] = catalog.BadRow(place)
+	}
+	return l.Catalog.SaveBadRows(ctx, l.job.Hold(), rows)
+}
+
+func (c *coordinator) dryRunSummary(badRows, duplicates int) string {
+	return fmt.Sprintf("; the dry run found %d bad rows and %d duplicate keys: see SHOW IMPORT ERRORS %d", badRows, duplicates, c.job.ID)
+}
+
+// listSome spells the first few, which is all that fits in an error.
+func listSome[T fmt.Stringer](all []T) string {
+	const few = 3
+	var texts []string
+	for _, one := range all[:min(len(all), few)] {
+		texts = append(texts, one.String())
+	}
+	return strings.Join(texts, "; ")
+}
+
+func rowsDiffer(stored, read uint64) string {
+	if stored == read {
+		return fmt.Sprintf("the %d stored rows differ from those that the tasks read", stored)
+	}
+	return fmt.Sprintf("%d rows are stored, but the tasks read %d", stored, read)
+}

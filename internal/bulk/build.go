@@ -1,0 +1,136 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/bulk/dispatch"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/testhook"
+	"bulkhead/internal/wire"
+)
+
+// batchBytes is how much a builder pulls in one pass over the workers, where shards are smaller than that.
+const batchBytes = 32 << 20
+
+// build is steps 4 and 5, for the shards that are not yet staged. It returns
+// early, with no error, if tasks must run again first.
+func (l *load) build(ctx context.Context, round int) error {
+	l.progress.enter(phaseBuild)
+	sources := l.ledger.Sources()
+	if testhook.On("damage-task") {
+		sources[0].Outputs = sources[0].Outputs[1:]
+	}
+	manifest, err := wire.Marshal(sources)
+	if err != nil {
+		return err
+	}
+	layout, _ := l.Catalog.Map()
+	batches, hosts := l.batches(layout)
+	var briefed sync.Map // the nodes that are known to have the manifest
+	complaints := map[placement.NodeID][]placement.NodeID{}
+	err = dispatch.Work[worker.Built]{
+		Hosts: hosts, Map: l.Catalog.Map,
+		Slots: func(layout *placement.Map) func(placement.Node) int {
+			workers := l.workers(layout)
+			// A build ends by waiting for disks and for its log, while another can use the core.
+			return func(node placement.Node) int { return 2 * workers(node) }
+		},
+		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
+			req := worker.BuildRequest{Order: l.order, Shards: batches[unit], Serial: round, Snapshot: l.snapshot}
+			if _, has := briefed.Load(node.ID); !has {
+				req.Sources = manifest
+			}
+			built, err := worker.Build.Call(ctx, l.Client, node.Addr, req)
+			if err != nil {
+				briefed.Delete(node.ID)
+				return built, err
+			}
+			briefed.Store(node.ID, true)
+			if built.Missing != nil {
+				return built, fault.New(fault.Unavailable, "pulling task output: %w", built.Missing)
+			}
+			return built, nil
+		},
+		Failed: func(node placement.NodeID, err error) error {
+			if missing, ok := errors.AsType[*worker.Missing](err); ok {
+				return l.missing(missing, node, complaints)
+			}
+			return l.failed(node, err, layout)
+		},
+		Done: func(unit int, node placement.NodeID, built worker.Built) error {
+			delete(l.failingSince, node)
+			return l.accept(batches[unit], built)
+		},
+	}.Do(ctx)
+	if errors.Is(err, errDuplicate) {
+		return fault.New(fault.Duplicate, "%s", l.locate(ctx)[0])
+	}
+	return err
+}
+
+var errDuplicate = errors.New("a duplicate was found")
+
+func (l *load) accept(shards []int, built worker.Built) error {
+	for _, shard := range shards {
+		l.staged[shard] = true
+	}
+	if room := l.plan.Options.Duplicates() - len(l.built.Repeated) - len(l.built.Taken); room <= 0 {
+		built.Repeated, built.Taken = nil, nil
+	}
+	l.built.Merge(built)
+	l.progress.update(func(p *catalog.Progress) {
+		p.OutputFiles = l.built.Files
+		p.Fraction = min(max(p.Fraction, encodeShare)+buildShare*float64(len(shards))/float64(len(l.staged)), encodeShare+buildShare)
+	})
+	if !l.plan.Options.DryRun && len(built.Repeated)+len(built.Taken) > 0 {
+		return errDuplicate
+	}
+	return nil
+}
+
+// missing gives up a worker's outputs once it is clear that the fault is not the one builder's.
+func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints map[placement.NodeID][]placement.NodeID) error {
+	if !slices.Contains(complaints[m.Node], builder) {
+		complaints[m.Node] = append(complaints[m.Node], builder)
+	}
+	layout, _ := l.Catalog.Map()
+	if !m.Gone && len(complaints[m.Node]) < 2 && layout.Nodes[m.Node].Live {
+		return nil
+	}
+	l.log.Warn("a worker's output is lost; its tasks run again", "node", layout.Nodes[m.Node].Name, "cause", m.Cause)
+	l.ledger.Forget(m.Node)
+	if !m.Gone {
+		l.shunned[m.Node] = time.Now()
+	}
+	return dispatch.Drain
+}
+
+// batches groups small shards that the same nodes hold, so that the number of
+// pulls follows the data and not shards times workers.
+func (l *load) batches(layout *placement.Map) (batches [][]int, hosts [][]placement.NodeID) {
+	perNode := l.plan.Shards / len(layout.Nodes)
+	size := min(int(batchBytes/(1+l.totals.Bytes/int64(l.plan.Shards))), perNode/l.workers(layout)(layout.Nodes[l.Node]))
+	open := map[string]int{}
+	for shard, staged := range l.staged {
+		if staged {
+			continue
+		}
+		nodes := holders(layout.Shards[shard])
+		group := fmt.Sprint(nodes)
+		if i, ok := open[group]; ok && len(batches[i]) < size {
+			batches[i] = append(batches[i], shard)
+			continue
+		}
+		open[group] = len(batches)
+		batches, hosts = append(batches, []int{shard}), append(hosts, nodes)
+	}
+	return batches, hosts
+}

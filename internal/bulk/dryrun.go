@@ -1,0 +1,57 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/mvcc"
+)
+
+// runDryRun reads and sorts like an import, and compares with a snapshot of the
+// table. It claims nothing, and its files never leave their builders.
+func (c *coordinator) runDryRun(ctx context.Context) error {
+	p, err := c.planImport(ctx)
+	if err != nil {
+		return err
+	}
+	now, view, err := c.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	table, err := tableIn(view, p.Table.ID)
+	if err != nil {
+		return err
+	}
+	if err := p.Replan(c.spec, table); err != nil {
+		return err
+	}
+	release, err := c.Catalog.Pin(ctx, now)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	l := c.newLoad(p, mvcc.At(now.Revision(), 0))
+	l.snapshot = table.Snapshot(now)
+	if err := l.encodeBuildAndStage(ctx); err != nil {
+		return err
+	}
+	duplicates := l.locate(ctx)
+	bad := l.totals.BadRows
+	found := slices.Clone(bad)
+	for _, d := range duplicates {
+		found = append(found, d.rows()...)
+	}
+	if err := l.saveBadRows(ctx, found); err != nil {
+		return err
+	}
+	switch {
+	case len(bad) > p.Options.MaxBadRows:
+		return fault.New(fault.BadInput, "%s%s", listSome(bad), c.dryRunSummary(len(bad), len(duplicates)))
+	case len(duplicates) > 0:
+		return fault.New(fault.Duplicate, "%s%s", listSome(duplicates), c.dryRunSummary(len(bad), len(duplicates)))
+	}
+	return c.publish(ctx, catalog.Publication{})
+}

@@ -1,0 +1,135 @@
+package bulk
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"bulkhead/internal/bulk/dispatch"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/schema"
+)
+
+const (
+	// remoteFactor runs more tasks at once for an object store, since each begins with a wait.
+	remoteFactor = 3
+	shunFor      = 30 * time.Second
+)
+
+// encode is step 3. It runs tasks until the ledger has a confirmed output for each.
+func (l *load) encode(ctx context.Context) error {
+	l.progress.enter(phaseEncode)
+	for {
+		if todo := l.ledger.Todo(); len(todo) > 0 {
+			if err := l.runTasks(ctx, todo); err != nil {
+				return err
+			}
+		}
+		if l.totals = l.ledger.Totals(); l.inputIsBad(l.totals) {
+			return l.refuseInput(ctx, l.totals)
+		}
+		if l.totals.Tasks < len(l.plan.Tasks) {
+			continue
+		}
+		if l.totals.NeedIDs > 0 {
+			if err := l.assignIDs(ctx); err != nil {
+				return err
+			}
+		}
+		if len(l.ledger.Todo()) == 0 {
+			break
+		}
+	}
+	l.progress.update(func(p *catalog.Progress) {
+		p.Rows, p.BytesDone = int64(l.totals.Rows.Count), l.plan.Bytes
+		p.SkippedRows, p.SkippedLines = int64(len(l.totals.BadRows)), l.totals.SkippedLines
+	})
+	return nil
+}
+
+func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
+	layout, _ := l.Catalog.Map()
+	hosts := make([][]placement.NodeID, len(todo))
+	if l.plan.IndexBuild {
+		for i, a := range todo {
+			hosts[i] = holders(layout.Shards[a.Task])
+		}
+	}
+	tasksDone, bytesDone, rows := len(l.plan.Tasks)-len(todo), l.plan.Bytes, int64(l.ledger.RowsBesides(todo))
+	for _, a := range todo {
+		bytesDone -= l.plan.Tasks[a.Task].Bytes()
+	}
+	suspect := 0 // bad rows and failures, which may yet prove to come from a wrong guess
+	return dispatch.Work[plan.Result]{
+		Hosts: hosts, Map: l.Catalog.Map, Slots: l.taskSlots,
+		Run: func(ctx context.Context, node placement.Node, unit int) (plan.Result, error) {
+			return worker.Encode.Call(ctx, l.Client, node.Addr, worker.EncodeRequest{Order: l.order, Assignment: todo[unit]})
+		},
+		Failed: func(node placement.NodeID, err error) error { return l.failed(node, err, layout) },
+		Done: func(_ int, node placement.NodeID, result plan.Result) error {
+			delete(l.failingSince, node)
+			l.ledger.Accept(result)
+			tasksDone, bytesDone, rows = tasksDone+1, bytesDone+l.plan.Tasks[result.Task].Bytes(), rows+int64(result.Rows.Count)
+			l.progress.update(func(p *catalog.Progress) {
+				p.Rows, p.BytesDone = rows, bytesDone
+				p.Fraction = max(p.Fraction, encodeShare*float64(tasksDone)/float64(len(l.plan.Tasks)))
+			})
+			if suspect += len(result.BadRows); result.Failure != nil || len(result.BadRows) > 0 && suspect > l.plan.Options.Tolerance() {
+				if totals := l.ledger.Totals(); l.inputIsBad(totals) {
+					return l.refuseInput(ctx, totals)
+				}
+			}
+			return nil
+		},
+	}.Do(ctx)
+}
+
+func (l *load) taskSlots(layout *placement.Map) func(placement.Node) int {
+	factor := 1
+	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() && l.Catalog.Settings().Workers == 0 {
+		factor = remoteFactor
+	}
+	workers := l.workers(layout)
+	return func(node placement.Node) int {
+		if time.Since(l.shunned[node.ID]) < shunFor {
+			return 0
+		}
+		return factor * workers(node)
+	}
+}
+
+// assignIDs reserves one block for the whole load, above its explicit ids. Tasks
+// that needed ids have only counted them, and now run again with their part.
+func (l *load) assignIDs(ctx context.Context) (err error) {
+	table := l.plan.Table
+	var first uint64
+	if l.plan.Options.DryRun {
+		first, err = l.Catalog.ReserveAutoIncrement(ctx, table, 0, 0)
+		first = max(first, l.totals.MaxID+1)
+	} else {
+		first, err = l.Catalog.ReserveIDs(ctx, l.job.Hold(), l.totals.NeedIDs, l.totals.MaxID)
+	}
+	if err != nil {
+		return err
+	}
+	position, _ := table.AutoIncrementColumn()
+	column, last := table.Columns[position], first+l.totals.NeedIDs-1
+	if last < first || last > largest(column.Type) {
+		return fault.New(fault.BadInput, "column %s, of type %s, has no room for %d more AUTO_INCREMENT values after %d",
+			column.Name, column.Type, l.totals.NeedIDs, first-1).WithCode(1467)
+	}
+	l.ledger.AssignIDs(first)
+	l.totals.MaxID = max(l.totals.MaxID, last)
+	return nil
+}
+
+func largest(t schema.Type) uint64 {
+	if t.Unsigned {
+		return math.MaxUint64 >> (64 - t.Bits)
+	}
+	return math.MaxUint64 >> (65 - t.Bits)
+}

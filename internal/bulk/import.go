@@ -1,0 +1,100 @@
+package bulk
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/format"
+	"bulkhead/internal/schema"
+)
+
+// runImport takes an import through its eight steps.
+//
+//  1. Plan: note the table's generation, list the files, and cut them into tasks.
+//  2. Claim: take the table if its generation is still that one; otherwise re-plan.
+//  3. Encode: workers turn tasks into entries, and keep them.
+//  4. Build: a replica of each shard pulls its entries and sorts them into SSTs.
+//  5. Stage: it copies them to the other replicas, logs them, and looks for conflicts.
+//  6. Verify: the digests of the files must match each other, and those of the tasks.
+//  7. Publish: one catalog write. This, and nothing before it, makes the rows visible.
+//  8. Link: each shard logs the outcome, whatever that is. See Service.link.
+//
+// After a takeover the same steps run again, and find most of their work done.
+func (c *coordinator) runImport(ctx context.Context) error {
+	p, err := c.planImport(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.claim(ctx, p, func(t *schema.Table) error { return p.Replan(c.spec, t) }); err != nil {
+		return err
+	}
+	if err := c.refuseReload(ctx, p, p.Repeats(true) == plan.RepeatsLoad); err != nil {
+		return err
+	}
+	l := c.newLoad(p, c.job.Version)
+	if err := l.encodeBuildAndStage(ctx); err != nil {
+		return err
+	}
+	if err := l.verify(ctx); err != nil {
+		return err
+	}
+	if err := c.refuseReload(ctx, p, p.Repeats(l.totals.NeedIDs > 0) == plan.RepeatsMayLoad); err != nil {
+		return err
+	}
+	if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
+		return err
+	}
+	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Listing: p.Listing})
+}
+
+func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
+	if p, err := c.savedPlan(ctx); p != nil || err != nil {
+		return p, err
+	}
+	c.progress.enter(phasePlan)
+	table, err := c.table(ctx)
+	if err != nil {
+		return nil, err
+	}
+	recipe, err := plan.NewRecipe(c.spec, table, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	objects, err := c.Sources.List(ctx, c.spec.URL, func(found int) {
+		c.progress.update(func(p *catalog.Progress) { p.Files = int64(found) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if want := c.spec.Options.ExpectFiles; want > 0 && want != len(objects) {
+		return nil, fault.New(fault.BadInput, "%s matches %d files, but expect_files is %d", c.spec.URL, len(objects), want)
+	}
+
+	layout, _ := c.Catalog.Map()
+	recipe.Shards = len(layout.Shards)
+	taskSize := plan.TaskSize(objects, c.totalWorkers(layout))
+	files := make([][]format.Piece, len(objects))
+	for i, object := range objects {
+		if files[i], err = format.Cut(ctx, c.Sources, object, c.spec.Options.Dialect, taskSize); err != nil {
+			return nil, err
+		}
+	}
+	p := plan.Import(recipe, files, taskSize)
+	c.progress.update(func(progress *catalog.Progress) { progress.Files, progress.Bytes = int64(p.Files), p.Bytes })
+	return p, c.checkSpace(ctx, layout, p)
+}
+
+// refuseReload stops files from being loaded twice, if applies says that no key would.
+func (c *coordinator) refuseReload(ctx context.Context, p *plan.Plan, applies bool) error {
+	if !applies || p.Options.Reload {
+		return nil
+	}
+	job, err := c.Catalog.Loaded(ctx, p.Table.ID, p.Listing)
+	if err == nil && job != 0 {
+		err = fault.New(fault.BadInput, "job %d already loaded exactly these files into %s, and no key of the table would notice the rows a second time; add the option reload to load them again", job, p.Table.Name)
+	}
+	return err
+}

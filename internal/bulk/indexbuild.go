@@ -1,0 +1,51 @@
+package bulk
+
+import (
+	"context"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/schema"
+)
+
+// runIndexBuild is an import whose source is the table. Its claim also adds the
+// indexes as write-only, so writers keep them from then on and the scan covers the rest.
+func (c *coordinator) runIndexBuild(ctx context.Context) error {
+	p, err := c.savedPlan(ctx)
+	if err != nil {
+		return err
+	}
+	replan := func(t *schema.Table) error {
+		layout, _ := c.Catalog.Map()
+		fresh, err := plan.IndexBuild(t, *c.spec.Change, len(layout.Shards))
+		if err == nil {
+			*p = *fresh
+		}
+		return err
+	}
+	if p == nil {
+		c.progress.enter(phasePlan)
+		p = new(plan.Plan)
+		table, err := c.table(ctx)
+		if err != nil {
+			return err
+		}
+		if err := replan(table); err != nil {
+			return err
+		}
+	}
+	if err := c.claim(ctx, p, replan); err != nil {
+		return err
+	}
+	// With IF NOT EXISTS, the table at the head of the queue may have the index already.
+	if len(p.Shuffled()) > 0 {
+		l := c.newLoad(p, c.job.Version)
+		if err := l.encodeBuildAndStage(ctx); err != nil {
+			return err
+		}
+		if err := l.verify(ctx); err != nil {
+			return err
+		}
+	}
+	return c.publish(ctx, catalog.Publication{Final: p.Final})
+}

@@ -1,0 +1,48 @@
+package bulk
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/testhook"
+)
+
+// link is step 8. Readers and writers link a load themselves when they meet it,
+// so nobody waits for this: it gets there first, and lets the catalog forget the job.
+func (s *Service) link(ctx context.Context, id uint64) {
+	job, err := s.Catalog.Job(ctx, id)
+	if err != nil || !job.Ended() || !job.Claimed {
+		return
+	}
+	testhook.Wait(ctx, "before-link")
+	layout, _ := s.Catalog.Map()
+	linked := make([]bool, len(layout.Shards))
+	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
+		var group errgroup.Group
+		group.SetLimit(min(callsAtOnce, 4*len(layout.Nodes)))
+		for shard := range linked {
+			if linked[shard] {
+				continue
+			}
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+				defer cancel()
+				err := s.Store.Link(ctx, shard, job.Table, job.Version)
+				linked[shard] = err == nil
+				return err
+			})
+		}
+		if err = group.Wait(); !slices.Contains(linked, false) {
+			err = s.Catalog.Settle(ctx, id)
+		}
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		slog.Warn("some shards have not logged a job's outcome; trying again", "job", id, "error", err)
+		sleep(ctx, pause)
+	}
+}

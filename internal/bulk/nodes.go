@@ -1,0 +1,128 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/wire"
+)
+
+// callsAtOnce bounds a coordinator's calls when it has one for every node or shard.
+const callsAtOnce = 128
+
+// workers says how many tasks each node runs at once: the setting, or its share of its machine's cores.
+func (s *Service) workers(layout *placement.Map) func(placement.Node) int {
+	if set := s.Catalog.Settings().Workers; set > 0 {
+		return func(placement.Node) int { return set }
+	}
+	sharing := map[string]int{}
+	for _, node := range layout.Nodes {
+		if node.Live {
+			sharing[node.Machine]++
+		}
+	}
+	return func(node placement.Node) int {
+		return node.Cores/max(sharing[node.Machine], 1) + 1 // one more covers the round trip to the coordinator
+	}
+}
+
+func (s *Service) totalWorkers(layout *placement.Map) (total int) {
+	workers := s.workers(layout)
+	for _, node := range layout.Nodes {
+		if node.Live {
+			total += workers(node)
+		}
+	}
+	return total
+}
+
+// holders lists the nodes that have a shard, with the one that should lead it first.
+func holders(shard placement.Shard) []placement.NodeID {
+	if len(shard.Replicas) == 0 {
+		return shard.Target
+	}
+	nodes := slices.Sorted(slices.Values(shard.Replicas))
+	if i := slices.Index(nodes, shard.Target[0]); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	return nodes
+}
+
+// askAll calls every live node, and returns the answers that came soon. It is for what a job can do without.
+func askAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
+	const soon = 3 * time.Second
+	var (
+		group   errgroup.Group
+		mu      sync.Mutex
+		answers = map[placement.NodeID]Resp{}
+	)
+	group.SetLimit(callsAtOnce)
+	layout, _ := s.Catalog.Map()
+	for _, node := range layout.Nodes {
+		if !node.Live {
+			continue
+		}
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, soon)
+			defer cancel()
+			if answer, err := method.Call(ctx, s.Client, node.Addr, req); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[node.ID] = answer
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // no call returns an error
+	return answers
+}
+
+// checkSpace refuses an import for which some shard lacks room on a majority of its replicas.
+func (s *Service) checkSpace(ctx context.Context, layout *placement.Map, p *plan.Plan) error {
+	const worthAsking = 1 << 20
+	if p.Bytes < worthAsking || p.Options.DryRun {
+		return nil
+	}
+	type device struct {
+		machine string
+		id      uint64
+	}
+	disks := askAll(ctx, s, worker.Space, struct{}{})
+	deviceOf := func(id placement.NodeID) device { return device{layout.Nodes[id].Machine, disks[id].Device} }
+	need := map[device]uint64{}
+	for _, shard := range layout.Shards {
+		for _, id := range shard.Target {
+			need[deviceOf(id)] += p.LeastStored() / uint64(len(layout.Shards))
+		}
+	}
+	for _, shard := range layout.Shards {
+		short := slices.DeleteFunc(slices.Clone(shard.Target), func(id placement.NodeID) bool {
+			disk, answered := disks[id]
+			return !answered || disk.Free >= need[deviceOf(id)]
+		})
+		if 2*len(short) >= len(shard.Target) {
+			return fault.New(fault.NoSpace, "the import needs about %s on the disk of node %s, which has %s free",
+				humanize.IBytes(need[deviceOf(short[0])]), layout.Nodes[short[0]].Name, humanize.IBytes(disks[short[0]].Free))
+		}
+	}
+	return nil
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

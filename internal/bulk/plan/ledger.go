@@ -1,0 +1,236 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/format"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/verify"
+)
+
+// Assignment is one way to run a task.
+type Assignment struct {
+	Task   int
+	Pieces Task
+	// FirstID begins the task's block of generated ids. With 0 a task that needs some only counts them.
+	FirstID uint64
+}
+
+// Holder is one run of a worker's process. Outputs do not outlive it.
+type Holder struct {
+	Node    placement.NodeID
+	Session uint64
+}
+
+// Result is what a worker says of one assignment.
+type Result struct {
+	Task    int
+	FirstID uint64
+	Holder  Holder
+	Output  int
+	Bytes   int64 // of the output
+
+	// Rows digests the rows as the worker encoded them.
+	Rows verify.Digest
+	// Extent sums the pieces' lines. Its Start and End matter for a file that was cut.
+	Extent  format.Extent
+	NeedIDs uint64
+	MaxID   uint64
+	// Failure is what stopped the task: a broken file, or one bad row too many.
+	BadRows []format.Error
+	Failure *format.Error
+}
+
+// Source names the outputs that count, of those that one worker holds.
+type Source struct {
+	Holder  Holder
+	Outputs []int
+}
+
+// Ledger keeps one result for each task, and knows which of them can be believed.
+type Ledger struct {
+	tasks    []Task
+	results  []*Result
+	firstIDs []uint64
+}
+
+// NewLedger starts with no task done.
+func NewLedger(tasks []Task) *Ledger {
+	return &Ledger{tasks: tasks, results: make([]*Result, len(tasks)), firstIDs: make([]uint64, len(tasks))}
+}
+
+// Accept makes r its task's result, in place of any other.
+func (l *Ledger) Accept(r Result) { l.results[r.Task] = &r }
+
+// Forget drops the results whose outputs were on a node.
+func (l *Ledger) Forget(node placement.NodeID) {
+	for task, r := range l.results {
+		if r != nil && r.Holder.Node == node {
+			l.results[task] = nil
+		}
+	}
+}
+
+// continues reports whether the task is a later piece of a file that was cut.
+func (l *Ledger) continues(task int) bool {
+	return task > 0 && len(l.tasks[task]) == 1 && len(l.tasks[task-1]) == 1 &&
+		l.tasks[task][0].Object.URL == l.tasks[task-1][0].Object.URL
+}
+
+// before returns the result that says where a task must start, if there is one.
+func (l *Ledger) before(task int) *Result {
+	if !l.continues(task) || l.results[task-1] == nil || l.results[task-1].Failure != nil {
+		return nil
+	}
+	return l.results[task-1]
+}
+
+func (l *Ledger) misaligned(task int) bool {
+	before := l.before(task)
+	return before != nil && l.results[task] != nil && l.results[task].Extent.Start != before.Extent.End
+}
+
+// Todo lists what must still run: tasks with no result, pieces whose guessed
+// start their neighbour refutes, and tasks that have since been given their ids.
+func (l *Ledger) Todo() []Assignment {
+	var todo []Assignment
+	for task, r := range l.results {
+		// A neighbour that is itself misaligned refutes nothing.
+		refuted := l.misaligned(task) && !l.misaligned(task-1)
+		if r != nil && !refuted && (r.NeedIDs == 0 || l.firstIDs[task] == 0 || r.FirstID == l.firstIDs[task]) {
+			continue
+		}
+		a := Assignment{Task: task, Pieces: l.tasks[task], FirstID: l.firstIDs[task]}
+		if before := l.before(task); before != nil {
+			a.Pieces = slices.Clone(a.Pieces)
+			a.Pieces[0].Start, a.Pieces[0].Exact = before.Extent.End, true
+		}
+		todo = append(todo, a)
+	}
+	return todo
+}
+
+// Totals sums the confirmed results: those whose start is known to be a record boundary.
+type Totals struct {
+	// Tasks counts the confirmed ones.
+	Tasks        int
+	Rows         verify.Digest
+	Bytes        int64
+	SkippedLines int64
+	NeedIDs      uint64
+	MaxID        uint64
+	BadRows      []Place
+	Failures     []Place
+}
+
+// Place is a spot in the input, and what is wrong there.
+type Place struct {
+	File   string
+	Line   int64 // 0 for the whole file
+	Column string
+	Cause  string
+}
+
+// Where names the file and the line, or the row of a Parquet file.
+func (p Place) Where() string {
+	switch {
+	case p.Line == 0:
+		return p.File
+	case strings.HasSuffix(strings.ToLower(p.File), ".parquet"):
+		return fmt.Sprintf("%s, row %d", p.File, p.Line)
+	}
+	return fmt.Sprintf("%s, line %d", p.File, p.Line)
+}
+
+func (p Place) String() string {
+	if p.Column == "" {
+		return p.Where() + ": " + p.Cause
+	}
+	return fmt.Sprintf("%s, column %s: %s", p.Where(), p.Column, p.Cause)
+}
+
+// RowsBesides counts the rows of the tasks that are not about to run again.
+func (l *Ledger) RowsBesides(todo []Assignment) (rows uint64) {
+	for task, r := range l.results {
+		if len(todo) > 0 && todo[0].Task == task {
+			todo = todo[1:]
+		} else if r != nil {
+			rows += r.Rows.Count
+		}
+	}
+	return rows
+}
+
+// Totals leaves out unconfirmed pieces, since a wrong guess makes up bad rows.
+func (l *Ledger) Totals() Totals {
+	var t Totals
+	confirmed, lines := false, int64(0)
+	for task, r := range l.results {
+		if !l.continues(task) {
+			confirmed, lines = r != nil, 0
+		} else {
+			confirmed = confirmed && r != nil && l.before(task) != nil && !l.misaligned(task)
+		}
+		if !confirmed {
+			continue
+		}
+		t.Tasks++
+		t.Rows.Merge(r.Rows)
+		t.Bytes += r.Bytes
+		t.SkippedLines += r.Extent.SkippedLines
+		t.NeedIDs += r.NeedIDs
+		t.MaxID = max(t.MaxID, r.MaxID)
+		for _, bad := range r.BadRows {
+			t.BadRows = append(t.BadRows, l.place(task, lines, bad))
+		}
+		if r.Failure != nil {
+			t.Failures = append(t.Failures, l.place(task, lines, *r.Failure))
+		}
+		lines += r.Extent.Lines
+	}
+	return t
+}
+
+// Place turns a line of a confirmed task's piece into a line of its file.
+func (l *Ledger) Place(task int, at format.Error) Place {
+	var lines int64
+	for earlier := task; l.continues(earlier); earlier-- {
+		lines += l.results[earlier-1].Extent.Lines
+	}
+	return l.place(task, lines, at)
+}
+
+func (l *Ledger) place(task int, linesBefore int64, at format.Error) Place {
+	if at.Line > 0 {
+		at.Line += linesBefore
+	}
+	return Place{File: l.tasks[task][at.Piece].Object.URL, Line: at.Line, Column: at.Column, Cause: at.Cause}
+}
+
+// AssignIDs deals a block of ids to the tasks in file order. Every task must have a result.
+func (l *Ledger) AssignIDs(first uint64) {
+	for task, r := range l.results {
+		l.firstIDs[task] = first
+		first += r.NeedIDs
+	}
+}
+
+// Sources lists one output for each task that has a result, by worker.
+func (l *Ledger) Sources() []Source {
+	var sources []Source
+	at := map[Holder]int{}
+	for _, r := range l.results {
+		if r == nil || r.Bytes == 0 {
+			continue
+		}
+		i, ok := at[r.Holder]
+		if !ok {
+			i, at[r.Holder] = len(sources), len(sources)
+			sources = append(sources, Source{Holder: r.Holder})
+		}
+		sources[i].Outputs = append(sources[i].Outputs, r.Output)
+	}
+	return sources
+}

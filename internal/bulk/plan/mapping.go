@@ -1,0 +1,118 @@
+package plan
+
+import (
+	"reflect"
+	"slices"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/format"
+	"bulkhead/internal/schema"
+)
+
+// mapColumns returns the positions of the columns that an import fills: the named ones, or all.
+func mapColumns(t *schema.Table, names []string) ([]int, error) {
+	if len(names) == 0 {
+		return t.Visible, nil
+	}
+	columns := make([]int, 0, len(names))
+	for _, name := range names {
+		position, ok := t.Column(name)
+		if !ok {
+			return nil, fault.New(fault.BadInput, "Unknown column '%s' in the column list of IMPORT INTO %s", name, t.Name).WithCode(1054)
+		}
+		if slices.Contains(columns, position) {
+			return nil, fault.New(fault.BadInput, "Column '%s' specified twice", name).WithCode(1110)
+		}
+		columns = append(columns, position)
+	}
+	return columns, nil
+}
+
+// Replan carries an import, with its listing, over to a later generation of its table.
+// It fails if the input would mean something else there.
+func (p *Plan) Replan(spec Spec, current *schema.Table) error {
+	for _, position := range p.Columns {
+		was, is := p.Table.Columns[position], current.Columns[position]
+		if is.Dropped || is.Name != was.Name || !reflect.DeepEqual(is.Type, was.Type) {
+			return fault.New(fault.Conflict, "column %s of table %s was changed while the import was planned; submit it again", was.Name, current.Name)
+		}
+	}
+	if len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader {
+		p.Columns = current.Visible // a header may name a column that has just been added
+	}
+	p.Table, p.Generation = current, current.Generation
+	return nil
+}
+
+// Target tells the file readers which columns to look for. A unique key's column
+// is required, since without it every row would get NULL there, which never collides.
+func Target(t *schema.Table, columns []int) format.Target {
+	var target format.Target
+	for _, position := range t.Visible {
+		target.Known = append(target.Known, t.Columns[position].Name)
+	}
+	for _, position := range columns {
+		keyed := slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
+			return IsUnique(index) && slices.Contains(index.Columns, position)
+		})
+		column := t.Columns[position]
+		target.Columns = append(target.Columns, format.TargetColumn{Name: column.Name, Required: keyed && !column.AutoIncrement, JSON: column.Type.Kind == schema.JSON})
+	}
+	return target
+}
+
+// IsUnique reports whether equal keys of the index collide.
+func IsUnique(index schema.Index) bool { return index.Unique || index.ID == schema.PrimaryID }
+
+// Repeats says what becomes of rows that are imported twice.
+type Repeats int
+
+const (
+	RepeatsLoad    Repeats = iota // no key could tell
+	RepeatsMayLoad                // a key tells, but only where it has no NULL and no generated id
+	RepeatsCollide                // every row would be a duplicate
+)
+
+// Repeats says whether the table's keys would notice this input a second time.
+func (r *Recipe) Repeats(generatesIDs bool) Repeats {
+	best := RepeatsLoad
+	for _, index := range r.Table.Indexes {
+		if !IsUnique(index) {
+			continue
+		}
+		tells := RepeatsCollide
+		for _, position := range index.Columns {
+			if column := r.Table.Columns[position]; !slices.Contains(r.Columns, position) {
+				tells = RepeatsLoad
+			} else if column.Nullable || column.AutoIncrement && generatesIDs {
+				tells = min(tells, RepeatsMayLoad)
+			}
+		}
+		best = max(best, tells)
+	}
+	return best
+}
+
+// Shuffled lists the positions of the indexes whose entries travel from workers
+// to builders. An import's builders derive the local indexes from the rows.
+func (r *Recipe) Shuffled() []int {
+	var positions []int
+	for _, position := range Built(r.Table, r.IndexBuild) {
+		if r.IndexBuild || IsUnique(r.Table.Indexes[position]) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// Built lists the positions of the indexes that a load must fill: all of them
+// for an import, and the write-only ones for an index build.
+func Built(t *schema.Table, indexBuild bool) []int {
+	var positions []int
+	for position, index := range t.Indexes {
+		if !indexBuild || index.WriteOnly {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}

@@ -1,0 +1,122 @@
+// Package plan fixes what a job will do before any worker starts, and keeps the
+// ledger that shows every source byte to be consumed once. It does no I/O.
+package plan
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/format"
+	"bulkhead/internal/schema"
+)
+
+// MaxBadRows bounds the max_bad_rows option, since the catalog keeps each skipped row.
+const MaxBadRows = 100_000
+
+// Spec is a statement as it was submitted: all that a coordinator needs to plan it.
+type Spec struct {
+	LockWait time.Duration
+
+	// Change belongs to an index build, and the rest to an import.
+	Change *schema.Change
+
+	URL      string
+	Columns  []string
+	TimeZone string
+	Options  Options
+}
+
+// Options are an import's WITH clause.
+type Options struct {
+	Dialect                      format.Dialect
+	DateFormat, DecimalSeparator string
+
+	Label       string
+	DryRun      bool
+	Reload      bool
+	MaxBadRows  int
+	ExpectFiles int // 0 if any number will do
+}
+
+// dryRunReport is how many bad rows, and how many duplicates, a dry run reports.
+const dryRunReport = 1000
+
+// Tolerance is how many bad rows the reading goes on past.
+func (o Options) Tolerance() int {
+	if o.DryRun {
+		return o.MaxBadRows + dryRunReport
+	}
+	return o.MaxBadRows
+}
+
+// Duplicates is how many duplicate keys are worth finding.
+func (o Options) Duplicates() int {
+	if o.DryRun {
+		return dryRunReport
+	}
+	return 1
+}
+
+// ParseOptions reads a WITH clause whose names are in lower case.
+func ParseOptions(given map[string]string) (Options, error) {
+	rest := maps.Clone(given)
+	dialect, err := format.ParseDialect(rest)
+	if err != nil {
+		return Options{}, err
+	}
+	o := Options{Dialect: dialect}
+	for _, name := range slices.Sorted(maps.Keys(rest)) {
+		if err := o.set(name, rest[name]); err != nil {
+			return Options{}, fault.New(fault.BadInput, "option %s: %v", name, err)
+		}
+	}
+	return o, nil
+}
+
+func (o *Options) set(name, value string) (err error) {
+	const maxLabel = 255
+	switch name {
+	case "label":
+		if o.Label = value; value == "" || len(value) > maxLabel {
+			err = fmt.Errorf("a label has 1 to %d bytes", maxLabel)
+		}
+	case "date_format":
+		o.DateFormat = value
+	case "decimal_separator":
+		o.DecimalSeparator = value
+	case "detached": // decides only whether the gateway waits
+		_, err = parseSwitch(value)
+	case "dry_run":
+		o.DryRun, err = parseSwitch(value)
+	case "reload":
+		o.Reload, err = parseSwitch(value)
+	case "max_bad_rows":
+		o.MaxBadRows, err = parseCount(value, 0, MaxBadRows)
+	case "expect_files":
+		o.ExpectFiles, err = parseCount(value, 1, 1<<31-1)
+	default:
+		err = fmt.Errorf("there is no such option")
+	}
+	return err
+}
+
+func parseSwitch(value string) (bool, error) {
+	on, err := strconv.ParseBool(strings.ToLower(value))
+	if err != nil {
+		return false, fmt.Errorf("want true or false, not %q", value)
+	}
+	return on, nil
+}
+
+func parseCount(value string, least, most int) (int, error) {
+	n, err := strconv.Atoi(value)
+	if err != nil || n < least || n > most {
+		return 0, fmt.Errorf("want a whole number from %d to %d, not %q", least, most, value)
+	}
+	return n, nil
+}

@@ -1,0 +1,127 @@
+// Package bulk runs imports, index builds and checks. Any node can coordinate a
+// job; it hands tasks and shards to the workers of all nodes, and decides from
+// their digests whether to publish. Start reading at import.go.
+package bulk
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/placement"
+)
+
+const (
+	// Of the nodes that see a job without a coordinator, only a few try to adopt it, one after another.
+	heirs     = 3
+	heirDelay = 2 * time.Second
+)
+
+// Config is what bulk work needs of its node.
+type Config = worker.Config
+
+// Service is one node's part in bulk jobs.
+type Service struct {
+	Config
+	worker *worker.Worker
+	life   context.Context
+	stop   context.CancelFunc
+
+	// submitting is held while a job of this node may be in the catalog but not yet in driving.
+	submitting sync.RWMutex
+	mu         sync.Mutex
+	driving    map[uint64]bool
+}
+
+// New registers the node's worker on its server.
+func New(config Config) (*Service, error) {
+	w, err := worker.New(config)
+	s := &Service{Config: config, worker: w, driving: map[uint64]bool{}}
+	s.life, s.stop = context.WithCancel(context.Background())
+	return s, err
+}
+
+// Run takes over jobs that have lost their coordinator, until ctx ends. The
+// node's own jobs then stop without aborting, so that another node resumes them.
+func (s *Service) Run(ctx context.Context) {
+	defer s.stop()
+	go s.worker.Run(ctx)
+	orphanedAt := map[uint64]time.Time{}
+	for {
+		jobs, jobsChanged := s.Catalog.Unsettled()
+		layout, nodesChanged := s.Catalog.Map()
+		orphanedAt = s.adoptOrphans(jobs, layout, orphanedAt)
+		var again <-chan time.Time
+		if len(jobs) > 0 {
+			again = time.After(time.Second)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-jobsChanged:
+		case <-nodesChanged:
+		case <-again:
+		}
+	}
+}
+
+// adoptOrphans returns since when each job has been without a live coordinator.
+// The lease only starts a takeover; the new epoch makes it safe.
+func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {
+	orphanedAt := map[uint64]time.Time{}
+	for _, job := range jobs {
+		switch {
+		case job.Coordinator == s.Node: // from before a restart, or handed over
+			if s.submitting.TryLock() {
+				s.drive(job, true)
+				s.submitting.Unlock()
+			}
+		case !layout.Nodes[job.Coordinator].Live:
+			since, seen := before[job.ID]
+			if !seen {
+				since = time.Now()
+			}
+			orphanedAt[job.ID] = since
+			if rank := slices.Index(heirsOf(job, layout), s.Node); rank >= 0 && time.Since(since) >= time.Duration(rank)*heirDelay {
+				s.drive(job, true)
+			}
+		}
+	}
+	return orphanedAt
+}
+
+// heirsOf lists the live nodes that follow the job's coordinator.
+func heirsOf(job catalog.Job, layout *placement.Map) []placement.NodeID {
+	var after, before []placement.NodeID
+	for _, node := range layout.SortedNodes() {
+		if node.Live && node.ID > job.Coordinator {
+			after = append(after, node.ID)
+		} else if node.Live && node.ID < job.Coordinator {
+			before = append(before, node.ID)
+		}
+	}
+	all := append(after, before...)
+	return all[:min(len(all), heirs)]
+}
+
+// drive takes a job as far as this node can, unless it is already at it.
+func (s *Service) drive(job catalog.Job, adopt bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.driving[job.ID] {
+		return
+	}
+	s.driving[job.ID] = true
+	go func() {
+		if !job.Ended() {
+			s.coordinate(s.life, job, adopt)
+		}
+		s.link(s.life, job.ID)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.driving, job.ID)
+	}()
+}

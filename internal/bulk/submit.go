@@ -1,0 +1,82 @@
+package bulk
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/schema"
+	"bulkhead/internal/source"
+	"bulkhead/internal/wire"
+)
+
+// Import is an IMPORT INTO statement.
+type Import struct {
+	Table   *schema.Table
+	Columns []string
+	URL     string
+	// Options has lower-case names. A bare option's value is "true".
+	Options  map[string]string
+	User     string
+	TimeZone string
+	LockWait time.Duration
+}
+
+// Migration is a schema change that adds indexes.
+type Migration struct {
+	Table    *schema.Table
+	Change   schema.Change
+	User     string
+	LockWait time.Duration
+}
+
+// Import starts the job, or finds the one with its label. catalog.Await gives the outcome.
+func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, error) {
+	if err := source.Check(statement.URL); err != nil {
+		return catalog.Job{}, err
+	}
+	options, err := plan.ParseOptions(statement.Options)
+	if err != nil {
+		return catalog.Job{}, err
+	}
+	spec := plan.Spec{URL: statement.URL, Columns: statement.Columns, Options: options}
+	identity, err := wire.Marshal(spec)
+	if err != nil {
+		return catalog.Job{}, err
+	}
+	spec.TimeZone, spec.LockWait = statement.TimeZone, statement.LockWait
+	// A mistake in the statement itself is refused before it becomes a job.
+	if _, err := plan.NewRecipe(spec, statement.Table, time.Now()); err != nil {
+		return catalog.Job{}, err
+	}
+	fingerprint := sha256.Sum256(identity)
+	job := catalog.Job{Kind: catalog.Import, User: statement.User, Source: statement.URL, Label: options.Label, Fingerprint: hex.EncodeToString(fingerprint[:])}
+	if options.DryRun {
+		job.Kind = catalog.DryRun
+	}
+	return s.submit(ctx, job, statement.Table, spec)
+}
+
+// BuildIndexes starts the job. catalog.Await gives the outcome.
+func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, error) {
+	job := catalog.Job{Kind: catalog.IndexBuild, User: m.User, Source: m.Change.String()}
+	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait})
+}
+
+func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (_ catalog.Job, err error) {
+	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
+	job.Coordinator = s.Node
+	if job.Spec, err = wire.Marshal(spec); err != nil {
+		return job, err
+	}
+	s.submitting.RLock()
+	defer s.submitting.RUnlock()
+	job, attached, err := s.Catalog.Submit(ctx, job)
+	if err == nil && !attached {
+		s.drive(job, false)
+	}
+	return job, err
+}

@@ -1,0 +1,188 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/shuffle"
+	"bulkhead/internal/runs"
+	"bulkhead/internal/schema"
+	"bulkhead/internal/stage"
+	"bulkhead/internal/store"
+	"bulkhead/internal/testhook"
+)
+
+// leastBuildMemory keeps a small node from sorting so many shards at once that every run is tiny.
+const leastBuildMemory = 16 << 20
+
+// builder makes one shard's files.
+type builder struct {
+	*session
+	req   BuildRequest
+	shard int
+	dir   string
+
+	filling sync.Mutex
+	sorter  *stage.Shard
+	// A frame that its source cut short leaves the sorter unusable, and so does sorterErr.
+	torn      bool
+	sorterErr error
+
+	staged  []stagedFile
+	scratch []string // a dry run's files
+}
+
+// build is steps 4 to 6 of an import for some shards, on a node that holds them.
+func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
+	sources, err := s.manifest(req)
+	if err != nil {
+		return Built{}, err
+	}
+	var builders []*builder
+	var steps []func(context.Context) (Built, error)
+	for _, shard := range req.Shards {
+		load, err := s.prepared(ctx, shard)
+		if err != nil {
+			return Built{}, err
+		}
+		if load != nil {
+			steps = append(steps, func(ctx context.Context) (Built, error) { return s.checkPrepared(ctx, shard, *load) })
+			continue
+		}
+		b := s.newBuilder(ctx, req, shard)
+		defer b.close()
+		builders, steps = append(builders, b), append(steps, b.finish)
+	}
+	if len(builders) == 0 {
+		return runSteps(ctx, steps)
+	}
+
+	release, err := s.reserve(ctx, leastBuildMemory)
+	if err != nil {
+		return Built{}, err
+	}
+	defer release()
+	s.building.Add(int64(len(builders)))
+	defer s.building.Add(-int64(len(builders)))
+	err = s.pullAll(ctx, sources, builders)
+	if missing, ok := errors.AsType[*Missing](err); ok {
+		return Built{Missing: missing}, nil
+	} else if err != nil {
+		return Built{}, err
+	}
+	return runSteps(ctx, steps)
+}
+
+func runSteps(ctx context.Context, steps []func(context.Context) (Built, error)) (all Built, err error) {
+	var group errgroup.Group // with no cancelling: a shard that gets prepared needn't be built again
+	results := make([]Built, len(steps))
+	for i, step := range steps {
+		group.Go(func() (err error) {
+			results[i], err = step(ctx)
+			return err
+		})
+	}
+	err = group.Wait()
+	for _, result := range results {
+		all.Merge(result)
+	}
+	return all, err
+}
+
+func (s *session) prepared(ctx context.Context, shard int) (*store.Load, error) {
+	if s.recipe.Options.DryRun {
+		return nil, nil
+	}
+	return withShard(ctx, func(ctx context.Context) (*store.Load, error) {
+		return s.Store.Prepared(ctx, shard, s.recipe.Table.ID, s.version)
+	})
+}
+
+func (s *session) newBuilder(ctx context.Context, req BuildRequest, shard int) *builder {
+	b := &builder{session: s, req: req, shard: shard, dir: filepath.Join(s.dir, fmt.Sprintf("shard-%d-%x", shard, rand.Uint64()))}
+	config := stage.Config{
+		Codec: s.planned, Shard: shard, Version: s.version,
+		Indexes:       plan.Built(s.recipe.Table, s.recipe.IndexBuild),
+		Sort:          runs.Config{Dir: b.dir, Memory: s.sortMemory, MaxOpen: s.maxOpenRuns},
+		FileSize:      plan.FileSize,
+		MaxFiles:      s.recipe.MaxFiles,
+		MaxDuplicates: s.recipe.Options.Duplicates(),
+		Create:        func(index schema.IndexID) (io.WriteCloser, error) { return b.create(ctx, index) },
+	}
+	if testhook.On("files-per-worker") {
+		config.FileSize, config.MaxFiles = 1, config.MaxFiles*max(s.Catalog.Settings().Workers, 1)
+	}
+	b.sorter = stage.NewShard(config)
+	return b
+}
+
+func (b *builder) close() {
+	// The session's folder goes when the job ends, whatever stays here.
+	_, _ = b.sorter.Close(), os.RemoveAll(b.dir)
+}
+
+// sortMemory is one shard's share. Being asked also shows a long sort to be alive.
+func (s *session) sortMemory() int64 {
+	s.work.Add(1)
+	node := s.Memory / 2
+	if set := s.Catalog.Settings().SortMemory; set > 0 {
+		node = min(node, set)
+	}
+	return node / max(s.building.Load(), 1)
+}
+
+func (s *session) maxOpenRuns() int {
+	s.work.Add(1)
+	if set := s.Catalog.Settings().MaxOpenRuns; set > 0 {
+		return set
+	}
+	return DefaultMaxOpenRuns
+}
+
+// DefaultMaxOpenRuns is the fan-in of a merge unless bulk_max_open_runs sets it.
+const DefaultMaxOpenRuns = 64
+
+// receive fails only through its source's fault. The sorter's own failure waits for finish.
+func (b *builder) receive(frame shuffle.Frame, fill func([]byte) error) error {
+	b.filling.Lock()
+	defer b.filling.Unlock()
+	var buffer []byte
+	if !b.torn && b.sorterErr == nil {
+		buffer, b.sorterErr = b.sorter.Buffer(b.shuffled[frame.Stream], frame.Size)
+	}
+	if b.torn || b.sorterErr != nil {
+		buffer = make([]byte, frame.Size)
+	}
+	b.work.Add(uint64(frame.Size))
+	err := fill(buffer)
+	b.torn = b.torn || err != nil
+	return err
+}
+
+// finish sorts what was pulled into files, and stages them unless they are known to be useless.
+func (b *builder) finish(ctx context.Context) (Built, error) {
+	if b.sorterErr != nil {
+		return Built{}, b.sorterErr
+	}
+	repeated, err := b.sorter.Build(ctx)
+	if err = errors.Join(err, b.sorter.Close()); err != nil {
+		return Built{}, err
+	}
+	switch {
+	case b.recipe.Options.DryRun:
+		taken, err := b.Store.Taken(ctx, b.shard, b.req.Snapshot, b.scratch, b.recipe.Options.Duplicates())
+		return Built{Repeated: repeated, Taken: taken}, err
+	case len(repeated) > 0:
+		return Built{Repeated: repeated}, nil
+	}
+	return b.stage(ctx)
+}

@@ -1,0 +1,127 @@
+package worker
+
+import (
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/format"
+	"bulkhead/internal/mvcc"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/schema"
+	"bulkhead/internal/verify"
+	"bulkhead/internal/wire"
+)
+
+// What a coordinator asks of a node.
+const (
+	// Encode runs a task, and keeps its output until the job ends.
+	Encode = wire.Method[EncodeRequest, plan.Result]("bulk.encode")
+	// Build makes, stages and checks the files of some shards that the node holds.
+	Build = wire.Method[BuildRequest, Built]("bulk.build")
+	// Locate finds where keys stand in the input.
+	Locate = wire.Method[LocateRequest, []Copy]("bulk.locate")
+	// Inventory returns the results whose outputs the node still holds, to a coordinator that took over.
+	Inventory = wire.Method[Order, []plan.Result]("bulk.inventory")
+	// Pulse returns a count that rises while the node works on the job.
+	Pulse = wire.Method[Order, uint64]("bulk.pulse")
+	// Space tells of the node's disk.
+	Space = wire.Method[struct{}, Disk]("bulk.space")
+	// Check runs the verifier on a snapshot of one live shard.
+	Check = wire.Method[CheckRequest, Checked]("bulk.check")
+
+	pull = wire.Download[pullRequest]("bulk.pull")
+)
+
+// Order comes with every request about a job.
+type Order struct {
+	Hold    catalog.Hold
+	Version mvcc.Timestamp
+	Recipe  *plan.Recipe
+}
+
+func (o Order) order() Order { return o }
+
+// Disk is a node's free bytes. Nodes of one machine with the same Device share them.
+type Disk struct{ Device, Free uint64 }
+
+// EncodeRequest assigns a task.
+type EncodeRequest struct {
+	Order
+	Assignment plan.Assignment
+}
+
+// BuildRequest assigns shards.
+type BuildRequest struct {
+	Order
+	Shards []int
+	// Sources is an encoded []plan.Source. It is large, so it is left out for
+	// a node that is known to have the one with this serial number.
+	Sources []byte
+	Serial  int
+	// Snapshot is what a dry run compares its keys with.
+	Snapshot mvcc.Snapshot
+}
+
+// Built is the outcome of a BuildRequest.
+type Built struct {
+	Report verify.Report
+	Files  int
+	// Repeated keys came twice in the input; Taken keys are in the table already.
+	Repeated, Taken [][]byte
+	// Missing, if set, says why nothing was built.
+	Missing *Missing
+}
+
+// Merge adds the outcome of other shards.
+func (b *Built) Merge(o Built) {
+	b.Report.Merge(o.Report)
+	b.Files += o.Files
+	b.Repeated = append(b.Repeated, o.Repeated...)
+	b.Taken = append(b.Taken, o.Taken...)
+}
+
+// Missing names a worker whose output a builder could not get.
+type Missing struct {
+	Node placement.NodeID
+	// Gone means that the worker itself said so. Otherwise the fault may be the builder's.
+	Gone  bool
+	Cause string
+}
+
+func (m *Missing) Error() string { return m.Cause }
+
+// LocateRequest asks for the rows that gave Keys, among some of the node's outputs.
+type LocateRequest struct {
+	Order
+	Source plan.Source
+	Keys   [][]byte
+}
+
+// Copy is a row of the input that has one of the keys.
+type Copy struct {
+	Key   int
+	Task  int
+	At    format.Error
+	Value string
+}
+
+// CheckRequest asks for a shard's report, or with Probe for a closer look.
+type CheckRequest struct {
+	Table         *schema.Table
+	At            mvcc.Timestamp
+	Shard, Shards int
+	Indexes       []int
+	Probe         *verify.Probe
+}
+
+// Checked answers a CheckRequest.
+type Checked struct {
+	Report   verify.Report
+	Findings verify.Findings
+}
+
+type pullRequest struct {
+	Job     uint64
+	Version mvcc.Timestamp
+	Source  plan.Source
+	Shards  []int
+}

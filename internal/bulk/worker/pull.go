@@ -1,0 +1,93 @@
+package worker
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/shuffle"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/wire"
+)
+
+// pullsAtOnce hides round trips without opening a connection to every worker at the same moment.
+const pullsAtOnce = 8
+
+type manifestKey struct {
+	epoch  uint64
+	serial int
+}
+
+// manifest returns the outputs that the request's coordinator has accepted, one for each task.
+func (s *session) manifest(req BuildRequest) ([]plan.Source, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := manifestKey{req.Hold.Epoch, req.Serial}
+	sources, ok := s.manifests[key]
+	if ok {
+		return sources, nil
+	}
+	if req.Sources == nil {
+		return nil, fault.New(fault.Unavailable, "this node restarted, and needs the job's sources again")
+	}
+	if err := wire.Unmarshal(req.Sources, &sources); err != nil {
+		return nil, err
+	}
+	s.manifests[key] = sources
+	return sources, nil
+}
+
+// pullAll fills the builders from every source. It fails with *Missing if a source is to blame.
+func (s *session) pullAll(ctx context.Context, sources []plan.Source, builders []*builder) error {
+	var shards []int
+	byShard := map[int]*builder{}
+	for _, b := range builders {
+		shards, byShard[b.shard] = append(shards, b.shard), b
+	}
+	receive := func(frame shuffle.Frame, fill func([]byte) error) error {
+		return byShard[frame.Shard].receive(frame, fill)
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pullsAtOnce)
+	// In any common order, all builders would call the same worker at once.
+	for _, i := range rand.Perm(len(sources)) {
+		group.Go(func() error {
+			err := s.pullOne(ctx, pullRequest{s.job, s.version, sources[i], shards}, receive)
+			if err == nil || ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return &Missing{Node: sources[i].Holder.Node, Gone: fault.Is(err, fault.NotFound, fault.Corrupt), Cause: err.Error()}
+		})
+	}
+	return group.Wait()
+}
+
+func (s *session) pullOne(ctx context.Context, req pullRequest, receive shuffle.Receiver) error {
+	if req.Source.Holder == s.holder {
+		return s.outputs.Deliver(req.Source.Outputs, req.Shards, receive)
+	}
+	layout, _ := s.Catalog.Map()
+	stream, err := pull.Open(ctx, s.Client, layout.Nodes[req.Source.Holder.Node].Addr, req)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return shuffle.Receive(stream, receive)
+}
+
+func (w *Worker) servePull(_ context.Context, req pullRequest, out io.Writer) error {
+	w.mu.Lock()
+	s := w.sessions[sessionKey{req.Job, req.Version}]
+	if s == nil || s.holder != req.Source.Holder {
+		w.mu.Unlock()
+		return fault.New(fault.NotFound, "this worker no longer has its output for job %d", req.Job)
+	}
+	s.calls.Add(1)
+	w.mu.Unlock()
+	defer s.calls.Done()
+	return s.outputs.Send(out, req.Source.Outputs, req.Shards)
+}

@@ -1,0 +1,188 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/shuffle"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/codec"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/mvcc"
+)
+
+type sessionKey struct {
+	job     uint64
+	version mvcc.Timestamp
+}
+
+// session is what a node keeps for one job, across its coordinators, until the job ends.
+type session struct {
+	*Worker
+	sessionKey
+	recipe   *plan.Recipe
+	holder   plan.Holder
+	dir      string
+	planned  *codec.Table
+	shuffled []int // the index position of each stream
+	outputs  *shuffle.Outputs
+	work     atomic.Uint64
+
+	ended context.Context
+	end   context.CancelFunc
+	calls sync.WaitGroup
+
+	mu    sync.Mutex
+	epoch uint64
+	// claimed is the table as the catalog holds it under the claim. The verifier
+	// uses it, so that it notices an index which the plan doesn't know.
+	claimed   *codec.Table
+	finished  map[int]finishedTask // by output
+	manifests map[manifestKey][]plan.Source
+}
+
+type finishedTask struct {
+	assignment plan.Assignment
+	result     plan.Result
+}
+
+// inSession makes a handler that runs only while the request's job and epoch are current.
+func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(*session, context.Context, Req) (Resp, error)) func(context.Context, Req) (Resp, error) {
+	return func(ctx context.Context, req Req) (resp Resp, err error) {
+		s := w.enter(req.order())
+		defer s.calls.Done()
+		if err := s.admit(ctx, req.order().Hold); err != nil {
+			return resp, err
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.ended, cancel)()
+		return handle(s, ctx, req)
+	}
+}
+
+func (w *Worker) enter(order Order) *session {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	key := sessionKey{order.Hold.Job, order.Version}
+	if w.sessions[key] == nil {
+		s := &session{
+			Worker: w, sessionKey: key, recipe: order.Recipe,
+			holder:    plan.Holder{Node: w.Node, Session: rand.Uint64()},
+			planned:   codec.New(order.Recipe.Table, order.Recipe.Shards),
+			shuffled:  order.Recipe.Shuffled(),
+			finished:  map[int]finishedTask{},
+			manifests: map[manifestKey][]plan.Source{},
+		}
+		s.dir = filepath.Join(w.Dir, fmt.Sprintf("job-%d-%x", key.job, s.holder.Session))
+		s.outputs = shuffle.New(shuffle.Config{Shards: s.recipe.Shards, Streams: len(s.shuffled), Budget: w.kept, Path: s.dir + ".outputs"})
+		s.ended, s.end = context.WithCancel(context.Background())
+		w.sessions[key] = s
+	}
+	w.sessions[key].calls.Add(1)
+	return w.sessions[key]
+}
+
+func (s *session) admit(ctx context.Context, hold catalog.Hold) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claimed == nil {
+		if err := s.open(ctx); err != nil {
+			return err
+		}
+	}
+	if hold.Epoch < s.epoch {
+		return fault.New(fault.Fenced, "job %d has a newer coordinator", s.job)
+	}
+	s.epoch = hold.Epoch
+	return nil
+}
+
+// open reads the table and then the job: if that still runs, the table was read under its claim.
+func (s *session) open(ctx context.Context) error {
+	_, view, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	job, err := s.Catalog.Job(ctx, s.job)
+	if err != nil {
+		return err
+	}
+	if job.Ended() {
+		s.drop()
+		return fault.New(fault.Fenced, "job %d has ended", s.job)
+	}
+	table, ok := view.TableByID(job.Table)
+	if !ok {
+		return fault.New(fault.NotFound, "table %s was dropped", job.TableName)
+	}
+	s.epoch, s.claimed = job.Epoch, codec.New(table, s.recipe.Shards)
+	return nil
+}
+
+// drop stops the session's calls, and frees what it kept once they have returned.
+func (s *session) drop() {
+	s.Worker.mu.Lock()
+	defer s.Worker.mu.Unlock()
+	if s.sessions[s.sessionKey] != s {
+		return
+	}
+	delete(s.sessions, s.sessionKey)
+	s.end()
+	go func() {
+		s.calls.Wait()
+		if err := errors.Join(s.outputs.Close(), os.RemoveAll(s.dir)); err != nil {
+			slog.Warn("cannot remove a job's scratch files", "job", s.job, "error", err)
+		}
+	}()
+}
+
+// Run drops the sessions of jobs that have ended, until ctx does.
+func (w *Worker) Run(ctx context.Context) {
+	for {
+		jobs, changed := w.Catalog.Unsettled()
+		w.mu.Lock()
+		sessions := slices.Collect(maps.Values(w.sessions))
+		w.mu.Unlock()
+		var again <-chan time.Time
+		for _, s := range sessions {
+			job, err := catalog.Job{}, error(nil)
+			if i := slices.IndexFunc(jobs, func(j catalog.Job) bool { return j.ID == s.job }); i >= 0 {
+				job = jobs[i]
+			} else {
+				job, err = w.Catalog.Job(ctx, s.job) // the list may lag behind a job that has only just begun
+			}
+			if fault.Is(err, fault.NotFound) || err == nil && job.Ended() {
+				s.drop()
+			} else if err != nil {
+				again = time.After(time.Second)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-again:
+		}
+	}
+}
+
+func (s *session) inventory(context.Context, Order) (results []plan.Result, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, output := range slices.Sorted(maps.Keys(s.finished)) {
+		results = append(results, s.finished[output].result)
+	}
+	return results, nil
+}

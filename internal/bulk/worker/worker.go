@@ -1,0 +1,112 @@
+// Package worker is a node's side of bulk jobs. It encodes tasks, serves their
+// output to builders, and builds, stages and verifies the shards that it holds.
+// Row data moves only between workers, never through a coordinator.
+package worker
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"bulkhead/internal/bulk/shuffle"
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/source"
+	"bulkhead/internal/store"
+	"bulkhead/internal/wire"
+)
+
+// Config is what bulk work needs of its node.
+type Config struct {
+	Node placement.NodeID
+	// Dir is scratch space, emptied at start.
+	Dir string
+	// Memory is for bulk work alone: half keeps task outputs, and half encodes and sorts.
+	Memory  int64
+	Catalog *catalog.Catalog
+	Store   *store.Store
+	Sources *source.Sources
+	Server  *wire.Server
+	Client  *wire.Client
+}
+
+// Worker serves the calls of this package.
+type Worker struct {
+	Config
+	kept     *shuffle.Budget
+	working  *semaphore.Weighted // bytes of the other half
+	building atomic.Int64        // shards that share the sort memory
+	limiter  *rate.Limiter
+
+	mu       sync.Mutex
+	sessions map[sessionKey]*session
+}
+
+// New registers the worker's calls on the node's server.
+func New(config Config) (*Worker, error) {
+	if err := errors.Join(os.RemoveAll(config.Dir), os.MkdirAll(config.Dir, 0o700)); err != nil {
+		return nil, err
+	}
+	w := &Worker{
+		Config:   config,
+		kept:     &shuffle.Budget{Limit: config.Memory / 2},
+		working:  semaphore.NewWeighted(config.Memory / 2),
+		limiter:  rate.NewLimiter(rate.Inf, paceStep),
+		sessions: map[sessionKey]*session{},
+	}
+	Encode.Handle(w.Server, inSession(w, (*session).encode))
+	Build.Handle(w.Server, inSession(w, (*session).build))
+	Locate.Handle(w.Server, inSession(w, (*session).locate))
+	Inventory.Handle(w.Server, inSession(w, (*session).inventory))
+	Pulse.Handle(w.Server, inSession(w, (*session).pulse))
+	Space.Handle(w.Server, w.space)
+	Check.Handle(w.Server, w.check)
+	pull.Handle(w.Server, w.servePull)
+	return w, nil
+}
+
+// reserve waits for working memory. A need above all there is runs alone.
+func (w *Worker) reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	bytes = min(bytes, w.Memory/2)
+	if err := w.working.Acquire(ctx, bytes); err != nil {
+		return nil, err
+	}
+	return sync.OnceFunc(func() { w.working.Release(bytes) }), nil
+}
+
+// paceStep is small enough that a change of the limit is felt at once.
+const paceStep = 32 << 10
+
+// pace counts bytes as progress of the job, and holds them to the node's rate limit.
+func (s *session) pace(ctx context.Context, bytes int) error {
+	s.work.Add(uint64(bytes))
+	for ; bytes > 0; bytes -= paceStep {
+		limit := s.Catalog.Settings().RateLimit
+		if limit <= 0 {
+			break
+		}
+		s.limiter.SetLimit(rate.Limit(limit))
+		if err := s.limiter.WaitN(ctx, min(bytes, paceStep)); err != nil {
+			return err
+		}
+		s.work.Add(1)
+	}
+	return ctx.Err()
+}
+
+func (s *session) pulse(context.Context, Order) (uint64, error) { return s.work.Load(), nil }
+
+func (w *Worker) space(context.Context, struct{}) (Disk, error) {
+	var (
+		dir  syscall.Stat_t
+		disk syscall.Statfs_t
+	)
+	err := errors.Join(syscall.Stat(w.Dir, &dir), syscall.Statfs(w.Dir, &disk))
+	return Disk{Device: dir.Dev, Free: disk.Bavail * uint64(disk.Bsize)}, err
+}
