@@ -165,6 +165,6 @@ func (c *Catalog) Await(ctx context.Context, id uint64) (Job, error) {
 // Unsettled is this node's copy of the jobs that are running, or have ended and
 // are not yet linked everywhere. It may lag, has no progress, and must not be modified.
 func (c *Catalog) Unsettled() (jobs []Job, changed <-chan struct{}) {
-	state, changed := c.mirror.watch(&c.mirror.fence)
+	state, changed := c.mirror.watch(c.mirror.fence)
 	return state.Jobs, changed
 }

@@ -20,7 +20,7 @@ func (c *Catalog) Join(ctx context.Context, node placement.Node) (placement.Node
 		return 0, err
 	}
 	c.member.Store(&node)
-	c.metas.moved.raise() // the poll under way renews no lease
+	c.metas.moved.Notify() // the poll under way renews no lease
 	return node.ID, nil
 }
 
@@ -58,7 +58,7 @@ func (c *Catalog) rejoinIfReplaced() {
 
 // Map is this node's copy of the cluster's layout. The channel is closed when there is a newer one.
 func (c *Catalog) Map() (m *placement.Map, changed <-chan struct{}) {
-	state, changed := c.mirror.watch(&c.mirror.layout)
+	state, changed := c.mirror.watch(c.mirror.layout)
 	return state.Map, changed
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/pkg/v3/notify"
+
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/catalog/metarpc"
@@ -19,47 +21,26 @@ const (
 	maxPace     = time.Second
 )
 
-// signal hands out a channel that is closed at the next raise.
-type signal struct {
-	mu      sync.Mutex
-	waiting chan struct{}
-}
-
-func (s *signal) next() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting == nil {
-		s.waiting = make(chan struct{})
-	}
-	return s.waiting
-}
-
-func (s *signal) raise() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting != nil {
-		close(s.waiting)
-		s.waiting = nil
-	}
-}
-
 // mirror is this node's copy of the watched keys, with a signal for each part.
 type mirror struct {
 	state                                     atomic.Pointer[ledger.State]
-	layout, fence, settings, users, safePoint signal
+	layout, fence, settings, users, safePoint *notify.Notifier
 
 	applying sync.Mutex
 }
 
 func newMirror() *mirror {
-	m := &mirror{}
+	m := &mirror{
+		layout: notify.NewNotifier(), fence: notify.NewNotifier(), settings: notify.NewNotifier(),
+		users: notify.NewNotifier(), safePoint: notify.NewNotifier(),
+	}
 	m.state.Store(ledger.NewState())
 	return m
 }
 
 // watch returns the state, and a channel that is closed once the part has changed since.
-func (m *mirror) watch(part *signal) (*ledger.State, <-chan struct{}) {
-	changed := part.next()
+func (m *mirror) watch(part *notify.Notifier) (*ledger.State, <-chan struct{}) {
+	changed := part.Receive()
 	return m.state.Load(), changed
 }
 
@@ -77,15 +58,15 @@ func (m *mirror) apply(d kv.Delta) error {
 		return err
 	}
 	m.state.Store(state)
-	for part, changed := range map[*signal]bool{
-		&m.layout:    state.Map != old.Map,
-		&m.fence:     state.FenceRevision != old.FenceRevision,
-		&m.settings:  state.Settings != old.Settings,
-		&m.users:     state.Users.Version != old.Users.Version,
-		&m.safePoint: state.SafePoint != old.SafePoint,
+	for part, changed := range map[*notify.Notifier]bool{
+		m.layout:    state.Map != old.Map,
+		m.fence:     state.FenceRevision != old.FenceRevision,
+		m.settings:  state.Settings != old.Settings,
+		m.users:     state.Users.Version != old.Users.Version,
+		m.safePoint: state.SafePoint != old.SafePoint,
 	} {
 		if changed {
-			part.raise()
+			part.Notify()
 		}
 	}
 	return nil
@@ -110,7 +91,7 @@ func (c *Catalog) follow() {
 func (c *Catalog) pollCurrentMeta() error {
 	ctx, cancel := context.WithCancel(c.life)
 	defer cancel()
-	moved := c.metas.moved.next()
+	moved := c.metas.moved.Receive()
 	go func() {
 		select {
 		case <-moved:

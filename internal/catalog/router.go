@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/pkg/v3/notify"
+
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/fault"
@@ -35,7 +37,7 @@ type router struct {
 	current int
 	failed  []time.Time
 	// moved is closed when current changes.
-	moved signal
+	moved *notify.Notifier
 }
 
 func newRouter(config Config) (*router, error) {
@@ -43,7 +45,10 @@ func newRouter(config Config) (*router, error) {
 		return nil, fault.New(fault.BadInput, "no meta address was given")
 	}
 	w, err := loadWitness(config.Dir)
-	return &router{client: config.Client, addrs: config.Metas, witness: w, failed: make([]time.Time, len(config.Metas))}, err
+	return &router{
+		client: config.Client, addrs: config.Metas, witness: w,
+		failed: make([]time.Time, len(config.Metas)), moved: notify.NewNotifier(),
+	}, err
 }
 
 func (r *router) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
@@ -129,6 +134,6 @@ func (r *router) answered(first, meta int, elected string) {
 	}
 	if r.current != meta {
 		r.current = meta
-		r.moved.raise()
+		r.moved.Notify()
 	}
 }

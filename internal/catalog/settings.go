@@ -11,7 +11,7 @@ import (
 func (c *Catalog) Settings() Settings { return c.mirror.state.Load().Settings }
 
 // SettingsChanged is closed when the settings next change.
-func (c *Catalog) SettingsChanged() <-chan struct{} { return c.mirror.settings.next() }
+func (c *Catalog) SettingsChanged() <-chan struct{} { return c.mirror.settings.Receive() }
 
 // Set edits the cluster's settings. Edit may be called more than once.
 func (c *Catalog) Set(ctx context.Context, edit func(*Settings)) error {
@@ -28,7 +28,7 @@ func (c *Catalog) Users(ctx context.Context) (data []byte, version uint64, err e
 }
 
 // UsersChanged is closed when the accounts next change.
-func (c *Catalog) UsersChanged() <-chan struct{} { return c.mirror.users.next() }
+func (c *Catalog) UsersChanged() <-chan struct{} { return c.mirror.users.Receive() }
 
 // SetUsers stores the accounts as version+1. It is fault.Conflict unless they are at version.
 func (c *Catalog) SetUsers(ctx context.Context, data []byte, version uint64) error {

@@ -90,7 +90,7 @@ func (c *Catalog) takeTurn(ctx context.Context, deadline time.Time, try func() (
 		expired = time.After(time.Until(deadline))
 	}
 	for {
-		changed := c.mirror.fence.next()
+		changed := c.mirror.fence.Receive()
 		blocker, err := try()
 		if err != nil || blocker == nil {
 			return err

@@ -1,0 +1,189 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"bulkhead/internal/catalog/metarpc"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/wire"
+)
+
+// admit asks a running meta to take the named one in as a new member of etcd.
+const admit = wire.Method[string, admission]("meta.admit")
+
+type admission struct{ Members, GivenUp []string }
+
+const (
+	reconfigureTimeout = 3 * time.Second
+	// leaderlessFor is how long a meta lets Raft try before it asks the others why there is no leader.
+	leaderlessFor = 2 * electionMillis * time.Millisecond
+)
+
+// members returns the id of each member of etcd, by the meta's name.
+func (s *session) members() map[string]uint64 {
+	ids := map[string]uint64{}
+	for _, member := range s.etcd.Cluster().Members() {
+		for name, url := range s.raftURLs {
+			if slices.Contains(member.PeerURLs, url) {
+				ids[name] = uint64(member.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// admit removes a restarted meta and adds it under a new id, which has promised nothing.
+func (s *session) admit(ctx context.Context, name string) (admission, error) {
+	url, known := s.raftURLs[name]
+	if !known || name == s.Name {
+		return admission{}, fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
+	}
+	s.reconfiguring.Lock()
+	defer s.reconfiguring.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
+	defer cancel()
+	if err := s.remove(ctx, name); err != nil {
+		return admission{}, err
+	}
+	if _, err := s.store.MemberAdd(ctx, []string{url}); err != nil {
+		return admission{}, classify(err)
+	}
+	err := s.forgive()
+	admitted := admission{GivenUp: s.givenUp.list()}
+	for name := range s.members() {
+		admitted.Members = append(admitted.Members, name)
+	}
+	return admitted, err
+}
+
+func (s *session) remove(ctx context.Context, name string) error {
+	// A linearizable read brings the members up to date, and fails early without a majority.
+	if _, err := s.store.MemberList(ctx); err != nil {
+		return classify(err)
+	}
+	id, member := s.members()[name]
+	if !member {
+		return nil
+	}
+	_, err := s.store.MemberRemove(ctx, id)
+	return classify(err)
+}
+
+// forgive counts again on the metas that were given up and have since been admitted.
+func (s *session) forgive() error {
+	members := s.members()
+	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != 0 }))
+}
+
+// giveUp stops this meta from waiting for a lost one. With a majority it is also removed from etcd.
+func (s *server) giveUp(ctx context.Context, name string) error {
+	if _, known := s.Peers[name]; !known || name == s.Name {
+		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
+	}
+	if session := s.session.Load(); session != nil && session.etcd.Lead() != 0 {
+		session.reconfiguring.Lock()
+		defer session.reconfiguring.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
+		defer cancel()
+		if err := session.remove(ctx, name); err != nil {
+			return err
+		}
+	}
+	slog.Warn("giving up a meta", "name", name)
+	return s.givenUp.replace(append(s.givenUp.list(), name))
+}
+
+// watchPeers returns when etcd has stopped, or can never have a leader again because
+// too many of its members are waiting. They wait for this meta to join them.
+func (s *session) watchPeers(ctx context.Context) {
+	for led := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.etcd.StopNotify():
+			slog.Warn("etcd has stopped")
+			return
+		case <-time.After(lookEvery):
+		}
+		if s.etcd.Lead() != 0 {
+			led = time.Now()
+			s.forgiveIfIdle()
+		} else if time.Since(led) > leaderlessFor && hopeless(s.survey(ctx), s.members(), s.givenUp.list()) {
+			slog.Warn("a majority of the metas has restarted: stopping etcd to compare disks with them")
+			return
+		}
+	}
+}
+
+func (s *session) forgiveIfIdle() {
+	if len(s.givenUp.list()) > 0 && s.reconfiguring.TryLock() {
+		defer s.reconfiguring.Unlock()
+		if err := s.forgive(); err != nil {
+			slog.Error("could not note that a meta is back", "error", err)
+		}
+	}
+}
+
+// hopeless reports whether the members that may still be running are no majority.
+// A meta that has only just joined knows no members yet, and goes by all of the metas.
+func hopeless(metas []metarpc.Status, members map[string]uint64, givenUp []string) bool {
+	voters, running := 0, 0
+	for _, m := range metas {
+		if members[m.Name] != 0 || len(members) == 0 {
+			voters++
+			if m.Live && m.Phase != metarpc.Waiting || !m.Live && !slices.Contains(givenUp, m.Name) {
+				running++
+			}
+		}
+	}
+	return 2*running <= voters
+}
+
+// givenUp is the list of metas that the operator has declared lost. It is kept
+// beside etcd's files, since it is needed when etcd cannot run.
+type givenUp struct {
+	path  string
+	mu    sync.Mutex
+	names []string
+}
+
+func loadGivenUp(dir string) (*givenUp, error) {
+	g := &givenUp{path: filepath.Join(dir, "given-up")}
+	text, err := os.ReadFile(g.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return g, os.MkdirAll(dir, 0o700)
+	}
+	g.names = strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
+	return g, err
+}
+
+func (g *givenUp) list() []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.names)
+}
+
+func (g *givenUp) replace(names []string) error {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if slices.Equal(names, g.names) {
+		return nil
+	}
+	if err := renameio.WriteFile(g.path, []byte(strings.Join(names, "\n")), 0o600); err != nil {
+		return err
+	}
+	g.names = names
+	return nil
+}
