@@ -107,8 +107,8 @@ func (g *group) decide(survey membership.Survey) bool {
 	survey.Reports[survey.Self] = g.report()
 	was := g.verdict.Outcome
 	g.verdict = survey.Decide()
-	if testhook.On("trust-restarted-disk") && g.log.Last.Index > membership.Birth.Index {
-		g.verdict = membership.Verdict{Outcome: membership.Recover, ID: g.log.Config.On(survey.Self), Config: g.log.Config, Term: g.log.Term}
+	if id := g.log.Config.On(survey.Self); id != 0 && testhook.On("trust-restarted-disk") {
+		g.verdict, g.trusted = membership.Verdict{Outcome: membership.Follow, ID: id, Config: g.log.Config}, true
 	}
 	for _, node := range g.verdict.Missing {
 		if !slices.Contains(g.consulted, node) {
