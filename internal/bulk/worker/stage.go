@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -63,8 +64,10 @@ func (b *builder) create(ctx context.Context, index schema.IndexID) (io.WriteClo
 // stage reads the files back while they reach the disks, and logs them with what it found.
 func (b *builder) stage(ctx context.Context) (Built, error) {
 	report, err := b.readBack(ctx)
-	if err != nil || len(b.staged) == 0 {
-		return Built{Report: report}, err
+	if err != nil {
+		return Built{}, fmt.Errorf("verification failed on shard %d: %w", b.shard, err)
+	} else if len(b.staged) == 0 {
+		return Built{Report: report}, nil
 	}
 	load := store.Load{Job: b.job, Epoch: b.req.Hold.Epoch, Table: b.recipe.Table.ID, Version: b.version, IndexBuild: b.recipe.IndexBuild}
 	if load.Report, err = wire.Marshal(report); err != nil {

@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/schema"
+)
+
+var number = schema.Type{Kind: schema.Int, Bits: 32}
+
+func table(t *testing.T, clauses ...schema.Clause) *schema.Table {
+	base, err := schema.New("db", "t", []schema.Column{
+		{Name: "id", Type: number, AutoIncrement: true}, {Name: "a", Type: number}, {Name: "b", Type: number, Nullable: true},
+	}, []string{"id"})
+	require.NoError(t, err)
+	changed, err := schema.Change{Clauses: clauses}.Apply(base)
+	require.NoError(t, err)
+	return changed
+}
+
+func unique(column string) schema.Clause {
+	return schema.Clause{Op: schema.AddIndex, Columns: []string{column}, Unique: true}
+}
+
+func TestReplanKeepsTheMeaningOfTheInput(t *testing.T) {
+	for _, c := range []struct {
+		clause  schema.Clause
+		columns []string
+		ok      bool
+	}{
+		{unique("a"), nil, true},
+		{schema.Clause{Op: schema.DropColumn, Name: "b"}, nil, false},
+		{schema.Clause{Op: schema.DropColumn, Name: "b"}, []string{"id", "a"}, true},
+		{schema.Clause{Op: schema.RenameColumn, Name: "a", NewName: "c"}, []string{"id", "a"}, false},
+	} {
+		spec := Spec{Columns: c.columns}
+		recipe, err := NewRecipe(spec, table(t), time.Time{})
+		require.NoError(t, err)
+		p, changed := &Plan{Recipe: recipe}, table(t, c.clause)
+		if err := p.Replan(spec, changed); c.ok {
+			require.NoError(t, err)
+			require.Same(t, changed, p.Table)
+		} else {
+			require.True(t, fault.Is(err, fault.Conflict), "%v: %v", c.clause, err)
+		}
+	}
+}
+
+func TestWhichKeysNoticeARepeat(t *testing.T) {
+	for _, c := range []struct {
+		table     *schema.Table
+		columns   []int
+		generates bool
+		want      Repeats
+	}{
+		{table(t), []int{0, 1}, false, RepeatsCollide},
+		{table(t), []int{0, 1}, true, RepeatsMayLoad},
+		{table(t), []int{1, 2}, true, RepeatsLoad},
+		{table(t, unique("b")), []int{1, 2}, true, RepeatsMayLoad},
+		{table(t, unique("a")), []int{1, 2}, true, RepeatsCollide},
+	} {
+		require.Equal(t, c.want, (&Recipe{Table: c.table, Columns: c.columns}).Repeats(c.generates), "%+v", c)
+	}
+}

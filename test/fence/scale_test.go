@@ -1,0 +1,181 @@
+package fence
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/testcluster"
+)
+
+const (
+	addIndex = "CREATE UNIQUE INDEX by_ref ON t (ref)"
+	refused  = "verification failed"
+)
+
+// indexDuringListing holds S3's answer to the import's listing until a unique index has been added.
+func indexDuringListing(t *testing.T, guardsOut ...string) (f *fixture, job map[string]string, listings int32, err error) {
+	s3 := testcluster.S3(t)
+	var lists atomic.Int32
+	listing, indexed := make(chan struct{}), make(chan struct{})
+	began := sync.OnceFunc(func() { close(listing) })
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s3.Addr})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("list-type") {
+			lists.Add(1)
+			began()
+			<-indexed
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+
+	f = start(t, testcluster.Options{Env: testcluster.S3Env(proxy.Listener.Addr().String())}, 5000)
+	for _, guard := range guardsOut {
+		f.Hook(guard)
+	}
+	pattern := f.write(20, func(name string, content []byte) string { return s3.WriteFile("freight/"+name, content) })
+	wait := f.background("IMPORT INTO t FROM '" + pattern + "'")
+	<-listing
+	_, err = f.DB(2).Exec(addIndex)
+	close(indexed)
+	require.NoError(t, err)
+	job, err = wait()
+	return f, job, lists.Load(), err
+}
+
+func TestIndexAddedDuringListing(t *testing.T) {
+	f, job, listings, err := indexDuringListing(t)
+	require.NoError(t, err)
+	require.Equal(t, "1", job["replans"])
+	require.EqualValues(t, 1, listings, "the re-plan uses the same listing")
+	f.requireLoaded()
+	f.requireSorted("by_ref", "ref", byRef)
+	_, err = f.db.Exec("INSERT INTO t VALUES (-1, 'new', ?, 0)", f.rows[0].ref)
+	requireCode(t, 1062, err)
+}
+
+func TestIndexAddedDuringListingWithNoGenerationCompare(t *testing.T) {
+	f, _, _, err := indexDuringListing(t, "no-generation-compare")
+	require.ErrorContains(t, err, refused)
+	require.ErrorContains(t, err, "by_ref")
+	f.requireEmptyAndFree()
+}
+
+func TestIndexChangeAfterTheClaim(t *testing.T) {
+	f := start(t, testcluster.Options{}, 5000)
+	held := f.Hook("after-claim")
+	wait := f.background("IMPORT INTO t FROM '" + f.write(20, f.WriteFile) + "'")
+	held.Reached()
+	err := f.impatient(addIndex)
+	requireCode(t, 1205, err)
+	require.ErrorContains(t, err, "job 1")
+
+	patient := make(chan error)
+	go func() {
+		_, err := f.db.Exec(addIndex)
+		patient <- err
+	}()
+	held.Release()
+	_, err = wait()
+	require.NoError(t, err)
+	require.NoError(t, <-patient)
+	f.requireLoaded()
+	f.requireSorted("by_ref", "ref", byRef)
+}
+
+// manyRuns gives each node's sorts 64 KiB and three readers. The rows' refs alone are
+// 8 MB, and all entries 30 MB, so the import's four shards spill thousands of runs.
+func manyRuns(t *testing.T) (f *fixture, statement string) {
+	f = start(t, testcluster.Options{}, 200_000)
+	f.exec("SET GLOBAL bulk_sort_memory = 65536")
+	f.exec("SET GLOBAL bulk_max_open_runs = 3")
+	return f, "IMPORT INTO t FROM '" + f.write(100, f.WriteFile) + "'"
+}
+
+func TestThousandsOfRuns(t *testing.T) {
+	f, statement := manyRuns(t)
+	f.exec(statement)
+	f.exec(addIndex)
+	f.requireLoaded()
+	f.requireSorted("by_ref", "ref", byRef)
+}
+
+func TestThousandsOfRunsWithLateReaders(t *testing.T) {
+	f, statement := manyRuns(t)
+	late := f.Hook("late-readers")
+	_, err := f.job(statement)
+	require.ErrorContains(t, err, refused)
+	f.requireEmptyAndFree()
+
+	late.Release()
+	f.exec(statement)
+	f.Hook("late-readers")
+	_, err = f.db.Exec(addIndex)
+	require.ErrorContains(t, err, refused)
+	f.exec(fmt.Sprintf("INSERT INTO t VALUES (-1, 'new', '%s', 0)", f.rows[0].ref)) // no trace of the index is left
+}
+
+// replanned plans an import under one worker count and runs it under another.
+func replanned(f *fixture, planned, run int) (map[string]string, error) {
+	f.exec(fmt.Sprint("SET GLOBAL bulk_workers = ", planned))
+	held := f.Hook("after-claim")
+	wait := f.background("IMPORT INTO t FROM '" + f.write(200, f.WriteFile) + "'")
+	held.Reached()
+	f.exec(fmt.Sprint("SET GLOBAL bulk_workers = ", run))
+	held.Release()
+	return wait()
+}
+
+func TestWorkerCountChangesOnlyTheSpeed(t *testing.T) {
+	for _, c := range [][2]int{{1, 64}, {64, 1}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			f := start(t, testcluster.Options{}, 100_000)
+			job, err := replanned(f, c[0], c[1])
+			require.NoError(t, err)
+			f.requireLoaded()
+			bound, err := strconv.Atoi(job["file_bound"])
+			require.NoError(t, err)
+			require.Equal(t, 4*3, bound, "a file for each shard and index")
+			require.Equal(t, job["file_bound"], job["output_files"])
+		})
+	}
+}
+
+func TestFilesCutPerWorker(t *testing.T) {
+	f := start(t, testcluster.Options{}, 100_000)
+	f.Hook("files-per-worker")
+	_, err := replanned(f, 1, 64)
+	require.ErrorContains(t, err, "but its plan allows 12")
+	f.requireEmptyAndFree()
+}
+
+func TestDamagedFilesAreNotPublished(t *testing.T) {
+	f := start(t, testcluster.Options{}, 5000)
+	statement := "IMPORT INTO t FROM '" + f.write(100, f.WriteFile) + "'"
+	for _, hooks := range [][]string{
+		{"damage-drop"}, {"damage-double"}, {"damage-alter"}, {"damage-wrong-row"}, {"damage-task"},
+		{"damage-rows", "damage-drop"}, {"damage-rows", "damage-double"}, {"damage-rows", "damage-wrong-row"},
+	} {
+		var set []*testcluster.Hook
+		for _, hook := range hooks {
+			set = append(set, f.Hook(hook))
+		}
+		_, err := f.job(statement)
+		require.ErrorContains(t, err, refused, hooks)
+		f.requireEmptyAndFree()
+		for _, hook := range set {
+			hook.Release()
+		}
+	}
+	f.exec(statement)
+	f.requireLoaded()
+}
