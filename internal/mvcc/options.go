@@ -7,7 +7,6 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -19,7 +18,6 @@ const (
 	tableFormat     = sstable.TableFormatPebblev4
 	blockSize       = 32 << 10
 	restartInterval = 32
-	filter          = bloom.FilterPolicy(10)
 )
 
 // A night's index files overlap those of every earlier night, so merging them
@@ -61,7 +59,7 @@ func StoreOptions(memory int64) *pebble.Options {
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:            blockSize,
 		BlockRestartInterval: restartInterval,
-		FilterPolicy:         filter,
+		FilterPolicy:         Filter{},
 		Compression:          func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
@@ -85,7 +83,7 @@ func WriterOptions(filtered bool) sstable.WriterOptions {
 		DisableValueBlocks:   true,
 	}
 	if filtered {
-		o.FilterPolicy = filter
+		o.FilterPolicy = Filter{}
 	}
 	return o
 }

@@ -62,29 +62,37 @@ func (m *Machine) Contenders(shard int, id LoadID) (_ []Holder, err error) {
 	return holdersOf(locks), errors.Join(err, staged.close())
 }
 
+// storeView is a shard's data at one moment.
+type storeView struct {
+	m         *Machine
+	state     *state
+	iter      *pebble.Iterator
+	lastWrite uint64
+}
+
 // Conflicts returns up to limit staged keys that another row has or had.
 func (m *Machine) Conflicts(shard int, id LoadID, limit int) (_ [][]byte, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
+	v := storeView{m: m, state: s, lastWrite: s.lastWrite}
 	load, err := s.preparedLoad(id)
-	var iter *pebble.Iterator
 	if err == nil {
-		iter, err = m.db.NewIter(dataSpan(shard).options())
+		v.iter, err = m.db.NewIter(dataSpan(shard).options())
 	}
 	s.mu.RUnlock()
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, iter.Close()) }()
+	defer func() { err = errors.Join(err, v.iter.Close()) }()
 
 	found := &findings{limit: max(limit, 1)}
 	switch {
 	case load.IndexBuild && !testhook.On("no-index-replay"):
-		err = m.replay(shard, load, iter, found)
+		err = v.replay(load, found)
 	case !load.IndexBuild && !testhook.On("no-conflict-check"):
 		for _, f := range load.Files {
 			if f.unique() && err == nil {
-				err = m.intersect(m.filePath(shard, f.File), iter, found, load.collides)
+				err = v.intersect(m.filePath(shard, f.File), found, load.collides)
 			}
 		}
 	}
@@ -112,10 +120,10 @@ func (m *Machine) SpanOf(path string) (*Span, error) {
 }
 
 // Taken returns up to limit keys of the SST at path that are live in the
-// snapshot of c, a new cursor on the file's span.
-func (m *Machine) Taken(c *Cursor, path string, limit int) ([][]byte, error) {
+// cursor's snapshot. The cursor must be new, and cover the file's span.
+func (c *Cursor) Taken(path string, limit int) ([][]byte, error) {
 	found := &findings{limit: limit}
-	err := m.intersect(path, c.iter, found, c.isLive)
+	err := c.intersect(path, found, c.isLive)
 	return found.keys, err
 }
 
@@ -133,24 +141,63 @@ type findings struct {
 func (f *findings) add(key []byte) { f.keys = append(f.keys, bytes.Clone(key)) }
 func (f *findings) full() bool     { return len(f.keys) >= f.limit }
 
-// stepsBeforeSeek is how many keys one side of an intersection passes before a seek is cheaper.
-const stepsBeforeSeek = 24
+// judge says whether a key that is both staged and stored collides. It gets an
+// iterator at the key's newest version, and may move it on.
+type judge func(*pebble.Iterator) (bool, error)
 
-// intersect finds the keys that are both in an SST and in the store, and keeps
-// those that collide. collides gets iter at the key's newest version, and may move it on.
-func (m *Machine) intersect(path string, iter *pebble.Iterator, found *findings, collides func(*pebble.Iterator) (bool, error)) (err error) {
-	f, err := m.openSST(path)
+// intersect finds the keys of an SST that collide with the store's.
+func (v *storeView) intersect(path string, found *findings, collides judge) (err error) {
+	f, err := v.m.openSST(path)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, f.Error(), iter.Error(), f.Close()) }()
+	defer func() { err = errors.Join(err, f.Error(), v.iter.Error(), f.Close()) }()
 	span := f.span()
 	if span == nil {
 		return nil
 	}
-	iter.SetBounds(mvcc.Bare(span.Lo), mvcc.Bare(span.Hi))
-	kv := f.First()
+	bounds := span.stored()
+	v.iter.SetBounds(bounds.Start, bounds.End)
+	if !v.iter.First() {
+		return nil // rising ids end here
+	}
+	stored, err := v.m.db.EstimateDiskUsage(bounds.Start, bounds.End)
+	if err != nil {
+		return err
+	}
+	if staged := uint64(f.size()); staged >= probeFrom && stored >= staged/4 {
+		before := len(found.keys)
+		err := v.probe(f, *span, func(shared [][]byte) (bool, error) { return v.judgeEach(shared, found, collides) })
+		if !errors.Is(err, errUnstable) {
+			return err
+		}
+		found.keys = found.keys[:before]
+	}
+	return merge(f, v.iter, found, collides)
+}
 
+func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (more bool, err error) {
+	for _, key := range bare {
+		hit := v.iter.SeekPrefixGE(key)
+		if hit {
+			hit, err = collides(v.iter)
+		}
+		if err = errors.Join(err, v.iter.Error()); err != nil || found.full() {
+			return false, err
+		}
+		if hit {
+			found.add(key[:len(key)-1])
+		}
+	}
+	return !found.full(), nil
+}
+
+// stepsBeforeSeek is how many keys one side of a merge passes before a seek is cheaper.
+const stepsBeforeSeek = 24
+
+// merge walks an SST and the store side by side.
+func merge(f *sstFile, iter *pebble.Iterator, found *findings, collides judge) error {
+	kv := f.First()
 	var target []byte
 	for valid, oursPassed, theirsPassed := iter.First(), 0, 0; valid && kv != nil && !found.full(); {
 		ours, _ := mvcc.Decode(kv.K.UserKey)
@@ -182,10 +229,10 @@ func (m *Machine) intersect(path string, iter *pebble.Iterator, found *findings,
 // became write-only, from its staged entry through its versions in order, and
 // finds those that two rows held at once. Without it, inserting and deleting a
 // second row with a staged value would bury the first row's entry.
-func (m *Machine) replay(shard int, load *Load, iter *pebble.Iterator, found *findings) (err error) {
-	staged := m.newStaged(shard)
+func (v *storeView) replay(load *Load, found *findings) (err error) {
+	iter, staged := v.iter, v.m.newStaged(v.state.id)
 	defer func() { err = errors.Join(err, staged.close()) }()
-	for _, span := range load.uniqueSpans(shard) {
+	for _, span := range load.uniqueSpans(v.state.id) {
 		bounds := span.stored()
 		iter.SetBounds(bounds.Start, bounds.End)
 		var key, owner []byte
@@ -203,12 +250,12 @@ func (m *Machine) replay(shard int, load *Load, iter *pebble.Iterator, found *fi
 			if err != nil {
 				return err
 			}
-			v := decodeVersion(value)
-			if !duplicate && !v.mayFollow(owner) {
+			next := decodeVersion(value)
+			if !duplicate && !next.mayFollow(owner) {
 				duplicate = true
 				found.add(key)
 			}
-			owner = append(owner[:0], v.payload...)
+			owner = append(owner[:0], next.payload...)
 		}
 		if err := iter.Error(); err != nil {
 			return err

@@ -109,6 +109,7 @@ func (c *change) end(e *End) error {
 func (c *change) link(load *Load) (err error) {
 	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
 	c.delete(marker)
+	c.wroteData() // Pebble may queue the files behind a memtable
 	if linked, err := m.get(marker); linked != nil || err != nil {
 		return err
 	}

@@ -44,9 +44,15 @@ type Machine struct {
 	fs       vfs.FS
 	filePath func(int, replica.File) string
 	mend     func(int, []replica.File) error
+	dataDir  string
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
+
+	// writes numbers the changes to data. Those up to flushed have left the memtables.
+	writes   atomic.Uint64
+	flushing sync.Mutex
+	flushed  uint64
 
 	mu     sync.Mutex
 	shards map[int]*state
@@ -73,6 +79,8 @@ type state struct {
 	dropped bool
 	header  header
 	locks   *lockTable
+	// lastWrite and lastInstall are from Machine.writes.
+	lastWrite, lastInstall uint64
 	// freed counts the bytes collected from each index since it was last compacted.
 	freed map[Index]uint64
 }
@@ -81,9 +89,12 @@ type state struct {
 func Open(c Config) (*Machine, error) {
 	c.Options.EnsureDefaults()
 	fs := c.Options.FS
-	m := &Machine{options: c.Options, fs: fs, filePath: c.FilePath, mend: c.Mend, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{}}
+	m := &Machine{
+		options: c.Options, fs: fs, filePath: c.FilePath, mend: c.Mend,
+		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
+	}
 	var err error
-	if m.db, err = pebble.Open(fs.PathJoin(c.Dir, "data"), c.Options); err != nil {
+	if m.db, err = pebble.Open(m.dataDir, c.Options); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", c.Dir, err)
 	}
 	if err := errors.Join(m.checkFormat(), fs.RemoveAll(m.scratch), fs.MkdirAll(m.scratch, 0o700), m.loadAll()); err != nil {
@@ -155,6 +166,8 @@ func (m *Machine) loadAll() error {
 func (m *Machine) load(s *state) error {
 	s.locks.releaseAll()
 	s.applied, s.header = 0, header{}
+	s.lastInstall = m.writes.Add(1)
+	s.lastWrite = s.lastInstall
 	if applied, err := m.get(stateKey(s.id, kindApplied)); err != nil {
 		return err
 	} else if applied != nil {
@@ -275,6 +288,11 @@ func (c *change) note(err error) { c.err = errors.Join(c.err, err) }
 func (c *change) set(userKey, value []byte) { c.note(c.batch.Set(mvcc.Bare(userKey), value, nil)) }
 
 func (c *change) delete(userKey []byte) { c.note(c.batch.Delete(mvcc.Bare(userKey), nil)) }
+
+// wroteData notes that the change adds versions.
+func (c *change) wroteData() {
+	c.mirror = append(c.mirror, func() { c.state.lastWrite = c.m.writes.Add(1) })
+}
 
 func (c *change) setHeader(h header) {
 	c.set(stateKey(c.state.id, kindHeader), encode(h))

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"bulkhead/internal/codec"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
@@ -22,8 +20,8 @@ type Read struct {
 
 // Cursor visits the live keys of a snapshot.
 type Cursor struct {
+	storeView
 	read    Read
-	iter    *pebble.Iterator
 	inSpan  bool
 	key     []byte
 	payload []byte
@@ -63,7 +61,7 @@ func (m *Machine) Open(read Read) (*Cursor, error) {
 		read.Spans = slices.Clone(read.Spans)
 		slices.Reverse(read.Spans)
 	}
-	return &Cursor{read: read, iter: iter}, nil
+	return &Cursor{storeView: storeView{m, s, iter, s.lastWrite}, read: read}, nil
 }
 
 // present guards against a replica that was dropped after its reader had caught up.

@@ -40,6 +40,8 @@ func (m *Machine) openSST(path string) (*sstFile, error) {
 
 func (f *sstFile) Close() error { return errors.Join(f.Iterator.Close(), f.reader.Close()) }
 
+func (f *sstFile) size() int64 { return f.reader.BlockReader().Readable().Size() }
+
 // span returns nil if the file is empty or cannot be read.
 func (f *sstFile) span() *Span {
 	kv := f.First()

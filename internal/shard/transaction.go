@@ -123,6 +123,7 @@ func (c *change) resolve(r Resolve) {
 			}
 		}
 	}
+	c.wroteData()
 	c.mirror = append(c.mirror, func() { s.locks.release(h) })
 }
 

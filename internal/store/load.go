@@ -72,7 +72,7 @@ func (s *Store) Taken(ctx context.Context, id int, snapshot mvcc.Snapshot, paths
 		span, err := s.machine.SpanOf(path)
 		if err == nil && span != nil && len(userKeys) < limit {
 			err = s.withCursor(ctx, id, shard.Read{Snapshot: snapshot, Spans: []shard.Span{*span}}, func(_ context.Context, c *shard.Cursor) error {
-				taken, err := s.machine.Taken(c, path, limit-len(userKeys))
+				taken, err := c.Taken(path, limit-len(userKeys))
 				userKeys = append(userKeys, taken...)
 				return err
 			})
