@@ -44,14 +44,17 @@ func TestTypesAndValuesRoundTrip(t *testing.T) {
 		"varbinary(9)":                        {"", "\xff"},
 		"mediumblob":                          {"b"},
 		"enum('a','b c')":                     {"b c"},
-		"json":                                {`{"a": [9007199254740993, 1.5, null]}`},
+		"json":                                {`{"a": [9007199254740993, 18446744073709551615, 1.5, null]}`},
 		"char(3) collate utf8mb4_bin":         {"é"},
 		"tinytext collate utf8mb4_0900_ai_ci": {" é "},
 	} {
 		engineType := parseType(t, text)
 		stored, err := FromEngine(engineType)
 		require.NoError(t, err)
-		require.True(t, strings.HasPrefix(ToEngine(stored).String(), engineType.String()), "%s came back as %s", text, ToEngine(stored))
+		require.Equal(t, engineType.Type(), ToEngine(stored).Type(), text)
+		again, err := FromEngine(ToEngine(stored))
+		require.NoError(t, err)
+		require.Equal(t, stored, again)
 		for _, want := range values {
 			v, err := Convert(ctx, stored, want)
 			require.NoError(t, err, text)

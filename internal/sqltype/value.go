@@ -95,6 +95,13 @@ func encodeDecimal(t schema.Type, d *apd.Decimal) (codec.Value, error) {
 
 // Convert returns the stored form of any engine value, as strict mode converts it to t.
 func Convert(ctx *sql.Context, t schema.Type, v any) (codec.Value, error) {
+	if text, ok := v.(string); ok && t.Kind == schema.JSON {
+		document, err := ParseJSON([]byte(text))
+		if err != nil {
+			return codec.Value{}, err
+		}
+		v = document
+	}
 	engineType := ToEngine(t)
 	convert := engineType.Convert
 	if rounding, ok := engineType.(sql.RoundingNumberType); ok {
@@ -148,16 +155,6 @@ func Decode(t schema.Type, v codec.Value) any {
 	default:
 		return nil
 	}
-}
-
-// decodeJSON parses at once, since the engine's lazy document reads large
-// integers as floats. Damaged text stays lazy, and fails where it is used.
-func decodeJSON(text []byte) any {
-	document, _, err := types.JSON.Convert(context.Background(), string(text))
-	if err != nil {
-		return types.NewLazyJSONDocument(bytes.Clone(text))
-	}
-	return document
 }
 
 func decodeInt(t schema.Type, i int64) any {
