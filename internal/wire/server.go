@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/fault"
@@ -63,10 +64,10 @@ func (s *Server) Close() { _ = s.http.Close() }
 
 func route[Req any](s *Server, name string, handle func(context.Context, Req, io.Reader, *responder) error) {
 	s.mux.HandleFunc("POST /"+name, func(w http.ResponseWriter, r *http.Request) {
-		out := respond(w)
+		body := &requestBody{Reader: r.Body}
+		out := respond(w, body)
 		defer out.begin()
 		var req Req
-		body := cutIsUnavailable{r.Body}
 		err := readRequest(body, &req)
 		if err == nil {
 			err = handle(r.Context(), req, body, out)
@@ -92,11 +93,16 @@ func readRequest(body io.Reader, req any) error {
 	return Unmarshal(encoded, req)
 }
 
-type cutIsUnavailable struct{ io.Reader }
+type requestBody struct {
+	io.Reader
+	ended atomic.Bool
+}
 
-func (r cutIsUnavailable) Read(p []byte) (int, error) {
+func (r *requestBody) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
+		r.ended.Store(true)
+	} else if err != nil {
 		err = fault.New(fault.Unavailable, "the caller's stream was cut: %v", err)
 	}
 	return n, err
@@ -106,14 +112,15 @@ func (r cutIsUnavailable) Read(p []byte) (int, error) {
 type responder struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
+	request *requestBody
 
 	mu    sync.Mutex
 	beat  *time.Timer
 	begun bool
 }
 
-func respond(w http.ResponseWriter) *responder {
-	r := &responder{w: w, control: http.NewResponseController(w)}
+func respond(w http.ResponseWriter, request *requestBody) *responder {
+	r := &responder{w: w, request: request, control: http.NewResponseController(w)}
 	_ = r.control.EnableFullDuplex() // an upload may be refused before it ends; HTTP/1 always allows this
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -135,6 +142,9 @@ func (r *responder) begin() bool {
 	first := !r.begun
 	r.begun = true
 	r.beat.Stop()
+	if first && !r.request.ended.Load() {
+		r.w.Header().Set("Connection", "close") // the rest of the request is still on it
+	}
 	return first
 }
 

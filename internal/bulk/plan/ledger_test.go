@@ -27,7 +27,7 @@ func (m model) read(a Assignment) Result {
 	r.Extent = format.Extent{Start: m.starts[first], End: m.starts[end], Lines: int64(end - first)}
 	r.Rows.Count, r.NeedIDs = uint64(end-first), uint64(end-first)
 	if !piece.Exact && m.random.IntN(2) == 0 {
-		r.Extent.Start, r.Extent.End, r.Rows.Count = r.Extent.Start+1, r.Extent.End+m.random.Int64N(2), 1000
+		r.Extent.Start, r.Extent.End, r.Rows.Count = r.Extent.Start+1, min(r.Extent.End+m.random.Int64N(2), piece.Object.Size), 1000
 		if m.random.IntN(2) == 0 {
 			r.Failure = &format.Error{Line: 1, Cause: "made up by a wrong guess"}
 		}
