@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/gateway/session"
+	"bulkhead/internal/statement"
+)
+
+// accounts tracks this node's copy of the users and grants. The catalog holds
+// them as one record, in the engine's encoding.
+type accounts struct {
+	loading sync.Mutex
+	version atomic.Uint64
+}
+
+func (a *Admin) installAccounts(ctx context.Context) error {
+	_, version, err := a.Catalog.Users(ctx)
+	if err == nil && version == 0 {
+		err = a.createRoot(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	a.engine.Analyzer.Catalog.MySQLDb.SetEnabled(true)
+	a.engine.Analyzer.Catalog.MySQLDb.SetPersister(&mysql_db.NoopPersister{})
+	changed := a.Catalog.UsersChanged()
+	if err := a.Refresh(ctx); err != nil {
+		return err
+	}
+	go a.followAccounts(ctx, changed)
+	return nil
+}
+
+func (a *Admin) createRoot(ctx context.Context) error {
+	if a.RootPassword == "" {
+		return fault.New(fault.BadInput, "the cluster has no users yet, so this node needs a root password")
+	}
+	draft := mysql_db.CreateEmptyMySQLDb()
+	draft.SetPersister(saver{a.Catalog, 0})
+	editor := draft.Editor()
+	defer editor.Close()
+	draft.AddSuperUser(editor, "root", "%", a.RootPassword)
+	if err := draft.Persist(sql.NewContext(ctx), editor); !fault.Is(err, fault.Conflict) {
+		return err
+	}
+	return nil // another node was first
+}
+
+// followAccounts brings a change to sessions that take no new snapshot, such as those in a long transaction.
+func (a *Admin) followAccounts(ctx context.Context, changed <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		changed = a.Catalog.UsersChanged()
+		if err := a.Refresh(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("could not read the changed accounts; the next login or statement will", "error", err)
+		}
+	}
+}
+
+// CatchUp is Refresh, unless this node already has the accounts that view knows of. Then it costs nothing.
+func (a *Admin) CatchUp(ctx context.Context, view *catalog.View) error {
+	if view.UsersVersion <= a.accounts.version.Load() {
+		return nil
+	}
+	return a.Refresh(ctx)
+}
+
+// Refresh reads the accounts from the catalog, so that every change confirmed before the call holds here.
+func (a *Admin) Refresh(ctx context.Context) error {
+	data, version, err := a.Catalog.Users(ctx)
+	if err != nil {
+		return err
+	}
+	a.accounts.loading.Lock()
+	defer a.accounts.loading.Unlock()
+	if version <= a.accounts.version.Load() {
+		return nil
+	}
+	if err := load(a.engine.Analyzer.Catalog.MySQLDb, data); err != nil {
+		return err
+	}
+	a.accounts.version.Store(version)
+	return nil
+}
+
+func load(db *mysql_db.MySQLDb, data []byte) error {
+	editor := db.Editor()
+	defer editor.Close()
+	db.SetEnabled(true)
+	return db.OverwriteUsersAndGrantData(nil, editor, data)
+}
+
+// saver stores edited accounts, unless they have changed since they were read.
+type saver struct {
+	catalog *catalog.Catalog
+	read    uint64
+}
+
+func (s saver) Persist(ctx *sql.Context, data []byte) error {
+	return s.catalog.SetUsers(ctx, data, s.read)
+}
+
+func changesAccounts(stmt ast.Statement) bool {
+	switch stmt := stmt.(type) {
+	case *ast.CreateUser, *ast.DropUser, *ast.RenameUser, *ast.CreateRole, *ast.DropRole,
+		*ast.GrantPrivilege, *ast.GrantRole, *ast.GrantProxy, *ast.RevokePrivilege, *ast.RevokeRole, *ast.RevokeProxy:
+		return true
+	case *ast.DDL:
+		return !stmt.User.IsEmpty()
+	default:
+		return false
+	}
+}
+
+// changeAccounts has the engine run stmt on a copy of the accounts. So a
+// statement that fails halfway changes nothing, and two nodes lose neither's change.
+func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
+	if err := session.Commit(call.Context); err != nil {
+		return err
+	}
+	if onWholeCluster(stmt) {
+		// The engine would take the grants on the session's database for global ones.
+		defer call.SetCurrentDatabase(call.GetCurrentDatabase())
+		call.SetCurrentDatabase("")
+	}
+	for {
+		err := a.editAccounts(call.Context, stmt)
+		if err == nil {
+			return a.Refresh(call)
+		}
+		if !fault.Is(err, fault.Conflict) {
+			return err
+		}
+	}
+}
+
+func (a *Admin) editAccounts(ctx *sql.Context, stmt ast.Statement) error {
+	data, version, err := a.Catalog.Users(ctx)
+	if err != nil {
+		return err
+	}
+	draft := analyzer.NewDefault(a.engine.Analyzer.Catalog.DbProvider)
+	draft.Catalog.MySQLDb.SetPersister(saver{a.Catalog, version})
+	if err := load(draft.Catalog.MySQLDb, data); err != nil {
+		return err
+	}
+	// A session caches its privileges under a counter that each copy starts afresh.
+	ctx.SetPrivilegeSet(nil, 0)
+	defer ctx.SetPrivilegeSet(nil, 0)
+	return delegate(ctx, draft, stmt)
+}
+
+func onWholeCluster(stmt ast.Statement) bool {
+	switch stmt := stmt.(type) {
+	case *ast.GrantPrivilege:
+		return stmt.PrivilegeLevel.Database == "*"
+	case *ast.RevokePrivilege:
+		return stmt.PrivilegeLevel.Database == "*"
+	default:
+		return true
+	}
+}
