@@ -78,7 +78,7 @@ func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
 	taskSize := plan.TaskSize(objects, c.totalWorkers(layout))
 	files := make([][]format.Piece, len(objects))
 	for i, object := range objects {
-		if files[i], err = format.Cut(ctx, c.Sources, object, c.spec.Options.Dialect, taskSize); err != nil {
+		if files[i], err = format.Cut(object, c.spec.Options.Dialect, taskSize); err != nil {
 			return nil, err
 		}
 	}

@@ -1,15 +1,13 @@
 package format
 
 import (
-	"context"
-
 	"bulkhead/internal/source"
 )
 
 // Cut divides an object into pieces of about size bytes. It reads nothing: each
 // piece finds its own first record, or its own row groups. A file that can only
 // be decoded from its start is one piece.
-func Cut(_ context.Context, _ *source.Sources, o source.Object, dialect Dialect, size int64) ([]Piece, error) {
+func Cut(o source.Object, dialect Dialect, size int64) ([]Piece, error) {
 	kind, compression, err := dialect.fileType(o.URL)
 	if err != nil {
 		return nil, err

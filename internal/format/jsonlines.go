@@ -102,7 +102,7 @@ func (j *jsonRows) key(m *matcher, i int) (jsonKey, error) {
 	if slot, known := m.slots[foldName(key.name)]; known {
 		key.slot = slot
 	} else if !m.ignoreUnknown {
-		return key, errors.New(unknownColumn(key.name))
+		return jsonKey{}, errors.New(unknownColumn(key.name))
 	}
 	j.keys = append(j.keys[:i], key)
 	return key, nil

@@ -96,10 +96,12 @@ func (s *splitter) next() outcome {
 		return noMoreRecords
 	}
 	for from := s.start; ; {
-		var ended bool
-		if from, ended = s.plainFields(from); ended {
-			s.end = from
-			return gotRecord
+		if !s.opensQuote(from) {
+			var ended bool
+			if from, ended = s.plainFields(from); ended {
+				s.end = from
+				return gotRecord
+			}
 		}
 		field, stop, result := s.anyField(from)
 		if result != gotRecord {
@@ -153,6 +155,10 @@ func (s *splitter) plainFields(from int) (next int, ended bool) {
 	return from, ended
 }
 
+func (s *splitter) opensQuote(at int) bool {
+	return at < len(s.data) && s.data[at] == s.quote && s.quote != 0
+}
+
 func isNull(text []byte) bool {
 	return len(text) <= 2 && (len(text) == 0 || string(text) == `\N`)
 }
@@ -167,7 +173,7 @@ func withoutReturn(text []byte) []byte {
 // anyField reads the field at from. It returns the position of the delimiter or
 // line break after it, or len(data).
 func (s *splitter) anyField(from int) (field Field, stop int, result outcome) {
-	if from < len(s.data) && s.data[from] == s.quote && s.quote != 0 {
+	if s.opensQuote(from) {
 		return s.quotedField(from)
 	}
 	text := pieces{from: from, copyStart: -1}

@@ -126,17 +126,29 @@ func guessPageEnds(first string, rest keyRange, fixed int) []string {
 	for same < len(first) && same < len(last) && first[same] == last[same] {
 		same++
 	}
-	var guesses []string
-	for at := max(same-1, fixed); at >= fixed && at < len(last) && len(guesses) == 0; at-- {
-		for c := last[at]; c < highestLike(last[at]) && len(guesses) < 9; c++ {
-			guess := last[:at] + string(c+1) + last[at+1:]
-			if rest.last != "" && guess >= rest.last {
-				break
-			}
-			guesses = append(guesses, guess)
+	for at := same - 1; at >= fixed; at-- {
+		if guesses := countUp(rest, at); len(guesses) > 0 {
+			return guesses
 		}
 	}
-	return guesses
+	if rest.last == "" && same < len(last) {
+		return countUp(rest, same)
+	}
+	return nil
+}
+
+// countUp returns the keys inside rest that differ from its start only at one position.
+func countUp(rest keyRange, at int) []string {
+	const most = 9
+	var keys []string
+	for c := rest.after[at]; c < highestLike(rest.after[at]) && len(keys) < most; c++ {
+		key := rest.after[:at] + string(c+1) + rest.after[at+1:]
+		if rest.last != "" && key >= rest.last {
+			break
+		}
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // highestLike returns the last character of c's kind, or 0 if c is not used for counting.

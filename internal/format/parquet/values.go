@@ -54,6 +54,14 @@ func (c *column) decodeValues(out *texts, encoding meta.Encoding, data []byte, c
 		s.int32s, err = decodeBooleans(s.int32s, encoding, data, count)
 		spellIntegers(out, s.int32s, c.spelling)
 	case meta.Int32:
+		if encoding == meta.DeltaBinaryPacked {
+			// DuckDB's deltas can be 33 bits wide, which the 32-bit decoder gets wrong with no error.
+			s.int64s, err = decoder.DecodeInt64(s.int64s[:0], data)
+			for _, v := range s.int64s {
+				out.grow(c.spelling.integer(out.data, int64(int32(v))))
+			}
+			break
+		}
 		s.int32s, err = decoder.DecodeInt32(s.int32s[:0], data)
 		spellIntegers(out, s.int32s[:min(count, len(s.int32s))], c.spelling)
 	case meta.Int64:

@@ -1,0 +1,68 @@
+package format
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+)
+
+// Writes to a buffer can't fail.
+func gzipped(text string) string {
+	var out bytes.Buffer
+	w := gzip.NewWriter(&out)
+	_, _ = w.Write([]byte(text))
+	_ = w.Close()
+	return out.String()
+}
+
+func zstandard(text string) string {
+	w, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	return string(w.EncodeAll([]byte(text), nil))
+}
+
+var compressors = map[string]func(string) string{"in.csv.gz": gzipped, "IN.CSV.ZST": zstandard}
+
+func TestMembersAreReadToTheEnd(t *testing.T) {
+	for name, compress := range compressors {
+		in := input{name: name, content: compress("id,a\n1,Aa") + compress("") + compress("len\n2,Brno\n"), columns: "id a", pieceSize: 5}
+		requireEntries(t, []string{"2: 1|Aalen", "3: 2|Brno"}, in.read(t, t.TempDir()))
+	}
+}
+
+func TestDamageIsNeverAShorterFile(t *testing.T) {
+	dir := t.TempDir()
+	for name, compress := range compressors {
+		first := compress("id,a\n1,x\n")
+		whole := first + compress(strings.Repeat("2,y\n", 50))
+		for length := range len(whole) {
+			if length != len(first) { // which is a sound file
+				got := input{name: name, content: whole[:length], columns: "id a"}.read(t, dir)
+				requireEntries(t, []string{"0: fatal the compressed file is cut short..."}, got)
+			}
+		}
+		for _, damaged := range []string{whole + "trailing text", whole[:len(whole)-1] + "?", "id,a\n1,plain text\n"} {
+			requireEntries(t, []string{"0: fatal the file is damaged..."}, input{name: name, content: damaged, columns: "id a"}.read(t, dir))
+		}
+	}
+}
+
+func TestEndlessExpansionIsRefused(t *testing.T) {
+	for name, compress := range compressors {
+		blank := compress(strings.Repeat(strings.Repeat(" ", 1<<16)+"\n", 64))
+		in := input{name: name, content: compress("id,a\n") + strings.Repeat(blank, 500), columns: "id a"}
+		requireEntries(t, []string{"0: fatal its first ..."}, in.read(t, t.TempDir()))
+	}
+}
+
+func TestZstdWindowMustFitTheNode(t *testing.T) {
+	// One raw block in a frame that asks for a window of 128 MiB.
+	in := input{name: "in.csv.zst", content: "\x28\xb5\x2f\xfd\x00\x88\x29\x00\x00id\n1\n", columns: "id"}
+	requireEntries(t, []string{"2: 1"}, in.read(t, t.TempDir()))
+	in.memory = 200 << 20
+	got := in.read(t, t.TempDir())
+	require.Equal(t, []string{"0: fatal it needs a Zstandard window of 128 MiB, and this node allows 50 MiB: compress it without --long"}, got.entries)
+}
