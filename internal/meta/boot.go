@@ -35,7 +35,7 @@ const (
 type start struct {
 	// found is set for the one that founds the catalog: from its disk if that has a log, or else anew.
 	found, hasLog bool
-	// members names the voters that a joining meta will find, itself among them.
+	// members names the members that a joining meta will find, itself among them.
 	members []string
 }
 
@@ -57,7 +57,7 @@ func (s *server) decide(ctx context.Context) (start, error) {
 				slog.Info("joining the other metas with an empty disk", "through", metas[i].Name)
 				return start{members: admitted.Members}, cmp.Or(s.givenUp.replace(admitted.GivenUp), os.RemoveAll(s.etcdDir()))
 			}
-			slog.Warn("the other metas could not admit this one", "error", err)
+			slog.Info("the other metas cannot admit this one yet", "reason", err)
 			wait()
 		}
 		chosen, missing := founder(metas, s.givenUp.list())

@@ -96,8 +96,8 @@ func relay[T any](ctx context.Context, changed <-chan struct{}, call func(contex
 
 // otherLeader is the address of etcd's leader, unless that is unknown or this meta.
 func (s *session) otherLeader() string {
-	for name, id := range s.members() {
-		if id == s.etcd.Lead() && name != s.Name {
+	for name, member := range s.members() {
+		if member.ID == s.etcd.Leader() && name != s.Name {
 			return s.Peers[name]
 		}
 	}

@@ -46,6 +46,7 @@ func (s *server) startEtcd(how start) (*embed.Etcd, error) {
 	config.Name, config.Dir, config.LogLevel = s.Name, s.etcdDir(), "panic"
 	config.TickMs, config.ElectionMs, config.InitialElectionTickAdvance = heartbeatMillis, electionMillis, false
 	config.QuotaBackendBytes, config.MaxRequestBytes, config.MaxTxnOps = quotaBytes, maxWriteBytes, maxWriteKeys
+	config.MaxLearners = len(s.Peers)
 	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
 	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls = nil, nil, nil
 	config.PeerTLSInfo = transport.TLSInfo{

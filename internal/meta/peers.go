@@ -1,10 +1,12 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/fault"
@@ -30,60 +33,70 @@ const (
 	leaderlessFor = 2 * electionMillis * time.Millisecond
 )
 
-// members returns the id of each member of etcd, by the meta's name.
-func (s *session) members() map[string]uint64 {
-	ids := map[string]uint64{}
+// members returns the members of etcd, by the meta's name.
+func (s *session) members() map[string]*membership.Member {
+	byName := map[string]*membership.Member{}
 	for _, member := range s.etcd.Cluster().Members() {
 		for name, url := range s.raftURLs {
 			if slices.Contains(member.PeerURLs, url) {
-				ids[name] = uint64(member.ID)
+				byName[name] = member
 			}
 		}
 	}
-	return ids
+	return byName
 }
 
-// admit removes a restarted meta and adds it under a new id, which has promised nothing.
+// voters names the members that are not still catching up.
+func (s *session) voters() (names []string) {
+	for name, member := range s.members() {
+		if !member.IsLearner {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// admit removes a restarted meta and adds it as a learner under a new id, which has promised nothing.
 func (s *session) admit(ctx context.Context, name string) (admission, error) {
 	url, known := s.raftURLs[name]
 	if !known || name == s.Name {
 		return admission{}, fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
 	}
-	s.reconfiguring.Lock()
-	defer s.reconfiguring.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
-	defer cancel()
-	if err := s.remove(ctx, name); err != nil {
-		return admission{}, err
-	}
-	if _, err := s.store.MemberAdd(ctx, []string{url}); err != nil {
-		return admission{}, classify(err)
-	}
-	err := s.forgive()
-	admitted := admission{GivenUp: s.givenUp.list()}
-	for name := range s.members() {
-		admitted.Members = append(admitted.Members, name)
-	}
-	return admitted, err
+	err := s.remove(ctx, name, func(ctx context.Context) error {
+		// An admitted meta wipes its disk. After a founding, the others keep theirs until there are two copies.
+		if len(s.voters()) == 1 && len(s.members()) > 1 {
+			return fault.New(fault.Conflict, "another meta is still copying the catalog")
+		}
+		_, err := s.store.MemberAddAsLearner(ctx, []string{url})
+		return cmp.Or(classify(err), s.forgive())
+	})
+	return admission{Members: slices.Collect(maps.Keys(s.members())), GivenUp: s.givenUp.list()}, err
 }
 
-func (s *session) remove(ctx context.Context, name string) error {
+// remove takes a meta out of etcd if it is a member, and then does more before any other change.
+func (s *session) remove(ctx context.Context, name string, then func(context.Context) error) error {
 	// A linearizable read brings the members up to date, and fails early without a majority.
-	if _, err := s.store.MemberList(ctx); err != nil {
+	brief, cancel := context.WithTimeout(ctx, leaderlessFor)
+	defer cancel()
+	if _, err := s.store.MemberList(brief); err != nil {
 		return classify(err)
 	}
-	id, member := s.members()[name]
-	if !member {
-		return nil
+	s.reconfiguring.Lock()
+	defer s.reconfiguring.Unlock()
+	ctx, cancel = context.WithTimeout(ctx, reconfigureTimeout)
+	defer cancel()
+	if member := s.members()[name]; member != nil {
+		if _, err := s.store.MemberRemove(ctx, uint64(member.ID)); err != nil {
+			return classify(err)
+		}
 	}
-	_, err := s.store.MemberRemove(ctx, id)
-	return classify(err)
+	return then(ctx)
 }
 
 // forgive counts again on the metas that were given up and have since been admitted.
 func (s *session) forgive() error {
 	members := s.members()
-	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != 0 }))
+	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != nil }))
 }
 
 // giveUp stops this meta from waiting for a lost one. With a majority it is also removed from etcd.
@@ -91,17 +104,12 @@ func (s *server) giveUp(ctx context.Context, name string) error {
 	if _, known := s.Peers[name]; !known || name == s.Name {
 		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
 	}
-	if session := s.session.Load(); session != nil && session.etcd.Lead() != 0 {
-		session.reconfiguring.Lock()
-		defer session.reconfiguring.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
-		defer cancel()
-		if err := session.remove(ctx, name); err != nil {
-			return err
-		}
-	}
 	slog.Warn("giving up a meta", "name", name)
-	return s.givenUp.replace(append(s.givenUp.list(), name))
+	note := func(context.Context) error { return s.givenUp.replace(append(s.givenUp.list(), name)) }
+	if session := s.session.Load(); session != nil && session.etcd.Lead() != 0 {
+		return session.remove(ctx, name, note)
+	}
+	return note(ctx)
 }
 
 // watchPeers returns when etcd has stopped, or can never have a leader again because
@@ -119,7 +127,7 @@ func (s *session) watchPeers(ctx context.Context) {
 		if s.etcd.Lead() != 0 {
 			led = time.Now()
 			s.forgiveIfIdle()
-		} else if time.Since(led) > leaderlessFor && hopeless(s.survey(ctx), s.members(), s.givenUp.list()) {
+		} else if time.Since(led) > leaderlessFor && hopeless(s.survey(ctx), s.voters(), s.givenUp.list()) {
 			slog.Warn("a majority of the metas has restarted: stopping etcd to compare disks with them")
 			return
 		}
@@ -135,19 +143,19 @@ func (s *session) forgiveIfIdle() {
 	}
 }
 
-// hopeless reports whether the members that may still be running are no majority.
-// A meta that has only just joined knows no members yet, and goes by all of the metas.
-func hopeless(metas []metarpc.Status, members map[string]uint64, givenUp []string) bool {
-	voters, running := 0, 0
+// hopeless reports whether the voters that may still be running are no majority.
+// A meta that has only just joined knows no voters yet, and goes by all of the metas.
+func hopeless(metas []metarpc.Status, voters, givenUp []string) bool {
+	all, running := 0, 0
 	for _, m := range metas {
-		if members[m.Name] != 0 || len(members) == 0 {
-			voters++
+		if slices.Contains(voters, m.Name) || len(voters) == 0 {
+			all++
 			if m.Live && m.Phase != metarpc.Waiting || !m.Live && !slices.Contains(givenUp, m.Name) {
 				running++
 			}
 		}
 	}
-	return 2*running <= voters
+	return 2*running <= all
 }
 
 // givenUp is the list of metas that the operator has declared lost. It is kept

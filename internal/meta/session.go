@@ -70,12 +70,19 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 	return nil
 }
 
-// open waits until this meta has the whole catalog. A founder first begins a new era.
+// open waits until this meta has the whole catalog, and votes. A founder first begins a new era.
 func (s *session) open(ctx context.Context, how start) error {
 	select {
 	case <-s.etcd.ReadyNotify():
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	for s.etcd.IsLearner() && ctx.Err() == nil {
+		// The leader refuses until this meta has caught up.
+		if _, err := s.etcd.PromoteMember(ctx, uint64(s.etcd.MemberID())); err != nil {
+			slog.Debug("not promoted yet", "error", err)
+		}
+		sleep(ctx, retrySoon)
 	}
 	era := rand.Text()
 	for {
@@ -120,7 +127,7 @@ func (s *session) lead(ctx context.Context) {
 func (s *session) mayServe() bool {
 	majority := func(n int) int { return n/2 + 1 }
 	return s.etcd.Leader() == s.etcd.MemberID() &&
-		majority(len(s.etcd.Cluster().Members())) >= majority(len(s.Peers)-len(s.givenUp.list()))
+		majority(len(s.voters())) >= majority(len(s.Peers)-len(s.givenUp.list()))
 }
 
 const (
