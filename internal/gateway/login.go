@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/admin"
+)
+
+const loginTimeout = 15 * time.Second
+
+// login adds two steps to each of the engine's ways to check a password: it
+// refuses plain connections from other machines, and brings the users up to date.
+type login struct {
+	mysql.AuthServer
+	admin *admin.Admin
+}
+
+func (l login) AuthMethods() (methods []mysql.AuthMethod) {
+	for _, method := range l.AuthServer.AuthMethods() {
+		methods = append(methods, loginMethod{method, l.admin})
+	}
+	return methods
+}
+
+type loginMethod struct {
+	mysql.AuthMethod
+	admin *admin.Admin
+}
+
+func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, server, client []byte, from net.Addr) (mysql.Getter, error) {
+	if peer, ok := from.(*net.TCPAddr); !c.TLSEnabled() && (!ok || !peer.IP.IsLoopback()) {
+		return nil, mysql.NewSQLError(erInsecureTransport, "", "connections from other machines must use TLS")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), loginTimeout)
+	defer cancel()
+	if err := m.admin.Refresh(ctx); err != nil {
+		return nil, toMySQL(err)
+	}
+	return m.AuthMethod.HandleAuthPluginData(c, user, server, client, from)
+}
