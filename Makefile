@@ -16,7 +16,7 @@ demo: build
 bench: build
 	bin/bulkhead bench run
 
-test: bin/versitygw
+test: bin/versitygw bin/goose
 	go test -trimpath -tags $(TAGS),testhooks -timeout 14m ./...
 
 lint: bin/golangci-lint
@@ -34,6 +34,10 @@ clean:
 
 bin/versitygw:
 	GOBIN=$(BIN) go install -trimpath github.com/versity/versitygw/cmd/versitygw@v1.8.0
+
+bin/goose:
+	GOBIN=$(BIN) go install -trimpath -tags no_clickhouse,no_libsql,no_mssql,no_postgres,no_sqlite3,no_vertica,no_ydb,no_azuresql \
+		github.com/pressly/goose/v3/cmd/goose@v3.30.2
 
 bin/golangci-lint:
 	GOBIN=$(BIN) go install -trimpath github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0

@@ -44,6 +44,14 @@ func compile(name, tags string) (string, error) {
 	return produce(output, "go", "build", "-trimpath", "-buildvcs=false", "-tags", tags, "-o", output, "./cmd/bulkhead")
 }
 
+// Tool is the path of a program that the Makefile installs into bin.
+func Tool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := produce("bin/"+name, "make", "bin/"+name)
+	require.NoError(t, err)
+	return path
+}
+
 // produce runs a command that brings a file of the checkout up to date. Test
 // packages run at once and take turns, so only the first does the work.
 func produce(output string, command ...string) (string, error) {
