@@ -61,7 +61,7 @@ func statusCommand() *cobra.Command {
 		if err := c.printStatus(report); err != nil || report.SafeToRestart {
 			return err
 		}
-		return fault.New(fault.Unavailable, "it is not safe to restart a member")
+		return fault.New(fault.Unavailable, "it is not safe to restart a member: %s", report.Unsafe)
 	})
 }
 
@@ -86,11 +86,9 @@ func (c client) printStatus(r health.Report) error {
 	}
 	out := newTable(c.OutOrStdout(), "MEMBER", "STATE", "ADDRESS", "MACHINE", "REPLICAS", "LEADS", "DISK FREE")
 	for _, meta := range r.Metas {
-		state := health.Down
+		state := meta.State
 		if meta.Elected {
-			state = "elected"
-		} else if meta.Up {
-			state = health.Up
+			state += ", elected"
 		}
 		out.row(meta.Name, state, meta.Addr, "", "", "", "")
 	}
@@ -162,28 +160,6 @@ func drainCommand() *cobra.Command {
 			return printJSON(c.Command, node)
 		}
 		fmt.Fprintf(c.OutOrStdout(), "%s holds nothing, and may be switched off.\n", plain(node.Name))
-		return nil
-	})
-}
-
-func giveUpCommand() *cobra.Command {
-	const risk = "Its shards stop waiting for it, and it can never join again under its name. " +
-		"If another replica of those shards has lost its disk or gone back to an old copy, confirmed writes may be lost."
-	cmd := &cobra.Command{
-		Use:   "give-up NODE",
-		Short: "Declare a node lost for good",
-		Long:  "Declares a node lost for good. " + risk,
-		Args:  cobra.ExactArgs(1),
-	}
-	sure := cmd.Flags().Bool("yes", false, "accept the risk")
-	return clientCommand(cmd, func(c client, args []string) error {
-		if !*sure {
-			return usagef("%s Add --yes to go on.", risk)
-		}
-		if err := sqlclient.Exec(c.Context(), c.db, "GIVE UP NODE ?", args[0]); err != nil {
-			return err
-		}
-		c.PrintErrf("%s is given up.\n", plain(args[0]))
 		return nil
 	})
 }

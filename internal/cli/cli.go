@@ -54,8 +54,8 @@ func Main(version string) int {
 		},
 	}
 	addGroup(root, "On one machine", demoCommand(), upCommand(), downCommand(), benchCommand())
-	addGroup(root, "Clients", importCommand(), jobsCommand(), checkCommand(), statusCommand(), sqlCommand(), drainCommand(), giveUpCommand())
-	addGroup(root, "On real machines", certsCommand())
+	addGroup(root, "Clients", importCommand(), jobsCommand(), checkCommand(), statusCommand(), sqlCommand(), drainCommand(), giveUpCommand(), giveUpMetaCommand())
+	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

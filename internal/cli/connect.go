@@ -27,6 +27,7 @@ func (c *connection) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&c.passwordFile, "password-file", "", "file with the account's password (or set $BULKHEAD_PASSWORD)")
 	flags.StringVar(&c.given.CAFile, "ca", "", "the cluster's ca.crt, needed off loopback ($BULKHEAD_CA)")
 	flags.StringVarP(&c.given.Database, "database", "D", "", "the database of tables that are named without one")
+	flags.DurationVar(&c.given.LockWait, "lock-wait", 0, "how long to wait for a table that a job holds (default 24h)")
 	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
 }
 

@@ -79,12 +79,12 @@ func (d *Doctor) Survey(ctx context.Context) (*Report, error) {
 		mu      sync.Mutex
 		group   errgroup.Group
 		answers = map[placement.NodeID]Answer{}
-		metas   []Meta
+		metas   []catalog.MetaStatus
 		fences  []Fence
 		blind   error
 	)
 	group.SetLimit(surveyWidth)
-	group.Go(func() error { metas = d.metas(ctx); return nil })
+	group.Go(func() error { metas, _ = d.config.Catalog.Metas(ctx); return nil }) // if none answers, fences fails too
 	group.Go(func() error { fences, blind = d.fences(ctx); return nil })
 	for id, node := range m.Nodes {
 		if node.GivenUp {
@@ -104,33 +104,12 @@ func (d *Doctor) Survey(ctx context.Context) (*Report, error) {
 	_ = group.Wait() // no task fails
 	report := Assess(m, metas, answers)
 	if blind != nil {
-		report.Problems = slices.Insert(report.Problems, 0, "the catalog does not answer, so no statement can run")
+		report.Unsafe = "the catalog does not answer, so no statement can run"
+		report.Problems = slices.Insert(report.Problems, 0, report.Unsafe)
 		report.Serving, report.Healthy, report.SafeToRestart = false, false, false
 	}
 	report.Fences = append(report.Fences, fences...)
 	return &report, ctx.Err()
-}
-
-func (d *Doctor) metas(ctx context.Context) []Meta {
-	statuses, _ := d.config.Catalog.Metas(ctx) // if none answers, fences fails too
-	var givenUp []string
-	for _, status := range statuses {
-		givenUp = append(givenUp, status.GivenUp...)
-	}
-	metas := []Meta{}
-	for _, status := range statuses {
-		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, State: Down}
-		switch {
-		case status.Quorate:
-			meta.State = Up
-		case status.Live:
-			meta.State = CatchingUp
-		case slices.Contains(givenUp, status.Name):
-			meta.State = GivenUp
-		}
-		metas = append(metas, meta)
-	}
-	return metas
 }
 
 func (d *Doctor) fences(ctx context.Context) (fences []Fence, err error) {

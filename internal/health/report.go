@@ -2,10 +2,12 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/placement"
 )
 
@@ -14,8 +16,9 @@ type Report struct {
 	// Serving says that every shard has a majority, and Healthy that nothing at all is wrong.
 	Serving bool `json:"serving"`
 	Healthy bool `json:"healthy"`
-	// SafeToRestart says that no member is down or catching up, so one may go.
+	// SafeToRestart says that no member is down or catching up, so one may go. Unsafe says why not.
 	SafeToRestart bool         `json:"safe_to_restart"`
+	Unsafe        string       `json:"unsafe,omitempty"`
 	Problems      []string     `json:"problems"`
 	Metas         []Meta       `json:"metas"`
 	Nodes         []Node       `json:"nodes"`
@@ -104,17 +107,9 @@ type Replica struct {
 const maxProblems = 20
 
 // Assess compares what the shard map expects with what the nodes answered.
-func Assess(m *placement.Map, metas []Meta, answers map[placement.NodeID]Answer) Report {
-	r := Report{Metas: metas, Problems: []string{}, Fences: []Fence{}}
-	for _, meta := range metas {
-		switch meta.State {
-		case Down:
-			r.Problems = append(r.Problems, meta.Name+" is down")
-		case CatchingUp:
-			r.Problems = append(r.Problems, meta.Name+" is waiting for the other metas, or catching up with them")
-		}
-	}
-	metasUp := len(r.Problems) == 0
+func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.NodeID]Answer) Report {
+	r := Report{Metas: []Meta{}, Problems: []string{}, Fences: []Fence{}}
+	r.assessMetas(metas)
 	expected, counting := r.assessShards(m, answers)
 	var details []string
 	for _, member := range m.SortedNodes() {
@@ -154,9 +149,28 @@ func Assess(m *placement.Map, metas []Meta, answers map[placement.NodeID]Answer)
 		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("and %d more", extra))
 	}
 	r.Serving = len(r.Shards) > 0 && r.Count(Unavailable) == 0
-	r.SafeToRestart = r.Serving && metasUp && r.Count(Degraded) == 0
+	r.Unsafe = cmp.Or(metarpc.Unsafe(metas), m.Unsafe(func(id placement.NodeID) bool { return counting[id] == expected[id] }))
+	r.SafeToRestart = r.Unsafe == ""
 	r.Healthy = len(r.Problems) == 0
 	return r
+}
+
+func (r *Report) assessMetas(metas []metarpc.Status) {
+	for _, status := range metas {
+		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, State: Up}
+		switch {
+		case status.Quorate:
+		case status.Live:
+			meta.State = CatchingUp
+			r.Problems = append(r.Problems, meta.Name+" is waiting for the other metas, or catching up with them")
+		case slices.ContainsFunc(metas, func(other metarpc.Status) bool { return slices.Contains(other.GivenUp, meta.Name) }):
+			meta.State = GivenUp
+		default:
+			meta.State = Down
+			r.Problems = append(r.Problems, meta.Name+" is down")
+		}
+		r.Metas = append(r.Metas, meta)
+	}
 }
 
 // assessShards returns how many replicas each node should have, and how many of those count.

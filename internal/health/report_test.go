@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/placement"
 )
 
@@ -13,18 +14,18 @@ type ids = []placement.NodeID
 // cluster has one shard on nodes a, b and c, and a spare node d.
 type cluster struct {
 	layout  *placement.Map
-	metas   []Meta
+	metas   []metarpc.Status
 	answers map[placement.NodeID]Answer
 }
 
 func newCluster() *cluster {
 	c := &cluster{
 		layout: &placement.Map{Nodes: map[placement.NodeID]placement.Node{}, Shards: []placement.Shard{{Replicas: ids{1, 2, 3}, Target: ids{1, 2, 3}, Born: true}}},
-		metas:  []Meta{{Name: "m", State: Up}}, answers: map[placement.NodeID]Answer{4: {}},
+		metas:  []metarpc.Status{{Name: "m", Live: true, Quorate: true}}, answers: map[placement.NodeID]Answer{4: {}},
 	}
 	for i, name := range []string{"a", "b", "c", "d"} {
 		id := placement.NodeID(i + 1)
-		c.layout.Nodes[id] = placement.Node{ID: id, Name: name}
+		c.layout.Nodes[id] = placement.Node{ID: id, Name: name, Live: true}
 		if id < 4 {
 			c.answers[id] = Answer{Replicas: []Replica{{Counts: true}}}
 		}
@@ -42,7 +43,7 @@ func TestAssess(t *testing.T) {
 		problem string
 	}{
 		"all well":    {func(*cluster) {}, Whole, []MemberState{Up, Up, Up, Up}, true, ""},
-		"a meta down": {func(c *cluster) { c.metas[0].State = Down }, Whole, []MemberState{Up, Up, Up, Up}, false, "m is down"},
+		"a meta down": {func(c *cluster) { c.metas[0] = metarpc.Status{Name: "m"} }, Whole, []MemberState{Up, Up, Up, Up}, false, "m is down"},
 		"a node down": {func(c *cluster) { delete(c.answers, 2) }, Degraded, []MemberState{Up, Down, Up, Up}, false, "b is down"},
 		"restarted":   {func(c *cluster) { c.answers[3] = behind }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "c has 1 replicas that are catching up"},
 		"wiped":       {func(c *cluster) { c.answers[3] = Answer{} }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "1 shards lack a replica"},
@@ -56,10 +57,10 @@ func TestAssess(t *testing.T) {
 		},
 		"draining": {
 			func(c *cluster) {
-				c.layout.Nodes[3] = placement.Node{ID: 3, Draining: true}
+				c.layout.Nodes[3] = placement.Node{ID: 3, Live: true, Draining: true}
 				c.layout.Shards[0].Target = ids{1, 2, 4}
 			},
-			Moving, []MemberState{Up, Up, Draining, Up}, true, "",
+			Moving, []MemberState{Up, Up, Draining, Up}, false, "",
 		},
 		"drained and switched off": {
 			func(c *cluster) { c.layout.Nodes[4] = placement.Node{ID: 4, Draining: true}; delete(c.answers, 4) },

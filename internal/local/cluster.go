@@ -62,6 +62,7 @@ type Cluster struct {
 	Port            int       `json:"port"`
 	Shards          int       `json:"shards,omitempty"`
 	FirstNodes      int       `json:"first_nodes"`
+	Founded         bool      `json:"founded"` // SQL has answered once
 	FileRoot        string    `json:"file_root"`
 	Memory          int64     `json:"memory,omitempty"`
 	Members         []*Member `json:"processes"`
@@ -77,7 +78,7 @@ type Member struct {
 	DataDir  string `json:"data_dir"`
 	SQLAddr  string `json:"sql_addr,omitempty"`
 	HTTPAddr string `json:"http_addr"`
-	// Listen is for other members. A meta also takes the next two ports.
+	// Listen is for other members. A meta also takes the next port.
 	Listen    string   `json:"listen"`
 	Advertise string   `json:"advertise"`
 	Machine   string   `json:"machine,omitempty"`
@@ -235,6 +236,14 @@ func (c *Cluster) Nodes() []*Member { return c.withRole(RoleNode) }
 
 // Metas lists the metas in order.
 func (c *Cluster) Metas() []*Member { return c.withRole(RoleMeta) }
+
+// MetaAddrs lists the metas' advertised addresses.
+func (c *Cluster) MetaAddrs() (addrs []string) {
+	for _, meta := range c.Metas() {
+		addrs = append(addrs, meta.Advertise)
+	}
+	return addrs
+}
 
 func (c *Cluster) withRole(role string) (members []*Member) {
 	for _, m := range c.Members {

@@ -118,19 +118,18 @@ func (c *Cluster) command(m *Member) (*exec.Cmd, error) {
 	}
 	args := slices.Concat(m.Prefix, []string{
 		binary, m.Role, "--name", m.Name, "--dir", m.DataDir, "--certs", string(c.Certs()),
-		"--listen", m.Listen, "--advertise", m.Advertise, "--http", m.HTTPAddr,
+		"--listen", m.Listen, "--http", m.HTTPAddr,
 	})
-	var metas []string
-	for _, meta := range c.Metas() {
-		metas = append(metas, meta.Advertise)
-	}
-	args = append(args, "--metas", strings.Join(metas, ","))
 	nodes := len(c.Nodes())
 	if m.Role == RoleMeta {
-		args = append(args, "--nodes", strconv.Itoa(c.FirstNodes), "--shards", strconv.Itoa(c.Shards))
+		args = append(args, "--nodes", strconv.Itoa(c.FirstNodes), "--shards", strconv.Itoa(c.Shards), "--existing="+strconv.FormatBool(c.Founded))
+		for _, meta := range c.Metas() {
+			args = append(args, "--peers", meta.Name+"="+meta.Advertise)
+		}
 	} else {
 		memory := cmp.Or(c.Memory, budget.Default(nodes))
-		args = append(args, "--sql", m.SQLAddr, "--machine", cmp.Or(m.Machine, "localhost"),
+		args = append(args, "--metas", strings.Join(c.MetaAddrs(), ","), "--advertise", m.Advertise,
+			"--sql", m.SQLAddr, "--machine", cmp.Or(m.Machine, "localhost"),
 			"--memory", strconv.FormatInt(memory, 10), "--file-root", c.FileRoot, "--forbid", c.Dir())
 	}
 

@@ -52,7 +52,8 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 			}
 		}
 	}
-	return c, nil
+	c.Founded = true
+	return c, c.save()
 }
 
 // Down stops the cluster in dir. The data stays.

@@ -7,7 +7,9 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"math"
 	"net"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,8 @@ type Target struct {
 	Password string
 	Database string
 	CAFile   string // needed off loopback, where nodes require TLS
+	// LockWait is how long to wait for a held table. Zero leaves the server's default.
+	LockWait time.Duration
 }
 
 // Open returns a pool. It connects on first use.
@@ -54,6 +58,9 @@ func (t Target) config(addr string) (*mysql.Config, error) {
 	config.User, config.Passwd, config.DBName = t.User, t.Password, t.Database
 	config.InterpolateParams = true // Bulkhead's own statements cannot be prepared
 	config.Logger = &mysql.NopLogger{}
+	if t.LockWait > 0 {
+		config.Params = map[string]string{"lock_wait_timeout": strconv.Itoa(int(math.Ceil(t.LockWait.Seconds())))}
+	}
 	host, _, err := net.SplitHostPort(addr)
 	switch {
 	case err != nil:

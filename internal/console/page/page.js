@@ -128,7 +128,7 @@ function showVerdict(state, text, restart) {
 
 function show({ now, cluster, jobs }) {
   const [state, text] = cluster.healthy ? ["healthy", "Healthy"] : cluster.serving ? ["degraded", "Degraded"] : ["unavailable", "Not serving"];
-  showVerdict(state, text, cluster.safe_to_restart ? "It is safe to restart one member." : "Don't restart a member now.");
+  showVerdict(state, text, cluster.safe_to_restart ? "It is safe to restart one member." : `Don't restart a member now: ${cluster.unsafe}.`);
   byId("updated").textContent = `as of ${new Date(now).toLocaleTimeString()}`;
   byId("problems").replaceChildren(...cluster.problems.map((problem) => element("li", {}, problem)));
   showMembers(cluster);

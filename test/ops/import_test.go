@@ -1,0 +1,117 @@
+package ops
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/health"
+	"bulkhead/internal/sqlclient"
+	"bulkhead/internal/testcluster"
+)
+
+func (c *command) says(text string) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { return strings.Contains(c.stderr.String(), text) }, time.Minute, 10*time.Millisecond, "%q never came", text)
+}
+
+func TestImportJobsAndCheck(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	url := s.file(1, 500)
+	job := decode[sqlclient.Job](s.run("import", "t", url, "--label", "night \x1b[2J'1", "--json").exits(0))
+	require.Equal(t, "succeeded", job.State)
+	require.EqualValues(t, 500, job.Rows)
+
+	again := s.run("import", s.database+".t", strings.TrimPrefix(url, "file://"), "--label", "night \x1b[2J'1").exits(0)
+	require.Contains(t, again.stdout.String(), "Job "+strconv.Itoa(int(job.ID))+" published 500 rows")
+	require.Equal(t, 500, s.count())
+
+	require.Contains(t, decode[[]sqlclient.Job](s.run("jobs", "--json").exits(0)), job)
+	require.Contains(t, s.run("jobs").exits(0).stdout.String(), `night \x1b[2J'1`, "a label cannot act on the terminal")
+	require.Equal(t, "OK", decode[[]map[string]string](s.run("check", "t", "--json").exits(0))[0]["Msg_text"])
+	s.run("check", "missing").exits(1)
+}
+
+func TestExitCodesTellFinalFromRetryable(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("import", "t", s.file(1, 5)).exits(0)
+
+	duplicate := s.run("import", "t", s.file(5, 9), "--json").exits(1)
+	require.Equal(t, fault.Duplicate, decode[sqlclient.Job](duplicate).ErrorKind)
+	bad := s.WriteFile(s.database+"/bad.csv", []byte("id,name\n10,a\nten,b\n"))
+	require.Regexp(t, `bad\.csv.*3.*id`, s.run("import", "t", bad).exits(1).stderr.String())
+	s.run("import", "t", bad, "--with", "no_such_option").exits(1)
+	require.Contains(t, s.run("import", "t", bad, "--with", "max_bad_rows=1").exits(0).stdout.String(), "skipped 1 bad row")
+
+	s.run("import", "t").exits(2)
+	s.run("import", "t", bad, "--no-such-flag").exits(2)
+	start(t, "status").exits(2)
+
+	hold := s.Hook(holdClaimed)
+	holder := s.run("import", "t", s.file(20, 29))
+	hold.Reached()
+	waiter := s.run("import", "t", s.file(30, 39), "--lock-wait", "1s").exits(75)
+	require.Contains(t, waiter.stderr.String(), "waiting for job")
+	hold.Release()
+	holder.exits(0)
+	require.Equal(t, 16, s.count())
+}
+
+func TestCtrlCCancelsTheJob(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	hold := s.Hook(holdClaimed)
+	running := s.run("import", "t", s.file(1, 100))
+	hold.Reached()
+	require.NoError(t, running.Process.Signal(os.Interrupt))
+	require.Contains(t, running.exits(130).stderr.String(), "was cancelled, and changed nothing")
+	hold.Release()
+	require.Zero(t, s.count())
+	s.run("import", "t", s.file(1, 100)).exits(0)
+}
+
+func TestDetachFollowAndCancel(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	hold := s.Hook(holdClaimed)
+	submit := func(first int) (uint64, string) {
+		job := decode[sqlclient.Job](s.run("import", "t", s.file(first, first+9), "--detach", "--json").exits(0))
+		return job.ID, strconv.FormatUint(job.ID, 10)
+	}
+	holderID, holder := submit(1)
+	hold.Reached()
+	waiterID, waiter := submit(11)
+	following := s.run("jobs", waiter, "--follow")
+	following.says("waiting for job " + holder)
+
+	fences := decode[health.Report](s.run("status", "--json", "--wait", "1m").exits(0)).Fences
+	require.Len(t, fences, 1)
+	require.Equal(t, []uint64{holderID, waiterID}, []uint64{fences[0].Holder, fences[0].Waiters[0].Job})
+
+	s.run("jobs", holder, "--cancel").exits(0)
+	hold.Release()
+	following.exits(0)
+	require.Contains(t, s.run("jobs", waiter, "--cancel").exits(1).stderr.String(), "too late")
+	require.Equal(t, 10, s.count())
+}
+
+func TestImportReattachesWhenItsNodeDies(t *testing.T) {
+	t.Parallel()
+	s := newSession(t, testcluster.Start(t, testcluster.Options{Hooks: true}))
+	hold := s.Hook(holdClaimed)
+	running := s.run("import", "t", s.file(1, 1000), "--json")
+	require.Equal(t, "node-1", hold.Reached(), "the client's node coordinates")
+	s.Kill("node-1")
+	hold.Release()
+	require.Equal(t, "succeeded", decode[sqlclient.Job](running.exits(0)).State)
+	require.Equal(t, 1000, s.count())
+
+	report := decode[health.Report](s.run("status", "--json").exits(75))
+	require.True(t, report.Serving)
+	require.Contains(t, report.Problems, "node-1 is down")
+	s.Restart("node-1")
+	require.Contains(t, s.run("status", "--wait", "1m").exits(0).stdout.String(), "It is safe to restart one member.")
+}

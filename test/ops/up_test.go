@@ -1,0 +1,119 @@
+package ops
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/bench"
+	"bulkhead/internal/health"
+	"bulkhead/internal/local"
+	"bulkhead/internal/testcluster"
+)
+
+func load(t *testing.T, dir string) *local.Cluster {
+	c, err := local.Load(dir)
+	require.NoError(t, err)
+	return c
+}
+
+func TestUpAndDown(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "cluster")
+	up := []string{"up", "--dir", dir, "--port", "0", "--memory", "256MiB", "--shards", "6"}
+	t.Cleanup(func() { require.NoError(t, local.Down(context.Background(), dir)) })
+	start(t, up...).exits(0)
+	start(t, "sql", "--dir", dir, "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "INSERT INTO d.t VALUES (1), (2), (3)").exits(0)
+	intact := func() {
+		require.JSONEq(t, `[{"n":3}]`, start(t, "sql", "--dir", dir, "--json", "SELECT COUNT(*) n FROM d.t").exits(0).stdout.String())
+		start(t, "status", "--dir", dir, "--wait", "1m").exits(0)
+	}
+	intact()
+	info, err := os.Stat(filepath.Join(dir, "cluster.json"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+
+	before := load(t, dir)
+	require.Len(t, before.Members, 6)
+	lost := []*local.Member{before.Metas()[1], before.Nodes()[0]}
+	require.NoError(t, before.Kill(lost...))
+	for _, m := range lost {
+		require.NoError(t, os.RemoveAll(m.DataDir))
+	}
+	start(t, up...).exits(0)
+	for i, m := range load(t, dir).Members {
+		old := before.Members[i]
+		require.Equal(t, old.SQLAddr, m.SQLAddr)
+		require.Equal(t, old == lost[0] || old == lost[1], m.PID != old.PID, m.Name)
+	}
+	intact()
+
+	require.NoError(t, before.Signal(before.Nodes()[:1], syscall.SIGSTOP))
+	start(t, "down", "--dir", dir).exits(0)
+	for _, m := range before.Members {
+		pid, err := before.Running(m)
+		require.NoError(t, err)
+		require.Zero(t, pid, m.Name)
+	}
+	start(t, "status", "--dir", dir).exits(75)
+	start(t, "up", "--dir", dir).exits(0)
+	intact()
+
+	require.Contains(t, start(t, "up", "--dir", dir, "--meta", "5").exits(1).stderr.String(), "cannot change")
+	require.NoError(t, before.Kill(lost[1]))
+	require.NoError(t, os.WriteFile(filepath.Join(lost[1].DataDir, "member.json"), []byte(`{"format":99}`), 0o600))
+	require.Contains(t, start(t, "up", "--dir", dir).exits(1).stderr.String(), "data format 99")
+}
+
+func TestDrainAndGiveUp(t *testing.T) {
+	t.Parallel()
+	s := newSession(t, testcluster.Start(t, testcluster.Options{Nodes: 5}))
+	s.run("import", "t", s.file(1, 1000)).exits(0)
+	require.Equal(t, health.Drained, decode[health.Node](s.run("drain", "node-2", "--json", "--wait", "2m").exits(0)).State)
+	s.Wipe("node-2")
+	s.run("status", "--wait", "1m").exits(0)
+
+	s.Wipe("node-3")
+	s.run("give-up", "node-3").exits(2)
+	s.run("give-up", "node-3", "--yes").exits(0)
+	report := decode[health.Report](s.run("status", "--wait", "2m", "--json").exits(0))
+	require.Empty(t, report.Problems)
+	require.Equal(t, 1000, s.count())
+}
+
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	out := start(t, "demo", "--rows", "50000", "--files", "100").exits(0).stdout.String()
+	require.Contains(t, out, "published 50,000 rows from 100 files")
+	require.Regexp(t, `1062.*by_invoice`, out)
+}
+
+func TestBench(t *testing.T) {
+	t.Parallel()
+	result := decode[bench.Result](start(t, "bench", "run", "--rows", "20000", "--files", "30", "--traffic", "50", "--meta", "1", "--shards", "6").exits(0))
+	require.True(t, result.OK && result.SumsChecked && result.DuplicatesRefused)
+	require.EqualValues(t, 40_000, result.Sums.Rows)
+	require.Len(t, result.Jobs, 3)
+	for _, job := range result.Jobs {
+		require.Positive(t, job.CPUSeconds, job.Name)
+		require.NotEmpty(t, job.Phases, job.Name)
+	}
+	require.Positive(t, result.Idle.Inserts.Count)
+	require.Zero(t, result.Idle.Inserts.Errors+result.Idle.Reads.Errors)
+}
+
+func TestBenchNoticesWrongSums(t *testing.T) {
+	c := shared.Get(t)
+	data := func(dir, seed string) string {
+		return start(t, "bench", "data", filepath.Join(c.Local.FileRoot, dir), "--rows", "100", "--files", "2", "--seed", seed).exits(0).stdout.String()
+	}
+	data("loaded", "1")
+	sums := filepath.Join(t.TempDir(), "sums")
+	require.NoError(t, os.WriteFile(sums, []byte(data("other", "2")), 0o600))
+	run := start(t, "bench", "run", c.URL("loaded/*.csv"), "--sums", sums, "--dir", c.Local.Dir()).exits(1)
+	require.Contains(t, decode[bench.Result](run).Error, "the table has")
+}
