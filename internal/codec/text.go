@@ -195,13 +195,13 @@ func collatedLen(b []byte) int {
 // spell returns one of the strings that have the given codes. It is slow, and meant for messages.
 func (c *collation) spell(codes []byte) (s []byte) {
 	for ; len(codes) > 0; codes = codes[codeLen(codes[0]):] {
-		r := unicode.ReplacementChar
+		var r rune
 		if i := bytes.LastIndexByte(c.ascii[:], codes[0]); i >= 0 {
 			r = rune(i)
 		} else if weight := int32(bigEndian(codes[1:codeLen(codes[0])])); weight >= unlisted {
 			r = weight - unlisted
 		} else {
-			for r = 0; r < unicode.MaxRune && c.sorter(r) != weight; {
+			for r < unicode.MaxRune && c.sorter(r) != weight {
 				r++
 			}
 		}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/codec"
@@ -85,6 +87,9 @@ func evalDefault(ctx *sql.Context, column schema.Column) (v codec.Value, random 
 	}
 	if err != nil {
 		return v, false, invalidDefault(column.Name, err)
+	}
+	if at, ok := result.(time.Time); ok && at.Equal(types.ZeroTime) {
+		return v, false, invalidDefault(column.Name, "strict mode allows no zero date")
 	}
 	if column.Type.Kind == schema.Timestamp {
 		zone, err := sqltype.Zone(session.TimeZone(ctx))
