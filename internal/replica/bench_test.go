@@ -38,7 +38,7 @@ func BenchmarkReadBarrier(b *testing.B) {
 	}
 }
 
-// load does what an import does with one shard's files: write, read back, propose, link.
+// load does what an import does with one shard's files: write, read back, propose.
 func (c *cluster) load(ctx context.Context, shard, size int, block []byte) error {
 	n := c.leaderOf(shard)
 	var writers []*replica.FileWriter
@@ -67,10 +67,7 @@ func (c *cluster) load(ctx context.Context, shard, size int, block []byte) error
 			return err
 		}
 	}
-	if _, err := c.write(ctx, shard, "hold", files...); err != nil {
-		return err
-	}
-	_, err := c.write(ctx, shard, "free")
+	_, err := c.write(ctx, shard, "free", files...)
 	return err
 }
 
@@ -82,19 +79,23 @@ func cpuTime(b *testing.B) time.Duration {
 
 // BenchmarkLoad stages files on every shard at once, three replicas on one disk, beside a stream of small writes.
 func BenchmarkLoad(b *testing.B) {
-	for name, total := range map[string]int{"200KB": 200 << 10, "2GB": 2 << 30} {
-		b.Run(name, func(b *testing.B) {
+	for _, load := range []struct {
+		name  string
+		total int
+		alone bool
+	}{{"200KB", 200 << 10, false}, {"2GB", 2 << 30, false}, {"2GB-alone", 2 << 30, true}} {
+		b.Run(load.name, func(b *testing.B) {
 			c, block := benchCluster(b), content(32<<10)
 			var latencies []time.Duration
 			cpu := cpuTime(b)
 			for b.Loop() {
 				loads, ctx := errgroup.WithContext(b.Context())
 				for shard := range benchShards {
-					loads.Go(func() error { return c.load(ctx, shard, total/benchShards, block) })
+					loads.Go(func() error { return c.load(ctx, shard, load.total/benchShards, block) })
 				}
 				done := make(chan error, 1)
 				go func() { done <- loads.Wait() }()
-				for shard := 0; len(done) == 0; shard = (shard + 1) % benchShards {
+				for shard := 0; len(done) == 0 && !load.alone; shard = (shard + 1) % benchShards {
 					began := time.Now()
 					_, err := c.write(b.Context(), shard, "row")
 					require.NoError(b, err)
@@ -106,7 +107,9 @@ func BenchmarkLoad(b *testing.B) {
 			slices.Sort(latencies)
 			b.ReportMetric((cpuTime(b)-cpu).Seconds()/float64(b.N), "cpu-s/op")
 			for unit, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
-				b.ReportMetric(latencies[int(share*float64(len(latencies)-1))].Seconds()*1000, unit)
+				if len(latencies) > 0 {
+					b.ReportMetric(latencies[int(share*float64(len(latencies)-1))].Seconds()*1000, unit)
+				}
 			}
 		})
 	}

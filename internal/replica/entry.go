@@ -47,6 +47,10 @@ func encodeChange(step membership.Step) (*pb.ConfChange, error) {
 	return &pb.ConfChange{Type: &kind, NodeId: new(uint64(step.Member)), Context: next}, err
 }
 
+func isBareCommand(entry *pb.Entry) bool {
+	return entry.GetType() == pb.EntryNormal && len(entry.GetData()) > 0 && entry.GetData()[0] == bareCommand
+}
+
 // decode panics on a malformed entry: every entry has passed TLS or Pebble's
 // checksums and the format check, so it would be a bug, and skipping it would diverge.
 func decode(entry *pb.Entry) (p payload) {
@@ -58,7 +62,7 @@ func decode(entry *pb.Entry) (p payload) {
 			err = wire.Unmarshal(p.change.GetContext(), &p.config)
 		}
 	case len(data) == 0:
-	case data[0] == bareCommand:
+	case isBareCommand(entry):
 		p.Command, p.isCommand = data[1:], true
 	default:
 		err = wire.Unmarshal(data[1:], &p)

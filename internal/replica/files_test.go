@@ -52,7 +52,7 @@ func (c *cluster) awaitFiles(count int, ids ...nodeID) {
 	c.Helper()
 	c.eventually(func(t *assert.CollectT) {
 		for _, id := range ids {
-			entries, err := os.ReadDir(filepath.Join(c.dir(id), "files"))
+			entries, err := filepath.Glob(filepath.Join(c.dir(id), "files", "*", "*"))
 			require.NoError(t, err)
 			require.Len(t, entries, count, "node %d", id)
 		}

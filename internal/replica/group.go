@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3"
@@ -273,6 +274,9 @@ func (g *group) append(m *pb.Message) {
 		g.reads.release(g.applied)
 	}
 	g.noteLandmarks(m.GetEntries()...)
+	if slices.ContainsFunc(m.GetEntries(), isBareCommand) {
+		g.host.files.Yield()
+	}
 	node := g.raft
 	g.log.Append(m, func() {
 		g.writtenAt = g.now

@@ -92,13 +92,13 @@ func (s *Store) raise(ctx context.Context, k key, want condition) error {
 	if have >= want {
 		return nil
 	}
-	if err := syncPath(s.path(k)); err != nil {
+	s.mu.Lock()
+	writeback := r.writeback
+	s.mu.Unlock()
+	if err := s.disk.syncFile(s.path(k), writeback); err != nil {
 		// After a failed fsync the page cache no longer shows what the disk holds.
 		s.mark(k, unchecked)
 		_ = os.Remove(s.path(k))
-		return diskError(err)
-	}
-	if err := syncPath(s.config.Dir); err != nil {
 		return diskError(err)
 	}
 	s.mark(k, synced)
@@ -126,13 +126,4 @@ func (s *Store) check(k key) error {
 	}
 	s.mark(k, hashed)
 	return nil
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
 }

@@ -6,14 +6,9 @@ import (
 	"os"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
-	"bulkhead/internal/fault"
 	"bulkhead/internal/replica/headroom"
 )
-
-// writeMode picks how bytes reach the disk, for BenchmarkReplicate to compare.
-var writeMode = os.Getenv("BULKHEAD_WRITE_MODE")
 
 // draft is a file being written, whose name is not yet known.
 type draft struct {
@@ -22,14 +17,20 @@ type draft struct {
 	file  *os.File
 	hash  *xxh3.Hasher
 	size  int64
+
+	writeback *writeback
+	named     bool
 }
 
 func (s *Store) newDraft(shard int) (*draft, error) {
-	file, err := os.CreateTemp(s.config.Dir, "draft")
+	if err := s.makeFolder(shard); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(folder(s.config.Dir, shard), "draft")
 	if err != nil {
 		return nil, diskError(err)
 	}
-	return &draft{store: s, shard: shard, file: file, hash: xxh3.New()}, nil
+	return &draft{store: s, shard: shard, file: file, hash: xxh3.New(), writeback: &writeback{fd: int(file.Fd())}}, nil
 }
 
 func (d *draft) write(p []byte) error {
@@ -37,28 +38,11 @@ func (d *draft) write(p []byte) error {
 		return err
 	}
 	_, _ = d.hash.Write(p)
-	whole := len(p) == d.store.buffers.size
-	if writeMode == "direct" && (d.size == 0) == whole {
-		flags := 0
-		if whole {
-			flags = unix.O_DIRECT
-		}
-		if _, err := unix.FcntlInt(d.file.Fd(), unix.F_SETFL, flags); err != nil {
-			return err
-		}
-	}
 	if _, err := d.file.Write(p); err != nil {
 		return diskError(err)
 	}
-	if whole && (writeMode == "" || writeMode == "paced") {
-		if err := unix.SyncFileRange(int(d.file.Fd()), d.size, int64(len(p)), unix.SYNC_FILE_RANGE_WRITE); err != nil {
-			return diskError(err)
-		}
-		if lag := int64(len(p)); writeMode == "paced" && d.size >= lag {
-			if err := unix.SyncFileRange(int(d.file.Fd()), d.size-lag, lag, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
-				return diskError(err)
-			}
-		}
+	if d.size+int64(len(p)) > smallFile && len(p) > 0 {
+		d.store.disk.enqueue(extent{d.writeback, d.size, int64(len(p))})
 	}
 	d.size += int64(len(p))
 	return nil
@@ -85,7 +69,7 @@ func (d *draft) content() File { return File{d.hash.Sum128().Bytes(), d.size} }
 // finish gives the file its name. It is not yet synced.
 func (d *draft) finish() (File, error) {
 	s, k := d.store, key{d.shard, d.content()}
-	if err := errors.Join(d.file.Close(), seal(d.file.Name())); err != nil {
+	if err := seal(d.file.Name()); err != nil {
 		return File{}, diskError(err)
 	}
 	// A good copy may already be synced and acknowledged, and must not be replaced by one that is not.
@@ -95,19 +79,22 @@ func (d *draft) finish() (File, error) {
 	if err := os.Rename(d.file.Name(), s.path(k)); err != nil {
 		return File{}, diskError(err)
 	}
-	s.mark(k, hashed)
+	d.named = true
+	r, _ := s.use(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.condition, r.writeback = hashed, d.writeback
 	return k.File, nil
 }
 
-// discard removes whatever finish has not taken.
+// discard removes whatever finish has not taken. It must be called in either case.
 func (d *draft) discard() {
-	_ = d.file.Close()
-	_ = os.Remove(d.file.Name())
-}
-
-func diskError(err error) error {
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
-		return fault.New(fault.NoSpace, "the disk is full: %w", err)
+	if !d.named {
+		d.writeback.dropped.Store(true)
+		_ = os.Remove(d.file.Name()) // or else at the next start
 	}
-	return err
+	go func() {
+		d.writeback.pending.Wait()
+		_ = d.file.Close() // a failed write shows in the writeback or the fsync
+	}()
 }

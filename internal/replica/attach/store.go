@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -37,14 +38,17 @@ func Large(files []File) []File { return slices.DeleteFunc(slices.Clone(files), 
 
 func fileOf(data []byte) File { return File{xxh3.Hash128(data).Bytes(), int64(len(data))} }
 
+// folder is a shard's own, since creating a file locks its folder and an import creates some on every shard at once.
+func folder(dir string, shard int) string { return filepath.Join(dir, strconv.Itoa(shard)) }
+
 // Path is where a store in dir keeps a shard's file.
 func Path(dir string, shard int, f File) string {
-	return filepath.Join(dir, fmt.Sprintf("%d-%x-%d", shard, f.Hash, f.Size))
+	return filepath.Join(folder(dir, shard), fmt.Sprintf("%x-%d", f.Hash, f.Size))
 }
 
-func parseName(name string) (k key, ok bool) {
+func parsePath(path string) (k key, ok bool) {
 	var hash string
-	if _, err := fmt.Sscanf(name, "%d-%32s-%d", &k.Shard, &hash, &k.File.Size); err != nil {
+	if _, err := fmt.Sscanf(path, "%d/%32s-%d", &k.Shard, &hash, &k.File.Size); err != nil {
 		return k, false
 	}
 	n, err := hex.Decode(k.File.Hash[:], []byte(hash))
@@ -68,6 +72,8 @@ type Store struct {
 	config  Config
 	ctx     context.Context // ends with the node
 	buffers *buffers
+	folders sync.Map // the shards whose folder is durable
+	disk    *disk
 
 	mu      sync.Mutex
 	records map[key]*record
@@ -93,6 +99,7 @@ type record struct {
 
 	// Store.mu guards the rest.
 	condition condition
+	writeback *writeback // nil for a file from before the start
 	keepUntil time.Time
 	keepers   []context.Context
 }
@@ -103,22 +110,34 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		config: config, ctx: ctx, buffers: newBuffers(config.Memory),
 		records: map[key]*record{}, shunned: map[placement.NodeID]time.Time{},
 	}
+	s.disk = newDisk(int(min(config.Memory/4, 2<<30)) / s.buffers.size)
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(config.Dir)
+	paths, err := fs.Glob(os.DirFS(config.Dir), "*/*")
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if k, ok := parseName(entry.Name()); ok {
+	for _, path := range paths {
+		if k, ok := parsePath(path); ok {
 			s.use(k)
-		} else if err := os.Remove(filepath.Join(config.Dir, entry.Name())); err != nil {
+		} else if err := os.Remove(filepath.Join(config.Dir, path)); err != nil {
 			return nil, err
 		}
 	}
 	s.serve()
-	return s, syncPath(filepath.Dir(config.Dir))
+	return s, errors.Join(syncPath(config.Dir), syncPath(filepath.Dir(config.Dir)))
+}
+
+func (s *Store) makeFolder(shard int) error {
+	if _, made := s.folders.Load(shard); made {
+		return nil
+	}
+	if err := errors.Join(os.MkdirAll(folder(s.config.Dir, shard), 0o700), syncPath(s.config.Dir)); err != nil {
+		return diskError(err)
+	}
+	s.folders.Store(shard, true)
+	return nil
 }
 
 func (s *Store) path(k key) string { return Path(s.config.Dir, k.Shard, k.File) }
@@ -199,7 +218,7 @@ func (s *Store) expired() map[int][]File {
 
 // remove renames under the lock, which is quick, and frees the blocks outside it.
 func (s *Store) remove(k key) error {
-	doomed := filepath.Join(s.config.Dir, "swept")
+	doomed := filepath.Join(folder(s.config.Dir, k.Shard), "swept")
 	s.mu.Lock()
 	if time.Now().Before(s.records[k].keepUntil) { // used since it expired
 		s.mu.Unlock()
