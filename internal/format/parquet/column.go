@@ -237,7 +237,7 @@ func (c *column) decodeData(count int, encoding meta.Encoding, parts [3][]byte) 
 			}
 		}
 	}
-	if c.useIndexes = present > 0 && (encoding == meta.RLEDictionary || encoding == meta.PlainDictionary); c.useIndexes {
+	if c.useIndexes = present > 0 && (encoding == meta.RLEDictionary || encoding == meta.PlainDictionary); c.useIndexes { //nolint:staticcheck // old files use it
 		c.indexes, err = decodeRuns(c.indexes, parts[2][1:], int(parts[2][0]), present)
 		if err == nil && (slices.Min(c.indexes) < 0 || int(slices.Max(c.indexes)) >= c.dictionary.len()) {
 			err = errors.New("a value is not in its dictionary")
