@@ -26,7 +26,9 @@ func (s *Store) newDraft(shard int) (*draft, error) {
 	if err := s.makeFolder(shard); err != nil {
 		return nil, err
 	}
+	s.creating.Lock()
 	file, err := os.CreateTemp(folder(s.config.Dir, shard), "draft")
+	s.creating.Unlock()
 	if err != nil {
 		return nil, diskError(err)
 	}

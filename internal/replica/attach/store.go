@@ -72,8 +72,10 @@ type Store struct {
 	config  Config
 	ctx     context.Context // ends with the node
 	buffers *buffers
-	folders sync.Map // the shards whose folder is durable
-	disk    *disk
+	// creating lets one thread at a time look for a free inode. On ext4 more only spin on its locks.
+	creating sync.Mutex
+	folders  sync.Map // the shards whose folder is durable
+	disk     *disk
 
 	mu      sync.Mutex
 	records map[key]*record
