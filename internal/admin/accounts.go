@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -34,12 +33,8 @@ func (a *Admin) installAccounts(ctx context.Context) error {
 	}
 	a.engine.Analyzer.Catalog.MySQLDb.SetEnabled(true)
 	a.engine.Analyzer.Catalog.MySQLDb.SetPersister(&mysql_db.NoopPersister{})
-	changed := a.Catalog.UsersChanged()
-	if err := a.Refresh(ctx); err != nil {
-		return err
-	}
-	go a.followAccounts(ctx, changed)
-	return nil
+	// This reaches the sessions that take no new snapshot, such as those in a long transaction.
+	return follow(ctx, "accounts", a.Catalog.UsersChanged, a.Refresh)
 }
 
 func (a *Admin) createRoot(ctx context.Context) error {
@@ -55,21 +50,6 @@ func (a *Admin) createRoot(ctx context.Context) error {
 		return err
 	}
 	return nil // another node was first
-}
-
-// followAccounts brings a change to sessions that take no new snapshot, such as those in a long transaction.
-func (a *Admin) followAccounts(ctx context.Context, changed <-chan struct{}) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-		}
-		changed = a.Catalog.UsersChanged()
-		if err := a.Refresh(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("could not read the changed accounts; the next login or statement will", "error", err)
-		}
-	}
 }
 
 // CatchUp is Refresh, unless this node already has the accounts that view knows of. Then it costs nothing.

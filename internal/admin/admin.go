@@ -4,6 +4,9 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"sync"
 
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -32,6 +35,8 @@ type Admin struct {
 	Config
 	engine   *sqle.Engine
 	accounts accounts
+	// showing keeps an older copy of the settings from overwriting a newer one.
+	showing sync.Mutex
 }
 
 // New returns an Admin, whose statements can run after Install.
@@ -45,8 +50,26 @@ func (a *Admin) Parser(inner sql.Parser) sql.Parser {
 // Install gives the engine the cluster's settings and accounts, and keeps them current until ctx ends.
 func (a *Admin) Install(ctx context.Context, engine *sqle.Engine) error {
 	a.engine = engine
-	a.declareSettings()
-	return a.installAccounts(ctx)
+	return errors.Join(a.installSettings(ctx), a.installAccounts(ctx))
+}
+
+// follow calls update now, and after each change until ctx ends.
+func follow(ctx context.Context, what string, next func() <-chan struct{}, update func(context.Context) error) error {
+	changed := next()
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			}
+			changed = next()
+			if err := update(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot apply a change yet", "to", what, "error", err)
+			}
+		}
+	}()
+	return update(ctx)
 }
 
 func (a *Admin) replace(stmt ast.Statement) ast.Statement {

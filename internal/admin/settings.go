@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -44,17 +45,33 @@ func counted[T ~int | ~int64](least, most int64, unit T, field func(*catalog.Set
 	}
 }
 
-// declareSettings lets SELECT @@name and SHOW VARIABLES read the settings.
-func (a *Admin) declareSettings() {
+// variable is a setting as the engine reads it. The engine cannot set it.
+type variable struct{ *sql.MysqlSystemVariable }
+
+// GetSessionScope makes @@name read the global value, not a copy from when the session began.
+func (v variable) GetSessionScope() sql.SystemVariableScope { return v.Scope }
+
+// installSettings lets SELECT @@name and SHOW GLOBAL VARIABLES read the settings.
+func (a *Admin) installSettings(ctx context.Context) error {
 	for name, s := range settings {
-		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
-			Name:          name,
-			Scope:         sql.GetMysqlScope(sql.SystemVariableScope_Global),
-			Type:          types.NewSystemIntType(name, 0, s.most, false),
-			Default:       int64(0),
-			ValueFunction: func() (any, error) { return s.get(a.Catalog.Settings()), nil },
-		}})
+		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{variable{&sql.MysqlSystemVariable{
+			Name:    name,
+			Scope:   sql.GetMysqlScope(sql.SystemVariableScope_Global),
+			Type:    types.NewSystemIntType(name, 0, s.most, false),
+			Default: int64(0),
+		}}})
 	}
+	return follow(ctx, "settings", a.Catalog.SettingsChanged, a.showSettings)
+}
+
+func (a *Admin) showSettings(context.Context) error {
+	a.showing.Lock()
+	defer a.showing.Unlock()
+	values := map[string]any{}
+	for name, s := range settings {
+		values[name] = s.get(a.Catalog.Settings())
+	}
+	return sql.SystemVariables.AssignValues(values)
 }
 
 // assignee returns the variable that an assignment names, and whether it reaches beyond the session.
@@ -72,8 +89,9 @@ func assignee(e *ast.SetVarExpr) (name string, global bool) {
 
 func setsGlobal(set *ast.Set) bool {
 	return slices.ContainsFunc(set.Exprs, func(e *ast.SetVarExpr) bool {
-		_, global := assignee(e)
-		return global
+		name, global := assignee(e)
+		_, ours := settings[name]
+		return global || ours && e.Scope != ast.SetScope_User
 	})
 }
 
@@ -88,12 +106,15 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 	for _, e := range set.Exprs {
 		name, global := assignee(e)
 		s, ours := settings[name]
-		if !ours {
+		if !ours || e.Scope == ast.SetScope_User {
 			if global {
 				call.Warn(1105, "%s is set only on this node, until it restarts", name)
 			}
 			others = append(others, e)
 			continue
+		}
+		if !global {
+			return fault.New(fault.BadInput, "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL", name).WithCode(1229)
 		}
 		n, err := s.read(name, e.Expr)
 		if err != nil {
@@ -106,11 +127,15 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 			return err
 		}
 	}
-	return a.Catalog.Set(call, func(stored *catalog.Settings) {
+	err := a.Catalog.Set(call, func(stored *catalog.Settings) {
 		for name, n := range values {
 			settings[name].set(stored, n)
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return a.showSettings(call)
 }
 
 func (s setting) read(name string, e ast.Expr) (int64, error) {
