@@ -31,7 +31,7 @@ func connect(t testing.TB, cluster *testcluster.Cluster, statements ...string) *
 	name := cluster.NewDatabase()
 	c := &client{t: t, cluster: cluster, name: name, db: cluster.Open(1, name)}
 	for _, statement := range statements {
-		c.lines(statement)
+		c.lines("%s", statement)
 	}
 	return c
 }
