@@ -79,7 +79,7 @@ func (n *numerals) readWhole(field *format.Field) (magnitude uint64, negative bo
 	}
 	const largest = "18446744073709551615"
 	digits, ok := x.round(0, len(largest))
-	if !ok || len(digits) == len(largest) && string(digits) > largest {
+	if !ok || len(digits) == len(largest) && string(digits) > largest || n.Unsigned && x.negative && len(x.digits) > 0 {
 		return 0, false, outOfRange(n.Type)
 	}
 	magnitude, _ = leadingDigits(0, digits)

@@ -18,6 +18,8 @@ import (
 
 var errNotUTF8 = errors.New("is not valid UTF-8: name the file's character set with the option encoding")
 
+const whiteSpace = " \t\n\v\f\r"
+
 // text is CHAR, VARCHAR or one of the TEXT types.
 type text struct{ schema.Type }
 
@@ -26,20 +28,20 @@ func (t *text) parse(v *codec.Value, field *format.Field) error {
 	if !isASCII(b) && !utf8.Valid(b) {
 		return errNotUTF8
 	}
-	for t.Fixed && len(b) > 0 && b[len(b)-1] == ' ' {
-		b = b[:len(b)-1]
-	}
 	if int64(len(b)) > t.Length {
 		length, unit := len(b), "bytes"
 		if !t.Large {
 			length, unit = utf8.RuneCount(b), "characters"
 		}
-		// Only spaces may be cut off.
+		// Only white space may be cut off.
 		excess := max(length-int(t.Length), 0)
-		if len(b)-len(bytes.TrimRight(b, " ")) < excess {
+		if len(b)-len(bytes.TrimRight(b, whiteSpace)) < excess {
 			return fmt.Errorf("%w for %s: it has %d %s", ErrTooLong, t.Type, length, unit)
 		}
 		b = b[:len(b)-excess]
+	}
+	for t.Fixed && len(b) > 0 && b[len(b)-1] == ' ' {
+		b = b[:len(b)-1]
 	}
 	v.Bytes = b
 	return nil
@@ -115,7 +117,7 @@ func (e *enum) parse(v *codec.Value, field *format.Field) error {
 		return nil
 	}
 	// MySQL reads a number that is no label as a label's position.
-	position, err := strconv.ParseUint(string(bytes.Trim(field.Text, " ")), 10, 16)
+	position, err := strconv.ParseUint(string(bytes.TrimLeft(bytes.TrimRight(field.Text, " "), whiteSpace)), 10, 16)
 	if err != nil || position == 0 || position > uint64(len(e.Labels)) {
 		return fmt.Errorf("is not a value of %.300s", e.Type)
 	}

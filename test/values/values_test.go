@@ -1,0 +1,108 @@
+// Package values checks that an import stores every value as INSERT does.
+package values
+
+import (
+	"database/sql"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/testcluster"
+)
+
+var shared testcluster.Shared
+
+func TestMain(m *testing.M) { shared.Main(m) }
+
+func TestImportStoresWhatInsertStores(t *testing.T) {
+	c := shared.Get(t)
+	compare(t, c, c.Open(1, c.NewDatabase()), 200)
+}
+
+// TestImportStoresWhatMySQLStores needs an empty database on a MySQL server.
+func TestImportStoresWhatMySQLStores(t *testing.T) {
+	dsn := os.Getenv("BULKHEAD_TEST_MYSQL")
+	if dsn == "" {
+		t.Skip("set BULKHEAD_TEST_MYSQL to a DSN, such as root@tcp(127.0.0.1:3306)/scratch")
+	}
+	mysql, err := sql.Open("mysql", dsn)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, mysql.Close()) })
+	compare(t, shared.Get(t), mysql, 3000)
+}
+
+// compare imports n texts for each type, and inserts them into the reference
+// one by one. The same ones must be refused, and the others must read the same.
+func compare(t *testing.T, c *testcluster.Cluster, reference *sql.DB, n int) {
+	database := c.NewDatabase()
+	db := c.Open(1, database)
+	for i, column := range columns() {
+		t.Run(column.definition, func(t *testing.T) {
+			t.Parallel()
+			texts := column.texts(uint64(i), n)
+			name := fmt.Sprint("t", i)
+
+			inserted := newTable(t, reference, name, column)
+			inserted.exec("BEGIN")
+			for id, text := range texts {
+				_, _ = inserted.ExecContext(t.Context(), "INSERT INTO "+name+" VALUES (?, ?)", id, text) // a refusal shows as a missing row
+			}
+			inserted.exec("COMMIT")
+
+			file := []byte("id,v\n")
+			for id, text := range texts {
+				file = fmt.Appendf(file, "%d,\"%s\"\n", id, strings.ReplaceAll(text, `"`, `""`))
+			}
+			imported := newTable(t, db, name, column)
+			imported.exec(fmt.Sprintf("IMPORT INTO %s FROM '%s' WITH max_bad_rows = %d", name, c.WriteFile(database+"/"+name+".csv", file), n))
+
+			want, got := inserted.values(), imported.values()
+			require.Greater(t, len(want), n/50, "too few texts are valid to show anything")
+			for id, text := range texts {
+				require.Equal(t, want[id], got[id], "INSERT and IMPORT of %q", text)
+			}
+		})
+	}
+}
+
+// table is a table of one value a row, and a session whose time zone is not UTC.
+type table struct {
+	*sql.Conn
+	t    *testing.T
+	name string
+}
+
+func newTable(t *testing.T, db *sql.DB, name string, c column) table {
+	conn, err := db.Conn(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, conn.Close()) })
+	tb := table{conn, t, name}
+	tb.exec("SET time_zone = '+05:30'")
+	tb.exec("DROP TABLE IF EXISTS " + name)
+	tb.exec(fmt.Sprintf("CREATE TABLE %s (id INT PRIMARY KEY, v %s)", name, c.definition))
+	return tb
+}
+
+func (tb table) exec(statement string) {
+	_, err := tb.ExecContext(tb.t.Context(), statement)
+	require.NoError(tb.t, err, statement)
+}
+
+// values returns the stored values by id, quoted, so that only a missing one is empty.
+func (tb table) values() map[int]string {
+	rows, err := tb.QueryContext(tb.t.Context(), "SELECT id, v FROM "+tb.name+" WHERE id >= ?", 0)
+	require.NoError(tb.t, err)
+	defer rows.Close()
+	values := map[int]string{}
+	for rows.Next() {
+		var id int
+		var value string
+		require.NoError(tb.t, rows.Scan(&id, &value))
+		values[id] = fmt.Sprintf("%q", value)
+	}
+	require.NoError(tb.t, rows.Err())
+	return values
+}
