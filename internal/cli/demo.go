@@ -120,7 +120,7 @@ func (d demo) check(ctx context.Context, want shipments.Sums) error {
 
 func (d demo) duplicate(ctx context.Context) error {
 	var invoice string
-	if err := d.db.QueryRowContext(ctx, "SELECT invoice_ref FROM shipments WHERE id = 1").Scan(&invoice); err != nil {
+	if err := d.db.QueryRowContext(ctx, "SELECT invoice_ref FROM shipments WHERE id = ?", shipments.FirstID).Scan(&invoice); err != nil {
 		return err
 	}
 	const rest = ",7,NLRTM,SGSIN,booked,1.5,12.50,2026-06-01 12:00:00,\n"

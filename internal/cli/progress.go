@@ -36,7 +36,7 @@ func progressLines(out io.Writer) func(sqlclient.Job) {
 	var phase string
 	var printed time.Time
 	return func(job sqlclient.Job) {
-		if job.Running() && (phaseOf(job) != phase || time.Since(printed) > 10*time.Second) {
+		if job.Running() && job.Phase != "" && (phaseOf(job) != phase || time.Since(printed) > 10*time.Second) {
 			phase, printed = phaseOf(job), time.Now()
 			fmt.Fprintln(out, progressText(job))
 		}

@@ -144,6 +144,8 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
+	// Shorter names first, so that node-2 comes before node-10.
+	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
 	r.Problems = append(r.Problems, details...)
 	if extra := len(r.Problems) - maxProblems; extra > 0 {
 		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("and %d more", extra))

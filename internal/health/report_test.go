@@ -57,13 +57,16 @@ func TestAssess(t *testing.T) {
 		},
 		"draining": {
 			func(c *cluster) {
-				c.layout.Nodes[3] = placement.Node{ID: 3, Live: true, Draining: true}
+				c.layout.Nodes[3] = placement.Node{ID: 3, Name: "c", Live: true, Draining: true}
 				c.layout.Shards[0].Target = ids{1, 2, 4}
 			},
 			Moving, []MemberState{Up, Up, Draining, Up}, false, "",
 		},
 		"drained and switched off": {
-			func(c *cluster) { c.layout.Nodes[4] = placement.Node{ID: 4, Draining: true}; delete(c.answers, 4) },
+			func(c *cluster) {
+				c.layout.Nodes[4] = placement.Node{ID: 4, Name: "d", Draining: true}
+				delete(c.answers, 4)
+			},
 			Whole, []MemberState{Up, Up, Up, Drained}, true, "",
 		},
 	} {

@@ -52,7 +52,7 @@ func TestKeysAreUniqueAcrossNights(t *testing.T) {
 			customers[fields[3]]++
 		}
 	}
-	for id := 1; id <= 2*rows; id++ {
+	for id := FirstID; id < FirstID+2*rows; id++ {
 		require.True(t, ids[strconv.Itoa(id)], "ids are dense")
 	}
 	require.Equal(t, []int{2 * rows, 2 * rows}, []int{len(trackings), len(invoices)})

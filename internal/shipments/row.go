@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// FirstID is the lowest id of the first night.
+	FirstID   = 70_000_000_000
 	maxID     = 1e14 // invoices have 14 digits
 	customers = 1_000_000
 )
@@ -32,28 +34,28 @@ var (
 type rowMaker struct {
 	random                   *rand.Rand
 	order, tracking, invoice permutation
-	firstID                  int64
+	earlier                  int64 // rows of the nights before
 	day                      string
 }
 
 func (n Night) newRowMaker(start int64) *rowMaker {
-	firstID := int64(n.Number-1)*n.Rows + 1
+	earlier := int64(n.Number-1) * n.Rows
 	return &rowMaker{
-		random:   rand.New(rand.NewPCG(n.Seed, uint64(firstID+start))),
+		random:   rand.New(rand.NewPCG(n.Seed, uint64(earlier+start))),
 		order:    newPermutation(uint64(n.Rows), n.Seed+uint64(n.Number)<<32),
 		tracking: newPermutation(1e16, n.Seed),
 		invoice:  newPermutation(maxID, ^n.Seed),
-		firstID:  firstID,
+		earlier:  earlier,
 		day:      firstDay.AddDate(0, 0, n.Number-1).Format(time.DateOnly),
 	}
 }
 
 func (m *rowMaker) appendRow(b []byte, position int64, sums *Sums) []byte {
-	id := uint64(m.firstID) + m.order.at(uint64(position))
-	b = append(strconv.AppendUint(b, id, 10), ',')
+	serial := uint64(m.earlier) + m.order.at(uint64(position))
+	b = append(strconv.AppendUint(b, FirstID+serial, 10), ',')
 
 	trackingAt := len(b)
-	b = appendDigits(append(b, m.pick(carriers)...), m.tracking.at(id-1), 16)
+	b = appendDigits(append(b, m.pick(carriers)...), m.tracking.at(serial), 16)
 	// Log-uniform ranks fall off as 1/rank, which gives the largest customer 5% of the rows.
 	rank := uint64(math.Exp(m.random.Float64() * math.Log(customers)))
 	customer := 1_000_000 + rank*738_349%customers
@@ -61,7 +63,7 @@ func (m *rowMaker) appendRow(b []byte, position int64, sums *Sums) []byte {
 	cents := 399 + grams/8 + m.random.Uint64N(2000)
 	sums.Add(SumsOf(b[trackingAt:], int64(customer), int64(cents)))
 
-	b = appendDigits(append(b, ",BH-IN-"...), m.invoice.at(id-1), 14)
+	b = appendDigits(append(b, ",BH-INV-"...), m.invoice.at(serial), 14)
 	b = strconv.AppendUint(append(b, ','), customer, 10)
 	for _, choices := range [...][]string{ports, ports, statuses} {
 		b = append(append(b, ','), m.pick(choices)...)

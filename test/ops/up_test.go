@@ -4,8 +4,10 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,6 +81,10 @@ func TestDrainAndGiveUp(t *testing.T) {
 
 	s.Wipe("node-3")
 	s.run("give-up", "node-3").exits(2)
+	require.Eventually(t, func() bool {
+		_, metrics := get(t, s.Node(1), "/metrics", s.Local.MonitorPassword)
+		return strings.Contains(metrics, "bulkhead_nodes_down 1")
+	}, time.Minute, 200*time.Millisecond, "a node that holds its lease cannot be given up")
 	s.run("give-up", "node-3", "--yes").exits(0)
 	report := decode[health.Report](s.run("status", "--wait", "2m", "--json").exits(0))
 	require.Empty(t, report.Problems)
