@@ -196,6 +196,12 @@ func (t *Txn) RollbackTo(s Savepoint) {
 	t.writes = s.writes.clone()
 }
 
+// At returns a transaction that only reads, with the same snapshot and the writes
+// as of a savepoint. It needs no Rollback.
+func (t *Txn) At(s Savepoint) *Txn {
+	return &Txn{client: t.client, start: t.start, view: t.view, unpin: func() {}, writes: s.writes, ended: true}
+}
+
 // Rollback ends the transaction, if it has not ended. No shard has heard of its writes.
 func (t *Txn) Rollback() {
 	t.end()

@@ -1,0 +1,139 @@
+package transactions
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const createTable = "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(20), UNIQUE KEY by_code (code))"
+
+// Both want the import's seventh row: one its primary key, and one its unique value.
+var rivals = map[string]string{
+	"primary key": "INSERT INTO t VALUES (7, 'mine')",
+	"unique key":  "INSERT INTO t VALUES (1007, 'c7')",
+}
+
+func (f *fixture) requireOneWinner(write, load error) {
+	f.t.Helper()
+	if write == nil {
+		require.Equal(f.t, erDuplicate, code(load), "%v", load)
+		f.gives("SELECT COUNT(*) FROM t WHERE id < 2000", "1")
+	} else {
+		require.Contains(f.t, []int{erDuplicate, erRetry}, code(write), "%v", write)
+		require.NoError(f.t, load)
+		f.gives("SELECT COUNT(*) FROM t WHERE id < 2000", "100")
+		f.gives("SELECT id FROM t WHERE code = 'c7'", "7")
+	}
+	require.Equal(f.t, "OK", f.verdict("t"))
+}
+
+func TestWriteAgainstImport(t *testing.T) {
+	for step, writeWins := range map[string]bool{"after-claim": true, "before-prepare": true, "before-publish": false, "before-link": false} {
+		for name, rival := range rivals {
+			t.Run(step+"/"+name, func(t *testing.T) {
+				f := on(t, shared.Get(t), createTable)
+				hook := f.Hook(step)
+				load := f.background(f.importOf(100))
+				hook.Reached()
+				f.exec("INSERT INTO t VALUES (2000, 'other')")
+				tx := f.begin(1) // unlike an autocommit statement, it is not retried
+				write := run(tx, rival)
+				if write == nil {
+					write = tx.Commit()
+				}
+				hook.Release()
+				require.Equal(t, writeWins, write == nil, "%v", write)
+				f.requireOneWinner(write, <-load)
+				f.gives("SELECT code FROM t WHERE id = 2000", "other")
+			})
+		}
+	}
+}
+
+func TestLockFromBeforePrepareHoldsTheImport(t *testing.T) {
+	f := on(t, shared.Get(t), createTable)
+	tx, write := f.begin(1), make(chan error)
+	require.NoError(t, run(tx, rivals["unique key"]))
+	committing := f.Hook("after-prewrite")
+	go func() { write <- tx.Commit() }()
+	committing.Reached()
+	prepared := f.Hook("after-prepare")
+	load := f.background(f.importOf(100))
+	prepared.Reached()
+	prepared.Release()
+	committing.Release()
+	require.NoError(t, <-write)
+	f.requireOneWinner(nil, <-load)
+}
+
+func TestTransactionStraddlesPublish(t *testing.T) {
+	for name, rival := range rivals {
+		t.Run(name, func(t *testing.T) {
+			f := on(t, shared.Get(t), createTable)
+			hook := f.Hook("before-publish")
+			load := f.background(f.importOf(100))
+			hook.Reached()
+			reader, writer := f.begin(1), f.begin(2)
+			require.Equal(t, []string{"0"}, f.column(reader, "SELECT COUNT(*) FROM t"))
+			require.NoError(t, run(writer, rival))
+			hook.Release()
+			require.NoError(t, <-load)
+
+			write := writer.Commit()
+			require.Equal(t, erRetry, code(write))
+			f.requireOneWinner(write, nil)
+			require.Empty(t, f.column(reader, "SELECT id FROM t"))
+			require.Empty(t, f.column(reader, "SELECT id FROM t WHERE code = 'c7'"))
+			require.NoError(t, reader.Commit())
+		})
+	}
+}
+
+func TestKeyThatCameAndWentFailsTheImport(t *testing.T) {
+	f := on(t, shared.Get(t), createTable)
+	hook := f.Hook("before-prepare")
+	load := f.background(f.importOf(100))
+	hook.Reached()
+	f.exec(rivals["unique key"])
+	f.exec("DELETE FROM t")
+	hook.Release()
+	require.Equal(t, erDuplicate, code(<-load))
+	f.exec(f.importOf(100))
+	require.Equal(t, "OK", f.verdict("t"))
+}
+
+func TestReadersSeeNoneOrAllAndNeverGoBack(t *testing.T) {
+	const rows = 20000
+	f := on(t, shared.Get(t), createTable)
+	hook := f.Hook("before-link") // so that the readers are the ones who link
+	load := f.background(f.importOf(rows))
+	var seen atomic.Bool
+	var readers sync.WaitGroup
+	for reader, query := range []string{
+		"SELECT COUNT(*) FROM t",
+		"SELECT COUNT(*) FROM t FORCE INDEX (by_code) WHERE code >= 'c'",
+		fmt.Sprintf("SELECT COUNT(*) * %d / 4 FROM t WHERE id IN (1, 2, 3, %[1]d)", rows),
+	} {
+		readers.Go(func() {
+			for after := 0; after < 5; {
+				var count float64
+				wasSeen := seen.Load()
+				if !assert.NoError(t, f.dbs[reader].QueryRow(query).Scan(&count)) || !assert.True(t, count == rows || count == 0 && !wasSeen, "%s gave %v", query, count) {
+					return
+				}
+				if count == rows {
+					seen.Store(true)
+					after++
+				}
+			}
+		})
+	}
+	readers.Wait()
+	hook.Release()
+	require.NoError(t, <-load)
+}

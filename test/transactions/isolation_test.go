@@ -1,0 +1,176 @@
+package transactions
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/sqlclient"
+	"bulkhead/internal/testcluster"
+)
+
+const accounts = 20
+
+func bank(t *testing.T, c *testcluster.Cluster) *fixture {
+	rows := make([]string, accounts)
+	for id := range rows {
+		rows[id] = fmt.Sprintf("(%d, 100)", id)
+	}
+	return on(t, c, "CREATE TABLE account (id INT PRIMARY KEY, balance INT NOT NULL, KEY (balance))",
+		"CREATE TABLE transfer (id BIGINT PRIMARY KEY, source INT, target INT, amount INT)",
+		"INSERT INTO account VALUES "+strings.Join(rows, ","))
+}
+
+func transfer(db *sql.DB, id int64, random *rand.Rand) error {
+	tx, err := db.Begin()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }()
+	from, to, amount := random.IntN(accounts), random.IntN(accounts), 1+random.IntN(9)
+	for _, statement := range []string{
+		fmt.Sprintf("UPDATE account SET balance = balance - %d WHERE id = %d", amount, from),
+		fmt.Sprintf("UPDATE account SET balance = balance + %d WHERE id = %d", amount, to),
+		fmt.Sprintf("INSERT INTO transfer VALUES (%d, %d, %d, %d)", id, from, to, amount),
+	} {
+		if err := run(tx, statement); err != nil {
+			return err
+		}
+	}
+	return tx.Commit()
+}
+
+func TestTransfersKeepTheTotalWhileNodesDie(t *testing.T) {
+	t.Parallel()
+	f := bank(t, testcluster.Start(t, testcluster.Options{}))
+	ctx, stop := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stop()
+	var ids, commits atomic.Int64
+	var outcomes sync.Map // the transfers whose outcome the client was told
+	for client := range 6 {
+		clients.Go(func() {
+			db, random := f.dbs[client%3], rand.New(rand.NewPCG(1, uint64(client)))
+			for ctx.Err() == nil {
+				id := ids.Add(1)
+				switch code(transfer(db, id, random)) {
+				case 0:
+					commits.Add(1)
+					outcomes.Store(fmt.Sprint(id), true)
+				case erRetry:
+					outcomes.Store(fmt.Sprint(id), false)
+				default:
+					time.Sleep(20 * time.Millisecond)
+				}
+				var total int
+				if db.QueryRow("SELECT SUM(balance) FROM account").Scan(&total) == nil {
+					assert.Equal(t, 100*accounts, total)
+				}
+			}
+		})
+	}
+	progress := func() {
+		goal := commits.Load() + 50
+		require.Eventually(t, func() bool { return commits.Load() >= goal }, time.Minute, 10*time.Millisecond)
+	}
+	progress()
+	for _, node := range []string{"node-1", "node-2"} {
+		f.Kill(node)
+		progress()
+		f.Restart(node)
+		require.Eventually(t, func() bool {
+			report, err := sqlclient.Status(ctx, f.dbs[2])
+			return err == nil && report.SafeToRestart
+		}, time.Minute, 100*time.Millisecond)
+	}
+	stop()
+	clients.Wait()
+
+	recorded := map[string]bool{}
+	for _, id := range f.column(f.dbs[2], "SELECT id FROM transfer") {
+		recorded[id] = true
+	}
+	for id, committed := range outcomes.Range {
+		require.Equal(t, committed, recorded[id.(string)], "transfer %s", id)
+	}
+	f.gives(`SELECT id FROM account a WHERE balance <> 100
+		- (SELECT COALESCE(SUM(amount), 0) FROM transfer WHERE source = a.id)
+		+ (SELECT COALESCE(SUM(amount), 0) FROM transfer WHERE target = a.id)`)
+	require.Equal(t, "OK", f.verdict("account"))
+}
+
+func TestGatewayDiesInMidCommit(t *testing.T) {
+	for step, total := range map[string]string{"after-prewrite": "2000", "before-decision": "2000", "before-cleanup": "2020"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			f := bank(t, testcluster.Start(t, testcluster.Options{Hooks: true}))
+			hook := f.Hook(step, "node-1")
+			f.background("UPDATE account SET balance = balance + 1")
+			f.Kill(hook.Reached())
+			f.gives("SELECT SUM(balance) FROM account", total)
+			f.exec("UPDATE account SET balance = 0")
+			require.Equal(t, "OK", f.verdict("account"))
+		})
+	}
+}
+
+func TestSlowCommitIsNotTakenForAbandoned(t *testing.T) {
+	f := bank(t, shared.Get(t))
+	hook := f.Hook("before-decision", "node-1")
+	update := f.background("UPDATE account SET balance = balance + 1")
+	hook.Reached()
+	time.AfterFunc(4*time.Second, hook.Release)
+	f.gives("SELECT SUM(balance) FROM account", "2020")
+	require.NoError(t, <-update)
+}
+
+func TestSnapshotHoldsAndUpdatesAreNotLost(t *testing.T) {
+	f := bank(t, shared.Get(t))
+	tx := f.begin(0)
+	require.Equal(t, []string{"100"}, f.column(tx, "SELECT balance FROM account WHERE id = 1"))
+	f.exec("UPDATE account SET balance = 50")
+	require.Equal(t, []string{"2000"}, f.column(tx, "SELECT SUM(balance) FROM account"))
+	require.NoError(t, run(tx, "UPDATE account SET balance = balance + 1 WHERE id = 1"))
+	require.Equal(t, erRetry, code(tx.Commit()))
+	f.gives("SELECT balance FROM account WHERE id = 1", "50")
+}
+
+func TestForUpdatePreventsWriteSkew(t *testing.T) {
+	for suffix, want := range map[string]int{"": 0, " FOR UPDATE": erRetry} {
+		f := bank(t, shared.Get(t))
+		first, second := f.begin(0), f.begin(1)
+		for id, tx := range []*sql.Tx{first, second} {
+			require.Len(t, f.column(tx, "SELECT balance FROM account WHERE id IN (0, 1)"+suffix), 2)
+			require.NoError(t, run(tx, "UPDATE account SET balance = balance - 200 WHERE id = ?", id))
+		}
+		require.NoError(t, first.Commit())
+		require.Equal(t, want, code(second.Commit()))
+	}
+}
+
+func TestContendedCounterLosesNothing(t *testing.T) {
+	f := bank(t, shared.Get(t))
+	var clients sync.WaitGroup
+	for client := range 6 {
+		clients.Go(func() {
+			for done := 0; done < 20; {
+				if err := run(f.dbs[client%3], "UPDATE account SET balance = balance + 1 WHERE id < 3"); code(err) != erRetry {
+					assert.NoError(t, err)
+					done++
+				}
+			}
+		})
+	}
+	clients.Wait()
+	f.gives("SELECT balance FROM account WHERE id < 3", "220", "220", "220")
+}
