@@ -44,7 +44,8 @@ func ToEngine(t schema.Type) sql.Type {
 	case t.Boolean:
 		return types.Boolean
 	case t.Kind == schema.Decimal:
-		return types.MustCreateColumnDecimalType(uint8(t.Precision), uint8(t.Scale))
+		// With a column decimal type, the engine would round the other side of a comparison to this scale.
+		return types.MustCreateDecimalType(uint8(t.Precision), uint8(t.Scale))
 	case t.Kind == schema.DateTime:
 		return types.MustCreateDatetimeType(sqltypes.Datetime, t.Scale)
 	case t.Kind == schema.Timestamp:
