@@ -148,6 +148,30 @@ func (g *group) heir(layout *placement.Map, aside membership.ID) bool {
 	return false
 }
 
+// suspect starts an election at once if the node leads. A wrong guess costs little: a
+// member that still hears the leader refuses the pre-vote, and the next heartbeat undoes it.
+func (g *group) suspect(node placement.NodeID) {
+	former := g.leader
+	if former.Node() != node || g.leads() {
+		return
+	}
+	g.rouse()
+	_ = g.raft.ForgetLeader() // a local message, which cannot fail
+	if g.heir(g.host.layout.Load(), former) {
+		g.campaignEagerly()
+	}
+	g.advance()
+}
+
+// unreachable acts on a broken connection, which is how a killed process shows long before any timeout.
+func (h *Host) unreachable(node placement.NodeID) {
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		g.suspect(node)
+		g.mu.Unlock()
+	}
+}
+
 // campaignEagerly skips the election timeout, when it is known that there is no leader.
 func (g *group) campaignEagerly() {
 	g.eagerUntil = g.now + electionTicks

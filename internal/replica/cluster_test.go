@@ -330,7 +330,7 @@ func (d directory) RecordReplicas(_ context.Context, shard int, replicas []nodeI
 	return nil
 }
 
-// cuttable holds back what arrives while its link is cut, and delivers it late.
+// cuttable holds back what arrives while its link is cut, and delivers it late if the sender still runs.
 type cuttable struct {
 	net.Listener
 	cluster *cluster
@@ -352,13 +352,16 @@ type cuttableConn struct {
 
 func (c cuttableConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	for cluster := c.listener.cluster; c.ctx.Err() == nil; time.Sleep(tick) {
+	for cluster, held := c.listener.cluster, false; c.ctx.Err() == nil; held = true {
 		cluster.mu.Lock()
-		cut := cluster.cut[c.listener.link]
+		cut, senderDied := cluster.cut[c.listener.link], cluster.nodes[c.listener.link.from] == nil
 		cluster.mu.Unlock()
-		if !cut {
+		if held && senderDied {
+			break
+		} else if !cut {
 			return n, err
 		}
+		time.Sleep(tick)
 	}
 	return 0, net.ErrClosed
 }

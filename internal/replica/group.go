@@ -53,8 +53,7 @@ type group struct {
 	fetching    bool
 	recording   bool
 	sending     map[membership.ID]bool // snapshots on their way
-	receiving   bool
-	snapshotted membership.Config // of the snapshot that is being stepped
+	snapshotted membership.Config      // of the snapshot that is being stepped
 
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
 	committed []applyBatch
@@ -144,8 +143,10 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.trusted && !g.fetching && g.applyErr == nil && g.now-g.writtenAt < stallTicks
+	return g.trusted && !g.fetching && g.applyErr == nil && !g.logStuck()
 }
+
+func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks }
 
 // receive steps a peer's message, unless this replica must not act on it.
 func (g *group) receive(e envelope) {
@@ -194,7 +195,7 @@ func (g *group) admit(m *pb.Message) bool {
 		g.wake()
 		return g.trusted && g.leads()
 	case pb.MsgApp:
-		return m.GetTerm() < g.log.Term || g.hasFiles(m.GetEntries())
+		return !g.logStuck() && (m.GetTerm() < g.log.Term || g.hasFiles(m.GetEntries()))
 	}
 	return true
 }

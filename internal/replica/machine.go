@@ -33,6 +33,7 @@ type Machine interface {
 	Snapshot(shard int) (Snapshot, error)
 	// Receive reads what Snapshot.Write wrote, to its end, and sets it aside
 	// without changing the shard. The snapshot's files are already at Host.FilePath.
+	// Calls for one shard may overlap.
 	Receive(shard int, index uint64, r io.Reader) (Incoming, error)
 	// Drop atomically forgets the shard, Applied included.
 	Drop(shard int) error

@@ -49,7 +49,7 @@ func TestRequestReplacesALeaderThatDiedAsleep(t *testing.T) {
 	c := newCluster(t, options{})
 	c.mustWrite(0, "a")
 	c.awaitSleep()
-	c.kill(1)
+	c.isolate(1) // silently, as when a machine loses power
 	c.expect([]string{"a"}, 3)
 }
 
@@ -57,9 +57,10 @@ func TestLostLeaseReplacesALeaderThatDiedAsleep(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{})
 	c.awaitSleep()
-	c.kill(1)
+	c.isolate(1)
 	c.expire(1)
 	c.eventually(func(t *assert.CollectT) { require.True(t, c.node(2).Leads(0) || c.node(3).Leads(0)) })
+	c.kill(1)
 	c.awaitSleep()
 }
 

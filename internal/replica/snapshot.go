@@ -108,6 +108,7 @@ func (g *group) capture(ctx context.Context, header *snapshotHeader) (Snapshot, 
 
 // receiveSnapshot installs the state first, and then tells Raft. That order is safe
 // after a crash: the state is committed, and entries that it covers are skipped.
+// Two may arrive at once, so that a leader that pauses halfway does not block the next.
 func (h *Host) receiveSnapshot(ctx context.Context, header snapshotHeader, body io.Reader) (none struct{}, err error) {
 	if err := h.checkAddressee(header.To.Node()); err != nil {
 		return none, err
@@ -122,8 +123,7 @@ func (h *Host) receiveSnapshot(ctx context.Context, header snapshotHeader, body 
 	defer context.AfterFunc(h.ctx, cancel)()
 
 	g.mu.Lock()
-	wanted := g.raft != nil && g.verdict.ID == header.To && !g.receiving
-	g.receiving = g.receiving || wanted
+	wanted := g.raft != nil && g.verdict.ID == header.To
 	g.mu.Unlock()
 	if !wanted {
 		return none, fault.New(fault.Unavailable, "the replica is not ready for a snapshot")
@@ -134,7 +134,6 @@ func (h *Host) receiveSnapshot(ctx context.Context, header snapshotHeader, body 
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.receiving = false
 	if err != nil || g.raft == nil {
 		return none, err
 	}

@@ -177,14 +177,7 @@ func (g *group) answerSurvey(from placement.NodeID) membership.Report {
 		return membership.Report{}
 	}
 	report := g.report()
-	if former := g.leader; former.Node() == from { // only a replica that has stopped asks
-		g.wake()
-		_ = g.raft.ForgetLeader() // a local message, which cannot fail
-		if g.heir(g.host.layout.Load(), former) {
-			g.campaignEagerly()
-		}
-		g.advance()
-	}
+	g.suspect(from) // only a replica that has stopped asks
 	return report
 }
 

@@ -127,6 +127,7 @@ func (t *transport) deliver(to placement.NodeID, box *outbox) {
 		cancel()
 		if err != nil {
 			slog.Debug("a Raft stream broke", "node", to, "error", err)
+			h.unreachable(to)
 			box.take(nil) // stale by the time that the peer is back
 			if !h.pause(h.config.Tick / 2) {
 				return

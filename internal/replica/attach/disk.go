@@ -74,7 +74,7 @@ func (e extent) write() {
 	if e.file.dropped.Load() {
 		return
 	}
-	if err := unix.SyncFileRange(e.file.fd, e.offset, e.size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
+	if err := e.toDevice(); err != nil {
 		e.file.failure.Store(&err) // a later fsync would not report it again
 	}
 }

@@ -36,14 +36,19 @@ func (s *Store) newDraft(shard int) (*draft, error) {
 }
 
 func (d *draft) write(p []byte) error {
-	if err := headroom.ForFiles().Check(d.store.config.Dir); err != nil {
+	// A small file is part of a committed entry, and refusing it would stop the shard.
+	large, reserve := d.size+int64(len(p)) > smallFile, headroom.ForLog()
+	if large {
+		reserve = headroom.ForFiles()
+	}
+	if err := reserve.Check(d.store.config.Dir); err != nil {
 		return err
 	}
 	_, _ = d.hash.Write(p)
 	if _, err := d.file.Write(p); err != nil {
 		return diskError(err)
 	}
-	if d.size+int64(len(p)) > smallFile && len(p) > 0 {
+	if large && len(p) > 0 {
 		d.store.disk.enqueue(extent{d.writeback, d.size, int64(len(p))})
 	}
 	d.size += int64(len(p))

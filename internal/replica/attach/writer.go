@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"bulkhead/internal/replica/headroom"
 )
 
 const (
@@ -161,12 +163,7 @@ func (w *Writer) Close() (err error) {
 	if w.err != nil {
 		return w.err
 	}
-	if w.draft == nil && len(w.buffer.data) <= smallFile {
-		w.file, err = w.store.Put(w.shard, w.buffer.data)
-	} else if err = w.flush(); err == nil {
-		w.file, err = w.draft.finish()
-	}
-	if err != nil {
+	if w.file, err = w.finish(); err != nil {
 		w.end(err)
 		return err
 	}
@@ -179,6 +176,19 @@ func (w *Writer) Close() (err error) {
 		}
 	}()
 	return nil
+}
+
+func (w *Writer) finish() (File, error) {
+	if err := headroom.ForFiles().Check(w.store.config.Dir); err != nil {
+		return File{}, err
+	}
+	if w.draft == nil && len(w.buffer.data) <= smallFile {
+		return w.store.Put(w.shard, w.buffer.data)
+	}
+	if err := w.flush(); err != nil {
+		return File{}, err
+	}
+	return w.draft.finish()
 }
 
 // File names the content. It is valid after Close.

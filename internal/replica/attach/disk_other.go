@@ -1,0 +1,7 @@
+//go:build !linux
+
+package attach
+
+import "golang.org/x/sys/unix"
+
+func (e extent) toDevice() error { return unix.Fsync(e.file.fd) }
