@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -110,6 +111,15 @@ func changesAccounts(stmt ast.Statement) bool {
 // changeAccounts has the engine run stmt on a copy of the accounts. So a
 // statement that fails halfway changes nothing, and two nodes lose neither's change.
 func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
+	if option := ignoredOption(stmt); option != "" {
+		return statement.Unsupported("%s", option)
+	}
+	if alter, ok := stmt.(*ast.DDL); ok && !a.isCaller(call, alter.User) {
+		// The engine would let a user alter the accounts of the same name at other hosts.
+		if err := call.Require(cluster, sql.PrivilegeType_CreateUser); err != nil {
+			return err
+		}
+	}
 	if err := session.Commit(call.Context); err != nil {
 		return err
 	}
@@ -127,6 +137,40 @@ func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
 			return err
 		}
 	}
+}
+
+func (a *Admin) isCaller(call *statement.Call, name ast.AccountName) bool {
+	db := a.engine.Analyzer.Catalog.MySQLDb
+	reader := db.Reader()
+	defer reader.Close()
+	caller := db.GetUser(reader, call.User(), call.Client().Address, false)
+	return caller != nil && caller.User == name.Name && caller.Host == cmp.Or(name.Host, "%")
+}
+
+// ignoredOption names what the engine would accept and then skip, or get wrong.
+func ignoredOption(stmt ast.Statement) string {
+	switch stmt := stmt.(type) {
+	case *ast.CreateUser:
+		switch {
+		case stmt.Locked:
+			return "ACCOUNT LOCK"
+		case stmt.AccountLimits != nil:
+			return "a resource limit on an account"
+		case stmt.PasswordOptions != nil:
+			return "a password policy"
+		case len(stmt.DefaultRoles) > 0:
+			return "DEFAULT ROLE (a granted role is always active)"
+		}
+	case *ast.DDL:
+		if stmt.AccountLimits != nil || stmt.Authentication == nil || *stmt.Authentication == (ast.Authentication{}) {
+			return "ALTER USER other than to set a password"
+		}
+	case *ast.RenameUser:
+		return "RENAME USER"
+	case *ast.GrantProxy, *ast.RevokeProxy:
+		return "PROXY"
+	}
+	return ""
 }
 
 func (a *Admin) editAccounts(ctx *sql.Context, stmt ast.Statement) error {

@@ -50,6 +50,7 @@ func (a *Admin) Parser(inner sql.Parser) sql.Parser {
 // Install gives the engine the cluster's settings and accounts, and keeps them current until ctx ends.
 func (a *Admin) Install(ctx context.Context, engine *sqle.Engine) error {
 	a.engine = engine
+	engine.Analyzer.Catalog.AuthHandler = authorizer{engine.Analyzer.Catalog.AuthHandler}
 	return errors.Join(a.installSettings(ctx), a.installAccounts(ctx))
 }
 
@@ -75,6 +76,9 @@ func follow(ctx context.Context, what string, next func() <-chan struct{}, updat
 func (a *Admin) replace(stmt ast.Statement) ast.Statement {
 	if set, ok := stmt.(*ast.Set); ok && setsGlobal(set) {
 		return statement.Exec("SET GLOBAL", func(call *statement.Call) error { return a.setGlobal(call, set) })
+	}
+	if insert, ok := stmt.(*ast.Insert); ok && len(insert.OnDup) > 0 {
+		insert.Auth.AuthType = upsert
 	}
 	if changesAccounts(stmt) {
 		return statement.Exec("account change", func(call *statement.Call) error { return a.changeAccounts(call, stmt) })

@@ -32,7 +32,7 @@ func New(config Config) *Runner { return &Runner{config} }
 
 // Parser wraps inner, so that the engine hands every schema change to r.
 func (r *Runner) Parser(inner sql.Parser) sql.Parser {
-	return statement.Parser{Inner: inner, Replace: r.replace}
+	return statement.Parser{Inner: inner, Read: r.readHinted, Replace: r.replace}
 }
 
 func (r *Runner) replace(stmt ast.Statement) ast.Statement {
