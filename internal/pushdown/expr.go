@@ -74,7 +74,7 @@ var operators = func() map[string]builder {
 	pure := map[string]bool{
 		"abs": true, "char_length": true, "coalesce": true, "concat": true, "concat_ws": true, "crc32": true,
 		"date": true, "day": true, "if": true, "ifnull": true, "left": true, "length": true, "lower": true,
-		"month": true, "right": true, "substring": true, "upper": true, "year": true,
+		"month": true, "right": true, "rtrim": true, "substring": true, "upper": true, "year": true,
 	}
 	for _, f := range function.BuiltIns {
 		if pure[f.FunctionName()] {
@@ -106,14 +106,19 @@ func Literal(ctx *sql.Context, value any, typ sql.Type) (Expr, bool) {
 	if err != nil {
 		return Expr{}, false
 	}
-	back := sqltype.Decode(stored, encoded)
-	order, err := typ.Compare(ctx, back, value)
-	same := err == nil && order == 0 && reflect.TypeOf(back) == reflect.TypeOf(value)
-	return Expr{Op: opLiteral, Type: &stored, Value: &encoded}, same
+	order, err := typ.Compare(ctx, sqltype.Decode(stored, encoded), value)
+	return Expr{Op: opLiteral, Type: &stored, Value: &encoded}, err == nil && order == 0
 }
 
 // Describe returns the travelling form of e, if it has one.
 func Describe(ctx *sql.Context, e sql.Expression, resolve Resolver) (Expr, bool) {
+	return describe(ctx, e, resolve, maxDepth)
+}
+
+// maxDepth keeps a request within the nesting that the wire's decoder takes.
+const maxDepth = 256
+
+func describe(ctx *sql.Context, e sql.Expression, resolve Resolver, depth int) (Expr, bool) {
 	described := Expr{Op: reflect.Indirect(reflect.ValueOf(e)).Type().Name()}
 	switch e := e.(type) {
 	case *expression.GetField:
@@ -121,7 +126,7 @@ func Describe(ctx *sql.Context, e sql.Expression, resolve Resolver) (Expr, bool)
 	case *expression.Literal:
 		return Literal(ctx, e.Value(), e.Type(ctx))
 	case *expression.Alias:
-		return Describe(ctx, e.Child, resolve)
+		return describe(ctx, e.Child, resolve, depth)
 	case *expression.Arithmetic:
 		described.Op = e.Op
 	case *expression.Like:
@@ -132,11 +137,11 @@ func Describe(ctx *sql.Context, e sql.Expression, resolve Resolver) (Expr, bool)
 	case sql.FunctionExpression:
 		described.Op = strings.ToLower(e.FunctionName()) + "()"
 	}
-	if operators[described.Op] == nil {
+	if operators[described.Op] == nil || depth == 0 {
 		return Expr{}, false
 	}
 	for _, child := range e.Children() {
-		arg, ok := Describe(ctx, child, resolve)
+		arg, ok := describe(ctx, child, resolve, depth-1)
 		if !ok {
 			return Expr{}, false
 		}
@@ -163,9 +168,6 @@ func (e Expr) build(ctx *sql.Context, t *schema.Table) (sql.Expression, error) {
 		return expression.NewGetField(e.Column, sqltype.ToEngine(column.Type), column.Name, column.Nullable), nil
 	case e.Op == opLiteral && e.Type == nil:
 		return expression.NewLiteral(nil, types.Null), nil
-	case e.Op == opLiteral && e.Type.Kind == schema.Decimal: // a column's decimal type would round what it is compared with
-		typ, err := types.CreateDecimalType(uint8(e.Type.Precision), uint8(e.Type.Scale))
-		return expression.NewLiteral(sqltype.Decode(*e.Type, *e.Value), typ), err
 	case e.Op == opLiteral:
 		return expression.NewLiteral(sqltype.Decode(*e.Type, *e.Value), sqltype.ToEngine(*e.Type)), nil
 	case operators[e.Op] == nil:

@@ -95,7 +95,7 @@ type Read struct {
 	Filter []byte
 }
 
-// Rows yields rows in the order of the path. It does not see the entries that are written after Open.
+// Rows yields rows in the order of the path. The transaction must not write the table meanwhile.
 type Rows struct {
 	table   Table
 	read    Read
@@ -147,15 +147,12 @@ func (r *Rows) source() int {
 	return 0
 }
 
-// Lock makes the transaction fail if another one changes the row that Next gave last.
-func (r *Rows) Lock() (err error) {
-	key := r.last.Key
-	if r.source() != 0 {
-		if key, err = r.table.Codec.RowKeyOf(nil, r.source(), key, r.last.Value); err != nil {
-			return err
-		}
+// Key returns the key of the row that Next gave last.
+func (r *Rows) Key() ([]byte, error) {
+	if r.source() == 0 {
+		return r.last.Key, nil
 	}
-	return r.table.Txn.Lock(key)
+	return r.table.Codec.RowKeyOf(nil, r.source(), r.last.Key, r.last.Value)
 }
 
 func (r *Rows) fill(ctx context.Context) (err error) {
@@ -215,14 +212,9 @@ func (t Table) rowsOf(ctx context.Context, index int, entries []Record) ([]Recor
 		}
 	}
 	rows, err := t.get(ctx, keys)
-	// The running statement may have deleted a row after its entry was read.
-	if s := t.Codec.Schema; err == nil && len(rows) < len(entries) && !t.Txn.Wrote(s.ID) {
-		return nil, t.dangling(index)
+	if err == nil && len(rows) < len(entries) {
+		s := t.Codec.Schema
+		return nil, fault.New(fault.Corrupt, "index %s of table %s points at a missing row: run CHECK TABLE", s.Indexes[index].Name, s.Name)
 	}
 	return rows, err
-}
-
-func (t Table) dangling(index int) error {
-	s := t.Codec.Schema
-	return fault.New(fault.Corrupt, "index %s of table %s points at a missing row: run CHECK TABLE", s.Indexes[index].Name, s.Name)
 }

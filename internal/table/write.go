@@ -151,8 +151,6 @@ func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []
 		rows, err := w.rowsOf(ctx, index, []Record{holder})
 		if err != nil {
 			return err
-		} else if len(rows) == 0 {
-			return w.dangling(index)
 		}
 		holder = rows[0]
 	}

@@ -33,7 +33,7 @@ func (p *Provider) aggregate(ctx *sql.Context, node *plan.GroupBy, row sql.Row) 
 	if err != nil || !ok || len(s.path.Spans) == 0 || s.table.access.Lock {
 		return nil, err
 	}
-	stored, err := s.table.open(ctx)
+	stored, err := s.table.reader(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/codec"
@@ -118,7 +119,7 @@ func refusalCode(kind schema.Kind, err error) int {
 		return erTruncated
 	case errors.Is(err, convert.ErrOutOfRange):
 		return erOutOfRange
-	case errors.Is(err, convert.ErrTooLong):
+	case errors.Is(err, convert.ErrTooLong) || types.ErrLengthBeyondLimit.Is(errors.Unwrap(err)):
 		return mysql.ERDataTooLong
 	default:
 		return mysql.ERTruncatedWrongValueForField

@@ -18,11 +18,7 @@ type Builder struct {
 func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	switch n := node.(type) {
 	case *plan.Filter:
-		s, ok, err := scanOf(ctx, n, row)
-		if err != nil || !ok {
-			return nil, err
-		}
-		return s.open(ctx)
+		return b.filter(ctx, n, row)
 	case *plan.GroupBy:
 		return b.Provider.aggregate(ctx, n, row)
 	case *plan.InsertInto:
@@ -54,6 +50,19 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		}
 	}
 	return nil, nil
+}
+
+func (b Builder) filter(ctx *sql.Context, n *plan.Filter, row sql.Row) (sql.RowIter, error) {
+	if s, ok, err := scanOf(ctx, n, row); err != nil {
+		return nil, err
+	} else if ok {
+		return s.open(ctx)
+	}
+	corrected, err := correct(ctx, n)
+	if err != nil || corrected == n {
+		return nil, err
+	}
+	return b.Engine.Build(ctx, corrected, row)
 }
 
 func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, row sql.Row) (sql.RowIter, error) {

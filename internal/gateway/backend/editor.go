@@ -36,12 +36,12 @@ type edits struct {
 
 func (t *Table) edits(ctx *sql.Context) (*edits, error) {
 	type key schema.TableID
-	stored, err := t.open(ctx)
+	tx, err := session.Txn(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return session.Local(ctx, key(t.stored.ID), func() *edits {
-		return &edits{Writer: table.NewWriter(stored), generated: map[int64]bool{}}
+		return &edits{Writer: table.NewWriter(table.Table{Codec: t.codec, Txn: tx}), generated: map[int64]bool{}}
 	}), nil
 }
 
@@ -89,6 +89,9 @@ func (e editor) Update(ctx *sql.Context, old, row sql.Row) error {
 		after[position] = before[position]
 	}
 	for ordinal, position := range e.stored.Visible {
+		if column := e.stored.Columns[position]; after[position].Null && !column.Nullable {
+			return sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name) // ON DUPLICATE KEY UPDATE doesn't check
+		}
 		if was, ok := old[ordinal].(time.Time); ok && row[ordinal] == any(was) {
 			after[position] = before[position] // keeps the instant of an ambiguous local time
 		}
@@ -129,7 +132,7 @@ func (e editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	}
 	// REPLACE and ON DUPLICATE KEY UPDATE go on to change the row that is in the way.
 	if e.losesIdentity() {
-		if err := e.seen(ctx).add(ctx, duplicate.Existing); err != nil {
+		if err := e.seen(ctx).add(ctx, duplicate.Existing, true); err != nil {
 			return err
 		}
 	}

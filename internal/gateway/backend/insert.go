@@ -1,16 +1,15 @@
 package backend
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"bulkhead/internal/codec"
-	"bulkhead/internal/gateway/session"
 )
 
 // insertBatch is how many rows share one read for uniqueness, and one request for AUTO_INCREMENT values.
@@ -45,37 +44,11 @@ func (s insertSource) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter, error
 	if err != nil {
 		return nil, err
 	}
-	if s.readsTarget(ctx) { // as in MySQL, the source must not see the rows that it adds
-		all, err := sql.RowIterToRows(ctx, rows)
-		if err != nil {
-			return nil, err
-		}
-		rows = sql.RowsToRowIter(all...)
-	}
 	iter := &insertIter{RowIter: rows, table: s.table}
 	for ordinal := range s.table.columns {
 		iter.columns = append(iter.columns, s.table.assigner(ordinal, s.ignore))
 	}
 	return iter, nil
-}
-
-func (s insertSource) readsTarget(ctx *sql.Context) (reads bool) {
-	transform.InspectWithOpaque(ctx, s.Node, func(ctx *sql.Context, node sql.Node) bool {
-		if source, ok := node.(sql.TableNode); ok {
-			stored, ok := session.Stored(source)
-			reads = reads || (ok && stored.ID == s.table.stored.ID)
-		}
-		if holder, ok := node.(sql.Expressioner); ok {
-			reads = reads || slices.ContainsFunc(holder.Expressions(), func(e sql.Expression) bool {
-				return transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
-					_, isSubquery := e.(*plan.Subquery)
-					return isSubquery
-				})
-			})
-		}
-		return !reads
-	})
-	return reads
 }
 
 type insertIter struct {
@@ -84,16 +57,20 @@ type insertIter struct {
 	columns []assigner
 	ready   []sql.Row
 	done    bool
+	// failure follows the ready rows. INSERT IGNORE may go on after it.
+	failure error
 }
 
 func (i *insertIter) Next(ctx *sql.Context) (sql.Row, error) {
-	if len(i.ready) == 0 && !i.done {
+	if len(i.ready) == 0 && !i.done && i.failure == nil {
 		if err := i.fill(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if len(i.ready) == 0 {
-		return nil, io.EOF
+		err := cmp.Or(i.failure, io.EOF)
+		i.failure = nil
+		return nil, err
 	}
 	row := i.ready[0]
 	i.ready = i.ready[1:]
@@ -107,7 +84,8 @@ func (i *insertIter) fill(ctx *sql.Context) error {
 		if i.done = err == io.EOF; i.done { //nolint:errorlint // a wrapped EOF is a broken connection
 			break
 		} else if err != nil {
-			return err
+			i.failure = err
+			break
 		}
 		row = slices.Clone(row[len(row)-len(t.columns):])
 		for ordinal := range row {

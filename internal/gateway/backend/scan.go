@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/gateway/session"
 	"bulkhead/internal/pushdown"
 	"bulkhead/internal/table"
+	"bulkhead/internal/txn"
 )
 
 // partition is all that a read covers: the transaction's scan already merges the shards.
@@ -54,6 +55,9 @@ type scan struct {
 // scanOf recognises a scan.
 func scanOf(ctx *sql.Context, node sql.Node, row sql.Row) (s scan, ok bool, err error) {
 	if filter, ok := node.(*plan.Filter); ok {
+		if filter, err = correct(ctx, filter); err != nil {
+			return s, false, err
+		}
 		s.filter, node = filter.Expression, filter.Child
 	}
 	if alias, ok := node.(*plan.TableAlias); ok {
@@ -114,7 +118,7 @@ func (s scan) pushed(ctx *sql.Context) (f pushdown.Filter, all bool) {
 
 func (s scan) open(ctx *sql.Context) (sql.RowIter, error) {
 	t := s.table
-	stored, err := t.open(ctx)
+	stored, err := t.reader(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -136,9 +140,12 @@ func (s scan) open(ctx *sql.Context) (sql.RowIter, error) {
 		}
 	}
 	// An autocommit read has nothing to protect.
-	if iter.locks = t.access.Lock && (session.Of(ctx).Writes() || !session.Autocommit(ctx)); iter.locks {
+	if t.access.Lock && (session.Of(ctx).Writes() || !session.Autocommit(ctx)) {
+		if iter.locker, err = session.Txn(ctx); err != nil {
+			return nil, err
+		}
 		for _, key := range s.path.Keys { // also those that no row has
-			if err := stored.Txn.Lock(key); err != nil {
+			if err := iter.locker.Lock(key); err != nil {
 				return nil, err
 			}
 		}
@@ -151,7 +158,8 @@ type scanIter struct {
 	scan
 	rows   *table.Rows
 	stored []codec.Value
-	locks  bool
+	count  int
+	locker *txn.Txn  // or nil
 	seen   *seenRows // or nil
 }
 
@@ -160,6 +168,7 @@ func (i *scanIter) Next(ctx *sql.Context) (sql.Row, error) {
 		if err := i.rows.Next(ctx, i.stored); err != nil {
 			return nil, err
 		}
+		i.count++
 		row := i.table.decodeRow(i.stored, i.table.positions, i.outer)
 		if i.filter != nil {
 			if result, err := sql.EvaluateCondition(ctx, i.filter, row); err != nil {
@@ -169,15 +178,24 @@ func (i *scanIter) Next(ctx *sql.Context) (sql.Row, error) {
 			}
 		}
 		if i.seen != nil {
-			if err := i.seen.add(ctx, slices.Clone(i.stored)); err != nil {
+			if err := i.seen.add(ctx, slices.Clone(i.stored), false); err != nil {
 				return nil, err
 			}
 		}
-		if i.locks {
-			return row, i.rows.Lock()
+		if i.locker == nil {
+			return row, nil
 		}
-		return row, nil
+		key, err := i.rows.Key()
+		if err != nil {
+			return nil, err
+		}
+		return row, i.locker.Lock(key)
 	}
 }
 
-func (i *scanIter) Close(*sql.Context) error { return nil }
+// Close reports how many rows came to the gateway, which shows how much the nodes kept back.
+func (i *scanIter) Close(ctx *sql.Context) error {
+	session.CountRows(ctx, i.count)
+	i.count = 0
+	return nil
+}

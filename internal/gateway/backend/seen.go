@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // it lacks a hidden row id, and a local time may stand for two instants.
 func (t *Table) losesIdentity() bool {
 	_, keyless := t.stored.RowIDColumn()
-	return keyless || t.zone != time.UTC
+	return keyless || (t.zone != time.UTC && slices.ContainsFunc(t.stored.Visible, t.isTimestamp))
 }
 
 // seenRows holds the stored rows that a write statement has read from such a table, by
@@ -43,7 +44,8 @@ func (s *seenRows) look(ctx *sql.Context, row sql.Row) (string, error) {
 	return string(key) + string(value), nil
 }
 
-func (s *seenRows) add(ctx *sql.Context, stored []codec.Value) error {
+// add remembers a row. One that was seen before counts only if again is set.
+func (s *seenRows) add(ctx *sql.Context, stored []codec.Value, again bool) error {
 	look, err := s.look(ctx, s.table.decodeRow(stored, s.table.stored.Visible, nil))
 	if err != nil {
 		return err
@@ -51,14 +53,10 @@ func (s *seenRows) add(ctx *sql.Context, stored []codec.Value) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A join or a subquery reads a row many times.
-	if id := s.id(stored); !s.ids[id] {
+	if id := string(s.table.codec.AppendRowKey(nil, stored)); again || !s.ids[id] {
 		s.ids[id], s.rows[look] = true, append(s.rows[look], stored)
 	}
 	return nil
-}
-
-func (s *seenRows) id(stored []codec.Value) string {
-	return string(s.table.codec.AppendRowKey(nil, stored))
 }
 
 // take returns a stored row that looks like row and forgets it, or nil if the statement has taken them all.
@@ -75,6 +73,5 @@ func (s *seenRows) take(ctx *sql.Context, row sql.Row) ([]codec.Value, error) {
 	}
 	stored := alike[len(alike)-1]
 	s.rows[look] = alike[:len(alike)-1]
-	delete(s.ids, s.id(stored))
 	return stored, nil
 }

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -47,9 +46,7 @@ func newTable(ctx *sql.Context, p *Provider, l *layout, how access) (t *Table, e
 	if t.readable, err = how.readable(l.stored); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(t.positions, t.isTimestamp) {
-		t.zone, err = sqltype.Zone(session.TimeZone(ctx))
-	}
+	t.zone, err = session.Zone(ctx)
 	return t, err
 }
 
@@ -123,8 +120,8 @@ func (t *Table) GetNextAutoIncrementValue(*sql.Context, any) (uint64, error) {
 // AutoIncrementSetter is not called: ALTER TABLE does not reach the engine.
 func (t *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return nil }
 
-func (t *Table) open(ctx *sql.Context) (table.Table, error) {
-	tx, err := session.Txn(ctx)
+func (t *Table) reader(ctx *sql.Context) (table.Table, error) {
+	tx, err := session.Reader(ctx)
 	return table.Table{Codec: t.codec, Txn: tx}, err
 }
 

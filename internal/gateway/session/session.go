@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/schema"
+	"bulkhead/internal/sqltype"
 	"bulkhead/internal/txn"
 )
 
@@ -26,6 +27,8 @@ type Session struct {
 	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction
 	statement statement
+	zoneName  string
+	zone      *time.Location
 }
 
 var _ sql.LifecycleAwareSession = (*Session)(nil)
@@ -80,6 +83,26 @@ func RetryWait(ctx *sql.Context) time.Duration {
 
 // TimeZone is the session's time_zone.
 func TimeZone(ctx *sql.Context) string { return variable[string](ctx, "time_zone") }
+
+// Zone is TimeZone, resolved.
+func Zone(ctx *sql.Context) (zone *time.Location, err error) {
+	s, name := Of(ctx), TimeZone(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.zone == nil || s.zoneName != name { // loading a zone reads its rules
+		s.zoneName = name
+		s.zone, err = sqltype.Zone(name)
+	}
+	return s.zone, err
+}
+
+// CountRows adds rows that a statement has fetched from the shards to SHOW STATUS.
+func CountRows(ctx *sql.Context, rows int) {
+	s := Of(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sql.IncrementStatusVariable(ctx, "Handler_read_next", rows)
+}
 
 // variable reads a system variable that the engine defines, which cannot fail.
 func variable[T any](ctx *sql.Context, name string) T {

@@ -29,6 +29,16 @@ func (s *Session) StartStatement(writes bool) {
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.writes }
 
+// Reader returns the transaction as it was when the statement began. A statement
+// reads through it, so that it never meets the rows that it writes.
+func Reader(ctx *sql.Context) (*txn.Txn, error) {
+	t, err := Txn(ctx)
+	if err != nil || !Of(ctx).Writes() {
+		return t, err
+	}
+	return t.At(Of(ctx).statement.start), nil
+}
+
 // FinishStatement takes the statement's result and returns its outcome. Success commits
 // in autocommit mode. Failure undoes the statement, and a conflict the whole transaction.
 func FinishStatement(ctx *sql.Context, err error) error {

@@ -1,0 +1,154 @@
+package sql_test
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// unpushed hides a condition from indexes and from the nodes, so the engine checks each row by itself.
+func unpushed(condition string) string { return "SIGN(" + condition + ")" }
+
+func TestSumAndAverageAreExact(t *testing.T) {
+	c := connect(t, "CREATE TABLE n (id INT PRIMARY KEY, big BIGINT, huge BIGINT UNSIGNED, money DECIMAL(30,2), ratio DOUBLE)")
+	const all = "SELECT COUNT(*), COUNT(big), SUM(big), SUM(huge), SUM(money), AVG(big), AVG(money), SUM(ratio), MAX(id) FROM n"
+	c.gives("0,0,NULL,NULL,NULL,NULL,NULL,NULL,NULL", all)
+	c.gives("NULL", "SELECT MAX(id) FROM n")
+	c.gives("1", "SELECT COALESCE(MAX(id), 0) + 1 FROM n")
+	c.fill("n", 100, "n, 9223372036854775807, 18446744073709551615, 1234567890123456789012.01, 0.5")
+	c.do("INSERT INTO n (id) VALUES (101)")
+	const want = "101,100,922337203685477580700,1844674407370955161500,123456789012345678901201.00," +
+		"9223372036854775807.0000,1234567890123456789012.010000,50,101"
+	c.gives(want, all)
+	c.gives(want, all+" WHERE "+unpushed("id > 0"))
+	c.gives("9223372036854775807 18446744073709551614", "SELECT SUM(big) OVER (ORDER BY id) FROM n WHERE id <= 2")
+	c.gives("9223372036854775807", "SELECT SUM(DISTINCT big) FROM n")
+	c.gives("1,101", "SELECT (SELECT MIN(id) FROM n), (SELECT MAX(id) FROM n)")
+}
+
+func TestChecksumOfALoad(t *testing.T) {
+	c := connect(t, "CREATE TABLE s (id BIGINT PRIMARY KEY, tracking VARCHAR(32), charge DECIMAL(12,2))")
+	const rows = 20000
+	var csv strings.Builder
+	var cents, crcs int64
+	csv.WriteString("id,tracking,charge\n")
+	for id := range int64(rows) {
+		fmt.Fprintf(&csv, "%d,T%[1]d,%d.%02d\n", id, id/100, id%100)
+		cents, crcs = cents+id, crcs+int64(crc32.ChecksumIEEE(fmt.Appendf(nil, "T%d", id)))
+	}
+	c.do("IMPORT INTO s FROM '" + c.cluster.WriteFile(c.database+"/s.csv", []byte(csv.String())) + "'")
+	c.on(2).gives(fmt.Sprintf("%d,%d.%02d,%d", rows, cents/100, cents%100, crcs), "SELECT COUNT(*), SUM(charge), SUM(CRC32(tracking)) FROM s")
+	c.gives(fmt.Sprint(rows), "SELECT COUNT(*) FROM (SELECT tracking, COUNT(*) FROM s GROUP BY tracking) more_groups_than_the_nodes_keep")
+}
+
+func TestWorkStaysOnTheNodes(t *testing.T) {
+	c := connect(t, "CREATE TABLE s (id BIGINT PRIMARY KEY, name VARCHAR(9), k INT, d DECIMAL(8,2), at DATETIME, KEY by_k (k))")
+	c.fill("s", 6000, "n, CONCAT('n', n), n % 100, n / 100, '2027-01-05'")
+	fetched := func() (rows int) {
+		_, err := fmt.Sscanf(c.query("SHOW SESSION STATUS LIKE 'Handler_read_next'"), "Handler_read_next,%d", &rows)
+		require.NoError(t, err)
+		return rows
+	}
+	for statement, want := range map[string]int{
+		"SELECT COUNT(*), SUM(d), SUM(k), SUM(CRC32(name)) FROM s":                    0,
+		"SELECT COUNT(*) AS n FROM s x FORCE INDEX (by_k)":                            0,
+		"SELECT (SELECT COUNT(*) FROM s WHERE k > 5), (SELECT MAX(id) FROM s)":        0,
+		"SELECT k, AVG(d), MAX(name) FROM s WHERE name LIKE 'n1%' GROUP BY k":         0,
+		"SELECT SUM(d) FROM s WHERE k >= 0 AND d > 0.5 AND at > '2027-01-01'":         0,
+		"SELECT SUM(d) FROM s WHERE id BETWEEN 5 AND 5000 AND name NOT IN ('a', 'b')": 0,
+		"SELECT SUM(d) FROM s WHERE k = 5":                                            60,
+		"SELECT * FROM s WHERE name = 'n77'":                                          1,
+		"SELECT * FROM s ORDER BY k DESC LIMIT 3":                                     3,
+		"UPDATE s SET k = 1 WHERE d = 0.77":                                           1,
+		"SELECT COUNT(*) FROM s WHERE " + unpushed("id > 0"):                          6000,
+	} {
+		before := fetched()
+		c.query(statement)
+		assert.Equal(t, want, fetched()-before, statement)
+	}
+}
+
+func TestIndexHints(t *testing.T) {
+	c := connect(t, accounts, "INSERT INTO a VALUES (1, 30, 2), (2, 20, NULL), (3, 10, 1)")
+	// The order of the rows shows which index was read.
+	c.gives("1 2 3", "SELECT id FROM a")
+	c.gives("3 2 1", "SELECT id FROM a FORCE INDEX (by_v)")
+	c.gives("2 3 1", "SELECT id FROM a FORCE INDEX (by_u)")
+	c.gives("1 2 3", "SELECT id FROM a IGNORE INDEX (by_v) WHERE v > 0")
+	c.gives("3,3", "SELECT (SELECT COUNT(*) FROM a FORCE INDEX (by_v)), (SELECT COUNT(*) FROM a FORCE INDEX (by_u))")
+	c.gives("60", "SELECT SUM(v) FROM a FORCE INDEX (by_u)")
+	c.affects(1, "UPDATE a FORCE INDEX (by_v) SET v = 5 WHERE v = 10")
+	c.fails(1176, "SELECT COUNT(*) FROM a FORCE INDEX (nothing)")
+}
+
+func TestOrderAndLimitUseTheKey(t *testing.T) {
+	c := connect(t, accounts)
+	c.fill("a", 2000, "n, -n, n * 2")
+	for statement, want := range map[string]string{
+		"SELECT id FROM a ORDER BY id LIMIT 3":                    "1 2 3",
+		"SELECT id FROM a ORDER BY id DESC LIMIT 2":               "2000 1999",
+		"SELECT id FROM a WHERE id > 500 ORDER BY id LIMIT 1, 2":  "502 503",
+		"SELECT u FROM a ORDER BY v LIMIT 2":                      "4000 3998",
+		"SELECT id FROM a WHERE u < 100 ORDER BY u DESC LIMIT 2":  "49 48",
+		"SELECT id FROM a WHERE id IN (7, 9, 8) ORDER BY id DESC": "9 8 7",
+	} {
+		c.gives(want, statement)
+		plan := c.query("EXPLAIN PLAN " + statement)
+		require.NotRegexp(t, "Sort|TopN", plan, statement)
+	}
+}
+
+func TestComparisonsDoNotRound(t *testing.T) {
+	c := connect(t, "CREATE TABLE r (id INT PRIMARY KEY, d DECIMAL(5,2), at DATETIME, KEY (d), KEY (at))",
+		"INSERT INTO r VALUES (1, 1.00, '2027-01-01 00:00:00'), (2, 1.01, '2027-01-01 00:00:01')")
+	for condition, want := range map[string]string{
+		"d > 1.005": "2", "d < 1.004": "1", "d = 1.005": "", "d IN (1.005, 7)": "", "d > 1.005 AND d < 1.014": "2", "d < 99999": "1 2",
+		"id IN (1, 1.5)": "1", "id > 1.5": "2", "id = 1.5": "", "id < 99999999999": "1 2",
+		"at > '2027-01-01 00:00:00.6'": "2", "at = '2027-01-01 00:00:00.6'": "",
+	} {
+		c.gives(want, "SELECT id FROM r WHERE "+condition)
+		c.gives(want, "SELECT id FROM r WHERE "+unpushed(condition))
+	}
+	c.do("CREATE TABLE big (u BIGINT UNSIGNED, s BIGINT)", "INSERT INTO big VALUES (9007199254740993, 9007199254740993)")
+	c.gives("0", "SELECT COUNT(*) FROM big WHERE u = 9007199254740992 OR s IN (200, 9007199254740992)")
+}
+
+// TestIndexesAndPushdownAgreeWithTheEngine runs seeded conditions through indexes and
+// on the nodes, and compares with the engine's own filtering of a plain scan.
+func TestIndexesAndPushdownAgreeWithTheEngine(t *testing.T) {
+	c := connect(t, `CREATE TABLE m (id INT PRIMARY KEY, i SMALLINT, d DECIMAL(6,2), f DOUBLE, s VARCHAR(8),
+		ci VARCHAR(8) COLLATE utf8mb4_0900_ai_ci, day DATE, e ENUM('z','a','m'), u INT UNSIGNED,
+		KEY (i, d), KEY (d), KEY (f), KEY (s, i), KEY (ci), KEY (day), KEY (e), UNIQUE KEY (u))`)
+	c.fill("m", 300, `n, NULLIF(n % 9 - 4, 3), NULLIF(n % 13 - 6, 2) / 4, n % 7 / 2, NULLIF(ELT(n % 5 + 1, 'a', 'B', 'ab', '', 'x'), 'x'),
+		ELT(n % 4 + 1, 'a', 'A', 'É', 'f'), DATE_ADD('2027-01-01', INTERVAL n % 6 DAY), ELT(n % 3 + 1, 'z', 'a', 'm'), IF(n % 10, n, NULL)`)
+	numbers, texts := []string{"-4", "-1", "0", "1", "2", "0.25", "0.255", "1.5", "150", "70000", "NULL"}, []string{"'a'", "'A'", "'ab'", "'B'", "''", "'e'", "'longer than it'"}
+	columns := []struct {
+		name   string
+		values []string
+	}{
+		{"id", numbers}, {"i", numbers}, {"d", numbers}, {"f", numbers}, {"u", numbers}, {"s", texts}, {"ci", texts},
+		{"day", []string{"'2027-01-02'", "'2027-01-03 12:00:00'", "'2020-01-01'"}},
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	simple := func() string {
+		column := columns[random.IntN(len(columns))]
+		a, b := pick(column.values...), pick(column.values...)
+		return column.name + " " + pick("= "+a, "< "+a, "<= "+a, "> "+a, ">= "+a, "<> "+a, "<=> "+a,
+			"IS NULL", "IS NOT NULL", "BETWEEN "+a+" AND "+b, "IN ("+a+", "+b+")")
+	}
+	for range 400 {
+		condition := pick(simple(), simple()+" AND "+simple(), simple()+" OR "+simple(), "NOT ("+simple()+")",
+			"e = 'a' AND "+simple(), "s LIKE 'a%' AND "+simple(), "i * 2 + id % 3 > 1 AND "+simple())
+		shape := pick("SELECT id, s FROM m WHERE %s ORDER BY id", "SELECT id FROM m WHERE %s ORDER BY d DESC, id LIMIT 5",
+			"SELECT COUNT(*), COUNT(u), SUM(d), AVG(i), MIN(s), MAX(day), SUM(CRC32(s)), SUM(d * i) FROM m WHERE %s",
+			"SELECT COUNT(*) FROM m WHERE %s", "SELECT COUNT(*), SUM(id), MAX(d) FROM m WHERE %s GROUP BY ci ORDER BY 2",
+			"SELECT i, e, COUNT(*) FROM m WHERE %s GROUP BY i, e ORDER BY i, e")
+		c.gives(c.query(fmt.Sprintf(shape, unpushed(condition))), fmt.Sprintf(shape, condition))
+	}
+}

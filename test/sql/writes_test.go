@@ -1,0 +1,226 @@
+package sql_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDuplicateNamesItsKey(t *testing.T) {
+	c := connect(t, accounts, "INSERT INTO a VALUES (1, 1, 7), (2, 2, NULL), (3, 3, NULL)")
+	for statement, message := range map[string]string{
+		"INSERT INTO a VALUES (1, 0, 0)":            "Duplicate entry '1' for key 'a.PRIMARY'",
+		"INSERT INTO a VALUES (4, 0, 7)":            "Duplicate entry '7' for key 'a.by_u'",
+		"INSERT INTO a VALUES (4, 0, 8), (5, 0, 8)": "Duplicate entry '8' for key 'a.by_u'",
+		"UPDATE a SET u = 9":                        "Duplicate entry '9' for key 'a.by_u'",
+		"UPDATE a SET id = 2 WHERE id = 1":          "Duplicate entry '2' for key 'a.PRIMARY'",
+	} {
+		err := c.fails(1062, statement)
+		require.Equal(t, "23000 "+message, string(err.SQLState[:])+" "+err.Message)
+	}
+	c.gives("1,7 2,NULL 3,NULL", "SELECT id, u FROM a")
+}
+
+func TestIgnoreReplaceAndUpsert(t *testing.T) {
+	c := connect(t, accounts, "INSERT INTO a VALUES (1, 1, 1), (2, 2, 2)")
+	c.affects(1, "INSERT IGNORE INTO a VALUES (1, 0, 9), (3, 3, 3), (4, 4, 3)")
+	c.affects(2, "INSERT INTO a VALUES (9, 5, 2) ON DUPLICATE KEY UPDATE v = v + VALUES(v)")
+	c.affects(0, "INSERT INTO a VALUES (2, 0, 0) ON DUPLICATE KEY UPDATE v = v")
+	c.fails(1062, "INSERT INTO a VALUES (2, 0, 0) ON DUPLICATE KEY UPDATE u = 1")
+	c.gives("1,1,1 2,7,2 3,3,3", "SELECT * FROM a")
+	c.affects(2, "REPLACE INTO a VALUES (3, 30, 3)")
+	c.do("REPLACE INTO a VALUES (1, 10, 2)") // displaces two rows
+	c.gives("1,10,2 3,30,3", "SELECT * FROM a")
+	c.checks("a")
+}
+
+func TestStatementDoesNotMeetItsOwnRows(t *testing.T) {
+	c := connect(t, accounts)
+	c.fill("a", 3000, "n, n, n")
+	c.affects(3000, "UPDATE a SET v = v + 5000 WHERE v > 0")
+	c.affects(3000, "UPDATE a SET id = id + 5000")
+	c.affects(3000, "INSERT INTO a SELECT id + 5000, v, NULL FROM a")
+	c.gives("6000,5001,13000,8000", "SELECT COUNT(*), MIN(id), MAX(id), MAX(v) FROM a")
+	c.checks("a")
+}
+
+func TestTableWithoutPrimaryKey(t *testing.T) {
+	c := connect(t, "CREATE TABLE k (x INT, y INT, u INT, KEY (x), UNIQUE KEY (u))",
+		"INSERT INTO k VALUES (1, 1, NULL), (1, 1, NULL), (1, 1, NULL), (2, 1, NULL), (3, 3, 3)")
+	c.affects(1, "DELETE FROM k WHERE x = 1 LIMIT 1")
+	c.affects(4, "UPDATE k SET x = x + 1 ORDER BY x")
+	c.do("INSERT INTO k VALUES (0, 0, 3) ON DUPLICATE KEY UPDATE y = y + 1", "INSERT INTO k VALUES (5, 5, 5)", "REPLACE INTO k VALUES (6, 6, 5)")
+	c.gives("2,1,NULL 2,1,NULL 3,1,NULL 4,4,3 6,6,5", "SELECT * FROM k ORDER BY x")
+	c.do("DELETE k FROM k JOIN k other ON other.x = 2 AND k.y = other.y")
+	c.gives("4 6", "SELECT x FROM k ORDER BY x")
+	c.checks("k")
+}
+
+func TestAutoIncrementRisesAcrossNodes(t *testing.T) {
+	c := connect(t, "CREATE TABLE s (id INT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE)")
+	other := c.on(2)
+	_, first := c.exec("INSERT INTO s (u) VALUES (1), (2)")
+	_, next := other.exec("INSERT INTO s VALUES (0, 3)")
+	require.Equal(t, []int64{1, 3}, []int64{first, next})
+	c.do("INSERT INTO s VALUES (50, 4), (NULL, 5), (70, 6)")
+	c.gives("51", "SELECT LAST_INSERT_ID()")
+	other.do("REPLACE INTO s (u) VALUES (1)")
+	other.gives("71", "SELECT LAST_INSERT_ID()")
+	c.do("UPDATE s SET id = 90 WHERE u = 2", "INSERT INTO s (u) SELECT 7")
+	c.gives("3 50 51 70 71 90 91", "SELECT id FROM s")
+
+	c.do("CREATE TABLE tiny (id TINYINT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO tiny VALUES (127)")
+	c.fails(1264, "INSERT INTO tiny VALUES ()")
+}
+
+func TestCheckSeesTheStoredValue(t *testing.T) {
+	c := connect(t, "CREATE TABLE p (id INT PRIMARY KEY, price DECIMAL(5,2) CHECK (price > 0))", "INSERT INTO p VALUES (1, 1), (2, NULL)")
+	c.fails(3819, "INSERT INTO p VALUES (3, -1)")
+	c.fails(3819, "INSERT INTO p VALUES (3, 0.001)")
+	c.fails(3819, "UPDATE p SET price = 0.001")
+	c.fails(3819, "INSERT INTO p VALUES (1, 1) ON DUPLICATE KEY UPDATE price = 0")
+}
+
+func TestStrictMode(t *testing.T) {
+	c := connect(t)
+	for i, test := range []struct {
+		column, value string
+		code          uint16
+		stored        string
+	}{
+		{"TINYINT", "128", 1264, ""},
+		{"TINYINT", "2.5", 0, "3"},
+		{"TINYINT", "TRUE", 0, "1"},
+		{"INT", "'12abc'", 1366, ""},
+		{"INT", "''", 1366, ""},
+		{"INT", "'1,234'", 1366, ""},
+		{"INT", "' 1e3 '", 0, "1000"},
+		{"INT UNSIGNED", "-1", 1264, ""},
+		{"BIGINT", "9223372036854775808", 1264, ""},
+		{"BIGINT", "'9223372036854775807'", 0, "9223372036854775807"},
+		{"BIGINT UNSIGNED", "18446744073709551615", 0, "18446744073709551615"},
+		{"DECIMAL(4,2)", "99.995", 1264, ""},
+		{"DECIMAL(4,2)", "'1.005'", 0, "1.01"},
+		{"DECIMAL(4,2)", "'NaN'", 1366, ""},
+		{"FLOAT", "1e39", 1264, ""},
+		{"DOUBLE", "'inf'", 1366, ""},
+		{"VARCHAR(3)", "'abcd'", 1406, ""},
+		{"VARCHAR(3)", "1234", 1406, ""},
+		{"VARCHAR(3)", "'äöü'", 0, "äöü"},
+		{"VARCHAR(3)", "x'FF'", 1366, ""},
+		{"CHAR(3)", "'a     '", 0, "a"},
+		{"DATE", "'2027-02-30'", 1292, ""},
+		{"DATE", "'0000-00-00'", 1292, ""},
+		{"DATE", "'2027-01-05 and more'", 1292, ""},
+		{"DATE", "20270105", 0, "2027-01-05"},
+		{"DATETIME", "'2027-01-05 23:59:59.5'", 0, "2027-01-06 00:00:00"},
+		{"TIMESTAMP", "'1960-01-01'", 1292, ""},
+		{"TIME", "'839:00:00'", 1292, ""},
+		{"ENUM('a','b')", "'c'", 1265, ""},
+		{"ENUM('a','b')", "0", 1265, ""},
+		{"ENUM('a','b')", "2", 0, "b"},
+		{"JSON", "'{'", 3140, ""},
+		{"INT NOT NULL DEFAULT 1", "NULL", 1048, ""},
+	} {
+		table := fmt.Sprint("t", i)
+		c.do("CREATE TABLE "+table+" (id INT PRIMARY KEY, x "+test.column+")", "INSERT INTO "+table+" (id) VALUES (1), (2)")
+		for _, statement := range []string{
+			"INSERT INTO %s VALUES (3, %s)", "UPDATE %s SET x = %s WHERE id = 1", "INSERT INTO %s (id) VALUES (2) ON DUPLICATE KEY UPDATE x = %s",
+		} {
+			if statement = fmt.Sprintf(statement, table, test.value); test.code != 0 {
+				c.fails(test.code, statement)
+			} else {
+				c.do(statement)
+			}
+		}
+		if test.code == 0 {
+			c.gives(strings.Join(slices.Repeat([]string{test.stored}, 3), " "), "SELECT x FROM "+table)
+		}
+	}
+	c.do("CREATE TABLE required (x INT NOT NULL, y INT)")
+	c.fails(1364, "INSERT INTO required (y) VALUES (1)")
+}
+
+func TestCollations(t *testing.T) {
+	c := connect(t, `CREATE TABLE w (id INT PRIMARY KEY, exact VARCHAR(9) UNIQUE,
+		loose VARCHAR(9) COLLATE utf8mb4_0900_ai_ci UNIQUE, padded VARCHAR(9) COLLATE utf8mb4_bin UNIQUE)`,
+		"INSERT INTO w VALUES (1, 'a', 'a', 'a'), (2, 'A', 'Z', 'A'), (3, 'a ', 'é', 'b ')")
+	c.fails(1062, "INSERT INTO w (id, loose) VALUES (4, 'E')")
+	c.fails(1062, "INSERT INTO w (id, padded) VALUES (4, 'a  ')")
+	c.gives("a é Z", "SELECT loose FROM w ORDER BY loose")
+	c.gives("3", "SELECT id FROM w WHERE loose = 'E'")
+	c.gives("2 3", "SELECT id FROM w WHERE loose IN ('z', 'E') ORDER BY id")
+	c.gives("3", "SELECT id FROM w WHERE padded = 'b'")
+	c.gives("2", "SELECT COUNT(*) FROM w IGNORE INDEX (padded) WHERE padded IN ('a ', 'b')")
+	c.affects(1, "UPDATE w SET loose = 'A' WHERE id = 1")
+	c.do("INSERT INTO w (id) VALUES (2) ON DUPLICATE KEY UPDATE loose = 'z'")
+	c.gives("A z é", "SELECT loose FROM w ORDER BY id")
+	c.checks("w")
+}
+
+func TestTimestampFollowsTheSessionZone(t *testing.T) {
+	c := connect(t, "CREATE TABLE e (id INT PRIMARY KEY, at TIMESTAMP, n INT, KEY (at))",
+		"INSERT INTO e VALUES (1, '2027-10-31 00:30:00', 0), (2, '2027-10-31 01:30:00', 0)", "SET time_zone = 'Europe/Oslo'")
+	c.gives("2027-10-31 02:30:00 2027-10-31 02:30:00", "SELECT at FROM e") // the clocks go back
+	c.do("UPDATE e SET n = 1", "INSERT INTO e VALUES (3, '2027-01-01 12:00:00', 0)")
+	c.gives("3", "SELECT id FROM e WHERE at = '2027-01-01 12:00:00'")
+	c.on(2).gives("2027-10-31 00:30:00 2027-10-31 01:30:00 2027-01-01 11:00:00", "SELECT at FROM e ORDER BY id")
+	c.affects(2, "DELETE FROM e WHERE n = 1")
+	c.checks("e")
+}
+
+// TestRandomWritesMatchAModel applies the same seeded statements to a table and to a map.
+func TestRandomWritesMatchAModel(t *testing.T) {
+	c := connect(t, accounts)
+	random := rand.New(rand.NewPCG(1, 2))
+	model := map[int]int{} // id to u
+	holder := func(u int) (id int, ok bool) {
+		for id, held := range model {
+			if held == u {
+				return id, true
+			}
+		}
+		return 0, false
+	}
+	for range 300 {
+		id, u := random.IntN(12), random.IntN(12)
+		_, idTaken := model[id]
+		owner, uTaken := holder(u)
+		switch random.IntN(5) {
+		case 0:
+			if c.exec("INSERT IGNORE INTO a VALUES (?, ?, ?)", id, u, u); !idTaken && !uTaken {
+				model[id] = u
+			}
+		case 1:
+			if c.exec("REPLACE INTO a VALUES (?, ?, ?)", id, u, u); uTaken {
+				delete(model, owner)
+			}
+			model[id] = u
+		case 2:
+			if c.exec("UPDATE IGNORE a SET u = ?, v = ? WHERE id = ?", u, u, id); idTaken && !uTaken {
+				model[id] = u
+			}
+		case 3:
+			if c.exec("UPDATE IGNORE a SET id = ? WHERE u = ?", id, u); uTaken && !idTaken {
+				delete(model, owner)
+				model[id] = u
+			}
+		case 4:
+			if c.exec("DELETE FROM a WHERE v = ?", u); uTaken {
+				delete(model, owner)
+			}
+		}
+		var want []string
+		for id := range 12 {
+			if u, ok := model[id]; ok {
+				want = append(want, fmt.Sprintf("%d,%d", id, u))
+			}
+		}
+		c.gives(strings.Join(want, " "), "SELECT id, u FROM a")
+	}
+	c.checks("a")
+}
