@@ -123,3 +123,12 @@ func BenchmarkRead(b *testing.B) {
 		perRow(b)
 	})
 }
+
+// BenchmarkTinyFile shows what a file costs before its first row.
+func BenchmarkTinyFile(b *testing.B) {
+	reader, pieces := input{name: "in.csv", content: shipmentFiles(b, 1)["plain.csv"], columns: shipmentColumns}.open(b, b.TempDir())
+	for b.Loop() {
+		_, err := reader.Read(b.Context(), pieces, &counter{})
+		require.NoError(b, err)
+	}
+}

@@ -129,7 +129,7 @@ func (r *Reader) firstSpan(piece Piece) source.Span {
 
 // prefetch reports whether it is worth going on to the next piece.
 func (r *Reader) prefetch(ctx context.Context, piece Piece) bool {
-	if !piece.Object.Remote() || piece.Start >= piece.Object.Size || r.ahead[piece] != nil {
+	if !piece.Object.Remote() || piece.Start > 0 && piece.Start >= piece.End || r.ahead[piece] != nil {
 		return true
 	}
 	file := r.sources.Prefetch(ctx, piece.Object, r.firstSpan(piece))

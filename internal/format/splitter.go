@@ -103,12 +103,21 @@ func (s *splitter) next() outcome {
 				return gotRecord
 			}
 		}
-		field, stop, result := s.anyField(from)
+		var text []byte
+		var stop int
+		var null bool
+		var result outcome
+		if s.opensQuote(from) {
+			text, stop, result = s.quotedField(from)
+		} else {
+			text, null, stop, result = s.unquotedField(from)
+		}
 		if result != gotRecord {
 			return result
 		}
-		if len(s.fields) <= MaxFields {
-			s.fields = append(s.fields, field)
+		if count := len(s.fields); count <= MaxFields {
+			s.fields = append(s.fields, Field{})
+			s.fields[count].Text, s.fields[count].Null = text, null
 		}
 		if stop == len(s.data) || s.data[stop] == s.newline {
 			s.end = min(stop+1, len(s.data))
@@ -170,18 +179,15 @@ func withoutReturn(text []byte) []byte {
 	return text
 }
 
-// anyField reads the field at from. It returns the position of the delimiter or
+// unquotedField reads the field at from. It returns the position of the delimiter or
 // line break after it, or len(data).
-func (s *splitter) anyField(from int) (field Field, stop int, result outcome) {
-	if s.opensQuote(from) {
-		return s.quotedField(from)
-	}
-	text := pieces{from: from, copyStart: -1}
+func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, result outcome) {
+	text := partial{from: from, copyStart: -1}
 	literalEnd := from
 	for {
 		stop = s.nextMark()
 		if stop == len(s.data) && !s.final {
-			return field, 0, needMore
+			return nil, false, 0, needMore
 		}
 		if stop == len(s.data) || s.data[stop] == s.delimiter || s.data[stop] == s.newline {
 			break
@@ -196,23 +202,22 @@ func (s *splitter) anyField(from int) (field Field, stop int, result outcome) {
 	if stop == len(s.data) || s.data[stop] == s.newline {
 		end = literalEnd + len(withoutReturn(s.data[literalEnd:stop]))
 	}
-	field.Text = s.join(text, end)
-	field.Null = text.copyStart < 0 && (isNull(field.Text) || string(field.Text) == s.null)
-	return field, stop, gotRecord
+	field = s.join(text, end)
+	return field, text.copyStart < 0 && (isNull(field) || string(field) == s.null), stop, gotRecord
 }
 
-func (s *splitter) quotedField(from int) (field Field, stop int, result outcome) {
+func (s *splitter) quotedField(from int) (field []byte, stop int, result outcome) {
 	s.nextMark() // the opening quote
 	s.quoteBreaks = s.breaks
-	text := pieces{from: from + 1, copyStart: -1}
+	text := partial{from: from + 1, copyStart: -1}
 	for {
 		at := s.nextMark()
 		switch {
 		case at == len(s.data) && s.final:
-			return field, 0, unclosedQuote
+			return nil, 0, unclosedQuote
 		case at == len(s.data):
 			s.open = true
-			return field, 0, needMore
+			return nil, 0, needMore
 		case s.data[at] == s.delimiter:
 		case s.data[at] == s.newline:
 			s.breaks++
@@ -220,7 +225,7 @@ func (s *splitter) quotedField(from int) (field Field, stop int, result outcome)
 			s.escapes(at, &text)
 		default:
 			stop, result = s.afterQuote(at + 1)
-			return Field{Text: s.join(text, at)}, stop, result
+			return s.join(text, at), stop, result
 		}
 	}
 }
@@ -240,12 +245,12 @@ func (s *splitter) afterQuote(from int) (stop int, result outcome) {
 	return 0, textAfterQuote
 }
 
-// pieces is a field's text so far: unescaped[copyStart:], if copyStart isn't
+// partial is a field's text so far: unescaped[copyStart:], if copyStart isn't
 // negative, and then data[from:].
-type pieces struct{ from, copyStart int }
+type partial struct{ from, copyStart int }
 
 // escapes drops the byte at at if a mark follows it, and takes that mark as text.
-func (s *splitter) escapes(at int, text *pieces) bool {
+func (s *splitter) escapes(at int, text *partial) bool {
 	if at+1 == len(s.data) {
 		return false
 	}
@@ -264,7 +269,7 @@ func (s *splitter) escapes(at int, text *pieces) bool {
 	return true
 }
 
-func (s *splitter) join(text pieces, end int) []byte {
+func (s *splitter) join(text partial, end int) []byte {
 	if text.copyStart < 0 {
 		return s.data[text.from:end]
 	}

@@ -25,7 +25,7 @@ type download struct {
 	offset, end int64
 	body        io.ReadCloser
 	// await, if set, waits for a request that was sent ahead.
-	await func()
+	await func() error
 }
 
 func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
@@ -35,21 +35,26 @@ func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
 
 // sendAhead sends the first request now, and calls release once the reader arrives.
 func (d *download) sendAhead(release func()) {
-	sent := make(chan struct{})
-	go func() {
-		defer close(sent)
-		_ = retry(d.ctx, d.object.URL, d.request) // Read asks again, and reports what it meets
-	}()
-	d.await = func() {
-		<-sent
-		release()
+	sent := make(chan error, 1)
+	go func() { sent <- retry(d.ctx, d.object.URL, d.request) }()
+	d.await = func() error {
+		defer release()
 		d.await = nil
+		return <-sent
 	}
 }
 
 func (d *download) Read(p []byte) (n int, err error) {
 	if d.await != nil {
-		d.await()
+		if err := d.await(); err != nil {
+			return 0, err
+		}
+	}
+	if d.object.Size == 0 && d.body == nil {
+		// An object that was listed empty may have been filled since.
+		if err := retry(d.ctx, d.object.URL, d.request); err != nil {
+			return 0, err
+		}
 	}
 	if d.offset >= d.object.Size {
 		return 0, io.EOF
@@ -85,7 +90,9 @@ func (d *download) request() error {
 		d.end = min(d.offset+overrun, o.Size)
 	}
 	var options minio.GetObjectOptions
-	options.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
+	if o.Size > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
+	}
 	if strings.HasPrefix(o.Version, `"`) {
 		options.Set("If-Match", o.Version)
 	}
@@ -125,7 +132,7 @@ func (d *download) dropBody() {
 func (d *download) Close() error {
 	d.cancel()
 	if d.await != nil {
-		d.await()
+		_ = d.await() // nothing was read, so nothing depends on it
 	}
 	d.dropBody()
 	return nil

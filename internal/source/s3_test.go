@@ -105,8 +105,16 @@ func TestObjectIsPinned(t *testing.T) {
 		_, err := client.PutObject(t.Context(), "bucket", "a", strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
 		require.NoError(t, err)
 	}
-	put("first")
+	put("")
 	objects, err := s.List(t.Context(), "s3://bucket/a", nil)
+	require.NoError(t, err)
+	_, err = read(t, s, objects[0], source.Span{})
+	require.NoError(t, err)
+	put("first")
+	_, err = read(t, s, objects[0], source.Span{})
+	require.ErrorContains(t, err, "was changed")
+
+	objects, err = s.List(t.Context(), "s3://bucket/a", nil)
 	require.NoError(t, err)
 
 	// The reader has the first request's bytes when the object is replaced.

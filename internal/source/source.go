@@ -163,7 +163,7 @@ func (s *Sources) Open(ctx context.Context, o Object, span Span) (io.ReadCloser,
 // sent now. It returns nil if that gains nothing or the node has too many such
 // requests waiting.
 func (s *Sources) Prefetch(ctx context.Context, o Object, span Span) io.ReadCloser {
-	if !o.Remote() || span.Start >= o.Size {
+	if !o.Remote() || span.Start > 0 && span.Start >= o.Size {
 		return nil
 	}
 	store, err := s.store()

@@ -132,38 +132,46 @@ func (s store) testCredentials(t *testing.T) {
 	require.NotContains(t, all, testcluster.S3AccessKey)
 }
 
-// BenchmarkLatency imports a night of small files with and without 50 ms to first byte.
+// BenchmarkLatency imports a night from S3 with and without 50 ms to first byte.
 func BenchmarkLatency(b *testing.B) {
 	s := startStore(b, testcluster.Options{Memory: "4GiB", Shards: 48})
-	_, err := shipments.Night{Number: 1, Rows: 10_000_000, Files: 4000}.Write(b.Context(), filepath.Join(s.Dir, "night"), shipments.Whole)
-	require.NoError(b, err)
-	for _, latency := range []time.Duration{0, 50 * time.Millisecond} {
-		b.Run(latency.String(), func(b *testing.B) {
-			s.proxy.Set(flaky.Faults{Latency: latency})
+	for _, night := range []shipments.Night{{Number: 1, Rows: 5_000_000, Files: 2000}, {Number: 1, Rows: 500_000, Files: 5000}, {Number: 1, Rows: 800_000, Files: 80_000}} {
+		b.Run(fmt.Sprintf("%d files", night.Files), func(b *testing.B) {
+			bucket := fmt.Sprint("night-", night.Files)
+			_, err := night.Write(b.Context(), filepath.Join(s.Dir, bucket), shipments.Whole)
+			require.NoError(b, err)
+			// The two take turns, so that other load on the machine falls on both.
+			var took [2]time.Duration
 			for b.Loop() {
-				c := connect(b, s.cluster, shipments.CreateTable)
-				b.Log(c.job("IMPORT INTO shipments FROM 's3://night/*.csv'")["timeline"])
-				c.lines("DROP TABLE shipments")
+				for i, latency := range []time.Duration{0, 50 * time.Millisecond} {
+					s.proxy.Set(flaky.Faults{Latency: latency})
+					c := connect(b, s.cluster, shipments.CreateTable)
+					start := time.Now()
+					b.Log(latency, c.job("IMPORT INTO shipments FROM 's3://%s/*.csv'", bucket)["timeline"])
+					took[i] += time.Since(start)
+					c.lines("DROP TABLE shipments")
+				}
 			}
+			b.ReportMetric(took[0].Seconds()/float64(b.N), "s/near")
+			b.ReportMetric(took[1].Seconds()/float64(b.N), "s/far")
+			b.ReportMetric(float64(took[1])/float64(took[0]), "ratio")
 		})
 	}
 }
 
-// BenchmarkTinyFiles imports 80,000 files of ten rows with 50 ms to first byte, after cancelling a first try in mid-listing.
-func BenchmarkTinyFiles(b *testing.B) {
+// BenchmarkCancelListing cancels a job that is listing 80,000 objects.
+func BenchmarkCancelListing(b *testing.B) {
 	s := startStore(b, testcluster.Options{})
 	for i := range 80_000 {
-		s.WriteFile(fmt.Sprintf("tiny/part-%06d.csv", i), []byte(numbered(10*i, 10*i+10)))
+		s.WriteFile(fmt.Sprintf("tiny/part-%06d.csv", i), nil)
 	}
 	s.proxy.Set(flaky.Faults{Latency: 50 * time.Millisecond})
 	c := connect(b, s.cluster, notes)
-	id := c.load("s3://tiny/*.csv", "detached")["job_id"]
-	c.await(id, func(job map[string]string) bool { return job["files"] != "0" })
-	start := time.Now()
-	c.lines("CANCEL IMPORT JOB %s", id)
-	cancel := time.Since(start)
 	for b.Loop() {
-		b.Log(connect(b, s.cluster, notes).load("s3://tiny/*.csv", "")["timeline"], s.proxy.Counts())
+		b.StopTimer()
+		id := c.load("s3://tiny/*.csv", "detached")["job_id"]
+		c.await(id, func(job map[string]string) bool { return job["files"] != "0" })
+		b.StartTimer()
+		c.lines("CANCEL IMPORT JOB %s", id)
 	}
-	b.ReportMetric(cancel.Seconds()*1000, "ms/cancel")
 }

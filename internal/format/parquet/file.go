@@ -79,7 +79,7 @@ func Open(ctx context.Context, config Config, tail io.Reader) (*File, error) {
 	case len(ending) == 8 && string(ending[4:]) == "PARE":
 		return nil, refuse("encrypted Parquet files can't be read")
 	case len(ending) < 8 || string(ending[4:]) != magic:
-		return nil, refuse("the file doesn't end as Parquet does: it is cut short, or of another format")
+		return nil, refuse("the file doesn't end as Parquet does: it is cut short, compressed as a whole, or of another format")
 	}
 	size := int64(binary.LittleEndian.Uint32(ending))
 	if size > f.Object.Size-8 {
