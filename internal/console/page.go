@@ -97,7 +97,9 @@ func latestJobs(all []catalog.Job) []pageJob {
 			shown.Error = job.Error.Message
 		}
 		for _, start := range job.Timeline {
-			shown.Timeline = append(shown.Timeline, pagePhase(start))
+			if start.Phase != "done" {
+				shown.Timeline = append(shown.Timeline, pagePhase(start))
+			}
 		}
 		if !job.Ended() {
 			running = append(running, shown)
