@@ -156,6 +156,8 @@ func TestCollations(t *testing.T) {
 		{"utf8mb4_general_ci", "René ", "RENE", 0},
 		{"utf8mb4_general_ci", "straße", "strase", 0},
 		{"utf8mb4_unicode_ci", "Straße  ", "STRASSE", 0},
+		{"utf8mb4_unicode_ci", "a\u00a0b\u3000", "a b", 0},
+		{"utf8mb4_0900_ai_ci", "한", "\u1112\u1161\u11ab", 0},
 		{"utf8mb4_0900_ai_ci", "a", "a ", -1},
 		{"utf8mb4_0900_ai_ci", "Zoé", "zoe", 0},
 		{"utf8mb4_0900_ai_ci", "zoe\u0301", "zoé", 0},

@@ -67,8 +67,8 @@ func unescape(b []byte) []byte {
 // collations are those that keys honour, besides the default. The others
 // compare on several levels or by a language's rules, and CREATE refuses them.
 var collations = map[string]func() *collation{
-	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, "ß", "ss", "ẞ", "ss", "æ", "ae", "Æ", "ae", "œ", "oe", "Œ", "oe"),
-	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci, "ß", "ss", "œ", "oe", "Œ", "oe"),
+	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, "ßẞ", "ss", "æÆǢǣǼǽᴭ", "ae", "œŒ", "oe", "Ŀŀ", "l"),
+	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci, "ß", "ss", "œŒ", "oe"),
 	"utf8mb4_general_ci": lazyCollation(sql.Collation_utf8mb4_general_ci),
 	"utf8mb4_bin":        lazyCollation(sql.Collation_utf8mb4_bin),
 }
@@ -85,8 +85,10 @@ type collation struct {
 	// expansions is set for the Unicode algorithm's collations. They also ignore
 	// accents and controls, and read a ligature as its letters.
 	expansions map[rune]string
-	landmarks  []int32
-	ascii      [utf8.RuneSelf]byte
+	// jamo is set if a Hangul syllable equals its letters.
+	jamo      bool
+	landmarks []int32
+	ascii     [utf8.RuneSelf]byte
 }
 
 const (
@@ -95,11 +97,15 @@ const (
 	unlisted = 1 << 22
 )
 
+// lazyCollation takes pairs: some characters, and the letters that each of them equals.
 func lazyCollation(id sql.CollationID, expansions ...string) func() *collation {
 	return sync.OnceValue(func() *collation {
 		c := &collation{sorter: id.Sorter(), padSpace: id.PadAttribute() == "PAD SPACE", expansions: map[rune]string{}}
+		c.jamo = id == sql.Collation_utf8mb4_0900_ai_ci
 		for i := 0; i < len(expansions); i += 2 {
-			c.expansions[[]rune(expansions[i])[0]] = expansions[i+1]
+			for _, r := range expansions[i] {
+				c.expansions[r] = expansions[i+1]
+			}
 		}
 		for r := ' '; r <= '~'; r++ {
 			c.landmarks = append(c.landmarks, c.sorter(r))
@@ -138,12 +144,15 @@ func (c *collation) appendCharacter(dst, character []byte) []byte {
 	if len(c.expansions) == 0 {
 		return c.appendWeight(dst, r)
 	}
-	letters, ok := c.expansions[r]
-	if !ok {
+	letters, listed := c.expansions[r]
+	switch {
+	case listed:
+	case c.countWeighted(norm.NFKD.Properties(character).Decomposition()) > 1:
+		letters = norm.NFKC.String(string(character)) // a ligature
+	case c.jamo && unicode.Is(unicode.Hangul, r):
+		letters = norm.NFD.String(string(character))
+	default:
 		letters = string(character)
-		if parts := norm.NFKD.Properties(character).Decomposition(); c.countWeighted(parts) > 1 {
-			letters = string(parts)
-		}
 	}
 	for _, letter := range letters {
 		if !c.ignores(letter) {
@@ -153,7 +162,10 @@ func (c *collation) appendCharacter(dst, character []byte) []byte {
 	return dst
 }
 
-func (c *collation) ignores(r rune) bool { return c.sorter(r) == c.sorter(0) }
+// ignores tells spaces apart itself: under PAD SPACE the engine gives them the weight of what is ignored.
+func (c *collation) ignores(r rune) bool {
+	return c.sorter(r) == c.sorter(0) && !unicode.Is(unicode.Zs, r)
+}
 
 func (c *collation) countWeighted(s []byte) (n int) {
 	for _, r := range string(s) {
