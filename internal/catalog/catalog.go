@@ -102,7 +102,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	}
 	c.life, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.tasks.Go(c.follow)
-	c.tasks.Go(func() { metas.witness.keepSaved(c.life) })
+	c.tasks.Go(func() { metas.witness.keepSaved(c.life, c.mirror.nodes) })
 	return c, nil
 }
 

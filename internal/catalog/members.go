@@ -15,7 +15,7 @@ import (
 // Join makes this process the node of that name, and holds its lease until Close.
 // It waits for the metas as long as ctx lasts.
 func (c *Catalog) Join(ctx context.Context, node placement.Node) (placement.NodeID, error) {
-	node.Incarnation = rand.Uint64() //nolint:gosec // only tells runs apart
+	node.Incarnation = rand.Uint64()
 	if err := untilReached(ctx, func() error { return c.join(ctx, &node) }); err != nil {
 		return 0, err
 	}

@@ -38,6 +38,8 @@ func newMirror() *mirror {
 	return m
 }
 
+func (m *mirror) nodes() int { return len(m.state.Load().Map.Nodes) }
+
 // watch returns the state, and a channel that is closed once the part has changed since.
 func (m *mirror) watch(part *notify.Notifier) (*ledger.State, <-chan struct{}) {
 	changed := part.Receive()
@@ -80,8 +82,8 @@ func (c *Catalog) follow() {
 			slog.Error("the catalog cannot be followed", "error", err)
 			sleep(c.life, metarpc.PollTime)
 		}
-		if m := c.mirror.state.Load().Map; m != before {
-			sleep(c.life, min(maxPace, time.Duration(len(m.Nodes))*pacePerNode))
+		if c.mirror.state.Load().Map != before {
+			sleep(c.life, min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode))
 		}
 		c.rejoinIfReplaced()
 	}

@@ -108,7 +108,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 				return none, a.err
 			}
 			asked[a.meta] = false
-			timer.Reset(backoff/2 + rand.N(backoff/2)) //nolint:gosec // jitter
+			timer.Reset(backoff/2 + rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
 	}

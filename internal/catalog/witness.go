@@ -17,7 +17,11 @@ import (
 	"bulkhead/internal/fault"
 )
 
-const saveEvery = time.Second
+// A node saves at most once a second, and all nodes together 40 times, since many may share a disk.
+const (
+	saveEvery   = time.Second
+	savePerNode = 25 * time.Millisecond
+)
 
 // witness is the newest state of the catalog that this node has seen. Every call
 // carries it, and it is kept on disk for the node's next start.
@@ -62,7 +66,7 @@ func (w *witness) note(seen ledger.Witness) {
 	}
 }
 
-func (w *witness) keepSaved(ctx context.Context) {
+func (w *witness) keepSaved(ctx context.Context, nodes func() int) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -72,7 +76,7 @@ func (w *witness) keepSaved(ctx context.Context) {
 		if err := w.save(); err != nil {
 			slog.Warn("could not note the catalog's revision", "error", err)
 		}
-		sleep(ctx, saveEvery)
+		sleep(ctx, max(saveEvery, time.Duration(nodes())*savePerNode))
 	}
 }
 

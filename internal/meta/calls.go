@@ -42,15 +42,15 @@ func (s *server) running() (*session, error) {
 // elected serves a method if this meta is the elected one, and otherwise relays it.
 // Relaying keeps a node working that can reach only some of the metas.
 func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method[Req, Resp], serve func(*term, context.Context, Req) (Resp, error)) {
-	method.Handle(calls, func(ctx context.Context, req metarpc.Request[Req]) (reply metarpc.Reply[Resp], err error) {
-		session, err := s.running()
-		if err != nil {
-			return reply, err
-		}
-		if err := session.cluster.Admit(req.Seen); err != nil {
-			return reply, err
-		}
+	method.Handle(calls, func(ctx context.Context, req metarpc.Request[Req]) (reply metarpc.Reply[Resp], _ error) {
 		for {
+			session, err := s.running()
+			if err != nil {
+				return reply, err
+			}
+			if err := session.cluster.Admit(req.Seen); err != nil {
+				return reply, err
+			}
 			changed := session.changed.Receive()
 			if t := session.term.Load(); t != nil {
 				reply.Body, err = serve(t, ctx, req.Body)

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -78,6 +79,14 @@ func (s *server) startEtcd(how start) (*embed.Etcd, error) {
 		config.ClusterState = embed.ClusterStateFlagExisting
 	}
 	return embed.StartEtcd(config)
+}
+
+// stopEtcd hands the leadership on, which spares the others an election. etcd
+// itself would wait 6 s for a successor that is stopping too.
+func stopEtcd(etcd *embed.Etcd) {
+	impatient := time.AfterFunc(electionMillis*time.Millisecond, etcd.Server.HardStop)
+	defer impatient.Stop()
+	etcd.Close()
 }
 
 // etcdStore is the kv.Store on this process's etcd.

@@ -150,7 +150,7 @@ func (s *server) runSession(ctx context.Context) error {
 		sleep(ctx, retryEvery)
 		return nil
 	}
-	defer etcd.Close()
+	defer stopEtcd(etcd)
 	return s.serveSession(ctx, etcd, start)
 }
 

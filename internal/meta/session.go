@@ -32,7 +32,7 @@ type session struct {
 	feed    *feed
 
 	term atomic.Pointer[term]
-	// changed is notified when etcd's leader changes, and when a term begins here.
+	// changed is notified when etcd's leader changes, when a term begins here, and when the session ends.
 	changed *notify.Notifier
 	// reconfiguring keeps this meta's changes to etcd's members apart.
 	reconfiguring sync.Mutex
@@ -63,6 +63,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 	tasks.Go(func() { session.defragment(ctx) })
 
 	s.session.Store(session)
+	defer session.changed.Notify()
 	defer s.session.Store(nil)
 	s.setPhase(metarpc.Status{Phase: metarpc.Voting})
 	slog.Info("this meta has caught up", "cluster", session.cluster.ID)

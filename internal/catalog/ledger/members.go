@@ -55,7 +55,7 @@ func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
 	needed := min(placement.Copies, len(members))
 	switch staying := len(slices.DeleteFunc(members, func(n placement.Node) bool { return n.Draining })); {
 	case node.GivenUp && node.Live:
-		return fault.New(fault.BadInput, "node '%s' is running: drain it, or stop it for good before you give it up", name)
+		return fault.New(fault.Conflict, "node '%s' still holds its lease, which lapses within 10 s of the process stopping", name)
 	case node.GivenUp && staying == 0:
 		return fault.New(fault.BadInput, "node '%s' is the last one: add another first", name)
 	case node.Draining && !node.GivenUp && staying < needed:

@@ -163,7 +163,7 @@ func TestMembersAndShards(t *testing.T) {
 	drain, giveUp := func(n *placement.Node) { n.Draining = true }, func(n *placement.Node) { n.GivenUp = true }
 	require.Equal(t, []placement.NodeID{1, 2, 1, 3}, join("a", "b", "a", "c"))
 	w.refused(retire("a", drain), fault.BadInput)
-	w.refused(retire("a", giveUp), fault.BadInput)
+	w.refused(retire("a", giveUp), fault.Conflict)
 	join("d")
 	require.NoError(t, retire("a", drain))
 	w.must(func(tx *kv.Tx) error { ChangeNodes(tx, func(n *placement.Node) { n.Live = n.Name != "b" }); return nil })
