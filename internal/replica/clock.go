@@ -130,6 +130,7 @@ func (g *group) tickFollower() {
 	}
 	g.raft.Tick()
 	g.campaignIfEager()
+	g.standIfCalled()
 
 	// A leader that is cut off from the catalog cannot see that it should hand over.
 	layout := g.host.layout.Load()
@@ -182,6 +183,14 @@ func (g *group) campaignIfEager() {
 	status := g.raft.BasicStatus()
 	if g.now < g.eagerUntil && status.Lead == raft.None && status.RaftState != raft.StateCandidate && g.mayElect(g.log.Last) {
 		_ = g.raft.Campaign() // a local message, which cannot fail
+	}
+}
+
+// standIfCalled starts an election that the followers cannot ignore. It is tried on
+// every tick, because Raft silently declines while a change of members is unapplied.
+func (g *group) standIfCalled() {
+	if g.now < g.called.until && g.raft.BasicStatus().GetTerm() == g.called.term {
+		_ = g.raft.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()}) // a local message, which cannot fail
 	}
 }
 

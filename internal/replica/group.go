@@ -41,13 +41,17 @@ type group struct {
 	role      raft.StateType
 
 	// Time, in ticks while awake.
-	now         int
-	awake       bool
-	busyAt      int // the last request
-	ledAt       int // the last sign of a leader
-	leadingAt   int // the last tick as the leader
-	writtenAt   int // the last time that the log was not stuck
-	eagerUntil  int // campaigns on every tick until then
+	now        int
+	awake      bool
+	busyAt     int // the last request
+	ledAt      int // the last sign of a leader
+	leadingAt  int // the last tick as the leader
+	writtenAt  int // the last time that the log was not stuck
+	eagerUntil int // campaigns on every tick until then
+	called     struct {
+		term  uint64
+		until int
+	} // to end this term with an election
 	handOverAt  int // the earliest next transfer of the leadership
 	followers   map[membership.ID]follower
 	fetching    bool
@@ -173,9 +177,11 @@ func (g *group) receive(e envelope) {
 	led := g.leads()
 	_ = g.raft.Step(m) // fails only for a response from a former member
 	status := g.raft.BasicStatus()
-	if led && status.RaftState != raft.StateLeader && m.GetType() == pb.MsgAppResp {
-		// A member has rejoined in a new term. Nobody else is standing, so there is no need to wait.
-		_ = g.raft.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+	// A response deposes a leader when a member has rejoined in a new term. Nobody else is standing.
+	deposed := led && status.RaftState != raft.StateLeader && m.GetType() == pb.MsgAppResp
+	if deposed || m.GetType() == pb.MsgTimeoutNow && m.GetTerm() == status.GetTerm() {
+		g.called.term, g.called.until = status.GetTerm(), g.now+electionTicks
+		g.standIfCalled()
 	}
 	g.advance()
 	if m.GetTerm() == status.GetTerm() {

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica/membership"
 )
@@ -61,7 +62,8 @@ func (h *Host) followLayout() {
 		layout, changed := h.config.Directory.Map()
 		var retry <-chan time.Time
 		if unborn := h.place(layout); len(unborn) > 0 {
-			if err := h.bootstrap(unborn); err != nil && h.ctx.Err() == nil {
+			// fault.Exists only means that this map is older than the last call.
+			if err := h.bootstrap(unborn); err != nil && h.ctx.Err() == nil && !fault.Is(err, fault.Exists) {
 				slog.Warn("cannot bootstrap shards yet", "error", err)
 			}
 			retry = time.After(h.ticks(idleTicks))

@@ -32,6 +32,9 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 	}
 	content := payload{Command: command, Files: files}
 	if len(files) > 0 {
+		proposing, done := context.WithCancel(context.Background())
+		defer done()
+		h.files.Keep(proposing, shard, files...)
 		if err := g.gather(ctx, &content); err != nil {
 			return nil, err
 		}
@@ -96,6 +99,9 @@ func (g *group) asLeader(ctx context.Context, act func() bool) error {
 		if g.leader != 0 && !g.leads() {
 			return false, fault.New(fault.NotLeader, "shard %d is led by node %d", g.shard, g.leader.Node())
 		}
+		if g.leader == 0 && !g.mayElect(g.log.Last) { // it won't be this one, and the others may have a leader
+			return false, g.cannotServe()
+		}
 		return g.leads() && act(), nil
 	})
 }
@@ -109,6 +115,8 @@ func (g *group) await(ctx context.Context, try func() (done bool, err error)) er
 		switch {
 		case g.closed:
 			return g.host.noReplica(g.shard)
+		case g.verdict.Outcome == membership.Outside:
+			return g.cannotServe()
 		case g.verdict.Outcome == membership.Lost:
 			return fault.New(fault.Corrupt, "shard %d is lost: %s", g.shard, g.problem())
 		}
@@ -119,7 +127,7 @@ func (g *group) await(ctx context.Context, try func() (done bool, err error)) er
 		if deadline.IsZero() {
 			deadline = time.Now().Add(g.host.ticks(requestTicks))
 		} else if time.Now().After(deadline) {
-			return fault.New(fault.NotLeader, "shard %d cannot serve on node %d: %s", g.shard, g.host.config.Node, g.problem())
+			return g.cannotServe()
 		}
 		if g.changed == nil {
 			g.changed = make(chan struct{})
@@ -135,6 +143,10 @@ func (g *group) await(ctx context.Context, try func() (done bool, err error)) er
 			return ctx.Err()
 		}
 	}
+}
+
+func (g *group) cannotServe() error {
+	return fault.New(fault.NotLeader, "shard %d cannot serve on node %d: %s", g.shard, g.host.config.Node, g.problem())
 }
 
 func (g *group) failProposals() {

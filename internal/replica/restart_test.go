@@ -40,7 +40,7 @@ func TestForgetfulDiskLosesNoConfirmedWrite(t *testing.T) {
 			t.Parallel()
 			c := forgetful(t, emptyDisk)
 			c.refuses()
-			require.Contains(t, c.node(2).Status()[0].Problem, "waits for [node-1]")
+			c.eventually(func(t *assert.CollectT) { require.Contains(t, c.node(2).Status()[0].Problem, "waits for [node-1]") })
 			c.start(1)
 			c.converge()
 			c.expect([]string{"a", "b"}, 1, 2, 3)

@@ -39,9 +39,12 @@ func (g *group) startSnapshot(m *pb.Message) {
 	g.sending[header.To] = true
 	h.spawn(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(header); err != nil {
-			slog.Warn("cannot send a snapshot", "shard", g.shard, "node", header.To.Node(), "error", err)
+		err := g.sendSnapshot(header)
+		if err != nil {
 			status = raft.SnapshotFailure
+		}
+		if err != nil && !fault.Is(err, fault.NotLeader) {
+			slog.Warn("cannot send a snapshot", "shard", g.shard, "node", header.To.Node(), "error", err)
 			h.pause(h.ticks(idleTicks / 2))
 		}
 		g.mu.Lock()
@@ -126,7 +129,7 @@ func (h *Host) receiveSnapshot(ctx context.Context, header snapshotHeader, body 
 	wanted := g.raft != nil && g.verdict.ID == header.To
 	g.mu.Unlock()
 	if !wanted {
-		return none, fault.New(fault.Unavailable, "the replica is not ready for a snapshot")
+		return none, fault.New(fault.NotLeader, "the replica is not ready for a snapshot")
 	}
 	if !header.Empty {
 		err = g.install(ctx, header, body)
@@ -167,6 +170,7 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	if err := incoming.Install(); err != nil {
 		return err
 	}
+	h.files.Release(g.shard, header.Files)
 	slog.Info("installed a snapshot", "shard", g.shard, "index", header.At.Index)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -102,7 +102,8 @@ type record struct {
 	// Store.mu guards the rest.
 	condition condition
 	writeback *writeback // nil for a file from before the start
-	keepUntil time.Time
+	usedAt    time.Time
+	released  bool
 	keepers   []context.Context
 }
 
@@ -153,7 +154,7 @@ func (s *Store) use(k key) (*record, condition) {
 		r = new(record)
 		s.records[k] = r
 	}
-	r.keepUntil = time.Now().Add(s.config.Grace)
+	r.usedAt = time.Now()
 	return r, r.condition
 }
 
@@ -174,13 +175,13 @@ func (s *Store) Keep(ctx context.Context, shard int, files ...File) {
 	}
 }
 
-// Release ends the grace period of files whose entry has left the log.
+// Release shortens the grace period of files that no longer wait for an entry.
 func (s *Store) Release(shard int, files []File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range files {
 		if r := s.records[key{shard, f}]; r != nil {
-			r.keepUntil = time.Time{}
+			r.released = true
 		}
 	}
 }
@@ -203,6 +204,14 @@ func (s *Store) Sweep(needed func(shard int) ([]File, error)) error {
 	return failures
 }
 
+func (s *Store) pastGrace(r *record) bool {
+	grace := s.config.Grace
+	if r.released {
+		grace /= 20
+	}
+	return time.Since(r.usedAt) > grace
+}
+
 func (s *Store) expired() map[int][]File {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -210,8 +219,8 @@ func (s *Store) expired() map[int][]File {
 	for k, r := range s.records {
 		r.keepers = slices.DeleteFunc(r.keepers, func(ctx context.Context) bool { return ctx.Err() != nil })
 		if len(r.keepers) > 0 {
-			r.keepUntil = time.Now().Add(s.config.Grace)
-		} else if time.Now().After(r.keepUntil) {
+			r.usedAt = time.Now()
+		} else if s.pastGrace(r) {
 			expired[k.Shard] = append(expired[k.Shard], k.File)
 		}
 	}
@@ -222,7 +231,7 @@ func (s *Store) expired() map[int][]File {
 func (s *Store) remove(k key) error {
 	doomed := filepath.Join(folder(s.config.Dir, k.Shard), "swept")
 	s.mu.Lock()
-	if time.Now().Before(s.records[k].keepUntil) { // used since it expired
+	if r := s.records[k]; !s.pastGrace(r) || len(r.keepers) > 0 { // used since it expired
 		s.mu.Unlock()
 		return nil
 	}

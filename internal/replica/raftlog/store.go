@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
@@ -57,14 +58,18 @@ type write struct {
 // Open opens or creates the store in dir. memory is the whole node's budget.
 func Open(dir string, memory int64) (*Store, error) {
 	memtable := min(max(memory/128, 2<<20), 32<<20)
-	db, err := pebble.Open(dir, &pebble.Options{
+	options := &pebble.Options{
+		FS:                          vfs.Default, // Pebble's own choice adds a ticker for each open file
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
 		CacheSize:                   2 * memtable,
 		L0StopWritesThreshold:       1000,
 		Logger:                      mvcc.Logger{},
-	})
+	}
+	// The default wakes ten times a second to notice a rise in concurrency, which is fixed here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the Raft logs: %w", err)
 	}
