@@ -54,8 +54,8 @@ func TestLeases(t *testing.T) {
 	var l leases
 	node := placement.Node{ID: 1, Incarnation: 7, Live: true}
 	key := ledger.Lease{Node: 1, Incarnation: 7}
-	at := func(seconds time.Duration) [2]bool {
-		l.judge(&node, seconds*time.Second, time.Minute)
+	at := func(seconds int) [2]bool {
+		l.judge(&node, time.Duration(seconds)*time.Second, time.Minute)
 		return [2]bool{node.Live, node.Away}
 	}
 	live, lost, away := [2]bool{true, false}, [2]bool{}, [2]bool{false, true}

@@ -23,7 +23,7 @@ import (
 
 const patience = time.Minute
 
-// cluster is a test cluster with one node, and a catalog client of the test's own.
+// cluster is a test cluster, and a catalog client of the test's own.
 type cluster struct {
 	*testcluster.Cluster
 	t       testing.TB
@@ -37,7 +37,11 @@ type cluster struct {
 }
 
 func start(t testing.TB, metas int) *cluster {
-	c := &cluster{Cluster: testcluster.Start(t, testcluster.Options{Metas: metas, Nodes: 1, Shards: 2}), t: t}
+	return startWith(t, testcluster.Options{Metas: metas, Nodes: 1, Shards: 2})
+}
+
+func startWith(t testing.TB, options testcluster.Options) *cluster {
+	c := &cluster{Cluster: testcluster.Start(t, options), t: t}
 	tls, err := c.Local.Certs().Member()
 	require.NoError(t, err)
 	c.config = catalog.Config{Client: wire.NewClient(tls), Dir: t.TempDir()}
