@@ -72,7 +72,7 @@ func StoreOptions(memory int64) *pebble.Options {
 }
 
 // WriterOptions returns the options of an SST that a store will ingest. Files
-// of unique keys should be filtered, so that a lookup passes over most of a stack.
+// of unique keys should be filtered, since every later import probes them.
 func WriterOptions(filtered bool) sstable.WriterOptions {
 	o := sstable.WriterOptions{
 		Comparer:             Comparer,

@@ -60,6 +60,15 @@ func BenchmarkConflicts(b *testing.B) {
 	}
 }
 
+func BenchmarkGet(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	r := rigWithNights(b, random, 11, "12345678")
+	for b.Loop() {
+		_, _, err := r.Get(r.snapshot(), key(fmt.Sprintf("%016x", random.Uint64())))
+		require.NoError(b, err)
+	}
+}
+
 func BenchmarkScan(b *testing.B) {
 	r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), 1, strings.Repeat("x", 80))
 	for b.Loop() {

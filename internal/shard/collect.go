@@ -2,9 +2,7 @@ package shard
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -107,9 +105,7 @@ func (c *change) collect(command *Collect) error {
 		for _, index := range command.Drop {
 			bounds := index.span(s.id).stored()
 			c.note(c.batch.DeleteRange(bounds.Start, bounds.End, nil))
-			size, err := c.m.db.EstimateDiskUsage(bounds.Start, bounds.End)
-			c.note(err)
-			freed[index] = size
+			c.mirror = append(c.mirror, func() { s.dead = append(s.dead, index) })
 		}
 	}
 	iter, err := c.m.db.NewIter(dataSpan(s.id).options())
@@ -140,8 +136,8 @@ func (c *change) collect(command *Collect) error {
 // prune deletes the versions of a key that no reader at or above safe can see,
 // and returns their size.
 func (c *change) prune(iter *pebble.Iterator, key []byte, safe mvcc.Timestamp) (size uint64) {
-	visible := true
-	for valid := iter.SeekPrefixGE(mvcc.AppendVersion(bytes.Clone(key), safe)); valid; valid, visible = iter.Next(), false {
+	iter.SetBounds(mvcc.AppendVersion(bytes.Clone(key), safe), mvcc.Bare(keySpan(key).Hi))
+	for valid, visible := iter.First(), true; valid; valid, visible = iter.Next(), false {
 		value, err := iter.ValueAndErr()
 		if err != nil {
 			break
@@ -153,51 +149,4 @@ func (c *change) prune(iter *pebble.Iterator, key []byte, safe mvcc.Timestamp) (
 	}
 	c.note(iter.Error())
 	return size
-}
-
-const (
-	// reclaimFloor is the garbage below which a node leaves its disk to Pebble.
-	reclaimFloor = 1 << 20
-	// reclaimShare is the inverse of the share of garbage at which an index is rewritten.
-	reclaimShare = 4
-)
-
-// Reclaim gives back the disk space of what was collected. Pebble would do it
-// only under further writes. It changes no replicated state.
-func (m *Machine) Reclaim(ctx context.Context) error {
-	type candidate struct {
-		state *state
-		index Index
-	}
-	var due []candidate
-	var total uint64
-	for _, s := range m.held() {
-		s.mu.RLock()
-		freed := maps.Clone(s.freed)
-		s.mu.RUnlock()
-		for index, size := range freed {
-			bounds := index.span(s.id).stored()
-			stored, err := m.db.EstimateDiskUsage(bounds.Start, bounds.End)
-			if err != nil {
-				return err
-			}
-			if size*reclaimShare >= stored {
-				due, total = append(due, candidate{s, index}), total+size
-			}
-		}
-	}
-	if total < reclaimFloor {
-		return nil
-	}
-	for _, c := range due {
-		c.state.mu.Lock()
-		delete(c.state.freed, c.index)
-		c.state.mu.Unlock()
-		bounds := c.index.span(c.state.id).stored()
-		if err := m.db.Compact(ctx, bounds.Start, bounds.End, false); err != nil {
-			return err
-		}
-	}
-	state := Span{stateKey(0, 0), stateKey(statePrefix, 0)}.stored()
-	return m.db.Compact(ctx, state.Start, state.End, false)
 }

@@ -99,10 +99,7 @@ func TestSpaceComesBack(t *testing.T) {
 			r.write(mutations...)
 			r.collectAll(r.now())
 		},
-		"dropped replica": func(r *rig) {
-			require.NoError(t, r.Drop(testShard))
-			require.NoError(t, r.db.Flush())
-		},
+		"dropped replica": func(r *rig) { require.NoError(t, r.Drop(testShard)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

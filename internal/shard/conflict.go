@@ -64,17 +64,17 @@ func (m *Machine) Contenders(shard int, id LoadID) (_ []Holder, err error) {
 
 // storeView is a shard's data at one moment.
 type storeView struct {
-	m         *Machine
-	state     *state
-	iter      *pebble.Iterator
-	lastWrite uint64
+	m        *Machine
+	state    *state
+	iter     *pebble.Iterator
+	installs int
 }
 
 // Conflicts returns up to limit staged keys that another row has or had.
 func (m *Machine) Conflicts(shard int, id LoadID, limit int) (_ [][]byte, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
-	v := storeView{m: m, state: s, lastWrite: s.lastWrite}
+	v := storeView{m: m, state: s, installs: s.installs}
 	load, err := s.preparedLoad(id)
 	if err == nil {
 		v.iter, err = m.db.NewIter(dataSpan(shard).options())
@@ -172,13 +172,15 @@ func (v *storeView) intersect(path string, found *findings, collides judge) (err
 			return err
 		}
 		found.keys = found.keys[:before]
+		v.iter.SetBounds(bounds.Start, bounds.End)
 	}
 	return merge(f, v.iter, found, collides)
 }
 
 func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (more bool, err error) {
 	for _, key := range bare {
-		hit := v.iter.SeekPrefixGE(key)
+		key = key[:len(key)-1]
+		hit := seekKey(v.iter, key)
 		if hit {
 			hit, err = collides(v.iter)
 		}
@@ -186,7 +188,7 @@ func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (m
 			return false, err
 		}
 		if hit {
-			found.add(key[:len(key)-1])
+			found.add(key)
 		}
 	}
 	return !found.full(), nil

@@ -12,10 +12,8 @@ import (
 )
 
 // Everything but the data lies above the last shard's data, at
-// statePrefix, shard, kind. The churn of locks and applied indexes therefore
+// mvcc.DataEnd, shard, kind. The churn of locks and applied indexes therefore
 // never overlaps an ingested file, and a read never steps over a deleted lock.
-const statePrefix = 0xFF00
-
 const (
 	kindApplied = 'a' // the index of the last applied entry
 	kindGarbage = 'g' // + commit timestamp + user key: that version made older ones garbage
@@ -25,12 +23,15 @@ const (
 	kindRecord  = 'r' // + start timestamp: the outcome of a transaction whose primary this is
 )
 
+// formatKey follows the state of all shards.
+const formatKey = "\xFF\x01"
+
 func appendShard(dst []byte, shard int) []byte {
 	return binary.BigEndian.AppendUint16(dst, uint16(shard))
 }
 
 func stateKey(shard int, kind byte, parts ...uint64) []byte {
-	key := append(appendShard(appendShard(nil, statePrefix), shard), kind)
+	key := append(appendShard([]byte(mvcc.DataEnd), shard), kind)
 	for _, part := range parts {
 		key = binary.BigEndian.AppendUint64(key, part)
 	}
@@ -55,10 +56,12 @@ func dataSpan(shard int) Span { return Span{appendShard(nil, shard), appendShard
 
 func stateSpan(shard int) Span { return Span{stateKey(shard, 0), stateKey(shard+1, 0)} }
 
+func allState() Span { return Span{stateKey(0, 0), []byte(formatKey)} }
+
 func (s Span) stored() pebble.KeyRange {
 	return pebble.KeyRange{Start: mvcc.Bare(s.Lo), End: mvcc.Bare(s.Hi)}
 }
 
 func (s Span) options() *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: mvcc.Bare(s.Lo), UpperBound: mvcc.Bare(s.Hi), UseL6Filters: true}
+	return &pebble.IterOptions{LowerBound: mvcc.Bare(s.Lo), UpperBound: mvcc.Bare(s.Hi)}
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -109,7 +108,6 @@ func (c *change) end(e *End) error {
 func (c *change) link(load *Load) (err error) {
 	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
 	c.delete(marker)
-	c.wroteData() // Pebble may queue the files behind a memtable
 	if linked, err := m.get(marker); linked != nil || err != nil {
 		return err
 	}
@@ -120,7 +118,7 @@ func (c *change) link(load *Load) (err error) {
 	}
 	// Ingest is durable at once. Were earlier entries not, a crash would replay
 	// them against rows from their future.
-	if err := m.Sync(); err != nil {
+	if err := errors.Join(m.flushAround(c.state.id, load), m.Sync()); err != nil {
 		return err
 	}
 	inputs := scratchFiles{m: m}
@@ -137,7 +135,7 @@ func (c *change) link(load *Load) (err error) {
 	if err := errors.Join(w.Set(mvcc.Bare(marker), nil), w.Close()); err != nil {
 		return err
 	}
-	return m.db.Ingest(context.Background(), inputs.paths)
+	return m.ingest(inputs.paths, nil)
 }
 
 // scratchFiles are the inputs of one Ingest.

@@ -200,6 +200,29 @@ func TestConflictCheckFindsEverySharedKey(t *testing.T) {
 	}
 }
 
+func TestOnlyALinkOverFreshWritesFlushes(t *testing.T) {
+	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
+	r.importRandom(5000)
+	r.write(put("000100+", "x"))
+	iter, err := r.unflushed(wholeIndex()[0])
+	require.NoError(t, err)
+	require.True(t, iter.First() && !iter.Next(), "the ingested file must be passed over")
+	require.NoError(t, iter.Close())
+
+	load := r.claim(false)
+	r.stageWith(load, func(add func(name, payload string)) {
+		for i := range 5000 {
+			add(fmt.Sprintf("%06d+", i), fmt.Sprint(random.Uint64()))
+		}
+	})
+	r.prepare(load)
+	require.Equal(t, []string{"000100+"}, r.conflicts(load))
+	require.Zero(t, r.Metrics().Flush.Count)
+	r.end(load, true)
+	require.EqualValues(t, 1, r.Metrics().Flush.Count)
+	require.Zero(t, r.Metrics().Flush.AsIngestCount)
+}
+
 func TestFirstPrepareWinsAndStaleOnesAreRefused(t *testing.T) {
 	r := newRig(t)
 	older, first := r.claim(false), r.claim(false)

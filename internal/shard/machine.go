@@ -49,10 +49,7 @@ type Machine struct {
 	scratch      string
 	scratchFiles atomic.Uint64
 
-	// writes numbers the changes to data. Those up to flushed have left the memtables.
-	writes   atomic.Uint64
-	flushing sync.Mutex
-	flushed  uint64
+	flusher flusher
 
 	mu     sync.Mutex
 	shards map[int]*state
@@ -79,10 +76,12 @@ type state struct {
 	dropped bool
 	header  header
 	locks   *lockTable
-	// lastWrite and lastInstall are from Machine.writes.
-	lastWrite, lastInstall uint64
+	// installs counts the times that all its data was replaced.
+	installs int
 	// freed counts the bytes collected from each index since it was last compacted.
 	freed map[Index]uint64
+	// dead lists the dropped indexes whose files are still there.
+	dead []Index
 }
 
 // Open opens the store in c.Dir, or makes it.
@@ -97,6 +96,7 @@ func Open(c Config) (*Machine, error) {
 	if m.db, err = pebble.Open(m.dataDir, c.Options); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", c.Dir, err)
 	}
+	m.flusher.db = m.db
 	if err := errors.Join(m.checkFormat(), fs.RemoveAll(m.scratch), fs.MkdirAll(m.scratch, 0o700), m.loadAll()); err != nil {
 		return nil, errors.Join(err, m.db.Close())
 	}
@@ -110,7 +110,7 @@ func (m *Machine) Close() error { return m.db.Close() }
 func (m *Machine) Metrics() *pebble.Metrics { return m.db.Metrics() }
 
 func (m *Machine) checkFormat() error {
-	key := appendShard(nil, statePrefix+1)
+	key := []byte(formatKey)
 	stored, err := m.get(key)
 	switch {
 	case err != nil:
@@ -150,7 +150,7 @@ func walk(r pebble.Reader, span Span, visit func(stored, value []byte) (bool, er
 }
 
 func (m *Machine) loadAll() error {
-	iter, err := m.db.NewIter(Span{stateKey(0, 0), stateKey(statePrefix, 0)}.options())
+	iter, err := m.db.NewIter(allState().options())
 	if err != nil {
 		return err
 	}
@@ -166,8 +166,6 @@ func (m *Machine) loadAll() error {
 func (m *Machine) load(s *state) error {
 	s.locks.releaseAll()
 	s.applied, s.header = 0, header{}
-	s.lastInstall = m.writes.Add(1)
-	s.lastWrite = s.lastInstall
 	if applied, err := m.get(stateKey(s.id, kindApplied)); err != nil {
 		return err
 	} else if applied != nil {
@@ -274,7 +272,7 @@ func (c *change) run(encoded []byte) (Result, error) {
 		c.resolve(*command.Resolve)
 		return Result{}, nil
 	case command.Prepare != nil:
-		return c.prepare(command.Prepare), nil
+		return c.prepare(command.Prepare), c.m.flusher.flushEarly()
 	case command.End != nil:
 		return Result{}, c.end(command.End)
 	case command.Collect != nil:
@@ -289,11 +287,6 @@ func (c *change) set(userKey, value []byte) { c.note(c.batch.Set(mvcc.Bare(userK
 
 func (c *change) delete(userKey []byte) { c.note(c.batch.Delete(mvcc.Bare(userKey), nil)) }
 
-// wroteData notes that the change adds versions.
-func (c *change) wroteData() {
-	c.mirror = append(c.mirror, func() { c.state.lastWrite = c.m.writes.Add(1) })
-}
-
 func (c *change) setHeader(h header) {
 	c.set(stateKey(c.state.id, kindHeader), encode(h))
 	c.mirror = append(c.mirror, func() { c.state.header = h })
@@ -304,6 +297,7 @@ func (c *change) commit() error {
 	if c.err != nil {
 		return c.err
 	}
+	c.m.flusher.written.Add(int64(c.batch.Len()))
 	c.state.mu.Lock()
 	defer c.state.mu.Unlock()
 	if err := c.batch.Commit(pebble.NoSync); err != nil {

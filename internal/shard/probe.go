@@ -31,30 +31,11 @@ const (
 // errUnstable says that the store's files changed under a probe.
 var errUnstable = errors.New("the store's files changed")
 
-// flushFor makes the store's files hold all of a shard's data as of a write.
-// One flush serves all the shards that have not been written since.
-func (m *Machine) flushFor(write uint64) error {
-	m.flushing.Lock()
-	defer m.flushing.Unlock()
-	if write <= m.flushed {
-		return nil
-	}
-	upTo := m.writes.Load()
-	err := m.db.Flush()
-	if err == nil {
-		m.flushed = upTo
-	}
-	return err
-}
-
-// storedFiles lists files that hold all of a span, at least as of when v was opened.
+// storedFiles lists the store's files that overlap a span.
 func (v *storeView) storedFiles(span Span) ([]*storedFile, error) {
-	if err := v.m.flushFor(v.lastWrite); err != nil {
-		return nil, err
-	}
 	v.state.mu.RLock()
 	defer v.state.mu.RUnlock()
-	if v.state.lastInstall > v.lastWrite {
+	if v.state.installs != v.installs {
 		return nil, errUnstable
 	}
 	bounds := span.stored()
@@ -69,10 +50,17 @@ func (v *storeView) storedFiles(span Span) ([]*storedFile, error) {
 	return files, err
 }
 
-// probe visits, in order and in batches, the keys of f that some stored file has.
+// probe visits, in order and in batches, the keys of f that the store has.
 func (v *storeView) probe(f *sstFile, span Span, visit func(bare [][]byte) (more bool, err error)) (err error) {
+	// In this order, a flush cannot hide a key from both.
+	unflushed, err := v.m.unflushed(span)
+	if err != nil {
+		return err
+	}
+	unflushed.First()
 	files, err := v.storedFiles(span)
 	defer func() {
+		err = errors.Join(err, unflushed.Close())
 		for _, file := range files {
 			err = errors.Join(err, file.close())
 		}
@@ -91,7 +79,7 @@ func (v *storeView) probe(f *sstFile, span Span, visit func(bare [][]byte) (more
 		for _, key := range keys {
 			hashes = append(hashes, mvcc.Filter{}.Hash(key))
 		}
-		var shared [][]byte
+		shared := sharedWith(unflushed, keys)
 		for _, file := range files {
 			if shared, err = file.appendShared(v.m, shared, keys, hashes); err != nil {
 				return err
@@ -101,6 +89,20 @@ func (v *storeView) probe(f *sstFile, span Span, visit func(bare [][]byte) (more
 		more, err = visit(slices.CompactFunc(shared, bytes.Equal))
 	}
 	return err
+}
+
+// sharedWith moves iter past keys, and returns those that it has.
+func sharedWith(iter *pebble.Iterator, keys [][]byte) (shared [][]byte) {
+	for ; iter.Valid(); iter.NextPrefix() {
+		i, found := slices.BinarySearchFunc(keys, iter.Key()[:mvcc.Comparer.Split(iter.Key())], bytes.Compare)
+		if i == len(keys) {
+			break
+		}
+		if found {
+			shared = append(shared, keys[i])
+		}
+	}
+	return shared
 }
 
 // storedFile is one of the store's SSTs. It is open only while the probe is within its keys.

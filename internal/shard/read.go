@@ -61,7 +61,7 @@ func (m *Machine) Open(read Read) (*Cursor, error) {
 		read.Spans = slices.Clone(read.Spans)
 		slices.Reverse(read.Spans)
 	}
-	return &Cursor{storeView: storeView{m, s, iter, s.lastWrite}, read: read}, nil
+	return &Cursor{storeView: storeView{m, s, iter, s.installs}, read: read}, nil
 }
 
 // present guards against a replica that was dropped after its reader had caught up.
@@ -78,7 +78,7 @@ func (m *Machine) Get(snapshot mvcc.Snapshot, key []byte) (payload []byte, found
 	if err != nil {
 		return nil, false, err
 	}
-	found = c.settle(c.iter.SeekPrefixGE(mvcc.Bare(key)))
+	found = c.settle(c.iter.First())
 	payload = bytes.Clone(c.payload)
 	return payload, found, c.Close()
 }

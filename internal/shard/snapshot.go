@@ -3,7 +3,6 @@ package shard
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -181,11 +180,11 @@ func (in *incoming) Install() error {
 	m, s := in.files.m, in.state
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err := m.db.IngestAndExcise(context.Background(), in.files.paths, nil, nil, dataSpan(s.id).stored()); err != nil {
-		return err
-	}
-	s.dropped = in.index == 0
-	return m.load(s)
+	err := m.ingest(in.files.paths, new(dataSpan(s.id)))
+	s.installs++
+	loadErr := m.load(s)
+	s.dropped = s.applied == 0
+	return errors.Join(err, loadErr)
 }
 
 // Close implements replica.Incoming.

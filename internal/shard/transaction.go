@@ -76,9 +76,18 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 	return Result{}, nil
 }
 
+// seekKey confines iter to one key, and moves to its newest version. It leaves
+// the filters alone: each is megabytes, and a lookup that had to load a stack of
+// them would take far longer than one block from each file.
+func seekKey(iter *pebble.Iterator, key []byte) bool {
+	bounds := keySpan(key).stored()
+	iter.SetBounds(bounds.Start, bounds.End)
+	return iter.First()
+}
+
 // newestVersion returns 0 for a key that has none.
 func newestVersion(iter *pebble.Iterator, key []byte) (mvcc.Timestamp, error) {
-	if !iter.SeekPrefixGE(mvcc.Bare(key)) {
+	if !seekKey(iter, key) {
 		return 0, iter.Error()
 	}
 	_, ts := mvcc.Decode(iter.Key())
@@ -123,7 +132,6 @@ func (c *change) resolve(r Resolve) {
 			}
 		}
 	}
-	c.wroteData()
 	c.mirror = append(c.mirror, func() { s.locks.release(h) })
 }
 

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Each flush adds a file to L0 that spans all shards, and enough of those set off
+// a compaction that rewrites the ingested files beneath. So flushes are rationed.
+
+// earlyFlush is how many bytes of writes are worth flushing at a prepare, so
+// that the link, which statements wait for, has little left to flush.
+const earlyFlush = 2 << 20
+
+// flusher lets shards share flushes.
+type flusher struct {
+	db *pebble.DB
+	// begun counts the flushes, and written the bytes since the last.
+	begun   atomic.Uint64
+	written atomic.Int64
+	running sync.Mutex
+	done    uint64
+}
+
+// flush returns once all that was written before the call is in files.
+func (f *flusher) flush() error {
+	before := f.begun.Load()
+	f.running.Lock()
+	defer f.running.Unlock()
+	if f.done > before {
+		return nil
+	}
+	f.written.Store(0)
+	this := f.begun.Add(1)
+	err := f.db.Flush()
+	if err == nil {
+		f.done = this
+	}
+	return err
+}
+
+// flushEarly starts a flush if there is much to write, and doesn't wait.
+func (f *flusher) flushEarly() error {
+	if written := f.written.Load(); written < earlyFlush || !f.written.CompareAndSwap(written, 0) {
+		return nil
+	}
+	_, err := f.db.AsyncFlush()
+	return err
+}
+
+// noFiles is a filter that turns every SST away, by a property that Pebble puts
+// in each. Were it missing from a file, that would cost only time.
+type noFiles struct{}
+
+func (noFiles) Name() string                                        { return "obsolete-key" }
+func (noFiles) Intersects([]byte) (bool, error)                     { return false, nil }
+func (noFiles) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return false, nil }
+
+// unflushed iterates over the keys of a span that are in the memtables.
+func (m *Machine) unflushed(span Span) (*pebble.Iterator, error) {
+	options := span.options()
+	options.PointKeyFilters = []pebble.BlockPropertyFilter{noFiles{}}
+	return m.db.NewIter(options)
+}
+
+// flushAround flushes if the memtables hold keys of the load's indexes. Left to
+// Ingest, it would be a flush for every shard, and writes to all would wait.
+func (m *Machine) flushAround(shard int, load *Load) error {
+	for _, f := range load.Files {
+		iter, err := m.unflushed(IndexSpan(shard, load.Table, f.Index))
+		if err != nil {
+			return err
+		}
+		overlaps := iter.First()
+		if err := iter.Close(); err != nil {
+			return err
+		}
+		if overlaps {
+			return m.flusher.flush()
+		}
+	}
+	return nil
+}
+
+// ingest returns once the store lists the files among its own, which a probe
+// relies on: Pebble queues files behind a memtable that they overlap.
+func (m *Machine) ingest(paths []string, excise *Span) (err error) {
+	var stats pebble.IngestOperationStats
+	if excise == nil {
+		stats, err = m.db.IngestWithStats(context.Background(), paths)
+	} else {
+		stats, err = m.db.IngestAndExcise(context.Background(), paths, nil, nil, excise.stored())
+	}
+	if excise != nil || stats.MemtableOverlappingFiles > 0 {
+		err = errors.Join(err, m.flusher.flush())
+	}
+	return err
+}
