@@ -14,6 +14,7 @@ import (
 )
 
 // A compressed file may give freeExpansion bytes, and maxExpansion more for each of its own.
+// A Parquet file may give as many rows.
 const (
 	freeExpansion = 128 << 20
 	maxExpansion  = 250

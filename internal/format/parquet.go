@@ -19,6 +19,7 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 	file, err := parquet.Open(ctx, parquet.Config{
 		Sources: r.sources, Object: piece.Object, Lease: r.lease,
 		MaxColumns: MaxFields, MaxNesting: MaxNesting, MaxValueSize: MaxRecordSize,
+		MaxRows: freeExpansion + maxExpansion*piece.Object.Size,
 	}, tail)
 	closeInput(tail)
 	if err != nil {

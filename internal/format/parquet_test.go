@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/stretchr/testify/require"
 )
 
@@ -74,7 +76,20 @@ func TestParquetPiecesGiveEachRowOnce(t *testing.T) {
 	}
 }
 
+// withRows rewrites the number of rows that a file's first row group claims.
+func withRows(t *testing.T, content string, rows int64) string {
+	file, err := parquet.OpenFile(strings.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	file.Metadata().RowGroups[0].NumRows = rows
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), file.Metadata())
+	require.NoError(t, err)
+	return content + string(binary.LittleEndian.AppendUint32(footer, uint32(len(footer)))) + "PAR1"
+}
+
 func TestParquetRefusals(t *testing.T) {
+	type shared struct {
+		Note string `parquet:"note,delta"`
+	}
 	sound := parquetFile(t, []parcel{{1, "a marker"}})
 	for name, c := range map[string]struct {
 		input
@@ -85,6 +100,9 @@ func TestParquetRefusals(t *testing.T) {
 		"altered":        {input{content: strings.ReplaceAll(sound, "marker", "MARKER"), columns: "id note"}, "1: fatal column note: the Parquet file is damaged: a page fails its checksum"},
 		"unknown column": {input{content: sound, columns: "id"}, `0: fatal the table has no column "note"...`},
 		"missing key":    {input{content: sound, columns: "id note code!"}, "0: fatal column code: the file lacks..."},
+		"endless prefixes": {input{content: parquetFile(t, slices.Repeat([]shared{{strings.Repeat("x", 1<<10)}}, 20<<10), parquet.PageBufferSize(64<<20)),
+			columns: "note", memory: 64 << 20}, "1: fatal column note: a page needs 20 MiB of memory..."},
+		"endless rows": {input{content: withRows(t, sound, 1<<40), columns: "id note"}, "0: fatal its ..."},
 		"huge page": {input{content: parquetFile(t, slices.Repeat([]parcel{{1, strings.Repeat("x", 1<<10)}}, 30<<10), parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(64<<20)),
 			columns: "id note", memory: 200 << 20}, "1: fatal column note: a page needs 61 MiB of memory, and this node allows 50 MiB..."},
 	} {

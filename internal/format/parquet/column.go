@@ -157,12 +157,19 @@ func (c *column) readPage(ctx context.Context) error {
 // pageMemory estimates what a page takes: packed, unpacked, and spelt out with its levels.
 func pageMemory(packed, plain, values int64) int64 { return packed + 2*plain + 24*values }
 
+func (c *column) checkPageMemory(memory int64) error {
+	if most := min(maxPageMemory, c.file.Lease.Limit()); memory > most {
+		return refuse("a page needs %s of memory, and this node allows %s: write the file with smaller pages or row groups", bytesText(memory), bytesText(most))
+	}
+	return nil
+}
+
 func (c *column) grant(ctx context.Context, memory int64) error {
 	if memory <= c.memory {
 		return nil
 	}
-	if most := min(maxPageMemory, c.file.Lease.Limit()); memory > most {
-		return refuse("a page needs %s of memory, and this node allows %s: write the file with smaller pages or row groups", bytesText(memory), bytesText(most))
+	if err := c.checkPageMemory(memory); err != nil {
+		return err
 	}
 	more := memory - c.memory
 	c.memory = memory

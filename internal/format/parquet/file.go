@@ -44,6 +44,7 @@ type Config struct {
 	Lease *source.Lease
 	// MaxColumns counts nested columns too. MaxValueSize bounds a nested value's JSON.
 	MaxColumns, MaxNesting, MaxValueSize int
+	MaxRows                              int64
 }
 
 // File is an open Parquet file. It serves one goroutine.
@@ -113,9 +114,12 @@ func (f *File) readFooter(footer []byte) error {
 	f.groups = metadata.RowGroups
 	rows := int64(0)
 	for i, group := range f.groups {
-		if rows += group.NumRows; group.NumRows < 0 || len(group.Columns) != len(f.leaves) {
+		if group.NumRows < 0 || len(group.Columns) != len(f.leaves) {
 			return damaged("row group %d doesn't fit the schema", i+1)
+		} else if group.NumRows > f.MaxRows-rows {
+			return refuse("its %s expand to more than %d rows: if that is real data, write it as several files", bytesText(f.Object.Size), f.MaxRows)
 		}
+		rows += group.NumRows
 	}
 	if rows < metadata.NumRows {
 		return damaged("it should have %d rows, but its row groups hold %d", metadata.NumRows, rows)

@@ -48,6 +48,11 @@ func (c *column) decodeValues(out *texts, encoding meta.Encoding, data []byte, c
 	if err := checkDeltaCount(encoding, data, count); err != nil {
 		return err
 	}
+	if encoding == meta.DeltaByteArray {
+		if err := c.checkPrefixes(data); err != nil {
+			return err
+		}
+	}
 	s, decoder := c.scratch, library.LookupEncoding(encoding)
 	switch c.Type.V {
 	case meta.Boolean:
@@ -117,6 +122,19 @@ func checkDeltaCount(encoding meta.Encoding, data []byte, count int) error {
 		return fmt.Errorf("a page of %d values says that it has %d", count, stated)
 	}
 	return nil
+}
+
+// checkPrefixes bounds what values that each repeat the start of the one before add up to.
+func (c *column) checkPrefixes(data []byte) (err error) {
+	s := c.scratch
+	if s.int64s, err = library.DeltaBinaryPacked.DecodeInt64(s.int64s[:0], data); err != nil {
+		return err
+	}
+	total := int64(0)
+	for _, length := range s.int64s {
+		total += int64(uint32(length))
+	}
+	return c.checkPageMemory(total)
 }
 
 func decodeBooleans(dst []int32, encoding meta.Encoding, data []byte, count int) ([]int32, error) {
