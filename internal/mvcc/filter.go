@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/parquet-go/parquet-go/bloom"
 	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/pool"
 )
 
 // filterBits is per key. A load probes a file with about as many keys as it
@@ -44,9 +46,14 @@ type filterWriter struct {
 
 const hashesPerPiece = 4096
 
+var pieces pool.Slices[uint64]
+
 func (w *filterWriter) AddKey(bare []byte) {
 	if len(w.last) == hashesPerPiece {
-		w.full, w.last = append(w.full, w.last), make([]uint64, 0, hashesPerPiece)
+		w.full, w.last = append(w.full, w.last), nil
+	}
+	if w.last == nil {
+		w.last = pieces.Get(hashesPerPiece)[:0]
 	}
 	w.last = append(w.last, Filter{}.Hash(bare))
 }
@@ -59,6 +66,7 @@ func (w *filterWriter) Finish(dst []byte) []byte {
 	filter.Reset()
 	for _, hashes := range append(w.full, w.last) {
 		filter.InsertBulk(hashes)
+		pieces.Put(hashes)
 	}
 	*w = filterWriter{}
 	return dst

@@ -10,8 +10,8 @@ import (
 const (
 	// itemCost is the memory that sorting takes for an entry: its item, twice.
 	itemCost = 2 * 16
-	// fetchAhead is how many entries are brought into the cache at a time.
-	fetchAhead = 128
+	// fetchAhead is how many entries before its turn one is asked into the cache.
+	fetchAhead = 16
 	// compareMax is the most tied entries that are sorted by comparing whole keys.
 	compareMax = 4
 )
@@ -19,13 +19,12 @@ const (
 var itemPool pool.Slices[item]
 
 // batch sorts entries where they lie. It orders small items by a few key bytes,
-// and then visits the entries in that order, a cache-sized piece at a time,
-// settling ties just before it emits them. So most entries miss the cache once.
+// and then visits the entries in that order, settling ties just before it emits
+// them. So most entries leave main memory once, while others are being emitted.
 type batch struct {
 	chunks  [][]byte
 	scratch []item
 	emit    func(key, value []byte) error
-	fetched byte // keeps the loads of fetch from being optimised away
 }
 
 // position is a place in a list of chunks.
@@ -68,10 +67,12 @@ func (b *batch) sortAndEmit(items []item, depth int) error {
 		for end++; end < len(items) && items[end].word == word; {
 			end++
 		}
-		if end > cached && end-start <= fetchAhead {
-			from := max(cached, start)
-			cached = min(end+fetchAhead, len(items))
-			b.fetch(items[from:cached])
+		// A long tie fetches for itself.
+		if end-start > fetchAhead {
+			cached = max(cached, end)
+		}
+		for ; cached < min(end+fetchAhead, len(items)); cached++ {
+			b.fetch(items[cached])
 		}
 		var err error
 		if end-start == 1 {
@@ -86,16 +87,7 @@ func (b *batch) sortAndEmit(items []item, depth int) error {
 	return nil
 }
 
-// fetch touches entries in a loop whose loads don't depend on each other, so
-// that the processor waits for many cache lines at once.
-func (b *batch) fetch(items []item) {
-	sum := b.fetched
-	for _, it := range items {
-		chunk, at, size := b.chunks[it.chunk], int(it.offset), int(it.size)
-		sum += chunk[at] + chunk[at+size/2] + chunk[at+size-1]
-	}
-	b.fetched = sum
-}
+func (b *batch) fetch(it item) { prefetch(&b.chunks[it.chunk][it.offset], int(it.size)) }
 
 // emitTied takes items with equal words, which end at depth.
 func (b *batch) emitTied(items []item, depth int) error {
@@ -122,8 +114,8 @@ func (b *batch) reload(items []item, depth int) int {
 	shared := first[depth:]
 	stale := 0 // the words before it were taken too deep
 	for i := range items {
-		if i%fetchAhead == 0 && len(items) > fetchAhead {
-			b.fetch(items[i:min(i+fetchAhead, len(items))])
+		if i+fetchAhead < len(items) {
+			b.fetch(items[i+fetchAhead])
 		}
 		key, _ := b.entry(items[i])
 		if shorter := sharedPrefix(shared, key[depth:]); len(shorter) < len(shared) {
