@@ -2,7 +2,7 @@ export CGO_ENABLED := 0
 TAGS    := gms_pure_go
 BIN     := $(CURDIR)/bin
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD   := go build -trimpath -tags $(TAGS) -ldflags '-X main.version=$(VERSION)'
+BUILD   := go build -trimpath -tags $(TAGS) -ldflags '-w -X main.version=$(VERSION)'
 RELEASE := bulkhead-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: build demo test lint bench release clean

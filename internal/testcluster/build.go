@@ -41,7 +41,7 @@ func Binary(t testing.TB) string {
 
 func compile(name, tags string) (string, error) {
 	output := filepath.Join("bin", "test-"+name, "bulkhead")
-	return produce(output, "go", "build", "-trimpath", "-buildvcs=false", "-tags", tags, "-o", output, "./cmd/bulkhead")
+	return produce(output, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", output, "./cmd/bulkhead")
 }
 
 // Tool is the path of a program that the Makefile installs into bin.
