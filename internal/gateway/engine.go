@@ -16,7 +16,7 @@ import (
 )
 
 // version is what clients choose their dialect by.
-const version = "8.0.33-bulkhead"
+const version = "8.0.31-bulkhead"
 
 func newEngine(provider *backend.Provider, parser sql.Parser) *sqle.Engine {
 	configureProcess()
@@ -42,13 +42,16 @@ var configureProcess = sync.OnceFunc(func() {
 			Type: types.NewSystemIntType(name, 1, year, false), Default: value,
 		}
 	}
+	fixed := func(name, value string) sql.SystemVariable {
+		return &sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Type: types.NewSystemStringType(name), Default: value,
+		}
+	}
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
 		seconds("lock_wait_timeout", 24*60*60),
 		seconds("innodb_lock_wait_timeout", 50),
 		// Statements that use the server's files are refused by name. This also shuts out a default or a CHECK.
-		&sql.MysqlSystemVariable{
-			Name: "secure_file_priv", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global),
-			Type: types.NewSystemStringType("secure_file_priv"), Default: os.DevNull,
-		},
+		fixed("secure_file_priv", os.DevNull),
+		fixed("version_comment", "Bulkhead"),
 	})
 })

@@ -60,7 +60,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
-	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sql.DefaultMySQLParser)))
+	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(wildcardParser{sql.DefaultMySQLParser})))
 	return g, g.admin.Install(ctx, g.engine)
 }
 

@@ -80,6 +80,7 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 		if node.closed { // else the last rows are still being read, on another goroutine
 			setStatus(ctx, c)
 		}
+		r.Info = "" // the protocol library sends it with a wrong length
 		return send(r)
 	})
 	if node.rows != nil {

@@ -35,10 +35,10 @@ func classOf(stmt sqlparser.Statement) class {
 	}
 }
 
-// annotate keeps the clauses that the engine parses and then drops: it attaches
-// FOR UPDATE and index hints to the table references that they apply to.
+// annotate keeps what the engine parses and then drops: escapes, the digits of decimals, and
+// FOR UPDATE and index hints, which it attaches to the table references that they apply to.
 // It may be repeated on a prepared statement.
-func annotate(stmt sqlparser.Statement) error {
+func annotate(stmt sqlparser.Statement, bindings map[string]sqlparser.Expr) error {
 	return sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.Select:
@@ -49,6 +49,14 @@ func annotate(stmt sqlparser.Statement) error {
 			if n != nil && n.Lock != nil && n.Lock.Type != "" {
 				return false, backend.Unsupported("a locking read of a UNION, INTERSECT or EXCEPT")
 			}
+		case *sqlparser.Show:
+			dropEscapes(n.Filter)
+			if n.ShowTablesOpt != nil {
+				dropEscapes(n.ShowTablesOpt.Filter)
+			}
+		case *sqlparser.ComparisonExpr:
+			keepEscapes(n, bindings)
+			n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 		case *sqlparser.AliasedTableExpr:
 			if n != nil {
 				return true, backend.Annotate(n, false)

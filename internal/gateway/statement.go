@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/fault"
@@ -40,7 +42,7 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	if execute, ok := target.(*sqlparser.Execute); ok {
 		target, _ = ctx.GetPreparedQuery(execute.Name)
 	}
-	if err := annotate(target); err != nil {
+	if err := annotate(target, stmt.Bindings); err != nil {
 		return nil, nil, err
 	}
 	class := classOf(target)
@@ -87,9 +89,22 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 		} else if err != nil {
 			return nil, nil, err
 		}
+		if insert, ok := stmt.Parsed.(*sqlparser.Insert); ok && types.IsOkResult(row) {
+			row = withInsertID(row[0].(types.OkResult), session.Of(ctx).InsertID(), insert)
+		}
 		r.held = append(r.held, row)
 	}
 	return schema, r, nil
+}
+
+// withInsertID corrects the id that a client is told. For an upsert the engine gives
+// LAST_INSERT_ID(), which an earlier statement may have set.
+func withInsertID(result types.OkResult, generated uint64, insert *sqlparser.Insert) sql.Row {
+	upsert := insert.Action == sqlparser.ReplaceStr || len(insert.OnDup) > 0
+	if generated != 0 || (upsert && !strings.Contains(strings.ToLower(sqlparser.String(insert.OnDup)), "last_insert_id(")) {
+		result.InsertID = generated
+	}
+	return sql.Row{result}
 }
 
 // admit makes sure that the statement is planned under grants no older than its snapshot.

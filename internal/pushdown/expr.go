@@ -98,6 +98,9 @@ func Literal(ctx *sql.Context, value any, typ sql.Type) (Expr, bool) {
 	if value == nil {
 		return Expr{Op: opLiteral}, true
 	}
+	if d, ok := typ.(sql.DecimalType); ok && d.Precision() > types.DecimalTypeMaxPrecision {
+		typ = d.Promote()
+	}
 	stored, err := sqltype.FromEngine(typ)
 	if err != nil || !sqltype.ToEngine(stored).Equals(typ) {
 		return Expr{}, false

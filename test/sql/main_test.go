@@ -112,18 +112,19 @@ func (c client) gives(want, statement string, args ...any) {
 	require.Equal(c.t, want, c.query(statement, args...), statement)
 }
 
-func (c client) fails(code uint16, statement string, args ...any) *mysql.MySQLError {
+// fails requires an error of the given number, and returns its SQLSTATE and its message.
+func (c client) fails(code uint16, statement string, args ...any) (state, message string) {
 	c.t.Helper()
 	_, err := c.ExecContext(c.t.Context(), statement, args...)
 	return requireCode(c.t, code, err, statement)
 }
 
-func requireCode(t *testing.T, code uint16, err error, about string) *mysql.MySQLError {
+func requireCode(t *testing.T, code uint16, err error, about string) (state, message string) {
 	t.Helper()
 	var sent *mysql.MySQLError
 	require.ErrorAs(t, err, &sent, about)
 	require.Equal(t, code, sent.Number, "%s: %v", about, err)
-	return sent
+	return string(sent.SQLState[:]), sent.Message
 }
 
 // checks requires that a table's indexes agree with its rows.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -103,6 +104,14 @@ func TestOrderAndLimitUseTheKey(t *testing.T) {
 	}
 }
 
+func TestLikeKeepsEscapedWildcards(t *testing.T) {
+	c := connect(t, "CREATE TABLE l (s VARCHAR(9) PRIMARY KEY)", `INSERT INTO l VALUES ('a%'), ('a_'), ('ab'), ('a\\b')`)
+	c.gives("a%", `SELECT s FROM l /* it's */ WHERE s LIKE 'a\%'`)
+	c.with(func(config *mysql.Config) { config.InterpolateParams = false }).gives("a_", "SELECT s FROM l WHERE s LIKE ?", `a\_%`)
+	c.gives("a_", `SELECT s FROM l WHERE s LIKE "a\_"`)
+	c.gives(`\%,\%`, `SELECT '\%', '\\%'`)
+}
+
 func TestComparisonsDoNotRound(t *testing.T) {
 	c := connect(t, "CREATE TABLE r (id INT PRIMARY KEY, d DECIMAL(5,2), at DATETIME, KEY (d), KEY (at))",
 		"INSERT INTO r VALUES (1, 1.00, '2027-01-01 00:00:00'), (2, 1.01, '2027-01-01 00:00:01')")
@@ -114,6 +123,7 @@ func TestComparisonsDoNotRound(t *testing.T) {
 		c.gives(want, "SELECT id FROM r WHERE "+condition)
 		c.gives(want, "SELECT id FROM r WHERE "+unpushed(condition))
 	}
+	c.with(func(config *mysql.Config) { config.InterpolateParams = false }).gives("2", "SELECT id FROM r WHERE d > ?", 1.005)
 	c.do("CREATE TABLE big (u BIGINT UNSIGNED, s BIGINT)", "INSERT INTO big VALUES (9007199254740993, 9007199254740993)")
 	c.gives("0", "SELECT COUNT(*) FROM big WHERE u = 9007199254740992 OR s IN (200, 9007199254740992)")
 }

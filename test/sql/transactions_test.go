@@ -96,7 +96,8 @@ func TestKilledInsertStoresNothing(t *testing.T) {
 func TestConflictEndsTheTransaction(t *testing.T) {
 	c := connect(t, accounts, "INSERT INTO a VALUES (1, 1, 1)", "BEGIN", "UPDATE a SET v = 2 WHERE id = 1", "INSERT INTO a VALUES (2, 2, 2)")
 	c.on(2).do("UPDATE a SET v = 3 WHERE id = 1")
-	require.Equal(t, "40001", string(c.fails(1213, "COMMIT").SQLState[:]))
+	state, _ := c.fails(1213, "COMMIT")
+	require.Equal(t, "40001", state)
 	c.do("COMMIT")
 	c.gives("1,3", "SELECT id, v FROM a")
 }

@@ -19,8 +19,8 @@ func TestDuplicateNamesItsKey(t *testing.T) {
 		"UPDATE a SET u = 9":                        "Duplicate entry '9' for key 'a.by_u'",
 		"UPDATE a SET id = 2 WHERE id = 1":          "Duplicate entry '2' for key 'a.PRIMARY'",
 	} {
-		err := c.fails(1062, statement)
-		require.Equal(t, "23000 "+message, string(err.SQLState[:])+" "+err.Message)
+		state, got := c.fails(1062, statement)
+		require.Equal(t, "23000 "+message, state+" "+got)
 	}
 	c.gives("1,7 2,NULL 3,NULL", "SELECT id, u FROM a")
 }
@@ -72,6 +72,14 @@ func TestAutoIncrementRisesAcrossNodes(t *testing.T) {
 	other.gives("71", "SELECT LAST_INSERT_ID()")
 	c.do("UPDATE s SET id = 90 WHERE u = 2", "INSERT INTO s (u) SELECT 7")
 	c.gives("3 50 51 70 71 90 91", "SELECT id FROM s")
+	_, stale := c.exec("INSERT INTO s (u) VALUES (7) ON DUPLICATE KEY UPDATE u = 8")
+	_, asked := c.exec("INSERT INTO s (u) VALUES (3) ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)")
+	require.Equal(t, []int64{0, 3}, []int64{stale, asked})
+	c.fails(1062, "INSERT INTO s (u) VALUES (9), (3)")
+	c.gives("3", "SELECT LAST_INSERT_ID()")
+
+	c.do("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'", "INSERT INTO s VALUES (0, 10)")
+	c.gives("0", "SELECT id FROM s WHERE u = 10")
 
 	c.do("CREATE TABLE tiny (id TINYINT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO tiny VALUES (127)")
 	c.fails(1264, "INSERT INTO tiny VALUES ()")

@@ -29,9 +29,8 @@ func (t *Table) Replacer(*sql.Context) sql.RowReplacer { return editor{t} }
 // edits is the state of one statement's writes to one table.
 type edits struct {
 	*table.Writer
-	// generated holds the AUTO_INCREMENT values that the statement made up, until it has stored one.
+	// generated holds the AUTO_INCREMENT values that were made up for the present batch of rows.
 	generated map[int64]bool
-	reported  bool
 }
 
 func (t *Table) edits(ctx *sql.Context) (*edits, error) {
@@ -69,9 +68,8 @@ func (e editor) Insert(ctx *sql.Context, row sql.Row) error {
 	if err := e.change(ctx, nil, after); err != nil {
 		return err
 	}
-	if position, ok := e.stored.AutoIncrementColumn(); ok && !edits.reported && edits.generated[after[position].Int] {
-		ctx.GetLastQueryInfo().LastInsertId.Store(after[position].Int)
-		edits.reported = true
+	if position, ok := e.stored.AutoIncrementColumn(); ok && edits.generated[after[position].Int] {
+		session.Of(ctx).NoteInsertID(uint64(after[position].Int))
 	}
 	return nil
 }

@@ -120,15 +120,14 @@ func (i *insertIter) number(ctx *sql.Context, edits *edits) error {
 		return nil
 	}
 	ordinal, keepZero := slices.Index(t.positions, position), sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero)
+	clear(edits.generated)
 	var above uint64
 	var waiting []sql.Row
 	reserve := func() error {
 		first, err := t.reserveIDs(ctx, uint64(len(waiting)), above)
 		for n := 0; err == nil && n < len(waiting); n++ {
 			waiting[n][ordinal], err = t.assigner(ordinal, false).assign(ctx, first+uint64(n))
-			if !edits.reported {
-				edits.generated[int64(first)+int64(n)] = true
-			}
+			edits.generated[int64(first)+int64(n)] = true
 		}
 		above, waiting = 0, nil
 		return err

@@ -113,10 +113,11 @@ type database struct {
 }
 
 var (
-	_ sql.VersionedDatabase = database{}
-	_ sql.CollatedDatabase  = database{}
-	_ sql.TriggerDatabase   = database{}
-	_ sql.ViewDatabase      = database{}
+	_ sql.VersionedDatabase       = database{}
+	_ sql.CollatedDatabase        = database{}
+	_ sql.TriggerDatabase         = database{}
+	_ sql.ViewDatabase            = database{}
+	_ sql.StoredProcedureDatabase = database{}
 )
 
 func (d database) Name() string { return d.record.Name }
@@ -176,7 +177,7 @@ func (d database) SetCollation(*sql.Context, sql.CollationID) error {
 	return Unsupported("ALTER DATABASE")
 }
 
-// The engine asks for views on every lookup, and for triggers on every write. There are none.
+// The engine asks for views on every lookup, for triggers on every write, and for procedures in SHOW. There are none.
 
 func (d database) AllViews(*sql.Context) ([]sql.ViewDefinition, error) { return nil, nil }
 func (d database) GetViewDefinition(*sql.Context, string) (sql.ViewDefinition, bool, error) {
@@ -189,4 +190,15 @@ func (d database) GetTriggers(*sql.Context) ([]sql.TriggerDefinition, error) { r
 func (d database) DropTrigger(*sql.Context, string) error                    { return Unsupported("TRIGGER") }
 func (d database) CreateTrigger(*sql.Context, sql.TriggerDefinition) error {
 	return Unsupported("TRIGGER")
+}
+
+func (d database) GetStoredProcedures(*sql.Context) ([]sql.StoredProcedureDetails, error) {
+	return nil, nil
+}
+func (d database) GetStoredProcedure(*sql.Context, string) (sql.StoredProcedureDetails, bool, error) {
+	return sql.StoredProcedureDetails{}, false, nil
+}
+func (d database) DropStoredProcedure(*sql.Context, string) error { return Unsupported("PROCEDURE") }
+func (d database) SaveStoredProcedure(*sql.Context, sql.StoredProcedureDetails) error {
+	return Unsupported("PROCEDURE")
 }

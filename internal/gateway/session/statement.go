@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/fault"
@@ -16,6 +18,8 @@ type statement struct {
 	// cannot return an error, and would report a database as missing instead.
 	failure error
 	locals  map[any]any
+	// insertID is the first AUTO_INCREMENT value that the statement made up and stored, or 0.
+	insertID uint64
 }
 
 // StartStatement marks the point that a failure of the statement goes back to.
@@ -28,6 +32,12 @@ func (s *Session) StartStatement(writes bool) {
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.writes }
+
+// NoteInsertID records that the statement has stored a row under a value that it made up.
+func (s *Session) NoteInsertID(id uint64) { s.statement.insertID = cmp.Or(s.statement.insertID, id) }
+
+// InsertID is the first value that NoteInsertID was given, or 0.
+func (s *Session) InsertID() uint64 { return s.statement.insertID }
 
 // Reader returns the transaction as it was when the statement began. A statement
 // reads through it, so that it never meets the rows that it writes.
@@ -54,12 +64,15 @@ func FinishStatement(ctx *sql.Context, err error) error {
 
 	switch {
 	case err == nil && Autocommit(ctx):
-		return Commit(ctx)
+		err = Commit(ctx)
 	case err == nil:
 	case Autocommit(ctx) || fault.Is(err, fault.Conflict, fault.TooOld):
 		s.Rollback()
 	case s.txn != nil:
 		s.txn.RollbackTo(ended.start)
+	}
+	if err == nil && ended.insertID != 0 { // a try that failed must not change what the next one reads
+		ctx.GetLastQueryInfo().LastInsertId.Store(int64(ended.insertID))
 	}
 	return err
 }

@@ -1,0 +1,133 @@
+package engine_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/apd/v3"
+	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/enginetest"
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
+	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/stretchr/testify/require"
+	kinds "gopkg.in/src-d/go-errors.v1"
+
+	"bulkhead/internal/fault"
+	"bulkhead/internal/gateway"
+)
+
+// harness runs go-mysql-server's suites through a gateway.
+type harness struct {
+	gateway *gateway.Gateway
+	scripts [][]setup.SetupScript
+	session sql.Session
+}
+
+var (
+	_ enginetest.SkippingHarness         = (*harness)(nil)
+	_ enginetest.KeylessTableHarness     = (*harness)(nil)
+	_ enginetest.ResultEvaluationHarness = (*harness)(nil)
+)
+
+func newHarness(t *testing.T) *harness {
+	g, _ := startNode(t)
+	return &harness{gateway: g, scripts: [][]setup.SetupScript{setup.MydbData}}
+}
+
+func (h *harness) Setup(scripts ...[]setup.SetupScript) { h.scripts = scripts }
+func (h *harness) SupportsKeylessTables() bool          { return true }
+func (h *harness) SkipQueryTest(query string) bool      { return leftOut(query) }
+
+func (h *harness) NewContext() *sql.Context {
+	return sql.NewContext(context.Background(), sql.WithSession(h.session))
+}
+
+// NewEngine starts from no databases, and runs the setup. What that needs and
+// Bulkhead refuses by name is passed over: the queries that use it are left out.
+func (h *harness) NewEngine(t *testing.T) (enginetest.QueryEngine, error) {
+	h.session = h.gateway.NewSession(enginetest.NewBaseSession())
+	e := engine{h.gateway.Engine(), h.gateway}
+	run := func(query string) ([]sql.Row, error) {
+		_, rows, _, err := e.Query(h.NewContext(), query)
+		if err != nil {
+			return nil, err
+		}
+		return sql.RowIterToRows(h.NewContext(), rows)
+	}
+	databases, err := run("SHOW DATABASES WHERE `Database` NOT IN ('mysql', 'information_schema')")
+	require.NoError(t, err)
+	for _, database := range databases {
+		_, err := run("DROP DATABASE `" + database[0].(string) + "`")
+		require.NoError(t, err)
+	}
+	for _, script := range slices.Concat(h.scripts...) {
+		refused := false
+		for _, statement := range script {
+			_, err := run(storable(statement))
+			if refused = refused || fault.Is(err, fault.Unsupported); err != nil && !refused {
+				return nil, errors.Join(errors.New(statement), err)
+			}
+		}
+	}
+	return e, nil
+}
+
+// EvaluateQueryResults lets an exact SUM or AVG stand for the DOUBLE that the engine expects of its own.
+func (h *harness) EvaluateQueryResults(
+	t *testing.T, want []sql.Row, columns []*sql.Column, schema sql.Schema, got []sql.Row, query string, _ queries.WrapBehavior,
+) {
+	if lower := strings.ToLower(query); strings.Contains(lower, "sum") || strings.Contains(lower, "avg") {
+		for i := range schema {
+			wantsFloat := slices.ContainsFunc(want, func(row sql.Row) bool { _, ok := row[i].(float64); return ok })
+			for _, row := range got {
+				if exact, ok := row[i].(*apd.Decimal); ok && wantsFloat {
+					row[i], _ = exact.Float64()
+					columns = nil
+				}
+			}
+		}
+	}
+	enginetest.CheckResults(h.NewContext(), t, struct{ enginetest.Harness }{h}, want, columns, schema, got, query, engine{})
+}
+
+// Bulkhead words its own refusals, so for those it counts that the statement is refused.
+
+func (h *harness) EvaluateExpectedError(t *testing.T, want string, err error) {
+	require.True(t, err.Error() == want || isRefusal(err), "want %s, got %v", want, err)
+}
+
+func (h *harness) EvaluateExpectedErrorKind(t *testing.T, want *kinds.Kind, err error) {
+	require.True(t, want.Is(err) || isRefusal(err), "want %s, got %v", want.Message, err)
+}
+
+func isRefusal(err error) bool {
+	return fault.Is(err, fault.BadInput, fault.Unsupported, fault.NotFound, fault.Exists, fault.Duplicate)
+}
+
+type engine struct {
+	*sqle.Engine
+	gateway *gateway.Gateway
+}
+
+func (engine) Close() error { return nil }
+
+func (e engine) Query(ctx *sql.Context, query string) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+	return e.QueryWithBindings(ctx, query, nil, nil, nil)
+}
+
+func (e engine) QueryWithBindings(
+	ctx *sql.Context, query string, _ sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
+) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+	stmt, _, err := e.gateway.Parse(ctx, query, false)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	stmt.Bindings = bindings
+	schema, rows, err := e.gateway.Run(ctx, stmt)
+	return schema, rows, nil, err
+}

@@ -1,0 +1,68 @@
+// Package engine_test checks a gateway that runs in the test's own process, on a real meta and store.
+package engine_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/admin"
+	"bulkhead/internal/bulk"
+	"bulkhead/internal/catalog/catalogtest"
+	"bulkhead/internal/gateway"
+	"bulkhead/internal/pki"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/source"
+	"bulkhead/internal/store"
+	"bulkhead/internal/txn"
+	"bulkhead/internal/wire"
+)
+
+const (
+	password = "for the test"
+	memory   = 256 << 20
+)
+
+// startNode starts a cluster of one node.
+func startNode(t testing.TB) (*gateway.Gateway, *tls.Config) {
+	meta := catalogtest.Start(t, catalogtest.Options{Shards: 4, Nodes: 1})
+	cat := meta.Connect(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, client := wire.NewServer(meta.TLS), wire.NewClient(meta.TLS)
+
+	id, err := cat.Join(t.Context(), placement.Node{Name: "node", Addr: listener.Addr().String(), Cores: 2, Memory: memory})
+	require.NoError(t, err)
+	for m, changed := cat.Map(); len(m.Shards) == 0; m, changed = cat.Map() {
+		<-changed
+	}
+	shards, err := store.Open(store.Config{Node: id, Dir: t.TempDir(), Memory: memory, Catalog: cat, Server: server, Client: client})
+	require.NoError(t, err)
+	loads, err := bulk.New(bulk.Config{
+		Node: id, Dir: t.TempDir(), Memory: memory, Catalog: cat, Store: shards,
+		Sources: source.New(source.Config{}), Server: server, Client: client,
+	})
+	require.NoError(t, err)
+	g, err := gateway.New(t.Context(), gateway.Config{
+		Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads, Server: server, Client: client,
+		Admin: admin.Config{RootPassword: password}, TLS: pki.Public(meta.TLS),
+	})
+	require.NoError(t, err)
+
+	ctx, stop := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() { _ = server.Serve(listener) }()
+	go func() { loads.Run(ctx); close(stopped) }()
+	t.Cleanup(func() {
+		g.Close()
+		stop()
+		<-stopped
+		server.Close()
+		require.NoError(t, shards.Close())
+		client.Close()
+	})
+	return g, meta.TLS
+}

@@ -1,0 +1,52 @@
+package engine_test
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/enginetest"
+)
+
+// storable rewrites the suites' tables into types and keys that Bulkhead has.
+var storable = strings.NewReplacer(
+	"`s1` set(", "`s1` enum(",
+	"comp_index_t3 (v1(3))", "comp_index_t3 (pk)",
+).Replace
+
+// leftOut matches the queries and scripts that are skipped. docs/mysql-differences.md gives the reasons.
+var leftOut = regexp.MustCompile(`(?is)` + strings.Join([]string{
+	// Refused by name.
+	`foreign key`, `create trigger`, `create view`, `myview`, `create table \w+ as select`, `^alter table .* check`,
+	`create table .* set\(`, `default \((2 \* a|a\+1)\)`, `auto_increment = 19\.9`,
+	// MySQL's strict mode refuses these values too.
+	`^(insert|replace|update) .*'0000-00-00`,
+	// MySQL reports the first generated id, and the engine the first row's.
+	`^sql_mode=NO_auto_value_ON_ZERO`,
+	// The engine expects AVG as a DOUBLE, its own names and its own plan.
+	`avg\(v2\) over`, `^select (@@)?version`, `^show variables (like 'version|where variable_name)`, `^explain plan select count\(\*\) from mytable`,
+}, "|")).MatchString
+
+type suites = []func(*testing.T, enginetest.Harness)
+
+func TestEngineSuites(t *testing.T) {
+	for name, group := range map[string]suites{
+		"query":  {enginetest.TestOrderByGroupBy, enginetest.TestQueries, enginetest.TestJoinQueries},
+		"insert": {enginetest.TestInsertInto},
+		"upsert": {
+			enginetest.TestInsertIgnoreInto, enginetest.TestInsertDuplicateKeyKeyless, enginetest.TestIgnoreIntoWithDuplicateUniqueKeyKeyless,
+			enginetest.TestReplaceInto, enginetest.TestUpdateIgnore,
+		},
+		"update": {enginetest.TestUpdate},
+		"delete": {enginetest.TestDelete},
+		"errors": {enginetest.TestInsertIntoErrors, enginetest.TestReplaceIntoErrors, enginetest.TestUpdateErrors, enginetest.TestDeleteErrors},
+	} {
+		h := newHarness(t) // one at a time: making an engine resets the library's globals
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, suite := range group {
+				suite(t, h)
+			}
+		})
+	}
+}
