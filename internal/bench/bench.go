@@ -26,6 +26,7 @@ type Config struct {
 	// Members are the HTTP addresses that CPU time and memory are read from.
 	Members []string
 	Console *console.Client
+	Shape   shipments.Shape
 	Nights  []Night
 	// Traffic is statements per second beside every job after A.
 	Traffic int
@@ -91,7 +92,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func (r *run) all(ctx context.Context) (err error) {
-	if r.db, err = NewTable(ctx, r.Target); err != nil {
+	if r.db, err = NewTable(ctx, r.Target, r.Shape); err != nil {
 		return err
 	}
 	defer r.db.Close()
@@ -104,7 +105,7 @@ func (r *run) all(ctx context.Context) (err error) {
 			return fmt.Errorf("job %s: %w", name, err)
 		}
 		if i == 0 && r.Traffic > 0 {
-			if r.traffic, err = newTraffic(ctx, r.Target, r.Traffic, r.want.Rows); err != nil {
+			if r.traffic, err = newTraffic(ctx, r.Config, r.want.Rows); err != nil {
 				return err
 			}
 			defer r.traffic.close()
@@ -121,7 +122,7 @@ func (r *run) all(ctx context.Context) (err error) {
 }
 
 // NewTable makes the target's database with an empty shipments table, and connects to it.
-func NewTable(ctx context.Context, target sqlclient.Target) (*sql.DB, error) {
+func NewTable(ctx context.Context, target sqlclient.Target, shape shipments.Shape) (*sql.DB, error) {
 	bare := target
 	bare.Database = ""
 	db, err := bare.Open()
@@ -137,7 +138,7 @@ func NewTable(ctx context.Context, target sqlclient.Target) (*sql.DB, error) {
 		return nil, err
 	}
 	// The count waits until every shard has a leader, so that start-up is not timed as part of a job.
-	for _, statement := range []string{shipments.CreateTable, "SELECT COUNT(*) FROM shipments"} {
+	for _, statement := range []string{shape.CreateTable(), "SELECT COUNT(*) FROM shipments"} {
 		if err := sqlclient.Exec(ctx, table, statement); err != nil {
 			table.Close()
 			return nil, err

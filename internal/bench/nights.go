@@ -34,7 +34,7 @@ func Generated(night shipments.Night, dir string) Night {
 			return Files{}, err
 		}
 		syscall.Sync() // or writing the files back would compete with the import
-		return Files{URL: csvFiles(dir), Sums: &sums, Remove: remove}, nil
+		return Files{URL: filesIn(dir, night.Ending()), Sums: &sums, Remove: remove}, nil
 	}
 }
 
@@ -55,7 +55,7 @@ func Folder(dir string) Night {
 			return Files{}, fault.New(fault.BadInput, "%s has no .csv files; name other formats by a file:// URL", dir)
 		}
 		sums, err := shipments.SumFiles(paths)
-		return Files{URL: csvFiles(dir), Sums: &sums}, err
+		return Files{URL: filesIn(dir, "csv"), Sums: &sums}, err
 	}
 }
 
@@ -64,4 +64,4 @@ func Remote(url string, sums *shipments.Sums) Night {
 	return func(context.Context) (Files, error) { return Files{URL: url, Sums: sums}, nil }
 }
 
-func csvFiles(dir string) string { return "file://" + filepath.Join(dir, "*.csv") }
+func filesIn(dir, ending string) string { return "file://" + filepath.Join(dir, "*."+ending) }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"bulkhead/internal/shipments"
-	"bulkhead/internal/sqlclient"
 )
 
 const (
@@ -51,7 +50,8 @@ type traffic struct {
 	nodes    []*sql.DB
 	interval time.Duration
 	keys     *rand.Zipf
-	firstID  int64 // of the first night, whose ids are dense
+	firstID  int64 // of the first night
+	idStep   int64
 	sent     int64
 
 	mu        sync.Mutex
@@ -59,11 +59,13 @@ type traffic struct {
 	unknown   []int64 // inserts that failed, and may have happened
 }
 
-func newTraffic(ctx context.Context, target sqlclient.Target, rate int, rows int64) (*traffic, error) {
+func newTraffic(ctx context.Context, config Config, rows int64) (*traffic, error) {
 	t := &traffic{
-		interval: time.Second / time.Duration(rate),
+		interval: time.Second / time.Duration(config.Traffic),
+		idStep:   config.Shape.IDStep(),
 		keys:     rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, uint64(rows-1)),
 	}
+	target := config.Target
 	addrs := target.Addrs[:min(len(target.Addrs), trafficNodes)]
 	for _, addr := range addrs {
 		target.Addrs = []string{addr}
@@ -100,7 +102,7 @@ func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 			db := t.nodes[t.sent/2%int64(len(t.nodes))]
 			send, into, id := t.insert, &inserts, firstLiveID+t.sent
 			if t.sent%2 == 0 {
-				send, into, id = t.read, &reads, t.firstID+int64(t.keys.Uint64())
+				send, into, id = t.read, &reads, t.firstID+t.idStep*int64(t.keys.Uint64())
 			}
 			due := due
 			running.Go(func() {

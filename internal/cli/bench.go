@@ -30,6 +30,11 @@ func nightFlags(flags *pflag.FlagSet, night *shipments.Night) {
 	flags.Int64Var(&night.Rows, "rows", 20_000_000, "rows in a night")
 	flags.IntVar(&night.Files, "files", 8000, "files in a night")
 	flags.Uint64Var(&night.Seed, "seed", 1, "seed of the data")
+	flags.StringVar(&night.Format, "format", shipments.Formats[0], strings.Join(shipments.Formats, ", "))
+	flags.Func("shape", "the table's `variant`: "+strings.Join(shipments.ShapeNames(), ", "), func(name string) (err error) {
+		night.Shape, err = shipments.ShapeNamed(name)
+		return err
+	})
 }
 
 func benchDataCommand() *cobra.Command {
@@ -37,7 +42,7 @@ func benchDataCommand() *cobra.Command {
 	var slice shipments.Slice
 	cmd := &cobra.Command{
 		Use:   "data DIR",
-		Short: "Write a night of shipments as CSV files, and print their sums",
+		Short: "Write a night of shipments as files, and print their sums",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			sums, err := night.Write(cmd.Context(), args[0], slice)
@@ -78,7 +83,7 @@ func benchRunCommand() *cobra.Command {
 			if err := checkShape(cmd.Flags(), b.scratch); err != nil {
 				return err
 			}
-			b.config.Log = cmd.ErrOrStderr()
+			b.config.Log, b.config.Shape = cmd.ErrOrStderr(), b.night.Shape
 			return withWorkFolder(cmd.Context(), b.work, func(work string) error { return b.run(cmd, work, args) })
 		},
 	}

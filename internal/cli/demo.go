@@ -32,7 +32,7 @@ func demoCommand() *cobra.Command {
 				return withScratchCluster(ctx, work, local.Config{FileRoot: work}, func(c *local.Cluster) error {
 					target := c.Target(c.Nodes()...)
 					target.Database = "demo"
-					db, err := bench.NewTable(ctx, target)
+					db, err := bench.NewTable(ctx, target, night.Shape)
 					if err != nil {
 						return err
 					}
@@ -125,7 +125,7 @@ func (d demo) duplicate(ctx context.Context) error {
 	}
 	const rest = ",7,NLRTM,SGSIN,booked,1.5,12.50,2026-06-01 12:00:00,\n"
 	path := filepath.Join(d.work, "late.csv")
-	if err := os.WriteFile(path, []byte(shipments.Header+"-1,LATE-1,LATE-1"+rest+"-2,LATE-2,"+invoice+rest), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(shipments.Shape{}.Header()+"-1,LATE-1,LATE-1"+rest+"-2,LATE-2,"+invoice+rest), 0o600); err != nil {
 		return err
 	}
 	err := sqlclient.Exec(ctx, d.db, "IMPORT INTO shipments FROM ?", "file://"+path)

@@ -1,7 +1,7 @@
 package shipments
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"bulkhead/internal/fault"
 )
@@ -20,6 +22,8 @@ type Night struct {
 	Rows   int64
 	Files  int
 	Seed   uint64
+	Shape  Shape
+	Format string // one of Formats
 }
 
 // Slice is one of several equal shares of a night's files, so that each machine can make its own.
@@ -32,6 +36,12 @@ var Whole = Slice{1, 1}
 func (n Night) Write(ctx context.Context, dir string, slice Slice) (Sums, error) {
 	if n.Number < 1 || n.Rows < 1 || n.Files < 1 || n.Rows > maxID/int64(n.Number) {
 		return Sums{}, fault.New(fault.BadInput, "night, rows and files must be at least 1, and night times rows at most %d", int64(maxID))
+	}
+	if n.Shape.interleaved && n.Number > interleavedNights {
+		return Sums{}, fault.New(fault.BadInput, "at most %d nights interleave", interleavedNights)
+	}
+	if !slices.Contains(Formats, n.Ending()) {
+		return Sums{}, fault.New(fault.BadInput, "the formats are %s", strings.Join(Formats, ", "))
 	}
 	if slice.Part < 1 || slice.Part > slice.Of {
 		return Sums{}, fault.New(fault.BadInput, "there is no part %d of %d", slice.Part, slice.Of)
@@ -46,7 +56,7 @@ func (n Night) Write(ctx context.Context, dir string, slice Slice) (Sums, error)
 			return Sums{}, err
 		}
 		file := first + i
-		return n.writeFile(filepath.Join(dir, fmt.Sprintf("night%d-%06d.csv", n.Number, file)), starts[file], starts[file+1])
+		return n.writeFile(filepath.Join(dir, fmt.Sprintf("night%d-%06d.%s", n.Number, file, n.Ending())), starts[file], starts[file+1])
 	})
 }
 
@@ -70,13 +80,21 @@ func (n Night) writeFile(path string, start, end int64) (sums Sums, err error) {
 	if err != nil {
 		return sums, err
 	}
-	out := bufio.NewWriterSize(file, 128<<10)
-	_, _ = out.WriteString(Header) // Flush returns the first error
-	rows := n.newRowMaker(start)
-	var line []byte
-	for position := start; position < end; position++ {
-		line = rows.appendRow(line[:0], position, &sums)
-		_, _ = out.Write(line)
+	defer func() { err = errors.Join(err, file.Close()) }()
+	out, err := newRowWriter(file, n.Ending(), n.Shape)
+	if err != nil {
+		return sums, err
 	}
-	return sums, errors.Join(out.Flush(), file.Close())
+	rows := n.newRowMaker(start)
+	for position := start; position < end; position++ {
+		row := rows.next(position)
+		sums.Add(SumsOf(row[trackingColumn].text, int64(row[customerColumn].number), int64(row[chargeColumn].number)))
+		if err := out.write(row); err != nil {
+			return sums, err
+		}
+	}
+	return sums, out.Close()
 }
+
+// Ending is how the files' names end, without the first dot.
+func (n Night) Ending() string { return cmp.Or(n.Format, Formats[0]) }

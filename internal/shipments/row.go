@@ -1,10 +1,10 @@
 package shipments
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"strconv"
 	"time"
 )
 
@@ -13,6 +13,7 @@ const (
 	FirstID   = 70_000_000_000
 	maxID     = 1e14 // invoices have 14 digits
 	customers = 1_000_000
+	day       = 24 * 3600
 )
 
 var (
@@ -22,63 +23,95 @@ var (
 		"JPYOK", "KRPUS", "MATNG", "MXZLO", "NLRTM", "PLGDN", "SEGOT", "SGSIN", "USLAX", "USSAV", "VNSGN", "ZADUR",
 	}
 	statuses = []string{"delivered", "delivered", "delivered", "delivered", "in_transit", "in_transit", "booked", "at_customs", "returned"}
-	// Notes are in CSV's spelling, and hold what a careless parser gets wrong.
+	// Notes hold what a careless parser gets wrong.
 	notes = []string{
-		`Gate 4, ring twice`, `Crate is marked ""this side up"" on two sides`, "Consignee moved:\nask the port agent",
+		`Gate 4, ring twice`, `Crate is marked "this side up" on two sides`, "Consignee moved:\nask the port agent",
 		`Kühlkette prüfen, höchstens 4 °C`, `到着前に電話してください`, `Pallets rewrapped after inspection, one corner dented`,
 		`Livraison côté cour, après 14 h`, "Seal replaced at customs,\nnew number is on the manifest", `Needs a tail lift`,
 	}
 	firstDay = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 )
 
+// cell is one value: text, or a number in the unit of its column's kind.
+type cell struct {
+	null   bool
+	number uint64
+	text   []byte
+}
+
+func (c *cell) set(text string) { c.text = append(c.text[:0], text...) }
+
 type rowMaker struct {
+	Night
 	random                   *rand.Rand
 	order, tracking, invoice permutation
-	earlier                  int64 // rows of the nights before
-	day                      string
+	earlier                  uint64 // rows of the nights before
+	midnight                 uint64
+	columns                  []column
+	row                      []cell
 }
 
 func (n Night) newRowMaker(start int64) *rowMaker {
-	earlier := int64(n.Number-1) * n.Rows
+	earlier, columns := uint64(n.Number-1)*uint64(n.Rows), n.Shape.columns()
 	return &rowMaker{
-		random:   rand.New(rand.NewPCG(n.Seed, uint64(earlier+start))),
+		Night:    n,
+		random:   rand.New(rand.NewPCG(n.Seed, earlier+uint64(start))),
 		order:    newPermutation(uint64(n.Rows), n.Seed+uint64(n.Number)<<32),
 		tracking: newPermutation(1e16, n.Seed),
 		invoice:  newPermutation(maxID, ^n.Seed),
 		earlier:  earlier,
-		day:      firstDay.AddDate(0, 0, n.Number-1).Format(time.DateOnly),
+		midnight: uint64(firstDay.AddDate(0, 0, n.Number-1).Unix()),
+		columns:  columns,
+		row:      make([]cell, len(columns)),
 	}
 }
 
-func (m *rowMaker) appendRow(b []byte, position int64, sums *Sums) []byte {
-	serial := uint64(m.earlier) + m.order.at(uint64(position))
-	b = append(strconv.AppendUint(b, FirstID+serial, 10), ',')
+// next makes the row at a position of the night. It lasts until the next call.
+func (m *rowMaker) next(position int64) []cell {
+	row, inNight := m.row, m.order.at(uint64(position))
+	serial := m.earlier + inNight
+	row[idColumn].number = FirstID + serial
+	if m.Shape.interleaved {
+		row[idColumn].number = FirstID + inNight*interleavedNights + uint64(m.Number-1)
+	}
+	row[trackingColumn].text = m.appendTracking(row[trackingColumn].text[:0], m.tracking.at(serial))
+	row[invoiceColumn].text = appendDigits(append(row[invoiceColumn].text[:0], "BH-INV-"...), m.invoice.at(serial), 14)
 
-	trackingAt := len(b)
-	b = appendDigits(append(b, m.pick(carriers)...), m.tracking.at(serial), 16)
 	// Log-uniform ranks fall off as 1/rank, which gives the largest customer 5% of the rows.
 	rank := uint64(math.Exp(m.random.Float64() * math.Log(customers)))
-	customer := 1_000_000 + rank*738_349%customers
+	if m.Shape.oneCustomer && m.random.IntN(10) > 0 {
+		rank = 1
+	}
+	row[customerColumn].number = 1_000_000 + rank*738_349%customers
+	row[originColumn].set(m.pick(ports))
+	row[destinationColumn].set(m.pick(ports))
+	row[statusColumn].set(m.pick(statuses))
 	grams := 50 + m.random.Uint64N(1+m.random.Uint64N(400_000))
-	cents := 399 + grams/8 + m.random.Uint64N(2000)
-	sums.Add(SumsOf(b[trackingAt:], int64(customer), int64(cents)))
+	row[weightColumn].number = grams
+	row[chargeColumn].number = 399 + grams/8 + m.random.Uint64N(2000)
+	row[shippedColumn].number = m.midnight + m.random.Uint64N(day)
+	row[noteColumn].null = m.random.IntN(7) > 0
+	row[noteColumn].set(m.pick(notes))
 
-	b = appendDigits(append(b, ",BH-INV-"...), m.invoice.at(serial), 14)
-	b = strconv.AppendUint(append(b, ','), customer, 10)
-	for _, choices := range [...][]string{ports, ports, statuses} {
-		b = append(append(b, ','), m.pick(choices)...)
+	for i := standardColumns; i < len(row); i++ {
+		row[i].number = m.random.Uint64N(100 * day)
+		switch m.columns[i].kind {
+		case dateTime:
+			row[i].number += m.midnight
+		case text:
+			row[i].text = appendDigits(append(row[i].text[:0], m.pick(statuses)...), row[i].number, 6)
+		}
 	}
-	b = appendDigits(append(strconv.AppendUint(append(b, ','), grams/1000, 10), '.'), grams, 3)
-	b = appendDigits(append(strconv.AppendUint(append(b, ','), cents/100, 10), '.'), cents, 2)
-	second := m.random.Uint64N(24 * 3600)
-	b = append(append(b, ','), m.day...)
-	b = appendDigits(append(b, ' '), second/3600, 2)
-	b = appendDigits(append(b, ':'), second/60%60, 2)
-	b = append(appendDigits(append(b, ':'), second%60, 2), ',')
-	if m.random.IntN(7) == 0 {
-		b = append(append(append(b, '"'), m.pick(notes)...), '"')
+	return row
+}
+
+// appendTracking spells a number that no other row has.
+func (m *rowMaker) appendTracking(b []byte, unique uint64) []byte {
+	if m.Shape.uuid {
+		r := m.random.Uint64()
+		return fmt.Appendf(b, "%08x-%04x-4%03x-8%03x-%06x%06x", uint32(unique), uint16(r), r>>16&0xfff, r>>28&0xfff, r>>40, unique>>32)
 	}
-	return append(b, '\n')
+	return appendDigits(append(append(b, m.Shape.prefix...), m.pick(carriers)...), unique, 16)
 }
 
 func (m *rowMaker) pick(choices []string) string { return choices[m.random.IntN(len(choices))] }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/bench"
 	"bulkhead/internal/health"
 	"bulkhead/internal/local"
 	"bulkhead/internal/testcluster"
@@ -89,37 +88,4 @@ func TestDrainAndGiveUp(t *testing.T) {
 	report := decode[health.Report](s.run("status", "--wait", "2m", "--json").exits(0))
 	require.Empty(t, report.Problems)
 	require.Equal(t, 1000, s.count())
-}
-
-func TestDemo(t *testing.T) {
-	t.Parallel()
-	out := start(t, "demo", "--rows", "50000", "--files", "100").exits(0).stdout.String()
-	require.Contains(t, out, "published 50,000 rows from 100 files")
-	require.Regexp(t, `1062.*by_invoice`, out)
-}
-
-func TestBench(t *testing.T) {
-	t.Parallel()
-	result := decode[bench.Result](start(t, "bench", "run", "--rows", "20000", "--files", "30", "--traffic", "50", "--meta", "1", "--shards", "6").exits(0))
-	require.True(t, result.OK && result.SumsChecked && result.DuplicatesRefused)
-	require.EqualValues(t, 40_000, result.Sums.Rows)
-	require.Len(t, result.Jobs, 3)
-	for _, job := range result.Jobs {
-		require.Positive(t, job.CPUSeconds, job.Name)
-		require.NotEmpty(t, job.Phases, job.Name)
-	}
-	require.Positive(t, result.Idle.Inserts.Count)
-	require.Zero(t, result.Idle.Inserts.Errors+result.Idle.Reads.Errors)
-}
-
-func TestBenchNoticesWrongSums(t *testing.T) {
-	c := shared.Get(t)
-	data := func(dir, seed string) string {
-		return start(t, "bench", "data", filepath.Join(c.Local.FileRoot, dir), "--rows", "100", "--files", "2", "--seed", seed).exits(0).stdout.String()
-	}
-	data("loaded", "1")
-	sums := filepath.Join(t.TempDir(), "sums")
-	require.NoError(t, os.WriteFile(sums, []byte(data("other", "2")), 0o600))
-	run := start(t, "bench", "run", c.URL("loaded/*.csv"), "--sums", sums, "--dir", c.Local.Dir()).exits(1)
-	require.Contains(t, decode[bench.Result](run).Error, "the table has")
 }

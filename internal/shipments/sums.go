@@ -1,5 +1,5 @@
 // Package shipments makes the data of the demo and the benchmark: a freight
-// company's nightly export, as CSV files, with sums to check a load against.
+// company's nightly export, as files, with sums to check a load against.
 package shipments
 
 import (
@@ -19,20 +19,10 @@ import (
 )
 
 const (
-	// CreateTable makes the table that the files go into.
-	CreateTable = `CREATE TABLE shipments (
-  id BIGINT NOT NULL, tracking_number VARCHAR(32) NOT NULL, invoice_ref VARCHAR(24) NOT NULL,
-  customer_id BIGINT NOT NULL, origin CHAR(5) NOT NULL, destination CHAR(5) NOT NULL,
-  status VARCHAR(16) NOT NULL, weight_kg DECIMAL(10,3) NOT NULL, charge DECIMAL(12,2) NOT NULL,
-  shipped_at DATETIME NOT NULL, note VARCHAR(200),
-  PRIMARY KEY (id), UNIQUE KEY by_tracking (tracking_number), KEY by_customer (customer_id, shipped_at))`
 	// CreateIndex is the migration that the demo and the benchmark run.
 	CreateIndex = "CREATE UNIQUE INDEX by_invoice ON shipments (invoice_ref)"
 	// SelectSums gives the table's count, charge, customers and tracking checksum.
 	SelectSums = "SELECT COUNT(*), SUM(charge), SUM(customer_id), SUM(CRC32(tracking_number)) FROM shipments"
-
-	// Header is the first line of each file.
-	Header = "id,tracking_number,invoice_ref,customer_id,origin,destination,status,weight_kg,charge,shipped_at,note\n"
 )
 
 // Sums identifies a set of rows. The sums of disjoint sets add up.
