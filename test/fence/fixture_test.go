@@ -109,7 +109,7 @@ func (f *fixture) background(statement string) func() (map[string]string, error)
 // requireSorted reads the table through an index, and compares it with a sort of the input.
 func (f *fixture) requireSorted(index, column string, compare func(a, b row) int) {
 	f.t.Helper()
-	found, err := f.DB(2).Query(fmt.Sprintf("SELECT id, code, ref, zone FROM t FORCE INDEX (%s) WHERE %s IS NOT NULL ORDER BY %[2]s, id", index, column))
+	found, err := f.DB(2).Query(fmt.Sprintf("SELECT id, code, ref, zone FROM t FORCE INDEX (`%s`) WHERE %s IS NOT NULL ORDER BY %[2]s, id", index, column))
 	require.NoError(f.t, err)
 	defer found.Close()
 	var got []row

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"reflect"
 	"slices"
 
 	"bulkhead/internal/fault"
@@ -31,14 +30,16 @@ func mapColumns(t *schema.Table, names []string) ([]int, error) {
 // Replan carries an import, with its listing, over to a later generation of its table.
 // It fails if the input would mean something else there.
 func (p *Plan) Replan(spec Spec, current *schema.Table) error {
+	// A header says for itself which columns it fills, and a column's type can only widen.
+	byHeader := len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader
 	for _, position := range p.Columns {
 		was, is := p.Table.Columns[position], current.Columns[position]
-		if is.Dropped || is.Name != was.Name || !reflect.DeepEqual(is.Type, was.Type) {
+		if is.Name != was.Name || is.Dropped && !byHeader {
 			return fault.New(fault.Conflict, "column %s of table %s was changed while the import was planned; submit it again", was.Name, current.Name)
 		}
 	}
-	if len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader {
-		p.Columns = current.Visible // a header may name a column that has just been added
+	if byHeader {
+		p.Columns = current.Visible
 	}
 	p.Table, p.Generation = current, current.Generation
 	return nil

@@ -33,7 +33,7 @@ func TestReplanKeepsTheMeaningOfTheInput(t *testing.T) {
 		ok      bool
 	}{
 		{unique("a"), nil, true},
-		{schema.Clause{Op: schema.DropColumn, Name: "b"}, nil, false},
+		{schema.Clause{Op: schema.DropColumn, Name: "b"}, []string{"id", "b"}, false},
 		{schema.Clause{Op: schema.DropColumn, Name: "b"}, []string{"id", "a"}, true},
 		{schema.Clause{Op: schema.RenameColumn, Name: "a", NewName: "c"}, []string{"id", "a"}, false},
 	} {
