@@ -34,7 +34,7 @@ func TestLocksBlockOnlyWhoTheyConcern(t *testing.T) {
 	r.sees(before)
 	_, _, err := r.Get(r.snapshot(), key("b"))
 	require.NoError(t, err, "a lock that writes nothing is nothing to a reader")
-	r.blocked(r.try(put("b", "2")))
+	require.Len(t, r.blocked(r.try(put("b", "2"))).Holders, 1)
 	_, _, err = r.Get(r.snapshot(), key("a"))
 	holder := r.blocked(err).Holders[0]
 	require.Equal(t, Txn{writer.At, testShard}, holder.Txn)
@@ -67,7 +67,7 @@ func TestLocksSurviveARestart(t *testing.T) {
 	require.NoError(t, r.prewrite(writer, put("a", "1")))
 	require.NoError(t, r.Sync())
 	r.crash()
-	r.blocked(r.try(put("a", "2")))
+	require.Len(t, r.blocked(r.try(put("a", "2"))).Holders, 1)
 	r.decide(writer, r.now())
 	r.sees(r.snapshot(), "a=1")
 }

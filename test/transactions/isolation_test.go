@@ -174,3 +174,28 @@ func TestContendedCounterLosesNothing(t *testing.T) {
 	clients.Wait()
 	f.gives("SELECT balance FROM account WHERE id < 3", "220", "220", "220")
 }
+
+func TestTransactionPastTheLimitIsRefusedAndOneWithinItCommits(t *testing.T) {
+	const erTooLarge = 1197
+	f := on(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, code MEDIUMTEXT)")
+	f.exec(f.importOf(1000))
+	require.Equal(t, erTooLarge, code(run(f.dbs[0], "UPDATE t SET code = REPEAT('x', 70000)")))
+	f.gives("SELECT MAX(LENGTH(code)) FROM t", "5")
+	f.exec("UPDATE t SET code = REPEAT('x', 60000)")
+	f.gives("SELECT SUM(LENGTH(code)) FROM t", "60000000")
+}
+
+func TestPausedGatewayCannotCommitAfterOthersGaveUpOnIt(t *testing.T) {
+	t.Parallel()
+	f := bank(t, testcluster.Start(t, testcluster.Options{Hooks: true}))
+	tx, commit := f.begin(0), make(chan error)
+	require.NoError(t, run(tx, "UPDATE account SET balance = 0"))
+	hook := f.Hook("before-decision", "node-1")
+	go func() { commit <- tx.Commit() }()
+	f.Pause(hook.Reached())
+	f.gives("SELECT SUM(balance) FROM account", "2000")
+	hook.Release()
+	f.Resume("node-1")
+	require.Equal(t, erRetry, code(<-commit))
+	f.gives("SELECT SUM(balance) FROM account", "2000")
+}
