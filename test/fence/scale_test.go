@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,13 +39,17 @@ func indexDuringListing(t *testing.T, guardsOut ...string) (f *fixture, job map[
 	}))
 	t.Cleanup(proxy.Close)
 
-	f = start(t, testcluster.Options{Env: testcluster.S3Env(proxy.Listener.Addr().String())}, 5000)
+	f = start(t, testcluster.Options{Env: testcluster.S3Env(proxy.URL)}, 5000)
 	for _, guard := range guardsOut {
 		f.Hook(guard)
 	}
 	pattern := f.write(20, func(name string, content []byte) string { return s3.WriteFile("freight/"+name, content) })
 	wait := f.background("IMPORT INTO t FROM '" + pattern + "'")
-	<-listing
+	select {
+	case <-listing:
+	case <-time.After(time.Minute):
+		require.FailNow(t, "the import never listed")
+	}
 	_, err = f.DB(2).Exec(addIndex)
 	close(indexed)
 	require.NoError(t, err)
