@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The formats are fixed, so that upgrading Pebble never changes what is on disk.
@@ -34,7 +35,7 @@ const (
 // shards' own state, which changes with every write.
 const DataEnd = "\xFF\x00"
 
-// StoreOptions returns the options of a node's store, whose block cache and
+// StoreOptions returns the options for one opening of a node's store, whose block cache and
 // memtables together take about the given number of bytes.
 func StoreOptions(memory int64) *pebble.Options {
 	memTable := min(max(memory/8, 1<<20), 64<<20)
@@ -42,6 +43,7 @@ func StoreOptions(memory int64) *pebble.Options {
 		Comparer:           Comparer,
 		FormatMajorVersion: storeFormat,
 		Logger:             Logger{},
+		FS:                 vfs.Default, // Pebble's own choice adds tickers, which an idle node cannot afford
 		// Pebble charges its memtables to the cache.
 		CacheSize:                   max(memory, 4*memTable),
 		MemTableSize:                uint64(memTable),
@@ -62,6 +64,8 @@ func StoreOptions(memory int64) *pebble.Options {
 		FilterPolicy:         Filter{},
 		Compression:          func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
+	// Pebble's usual scheduler without its ticker. It still starts a compaction whenever one is due or another ends.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Every conflict check reads through the whole stack, which must not set off its compaction.
 	o.Experimental.ReadSamplingMultiplier = -1
