@@ -40,24 +40,27 @@ type group struct {
 	leader    membership.ID
 	role      raft.StateType
 
-	// Time, in ticks while awake.
-	now        int
+	// Times, in ticks while awake.
 	awake      bool
+	now        int
 	busyAt     int // the last request
 	ledAt      int // the last sign of a leader
 	leadingAt  int // the last tick as the leader
-	writtenAt  int // the last time that the log was not stuck
-	eagerUntil int // campaigns on every tick until then
-	called     struct {
-		term  uint64
-		until int
-	} // to end this term with an election
-	handOverAt  int // the earliest next transfer of the leadership
-	followers   map[membership.ID]follower
+	writtenAt  int // the last time that the log moved, or had nothing to write
+	eagerUntil int // it campaigns on every tick until then
+	handOverAt int // the earliest next transfer of the leadership
+	called     call
+
+	// As a leader.
+	followers map[membership.ID]follower
+	sending   map[membership.ID]bool // snapshots on their way
+	recording bool
+
+	// As a follower.
+	lacksFiles  bool // entries were refused for it
+	lacksSince  int
 	fetching    bool
-	recording   bool
-	sending     map[membership.ID]bool // snapshots on their way
-	snapshotted membership.Config      // of the snapshot that is being stepped
+	snapshotted membership.Config // of the snapshot that is being stepped
 
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
 	committed []applyBatch
@@ -147,7 +150,13 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.trusted && !g.fetching && g.applyErr == nil && !g.logStuck()
+	return g.trusted && !g.stuck() && !g.host.files.Full()
+}
+
+// stuck reports whether this replica is held behind its leader, so that a reader should ask another.
+func (g *group) stuck() bool {
+	const brief = 2
+	return g.applyErr != nil || g.logStuck() || g.lacksFiles && g.now-g.lacksSince >= brief
 }
 
 func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks }
@@ -180,7 +189,7 @@ func (g *group) receive(e envelope) {
 	// A response deposes a leader when a member has rejoined in a new term. Nobody else is standing.
 	deposed := led && status.RaftState != raft.StateLeader && m.GetType() == pb.MsgAppResp
 	if deposed || m.GetType() == pb.MsgTimeoutNow && m.GetTerm() == status.GetTerm() {
-		g.called.term, g.called.until = status.GetTerm(), g.now+electionTicks
+		g.called = call{term: status.GetTerm(), until: g.now + electionTicks}
 		g.standIfCalled()
 	}
 	g.advance()
@@ -219,16 +228,20 @@ func (g *group) hasFiles(entries []*pb.Entry) bool {
 	if h.files.Ready(g.shard, files) {
 		return true
 	}
+	if !g.lacksFiles {
+		g.lacksFiles, g.lacksSince = true, g.now
+	}
 	if !g.fetching {
 		g.fetching = true
 		h.spawn(func() {
-			if err := h.files.Secure(h.ctx, g.shard, files); err != nil && h.ctx.Err() == nil {
+			err := h.files.Secure(h.ctx, g.shard, files)
+			if err != nil && h.ctx.Err() == nil {
 				slog.Warn("this replica lags until it has an entry's files", "shard", g.shard, "error", err)
 				h.pause(h.ticks(idleTicks))
 			}
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			g.fetching = false
+			g.fetching, g.lacksFiles = false, g.lacksFiles && err != nil
 		})
 	}
 	return false
@@ -281,6 +294,7 @@ func (g *group) append(m *pb.Message) {
 		g.reads.release(g.applied)
 	}
 	g.noteLandmarks(m.GetEntries()...)
+	g.lacksFiles = g.lacksFiles && len(m.GetEntries()) == 0 && m.GetSnapshot() == nil
 	if slices.ContainsFunc(m.GetEntries(), isBareCommand) {
 		g.host.files.Yield()
 	}

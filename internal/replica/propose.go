@@ -90,7 +90,14 @@ func (g *group) gather(ctx context.Context, content *payload) error {
 			content.Inline = append(content.Inline, data)
 		}
 	}
-	return h.files.Spread(ctx, g.shard, content.Files, others)
+	err = h.files.Spread(ctx, g.shard, content.Files, others)
+	if fault.Is(err, fault.NoSpace) && h.files.Full() {
+		// A full leader hands over if another replica has room, and the caller then tries there.
+		if g.await(ctx, func() (bool, error) { return !g.leads(), nil }) == nil {
+			return fault.New(fault.NotLeader, "shard %d has left a leader whose disk is full", g.shard)
+		}
+	}
+	return err
 }
 
 // asLeader runs act once this replica leads, waiting out an election but not another leader.

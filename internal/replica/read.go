@@ -41,7 +41,9 @@ func (h *Host) ReadBarrier(ctx context.Context, shard int) error {
 	}
 	var batch *readBatch
 	err := g.await(ctx, func() (bool, error) {
-		if !g.trusted || g.leader == 0 {
+		if g.stuck() {
+			return false, g.cannotServe()
+		} else if !g.trusted || g.leader == 0 {
 			return false, nil
 		}
 		if g.reads.next == nil {
@@ -92,7 +94,7 @@ func (g *group) confirmRead(state raft.ReadState) {
 func (g *group) tickReads() {
 	r := &g.reads
 	expire := func(b *readBatch, ticks int) bool {
-		if g.now-b.since <= ticks {
+		if g.now-b.since <= ticks && !g.stuck() {
 			return false
 		}
 		b.finish(fault.New(fault.NotLeader, "the replica of shard %d on node %d cannot catch up with a leader", g.shard, g.host.config.Node))

@@ -19,7 +19,7 @@ type ShardStatus struct {
 	// When every replica is, it is safe to restart the next node.
 	Trusted bool
 	Asleep  bool
-	// Problem says why the replica cannot serve, or is empty.
+	// Problem says what is wrong with the replica, or is empty.
 	Problem string
 }
 
@@ -60,9 +60,11 @@ func (g *group) problem() string {
 		return "it cannot apply: " + g.applyErr.Error()
 	case g.leader == 0:
 		return "it has no leader"
-	case !g.trusted || g.fetching:
+	case g.host.files.Full():
+		return "its disk is full"
+	case !g.trusted || g.lacksFiles:
 		return "it is catching up"
-	case !g.fit():
+	case g.logStuck():
 		return "it cannot write its log"
 	}
 	return ""

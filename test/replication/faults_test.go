@@ -107,3 +107,17 @@ func TestAllDisksEmptyIsAnErrorNotAnEmptyTable(t *testing.T) {
 		require.ErrorContains(collect, err, "is lost")
 	}, patience, 200*time.Millisecond)
 }
+
+func TestFullDiskLagsAndThenCatchesUp(t *testing.T) {
+	c := start(t, testcluster.Options{Hooks: true})
+	stop := c.keepInserting(1)
+	full := c.Hook("disk-full", "node-3")
+	c.exec(1, c.source())
+	t.Log("slowest insert:", stop())
+	c.verify(1)
+
+	full.Release()
+	c.awaitStatus(1, func(t *assert.CollectT, r health.Report) { require.Empty(t, r.Problems) })
+	c.Kill("node-1")
+	c.verify(3)
+}

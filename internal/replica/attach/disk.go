@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bulkhead/internal/fault"
+	"bulkhead/internal/replica/headroom"
 )
 
 // How many buffers a node has at the device at once. The Raft log's fsync queues behind them,
@@ -28,6 +29,7 @@ type disk struct {
 	dirty  chan extent // its capacity is how far writers may run ahead of the device
 	depth  *semaphore.Weighted
 	syncs  chan struct{}
+	fullAt atomic.Int64 // when a file last did not fit
 	rowsAt atomic.Int64 // when rows were last logged, in Unix nanoseconds
 }
 
@@ -53,6 +55,20 @@ func newDisk(buffersAhead int) *disk {
 
 // Yield says that someone is waiting for the Raft log. Files then leave more of the disk to it for a while.
 func (s *Store) Yield() { s.disk.rowsAt.Store(time.Now().UnixNano()) }
+
+func (s *Store) checkRoom(reserve headroom.Reserve) error {
+	err := reserve.Check(s.config.Dir)
+	if err != nil {
+		s.disk.fullAt.Store(time.Now().UnixNano())
+	}
+	return err
+}
+
+// Full reports whether a file has been refused lately for lack of space.
+func (s *Store) Full() bool {
+	const lately = 5 * time.Second
+	return time.Since(time.Unix(0, s.disk.fullAt.Load())) < lately
+}
 
 // enqueue blocks while too much is dirty.
 func (d *disk) enqueue(e extent) {

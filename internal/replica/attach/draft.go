@@ -41,7 +41,7 @@ func (d *draft) write(p []byte) error {
 	if large {
 		reserve = headroom.ForFiles()
 	}
-	if err := reserve.Check(d.store.config.Dir); err != nil {
+	if err := d.store.checkRoom(reserve); err != nil {
 		return err
 	}
 	_, _ = d.hash.Write(p)
@@ -80,6 +80,9 @@ func (d *draft) finish() (File, error) {
 		return File{}, diskError(err)
 	}
 	// A good copy may already be synced and acknowledged, and must not be replaced by one that is not.
+	r, _ := s.use(k)
+	r.naming.Lock()
+	defer r.naming.Unlock()
 	if _, condition := s.use(k); (condition >= hashed && s.sealed(k)) || s.check(k) == nil {
 		return k.File, nil
 	}
@@ -87,7 +90,6 @@ func (d *draft) finish() (File, error) {
 		return File{}, diskError(err)
 	}
 	d.named = true
-	r, _ := s.use(k)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.condition, r.writeback = hashed, d.writeback

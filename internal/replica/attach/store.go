@@ -96,8 +96,8 @@ const (
 )
 
 type record struct {
-	// work admits one check, sync or fetch at a time.
-	work sync.Mutex
+	// work admits one check, sync or fetch at a time, and naming one draft to take the name.
+	work, naming sync.Mutex
 
 	// Store.mu guards the rest.
 	condition condition

@@ -179,7 +179,7 @@ func (w *Writer) Close() (err error) {
 }
 
 func (w *Writer) finish() (File, error) {
-	if err := headroom.ForFiles().Check(w.store.config.Dir); err != nil {
+	if err := w.store.checkRoom(headroom.ForFiles()); err != nil {
 		return File{}, err
 	}
 	if w.draft == nil && len(w.buffer.data) <= smallFile {
