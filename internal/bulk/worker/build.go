@@ -38,7 +38,7 @@ type builder struct {
 	sorterErr error
 
 	staged  []stagedFile
-	scratch []string // a dry run's files
+	scratch []string // a dry run's files of unique keys
 }
 
 // build is steps 4 to 6 of an import for some shards, on a node that holds them.

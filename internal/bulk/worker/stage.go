@@ -50,7 +50,9 @@ func (b *builder) create(ctx context.Context, index schema.IndexID) (io.WriteClo
 		if err != nil {
 			return nil, err
 		}
-		b.scratch = append(b.scratch, file.Name())
+		if b.isUnique(index) {
+			b.scratch = append(b.scratch, file.Name())
+		}
 		return pacedFile{file, pace}, nil
 	}
 	file, err := b.Store.Host().CreateFile(ctx, b.shard)
@@ -59,6 +61,11 @@ func (b *builder) create(ctx context.Context, index schema.IndexID) (io.WriteClo
 	}
 	b.staged = append(b.staged, stagedFile{index, file})
 	return pacedFile{file, pace}, nil
+}
+
+func (b *builder) isUnique(index schema.IndexID) bool {
+	position, _ := b.recipe.Table.Index(index)
+	return plan.IsUnique(b.recipe.Table.Indexes[position])
 }
 
 // stage reads the files back while they reach the disks, and logs them with what it found.
@@ -77,8 +84,7 @@ func (b *builder) stage(ctx context.Context) (Built, error) {
 		if err := file.Durable(ctx); err != nil {
 			return Built{}, err
 		}
-		position, _ := b.recipe.Table.Index(file.index)
-		load.Files = append(load.Files, store.LoadFile{Index: file.index, Unique: plan.IsUnique(b.recipe.Table.Indexes[position]), File: file.File()})
+		load.Files = append(load.Files, store.LoadFile{Index: file.index, Unique: b.isUnique(file.index), File: file.File()})
 	}
 	testhook.Wait(ctx, "before-prepare")
 	winner, err := withShard(ctx, func(ctx context.Context) (store.Load, error) { return b.Store.Prepare(ctx, b.shard, load) })
