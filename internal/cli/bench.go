@@ -21,7 +21,10 @@ import (
 )
 
 func benchCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "bench", Short: "Make benchmark data, and time imports and an index build"}
+	cmd := &cobra.Command{
+		Use: "bench", Short: "Make benchmark data, and time imports and an index build",
+		RunE: func(*cobra.Command, []string) error { return usagef("choose bench data or bench run") },
+	}
 	cmd.AddCommand(benchDataCommand(), benchRunCommand())
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
@@ -70,10 +71,10 @@ func phaseOf(job sqlclient.Job) string {
 func progressText(job sqlclient.Job) string {
 	parts := []string{strings.TrimSpace(fmt.Sprintf("job %d %s", job.ID, phaseOf(job)))}
 	if job.Rows == 0 && job.Files > 0 {
-		parts = append(parts, humanize.Comma(job.Files)+" files")
+		parts = append(parts, counted(job.Files, "file"))
 	}
 	if job.Rows > 0 {
-		parts = append(parts, humanize.Comma(job.Rows)+" rows")
+		parts = append(parts, counted(job.Rows, "row"))
 	}
 	if job.Bytes > 0 {
 		parts = append(parts, humanize.Bytes(uint64(job.BytesDone))+" of "+humanize.Bytes(uint64(job.Bytes)))
@@ -83,6 +84,10 @@ func progressText(job sqlclient.Job) string {
 		parts = append(parts, rate(job.Rows, seconds), (left+time.Second-1).Truncate(time.Second).String()+" left")
 	}
 	return strings.Join(parts, ", ")
+}
+
+func counted(n int64, noun string) string {
+	return humanize.Comma(n) + " " + english.PluralWord(int(n), noun, "")
 }
 
 func rate(rows int64, seconds float64) string {
@@ -98,13 +103,13 @@ func summary(job sqlclient.Job) string {
 	if verb == "" {
 		verb = "published"
 	}
-	text := fmt.Sprintf("Job %d %s %s rows", job.ID, verb, humanize.Comma(job.Rows))
+	text := fmt.Sprintf("Job %d %s %s", job.ID, verb, counted(job.Rows, "row"))
 	if job.Files > 0 {
-		text += fmt.Sprintf(" from %s files (%s)", humanize.Comma(job.Files), humanize.Bytes(uint64(job.Bytes)))
+		text += fmt.Sprintf(" from %s (%s)", counted(job.Files, "file"), humanize.Bytes(uint64(job.Bytes)))
 	}
 	text += fmt.Sprintf(" in %.1f s.", job.Seconds())
 	if job.SkippedRows > 0 {
-		text += fmt.Sprintf(" It skipped %s bad rows: `bulkhead jobs %d --errors`.", humanize.Comma(job.SkippedRows), job.ID)
+		text += fmt.Sprintf(" It skipped %s: `bulkhead jobs %d --errors`.", counted(job.SkippedRows, "bad row"), job.ID)
 	}
 	return text
 }

@@ -1,13 +1,10 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"embed"
 	"io/fs"
 	"net/http"
-	"slices"
-	"sync"
 	"time"
 
 	"bulkhead/internal/catalog"
@@ -15,14 +12,14 @@ import (
 )
 
 //go:embed page
-var pageFiles embed.FS
+var embedded embed.FS
 
-const (
-	shownJobs = 25
-	// However many people watch, a node surveys the cluster no more often than this.
-	pageRefresh = time.Second
-	jobsLimit   = 3 * time.Second
-)
+const shownJobs = 25
+
+func pageFiles() http.Handler {
+	files, _ := fs.Sub(embedded, "page") // fails only for a malformed name
+	return http.FileServerFS(files)
+}
 
 // pageData is all that the status page shows.
 type pageData struct {
@@ -54,42 +51,17 @@ type pagePhase struct {
 	At    time.Time `json:"at"`
 }
 
-// ShowPage adds the status page.
-func (s *Server) ShowPage(survey func(context.Context) (*health.Report, error), jobs func(context.Context) ([]catalog.Job, error)) {
-	files, _ := fs.Sub(pageFiles, "page") // fails only for a malformed name
-	for _, path := range []string{"/{$}", "/page.js", "/page.css"} {
-		s.mux.Handle("GET "+path, http.FileServerFS(files))
-	}
-	var mu sync.Mutex
-	var last pageData
-	s.mux.Handle("GET /status.json", serveJSON(func(ctx context.Context) (pageData, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(last.Now) < pageRefresh {
-			return last, nil
-		}
-		report, err := survey(ctx)
-		if err != nil {
-			return pageData{}, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, jobsLimit)
-		defer cancel()
-		// With the catalog away the page still shows the members, and the jobs as they last were.
-		if all, err := jobs(ctx); err == nil {
-			last.Jobs = latestJobs(all)
-		}
-		last.Now, last.Cluster = time.Now(), report
-		return last, nil
-	}))
+func (o *observer) page(ctx context.Context) (pageData, error) {
+	view, err := o.look(ctx)
+	return pageData{view.at, view.report, latestJobs(view.jobs)}, err
 }
 
 // latestJobs is the running jobs and then the ended ones, newest first.
 func latestJobs(all []catalog.Job) []pageJob {
-	slices.SortFunc(all, func(a, b catalog.Job) int { return cmp.Compare(b.ID, a.ID) })
 	var running, ended []pageJob
 	for _, job := range all {
 		shown := pageJob{
-			ID: job.ID, Kind: string(job.Kind), Table: job.Database + "." + job.TableName, Label: job.Label,
+			ID: job.ID, Kind: string(job.Kind), Table: tableOf(job), Label: job.Label,
 			State: string(job.State), WaitingFor: job.WaitingFor, Replans: job.Replans, Finished: job.Finished,
 			Fraction: job.Progress.Fraction, Files: job.Progress.Files, Bytes: job.Progress.Bytes, Rows: job.Progress.Rows,
 		}

@@ -1,15 +1,14 @@
 package node
 
 import (
-	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/console"
 	"bulkhead/internal/health"
-	"bulkhead/internal/placement"
 	"bulkhead/internal/store"
 )
 
@@ -30,14 +29,12 @@ func observeStatements(registry prometheus.Registerer) func(time.Duration, error
 
 // collector reads a node's state when it is scraped. It makes no call to another member.
 type collector struct {
-	id      placement.NodeID
 	catalog *catalog.Catalog
 	store   *store.Store
 	doctor  *health.Doctor
 }
 
-// Describe sends nothing, since a job's series come and go.
-func (c *collector) Describe(chan<- *prometheus.Desc) {}
+func (c *collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
 
 func (c *collector) Collect(out chan<- prometheus.Metric) {
 	send := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
@@ -48,8 +45,8 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	self := c.doctor.Self()
 	var leads, behind, down float64
 	for _, replica := range self.Replicas {
-		leads += count(replica.Leads)
-		behind += count(!replica.Counts)
+		leads += console.Count(replica.Leads)
+		behind += console.Count(!replica.Counts)
 	}
 	send(prometheus.GaugeValue, "build_info", "The version of the binary.", 1, prometheus.Labels{"version": self.Version})
 	gauge("replicas", "Replicas on this node.", float64(len(self.Replicas)))
@@ -59,30 +56,12 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 
 	m, _ := c.catalog.Map()
 	for _, node := range m.Nodes {
-		down += count(!node.Live && !node.GivenUp && !node.Draining)
+		down += console.Count(!node.Live && !node.GivenUp && !node.Draining)
 	}
 	gauge("nodes_down", "Nodes of the cluster whose leases have lapsed.", down)
 
 	pebble := c.store.Metrics()
 	gauge("store_bytes", "Disk space of this node's rows and indexes.", float64(pebble.DiskSpaceUsage()))
 	gauge("store_read_amplification", "Sorted runs that a read may have to look in.", float64(pebble.ReadAmp()))
-	gauge("store_compaction_debt_bytes", "Estimated bytes that compaction has yet to rewrite.", float64(pebble.Compact.EstimatedDebt))
 	send(prometheus.CounterValue, "store_compaction_seconds_total", "Time spent in compactions.", pebble.Compact.Duration.Seconds(), nil)
-
-	jobs, _ := c.catalog.Unsettled()
-	for _, job := range jobs {
-		if job.Coordinator == c.id && !job.Ended() {
-			send(prometheus.GaugeValue, "job_age_seconds", "Age of each running job that this node coordinates.", time.Since(job.Created).Seconds(), prometheus.Labels{
-				"job_id": strconv.FormatUint(job.ID, 10), "kind": string(job.Kind), "table": job.Database + "." + job.TableName,
-				"claimed": strconv.FormatBool(job.Claimed),
-			})
-		}
-	}
-}
-
-func count(condition bool) float64 {
-	if condition {
-		return 1
-	}
-	return 0
 }

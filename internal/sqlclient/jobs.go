@@ -135,7 +135,9 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 		statement.WriteString(", " + name + " = ?")
 		args = append(args, options[name])
 	}
-	if err := db.PingContext(ctx); err != nil {
+	reach, cancel := context.WithTimeout(ctx, 2*attemptLimit)
+	defer cancel()
+	if err := db.PingContext(reach); err != nil {
 		return Job{}, classify(err) // no cluster at all is not an outage to wait out
 	}
 	return insist(ctx, db, statement.String(), args...)

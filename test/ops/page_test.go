@@ -106,7 +106,7 @@ func TestPageShows400NodesOnOneScreen(t *testing.T) {
 	}
 	report.Nodes[136].State, report.Shards[2000] = health.Down, health.Degraded
 	pages := console.New("node", "secret")
-	pages.ShowPage(func(context.Context) (*health.Report, error) { return report, nil }, func(context.Context) ([]catalog.Job, error) { return nil, nil })
+	pages.ShowCluster(func(context.Context) (*health.Report, error) { return report, nil }, func(context.Context) ([]catalog.Job, error) { return nil, nil })
 	server := httptest.NewServer(pages)
 	defer server.Close()
 

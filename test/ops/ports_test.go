@@ -83,7 +83,7 @@ func TestNoPortAnswersWithoutCredentials(t *testing.T) {
 		for _, addr := range addrs {
 			switch addr {
 			case m.HTTPAddr:
-				for _, path := range []string{"/", "/page.js", "/status.json", "/metrics", "/healthz", "/readyz", "/usage", "/debug/pprof/heap"} {
+				for _, path := range []string{"/", "/page.js", "/status.json", "/metrics", "/metrics/cluster", "/healthz", "/readyz", "/usage", "/debug/pprof/heap"} {
 					for _, password := range []string{"", "wrong"} {
 						status, _ := get(t, m, path, password)
 						require.Equal(t, http.StatusUnauthorized, status, "%s %s", m.Name, path)
@@ -110,14 +110,18 @@ func TestNoPortAnswersWithoutCredentials(t *testing.T) {
 func TestMetricsHealthAndLogs(t *testing.T) {
 	s := newSession(t, shared.Get(t))
 	s.run("status", "--wait", "1m").exits(0)
+	s.run("import", "t", s.URL("missing.csv")).exits(1)
 	hold := s.Hook(holdClaimed)
 	running := s.run("import", "t", s.file(1, 10))
 	_, metrics := get(t, s.Member(hold.Reached()), "/metrics", s.Local.MonitorPassword)
+	_, cluster := get(t, s.Node(3), "/metrics/cluster", s.Local.MonitorPassword)
 	for _, want := range []string{
 		`(?m)^bulkhead_statement_seconds_count{outcome="ok"} [1-9]`, `(?m)^bulkhead_replicas 12$`, `(?m)^bulkhead_nodes_down 0$`,
-		`(?m)^bulkhead_job_age_seconds{claimed="true",.*table="` + s.database + `.t"}`,
+		`(?m)^bulkhead_cluster_shards{state="whole"} 12$`, `(?m)^bulkhead_cluster_members{role="meta",state="up"} 3$`,
+		`(?m)^bulkhead_job_age_seconds{.*table="` + s.database + `.t"}`,
+		`(?m)^bulkhead_job_last_ended_timestamp_seconds{kind="import",state="failed",table="` + s.database + `.t"} [1-9]`,
 	} {
-		require.Regexp(t, want, metrics)
+		require.Regexp(t, want, metrics+cluster)
 	}
 	hold.Release()
 	running.exits(0)
