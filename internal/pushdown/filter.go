@@ -57,7 +57,8 @@ type evaluator struct {
 	ctx        *sql.Context
 	codec      *codec.Table
 	index      int
-	conditions []sql.Expression
+	tests      []func(row []codec.Value) bool
+	conditions []sql.Expression // those that are not tests
 	want       []bool
 	stored     []codec.Value
 	// boxed lists the columns that expressions read, which are also kept in the engine's form.
@@ -76,11 +77,15 @@ func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 		ctx:    sql.NewContext(ctx, sql.WithSession(quiet{sql.NewBaseSession()})),
 		codec:  codec.New(f.Table, f.Shards),
 		index:  f.Index,
-		want:   make([]bool, width),
+		want:   f.Want(),
 		stored: make([]codec.Value, width),
 		row:    make(sql.Row, width),
 	}
 	for _, condition := range f.Conditions {
+		if test := storedTest(e.ctx, f.Table, condition); test != nil {
+			e.tests = append(e.tests, test)
+			continue
+		}
 		built, err := e.compile(condition)
 		if err != nil {
 			return nil, err
@@ -98,23 +103,26 @@ func (e *evaluator) compile(expr Expr) (sql.Expression, error) {
 	}
 	for position, read := range reads {
 		if read {
-			e.want[position], e.boxed = true, append(e.boxed, position)
+			e.boxed = append(e.boxed, position)
 		}
 	}
 	return expr.build(e.ctx, e.codec.Schema)
 }
 
 func (e *evaluator) load(key, value []byte) error {
-	if err := table.Decode(e.codec, e.stored, e.index, table.Record{Key: key, Value: value}, e.want); err != nil {
-		return err
+	return table.Decode(e.codec, e.stored, e.index, table.Record{Key: key, Value: value}, e.want)
+}
+
+// matches checks the loaded record. If it matches, expressions can be evaluated over e.row.
+func (e *evaluator) matches() (bool, error) {
+	for _, test := range e.tests {
+		if !test(e.stored) {
+			return false, nil
+		}
 	}
 	for _, position := range e.boxed {
 		e.row[position] = sqltype.Decode(e.codec.Schema.Columns[position].Type, e.stored[position])
 	}
-	return nil
-}
-
-func (e *evaluator) matches() (bool, error) {
 	for _, condition := range e.conditions {
 		if result, err := sql.EvaluateCondition(e.ctx, condition, e.row); err != nil || !sql.IsTrue(result) {
 			return false, err

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/fault"
@@ -28,7 +27,7 @@ var aggregateShards = wire.Method[request, []*Group]("pushdown.aggregate")
 func Serve(server *wire.Server, s *store.Store) {
 	s.SetFilter(compileFilter)
 	aggregateShards.Handle(server, func(ctx context.Context, req request) ([]*Group, error) {
-		all := newCollector(ctx, req.Query)
+		all := newCollector(req.Query)
 		workers, ctx := errgroup.WithContext(ctx)
 		workers.SetLimit(runtime.GOMAXPROCS(0))
 		for _, shard := range req.Shards {
@@ -64,26 +63,25 @@ type Client struct {
 	Wire *wire.Client
 }
 
-// Aggregate runs q on every shard, and returns the groups that have rows, in no order.
+// Aggregate runs q on every shard, and returns its groups in order.
 // After fault.Unsupported, the caller has to read the rows and aggregate them itself.
 func (c Client) Aggregate(ctx context.Context, q Query) ([]*Group, error) {
-	all := newCollector(ctx, q)
+	all := newCollector(q)
 	err := c.Txns.OnShards(ctx, nil, func(ctx context.Context, addr string, shards []int) error {
 		return all.add(aggregateShards.Call(ctx, c.Wire, addr, request{Query: q, Shards: shards}))
 	})
-	return all.list(), err
+	return q.collate(all.list()), err
 }
 
 // collector merges the groups that several goroutines deliver.
 type collector struct {
-	ctx    *sql.Context
 	query  Query
 	mu     sync.Mutex
 	groups groups
 }
 
-func newCollector(ctx context.Context, q Query) *collector {
-	return &collector{ctx: sql.NewContext(ctx), query: q, groups: groups{}}
+func newCollector(q Query) *collector {
+	return &collector{query: q, groups: groups{}}
 }
 
 // add takes nothing of a failed try, so that shards which are asked again count once.
@@ -93,7 +91,7 @@ func (c *collector) add(delivered []*Group, err error) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.groups.merge(c.ctx, c.query, delivered)
+	return c.groups.merge(c.query, delivered)
 }
 
 func (c *collector) list() []*Group { return slices.Collect(maps.Values(c.groups)) }

@@ -63,7 +63,7 @@ func (p *Provider) aggregate(ctx *sql.Context, node *plan.GroupBy, row sql.Row) 
 	} else if err != nil {
 		return nil, err
 	}
-	return a.rows(ctx, groups)
+	return a.rows(groups), nil
 }
 
 func exceeds(ctx *sql.Context, t table.Table, path table.Path, count int) (bool, error) {
@@ -167,16 +167,12 @@ func (a *pushedAggregate) extreme(ctx *sql.Context, t table.Table) (sql.RowIter,
 	return sql.RowsToRowIter(sql.Row{a.table.decode(aggregate.Argument.Column, row[aggregate.Argument.Column])}), nil
 }
 
-func (a *pushedAggregate) rows(ctx *sql.Context, groups []*pushdown.Group) (sql.RowIter, error) {
-	groups, err := a.query.Collate(ctx, groups)
-	if err != nil {
-		return nil, err
-	}
+func (a *pushedAggregate) rows(groups []*pushdown.Group) sql.RowIter {
 	rows := make([]sql.Row, len(groups))
 	for i, g := range groups {
 		for _, output := range a.outputs {
 			rows[i] = append(rows[i], output(g))
 		}
 	}
-	return sql.RowsToRowIter(rows...), nil
+	return sql.RowsToRowIter(rows...)
 }
