@@ -103,7 +103,7 @@ func (c *client) job(format string, args ...any) map[string]string {
 }
 
 // refused runs a statement that must fail with all of mentions in its message.
-func (c *client) refused(statement string, mentions ...string) *mysql.MySQLError {
+func (c *client) refused(statement string, mentions ...string) mysql.MySQLError {
 	c.t.Helper()
 	_, _, err := c.query(statement)
 	failure, ok := errors.AsType[*mysql.MySQLError](err)
@@ -111,7 +111,7 @@ func (c *client) refused(statement string, mentions ...string) *mysql.MySQLError
 	for _, mention := range mentions {
 		require.Contains(c.t, failure.Message, mention)
 	}
-	return failure
+	return *failure
 }
 
 func importOf(url, options string) string {
