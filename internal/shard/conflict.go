@@ -90,6 +90,7 @@ func (m *Machine) Conflicts(shard int, id LoadID, limit int) (_ [][]byte, err er
 	case load.IndexBuild && !testhook.On("no-index-replay"):
 		err = v.replay(load, found)
 	case !load.IndexBuild && !testhook.On("no-conflict-check"):
+		err = m.mend(shard, load.Attached())
 		for _, f := range load.Files {
 			if f.unique() && err == nil {
 				err = v.intersect(m.filePath(shard, f.File), found, load.collides)

@@ -111,10 +111,8 @@ func (c *change) link(load *Load) (err error) {
 	if linked, err := m.get(marker); linked != nil || err != nil {
 		return err
 	}
-	if m.mend != nil {
-		if err := m.mend(c.state.id, load.Attached()); err != nil {
-			return err
-		}
+	if err := m.mend(c.state.id, load.Attached()); err != nil {
+		return err
 	}
 	// Ingest is durable at once. Were earlier entries not, a crash would replay
 	// them against rows from their future.

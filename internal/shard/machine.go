@@ -33,7 +33,7 @@ type Config struct {
 	Options *pebble.Options
 	// FilePath locates a file that is attached to a log entry.
 	FilePath func(shard int, f replica.File) string
-	// Mend, if set, is called before files are linked, to replace any that are lost or damaged.
+	// Mend, if set, is called before staged files are used, to replace any that are lost or damaged.
 	Mend func(shard int, files []replica.File) error
 }
 
@@ -87,6 +87,9 @@ type state struct {
 // Open opens the store in c.Dir, or makes it.
 func Open(c Config) (*Machine, error) {
 	c.Options.EnsureDefaults()
+	if c.Mend == nil {
+		c.Mend = func(int, []replica.File) error { return nil }
+	}
 	fs := c.Options.FS
 	m := &Machine{
 		options: c.Options, fs: fs, filePath: c.FilePath, mend: c.Mend,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -118,6 +119,17 @@ func TestWhoeverMeetsALoadEndsIt(t *testing.T) {
 	c.holds("00001=write", "00002=import")
 	require.Equal(t, []string{"00001=write"}, c.scan(before, txn.Range{}))
 	require.True(t, fault.Is(straddling.Commit(ctx), fault.Conflict))
+}
+
+func TestWriteMendsALostStagedFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	job, id := c.prepare("import", 1), codec.ShardOf(c.key(1))
+	leader := c.stores[c.stores[0].Host().Leader(id)-1]
+	load, err := leader.Prepared(t.Context(), id, c.table.ID, job.Version)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(leader.Host().FilePath(id, load.Files[0].File)))
+	require.True(t, fault.Is(c.put("write", 1), fault.Conflict))
 }
 
 func TestConflictCheckWaitsForALockOnAStagedKey(t *testing.T) {
