@@ -73,16 +73,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 
 // open waits until this meta has the whole catalog, and votes. A founder first begins a new era.
 func (s *session) open(ctx context.Context, how start) error {
-	select {
-	case <-s.etcd.ReadyNotify():
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for s.etcd.IsLearner() && ctx.Err() == nil {
-		// The leader refuses until this meta has caught up.
-		if _, err := s.etcd.PromoteMember(ctx, uint64(s.etcd.MemberID())); err != nil {
-			slog.Debug("not promoted yet", "error", err)
-		}
+	for ctx.Err() == nil && !s.becomeVoter(ctx) {
 		sleep(ctx, retrySoon)
 	}
 	era := rand.Text()
@@ -104,6 +95,23 @@ func (s *session) open(ctx context.Context, how start) error {
 		}
 		sleep(ctx, lookEvery)
 	}
+}
+
+// becomeVoter reports whether this meta votes, and otherwise asks to. The leader refuses
+// until it has caught up. Messages get lost while the connections to a new member are
+// made, so each try is brief; etcd's own readiness would wait 6 s for each.
+func (s *session) becomeVoter(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderlessFor)
+	defer cancel()
+	_, err := s.store.MemberList(ctx)
+	if err == nil {
+		if me := s.etcd.Cluster().Member(s.etcd.MemberID()); me != nil && !me.IsLearner {
+			return true
+		}
+		_, err = s.etcd.PromoteMember(ctx, uint64(s.etcd.MemberID()))
+	}
+	slog.Debug("this meta does not vote yet", "error", err)
+	return false
 }
 
 // lead serves a term whenever this meta is etcd's leader. Having no election
