@@ -1,8 +1,10 @@
+# The same flags everywhere, so that builds, tests and linters share compiled packages.
 export CGO_ENABLED := 0
+export GOFLAGS += -trimpath
 TAGS    := gms_pure_go
 BIN     := $(CURDIR)/bin
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD   := go build -trimpath -tags $(TAGS) -ldflags '-w -X main.version=$(VERSION)'
+BUILD   := go build -tags $(TAGS) -ldflags '-w -X main.version=$(VERSION)'
 RELEASE := bulkhead-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: build demo test lint bench release clean
@@ -17,11 +19,11 @@ bench: build
 	bin/bulkhead bench run
 
 test: bin/versitygw bin/goose
-	go test -trimpath -tags $(TAGS),testhooks -timeout 14m ./...
+	go test -vet=off -ldflags=-w -tags $(TAGS),testhooks -timeout 14m ./...
 
 lint: bin/golangci-lint
 	bin/golangci-lint run ./...
-	go vet -trimpath -tags $(TAGS) ./...
+	go vet -tags $(TAGS) ./...
 
 release:
 	$(BUILD) -o dist/$(RELEASE)/bulkhead ./cmd/bulkhead
@@ -33,11 +35,11 @@ clean:
 	rm -rf bin dist
 
 bin/versitygw:
-	GOBIN=$(BIN) go install -trimpath github.com/versity/versitygw/cmd/versitygw@v1.8.0
+	GOBIN=$(BIN) go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
 bin/goose:
-	GOBIN=$(BIN) go install -trimpath -tags no_clickhouse,no_libsql,no_mssql,no_postgres,no_sqlite3,no_vertica,no_ydb,no_azuresql \
+	GOBIN=$(BIN) go install -tags no_clickhouse,no_libsql,no_mssql,no_postgres,no_sqlite3,no_vertica,no_ydb,no_azuresql \
 		github.com/pressly/goose/v3/cmd/goose@v3.30.2
 
 bin/golangci-lint:
-	GOBIN=$(BIN) go install -trimpath github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+	GOBIN=$(BIN) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0

@@ -21,9 +21,14 @@ func sqlCommand() *cobra.Command {
 		Short: "Run statements in order, where no MySQL client is at hand",
 		Args:  cobra.MinimumNArgs(1),
 	}, func(c client, statements []string) error {
-		c.db.SetMaxOpenConns(1) // one session, for USE, SET and BEGIN
+		// Not the pool, which would reconnect and run the rest of a transaction outside it.
+		session, err := c.db.Conn(c.Context())
+		if err != nil {
+			return err
+		}
+		defer session.Close()
 		for _, statement := range statements {
-			if err := c.query(statement); err != nil {
+			if err := c.query(session, statement); err != nil {
 				return err
 			}
 		}

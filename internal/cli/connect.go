@@ -68,8 +68,9 @@ func (c *connection) resolve(cmd *cobra.Command) (target sqlclient.Target, clust
 // client is one run of a command that talks SQL.
 type client struct {
 	*cobra.Command
-	db   *sql.DB
-	json bool
+	db      *sql.DB
+	json    bool
+	cluster *local.Cluster // nil unless a folder named it
 }
 
 // clientCommand gives cmd the connection's flags and --json, and runs run connected.
@@ -78,7 +79,7 @@ func clientCommand(cmd *cobra.Command, run func(c client, args []string) error) 
 	conn.addFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		target, _, err := conn.resolve(cmd)
+		target, cluster, err := conn.resolve(cmd)
 		if err != nil {
 			return err
 		}
@@ -87,7 +88,7 @@ func clientCommand(cmd *cobra.Command, run func(c client, args []string) error) 
 			return err
 		}
 		defer db.Close()
-		return run(client{cmd, db, *asJSON}, args)
+		return run(client{cmd, db, *asJSON, cluster}, args)
 	}
 	return cmd
 }

@@ -35,6 +35,9 @@ func giveUpCommand() *cobra.Command {
 			return err
 		}
 		c.PrintErrf("%s is given up.\n", plain(args[0]))
+		if c.cluster != nil {
+			return local.Retire(c.Context(), c.cluster.Dir(), args[0])
+		}
 		return nil
 	})
 }

@@ -131,7 +131,7 @@ func jobsCommand() *cobra.Command {
 		case *cancel:
 			return c.cancel(id, true)
 		case *badRows:
-			return c.query(fmt.Sprintf("SHOW IMPORT ERRORS %d", id))
+			return c.query(c.db, fmt.Sprintf("SHOW IMPORT ERRORS %d", id))
 		}
 		job, err := sqlclient.Show(c.Context(), c.db, id)
 		if err != nil {

@@ -56,8 +56,8 @@ func plain(value any) string {
 	return out.String()
 }
 
-func (c client) query(statement string) error {
-	result, err := sqlclient.Query(c.Context(), c.db, statement)
+func (c client) query(db sqlclient.Querier, statement string) error {
+	result, err := sqlclient.Query(c.Context(), db, statement)
 	if err != nil {
 		return err
 	}

@@ -84,6 +84,7 @@ type Member struct {
 	Machine   string   `json:"machine,omitempty"`
 	Prefix    []string `json:"prefix,omitempty"` // a command that must exec the rest
 	Env       []string `json:"env,omitempty"`
+	Retired   bool     `json:"retired,omitempty"` // it is never started again
 
 	exited <-chan struct{} // nil unless this process started it
 }

@@ -48,7 +48,7 @@ func (c *Cluster) Running(m *Member) (pid int, err error) {
 func (c *Cluster) Start(members ...*Member) (started []*Member, err error) {
 	for _, m := range members {
 		pid, err := c.Running(m)
-		if err == nil && pid == 0 {
+		if err == nil && pid == 0 && !m.Retired {
 			started = append(started, m)
 			pid, err = c.spawn(m)
 		}

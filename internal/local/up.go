@@ -58,25 +58,41 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 
 // Down stops the cluster in dir. The data stays.
 func Down(ctx context.Context, dir string) error {
-	c, err := Load(dir)
-	if err != nil {
-		return err
+	return withCluster(ctx, dir, func(c *Cluster) error {
+		// Nodes go first, so that their last calls to the catalog are answered.
+		return errors.Join(c.Stop(c.Nodes()...), c.Stop(c.Metas()...))
+	})
+}
+
+// Retire keeps Up from starting a node that the cluster would turn away.
+func Retire(ctx context.Context, dir, name string) error {
+	return withCluster(ctx, dir, func(c *Cluster) error {
+		for _, m := range c.Nodes() {
+			m.Retired = m.Retired || m.Name == name
+		}
+		return c.save()
+	})
+}
+
+func withCluster(ctx context.Context, dir string, use func(*Cluster) error) error {
+	if _, err := Load(dir); err != nil {
+		return err // before a lock file is left in a folder that has no cluster
 	}
-	if err := os.MkdirAll(filepath.Join(c.Dir(), "run"), 0o700); err != nil {
-		return err
-	}
-	lock, err := lockFolder(ctx, c.Dir())
+	lock, err := lockFolder(ctx, dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	// Nodes go first, so that they can still give up their leases.
-	return errors.Join(c.Stop(c.Nodes()...), c.Stop(c.Metas()...))
+	c, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	return use(c)
 }
 
-// lockFolder makes calls of Up and Down on one folder take turns.
+// lockFolder makes commands on one folder take turns.
 func lockFolder(ctx context.Context, dir string) (*flock.Flock, error) {
-	lock := flock.New(filepath.Join(dir, "run", "LOCK"))
+	lock := flock.New(filepath.Join(dir, "LOCK"))
 	_, err := lock.TryLockContext(ctx, 50*time.Millisecond)
 	return lock, err
 }

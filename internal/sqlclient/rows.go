@@ -25,8 +25,13 @@ type Result struct {
 	Rows    []Row
 }
 
+// Querier is a pool, or one of its connections.
+type Querier interface {
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+}
+
 // Query runs a statement and returns all of its rows.
-func Query(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
+func Query(ctx context.Context, db Querier, statement string, args ...any) (Result, error) {
 	result := Result{Rows: []Row{}}
 	rows, err := db.QueryContext(ctx, statement, args...)
 	if err != nil {

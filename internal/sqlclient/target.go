@@ -93,5 +93,8 @@ func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
 		}
 		f.current.CompareAndSwap(current, (current+1)%int64(len(f.nodes)))
 	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fault.New(fault.Unavailable, "no node let us log in in time: either the nodes are out of reach, or the metas have no majority")
+	}
 	return nil, fault.New(fault.Unavailable, "no node answers: %w", err)
 }

@@ -87,5 +87,6 @@ func TestDrainAndGiveUp(t *testing.T) {
 	s.run("give-up", "node-3", "--yes").exits(0)
 	report := decode[health.Report](s.run("status", "--wait", "2m", "--json").exits(0))
 	require.Empty(t, report.Problems)
+	require.True(t, load(t, s.Local.Dir()).Nodes()[2].Retired, "up would start it again")
 	require.Equal(t, 1000, s.count())
 }
