@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"unicode"
 	"unicode/utf8"
 
 	"bulkhead/internal/format"
@@ -12,6 +13,7 @@ import (
 
 var (
 	errNotNumber   = errors.New("is not a number")
+	errUnit        = errors.New("is not a number: a currency or percent sign would be lost, so save the file without it")
 	errTwoNumbers  = errors.New("has two readings, with decimals or with thousands: set the option decimal_separator to ',' or '.'")
 	errComma       = errors.New("is not a number: if the comma begins its decimals, set the option decimal_separator = ','")
 	errOtherMarker = errors.New("is not a number with the given decimal_separator")
@@ -58,6 +60,9 @@ func (n *numerals) read(field *format.Field) (number, error) {
 				return number{}, errNotNumber
 			}
 		default:
+			if symbol == '%' || unicode.Is(unicode.Sc, symbol) {
+				return number{}, errUnit
+			}
 			return number{}, errNotNumber
 		}
 		b = b[size:]

@@ -138,7 +138,7 @@ func (d *document) parse(v *codec.Value, field *format.Field) (err error) {
 		return fmt.Errorf("is nested more than %d levels deep", format.MaxNesting)
 	}
 	if *v, err = sqltype.Convert(d.session, schema.Type{Kind: schema.JSON}, string(field.Text)); err != nil {
-		return fmt.Errorf("is not valid JSON: %.200s", err)
+		return fmt.Errorf("is not valid JSON: %.200s", err.Error())
 	}
 	return nil
 }

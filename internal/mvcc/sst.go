@@ -53,6 +53,9 @@ func OpenSST(path string) (*SST, error) {
 	if err != nil {
 		return nil, errors.Join(corrupt(err), f.Close())
 	}
+	if s.reader.Attributes.Intersects(sstable.AttributeRangeDels | sstable.AttributeRangeKeySets | sstable.AttributeRangeKeyUnsets | sstable.AttributeRangeKeyDels) {
+		return nil, errors.Join(fault.New(fault.Corrupt, "SST holds ranges, which Next would not show"), s.reader.Close())
+	}
 	s.blocks.Init(4)
 	s.iter, err = s.reader.NewCompactionIter(sstable.NoTransforms, sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &s.blocks}},
 		sstable.MakeTrivialReaderProvider(s.reader), sstable.AssertNoBlobHandles)

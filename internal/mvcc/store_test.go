@@ -113,7 +113,7 @@ func requireSeeks(t *testing.T, db *pebble.DB, keys [][]byte, r *rand.Rand) {
 		it, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UseL6Filters: true})
 		require.NoError(t, err)
 		expect := func(step string, valid bool, i int) {
-			if valid != (i >= first && i < len(keys)) || valid && !(bytes.Equal(keys[i], it.Key()) && bytes.Equal(keys[i], it.Value())) {
+			if valid != (i >= first && i < len(keys)) || valid && (!bytes.Equal(keys[i], it.Key()) || !bytes.Equal(keys[i], it.Value())) {
 				require.Fail(t, fmt.Sprintf("%s from %x in [%x, ...) gave %v, %x", step, target, lower, valid, it.Key()))
 			}
 		}
@@ -127,6 +127,16 @@ func requireSeeks(t *testing.T, db *pebble.DB, keys [][]byte, r *rand.Rand) {
 		expect("SeekPrefixGE", it.SeekPrefixGE(target), at)
 		require.NoError(t, it.Close())
 	}
+}
+
+func TestSSTWithARangeDeletionIsRefused(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "ranges.sst"))
+	require.NoError(t, err)
+	w := NewSSTWriter(file, WriterOptions(false))
+	require.NoError(t, w.DeleteRange(Bare([]byte("a")), Bare([]byte("z"))))
+	require.NoError(t, w.Close())
+	_, err = OpenSST(file.Name())
+	require.True(t, fault.Is(err, fault.Corrupt), err)
 }
 
 func TestSSTIsReadBackWithItsHash(t *testing.T) {

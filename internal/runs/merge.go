@@ -13,6 +13,9 @@ func (s *Sorter) mergeAll(ctx context.Context, emit emitFunc) error {
 	for {
 		fanIn := s.fanIn()
 		if fanIn >= len(s.runs) {
+			for _, r := range s.runs {
+				s.reading += int64(r.largest)
+			}
 			return merge(s.runs, len(s.shared), emit)
 		}
 		// Rewrite no more than it takes for the last merge to be a full one.
@@ -25,9 +28,10 @@ func (s *Sorter) mergeAll(ctx context.Context, emit emitFunc) error {
 	}
 }
 
-// fanIn is how many of the oldest runs one merge may open now.
+// fanIn is how many of the oldest runs one merge may open now. It leaves half
+// of the budget to whatever takes the sorted entries.
 func (s *Sorter) fanIn() int {
-	memory, limit := s.config.Memory(), min(s.config.MaxOpen(), len(s.runs))
+	memory, limit := s.config.Memory()/2, min(s.config.MaxOpen(), len(s.runs))
 	n := 0
 	for ; n < limit && int64(s.runs[n].largest) <= memory; n++ {
 		memory -= int64(s.runs[n].largest)

@@ -21,8 +21,8 @@ const (
 	headerLen = 4 + 8
 	minBlock  = 2 << 10
 	maxBlock  = 128 << 10
-	// blocksPerBudget sizes blocks so that a merge can open this many runs.
-	blocksPerBudget = 128
+	// blocksPerBudget sizes blocks so that a merge can open half this many runs.
+	blocksPerBudget = 256
 )
 
 // run is a file of sorted entries.

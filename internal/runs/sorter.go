@@ -45,17 +45,18 @@ type Sorter struct {
 	inMemory int      // entries in the chunks, apart from lent
 	lent     []byte   // the last Buffer, which its caller may still be filling
 
-	total  int64  // entries taken
-	shared []byte // what every key begins with
-	runs   []run
-	err    error // entries may have been lost, so every later call fails too
+	total   int64  // entries taken
+	shared  []byte // what every key begins with
+	runs    []run
+	reading int64 // the buffers of the merge that is under way
+	err     error // entries may have been lost, so every later call fails too
 }
 
 // NewSorter returns an empty Sorter.
 func NewSorter(config Config) *Sorter { return &Sorter{config: config} }
 
 // Used is the part of the budget that the Sorter holds, or will need to sort what it holds.
-func (s *Sorter) Used() int64 { return s.capacity + int64(s.inMemory)*itemCost }
+func (s *Sorter) Used() int64 { return s.capacity + int64(s.inMemory)*itemCost + s.reading }
 
 // Buffer returns n bytes, which the caller must fill with whole entries (see
 // Append) before it calls any other method but Close.
@@ -185,7 +186,7 @@ func (s *Sorter) Sorted(ctx context.Context, emit func(key, value []byte) error)
 func (s *Sorter) Close() error {
 	s.release()
 	err := removeRuns(s.runs)
-	s.runs, s.err = nil, errors.New("the sorter is closed")
+	s.runs, s.reading, s.err = nil, 0, errors.New("the sorter is closed")
 	return err
 }
 

@@ -195,11 +195,20 @@ func Zone(name string) (*time.Location, error) {
 }
 
 // ToUTC takes a TIMESTAMP as a session in zone wrote it, and returns the instant to store.
+// Of two instants that the zone's clocks show alike it takes the earlier, as MySQL does.
 func ToUTC(v codec.Value, zone *time.Location) codec.Value {
-	if zone != time.UTC && !v.Null {
-		w := time.UnixMicro(v.Int).UTC()
-		v.Int = time.Date(w.Year(), w.Month(), w.Day(), w.Hour(), w.Minute(), w.Second(), w.Nanosecond(), zone).UnixMicro()
+	if zone == time.UTC || v.Null {
+		return v
 	}
+	w := time.UnixMicro(v.Int).UTC()
+	instant := time.Date(w.Year(), w.Month(), w.Day(), w.Hour(), w.Minute(), w.Second(), w.Nanosecond(), zone)
+	if changed, _ := instant.ZoneBounds(); !changed.IsZero() {
+		if earlier := v.Int - offsetMicros(changed.Add(-time.Second)); earlier < changed.UnixMicro() {
+			v.Int = earlier
+			return v
+		}
+	}
+	v.Int = instant.UnixMicro()
 	return v
 }
 
