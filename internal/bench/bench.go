@@ -28,6 +28,8 @@ type Config struct {
 	Console *console.Client
 	Shape   shipments.Shape
 	Nights  []Night
+	// Race leaves by_tracking out of the new table, and adds it while job A lists its files.
+	Race bool
 	// Traffic is statements per second beside every job after A.
 	Traffic int
 	// Settle is how long to wait after each job for compaction to end.
@@ -60,6 +62,7 @@ type Job struct {
 	Rows    int64             `json:"rows"`
 	Files   int64             `json:"files,omitempty"`
 	Bytes   int64             `json:"bytes,omitempty"`
+	Replans int               `json:"replans"`
 	Seconds float64           `json:"seconds"`
 	Phases  []sqlclient.Phase `json:"phases"`
 	// CPUSeconds is that of all members, and LaterCPUSeconds what they took to settle afterwards.
@@ -92,6 +95,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func (r *run) all(ctx context.Context) (err error) {
+	if r.Race {
+		if r.Shape, err = r.Shape.WithoutTrackingIndex(); err != nil {
+			return err
+		}
+	}
 	if r.db, err = NewTable(ctx, r.Target, r.Shape); err != nil {
 		return err
 	}
@@ -115,7 +123,8 @@ func (r *run) all(ctx context.Context) (err error) {
 			fmt.Fprintf(r.Log, "idle  %s\n", r.result.Idle)
 		}
 	}
-	if _, err := r.measure(ctx, "C", shipments.CreateIndex); err != nil {
+	build := func(ctx context.Context) error { return sqlclient.Exec(ctx, r.db, shipments.CreateIndex) }
+	if _, err := r.measure(ctx, "C", "index_build", build); err != nil {
 		return fmt.Errorf("job C: %w", err)
 	}
 	return r.verify(ctx)
@@ -155,7 +164,15 @@ func (r *run) load(ctx context.Context, name string, night Night) error {
 	if files.Remove != nil {
 		defer files.Remove()
 	}
-	job, err := r.measure(ctx, name, "IMPORT INTO shipments FROM ?", files.URL)
+	job, err := r.measure(ctx, name, "import", func(ctx context.Context) error {
+		load := func(ctx context.Context) error {
+			return sqlclient.Exec(ctx, r.db, "IMPORT INTO shipments FROM ?", files.URL)
+		}
+		if r.Race && name == "A" {
+			return r.raceIndex(ctx, load)
+		}
+		return load(ctx)
+	})
 	if err != nil {
 		return err
 	}
@@ -167,8 +184,8 @@ func (r *run) load(ctx context.Context, name string, night Night) error {
 	return nil
 }
 
-// measure times a statement from sending it to its reply.
-func (r *run) measure(ctx context.Context, name, statement string, args ...any) (Job, error) {
+// measure times a statement, which makes a job of the given kind, from sending it to its reply.
+func (r *run) measure(ctx context.Context, name, kind string, statement func(context.Context) error) (Job, error) {
 	before, err := r.usage(ctx)
 	if err != nil {
 		return Job{}, err
@@ -178,7 +195,7 @@ func (r *run) measure(ctx context.Context, name, statement string, args ...any) 
 		stopTraffic = r.traffic.start(ctx)
 	}
 	start := time.Now()
-	err = sqlclient.Exec(ctx, r.db, statement, args...)
+	err = statement(ctx)
 	job := Job{Name: name, Seconds: round(time.Since(start).Seconds()), Traffic: stopTraffic()}
 	if err != nil {
 		return job, err
@@ -191,11 +208,16 @@ func (r *run) measure(ctx context.Context, name, statement string, args ...any) 
 	if err != nil {
 		return job, err
 	}
-	record, err := r.lastJob(ctx)
+	record, err := r.lastJob(ctx, kind)
 	if err != nil {
 		return job, err
 	}
-	job.Rows, job.Files, job.Bytes, job.Phases = record.Rows, record.Files, record.Bytes, record.Timeline
+	job.Rows, job.Files, job.Bytes, job.Replans = record.Rows, record.Files, record.Bytes, record.Replans
+	for _, phase := range record.Timeline {
+		if phase.Seconds = round(phase.Seconds); phase.Phase != "done" {
+			job.Phases = append(job.Phases, phase)
+		}
+	}
 	job.CPUSeconds, job.MetaCPUSeconds = round(after.cpu-before.cpu), round(after.metaCPU-before.metaCPU)
 	job.LaterCPUSeconds, job.PeakMemory = round(settled.cpu-after.cpu), settled.peakMemory
 	if job.CPUSeconds > 0 {
@@ -206,10 +228,10 @@ func (r *run) measure(ctx context.Context, name, statement string, args ...any) 
 	return job, nil
 }
 
-func (r *run) lastJob(ctx context.Context) (last sqlclient.Job, err error) {
+func (r *run) lastJob(ctx context.Context, kind string) (last sqlclient.Job, err error) {
 	jobs, err := sqlclient.Jobs(ctx, r.db, "SHOW IMPORT JOBS")
 	for _, job := range jobs {
-		if job.Database == r.Target.Database && job.ID > last.ID {
+		if job.Database == r.Target.Database && job.Kind == kind && job.ID > last.ID {
 			last = job
 		}
 	}

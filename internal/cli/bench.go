@@ -94,6 +94,7 @@ func benchRunCommand() *cobra.Command {
 	nightFlags(flags, &b.night)
 	flags.IntVar(&b.nights, "nights", 2, "nights to generate")
 	flags.StringArrayVar(&b.sums, "sums", nil, "for each URL in turn, a file of the lines that bench data printed")
+	flags.BoolVar(&b.config.Race, "race", false, "make the table without by_tracking, and add that unique index while job A lists its files")
 	flags.IntVar(&b.config.Traffic, "traffic", 0, "single-row inserts and reads per second, beside every job after A")
 	flags.DurationVar(&b.config.Settle, "settle", 0, "after each job, wait up to this long for compaction, and report its CPU")
 	flags.StringVar(&b.work, "work", "", "where generated data and the throwaway cluster go (default: the temporary folder, or the file root of --dir)")

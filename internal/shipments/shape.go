@@ -66,6 +66,16 @@ func ShapeNamed(name string) (Shape, error) {
 	return shapes[i], nil
 }
 
+// WithoutTrackingIndex is the shape with the same rows, and no index on their tracking numbers.
+func (s Shape) WithoutTrackingIndex() (Shape, error) {
+	before, after, found := strings.Cut(cmp.Or(s.keys, standardKeys), ", UNIQUE KEY by_tracking (tracking_number)")
+	if !found {
+		return s, fault.New(fault.BadInput, "in the shape %s the tracking number is the primary key", s.Name)
+	}
+	s.keys = before + after
+	return s, nil
+}
+
 // IDStep is the distance between a night's neighbouring ids.
 func (s Shape) IDStep() int64 {
 	if s.interleaved {

@@ -21,6 +21,8 @@ import (
 const (
 	// CreateIndex is the migration that the demo and the benchmark run.
 	CreateIndex = "CREATE UNIQUE INDEX by_invoice ON shipments (invoice_ref)"
+	// CreateTrackingIndex completes a table that was made WithoutTrackingIndex.
+	CreateTrackingIndex = "CREATE UNIQUE INDEX by_tracking ON shipments (tracking_number)"
 	// SelectSums gives the table's count, charge, customers and tracking checksum.
 	SelectSums = "SELECT COUNT(*), SUM(charge), SUM(customer_id), SUM(CRC32(tracking_number)) FROM shipments"
 )

@@ -20,7 +20,7 @@ func TestDemo(t *testing.T) {
 
 func TestBench(t *testing.T) {
 	t.Parallel()
-	result := decode[bench.Result](start(t, "bench", "run", "--rows", "20000", "--files", "30", "--traffic", "50", "--meta", "1", "--shards", "6").exits(0))
+	result := decode[bench.Result](start(t, "bench", "run", "--rows", "20000", "--files", "30", "--traffic", "50", "--race", "--meta", "1", "--shards", "6").exits(0))
 	require.True(t, result.OK && result.SumsChecked && result.DuplicatesRefused)
 	require.EqualValues(t, 40_000, result.Sums.Rows)
 	require.Len(t, result.Jobs, 3)
