@@ -104,7 +104,6 @@ func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 			if t.sent%2 == 0 {
 				send, into, id = t.read, &reads, t.firstID+t.idStep*int64(t.keys.Uint64())
 			}
-			due := due
 			running.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, statementLimit)
 				defer cancel()

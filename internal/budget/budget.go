@@ -10,7 +10,7 @@ import (
 
 const (
 	// Min is the least memory that a node works in.
-	Min = 128 << 20
+	Min = 200 << 20
 	// program is about what the binary's own pages take, outside Go's limit.
 	program = 48 << 20
 )
@@ -36,5 +36,5 @@ func Divide(total int64) (Budget, error) {
 // container. They take 60% of it, and leave the rest to the page cache.
 func Default(nodes int) int64 {
 	machine, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // 0 if unknown
-	return max(200<<20, int64(machine/10*6)/int64(nodes))
+	return max(Min, int64(machine/10*6)/int64(nodes))
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -130,7 +131,7 @@ func (d demo) duplicate(ctx context.Context) error {
 	}
 	err := sqlclient.Exec(ctx, d.db, "IMPORT INTO shipments FROM ?", "file://"+path)
 	if !fault.Is(err, fault.Duplicate) {
-		return fmt.Errorf("the duplicate was not refused with error 1062: %v", fault.From(err))
+		return errors.Join(errors.New("the duplicate was not refused with error 1062"), err)
 	}
 	fmt.Fprintf(d.out, "   Refused as a whole: %v\n", err)
 	return nil

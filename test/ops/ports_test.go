@@ -30,9 +30,9 @@ func listening(t *testing.T, m *local.Member) (addrs []string) {
 	owned := strings.Join(targets, " ")
 	system, err := procfs.NewDefaultFS()
 	require.NoError(t, err)
-	sockets, err := system.NetTCP()
+	sockets, err := system.NetTCP() //nolint:staticcheck // netlink is faster, which a few sockets don't need
 	require.NoError(t, err)
-	sockets6, err := system.NetTCP6()
+	sockets6, err := system.NetTCP6() //nolint:staticcheck // as above
 	require.True(t, err == nil || os.IsNotExist(err), err)
 	for _, socket := range append(sockets, sockets6...) {
 		if socket.St == listenState && strings.Contains(owned, "socket:["+strconv.FormatUint(socket.Inode, 10)+"]") {
