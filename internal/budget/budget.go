@@ -12,7 +12,7 @@ const (
 	// Min is the least memory that a node works in.
 	Min = 200 << 20
 	// program is about what the binary's own pages take, outside Go's limit.
-	program = 48 << 20
+	program = 64 << 20
 )
 
 // Budget is a node's memory in bytes.
