@@ -13,7 +13,6 @@ import (
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
-	"bulkhead/internal/testhook"
 	"bulkhead/internal/wire"
 )
 
@@ -24,18 +23,23 @@ const batchBytes = 32 << 20
 // early, with no error, if tasks must run again first.
 func (l *load) build(ctx context.Context, round int) error {
 	l.progress.enter(phaseBuild)
-	sources := l.ledger.Sources()
-	if testhook.On("damage-task") {
-		sources[0].Outputs = sources[0].Outputs[1:]
-	}
-	manifest, err := wire.Marshal(sources)
-	if err != nil {
-		return err
-	}
 	layout, _ := l.Catalog.Map()
 	batches, hosts := l.batches(layout)
-	var briefed sync.Map // the nodes that are known to have the manifest
-	complaints := map[placement.NodeID][]placement.NodeID{}
+	route, err := l.route(ctx, batches)
+	if route == nil {
+		return err
+	}
+	manifests := make([][]byte, len(route.manifests))
+	for i, sources := range route.manifests {
+		if manifests[i], err = wire.Marshal(sources); err != nil {
+			return err
+		}
+	}
+	type briefing struct {
+		node     placement.NodeID
+		manifest int
+	}
+	var briefed sync.Map // the manifests that nodes are known to have
 	err = dispatch.Work[worker.Built]{
 		Hosts: hosts, Map: l.Catalog.Map,
 		Slots: func(layout *placement.Map) func(placement.Node) int {
@@ -44,27 +48,20 @@ func (l *load) build(ctx context.Context, round int) error {
 			return func(node placement.Node) int { return 2 * workers(node) }
 		},
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
-			req := worker.BuildRequest{Order: l.order, Shards: batches[unit], Serial: round, Snapshot: l.snapshot}
-			if _, has := briefed.Load(node.ID); !has {
-				req.Sources = manifest
+			brief := briefing{node.ID, route.of[unit]}
+			req := worker.BuildRequest{Order: l.order, Shards: batches[unit], Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
+			if _, has := briefed.Load(brief); !has {
+				req.Sources = manifests[brief.manifest]
 			}
 			built, err := worker.Build.Call(ctx, l.Client, node.Addr, req)
 			if err != nil {
-				briefed.Delete(node.ID)
+				briefed.Delete(brief)
 				return built, err
 			}
-			briefed.Store(node.ID, true)
-			if built.Missing != nil {
-				return built, fault.New(fault.Unavailable, "pulling task output: %w", built.Missing)
-			}
-			return built, nil
+			briefed.Store(brief, true)
+			return built, built.Missing.Err()
 		},
-		Failed: func(node placement.NodeID, err error) error {
-			if missing, ok := errors.AsType[*worker.Missing](err); ok {
-				return l.missing(missing, node, complaints)
-			}
-			return l.failed(node, err, layout)
-		},
+		Failed: l.pullFailed(layout),
 		Done: func(unit int, node placement.NodeID, built worker.Built) error {
 			delete(l.failingSince, node)
 			return l.accept(batches[unit], built)
@@ -94,6 +91,17 @@ func (l *load) accept(shards []int, built worker.Built) error {
 		return errDuplicate
 	}
 	return nil
+}
+
+// pullFailed is the Failed of work that pulls from other workers.
+func (l *load) pullFailed(began *placement.Map) func(placement.NodeID, error) error {
+	complaints := map[placement.NodeID][]placement.NodeID{}
+	return func(node placement.NodeID, err error) error {
+		if missing, ok := errors.AsType[*worker.Missing](err); ok {
+			return l.missing(missing, node, complaints)
+		}
+		return l.failed(node, err, began)
+	}
 }
 
 // missing gives up a worker's outputs once it is clear that the fault is not the one builder's.

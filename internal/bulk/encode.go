@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"math"
-	"time"
 
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/plan"
@@ -14,11 +13,8 @@ import (
 	"bulkhead/internal/schema"
 )
 
-const (
-	// remoteFactor runs more tasks at once for an object store, since each begins with a wait.
-	remoteFactor = 3
-	shunFor      = 30 * time.Second
-)
+// remoteFactor runs more tasks at once for an object store, since each begins with a wait.
+const remoteFactor = 3
 
 // encode is step 3. It runs tasks until the ledger has a confirmed output for each.
 func (l *load) encode(ctx context.Context) error {
@@ -63,9 +59,13 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 	for _, a := range todo {
 		bytesDone -= l.plan.Tasks[a.Task].Bytes()
 	}
+	factor := 1
+	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() && l.Catalog.Settings().Workers == 0 {
+		factor = remoteFactor
+	}
 	suspect := 0 // bad rows and failures, which may yet prove to come from a wrong guess
 	return dispatch.Work[plan.Result]{
-		Hosts: hosts, Map: l.Catalog.Map, Slots: l.taskSlots,
+		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(factor),
 		Run: func(ctx context.Context, node placement.Node, unit int) (plan.Result, error) {
 			return worker.Encode.Call(ctx, l.Client, node.Addr, worker.EncodeRequest{Order: l.order, Assignment: todo[unit]})
 		},
@@ -86,20 +86,6 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 			return nil
 		},
 	}.Do(ctx)
-}
-
-func (l *load) taskSlots(layout *placement.Map) func(placement.Node) int {
-	factor := 1
-	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() && l.Catalog.Settings().Workers == 0 {
-		factor = remoteFactor
-	}
-	workers := l.workers(layout)
-	return func(node placement.Node) int {
-		if time.Since(l.shunned[node.ID]) < shunFor {
-			return 0
-		}
-		return factor * workers(node)
-	}
 }
 
 // assignIDs reserves one block for the whole load, above its explicit ids. Tasks

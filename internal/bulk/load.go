@@ -24,6 +24,7 @@ const (
 	cutOffAfter = 12 * time.Second
 	// A handover takes two epochs, so a job gets two of them.
 	lastHandOver = 4
+	shunFor      = 30 * time.Second
 )
 
 var errCutOff = errors.New("the coordinator is cut off from most nodes")
@@ -76,6 +77,19 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	return fault.New(fault.Unavailable, "workers were lost %d times during the build", maxRounds)
 }
 
+// slots gives each node a multiple of its workers, and a shunned one none.
+func (l *load) slots(factor int) func(*placement.Map) func(placement.Node) int {
+	return func(layout *placement.Map) func(placement.Node) int {
+		workers := l.workers(layout)
+		return func(node placement.Node) int {
+			if time.Since(l.shunned[node.ID]) < shunFor {
+				return 0
+			}
+			return factor * workers(node)
+		}
+	}
+}
+
 // takeInventory saves an earlier coordinator's finished tasks from running again.
 func (l *load) takeInventory(ctx context.Context) {
 	for _, results := range askAll(ctx, l.Service, worker.Inventory, l.order) {
@@ -94,7 +108,7 @@ func (l *load) watchPulse(ctx context.Context) {
 			for node, pulse := range askAll(ctx, l.Service, worker.Pulse, l.order) {
 				if pulse != last[node] {
 					last[node] = pulse
-					l.progress.update(func(*catalog.Progress) {})
+					l.progress.beat()
 				}
 			}
 		}

@@ -43,6 +43,9 @@ func (p *progress) update(change func(*catalog.Progress)) {
 	p.current.Mark++
 }
 
+// beat notes progress that no figure shows.
+func (p *progress) beat() { p.update(func(*catalog.Progress) {}) }
+
 // enter starts a phase. That alone is no progress, or takeovers would keep a stuck job alive.
 func (p *progress) enter(phase string) {
 	p.mu.Lock()

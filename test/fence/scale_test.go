@@ -184,3 +184,17 @@ func TestDamagedFilesAreNotPublished(t *testing.T) {
 	f.exec(statement)
 	f.requireLoaded()
 }
+
+func TestRelayedShuffle(t *testing.T) {
+	f := start(t, testcluster.Options{Nodes: 6}, 100_000)
+	f.Hook("always-relay")
+	statement := "IMPORT INTO t FROM '" + f.write(100, f.WriteFile) + "'"
+	lost := f.Hook("damage-task")
+	_, err := f.job(statement)
+	require.ErrorContains(t, err, refused)
+	lost.Release()
+	f.exec(statement)
+	f.exec(addIndex)
+	f.requireLoaded()
+	f.requireSorted("by_ref", "ref", byRef)
+}

@@ -1,6 +1,8 @@
 package shuffle
 
 import (
+	"slices"
+
 	"bulkhead/internal/codec"
 	"bulkhead/internal/pool"
 	"bulkhead/internal/runs"
@@ -28,17 +30,26 @@ func (o *Outputs) NewWriter(blockSize int) *Writer {
 
 // Add files an entry under the shard that its key names.
 func (w *Writer) Add(stream int, key, value []byte) error {
-	partition := codec.ShardOf(key)*w.outputs.Streams + stream
-	key = key[codec.PrefixLen:]
-	size := runs.Size(key, value)
+	suffix := key[codec.PrefixLen:]
+	buffer, err := w.Buffer(Frame{Shard: codec.ShardOf(key), Stream: stream, Size: runs.Size(suffix, value)})
+	if err == nil {
+		runs.Append(buffer[:0], suffix, value)
+	}
+	return err
+}
+
+// Buffer returns the memory of a frame, which the caller fills before the next call.
+func (w *Writer) Buffer(frame Frame) ([]byte, error) {
+	size := frame.Size
 	if len(w.arrived)+size > cap(w.arrived) || len(w.order) == cap(w.order) {
 		if err := w.seal(); err != nil {
-			return err
+			return nil, err
 		}
+		w.arrived = slices.Grow(w.arrived, size)
 	}
-	w.arrived = runs.Append(w.arrived, key, value)
-	w.order = append(w.order, placed{uint32(partition), uint32(size)})
-	return nil
+	w.arrived = w.arrived[:len(w.arrived)+size]
+	w.order = append(w.order, placed{uint32(frame.Shard*w.outputs.Streams + frame.Stream), uint32(size)})
+	return w.arrived[len(w.arrived)-size:], nil
 }
 
 func (w *Writer) seal() error {

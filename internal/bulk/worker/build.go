@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,12 +32,8 @@ type builder struct {
 	shard int
 	dir   string
 
-	filling sync.Mutex
+	intake  intake
 	sorter  *stage.Shard
-	// A frame that its source cut short leaves the sorter unusable, and so does sorterErr.
-	torn      bool
-	sorterErr error
-
 	staged  []stagedFile
 	scratch []string // a dry run's files of unique keys
 }
@@ -47,7 +44,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 	if err != nil {
 		return Built{}, err
 	}
-	var builders []*builder
+	builders := map[int]*builder{}
 	var steps []func(context.Context) (Built, error)
 	for _, shard := range req.Shards {
 		load, err := s.prepared(ctx, shard)
@@ -60,7 +57,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 		}
 		b := s.newBuilder(ctx, req, shard)
 		defer b.close()
-		builders, steps = append(builders, b), append(steps, b.finish)
+		builders[shard], steps = b, append(steps, b.finish)
 	}
 	if len(builders) == 0 {
 		return runSteps(ctx, steps)
@@ -73,7 +70,9 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 	defer release()
 	s.building.Add(int64(len(builders)))
 	defer s.building.Add(-int64(len(builders)))
-	err = s.pullAll(ctx, sources, builders)
+	err = s.pullAll(ctx, sources, slices.Sorted(maps.Keys(builders)), func(frame shuffle.Frame, fill func([]byte) error) error {
+		return builders[frame.Shard].intake.receive(frame, fill)
+	})
 	if missing, ok := errors.AsType[*Missing](err); ok {
 		return Built{Missing: missing}, nil
 	} else if err != nil {
@@ -122,6 +121,9 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest, shard int) *
 		config.FileSize, config.MaxFiles = 1, config.MaxFiles*max(s.Catalog.Settings().Workers, 1)
 	}
 	b.sorter = stage.NewShard(config)
+	b.intake = intake{session: s, buffer: func(frame shuffle.Frame) ([]byte, error) {
+		return b.sorter.Buffer(s.shuffled[frame.Stream], frame.Size)
+	}}
 	return b
 }
 
@@ -151,27 +153,10 @@ func (s *session) maxOpenRuns() int {
 // DefaultMaxOpenRuns is the fan-in of a merge unless bulk_max_open_runs sets it.
 const DefaultMaxOpenRuns = 64
 
-// receive fails only through its source's fault. The sorter's own failure waits for finish.
-func (b *builder) receive(frame shuffle.Frame, fill func([]byte) error) error {
-	b.filling.Lock()
-	defer b.filling.Unlock()
-	var buffer []byte
-	if !b.torn && b.sorterErr == nil {
-		buffer, b.sorterErr = b.sorter.Buffer(b.shuffled[frame.Stream], frame.Size)
-	}
-	if b.torn || b.sorterErr != nil {
-		buffer = make([]byte, frame.Size)
-	}
-	b.work.Add(uint64(frame.Size))
-	err := fill(buffer)
-	b.torn = b.torn || err != nil
-	return err
-}
-
 // finish sorts what was pulled into files, and stages them unless they are known to be useless.
 func (b *builder) finish(ctx context.Context) (Built, error) {
-	if b.sorterErr != nil {
-		return Built{}, b.sorterErr
+	if b.intake.err != nil {
+		return Built{}, b.intake.err
 	}
 	repeated, err := b.sorter.Build(ctx)
 	if err = errors.Join(err, b.sorter.Close()); err != nil {

@@ -3,6 +3,7 @@ package worker
 import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
 	"bulkhead/internal/format"
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/placement"
@@ -15,6 +16,8 @@ import (
 const (
 	// Encode runs a task, and keeps its output until the job ends.
 	Encode = wire.Method[EncodeRequest, plan.Result]("bulk.encode")
+	// Relay gathers parts of other workers' outputs into one, for builders to pull.
+	Relay = wire.Method[RelayRequest, Relayed]("bulk.relay")
 	// Build makes, stages and checks the files of some shards that the node holds.
 	Build = wire.Method[BuildRequest, Built]("bulk.build")
 	// Locate finds where keys stand in the input.
@@ -47,6 +50,19 @@ type Disk struct{ Device, Free uint64 }
 type EncodeRequest struct {
 	Order
 	Assignment plan.Assignment
+}
+
+// RelayRequest names whose entries to gather, and for which shards.
+type RelayRequest struct {
+	Order
+	Sources []plan.Source
+	Shards  []int
+}
+
+// Relayed names the gathered output, unless a source was Missing.
+type Relayed struct {
+	Source  plan.Source
+	Missing *Missing
 }
 
 // BuildRequest assigns shards.
@@ -88,6 +104,14 @@ type Missing struct {
 }
 
 func (m *Missing) Error() string { return m.Cause }
+
+// Err is the failure that m stands for, or nil if m is.
+func (m *Missing) Err() error {
+	if m == nil {
+		return nil
+	}
+	return fault.New(fault.Unavailable, "pulling task output: %w", m)
+}
 
 // LocateRequest asks for the rows that gave Keys, among some of the node's outputs.
 type LocateRequest struct {

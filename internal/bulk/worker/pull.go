@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,17 +41,36 @@ func (s *session) manifest(req BuildRequest) ([]plan.Source, error) {
 	return sources, nil
 }
 
-// pullAll fills the builders from every source. It fails with *Missing if a source is to blame.
-func (s *session) pullAll(ctx context.Context, sources []plan.Source, builders []*builder) error {
-	var shards []int
-	byShard := map[int]*builder{}
-	for _, b := range builders {
-		shards, byShard[b.shard] = append(shards, b.shard), b
-	}
-	receive := func(frame shuffle.Frame, fill func([]byte) error) error {
-		return byShard[frame.Shard].receive(frame, fill)
-	}
+// intake lets pulls that run side by side fill one sorter or output.
+type intake struct {
+	session *session
+	buffer  func(shuffle.Frame) ([]byte, error)
 
+	mu sync.Mutex
+	// After err, or a frame that its source cut short, the rest is thrown away.
+	torn bool
+	err  error
+}
+
+// receive fails only through its source's fault, so that no worker is blamed for a full disk here.
+func (in *intake) receive(frame shuffle.Frame, fill func([]byte) error) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	var buffer []byte
+	if !in.torn && in.err == nil {
+		buffer, in.err = in.buffer(frame)
+	}
+	if in.torn || in.err != nil {
+		buffer = make([]byte, frame.Size)
+	}
+	in.session.work.Add(uint64(frame.Size))
+	err := fill(buffer)
+	in.torn = in.torn || err != nil
+	return err
+}
+
+// pullAll gets the shards' entries from every source. It fails with *Missing if a source is to blame.
+func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []int, receive shuffle.Receiver) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pullsAtOnce)
 	// In any common order, all builders would call the same worker at once.

@@ -61,6 +61,7 @@ func New(config Config) (*Worker, error) {
 		sessions: map[sessionKey]*session{},
 	}
 	Encode.Handle(w.Server, inSession(w, (*session).encode))
+	Relay.Handle(w.Server, inSession(w, (*session).relay))
 	Build.Handle(w.Server, inSession(w, (*session).build))
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
 	Inventory.Handle(w.Server, inSession(w, (*session).inventory))

@@ -1,0 +1,28 @@
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"bulkhead/internal/bulk/plan"
+)
+
+// relay gathers some shards' entries from several workers into one output here.
+func (s *session) relay(ctx context.Context, req RelayRequest) (Relayed, error) {
+	release, err := s.reserve(ctx, int64(3*s.blockSize()))
+	if err != nil {
+		return Relayed{}, err
+	}
+	defer release()
+	out := s.outputs.NewWriter(s.blockSize())
+	defer out.Close()
+	in := &intake{session: s, buffer: out.Buffer}
+	err = s.pullAll(ctx, req.Sources, req.Shards, in.receive)
+	if missing, ok := errors.AsType[*Missing](err); ok {
+		return Relayed{Missing: missing}, nil
+	} else if err = errors.Join(err, in.err); err != nil {
+		return Relayed{}, err
+	}
+	output, _, err := out.Finish()
+	return Relayed{Source: plan.Source{Holder: s.holder, Outputs: []int{output}}}, err
+}
