@@ -111,3 +111,18 @@ func TestSpaceComesBack(t *testing.T) {
 		})
 	}
 }
+
+// The owner lost the answer to its decision, and sleeps until the record is collected.
+// Meanwhile somebody who once met its lock takes it for abandoned.
+func TestForgottenCommitIsNeverCalledRolledBack(t *testing.T) {
+	r := newRig(t)
+	writer := r.snapshot()
+	require.NoError(t, r.prewrite(writer, put("a", "1")))
+	commit := r.now()
+	require.Equal(t, commit, r.decide(writer, commit).Outcome.Commit)
+	r.do(Command{Collect: &Collect{Safe: r.now(), Forget: []mvcc.Timestamp{writer.At}}})
+
+	require.Equal(t, Outcome{Decided: true}, r.decide(writer, 0).Outcome)
+	require.True(t, fault.Is(r.decide(writer, commit).Err, fault.TooOld))
+	r.sees(r.snapshot(), "a=1")
+}

@@ -5,9 +5,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/replica"
 	"bulkhead/internal/schema"
+	"bulkhead/internal/testhook"
 )
 
 // Command is one entry of a shard's log. Exactly one field is set, and every
@@ -167,8 +169,18 @@ type Blocked struct {
 // Holder is a transaction with locks on this replica.
 type Holder struct {
 	Txn
-	// Released is closed once they are gone.
+	// Released is closed once they are gone, or Err has something to say.
 	Released <-chan struct{}
+	source   *holder
+}
+
+// Err, once Released is closed, is nil if the locks were resolved. If instead the
+// replica was dropped or replaced by a snapshot, the shard may well have them still.
+func (h Holder) Err() error {
+	if h.source.replaced && !testhook.On("no-replaced-replica-check") {
+		return fault.New(fault.NotLeader, "the replica was replaced while it waited for a lock")
+	}
+	return nil
 }
 
 func (b *Blocked) Error() string {

@@ -75,7 +75,7 @@ func (c *change) prepare(load *Load) Result {
 		return Result{Err: &Blocked{Load: new(first.Load.ID())}}
 	}
 	winner := prepared{Load: *load, Epoch: load.Epoch}
-	if first != nil && !stale {
+	if first != nil && !stale && !testhook.On("no-first-prepare-stands") {
 		winner.Load = first.Load
 	}
 	h.Prepared = append(h.preparedExcept(load.Table), winner)

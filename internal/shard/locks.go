@@ -24,9 +24,11 @@ type holder struct {
 	txn      Txn
 	sets     []*lockSet
 	released chan struct{}
+	// replaced is set before released is closed.
+	replaced bool
 }
 
-func (h *holder) public() Holder { return Holder{h.txn, h.released} }
+func (h *holder) public() Holder { return Holder{h.txn, h.released, h} }
 
 type lock struct {
 	key    []byte
@@ -67,8 +69,10 @@ func (t *lockTable) release(h *holder) {
 	close(h.released)
 }
 
-func (t *lockTable) releaseAll() {
+// discard empties the table of a replica whose state is being replaced.
+func (t *lockTable) discard() {
 	for _, h := range t.holders {
+		h.replaced = true
 		t.release(h)
 	}
 }

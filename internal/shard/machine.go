@@ -167,7 +167,7 @@ func (m *Machine) loadAll() error {
 
 // load replaces what s mirrors with what the store holds.
 func (m *Machine) load(s *state) error {
-	s.locks.releaseAll()
+	s.locks.discard()
 	s.applied, s.header = 0, header{}
 	if applied, err := m.get(stateKey(s.id, kindApplied)); err != nil {
 		return err

@@ -40,7 +40,7 @@ func (m *Machine) Open(read Read) (*Cursor, error) {
 	if err := s.present(); err != nil {
 		return nil, err
 	}
-	if read.Snapshot.At < s.header.Safe {
+	if read.Snapshot.At < s.header.Safe && !testhook.On("no-read-age-check") {
 		return nil, tooOld(read.Snapshot.At, s.header.Safe)
 	}
 	if blocked := s.header.unlinked(codec.TableOf(first.Lo), read.Snapshot); blocked != nil {

@@ -76,3 +76,30 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 	require.NoError(t, r.db.Set(mvcc.Bare([]byte(formatKey)), []byte{format + 1}, pebble.Sync))
 	require.True(t, fault.Is(r.checkFormat(), fault.Unsupported))
 }
+
+// A conflict check or a sweep that took this wake-up for a resolved lock would go on without the lock's outcome.
+func TestReplacingAReplicaResolvesNoLock(t *testing.T) {
+	for name, replace := range map[string]func(*rig){
+		"drop": func(r *rig) { require.NoError(t, r.Drop(testShard)) },
+		"snapshot": func(r *rig) {
+			in, err := r.Receive(testShard, uint64(len(r.log)), bytes.NewReader(r.dump()))
+			require.NoError(t, err)
+			require.NoError(t, in.Install())
+			require.NoError(t, in.Close())
+		},
+	} {
+		r := newRig(t)
+		resolved, open := r.snapshot(), r.snapshot()
+		require.NoError(t, r.prewrite(resolved, put("a", "1")))
+		require.NoError(t, r.prewrite(open, put("b", "2")))
+		holders, err := r.Holders(testShard, r.now())
+		require.NoError(t, err)
+		r.decide(resolved, r.now())
+		replace(r)
+
+		<-holders[0].Released
+		require.NoError(t, holders[0].Err(), name)
+		<-holders[1].Released
+		require.True(t, fault.Is(holders[1].Err(), fault.NotLeader), name)
+	}
+}

@@ -21,7 +21,7 @@ func tooOld(at, safe mvcc.Timestamp) error {
 // see, is locked by another, or belongs to a prepared load.
 func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 	s := c.state
-	if p.Txn.Start < s.header.Safe {
+	if p.Txn.Start < s.header.Safe && !testhook.On("no-prewrite-age-check") {
 		return Result{Err: tooOld(p.Txn.Start, s.header.Safe)}, nil
 	}
 	if p.Txn.Primary == s.id {
@@ -66,7 +66,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		set.Mutations = append(set.Mutations, m)
 		set.Replaces = append(set.Replaces, newest != 0)
 	}
-	if len(inTheWay) > 0 {
+	if len(inTheWay) > 0 && !testhook.On("no-lock-exclusion") {
 		return Result{Err: &Blocked{Holders: holdersOf(inTheWay)}}, nil
 	}
 	if len(set.Mutations) > 0 {
@@ -101,9 +101,15 @@ func (c *change) decide(d *Decide) (Result, error) {
 	if err != nil || outcome.Decided && !testhook.On("no-first-decision-stands") {
 		return Result{Outcome: outcome}, err
 	}
-	if d.Commit != 0 && s.locks.holders[d.Start] == nil && !outcome.Decided {
-		// It was decided so long ago that the record is gone, and may have gone either way.
-		return Result{Err: tooOld(d.Start, s.header.Safe)}, nil
+	if s.locks.holders[d.Start] == nil && !outcome.Decided {
+		switch {
+		case d.Commit != 0:
+			// It was decided so long ago that the record is gone, and may have gone either way.
+			return Result{Err: tooOld(d.Start, s.header.Safe)}, nil
+		case d.Start < s.header.Safe && !testhook.On("no-forgotten-commit-check"):
+			// It can no longer commit, but may have. A record of a rollback would tell its owner that it hadn't.
+			return Result{Outcome: Outcome{Decided: true}}, nil
+		}
 	}
 	c.set(stateKey(s.id, kindRecord, uint64(d.Start)), encode(d))
 	c.resolve(Resolve{d.Start, d.Commit})

@@ -46,21 +46,9 @@ func (s *Store) Prepared(ctx context.Context, id int, table schema.TableID, vers
 }
 
 // Conflicts returns up to limit keys that forbid publishing a prepared load.
-// Since the shard guards staged keys from the prepare on, an empty answer holds for good.
 func (s *Store) Conflicts(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp, limit int) (userKeys [][]byte, err error) {
-	load := shard.LoadID{Table: table, Version: version}
 	err = s.use(ctx, func(ctx context.Context) error {
-		if err := s.host.ReadBarrier(ctx, id); err != nil {
-			return err
-		}
-		contenders, err := s.machine.Contenders(id, load)
-		if err != nil {
-			return err
-		}
-		if err := s.awaitLocks(ctx, waiter{shard: id}, contenders); err != nil {
-			return err
-		}
-		userKeys, err = s.machine.Conflicts(id, load, limit)
+		userKeys, err = s.replica(id).Conflicts(ctx, shard.LoadID{Table: table, Version: version}, limit)
 		return err
 	})
 	return userKeys, err
@@ -92,17 +80,6 @@ func (s *Store) Link(ctx context.Context, id int, table schema.TableID, version 
 		_, err = s.remote.Propose(ctx, remote.Proposal{Shard: id, Command: shard.Command{End: &end}})
 	}
 	return err
-}
-
-// awaitLoad ends the load that blocks a read or a command.
-func (s *Store) awaitLoad(ctx context.Context, id int, blocked *shard.Blocked) (err error) {
-	end := shard.End{Load: *blocked.Load, Published: true}
-	if !blocked.Published {
-		if end, err = s.outcome(ctx, end.Load); err != nil {
-			return err
-		}
-	}
-	return s.proposeAndCatchUp(ctx, remote.Proposal{Shard: id, Command: shard.Command{End: &end}})
 }
 
 // end logs an outcome once, however many statements meet the load together.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -11,88 +10,40 @@ import (
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/shard"
 	"bulkhead/internal/store/remote"
+	"bulkhead/internal/store/unblock"
 )
 
-const (
-	// grace is how long a lock is left to its owner before the primary is asked.
-	grace = 25 * time.Millisecond
-	// abandoned is how long a primary hears nothing from a transaction that
-	// others wait for before it rolls it back. Too short a time costs retries,
-	// never a right answer: the first decision in the primary's log stands.
-	abandoned = 6 * remote.KeepAlive
-)
+// abandoned is how long a primary hears nothing from a transaction that
+// others wait for before it rolls it back. Too short a time costs retries,
+// never a right answer: the first decision in the primary's log stands.
+const abandoned = 6 * remote.KeepAlive
 
-// waiter is a read or a command that may be blocked.
-type waiter struct {
-	shard int
-	// writer is the start of the transaction, if it holds locks or is taking them.
-	writer mvcc.Timestamp
+func (s *Store) replica(id int) unblock.Replica {
+	return unblock.Replica{Shard: id, Machine: s.machine, Peers: peers{s.remote, s}}
 }
 
-// unblocked repeats try, and between tries settles what it was blocked on.
-func (s *Store) unblocked(ctx context.Context, w waiter, try func() error) error {
-	for {
-		err := try()
-		blocked, ok := errors.AsType[*shard.Blocked](err)
-		switch {
-		case !ok:
-			return err
-		case blocked.Load != nil:
-			err = s.awaitLoad(ctx, w.shard, blocked)
-		default:
-			err = s.awaitLocks(ctx, w, blocked.Holders)
-		}
-		if err != nil {
-			return err
-		}
-	}
+// peers implements unblock.Peers.
+type peers struct {
+	*remote.Client
+	store *Store
 }
 
-// awaitLocks returns once the holders have no locks on this replica. A writer
-// waits only for younger transactions, and gives way to older ones, so waits
-// cannot form a circle.
-func (s *Store) awaitLocks(ctx context.Context, w waiter, holders []shard.Holder) error {
-	ask := time.Now().Add(grace)
-	for _, h := range holders {
-		for pause := grace; !released(ctx, h, ask); ask, pause = time.Now().Add(pause), min(2*pause, 10*grace) {
-			outcome, err := s.remote.Status(ctx, remote.Inquiry{Txn: h.Txn})
-			switch {
-			case err != nil:
-				return err
-			case outcome.Decided:
-				resolve := shard.Command{Resolve: &shard.Resolve{Start: h.Start, Commit: outcome.Commit}}
-				if err := s.proposeAndCatchUp(ctx, remote.Proposal{Shard: w.shard, Command: resolve}); err != nil {
-					return err
-				}
-			case w.writer > h.Start:
-				return fault.New(fault.Conflict, "an older transaction is committing the same key")
-			}
-		}
-	}
-	return nil
+func (p peers) ReadBarrier(ctx context.Context, id int) error {
+	return p.store.host.ReadBarrier(ctx, id)
 }
 
-func released(ctx context.Context, h shard.Holder, until time.Time) bool {
+func (p peers) LoadOutcome(ctx context.Context, load shard.LoadID) (shard.End, error) {
+	return p.store.outcome(ctx, load)
+}
+
+func (peers) Await(ctx context.Context, done <-chan struct{}, limit time.Duration) bool {
 	select {
-	case <-h.Released:
+	case <-done:
 		return true
-	default:
-	}
-	select {
-	case <-h.Released:
-		return true
-	case <-time.After(time.Until(until)):
+	case <-time.After(limit):
 	case <-ctx.Done():
 	}
 	return false
-}
-
-// proposeAndCatchUp returns once this replica has applied the command, wherever the leader is.
-func (s *Store) proposeAndCatchUp(ctx context.Context, p remote.Proposal) error {
-	if _, err := s.remote.Propose(ctx, p); err != nil {
-		return err
-	}
-	return s.host.ReadBarrier(ctx, p.Shard)
 }
 
 // status answers for a transaction's primary.
@@ -122,11 +73,7 @@ func (s *Store) sweep(ctx context.Context, req remote.Sweep) (none struct{}, err
 		return none, err
 	}
 	for _, id := range req.Shards {
-		holders, err := s.machine.Holders(id, req.Before)
-		if err == nil {
-			err = s.awaitLocks(ctx, waiter{shard: id}, holders)
-		}
-		if err != nil {
+		if err := s.replica(id).Sweep(ctx, req.Before); err != nil {
 			return none, err
 		}
 	}

@@ -29,7 +29,7 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 	}
 	items := make([]remote.Item, len(keys))
 	for i, k := range keys {
-		err := s.unblocked(ctx, waiter{shard: shards[i]}, func() (err error) {
+		err := s.replica(shards[i]).Retry(ctx, 0, func() (err error) {
 			items[i].Value, items[i].Found, err = s.machine.Get(k.Snapshot, k.Key)
 			return err
 		})
@@ -42,7 +42,7 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 
 // open returns a cursor on a replica that has caught up.
 func (s *Store) open(ctx context.Context, id int, read shard.Read) (cursor *shard.Cursor, err error) {
-	err = s.unblocked(ctx, waiter{shard: id}, func() error {
+	err = s.replica(id).Retry(ctx, 0, func() error {
 		cursor, err = s.machine.Open(read)
 		return err
 	})

@@ -1,7 +1,6 @@
 // Package store is a node's shard service. It joins the state machine of
 // package shard to Raft and the network, serves the calls of package remote,
-// and finds out whatever a shard is blocked on: the outcome of a transaction
-// from its primary, and that of a load from the catalog.
+// and has package unblock find out whatever a shard is blocked on.
 package store
 
 import (
@@ -178,7 +177,7 @@ func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Re
 		return result, s.end(ctx, p.Shard, *command.End)
 	}
 	encoded := p.Command.Encode()
-	err = s.unblocked(ctx, waiter{shard: p.Shard, writer: writer}, func() error {
+	err = s.replica(p.Shard).Retry(ctx, writer, func() error {
 		applied, err := s.host.Propose(ctx, p.Shard, encoded, files)
 		if err != nil {
 			return err

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
-	"bulkhead/internal/shard"
-	"bulkhead/internal/store/remote"
 )
 
 // upkeepEvery is slow because a round is only a backstop: statements and jobs
@@ -69,38 +66,10 @@ func (s *collector) collect(ctx context.Context, id int) error {
 		}
 		s.safe, s.view = safe, view
 	}
-	for safe := s.safe; s.done[id] < safe; {
-		holders, err := s.machine.Holders(id, safe)
-		if err != nil {
-			return err
-		}
-		if err := s.awaitLocks(ctx, waiter{shard: id}, holders); err != nil {
-			return err
-		}
-		garbage, err := s.machine.Garbage(id, safe)
-		if err != nil {
-			return err
-		}
-		command := shard.Collect{Safe: garbage.Safe}
-		if garbage.Safe >= safe {
-			command.Drop = slices.DeleteFunc(garbage.Indexes, func(i shard.Index) bool { return !s.view.Dead(i.Table, i.Index) })
-		}
-		// A lock whose primary has forgotten its commit would be rolled back.
-		var secondaries []int
-		for _, record := range garbage.Records {
-			command.Forget, secondaries = append(command.Forget, record.Start), append(secondaries, record.Secondaries...)
-		}
-		if !garbage.Versions && len(command.Forget) == 0 && len(command.Drop) == 0 {
-			s.done[id] = garbage.Safe
-			break
-		}
-		slices.Sort(secondaries)
-		if err := s.remote.Sweep(ctx, remote.Sweep{Shards: slices.Compact(secondaries), Before: garbage.Safe}); err != nil {
-			return err
-		}
-		if _, err := s.propose(ctx, remote.Proposal{Shard: id, Command: shard.Command{Collect: &command}}); err != nil {
-			return err
-		}
+	if s.done[id] >= s.safe {
+		return nil
 	}
-	return nil
+	clean, err := s.replica(id).Collect(ctx, s.safe, s.view.Dead)
+	s.done[id] = clean
+	return err
 }

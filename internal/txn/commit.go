@@ -20,16 +20,8 @@ const parallelProposals = 32
 // that holds ErrUnknown; after fault.Conflict or fault.TooOld it is worth running again.
 func (t *Txn) Commit(ctx context.Context) error {
 	defer t.unpin()
-	writes, wasOpen := t.end()
-	if !wasOpen {
-		return errEnded
-	}
-	mutations := writes.all()
-	if len(mutations) == 0 {
-		return nil
-	}
-	p, err := NewProtocol(t.start, lookUp(t.view), mutations)
-	if err != nil {
+	p, err := t.Finish()
+	if p == nil {
 		return err
 	}
 	c := t.client
@@ -46,12 +38,25 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	decision, err := p.Decision(at, lookUp(view))
+	decision, err := p.Decision(at, TablesOf(view))
 	if err != nil {
 		return err
 	}
 	testhook.Wait(ctx, "before-decision")
 	return p.Decided(c.shards.Propose(detached, decision))
+}
+
+// Finish ends the transaction and plans its commit. It returns nil if there is nothing to commit.
+func (t *Txn) Finish() (*Protocol, error) {
+	writes, wasOpen := t.end()
+	if !wasOpen {
+		return nil, errEnded
+	}
+	mutations := writes.all()
+	if len(mutations) == 0 {
+		return nil, nil
+	}
+	return NewProtocol(t.start, TablesOf(t.view), mutations)
 }
 
 func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal) error {

@@ -53,6 +53,7 @@ func (c *Client) Shards() int { return c.shards.Shards() }
 // Txn is one transaction. It is safe for concurrent use, and must end with Commit or Rollback.
 type Txn struct {
 	client *Client
+	stored Getter
 	start  mvcc.Timestamp
 	view   *catalog.View
 	unpin  func()
@@ -68,7 +69,18 @@ func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Txn{client: c, start: start, view: view, unpin: c.pinLater(start)}, nil
+	return &Txn{client: c, stored: c.shards, start: start, view: view, unpin: c.pinLater(start)}, nil
+}
+
+// Getter fetches stored keys.
+type Getter interface {
+	Get(context.Context, []remote.Key) ([]Item, error)
+}
+
+// Driven starts a transaction whose caller does all the I/O, as a simulation
+// does. It reads by key only, and ends with Finish in place of Commit.
+func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
+	return &Txn{stored: stored, start: start, view: view, unpin: func() {}}
 }
 
 // pinLater spares the many short transactions a write to the catalog.
@@ -96,14 +108,15 @@ func (t *Txn) View() *catalog.View { return t.view }
 func (t *Txn) Snapshot(table *schema.Table) mvcc.Snapshot { return table.Snapshot(t.start) }
 
 func (t *Txn) snapshotOf(id schema.TableID) (mvcc.Snapshot, error) {
-	table := lookUp(t.view)(id)
+	table := TablesOf(t.view)(id)
 	if table == nil {
 		return mvcc.Snapshot{}, fault.New(fault.Conflict, "table %d did not exist when the transaction began", id)
 	}
 	return t.Snapshot(table), nil
 }
 
-func lookUp(view *catalog.View) Tables {
+// TablesOf finds tables in a view.
+func TablesOf(view *catalog.View) Tables {
 	return func(id schema.TableID) *schema.Table {
 		table, _ := view.TableByID(id)
 		return table
@@ -138,7 +151,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([]Item, error) {
 		}
 		asked, positions = append(asked, remote.Key{Key: key, Snapshot: snapshot}), append(positions, i)
 	}
-	answers, err := t.client.shards.Get(ctx, asked)
+	answers, err := t.stored.Get(ctx, asked)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +212,7 @@ func (t *Txn) RollbackTo(s Savepoint) {
 // At returns a transaction that only reads, with the same snapshot and the writes
 // as of a savepoint. It needs no Rollback.
 func (t *Txn) At(s Savepoint) *Txn {
-	return &Txn{client: t.client, start: t.start, view: t.view, unpin: func() {}, writes: s.writes, ended: true}
+	return &Txn{client: t.client, stored: t.stored, start: t.start, view: t.view, unpin: func() {}, writes: s.writes, ended: true}
 }
 
 // Rollback ends the transaction, if it has not ended. No shard has heard of its writes.

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/schema"
+	"bulkhead/internal/testhook"
 )
 
 // Ticket is a place in the queue for some tables. There is one order across all
@@ -57,11 +58,11 @@ func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	queue := kv.List[Ticket](tx, ticketPrefix)
 	for _, table := range t.Tables {
 		var holder uint64
-		if tx.Get(claimKey(table), &holder) {
+		if tx.Get(claimKey(table), &holder) && !testhook.On("no-claim-exclusion") {
 			return &Blocker{Job: holder}
 		}
 	}
-	if ahead := t.Ahead(queue); ahead != nil {
+	if ahead := t.Ahead(queue); ahead != nil && !testhook.On("no-queue-order") {
 		return &Blocker{Job: ahead.Job, What: ahead.What}
 	}
 	return nil

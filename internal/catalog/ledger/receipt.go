@@ -1,6 +1,9 @@
 package ledger
 
-import "bulkhead/internal/catalog/kv"
+import (
+	"bulkhead/internal/catalog/kv"
+	"bulkhead/internal/testhook"
+)
 
 // Once runs a transition that is not safe to repeat. A repeat with the same token returns the first result.
 func Once(tx *kv.Tx, token string, transition func() (uint64, error)) (uint64, error) {
@@ -14,7 +17,7 @@ func Once(tx *kv.Tx, token string, transition func() (uint64, error)) (uint64, e
 
 func receipt(tx *kv.Tx, token string) (result uint64, found bool) {
 	found = tx.Get(receiptPrefix+token, &result)
-	return result, found
+	return result, found && !testhook.On("no-receipts")
 }
 
 // OldReceipts lists the keys of the receipts from before a revision. They can be

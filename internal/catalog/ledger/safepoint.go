@@ -5,6 +5,7 @@ import (
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/testhook"
 )
 
 // Pin holds the safe point at or below a snapshot, while its lease lasts.
@@ -39,7 +40,7 @@ func AdvanceSafePoint(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map) m
 	for _, entry := range tx.Scan(activePrefix) {
 		var job Job
 		tx.Decode(entry, &job)
-		if job.FillVersion(entry.Revision); job.Claimed {
+		if job.FillVersion(entry.Revision); job.Claimed && !testhook.On("no-load-holds-safe-point") {
 			limit = min(limit, job.Version-1)
 		}
 	}
@@ -49,7 +50,7 @@ func AdvanceSafePoint(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map) m
 		// A map from before the pin may not know the process that made it.
 		if entry.Revision < limit.Revision() && pin.Lease.Lapsed(members) {
 			tx.Delete(entry.Key)
-		} else {
+		} else if !testhook.On("no-pin-holds-safe-point") {
 			limit = min(limit, pin.At)
 		}
 	}
