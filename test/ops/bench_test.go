@@ -3,11 +3,15 @@ package ops
 import (
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/bench"
+	"bulkhead/internal/local"
 	"bulkhead/internal/shipments"
 )
 
@@ -30,6 +34,26 @@ func TestBench(t *testing.T) {
 	}
 	require.Positive(t, result.Idle.Inserts.Count)
 	require.Zero(t, result.Idle.Inserts.Errors+result.Idle.Reads.Errors)
+}
+
+func TestThrowawayClusterDiesWithItsCommand(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux ends a child with its parent")
+	}
+	t.Parallel()
+	work := t.TempDir()
+	run := start(t, "bench", "run", "--rows", "100", "--files", "1", "--traffic", "1", "--meta", "1", "--shards", "3", "--work", work)
+	run.says("100 rows in")
+	dirs, err := filepath.Glob(filepath.Join(work, "*", "cluster"))
+	require.NoError(t, err)
+	c := load(t, dirs[0])
+	running := func(m *local.Member) bool {
+		pid, err := c.Running(m)
+		return pid != 0 || err != nil
+	}
+	require.True(t, slices.ContainsFunc(c.Members, running))
+	require.NoError(t, run.Process.Kill())
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(c.Members, running) }, 30*time.Second, 20*time.Millisecond)
 }
 
 func TestBenchInEveryShapeAndFormat(t *testing.T) {

@@ -1,0 +1,21 @@
+# Dividing a node's memory
+
+**Problem.** `--memory` is a promise about resident size, and Go's limit is soft and covers only Go's own memory. The
+binary is large, with a SQL engine and etcd in it, and the pages that a node touches count too.
+
+**Choice.** Go's limit is the flag less 5% and less a fixed amount for the program. The store gets 20% of that and bulk
+work 45%; the rest is for statements and the collector. The shares are a first guess that was not varied.
+
+**What was measured.** The largest node's peak over `bulkhead bench run --rows 4000000 --files 1600`, on three nodes and a
+busy 32-core machine, one run each:
+
+| Left for the program | `--memory` | Peak |
+|---|---|---|
+| 48 MiB | 256 MiB | 240 MiB |
+| 48 MiB | 200 MiB | 211 MiB |
+| 48 MiB | 176 MiB | 181 MiB |
+| 48 MiB | 128 MiB | 158 MiB, and the second night took four times the CPU |
+| 64 MiB | 200 MiB | 175 MiB |
+
+**Wrong guesses.** That the program takes 48 MiB: after a run its resident pages were 58 MB. And that 128 MiB would do. Every
+overshoot came in the closing sums and check, not in a job. Less than 200 MiB is now refused.
