@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,16 +15,12 @@ import (
 	"bulkhead/internal/wire"
 )
 
-// batchBytes is how much a builder pulls in one pass over the workers, where shards are smaller than that.
-const batchBytes = 32 << 20
-
 // build is steps 4 and 5, for the shards that are not yet staged. It returns
 // early, with no error, if tasks must run again first.
 func (l *load) build(ctx context.Context, round int) error {
 	l.progress.enter(phaseBuild)
 	layout, _ := l.Catalog.Map()
-	batches, hosts := l.batches(layout)
-	route, err := l.route(ctx, batches)
+	route, err := l.route(ctx, layout)
 	if route == nil {
 		return err
 	}
@@ -34,6 +29,10 @@ func (l *load) build(ctx context.Context, round int) error {
 		if manifests[i], err = wire.Marshal(sources); err != nil {
 			return err
 		}
+	}
+	hosts := make([][]placement.NodeID, len(route.batches))
+	for i, batch := range route.batches {
+		hosts[i] = batch.hosts
 	}
 	type briefing struct {
 		node     placement.NodeID
@@ -45,11 +44,11 @@ func (l *load) build(ctx context.Context, round int) error {
 		Slots: func(layout *placement.Map) func(placement.Node) int {
 			workers := l.workers(layout)
 			// A build ends by waiting for disks and for its log, while another can use the core.
-			return func(node placement.Node) int { return 2 * workers(node) }
+			return func(node placement.Node) int { return (3*workers(node) - 1) / 2 }
 		},
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
-			brief := briefing{node.ID, route.of[unit]}
-			req := worker.BuildRequest{Order: l.order, Shards: batches[unit], Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
+			brief := briefing{node.ID, route.batches[unit].manifest}
+			req := worker.BuildRequest{Order: l.order, Shards: route.batches[unit].shards, Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
 			if _, has := briefed.Load(brief); !has {
 				req.Sources = manifests[brief.manifest]
 			}
@@ -64,7 +63,7 @@ func (l *load) build(ctx context.Context, round int) error {
 		Failed: l.pullFailed(layout),
 		Done: func(unit int, node placement.NodeID, built worker.Built) error {
 			delete(l.failingSince, node)
-			return l.accept(batches[unit], built)
+			return l.accept(route.batches[unit].shards, built)
 		},
 	}.Do(ctx)
 	if errors.Is(err, errDuplicate) {
@@ -119,26 +118,4 @@ func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints m
 		l.shunned[m.Node] = time.Now()
 	}
 	return dispatch.Drain
-}
-
-// batches groups small shards that the same nodes hold, so that the number of
-// pulls follows the data and not shards times workers.
-func (l *load) batches(layout *placement.Map) (batches [][]int, hosts [][]placement.NodeID) {
-	perNode := l.plan.Shards / len(layout.Nodes)
-	size := min(int(batchBytes/(1+l.totals.Bytes/int64(l.plan.Shards))), perNode/l.workers(layout)(layout.Nodes[l.Node]))
-	open := map[string]int{}
-	for shard, staged := range l.staged {
-		if staged {
-			continue
-		}
-		nodes := holders(layout.Shards[shard])
-		group := fmt.Sprint(nodes)
-		if i, ok := open[group]; ok && len(batches[i]) < size {
-			batches[i] = append(batches[i], shard)
-			continue
-		}
-		open[group] = len(batches)
-		batches, hosts = append(batches, []int{shard}), append(hosts, nodes)
-	}
-	return batches, hosts
 }

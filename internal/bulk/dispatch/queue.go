@@ -13,7 +13,8 @@ const (
 	longRest  = 4 * time.Second
 	// avoidFor keeps a unit from the node that failed it while others may take it.
 	avoidFor = 2 * time.Second
-	// A unit is a straggler once it has run this much longer than 2.5 times the mean.
+	// A unit is a straggler once it has run this much longer than 2.5 times the mean,
+	// and than any unit that has finished: on a crowded machine the mean lags.
 	stragglerSlack = time.Second
 	assumedMean    = 2 * time.Second
 )
@@ -43,7 +44,8 @@ type queue struct {
 	running  map[int]struct{}
 	nodes    map[placement.NodeID]*host
 	left     int
-	spent    time.Duration // by the attempts that won
+	// Of the attempts that won.
+	spent, longest time.Duration
 }
 
 func newQueue(hosts [][]placement.NodeID) *queue {
@@ -121,7 +123,7 @@ func (q *queue) straggler(id placement.NodeID, now time.Time) (found int, ok boo
 	if won := len(q.units) - q.left; won > 0 {
 		mean = q.spent / time.Duration(won)
 	}
-	oldest := now.Add(-mean*5/2 - stragglerSlack)
+	oldest := now.Add(-max(mean*5/2, min(q.longest, 5*mean)) - stragglerSlack)
 	for u := range q.running {
 		candidate := &q.units[u]
 		if candidate.done || len(candidate.attempts) != 1 || candidate.avoids(id, now) ||
@@ -149,7 +151,8 @@ func (q *queue) end(u int, id placement.NodeID) time.Time {
 }
 
 func (q *queue) succeed(u int, id placement.NodeID, now time.Time) {
-	q.spent += now.Sub(q.end(u, id))
+	took := now.Sub(q.end(u, id))
+	q.spent, q.longest = q.spent+took, max(q.longest, took)
 	q.units[u].done = true
 	q.left--
 	q.host(id).rest = 0

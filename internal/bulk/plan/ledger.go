@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -232,5 +233,6 @@ func (l *Ledger) Sources() []Source {
 		}
 		sources[i].Outputs = append(sources[i].Outputs, r.Output)
 	}
+	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(a.Holder.Node, b.Holder.Node) })
 	return sources
 }

@@ -157,7 +157,8 @@ func (w *Worker) Run(ctx context.Context) {
 		w.mu.Unlock()
 		var again <-chan time.Time
 		for _, s := range sessions {
-			job, err := catalog.Job{}, error(nil)
+			var job catalog.Job
+			var err error
 			if i := slices.IndexFunc(jobs, func(j catalog.Job) bool { return j.ID == s.job }); i >= 0 {
 				job = jobs[i]
 			} else {

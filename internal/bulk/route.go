@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -15,44 +17,75 @@ import (
 const (
 	// relayFrom is the number of workers from which calling them all begins to cost.
 	relayFrom = 32
-	// relayBelow is the size of a pull that costs as much to set up as to send a second time.
-	relayBelow = 256 << 10
+	// goodPull is the size of a pull that costs as much to set up as to send a second time.
+	goodPull = 256 << 10
 )
 
-// route says where each batch of shards gets its entries.
+// route is the build's units of work, and where each gets its entries.
 type route struct {
+	batches   []batch
 	manifests [][]plan.Source
-	of        []int // the manifest of each batch
+}
+
+// batch is shards that the same nodes hold, and that one of them pulls in one pass over a manifest.
+type batch struct {
+	shards   []int
+	hosts    []placement.NodeID
+	manifest int
 }
 
 // route has builders pull straight from every worker, unless that would be a great
 // many small pulls. It returns nil if tasks must run again first.
-func (l *load) route(ctx context.Context, batches [][]int) (*route, error) {
+func (l *load) route(ctx context.Context, layout *placement.Map) (*route, error) {
 	sources := l.ledger.Sources()
 	if testhook.On("damage-task") {
 		sources[0].Outputs = sources[0].Outputs[1:]
 	}
-	layout, _ := l.Catalog.Map()
-	builders := min(len(batches), len(layout.Nodes))
-	small := min(len(sources), builders) >= relayFrom && l.totals.Bytes/int64(len(sources)*len(layout.Nodes)) < relayBelow
+	direct := &route{batches: l.batches(layout, len(sources)), manifests: [][]plan.Source{sources}}
+	small := min(len(sources), len(direct.batches)) >= relayFrom && l.totals.Bytes/int64(len(sources)*len(layout.Nodes)) < goodPull
 	if len(sources) > 0 && (small && !testhook.On("never-relay") || testhook.On("always-relay")) {
-		return l.relay(ctx, sources, batches)
+		return l.relay(ctx, layout, sources)
 	}
-	return &route{manifests: [][]plan.Source{sources}, of: make([]int, len(batches))}, nil
+	return direct, nil
+}
+
+// batches groups the shards that are not yet staged, so that a pull from each of
+// so many sources is worth its cost, the sort fits in memory, and no core idles.
+func (l *load) batches(layout *placement.Map, sources int) (batches []batch) {
+	self := layout.Nodes[l.Node]
+	bytes := min(int64(sources)*goodPull, self.Memory/32)
+	size := min(int(bytes/(1+l.totals.Bytes/int64(l.plan.Shards))), l.plan.Shards/len(layout.Nodes)/l.workers(layout)(self))
+	open := map[string]int{}
+	for shard, staged := range l.staged {
+		if staged {
+			continue
+		}
+		hosts := holders(layout.Shards[shard])
+		group := fmt.Sprint(hosts)
+		if i, ok := open[group]; ok && len(batches[i].shards) < size {
+			batches[i].shards = append(batches[i].shards, shard)
+			continue
+		}
+		open[group] = len(batches)
+		batches = append(batches, batch{shards: []int{shard}, hosts: hosts})
+	}
+	// A group's batches stand together, so that its nodes pull from one column of relays.
+	slices.SortStableFunc(batches, func(a, b batch) int { return cmp.Compare(slices.Min(a.hosts), slices.Min(b.hosts)) })
+	return batches
 }
 
 // relay lays workers in rows and batches in columns. The relay at each crossing
 // gathers its row's entries for its column into one output, so every node calls
 // about 2√N others instead of N.
-func (l *load) relay(ctx context.Context, sources []plan.Source, batches [][]int) (*route, error) {
-	layout, _ := l.Catalog.Map()
+func (l *load) relay(ctx context.Context, layout *placement.Map, sources []plan.Source) (*route, error) {
 	nodes := slices.DeleteFunc(layout.SortedNodes(), func(n placement.Node) bool { return !n.Live })
 	rows := slices.Collect(slices.Chunk(sources, int(math.Ceil(math.Sqrt(float64(len(sources)))))))
+	batches := l.batches(layout, len(rows))
 	columns := make([][]int, min(max(len(nodes)/len(rows), 1), len(batches)))
-	r := &route{manifests: make([][]plan.Source, len(columns)), of: make([]int, len(batches))}
-	for batch, shards := range batches {
-		r.of[batch] = batch * len(columns) / len(batches)
-		columns[r.of[batch]] = append(columns[r.of[batch]], shards...)
+	r := &route{batches: batches, manifests: make([][]plan.Source, len(columns))}
+	for i := range batches {
+		column := i * len(columns) / len(batches)
+		batches[i].manifest, columns[column] = column, append(columns[column], batches[i].shards...)
 	}
 
 	const deputies = 4
