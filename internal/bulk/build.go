@@ -34,6 +34,9 @@ func (l *load) build(ctx context.Context, round int) error {
 	for i, batch := range route.batches {
 		hosts[i] = batch.hosts
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go l.showBuild(ctx, layout, l.totals.Bytes)
 	type briefing struct {
 		node     placement.NodeID
 		manifest int
@@ -72,6 +75,19 @@ func (l *load) build(ctx context.Context, round int) error {
 	return err
 }
 
+// showBuild moves the job's fraction while shards are still being built, since they
+// tend to finish together. It takes this node's share of the bytes, pulled and written, for everyone's.
+func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64) {
+	pulse := func() (uint64, error) { return worker.Pulse.Call(ctx, l.Client, layout.Nodes[l.Node].Addr, l.order) }
+	first, err := pulse()
+	for err == nil && sleep(ctx, reportEvery) {
+		var now uint64
+		if now, err = pulse(); err == nil {
+			l.progress.reach(encodeShare + buildShare*min(0.9, float64(now-first)*float64(len(layout.Nodes))/float64(2*bytes+1)))
+		}
+	}
+}
+
 var errDuplicate = errors.New("a duplicate was found")
 
 func (l *load) accept(shards []int, built worker.Built) error {
@@ -82,10 +98,9 @@ func (l *load) accept(shards []int, built worker.Built) error {
 		built.Repeated, built.Taken = nil, nil
 	}
 	l.built.Merge(built)
-	l.progress.update(func(p *catalog.Progress) {
-		p.OutputFiles = l.built.Files
-		p.Fraction = min(max(p.Fraction, encodeShare)+buildShare*float64(len(shards))/float64(len(l.staged)), encodeShare+buildShare)
-	})
+	l.stagedCount += len(shards)
+	l.progress.update(func(p *catalog.Progress) { p.OutputFiles = l.built.Files })
+	l.progress.reach(encodeShare + buildShare*float64(l.stagedCount)/float64(len(l.staged)))
 	if !l.plan.Options.DryRun && len(built.Repeated)+len(built.Taken) > 0 {
 		return errDuplicate
 	}

@@ -74,10 +74,8 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 			delete(l.failingSince, node)
 			l.ledger.Accept(result)
 			tasksDone, bytesDone, rows = tasksDone+1, bytesDone+l.plan.Tasks[result.Task].Bytes(), rows+int64(result.Rows.Count)
-			l.progress.update(func(p *catalog.Progress) {
-				p.Rows, p.BytesDone = rows, bytesDone
-				p.Fraction = max(p.Fraction, encodeShare*float64(tasksDone)/float64(len(l.plan.Tasks)))
-			})
+			l.progress.update(func(p *catalog.Progress) { p.Rows, p.BytesDone = rows, bytesDone })
+			l.progress.reach(encodeShare * float64(tasksDone) / float64(len(l.plan.Tasks)))
 			if suspect += len(result.BadRows); result.Failure != nil || len(result.BadRows) > 0 && suspect > l.plan.Options.Tolerance() {
 				if totals := l.ledger.Totals(); l.inputIsBad(totals) {
 					return l.refuseInput(ctx, totals)

@@ -36,10 +36,11 @@ type load struct {
 	order    worker.Order
 	snapshot mvcc.Snapshot // for a dry run
 
-	ledger *plan.Ledger
-	totals plan.Totals
-	staged []bool // by shard
-	built  worker.Built
+	ledger      *plan.Ledger
+	totals      plan.Totals
+	staged      []bool // by shard
+	stagedCount int
+	built       worker.Built
 
 	// shunned nodes get no tasks for a while, since builders could not reach them.
 	shunned      map[placement.NodeID]time.Time
@@ -70,7 +71,7 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 		if err := l.encode(ctx); err != nil {
 			return err
 		}
-		if err := l.build(ctx, round); err != nil || !slices.Contains(l.staged, false) {
+		if err := l.build(ctx, round); err != nil || l.stagedCount == len(l.staged) {
 			return err
 		}
 	}

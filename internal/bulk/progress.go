@@ -46,6 +46,13 @@ func (p *progress) update(change func(*catalog.Progress)) {
 // beat notes progress that no figure shows.
 func (p *progress) beat() { p.update(func(*catalog.Progress) {}) }
 
+// reach raises the fraction, which is an estimate and so leaves the mark alone.
+func (p *progress) reach(fraction float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current.Fraction = max(p.current.Fraction, fraction)
+}
+
 // enter starts a phase. That alone is no progress, or takeovers would keep a stuck job alive.
 func (p *progress) enter(phase string) {
 	p.mu.Lock()
