@@ -67,7 +67,7 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 	return dispatch.Work[plan.Result]{
 		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(factor),
 		Run: func(ctx context.Context, node placement.Node, unit int) (plan.Result, error) {
-			return worker.Encode.Call(ctx, l.Client, node.Addr, worker.EncodeRequest{Order: l.order, Assignment: todo[unit], Push: l.push})
+			return worker.Encode.Call(ctx, l.Client, node.Addr, worker.EncodeRequest{Order: l.order, Assignment: todo[unit]})
 		},
 		Failed: func(node placement.NodeID, err error) error { return l.failed(node, err, layout) },
 		Done: func(_ int, node placement.NodeID, result plan.Result) error {

@@ -40,7 +40,6 @@ type load struct {
 	totals      plan.Totals
 	staged      []bool // by shard
 	stagedCount int
-	push        []worker.Destination
 	built       worker.Built
 
 	// shunned nodes get no tasks for a while, since builders could not reach them.
@@ -68,19 +67,7 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	if l.job.Epoch > 1 {
 		l.takeInventory(ctx)
 	}
-	layout, _ := l.Catalog.Map()
-	for shard, place := range layout.Shards {
-		node := holders(place)[0]
-		i := slices.IndexFunc(l.push, func(d worker.Destination) bool { return d.Node == node })
-		if i < 0 {
-			i, l.push = len(l.push), append(l.push, worker.Destination{Node: node})
-		}
-		l.push[i].Shards = append(l.push[i].Shards, shard)
-	}
 	for round := range maxRounds {
-		if round > 0 || l.job.Epoch > 1 {
-			l.push = nil // after a fault, builders pull
-		}
 		if err := l.encode(ctx); err != nil {
 			return err
 		}

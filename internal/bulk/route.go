@@ -42,18 +42,6 @@ func (l *load) route(ctx context.Context, layout *placement.Map) (*route, error)
 		sources[0].Outputs = sources[0].Outputs[1:]
 	}
 	direct := &route{batches: l.batches(layout, len(sources)), manifests: [][]plan.Source{sources}}
-	if l.push != nil {
-		direct.manifests = nil
-		for i, to := range l.push {
-			direct.manifests = append(direct.manifests, l.ledger.Pushed(i))
-			for j := range direct.batches {
-				if slices.Contains(to.Shards, direct.batches[j].shards[0]) {
-					direct.batches[j].manifest = i
-				}
-			}
-		}
-		return direct, nil
-	}
 	small := min(len(sources), len(direct.batches)) >= relayFrom && l.totals.Bytes/int64(len(sources)*len(layout.Nodes)) < goodPull
 	if len(sources) > 0 && (small && !testhook.On("never-relay") || testhook.On("always-relay")) {
 		return l.relay(ctx, layout, sources)

@@ -31,8 +31,7 @@ type Result struct {
 	FirstID uint64
 	Holder  Holder
 	Output  int
-	Pushed  []Source // by destination
-	Bytes   int64    // of the output
+	Bytes   int64 // of the output
 
 	// Rows digests the rows as the worker encoded them.
 	Rows verify.Digest
@@ -217,22 +216,6 @@ func (l *Ledger) AssignIDs(first uint64) {
 		l.firstIDs[task] = first
 		first += r.NeedIDs
 	}
-}
-
-// Pushed lists what one destination was sent.
-func (l *Ledger) Pushed(destination int) []Source {
-	var sources []Source
-	for _, r := range l.results {
-		if destination >= len(r.Pushed) {
-			return nil
-		}
-		if p := r.Pushed[destination]; len(sources) > 0 && sources[len(sources)-1].Holder == p.Holder {
-			sources[len(sources)-1].Outputs = append(sources[len(sources)-1].Outputs, p.Outputs...)
-		} else {
-			sources = append(sources, Source{p.Holder, slices.Clone(p.Outputs)})
-		}
-	}
-	return sources
 }
 
 // Sources lists one output for each task that has a result, by worker.

@@ -50,7 +50,6 @@ type Disk struct{ Device, Free uint64 }
 type EncodeRequest struct {
 	Order
 	Assignment plan.Assignment
-	Push       []Destination
 }
 
 // RelayRequest names whose entries to gather, and for which shards.

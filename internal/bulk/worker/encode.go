@@ -44,9 +44,6 @@ func (s *session) encode(ctx context.Context, req EncodeRequest) (plan.Result, e
 	if result.Output, result.Bytes, err = out.Finish(); err != nil {
 		return result, err
 	}
-	if result.Pushed, err = s.pushOutput(ctx, req, result.Output); err != nil {
-		return result, err
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.finished[result.Output] = finishedTask{a, result}

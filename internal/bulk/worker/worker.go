@@ -68,7 +68,6 @@ func New(config Config) (*Worker, error) {
 	Pulse.Handle(w.Server, inSession(w, (*session).pulse))
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
-	push.Handle(w.Server, w.servePush)
 	pull.Handle(w.Server, w.servePull)
 	return w, nil
 }
