@@ -1,0 +1,130 @@
+// Package check tests a history against Bulkhead's promises. It imports nothing
+// of Bulkhead: it knows only what clients saw, and the source files.
+package check
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"bulkhead/test/faults/history"
+)
+
+// Promise names what a violation breaks. docs/promises.md has the full wording.
+type Promise string
+
+const (
+	AllOrNothing     Promise = "an import is all or nothing"
+	IndexesMatch     Promise = "indexes match the rows"
+	ChangesWait      Promise = "an index change waits for an import"
+	JobsEnd          Promise = "a job resumes or aborts in time"
+	WritesLast       Promise = "a confirmed write lasts and a refused one leaves nothing"
+	Linearizable     Promise = "a read sees every write confirmed before it"
+	Atomic           Promise = "transactions are atomic"
+	OneOutcome       Promise = "a job has one outcome"
+	DocumentedErrors Promise = "errors say what to do next"
+)
+
+// Violation is one way in which a history breaks a promise.
+type Violation struct {
+	Promise Promise
+	Detail  string
+}
+
+func (v Violation) String() string { return fmt.Sprintf("BROKEN: %s: %s", v.Promise, v.Detail) }
+
+// reportedPerPromise keeps one lost file from filling the screen.
+const reportedPerPromise = 5
+
+type checker struct {
+	*history.History
+	nights map[int][][]string  // the source files' rows
+	stored map[string][]string // the audit's rows, by id
+	found  []Violation
+	counts map[Promise]int
+}
+
+// History returns the violations in h. sources holds its night-N folders.
+func History(h *history.History, sources fs.FS) ([]Violation, error) {
+	c := &checker{History: h, stored: map[string][]string{}, counts: map[Promise]int{}}
+	var err error
+	if c.nights, err = readNights(sources); err != nil {
+		return nil, err
+	}
+	c.rows()
+	c.indexes()
+	c.visibility()
+	c.outcomes()
+	c.changesWait()
+	c.migrations()
+	c.recovery()
+	c.insertCounts()
+	c.transfers()
+	c.errors()
+	err = c.registers()
+	return c.found, err
+}
+
+func (c *checker) broken(p Promise, format string, args ...any) {
+	if c.counts[p]++; c.counts[p] <= reportedPerPromise {
+		c.found = append(c.found, Violation{p, fmt.Sprintf("%.400s", fmt.Sprintf(format, args...))})
+	}
+}
+
+// ops selects the operations of a kind, with any outcome unless some are given.
+func ops(h *history.History, kind history.Kind, outcomes ...history.Outcome) (selected []history.Op) {
+	for _, op := range h.Ops {
+		if op.Kind == kind && (len(outcomes) == 0 || slices.Contains(outcomes, op.Outcome)) {
+			selected = append(selected, op)
+		}
+	}
+	return selected
+}
+
+func readNights(sources fs.FS) (map[int][][]string, error) {
+	paths, err := fs.Glob(sources, "night-*/*.csv")
+	if err != nil {
+		return nil, err
+	}
+	nights := map[int][][]string{}
+	for _, path := range paths {
+		var night int
+		if _, err := fmt.Sscanf(path, "night-%d/", &night); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		file, err := sources.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		records, err := csv.NewReader(file).ReadAll()
+		file.Close()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		nights[night] = append(nights[night], records[1:]...)
+	}
+	return nights, nil
+}
+
+// MySQL's numbers for what the workload may be told.
+const (
+	diskFull      = 1021
+	duplicate     = 1062
+	unknownCommit = 1180
+	lockWait      = 1205
+	conflict      = 1213
+	unavailable   = 1297
+)
+
+// errors expects of every statement but a job's either success or a reason to try again.
+func (c *checker) errors() {
+	for _, op := range c.Ops {
+		switch {
+		case slices.Contains([]int{0, diskFull, unknownCommit, lockWait, conflict, unavailable}, op.Code):
+		case op.Kind == history.Import || op.Kind == history.Build || op.Kind == history.Cancel:
+		default:
+			c.broken(DocumentedErrors, "%s on node %d at %v: %s", op.Kind, op.Node, op.End, op.Error)
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"bulkhead/test/faults/history"
+)
+
+const (
+	// EndWithin is how long any fault may keep a job from ending and its table from being free.
+	EndWithin = 2 * time.Minute
+	// DelayAtMost is what a bearable fault may add to a job's time.
+	DelayAtMost = 30 * time.Second
+
+	never = history.Time(math.MaxInt64)
+)
+
+// visibility looks for one moment at which each night appeared whole, to every
+// kind of reader on every node, and in its job's record.
+func (c *checker) visibility() {
+	for night, rows := range c.nights {
+		byID := map[string][]string{}
+		for _, row := range rows {
+			byID[row[history.ID]] = row
+		}
+		firstSeen, lastMissed := history.Op{End: never}, history.Op{}
+		for _, op := range c.Ops {
+			var seen bool
+			switch {
+			case op.Outcome != history.OK:
+				continue
+			case op.Kind == history.Count:
+				if seen = op.Counts[night] > 0; seen && op.Counts[night] != len(rows) {
+					c.broken(AllOrNothing, "node %d counted %d of night %d's %d rows at %v", op.Node, op.Counts[night], night, len(rows), op.End)
+				}
+			case op.Kind == history.Probe && op.Night == night:
+				if seen = op.Row != nil; seen && !slices.Equal(op.Row, byID[op.Row[history.ID]]) {
+					c.broken(AllOrNothing, "node %d read %.20q at %v, which is no row of night %d", op.Node, op.Row, op.End, night)
+				}
+			case op.Kind == history.Poll:
+				seen = loaded(op.Jobs, night)
+			case op.Kind == history.Import && op.Night == night:
+				seen = true
+			default:
+				continue
+			}
+			if seen && op.End < firstSeen.End {
+				firstSeen = op
+			} else if !seen && op.Start > lastMissed.Start {
+				lastMissed = op
+			}
+		}
+		if firstSeen.End != never && !loaded(c.Audit.Jobs, night) {
+			c.broken(AllOrNothing, "night %d never succeeded, but a %s on node %d saw it at %v", night, firstSeen.Kind, firstSeen.Node, firstSeen.End)
+		} else if firstSeen.End < lastMissed.Start {
+			c.broken(AllOrNothing, "a %s on node %d saw night %d at %v, and a %s on node %d that began at %v did not",
+				firstSeen.Kind, firstSeen.Node, night, firstSeen.End, lastMissed.Kind, lastMissed.Node, lastMissed.Start)
+		}
+	}
+}
+
+// life is what the polls prove about a job.
+type life struct {
+	last history.Job
+	// It surely held its table from held on, was still running at ran, and had ended by ended.
+	held, ran, ended history.Time
+}
+
+func lives(h *history.History) map[int64]*life {
+	all := map[int64]*life{}
+	for _, poll := range ops(h, history.Poll, history.OK) {
+		for _, job := range poll.Jobs {
+			if all[job.ID] == nil {
+				all[job.ID] = &life{last: job, held: never, ended: never}
+			}
+			l := all[job.ID]
+			if job.State != history.Running {
+				l.last, l.ended = job, min(l.ended, poll.End)
+				continue
+			}
+			l.ran = max(l.ran, poll.Start)
+			if slices.Contains([]string{"encode", "build", "verify", "publish"}, job.Phase) {
+				l.held = min(l.held, poll.End)
+			}
+		}
+	}
+	return all
+}
+
+// outcomes wants each job to end once, as its clients were told, and each night to be loaded once.
+func (c *checker) outcomes() {
+	final, successes := map[int64]history.Job{}, map[int]int{}
+	for _, job := range c.Audit.Jobs {
+		final[job.ID] = job
+		switch job.State {
+		case history.Running:
+			c.broken(JobsEnd, "job %d is still running", job.ID)
+		case history.Succeeded:
+			if successes[job.Night]++; successes[job.Night] > 1 {
+				c.broken(OneOutcome, "job %d succeeded in what another had done", job.ID)
+			}
+			if job.Night != 0 && job.Rows != len(c.nights[job.Night]) {
+				c.broken(AllOrNothing, "job %d reports %d rows, and its files have %d", job.ID, job.Rows, len(c.nights[job.Night]))
+			}
+		}
+	}
+	for _, poll := range ops(c.History, history.Poll, history.OK) {
+		for _, job := range poll.Jobs {
+			if end, kept := final[job.ID]; !kept || job.State != history.Running && job.State != end.State {
+				c.broken(OneOutcome, "job %d was %s at %v, and is %q in the end", job.ID, job.State, poll.End, end.State)
+			}
+		}
+	}
+	for id, l := range lives(c.History) {
+		if l.ran > l.ended {
+			c.broken(OneOutcome, "job %d had ended at %v, and was running at %v", id, l.ended, l.ran)
+		}
+	}
+	for _, cancel := range ops(c.History, history.Cancel, history.OK) {
+		if final[cancel.Key].State == history.Succeeded {
+			c.broken(OneOutcome, "job %d was cancelled at %v, and succeeded", cancel.Key, cancel.End)
+		}
+	}
+	for _, build := range ops(c.History, history.Build, history.OK) {
+		if successes[0] == 0 {
+			c.broken(OneOutcome, "CREATE INDEX returned at %v, and no build succeeded", build.End)
+		}
+	}
+}
+
+// changesWait looks for a schema change, or another job, inside the time that a job held the table.
+func (c *checker) changesWait() {
+	all := lives(c.History)
+	for id, l := range all {
+		for _, op := range ops(c.History, history.Migrate, history.OK) {
+			if l.held < op.Start && op.End < l.ran {
+				c.broken(ChangesWait, "job %d held the table from %v to %v, and %s was migrated at %v", id, l.held, l.ran, op.Value, op.End)
+			}
+		}
+		for other, o := range all {
+			if other < id && max(l.held, o.held) < min(l.ran, o.ran) {
+				c.broken(ChangesWait, "jobs %d and %d both held the table at %v", other, id, max(l.held, o.held))
+			}
+			if o.last.State == history.Succeeded && other != id && l.held < o.ran && o.ended < l.ran {
+				c.broken(ChangesWait, "job %d held the table from %v to %v, and job %d published at %v", id, l.held, l.ran, other, o.ended)
+			}
+		}
+	}
+}
+
+// Hit returns a job that surely held its table at the given time, or 0.
+func Hit(h *history.History, at history.Time) int64 {
+	for id, l := range lives(h) {
+		if l.held <= at && at <= l.ran {
+			return id
+		}
+	}
+	return 0
+}
+
+// Recovery is how a job came through a fault.
+type Recovery struct {
+	Job history.Job
+	// Took runs from the fault until a client saw the job's end and, if it
+	// succeeded, until the table could be counted again too.
+	Took time.Duration
+}
+
+// Recover measures the recovery from a fault. It is false if nobody saw one.
+func Recover(h *history.History, f history.Fault) (Recovery, bool) {
+	l := lives(h)[f.Job]
+	if l == nil {
+		return Recovery{}, false
+	}
+	end := l.ended
+	if l.last.State == history.Succeeded {
+		readable := never
+		for _, count := range ops(h, history.Count, history.OK) {
+			if count.Start > f.Start {
+				readable = min(readable, count.End)
+			}
+		}
+		end = max(end, readable)
+	}
+	return Recovery{l.last, end.Sub(f.Start)}, end != never
+}
+
+func (c *checker) recovery() {
+	var undisturbed time.Duration // the first night is as large as any, and is loaded before the faults
+	for _, op := range ops(c.History, history.Import, history.OK) {
+		if op.Night == 1 {
+			undisturbed = op.End.Sub(op.Start)
+		}
+	}
+	for _, f := range c.Faults {
+		r, recovered := Recover(c.History, f)
+		switch {
+		case !recovered:
+			c.broken(JobsEnd, "job %d never ended after %s at %v", f.Job, f.Kind, f.Start)
+			continue
+		case f.Bearable && r.Job.State != history.Succeeded:
+			c.broken(JobsEnd, "job %d should have survived %s at %v, but %s: %s", f.Job, f.Kind, f.Start, r.Job.State, r.Job.Error)
+		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
+			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)
+		}
+		ran := max(f.Start, lives(c.History)[f.Job].ran)
+		if !slices.ContainsFunc(ops(c.History, history.Migrate, history.OK), func(op history.Op) bool {
+			return op.End > ran && op.End <= f.Start.Add(EndWithin)
+		}) {
+			c.broken(JobsEnd, "no migration got job %d's table within %v of %s at %v", f.Job, EndWithin, f.Kind, f.Start)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/spf13/cobra"
+
+	"bulkhead/internal/sqlclient"
+	"bulkhead/test/faults/history"
+	"bulkhead/test/faults/workload"
+)
+
+type run struct {
+	addrs                         []string
+	ca, passwordFile, out, s3URL  string
+	duration                      time.Duration
+	lanes, rows                   int
+	seed                          uint64
+	nodes                         []*sql.DB
+	publish                       func(context.Context, string) (string, error)
+	name                          string
+	started, violations, unjudged atomic.Int64
+}
+
+const bucket = "judge"
+
+func runCommand() *cobra.Command {
+	var r run
+	cmd := &cobra.Command{
+		Use: "run", Short: "Run rounds of imports, index builds and statements, and check each", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return r.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&r.addrs, "addr", nil, "every node's SQL address")
+	flags.StringVar(&r.ca, "ca", "", "the cluster's ca.crt")
+	flags.StringVar(&r.passwordFile, "password-file", "", "a file with root's password")
+	flags.StringVar(&r.out, "out", "", "a folder for sources and histories; without --s3 it must be below every node's file root")
+	flags.StringVar(&r.s3URL, "s3", "", "the nodes' S3 endpoint; sources go to its bucket "+bucket+", with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	flags.DurationVar(&r.duration, "for", 5*time.Minute, "how long to start new rounds")
+	flags.IntVar(&r.lanes, "lanes", 2, "rounds at once")
+	flags.IntVar(&r.rows, "rows", 50_000, "rows in a night")
+	flags.Uint64Var(&r.seed, "seed", 1, "decides the data and the statements")
+	for _, name := range []string{"addr", "password-file", "out"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return cmd
+}
+
+func (r *run) run(ctx context.Context) error {
+	if err := r.connect(ctx); err != nil {
+		return err
+	}
+	var (
+		lanes sync.WaitGroup
+		mu    sync.Mutex
+		done  []*workload.Round
+	)
+	until := time.Now().Add(r.duration)
+	for range r.lanes {
+		lanes.Go(func() {
+			for time.Now().Before(until) {
+				round, err := r.round(ctx)
+				if err != nil {
+					r.unjudged.Add(1)
+					fmt.Println(history.Now(), "STUCK:", err)
+				}
+				if round == nil {
+					return
+				}
+				r.judge(ctx, round)
+				mu.Lock()
+				done = append(done, round)
+				mu.Unlock()
+			}
+		})
+	}
+	lanes.Wait()
+	fmt.Println("reading every round again, in case a later fault cost it something")
+	for _, round := range done {
+		r.judge(ctx, round)
+	}
+	if r.violations.Load()+r.unjudged.Load() > 0 {
+		return fmt.Errorf("%d violations, and %d rounds that got stuck or could not be read", r.violations.Load(), r.unjudged.Load())
+	}
+	fmt.Printf("no broken promise in %d rounds\n", len(done))
+	return nil
+}
+
+// round races an import, an index build and a migration, each sent after a random delay.
+func (r *run) round(ctx context.Context) (*workload.Round, error) {
+	n := r.started.Add(1)
+	name, seed := fmt.Sprintf("%s_%03d", r.name, n), r.seed<<16+uint64(n)
+	round, err := workload.Begin(ctx, workload.Config{
+		Nodes: r.nodes, Database: name, Seed: seed, Rows: r.rows, NoteSize: 40, Dir: filepath.Join(r.out, name), Publish: r.publish,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer round.Traffic(ctx, 100*time.Millisecond)()
+	racing, cancel := context.WithTimeout(ctx, 4*time.Minute)
+	defer cancel()
+	var racers sync.WaitGroup
+	random := rand.New(rand.NewPCG(seed, 0))
+	for _, racer := range []func(){
+		// Finish sends again what fails here, and reports it if it keeps failing.
+		func() { _ = round.Load(racing, workload.RacedNight) },
+		func() { _ = round.Load(racing, workload.IndexBuild) },
+		func() { round.DropIndex(racing) },
+	} {
+		time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
+		racers.Go(racer)
+	}
+	racers.Wait()
+	return round, round.Finish(ctx)
+}
+
+func (r *run) judge(ctx context.Context, round *workload.Round) {
+	h, broken, err := round.Judge(ctx)
+	if err != nil {
+		r.unjudged.Add(1)
+		fmt.Println(history.Now(), round.Database, "UNREAD:", err)
+		return
+	}
+	r.violations.Add(int64(len(broken)))
+	report(h, broken)
+}
+
+func (r *run) connect(ctx context.Context) error {
+	password, err := os.ReadFile(r.passwordFile)
+	if err != nil {
+		return err
+	}
+	for _, addr := range r.addrs {
+		db, err := sqlclient.Target{Addrs: []string{addr}, User: "root", Password: strings.TrimSpace(string(password)), CAFile: r.ca}.Open()
+		if err != nil {
+			return err
+		}
+		db.SetMaxIdleConns(8 * r.lanes)
+		r.nodes = append(r.nodes, db)
+	}
+	r.name = "judge_" + time.Now().UTC().Format("060102_150405")
+	if r.out, err = filepath.Abs(r.out); err != nil {
+		return err
+	}
+	if r.s3URL == "" {
+		r.publish = workload.InPlace
+		return nil
+	}
+	r.publish, err = uploader(ctx, r.s3URL)
+	return err
+}
+
+func uploader(ctx context.Context, endpoint string) (func(context.Context, string) (string, error), error) {
+	address, err := url.Parse(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(address.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: address.Scheme == "https", Region: "us-east-1"})
+	if err != nil {
+		return nil, err
+	}
+	exists, err := client.BucketExists(ctx, bucket)
+	if err == nil && !exists {
+		err = client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})
+	}
+	return func(ctx context.Context, dir string) (string, error) {
+		prefix := filepath.Base(filepath.Dir(dir)) + "/" + filepath.Base(dir)
+		files, err := os.ReadDir(dir)
+		for _, file := range files {
+			_, failed := client.FPutObject(ctx, bucket, prefix+"/"+file.Name(), filepath.Join(dir, file.Name()), minio.PutObjectOptions{})
+			err = errors.Join(err, failed)
+		}
+		return "s3://" + bucket + "/" + prefix, err
+	}, err
+}

@@ -1,0 +1,171 @@
+package workload
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bulkhead/test/faults/history"
+)
+
+// IndexBuild stands for the index build wherever a job is named by its night.
+const IndexBuild = 0
+
+// Submit sends a night's import, or the index build, to a node, and waits for the answer.
+func (r *Round) Submit(ctx context.Context, node, night int) history.Op {
+	op := history.Op{Kind: history.Build, Node: node}
+	statement := "CREATE UNIQUE INDEX " + history.BuiltIndex + " ON $db.parcels (tag)"
+	if night != IndexBuild {
+		op.Kind, op.Night = history.Import, night
+		statement = fmt.Sprintf("IMPORT INTO $db.parcels FROM '%s/*.csv' WITH label = 'night-%d'", r.urls[night], night)
+	}
+	return r.record(op, func(*history.Op) error {
+		_, err := r.query(ctx, r.Nodes[node-1], statement)
+		return err
+	})
+}
+
+// Load does what a scheduler would: it sends a job again until it has succeeded.
+func (r *Round) Load(ctx context.Context, night int) error {
+	ctx, cancel := context.WithTimeout(ctx, persistence)
+	defer cancel()
+	var last history.Op
+	for ; ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
+		jobs, err := r.jobs(ctx)
+		if err != nil {
+			return err
+		}
+		switch latest(jobs, night).State {
+		case history.Succeeded:
+			return nil
+		case history.Running:
+			continue
+		}
+		try, cancel := context.WithTimeout(ctx, patience)
+		last = r.Submit(try, r.anyNode(), night)
+		cancel()
+		if last.Outcome == history.OK || night == doomedNight && last.Code == duplicate {
+			return nil // the checker judges whether that was right
+		}
+	}
+	return fmt.Errorf("the job of night %d did not succeed within %v: %s", night, persistence, last.Error)
+}
+
+// Job returns a night's newest job as the latest poll showed it, and when that poll began. It needs Traffic.
+func (r *Round) Job(night int) (history.Job, history.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return latest(r.latest.Jobs, night), r.latest.Start
+}
+
+func latest(jobs []history.Job, night int) (last history.Job) {
+	for _, job := range jobs {
+		if job.Night == night && job.ID > last.ID {
+			last = job
+		}
+	}
+	return last
+}
+
+func (r *Round) jobs(ctx context.Context) ([]history.Job, error) {
+	result, err := r.insist(ctx, "SHOW IMPORT JOBS")
+	return r.jobsIn(result), err
+}
+
+func (r *Round) jobsIn(t table) (jobs []history.Job) {
+	for _, row := range t.rows {
+		if t.field(row, "database_name") == r.Database {
+			jobs = append(jobs, history.Job{
+				ID: int64(number(t.field(row, "job_id"))), Night: number(strings.TrimPrefix(t.field(row, "label"), "night-")),
+				State: t.field(row, "state"), Phase: t.field(row, "phase"), Rows: number(t.field(row, "rows")), Error: t.field(row, "error"),
+			})
+		}
+	}
+	return jobs
+}
+
+// Cancel asks a node to cancel a job.
+func (r *Round) Cancel(ctx context.Context, node int, job int64) history.Op {
+	return r.record(history.Op{Kind: history.Cancel, Node: node, Key: job}, func(*history.Op) error {
+		_, err := r.query(ctx, r.Nodes[node-1], fmt.Sprint("CANCEL IMPORT JOB ", job))
+		return err
+	})
+}
+
+// DropIndex tries to drop the spare index, waiting a second at a time, until that has or may have happened.
+func (r *Round) DropIndex(ctx context.Context) {
+	for ctx.Err() == nil && r.migrate(ctx, history.Op{Value: "spare", Drops: true}, "DROP INDEX spare").Outcome == history.Refused {
+		sleep(ctx, 200*time.Millisecond)
+	}
+}
+
+// AddColumn adds columns until one is confirmed, which shows that the table is free.
+func (r *Round) AddColumn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, persistence)
+	defer cancel()
+	for {
+		name := fmt.Sprint("extra_", r.serial.Add(1))
+		op := r.migrate(ctx, history.Op{Value: name}, "ADD COLUMN "+name+" INT")
+		if op.Outcome == history.OK {
+			return nil
+		}
+		if !sleep(ctx, 200*time.Millisecond) {
+			return fmt.Errorf("no column could be added: %s", op.Error)
+		}
+	}
+}
+
+func (r *Round) migrate(ctx context.Context, op history.Op, clause string) history.Op {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	op.Kind, op.Node = history.Migrate, r.anyNode()
+	return r.record(op, func(*history.Op) error {
+		conn, err := r.connect(ctx, op.Node)
+		if err != nil {
+			return err
+		}
+		defer hangUp(conn)
+		if _, err := r.query(ctx, conn, "SET lock_wait_timeout = 1"); err != nil {
+			return errors.Join(errNotSent, err)
+		}
+		_, err = r.query(ctx, conn, "ALTER TABLE $db.parcels "+clause)
+		return err
+	})
+}
+
+func (r *Round) connect(ctx context.Context, node int) (*sql.Conn, error) {
+	conn, err := r.Nodes[node-1].Conn(ctx)
+	if err != nil {
+		return nil, errors.Join(errNotSent, err)
+	}
+	return conn, nil
+}
+
+// hangUp keeps a session's state from going back into the pool.
+func hangUp(conn *sql.Conn) { _ = conn.Raw(func(any) error { return driver.ErrBadConn }) }
+
+// Finish sees every job of the round through, whatever became of earlier tries, and leaves none running.
+func (r *Round) Finish(ctx context.Context) error {
+	for _, night := range []int{RacedNight, IndexBuild, doomedNight} {
+		if err := r.Load(ctx, night); err != nil {
+			return err
+		}
+	}
+	if err := r.AddColumn(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, persistence)
+	defer cancel()
+	for {
+		jobs, err := r.jobs(ctx)
+		if err != nil || !slices.ContainsFunc(jobs, func(j history.Job) bool { return j.State == history.Running }) {
+			return err
+		}
+		sleep(ctx, 200*time.Millisecond)
+	}
+}

@@ -1,0 +1,196 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"bulkhead/test/faults/history"
+)
+
+// client sends one statement after another to one node.
+type client struct {
+	*Round
+	node   int
+	random *rand.Rand
+}
+
+var rowColumns = strings.Join(history.Columns, ", ")
+
+// Traffic starts clients on every node, which each pause about that long between
+// statements. stop waits for the statements under way.
+func (r *Round) Traffic(ctx context.Context, pause time.Duration) (stop func()) {
+	running, cancel := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	for node := 1; node <= len(r.Nodes); node++ {
+		for i, steps := range [][]func(client, context.Context){
+			{client.write, client.read, client.read},
+			{client.insert, client.transfer},
+			{client.count, client.probe, client.probe, client.total},
+			{client.poll},
+		} {
+			c := client{r, node, rand.New(rand.NewPCG(r.Seed, uint64(node<<8|i)))}
+			clients.Go(func() {
+				for sleep(running, time.Duration(c.random.Int64N(int64(2*pause)))) {
+					ctx, cancel := context.WithTimeout(ctx, patience)
+					steps[c.random.IntN(len(steps))](c, ctx)
+					cancel()
+				}
+			})
+		}
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+// Steady starts a point read or an insert at every interval, on the given nodes in turn. It never
+// waits for an answer, so a stall counts against every statement that it would have held up.
+func (r *Round) Steady(ctx context.Context, interval time.Duration, nodes ...int) (stop func()) {
+	running, cancel := context.WithCancel(ctx)
+	var statements sync.WaitGroup
+	statements.Go(func() {
+		for i, start := 0, time.Now(); sleep(running, time.Until(start.Add(time.Duration(i)*interval))); i++ {
+			c := client{r, nodes[i/2%len(nodes)], rand.New(rand.NewPCG(r.Seed, uint64(i)))}
+			statements.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				[]func(context.Context){c.probe, c.insert}[i%2](ctx)
+			})
+		}
+	})
+	return func() {
+		cancel()
+		statements.Wait()
+	}
+}
+
+func (c client) ask(ctx context.Context, statement string, args ...any) (table, error) {
+	conn, err := c.connect(ctx, c.node)
+	if err != nil {
+		return table{}, err
+	}
+	defer conn.Close()
+	return c.query(ctx, conn, statement, args...)
+}
+
+// write moves an entry of the index that is being built.
+func (c client) write(ctx context.Context) {
+	op := history.Op{Kind: history.Write, Node: c.node, Key: 1 + c.random.Int64N(registers), Value: fmt.Sprint("written-", c.serial.Add(1))}
+	c.record(op, func(*history.Op) error {
+		_, err := c.ask(ctx, "UPDATE $db.parcels SET tag = ? WHERE id = ?", op.Value, op.Key)
+		return err
+	})
+}
+
+func (c client) read(ctx context.Context) {
+	c.record(history.Op{Kind: history.Read, Node: c.node, Key: 1 + c.random.Int64N(registers)}, func(op *history.Op) error {
+		result, err := c.ask(ctx, "SELECT tag FROM $db.parcels WHERE id = ?", op.Key)
+		for _, row := range result.rows {
+			op.Value += row[0]
+		}
+		return err
+	})
+}
+
+func (c client) insert(ctx context.Context) {
+	row := c.row(history.InsertedNight, registers+int(c.serial.Add(1)))
+	row[history.Note] = "inserted"
+	c.record(history.Op{Kind: history.Insert, Node: c.node, Row: row}, func(*history.Op) error {
+		_, err := c.ask(ctx, insertRow, arguments(row)...)
+		return err
+	})
+}
+
+var insertRow = "INSERT INTO $db.parcels (" + rowColumns + ") VALUES (?, ?, ?, ?, ?, ?)"
+
+func arguments(row []string) (args []any) {
+	for _, field := range row {
+		args = append(args, field)
+	}
+	return args
+}
+
+func (c client) transfer(ctx context.Context) {
+	accounts, amount := c.random.Perm(history.Accounts), 1+c.random.IntN(100)
+	row := []string{fmt.Sprint(c.serial.Add(1)), fmt.Sprint(accounts[0]), fmt.Sprint(accounts[1]), fmt.Sprint(amount)}
+	c.record(history.Op{Kind: history.Transfer, Node: c.node, Row: row}, func(*history.Op) error {
+		conn, err := c.connect(ctx, c.node)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		for _, statement := range []string{
+			"BEGIN",
+			fmt.Sprintf("UPDATE $db.accounts SET balance = balance - %d WHERE id = %d", amount, accounts[0]),
+			fmt.Sprintf("UPDATE $db.accounts SET balance = balance + %d WHERE id = %d", amount, accounts[1]),
+			"INSERT INTO $db.transfers VALUES (" + strings.Join(row, ", ") + ")",
+		} {
+			if _, err := c.query(ctx, conn, statement); err != nil {
+				hangUp(conn)
+				return errors.Join(errNotSent, err)
+			}
+		}
+		if _, err = c.query(ctx, conn, "COMMIT"); err != nil {
+			hangUp(conn)
+		}
+		return err
+	})
+}
+
+func (c client) total(ctx context.Context) {
+	c.record(history.Op{Kind: history.Total, Node: c.node}, func(op *history.Op) error {
+		result, err := c.ask(ctx, "SELECT SUM(balance) FROM $db.accounts")
+		if err == nil {
+			op.Value = result.rows[0][0]
+		}
+		return err
+	})
+}
+
+func (c client) count(ctx context.Context) {
+	c.record(history.Op{Kind: history.Count, Node: c.node, Counts: map[int]int{}}, func(op *history.Op) error {
+		result, err := c.ask(ctx, "SELECT night, COUNT(*) FROM $db.parcels GROUP BY night")
+		for _, row := range result.rows {
+			op.Counts[number(row[0])] += number(row[1])
+		}
+		return err
+	})
+}
+
+// probe looks for an imported row, by its primary key or through an index.
+func (c client) probe(ctx context.Context) {
+	night := []int{BaseNight, RacedNight, RacedNight}[c.random.IntN(3)]
+	column := []int{history.ID, history.Code}[c.random.IntN(2)]
+	var key any = c.row(night, c.random.IntN(c.Rows))[column]
+	if column == history.ID {
+		key = number(key.(string))
+	}
+	c.record(history.Op{Kind: history.Probe, Node: c.node, Night: night}, func(op *history.Op) error {
+		result, err := c.ask(ctx, "SELECT "+rowColumns+" FROM $db.parcels WHERE "+history.Columns[column]+" = ?", key)
+		for _, row := range result.rows {
+			op.Row = append(op.Row, row...)
+		}
+		return err
+	})
+}
+
+func (c client) poll(ctx context.Context) {
+	c.record(history.Op{Kind: history.Poll, Node: c.node}, func(op *history.Op) error {
+		result, err := c.ask(ctx, "SHOW IMPORT JOBS")
+		op.Jobs = c.jobsIn(result)
+		return err
+	})
+}
+
+// number reads what the server sent as an integer. Anything else becomes 0, which the checker then finds wrong.
+func number(text string) int {
+	n, _ := strconv.Atoi(text)
+	return n
+}
