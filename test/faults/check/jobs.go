@@ -97,6 +97,10 @@ func (c *checker) outcomes() {
 		switch job.State {
 		case history.Running:
 			c.broken(JobsEnd, "job %d is still running", job.ID)
+		case history.Cancelled:
+			if !slices.ContainsFunc(ops(c.History, history.Cancel), func(op history.Op) bool { return op.Key == job.ID }) {
+				c.broken(OneOutcome, "job %d is cancelled, and nobody asked for that", job.ID)
+			}
 		case history.Succeeded:
 			if successes[job.Night]++; successes[job.Night] > 1 {
 				c.broken(OneOutcome, "job %d succeeded in what another had done", job.ID)
@@ -160,6 +164,14 @@ func Hit(h *history.History, at history.Time) int64 {
 	return 0
 }
 
+// LastRunning returns the latest time at which a job surely ran, or 0.
+func LastRunning(h *history.History, job int64) history.Time {
+	if l := lives(h)[job]; l != nil {
+		return l.ran
+	}
+	return 0
+}
+
 // Recovery is how a job came through a fault.
 type Recovery struct {
 	Job history.Job
@@ -205,7 +217,7 @@ func (c *checker) recovery() {
 		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
 			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)
 		}
-		ran := max(f.Start, lives(c.History)[f.Job].ran)
+		ran := max(f.Start, LastRunning(c.History, f.Job))
 		if !slices.ContainsFunc(ops(c.History, history.Migrate, history.OK), func(op history.Op) bool {
 			return op.End > ran && op.End <= f.Start.Add(EndWithin)
 		}) {

@@ -104,10 +104,11 @@ type Job struct {
 	Error        string `json:",omitempty"`
 }
 
-// The states of a job that matter here. The others are ways to fail.
+// The states of a job, besides "failed".
 const (
 	Running   = "running"
 	Succeeded = "succeeded"
+	Cancelled = "cancelled"
 )
 
 // Fault is something done to the cluster while a job ran.

@@ -40,10 +40,12 @@ func (r *Round) Load(ctx context.Context, night int) error {
 		if err != nil {
 			return err
 		}
-		switch latest(jobs, night).State {
-		case history.Succeeded:
+		has := func(state string) bool {
+			return slices.ContainsFunc(jobs, func(j history.Job) bool { return j.Night == night && j.State == state })
+		}
+		if has(history.Succeeded) {
 			return nil
-		case history.Running:
+		} else if has(history.Running) {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, patience)
@@ -56,11 +58,11 @@ func (r *Round) Load(ctx context.Context, night int) error {
 	return fmt.Errorf("the job of night %d did not succeed within %v: %s", night, persistence, last.Error)
 }
 
-// Job returns a night's newest job as the latest poll showed it, and when that poll began. It needs Traffic.
-func (r *Round) Job(night int) (history.Job, history.Time) {
+// Job returns a night's newest job as the latest poll showed it. It needs Traffic.
+func (r *Round) Job(night int) history.Job {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return latest(r.latest.Jobs, night), r.latest.Start
+	return latest(r.latest.Jobs, night)
 }
 
 func latest(jobs []history.Job, night int) (last history.Job) {

@@ -25,50 +25,74 @@ var rowColumns = strings.Join(history.Columns, ", ")
 // Traffic starts clients on every node, which each pause about that long between
 // statements. stop waits for the statements under way.
 func (r *Round) Traffic(ctx context.Context, pause time.Duration) (stop func()) {
-	running, cancel := context.WithCancel(ctx)
-	var clients sync.WaitGroup
+	clients := newCrowd(ctx)
 	for node := 1; node <= len(r.Nodes); node++ {
-		for i, steps := range [][]func(client, context.Context){
+		for i, steps := range [][]step{
 			{client.write, client.read, client.read},
 			{client.insert, client.transfer},
 			{client.count, client.probe, client.probe, client.total},
 			{client.poll},
 		} {
-			c := client{r, node, rand.New(rand.NewPCG(r.Seed, uint64(node<<8|i)))}
-			clients.Go(func() {
-				for sleep(running, time.Duration(c.random.Int64N(int64(2*pause)))) {
-					ctx, cancel := context.WithTimeout(ctx, patience)
-					steps[c.random.IntN(len(steps))](c, ctx)
-					cancel()
-				}
-			})
+			clients.loop(r.client(node, node<<8|i), pause, steps...)
 		}
 	}
-	return func() {
-		cancel()
-		clients.Wait()
-	}
+	return clients.stop
+}
+
+// Watch starts only a client that polls the jobs.
+func (r *Round) Watch(ctx context.Context, node int, pause time.Duration) (stop func()) {
+	clients := newCrowd(ctx)
+	clients.loop(r.client(node, 0), pause, client.poll)
+	return clients.stop
 }
 
 // Steady starts a point read or an insert at every interval, on the given nodes in turn. It never
 // waits for an answer, so a stall counts against every statement that it would have held up.
 func (r *Round) Steady(ctx context.Context, interval time.Duration, nodes ...int) (stop func()) {
-	running, cancel := context.WithCancel(ctx)
-	var statements sync.WaitGroup
-	statements.Go(func() {
-		for i, start := 0, time.Now(); sleep(running, time.Until(start.Add(time.Duration(i)*interval))); i++ {
-			c := client{r, nodes[i/2%len(nodes)], rand.New(rand.NewPCG(r.Seed, uint64(i)))}
-			statements.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, patience)
-				defer cancel()
-				[]func(context.Context){c.probe, c.insert}[i%2](ctx)
-			})
+	clients := newCrowd(ctx)
+	clients.Go(func() {
+		for i, start := 0, time.Now(); sleep(clients.running, time.Until(start.Add(time.Duration(i)*interval))); i++ {
+			clients.Go(func() { clients.take(r.client(nodes[i/2%len(nodes)], i), []step{client.probe, client.insert}[i%2]) })
 		}
 	})
-	return func() {
-		cancel()
-		statements.Wait()
-	}
+	return clients.stop
+}
+
+type step func(client, context.Context)
+
+// crowd is clients that stop together, each after the statement that it is in.
+type crowd struct {
+	sync.WaitGroup
+	ctx, running context.Context
+	cancel       context.CancelFunc
+}
+
+func newCrowd(ctx context.Context) *crowd {
+	running, cancel := context.WithCancel(ctx)
+	return &crowd{ctx: ctx, running: running, cancel: cancel}
+}
+
+func (all *crowd) loop(c client, pause time.Duration, steps ...step) {
+	all.Go(func() {
+		for sleep(all.running, time.Duration(c.random.Int64N(int64(2*pause)))) {
+			all.take(c, steps[c.random.IntN(len(steps))])
+		}
+	})
+}
+
+func (all *crowd) take(c client, s step) {
+	ctx, cancel := context.WithTimeout(all.ctx, patience)
+	defer cancel()
+	s(c, ctx)
+}
+
+func (all *crowd) stop() {
+	all.cancel()
+	all.Wait()
+}
+
+func (r *Round) client(node, stream int) client {
+	return client{r, node, rand.New(rand.NewPCG(r.Seed, uint64(stream)))}
 }
 
 func (c client) ask(ctx context.Context, statement string, args ...any) (table, error) {

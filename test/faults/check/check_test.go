@@ -1,0 +1,205 @@
+package check_test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/faults/check"
+	h "bulkhead/test/faults/history"
+)
+
+var sources = fstest.MapFS{
+	"night-1/a.csv": {Data: []byte("id,night,code,tag,customer,note\n10,1,c10,t10,7,\"two\nlines\"\n")},
+	"night-2/a.csv": {Data: []byte("id,night,code,tag,customer,note\n20,2,c20,t20,7,n\n")},
+	"night-2/b.csv": {Data: []byte("id,night,code,tag,customer,note\n21,2,c21,t21,8,n\n")},
+	"night-3/a.csv": {Data: []byte("id,night,code,tag,customer,note\n30,3,c10,t30,7,n\n")},
+}
+
+func row(text string) []string { return strings.Split(text, ",") }
+
+func second(n int) h.Time { return h.Time(0).Add(time.Duration(n) * time.Second) }
+
+// at is a successful operation that takes half a second.
+func at(start int, op h.Op) h.Op {
+	op.Start, op.End = second(start), second(start).Add(time.Second/2)
+	if op.Outcome == "" {
+		op.Outcome = h.OK
+	}
+	return op
+}
+
+var (
+	base    = h.Job{ID: 1, Night: 1, State: h.Succeeded, Rows: 1}
+	running = h.Job{ID: 2, Night: 2, State: h.Running, Phase: "build"}
+	raced   = h.Job{ID: 2, Night: 2, State: h.Succeeded, Rows: 2}
+	waiting = h.Job{ID: 3, State: h.Running, Phase: "claim"}
+	built   = h.Job{ID: 3, State: h.Succeeded}
+	doomed  = h.Job{ID: 4, Night: 3, State: "failed"}
+)
+
+func poll(start int, jobs ...h.Job) h.Op { return at(start, h.Op{Kind: h.Poll, Jobs: jobs}) }
+
+func count(start int, counts map[int]int) h.Op { return at(start, h.Op{Kind: h.Count, Counts: counts}) }
+
+// sound is a history that keeps every promise: night 2 is hit at second 12 and appears at about second 20.
+func sound() *h.History {
+	return &h.History{
+		Faults: []h.Fault{{Kind: "kill", Start: second(12), Job: 2, Bearable: true}},
+		Ops: []h.Op{
+			at(1, h.Op{Kind: h.Write, Key: 1, Value: "first"}),
+			at(2, h.Op{Kind: h.Import, Night: 1}),
+			at(3, h.Op{Kind: h.Insert, Row: row("5,0,c5,t5,1,n")}),
+			at(3, h.Op{Kind: h.Insert, Row: row("6,0,c6,t6,1,n"), Outcome: h.Unknown}),
+			at(4, h.Op{Kind: h.Transfer, Row: row("1,0,1,50")}),
+			at(5, h.Op{Kind: h.Write, Key: 1, Value: "late", Outcome: h.Unknown}),
+			at(6, h.Op{Kind: h.Write, Key: 1, Value: "second"}),
+			at(7, h.Op{Kind: h.Read, Key: 1, Value: "second"}),
+			poll(10, base, running),
+			count(11, map[int]int{0: 1, 1: 1}),
+			at(14, h.Op{Kind: h.Migrate, Value: "spare", Drops: true, Outcome: h.Refused, Code: 1205}),
+			poll(18, base, running, waiting),
+			poll(21, base, raced, waiting),
+			count(22, map[int]int{0: 1, 1: 1, 2: 2}),
+			at(23, h.Op{Kind: h.Migrate, Value: "extra"}),
+			at(24, h.Op{Kind: h.Total, Value: "0"}),
+		},
+		Audit: h.Audit{
+			Jobs: []h.Job{base, raced, built, doomed}, Schema: "`extra` int, KEY `spare`", Check: "OK",
+			Rows: [][]string{
+				row("1,-1,r,late,0,"), row("5,0,c5,t5,1,n"), row("10,1,c10,t10,7,two\nlines"), row("20,2,c20,t20,7,n"), row("21,2,c21,t21,8,n"),
+			},
+			Indexes: []h.Index{{
+				Name: h.BuiltIndex, Column: h.Tag, Unique: true, Duplicates: []int{1062},
+				Entries: [][]string{row("late,1"), row("t5,5"), row("t10,10"), row("t20,20"), row("t21,21")},
+			}},
+			Transfers: [][]string{row("1,0,1,50")},
+			Balances:  [][]string{row("0,-50"), row("1,50"), row("2,0"), row("3,0"), row("4,0"), row("5,0"), row("6,0"), row("7,0")},
+		},
+	}
+}
+
+func TestSoundHistoryPasses(t *testing.T) {
+	broken, err := check.History(sound(), sources)
+	require.NoError(t, err)
+	require.Empty(t, broken)
+
+	recovery, ok := check.Recover(sound(), sound().Faults[0])
+	require.True(t, ok)
+	require.Equal(t, check.Recovery{Job: raced, Took: 10500 * time.Millisecond}, recovery)
+}
+
+func TestOnlyAFaultInsideAJobHitsIt(t *testing.T) {
+	for when, job := range map[int]int64{9: 0, 12: 2, 19: 0, 30: 0} {
+		require.Equal(t, job, check.Hit(sound(), second(when)), "second %d", when)
+	}
+}
+
+func with(ops ...h.Op) func(*h.History) {
+	return func(s *h.History) { s.Ops = append(s.Ops, ops...) }
+}
+
+// delayed moves everything from second 21 on.
+func delayed(s *h.History, kind h.Kind, by time.Duration) {
+	for i, op := range s.Ops {
+		if op.Start >= second(21) && (kind == "" || op.Kind == kind) {
+			s.Ops[i].Start, s.Ops[i].End = op.Start.Add(by), op.End.Add(by)
+		}
+	}
+}
+
+func TestDoctoredHistoriesFail(t *testing.T) {
+	index := func(s *h.History) *h.Index { return &s.Audit.Indexes[0] }
+	for promise, cases := range map[check.Promise]map[string]func(*h.History){
+		check.AllOrNothing: {
+			"an imported row is missing":     func(s *h.History) { s.Audit.Rows = s.Audit.Rows[:4] },
+			"an imported row differs":        func(s *h.History) { s.Audit.Rows[2][h.Note] = "two lines" },
+			"a row is stored twice":          func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, s.Audit.Rows[3]) },
+			"a failed import left a row":     func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("30,3,c10,t30,7,n")) },
+			"the job miscounts":              func(s *h.History) { s.Audit.Jobs[1].Rows = 3 },
+			"half a night was visible":       with(count(20, map[int]int{0: 1, 1: 1, 2: 1})),
+			"rows showed before the publish": with(count(15, map[int]int{0: 1, 1: 1, 2: 2})),
+			"rows were missed after it":      with(at(25, h.Op{Kind: h.Probe, Night: 2})),
+			"a failed night was seen":        with(at(25, h.Op{Kind: h.Probe, Night: 3, Row: row("30,3,c10,t30,7,n")})),
+			"a failed import returned OK":    with(at(25, h.Op{Kind: h.Import, Night: 3})),
+			"a look-up gave a wrong row":     with(at(25, h.Op{Kind: h.Probe, Night: 2, Row: row("20,2,c20,t20,9,n")})),
+		},
+		check.IndexesMatch: {
+			"an entry is missing though CHECK TABLE is content": func(s *h.History) { index(s).Entries = index(s).Entries[:4] },
+			"an entry is stale":            func(s *h.History) { index(s).Entries = append(index(s).Entries, row("first,1")) },
+			"an entry names the wrong row": func(s *h.History) { index(s).Entries[3], index(s).Entries[4] = row("t20,21"), row("t21,20") },
+			"two rows share a value":       func(s *h.History) { s.Audit.Rows[1][h.Tag], index(s).Entries[1][0] = "t10", "t10" },
+			"a duplicate was let in":       func(s *h.History) { index(s).Duplicates = []int{1062, 0} },
+			"no duplicate was tried":       func(s *h.History) { index(s).Duplicates = nil },
+			"the built index is gone":      func(s *h.History) { s.Audit.Indexes = nil },
+			"a failed build left an index": func(s *h.History) { s.Audit.Jobs[2].State = "failed" },
+			"CHECK TABLE objects":          func(s *h.History) { s.Audit.Check = "Corrupt" },
+		},
+		check.ChangesWait: {
+			"a migration passed the holder": with(at(15, h.Op{Kind: h.Migrate, Value: "extra"})),
+			"two jobs held the table":       with(poll(13, base, running, h.Job{ID: 3, State: h.Running, Phase: "encode"})),
+		},
+		check.JobsEnd: {
+			"one lost member cost over 30 s": func(s *h.History) { delayed(s, "", 21*time.Second) },
+			"the job took over 2 minutes":    func(s *h.History) { s.Faults[0].Bearable = false; delayed(s, "", 2*time.Minute) },
+			"the table stayed held":          func(s *h.History) { delayed(s, h.Migrate, 2*time.Minute) },
+			"one lost member aborted it":     func(s *h.History) { s.Ops[12].Jobs[1].State = "failed" },
+			"nobody saw it end":              func(s *h.History) { s.Ops = slices.Delete(s.Ops, 12, 13) },
+			"a job still runs":               func(s *h.History) { s.Audit.Jobs[3].State = h.Running },
+		},
+		check.WritesLast: {
+			"a confirmed insert is gone":      with(at(30, h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")})),
+			"a refused insert is stored":      func(s *h.History) { s.Ops[2].Outcome = h.Refused },
+			"an insert is stored altered":     func(s *h.History) { s.Audit.Rows[1][h.Note] = "m" },
+			"a row came from nowhere":         func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("9,0,c9,t9,1,n")) },
+			"a confirmed transfer is gone":    with(at(30, h.Op{Kind: h.Transfer, Row: row("2,3,4,5")})),
+			"a confirmed migration is undone": func(s *h.History) { s.Audit.Schema = "KEY `spare`" },
+			"a refused migration is done":     func(s *h.History) { s.Audit.Schema = "`extra` int" },
+		},
+		check.Linearizable: {
+			"a stale read":                with(at(8, h.Op{Kind: h.Read, Key: 1, Value: "first"})),
+			"a read of a refused write":   with(at(8, h.Op{Kind: h.Write, Key: 1, Value: "no", Outcome: h.Refused}), at(9, h.Op{Kind: h.Read, Key: 1, Value: "no"})),
+			"the last update is lost":     func(s *h.History) { s.Audit.Rows[0][h.Tag] = "first" },
+			"a count misses an insert":    with(count(9, map[int]int{1: 1})),
+			"a count has rows never sent": with(count(9, map[int]int{0: 3, 1: 1})),
+		},
+		check.Atomic: {
+			"a snapshot saw half a transfer": with(at(9, h.Op{Kind: h.Total, Value: "-50"})),
+			"half a transfer is stored":      func(s *h.History) { s.Audit.Balances[1][1] = "0" },
+		},
+		check.OneOutcome: {
+			"a job was cancelled unasked": func(s *h.History) { s.Audit.Jobs[3].State = h.Cancelled },
+			"a cancelled job succeeded":   with(at(19, h.Op{Kind: h.Cancel, Key: 2})),
+			"a failed job succeeded":      with(poll(25, base, raced, h.Job{ID: 3, State: "failed"})),
+			"an ended job ran again":      with(poll(25, base, raced, built), poll(26, base, raced, waiting)),
+			"a label loaded twice": func(s *h.History) {
+				s.Audit.Jobs = append(s.Audit.Jobs, h.Job{ID: 5, Night: 2, State: h.Succeeded, Rows: 2})
+			},
+			"a failed build returned OK": func(s *h.History) { s.Audit.Jobs[2].State = "failed"; with(at(25, h.Op{Kind: h.Build}))(s) },
+		},
+		check.DocumentedErrors: {
+			"an internal error": with(at(9, h.Op{Kind: h.Read, Key: 1, Outcome: h.Refused, Code: 1105})),
+		},
+	} {
+		for name, doctor := range cases {
+			t.Run(name, func(t *testing.T) {
+				doctored := sound()
+				doctor(doctored)
+				broken, err := check.History(doctored, sources)
+				require.NoError(t, err)
+				require.True(t, slices.ContainsFunc(broken, func(v check.Violation) bool { return v.Promise == promise }), "want %q, got %v", promise, broken)
+			})
+		}
+	}
+}
+
+func TestCheckerImportsNothingOfTheSystem(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", ".", "../workload").Output()
+	require.NoError(t, err)
+	require.NotContains(t, string(out), "bulkhead/internal")
+}

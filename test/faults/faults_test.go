@@ -1,0 +1,122 @@
+//go:build linux
+
+// Package faults breaks real clusters while jobs and clients run, and has an
+// independent checker judge what the clients saw. docs/faults.md describes it.
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/faults/check"
+	"bulkhead/test/faults/netns"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed")
+	faults    = flag.Int("faults", len(kinds), "the number of seeds; the default has each kind of fault once")
+	only      = flag.String("only", "", "run only the seeds whose description matches this regular expression")
+	perSize   = flag.Int("clusters", 2, "clusters of each size that run side by side")
+)
+
+const (
+	// trialsPerCluster lets one fault's leftovers meet later faults, and keeps the list of jobs short.
+	trialsPerCluster = 10
+	// A fault that misses its job is no run, and its seed is tried again.
+	triesToHit = 4
+)
+
+func TestMain(m *testing.M) {
+	// The namespaces have no way out, so what the clusters are built from is fetched first.
+	if out, err := exec.Command("go", "list", "-deps", "-tags", "gms_pure_go", "bulkhead/cmd/bulkhead").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "%v: %s", err, out)
+		os.Exit(1)
+	}
+	noNamespaces = netns.Enter()
+	os.Exit(m.Run())
+}
+
+var noNamespaces error
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if noNamespaces != nil {
+		t.Skip("the fault suite needs user namespaces and iproute2: ", noNamespaces)
+	}
+	selected := regexp.MustCompile(*only)
+	queues := map[int]chan scenario{}
+	for _, nodes := range clusterSizes {
+		queues[nodes] = make(chan scenario, *faults)
+	}
+	// Backwards, since the last kinds take longest.
+	for i := *faults - 1; i >= 0; i-- {
+		if s := draw(*firstSeed + uint64(i)); selected.MatchString(s.String()) {
+			queues[s.nodes] <- s
+		}
+	}
+	var (
+		lanes   sync.WaitGroup
+		results results
+	)
+	for nodes, queue := range queues {
+		close(queue)
+		for range *perSize {
+			lanes.Go(func() {
+				for len(queue) > 0 && t.Context().Err() == nil {
+					t.Run("cluster", func(t *testing.T) { results.work(t, startCluster(t, nodes), queue) })
+				}
+			})
+		}
+	}
+	lanes.Wait()
+	fmt.Printf("\n%s\n%s\n%s\n%s\n%d trials failed, and %d more missed their job and were not counted.\n\n",
+		results.byKind.Table("Fault"), results.byRole.Table("Victim"), results.byPhase.Table("Phase"), results.byJob.Table("Job"), results.failed, results.missed)
+}
+
+type results struct {
+	mu                             sync.Mutex
+	byKind, byRole, byPhase, byJob check.Tally
+	failed, missed                 int
+}
+
+// work runs scenarios on one cluster, until it has had its share or one has failed.
+func (r *results) work(t *testing.T, c *cluster, queue <-chan scenario) {
+	for range trialsPerCluster {
+		s, ok := <-queue
+		if !ok {
+			return
+		}
+		for try := 0; ; try++ {
+			require.Less(t, try, triesToHit, "%v never hit its job", s)
+			var recovery *check.Recovery
+			passed := t.Run(s.String(), func(t *testing.T) { recovery = c.try(t, s) })
+			if r.add(s, recovery, passed); !passed {
+				return
+			} else if recovery != nil {
+				break
+			}
+		}
+	}
+}
+
+func (r *results) add(s scenario, recovery *check.Recovery, passed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !passed {
+		r.failed++
+	} else if recovery == nil {
+		r.missed++
+	}
+	if recovery != nil {
+		r.byKind.Add(s.kind.name, *recovery)
+		r.byRole.Add(string(s.role), *recovery)
+		r.byPhase.Add(s.phase.name, *recovery)
+		r.byJob.Add(s.jobName(), *recovery)
+	}
+}

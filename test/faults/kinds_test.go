@@ -1,0 +1,261 @@
+//go:build linux
+
+package faults
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/local"
+	"bulkhead/test/faults/netns"
+)
+
+// kind is a kind of fault. Unless it says otherwise, it lasts until both jobs have ended and the table was seen free.
+type kind struct {
+	name   string
+	roles  []role
+	phases []phase
+	// arrange runs before the round begins, and strike while the job is in its phase.
+	arrange, strike func(*trial)
+	// mayAbort is for faults that a job need not survive.
+	mayAbort bool
+	// lasts, if set, is the range of seconds after which the fault ends whatever the job does.
+	lasts [2]int
+	// endsWithJob faults end as soon as the job has, and no sooner than a lease.
+	endsWithJob bool
+	wideRows    bool
+}
+
+// pastLease is long enough for the cluster to give up on a member.
+const pastLease = 13 * time.Second
+
+var kinds = []kind{
+	{name: "kill", roles: everyRole, phases: everyPhase, strike: (*trial).kill},
+	{name: "kill and restart", roles: everyRole, phases: everyPhase, strike: (*trial).kill, lasts: [2]int{0, 3}},
+	{name: "pause, wake around the takeover", roles: everyRole, phases: everyPhase, strike: (*trial).pause, lasts: [2]int{6, 16}},
+	{name: "pause, wake after the publish", roles: everyRole, phases: everyPhase, strike: (*trial).pause, endsWithJob: true},
+	{name: "pause, wake after a cancel", roles: nodeRoles, phases: everyPhase[:7], strike: (*trial).pauseAndCancel, endsWithJob: true, mayAbort: true},
+	{name: "slow processor", roles: everyRole, phases: everyPhase, strike: (*trial).stutter},
+	{name: "slow link", roles: everyRole, phases: everyPhase, strike: (*trial).throttle},
+	{name: "partition", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.cutOff(t.others(t.Local.Members)) }},
+	{name: "partition from the metas", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.cutOff(t.others(t.Local.Metas())) }},
+	{name: "partition from the nodes", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.cutOff(t.others(t.Local.Nodes())) }},
+	{name: "partition from one node", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.cutOff([]string{pick(t.random, t.others(t.Local.Nodes()))}) }},
+	{name: "one-way: nobody can call it", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.dropIncoming(netns.Requests, t.others(t.Local.Members)) }},
+	{name: "one-way: it can call nobody", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.dropOutgoing(netns.Requests, t.others(t.Local.Members)) }},
+	{name: "lost replies", roles: everyRole, phases: requestPhases, strike: (*trial).loseReplies},
+	{name: "late replies", roles: everyRole, phases: requestPhases, strike: (*trial).loseReplies, lasts: [2]int{2, 9}},
+	{name: "cancel racing publish", roles: []role{coordinator}, phases: []phase{verified}, strike: (*trial).raceCancel, mayAbort: true},
+	{name: "restart with an empty disk", roles: diskRoles, phases: everyPhase, strike: (*trial).emptyDisk},
+	{name: "restart with an old disk", roles: diskRoles, phases: everyPhase, arrange: (*trial).copyDisks, strike: (*trial).oldDisk},
+	{name: "full disk", roles: nodeRoles, phases: everyPhase, strike: (*trial).fillDisk},
+	{name: "flipped bit in a spilled output", roles: []role{worker}, phases: []phase{claimed}, strike: (*trial).flipOutput, wideRows: true},
+	{name: "flipped bit in a sorted run", roles: []role{builder}, phases: []phase{claimed}, arrange: (*trial).spillRuns, strike: (*trial).flipRun},
+	{name: "flipped bit in a staged file", roles: []role{builder, leader}, phases: []phase{written, prepared, verified}, strike: (*trial).flipStaged},
+	{name: "flipped bit in a transfer", roles: []role{worker, coordinator}, phases: []phase{planned, claimed}, strike: (*trial).flipTransfer},
+	{name: "orderly stop", roles: everyRole, phases: everyPhase, strike: (*trial).stop},
+	{name: "kill of all members", roles: []role{several}, phases: everyPhase, strike: func(t *trial) { t.killAll(names(t.Local.Members)) }, lasts: [2]int{0, 3}, mayAbort: true},
+	{name: "majority of metas lost", roles: []role{several}, phases: everyPhase, strike: func(t *trial) { t.killMost(t.Local.Metas()) }, lasts: [2]int{5, 20}, mayAbort: true},
+	{name: "majority of a shard lost", roles: []role{several}, phases: everyPhase[:6], strike: func(t *trial) { t.alone = true; t.killMost(t.Local.Nodes()) }, mayAbort: true},
+}
+
+var (
+	// requestPhases come just before the claim, the prepare and the publish are sent.
+	requestPhases = []phase{planned, written, verified}
+	diskRoles     = append([]role{electedMeta, electedMeta}, everyRole...)
+)
+
+func (t *trial) others(members []*local.Member) []string {
+	return slices.DeleteFunc(names(members), func(name string) bool { return name == t.victim })
+}
+
+func (t *trial) kill() { t.killAll([]string{t.victim}) }
+
+func (t *trial) stop() {
+	t.Stop(t.victim)
+	t.heals = append(t.heals, func() { t.Launch(t.victim) })
+}
+
+func (t *trial) killAll(members []string) {
+	t.Kill(members...)
+	t.heals = append(t.heals, func() { t.Launch(members...) })
+}
+
+// killMost leaves one of the members.
+func (t *trial) killMost(members []*local.Member) {
+	t.victim = pick(t.random, members).Name
+	t.killAll(t.others(members))
+}
+
+func (t *trial) pause() {
+	t.Pause(t.victim)
+	t.heals = append(t.heals, func() { t.Resume(t.victim) })
+}
+
+func (t *trial) pauseAndCancel() {
+	t.pause()
+	t.round.Cancel(t.ctx, t.number(pick(t.random, t.others(t.Local.Nodes()))), t.jobID)
+}
+
+// raceCancel sends the cancel within a few milliseconds of the moment at which the coordinator goes on to publish.
+func (t *trial) raceCancel() {
+	node, delay := 1+t.random.IntN(t.nodes), time.Duration(t.random.IntN(10_000))*time.Microsecond
+	t.release()
+	time.Sleep(delay)
+	t.round.Cancel(t.ctx, node, t.jobID)
+}
+
+// stutter lets the victim run for a tenth of the time.
+func (t *trial) stutter() {
+	victim := []*local.Member{t.Member(t.victim)}
+	t.Pause(t.victim)
+	t.repeat(func() {
+		time.Sleep(450 * time.Millisecond)
+		t.check(t.Local.Signal(victim, syscall.SIGCONT))
+		time.Sleep(50 * time.Millisecond)
+		t.check(t.Local.Signal(victim, syscall.SIGSTOP))
+	})
+	t.heals = append(t.heals, func() { t.Resume(t.victim) })
+}
+
+func (t *trial) throttle() { t.until(t.hosts[t.victim].Throttle("1mbit")) }
+
+func (t *trial) until(undo netns.Undo, err error) {
+	require.NoError(t.t, err)
+	t.heals = append(t.heals, func() { require.NoError(t.t, undo()) })
+}
+
+func (t *trial) cutOff(members []string) {
+	t.dropIncoming(netns.All, members)
+	t.dropOutgoing(netns.All, members)
+}
+
+func (t *trial) dropIncoming(which netns.Packets, members []string) {
+	for _, member := range members {
+		t.until(netns.Drop(which, t.hosts[member], t.hosts[t.victim]))
+	}
+}
+
+func (t *trial) dropOutgoing(which netns.Packets, members []string) {
+	for _, member := range members {
+		t.until(netns.Drop(which, t.hosts[t.victim], t.hosts[member]))
+	}
+}
+
+// loseReplies lets the next requests on open connections arrive: a node's own, or those sent to the meta.
+func (t *trial) loseReplies() {
+	if t.role == electedMeta {
+		t.dropOutgoing(netns.Replies, names(t.Local.Nodes()))
+	} else {
+		t.dropIncoming(netns.Replies, t.others(t.Local.Members))
+	}
+}
+
+func (t *trial) emptyDisk() {
+	t.Wipe(t.victim)
+	t.Launch(t.victim)
+}
+
+// copyDisks keeps every disk as it was before the round's database existed, since the victim is not yet known.
+func (t *trial) copyDisks() {
+	for _, m := range t.Local.Members {
+		t.Pause(m.Name)
+		time.Sleep(20 * time.Millisecond) // for its calls to the kernel to end
+		out, err := exec.Command("cp", "--archive", "--sparse=always", m.DataDir, m.DataDir+".old").CombinedOutput()
+		t.Resume(m.Name)
+		require.NoError(t.t, err, "%s", out)
+		t.t.Cleanup(func() { t.check(os.RemoveAll(m.DataDir + ".old")) })
+	}
+}
+
+func (t *trial) oldDisk() {
+	t.Wipe(t.victim)
+	dir := t.Member(t.victim).DataDir
+	require.NoError(t.t, os.Rename(dir+".old", dir))
+	t.Launch(t.victim)
+}
+
+// fillDisk shrinks the victim's disk to what is on it, so that its writes get ENOSPC.
+func (t *trial) fillDisk() {
+	disk := filepath.Dir(t.Member(t.victim).DataDir)
+	resize := func(bytes uint64) error {
+		return syscall.Mount("tmpfs", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", bytes))
+	}
+	require.Eventually(t.t, func() bool { // it is refused if the member has just written more
+		var stat syscall.Statfs_t
+		return syscall.Statfs(disk, &stat) == nil && resize((stat.Blocks-stat.Bfree)*uint64(stat.Bsize)) == nil
+	}, 10*time.Second, time.Millisecond)
+	t.heals = append(t.heals, func() {
+		require.NoError(t.t, resize(diskSize))
+		t.Launch(t.victim) // as its supervisor would, if it has stopped
+	})
+}
+
+func (t *trial) spillRuns() {
+	require.NoError(t.t, t.set(t.ctx, "bulk_sort_memory", 65536))
+	t.t.Cleanup(func() { t.check(t.set(t.ctx, "bulk_sort_memory", "DEFAULT")) })
+}
+
+func (t *trial) flipOutput() { t.flipFirst(fmt.Sprintf("bulk/job-%d-*.outputs", t.jobID)) }
+
+func (t *trial) flipRun() { t.flipFirst(fmt.Sprintf("bulk/job-%d-*/shard-*/run-*", t.jobID)) }
+
+// flipFirst lets the job go on, and damages the first such file that it writes on any node.
+func (t *trial) flipFirst(pattern string) {
+	t.release()
+	t.missed = !t.whileRunning(func() bool {
+		return slices.ContainsFunc(t.Local.Nodes(), func(node *local.Member) bool {
+			return slices.ContainsFunc(t.files(node.Name, pattern), flip)
+		})
+	})
+}
+
+const stagedFiles = "store/raft/files/*/*-*"
+
+// flipStaged damages every file of this job that the victim has.
+func (t *trial) flipStaged() {
+	t.missed = true
+	for _, path := range t.files(t.victim, stagedFiles) {
+		if !t.stagedBefore[path] && flip(path) {
+			t.missed = false
+		}
+	}
+}
+
+func (t *trial) flipTransfer() {
+	var callers []*netns.Host
+	for _, node := range t.others(t.Local.Nodes()) {
+		callers = append(callers, t.hosts[node])
+	}
+	flipper, undo, err := netns.Flip(3, t.hosts[t.victim], nodePort, callers...)
+	t.until(undo, err)
+	t.release()
+	t.missed = !t.whileRunning(func() bool { return flipper.Flipped() > 0 })
+}
+
+// flip damages a file, and is false if it is gone or still empty.
+func flip(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false
+	}
+	b := make([]byte, 1)
+	if _, err := file.ReadAt(b, info.Size()/2); err != nil || b[0] == 0 { // a zero may be a hole, about to be filled
+		return false
+	}
+	b[0] ^= 4
+	_, err = file.WriteAt(b, info.Size()/2)
+	return err == nil
+}

@@ -1,0 +1,96 @@
+//go:build linux
+
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"bulkhead/test/faults/workload"
+)
+
+// phase is the moment of a job at which the fault strikes.
+type phase struct {
+	name string
+	// hook holds the job there. Without one, a rate limit stretches the phase of this name.
+	hook string
+}
+
+var (
+	planned  = phase{"1 planned", "before-claim"}
+	claimed  = phase{"2 claimed", "after-claim"}
+	encoding = phase{"3 encode", ""}
+	building = phase{"4 build", ""}
+	written  = phase{"5 files written", "before-prepare"}
+	prepared = phase{"6 prepared", "after-prepare"}
+	verified = phase{"7 verified", "before-publish"}
+	unlinked = phase{"8 published", "before-link"}
+
+	everyPhase = []phase{planned, claimed, encoding, building, written, prepared, verified, unlinked}
+)
+
+// role is what the victim is to the job.
+type role string
+
+const (
+	worker      role = "worker"
+	builder     role = "builder"
+	leader      role = "shard leader"
+	coordinator role = "coordinator"
+	clientNode  role = "client's node"
+	electedMeta role = "elected meta"
+	several     role = "several"
+)
+
+var (
+	nodeRoles = []role{worker, builder, leader, coordinator, clientNode}
+	everyRole = append([]role{electedMeta}, nodeRoles...)
+	// clusterSizes has one size at which a node holds every shard, and two at which it doesn't.
+	clusterSizes = []int{3, 4, 5}
+)
+
+// scenario is all that a seed decides.
+type scenario struct {
+	seed  uint64
+	kind  kind
+	nodes int
+	job   int // a night, or workload.IndexBuild
+	phase phase
+	role  role
+}
+
+// draw takes the kinds in turn, so that any len(kinds) seeds in a row have each once.
+func draw(seed uint64) scenario {
+	random := rand.New(rand.NewPCG(seed, 0))
+	turn, position := int(seed)/len(kinds), int(seed)%len(kinds)
+	s := scenario{seed: seed, kind: kinds[position], nodes: clusterSizes[(turn+position)%len(clusterSizes)]}
+	s.job = pick(random, []int{workload.RacedNight, workload.IndexBuild})
+	if s.kind.wideRows {
+		s.job = workload.RacedNight
+	}
+	s.role = pick(random, s.kind.roles)
+	// A node is a builder once it is seen to have written a shard's files.
+	phases := slices.DeleteFunc(slices.Clone(s.kind.phases), func(p phase) bool { return s.role == builder && p != written && p != prepared })
+	if len(phases) == 0 {
+		phases = s.kind.phases
+	}
+	s.phase = pick(random, phases)
+	return s
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+func (s scenario) jobName() string {
+	if s.job == workload.IndexBuild {
+		return "index build"
+	}
+	return "import"
+}
+
+// rival is the other job, which is sent while the first is under way.
+func (s scenario) rival() int { return workload.RacedNight + workload.IndexBuild - s.job }
+
+func (s scenario) String() string {
+	return fmt.Sprintf("seed %d: %s: %s of an %s, at %s, %d nodes", s.seed, s.kind.name, s.role, s.jobName(), s.phase.name, s.nodes)
+}

@@ -1,0 +1,312 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/health"
+	"bulkhead/internal/testcluster"
+	"bulkhead/test/faults/check"
+	"bulkhead/test/faults/history"
+	"bulkhead/test/faults/workload"
+)
+
+const (
+	nightRows = 12_000
+	// Wide rows make a night too large for the memory in which a node keeps task output.
+	narrowNote, wideNote = 40, 3_600
+	// stretchedRate, in bytes a second on each node, makes encoding and building take about a second each.
+	stretchedRate = 300_000
+)
+
+// trial is one round with one fault.
+type trial struct {
+	scenario
+	*cluster
+	t      *testing.T
+	ctx    context.Context
+	random *rand.Rand
+	round  *workload.Round
+
+	coordinator, victim string
+	jobID               int64
+	stagedBefore        map[string]bool
+	holds               []*testcluster.Hook
+	heals               []func()
+	background          sync.WaitGroup
+
+	alone  bool // the rival waits for the fault's end, since it could not succeed before
+	missed bool
+}
+
+// try runs a scenario. It returns no recovery if the fault missed the job.
+func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
+	bound := *c
+	bound.Cluster = c.For(test)
+	ctx, cancel := context.WithCancel(context.Background())
+	t := &trial{scenario: s, cluster: &bound, t: test, ctx: ctx, random: rand.New(rand.NewPCG(s.seed, 1))}
+	test.Cleanup(func() {
+		cancel()
+		t.background.Wait()
+		t.keepEvidence()
+	})
+	t.awaitHealth(test)
+	if s.kind.arrange != nil {
+		s.kind.arrange(t)
+	}
+	t.begin()
+	stop := t.round.Traffic(ctx, 150*time.Millisecond)
+	fault := t.disturb()
+	require.NoError(test, t.round.Finish(ctx))
+	t.awaitHealth(test)
+	t.awaitCount()
+	stop()
+
+	h := judge(test, t.round)
+	if c.previous != nil {
+		judge(test, c.previous)
+		require.NoError(test, c.previous.Drop(ctx))
+		require.NoError(test, os.RemoveAll(c.previous.Dir))
+	}
+	c.previous = t.round
+	for _, node := range names(t.Local.Nodes()) {
+		require.Eventually(test, func() bool { return len(t.files(node, "bulk/job-*")) == 0 }, time.Minute, 10*time.Millisecond, "%s keeps a job's scratch files", node)
+	}
+	if recovery, ok := check.Recover(h, fault); ok && !t.missed {
+		test.Logf("the job %s after %v", recovery.Job.State, recovery.Took.Round(time.Millisecond))
+		return &recovery
+	}
+	return nil
+}
+
+func judge(t *testing.T, round *workload.Round) *history.History {
+	h, broken, err := round.Judge(t.Context())
+	require.NoError(t, err)
+	for _, violation := range broken {
+		t.Errorf("%s: %v", round.Database, violation)
+	}
+	return h
+}
+
+func (t *trial) begin() {
+	config := workload.Config{Nodes: t.dbs, Seed: t.seed, Rows: nightRows, NoteSize: narrowNote, Publish: workload.InPlace}
+	if t.kind.wideRows {
+		config.Rows, config.NoteSize = nightRows*t.nodes, wideNote
+	}
+	config.Database = fmt.Sprintf("seed%d_%s", t.seed, time.Now().Format("150405"))
+	config.Dir = filepath.Join(t.Local.FileRoot, config.Database)
+	var err error
+	t.round, err = workload.Begin(t.ctx, config)
+	require.NoError(t.t, err)
+}
+
+// disturb takes the job to its phase, strikes, and heals once the job has come through.
+func (t *trial) disturb() history.Fault {
+	t.reachPhase()
+	fault := history.Fault{Kind: t.kind.name, Start: history.Now(), Job: t.jobID, Bearable: !t.kind.mayAbort}
+	t.kind.strike(t)
+	struck := history.Now()
+	t.t.Logf("%v struck %s; job %d is coordinated by %s", fault.Start, t.victim, t.jobID, t.coordinator)
+	if !t.alone {
+		t.background.Go(func() { _ = t.round.Load(t.ctx, t.rival()) }) // Finish reports a job that keeps failing
+	}
+	t.background.Go(func() { t.round.DropIndex(t.ctx) })
+	t.release()
+	if t.phase.hook == "" {
+		t.background.Go(func() { t.check(t.set(t.ctx, "bulk_rate_limit", "DEFAULT")) })
+	}
+
+	deadline := fault.Start.Add(check.EndWithin)
+	switch lasts := t.kind.lasts; {
+	case lasts[1] > 0:
+		time.Sleep(time.Duration(lasts[0]*1000+t.random.IntN((lasts[1]-lasts[0])*1000)) * time.Millisecond)
+	case t.kind.endsWithJob:
+		time.Sleep(pastLease)
+		t.awaitEnd(deadline)
+	default:
+		t.awaitEnd(deadline)
+		ctx, cancel := context.WithTimeout(t.ctx, deadline.Sub(history.Now()))
+		defer cancel()
+		_ = t.round.AddColumn(ctx) // the checker notices if none got through
+	}
+	for _, heal := range t.heals {
+		heal()
+	}
+	t.t.Logf("%v healed", history.Now())
+	t.awaitEnd(deadline)
+
+	// A hook proves that the job was under way. Otherwise a client must have seen it running afterwards.
+	if t.phase.hook == "" && check.LastRunning(t.round.History(), t.jobID) < struck {
+		t.missed = true
+	}
+	if !t.missed {
+		t.round.Fault(fault)
+	}
+	return fault
+}
+
+// reachPhase submits the job, and returns once it is in its phase and the victim is known.
+func (t *trial) reachPhase() {
+	nodes := names(t.Local.Nodes())
+	t.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	t.coordinator = nodes[0] // the node that is sent a job coordinates it
+	t.chooseVictim(nodes)
+	t.stagedBefore = map[string]bool{}
+	for _, node := range nodes {
+		for _, path := range t.files(node, stagedFiles) {
+			t.stagedBefore[path] = true
+		}
+	}
+
+	// Each job is held at its start until a poll has shown its number.
+	t.advance(planned, nodes)
+	t.submit(t.coordinator)
+	require.Equal(t.t, t.coordinator, t.holds[0].Reached())
+	if t.role == clientNode && t.victim != t.coordinator {
+		t.submit(t.victim) // its label attaches this client to the job
+	}
+	require.Eventually(t.t, func() bool {
+		t.jobID = t.round.Job(t.job).ID
+		return t.jobID != 0
+	}, time.Minute, time.Millisecond)
+
+	switch t.phase {
+	case planned:
+	case encoding, building:
+		require.NoError(t.t, t.set(t.ctx, "bulk_rate_limit", stretchedRate))
+		t.release()
+		t.whileRunning(func() bool { return t.round.Job(t.job).Phase == strings.Fields(t.phase.name)[1] })
+	case written, prepared:
+		own := t.Hook(t.phase.hook, t.coordinator)
+		t.advance(t.phase, nodes[1:])
+		t.holds = append(t.holds, own)
+		if reached := t.holds[0].Reached(); t.role == builder {
+			t.victim = reached
+		}
+	case unlinked:
+		t.advance(verified, nodes)
+		t.holds[0].Reached()
+		fallthrough
+	default:
+		t.advance(t.phase, nodes)
+		t.holds[0].Reached()
+	}
+}
+
+func (t *trial) chooseVictim(nodes []string) {
+	report := t.awaitHealth(t.t)
+	switch t.victim = nodes[1]; {
+	case t.role == coordinator, t.role == clientNode && t.job == workload.IndexBuild:
+		t.victim = t.coordinator
+	case t.role == electedMeta:
+		t.victim = report.Metas[slices.IndexFunc(report.Metas, func(m health.Meta) bool { return m.Elected })].Name
+	case t.role == leader:
+		rest := slices.DeleteFunc(report.Nodes, func(n health.Node) bool { return n.Name == t.coordinator })
+		t.victim = slices.MaxFunc(rest, func(a, b health.Node) int { return a.Leads - b.Leads }).Name
+	}
+}
+
+func (t *trial) submit(node string) {
+	t.background.Go(func() { t.round.Submit(t.ctx, t.number(node), t.job) })
+}
+
+func (t *trial) number(node string) int { return 1 + slices.Index(names(t.Local.Nodes()), node) }
+
+// advance lets the job go on to a later phase's hook.
+func (t *trial) advance(p phase, nodes []string) {
+	next := t.Hook(p.hook, nodes...)
+	t.release()
+	t.holds = append(t.holds, next)
+}
+
+func (t *trial) release() {
+	for _, hook := range t.holds {
+		hook.Release()
+	}
+	t.holds = nil
+}
+
+// whileRunning tries something until it works, and is false if the job ends first.
+func (t *trial) whileRunning(try func() bool) bool {
+	for deadline := history.Now().Add(check.EndWithin); !t.ended() && history.Now() < deadline; time.Sleep(200 * time.Microsecond) {
+		if try() {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *trial) ended() bool {
+	job := t.round.Job(t.job)
+	return job.ID != t.jobID || job.State != history.Running
+}
+
+// awaitEnd gives up silently: the checker says what was late.
+func (t *trial) awaitEnd(deadline history.Time) {
+	for !t.ended() && history.Now() < deadline {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// awaitCount lets the clients see the healed cluster.
+func (t *trial) awaitCount() {
+	now := history.Now()
+	require.Eventually(t.t, func() bool {
+		return slices.ContainsFunc(t.round.History().Ops, func(op history.Op) bool {
+			return op.Kind == history.Count && op.Outcome == history.OK && op.Start > now
+		})
+	}, time.Minute, 100*time.Millisecond, "the table cannot be counted")
+}
+
+// repeat runs a step in the background until the fault is healed.
+func (t *trial) repeat(step func()) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	stopped := make(chan struct{})
+	t.background.Go(func() {
+		defer close(stopped)
+		for ctx.Err() == nil {
+			step()
+		}
+	})
+	t.heals = append(t.heals, func() {
+		cancel()
+		<-stopped
+	})
+}
+
+// check is for goroutines other than the test's.
+func (t *trial) check(err error) {
+	if t.ctx.Err() == nil {
+		assert.NoError(t.t, err)
+	}
+}
+
+// keepEvidence saves the logs and the history of a trial that failed.
+func (t *trial) keepEvidence() {
+	if !t.t.Failed() {
+		return
+	}
+	dir, err := os.MkdirTemp("", fmt.Sprintf("bulkhead-fault-%d-", t.seed))
+	require.NoError(t.t, err)
+	t.t.Logf("logs and history are in %s", dir)
+	require.NoError(t.t, os.CopyFS(filepath.Join(dir, "logs"), os.DirFS(filepath.Join(t.Local.Dir(), "logs"))))
+	if t.round != nil {
+		if _, err := os.Stat(filepath.Join(t.round.Dir, history.File)); err != nil {
+			require.NoError(t.t, t.round.History().Save(filepath.Join(t.round.Dir, history.File)))
+		}
+		require.NoError(t.t, os.CopyFS(filepath.Join(dir, t.round.Database), os.DirFS(t.round.Dir)))
+	}
+}
