@@ -15,6 +15,9 @@ import (
 	"bulkhead/internal/wire"
 )
 
+// A build ends by waiting for disks and for its log, while another can use the core.
+const buildsPerWorker = 1.5
+
 // build is steps 4 and 5, for the shards that are not yet staged. It returns
 // early, with no error, if tasks must run again first.
 func (l *load) build(ctx context.Context, round int) error {
@@ -44,11 +47,7 @@ func (l *load) build(ctx context.Context, round int) error {
 	var briefed sync.Map // the manifests that nodes are known to have
 	err = dispatch.Work[worker.Built]{
 		Hosts: hosts, Map: l.Catalog.Map,
-		Slots: func(layout *placement.Map) func(placement.Node) int {
-			workers := l.workers(layout)
-			// A build ends by waiting for disks and for its log, while another can use the core.
-			return func(node placement.Node) int { return (3*workers(node) - 1) / 2 }
-		},
+		Slots: l.slots(buildsPerWorker),
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
 			brief := briefing{node.ID, route.batches[unit].manifest}
 			req := worker.BuildRequest{Order: l.order, Shards: route.batches[unit].shards, Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}

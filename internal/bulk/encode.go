@@ -59,7 +59,7 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 	for _, a := range todo {
 		bytesDone -= l.plan.Tasks[a.Task].Bytes()
 	}
-	factor := 1
+	factor := 1.0
 	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() && l.Catalog.Settings().Workers == 0 {
 		factor = remoteFactor
 	}

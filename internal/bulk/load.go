@@ -21,10 +21,10 @@ const (
 	// maxRounds bounds how often lost outputs and moved shards may send a load back to encoding.
 	maxRounds = 20
 	// cutOffAfter is how long most nodes must fail before the coordinator suspects itself.
-	cutOffAfter = 12 * time.Second
+	cutOffAfter = 5 * time.Second
 	// A handover takes two epochs, so a job gets two of them.
 	lastHandOver = 4
-	shunFor      = 30 * time.Second
+	shunFor      = 20 * time.Second
 )
 
 var errCutOff = errors.New("the coordinator is cut off from most nodes")
@@ -78,15 +78,15 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	return fault.New(fault.Unavailable, "workers were lost %d times during the build", maxRounds)
 }
 
-// slots gives each node a multiple of its workers, and a shunned one none.
-func (l *load) slots(factor int) func(*placement.Map) func(placement.Node) int {
+// slots gives each node one, and so many more for each further worker. A shunned node gets none.
+func (l *load) slots(perWorker float64) func(*placement.Map) func(placement.Node) int {
 	return func(layout *placement.Map) func(placement.Node) int {
 		workers := l.workers(layout)
 		return func(node placement.Node) int {
 			if time.Since(l.shunned[node.ID]) < shunFor {
 				return 0
 			}
-			return factor * workers(node)
+			return 1 + int(perWorker*float64(workers(node)-1))
 		}
 	}
 }

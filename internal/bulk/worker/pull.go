@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,15 @@ import (
 
 // pullsAtOnce hides round trips without opening a connection to every worker at the same moment.
 const pullsAtOnce = 8
+
+// missingFor is how long a failed pull speaks for those that were queued behind
+// it, so that each of them doesn't wait in turn for the same silent worker.
+const missingFor = time.Second
+
+type failedPull struct {
+	Missing
+	at time.Time
+}
 
 type manifestKey struct {
 	epoch  uint64
@@ -71,6 +82,10 @@ func (in *intake) receive(frame shuffle.Frame, fill func([]byte) error) error {
 
 // pullAll gets the shards' entries from every source. It fails with *Missing if a source is to blame.
 func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []int, receive shuffle.Receiver) error {
+	if recent := s.lastMissing.Load(); recent != nil && time.Since(recent.at) < missingFor &&
+		slices.ContainsFunc(sources, func(source plan.Source) bool { return source.Holder.Node == recent.Node }) {
+		return &recent.Missing
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pullsAtOnce)
 	// In any common order, all builders would call the same worker at once.
@@ -80,7 +95,11 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
 			}
-			return &Missing{Node: sources[i].Holder.Node, Gone: fault.Is(err, fault.NotFound, fault.Corrupt), Cause: err.Error()}
+			missing := Missing{Node: sources[i].Holder.Node, Gone: fault.Is(err, fault.NotFound, fault.Corrupt), Cause: err.Error()}
+			if !missing.Gone {
+				s.lastMissing.Store(&failedPull{missing, time.Now()})
+			}
+			return &missing
 		})
 	}
 	return group.Wait()

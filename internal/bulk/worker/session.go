@@ -39,6 +39,8 @@ type session struct {
 	outputs  *shuffle.Outputs
 	work     atomic.Uint64
 
+	lastMissing atomic.Pointer[failedPull]
+
 	ended context.Context
 	end   context.CancelFunc
 	calls sync.WaitGroup
