@@ -26,6 +26,7 @@ func newEngine(provider *backend.Provider, parser sql.Parser) *sqle.Engine {
 		batch.Rules = slices.DeleteFunc(slices.Clone(batch.Rules), func(r analyzer.Rule) bool { return r.Id.String() == "replaceAgg" })
 	}
 	a.ExecBuilder.PriorityBuilder = backend.Builder{Provider: provider, Engine: a.ExecBuilder}
+	a.Catalog.StatsProvider, a.Coster = largeTables{a.Catalog.StatsProvider}, coster{a.Coster}
 	return sqle.New(a, &sqle.Config{VersionPostfix: "bulkhead"})
 }
 

@@ -16,7 +16,6 @@ import (
 // Error numbers that the protocol library has no name for.
 const (
 	erNoDefault           = 1364
-	erUnknownStatement    = 1243
 	erUnknownFunction     = 1305
 	erTruncated           = 1265
 	erTemporary           = 1297
@@ -141,6 +140,9 @@ func classify(err error) (code int, message string) {
 	}
 	if errors.Is(err, context.Canceled) {
 		return mysql.ERQueryInterrupted, "Query execution was interrupted"
+	}
+	if sql.ErrNoMemoryAvailable.Is(err) {
+		return mysql.EROutOfSortMemory, "the statement needs more than this node's --memory: sort, group or join fewer rows"
 	}
 	if sql.ErrUniqueKeyViolation.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) {
 		if wrapper, ok := err.(interface{ Cause() error }); ok { //nolint:errorlint // the engine's errors have no Unwrap

@@ -60,7 +60,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
-	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(wildcardParser{sql.DefaultMySQLParser})))
+	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(mysqlParser{sql.DefaultMySQLParser})))
 	return g, g.admin.Install(ctx, g.engine)
 }
 
@@ -87,7 +87,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return g.NewSession(base), err
 	}
 	s, err := server.NewServerWithHandler(config, g.engine, sql.NewContext, newSession, nil, func(inner mysql.Handler) (mysql.Handler, error) {
-		h.Handler, h.spooler = inner, inner.(mysql.ExtendedHandler)
+		h.Handler, h.frame = inner, inner.(mysql.ExtendedHandler)
 		return h, nil
 	})
 	if err != nil {

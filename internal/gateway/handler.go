@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/server"
@@ -17,11 +16,11 @@ import (
 	"bulkhead/internal/gateway/session"
 )
 
-// handler answers the protocol's commands. It leaves connections and the spooling
-// of rows to the engine's handler, and has Gateway.Run execute the statements.
+// handler answers the protocol's commands. It leaves connections and
+// their sessions to the engine's handler, and has Gateway.Run execute the statements.
 type handler struct {
 	mysql.Handler
-	spooler  mysql.ExtendedHandler
+	frame    mysql.ExtendedHandler
 	gateway  *Gateway
 	sessions *server.SessionManager
 }
@@ -56,11 +55,15 @@ func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *m
 	if err != nil {
 		return toMySQL(err)
 	}
-	stmt := Statement{Text: sql.RemoveSpaceAndDelimiter(prepared.PrepareStmt, ';'), Bindings: map[string]sqlparser.Expr{}}
-	stmt.Parsed, _ = sqlCtx.GetPreparedQuery(stmt.Text)
-	if stmt.Parsed == nil {
-		return mysql.NewSQLError(erUnknownStatement, "", "unknown prepared statement")
+	// The engine would keep each statement's tree until the connection ends, closed or not.
+	stmt, _, err := h.gateway.Parse(sqlCtx, prepared.PrepareStmt, false)
+	if err != nil {
+		return toMySQL(err)
 	}
+	sqlCtx.PrepareQuery(stmt.Text, stmt.Parsed)
+	defer sqlCtx.UnprepareQuery(stmt.Text)
+
+	stmt.Bindings = map[string]sqlparser.Expr{}
 	for name, variable := range prepared.BindVars {
 		value, err := sqltypes.BindVariableToValue(variable)
 		if err == nil {
@@ -75,33 +78,20 @@ func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *m
 
 func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send func(*sqltypes.Result) error) error {
 	started := time.Now()
-	node := &statementNode{gateway: h.gateway, statement: stmt}
-	err := h.spooler.ComExecuteBound(ctx.Context, c, stmt.Text, node, func(r *sqltypes.Result, _ bool) error {
-		if node.closed { // else the last rows are still being read, on another goroutine
-			setStatus(ctx, c)
-		}
-		r.Info = "" // the protocol library sends it with a wrong length
-		return send(r)
-	})
-	if node.rows != nil {
-		node.restoreCounts(ctx)
+	e := &exchange{gateway: h.gateway, statement: stmt, conn: c, send: send}
+	err := h.frame.ComExecuteBound(ctx.Context, c, stmt.Text, e, nil)
+	if e.ran {
+		err = toMySQL(e.err)
 	}
-	setStatus(ctx, c)
 	if observe := h.gateway.config.Observe; observe != nil {
 		observe(time.Since(started), err)
 	}
 	return err
 }
 
-func setStatus(ctx *sql.Context, c *mysql.Conn) {
-	c.StatusFlags &^= mysql.ServerInTransaction
-	if session.Of(ctx).InTransaction() {
-		c.StatusFlags |= mysql.ServerInTransaction
-	}
-}
-
 func (h *handler) ComPrepare(ctx context.Context, c *mysql.Conn, text string, prepared *mysql.PrepareData) (fields []*query.Field, err error) {
 	err = h.peek(ctx, c, func(sqlCtx *sql.Context) error {
+		defer sqlCtx.UnprepareQuery(sql.RemoveSpaceAndDelimiter(text, ';'))
 		if fields, err = h.Handler.ComPrepare(ctx, c, text, prepared); err != nil {
 			// The engine's handler has dropped the error's kind, so meet the error again.
 			if _, cause := h.gateway.engine.PrepareQuery(sqlCtx, text); cause != nil {
@@ -154,56 +144,4 @@ func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Stateme
 		err = sql.ErrSyntaxError.New(err.Error())
 	}
 	return stmt, rest, err
-}
-
-// statementNode is the plan that the engine's handler is given for every statement.
-// That handler would send most errors as 1105, so they are mapped before it sees them.
-type statementNode struct {
-	gateway   *Gateway
-	statement Statement
-	schema    sql.Schema
-	rows      sql.RowIter
-	closed    bool
-	// The engine overwrites ROW_COUNT() and FOUND_ROWS() as if this node were a SELECT.
-	rowCount, foundRows int64
-}
-
-var _ sql.ExecSourceRel = (*statementNode)(nil)
-
-func (n *statementNode) Resolved() bool                 { return true }
-func (n *statementNode) String() string                 { return "Statement" }
-func (n *statementNode) Schema(*sql.Context) sql.Schema { return n.schema }
-func (n *statementNode) Children() []sql.Node           { return nil }
-func (n *statementNode) IsReadOnly() bool               { return false }
-
-func (n *statementNode) WithChildren(*sql.Context, ...sql.Node) (sql.Node, error) { return n, nil }
-
-func (n *statementNode) RowIter(ctx *sql.Context, _ sql.Row) (_ sql.RowIter, err error) {
-	if n.schema, n.rows, err = n.gateway.Run(ctx, n.statement); err != nil {
-		return nil, toMySQL(err)
-	}
-	return n, nil
-}
-
-func (n *statementNode) Next(ctx *sql.Context) (sql.Row, error) {
-	row, err := n.rows.Next(ctx)
-	if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not the end of the rows
-		return nil, err
-	}
-	return row, toMySQL(err)
-}
-
-func (n *statementNode) Close(ctx *sql.Context) error {
-	err := n.rows.Close(ctx)
-	info := ctx.GetLastQueryInfo()
-	n.closed, n.rowCount, n.foundRows = true, info.RowCount.Load(), info.FoundRows.Load()
-	return toMySQL(err)
-}
-
-func (n *statementNode) restoreCounts(ctx *sql.Context) {
-	if !n.closed {
-		_ = n.Close(ctx) // the statement has failed already
-	}
-	ctx.GetLastQueryInfo().RowCount.Store(n.rowCount)
-	ctx.GetLastQueryInfo().FoundRows.Store(n.foundRows)
 }

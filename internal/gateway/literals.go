@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -11,40 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
-
-// wildcardParser keeps the backslash of \% and \_ in strings, as MySQL does.
-// The engine's parser drops it, so that LIKE 'a\%' would match 'ab'.
-type wildcardParser struct{ sql.Parser }
-
-func (p wildcardParser) ParseWithOptions(
-	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
-) (stmt sqlparser.Statement, parsed, rest string, err error) {
-	return p.Parser.ParseWithOptions(ctx, keepEscapedWildcards(text), delimiter, multi, options)
-}
-
-func (p wildcardParser) ParseOneWithOptions(ctx context.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, int, error) {
-	return p.Parser.ParseOneWithOptions(ctx, keepEscapedWildcards(text), options)
-}
-
-var (
-	// quoted matches strings, and the names and comments in which a quote starts none.
-	quoted = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*[^!].*?\*/|(?:#|--\s)[^\n]*`)
-
-	wildcards = strings.NewReplacer(`\\`, `\\`, `\%`, `\\%`, `\_`, `\\_`)
-)
-
-// keepEscapedWildcards changes nothing when it is applied again.
-func keepEscapedWildcards(text string) string {
-	if !strings.Contains(text, `\%`) && !strings.Contains(text, `\_`) {
-		return text
-	}
-	return quoted.ReplaceAllStringFunc(text, func(token string) string {
-		if token[0] != '\'' && token[0] != '"' {
-			return token
-		}
-		return wildcards.Replace(token)
-	})
-}
 
 // keepEscapes spells out the ESCAPE of a LIKE whose pattern may hold a backslash.
 // Without one, the engine turns the pattern into a range and leaves the backslash in.

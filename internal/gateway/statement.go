@@ -71,6 +71,7 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 	// The engine cancels the query's context when its rows are closed, which is before the commit.
 	ctx = ctx.WithContext(ctx.Context)
 	ctx.ProcessList = unending{ctx.ProcessList}
+	ctx.Memory = sql.NewMemoryManager(new(heapWatch))
 
 	r := &result{ctx: ctx}
 	session.Of(ctx).StartStatement(class == writes)

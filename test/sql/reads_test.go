@@ -65,6 +65,8 @@ func TestWorkStaysOnTheNodes(t *testing.T) {
 		"SELECT SUM(d) FROM s WHERE k = 5":                                            60,
 		"SELECT * FROM s WHERE name = 'n77'":                                          1,
 		"SELECT * FROM s ORDER BY k DESC LIMIT 3":                                     3,
+		"SELECT b.d FROM s a JOIN s b ON b.k = a.k WHERE a.id = 5":                    61,
+		"SELECT a.d FROM s a JOIN s b ON b.id = a.id WHERE b.k = 6":                   120,
 		"UPDATE s SET k = 1 WHERE d = 0.77":                                           1,
 		"SELECT COUNT(*) FROM s WHERE " + unpushed("id > 0"):                          6000,
 	} {
@@ -84,6 +86,7 @@ func TestIndexHints(t *testing.T) {
 	c.gives("3,3", "SELECT (SELECT COUNT(*) FROM a FORCE INDEX (by_v)), (SELECT COUNT(*) FROM a FORCE INDEX (by_u))")
 	c.gives("60", "SELECT SUM(v) FROM a FORCE INDEX (by_u)")
 	c.affects(1, "UPDATE a FORCE INDEX (by_v) SET v = 5 WHERE v = 10")
+	c.gives("1,force key (primary) 2,force key (primary)", "SELECT id, 'force key (primary)' FROM a FORCE KEY (PRIMARY) WHERE v > 5")
 	c.fails(1176, "SELECT COUNT(*) FROM a FORCE INDEX (nothing)")
 }
 

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -93,6 +94,22 @@ func TestKilledInsertStoresNothing(t *testing.T) {
 	c.gives("-1", "SELECT id FROM a")
 }
 
+func TestStatementEndsWithItsClient(t *testing.T) {
+	c := connect(t)
+	running := func(want string) func() bool {
+		return func() bool {
+			return c.query("SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'SELECT SLEEP(600)%'") == want
+		}
+	}
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	sleeper := c.on(1)
+	go func() { _, _ = sleeper.ExecContext(ctx, "SELECT SLEEP(600)") }()
+	require.Eventually(t, running("1"), 30*time.Second, 20*time.Millisecond)
+	leave()
+	require.Eventually(t, running("0"), 30*time.Second, 20*time.Millisecond)
+}
+
 func TestConflictEndsTheTransaction(t *testing.T) {
 	c := connect(t, accounts, "INSERT INTO a VALUES (1, 1, 1)", "BEGIN", "UPDATE a SET v = 2 WHERE id = 1", "INSERT INTO a VALUES (2, 2, 2)")
 	c.on(2).do("UPDATE a SET v = 3 WHERE id = 1")
@@ -118,7 +135,7 @@ func TestForUpdateProtectsWhatItRead(t *testing.T) {
 	}{
 		{"SELECT * FROM a WHERE id = 1", "UPDATE a SET v = v + 10 WHERE id = 1", false},
 		{"SELECT * FROM a WHERE id = 1 FOR UPDATE", "UPDATE a SET v = v + 10 WHERE id = 1", true},
-		{"SELECT * FROM a WHERE id = 1 LOCK IN SHARE MODE", "UPDATE a SET v = v + 10 WHERE id = 1", true},
+		{"SELECT * FROM a WHERE id = 1 FOR SHARE", "UPDATE a SET v = v + 10 WHERE id = 1", true},
 		{"SELECT id FROM a x WHERE v = 2 FOR UPDATE", "UPDATE a SET u = 20 WHERE id = 2", true},
 		{"SELECT * FROM a WHERE v + 0 = 3 FOR UPDATE", "UPDATE a SET u = 21 WHERE id = 2", false},
 		{"SELECT SUM(v) FROM a FOR UPDATE", "UPDATE a SET u = 22 WHERE id = 2", true},

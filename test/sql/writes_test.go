@@ -127,6 +127,9 @@ func TestStrictMode(t *testing.T) {
 		{"DATE", "20270105", 0, "2027-01-05"},
 		{"DATETIME", "'2027-01-05 23:59:59.5'", 0, "2027-01-06 00:00:00"},
 		{"TIMESTAMP", "'1960-01-01'", 1292, ""},
+		{"DATE", "'0001-01-01'", 0, "0001-01-01"},
+		{"DATETIME", "'0987-01-01 01:02:03'", 0, "0987-01-01 01:02:03"},
+		{"TIME", "'18:31:24.6'", 0, "18:31:25"},
 		{"TIME", "'839:00:00'", 1292, ""},
 		{"ENUM('a','b')", "'c'", 1265, ""},
 		{"ENUM('a','b')", "0", 1265, ""},
@@ -179,6 +182,8 @@ func TestTimestampFollowsTheSessionZone(t *testing.T) {
 	c.on(2).gives("2027-10-31 00:30:00 2027-10-31 01:30:00 2027-01-01 11:00:00", "SELECT at FROM e ORDER BY id")
 	c.affects(2, "DELETE FROM e WHERE n = 1")
 	c.checks("e")
+	c.on(2).do("INSERT INTO e VALUES (4, '2038-01-19 03:00:00', 0)")
+	c.gives("2038-01-19 04:00:00", "SELECT at FROM e WHERE id = 4")
 }
 
 // TestRandomWritesMatchAModel applies the same seeded statements to a table and to a map.

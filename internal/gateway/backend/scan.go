@@ -168,7 +168,9 @@ func (i *scanIter) Next(ctx *sql.Context) (sql.Row, error) {
 		if err := i.rows.Next(ctx, i.stored); err != nil {
 			return nil, err
 		}
-		i.count++
+		if i.count++; !ctx.Memory.HasAvailable() { // not all of the engine's operators ask
+			return nil, sql.ErrNoMemoryAvailable.New()
+		}
 		row := i.table.decodeRow(i.stored, i.table.positions, i.outer)
 		if i.filter != nil {
 			if result, err := sql.EvaluateCondition(ctx, i.filter, row); err != nil {

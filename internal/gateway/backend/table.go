@@ -13,10 +13,6 @@ import (
 	"bulkhead/internal/table"
 )
 
-// assumedRows is the size that the planner is told for every table. There are
-// no statistics, and a large figure makes it prefer lookups to scans.
-const assumedRows = 1_000_000
-
 // Table is one statement's reference to a table.
 type Table struct {
 	*layout
@@ -68,9 +64,9 @@ func (t *Table) Projections() []string          { return t.projection }
 
 func (t *Table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema { return t.schema }
 
-// RowCount is never exact, or the engine would answer COUNT(*) with it.
+// RowCount is not known. If it were exact, the engine would answer COUNT(*) with it, whatever the index.
 func (t *Table) RowCount(*sql.Context) (count uint64, exact bool, err error) {
-	return assumedRows, false, nil
+	return 0, false, nil
 }
 
 // DataLength is not known.

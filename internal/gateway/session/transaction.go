@@ -86,8 +86,11 @@ func (s *Session) CheckWritable() error {
 }
 
 // Autocommit reports whether the statement is a transaction of its own.
-func Autocommit(ctx *sql.Context) bool {
-	return !Of(ctx).explicit && variable[int8](ctx, sql.AutoCommitSessionVar) != 0
+func Autocommit(ctx *sql.Context) bool { return !Of(ctx).explicit && AutocommitSetting(ctx) }
+
+// AutocommitSetting is the session's autocommit variable.
+func AutocommitSetting(ctx *sql.Context) bool {
+	return variable[int8](ctx, sql.AutoCommitSessionVar) != 0
 }
 
 // SetSavepoint names the present point of the transaction, replacing an older use of the name.

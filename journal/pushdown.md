@@ -1,0 +1,37 @@
+# Running filters and aggregates on the nodes
+
+## Problem
+
+Every load is checked by `SELECT COUNT(*), SUM(charge), SUM(customer_id), SUM(CRC32(tracking_number))`. With all rows
+pulled through one gateway, that took 47 s and 9 GB for 40 million rows (01e5c9d). The engine's SUM also adds in floating point.
+
+## Options
+
+Figures are for three nodes on one 32-core machine, with a load average of 60 to 100 from other work.
+
+| Option | Result |
+|---|---|
+| Send SQL text, and plan it again on each node | Not built. An expression's text loses its types and bound values. |
+| An expression language of our own | Not built. It would be a second definition of SQL's comparisons and conversions. |
+| Send the tree by operator name, and rebuild it from the engine's operators (6f223dd) | The checksum: 1.3 to 1.7 s, 19 CPU-s. A count under two comparisons: 3.3 s, 48 CPU-s. |
+| The same, but a column against a constant is compared as stored | That count: 0.44 s, 8 CPU-s. 49 ns a row against 669 in `BenchmarkAggregate`. Chosen. |
+
+The shortcut applies only if the engine agrees that the constant, converted to the column's type, is unchanged. A seeded
+test compares 400 random conditions, through indexes and on the nodes, with the engine's filtering of a plain scan.
+
+The plan is matched when it is executed, not by an analyzer rule. The analyzer has fixed rule lists for simple SELECT,
+UPDATE and DELETE, which skip added rules. The price is that EXPLAIN doesn't show what was pushed down.
+
+## What failed
+
+- The first version pushed nothing that had a `COUNT(*)`. The engine writes it as a literal whose Go type is not the one
+  that its SQL type names, and the literal was refused. Every test passed, because the fallback gives the same answers.
+  The gateway now counts the rows that it fetches, and a test asserts that count for each kind of query.
+- The comparison test's first reference hid a condition inside `IF(RAND() < 2, …)`. That did not keep it off the nodes.
+- An index range took the engine's word for its bounds, which it had rounded to the column's type. Ranges are now only a
+  superset, and the filter is always checked.
+
+## Left
+
+A filter without an aggregate merges a node's shards in key order on one goroutine: 4.8 s for 40 million rows, at 13 CPU-s.
+Scanning them in parallel when no order is needed should bring that near the aggregates' time.
