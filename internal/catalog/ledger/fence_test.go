@@ -263,3 +263,20 @@ func TestStalledJobThatMovedIsSpared(t *testing.T) {
 	stalled(seen)
 	require.Equal(t, Failed, w.job(hold).State, "a lower mark is no progress")
 }
+
+// Were the submitter to coordinate it, the job would have two coordinators that no epoch check tells apart.
+func TestJobTakenOverBeforeItsSubmitIsAnsweredIsNotTheSubmitters(t *testing.T) {
+	w := newWorld(t)
+	var job Job
+	var attached bool
+	submit := func(tx *kv.Tx) (err error) {
+		job, attached, err = Submit(tx, "token", Job{Kind: Import, Table: w.id, Coordinator: 1}, now)
+		return err
+	}
+	w.must(submit)
+	require.False(t, attached)
+
+	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, job.Hold(), 2); return err })
+	w.must(submit)
+	require.True(t, attached)
+}

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/schema"
+	"bulkhead/internal/testhook"
 )
 
 // MaxPhases bounds a timeline, however often a job goes back a phase.
@@ -15,10 +16,12 @@ const MaxPhases = 100
 
 // Submit records a new running job at epoch 1. If a running or succeeded import of the
 // table has the same label, it returns that job instead. A repeat has the same token.
+// An attached job is not the caller's to coordinate: it is that earlier one, or
+// was taken over before the caller heard that it had been recorded.
 func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
 	if id, repeat := receipt(tx, token); repeat {
 		job, err = FindJob(tx, id)
-		return job, false, err
+		return job, job.Epoch > 1 && !testhook.On("no-submit-epoch-check"), err
 	}
 	table, found := getTable(tx, job.Table)
 	if !found {
