@@ -68,6 +68,9 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+// Stopping reports whether Run has returned.
+func (s *Service) Stopping() bool { return s.life.Err() != nil }
+
 // adoptOrphans returns since when each job has been without a live coordinator.
 // The lease only starts a takeover; the new epoch makes it safe.
 func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {

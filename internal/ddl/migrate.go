@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -113,7 +114,8 @@ func (r *Runner) apply(a *attempt, t *schema.Table, change schema.Change) error 
 		return err
 	}
 	ended, err := r.Catalog.Await(a, job.ID)
-	if a.Err() != nil {
+	// Only KILL cancels a build. It outlives its client, and another node resumes it if this one stops.
+	if a.Err() != nil && !server.ErrConnectionWasClosed.Is(context.Cause(a)) && !r.Bulk.Stopping() {
 		// The build may have been published first. Then the statement has succeeded.
 		if err := r.Catalog.Cancel(lasting, job.ID); err != nil && !fault.Is(err, fault.BadInput) {
 			return err

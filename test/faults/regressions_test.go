@@ -38,7 +38,9 @@ func TestIndexBuildOutlivesItsClient(t *testing.T) {
 		require.Error(t, <-answer)
 		held.Release()
 
-		_, err = db.Exec("DROP INDEX built_" + departure.column + " ON parcels") // waits for the build
+		_, err = db.Exec("ALTER TABLE parcels COMMENT '" + departure.column + "'") // waits for the build
+		require.NoError(t, err)
+		_, err = db.Exec("DROP INDEX built_" + departure.column + " ON parcels")
 		require.NoError(t, err)
 		hangUp()
 	}
