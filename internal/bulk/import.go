@@ -75,7 +75,7 @@ func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
 
 	layout, _ := c.Catalog.Map()
 	recipe.Shards = len(layout.Shards)
-	taskSize := plan.TaskSize(objects, c.totalWorkers(layout))
+	taskSize := plan.TaskSize(objects, c.spec.Options.Dialect, c.totalWorkers(layout))
 	files := make([][]format.Piece, len(objects))
 	for i, object := range objects {
 		if files[i], err = format.Cut(object, c.spec.Options.Dialect, taskSize); err != nil {

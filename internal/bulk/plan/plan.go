@@ -92,11 +92,11 @@ func (t Task) Bytes() (n int64) {
 	return n
 }
 
-// TaskSize picks the bytes of one task for a cluster that runs so many at once.
-func TaskSize(objects []source.Object, workers int) int64 {
+// TaskSize picks the format.Weight of one task for a cluster that runs so many at once.
+func TaskSize(objects []source.Object, dialect format.Dialect, workers int) int64 {
 	var total int64
 	for _, o := range objects {
-		total += o.Size + fileCost
+		total += format.Weight(o, dialect) + fileCost
 	}
 	return min(max(total/int64(tasksPerWorker*max(workers, 1)), smallestTask), largestTask)
 }
@@ -117,7 +117,7 @@ func Import(recipe Recipe, files [][]format.Piece, taskSize int64) *Plan {
 			room = 0
 			continue
 		}
-		cost := object.Size + fileCost
+		cost := format.Weight(object, recipe.Options.Dialect) + fileCost
 		if cost > room {
 			p.Tasks, room = append(p.Tasks, nil), taskSize
 		}
