@@ -27,5 +27,13 @@ far apart: the library's 32-bit delta decoder misreads them. Decoding as 64 bits
 (ccffea7), and `testdata/duckdb-delta.parquet` keeps the case.
 
 `TestParquetSurvivesAnyDamagedByte` damages each byte of two files in turn and bounds what reading allocates;
-`FuzzParquet` does the same at random. One count is still taken on trust: that of the suffixes in a DELTA_BYTE_ARRAY
-page, which can make the library reserve address space before it fails.
+`FuzzParquet` does the same at random.
+
+## Two gaps found later
+
+A DELTA_BYTE_ARRAY page has a second count, of its suffixes, for which the library would allocate up to 8 GiB. It lies behind
+the prefixes' blocks, and the library does not say where those end, so `skipDeltas` walks their headers.
+
+Each page was bounded, but a row needs a page of every column, and their sum was not. Refusing by the lease's estimate would
+have turned away ordinary files on a small node: it allows 4 MiB a column, and 14 MiB in all. So the columns now share one
+buffer for packed bytes, and what their decoded pages really hold is added up and bounded.

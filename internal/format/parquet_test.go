@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
+	meta "github.com/parquet-go/parquet-go/format"
 	"github.com/stretchr/testify/require"
 )
 
@@ -111,6 +113,60 @@ func TestParquetRefusals(t *testing.T) {
 			requireEntries(t, []string{c.want}, c.read(t, t.TempDir()))
 		})
 	}
+}
+
+func TestParquetBoundsThePagesOfAllColumnsTogether(t *testing.T) {
+	// Each of 60 columns has one page of 1 MiB.
+	fields, names, row := parquet.Group{}, []string{}, map[string]any{}
+	for i := range 60 {
+		name := fmt.Sprint("c", i)
+		fields[name], names, row[name] = parquet.Encoded(parquet.String(), &parquet.Plain), append(names, name), strings.Repeat("x", 1<<10)
+	}
+	content := parquetFile(t, slices.Repeat([]map[string]any{row}, 1<<10), parquet.NewSchema("wide", fields), parquet.Compression(&parquet.Snappy), parquet.PageBufferSize(4<<20))
+	read := func(columns []string) (rows counter, err error) {
+		in := input{name: "in.parquet", content: content, columns: strings.Join(columns, " "), options: options{"ignore_unknown_columns": "true"}, memory: 32 << 20}
+		reader, pieces := in.open(t, t.TempDir())
+		_, err = reader.Read(t.Context(), pieces, &rows)
+		return rows, err
+	}
+
+	rows, err := read(names)
+	require.ErrorContains(t, err, "a page of each column takes more than the 32 MiB of memory that this node allows")
+	require.Zero(t, rows, "the refusal comes before the first row")
+	rows, err = read(names[:20])
+	require.NoError(t, err)
+	require.EqualValues(t, 1<<10, rows.rows)
+}
+
+func TestParquetChecksTheCountOfSuffixes(t *testing.T) {
+	type shared struct {
+		Note string `parquet:"note,delta"`
+	}
+	var rows []shared
+	for i := range 300 {
+		rows = append(rows, shared{fmt.Sprint("parcel ", i*i)})
+	}
+	in := input{name: "in.parquet", content: parquetFile(t, rows), columns: "note"}
+	require.Len(t, in.read(t, t.TempDir()).entries, len(rows))
+
+	// Both sequences of lengths begin with their block size, miniblocks and count.
+	const start = "\x80\x01\x04"
+	header := start + "\xac\x02"
+	require.Equal(t, 2, strings.Count(in.content, header))
+	content := []byte(in.content)
+	binary.PutUvarint(content[strings.LastIndex(in.content, header)+len(start):], math.MaxInt32)
+
+	// The page's checksum would give the damage away first, so the header loses it.
+	var pageHeader meta.PageHeader
+	page := bytes.NewReader(content[len("PAR1"):])
+	require.NoError(t, thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(page)).Decode(&pageHeader))
+	pageHeader.CRC = 0
+	unchecked, err := thrift.Marshal(new(thrift.CompactProtocol), &pageHeader)
+	require.NoError(t, err)
+	copy(content[len("PAR1"):], append(unchecked, content[len(content)-page.Len():][:pageHeader.CompressedPageSize]...))
+
+	in.content = string(content)
+	requireEntries(t, []string{"1: fatal column note: the Parquet file is damaged: a page of 300 values says that it has 2147483647"}, in.read(t, t.TempDir()))
 }
 
 // readDamaged reads a file that may be anything. It must neither panic nor allocate much.

@@ -5,6 +5,9 @@ import "context"
 // defaultMemory stands in for a Config.Memory of 0.
 const defaultMemory = 4 << 30
 
+// Readers share one in sharedPart of Config.Memory.
+const sharedPart = 4
+
 // Lease is one reader's part of the memory that a node's readers share for
 // unusually large needs: long rows, compression windows and Parquet pages.
 // Many readers that meet such files take turns, so the node's budget holds.
@@ -18,6 +21,9 @@ func (s *Sources) NewLease() *Lease { return &Lease{sources: s} }
 
 // Limit is all the memory that there is to share.
 func (l *Lease) Limit() int64 { return l.sources.sharedSize }
+
+// Ceiling is what the one reader that holds all of Limit may really use, if it cannot do with less.
+func (l *Lease) Ceiling() int64 { return l.Limit() * sharedPart }
 
 // Grow waits until the lease holds n more bytes, or all that there is.
 func (l *Lease) Grow(ctx context.Context, n int64) error {

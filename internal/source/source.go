@@ -60,7 +60,7 @@ type Sources struct {
 // New touches neither the disk nor the network, so a node starts whatever
 // state its sources are in.
 func New(config Config) *Sources {
-	shared := cmp.Or(config.Memory, defaultMemory) / 4
+	shared := cmp.Or(config.Memory, defaultMemory) / sharedPart
 	return &Sources{
 		shared:     semaphore.NewWeighted(shared),
 		sharedSize: shared,

@@ -29,13 +29,17 @@ type column struct {
 	chunk    *meta.ColumnMetaData
 
 	// pending has been fetched and not yet decoded, and in holds unread more bytes of the chunk.
-	pending, buffer []byte
-	in              io.ReadCloser
-	unread          int64
+	// Between pages, what is pending lies in readAhead.
+	pending, readAhead []byte
+	in                 io.ReadCloser
+	unread             int64
+	inScratch          bool
 	// left counts the chunk's values, nulls included, that come after this page.
 	left int64
 	// memory is what the column's largest page has been granted.
 	memory int64
+	// held is what its decoded page and dictionary really take.
+	held int64
 
 	dictionary, values texts
 	// indexes, if used, point into the dictionary and stand in for values.
@@ -95,9 +99,10 @@ func (c *column) fetch(n int) error {
 	if more <= 0 {
 		return nil
 	}
-	c.buffer = slices.Grow(append(c.buffer[:0], c.pending...), more)[:have+more]
-	c.pending = c.buffer
-	_, err := io.ReadFull(c.in, c.buffer[have:])
+	s := c.scratch
+	s.packed = slices.Grow(append(s.packed[:0], c.pending...), more)[:have+more]
+	c.pending, c.inScratch = s.packed, true
+	_, err := io.ReadFull(c.in, s.packed[have:])
 	if c.unread -= int64(more); c.unread == 0 {
 		c.closeInput()
 	}
@@ -144,14 +149,31 @@ func (c *column) readPage(ctx context.Context) error {
 		return err
 	}
 	page := c.pending[:size:size]
-	c.pending = c.pending[size:]
+	if c.pending = c.pending[size:]; c.inScratch {
+		c.readAhead = append(c.readAhead[:0], c.pending...)
+		c.pending, c.inScratch = c.readAhead, false
+	}
 	if header.CRC != 0 && uint32(header.CRC) != crc32.ChecksumIEEE(page) {
 		return damaged("a page fails its checksum")
 	}
 	if err = c.decodePage(header, page); err != nil && !errors.As(err, new(*Error)) {
 		return damaged("%v", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return c.checkHeld()
+}
+
+// checkHeld bounds all columns' pages together, since a row needs a page of each.
+// A reader whose pages outgrow the lease holds all of it, so it is the only such reader.
+func (c *column) checkHeld() error {
+	levels := cap(c.indexes) + cap(c.definitions) + cap(c.repetitions)
+	held := int64(cap(c.readAhead) + c.dictionary.memory() + c.values.memory() + 4*levels)
+	c.file.held, c.held = c.file.held+held-c.held, held
+	if most := c.file.Lease.Ceiling(); c.file.held > most {
+		return refuse("a page of each column takes more than the %s of memory that this node allows: write the file with smaller pages or row groups", bytesText(most))
+	}
+	return nil
 }
 
 // pageMemory estimates what a page takes: packed, unpacked, and spelt out with its levels.

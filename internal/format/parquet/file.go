@@ -56,8 +56,8 @@ type File struct {
 	// block holds the file's bytes from blockStart.
 	block      []byte
 	blockStart int64
-	// leased is what the lease holds for pages.
-	leased int64
+	// leased is what the lease was asked for pages, and held what they take.
+	leased, held int64
 }
 
 // Tail is the part of o that Open needs first: all of a small file.

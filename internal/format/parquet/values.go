@@ -29,11 +29,13 @@ type texts struct {
 
 func (t *texts) len() int         { return max(len(t.offsets)-1, 0) }
 func (t *texts) at(i int) []byte  { return t.data[t.offsets[i]:t.offsets[i+1]] }
+func (t *texts) memory() int      { return cap(t.data) + 4*cap(t.offsets) }
 func (t *texts) reset()           { t.data, t.offsets = t.data[:0], append(t.offsets[:0], 0) }
 func (t *texts) grow(data []byte) { t.data, t.offsets = data, append(t.offsets, uint32(len(data))) }
 
-// scratch holds a page between its decompression and its spelling. A row group's columns share one.
+// scratch holds a page from its fetching to its spelling. A row group's columns share one.
 type scratch struct {
+	packed []byte
 	plain  []byte
 	int32s []int32
 	int64s []int64
@@ -45,13 +47,8 @@ func (c *column) decodeValues(out *texts, encoding meta.Encoding, data []byte, c
 	if out.reset(); count == 0 {
 		return nil
 	}
-	if err := checkDeltaCount(encoding, data, count); err != nil {
+	if err := c.checkDeltas(encoding, data, count); err != nil {
 		return err
-	}
-	if encoding == meta.DeltaByteArray {
-		if err := c.checkPrefixes(data); err != nil {
-			return err
-		}
 	}
 	s, decoder := c.scratch, library.LookupEncoding(encoding)
 	switch c.Type.V {
@@ -103,38 +100,6 @@ func spellIntegers[T int32 | int64](out *texts, values []T, s spelling) {
 	for _, v := range values {
 		out.grow(s.integer(out.data, int64(v)))
 	}
-}
-
-// checkDeltaCount looks at the count that a delta decoder would allocate for.
-func checkDeltaCount(encoding meta.Encoding, data []byte, count int) error {
-	if encoding != meta.DeltaBinaryPacked && encoding != meta.DeltaLengthByteArray && encoding != meta.DeltaByteArray {
-		return nil
-	}
-	var stated uint64
-	for range 3 { // block size, miniblocks, values
-		var n int
-		if stated, n = binary.Uvarint(data); n <= 0 {
-			return errShortPage
-		}
-		data = data[n:]
-	}
-	if stated != uint64(count) {
-		return fmt.Errorf("a page of %d values says that it has %d", count, stated)
-	}
-	return nil
-}
-
-// checkPrefixes bounds what values that each repeat the start of the one before add up to.
-func (c *column) checkPrefixes(data []byte) (err error) {
-	s := c.scratch
-	if s.int64s, err = library.DeltaBinaryPacked.DecodeInt64(s.int64s[:0], data); err != nil {
-		return err
-	}
-	total := int64(0)
-	for _, length := range s.int64s {
-		total += int64(uint32(length))
-	}
-	return c.checkPageMemory(total)
 }
 
 func decodeBooleans(dst []int32, encoding meta.Encoding, data []byte, count int) ([]int32, error) {
