@@ -34,6 +34,8 @@ type Percentiles struct {
 	P50        float64 `json:"p50_ms"`
 	P99        float64 `json:"p99_ms"`
 	Max        float64 `json:"max_ms"`
+	// Worst is the slowest statement that was due in each half second.
+	Worst []int64 `json:"worst_ms_by_half_second"`
 }
 
 func (l *Latency) String() string {
@@ -90,9 +92,9 @@ func (t *traffic) close() {
 func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 	var inserts, reads samples
 	var running sync.WaitGroup
-	done := make(chan struct{})
+	done, began := make(chan struct{}), time.Now()
 	running.Go(func() {
-		for due := time.Now(); ; due = due.Add(t.interval) {
+		for due := began; ; due = due.Add(t.interval) {
 			select {
 			case <-done:
 				return
@@ -108,7 +110,7 @@ func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 				ctx, cancel := context.WithTimeout(ctx, statementLimit)
 				defer cancel()
 				err := send(ctx, db, id)
-				into.add(time.Since(due), err)
+				into.add(due.Sub(began), time.Since(due), err)
 			})
 		}
 	})
@@ -155,20 +157,24 @@ func (t *traffic) stored(ctx context.Context) (shipments.Sums, error) {
 type samples struct {
 	mu     sync.Mutex
 	times  []time.Duration
+	worst  []int64
 	errors []error
 }
 
-func (s *samples) add(took time.Duration, err error) {
+func (s *samples) add(due, took time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.times = append(s.times, took)
+	half := int(2 * due.Seconds())
+	s.worst = append(s.worst, make([]int64, max(half+1-len(s.worst), 0))...)
+	s.worst[half] = max(s.worst[half], took.Milliseconds())
 	if err != nil {
 		s.errors = append(s.errors, err)
 	}
 }
 
 func (s *samples) summary() Percentiles {
-	p := Percentiles{Count: len(s.times), Errors: len(s.errors)}
+	p := Percentiles{Count: len(s.times), Errors: len(s.errors), Worst: s.worst}
 	if p.Errors > 0 {
 		p.FirstError = s.errors[0].Error()
 	}

@@ -24,14 +24,9 @@ func (s *Service) workers(layout *placement.Map) func(placement.Node) int {
 	if set := s.Catalog.Settings().Workers; set > 0 {
 		return func(placement.Node) int { return set }
 	}
-	sharing := map[string]int{}
-	for _, node := range layout.Nodes {
-		if node.Live {
-			sharing[node.Machine]++
-		}
-	}
+	cores := layout.OwnCores()
 	return func(node placement.Node) int {
-		return node.Cores/max(sharing[node.Machine], 1) + 1 // one more covers the round trip to the coordinator
+		return cores(node) + 1 // one more covers the round trip to the coordinator
 	}
 }
 

@@ -20,7 +20,9 @@ func (p *Slices[T]) Get(n int) []T {
 	if s, ok := p.classes[class].Get().(*[]T); ok {
 		return (*s)[:n]
 	}
-	return make([]T, n, 1<<class)
+	s := make([]T, n, 1<<class)
+	adviseHuge(s[:cap(s)])
+	return s
 }
 
 // Put takes back a slice, which nobody may use afterwards.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -295,11 +296,11 @@ func (g *group) append(m *pb.Message) {
 	}
 	g.noteLandmarks(m.GetEntries()...)
 	g.lacksFiles = g.lacksFiles && len(m.GetEntries()) == 0 && m.GetSnapshot() == nil
-	if slices.ContainsFunc(m.GetEntries(), isBareCommand) {
-		g.host.files.Yield()
-	}
-	node := g.raft
+	node, began, rows := g.raft, time.Now(), slices.ContainsFunc(m.GetEntries(), isBareCommand)
 	g.log.Append(m, func() {
+		if rows {
+			g.host.files.RowsLogged(began)
+		}
 		g.writtenAt = g.now
 		if g.raft != node {
 			return

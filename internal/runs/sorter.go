@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/pool"
+	"bulkhead/internal/yield"
 )
 
 // Config bounds a sort. The functions are asked again and again, so a change
@@ -199,8 +200,10 @@ type checker struct {
 }
 
 func (c *checker) pass(key, value []byte) error {
-	if c.count%cancelEvery == 0 && c.ctx.Err() != nil {
-		return context.Cause(c.ctx)
+	if c.count%cancelEvery == 0 {
+		if err := yield.Pause(c.ctx); err != nil {
+			return err
+		}
 	}
 	if bytes.Compare(key, c.last) < 0 {
 		return fault.New(fault.Internal, "a sort gave key %x after %x", key, c.last)

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/runs"
 	"bulkhead/internal/shard"
 	"bulkhead/internal/store/remote"
+	"bulkhead/internal/yield"
 )
 
 // Filter compiles a scan's Range.Filter into a test of each entry.
@@ -20,6 +21,7 @@ type Filter func(spec []byte) (keep func(userKey, payload []byte) (bool, error),
 func (s *Store) SetFilter(f Filter) { s.filter.Store(&f) }
 
 func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, error) {
+	s.gate.Statement()
 	shards := make([]int, len(keys))
 	for i, k := range keys {
 		shards[i] = codec.ShardOf(k.Key)
@@ -53,6 +55,7 @@ func (s *Store) open(ctx context.Context, id int, read shard.Read) (cursor *shar
 const examinedPerEntry = 256
 
 func (s *Store) page(ctx context.Context, req remote.PageRequest) (page remote.Page, err error) {
+	s.gate.Statement()
 	r := &req.Range
 	keep := func(_, _ []byte) (bool, error) { return true, nil }
 	if filter := s.filter.Load(); filter != nil && len(r.Filter) > 0 {
@@ -121,8 +124,10 @@ func (s *Store) ScanLocal(ctx context.Context, id int, snapshot mvcc.Snapshot, l
 			if err := visit(cursor.Key(), cursor.Payload()); err != nil {
 				return err
 			}
-			if n%4096 == 0 && ctx.Err() != nil {
-				return ctx.Err()
+			if n%4096 == 0 {
+				if err := yield.Pause(ctx); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

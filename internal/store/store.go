@@ -21,6 +21,7 @@ import (
 	"bulkhead/internal/shard"
 	"bulkhead/internal/store/remote"
 	"bulkhead/internal/wire"
+	"bulkhead/internal/yield"
 )
 
 // Config describes a node's store.
@@ -40,6 +41,7 @@ type Store struct {
 	machine *shard.Machine
 	host    *replica.Host
 	remote  *remote.Client
+	gate    *yield.Gate
 	filter  atomic.Pointer[Filter]
 
 	outcomes loadOutcomes
@@ -54,7 +56,7 @@ type Store struct {
 
 // Open opens the store, joins its replicas to their groups, and starts its upkeep.
 func Open(c Config) (*Store, error) {
-	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client)}
+	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate()}
 	s.life, s.stop = context.WithCancel(context.Background())
 	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
 	var err error
@@ -91,6 +93,11 @@ func Open(c Config) (*Store, error) {
 	handle(s, c.Server, remote.StatusCall, func(ctx context.Context, q remote.Inquiry) (remote.Led[shard.Outcome], error) {
 		return lead(s, q.Txn.Primary, func() (shard.Outcome, error) { return s.status(ctx, q) })
 	})
+	handle(s, c.Server, remote.PingCall, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
+	handle(s, c.Server, remote.LeaderCall, func(ctx context.Context, id int) (placement.NodeID, error) {
+		err := s.host.ReadBarrier(ctx, id)
+		return s.host.Leader(id), err
+	})
 	s.users.Go(s.upkeep)
 	return s, nil
 }
@@ -106,6 +113,9 @@ func (s *Store) Close() error {
 
 // Host returns the node's Raft host.
 func (s *Store) Host() *replica.Host { return s.host }
+
+// Gate returns what makes bulk work give way to the statements that this store serves.
+func (s *Store) Gate() *yield.Gate { return s.gate }
 
 // Metrics returns the figures of the Pebble store that holds the data.
 func (s *Store) Metrics() *pebble.Metrics { return s.machine.Metrics() }
@@ -172,6 +182,7 @@ func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Re
 	case command.Prepare != nil:
 		files = command.Prepare.Attached()
 	case command.Prewrite != nil:
+		s.gate.Statement()
 		writer = command.Prewrite.Txn.Start
 	case command.End != nil:
 		return result, s.end(ctx, p.Shard, *command.End)

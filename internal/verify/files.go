@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/codec"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
+	"bulkhead/internal/yield"
 )
 
 // File is a staged SST.
@@ -20,7 +21,7 @@ type File struct {
 }
 
 // cancelEvery is how many entries pass between looks at the context.
-const cancelEvery = 1 << 14
+const cancelEvery = 1 << 12
 
 // Files reads back all the files of one load on one shard. From the rows in them
 // it derives what every index of c's table should hold, whichever indexes were
@@ -85,7 +86,7 @@ func (r *readBack) entries(ctx context.Context, sst *mvcc.SST) (keys span, err e
 			return span{}, damaged("key %.64x has no live value", key)
 		case bytes.Compare(key, keys.last) <= 0:
 			return span{}, damaged("key %.64x follows %.64x", key, keys.last)
-		case n%cancelEvery == 0 && ctx.Err() != nil:
+		case n%cancelEvery == 0 && yield.Pause(ctx) != nil:
 			return span{}, context.Cause(ctx)
 		case n == 0:
 			keys.first = bytes.Clone(key)

@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/stage"
 	"bulkhead/internal/store"
 	"bulkhead/internal/testhook"
+	"bulkhead/internal/yield"
 )
 
 // leastBuildMemory keeps a small node from sorting so many shards at once that every run is tiny.
@@ -86,7 +87,7 @@ func runSteps(ctx context.Context, steps []func(context.Context) (Built, error))
 	results := make([]Built, len(steps))
 	for i, step := range steps {
 		group.Go(func() (err error) {
-			results[i], err = step(ctx)
+			results[i], err = step(yield.Fork(ctx))
 			return err
 		})
 	}

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/shuffle"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/wire"
+	"bulkhead/internal/yield"
 )
 
 // pullsAtOnce hides round trips without opening a connection to every worker at the same moment.
@@ -88,10 +90,14 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pullsAtOnce)
+	// The receiver fills one frame at a time, so all pulls take one turn.
+	yielding := func(frame shuffle.Frame, fill func([]byte) error) error {
+		return receive(frame, func(dst []byte) error { return errors.Join(fill(dst), yield.Pause(ctx)) })
+	}
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error {
-			err := s.pullOne(ctx, pullRequest{s.job, s.version, sources[i], shards}, receive)
+			err := s.pullOne(ctx, pullRequest{s.job, s.version, sources[i], shards}, yielding)
 			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
 			}

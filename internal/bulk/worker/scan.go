@@ -32,7 +32,7 @@ func (s *session) scanRows(ctx context.Context, shard int, visit func(key, value
 
 func (w *Worker) check(ctx context.Context, req CheckRequest) (checked Checked, err error) {
 	table := codec.New(req.Table, req.Shards)
-	scan := w.scan(ctx, req.Table, req.At, req.Shard)
+	scan := w.scan(w.yielding(ctx), req.Table, req.At, req.Shard)
 	if req.Probe != nil {
 		checked.Findings, err = verify.Look(table, scan, *req.Probe)
 	} else {

@@ -70,7 +70,7 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ended, cancel)()
-		return handle(s, ctx, req)
+		return handle(s, w.yielding(ctx), req)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/source"
 	"bulkhead/internal/store"
 	"bulkhead/internal/wire"
+	"bulkhead/internal/yield"
 )
 
 // Config is what bulk work needs of its node.
@@ -98,7 +99,14 @@ func (s *session) pace(ctx context.Context, bytes int) error {
 		}
 		s.work.Add(1)
 	}
-	return ctx.Err()
+	return yield.Pause(ctx)
+}
+
+// yielding returns the context of work that gives way to statements.
+func (w *Worker) yielding(ctx context.Context) context.Context {
+	layout, _ := w.Catalog.Map()
+	w.Store.Gate().SetCores(layout.OwnCores()(layout.Nodes[w.Node]))
+	return w.Store.Gate().Enter(ctx)
 }
 
 func (s *session) pulse(context.Context, Order) (uint64, error) { return s.work.Load(), nil }

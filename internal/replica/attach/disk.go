@@ -1,7 +1,6 @@
 package attach
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,28 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/replica/headroom"
 )
 
-// How many buffers a node has at the device at once. The Raft log's fsync queues behind them,
-// so this bounds a statement's latency during an import. A deeper queue moves more bytes.
-const (
-	depthAlone      = 32
-	depthBesideRows = 4
-	parallelSyncs   = 8
-)
+const parallelSyncs = 8
 
 // disk moves staged bytes from the page cache to the device, a little at a time and in the order written.
 type disk struct {
 	dirty  chan extent // its capacity is how far writers may run ahead of the device
-	depth  *semaphore.Weighted
 	syncs  chan struct{}
 	fullAt atomic.Int64 // when a file last did not fit
-	rowsAt atomic.Int64 // when rows were last logged, in Unix nanoseconds
+
+	mu      sync.Mutex
+	depth   depth
+	writing int
 }
 
 type extent struct {
@@ -40,21 +34,25 @@ type extent struct {
 
 // writeback follows one file's extents.
 type writeback struct {
-	fd      int
+	fd int
+	// unread says that nobody will read the file soon, so that the next may have its pages.
+	unread  bool
 	pending sync.WaitGroup
 	dropped atomic.Bool
 	failure atomic.Pointer[error]
 }
 
 func newDisk(buffersAhead int) *disk {
-	return &disk{
-		dirty: make(chan extent, buffersAhead), depth: semaphore.NewWeighted(depthAlone),
-		syncs: make(chan struct{}, parallelSyncs),
-	}
+	return &disk{dirty: make(chan extent, buffersAhead), syncs: make(chan struct{}, parallelSyncs)}
 }
 
-// Yield says that someone is waiting for the Raft log. Files then leave more of the disk to it for a while.
-func (s *Store) Yield() { s.disk.rowsAt.Store(time.Now().UnixNano()) }
+// RowsLogged says that an append of rows to the Raft log has ended. Files leave it as much of the disk as it needs.
+func (s *Store) RowsLogged(began time.Time) {
+	d := s.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.depth.logged(began, time.Now(), len(d.dirty) > 0)
+}
 
 func (s *Store) checkRoom(reserve headroom.Reserve) error {
 	err := reserve.Check(s.config.Dir)
@@ -74,15 +72,23 @@ func (s *Store) Full() bool {
 func (d *disk) enqueue(e extent) {
 	e.file.pending.Add(1)
 	d.dirty <- e
-	go func() {
-		weight := int64(1)
-		if time.Since(time.Unix(0, d.rowsAt.Load())) < time.Second {
-			weight = depthAlone / depthBesideRows
-		}
-		_ = d.depth.Acquire(context.Background(), weight) // fails only with its context
-		defer d.depth.Release(weight)
-		(<-d.dirty).write() // the oldest, which need not be e
-	}()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.dispatch()
+}
+
+// dispatch sends the oldest extents to the device, as far as the depth allows. It needs mu.
+func (d *disk) dispatch() {
+	for limit := d.depth.limit(time.Now()); d.writing < limit && len(d.dirty) > 0; d.writing++ {
+		e := <-d.dirty
+		go func() {
+			e.write()
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.writing--
+			d.dispatch()
+		}()
+	}
 }
 
 func (e extent) write() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
@@ -32,6 +33,7 @@ type Directory interface {
 type Client struct {
 	directory Directory
 	wire      *wire.Client
+	pings     singleflight.Group
 
 	mu      sync.Mutex
 	leaders map[int]placement.NodeID
@@ -76,7 +78,9 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 	}
 	groups := c.group(m, shards, s.tried)
 	call := func(ctx context.Context, node placement.NodeID) error {
-		err := visit(ctx, m.Nodes[node].Addr, groups[node])
+		err := c.watched(ctx, m, node, groups[node][0], func(ctx context.Context) error {
+			return visit(ctx, m.Nodes[node].Addr, groups[node])
+		})
 		if !fault.Is(err, fault.Unavailable, fault.NotLeader) || ctx.Err() != nil {
 			return err
 		}

@@ -1,0 +1,12 @@
+package placement
+
+// OwnCores divides each machine's cores among its live nodes, rounding down.
+func (m *Map) OwnCores() func(Node) int {
+	sharing := map[string]int{}
+	for _, node := range m.Nodes {
+		if node.Live {
+			sharing[node.Machine]++
+		}
+	}
+	return func(node Node) int { return node.Cores / max(sharing[node.Machine], 1) }
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package pool
+
+func adviseHuge[T any]([]T) {}

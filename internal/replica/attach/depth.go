@@ -1,0 +1,44 @@
+package attach
+
+import "time"
+
+// How many buffers a node has at the device at once. A deeper queue moves more
+// bytes, but the Raft log's fsync waits behind it, and a statement waits for two of those.
+const (
+	depthAlone = 32
+	firstDepth = 4
+	// logTarget is how long an append to the log should take.
+	logTarget = 12 * time.Millisecond
+	// rowsLately is how long after rows were logged more are expected.
+	rowsLately = time.Second
+)
+
+// depth follows the log's latency as TCP follows loss, so it suits any disk, and one that others share.
+type depth struct {
+	buffers        float64
+	rowsAt, turnAt time.Time
+}
+
+func (d *depth) limit(now time.Time) int {
+	if now.Sub(d.rowsAt) > rowsLately {
+		return depthAlone
+	}
+	return int(d.buffers)
+}
+
+// logged takes the times of one append of rows. busy says that files were using the whole depth.
+func (d *depth) logged(began, now time.Time, busy bool) {
+	if now.Sub(d.rowsAt) > rowsLately {
+		d.buffers = firstDepth
+	}
+	d.rowsAt = now
+	switch {
+	case !busy || began.Before(d.turnAt): // it says nothing about this depth
+		return
+	case now.Sub(began) > logTarget:
+		d.buffers = max(d.buffers*0.7, 1)
+	default:
+		d.buffers = min(d.buffers+0.5, depthAlone)
+	}
+	d.turnAt = now
+}

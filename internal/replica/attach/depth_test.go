@@ -1,0 +1,29 @@
+package attach
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestDepthFollowsTheDisk(t *testing.T) {
+	var d depth
+	now := time.Unix(1e9, 0)
+	assert.Equal(t, depthAlone, d.limit(now))
+	// An append waits behind every buffer at the device.
+	settle := func(perBuffer time.Duration, busy bool) int {
+		for range 200 {
+			began := now
+			now = now.Add(perBuffer * time.Duration(min(d.limit(now), max(int(d.buffers), 1))))
+			d.logged(began, now, busy)
+		}
+		return d.limit(now)
+	}
+	assert.Equal(t, firstDepth, settle(time.Microsecond, false), "an idle disk shows nothing")
+	assert.InDelta(t, 7, settle(logTarget/7, true), 2)
+	assert.Equal(t, 1, settle(2*logTarget, true), "files never stop")
+	assert.Equal(t, depthAlone, settle(logTarget/100, true))
+	assert.Equal(t, 1, settle(2*logTarget, true))
+	assert.Equal(t, depthAlone, d.limit(now.Add(2*rowsLately)))
+}

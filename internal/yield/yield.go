@@ -1,0 +1,97 @@
+// Package yield makes bulk work leave some cores to statements.
+//
+// Go has no priorities. A statement is a dozen short hops between goroutines,
+// and with every core busy each hop waits out somebody's time slice. So while a
+// node serves statements, its bulk goroutines pay for the time that they run
+// from a bucket that fills more slowly than the node's cores could spend it.
+// Nothing is held while they run, so one that blocks holds up no other.
+package yield
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// share is the part of the cores that is paid for. Receiving files, the
+	// kernel and the garbage collector come on top, and the rest stays idle.
+	share = 0.7
+	// lately is how long after a statement the next is expected.
+	lately = time.Second
+	// A stretch of work is not worth a pause below leastCharge. Above mostCharge it was mostly waiting.
+	leastCharge = 2 * time.Millisecond
+	mostCharge  = 25 * time.Millisecond
+)
+
+// Gate is one node's bucket.
+type Gate struct {
+	bucket      *rate.Limiter // of microseconds
+	statementAt atomic.Int64
+}
+
+// NewGate returns a gate for one core, which is open until there is a statement.
+func NewGate() *Gate {
+	g := &Gate{bucket: rate.NewLimiter(0, int(mostCharge.Microseconds()))}
+	g.SetCores(1)
+	return g
+}
+
+// SetCores says how many cores the node has to itself.
+func (g *Gate) SetCores(cores int) {
+	g.bucket.SetLimit(rate.Limit(share * float64(max(cores, 1)) * float64(time.Second.Microseconds())))
+}
+
+// Statement notes that the node is serving one.
+func (g *Gate) Statement() { g.statementAt.Store(time.Now().UnixNano()) }
+
+// turn is the stretch of work since a goroutine last paid.
+type turn struct {
+	gate  *Gate
+	began atomic.Int64
+}
+
+type turnKey struct{}
+
+// Enter returns the context for one goroutine of bulk work.
+func (g *Gate) Enter(ctx context.Context) context.Context {
+	t := &turn{gate: g}
+	t.began.Store(time.Now().UnixNano())
+	return context.WithValue(ctx, turnKey{}, t)
+}
+
+// Fork returns the context for another goroutine of the same work.
+func Fork(ctx context.Context) context.Context {
+	if t, ok := ctx.Value(turnKey{}).(*turn); ok {
+		return t.gate.Enter(ctx)
+	}
+	return ctx
+}
+
+// Pause is for long loops, about once a millisecond. It waits if ctx is bulk
+// work that has had its share, and returns the cause if ctx has ended.
+func Pause(ctx context.Context) error {
+	if t, ok := ctx.Value(turnKey{}).(*turn); ok {
+		t.pay(ctx)
+	}
+	return context.Cause(ctx)
+}
+
+func (t *turn) pay(ctx context.Context) {
+	now := time.Now()
+	ran := time.Duration(now.UnixNano() - t.began.Load())
+	if ran < leastCharge {
+		return
+	}
+	if now.UnixNano()-t.gate.statementAt.Load() < int64(lately) {
+		if wait := t.gate.bucket.ReserveN(now, int(min(ran, mostCharge).Microseconds())).DelayFrom(now); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+			}
+		}
+	}
+	t.began.Store(time.Now().UnixNano())
+}

@@ -1,0 +1,56 @@
+package yield
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// busyCores runs 40 goroutines for ten seconds of a fake clock, and returns how many ran at once on average.
+func busyCores(t *testing.T, enter func(*Gate, context.Context) context.Context, statements bool) (cores float64) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		const step, length = time.Millisecond, 10 * time.Second
+		gate := NewGate()
+		gate.SetCores(10)
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		defer cancel()
+		var (
+			workers sync.WaitGroup
+			mu      sync.Mutex
+		)
+		for range 40 {
+			workers.Go(func() {
+				for ctx := enter(gate, ctx); Pause(ctx) == nil; {
+					if statements {
+						gate.Statement()
+					}
+					time.Sleep(step)
+					mu.Lock()
+					cores += float64(step) / float64(length)
+					mu.Unlock()
+				}
+			})
+		}
+		workers.Wait()
+	})
+	return cores
+}
+
+func TestBulkWorkGetsItsShareBesideStatements(t *testing.T) {
+	assert.InDelta(t, 10*share, busyCores(t, (*Gate).Enter, true), 0.1)
+	fork := func(g *Gate, ctx context.Context) context.Context { return Fork(g.Enter(ctx)) }
+	assert.InDelta(t, 10*share, busyCores(t, fork, true), 0.1)
+}
+
+func TestBulkWorkAloneNeverWaits(t *testing.T) {
+	assert.InDelta(t, 40, busyCores(t, (*Gate).Enter, false), 0.1)
+}
+
+func TestOtherWorkNeverWaits(t *testing.T) {
+	assert.InDelta(t, 40, busyCores(t, func(_ *Gate, ctx context.Context) context.Context { return Fork(ctx) }, true), 0.1)
+}
