@@ -127,6 +127,7 @@ func TestComparisonsDoNotRound(t *testing.T) {
 		c.gives(want, "SELECT id FROM r WHERE "+unpushed(condition))
 	}
 	c.with(func(config *mysql.Config) { config.InterpolateParams = false }).gives("2", "SELECT id FROM r WHERE d > ?", 1.005)
+	c.gives("1", "SELECT a.id FROM r a JOIN r b ON b.id = a.d WHERE a.id IN (1, 2)")
 	c.do("CREATE TABLE big (u BIGINT UNSIGNED, s BIGINT)", "INSERT INTO big VALUES (9007199254740993, 9007199254740993)")
 	c.gives("0", "SELECT COUNT(*) FROM big WHERE u = 9007199254740992 OR s IN (200, 9007199254740992)")
 }

@@ -36,6 +36,11 @@ func TestSnapshotStartsAtTheFirstRead(t *testing.T) {
 	c := connect(t, accounts, "BEGIN")
 	c.on(2).do("INSERT INTO a VALUES (1, 1, 1)")
 	c.gives("1", "SELECT id FROM a")
+
+	c.do("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	c.on(2).do("INSERT INTO a VALUES (2, 2, 2)")
+	c.gives("1", "SELECT id FROM a")
+	c.fails(1235, "COMMIT AND CHAIN")
 }
 
 func TestAutocommitOff(t *testing.T) {

@@ -153,6 +153,8 @@ func TestStrictMode(t *testing.T) {
 		}
 	}
 	c.do("CREATE TABLE required (x INT NOT NULL, y INT)")
+	c.do("CREATE TABLE short (s VARCHAR(3))", "INSERT IGNORE INTO short VALUES ('äöüß')")
+	c.gives("äöü", "SELECT s FROM short")
 	c.fails(1364, "INSERT INTO required (y) VALUES (1)")
 }
 

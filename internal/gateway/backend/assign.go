@@ -68,6 +68,10 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 	switch {
 	case err == nil:
 		return a.table.decode(a.position, stored), nil
+	case a.ignore && errors.Is(err, convert.ErrTooLong) && column.Type.Kind == schema.Text && !column.Type.Large:
+		// The engine would cut by bytes, even inside a character.
+		ctx.Warn(erTruncated, "Data truncated for column '%s'", column.Name)
+		return string([]rune(string(field.Text))[:column.Type.Length]), nil
 	case a.ignore:
 		return value, nil
 	case hasText:

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"regexp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
@@ -19,6 +21,12 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	switch n := node.(type) {
 	case *plan.Filter:
 		return b.filter(ctx, n, row)
+	case *plan.IndexedTableAccess:
+		s, ok, err := scanOf(ctx, n, row)
+		if err != nil || !ok {
+			return nil, err
+		}
+		return s.open(ctx)
 	case *plan.GroupBy:
 		return b.Provider.aggregate(ctx, n, row)
 	case *plan.InsertInto:
@@ -27,12 +35,9 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		return b.update(ctx, n, row)
 
 	case *plan.StartTransaction:
-		return sql.RowsToRowIter(), session.Begin(ctx, n.TransChar == sql.ReadOnly)
-	case *plan.Commit:
-		return sql.RowsToRowIter(), session.Commit(ctx)
-	case *plan.Rollback:
-		session.Of(ctx).Rollback()
-		return sql.RowsToRowIter(), nil
+		return sql.RowsToRowIter(), begin(ctx, n)
+	case *plan.Commit, *plan.Rollback:
+		return sql.RowsToRowIter(), end(ctx, n)
 	case *plan.CreateSavepoint:
 		return sql.RowsToRowIter(), session.SetSavepoint(ctx, n.Name)
 	case *plan.RollbackSavepoint:
@@ -50,6 +55,31 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		}
 	}
 	return nil, nil
+}
+
+// The engine's parser accepts these clauses, and keeps no trace of them.
+var (
+	consistentSnapshot = regexp.MustCompile(`(?i)\bconsistent\s+snapshot\b`)
+	andChain           = regexp.MustCompile(`(?i)\band\s+chain\b`)
+)
+
+func begin(ctx *sql.Context, n *plan.StartTransaction) error {
+	err := session.Begin(ctx, n.TransChar == sql.ReadOnly)
+	if err == nil && consistentSnapshot.MatchString(ctx.Query()) {
+		_, err = session.Txn(ctx)
+	}
+	return err
+}
+
+func end(ctx *sql.Context, n sql.Node) error {
+	if andChain.MatchString(ctx.Query()) {
+		return Unsupported("AND CHAIN")
+	}
+	if _, commits := n.(*plan.Commit); commits {
+		return session.Commit(ctx)
+	}
+	session.Of(ctx).Rollback()
+	return nil
 }
 
 func (b Builder) filter(ctx *sql.Context, n *plan.Filter, row sql.Row) (sql.RowIter, error) {

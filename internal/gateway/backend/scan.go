@@ -1,16 +1,19 @@
 package backend
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/codec"
 	"bulkhead/internal/gateway/session"
 	"bulkhead/internal/pushdown"
+	"bulkhead/internal/schema"
 	"bulkhead/internal/table"
 	"bulkhead/internal/txn"
 )
@@ -73,15 +76,31 @@ func scanOf(ctx *sql.Context, node sql.Node, row sql.Row) (s scan, ok bool, err 
 		}
 	case *plan.IndexedTableAccess:
 		if s.table, ok = sql.GetUnderlyingTable(n.Table).(*Table); ok {
-			lookup, inRange, err := n.GetLookup(ctx, row)
+			s.path, err = s.table.lookUp(ctx, n, row)
+		}
+	}
+	return s, ok, err
+}
+
+// lookUp returns the path of an index access. In a join it must be exact, since the engine drops the condition.
+func (t *Table) lookUp(ctx *sql.Context, access *plan.IndexedTableAccess, row sql.Row) (table.Path, error) {
+	for n, key := range access.Expressions() {
+		if typ := key.Type(ctx); access.Index().(index).columnType(n).Kind == schema.Int && !types.IsInteger(typ) {
+			// The engine would round the key, and join 1.5 to 2.
+			value, err := key.Eval(ctx, row)
 			if err != nil {
-				return s, false, err
-			} else if inRange {
-				s.path = s.table.pathOf(ctx, lookup)
+				return table.Path{}, err
+			}
+			if number, _, _ := types.Float64.Convert(ctx, value); number != nil && number != math.Trunc(number.(float64)) {
+				return table.Path{}, nil
 			}
 		}
 	}
-	return s, ok, nil
+	lookup, inRange, err := access.GetLookup(ctx, row)
+	if err != nil || !inRange {
+		return table.Path{}, err
+	}
+	return t.pathOf(ctx, lookup), nil
 }
 
 // resolver binds the columns of expressions over the scan's rows.

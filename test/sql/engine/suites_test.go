@@ -23,6 +23,8 @@ var leftOut = regexp.MustCompile(`(?is)` + strings.Join([]string{
 	`^(insert|replace|update) .*'0000-00-00`,
 	// MySQL reports the first generated id, and the engine the first row's.
 	`^sql_mode=NO_auto_value_ON_ZERO`,
+	// MySQL warns with 1265, and the engine with 1105.
+	`^Test that INSERT IGNORE properly addresses data conversion`,
 	// The engine expects AVG as a DOUBLE, its own names and its own plan.
 	`avg\(v2\) over`, `^select (@@)?version`, `^show variables (like 'version|where variable_name)`, `^explain plan select count\(\*\) from mytable`,
 }, "|")).MatchString
