@@ -105,10 +105,19 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	return s.Start()
 }
 
+func (g *Gateway) isClosed() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.closed
+}
+
 // Close stops accepting clients, and interrupts the running statements.
 func (g *Gateway) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.closed {
+		return
+	}
 	g.closed = true
 	if g.server != nil {
 		_ = g.server.Close() // never fails

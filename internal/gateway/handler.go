@@ -83,6 +83,9 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 	if e.ran {
 		err = toMySQL(e.err)
 	}
+	if sent, ok := errors.AsType[*mysql.SQLError](err); ok && sent.Num == mysql.ERQueryInterrupted && h.gateway.isClosed() {
+		err = toMySQL(fault.New(fault.Unavailable, "this node is stopping")) // clients try another, which they don't after a KILL
+	}
 	if observe := h.gateway.config.Observe; observe != nil {
 		observe(time.Since(started), err)
 	}

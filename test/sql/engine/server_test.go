@@ -1,0 +1,65 @@
+package engine_test
+
+import (
+	"crypto/tls"
+	"database/sql"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	gms "github.com/dolthub/go-mysql-server/sql"
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+)
+
+// distant is a loopback listener whose clients seem to be on another machine.
+type distant struct{ net.Listener }
+
+func (l distant) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return distantConn{conn}, err
+}
+
+type distantConn struct{ net.Conn }
+
+func (distantConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
+
+func TestOtherMachinesNeedTLS(t *testing.T) {
+	g, member := startNode(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = g.Serve(distant{listener}) }()
+
+	ping := func(secure *tls.Config) error { return open(t, listener, secure).PingContext(t.Context()) }
+	require.ErrorIs(t, ping(nil), &mysql.MySQLError{Number: 3159})
+	require.NoError(t, ping(&tls.Config{RootCAs: member.RootCAs, ServerName: member.ServerName, MinVersion: tls.VersionTLS13}))
+}
+
+func TestStoppingNodeSendsItsClientsElsewhere(t *testing.T) {
+	g, _ := startNode(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = g.Serve(listener) }()
+
+	db, done := open(t, listener, nil), make(chan error)
+	go func() {
+		_, err := db.ExecContext(t.Context(), "SELECT SLEEP(600)")
+		done <- err
+	}()
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(g.Engine().ProcessList.Processes(), func(p gms.Process) bool { return p.Query == "SELECT SLEEP(600)" })
+	}, 30*time.Second, 10*time.Millisecond)
+	g.Close()
+	require.ErrorIs(t, <-done, &mysql.MySQLError{Number: 1297})
+}
+
+func open(t *testing.T, server net.Listener, secure *tls.Config) *sql.DB {
+	config := mysql.NewConfig()
+	config.Addr, config.User, config.Passwd, config.TLS = server.Addr().String(), "root", password, secure
+	connector, err := mysql.NewConnector(config)
+	require.NoError(t, err)
+	db := sql.OpenDB(connector)
+	t.Cleanup(func() { _ = db.Close() })
+	return db
+}
