@@ -116,8 +116,10 @@ func (c *change) link(load *Load) (err error) {
 	}
 	// Ingest is durable at once. Were earlier entries not, a crash would replay
 	// them against rows from their future.
-	if err := errors.Join(m.flushAround(c.state.id, load), m.Sync()); err != nil {
-		return err
+	if !testhook.On("no-sync-before-link") {
+		if err := errors.Join(m.flushAround(c.state.id, load), m.Sync()); err != nil {
+			return err
+		}
 	}
 	inputs := scratchFiles{m: m}
 	defer func() { err = errors.Join(err, inputs.remove()) }()

@@ -103,10 +103,10 @@ func (c *change) decide(d *Decide) (Result, error) {
 	}
 	if s.locks.holders[d.Start] == nil && !outcome.Decided {
 		switch {
-		case d.Commit != 0:
+		case d.Commit != 0 && !testhook.On("no-commit-needs-locks"):
 			// It was decided so long ago that the record is gone, and may have gone either way.
 			return Result{Err: tooOld(d.Start, s.header.Safe)}, nil
-		case d.Start < s.header.Safe && !testhook.On("no-forgotten-commit-check"):
+		case d.Commit == 0 && d.Start < s.header.Safe && !testhook.On("no-forgotten-commit-check"):
 			// It can no longer commit, but may have. A record of a rollback would tell its owner that it hadn't.
 			return Result{Outcome: Outcome{Decided: true}}, nil
 		}

@@ -93,10 +93,9 @@ func (p *Protocol) Decision(at mvcc.Timestamp, tables Tables) (remote.Proposal, 
 	for _, id := range slices.Sorted(maps.Keys(p.began)) {
 		was, is := p.began[id], tables(id)
 		switch {
-		case testhook.On("no-commit-generation-check"):
-		case is == nil || is.Generation != was.Generation:
+		case is == nil || is.Generation != was.Generation && !testhook.On("no-commit-generation-check"):
 			return remote.Proposal{}, fault.New(fault.Conflict, "the schema of table %q changed during the transaction", was.Name)
-		case is.LastLoad != was.LastLoad:
+		case is.LastLoad != was.LastLoad && !testhook.On("no-commit-load-check"):
 			return remote.Proposal{}, fault.New(fault.Conflict, "an import into table %q was published during the transaction", was.Name)
 		}
 	}

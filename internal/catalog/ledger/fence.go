@@ -224,7 +224,7 @@ func OutcomeOf(tx *kv.Tx, table schema.TableID, version mvcc.Timestamp) Outcome 
 	}
 	var holder uint64
 	if tx.Get(claimKey(table), &holder) {
-		if job, _ := activeJob(tx, holder); job.Version == version {
+		if job, _ := activeJob(tx, holder); job.Version == version && !testhook.On("no-pending-outcome") {
 			return Pending
 		}
 	}

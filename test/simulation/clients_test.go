@@ -1,0 +1,215 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+
+	"bulkhead/internal/catalog/kv"
+	"bulkhead/internal/catalog/ledger"
+	"bulkhead/internal/codec"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/mvcc"
+	"bulkhead/internal/schema"
+	"bulkhead/internal/store/remote"
+	"bulkhead/internal/table"
+	"bulkhead/internal/txn"
+)
+
+// expect fails the schedule on an error of any other kind.
+func (a *actor) expect(err error, kinds ...fault.Kind) {
+	if !fault.Is(err, kinds...) {
+		a.must(err)
+	}
+}
+
+// write is one transaction of a few inserts, updates, deletes and locks.
+func (a *actor) write() {
+	a.mortal = true
+	start, view := a.timestamp("begin")
+	rows := table.Table{Codec: codec.New(tableIn(view), shards), Txn: txn.Driven(start, view, a)}
+	t := &transaction{table: rows.Codec.Schema, before: map[int64]*row{}, after: map[int64]*row{}}
+	a.transactions[start] = t
+	var err error
+	for n := 1 + a.rand.IntN(3); n > 0 && err == nil; n-- {
+		err = a.change(rows, t)
+	}
+	if err == nil {
+		err = a.commit(rows.Txn, t)
+	}
+	if errors.Is(err, txn.ErrUnknown) {
+		a.count("commit unknown")
+		return
+	}
+	a.expect(err, fault.Conflict, fault.TooOld)
+	t.refused = err != nil
+}
+
+func (a *actor) change(rows table.Table, t *transaction) error {
+	id := a.someID()
+	key := rows.Codec.AppendRowKey(nil, (&row{id}).values())
+	value, found, err := rows.Txn.Get(a.ctx, key)
+	if err != nil {
+		return err
+	}
+	var before *row
+	if found {
+		before = new(a.decode(rows.Codec, entry{0, key, value}))
+		a.values = append(a.values, before[aColumn], before[bColumn])
+	}
+	after := a.changed(id, before)
+	if after == before { // SELECT … FOR UPDATE
+		err = rows.Txn.Lock(key)
+	} else {
+		err = table.NewWriter(rows).Change(a.ctx, before.values(), after.values())
+	}
+	if _, duplicate := errors.AsType[*table.Duplicate](err); duplicate {
+		return nil
+	}
+	t.record(id, before, nil)
+	if after != nil && after[idColumn] != id {
+		t.record(after[idColumn], nil, after)
+	} else {
+		t.record(id, before, after)
+	}
+	return err
+}
+
+// changed returns what to make of a row: nil deletes it, and the row itself only locks it.
+func (a *actor) changed(id int64, before *row) *row {
+	switch kind := a.rand.IntN(10); {
+	case kind == 0:
+		return before
+	case before == nil:
+		return &row{id, a.someValue(), a.someValue()}
+	case kind < 4:
+		return nil
+	case kind == 4:
+		return &row{a.someID(), before[aColumn], before[bColumn]}
+	}
+	after := *before
+	after[pick(a.rand, aColumn, bColumn)] = a.someValue()
+	return &after
+}
+
+// commit drives txn.Protocol as Txn.Commit does.
+func (a *actor) commit(tx *txn.Txn, t *transaction) error {
+	p, err := tx.Finish()
+	if p == nil {
+		return err
+	}
+	if err = a.proposeAll(p.Prewrites()); err == nil {
+		at, view := a.timestamp("commit timestamp")
+		var decision remote.Proposal
+		if decision, err = p.Decision(at, txn.TablesOf(view)); err == nil {
+			err = p.Decided(a.propose(decision))
+		}
+	}
+	t.confirmed = err == nil
+	a.spawn(func(a *actor) { a.must(a.proposeAll(p.Cleanup())) }).mortal = true
+	return err
+}
+
+func (a *actor) proposeAll(proposals []remote.Proposal) error {
+	return a.parallel(len(proposals), func(a *actor, i int) error {
+		_, err := a.propose(proposals[i])
+		return err
+	})
+}
+
+// read scans the rows and every readable index at one snapshot. Only a reader without a pin may be too old.
+func (a *actor) read(pinned bool) {
+	at, view := a.timestamp("begin to read")
+	if pinned {
+		pin := ledger.Pin{ID: a.token(), At: at}
+		if _, err := a.update("pin", func(tx *kv.Tx) error { return ledger.AddPin(tx, pin) }); err != nil {
+			a.expect(err, fault.TooOld)
+		} else {
+			a.must(a.readAt(at, tableIn(view)))
+		}
+		a.apply("unpin", func(tx *kv.Tx) { ledger.RemovePin(tx, pin.ID) })
+		return
+	}
+	a.expect(a.readAt(at, tableIn(view)), fault.TooOld)
+}
+
+func (a *actor) readAt(at mvcc.Timestamp, t *schema.Table) error {
+	c, seen := codec.New(t, shards), reading{at: at, table: t, indexes: make([][]row, len(t.Indexes))}
+	var readable []int
+	for position, index := range t.Indexes {
+		if !index.WriteOnly {
+			readable = append(readable, position)
+		}
+	}
+	for _, id := range a.rand.Perm(shards) {
+		entries, err := onNode(a, "scan", func(s server) ([]entry, error) { return s.scan(id, t, at, readable...) })
+		if err != nil {
+			a.count("reader too old")
+			return err
+		}
+		for _, e := range entries {
+			seen.indexes[e.index] = append(seen.indexes[e.index], a.decode(c, e))
+		}
+	}
+	a.readings = append(a.readings, seen)
+	return nil
+}
+
+// decode returns the columns that a row or an entry holds.
+func (a *actor) decode(c *codec.Table, e entry) (r row) {
+	values := make([]codec.Value, len(r))
+	if e.index == 0 {
+		a.must(c.DecodeRow(values, e.key, e.value, nil))
+	} else {
+		a.must(c.DecodeEntry(values, e.index, e.key, e.value, nil))
+	}
+	for i, v := range values {
+		if r[i] = v.Int; v.Null {
+			r[i] = null
+		}
+	}
+	return r
+}
+
+// someMigration changes the schema in a way that needs no build.
+func (a *actor) someMigration() {
+	a.mortal = true
+	t := tableIn(a.fence.view)
+	clause := schema.Clause{Op: schema.SetComment, Text: a.token()}
+	if len(t.Indexes) > 1 && a.chance(0.5) {
+		clause = schema.Clause{Op: schema.DropIndex, Name: pick(a.rand, t.Indexes[1:]...).Name}
+	}
+	migration := ledger.Alter(t.ID, schema.Change{Clauses: []schema.Clause{clause}})
+	if a.chance(0.15) {
+		migration = ledger.Truncate(t.ID)
+	}
+	a.expect(a.migrate(migration, a.now+a.pause()), fault.LockWait, fault.NotFound, fault.BadInput)
+}
+
+// migrate queues at the fence as Catalog.migrate does. What it reports must be what happened, once.
+func (a *actor) migrate(m ledger.Migration, deadline int) (err error) {
+	ticket := ledger.Ticket{ID: a.token()}
+	a.waiters[ticket.ID] = true
+	defer delete(a.waiters, ticket.ID)
+	a.author = &author{}
+	for {
+		var blocker *ledger.Blocker
+		_, err = a.update("migrate", func(tx *kv.Tx) (err error) { blocker, err = ledger.Migrate(tx, ticket, m); return err })
+		if err != nil || blocker == nil {
+			break
+		}
+		if a.sleep(pollEvery); a.now > deadline {
+			err = fault.New(fault.LockWait, "waited too long for %s", blocker)
+			break
+		}
+	}
+	if err != nil {
+		var applied bool
+		if a.apply("leave", func(tx *kv.Tx) { applied = ledger.Leave(tx, ticket.ID) }); applied {
+			err = nil
+		}
+	}
+	a.migrations = append(a.migrations, migration{a.author, err})
+	return err
+}
+
+func (w *world) token() string { return fmt.Sprint("token-", w.fresh()) }

@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog/kv"
+	"bulkhead/internal/catalog/ledger"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/mvcc"
+	"bulkhead/internal/schema"
+)
+
+// author is the coordinator or the statement behind a write to the catalog, however late that arrives.
+type author struct {
+	hold ledger.Hold
+	plan *plan.Plan
+	// schemaChanges counts its writes that changed a table.
+	schemaChanges int
+}
+
+// fence is the catalog after one write. It is replaced, never modified.
+type fence struct {
+	revision int64
+	view     *ledger.View
+	// jobs has also those that the catalog has forgotten.
+	jobs      map[uint64]ledger.Job
+	unsettled []ledger.Job
+	queue     []ledger.Ticket
+	safePoint mvcc.Timestamp
+}
+
+func tableIn(view *ledger.View) *schema.Table {
+	t, _ := view.Table("db", "t")
+	return t
+}
+
+func (a *actor) readFence(revision int64) fence {
+	watched, err := a.catalog.Read(a.ctx, kv.Query{Span: kv.Span{Key: ledger.Watched, Prefix: true}})
+	a.must(err)
+	state, err := ledger.NewState().Apply(kv.Delta{Revision: revision, Full: true, Entries: watched.Entries})
+	a.must(err)
+	f := fence{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoint}
+	f.view, err = ledger.ReadView(a.ctx, a.catalog, revision, a.fence.view)
+	a.must(err)
+	_, err = kv.Update(a.ctx, a.catalog, func(tx *kv.Tx) error {
+		for _, job := range ledger.Jobs(tx) {
+			f.jobs[job.ID] = job
+		}
+		return nil
+	})
+	a.must(err)
+	return f
+}
+
+// observe checks one write to the catalog against invariants 1, 2 and 4, and tells the model of it.
+func (a *actor) observe(revision int64) {
+	was, is := a.fence, a.readFence(revision)
+	a.fence = is
+	var imported []row
+	var claimed bool
+	for _, id := range slices.Sorted(maps.Keys(is.jobs)) {
+		before, known := was.jobs[id]
+		job := is.jobs[id]
+		if !known || job.State == before.State && job.Claimed == before.Claimed {
+			continue
+		}
+		s := a.statements[job.Source]
+		switch hold := a.author.hold; {
+		case before.Ended():
+			a.fail("one commit point: job %d had %s, and now has %s", id, before.State, job.State)
+		case hold.Job == id && hold.Epoch != before.Epoch:
+			a.fail("stale actor: epoch %d changed job %d, which is at epoch %d", hold.Epoch, id, before.Epoch)
+		case job.Ended():
+			a.checkEnd(job, s)
+		default:
+			claimed, s.claimedWith = true, a.author.plan
+		}
+		if job.State == ledger.Succeeded {
+			imported = s.rows
+		}
+	}
+	changed := was.view.Stamp != is.view.Stamp
+	if changed {
+		a.author.schemaChanges++
+		a.tables = append(a.tables, tableChange{mvcc.At(revision, 0), tableIn(is.view), imported})
+	}
+	if tableIn(was.view) != nil {
+		a.checkTurn(was, is, claimed, changed)
+	}
+}
+
+// checkEnd lets a job fail only for its input, for a truncated table, or for a fault that was aimed at it.
+func (a *actor) checkEnd(job ledger.Job, s *statement) {
+	if job.State != ledger.Failed {
+		a.count(string(job.Kind) + " " + string(job.State))
+		return
+	}
+	a.count(string(job.Kind) + " failed: " + string(job.Error.Kind))
+	switch kind := job.Error.Kind; {
+	case kind == fault.Duplicate, kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
+	case !job.Claimed && slices.Contains([]fault.Kind{fault.NotFound, fault.Exists, fault.BadInput}, kind):
+	default:
+		a.fail("needless failure: job %d ended with %s: %s", job.ID, kind, job.Error.Message)
+	}
+}
+
+// checkTurn requires that the table has one holder, changes only at its hands, and goes to the head of the queue.
+func (a *actor) checkTurn(was, is fence, claimed, changed bool) {
+	i := slices.IndexFunc(was.unsettled, func(j ledger.Job) bool { return j.Claimed && !j.Ended() })
+	if i >= 0 {
+		if holder := is.jobs[was.unsettled[i].ID]; claimed || changed && !holder.Ended() {
+			a.fail("one fence: the table was claimed or changed while job %d held it", holder.ID)
+		}
+		return
+	}
+	head := slices.IndexFunc(was.queue, func(t ledger.Ticket) bool { return slices.Contains(t.Tables, tableIn(was.view).ID) })
+	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t ledger.Ticket) bool { return t.ID == was.queue[head].ID }) {
+		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
+	}
+}

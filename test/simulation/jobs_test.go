@@ -1,0 +1,241 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/catalog/kv"
+	"bulkhead/internal/catalog/ledger"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/schema"
+	"bulkhead/internal/shard"
+)
+
+// The catalog's transitions only record the time.
+var clock time.Time
+
+// statement is an IMPORT of some rows, or a change that adds indexes.
+type statement struct {
+	rows   []row
+	change *schema.Change
+	// claimedWith stands in for the plan that the catalog keeps.
+	claimedWith *plan.Plan
+	// damaged is set once a builder has lost an entry, which verification must notice if those files won.
+	damaged bool
+}
+
+func (a *actor) someImport() {
+	rows := make([]row, 1+a.rand.IntN(4))
+	for i := range rows {
+		rows[i] = row{a.importedID(), a.someValue(), a.someValue()}
+	}
+	a.submit(&statement{rows: rows})
+}
+
+func (a *actor) someIndexBuild() {
+	var change schema.Change
+	for _, i := range a.rand.Perm(len(addIndex))[:1+a.rand.IntN(2)] {
+		if _, exists := tableIn(a.fence.view).IndexNamed(addIndex[i].Name); !exists {
+			change.Clauses = append(change.Clauses, addIndex[i])
+		}
+	}
+	if len(change.Clauses) > 0 {
+		a.submit(&statement{change: &change})
+	}
+}
+
+// submit coordinates a new job, and returns its id.
+func (a *actor) submit(s *statement) uint64 {
+	a.mortal = true
+	token := a.token()
+	a.statements[token] = s
+	asked := ledger.Job{Kind: ledger.Import, Table: tableIn(a.fence.view).ID, Source: token}
+	if s.change != nil {
+		asked.Kind = ledger.IndexBuild
+	}
+	var job ledger.Job
+	var attached bool
+	_, err := a.update("submit", func(tx *kv.Tx) (err error) {
+		job, attached, err = ledger.Submit(tx, token, asked, clock)
+		return err
+	})
+	if a.expect(err, fault.NotFound); err == nil && !attached {
+		a.drive(job, false)
+	}
+	return job.ID
+}
+
+// drive takes a job as far as it can, like bulk.Service. Unlike there, nothing tells
+// a coordinator that it is stale: it goes on until something refuses it.
+func (a *actor) drive(job ledger.Job, adopt bool) {
+	id := job.ID
+	a.drivers[id]++
+	defer func() { a.drivers[id]-- }()
+	if adopt && !job.Ended() {
+		seen, heir := job.Hold(), placement.NodeID(a.fresh())
+		_, err := a.update("adopt", func(tx *kv.Tx) (err error) { job, err = ledger.Adopt(tx, seen, heir); return err })
+		if a.expect(err, fault.Fenced, fault.NotFound); err != nil {
+			return
+		}
+		a.count("takeover")
+	}
+	if !job.Ended() {
+		if a.epochs[job.Hold()] {
+			a.fail("stale actor: job %d has two coordinators in epoch %d", id, job.Epoch)
+		}
+		a.epochs[job.Hold()], a.author = true, &author{hold: job.Hold()}
+		c := &coordinator{actor: a, job: job, statement: a.statements[job.Source]}
+		if cause := c.run(); fault.Is(cause, fault.Fenced) {
+			a.count("coordinator fenced")
+		} else if cause != nil {
+			_, err := a.update("abort", func(tx *kv.Tx) error { return ledger.Abort(tx, job.Hold(), cause, clock) })
+			a.expect(err, fault.Fenced, fault.NotFound)
+		}
+		a.author = &author{}
+	}
+	a.settle(id)
+}
+
+func (a *actor) settle(id uint64) {
+	var job ledger.Job
+	_, err := a.update("find job", func(tx *kv.Tx) (err error) { job, err = ledger.FindJob(tx, id); return err })
+	if a.expect(err, fault.NotFound); err != nil || !job.Ended() || !job.Claimed {
+		return
+	}
+	a.must(a.parallel(shards, func(a *actor, i int) error { return a.link(i, shard.LoadID{Table: job.Table, Version: job.Version}) }))
+	_, err = a.update("settle", func(tx *kv.Tx) error { return ledger.Settle(tx, id) })
+	a.must(err)
+}
+
+// coordinator takes the steps of bulk's runImport and runIndexBuild.
+type coordinator struct {
+	*actor
+	job       ledger.Job
+	statement *statement
+	plan      *plan.Plan
+}
+
+func (c *coordinator) run() error {
+	if err := c.claim(); err != nil {
+		return err
+	}
+	c.sleep(c.rand.IntN(200)) // encoding takes a while
+	entries, rows, err := c.encode()
+	if err != nil {
+		return err
+	}
+	var all built
+	err = c.parallel(shards, func(a *actor, id int) error {
+		one, err := onNode(a, "build", func(s server) (built, error) { return c.build(s, id, entries[id]) })
+		if all.report.Merge(one.report); err == nil && one.duplicates > 0 {
+			err = fault.New(fault.Duplicate, "%d duplicates on shard %d", one.duplicates, id)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	table, err := c.table(c.actor)
+	if err != nil {
+		return err
+	}
+	if all.report.Have[schema.PrimaryID] != rows {
+		return fault.New(fault.Corrupt, "the stored rows differ from those that were read")
+	}
+	if err := all.report.Compare(table, plan.Built(table, c.plan.IndexBuild)); err != nil {
+		return err
+	}
+	_, err = c.update("publish", func(tx *kv.Tx) error {
+		return ledger.Publish(tx, c.job.Hold(), ledger.Publication{Final: c.plan.Final}, clock)
+	})
+	return err
+}
+
+func (c *coordinator) table(a *actor) (*schema.Table, error) {
+	_, view := a.timestamp("read the table")
+	table, found := view.TableByID(c.job.Table)
+	if !found {
+		return nil, fault.New(fault.NotFound, "the table was truncated")
+	}
+	return table, nil
+}
+
+func (c *coordinator) planOn(t *schema.Table) (err error) {
+	c.plan = &plan.Plan{Recipe: plan.Recipe{Table: t}, Generation: t.Generation}
+	if change := c.statement.change; change != nil {
+		c.plan, err = plan.IndexBuild(t, *change, shards)
+	}
+	c.author = &author{hold: c.job.Hold(), plan: c.plan}
+	return err
+}
+
+func (c *coordinator) claim() error {
+	if c.job.Claimed {
+		c.plan = c.statement.claimedWith
+		return nil
+	}
+	table, err := c.table(c.actor)
+	if err == nil {
+		err = c.planOn(table)
+		c.sleep(c.rand.IntN(150)) // the listing
+	}
+	for err == nil && !c.job.Claimed {
+		claim := ledger.Claim{Generation: c.plan.Generation}
+		if c.plan.IndexBuild {
+			claim.During = c.plan.Table
+		}
+		var got ledger.Claimed
+		var revision int64
+		revision, err = c.update("claim", func(tx *kv.Tx) (err error) {
+			got, err = ledger.ClaimTable(tx, c.job.Hold(), claim, clock)
+			return err
+		})
+		switch got.Job.FillVersion(revision); {
+		case err != nil:
+		case got.Stale:
+			c.count("re-plan")
+			err = c.planOn(got.Table)
+		case got.Blocker != nil:
+			c.sleep(pollEvery)
+		default:
+			c.job = got.Job
+		}
+	}
+	return err
+}
+
+var errStalled = fault.New(fault.Unavailable, "the job made no progress")
+
+// interrupt ends a running job as a user or the elected meta would, without its epoch.
+func (a *actor) interrupt() {
+	if len(a.fence.unsettled) == 0 {
+		return
+	}
+	job := pick(a.rand, a.fence.unsettled...)
+	a.sleep(a.rand.IntN(200))
+	if a.chance(0.3) {
+		_, err := a.update("abort stalled", func(tx *kv.Tx) error { return ledger.AbortStalled(tx, job, errStalled, clock) })
+		a.expect(err, fault.NotFound)
+		return
+	}
+	_, err := a.update("cancel", func(tx *kv.Tx) error { return ledger.Cancel(tx, job.ID, clock) })
+	if a.expect(err, fault.BadInput, fault.NotFound); err == nil && a.fence.jobs[job.ID].State != ledger.Cancelled {
+		a.must(errors.New("a job was reported cancelled, and is not"))
+	}
+}
+
+// supervise plays the leases. They lapse for the dead and, while there are faults, for some of the living.
+func (a *actor) supervise() {
+	for _, job := range a.fence.unsettled {
+		if a.drivers[job.ID] == 0 || a.strikes("a coordinator's lease") || !a.calm() && a.chance(0.05) {
+			a.spawn(func(a *actor) { a.drive(job, true) }).mortal = true
+		}
+	}
+	for _, ticket := range a.fence.queue {
+		if ticket.Job == 0 && (!a.waiters[ticket.ID] || a.strikes("a waiter's lease")) {
+			a.spawn(func(a *actor) { a.apply("drop ticket", func(tx *kv.Tx) { ledger.DropTicket(tx, ticket.ID) }) })
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"bulkhead/internal/codec"
+	"bulkhead/internal/mvcc"
+	"bulkhead/internal/schema"
+)
+
+// row is the table's three integer columns.
+type row [3]int64
+
+const (
+	idColumn = iota
+	aColumn
+	bColumn
+	null = -1
+)
+
+func (r *row) values() []codec.Value {
+	if r == nil {
+		return nil
+	}
+	values := make([]codec.Value, len(r))
+	for i, v := range r {
+		values[i] = codec.Value{Int: v, Null: v == null}
+	}
+	return values
+}
+
+// history is what clients did and were told, and what the logs and the catalog decided.
+type history struct {
+	transactions map[mvcc.Timestamp]*transaction // by start
+	tables       []tableChange
+	readings     []reading
+	migrations   []migration
+}
+
+type transaction struct {
+	// table is as of its start.
+	table *schema.Table
+	// before and after hold the rows that it wrote or locked, by id. Nil is no row.
+	before, after map[int64]*row
+	// committed comes from the primary's log. The client was told confirmed, refused or neither.
+	committed          mvcc.Timestamp
+	confirmed, refused bool
+	firstAsked         int
+}
+
+func (t *transaction) record(id int64, before, after *row) {
+	if _, touched := t.before[id]; !touched {
+		t.before[id] = before
+	}
+	t.after[id] = after
+}
+
+// tableChange is a write to the catalog that changed the table or published rows.
+type tableChange struct {
+	at       mvcc.Timestamp
+	table    *schema.Table
+	imported []row
+}
+
+// reading is what a reader found in each index, by position.
+type reading struct {
+	at      mvcc.Timestamp
+	table   *schema.Table
+	indexes [][]row
+}
+
+type migration struct {
+	*author
+	err error
+}
+
+// model is the table as one map, changed by one event at a time.
+type model struct {
+	table *schema.Table
+	rows  map[int64]row
+	// gone has the table and index ids that must never come back.
+	gone map[[2]uint32]bool
+}
+
+// check plays the history in the order of its timestamps.
+func (h *history) check() error {
+	type event struct {
+		at   mvcc.Timestamp
+		play func() error
+	}
+	m := &model{table: new(schema.Table), gone: map[[2]uint32]bool{}}
+	var events []event
+	for _, start := range slices.Sorted(maps.Keys(h.transactions)) {
+		switch t := h.transactions[start]; {
+		case t.confirmed && t.committed == 0 || t.refused && t.committed != 0:
+			return fmt.Errorf("wrong answer: transaction %x has commit timestamp %x, and its client was told otherwise", start, t.committed)
+		case t.committed != 0:
+			events = append(events, event{t.committed, func() error { return m.commit(t) }})
+		}
+	}
+	for _, change := range h.tables {
+		events = append(events, event{change.at, func() error { return m.change(change) }})
+	}
+	for _, r := range h.readings {
+		events = append(events, event{r.at, func() error { return m.compare(r) }})
+	}
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
+	for _, e := range events {
+		if err := cmp.Or(e.play(), m.checkUnique()); err != nil {
+			return fmt.Errorf("%w (timestamp %x)", err, e.at)
+		}
+	}
+	for _, m := range h.migrations {
+		if m.schemaChanges > 1 || (m.err == nil) != (m.schemaChanges == 1) {
+			return fmt.Errorf("wrong answer: a migration was applied %d times, and its client was told %q", m.schemaChanges, fmt.Sprint(m.err))
+		}
+	}
+	return nil
+}
+
+func (m *model) commit(t *transaction) error {
+	if t.table.ID != m.table.ID {
+		return fmt.Errorf("lost write: a transaction committed into table %d, which is gone", t.table.ID)
+	}
+	if t.table.LastLoad != m.table.LastLoad {
+		return errors.New("a transaction committed across the publish of rows that it could not see")
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.before)) {
+		is, exists := m.rows[id]
+		if was := t.before[id]; exists != (was != nil) || exists && is != *was {
+			return fmt.Errorf("lost update: a transaction saw row %d as %v, and committed over %v", id, was, is)
+		}
+		if delete(m.rows, id); t.after[id] != nil {
+			m.rows[id] = *t.after[id]
+		}
+	}
+	return nil
+}
+
+func (m *model) change(c tableChange) error {
+	if c.table == nil {
+		return nil
+	}
+	if c.table.ID != m.table.ID {
+		m.rows = map[int64]row{}
+	}
+	for _, index := range m.table.Indexes {
+		if _, kept := c.table.Index(index.ID); !kept || c.table.ID != m.table.ID {
+			m.gone[[2]uint32{uint32(m.table.ID), uint32(index.ID)}] = true
+		}
+	}
+	m.table = c.table
+	for _, index := range c.table.Indexes {
+		if m.gone[[2]uint32{uint32(c.table.ID), uint32(index.ID)}] {
+			return fmt.Errorf("one fence: index id %d of table %d is used again", index.ID, c.table.ID)
+		}
+	}
+	for _, r := range c.imported {
+		if stored, exists := m.rows[r[idColumn]]; exists {
+			return fmt.Errorf("duplicate: an import published %v over %v", r, stored)
+		}
+		m.rows[r[idColumn]] = r
+	}
+	return nil
+}
+
+func (m *model) checkUnique() error {
+	for _, index := range m.table.Indexes {
+		var values []int64
+		for _, r := range m.rows {
+			if v := r[index.Columns[0]]; v != null && index.Unique && !index.WriteOnly {
+				values = append(values, v)
+			}
+		}
+		if slices.Sort(values); len(slices.Compact(slices.Clone(values))) < len(values) {
+			return fmt.Errorf("duplicate: unique index %s covers the values %v", index.Name, values)
+		}
+	}
+	return nil
+}
+
+// compare requires exactly the model's rows, and exactly one entry for each in every readable index.
+func (m *model) compare(r reading) error {
+	byColumns := func(a, b row) int { return slices.Compare(a[:], b[:]) }
+	for position, index := range r.table.Indexes {
+		var want []row
+		for _, whole := range m.rows {
+			part := row{whole[idColumn]}
+			if part[index.Columns[0]] = whole[index.Columns[0]]; position == 0 {
+				part = whole
+			}
+			want = append(want, part)
+		}
+		slices.SortFunc(want, byColumns)
+		if got := slices.SortedFunc(slices.Values(r.indexes[position]), byColumns); !index.WriteOnly && !slices.Equal(got, want) {
+			return fmt.Errorf("wrong read: index %s gave %v, and should hold %v", index.Name, got, want)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bulkhead/internal/mvcc"
+	"bulkhead/internal/replica"
+	"bulkhead/internal/shard"
+)
+
+// A shard's log stands in for Raft: whoever has applied all of it may append.
+type logEntry struct {
+	command []byte
+	// result is what the first replica made of it. Every other, and every replay, must agree.
+	result string
+}
+
+type loadPart struct {
+	load  shard.LoadID
+	shard int
+}
+
+// node has a replica of every shard, which lags until something makes it catch up.
+type node struct {
+	disk    *vfs.MemFS
+	machine *shard.Machine
+	applied [shards]int
+}
+
+func stagedPath(_ int, f replica.File) string { return fmt.Sprintf("staged-%x", f.Hash) }
+
+func (n *node) open(disk *vfs.MemFS) (err error) {
+	options := mvcc.StoreOptions(0)
+	options.FS, n.disk = disk, disk
+	n.machine, err = shard.Open(shard.Config{Options: options, FilePath: stagedPath})
+	return err
+}
+
+// keep stores a staged file durably.
+func (n *node) keep(f replica.File, content []byte) error {
+	file, err := n.disk.Create(stagedPath(0, f), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	dir, err := n.disk.OpenDir("")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Clone(content))
+	return errors.Join(err, file.Sync(), file.Close(), dir.Sync(), dir.Close())
+}
+
+// applyTo brings a replica up to an index of its log, and returns the last result.
+func (a *actor) applyTo(n *node, id, index int) (result shard.Result) {
+	for ; n.applied[id] < index; n.applied[id]++ {
+		entry := &a.logs[id][n.applied[id]]
+		results, err := n.machine.Apply(id, []replica.Entry{{Index: uint64(n.applied[id] + 1), Command: entry.command}})
+		a.must(err)
+		result = results[0].(shard.Result)
+		if got := fmt.Sprint(result.Err, result.Outcome); entry.result == "" {
+			entry.result = got
+		} else if got != entry.result {
+			a.fail("replicas differ: entry %d of shard %d gave %q, and now %q", n.applied[id]+1, id, entry.result, got)
+		}
+	}
+	return result
+}
+
+func (a *actor) catchUp(n *node, id int) { a.applyTo(n, id, len(a.logs[id])) }
+
+func (a *actor) appendToLog(leader *node, id int, command shard.Command) shard.Result {
+	a.logs[id] = append(a.logs[id], logEntry{command: command.Encode()})
+	result := a.applyTo(leader, id, len(a.logs[id]))
+	if d := command.Decide; d != nil && result.Outcome.Commit != 0 {
+		a.transactions[d.Start].committed = result.Outcome.Commit
+	}
+	if won := result.Load; won != nil {
+		part := loadPart{won.ID(), id}
+		if first, known := a.prepares[part]; known && !slices.Equal(first, won.Files) {
+			a.fail("published is not verified: the files of job %d on shard %d changed after their prepare", won.Job, id)
+		}
+		a.prepares[part] = won.Files
+	}
+	return result
+}
+
+// crash loses all that the node has not synced, and replays the logs. How much that is
+// depends on Pebble's background work, so the replay ends where the node had been.
+func (a *actor) crash(n *node) {
+	a.count("replica crashed")
+	survivor := n.disk.CrashClone(vfs.CrashCloneCfg{})
+	a.must(n.machine.Close())
+	a.must(n.open(survivor))
+	for id, reached := range n.applied {
+		applied, err := n.machine.Applied(id)
+		a.must(err)
+		n.applied[id] = int(applied)
+		a.applyTo(n, id, reached)
+	}
+}
+
+func (a *actor) snapshotOf(n *node, id int) []byte {
+	a.catchUp(n, id)
+	snapshot, err := n.machine.Snapshot(id)
+	a.must(err)
+	var content bytes.Buffer
+	a.must(errors.Join(snapshot.Write(&content), snapshot.Close()))
+	return content.Bytes()
+}
+
+// rebuild replaces a replica with the other's snapshot, under whoever is using it.
+func (a *actor) rebuild(n *node, id int) {
+	if len(a.logs[id]) == 0 {
+		return
+	}
+	a.count("replica rebuilt")
+	other := a.nodes[(slices.Index(a.nodes, n)+1)%len(a.nodes)]
+	incoming, err := n.machine.Receive(id, uint64(len(a.logs[id])), bytes.NewReader(a.snapshotOf(other, id)))
+	a.must(err)
+	a.must(errors.Join(incoming.Install(), incoming.Close()))
+	n.applied[id] = len(a.logs[id])
+}
+
+func (a *actor) breakNode() {
+	if n := pick(a.rand, a.nodes...); a.chance(0.6) {
+		a.crash(n)
+	} else {
+		a.rebuild(n, a.rand.IntN(shards))
+	}
+}

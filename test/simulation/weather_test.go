@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// weather is one schedule's mix of faults and clients. A rare race needs a few steps to
+// go wrong together while the rest go right, so each schedule has weak steps of its own.
+type weather struct {
+	isWeak func(step string) bool
+	// ordinary and weak are the chances that a step goes wrong.
+	ordinary, weak float64
+	// longest bounds a pause, and how late a request can be.
+	longest int
+	// The mean ticks between two of each.
+	writes, reads, imports, builds, migrations, interrupts, nodeFaults, safePoints, upkeeps int
+}
+
+// someWeather takes its weak steps at random or, in half of the schedules, from around one part of the protocol.
+func someWeather(r *rand.Rand) weather {
+	salt, oneIn := r.Uint64(), pick[uint64](r, 4, 10)
+	w := weather{
+		isWeak:   func(step string) bool { return xxh3.HashStringSeed(step, salt)%oneIn == 0 },
+		ordinary: pick(r, 0, 0.003, 0.015), weak: pick(r, 0.1, 0.35), longest: pick(r, 100, 400, 1200),
+		writes: pick(r, 25, 60), reads: 120, imports: pick(r, 350, 900), builds: pick(r, 400, 1200),
+		migrations: pick(r, 400, 1500), interrupts: pick(r, 500, 2500), nodeFaults: pick(r, 300, 2500),
+		safePoints: pick(r, 150, 1000), upkeeps: pick(r, 60, 300),
+	}
+	around := func(steps ...string) {
+		w.isWeak = func(step string) bool { return slices.Contains(steps, step) }
+		w.ordinary, w.weak, w.longest = 0.002, 0.4, pick(r, 200, 600)
+	}
+	switch r.IntN(8) {
+	case 0: // the fence
+		around("claim", "claim is late", "claim is not answered", "publish", "publish is late", "publish is not answered", "a coordinator's lease")
+		w.interrupts = 300
+	case 1: // staging
+		around("build is late", "prepare", "prepare is late", "prepare is not answered", "an entry is lost", "decide", "a crash after a link")
+		w.imports, w.builds = 300, 300
+	case 2, 3: // commits that straggle while old versions and records are collected
+		around("prewrite", "decide is not answered", "resolve", "status", "a rebuild under a waiter")
+		w.safePoints, w.upkeeps, w.reads = 50, 30, 600
+		w.imports, w.builds, w.migrations = 2500, 2500, 2500
+	}
+	return w
+}
+
+// strikes reports whether the named step goes wrong this time.
+func (w *world) strikes(step string) bool {
+	switch {
+	case w.calm():
+		return false
+	case w.weather.isWeak(step):
+		return w.chance(w.weather.weak)
+	}
+	return w.chance(w.weather.ordinary)
+}
+
+func (w *world) pause() int { return 1 + w.rand.IntN(w.weather.longest) }
