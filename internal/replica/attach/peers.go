@@ -1,12 +1,15 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"os"
+	"time"
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
@@ -71,25 +74,70 @@ func (s *Store) fetch(ctx context.Context, k key, damage error) error {
 	if !errors.Is(damage, fs.ErrNotExist) {
 		slog.Warn("fetching a damaged file again", "shard", k.Shard, "error", damage)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	kind, failures := fault.Corrupt, damage
-	for _, peer := range s.config.Peers(k.Shard) {
-		err := s.fetchFrom(ctx, peer, k)
+	for answer := range s.offers(ctx, k) {
+		err := answer.err
+		if err == nil {
+			err = s.takeCopy(answer.body, k)
+		}
 		switch {
-		case err == nil, fault.Is(err, fault.NoSpace), ctx.Err() != nil:
+		case err == nil, fault.Is(err, fault.NoSpace):
 			return err
 		case fault.Is(err, fault.Unavailable):
 			kind = fault.Unavailable
 		}
-		failures = errors.Join(failures, fault.New(kind, "%s: %w", peer.Name, err))
+		failures = errors.Join(failures, fault.New(kind, "%s: %w", answer.peer, err))
 	}
-	return fault.New(kind, "no replica of shard %d gave a good copy of a staged file: %v", k.Shard, failures)
+	return cmp.Or[error](ctx.Err(), fault.New(kind, "no replica of shard %d gave a good copy of a staged file: %v", k.Shard, failures))
 }
 
-func (s *Store) fetchFrom(ctx context.Context, peer placement.Node, k key) error {
-	body, err := getFile.Open(ctx, s.config.Client, peer.Addr, k)
-	if err != nil {
-		return err
+// askNextAfter keeps a peer that is cut off from this node alone from delaying every file.
+const askNextAfter = 200 * time.Millisecond
+
+type offer struct {
+	peer string
+	body io.ReadCloser
+	err  error
+}
+
+// offers asks the peers for a file, each once the one before has failed or been
+// slow to answer, and yields the answers as they come. Unread ones end with ctx.
+func (s *Store) offers(ctx context.Context, k key) iter.Seq[offer] {
+	return func(yield func(offer) bool) {
+		peers, answers := s.config.Peers(k.Shard), make(chan offer)
+		for asked, answered := 0, 0; answered < len(peers); {
+			var impatience <-chan time.Time
+			if asked < len(peers) {
+				go s.ask(ctx, peers[asked], k, answers)
+				asked, impatience = asked+1, time.After(askNextAfter)
+			}
+			select {
+			case answer := <-answers:
+				if answered++; !yield(answer) {
+					return
+				}
+			case <-impatience:
+			case <-ctx.Done():
+				return
+			}
+		}
 	}
+}
+
+func (s *Store) ask(ctx context.Context, peer placement.Node, k key, answers chan<- offer) {
+	body, err := getFile.Open(ctx, s.config.Client, peer.Addr, k)
+	select {
+	case answers <- offer{peer.Name, body, err}:
+	case <-ctx.Done():
+		if err == nil {
+			body.Close()
+		}
+	}
+}
+
+func (s *Store) takeCopy(body io.ReadCloser, k key) error {
 	defer body.Close()
 	draft, err := s.newDraft(k.Shard)
 	if err != nil {
