@@ -12,8 +12,14 @@ import (
 	"bulkhead/internal/testhook"
 )
 
-// parallelProposals bounds the calls that one commit has in flight.
-const parallelProposals = 32
+const (
+	// parallelProposals bounds the calls that one commit has in flight.
+	parallelProposals = 32
+	// stuckAfter is how long one call may take before its commit stops defending its
+	// locks. A node that is cut off from one shard or from the catalog can still reach
+	// the primary, and would hold up every reader of those keys for as long as it tries.
+	stuckAfter = 4 * time.Second
+)
 
 // Commit ends the transaction and makes its writes visible, all at once. It
 // rides out failovers. Every error means that nothing was written, except one
@@ -25,16 +31,19 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return err
 	}
 	c := t.client
-	defer c.keepAlive(ctx, p.Txn())()
+	fallSilent := c.keepAlive(ctx, p.Txn())
+	defer fallSilent()
 	// A client that leaves must neither strand locks nor turn a commit into an unknown.
 	detached := context.WithoutCancel(ctx)
 	defer func() { go c.cleanUp(detached, p.Cleanup()) }()
 
-	if err := c.proposeAll(ctx, p.Prewrites()); err != nil {
+	if err := c.proposeAll(ctx, p.Prewrites(), fallSilent); err != nil {
 		return err
 	}
 	testhook.Wait(ctx, "after-prewrite")
+	stuck := time.AfterFunc(stuckAfter, fallSilent)
 	at, view, err := c.catalog.Now(ctx)
+	stuck.Stop()
 	if err != nil {
 		return err
 	}
@@ -59,7 +68,7 @@ func (t *Txn) Finish() (*Protocol, error) {
 	return NewProtocol(t.start, TablesOf(t.view), mutations)
 }
 
-func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal) error {
+func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal, whenStuck func()) error {
 	// One failure doesn't cancel the calls in flight: a lock that landed after the
 	// cleanup would stay until somebody met it.
 	calls, failed := errgroup.WithContext(context.Background())
@@ -69,6 +78,7 @@ func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal) er
 			break
 		}
 		calls.Go(func() error {
+			defer time.AfterFunc(stuckAfter, whenStuck).Stop()
 			_, err := c.shards.Propose(ctx, proposal)
 			return err
 		})
@@ -78,7 +88,7 @@ func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal) er
 
 func (c *Client) cleanUp(ctx context.Context, proposals []remote.Proposal) {
 	testhook.Wait(ctx, "before-cleanup")
-	if err := c.proposeAll(ctx, proposals); err != nil {
+	if err := c.proposeAll(ctx, proposals, func() {}); err != nil {
 		slog.Debug("locks are left for others to resolve", "error", err)
 	}
 }

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/netns"
 )
@@ -45,10 +43,15 @@ func TestMain(m *testing.M) {
 
 var noNamespaces error
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func needNamespaces(t *testing.T) {
 	if noNamespaces != nil {
 		t.Skip("the fault suite needs user namespaces and iproute2: ", noNamespaces)
 	}
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	needNamespaces(t)
 	selected := regexp.MustCompile(*only)
 	queues := map[int]chan scenario{}
 	for _, nodes := range clusterSizes {
@@ -88,21 +91,23 @@ type results struct {
 // work runs scenarios on one cluster, until it has had its share or one has failed.
 func (r *results) work(t *testing.T, c *cluster, queue <-chan scenario) {
 	for range trialsPerCluster {
-		s, ok := <-queue
-		if !ok {
+		if s, ok := <-queue; !ok || !r.hit(t, c, s) {
 			return
 		}
-		for try := 0; ; try++ {
-			require.Less(t, try, triesToHit, "%v never hit its job", s)
-			var recovery *check.Recovery
-			passed := t.Run(s.String(), func(t *testing.T) { recovery = c.try(t, s) })
-			if r.add(s, recovery, passed); !passed {
-				return
-			} else if recovery != nil {
-				break
-			}
+	}
+}
+
+// hit runs a scenario until its fault has hit the job, and is false as soon as a run fails.
+func (r *results) hit(t *testing.T, c *cluster, s scenario) bool {
+	for range triesToHit {
+		var recovery *check.Recovery
+		passed := t.Run(s.String(), func(t *testing.T) { recovery = c.try(t, s) })
+		if r.add(s, recovery, passed); !passed || recovery != nil {
+			return passed
 		}
 	}
+	t.Errorf("%v never hit its job", s)
+	return true
 }
 
 func (r *results) add(s scenario, recovery *check.Recovery, passed bool) {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/local"
+	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/netns"
 )
 
@@ -30,7 +31,8 @@ type kind struct {
 	lasts [2]int
 	// endsWithJob faults end as soon as the job has, and no sooner than a lease.
 	endsWithJob bool
-	wideRows    bool
+	// wideRows and spills ask for data that makes task output, or sorted runs, go to disk.
+	wideRows, spills bool
 }
 
 // pastLease is long enough for the cluster to give up on a member.
@@ -57,7 +59,7 @@ var kinds = []kind{
 	{name: "restart with an old disk", roles: diskRoles, phases: everyPhase, arrange: (*trial).copyDisks, strike: (*trial).oldDisk},
 	{name: "full disk", roles: nodeRoles, phases: everyPhase, strike: (*trial).fillDisk},
 	{name: "flipped bit in a spilled output", roles: []role{worker}, phases: []phase{claimed}, strike: (*trial).flipOutput, wideRows: true},
-	{name: "flipped bit in a sorted run", roles: []role{builder}, phases: []phase{claimed}, arrange: (*trial).spillRuns, strike: (*trial).flipRun},
+	{name: "flipped bit in a sorted run", roles: []role{builder}, phases: []phase{claimed}, arrange: (*trial).spillRuns, strike: (*trial).flipRun, spills: true},
 	{name: "flipped bit in a staged file", roles: []role{builder, leader}, phases: []phase{written, prepared, verified}, strike: (*trial).flipStaged},
 	{name: "flipped bit in a transfer", roles: []role{worker, coordinator}, phases: []phase{planned, claimed}, strike: (*trial).flipTransfer},
 	{name: "orderly stop", roles: everyRole, phases: everyPhase, strike: (*trial).stop},
@@ -101,7 +103,7 @@ func (t *trial) pause() {
 
 func (t *trial) pauseAndCancel() {
 	t.pause()
-	t.round.Cancel(t.ctx, t.number(pick(t.random, t.others(t.Local.Nodes()))), t.jobID)
+	t.cancelled = t.round.Cancel(t.ctx, t.number(pick(t.random, t.others(t.Local.Nodes()))), t.jobID).Outcome == history.OK
 }
 
 // raceCancel sends the cancel within a few milliseconds of the moment at which the coordinator goes on to publish.

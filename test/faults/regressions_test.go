@@ -4,15 +4,19 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/testcluster"
+	"bulkhead/test/faults/netns"
+	"bulkhead/test/faults/workload"
 )
 
 func TestIndexBuildOutlivesItsClient(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Hooks: true})
 	db := c.DB(2)
 	_, err := db.Exec("CREATE TABLE parcels (id INT PRIMARY KEY, a INT, b INT)")
@@ -44,4 +48,47 @@ func TestIndexBuildOutlivesItsClient(t *testing.T) {
 		require.NoError(t, err)
 		hangUp()
 	}
+}
+
+// Each of these once broke a promise. They are spelt out, so that a new kind of fault doesn't change them.
+func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
+	needNamespaces(t)
+	t.Parallel()
+	for name, s := range map[string]scenario{
+		"builds queue up behind a lost worker":       {9, kindNamed("partition from the nodes"), 3, workload.RacedNight, building, leader},
+		"a stuck commit holds up a build's scan":     {199, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode},
+		"a cut-off coordinator holds on":             {117, kindNamed("partition from the nodes"), 4, workload.RacedNight, claimed, coordinator},
+		"a leader asks a cut-off peer for its files": {226, kindNamed("partition from one node"), 3, workload.RacedNight, building, clientNode},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			new(results).hit(t, startCluster(t, s.nodes), s)
+		})
+	}
+}
+
+func kindNamed(name string) kind {
+	return kinds[slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })]
+}
+
+func TestCommitThatIsCutOffFromTheCatalogLetsReadersPass(t *testing.T) {
+	needNamespaces(t)
+	t.Parallel()
+	c := startCluster(t, 3)
+	_, err := c.dbs[0].Exec("CREATE TABLE parcels (id INT PRIMARY KEY)")
+	require.NoError(t, err)
+	held := c.Hook("after-prewrite", "node-2")
+	go func() { _, _ = c.dbs[1].ExecContext(t.Context(), "INSERT INTO parcels VALUES (1), (2), (3)") }() // it never commits
+	held.Reached()
+	for _, meta := range c.Local.Metas() {
+		_, err := netns.Drop(netns.All, c.hosts["node-2"], c.hosts[meta.Name])
+		require.NoError(t, err)
+	}
+	held.Release()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second) // node-2 tries for 30
+	defer cancel()
+	var rows int
+	require.NoError(t, c.dbs[0].QueryRowContext(ctx, "SELECT COUNT(*) FROM parcels").Scan(&rows))
+	require.Zero(t, rows)
 }

@@ -48,8 +48,9 @@ type trial struct {
 	heals               []func()
 	background          sync.WaitGroup
 
-	alone  bool // the rival waits for the fault's end, since it could not succeed before
-	missed bool
+	alone     bool // the rival waits for the fault's end, since it could not succeed before
+	missed    bool
+	cancelled bool
 }
 
 // try runs a scenario. It returns no recovery if the fault missed the job.
@@ -105,6 +106,8 @@ func (t *trial) begin() {
 	config := workload.Config{Nodes: t.dbs, Seed: t.seed, Rows: nightRows, NoteSize: narrowNote, Publish: workload.InPlace}
 	if t.kind.wideRows {
 		config.Rows, config.NoteSize = nightRows*t.nodes, wideNote
+	} else if t.job == workload.IndexBuild && (t.phase == encoding || t.kind.spills) {
+		config.Rows *= 5 // or its scan would be too short to stretch, and its entries too few to spill
 	}
 	config.Database = fmt.Sprintf("seed%d_%s", t.seed, time.Now().Format("150405"))
 	config.Dir = filepath.Join(t.Local.FileRoot, config.Database)
@@ -148,8 +151,8 @@ func (t *trial) disturb() history.Fault {
 	t.t.Logf("%v healed", history.Now())
 	t.awaitEnd(deadline)
 
-	// A hook proves that the job was under way. Otherwise a client must have seen it running afterwards.
-	if t.phase.hook == "" && check.LastRunning(t.round.History(), t.jobID) < struck {
+	// A hook proves that the job was under way. Otherwise a client must have seen it running afterwards, or have cancelled it.
+	if t.phase.hook == "" && !t.cancelled && check.LastRunning(t.round.History(), t.jobID) < struck {
 		t.missed = true
 	}
 	if !t.missed {
