@@ -33,7 +33,7 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 	}
 	defer release()
 
-	l := c.newLoad(p, mvcc.At(now.Revision(), 0))
+	l := c.startLoad(ctx, p, mvcc.At(now.Revision(), 0))
 	l.snapshot = table.Snapshot(now)
 	if err := l.encodeBuildAndStage(ctx); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/codec"
+	"bulkhead/internal/testhook"
 )
 
 // duplicate is a key that two rows want.
@@ -84,6 +85,7 @@ func (l *load) locate(ctx context.Context) []duplicate {
 
 // copiesOf asks the workers, in file order. One that is lost now only shortens the message.
 func (l *load) copiesOf(ctx context.Context, keys [][]byte) []worker.Copy {
+	testhook.Wait(ctx, "before-locate")
 	layout, _ := l.Catalog.Map()
 	sources := l.ledger.Sources()
 	answers := make([][]worker.Copy, len(sources))

@@ -89,17 +89,12 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 // assignIDs reserves one block for the whole load, above its explicit ids. Tasks
 // that needed ids have only counted them, and now run again with their part.
 func (l *load) assignIDs(ctx context.Context) (err error) {
-	table := l.plan.Table
-	var first uint64
-	if l.plan.Options.DryRun {
-		first, err = l.Catalog.ReserveAutoIncrement(ctx, table, 0, 0)
-		first = max(first, l.totals.MaxID+1)
-	} else {
-		first, err = l.Catalog.ReserveIDs(ctx, l.job.Hold(), l.totals.NeedIDs, l.totals.MaxID)
+	if l.firstID == 0 {
+		if l.firstID, err = l.reserveIDs(ctx); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
+	table, first := l.plan.Table, l.firstID
 	position, _ := table.AutoIncrementColumn()
 	column, last := table.Columns[position], first+l.totals.NeedIDs-1
 	if last < first || last > largest(column.Type) {
@@ -109,6 +104,15 @@ func (l *load) assignIDs(ctx context.Context) (err error) {
 	l.ledger.AssignIDs(first)
 	l.totals.MaxID = max(l.totals.MaxID, last)
 	return nil
+}
+
+// reserveIDs returns the first id of the block. A dry run only looks where it would start.
+func (l *load) reserveIDs(ctx context.Context) (uint64, error) {
+	if !l.plan.Options.DryRun {
+		return l.Catalog.ReserveIDs(ctx, l.job.Hold(), l.totals.NeedIDs, l.totals.MaxID)
+	}
+	next, err := l.Catalog.ReserveAutoIncrement(ctx, l.plan.Table, 0, 0)
+	return max(next, l.totals.MaxID+1), err
 }
 
 func largest(t schema.Type) uint64 {

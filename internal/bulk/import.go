@@ -34,7 +34,7 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err := c.refuseReload(ctx, p, p.Repeats(true) == plan.RepeatsLoad); err != nil {
 		return err
 	}
-	l := c.newLoad(p, c.job.Version)
+	l := c.startLoad(ctx, p, c.job.Version)
 	if err := l.encodeBuildAndStage(ctx); err != nil {
 		return err
 	}

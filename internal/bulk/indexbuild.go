@@ -39,7 +39,7 @@ func (c *coordinator) runIndexBuild(ctx context.Context) error {
 	}
 	// With IF NOT EXISTS, the table at the head of the queue may have the index already.
 	if len(p.Shuffled()) > 0 {
-		l := c.newLoad(p, c.job.Version)
+		l := c.startLoad(ctx, p, c.job.Version)
 		if err := l.encodeBuildAndStage(ctx); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/placement"
@@ -38,6 +40,7 @@ type load struct {
 
 	ledger      *plan.Ledger
 	totals      plan.Totals
+	firstID     uint64 // of the generated ids, once they are known to be needed
 	staged      []bool // by shard
 	stagedCount int
 	built       worker.Built
@@ -47,23 +50,23 @@ type load struct {
 	failingSince map[placement.NodeID]time.Time
 }
 
-func (c *coordinator) newLoad(p *plan.Plan, version mvcc.Timestamp) *load {
+// startLoad also watches the workers' pulse, until ctx ends.
+func (c *coordinator) startLoad(ctx context.Context, p *plan.Plan, version mvcc.Timestamp) *load {
 	c.progress.update(func(progress *catalog.Progress) { progress.FileBound = p.FileBound() })
-	return &load{
+	l := &load{
 		coordinator: c, plan: p,
 		order:   worker.Order{Hold: c.job.Hold(), Version: version, Recipe: &p.Recipe},
 		ledger:  plan.NewLedger(p.Tasks),
 		staged:  make([]bool, p.Shards),
 		shunned: map[placement.NodeID]time.Time{}, failingSince: map[placement.NodeID]time.Time{},
 	}
+	go l.watchPulse(ctx)
+	return l
 }
 
 // encodeBuildAndStage is steps 3 to 5. A worker that is lost during the build
 // costs one more round, of its own tasks and of the shards not yet staged.
 func (l *load) encodeBuildAndStage(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go l.watchPulse(ctx)
 	if l.job.Epoch > 1 {
 		l.takeInventory(ctx)
 	}
@@ -102,9 +105,11 @@ func (l *load) takeInventory(ctx context.Context) {
 
 // watchPulse keeps a job from being taken for stalled while its workers are deep in long tasks.
 func (l *load) watchPulse(ctx context.Context) {
-	const quiet = 5 * time.Second
+	quiet := func() time.Duration {
+		return min(5*time.Second, cmp.Or(l.Catalog.Settings().StallLimit, ledger.DefaultStallLimit)/6)
+	}
 	last, mark := map[placement.NodeID]uint64{}, l.progress.now().Mark
-	for sleep(ctx, quiet) {
+	for sleep(ctx, quiet()) {
 		if l.progress.now().Mark == mark {
 			for node, pulse := range askAll(ctx, l.Service, worker.Pulse, l.order) {
 				if pulse != last[node] {

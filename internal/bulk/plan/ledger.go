@@ -194,10 +194,15 @@ func (l *Ledger) Totals() Totals {
 	return t
 }
 
-// Place turns a line of a confirmed task's piece into a line of its file.
+// Place turns a line of a confirmed task's piece into a line of its file. If an
+// earlier piece has since been forgotten, it names only the file.
 func (l *Ledger) Place(task int, at format.Error) Place {
 	var lines int64
 	for earlier := task; l.continues(earlier); earlier-- {
+		if l.results[earlier-1] == nil {
+			at.Line = 0
+			break
+		}
 		lines += l.results[earlier-1].Extent.Lines
 	}
 	return l.place(task, lines, at)

@@ -92,3 +92,13 @@ func TestSmallFilesShareTasksAndPiecesDoNot(t *testing.T) {
 	}
 	require.Equal(t, []int{30, 20, 1, 1, 30, 19}, sizes)
 }
+
+func TestPlaceAfterALostPieceNamesOnlyTheFile(t *testing.T) {
+	object := source.Object{URL: "file:///a.csv", Size: 100}
+	ledger := NewLedger([]Task{{{Object: object, End: 50}}, {{Object: object, Start: 50, End: 100}}})
+	ledger.Accept(Result{Task: 0, Holder: Holder{Node: 1}, Extent: format.Extent{End: 50, Lines: 5}})
+	ledger.Accept(Result{Task: 1, Holder: Holder{Node: 2}, Extent: format.Extent{Start: 50, End: 100, Lines: 5}})
+	require.Equal(t, "file:///a.csv, line 7", ledger.Place(1, format.Error{Line: 2}).Where())
+	ledger.Forget(1)
+	require.Equal(t, "file:///a.csv", ledger.Place(1, format.Error{Line: 2}).Where())
+}

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/pool"
+	"bulkhead/internal/replica/headroom"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -71,6 +73,9 @@ func (o *Outputs) keep(b *block, data []byte) error {
 		return nil
 	}
 	defer pool.Put(data)
+	if err := headroom.ForFiles().Check(filepath.Dir(o.Path)); err != nil {
+		return err
+	}
 	b.sums = make([]uint32, len(b.offsets)-1)
 	for p := range b.sums {
 		b.sums[p] = crc32.Checksum(data[b.offsets[p]:b.offsets[p+1]], castagnoli)

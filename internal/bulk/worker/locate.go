@@ -31,6 +31,7 @@ func (s *session) locate(ctx context.Context, req LocateRequest) (copies []Copy,
 		wanted[string(key)] = i
 	}
 	for _, output := range req.Source.Outputs {
+		s.work.Add(1)
 		if has, err := s.holdsAny(output, wanted); err != nil {
 			return nil, err
 		} else if !has {

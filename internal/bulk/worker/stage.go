@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/replica"
+	"bulkhead/internal/replica/headroom"
 	"bulkhead/internal/schema"
 	"bulkhead/internal/store"
 	"bulkhead/internal/testhook"
@@ -43,7 +45,7 @@ func (f pacedFile) Write(p []byte) (int, error) {
 func (b *builder) create(ctx context.Context, index schema.IndexID) (io.WriteCloser, error) {
 	pace := func(n int) error { return b.pace(ctx, n) }
 	if b.recipe.Options.DryRun {
-		if err := os.MkdirAll(b.dir, 0o700); err != nil {
+		if err := cmp.Or(os.MkdirAll(b.dir, 0o700), headroom.ForFiles().Check(b.Dir)); err != nil {
 			return nil, err
 		}
 		file, err := os.CreateTemp(b.dir, "*.sst")
