@@ -44,6 +44,8 @@ type Sorter struct {
 	chunks   [][]byte // the entries in memory
 	capacity int64    // of the chunks
 	inMemory int      // entries in the chunks, apart from lent
+	largest  int      // of those entries, in bytes
+	sample   [][]byte // some of their keys
 	lent     []byte   // the last Buffer, which its caller may still be filling
 
 	total   int64  // entries taken
@@ -74,16 +76,22 @@ func (s *Sorter) Buffer(n int) ([]byte, error) {
 
 // Add copies one entry into the Sorter.
 func (s *Sorter) Add(key, value []byte) error {
-	if err := s.makeRoom(Size(key, value)); err != nil {
+	size := Size(key, value)
+	if err := s.makeRoom(size); err != nil {
 		return err
 	}
 	last := &s.chunks[len(s.chunks)-1]
 	*last = Append(*last, key, value)
-	s.count(key)
+	s.count((*last)[len(*last)-len(value)-len(key):][:len(key)], size)
 	return nil
 }
 
-func (s *Sorter) count(key []byte) {
+// count takes note of an entry, given its key as it lies in a chunk.
+func (s *Sorter) count(key []byte, size int) {
+	if s.inMemory%sampleEvery == 0 {
+		s.sample = append(s.sample, key)
+	}
+	s.largest = max(s.largest, size)
 	if s.total == 0 {
 		s.shared = bytes.Clone(key)
 	}
@@ -95,12 +103,14 @@ func (s *Sorter) count(key []byte) {
 // settle takes stock of the last Buffer, while it is still in the cache.
 func (s *Sorter) settle() error {
 	for len(s.lent) > 0 {
-		var key []byte
-		if key, _, s.lent = Next(s.lent); key == nil {
+		key, _, rest := Next(s.lent)
+		if key == nil {
+			s.lent = nil
 			s.err = fault.New(fault.Corrupt, "a buffer of entries to sort ends inside an entry")
 			break
 		}
-		s.count(key)
+		s.count(key, len(s.lent)-len(rest))
+		s.lent = rest
 	}
 	return s.err
 }
@@ -136,6 +146,9 @@ func (s *Sorter) spill(ctx context.Context) error {
 	defer s.release()
 	budget := max(s.config.Memory(), minChunk)
 	pieces := int(max(s.Used()/budget, 1))
+	if pieces == 1 && s.inMemory > 0 {
+		return s.writeRun(ctx, func(emit emitFunc) error { return s.sortInMemory(ctx, emit) })
+	}
 	perRun := (s.inMemory + pieces - 1) / pieces
 	var at position
 	for left := s.inMemory; left > 0; left -= perRun {
@@ -154,6 +167,7 @@ func (s *Sorter) release() {
 		pool.Put(chunk)
 	}
 	s.chunks, s.lent, s.capacity, s.inMemory = nil, nil, 0, 0
+	s.sample, s.largest = nil, 0
 }
 
 type emitFunc = func(key, value []byte) error
@@ -169,7 +183,7 @@ func (s *Sorter) Sorted(ctx context.Context, emit func(key, value []byte) error)
 	out := checker{ctx: ctx, emit: emit}
 	var err error
 	if len(s.runs) == 0 {
-		err = sortBatch(s.chunks, &position{}, s.inMemory, len(s.shared), out.pass)
+		err = s.sortInMemory(ctx, out.pass)
 		s.release()
 	} else if err = s.spill(ctx); err == nil {
 		if sabotaged, err := s.mergeLate(emit); sabotaged {

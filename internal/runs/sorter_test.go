@@ -108,6 +108,34 @@ func TestEqualsAnInMemorySort(t *testing.T) {
 	}
 }
 
+func TestLargeSortsAreDividedIntoRanges(t *testing.T) {
+	for shape := range shapes {
+		t.Run(shape, func(t *testing.T) {
+			t.Parallel()
+			entries := makeEntries(shape, 60_000)
+			for i := range entries {
+				// Values of up to half a kilobyte, and a few that take a large part of a page.
+				entries[i].value = strings.Repeat("v", i%500+i%997/996*(largestDivided-1000))
+			}
+			s := newSorter(t, 1<<30, 2)
+			feed(t, s, entries)
+			require.True(t, s.worthDividing())
+			requireSorted(t, s, entries)
+		})
+	}
+}
+
+func TestLargeRunsAreDividedIntoRanges(t *testing.T) {
+	entries := makeEntries("tracking", 100_000)
+	for i := range entries {
+		entries[i].value = strings.Repeat("v", i%500)
+	}
+	s := newSorter(t, 3*leastDivided/2, 2)
+	feed(t, s, entries)
+	require.Len(t, s.runs, 1)
+	requireSorted(t, s, entries)
+}
+
 func TestThousandsOfRunsPassThroughFourReaders(t *testing.T) {
 	entries := makeEntries("tracking", 200_000)
 	s := newSorter(t, 8<<10, 4)
