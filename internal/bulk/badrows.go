@@ -46,10 +46,6 @@ func (l *load) saveBadRows(ctx context.Context, places []plan.Place) error {
 	return l.Catalog.SaveBadRows(ctx, l.job.Hold(), rows)
 }
 
-func (c *coordinator) dryRunSummary(badRows, duplicates int) string {
-	return fmt.Sprintf("; the dry run found %d bad rows and %d duplicate keys: see SHOW IMPORT ERRORS %d", badRows, duplicates, c.job.ID)
-}
-
 // listSome spells the first few, which is all that fits in an error.
 func listSome[T fmt.Stringer](all []T) string {
 	const few = 3
@@ -58,11 +54,4 @@ func listSome[T fmt.Stringer](all []T) string {
 		texts = append(texts, one.String())
 	}
 	return strings.Join(texts, "; ")
-}
-
-func rowsDiffer(stored, read uint64) string {
-	if stored == read {
-		return fmt.Sprintf("the %d stored rows differ from those that the tasks read", stored)
-	}
-	return fmt.Sprintf("%d rows are stored, but the tasks read %d", stored, read)
 }

@@ -3,9 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
-	"time"
 
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/worker"
@@ -74,19 +72,6 @@ func (l *load) build(ctx context.Context, round int) error {
 	return err
 }
 
-// showBuild moves the job's fraction while shards are still being built, since they
-// tend to finish together. It takes this node's share of the bytes, pulled and written, for everyone's.
-func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64) {
-	pulse := func() (uint64, error) { return worker.Pulse.Call(ctx, l.Client, layout.Nodes[l.Node].Addr, l.order) }
-	first, err := pulse()
-	for err == nil && sleep(ctx, reportEvery) {
-		var now uint64
-		if now, err = pulse(); err == nil {
-			l.progress.reach(encodeShare + buildShare*min(0.9, float64(now-first)*float64(len(layout.Nodes))/float64(2*bytes+1)))
-		}
-	}
-}
-
 var errDuplicate = errors.New("a duplicate was found")
 
 func (l *load) accept(shards []int, built worker.Built) error {
@@ -104,32 +89,4 @@ func (l *load) accept(shards []int, built worker.Built) error {
 		return errDuplicate
 	}
 	return nil
-}
-
-// pullFailed is the Failed of work that pulls from other workers.
-func (l *load) pullFailed(began *placement.Map) func(placement.NodeID, error) error {
-	complaints := map[placement.NodeID][]placement.NodeID{}
-	return func(node placement.NodeID, err error) error {
-		if missing, ok := errors.AsType[*worker.Missing](err); ok {
-			return l.missing(missing, node, complaints)
-		}
-		return l.failed(node, err, began)
-	}
-}
-
-// missing gives up a worker's outputs once it is clear that the fault is not the one builder's.
-func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints map[placement.NodeID][]placement.NodeID) error {
-	if !slices.Contains(complaints[m.Node], builder) {
-		complaints[m.Node] = append(complaints[m.Node], builder)
-	}
-	layout, _ := l.Catalog.Map()
-	if !m.Gone && len(complaints[m.Node]) < 2 && layout.Nodes[m.Node].Live {
-		return nil
-	}
-	l.log.Warn("a worker's output is lost; its tasks run again", "node", layout.Nodes[m.Node].Name, "cause", m.Cause)
-	l.ledger.Forget(m.Node)
-	if !m.Gone {
-		l.shunned[m.Node] = time.Now()
-	}
-	return dispatch.Drain
 }

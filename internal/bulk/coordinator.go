@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/schema"
-	"bulkhead/internal/testhook"
 	"bulkhead/internal/wire"
 )
 
@@ -72,15 +70,6 @@ func (c *coordinator) run(ctx context.Context) error {
 	}
 }
 
-// abort needs only the catalog. If even that is out of reach, the job is adopted later.
-func (c *coordinator) abort(ctx context.Context, cause error) {
-	c.log.Warn("aborting", "cause", fault.From(cause).Kind)   // the message may quote the user's data
-	_ = c.Catalog.Report(ctx, c.job.Hold(), c.progress.now()) // only for the record
-	if err := c.Catalog.Abort(ctx, c.job.Hold(), cause); err != nil && ctx.Err() == nil {
-		c.log.Warn("cannot abort", "error", err)
-	}
-}
-
 // handOver names another coordinator, for when this one reaches the catalog but not the nodes.
 func (c *coordinator) handOver(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
@@ -105,59 +94,4 @@ func tableIn(view *catalog.View, id schema.TableID) (*schema.Table, error) {
 		return nil, fault.New(fault.NotFound, "the table was dropped or truncated meanwhile").WithCode(1146)
 	}
 	return table, nil
-}
-
-// savedPlan returns the plan of an earlier coordinator, or nil.
-func (c *coordinator) savedPlan(ctx context.Context) (*plan.Plan, error) {
-	if c.job.Epoch == 1 {
-		return nil, nil
-	}
-	stored, err := c.Catalog.Plan(ctx, c.job.ID)
-	if err != nil || stored == nil {
-		return nil, err
-	}
-	return plan.Decode(stored)
-}
-
-// claim passes the fence. Each time the table turns out to have changed, replan
-// fits the plan to it, while the job keeps its place in the queue.
-func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*schema.Table) error) error {
-	testhook.Wait(ctx, "before-claim")
-	c.progress.enter(phaseClaim)
-	deadline := time.Now().Add(c.spec.LockWait)
-	for !c.job.Claimed {
-		// The plan is saved first, so that a claimed job always has the one that it claimed with.
-		encoded, err := wire.Marshal(p)
-		if err != nil {
-			return err
-		}
-		if err := c.Catalog.SavePlan(ctx, c.job.Hold(), encoded); err != nil {
-			return err
-		}
-		claim := catalog.Claim{Generation: p.Generation, Deadline: deadline}
-		if p.IndexBuild {
-			claim.During = p.Table
-		}
-		job, table, err := c.Catalog.Claim(ctx, c.job.Hold(), claim)
-		if fault.Is(err, fault.SchemaChanged) {
-			c.log.Info("re-planning", "generation", table.Generation)
-			err = replan(table)
-		} else if err == nil {
-			c.job = job
-		}
-		if err != nil {
-			return err
-		}
-	}
-	testhook.Wait(ctx, "after-claim")
-	return nil
-}
-
-// publish is the commit point.
-func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error {
-	c.progress.enter(phasePublish)
-	testhook.Wait(ctx, "before-publish")
-	p.Progress = c.progress.now()
-	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
-	return c.Catalog.Publish(ctx, c.job.Hold(), p)
 }

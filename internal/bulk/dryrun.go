@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"bulkhead/internal/catalog"
@@ -54,4 +55,8 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 		return fault.New(fault.Duplicate, "%s%s", listSome(duplicates), c.dryRunSummary(len(bad), len(duplicates)))
 	}
 	return c.publish(ctx, catalog.Publication{})
+}
+
+func (c *coordinator) dryRunSummary(badRows, duplicates int) string {
+	return fmt.Sprintf("; the dry run found %d bad rows and %d duplicate keys: see SHOW IMPORT ERRORS %d", badRows, duplicates, c.job.ID)
 }

@@ -2,16 +2,15 @@ package bulk
 
 import (
 	"context"
-	"time"
 
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
 	"bulkhead/internal/schema"
 )
 
-// runImport takes an import through its eight steps.
+// runImport takes an import through its eight steps. Each has a file of its name,
+// here for the coordinator's side and in package worker for the workers'.
 //
 //  1. Plan: note the table's generation, list the files, and cut them into tasks.
 //  2. Claim: take the table if its generation is still that one; otherwise re-plan.
@@ -48,43 +47,6 @@ func (c *coordinator) runImport(ctx context.Context) error {
 		return err
 	}
 	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Listing: p.Listing})
-}
-
-func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
-	if p, err := c.savedPlan(ctx); p != nil || err != nil {
-		return p, err
-	}
-	c.progress.enter(phasePlan)
-	table, err := c.table(ctx)
-	if err != nil {
-		return nil, err
-	}
-	recipe, err := plan.NewRecipe(c.spec, table, time.Now())
-	if err != nil {
-		return nil, err
-	}
-	objects, err := c.Sources.List(ctx, c.spec.URL, func(found int) {
-		c.progress.update(func(p *catalog.Progress) { p.Files = int64(found) })
-	})
-	if err != nil {
-		return nil, err
-	}
-	if want := c.spec.Options.ExpectFiles; want > 0 && want != len(objects) {
-		return nil, fault.New(fault.BadInput, "%s matches %d files, but expect_files is %d", c.spec.URL, len(objects), want)
-	}
-
-	layout, _ := c.Catalog.Map()
-	recipe.Shards = len(layout.Shards)
-	taskSize := plan.TaskSize(objects, c.spec.Options.Dialect, c.totalWorkers(layout))
-	files := make([][]format.Piece, len(objects))
-	for i, object := range objects {
-		if files[i], err = format.Cut(object, c.spec.Options.Dialect, taskSize); err != nil {
-			return nil, err
-		}
-	}
-	p := plan.Import(recipe, files, taskSize)
-	c.progress.update(func(progress *catalog.Progress) { progress.Files, progress.Bytes = int64(p.Files), p.Bytes })
-	return p, c.checkSpace(ctx, layout, p)
 }
 
 // refuseReload stops files from being loaded twice, if applies says that no key would.

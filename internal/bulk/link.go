@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/testhook"
+	"bulkhead/internal/wait"
 )
 
 // link is step 8. Readers and writers link a load themselves when they meet it,
@@ -43,6 +44,6 @@ func (s *Service) link(ctx context.Context, id uint64) {
 			return
 		}
 		slog.Warn("some shards have not logged a job's outcome; trying again", "job", id, "error", err)
-		sleep(ctx, pause)
+		wait.Sleep(ctx, pause)
 	}
 }

@@ -1,35 +1,19 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
-	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/catalog"
-	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/placement"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/wire"
 )
 
-const (
-	// maxRounds bounds how often lost outputs and moved shards may send a load back to encoding.
-	maxRounds = 20
-	// cutOffAfter is how long most nodes must fail before the coordinator suspects itself.
-	cutOffAfter = 5 * time.Second
-	// A handover takes two epochs, so a job gets two of them.
-	lastHandOver = 4
-	shunFor      = 20 * time.Second
-)
-
-var errCutOff = errors.New("the coordinator is cut off from most nodes")
+// maxRounds bounds how often lost outputs and moved shards may send a load back to encoding.
+const maxRounds = 20
 
 // load is the pipeline that imports, dry runs and index builds share.
 type load struct {
@@ -101,76 +85,4 @@ func (l *load) takeInventory(ctx context.Context) {
 			l.ledger.Accept(result)
 		}
 	}
-}
-
-// watchPulse keeps a job from being taken for stalled while its workers are deep in long tasks.
-func (l *load) watchPulse(ctx context.Context) {
-	quiet := func() time.Duration {
-		return min(5*time.Second, cmp.Or(l.Catalog.Settings().StallLimit, ledger.DefaultStallLimit)/6)
-	}
-	last, mark := map[placement.NodeID]uint64{}, l.progress.now().Mark
-	for sleep(ctx, quiet()) {
-		if l.progress.now().Mark == mark {
-			for node, pulse := range askAll(ctx, l.Service, worker.Pulse, l.order) {
-				if pulse != last[node] {
-					last[node] = pulse
-					l.progress.beat()
-				}
-			}
-		}
-		mark = l.progress.now().Mark
-	}
-}
-
-// failed notices the failures that retrying within this round cannot get past.
-func (l *load) failed(node placement.NodeID, err error, began *placement.Map) error {
-	l.log.Warn("a worker failed; trying again", "node", began.Nodes[node].Name, "error", err)
-	layout, _ := l.Catalog.Map()
-	if fault.Is(err, fault.NotLeader) && !slices.EqualFunc(layout.Shards, began.Shards, sameReplicas) {
-		return dispatch.Drain
-	}
-	if !errors.Is(err, wire.ErrUnreachable) {
-		delete(l.failingSince, node)
-		return nil
-	}
-	if _, failing := l.failingSince[node]; !failing {
-		l.failingSince[node] = time.Now()
-	}
-	others, lost := 0, 0
-	for id, n := range layout.Nodes {
-		if n.Live && id != l.Node {
-			others++
-			if since, failing := l.failingSince[id]; failing && time.Since(since) > cutOffAfter {
-				lost++
-			}
-		}
-	}
-	if 2*lost > others && l.job.Epoch <= lastHandOver {
-		return errCutOff
-	}
-	return nil
-}
-
-func sameReplicas(a, b placement.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }
-
-// verify is step 6. It asks the catalog which indexes there are, not the plan.
-func (l *load) verify(ctx context.Context) error {
-	l.progress.enter(phaseVerify)
-	table, err := l.table(ctx)
-	if err != nil {
-		return err
-	}
-	report := &l.built.Report
-	if stored := report.Have[schema.PrimaryID]; stored != l.totals.Rows {
-		err = errors.New(rowsDiffer(stored.Count, l.totals.Rows.Count))
-	} else {
-		err = report.Compare(table, plan.Built(table, l.plan.IndexBuild))
-	}
-	if err != nil {
-		return fault.New(fault.Corrupt, "verification failed, so nothing was published: %v", err)
-	}
-	if l.built.Files > l.plan.FileBound() {
-		return fault.New(fault.Internal, "the load staged %d files, but its plan allows %d", l.built.Files, l.plan.FileBound())
-	}
-	return nil
 }

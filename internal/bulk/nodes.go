@@ -6,12 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/wire"
 )
@@ -79,45 +75,4 @@ func askAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[R
 	}
 	_ = group.Wait() // no call returns an error
 	return answers
-}
-
-// checkSpace refuses an import for which some shard lacks room on a majority of its replicas.
-func (s *Service) checkSpace(ctx context.Context, layout *placement.Map, p *plan.Plan) error {
-	const worthAsking = 1 << 20
-	if p.Bytes < worthAsking || p.Options.DryRun {
-		return nil
-	}
-	type device struct {
-		machine string
-		id      uint64
-	}
-	disks := askAll(ctx, s, worker.Space, struct{}{})
-	deviceOf := func(id placement.NodeID) device { return device{layout.Nodes[id].Machine, disks[id].Device} }
-	need := map[device]uint64{}
-	for _, shard := range layout.Shards {
-		for _, id := range shard.Target {
-			need[deviceOf(id)] += p.LeastStored() / uint64(len(layout.Shards))
-		}
-	}
-	for _, shard := range layout.Shards {
-		short := slices.DeleteFunc(slices.Clone(shard.Target), func(id placement.NodeID) bool {
-			disk, answered := disks[id]
-			return !answered || disk.Free >= need[deviceOf(id)]
-		})
-		if 2*len(short) >= len(shard.Target) {
-			return fault.New(fault.NoSpace, "the import needs about %s on the disk of node %s, which has %s free",
-				humanize.IBytes(need[deviceOf(short[0])]), layout.Nodes[short[0]].Name, humanize.IBytes(disks[short[0]].Free))
-		}
-	}
-	return nil
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -1,12 +1,17 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
+	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/wait"
 )
 
 // The phases that SHOW IMPORT JOBS names. Staging overlaps building, shard by shard.
@@ -58,10 +63,7 @@ func (p *progress) enter(phase string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.Phase = phase
-	select {
-	case p.entered <- struct{}{}:
-	default:
-	}
+	wait.Nudge(p.entered)
 }
 
 func (p *progress) now() catalog.Progress {
@@ -88,6 +90,38 @@ func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 			} else if err == nil {
 				reported = current
 			}
+		}
+	}
+}
+
+// watchPulse keeps a job from being taken for stalled while its workers are deep in long tasks.
+func (l *load) watchPulse(ctx context.Context) {
+	quiet := func() time.Duration {
+		return min(5*time.Second, cmp.Or(l.Catalog.Settings().StallLimit, ledger.DefaultStallLimit)/6)
+	}
+	last, mark := map[placement.NodeID]uint64{}, l.progress.now().Mark
+	for wait.Sleep(ctx, quiet()) {
+		if l.progress.now().Mark == mark {
+			for node, pulse := range askAll(ctx, l.Service, worker.Pulse, l.order) {
+				if pulse != last[node] {
+					last[node] = pulse
+					l.progress.beat()
+				}
+			}
+		}
+		mark = l.progress.now().Mark
+	}
+}
+
+// showBuild moves the job's fraction while shards are still being built, since they
+// tend to finish together. It takes this node's share of the bytes, pulled and written, for everyone's.
+func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64) {
+	pulse := func() (uint64, error) { return worker.Pulse.Call(ctx, l.Client, layout.Nodes[l.Node].Addr, l.order) }
+	first, err := pulse()
+	for err == nil && wait.Sleep(ctx, reportEvery) {
+		var now uint64
+		if now, err = pulse(); err == nil {
+			l.progress.reach(encodeShare + buildShare*min(0.9, float64(now-first)*float64(len(layout.Nodes))/float64(2*bytes+1)))
 		}
 	}
 }

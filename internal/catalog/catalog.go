@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"bulkhead/internal/catalog/batch"
 	"bulkhead/internal/catalog/kv"
@@ -174,11 +173,4 @@ func (c *Catalog) eventually(transition func(*kv.Tx) error) {
 			slog.Error("could not clean up in the catalog", "error", err)
 		}
 	}()
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/catalog/metarpc"
+	"bulkhead/internal/wait"
 )
 
 // pacePerNode spaces a node's polls while the map is changing, so that meta
@@ -80,10 +81,10 @@ func (c *Catalog) follow() {
 		before := c.mirror.state.Load().Map
 		if err := c.pollCurrentMeta(); err != nil {
 			slog.Error("the catalog cannot be followed", "error", err)
-			sleep(c.life, metarpc.PollTime)
+			wait.Sleep(c.life, metarpc.PollTime)
 		}
 		if c.mirror.state.Load().Map != before {
-			sleep(c.life, min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode))
+			wait.Sleep(c.life, min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode))
 		}
 		c.rejoinIfReplaced()
 	}
@@ -91,16 +92,8 @@ func (c *Catalog) follow() {
 
 // pollCurrentMeta ends early when another call finds that the meta is gone.
 func (c *Catalog) pollCurrentMeta() error {
-	ctx, cancel := context.WithCancel(c.life)
+	ctx, cancel := wait.Until(c.life, c.metas.moved.Receive())
 	defer cancel()
-	moved := c.metas.moved.Receive()
-	go func() {
-		select {
-		case <-moved:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	if err := c.poll(ctx); ctx.Err() == nil {
 		return err
 	}

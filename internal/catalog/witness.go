@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/wait"
 )
 
 // A node saves at most once a second, and all nodes together 40 times, since many may share a disk.
@@ -59,10 +60,7 @@ func (w *witness) note(seen ledger.Witness) {
 	defer w.mu.Unlock()
 	if seen.Revision > w.seen.Revision {
 		w.seen = seen
-		select {
-		case w.news <- struct{}{}:
-		default:
-		}
+		wait.Nudge(w.news)
 	}
 }
 
@@ -76,7 +74,7 @@ func (w *witness) keepSaved(ctx context.Context, nodes func() int) {
 		if err := w.save(); err != nil {
 			slog.Warn("could not note the catalog's revision", "error", err)
 		}
-		sleep(ctx, max(saveEvery, time.Duration(nodes())*savePerNode))
+		wait.Sleep(ctx, max(saveEvery, time.Duration(nodes())*savePerNode))
 	}
 }
 

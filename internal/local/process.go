@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"bulkhead/internal/budget"
+	"bulkhead/internal/wait"
 )
 
 // A member inherits a lock on its pid file. So "is it running" has an exact
@@ -213,10 +214,8 @@ func poll(ctx context.Context, done func() (bool, error)) error {
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 20*time.Millisecond) {
 			return ctx.Err()
-		case <-time.After(20 * time.Millisecond):
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/wait"
 )
 
 // Raft assumes that a disk remembers, and a process cannot tell that its own is old.
@@ -45,8 +46,8 @@ func (s *server) decide(ctx context.Context) (start, error) {
 	if damage != nil {
 		slog.Warn("this meta's log is unreadable, and counts as empty", "error", damage)
 	}
-	wait := func() { s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Log: log}) }
-	wait()
+	beginWaiting := func() { s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Log: log}) }
+	beginWaiting()
 	complained := time.Now()
 	for pause := retrySoon; ctx.Err() == nil; pause = min(2*pause, retryEvery) {
 		metas := s.survey(ctx)
@@ -58,7 +59,7 @@ func (s *server) decide(ctx context.Context) (start, error) {
 				return start{members: admitted.Members}, cmp.Or(s.givenUp.replace(admitted.GivenUp), os.RemoveAll(s.etcdDir()))
 			}
 			slog.Info("the other metas cannot admit this one yet", "reason", err)
-			wait()
+			beginWaiting()
 		}
 		chosen, missing := founder(metas, s.givenUp.list())
 		// Two equal surveys show that there was one instant at which all of them waited.
@@ -70,7 +71,7 @@ func (s *server) decide(ctx context.Context) (start, error) {
 			slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing)
 			complained = time.Now()
 		}
-		sleep(ctx, pause)
+		wait.Sleep(ctx, pause)
 	}
 	return start{}, ctx.Err()
 }
@@ -110,11 +111,4 @@ func (s *server) found(log metarpc.LogPosition, metas []metarpc.Status, damage e
 	}
 	slog.Info("founding a new cluster")
 	return start{found: true, members: []string{s.Name}}, os.RemoveAll(s.etcdDir())
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

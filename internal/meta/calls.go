@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
 
@@ -78,15 +79,8 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 
 // relay gives up the call when the leader changes, since the old one may never answer.
 func relay[T any](ctx context.Context, changed <-chan struct{}, call func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := wait.Until(ctx, changed)
 	defer cancel()
-	go func() {
-		select {
-		case <-changed:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	reply, err := call(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = classify(ctx.Err())

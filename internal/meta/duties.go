@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/wait"
 )
 
 // tickEvery is how often each duty looks at the state in memory. Most looks end there.
@@ -33,7 +34,7 @@ func (t *term) startDuties(running *sync.WaitGroup) {
 		"housekeeping": (&housekeeper{term: t}).tidy,
 	} {
 		running.Go(func() {
-			for ; t.ctx.Err() == nil; sleep(t.ctx, tickEvery) {
+			for ; t.ctx.Err() == nil; wait.Sleep(t.ctx, tickEvery) {
 				state, err := t.feed.state()
 				if err == nil {
 					err = duty(state)

@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/catalog/kv"
 	"bulkhead/internal/catalog/ledger"
+	"bulkhead/internal/wait"
 )
 
 // logSlack is how many more changes the feed keeps than there are keys. A node
@@ -63,7 +64,7 @@ func (f *feed) follow(ctx context.Context) {
 		for response := range f.store.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(f.at()+1)) {
 			f.record(response.Events)
 		}
-		sleep(ctx, lookEvery)
+		wait.Sleep(ctx, lookEvery)
 		if err := f.load(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("could not read the catalog after a watch ended", "error", err)
 		}

@@ -25,6 +25,7 @@ import (
 	"bulkhead/internal/fault"
 	"bulkhead/internal/pki"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
 
@@ -147,7 +148,7 @@ func (s *server) runSession(ctx context.Context) error {
 			return err
 		}
 		slog.Warn("could not join the other metas", "error", err)
-		sleep(ctx, retryEvery)
+		wait.Sleep(ctx, retryEvery)
 		return nil
 	}
 	defer stopEtcd(etcd)

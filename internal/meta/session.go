@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/catalog/ledger"
 	"bulkhead/internal/catalog/metarpc"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/wait"
 )
 
 // lookEvery is how often a session checks for what etcd doesn't announce, such as having no leader.
@@ -74,7 +75,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 // open waits until this meta has the whole catalog, and votes. A founder first begins a new era.
 func (s *session) open(ctx context.Context, how start) error {
 	for ctx.Err() == nil && !s.becomeVoter(ctx) {
-		sleep(ctx, retrySoon)
+		wait.Sleep(ctx, retrySoon)
 	}
 	era := rand.Text()
 	for {
@@ -93,7 +94,7 @@ func (s *session) open(ctx context.Context, how start) error {
 		if ctx.Err() != nil || !fault.Is(err, fault.Unavailable) {
 			return err
 		}
-		sleep(ctx, lookEvery)
+		wait.Sleep(ctx, lookEvery)
 	}
 }
 
@@ -147,7 +148,7 @@ const (
 // defragment gives back the space that compaction has freed. It blocks this
 // meta for as long as it takes to copy what is in use, so it waits until most is not.
 func (s *session) defragment(ctx context.Context) {
-	for sleep(ctx, defragmentEvery); ctx.Err() == nil; sleep(ctx, defragmentEvery) {
+	for wait.Sleep(ctx, defragmentEvery) {
 		if disk := s.etcd.Backend(); disk.Size() > max(defragmentAbove, 2*disk.SizeInUse()) {
 			if err := s.etcd.Defragment(); err != nil {
 				slog.Error("could not defragment the catalog", "error", err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bulkhead/internal/fault"
+	"bulkhead/internal/wait"
 )
 
 const (
@@ -153,8 +154,8 @@ func Show(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
 func Follow(ctx context.Context, db *sql.DB, job Job, report func(Job)) (Job, error) {
 	pause := 10 * time.Millisecond
 	for report(job); job.Running(); report(job) {
-		if err := sleep(ctx, pause); err != nil {
-			return job, err
+		if !wait.Sleep(ctx, pause) {
+			return job, ctx.Err()
 		}
 		pause = min(pause*3/2, 200*time.Millisecond)
 		next, err := Show(ctx, db, job.ID)
@@ -205,18 +206,9 @@ func persist(ctx context.Context, attempt func(context.Context) error) error {
 		if !fault.Is(err, fault.Unavailable) || time.Since(start) > outageLimit {
 			return err
 		}
-		if err := sleep(ctx, 250*time.Millisecond); err != nil {
-			return err
+		if !wait.Sleep(ctx, 250*time.Millisecond) {
+			return ctx.Err()
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }
 

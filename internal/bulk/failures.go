@@ -1,0 +1,82 @@
+package bulk
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"bulkhead/internal/bulk/dispatch"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+	"bulkhead/internal/wire"
+)
+
+const (
+	// cutOffAfter is how long most nodes must fail before the coordinator suspects itself.
+	cutOffAfter = 5 * time.Second
+	// A handover takes two epochs, so a job gets two of them.
+	lastHandOver = 4
+	shunFor      = 20 * time.Second
+)
+
+var errCutOff = errors.New("the coordinator is cut off from most nodes")
+
+// failed notices the failures that retrying within this round cannot get past.
+func (l *load) failed(node placement.NodeID, err error, began *placement.Map) error {
+	l.log.Warn("a worker failed; trying again", "node", began.Nodes[node].Name, "error", err)
+	layout, _ := l.Catalog.Map()
+	if fault.Is(err, fault.NotLeader) && !slices.EqualFunc(layout.Shards, began.Shards, sameReplicas) {
+		return dispatch.Drain
+	}
+	if !errors.Is(err, wire.ErrUnreachable) {
+		delete(l.failingSince, node)
+		return nil
+	}
+	if _, failing := l.failingSince[node]; !failing {
+		l.failingSince[node] = time.Now()
+	}
+	others, lost := 0, 0
+	for id, n := range layout.Nodes {
+		if n.Live && id != l.Node {
+			others++
+			if since, failing := l.failingSince[id]; failing && time.Since(since) > cutOffAfter {
+				lost++
+			}
+		}
+	}
+	if 2*lost > others && l.job.Epoch <= lastHandOver {
+		return errCutOff
+	}
+	return nil
+}
+
+func sameReplicas(a, b placement.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }
+
+// pullFailed is the Failed of work that pulls from other workers.
+func (l *load) pullFailed(began *placement.Map) func(placement.NodeID, error) error {
+	complaints := map[placement.NodeID][]placement.NodeID{}
+	return func(node placement.NodeID, err error) error {
+		if missing, ok := errors.AsType[*worker.Missing](err); ok {
+			return l.missing(missing, node, complaints)
+		}
+		return l.failed(node, err, began)
+	}
+}
+
+// missing gives up a worker's outputs once it is clear that the fault is not the one builder's.
+func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints map[placement.NodeID][]placement.NodeID) error {
+	if !slices.Contains(complaints[m.Node], builder) {
+		complaints[m.Node] = append(complaints[m.Node], builder)
+	}
+	layout, _ := l.Catalog.Map()
+	if !m.Gone && len(complaints[m.Node]) < 2 && layout.Nodes[m.Node].Live {
+		return nil
+	}
+	l.log.Warn("a worker's output is lost; its tasks run again", "node", layout.Nodes[m.Node].Name, "cause", m.Cause)
+	l.ledger.Forget(m.Node)
+	if !m.Gone {
+		l.shunned[m.Node] = time.Now()
+	}
+	return dispatch.Drain
+}

@@ -1,0 +1,27 @@
+package bulk
+
+import (
+	"context"
+
+	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/testhook"
+)
+
+// publish is step 7, the commit point.
+func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error {
+	c.progress.enter(phasePublish)
+	testhook.Wait(ctx, "before-publish")
+	p.Progress = c.progress.now()
+	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
+	return c.Catalog.Publish(ctx, c.job.Hold(), p)
+}
+
+// abort needs only the catalog. If even that is out of reach, the job is adopted later.
+func (c *coordinator) abort(ctx context.Context, cause error) {
+	c.log.Warn("aborting", "cause", fault.From(cause).Kind)   // the message may quote the user's data
+	_ = c.Catalog.Report(ctx, c.job.Hold(), c.progress.now()) // only for the record
+	if err := c.Catalog.Abort(ctx, c.job.Hold(), cause); err != nil && ctx.Err() == nil {
+		c.log.Warn("cannot abort", "error", err)
+	}
+}

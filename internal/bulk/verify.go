@@ -1,0 +1,40 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/schema"
+)
+
+// verify is step 6. It asks the catalog which indexes there are, not the plan.
+func (l *load) verify(ctx context.Context) error {
+	l.progress.enter(phaseVerify)
+	table, err := l.table(ctx)
+	if err != nil {
+		return err
+	}
+	report := &l.built.Report
+	if stored := report.Have[schema.PrimaryID]; stored != l.totals.Rows {
+		err = errors.New(rowsDiffer(stored.Count, l.totals.Rows.Count))
+	} else {
+		err = report.Compare(table, plan.Built(table, l.plan.IndexBuild))
+	}
+	if err != nil {
+		return fault.New(fault.Corrupt, "verification failed, so nothing was published: %v", err)
+	}
+	if l.built.Files > l.plan.FileBound() {
+		return fault.New(fault.Internal, "the load staged %d files, but its plan allows %d", l.built.Files, l.plan.FileBound())
+	}
+	return nil
+}
+
+func rowsDiffer(stored, read uint64) string {
+	if stored == read {
+		return fmt.Sprintf("the %d stored rows differ from those that the tasks read", stored)
+	}
+	return fmt.Sprintf("%d rows are stored, but the tasks read %d", stored, read)
+}
