@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/pool"
+	"bulkhead/internal/replica/headroom"
 )
 
 // A run's file is a series of blocks: the length of the entries (4 bytes), their
@@ -23,6 +24,8 @@ const (
 	maxBlock  = 128 << 10
 	// blocksPerBudget sizes blocks so that a merge can open half this many runs.
 	blocksPerBudget = 256
+	// blocksPerLook is how many are written between looks at the disk's free space.
+	blocksPerLook = 16
 )
 
 // run is a file of sorted entries.
@@ -89,6 +92,11 @@ func (w *runWriter) flush() error {
 	entries := w.block[headerLen:]
 	if len(entries) == 0 {
 		return nil
+	}
+	if w.blocks%blocksPerLook == 0 {
+		if err := headroom.ForFiles().Check(w.path); err != nil {
+			return err
+		}
 	}
 	binary.LittleEndian.PutUint32(w.block, uint32(len(entries)))
 	binary.LittleEndian.PutUint64(w.block[4:], xxh3.HashSeed(entries, w.blocks))
