@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -89,6 +90,8 @@ type collation struct {
 	jamo      bool
 	landmarks []int32
 	ascii     [utf8.RuneSelf]byte
+	// known holds the codes of the common characters that have been met, which are slow to work out.
+	known [1 << 16]atomic.Pointer[[]byte]
 }
 
 const (
@@ -126,8 +129,8 @@ func (c *collation) appendKey(dst, s []byte) []byte {
 		if s[0] < utf8.RuneSelf && c.ascii[s[0]] != 0 {
 			dst, s = append(dst, c.ascii[s[0]]), s[1:]
 		} else {
-			_, size := utf8.DecodeRune(s)
-			dst, s = c.appendCharacter(dst, s[:size]), s[size:]
+			r, size := utf8.DecodeRune(s)
+			dst, s = c.appendKnown(dst, r), s[size:]
 		}
 		if added := len(dst) - start; added > 1 || added == 1 && dst[start] != c.ascii[' '] {
 			end = len(dst)
@@ -139,11 +142,24 @@ func (c *collation) appendKey(dst, s []byte) []byte {
 	return append(dst, terminator)
 }
 
-func (c *collation) appendCharacter(dst, character []byte) []byte {
-	r, _ := utf8.DecodeRune(character)
+// appendKnown is appendCharacter, with a memory.
+func (c *collation) appendKnown(dst []byte, r rune) []byte {
+	if int(r) >= len(c.known) {
+		return c.appendCharacter(dst, r)
+	}
+	codes := c.known[r].Load()
+	if codes == nil {
+		codes = new(c.appendCharacter(nil, r))
+		c.known[r].Store(codes)
+	}
+	return append(dst, *codes...)
+}
+
+func (c *collation) appendCharacter(dst []byte, r rune) []byte {
 	if len(c.expansions) == 0 {
 		return c.appendWeight(dst, r)
 	}
+	character := utf8.AppendRune(make([]byte, 0, utf8.UTFMax), r)
 	letters, listed := c.expansions[r]
 	switch {
 	case listed:
