@@ -24,8 +24,8 @@ const (
 
 // mirror is this node's copy of the watched keys, with a signal for each part.
 type mirror struct {
-	state                                     atomic.Pointer[ledger.State]
-	layout, fence, settings, users, safePoint *notify.Notifier
+	state                          atomic.Pointer[ledger.State]
+	layout, fence, settings, users *notify.Notifier
 
 	applying sync.Mutex
 }
@@ -33,7 +33,7 @@ type mirror struct {
 func newMirror() *mirror {
 	m := &mirror{
 		layout: notify.NewNotifier(), fence: notify.NewNotifier(), settings: notify.NewNotifier(),
-		users: notify.NewNotifier(), safePoint: notify.NewNotifier(),
+		users: notify.NewNotifier(),
 	}
 	m.state.Store(ledger.NewState())
 	return m
@@ -62,11 +62,10 @@ func (m *mirror) apply(d kv.Delta) error {
 	}
 	m.state.Store(state)
 	for part, changed := range map[*notify.Notifier]bool{
-		m.layout:    state.Map != old.Map,
-		m.fence:     state.FenceRevision != old.FenceRevision,
-		m.settings:  state.Settings != old.Settings,
-		m.users:     state.Users.Version != old.Users.Version,
-		m.safePoint: state.SafePoint != old.SafePoint,
+		m.layout:   state.Map != old.Map,
+		m.fence:    state.FenceRevision != old.FenceRevision,
+		m.settings: state.Settings != old.Settings,
+		m.users:    state.Users.Version != old.Users.Version,
 	} {
 		if changed {
 			part.Notify()

@@ -45,9 +45,6 @@ func (c *Catalog) fetchStamps(requests []struct{}) ([]stamp, error) {
 // SafePoint is the timestamp below which old versions may be collected, and reads are refused.
 func (c *Catalog) SafePoint() mvcc.Timestamp { return c.mirror.state.Load().SafePoint }
 
-// SafePointChanged is closed when the safe point next rises.
-func (c *Catalog) SafePointChanged() <-chan struct{} { return c.mirror.safePoint.Receive() }
-
 // SafeView returns the safe point and the tables as of then. Nobody can read what
 // is Dead in that view. It costs one call to meta.
 func (c *Catalog) SafeView(ctx context.Context) (mvcc.Timestamp, *View, error) {

@@ -69,9 +69,6 @@ func S3(t testing.TB) *S3Server {
 	return s
 }
 
-// Env is Options.Env for a cluster that reads from this server.
-func (s *S3Server) Env() []string { return S3Env("http://" + s.Addr) }
-
 // S3Env is Options.Env for a cluster that reads from endpoint, such as a proxy in front of an S3Server.
 func S3Env(endpoint string) []string {
 	return append(slices.Clone(isolatedAWS), "AWS_ENDPOINT_URL="+endpoint)

@@ -5,15 +5,14 @@ package fence
 
 import (
 	"bytes"
+	"cmp"
 	"database/sql"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/testcluster"
@@ -70,25 +69,11 @@ func (f *fixture) exec(statement string) {
 
 // job runs a statement that returns a job's row.
 func (f *fixture) job(statement string) (map[string]string, error) {
-	rows, err := f.db.Query(statement)
-	if err != nil {
-		return nil, err
+	result, err := testcluster.Query(f.t.Context(), f.db, statement)
+	if len(result.Rows) == 0 {
+		return nil, cmp.Or(err, sql.ErrNoRows)
 	}
-	defer rows.Close()
-	names, _ := rows.Columns()
-	cells, into := make([]sql.NullString, len(names)), make([]any, len(names))
-	for i := range cells {
-		into[i] = &cells[i]
-	}
-	if !rows.Next() {
-		return nil, errors.Join(rows.Err(), sql.ErrNoRows)
-	}
-	err = rows.Scan(into...)
-	job := map[string]string{}
-	for i, name := range names {
-		job[name] = cells[i].String
-	}
-	return job, err
+	return result.Records("")[0], err
 }
 
 // background runs a statement, and returns the function that waits for it.
@@ -162,7 +147,5 @@ func (f *fixture) impatient(statement string) error {
 
 func requireCode(t *testing.T, code int, err error) {
 	t.Helper()
-	failure, ok := errors.AsType[*mysql.MySQLError](err)
-	require.True(t, ok, "want error %d, got %v", code, err)
-	require.EqualValues(t, code, failure.Number, failure.Message)
+	require.Equal(t, code, testcluster.ErrorCode(err), "%v", err)
 }

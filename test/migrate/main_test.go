@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/testcluster"
@@ -75,47 +74,21 @@ func (c client) refuse(query string, code uint16, mention string) {
 
 func requireError(t *testing.T, err error, code uint16, mention string) {
 	t.Helper()
-	var refusal *mysql.MySQLError
-	require.ErrorAs(t, err, &refusal)
-	require.Equal(t, int(code), int(refusal.Number), refusal.Message)
-	require.Contains(t, refusal.Message, mention)
+	require.Equal(t, int(code), testcluster.ErrorCode(err), "%v", err)
+	require.ErrorContains(t, err, mention)
 }
 
-// table returns a query's column names and rows.
-func (c client) table(query string) (names []string, all [][]string) {
+func (c client) table(query string) testcluster.Result {
 	c.t.Helper()
-	rows, err := c.conn.QueryContext(c.t.Context(), query)
+	result, err := testcluster.Query(c.t.Context(), c.conn, query)
 	require.NoError(c.t, err, query)
-	defer func() { require.NoError(c.t, rows.Close()) }()
-	names, err = rows.Columns()
-	require.NoError(c.t, err)
-	for rows.Next() {
-		cells, targets := make([]sql.NullString, len(names)), make([]any, len(names))
-		for i := range cells {
-			cells[i].String, targets[i] = "NULL", &cells[i]
-		}
-		require.NoError(c.t, rows.Scan(targets...))
-		row := make([]string, len(names))
-		for i, cell := range cells {
-			if row[i] = cell.String; !cell.Valid {
-				row[i] = "NULL"
-			}
-		}
-		all = append(all, row)
-	}
-	require.NoError(c.t, rows.Err(), query)
-	return names, all
+	return result
 }
 
 // text returns a query's result with commas between cells and semicolons between rows.
 func (c client) text(query string) string {
 	c.t.Helper()
-	_, rows := c.table(query)
-	lines := make([]string, len(rows))
-	for i, row := range rows {
-		lines[i] = strings.Join(row, ",")
-	}
-	return strings.Join(lines, ";")
+	return strings.Join(c.table(query).Lines(",", "NULL"), ";")
 }
 
 func (c client) want(query, want string) {
@@ -128,12 +101,7 @@ type record = map[string]string
 // records returns the rows of a query by column name, leaving out those of other databases.
 func (w *world) records(c client, query string) (records []record) {
 	w.t.Helper()
-	names, rows := c.table(query)
-	for _, row := range rows {
-		r := record{}
-		for i, name := range names {
-			r[name] = row[i]
-		}
+	for _, r := range c.table(query).Records("NULL") {
 		if database, ok := r["database_name"]; !ok || database == w.database {
 			records = append(records, r)
 		}

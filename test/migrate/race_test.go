@@ -183,7 +183,7 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 		require.NoError(t, <-done)
 	}
 	c.want("SELECT id, note FROM parcels WHERE id IN (1000, 2000, 3000) ORDER BY id", "1000,first;2000,second;3000,third")
-	names, _ := c.table("SELECT * FROM parcels LIMIT 1")
+	names := c.table("SELECT * FROM parcels LIMIT 1").Columns
 	require.Equal(t, []string{"id", "code", "kg", "note", "a", "b", "c"}, names)
 	c.checkTable("parcels")
 }

@@ -70,12 +70,12 @@ func (c *client) runStep(s step) {
 		}
 		return
 	}
-	_, rows, err := c.query(statement)
+	result, err := c.query(statement)
 	require.NoError(c.t, err)
 	if s.Want != nil {
-		require.Equal(c.t, s.Want, rows)
+		require.Equal(c.t, s.Want, result.Rows)
 	} else if strings.HasPrefix(statement, "CHECK TABLE") {
-		require.Equal(c.t, "OK", text(rows[len(rows)-1][3]))
+		require.Equal(c.t, "OK", *result.Rows[len(result.Rows)-1][3])
 	}
 }
 

@@ -2,6 +2,7 @@
 package sources_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -42,70 +43,34 @@ func (c *client) write(name, content string) string {
 
 func (c *client) url(pattern string) string { return c.cluster.URL(c.name + "/" + pattern) }
 
-// query returns values as the text protocol prints them, with nil for NULL.
-func (c *client) query(statement string) (columns []string, values [][]*string, err error) {
-	rows, err := c.db.Query(statement)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer rows.Close()
-	if columns, err = rows.Columns(); err != nil {
-		return nil, nil, err
-	}
-	values = [][]*string{}
-	for rows.Next() {
-		row, into := make([]*string, len(columns)), make([]any, len(columns))
-		for i := range row {
-			into[i] = &row[i]
-		}
-		if err := rows.Scan(into...); err != nil {
-			return nil, nil, err
-		}
-		values = append(values, row)
-	}
-	return columns, values, rows.Err()
-}
+// null is how results show NULL.
+const null = "<null>"
 
-func text(value *string) string {
-	if value == nil {
-		return "<null>"
-	}
-	return *value
+func (c *client) query(statement string) (testcluster.Result, error) {
+	return testcluster.Query(context.Background(), c.db, statement)
 }
 
 // lines runs a statement, and joins each row's values with bars.
 func (c *client) lines(format string, args ...any) []string {
 	c.t.Helper()
-	_, rows, err := c.query(fmt.Sprintf(format, args...))
+	result, err := c.query(fmt.Sprintf(format, args...))
 	require.NoError(c.t, err)
-	var lines []string
-	for _, row := range rows {
-		var texts []string
-		for _, value := range row {
-			texts = append(texts, text(value))
-		}
-		lines = append(lines, strings.Join(texts, "|"))
-	}
-	return lines
+	return result.Lines("|", null)
 }
 
 // job runs a statement that returns a job's row.
 func (c *client) job(format string, args ...any) map[string]string {
 	c.t.Helper()
-	columns, rows, err := c.query(fmt.Sprintf(format, args...))
+	result, err := c.query(fmt.Sprintf(format, args...))
 	require.NoError(c.t, err)
-	require.Len(c.t, rows, 1)
-	job := map[string]string{}
-	for i, column := range columns {
-		job[column] = text(rows[0][i])
-	}
-	return job
+	require.Len(c.t, result.Rows, 1)
+	return result.Records(null)[0]
 }
 
 // refused runs a statement that must fail with all of mentions in its message.
 func (c *client) refused(statement string, mentions ...string) mysql.MySQLError {
 	c.t.Helper()
-	_, _, err := c.query(statement)
+	_, err := c.query(statement)
 	failure, ok := errors.AsType[*mysql.MySQLError](err)
 	require.True(c.t, ok, "%s gave %v", statement, err)
 	for _, mention := range mentions {

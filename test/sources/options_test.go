@@ -24,9 +24,9 @@ func TestLabelLoadsOnce(t *testing.T) {
 	for i := range ids {
 		other := &client{db: c.cluster.Open(1+i%3, c.name)}
 		group.Go(func() {
-			_, rows, err := other.query(importOf(url, "label = 'night', reload"))
+			result, err := other.query(importOf(url, "label = 'night', reload"))
 			if assert.NoError(t, err) {
-				ids[i] = text(rows[0][0])
+				ids[i] = *result.Rows[0][0]
 			}
 		})
 	}

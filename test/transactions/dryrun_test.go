@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/testcluster"
 )
 
 // set changes a setting of the shared cluster until the test ends.
@@ -44,6 +46,6 @@ func TestLookingForDuplicatesIsProgress(t *testing.T) {
 	f.set("bulk_rate_limit", 25_000) // reading the file again then takes twice the stall limit
 	hook.Release()
 	err := <-load
-	require.Equal(t, erDuplicate, code(err), "%v", err)
+	require.Equal(t, erDuplicate, testcluster.ErrorCode(err), "%v", err)
 	require.ErrorContains(t, err, "line 8")
 }

@@ -4,14 +4,13 @@ package transactions
 
 import (
 	"database/sql"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/sqlclient"
 	"bulkhead/internal/testcluster"
 )
 
@@ -72,22 +71,15 @@ func (f *fixture) background(statement string) <-chan error {
 	return done
 }
 
-type querier interface {
-	Query(string, ...any) (*sql.Rows, error)
-}
-
 // column returns the first column of a query's rows.
-func (f *fixture) column(db querier, query string) (values []string) {
+func (f *fixture) column(db sqlclient.Querier, query string) (values []string) {
 	f.t.Helper()
-	rows, err := db.Query(query)
+	result, err := testcluster.Query(f.t.Context(), db, query)
 	require.NoError(f.t, err, query)
-	defer rows.Close()
-	for rows.Next() {
-		var value string
-		require.NoError(f.t, rows.Scan(&value))
-		values = append(values, value)
+	for _, row := range result.Rows {
+		require.NotNil(f.t, row[0], query)
+		values = append(values, *row[0])
 	}
-	require.NoError(f.t, rows.Err())
 	return values
 }
 
@@ -98,16 +90,12 @@ func (f *fixture) gives(query string, want ...string) {
 
 // verdict returns what CHECK TABLE says.
 func (f *fixture) verdict(table string) string {
-	rows, err := f.dbs[2].Query("CHECK TABLE " + table)
+	result, err := testcluster.Query(f.t.Context(), f.dbs[2], "CHECK TABLE "+table)
 	require.NoError(f.t, err)
-	defer rows.Close()
 	var messages []string
-	for rows.Next() {
-		var ignored, text string
-		require.NoError(f.t, rows.Scan(&ignored, &ignored, &ignored, &text))
-		messages = append(messages, text)
+	for _, row := range result.Rows {
+		messages = append(messages, *row[3])
 	}
-	require.NoError(f.t, rows.Err())
 	return strings.Join(messages, "\n")
 }
 
@@ -119,14 +107,4 @@ func (f *fixture) importOf(n int) string {
 		fmt.Fprintf(&text, "%d,c%d\n", id, id)
 	}
 	return fmt.Sprintf("IMPORT INTO t FROM '%s'", f.WriteFile(f.database+".csv", []byte(text.String())))
-}
-
-// code returns an error's MySQL number, 0 for nil, and -1 for any other error.
-func code(err error) int {
-	if server, ok := errors.AsType[*mysql.MySQLError](err); ok {
-		return int(server.Number)
-	} else if err != nil {
-		return -1
-	}
-	return 0
 }

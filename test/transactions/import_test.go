@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/testcluster"
 )
 
 const createTable = "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(20), UNIQUE KEY by_code (code))"
@@ -21,10 +23,10 @@ var rivals = map[string]string{
 func (f *fixture) requireOneWinner(write, load error) {
 	f.t.Helper()
 	if write == nil {
-		require.Equal(f.t, erDuplicate, code(load), "%v", load)
+		require.Equal(f.t, erDuplicate, testcluster.ErrorCode(load), "%v", load)
 		f.gives("SELECT COUNT(*) FROM t WHERE id < 2000", "1")
 	} else {
-		require.Contains(f.t, []int{erDuplicate, erRetry}, code(write), "%v", write)
+		require.Contains(f.t, []int{erDuplicate, erRetry}, testcluster.ErrorCode(write), "%v", write)
 		require.NoError(f.t, load)
 		f.gives("SELECT COUNT(*) FROM t WHERE id < 2000", "100")
 		f.gives("SELECT id FROM t WHERE code = 'c7'", "7")
@@ -85,7 +87,7 @@ func TestTransactionStraddlesPublish(t *testing.T) {
 			require.NoError(t, <-load)
 
 			write := writer.Commit()
-			require.Equal(t, erRetry, code(write))
+			require.Equal(t, erRetry, testcluster.ErrorCode(write))
 			f.requireOneWinner(write, nil)
 			require.Empty(t, f.column(reader, "SELECT id FROM t"))
 			require.Empty(t, f.column(reader, "SELECT id FROM t WHERE code = 'c7'"))
@@ -102,7 +104,7 @@ func TestKeyThatCameAndWentFailsTheImport(t *testing.T) {
 	f.exec(rivals["unique key"])
 	f.exec("DELETE FROM t")
 	hook.Release()
-	require.Equal(t, erDuplicate, code(<-load))
+	require.Equal(t, erDuplicate, testcluster.ErrorCode(<-load))
 	f.exec(f.importOf(100))
 	require.Equal(t, "OK", f.verdict("t"))
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/testcluster"
 )
 
 const (
@@ -87,7 +89,7 @@ func TestDuplicateBeforePrepareFailsTheBuild(t *testing.T) {
 				require.NoError(t, f.transaction(statements))
 			}
 			hook.Release()
-			require.Equal(t, erDuplicate, code(<-build))
+			require.Equal(t, erDuplicate, testcluster.ErrorCode(<-build))
 			f.gives(listIndexes, "PRIMARY")
 			f.exec("INSERT INTO t VALUES (102, 'c9')")
 
@@ -105,7 +107,7 @@ func TestDuplicateAfterPrepareFailsTheWrite(t *testing.T) {
 	build := f.background(createIndex)
 	hook.Reached()
 	for name, transactions := range duplicates {
-		require.Equal(t, erRetry, code(f.transaction(transactions[0])), name)
+		require.Equal(t, erRetry, testcluster.ErrorCode(f.transaction(transactions[0])), name)
 	}
 	hook.Release()
 	require.NoError(t, <-build)
@@ -117,7 +119,7 @@ func TestWriterFromBeforeTheBuildMustRetry(t *testing.T) {
 	tx := f.begin(1)
 	require.NoError(t, run(tx, "INSERT INTO t VALUES (1, 'a')"))
 	f.exec(createIndex)
-	require.Equal(t, erRetry, code(tx.Commit()))
+	require.Equal(t, erRetry, testcluster.ErrorCode(tx.Commit()))
 	f.requireExactIndex()
 }
 
@@ -141,7 +143,7 @@ func TestBuildsUnderRandomWritesAreExact(t *testing.T) {
 					"REPLACE INTO t VALUES (%[1]d, 'c%[1]d-%[2]d')",
 					"UPDATE t SET code = IF(%[2]d = 0, NULL, 'c%[1]d') WHERE id = %[1]d",
 				}[random.IntN(3)]
-				if err := run(f.dbs[writer%3], fmt.Sprintf(statement, id, random.IntN(3))); code(err) != erRetry {
+				if err := run(f.dbs[writer%3], fmt.Sprintf(statement, id, random.IntN(3))); testcluster.ErrorCode(err) != erRetry {
 					assert.NoError(t, err)
 					writes.Add(1)
 				}

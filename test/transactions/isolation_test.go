@@ -63,7 +63,7 @@ func TestTransfersKeepTheTotalWhileNodesDie(t *testing.T) {
 			db, random := f.dbs[client%3], rand.New(rand.NewPCG(1, uint64(client)))
 			for ctx.Err() == nil {
 				id := ids.Add(1)
-				switch code(transfer(db, id, random)) {
+				switch testcluster.ErrorCode(transfer(db, id, random)) {
 				case 0:
 					commits.Add(1)
 					outcomes.Store(fmt.Sprint(id), true)
@@ -141,7 +141,7 @@ func TestSnapshotHoldsAndUpdatesAreNotLost(t *testing.T) {
 	f.exec("UPDATE account SET balance = 50")
 	require.Equal(t, []string{"2000"}, f.column(tx, "SELECT SUM(balance) FROM account"))
 	require.NoError(t, run(tx, "UPDATE account SET balance = balance + 1 WHERE id = 1"))
-	require.Equal(t, erRetry, code(tx.Commit()))
+	require.Equal(t, erRetry, testcluster.ErrorCode(tx.Commit()))
 	f.gives("SELECT balance FROM account WHERE id = 1", "50")
 }
 
@@ -154,7 +154,7 @@ func TestForUpdatePreventsWriteSkew(t *testing.T) {
 			require.NoError(t, run(tx, "UPDATE account SET balance = balance - 200 WHERE id = ?", id))
 		}
 		require.NoError(t, first.Commit())
-		require.Equal(t, want, code(second.Commit()))
+		require.Equal(t, want, testcluster.ErrorCode(second.Commit()))
 	}
 }
 
@@ -164,7 +164,7 @@ func TestContendedCounterLosesNothing(t *testing.T) {
 	for client := range 6 {
 		clients.Go(func() {
 			for done := 0; done < 20; {
-				if err := run(f.dbs[client%3], "UPDATE account SET balance = balance + 1 WHERE id < 3"); code(err) != erRetry {
+				if err := run(f.dbs[client%3], "UPDATE account SET balance = balance + 1 WHERE id < 3"); testcluster.ErrorCode(err) != erRetry {
 					assert.NoError(t, err)
 					done++
 				}
@@ -179,7 +179,7 @@ func TestTransactionPastTheLimitIsRefusedAndOneWithinItCommits(t *testing.T) {
 	const erTooLarge = 1197
 	f := on(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, code MEDIUMTEXT)")
 	f.exec(f.importOf(1000))
-	require.Equal(t, erTooLarge, code(run(f.dbs[0], "UPDATE t SET code = REPEAT('x', 70000)")))
+	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(f.dbs[0], "UPDATE t SET code = REPEAT('x', 70000)")))
 	f.gives("SELECT MAX(LENGTH(code)) FROM t", "5")
 	f.exec("UPDATE t SET code = REPEAT('x', 60000)")
 	f.gives("SELECT SUM(LENGTH(code)) FROM t", "60000000")
@@ -196,6 +196,6 @@ func TestPausedGatewayCannotCommitAfterOthersGaveUpOnIt(t *testing.T) {
 	f.gives("SELECT SUM(balance) FROM account", "2000")
 	hook.Release()
 	f.Resume("node-1")
-	require.Equal(t, erRetry, code(<-commit))
+	require.Equal(t, erRetry, testcluster.ErrorCode(<-commit))
 	f.gives("SELECT SUM(balance) FROM account", "2000")
 }

@@ -26,6 +26,9 @@ import (
 // leastBuildMemory keeps a small node from sorting so many shards at once that every run is tiny.
 const leastBuildMemory = 16 << 20
 
+// defaultMaxOpenRuns is the fan-in of a merge unless bulk_max_open_runs sets it.
+const defaultMaxOpenRuns = 64
+
 // builder makes one shard's files.
 type builder struct {
 	*session
@@ -148,11 +151,8 @@ func (s *session) maxOpenRuns() int {
 	if set := s.Catalog.Settings().MaxOpenRuns; set > 0 {
 		return set
 	}
-	return DefaultMaxOpenRuns
+	return defaultMaxOpenRuns
 }
-
-// DefaultMaxOpenRuns is the fan-in of a merge unless bulk_max_open_runs sets it.
-const DefaultMaxOpenRuns = 64
 
 // finish sorts what was pulled into files, and stages them unless they are known to be useless.
 func (b *builder) finish(ctx context.Context) (Built, error) {

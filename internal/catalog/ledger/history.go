@@ -11,8 +11,8 @@ import (
 	"bulkhead/internal/testhook"
 )
 
-// MaxPhases bounds a timeline, however often a job goes back a phase.
-const MaxPhases = 100
+// maxPhases bounds a timeline, however often a job goes back a phase.
+const maxPhases = 100
 
 // Submit records a new running job at epoch 1. If a running or succeeded import of the
 // table has the same label, it returns that job instead. A repeat has the same token.
@@ -90,7 +90,7 @@ func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
 }
 
 func (j *Job) advance(p Progress, now time.Time) {
-	if p.Phase != j.Progress.Phase && p.Phase != "" && len(j.Timeline) < MaxPhases {
+	if p.Phase != j.Progress.Phase && p.Phase != "" && len(j.Timeline) < maxPhases {
 		j.Timeline = append(j.Timeline, PhaseStart{p.Phase, now})
 	}
 	p.Mark = max(p.Mark, j.Progress.Mark)
