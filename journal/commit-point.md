@@ -36,7 +36,7 @@ Publish, abort and cancel all rewrite the job's record by compare-and-swap, so t
 
 ## AUTO_INCREMENT
 
-The design had blocks cached on nodes, voided by a publish. With them, an explicit id inserted through one node can lie inside
+The first idea was blocks cached on nodes, voided by a publish. With them, an explicit id inserted through one node can lie inside
 another node's block, and ids don't rise in the order of the inserts. Both differ from MySQL. So the one block is in the elected
 meta's memory, and a statement that needs ids makes one more call. A request carries the table's `LastLoad`, and a newer one
 makes the meta read the highest published id again. A deposed meta can only use up a block that is its own.

@@ -25,7 +25,7 @@ never heard of it. etcd cannot notice, since nothing on B's disk says that it is
 
 ## Refusing a catalog that is behind
 
-The design has nodes refuse a catalog whose revision is below the highest that they have seen. That holds only for a while, since
+The first idea was that nodes refuse a catalog whose revision is below the highest that they have seen. That holds only for a while, since
 a catalog from old disks goes on writing and passes that revision. So each founding records an era and the revision at
 which it began, and a node names the era along with the revision. `TestCatalogFromOldCopiesIsRefused` drives the old catalog past
 the nodes' revision, and it is still refused.

@@ -25,7 +25,7 @@ indexes, and would commit them without a check.
 
 | Option | Cost | |
 |---|---|---|
-| Rejoin under a new id when a heartbeat passes the log's end | Misses the second case | The original design; not built |
+| Rejoin under a new id when a heartbeat passes the log's end | Misses the second case | The first idea; not built |
 | Always rejoin under a new id | Three changes of members for each shard and restart, and two voters meanwhile | Not built |
 | Always rejoin in a term above all that the survey saw | One election for each shard and restart | Chosen (`eba25a5`) |
 
