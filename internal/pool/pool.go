@@ -20,9 +20,7 @@ func (p *Slices[T]) Get(n int) []T {
 	if s, ok := p.classes[class].Get().(*[]T); ok {
 		return (*s)[:n]
 	}
-	s := make([]T, n, 1<<class)
-	adviseHuge(s[:cap(s)])
-	return s
+	return make([]T, n, 1<<class)
 }
 
 // Put takes back a slice, which nobody may use afterwards.

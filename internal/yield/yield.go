@@ -62,7 +62,8 @@ func (g *Gate) Enter(ctx context.Context) context.Context {
 	return context.WithValue(ctx, turnKey{}, t)
 }
 
-// Fork returns the context for another goroutine of the same work.
+// Fork returns the context for another goroutine of the same work. That must
+// pause on no other context, or each would be charged for the other's waiting.
 func Fork(ctx context.Context) context.Context {
 	if t, ok := ctx.Value(turnKey{}).(*turn); ok {
 		return t.gate.Enter(ctx)

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/codec"
 	"bulkhead/internal/convert"
 	"bulkhead/internal/format"
+	"bulkhead/internal/yield"
 )
 
 // paceBatch is how many bytes pass between looks at the rate limit and at cancellation.
@@ -79,7 +80,10 @@ func (r *rows) Row(piece int, line int64, fields []format.Field) error {
 	}
 	if n := r.unpaced; n >= paceBatch {
 		r.unpaced = 0
-		return r.session.pace(r.ctx, n)
+		if err := r.session.pace(r.ctx, n); err != nil {
+			return err
+		}
+		return yield.Pause(r.ctx)
 	}
 	return nil
 }

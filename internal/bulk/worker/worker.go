@@ -20,7 +20,6 @@ import (
 	"bulkhead/internal/source"
 	"bulkhead/internal/store"
 	"bulkhead/internal/wire"
-	"bulkhead/internal/yield"
 )
 
 // Config is what bulk work needs of its node.
@@ -99,7 +98,7 @@ func (s *session) pace(ctx context.Context, bytes int) error {
 		}
 		s.work.Add(1)
 	}
-	return yield.Pause(ctx)
+	return ctx.Err()
 }
 
 // yielding returns the context of work that gives way to statements.
