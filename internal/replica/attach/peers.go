@@ -1,14 +1,13 @@
 package attach
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
-	"iter"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"bulkhead/internal/fault"
@@ -74,65 +73,62 @@ func (s *Store) fetch(ctx context.Context, k key, damage error) error {
 	if !errors.Is(damage, fs.ErrNotExist) {
 		slog.Warn("fetching a damaged file again", "shard", k.Shard, "error", damage)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	kind, failures := fault.Corrupt, damage
-	for answer := range s.offers(ctx, k) {
-		err := answer.err
-		if err == nil {
-			err = s.takeCopy(answer.body, k)
-		}
+	for peers := s.config.Peers(k.Shard); len(peers) > 0; {
+		i, err := s.fetchFromFirst(ctx, peers, k)
 		switch {
-		case err == nil, fault.Is(err, fault.NoSpace):
+		case err == nil, fault.Is(err, fault.NoSpace), ctx.Err() != nil:
 			return err
 		case fault.Is(err, fault.Unavailable):
 			kind = fault.Unavailable
 		}
-		failures = errors.Join(failures, fault.New(kind, "%s: %w", answer.peer, err))
+		failures = errors.Join(failures, fault.New(kind, "%s: %w", peers[i].Name, err))
+		peers = slices.Concat(peers[:i], peers[i+1:])
 	}
-	return cmp.Or[error](ctx.Err(), fault.New(kind, "no replica of shard %d gave a good copy of a staged file: %v", k.Shard, failures))
+	return fault.New(kind, "no replica of shard %d gave a good copy of a staged file: %v", k.Shard, failures)
 }
 
 // askNextAfter keeps a peer that is cut off from this node alone from delaying every file.
 const askNextAfter = 200 * time.Millisecond
 
-type offer struct {
-	peer string
-	body io.ReadCloser
-	err  error
-}
-
-// offers asks the peers for a file, each once the one before has failed or been
-// slow to answer, and yields the answers as they come. Unread ones end with ctx.
-func (s *Store) offers(ctx context.Context, k key) iter.Seq[offer] {
-	return func(yield func(offer) bool) {
-		peers, answers := s.config.Peers(k.Shard), make(chan offer)
-		for asked, answered := 0, 0; answered < len(peers); {
-			var impatience <-chan time.Time
-			if asked < len(peers) {
-				go s.ask(ctx, peers[asked], k, answers)
-				asked, impatience = asked+1, time.After(askNextAfter)
-			}
-			select {
-			case answer := <-answers:
-				if answered++; !yield(answer) {
-					return
-				}
-			case <-impatience:
-			case <-ctx.Done():
-				return
-			}
-		}
+// fetchFromFirst asks one more peer for as long as none has answered, and tries the
+// first that does. The others are dropped at once, so that the file is sent only once.
+func (s *Store) fetchFromFirst(ctx context.Context, peers []placement.Node, k key) (peer int, _ error) {
+	type answer struct {
+		peer int
+		body io.ReadCloser
+		err  error
 	}
-}
-
-func (s *Store) ask(ctx context.Context, peer placement.Node, k key, answers chan<- offer) {
-	body, err := getFile.Open(ctx, s.config.Client, peer.Addr, k)
-	select {
-	case answers <- offer{peer.Name, body, err}:
-	case <-ctx.Done():
-		if err == nil {
-			body.Close()
+	answers := make(chan answer)
+	var drops []context.CancelFunc
+	for {
+		if i := len(drops); i < len(peers) {
+			asking, drop := context.WithCancel(ctx)
+			defer drop()
+			drops = append(drops, drop)
+			go func() {
+				body, err := getFile.Open(asking, s.config.Client, peers[i].Addr, k)
+				select {
+				case answers <- answer{i, body, err}:
+				case <-asking.Done():
+					if err == nil {
+						body.Close()
+					}
+				}
+			}()
+		}
+		select {
+		case first := <-answers:
+			if first.err != nil {
+				return first.peer, first.err
+			}
+			for _, drop := range slices.Delete(drops, first.peer, first.peer+1) {
+				drop()
+			}
+			return first.peer, s.takeCopy(first.body, k)
+		case <-time.After(askNextAfter):
+		case <-ctx.Done():
+			return 0, ctx.Err()
 		}
 	}
 }
