@@ -1,0 +1,46 @@
+# What the fault suite found: members that half work
+
+The suite was written from outside, after the system. Killing, wiping and pausing members broke nothing, and no trial
+ever showed a wrong row, a wrong index entry or a lost write. Every broken promise was one of time or of needless
+abort, and nearly all came from a member that kept its lease while some of its links failed. A dead member is routed
+round by its lease. A half-dead one costs a 5 s timeout at each place that meets it, and those add up.
+
+| Seed | Fault | Seen | Cause | Fix |
+|---|---|---|---|---|
+| 9 | A worker cut from the nodes, not the metas | 30.8 s for a 0.3 s import | The coordinator let running builds end before it ran the lost tasks again. They queued for memory, and each then waited its own 5 s. | A failed source fails the queued pulls at once. Now 16 s. |
+| 117 | The coordinator cut from the nodes | 33.6 s | It waited 12 s on top of its calls' timeouts before it handed over. | 5 s. Now 22 to 30 s, the closest of the fixed ones. |
+| 226 | One link between two of three nodes | The import **aborted** after 47 s | A leader fetched small files from its peers in a fixed order. Four files at 5 s each passed the builder's 15 s, on every try. | Ask the next peer after 200 ms. Now 4 s. |
+| 199, 467 | One link cut; a node cut from the metas | A build or a count stood for exactly 30 s | See below. | A commit that waits 4 s for one call stops defending its locks. |
+| 9 | None: a client timed out | Its CREATE INDEX was cancelled | The engine cancels a statement's context alike for KILL, a hang-up and a node's shutdown. | Only KILL cancels the job. |
+| 104 | SIGTERM | Statements got 1317, which no client retries | The same. | 1297. |
+
+`test/faults/regressions_test.go` repeats the first five.
+
+## The lock that would not die
+
+A commit tells its primary that it is alive, so that a slow one is not rolled back. A gateway that could reach the
+primary, but not another shard or the catalog, said so for the whole 30 s that it tried. Every scan of those keys
+waited, an index build's too. Being alive is not the same as getting anywhere.
+
+My first guess was wrong: I blamed a replica that could not ask the catalog how a load had ended, and wrote a fix and a
+test. The test passed without the fix, since a reader's own snapshot already tells the replica. I dropped both.
+
+## Not solved: a slow link
+
+With 1 Mbit/s a node answers everything in time, so nothing shuns it, and the job moves at its pace: 20 to 38 s in the
+worst seeds (33, 276, 438, 519) for a few megabytes. It holds task output that every builder needs, and as a leader it
+must have a shard's files before it proposes them.
+
+| Tried | Result |
+|---|---|
+| A leader that still lacks the files after 3 s gives up that shard | Seed 519: 27.6 s, from 20 to 30. Seed 438: 37 s. |
+| After 1 s, and it gives up all its shards | Seed 438: 12 s, but seeds 33 and 519: 33 and 35 s. |
+
+Neither was kept. One run each showed no clear gain, and on a cluster that is merely busy both would move leaders for
+nothing. A cure must also re-run a slow worker's finished tasks, and needs a measure of a link against its peers.
+
+## The judge's own mistakes
+
+- `FORCE INDEX (by_tag) WHERE tag >= ''` scanned the table, so the comparison of index and rows compared the rows with
+  themselves. The audit now reads the plan first.
+- The first index builds were too small to spill or to be caught while scanning. Counting only faults that hit showed that at once.
