@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"bulkhead/internal/replica/membership"
+	"bulkhead/internal/wait"
 )
 
 // keepTime ticks the groups that are awake, and has no timer while none is.
@@ -55,7 +56,7 @@ func (g *group) setAwake(awake bool) {
 	defer h.mu.Unlock()
 	if awake {
 		h.awake[g] = struct{}{}
-		signal(h.clock)
+		wait.Nudge(h.clock)
 	} else {
 		delete(h.awake, g)
 	}

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/replica/attach"
 	"bulkhead/internal/replica/membership"
 	"bulkhead/internal/replica/raftlog"
+	"bulkhead/internal/wait"
 )
 
 // group is this node's replica of one shard.
@@ -129,7 +130,7 @@ func (g *group) withdraw() {
 	g.failProposals()
 	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
 	g.announce()
-	signal(g.host.unsurveyed)
+	wait.Nudge(g.host.unsurveyed)
 }
 
 func (g *group) halt() {
@@ -169,7 +170,7 @@ func (g *group) receive(e envelope) {
 	m := e.message
 	switch to := membership.ID(m.GetTo()); {
 	case g.raft == nil:
-		signal(g.host.unsurveyed)
+		wait.Nudge(g.host.unsurveyed)
 		return
 	case to.Added() > g.verdict.ID.Added(): // removed, and added again as a new member
 		g.withdraw()

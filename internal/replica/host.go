@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica/attach"
 	"bulkhead/internal/replica/raftlog"
+	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
 
@@ -160,21 +161,7 @@ func (h *Host) spawn(task func()) {
 func (h *Host) ticks(n int) time.Duration { return time.Duration(n) * h.config.Tick }
 
 // pause reports false if the Host closes first.
-func (h *Host) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-h.ctx.Done():
-		return false
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (h *Host) pause(d time.Duration) bool { return wait.Sleep(h.ctx, d) }
 
 func (h *Host) group(shard int) *group {
 	h.mu.RLock()

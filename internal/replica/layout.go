@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica/membership"
+	"bulkhead/internal/wait"
 )
 
 // loadGroups reads the stored logs. Those whose state machine is from an earlier time are useless, and dropped.
@@ -51,7 +52,7 @@ func (h *Host) ensureGroup(shard int) *group {
 	defer h.mu.Unlock()
 	if h.groups[shard] == nil && !h.closed {
 		h.groups[shard] = h.newGroup(shard)
-		signal(h.unsurveyed)
+		wait.Nudge(h.unsurveyed)
 	}
 	return h.groups[shard]
 }
@@ -95,7 +96,7 @@ func (h *Host) place(layout *placement.Map) (unborn []int) {
 			g.withdraw()
 		case g.shard >= len(before.Shards) || g.affected(before, layout):
 			g.wake()
-			signal(h.unsurveyed)
+			wait.Nudge(h.unsurveyed)
 		}
 		g.mu.Unlock()
 	}

@@ -16,6 +16,7 @@ import (
 
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica/membership"
+	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
 
@@ -110,7 +111,7 @@ func (t *transport) send(e envelope) {
 		return
 	}
 	box.queued = queued
-	signal(box.filled)
+	wait.Nudge(box.filled)
 	if !box.running {
 		box.running = true
 		t.host.spawn(func() { t.deliver(to, box) })

@@ -11,8 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/fault"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/pool"
-	"bulkhead/internal/replica/headroom"
 )
 
 // A run's file is a series of blocks: the length of the entries (4 bytes), their

@@ -13,8 +13,8 @@ import (
 	"syscall"
 
 	"bulkhead/internal/fault"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/pool"
-	"bulkhead/internal/replica/headroom"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -11,8 +11,8 @@ import (
 
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/replica"
-	"bulkhead/internal/replica/headroom"
 	"bulkhead/internal/schema"
 	"bulkhead/internal/store"
 	"bulkhead/internal/testhook"

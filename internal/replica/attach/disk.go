@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bulkhead/internal/fault"
-	"bulkhead/internal/replica/headroom"
+	"bulkhead/internal/headroom"
 )
 
 const parallelSyncs = 8

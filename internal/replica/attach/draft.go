@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/replica/headroom"
+	"bulkhead/internal/headroom"
 )
 
 // draft is a file being written, whose name is not yet known.

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/wait"
 )
 
 const (
@@ -78,10 +79,7 @@ func (st *stream) next(use func([]byte) error) error {
 		err := use(b.data)
 		b.release()
 		st.backlog.Add(-1)
-		select {
-		case st.progress <- struct{}{}:
-		default:
-		}
+		wait.Nudge(st.progress)
 		return err
 	case <-st.ctx.Done():
 		return st.ctx.Err()

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"bulkhead/internal/replica/headroom"
+	"bulkhead/internal/headroom"
 )
 
 const (

@@ -15,8 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"bulkhead/internal/fault"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/mvcc"
-	"bulkhead/internal/replica/headroom"
+	"bulkhead/internal/wait"
 )
 
 // format covers the keys, State, and the encoding of entries and attached files.
@@ -136,10 +137,7 @@ func (s *Store) enqueue(w write) {
 	s.mu.Lock()
 	s.queue = append(s.queue, w)
 	s.mu.Unlock()
-	select {
-	case s.pending <- struct{}{}:
-	default:
-	}
+	wait.Nudge(s.pending)
 }
 
 func (s *Store) run(ctx context.Context) {
@@ -157,9 +155,7 @@ func (s *Store) run(ctx context.Context) {
 		// While the disk is full nothing is acknowledged, and this node's replicas lag.
 		for err := s.commit(writes); err != nil; err = s.commit(writes) {
 			slog.Error("cannot write the Raft log", "error", err)
-			select {
-			case <-time.After(time.Second):
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, time.Second) {
 				return
 			}
 		}

@@ -13,6 +13,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
 
@@ -112,9 +113,7 @@ func (s search) after(ctx context.Context, node placement.NodeID) (search, bool)
 	}
 	if slices.Contains(s.tried, node) {
 		s.tried = nil
-		select {
-		case <-time.After(min(time.Duration(s.failures)*5*time.Millisecond, 250*time.Millisecond)):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, min(time.Duration(s.failures)*5*time.Millisecond, 250*time.Millisecond)) {
 			return s, false
 		}
 	}

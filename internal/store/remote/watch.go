@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
 
@@ -33,10 +34,7 @@ func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.N
 				errDeposed <- fault.New(fault.Unavailable, "node %s is silent, and shard %d has another leader", m.Nodes[node].Name, shard)
 				cancel()
 			}
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, pause)
 		}
 	})
 	defer watch.Stop()
