@@ -32,3 +32,5 @@ on a busy machine:
 The guess was that prefetching would hide the misses altogether. It hid about a third; the rest looks like page-table walks.
 Huge pages cut a whole import's page faults from 1.8 to 0.3 million, but over three pairs of runs no change in CPU time stood
 out from the noise. They would also make a small node's memory harder to bound, so they were left out.
+
+Large sorts now avoid those walks by first copying their entries into key ranges: see `cpu-per-row.md`.
