@@ -64,5 +64,8 @@ writers reuse values that they have read, half of the schedules aim at one part 
 strike exactly while somebody waits. "The first prepare stands" also got a direct check. Thousands of green schedules would
 have shown none of this; taking the guards out did.
 
-Five more guards got switches after that, which makes 31. One has none, since it runs for every row: the test of a load's
-version in `Snapshot.Sees`.
+Four more guards got switches after that, which makes 30. With all of them in, seeds 1 to 512 and 1,000 to 3,999 passed.
+
+Some checks have no switch, so nothing shows that the simulation would notice their loss. The test of a load's version in
+`Snapshot.Sees` runs for every row. A shard's own limit on its safe point, a primary's refusal of a prewrite after its
+decision, and a younger writer's giving way seem to save only space or time.
