@@ -15,7 +15,7 @@ import (
 
 func TestCallLeavesASilentNodeOnlyForAnotherLeader(t *testing.T) {
 	config := wiretest.TLS(t)
-	server := wire.NewServer(config)
+	server, addr := wiretest.Serve(t, config)
 	var asked atomic.Int32
 	PingCall.Handle(server, func(ctx context.Context, none struct{}) (struct{}, error) {
 		<-ctx.Done()
@@ -30,7 +30,6 @@ func TestCallLeavesASilentNodeOnlyForAnotherLeader(t *testing.T) {
 	c, m := threeNodes()
 	c.wire = wire.NewClient(config)
 	defer c.wire.Close()
-	addr := wiretest.Serve(t, server)
 	for id, node := range m.Nodes {
 		node.Addr = addr
 		m.Nodes[id] = node
