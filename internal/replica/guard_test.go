@@ -4,6 +4,7 @@ package replica_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +29,16 @@ func TestFullDiskRefusesFilesAndKeepsRowsFlowing(t *testing.T) {
 	require.True(t, fault.Is(w.Close(), fault.NoSpace))
 	c.mustWrite(0, "a")
 	c.awaitFiles(0, 1, 2, 3)
+}
+
+func TestSnapshotWaitsForRoomOnTheDisk(t *testing.T) {
+	c := newCluster(t, options{nodes: 4})
+	c.mustWrite(0, "a")
+	freeTheDisk := testhook.Set("disk-full")
+	defer freeTheDisk()
+	c.target(0, 4, 2, 3)
+	require.Never(t, func() bool { return c.node(4).machine.installed() > 0 }, time.Second, 10*time.Millisecond)
+	freeTheDisk()
+	c.converge()
+	c.expect([]string{"a"}, 4)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"bulkhead/internal/fault"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/replica/membership"
 	"bulkhead/internal/replica/raftlog"
 	"bulkhead/internal/wire"
@@ -157,7 +159,7 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	if err := h.files.Secure(ctx, g.shard, header.Files); err != nil {
 		return err
 	}
-	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, interruptible{ctx, body})
+	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h.config.Dir, body})
 	if err != nil {
 		return err
 	}
@@ -178,14 +180,15 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	return nil
 }
 
-// interruptible lets the Host close during a long snapshot.
-type interruptible struct {
+// snapshotBody ends a long snapshot when the Host closes, or before it fills the disk that holds dir.
+type snapshotBody struct {
 	ctx context.Context
+	dir string
 	io.Reader
 }
 
-func (r interruptible) Read(p []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
+func (r snapshotBody) Read(p []byte) (int, error) {
+	if err := cmp.Or(r.ctx.Err(), headroom.ForFiles().Check(r.dir)); err != nil {
 		return 0, err
 	}
 	return r.Reader.Read(p)
