@@ -3,7 +3,6 @@ package pushdown
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -29,7 +28,7 @@ func Serve(server *wire.Server, s *store.Store) {
 	aggregateShards.Handle(server, func(ctx context.Context, req request) ([]*Group, error) {
 		all := newCollector(req.Query)
 		workers, ctx := errgroup.WithContext(ctx)
-		workers.SetLimit(runtime.GOMAXPROCS(0))
+		workers.SetLimit(s.ScansAtOnce())
 		for _, shard := range req.Shards {
 			workers.Go(func() error { return all.add(aggregateShard(ctx, s, shard, req.Query)) })
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 
 	"bulkhead/internal/codec"
@@ -110,6 +111,13 @@ func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use fun
 		}
 		return cursor.Close()
 	})
+}
+
+// ScansAtOnce is how many whole shards one statement should scan side by side. Each
+// block read becomes garbage, and a small node's collector cannot keep up with every core.
+func (s *Store) ScansAtOnce() int {
+	const memoryPerScan = 8 << 20
+	return min(max(int(s.memory/memoryPerScan), 1), runtime.GOMAXPROCS(0))
 }
 
 // ScanLocal visits the live keys from lo up to hi, which lie in one table, on

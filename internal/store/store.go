@@ -42,6 +42,7 @@ type Store struct {
 	host    *replica.Host
 	remote  *remote.Client
 	gate    *yield.Gate
+	memory  int64
 	filter  atomic.Pointer[Filter]
 
 	outcomes loadOutcomes
@@ -56,7 +57,7 @@ type Store struct {
 
 // Open opens the store, joins its replicas to their groups, and starts its upkeep.
 func Open(c Config) (*Store, error) {
-	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate()}
+	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory}
 	s.life, s.stop = context.WithCancel(context.Background())
 	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
 	var err error

@@ -31,6 +31,10 @@ func (s *session) scanRows(ctx context.Context, shard int, visit func(key, value
 }
 
 func (w *Worker) check(ctx context.Context, req CheckRequest) (checked Checked, err error) {
+	if err := w.checking.Acquire(ctx, 1); err != nil {
+		return checked, err
+	}
+	defer w.checking.Release(1)
 	table := codec.New(req.Table, req.Shards)
 	scan := w.scan(w.yielding(ctx), req.Table, req.At, req.Shard)
 	if req.Probe != nil {

@@ -42,6 +42,7 @@ type Worker struct {
 	kept     *shuffle.Budget
 	working  *semaphore.Weighted // bytes of the other half
 	building atomic.Int64        // shards that share the sort memory
+	checking *semaphore.Weighted // shards
 	limiter  *rate.Limiter
 
 	mu       sync.Mutex
@@ -57,6 +58,7 @@ func New(config Config) (*Worker, error) {
 		Config:   config,
 		kept:     &shuffle.Budget{Limit: config.Memory / 2},
 		working:  semaphore.NewWeighted(config.Memory / 2),
+		checking: semaphore.NewWeighted(int64(config.Store.ScansAtOnce())),
 		limiter:  rate.NewLimiter(rate.Inf, paceStep),
 		sessions: map[sessionKey]*session{},
 	}
