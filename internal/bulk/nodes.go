@@ -3,10 +3,6 @@ package bulk
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/placement"
 	"bulkhead/internal/wire"
@@ -50,29 +46,6 @@ func holders(shard placement.Shard) []placement.NodeID {
 
 // askAll calls every live node, and returns the answers that came soon. It is for what a job can do without.
 func askAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
-	const soon = 3 * time.Second
-	var (
-		group   errgroup.Group
-		mu      sync.Mutex
-		answers = map[placement.NodeID]Resp{}
-	)
-	group.SetLimit(callsAtOnce)
 	layout, _ := s.Catalog.Map()
-	for _, node := range layout.Nodes {
-		if !node.Live {
-			continue
-		}
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, soon)
-			defer cancel()
-			if answer, err := method.Call(ctx, s.Client, node.Addr, req); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[node.ID] = answer
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // no call returns an error
-	return answers
+	return wire.Survey(ctx, s.Client, method, layout.Addrs(func(n placement.Node) bool { return n.Live }), req)
 }

@@ -8,18 +8,13 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica"
 	"bulkhead/internal/wire"
 )
 
-const (
-	answerLimit = 3 * time.Second
-	surveyWidth = 128
-)
+const answerLimit = 3 * time.Second
 
 var ask = wire.Method[struct{}, Answer]("health.ask")
 
@@ -76,32 +71,15 @@ func (d *Doctor) Ready(ctx context.Context) error {
 func (d *Doctor) Survey(ctx context.Context) (*Report, error) {
 	m, _ := d.config.Catalog.Map()
 	var (
-		mu      sync.Mutex
-		group   errgroup.Group
-		answers = map[placement.NodeID]Answer{}
-		metas   []catalog.MetaStatus
-		fences  []Fence
-		blind   error
+		asking sync.WaitGroup
+		metas  []catalog.MetaStatus
+		fences []Fence
+		blind  error
 	)
-	group.SetLimit(surveyWidth)
-	group.Go(func() error { metas, _ = d.config.Catalog.Metas(ctx); return nil }) // if none answers, fences fails too
-	group.Go(func() error { fences, blind = d.fences(ctx); return nil })
-	for id, node := range m.Nodes {
-		if node.GivenUp {
-			continue
-		}
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, answerLimit)
-			defer cancel()
-			if answer, err := ask.Call(ctx, d.config.Client, node.Addr, struct{}{}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[id] = answer
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // no task fails
+	asking.Go(func() { metas, _ = d.config.Catalog.Metas(ctx) }) // if none answers, fences fails too
+	asking.Go(func() { fences, blind = d.fences(ctx) })
+	answers := wire.Survey(ctx, d.config.Client, ask, m.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
+	asking.Wait()
 	report := Assess(m, metas, answers)
 	if blind != nil {
 		report.Unsafe = "the catalog does not answer, so no statement can run"

@@ -24,7 +24,7 @@ const (
 	stateFile   = "cluster.json"
 	stateFormat = 1
 
-	// MaxNodes is the largest cluster that the design carries.
+	// MaxNodes is the largest cluster that `up` starts.
 	MaxNodes = 1000
 	// FreePorts as Config.Port lets the cluster pick its SQL ports.
 	FreePorts = -1

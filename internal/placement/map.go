@@ -15,14 +15,13 @@ type NodeID uint32
 
 // Node is a member that holds replicas.
 type Node struct {
-	ID       NodeID
-	Name     string
-	Addr     string // for other members
-	SQLAddr  string
-	HTTPAddr string
-	Machine  string // nodes with the same value fail together
-	Cores    int
-	Memory   int64
+	ID      NodeID
+	Name    string
+	Addr    string // for other members
+	SQLAddr string
+	Machine string // nodes with the same value fail together
+	Cores   int
+	Memory  int64
 
 	// Incarnation is drawn anew each time that the node's process starts.
 	Incarnation uint64
@@ -63,6 +62,17 @@ func (m *Map) SortedNodes() []Node {
 		nodes = append(nodes, m.Nodes[id])
 	}
 	return nodes
+}
+
+// Addrs returns the addresses of the nodes that pass the test.
+func (m *Map) Addrs(test func(Node) bool) map[NodeID]string {
+	addrs := map[NodeID]string{}
+	for id, node := range m.Nodes {
+		if test(node) {
+			addrs[id] = node.Addr
+		}
+	}
+	return addrs
 }
 
 // Moving reports whether the shard's members are not yet the wanted ones.

@@ -3,6 +3,10 @@ package wire
 import (
 	"context"
 	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Method names a call with one request and one response.
@@ -70,4 +74,34 @@ func (d Download[Req]) Open(ctx context.Context, c *Client, addr string, req Req
 		return nil, err
 	}
 	return answer, nil
+}
+
+// A survey has so many calls in flight, and gives each so long.
+const (
+	surveyWidth = 128
+	surveyLimit = 3 * time.Second
+)
+
+// Survey calls the method at every address, and returns the answers that came soon.
+func Survey[Key comparable, Req, Resp any](ctx context.Context, c *Client, m Method[Req, Resp], addrs map[Key]string, req Req) map[Key]Resp {
+	var (
+		calls   errgroup.Group
+		mu      sync.Mutex
+		answers = map[Key]Resp{}
+	)
+	calls.SetLimit(surveyWidth)
+	for key, addr := range addrs {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+			defer cancel()
+			if answer, err := m.Call(ctx, c, addr, req); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[key] = answer
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+	return answers
 }

@@ -142,3 +142,12 @@ func BenchmarkUpload(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestSurveyLeavesOutThoseThatFail(t *testing.T) {
+	config := wiretest.TLS(t)
+	server, answering := wiretest.Serve(t, config)
+	echo.Handle(server, func(_ context.Context, s string) (string, error) { return s, nil })
+	_, starting := wiretest.Serve(t, config)
+	answers := wire.Survey(t.Context(), wire.NewClient(config), echo, map[int]string{1: answering, 2: starting}, "hello")
+	require.Equal(t, map[int]string{1: "hello"}, answers)
+}

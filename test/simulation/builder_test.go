@@ -104,7 +104,7 @@ func (c *coordinator) stage(s server, id int, entries []entry, load *shard.Load)
 			s.must(n.keep(file, f.Bytes()))
 		}
 		position, _ := c.plan.Table.Index(f.index)
-		staged = append(staged, shard.LoadFile{Index: f.index, Unique: plan.IsUnique(c.plan.Table.Indexes[position]), File: file})
+		staged = append(staged, shard.LoadFile{Index: f.index, Unique: c.plan.Table.Indexes[position].Unique, File: file})
 		written = append(written, verify.File{Path: path, Hash: file.Hash})
 	}
 	claimed := codec.New(table, shards)

@@ -54,16 +54,13 @@ func Target(t *schema.Table, columns []int) format.Target {
 	}
 	for _, position := range columns {
 		keyed := slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
-			return IsUnique(index) && slices.Contains(index.Columns, position)
+			return index.Unique && slices.Contains(index.Columns, position)
 		})
 		column := t.Columns[position]
 		target.Columns = append(target.Columns, format.TargetColumn{Name: column.Name, Required: keyed && !column.AutoIncrement, JSON: column.Type.Kind == schema.JSON})
 	}
 	return target
 }
-
-// IsUnique reports whether equal keys of the index collide.
-func IsUnique(index schema.Index) bool { return index.Unique || index.ID == schema.PrimaryID }
 
 // Repeats says what becomes of rows that are imported twice.
 type Repeats int
@@ -78,7 +75,7 @@ const (
 func (r *Recipe) Repeats(generatesIDs bool) Repeats {
 	best := RepeatsLoad
 	for _, index := range r.Table.Indexes {
-		if !IsUnique(index) {
+		if !index.Unique {
 			continue
 		}
 		tells := RepeatsCollide
@@ -99,7 +96,7 @@ func (r *Recipe) Repeats(generatesIDs bool) Repeats {
 func (r *Recipe) Shuffled() []int {
 	var positions []int
 	for _, position := range Built(r.Table, r.IndexBuild) {
-		if r.IndexBuild || IsUnique(r.Table.Indexes[position]) {
+		if r.IndexBuild || r.Table.Indexes[position].Unique {
 			positions = append(positions, position)
 		}
 	}

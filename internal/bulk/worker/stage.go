@@ -67,7 +67,7 @@ func (b *builder) create(ctx context.Context, index schema.IndexID) (io.WriteClo
 
 func (b *builder) isUnique(index schema.IndexID) bool {
 	position, _ := b.recipe.Table.Index(index)
-	return plan.IsUnique(b.recipe.Table.Indexes[position])
+	return b.recipe.Table.Indexes[position].Unique
 }
 
 // stage reads the files back while they reach the disks, and logs them with what it found.
