@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"bulkhead/internal/mvcc"
 	"bulkhead/internal/schema"
 	"bulkhead/internal/testhook"
+	"bulkhead/internal/yield"
 )
 
 // preparedLoad returns a load that is still prepared. The caller holds mu.
@@ -71,7 +73,7 @@ type storeView struct {
 }
 
 // Conflicts returns up to limit staged keys that another row has or had.
-func (m *Machine) Conflicts(shard int, id LoadID, limit int) (_ [][]byte, err error) {
+func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int) (_ [][]byte, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
 	v := storeView{m: m, state: s, installs: s.installs}
@@ -93,7 +95,7 @@ func (m *Machine) Conflicts(shard int, id LoadID, limit int) (_ [][]byte, err er
 		err = m.mend(shard, load.Attached())
 		for _, f := range load.Files {
 			if f.unique() && err == nil {
-				err = v.intersect(m.filePath(shard, f.File), found, load.collides)
+				err = v.intersect(ctx, m.filePath(shard, f.File), found, load.collides)
 			}
 		}
 	}
@@ -122,9 +124,9 @@ func (m *Machine) SpanOf(path string) (*Span, error) {
 
 // Taken returns up to limit keys of the SST at path that are live in the
 // cursor's snapshot. The cursor must be new, and cover the file's span.
-func (c *Cursor) Taken(path string, limit int) ([][]byte, error) {
+func (c *Cursor) Taken(ctx context.Context, path string, limit int) ([][]byte, error) {
 	found := &findings{limit: limit}
-	err := c.intersect(path, found, c.isLive)
+	err := c.intersect(ctx, path, found, c.isLive)
 	return found.keys, err
 }
 
@@ -147,7 +149,7 @@ func (f *findings) full() bool     { return len(f.keys) >= f.limit }
 type judge func(*pebble.Iterator) (bool, error)
 
 // intersect finds the keys of an SST that collide with the store's.
-func (v *storeView) intersect(path string, found *findings, collides judge) (err error) {
+func (v *storeView) intersect(ctx context.Context, path string, found *findings, collides judge) (err error) {
 	f, err := v.m.openSST(path)
 	if err != nil {
 		return err
@@ -168,7 +170,12 @@ func (v *storeView) intersect(path string, found *findings, collides judge) (err
 	}
 	if staged := uint64(f.size()); staged >= probeFrom && stored >= staged/4 {
 		before := len(found.keys)
-		err := v.probe(f, *span, func(shared [][]byte) (bool, error) { return v.judgeEach(shared, found, collides) })
+		err := v.probe(f, *span, func(shared [][]byte) (bool, error) {
+			if err := yield.Pause(ctx); err != nil {
+				return false, err
+			}
+			return v.judgeEach(shared, found, collides)
+		})
 		if !errors.Is(err, errUnstable) {
 			return err
 		}

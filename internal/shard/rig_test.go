@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -155,7 +156,7 @@ func (r *rig) stageWith(load *Load, fill func(add func(name, payload string))) {
 func (r *rig) prepare(load *Load) { require.NoError(r.t, r.do(Command{Prepare: load}).Err) }
 
 func (r *rig) conflicts(load *Load) (names []string) {
-	keys, err := r.Conflicts(testShard, load.ID(), 1000)
+	keys, err := r.Conflicts(context.Background(), testShard, load.ID(), 1000)
 	require.NoError(r.t, err)
 	for _, k := range keys {
 		names = append(names, string(k[codec.PrefixLen:]))

@@ -59,8 +59,8 @@ func (s *Store) Taken(ctx context.Context, id int, snapshot mvcc.Snapshot, paths
 	for _, path := range paths {
 		span, err := s.machine.SpanOf(path)
 		if err == nil && span != nil && len(userKeys) < limit {
-			err = s.withCursor(ctx, id, shard.Read{Snapshot: snapshot, Spans: []shard.Span{*span}}, func(_ context.Context, c *shard.Cursor) error {
-				taken, err := c.Taken(path, limit-len(userKeys))
+			err = s.withCursor(ctx, id, shard.Read{Snapshot: snapshot, Spans: []shard.Span{*span}}, func(ctx context.Context, c *shard.Cursor) error {
+				taken, err := c.Taken(ctx, path, limit-len(userKeys))
 				userKeys = append(userKeys, taken...)
 				return err
 			})

@@ -116,7 +116,7 @@ func (r Replica) Conflicts(ctx context.Context, load shard.LoadID, limit int) (u
 	if err != nil {
 		return nil, err
 	}
-	return r.Machine.Conflicts(r.Shard, load, limit)
+	return r.Machine.Conflicts(ctx, r.Shard, load, limit)
 }
 
 // Sweep resolves the locks that this replica has applied of transactions that
