@@ -25,12 +25,18 @@ func TestStatementsWhileANodeDies(t *testing.T) {
 		t.Skip("a measurement: ask for it with -peak-rows")
 	}
 	const (
-		interval = 2 * time.Millisecond
-		after    = 15 * time.Second // past the lease
+		interval    = 2 * time.Millisecond
+		connections = 64
+		after       = 15 * time.Second // past the lease
 	)
 	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Metas: 3, Shards: 48, Memory: "2GiB"})
+	nodes := pools(c)
+	for _, db := range nodes { // as an application's pool; the wait for a connection counts
+		db.SetMaxOpenConns(connections)
+		db.SetMaxIdleConns(connections)
+	}
 	round, err := workload.Begin(t.Context(), workload.Config{
-		Nodes: pools(c), Database: "peak", Seed: *firstSeed, Rows: *peakRows, NoteSize: narrowNote,
+		Nodes: nodes, Database: "peak", Seed: *firstSeed, Rows: *peakRows, NoteSize: narrowNote,
 		Dir: filepath.Join(c.Local.FileRoot, "peak"), Publish: workload.InPlace,
 	})
 	require.NoError(t, err)
@@ -49,15 +55,17 @@ func TestStatementsWhileANodeDies(t *testing.T) {
 	stopStatements()
 	stopWatching()
 
-	c.Restart("node-3")
-	require.NoError(t, round.Finish(t.Context()))
-	h := judge(t, round)
+	h := round.History()
 	fmt.Print("\n| Statements that began | Count | Failed | Median, ms | p99, ms | Worst, ms |\n|---|--:|--:|--:|--:|--:|\n")
 	printTimes(h, "before the import", calm, submitted)
 	printTimes(h, "in the import, before the kill", submitted, killed)
 	printTimes(h, fmt.Sprintf("from the kill to the import's end, %.1f s", job.End.Sub(killed).Seconds()), killed, job.End)
 	printTimes(h, fmt.Sprintf("in the %.0f s after the kill", after.Seconds()), killed, killed.Add(after))
 	fmt.Println()
+
+	c.Restart("node-3")
+	require.NoError(t, round.Finish(t.Context()))
+	judge(t, round)
 }
 
 func printTimes(h *history.History, label string, from, to history.Time) {
