@@ -52,7 +52,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	case errors.Is(err, errCutOff):
 		c.handOver(ctx)
 	default:
-		c.abort(ctx, err)
+		c.abort(ctx, c.blameDisks(ctx, err))
 	}
 }
 

@@ -2,17 +2,12 @@ package bulk
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/format"
-	"bulkhead/internal/placement"
 )
 
 // planImport is step 1.
@@ -63,35 +58,4 @@ func (c *coordinator) savedPlan(ctx context.Context) (*plan.Plan, error) {
 		return nil, err
 	}
 	return plan.Decode(stored)
-}
-
-// checkSpace refuses an import for which some shard lacks room on a majority of its replicas.
-func (s *Service) checkSpace(ctx context.Context, layout *placement.Map, p *plan.Plan) error {
-	const worthAsking = 1 << 20
-	if p.Bytes < worthAsking || p.Options.DryRun {
-		return nil
-	}
-	type device struct {
-		machine string
-		id      uint64
-	}
-	disks := askAll(ctx, s, worker.Space, struct{}{})
-	deviceOf := func(id placement.NodeID) device { return device{layout.Nodes[id].Machine, disks[id].Device} }
-	need := map[device]uint64{}
-	for _, shard := range layout.Shards {
-		for _, id := range shard.Target {
-			need[deviceOf(id)] += p.LeastStored() / uint64(len(layout.Shards))
-		}
-	}
-	for _, shard := range layout.Shards {
-		short := slices.DeleteFunc(slices.Clone(shard.Target), func(id placement.NodeID) bool {
-			disk, answered := disks[id]
-			return !answered || disk.Free >= need[deviceOf(id)]
-		})
-		if 2*len(short) >= len(shard.Target) {
-			return fault.New(fault.NoSpace, "the import needs about %s on the disk of node %s, which has %s free",
-				humanize.IBytes(need[deviceOf(short[0])]), layout.Nodes[short[0]].Name, humanize.IBytes(disks[short[0]].Free))
-		}
-	}
-	return nil
 }

@@ -18,14 +18,23 @@ func ForFiles() Reserve { return Reserve{512 << 20, 10} }
 // ForLog leaves room for the stores to flush what they have accepted.
 func ForLog() Reserve { return Reserve{128 << 20, 25} }
 
-// Check gives fault.NoSpace if dir's disk is down to the reserve.
-func (r Reserve) Check(dir string) error {
+// Room returns the bytes that dir's disk has free, and how many of them lie above the reserve.
+func (r Reserve) Room(dir string) (free, usable uint64, err error) {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(dir, &disk); err != nil {
-		return err
+		return 0, 0, err
 	}
 	free, size := disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
-	if free < min(r.bytes, size/r.oneIn) || (r == ForFiles() && testhook.On("disk-full")) {
+	return free, free - min(free, r.bytes, size/r.oneIn), nil
+}
+
+// Check gives fault.NoSpace if dir's disk is down to the reserve.
+func (r Reserve) Check(dir string) error {
+	free, usable, err := r.Room(dir)
+	if err != nil {
+		return err
+	}
+	if usable == 0 || (r == ForFiles() && testhook.On("disk-full")) {
 		return fault.New(fault.NoSpace, "the disk that holds %s is full: %d MiB are left", dir, free>>20)
 	}
 	return nil

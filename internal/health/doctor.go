@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica"
 	"bulkhead/internal/wire"
@@ -41,10 +41,7 @@ func New(config Config) *Doctor {
 // Self is this node's answer.
 func (d *Doctor) Self() Answer {
 	answer := Answer{Version: d.config.Version}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(d.config.Dir, &disk) == nil {
-		answer.DiskFree = disk.Bavail * uint64(disk.Bsize)
-	}
+	answer.DiskFree, _, _ = headroom.ForLog().Room(d.config.Dir) // a disk that cannot be asked shows as full
 	for _, shard := range d.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{
 			Shard: shard.Shard, Leads: shard.Leader == d.config.Node, Problem: shard.Problem,

@@ -44,7 +44,10 @@ type Order struct {
 func (o Order) order() Order { return o }
 
 // Disk is a node's free bytes. Nodes of one machine with the same Device share them.
-type Disk struct{ Device, Free uint64 }
+type Disk struct {
+	Device, Free uint64
+	Usable       uint64 // what a job may take: the rest of Free is kept for rows
+}
 
 // EncodeRequest assigns a task.
 type EncodeRequest struct {

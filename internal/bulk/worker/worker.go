@@ -16,6 +16,7 @@ import (
 
 	"bulkhead/internal/bulk/shuffle"
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/headroom"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/source"
 	"bulkhead/internal/store"
@@ -113,10 +114,8 @@ func (w *Worker) yielding(ctx context.Context) context.Context {
 func (s *session) pulse(context.Context, Order) (uint64, error) { return s.work.Load(), nil }
 
 func (w *Worker) space(context.Context, struct{}) (Disk, error) {
-	var (
-		dir  syscall.Stat_t
-		disk syscall.Statfs_t
-	)
-	err := errors.Join(syscall.Stat(w.Dir, &dir), syscall.Statfs(w.Dir, &disk))
-	return Disk{Device: dir.Dev, Free: disk.Bavail * uint64(disk.Bsize)}, err
+	var dir syscall.Stat_t
+	free, usable, err := headroom.ForFiles().Room(w.Dir)
+	err = errors.Join(err, syscall.Stat(w.Dir, &dir))
+	return Disk{Device: dir.Dev, Free: free, Usable: usable}, err
 }

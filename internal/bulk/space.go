@@ -1,0 +1,69 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/fault"
+	"bulkhead/internal/placement"
+)
+
+// checkSpace refuses an import for which some shard lacks room on a majority of its replicas.
+func (s *Service) checkSpace(ctx context.Context, layout *placement.Map, p *plan.Plan) error {
+	const worthAsking = 1 << 20
+	if p.Bytes < worthAsking || p.Options.DryRun {
+		return nil
+	}
+	type device struct {
+		machine string
+		id      uint64
+	}
+	disks := askAll(ctx, s, worker.Space, struct{}{})
+	deviceOf := func(id placement.NodeID) device { return device{layout.Nodes[id].Machine, disks[id].Device} }
+	need := map[device]uint64{}
+	for _, shard := range layout.Shards {
+		for _, id := range shard.Target {
+			need[deviceOf(id)] += p.LeastStored() / uint64(len(layout.Shards))
+		}
+	}
+	id, short := shortOfRoom(layout, disks, func(id placement.NodeID) uint64 { return need[deviceOf(id)] })
+	if !short {
+		return nil
+	}
+	return fault.New(fault.NoSpace, "the import needs about %s on the disk of node %s, which has %s free and can spare %s",
+		humanize.IBytes(need[deviceOf(id)]), layout.Nodes[id].Name, humanize.IBytes(disks[id].Free), humanize.IBytes(disks[id].Usable))
+}
+
+// blameDisks names a full disk as the cause of a job's failure, if it is. Replicas that
+// cannot write their logs elect no leader, so the last error is often only a symptom.
+func (c *coordinator) blameDisks(ctx context.Context, cause error) error {
+	if !c.job.Claimed || !fault.Is(cause, fault.Unavailable, fault.NotLeader, fault.NoSpace) {
+		return cause
+	}
+	layout, _ := c.Catalog.Map()
+	disks := askAll(ctx, c.Service, worker.Space, struct{}{})
+	id, full := shortOfRoom(layout, disks, func(placement.NodeID) uint64 { return 1 })
+	if !full {
+		return cause
+	}
+	return fault.New(fault.NoSpace, "the disk of node %s is full, with %s free, and a shard has no majority with room",
+		layout.Nodes[id].Name, humanize.IBytes(disks[id].Free))
+}
+
+// shortOfRoom returns one of the nodes that leave some shard without a majority that has what it needs.
+func shortOfRoom(layout *placement.Map, disks map[placement.NodeID]worker.Disk, need func(placement.NodeID) uint64) (placement.NodeID, bool) {
+	for _, shard := range layout.Shards {
+		short := slices.DeleteFunc(slices.Clone(shard.Target), func(id placement.NodeID) bool {
+			disk, answered := disks[id]
+			return !answered || disk.Usable >= need(id)
+		})
+		if len(short) > 0 && 2*len(short) >= len(shard.Target) {
+			return short[0], true
+		}
+	}
+	return 0, false
+}
