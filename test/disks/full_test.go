@@ -25,6 +25,14 @@ func TestFullDisk(t *testing.T) {
 	})
 }
 
+// A supervisor doesn't wait for room before it starts a member again.
+func TestStartOnFullDisk(t *testing.T) {
+	runAll(t, []kind{
+		{name: "start on full: all members", victims: allOfThem, strike: fillAndRestart},
+		{name: "start on full: a node and a meta", victims: aMachine, strike: fillAndRestart, bearable: true},
+	})
+}
+
 // fill leaves the victims not one block. free also starts those that have ended, as a supervisor would.
 func (t *trial) fill(victims []string) (free func()) {
 	t.t.Log("filling", victims)
@@ -67,6 +75,16 @@ func fillForAWhile(t *trial, victims []string) {
 	free := t.fill(victims)
 	time.Sleep(5 * time.Second)
 	t.letGo(5 * time.Second)
+	free()
+}
+
+func fillAndRestart(t *trial, victims []string) {
+	free := t.fill(victims)
+	t.For(t.t).Kill(victims...)
+	for range 3 {
+		t.For(t.t).Launch(victims...)
+		time.Sleep(2 * time.Second)
+	}
 	free()
 }
 
