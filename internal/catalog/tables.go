@@ -19,10 +19,16 @@ func (c *Catalog) CreateDatabase(ctx context.Context, db Database) error {
 
 // CreateTable returns t as stored, with its id. It is fault.Exists if the name is taken.
 func (c *Catalog) CreateTable(ctx context.Context, t *schema.Table) (*schema.Table, error) {
+	return c.CreateTableFrom(ctx, t, 1)
+}
+
+// CreateTableFrom is CreateTable with the first AUTO_INCREMENT value.
+func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID uint64) (*schema.Table, error) {
 	token := rand.Text()
 	id, err := result(ctx, c, func(tx *kv.Tx) (uint64, error) {
 		return ledger.Once(tx, token, func() (uint64, error) {
 			id, err := ledger.CreateTable(tx, t)
+			ledger.StartIDs(tx, id, firstID)
 			return uint64(id), err
 		})
 	})

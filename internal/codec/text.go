@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,6 +77,12 @@ var collations = map[string]func() *collation{
 
 // HasCollation reports whether keys honour the named collation. The default's name is empty.
 func HasCollation(name string) bool { return name == "" || collations[name] != nil }
+
+// Collations lists the names that HasCollation accepts, besides the default.
+func Collations() []string { return slices.Sorted(maps.Keys(collations)) }
+
+// CollationKey returns bytes that compare as text does in a key under one of Collations.
+func CollationKey(name string, text []byte) []byte { return collations[name]().appendKey(nil, text) }
 
 // collation writes one code per weight. A weight that a printable ASCII
 // character has is one even byte. Any other is the odd byte of the gap that it

@@ -39,11 +39,8 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 	if err := schema.CheckName(name.Table); err != nil {
 		return err
 	}
-	created, err := r.Catalog.CreateTable(call, def.table)
-	if err != nil {
-		return excuse(call, err, stmt.IfNotExists, fault.Exists)
-	}
-	return r.raiseAutoIncrement(call, created, def.firstID)
+	_, err = r.Catalog.CreateTableFrom(call, def.table, def.firstID)
+	return excuse(call, err, stmt.IfNotExists, fault.Exists)
 }
 
 // copyDefinition is CREATE TABLE ... LIKE.

@@ -17,8 +17,10 @@ import (
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/ddl"
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/gateway/backend"
 	"bulkhead/internal/gateway/session"
+	"bulkhead/internal/placement"
 	"bulkhead/internal/pushdown"
 	"bulkhead/internal/store"
 	"bulkhead/internal/txn"
@@ -27,6 +29,7 @@ import (
 
 // Config is what a gateway needs of its node.
 type Config struct {
+	Node    placement.NodeID
 	Catalog *catalog.Catalog
 	Txns    *txn.Client
 	Store   *store.Store
@@ -46,6 +49,8 @@ type Gateway struct {
 	config Config
 	engine *sqle.Engine
 	admin  *admin.Admin
+	// connections holds each open *mysql.Conn by its id.
+	connections sync.Map
 
 	mu     sync.Mutex
 	server *server.Server
@@ -60,7 +65,10 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
-	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(mysqlParser{sql.DefaultMySQLParser})))
+	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(dialect.Parser{Parser: sql.DefaultMySQLParser})))
+	executor := g.engine.Analyzer.ExecBuilder
+	executor.PriorityBuilder = killer{backend.Builder{Provider: provider, Engine: executor}, g}
+	kill.Handle(config.Server, g.killHere)
 	return g, g.admin.Install(ctx, g.engine)
 }
 
@@ -69,7 +77,7 @@ func (g *Gateway) Engine() *sqle.Engine { return g.engine }
 
 // NewSession returns a session in which Run can execute statements.
 func (g *Gateway) NewSession(base *sql.BaseSession) sql.Session {
-	return session.New(base, g.config.Txns)
+	return session.New(base, g.config.Txns, g.config.Catalog)
 }
 
 // Serve accepts clients until Close.

@@ -25,6 +25,21 @@ type handler struct {
 	sessions *server.SessionManager
 }
 
+func (h *handler) NewConnection(c *mysql.Conn) {
+	h.number(c)
+	h.Handler.NewConnection(c)
+}
+
+func (h *handler) ConnectionAuthenticated(c *mysql.Conn) error {
+	swapPrepares(c)
+	return h.Handler.ConnectionAuthenticated(c)
+}
+
+func (h *handler) ConnectionClosed(c *mysql.Conn) {
+	h.Handler.ConnectionClosed(c)
+	h.gateway.connections.Delete(c.ConnectionID)
+}
+
 func (h *handler) ComQuery(ctx context.Context, c *mysql.Conn, text string, send mysql.ResultSpoolFn) error {
 	_, err := h.query(ctx, c, text, false, send)
 	return err
@@ -51,6 +66,19 @@ func (h *handler) query(ctx context.Context, c *mysql.Conn, text string, multi b
 }
 
 func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *mysql.PrepareData, send func(*sqltypes.Result) error) error {
+	bindings := map[string]sqlparser.Expr{}
+	for name, variable := range prepared.BindVars {
+		value, err := sqltypes.BindVariableToValue(variable)
+		if err == nil {
+			bindings[name], err = sqlparser.ExprFromValue(value)
+		}
+		if err != nil {
+			return toMySQL(err)
+		}
+	}
+	if text, ok := behindStandIn(prepared.PrepareStmt, spelled(bindings)); ok {
+		return h.ComQuery(ctx, c, text, func(r *sqltypes.Result, _ bool) error { return send(r) })
+	}
 	sqlCtx, err := h.sessions.NewContextWithQuery(ctx, c, prepared.PrepareStmt)
 	if err != nil {
 		return toMySQL(err)
@@ -63,16 +91,7 @@ func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *m
 	sqlCtx.PrepareQuery(stmt.Text, stmt.Parsed)
 	defer sqlCtx.UnprepareQuery(stmt.Text)
 
-	stmt.Bindings = map[string]sqlparser.Expr{}
-	for name, variable := range prepared.BindVars {
-		value, err := sqltypes.BindVariableToValue(variable)
-		if err == nil {
-			stmt.Bindings[name], err = sqlparser.ExprFromValue(value)
-		}
-		if err != nil {
-			return toMySQL(err)
-		}
-	}
+	stmt.Bindings = bindings
 	return h.execute(sqlCtx, c, stmt, send)
 }
 
@@ -94,6 +113,10 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 
 func (h *handler) ComPrepare(ctx context.Context, c *mysql.Conn, text string, prepared *mysql.PrepareData) (fields []*query.Field, err error) {
 	err = h.peek(ctx, c, func(sqlCtx *sql.Context) error {
+		if text, ok := behindStandIn(text, func(int) string { return "0" }); ok {
+			_, _, err := h.gateway.Parse(sqlCtx, text, false)
+			return err // its columns are told when it runs
+		}
 		defer sqlCtx.UnprepareQuery(sql.RemoveSpaceAndDelimiter(text, ';'))
 		if fields, err = h.Handler.ComPrepare(ctx, c, text, prepared); err != nil {
 			// The engine's handler has dropped the error's kind, so meet the error again.

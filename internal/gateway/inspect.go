@@ -35,10 +35,9 @@ func classOf(stmt sqlparser.Statement) class {
 	}
 }
 
-// annotate keeps what the engine parses and then drops: escapes, the digits of decimals, and
-// FOR UPDATE and index hints, which it attaches to the table references that they apply to.
-// It may be repeated on a prepared statement.
-func annotate(stmt sqlparser.Statement, bindings map[string]sqlparser.Expr) error {
+// annotate attaches FOR UPDATE and index hints, which the engine parses and then drops, to the
+// table references that they apply to. It may be repeated on a prepared statement.
+func annotate(stmt sqlparser.Statement) error {
 	return sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.Select:
@@ -49,14 +48,6 @@ func annotate(stmt sqlparser.Statement, bindings map[string]sqlparser.Expr) erro
 			if n != nil && n.Lock != nil && n.Lock.Type != "" {
 				return false, backend.Unsupported("a locking read of a UNION, INTERSECT or EXCEPT")
 			}
-		case *sqlparser.Show:
-			dropEscapes(n.Filter)
-			if n.ShowTablesOpt != nil {
-				dropEscapes(n.ShowTablesOpt.Filter)
-			}
-		case *sqlparser.ComparisonExpr:
-			keepEscapes(n, bindings)
-			n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 		case *sqlparser.AliasedTableExpr:
 			if n != nil {
 				return true, backend.Annotate(n, false)

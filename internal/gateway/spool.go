@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/gateway/session"
 )
 
@@ -100,34 +99,12 @@ func (e *exchange) setStatus(ctx *sql.Context) {
 	}
 }
 
-// printable gives dates and times types that print them as MySQL does.
 func printable(schema sql.Schema) sql.Schema {
-	printed := slices.Clone(schema)
+	printed := make(sql.Schema, len(schema))
 	for i, column := range schema {
-		if t, ok := column.Type.(sql.DatetimeType); ok && t.Type() == sqltypes.Timestamp {
-			// The engine would hold a local time to the range that applies in UTC.
-			printed[i] = &sql.Column{Type: types.MustCreateDatetimeType(sqltypes.Datetime, t.Precision())}
-		} else if ok || types.IsTimespan(column.Type) {
-			printed[i] = &sql.Column{Type: temporal{column.Type}}
-		}
+		printed[i] = &sql.Column{Type: dialect.Printable(column.Type, column.Source != "")}
 	}
 	return printed
-}
-
-type engineType = sql.Type
-
-// temporal pads a year to four digits, and leaves the fraction off a TIME that has none.
-type temporal struct{ engineType }
-
-func (t temporal) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value, error) {
-	printed, err := t.engineType.SQL(ctx, dest, value)
-	text := printed.Raw()
-	if printed.Type() == sqltypes.Time {
-		text = bytes.TrimSuffix(text, []byte(".000000"))
-	} else if digits := bytes.IndexByte(text, '-'); digits > 0 && digits < 4 {
-		text = append([]byte("000"[digits-1:]), text...)
-	}
-	return sqltypes.MakeTrusted(printed.Type(), text), err
 }
 
 func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {

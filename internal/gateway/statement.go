@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/gateway/session"
 	"bulkhead/internal/txn"
@@ -42,7 +43,7 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	if execute, ok := target.(*sqlparser.Execute); ok {
 		target, _ = ctx.GetPreparedQuery(execute.Name)
 	}
-	if err := annotate(target, stmt.Bindings); err != nil {
+	if err := errors.Join(annotate(target), dialect.CorrectTree(target)); err != nil {
 		return nil, nil, err
 	}
 	class := classOf(target)
@@ -110,10 +111,10 @@ func withInsertID(result types.OkResult, generated uint64, insert *sqlparser.Ins
 
 // admit makes sure that the statement is planned under grants no older than its snapshot.
 func (g *Gateway) admit(ctx *sql.Context, class class) error {
-	if class == controls {
-		return nil
+	if err := session.CheckLocks(ctx); err != nil || class == controls {
+		return err
 	}
-	if err := session.Of(ctx).CheckWritable(); err != nil && class == writes {
+	if err := session.CheckWritable(ctx); err != nil && class == writes {
 		return err
 	}
 	view, err := session.View(ctx)

@@ -101,7 +101,7 @@ func RunNode(ctx context.Context, c Config) error {
 		}
 
 		sql, err := gateway.New(ctx, gateway.Config{
-			Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads,
+			Node: id, Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads,
 			Server: server, Client: client, TLS: pki.Public(p.tls),
 			Observe: observeStatements(p.console.Registry),
 			Admin: admin.Config{

@@ -35,6 +35,11 @@ func orderOf(t schema.Type) func(a, b *codec.Value) int {
 	if order := storedOrder(t); order != nil {
 		return order
 	}
+	if t.Kind == schema.Text {
+		return func(a, b *codec.Value) int {
+			return bytes.Compare(codec.CollationKey(t.Collation, a.Bytes), codec.CollationKey(t.Collation, b.Bytes))
+		}
+	}
 	engine := sqltype.ToEngine(t)
 	return func(a, b *codec.Value) int {
 		order, _ := engine.Compare(context.Background(), sqltype.Decode(t, *a), sqltype.Decode(t, *b)) // takes any values of its own type

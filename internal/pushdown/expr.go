@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/codec"
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/schema"
 	"bulkhead/internal/sqltype"
@@ -60,9 +61,6 @@ var operators = func() map[string]builder {
 		"GreaterThanOrEqual": binary(expression.NewGreaterThanOrEqual),
 		"InTuple":            binary(expression.NewInTuple),
 		"Mod":                binary(expression.NewMod),
-		"+":                  binary(expression.NewPlus),
-		"-":                  binary(expression.NewMinus),
-		"*":                  binary(expression.NewMult),
 		"Like":               binary(func(a, b sql.Expression) sql.Expression { return expression.NewLike(a, b, nil) }),
 		"Tuple": func(_ *sql.Context, args []sql.Expression) (sql.Expression, error) {
 			return expression.NewTuple(args...), nil
@@ -79,6 +77,14 @@ var operators = func() map[string]builder {
 	for _, f := range function.BuiltIns {
 		if pure[f.FunctionName()] {
 			known[f.FunctionName()+"()"] = f.NewInstance
+		}
+	}
+	for name, build := range dialect.Hidden() {
+		known[name+"()"] = func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) { return build(ctx, args[0]), nil }
+	}
+	for _, op := range []string{"+", "-", "*"} {
+		known[op] = func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+			return dialect.Arithmetic(ctx, args[0], args[1], op), nil
 		}
 	}
 	return known
@@ -123,7 +129,7 @@ const maxDepth = 256
 
 func describe(ctx *sql.Context, e sql.Expression, resolve Resolver, depth int) (Expr, bool) {
 	described := Expr{Op: reflect.Indirect(reflect.ValueOf(e)).Type().Name()}
-	switch e := e.(type) {
+	switch e := dialect.Operator(e).(type) {
 	case *expression.GetField:
 		return resolve(e)
 	case *expression.Literal:

@@ -3,13 +3,16 @@ package sqltype
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/schema"
 )
@@ -48,6 +51,18 @@ func engineColumn(t *schema.Table, c schema.Column) *sql.Column {
 	return column
 }
 
+// functionsOnly is a catalog with no tables, in which an expression means what it does in a statement.
+var functionsOnly = sync.OnceValue(func() sql.Catalog {
+	parser := dialect.Parser{Parser: sql.DefaultMySQLParser}
+	return analyzer.NewCatalog(corrected{sql.NewDatabaseProvider()}, sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: parser}})
+})
+
+type corrected struct{ sql.DatabaseProvider }
+
+func (corrected) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
+	return dialect.Function(name)
+}
+
 // resolve binds the columns' expressions. The engine's binder reports errors by panicking.
 func resolve(columns sql.Schema) (resolved sql.Schema, err error) {
 	if !slices.ContainsFunc(columns, func(c *sql.Column) bool { return c.Default != nil || c.OnUpdate != nil }) {
@@ -58,7 +73,7 @@ func resolve(columns sql.Schema) (resolved sql.Schema, err error) {
 			resolved, err = columns, fault.New(fault.BadInput, "the expression is not valid here")
 		}
 	}()
-	builder := planbuilder.NewBuilderForColumnDefaultResolution(sql.NewEmptyContext(), sql.EngineOverrides{})
+	builder := planbuilder.New(sql.NewEmptyContext(), functionsOnly(), nil)
 	return builder.ResolveSchemaDefaults(columns[0].DatabaseSource, columns[0].Source, columns), nil
 }
 
@@ -124,7 +139,10 @@ func compileCheck(t *schema.Table, check schema.Check) (sql.Expression, error) {
 			position, _ := t.Column(field.Name())
 			return field.WithIndex(position), transform.NewTree, nil
 		})
-	return condition, err
+	if err != nil {
+		return nil, err
+	}
+	return dialect.CorrectExpression(sql.NewEmptyContext(), condition)
 }
 
 // Violates reports whether a row fails a compiled CHECK. An unknown result passes.

@@ -69,6 +69,8 @@ func idsKey(id schema.TableID) string   { return "ids/" + number(id) }
 func labelsOf(id schema.TableID) string   { return labelPrefix + number(id) + "/" }
 func listingsOf(id schema.TableID) string { return "listing/" + number(id) + "/" }
 
+func namedLockKey(name string) string { return "lock/" + name }
+
 func activeKey(job uint64) string                { return activePrefix + number(job) }
 func historyKey(job uint64) string               { return historyPrefix + number(job) }
 func progressKey(job uint64) string              { return progressPrefix + number(job) }

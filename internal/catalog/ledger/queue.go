@@ -33,8 +33,9 @@ type Lease struct {
 }
 
 // Lapsed reports whether the process has restarted or is out of touch.
-func (l Lease) Lapsed(m *placement.Map) bool {
-	node := m.Nodes[l.Node]
+func (l Lease) Lapsed(m *placement.Map) bool { return l.lapsedFor(m.Nodes[l.Node]) }
+
+func (l Lease) lapsedFor(node placement.Node) bool {
 	return l != Lease{} && (!node.Live || node.Incarnation != l.Incarnation)
 }
 

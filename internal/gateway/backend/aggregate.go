@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"bulkhead/internal/codec"
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/pushdown"
 	"bulkhead/internal/pushdown/exact"
@@ -84,7 +85,7 @@ func (a *pushedAggregate) describe(ctx *sql.Context, node *plan.GroupBy) (ok boo
 		return false
 	}
 	for _, e := range node.GroupByExprs {
-		position, ok := a.column(ctx, e)
+		position, ok := a.column(ctx, dialect.Grouped(e))
 		if !ok {
 			return false
 		}

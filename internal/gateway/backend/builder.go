@@ -19,9 +19,7 @@ type Builder struct {
 // Build returns nil for a node that it leaves to the engine.
 func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	switch n := node.(type) {
-	case *plan.Filter:
-		return b.filter(ctx, n, row)
-	case *plan.IndexedTableAccess:
+	case *plan.Filter, *plan.IndexedTableAccess:
 		s, ok, err := scanOf(ctx, n, row)
 		if err != nil || !ok {
 			return nil, err
@@ -80,19 +78,6 @@ func end(ctx *sql.Context, n sql.Node) error {
 	}
 	session.Of(ctx).Rollback()
 	return nil
-}
-
-func (b Builder) filter(ctx *sql.Context, n *plan.Filter, row sql.Row) (sql.RowIter, error) {
-	if s, ok, err := scanOf(ctx, n, row); err != nil {
-		return nil, err
-	} else if ok {
-		return s.open(ctx)
-	}
-	corrected, err := correct(ctx, n)
-	if err != nil || corrected == n {
-		return nil, err
-	}
-	return b.Engine.Build(ctx, corrected, row)
 }
 
 func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, row sql.Row) (sql.RowIter, error) {

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/codec"
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/gateway/session"
 	"bulkhead/internal/pushdown"
@@ -39,6 +40,9 @@ func NewProvider(c *catalog.Catalog, nodes pushdown.Client) *Provider {
 	functions["load_file"] = sql.FunctionN{Name: "load_file", Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 		return nil, Unsupported("LOAD_FILE")
 	}}
+	for _, f := range session.LockFunctions() {
+		functions[f.FunctionName()] = f
+	}
 	return &Provider{catalog: c, pushdown: nodes, functions: functions, layouts: map[schema.TableID]*layout{}}
 }
 
@@ -49,8 +53,10 @@ func Unsupported(what string) error {
 
 // Function returns the functions that replace the engine's.
 func (p *Provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
-	f, ok := p.functions[name]
-	return f, ok
+	if f, ok := p.functions[name]; ok {
+		return f, true
+	}
+	return dialect.Function(name)
 }
 
 // Database implements sql.DatabaseProvider.

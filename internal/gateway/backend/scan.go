@@ -58,9 +58,6 @@ type scan struct {
 // scanOf recognises a scan.
 func scanOf(ctx *sql.Context, node sql.Node, row sql.Row) (s scan, ok bool, err error) {
 	if filter, ok := node.(*plan.Filter); ok {
-		if filter, err = correct(ctx, filter); err != nil {
-			return s, false, err
-		}
 		s.filter, node = filter.Expression, filter.Child
 	}
 	if alias, ok := node.(*plan.TableAlias); ok {

@@ -22,7 +22,9 @@ import (
 // Session is the state of one connection.
 type Session struct {
 	*sql.BaseSession
-	txns *txn.Client
+	txns    *txn.Client
+	catalog *catalog.Catalog
+	locks   map[string]*namedLock
 
 	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction
@@ -34,8 +36,8 @@ type Session struct {
 var _ sql.LifecycleAwareSession = (*Session)(nil)
 
 // New adds transactions to the engine's session.
-func New(base *sql.BaseSession, txns *txn.Client) *Session {
-	return &Session{BaseSession: base, txns: txns}
+func New(base *sql.BaseSession, txns *txn.Client, c *catalog.Catalog) *Session {
+	return &Session{BaseSession: base, txns: txns, catalog: c, locks: map[string]*namedLock{}}
 }
 
 // Of returns the session of a statement that the gateway runs.
@@ -47,8 +49,11 @@ func (s *Session) CommandBegin() error { return nil }
 // CommandEnd implements sql.LifecycleAwareSession.
 func (s *Session) CommandEnd() {}
 
-// SessionEnd rolls back what a closed connection left open.
-func (s *Session) SessionEnd() { s.Rollback() }
+// SessionEnd rolls back what a closed connection left open, and frees its named locks.
+func (s *Session) SessionEnd() {
+	s.Rollback()
+	s.releaseLocks()
+}
 
 // View returns the databases and tables as of the statement's snapshot.
 func View(ctx *sql.Context) (*catalog.View, error) {

@@ -78,8 +78,8 @@ func (s *Session) Rollback() {
 func (s *Session) InTransaction() bool { return s.explicit || s.txn != nil }
 
 // CheckWritable refuses writes in a read-only transaction.
-func (s *Session) CheckWritable() error {
-	if s.readOnly {
+func CheckWritable(ctx *sql.Context) error {
+	if Of(ctx).readOnly || variable[int8](ctx, "transaction_read_only") != 0 {
 		return sql.ErrReadOnlyTransaction.New()
 	}
 	return nil

@@ -1,8 +1,7 @@
-package gateway
+package dialect
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,34 +10,38 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// keepEscapes spells out the ESCAPE of a LIKE whose pattern may hold a backslash.
-// Without one, the engine turns the pattern into a range and leaves the backslash in.
-func keepEscapes(like *sqlparser.ComparisonExpr, bindings map[string]sqlparser.Expr) {
-	if like.Escape != nil || (like.Operator != sqlparser.LikeStr && like.Operator != sqlparser.NotLikeStr) {
-		return
+// correctTree mends what the engine would lose when it reads a statement's tree.
+func correctTree(node sqlparser.SQLNode) (descend bool, err error) {
+	switch n := node.(type) {
+	case *sqlparser.SetOp:
+		if n != nil && n.With != nil { // which Walk passes over
+			return true, sqlparser.Walk(correctTree, n.With)
+		}
+	case *sqlparser.Set:
+		for _, e := range n.Exprs { // the engine would set it for the whole session
+			if e.Scope == sqlparser.SetScope_None && strings.EqualFold(sqlparser.String(e.Expr), "'read only'") && e.Name.Name.EqualString("transaction") {
+				return false, unsupported("SET TRANSACTION READ ONLY (use START TRANSACTION READ ONLY)")
+			}
+		}
+	case *sqlparser.ComparisonExpr:
+		n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
+	case *sqlparser.GroupConcatExpr:
+		if !strings.HasPrefix(sqlparser.String(n.Exprs), "concat(") || len(n.Exprs) > 1 { // the engine reads only the first, and prints it wrongly
+			n.Exprs = sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: &sqlparser.FuncExpr{Name: sqlparser.NewColIdent("concat"), Exprs: n.Exprs}}}
+		}
 	}
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) { // never fails
-		value, ok := node.(*sqlparser.SQLVal)
-		if ok && value.Type == sqlparser.ValArg {
-			value, _ = bindings[string(value.Val[1:])].(*sqlparser.SQLVal)
-		}
-		if ok && (value == nil || slices.Contains(value.Val, '\\')) {
-			like.Escape = sqlparser.NewStrVal([]byte{'\\'})
-		}
-		return true, nil
-	}, like.Right)
+	return true, nil
 }
 
-// dropEscapes is for SHOW ... LIKE, which has no ESCAPE. An escaped underscore then still matches itself.
-func dropEscapes(filter *sqlparser.ShowFilter) {
-	if filter != nil {
-		filter.Like = strings.ReplaceAll(filter.Like, `\_`, "_")
-	}
-}
+// CorrectTree is for a statement that is about to be planned. It may be repeated on a prepared one.
+func CorrectTree(stmt sqlparser.Statement) error { return sqlparser.Walk(correctTree, stmt) }
 
 // keepDigits protects a decimal constant that is compared with a column. The
 // engine would round it to the column's scale, so that 1.01 > 1.005 would be false.
 func keepDigits(operand sqlparser.Expr) sqlparser.Expr {
+	if enclosed, ok := operand.(*sqlparser.ParenExpr); ok {
+		enclosed.Expr = keepDigits(enclosed.Expr)
+	}
 	constant := operand
 	if signed, ok := operand.(*sqlparser.UnaryExpr); ok {
 		constant = signed.Expr

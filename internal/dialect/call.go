@@ -1,0 +1,107 @@
+// Package dialect makes the SQL engine answer as MySQL does, where by itself it gives a
+// wrong answer. It corrects a statement's text, its tree, its functions and its plan.
+// Queries, writes, imports' CHECK constraints and the nodes' filters all go through it.
+package dialect
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// call is a function whose result is NULL if any argument is.
+type call struct {
+	name  string
+	args  []sql.Expression
+	typ   sql.Type
+	apply func(ctx *sql.Context, values []any) (any, error)
+	// hidden is set if the user did not write the call. It prints as its argument.
+	hidden bool
+	acts   bool
+}
+
+var (
+	_ sql.FunctionExpression = (*call)(nil)
+	_ sql.CollationCoercible = (*call)(nil)
+)
+
+// wrap makes a hidden call of one argument.
+func wrap(name string, e sql.Expression, typ sql.Type, apply func(*sql.Context, any) (any, error)) *call {
+	return &call{name: name, args: []sql.Expression{e}, typ: typ, hidden: true, apply: func(ctx *sql.Context, values []any) (any, error) {
+		return apply(ctx, values[0])
+	}}
+}
+
+// retyped has e's value, and is no plain column to the planner.
+func retyped(e sql.Expression, typ sql.Type) *call {
+	return wrap("retyped", e, typ, func(_ *sql.Context, value any) (any, error) { return value, nil })
+}
+
+func (c *call) FunctionName() string       { return c.name }
+func (c *call) Description() string        { return c.name }
+func (c *call) Type(*sql.Context) sql.Type { return c.typ }
+func (c *call) IsNonDeterministic() bool   { return c.acts }
+func (c *call) Children() []sql.Expression { return c.args }
+
+func (c *call) IsNullable(ctx *sql.Context) bool { return !c.hidden || c.args[0].IsNullable(ctx) }
+
+func (c *call) Resolved() bool {
+	return !slices.ContainsFunc(c.args, func(e sql.Expression) bool { return !e.Resolved() })
+}
+
+func (c *call) String() string {
+	if c.hidden {
+		return c.args[0].String()
+	}
+	texts := make([]string, len(c.args))
+	for i, arg := range c.args {
+		texts[i] = arg.String()
+	}
+	return fmt.Sprintf("%s(%s)", c.name, strings.Join(texts, ","))
+}
+
+func (c *call) WithChildren(_ *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+	changed := *c
+	changed.args = args
+	return &changed, nil
+}
+
+// CollationCoercibility is that of the first argument, if both it and the result are text.
+func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	if isText(c.typ) && isText(c.args[0].Type(ctx)) {
+		return sql.GetCoercibility(ctx, c.args[0])
+	}
+	return c.typ.CollationCoercibility(ctx)
+}
+
+func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
+	values := make([]any, len(c.args))
+	for i, arg := range c.args {
+		if values[i], err = arg.Eval(ctx, row); err != nil || values[i] == nil {
+			return nil, err
+		}
+	}
+	return c.apply(ctx, values)
+}
+
+// each applies change to every element.
+func each(list []sql.Expression, change func(sql.Expression) sql.Expression) []sql.Expression {
+	changed := make([]sql.Expression, len(list))
+	for i, e := range list {
+		changed[i] = change(e)
+	}
+	return changed
+}
+
+// Command makes a function that returns an integer and has effects, so the planner may not work it out beforehand.
+func Command(name string, arity int, run func(ctx *sql.Context, values []any) (any, error)) sql.Function {
+	return sql.FunctionN{Name: name, Fn: func(_ *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+		if len(args) != arity {
+			return nil, sql.ErrInvalidArgumentNumber.New(name, arity, len(args))
+		}
+		return &call{name: name, args: args, typ: types.Int64, apply: run, acts: true}, nil
+	}}
+}

@@ -1,0 +1,156 @@
+package dialect
+
+import (
+	"reflect"
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression, error) {
+	left, right := e.Left(), e.Right()
+	list, isList := right.(expression.Tuple)
+	switch e.(type) {
+	case *expression.InTuple, *expression.HashInTuple:
+		if !isList || len(list) == 0 {
+			return e, nil
+		}
+		list = each(list, func(element sql.Expression) sql.Expression { return exactConstant(ctx, element, left) })
+		if !listable(ctx, left, list) {
+			return anyEqual(ctx, left, list), nil
+		}
+		right = list
+	default:
+		left, right = operands(ctx, left, right)
+	}
+	if same(left, e.Left()) && same(right, e.Right()) {
+		return e, nil
+	}
+	return e.WithChildren(ctx, left, right)
+}
+
+// operands returns operands that the engine compares as MySQL compares the given ones.
+func operands(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression) {
+	lefts, _ := left.(expression.Tuple)
+	if rights, _ := right.(expression.Tuple); len(lefts) > 0 && len(lefts) == len(rights) {
+		lefts, rights = slices.Clone(lefts), slices.Clone(rights)
+		for i := range lefts {
+			lefts[i], rights[i] = operands(ctx, lefts[i], rights[i])
+		}
+		return lefts, rights
+	}
+	collation := collationOf(ctx, left, right)
+	return collated(exactConstant(ctx, left, right), collation), collated(exactConstant(ctx, right, left), collation)
+}
+
+// exactConstant gives a whole number, in quotes or not, the type of the integer that it is compared with.
+// The engine would compare them as DOUBLE, which takes 2^53 for 2^53 + 1.
+func exactConstant(ctx *sql.Context, e, other sql.Expression) sql.Expression {
+	literal, ok := e.(*expression.Literal)
+	if !ok {
+		return e
+	}
+	typ, value := other.Type(ctx), literal.Value()
+	if !types.IsInteger(typ) {
+		return e
+	}
+	if text, ok := value.(string); ok {
+		var err error
+		if value, err = strconv.ParseInt(text, 10, 64); err != nil {
+			value, err = strconv.ParseUint(text, 10, 64)
+		}
+		if err != nil {
+			return e
+		}
+	} else if !types.IsInteger(literal.Typ) || types.IsUnsigned(literal.Typ) == types.IsUnsigned(typ) {
+		return e
+	}
+	if converted, inRange, err := typ.Promote().Convert(ctx, value); err == nil && inRange == sql.InRange {
+		return expression.NewLiteral(converted, typ.Promote())
+	}
+	return e
+}
+
+// listable reports whether the engine's IN is right. It ignores the column's collation,
+// and converts the whole list by the type of the first element, so that 2 would be IN (1, 1.5).
+func listable(ctx *sql.Context, left sql.Expression, list expression.Tuple) bool {
+	if parts, ok := left.(expression.Tuple); ok {
+		return !slices.ContainsFunc(parts, func(e sql.Expression) bool { return collationOf(ctx, e) != "" })
+	}
+	typ := left.Type(ctx)
+	if text, ok := typ.(sql.StringType); ok && isText(typ) && text.Collation() != sql.Collation_Default || collationOf(ctx, left) != "" {
+		return false
+	}
+	for _, family := range []func(sql.Type) bool{types.IsSigned, types.IsUnsigned, isText} {
+		if family(typ) {
+			return !slices.ContainsFunc(list, func(e sql.Expression) bool { return !family(e.Type(ctx)) })
+		}
+	}
+	return !types.IsNumber(typ)
+}
+
+// anyEqual spells IN as a balanced tree of comparisons.
+func anyEqual(ctx *sql.Context, left sql.Expression, list expression.Tuple) sql.Expression {
+	if len(list) == 1 {
+		return expression.NewEquals(operands(ctx, left, list[0]))
+	}
+	return expression.NewOr(anyEqual(ctx, left, list[:len(list)/2]), anyEqual(ctx, left, list[len(list)/2:]))
+}
+
+// correctInSubquery has both sides hashed alike. The engine would round the left one to the type of the right.
+func correctInSubquery(ctx *sql.Context, in *plan.InSubquery) sql.Expression {
+	subquery, ok := in.RightChild.(*plan.Subquery)
+	if !ok {
+		return in
+	}
+	left, columns := in.LeftChild, columnsOf(ctx, subquery.Query)
+	if len(columns) != 1 {
+		return in
+	}
+	right := columns[0]
+	l, r := left.Type(ctx), right.Type(ctx)
+	if collation := collationOf(ctx, left, right); collation != "" {
+		left, right = collated(left, collation), collated(right, collation)
+	} else if types.IsNumber(l) && types.IsNumber(r) && (types.IsDecimal(l) || types.IsDecimal(r) || types.IsInteger(l) != types.IsInteger(r)) {
+		left, right = digits(left), digits(right)
+	} else {
+		return in
+	}
+	return plan.NewInSubquery(ctx, left, subquery.WithQuery(plan.NewProject(ctx, []sql.Expression{right}, subquery.Query)))
+}
+
+// correctCase spells out the comparisons of CASE x WHEN y if x has a collation, and prints the dates among texts.
+func correctCase(ctx *sql.Context, c *expression.Case) sql.Expression {
+	spelled, printed := c.Expr != nil && collationOf(ctx, c.Expr) != "", isText(c.Type(ctx)) && hasType(ctx, c.Children(), types.IsDateType)
+	if !spelled && !printed {
+		return c
+	}
+	corrected := *c
+	corrected.Branches = slices.Clone(c.Branches)
+	for i, branch := range c.Branches {
+		if spelled {
+			corrected.Expr, corrected.Branches[i].Cond = nil, expression.NewEquals(operands(ctx, c.Expr, branch.Cond))
+		}
+		if printed {
+			corrected.Branches[i].Value = asText(ctx, branch.Value)
+		}
+	}
+	if printed && c.Else != nil {
+		corrected.Else = asText(ctx, c.Else)
+	}
+	return &corrected
+}
+
+// same reports whether a correction has left an expression as it was.
+func same(a, b sql.Expression) bool {
+	as, isList := a.(expression.Tuple)
+	bs, _ := b.(expression.Tuple)
+	if isList {
+		return slices.EqualFunc(as, bs, same)
+	}
+	return reflect.TypeOf(a) == reflect.TypeOf(b) && (reflect.TypeOf(a).Kind() != reflect.Pointer || a == b)
+}

@@ -1,0 +1,122 @@
+package dialect
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Parser respells the text where the engine's parser departs from MySQL's.
+// Respelling twice changes nothing more, which matters for the rest of a query of several statements.
+type Parser struct{ sql.Parser }
+
+// ParseSimple is what the engine reads a stored CHECK or default with.
+func (p Parser) ParseSimple(text string) (sqlparser.Statement, error) {
+	stmt, err := p.Parser.ParseSimple(text)
+	if err != nil {
+		return nil, err
+	}
+	return stmt, CorrectTree(stmt)
+}
+
+// ParseWithOptions implements sql.Parser.
+func (p Parser) ParseWithOptions(
+	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
+) (stmt sqlparser.Statement, parsed, rest string, err error) {
+	text = keepEscapedWildcards(text)
+	if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options); err != nil {
+		stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, useOlderSyntax(splitAddedColumns(text)), delimiter, multi, options)
+	}
+	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
+		for _, parts := range missingSyntax.FindAllStringSubmatch(text, -1) {
+			if name := parts[1] + parts[2]; name != "" {
+				return nil, "", "", unsupported(strings.ToUpper(name))
+			}
+		}
+	}
+	return stmt, parsed, rest, err
+}
+
+// ParseOneWithOptions implements sql.Parser.
+func (p Parser) ParseOneWithOptions(ctx context.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, int, error) {
+	return p.Parser.ParseOneWithOptions(ctx, useOlderSyntax(keepEscapedWildcards(text)), options)
+}
+
+// opaque matches strings, and the names and comments in which a quote starts none.
+const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*[^!].*?\*/|(?:#|--\s)[^\n]*`
+
+var (
+	opaqueToken = regexp.MustCompile(`(?s)` + opaque)
+	wildcards   = strings.NewReplacer(`\\`, `\\`, `\%`, `\\%`, `\_`, `\\_`)
+
+	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))`)
+	missingSyntax = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|:=)|[<>=]\s*(any|all|some)\s*\(`)
+	columnList    = regexp.MustCompile(`(?is)` + opaque + `|\badd(?:\s+column)?\s*\(|[(),]`)
+	placeholder   = regexp.MustCompile(`(?s)` + opaque + `|\?`)
+	barePrimary   = regexp.MustCompile(`(?i)([(,]\s*)primary(\s*[,)])`)
+)
+
+// keepEscapedWildcards keeps the backslash of \% and \_ in strings.
+// The engine's parser drops it, so that LIKE 'a\%' would match 'ab'.
+func keepEscapedWildcards(text string) string {
+	if !strings.Contains(text, `\%`) && !strings.Contains(text, `\_`) {
+		return text
+	}
+	return opaqueToken.ReplaceAllStringFunc(text, func(token string) string {
+		if token[0] != '\'' && token[0] != '"' {
+			return token
+		}
+		return wildcards.Replace(token)
+	})
+}
+
+// useOlderSyntax replaces FOR SHARE, FORCE KEY and FORCE INDEX (PRIMARY), which the engine's parser lacks.
+func useOlderSyntax(text string) string {
+	return newerSyntax.ReplaceAllStringFunc(text, func(token string) string {
+		switch parts := newerSyntax.FindStringSubmatch(token); {
+		case parts[1] != "":
+			return "LOCK IN SHARE MODE"
+		case parts[2] != "":
+			return parts[2] + " INDEX " + barePrimary.ReplaceAllString(parts[3], "$1`PRIMARY`$2")
+		default:
+			return token
+		}
+	})
+}
+
+// splitAddedColumns spells ADD COLUMN (a, b) as ADD COLUMN a, ADD COLUMN b.
+func splitAddedColumns(text string) string {
+	depth := 0 // of parentheses, from the list's own
+	return columnList.ReplaceAllStringFunc(text, func(token string) string {
+		switch {
+		case depth == 0 && (token[0] == 'a' || token[0] == 'A'):
+			depth = 1
+			return "ADD COLUMN "
+		case depth == 1 && token == ",":
+			return ", ADD COLUMN "
+		case depth > 0 && token == "(":
+			depth++
+		case depth > 0 && token == ")":
+			if depth--; depth == 0 {
+				return " "
+			}
+		}
+		return token
+	})
+}
+
+// Fill replaces each ? in a statement with the text that value gives for its number, from 1. It returns how many there were.
+func Fill(text string, value func(n int) string) (filled string, count int) {
+	filled = placeholder.ReplaceAllStringFunc(text, func(token string) string {
+		if token != "?" {
+			return token
+		}
+		count++
+		return " " + value(count) + " "
+	})
+	return filled, count
+}

@@ -1,0 +1,90 @@
+package sql_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// TestAnswersAsMySQL runs scripts in which each statement is followed, on an indented line, by the rows or the error that MySQL 8.4 gave.
+func TestAnswersAsMySQL(t *testing.T) {
+	scripts, err := filepath.Glob("testdata/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, scripts)
+	for _, script := range scripts {
+		t.Run(filepath.Base(script), func(t *testing.T) {
+			text, err := os.ReadFile(script)
+			require.NoError(t, err)
+			c := connect(t)
+			for step := range strings.Lines(strings.ReplaceAll(string(text), "\n    ", "\t")) {
+				statement, want, _ := strings.Cut(strings.TrimSuffix(step, "\n"), "\t")
+				if code, err := strconv.ParseUint(strings.TrimPrefix(want, "ERROR "), 10, 16); err == nil && want[0] == 'E' {
+					c.fails(uint16(code), statement)
+				} else if got := c.query(statement); strings.Contains(statement, "order by") {
+					assert.Equal(t, want, got, statement)
+				} else {
+					assert.Equal(t, slices.Sorted(strings.FieldsSeq(want)), slices.Sorted(strings.FieldsSeq(got)), statement)
+				}
+			}
+		})
+	}
+}
+
+func TestWhatWouldBeAnsweredWronglyIsRefused(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (n INT, t TIME, s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci)", "INSERT INTO w VALUES (NULL, '08:30', 'a')")
+	for statement, name := range map[string]string{
+		"SET TRANSACTION ISOLATION LEVEL SERIALIZABLE":                  "SERIALIZABLE",
+		"SET transaction_isolation = 'serializable'":                    "SERIALIZABLE",
+		"SET TRANSACTION READ ONLY":                                     "READ ONLY",
+		"SET sql_safe_updates = 1":                                      "sql_safe_updates",
+		"SELECT n FROM w GROUP BY n WITH ROLLUP":                        "WITH ROLLUP",
+		"SELECT 1 FROM w WHERE n > ALL (SELECT 1)":                      "ALL",
+		"SELECT s FROM w EXCEPT SELECT s FROM w":                        "EXCEPT",
+		"SELECT GROUP_CONCAT(DISTINCT s) FROM w":                        "GROUP_CONCAT(DISTINCT)",
+		"SELECT CAST(t AS SIGNED) FROM w":                               "TIME",
+		"SELECT COUNT(*) OVER (ORDER BY n RANGE 1 PRECEDING) FROM w":    "NULL",
+		"SELECT SUM(n) OVER (ORDER BY n DESC RANGE 1 PRECEDING) FROM w": "descending",
+	} {
+		_, message := c.fails(1235, statement)
+		require.Contains(t, message, name)
+	}
+	c.gives("REPEATABLE-READ", "SELECT @@transaction_isolation")
+	c.do("SET SESSION TRANSACTION READ ONLY")
+	c.fails(1792, "DELETE FROM w")
+}
+
+func TestCheckMeansTheSameToImportsAndWrites(t *testing.T) {
+	c := connect(t, `CREATE TABLE k (d DECIMAL(5,2) CHECK (d > 1.005), kg DECIMAL(6,3) CHECK (CEIL(kg) > 0),
+		s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci CHECK (s IN ('strasse', 'b')))`)
+	file := func(name, row string) string {
+		return c.cluster.WriteFile(c.database+"/"+name, []byte("d,kg,s\n"+row+"\n"))
+	}
+	c.do("INSERT INTO k VALUES (1.01, 0.001, 'Straße')", "IMPORT INTO k FROM '"+file("good.csv", "1.01,0.001,Straße")+"'")
+	c.fails(3819, "UPDATE k SET d = 1.00")
+	_, err := c.ExecContext(t.Context(), "IMPORT INTO k FROM '"+file("bad.csv", "1.00,1,b")+"'")
+	require.ErrorContains(t, err, "k_chk_1")
+	c.gives("2", "SELECT COUNT(*) FROM k")
+}
+
+func TestOwnStatementsCanBePrepared(t *testing.T) {
+	plain := connect(t, accounts)
+	for n, tls := range []string{"false", "skip-verify"} {
+		c := plain.with(func(config *mysql.Config) { config.InterpolateParams, config.TLS, config.TLSConfig = false, nil, tls })
+		id, label := strconv.Itoa(n), `it's \_ ? '; --`+tls
+		url := c.cluster.WriteFile(c.database+"/"+tls+".csv", []byte("id,v,u\n"+id+",7,"+id+"\n"))
+		job, _, _ := strings.Cut(c.query("IMPORT INTO a /* ? */ FROM ? WITH label = ?, max_bad_rows = ?", url, label, 1), ",")
+		number, err := strconv.Atoi(job)
+		require.NoError(t, err)
+		require.Contains(t, c.query("SHOW IMPORT JOB ?", number), ","+label+",")
+		c.gives("7", "SELECT v FROM a FORCE INDEX (PRIMARY) WHERE id = ? FOR SHARE", n)
+		c.gives("100000", "SELECT LENGTH(?)", strings.Repeat("x", 100000))
+		c.fails(1064, "SELEKT ?", 1)
+	}
+}

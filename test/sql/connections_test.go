@@ -1,0 +1,54 @@
+package sql_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/testcluster"
+)
+
+func TestNamedLockHoldsOnEveryNode(t *testing.T) {
+	a := connect(t)
+	b, name := a.on(2), a.database
+	a.gives("1,1", "SELECT GET_LOCK(?, 0), GET_LOCK(?, 0)", name, name)
+	b.gives("0,0,0", "SELECT GET_LOCK(?, 0.3), IS_FREE_LOCK(?), RELEASE_LOCK(?)", name, name, name)
+	b.gives(a.query("SELECT CONNECTION_ID()"), "SELECT IS_USED_LOCK(?)", name)
+	a.gives("1", "SELECT RELEASE_LOCK(?)", name)
+	b.gives("0", "SELECT GET_LOCK(?, 0)", name)
+
+	a.on(3).do("KILL " + a.query("SELECT CONNECTION_ID()"))
+	b.gives("1", "SELECT GET_LOCK(?, 30)", name)
+	require.Error(t, a.PingContext(t.Context()))
+}
+
+func TestNamedLockIsLostWithItsNode(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 3})
+	a := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)
+	b := a.on(2)
+	a.gives("1", "SELECT GET_LOCK('migration', 0)")
+	cluster.Pause("node-1")
+	b.gives("1", "SELECT GET_LOCK('migration', 60)")
+	cluster.Resume("node-1")
+	_, err := a.ExecContext(t.Context(), accounts)
+	require.ErrorContains(t, err, "lost the lock 'migration'")
+}
+
+func TestKillReachesAnotherNode(t *testing.T) {
+	a := connect(t)
+	b, id := a.on(2), a.query("SELECT CONNECTION_ID()")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := a.ExecContext(t.Context(), "SELECT SLEEP(600)")
+		ended <- err
+	}()
+	for len(ended) == 0 {
+		b.do("KILL QUERY " + id)
+		time.Sleep(20 * time.Millisecond)
+	}
+	requireCode(t, 1317, <-ended, "the killed statement")
+	a.gives(id, "SELECT CONNECTION_ID()")
+	b.fails(1094, "KILL 7")
+}
