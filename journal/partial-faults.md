@@ -27,8 +27,8 @@ test. The test passed without the fix, since a reader's own snapshot already tel
 
 ## Not solved: a slow link
 
-With 1 Mbit/s a node answers everything in time, so nothing shuns it, and the job moves at its pace: 20 to 38 s in the
-worst seeds (33, 276, 438, 519) for a few megabytes. It holds task output that every builder needs, and as a leader it
+With 1 Mbit/s a node answers everything in time, so nothing shuns it, and the job moves at its pace: 18 to 39 s in the
+worst seeds (33, 60, 276, 438, 519) for a few megabytes. It holds task output that every builder needs, and as a leader it
 must have a shard's files before it proposes them.
 
 | Tried | Result |
