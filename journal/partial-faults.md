@@ -12,7 +12,7 @@ round by its lease. A half-dead one costs a 5 s timeout at each place that meets
 | 226 | One link between two of three nodes | The import **aborted** after 47 s | A leader fetched small files from its peers in a fixed order. Four files at 5 s each passed the builder's 15 s, on every try. | Ask the next peer after 200 ms. Now 4 s. |
 | 199, 467 | One link cut; a node cut from the metas | A build or a count stood for exactly 30 s | See below. | A commit that waits 4 s for one call stops defending its locks. |
 | 9 | None: a client timed out | Its CREATE INDEX was cancelled | The engine cancels a statement's context alike for KILL, a hang-up and a node's shutdown. | Only KILL cancels the job. |
-| 104 | SIGTERM | Statements got 1317, which no client retries | The same. | 1297. |
+| 104 | SIGTERM | Statements got 1317, which no client retries | The same. | 1297, at login too. |
 
 `test/faults/regressions_test.go` repeats the first five.
 

@@ -123,6 +123,15 @@ func toMySQL(err error) error {
 	return mysql.NewSQLError(code, states[code], "%s", message)
 }
 
+// unlessStopping passes on an error of toMySQL's. But if the node's own end is what
+// interrupted the client, it says to try another node, which no client does after a KILL.
+func (g *Gateway) unlessStopping(err error) error {
+	if sent, ok := errors.AsType[*mysql.SQLError](err); ok && sent.Num == mysql.ERQueryInterrupted && g.stopping() {
+		return toMySQL(fault.New(fault.Unavailable, "this node is stopping"))
+	}
+	return err
+}
+
 func classify(err error) (code int, message string) {
 	if errors.Is(err, txn.ErrUnknown) {
 		return erDuringCommit, err.Error()

@@ -46,6 +46,7 @@ type Config struct {
 
 // Gateway is a node's SQL server.
 type Gateway struct {
+	life   context.Context
 	config Config
 	engine *sqle.Engine
 	admin  *admin.Admin
@@ -61,7 +62,7 @@ type Gateway struct {
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	pushdown.Serve(config.Server, config.Store)
 	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
-	g := &Gateway{config: config, admin: admin.New(config.Admin)}
+	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin)}
 
 	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
@@ -86,7 +87,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	config := server.Config{
 		Listener: listener, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
 		ProtocolListenerFactory: func(c server.Config, l mysql.ListenerConfig, events server.ServerEventListener) (server.ProtocolListener, error) {
-			l.AuthServer = login{l.AuthServer, g.admin}
+			l.AuthServer = login{l.AuthServer, g}
 			return server.MySQLProtocolListenerFactory(c, l, events)
 		},
 	}
@@ -113,10 +114,11 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	return s.Start()
 }
 
-func (g *Gateway) isClosed() bool {
+// stopping is true a moment before Close, since what statements use ends with the same context.
+func (g *Gateway) stopping() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.closed
+	return g.closed || g.life.Err() != nil
 }
 
 // Close stops accepting clients, and interrupts the running statements.

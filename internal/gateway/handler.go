@@ -102,9 +102,7 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 	if e.ran {
 		err = toMySQL(e.err)
 	}
-	if sent, ok := errors.AsType[*mysql.SQLError](err); ok && sent.Num == mysql.ERQueryInterrupted && h.gateway.isClosed() {
-		err = toMySQL(fault.New(fault.Unavailable, "this node is stopping")) // clients try another, which they don't after a KILL
-	}
+	err = h.gateway.unlessStopping(err)
 	if observe := h.gateway.config.Observe; observe != nil {
 		observe(time.Since(started), err)
 	}
@@ -157,7 +155,7 @@ func (h *handler) peek(ctx context.Context, c *mysql.Conn, look func(*sql.Contex
 	if err != nil {
 		return toMySQL(err)
 	}
-	return toMySQL(session.Peek(sqlCtx, func() error { return look(sqlCtx) }))
+	return h.gateway.unlessStopping(toMySQL(session.Peek(sqlCtx, func() error { return look(sqlCtx) })))
 }
 
 // Parse reads one statement, and with multi returns the text that follows it.

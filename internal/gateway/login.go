@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
-
-	"bulkhead/internal/admin"
 )
 
 const loginTimeout = 15 * time.Second
@@ -16,19 +14,19 @@ const loginTimeout = 15 * time.Second
 // refuses plain connections from other machines, and brings the users up to date.
 type login struct {
 	mysql.AuthServer
-	admin *admin.Admin
+	gateway *Gateway
 }
 
 func (l login) AuthMethods() (methods []mysql.AuthMethod) {
 	for _, method := range l.AuthServer.AuthMethods() {
-		methods = append(methods, loginMethod{method, l.admin})
+		methods = append(methods, loginMethod{method, l.gateway})
 	}
 	return methods
 }
 
 type loginMethod struct {
 	mysql.AuthMethod
-	admin *admin.Admin
+	gateway *Gateway
 }
 
 func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, server, client []byte, from net.Addr) (mysql.Getter, error) {
@@ -37,8 +35,8 @@ func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, server, cl
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), loginTimeout)
 	defer cancel()
-	if err := m.admin.Refresh(ctx); err != nil {
-		return nil, toMySQL(err)
+	if err := m.gateway.admin.Refresh(ctx); err != nil {
+		return nil, m.gateway.unlessStopping(toMySQL(err))
 	}
 	return m.AuthMethod.HandleAuthPluginData(c, user, server, client, from)
 }
