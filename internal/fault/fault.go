@@ -24,6 +24,7 @@ const (
 	NotFound      Kind = "not_found"
 	Exists        Kind = "exists"
 	Denied        Kind = "denied"
+	SourceDown    Kind = "source_down" // the object store stayed out of reach: submit the import again later
 	Cancelled     Kind = "cancelled"
 	Corrupt       Kind = "corrupt"  // stored or sent bytes fail their check: make them again
 	NoSpace       Kind = "no_space" // a disk is full, or would be

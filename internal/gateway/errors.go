@@ -39,6 +39,7 @@ var faultCodes = map[fault.Kind]int{
 	fault.Denied:        mysql.ERSpecifiedAccessDenied,
 	fault.Cancelled:     mysql.ERQueryInterrupted,
 	fault.Unavailable:   erTemporary,
+	fault.SourceDown:    erTemporary,
 	fault.NotLeader:     erTemporary,
 	fault.NoSpace:       mysql.ERDiskFull,
 }

@@ -137,12 +137,16 @@ func describe(address string, err error) error {
 	if known, ok := errors.AsType[*fault.Error](err); ok {
 		return known
 	}
+	kind := fault.BadInput
+	if transient(err) {
+		kind = fault.SourceDown
+	}
 	reply, ok := errors.AsType[minio.ErrorResponse](err)
 	switch {
 	case !ok:
-		return fault.New(fault.BadInput, "cannot read %s: %v", address, err)
+		return fault.New(kind, "cannot read %s: %v", address, err)
 	case reply.StatusCode == http.StatusForbidden:
 		return fault.New(fault.Denied, "cannot read %s: the object store answered 403 %s: check the nodes' AWS credentials", address, reply.Code)
 	}
-	return fault.New(fault.BadInput, "cannot read %s: the object store answered %d %s", address, reply.StatusCode, reply.Code)
+	return fault.New(kind, "cannot read %s: the object store answered %d %s", address, reply.StatusCode, reply.Code)
 }
