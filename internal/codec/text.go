@@ -2,9 +2,12 @@ package codec
 
 import (
 	"bytes"
+	"embed"
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unicode"
@@ -69,8 +72,8 @@ func unescape(b []byte) []byte {
 // collations are those that keys honour, besides the default. The others
 // compare on several levels or by a language's rules, and CREATE refuses them.
 var collations = map[string]func() *collation{
-	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, "ßẞ", "ss", "æÆǢǣǼǽᴭ", "ae", "œŒ", "oe", "Ŀŀ", "l"),
-	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci, "ß", "ss", "œŒ", "oe"),
+	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci),
+	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci),
 	"utf8mb4_general_ci": lazyCollation(sql.Collation_utf8mb4_general_ci),
 	"utf8mb4_bin":        lazyCollation(sql.Collation_utf8mb4_bin),
 }
@@ -107,16 +110,30 @@ const (
 	unlisted = 1 << 22
 )
 
-// lazyCollation takes pairs: some characters, and the letters that each of them equals.
-func lazyCollation(id sql.CollationID, expansions ...string) func() *collation {
-	return sync.OnceValue(func() *collation {
-		c := &collation{sorter: id.Sorter(), padSpace: id.PadAttribute() == "PAD SPACE", expansions: map[rune]string{}}
-		c.jamo = id == sql.Collation_utf8mb4_0900_ai_ci
-		for i := 0; i < len(expansions); i += 2 {
-			for _, r := range expansions[i] {
-				c.expansions[r] = expansions[i+1]
-			}
+// tables holds what Unicode's decompositions don't tell. Each line is a character, and then the
+// letters that it equals by MySQL 8.4's WEIGHT_STRING, all in hex.
+//
+//go:embed expansions
+var tables embed.FS
+
+func readExpansions(collation string) map[rune]string {
+	expansions := map[rune]string{}
+	table, _ := tables.ReadFile("expansions/" + collation + ".txt") // only the Unicode algorithm's collations have one
+	for line := range strings.Lines(string(table)) {
+		var runes []rune
+		for digits := range strings.FieldsSeq(line) {
+			code, _ := strconv.ParseInt(digits, 16, 32)
+			runes = append(runes, rune(code))
 		}
+		expansions[runes[0]] = string(runes[1:])
+	}
+	return expansions
+}
+
+func lazyCollation(id sql.CollationID) func() *collation {
+	return sync.OnceValue(func() *collation {
+		c := &collation{sorter: id.Sorter(), padSpace: id.PadAttribute() == "PAD SPACE", expansions: readExpansions(id.Name())}
+		c.jamo = id == sql.Collation_utf8mb4_0900_ai_ci
 		for r := ' '; r <= '~'; r++ {
 			c.landmarks = append(c.landmarks, c.sorter(r))
 		}
@@ -170,6 +187,8 @@ func (c *collation) appendCharacter(dst []byte, r rune) []byte {
 	letters, listed := c.expansions[r]
 	switch {
 	case listed:
+	case !c.jamo && r > 0xFFFF: // the older algorithm gives all of these one weight
+		letters = string(character)
 	case c.countWeighted(norm.NFKD.Properties(character).Decomposition()) > 1:
 		letters = norm.NFKC.String(string(character)) // a ligature
 	case c.jamo && unicode.Is(unicode.Hangul, r):

@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder/dateparse"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/codec"
@@ -49,7 +47,7 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	for name, define := range map[string]definition{
 		"round": round, "greatest": extreme(1), "least": extreme(-1), "lpad": pad(true), "rpad": pad(false), "insert": splice,
 		"locate": locate(0, 1), "instr": locate(1, 0), "hour": ofDuration(time.Hour), "time_to_sec": ofDuration(time.Second),
-		"str_to_date": strToDate, "datediff": dateDiff,
+		"str_to_date": strToDate, "datediff": dateDiff, "sign": signOf,
 	} {
 		change(name, func(engine constructor) constructor { return redefined(name, engine, define) })
 	}
@@ -57,8 +55,10 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	change("floor", whole(-1))
 	change("truncate", onCopy)
 	change("format", roundFirst)
-	change("json_object json_array json_set json_insert json_replace", onText(isEnumOrDate))
+	change("json_object json_array json_arrayagg json_set json_insert json_replace", onText(isEnumOrDate))
+	change("json_extract json_set json_insert json_replace json_remove", onDocument)
 	change("week", week)
+	change("time_format", withinDay)
 	change("min max", onText(types.IsEnum))
 	change("coalesce ifnull if", choosing)
 	change(`concat concat_ws crc32 md5 sha sha1 sha2 length char_length upper lower ucase lcase left right
@@ -179,73 +179,3 @@ func locate(needle, haystack int) definition {
 		}}
 	}
 }
-
-// ofDuration is HOUR or TIME_TO_SEC of a TIME, which the engine takes modulo a day.
-func ofDuration(unit time.Duration) definition {
-	return func(ctx *sql.Context, args []sql.Expression) *call {
-		if !types.IsTimespan(args[0].Type(ctx)) {
-			return nil
-		}
-		return &call{typ: types.Int64, apply: func(_ *sql.Context, values []any) (any, error) {
-			duration, err := types.Time.ConvertToTimeDuration(values[0])
-			if unit == time.Hour {
-				duration = duration.Abs()
-			}
-			return int64(duration / unit), err
-		}}
-	}
-}
-
-// week takes the modes that count from 1 from YEARWEEK. The engine's WEEK misses a week 1 that starts in December.
-func week(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		if len(args) != 2 || !slices.Contains([]string{"2", "3", "6", "7"}, args[1].String()) {
-			return engine(ctx, args)
-		}
-		yearWeek, err := function.NewYearWeek(ctx, args...)
-		if err != nil {
-			return nil, err
-		}
-		return expression.NewConvert(expression.NewMod(yearWeek, expression.NewLiteral(int8(100), types.Int8)), expression.ConvertToSigned), nil
-	}
-}
-
-// dateDiff counts days. The engine's stops at 292 years, which is short of 9999-12-31.
-func dateDiff(*sql.Context, []sql.Expression) *call {
-	return &call{typ: types.Int64, apply: func(ctx *sql.Context, values []any) (any, error) {
-		var days [2]int64
-		for i, value := range values {
-			date, _, err := types.DatetimeMaxPrecision.Convert(ctx, value)
-			if err != nil {
-				ctx.Warn(erBadArgument, "%s", err)
-				return nil, nil
-			}
-			days[i] = date.(time.Time).Truncate(24*time.Hour).Unix() / codec.SecondsPerDay
-		}
-		return days[0] - days[1], nil
-	}}
-}
-
-// dayAsMinute makes a format whose minute is the day as it was written.
-var dayAsMinute = strings.NewReplacer("%%", "%%", "%d", "%i", "%e", "%i", "%i", "%s", "%T", "%H:%s:%s", "%r", "%h:%s:%s %p")
-
-// strToDate gives NULL for 31 February, which the engine reads as 3 March.
-func strToDate(ctx *sql.Context, args []sql.Expression) *call {
-	return &call{typ: function.NewStrToDate(ctx, args[0], args[1]).Type(ctx), apply: func(ctx *sql.Context, values []any) (any, error) {
-		text, textErr := characters(ctx, values[0])
-		format, formatErr := characters(ctx, values[1])
-		if err := errors.Join(textErr, formatErr); err != nil {
-			return nil, err
-		}
-		parsed, err := dateparse.ParseDateWithFormat(string(text), string(format))
-		date, _ := parsed.(time.Time)
-		written, _ := dateparse.ParseDateWithFormat(string(text), dayAsMinute.Replace(string(format)))
-		if day, ok := written.(time.Time); err != nil || ok && day.Minute() != 0 && day.Minute() != date.Day() {
-			ctx.Warn(erBadArgument, "Incorrect datetime value: '%s' for function str_to_date", string(text))
-			return nil, nil //nolint:nilerr // MySQL too only warns
-		}
-		return parsed, nil
-	}}
-}
-
-const erBadArgument = 1411

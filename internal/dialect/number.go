@@ -119,6 +119,8 @@ func correctCast(ctx *sql.Context, cast *expression.Convert) (sql.Expression, er
 	target, ok := cast.Type(ctx).(sql.DecimalType)
 	if from := cast.Child.Type(ctx); isText(cast.Type(ctx)) && (types.IsTime(from) || types.IsTimespan(from)) {
 		return cast.WithChildren(ctx, asText(ctx, cast.Child))
+	} else if types.IsJSON(cast.Type(ctx)) {
+		return cast.WithChildren(ctx, exactJSON(ctx, cast.Child))
 	} else if types.IsTimespan(from) && types.IsNumber(cast.Type(ctx)) {
 		return nil, unsupported("a CAST of a TIME to a number (use TIME_TO_SEC)")
 	} else if !ok || target.Precision() >= types.DecimalTypeMaxPrecision || !types.IsNumber(from) && !isText(from) && !types.IsJSON(from) {
@@ -260,4 +262,18 @@ func extreme(sign int) definition {
 			return best, nil
 		}}
 	}
+}
+
+// signOf is SIGN, for which the engine rounds first.
+func signOf(ctx *sql.Context, args []sql.Expression) *call {
+	if t := args[0].Type(ctx); !types.IsDecimal(t) && !types.IsFloat(t) {
+		return nil
+	}
+	return &call{typ: types.Int8, apply: func(ctx *sql.Context, values []any) (any, error) {
+		number, err := decimal(ctx, values[0])
+		if err != nil {
+			return nil, err
+		}
+		return int8(number.Sign()), nil
+	}}
 }

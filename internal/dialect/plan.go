@@ -70,6 +70,9 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 	case *expression.Case:
 		return correctCase(ctx, e), nil
 	case *expression.Arithmetic:
+		if hasType(ctx, e.Children(), types.IsTimespan) && !slices.ContainsFunc(e.Children(), isInterval) {
+			return nil, unsupported("arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)")
+		}
 		return correctArithmetic(ctx, e), nil
 	case *expression.Convert:
 		return correctCast(ctx, e)
@@ -85,6 +88,11 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		return e.WithChildren(ctx, keys(ctx, e.Children(), distinctKey)...)
 	}
 	return e, nil
+}
+
+func isInterval(e sql.Expression) bool {
+	_, ok := e.(*expression.Interval)
+	return ok
 }
 
 func keys(ctx *sql.Context, list []sql.Expression, key func(*sql.Context, sql.Expression) sql.Expression) []sql.Expression {

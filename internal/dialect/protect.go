@@ -29,6 +29,13 @@ func Protect(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity,
 	})
 }
 
+func isTotal(node sql.Node) bool {
+	if group, ok := node.(*plan.GroupBy); ok {
+		return len(group.GroupByExprs) == 0
+	}
+	return len(node.Children()) == 1 && isTotal(node.Children()[0])
+}
+
 func hasLimit(node sql.Node) bool {
 	_, limits := node.(*plan.Limit)
 	return limits || slices.ContainsFunc(node.Children(), hasLimit)
@@ -51,6 +58,12 @@ func protect(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 			if text, _ := pattern.Value().(string); strings.Contains(text, `\`) {
 				return expression.NewLike(e.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText)), nil
 			}
+		}
+	case *plan.ExistsSubquery:
+		// It turns EXISTS into a join, and forgets that a total of no rows is still a row.
+		if isTotal(e.Query.Query) {
+			one := plan.NewProject(ctx, []sql.Expression{expression.NewLiteral(true, types.Boolean)}, e.Query.Query)
+			return expression.NewNot(expression.NewIsNull(e.Query.WithQuery(one))), nil
 		}
 	case *expression.Not:
 		// It turns NOT IN and <> into a join that takes NULL for a mismatch.

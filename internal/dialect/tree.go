@@ -23,6 +23,12 @@ func correctTree(node sqlparser.SQLNode) (descend bool, err error) {
 				return false, unsupported("SET TRANSACTION READ ONLY (use START TRANSACTION READ ONLY)")
 			}
 		}
+	case *sqlparser.ConvertExpr:
+		if n.Type.Length != nil && strings.EqualFold(n.Type.Type, "char") { // the engine ignores the length
+			whole := &sqlparser.ConvertExpr{Name: n.Name, Expr: n.Expr, Type: &sqlparser.ConvertType{Type: n.Type.Type}}
+			arguments := sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: whole}, &sqlparser.AliasedExpr{Expr: n.Type.Length}}
+			n.Expr, n.Type.Length = &sqlparser.FuncExpr{Name: sqlparser.NewColIdent("left"), Exprs: arguments}, nil
+		}
 	case *sqlparser.ComparisonExpr:
 		n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 	case *sqlparser.GroupConcatExpr:

@@ -50,6 +50,7 @@ type Gateway struct {
 	config Config
 	engine *sqle.Engine
 	admin  *admin.Admin
+	lines  lines
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -62,7 +63,7 @@ type Gateway struct {
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	pushdown.Serve(config.Server, config.Store)
 	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
-	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin)}
+	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), lines: newLines()}
 
 	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})

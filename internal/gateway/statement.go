@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"bulkhead/internal/fault"
 	"bulkhead/internal/gateway/session"
 	"bulkhead/internal/txn"
+	"bulkhead/internal/wait"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	// The pause between tries doubles from firstPause to longestPause.
 	firstPause   = time.Millisecond
 	longestPause = 100 * time.Millisecond
+	// longestTurn is how long a statement may stay at the front of a line.
+	longestTurn = time.Second
 )
 
 // Statement is one parsed SQL statement.
@@ -49,16 +53,25 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	class := classOf(target)
 	repeatable := (class == reads || class == writes) && session.Autocommit(ctx)
 
-	started := time.Now()
+	var turn place
+	defer turn.leave()
+	deadline := time.Now().Add(session.RetryWait(ctx))
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.try(ctx, stmt, class)
-		if err == nil || !repeatable || !lost(err) || time.Since(started) > session.RetryWait(ctx) {
+		if err == nil || !repeatable || !lost(err) || time.Now().After(deadline) {
 			return schema, rows, err
 		}
-		select {
-		case <-time.After(rand.N(pause)):
-		case <-ctx.Done():
+		if time.Since(turn.since) > longestTurn { // it may wait for an import, and must not hold up others
+			turn.leave()
+		}
+		if !wait.Sleep(ctx, rand.N(pause)) {
 			return nil, nil, ctx.Err()
+		}
+		if row := session.Of(ctx).FirstRow(); turn.line == nil && row != nil && fault.Is(err, fault.Conflict) {
+			patience, cancel := context.WithDeadline(ctx, deadline)
+			turn.await(patience, g.lines, row)
+			cancel()
+			pause = firstPause
 		}
 	}
 }

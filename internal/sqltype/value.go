@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/codec"
+	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/schema"
 )
@@ -96,7 +97,7 @@ func encodeDecimal(t schema.Type, d *apd.Decimal) (codec.Value, error) {
 // Convert returns the stored form of any engine value, as strict mode converts it to t.
 func Convert(ctx *sql.Context, t schema.Type, v any) (codec.Value, error) {
 	if text, ok := v.(string); ok && t.Kind == schema.JSON {
-		document, err := ParseJSON([]byte(text))
+		document, err := dialect.ParseJSON([]byte(text))
 		if err != nil {
 			return codec.Value{}, err
 		}
@@ -223,4 +224,13 @@ func FromUTC(v codec.Value, zone *time.Location) codec.Value {
 func offsetMicros(t time.Time) int64 {
 	_, seconds := t.Zone()
 	return int64(seconds) * time.Second.Microseconds()
+}
+
+// decodeJSON leaves damaged text unparsed, so that it fails where it is used.
+func decodeJSON(text []byte) any {
+	document, err := dialect.ParseJSON(text)
+	if err != nil {
+		return types.NewLazyJSONDocument(bytes.Clone(text))
+	}
+	return document
 }

@@ -48,6 +48,8 @@ func TestWhatWouldBeAnsweredWronglyIsRefused(t *testing.T) {
 		"SELECT 1 FROM w WHERE n > ALL (SELECT 1)":                      "ALL",
 		"SELECT s FROM w EXCEPT SELECT s FROM w":                        "EXCEPT",
 		"SELECT GROUP_CONCAT(DISTINCT s) FROM w":                        "GROUP_CONCAT(DISTINCT)",
+		"SELECT t + 0 FROM w":                                           "TIME",
+		"SELECT TIME_FORMAT('100:00:00', '%H')":                         "TIME_FORMAT",
 		"SELECT CAST(t AS SIGNED) FROM w":                               "TIME",
 		"SELECT COUNT(*) OVER (ORDER BY n RANGE 1 PRECEDING) FROM w":    "NULL",
 		"SELECT SUM(n) OVER (ORDER BY n DESC RANGE 1 PRECEDING) FROM w": "descending",

@@ -83,28 +83,9 @@ func (c client) affects(want int64, statement string) {
 // query returns the rows as "a,b c,d".
 func (c client) query(statement string, args ...any) string {
 	c.t.Helper()
-	rows, err := c.QueryContext(c.t.Context(), statement, args...)
+	result, err := testcluster.Query(c.t.Context(), c.Conn, statement, args...)
 	require.NoError(c.t, err, statement)
-	defer rows.Close()
-	columns, err := rows.Columns()
-	require.NoError(c.t, err)
-	var lines []string
-	for rows.Next() {
-		cells, targets := make([]sql.NullString, len(columns)), make([]any, len(columns))
-		for i := range cells {
-			targets[i] = &cells[i]
-		}
-		require.NoError(c.t, rows.Scan(targets...))
-		texts := make([]string, len(cells))
-		for i, cell := range cells {
-			if texts[i] = cell.String; !cell.Valid {
-				texts[i] = "NULL"
-			}
-		}
-		lines = append(lines, strings.Join(texts, ","))
-	}
-	require.NoError(c.t, rows.Err(), statement)
-	return strings.Join(lines, " ")
+	return strings.Join(result.Lines(",", "NULL"), " ")
 }
 
 func (c client) gives(want, statement string, args ...any) {

@@ -119,6 +119,9 @@ func (e editor) identify(ctx *sql.Context, row sql.Row) ([]codec.Value, error) {
 }
 
 func (e editor) change(ctx *sql.Context, before, after []codec.Value) error {
+	if s := session.Of(ctx); s.FirstRow() == nil && before != nil {
+		s.NoteFirstRow(e.codec.AppendRowKey(nil, before))
+	}
 	edits, err := e.edits(ctx)
 	if err != nil {
 		return err

@@ -14,7 +14,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/catalog"
-	"bulkhead/internal/schema"
 	"bulkhead/internal/sqltype"
 	"bulkhead/internal/txn"
 )
@@ -29,6 +28,7 @@ type Session struct {
 	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction
 	statement statement
+	firstRow  []byte
 	zoneName  string
 	zone      *time.Location
 }
@@ -62,18 +62,6 @@ func View(ctx *sql.Context) (*catalog.View, error) {
 		return nil, err
 	}
 	return t.View(), nil
-}
-
-// Stored returns the definition behind one of the gateway's tables.
-func Stored(t sql.Table) (*schema.Table, bool) {
-	if node, ok := t.(sql.TableNode); ok {
-		t = node.UnderlyingTable()
-	}
-	stored, ok := sql.GetUnderlyingTable(t).(interface{ Stored() *schema.Table })
-	if !ok {
-		return nil, false
-	}
-	return stored.Stored(), true
 }
 
 // LockWait is how long a schema change or an import may wait for its table.

@@ -24,7 +24,7 @@ type statement struct {
 
 // StartStatement marks the point that a failure of the statement goes back to.
 func (s *Session) StartStatement(writes bool) {
-	s.statement = statement{writes: writes}
+	s.statement, s.firstRow = statement{writes: writes}, nil
 	if s.txn != nil {
 		s.statement.start = s.txn.Savepoint()
 	}
@@ -32,6 +32,12 @@ func (s *Session) StartStatement(writes bool) {
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.writes }
+
+// NoteFirstRow records the key of the first row that the statement changes.
+func (s *Session) NoteFirstRow(key []byte) { s.firstRow = key }
+
+// FirstRow is what NoteFirstRow was given, or nil. It outlasts the statement's end.
+func (s *Session) FirstRow() []byte { return s.firstRow }
 
 // NoteInsertID records that the statement has stored a row under a value that it made up.
 func (s *Session) NoteInsertID(id uint64) { s.statement.insertID = cmp.Or(s.statement.insertID, id) }

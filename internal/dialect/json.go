@@ -1,10 +1,11 @@
-package sqltype
+package dialect
 
 import (
 	"bytes"
 	"encoding/json"
 	"strconv"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/fault"
@@ -59,11 +60,27 @@ func readNumbers(v any) (_ any, err error) {
 	return v, nil
 }
 
-// decodeJSON leaves damaged text unparsed, so that it fails where it is used.
-func decodeJSON(text []byte) any {
-	document, err := ParseJSON(text)
-	if err != nil {
-		return types.NewLazyJSONDocument(bytes.Clone(text))
+// exactJSON reads text with ParseJSON. What is not valid is left to the engine to refuse.
+func exactJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if !isText(e.Type(ctx)) {
+		return e
 	}
-	return document
+	return wrap("json", e, e.Type(ctx), func(_ *sql.Context, value any) (any, error) {
+		if text, ok := value.(string); ok {
+			if document, err := ParseJSON([]byte(text)); err == nil {
+				return document, nil
+			}
+		}
+		return value, nil
+	})
+}
+
+// onDocument is for the functions whose first argument is a document.
+func onDocument(engine constructor) constructor {
+	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+		if len(args) > 0 {
+			args = append([]sql.Expression{exactJSON(ctx, args[0])}, args[1:]...)
+		}
+		return engine(ctx, args)
+	}
 }
