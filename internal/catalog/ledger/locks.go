@@ -28,6 +28,9 @@ func HolderOf(tx *kv.Tx, name string) (holder LockHolder) {
 
 // TakeLock reports whether me holds the lock, which it takes if it is free.
 func TakeLock(tx *kv.Tx, name string, me LockHolder) bool {
+	if _, released := receipt(tx, me.Token); released {
+		return false
+	}
 	if holder := HolderOf(tx, name); holder != (LockHolder{}) {
 		return holder == me
 	}
@@ -36,9 +39,11 @@ func TakeLock(tx *kv.Tx, name string, me LockHolder) bool {
 }
 
 // ReleaseLock frees a lock, unless it was taken under another token.
+// Its receipt stops a TakeLock that is still on its way.
 func ReleaseLock(tx *kv.Tx, name, token string) {
 	var holder LockHolder
 	if tx.Get(namedLockKey(name), &holder) && holder.Token == token {
 		tx.Delete(namedLockKey(name))
 	}
+	tx.Put(receiptPrefix+token, 0)
 }

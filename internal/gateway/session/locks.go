@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/dialect"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/wait"
 )
 
 const (
@@ -85,9 +86,7 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 		if taken || err != nil || seconds >= 0 && time.Since(started).Seconds() >= seconds {
 			return bit(taken), err
 		}
-		select {
-		case <-time.After(lockPoll):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, lockPoll) {
 			return nil, ctx.Err()
 		}
 	}
