@@ -18,7 +18,7 @@ import (
 const (
 	// share is the part of the cores that is paid for. Receiving files, the
 	// kernel and the garbage collector come on top, and the rest stays idle.
-	share = 0.7
+	share = 0.55
 	// lately is how long after a statement the next is expected.
 	lately = time.Second
 	// A stretch of work is not worth a pause below leastCharge. Above mostCharge it was mostly waiting.

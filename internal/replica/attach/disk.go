@@ -34,9 +34,7 @@ type extent struct {
 
 // writeback follows one file's extents.
 type writeback struct {
-	fd int
-	// unread says that nobody will read the file soon, so that the next may have its pages.
-	unread  bool
+	fd      int
 	pending sync.WaitGroup
 	dropped atomic.Bool
 	failure atomic.Pointer[error]
@@ -81,8 +79,11 @@ func (d *disk) enqueue(e extent) {
 func (d *disk) dispatch() {
 	for limit := d.depth.limit(time.Now()); d.writing < limit && len(d.dirty) > 0; d.writing++ {
 		e := <-d.dirty
+		rest := d.depth.rest(time.Now())
 		go func() {
+			began := time.Now()
 			e.write()
+			time.Sleep(min(time.Duration(rest*float64(time.Since(began))), rowsLately))
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			d.writing--

@@ -42,7 +42,6 @@ func (s *Store) receive(ctx context.Context, shard int, body io.Reader) (File, e
 		return File{}, err
 	}
 	defer draft.discard()
-	draft.writeback.unread = true // its builder verifies it, and usually leads
 	if err := draft.readFrom(body); err != nil {
 		return File{}, err
 	}
