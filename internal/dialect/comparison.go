@@ -117,6 +117,8 @@ func correctInSubquery(ctx *sql.Context, in *plan.InSubquery) sql.Expression {
 		left, right = collated(left, collation), collated(right, collation)
 	} else if types.IsNumber(l) && types.IsNumber(r) && (types.IsDecimal(l) || types.IsDecimal(r) || types.IsInteger(l) != types.IsInteger(r)) {
 		left, right = digits(left), digits(right)
+	} else if types.IsJSON(l) || types.IsJSON(r) {
+		left, right = jsonKey(ctx, left), jsonKey(ctx, right)
 	} else {
 		return in
 	}

@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -54,13 +55,19 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	change("ceil ceiling", whole(1))
 	change("floor", whole(-1))
 	change("truncate", onCopy)
-	change("format", roundFirst)
+	change("truncate", zeroWithPlaces)
+	change("format", formatExactly)
 	change("json_object json_array json_arrayagg json_set json_insert json_replace", onText(isEnumOrDate))
-	change("json_extract json_set json_insert json_replace json_remove", onDocument)
+	change("json_set json_insert json_replace json_remove json_array_append json_array_insert", onDocuments(1, asEditable))
+	change("json_extract json_set json_insert json_replace json_remove json_array_append json_array_insert", onDocument)
+	change("json_contains json_overlaps json_merge json_merge_patch json_merge_preserve", onDocuments(math.MaxInt, withFloats))
+	change("json_pretty", onDocuments(1, withNumerals))
+	change("json_type", jsonType)
 	change("week", week)
 	change("time_format", withinDay)
 	change("min max", onText(types.IsEnum))
 	change("coalesce ifnull if", choosing)
+	change("coalesce ifnull", atOneScale)
 	change(`concat concat_ws crc32 md5 sha sha1 sha2 length char_length upper lower ucase lcase left right
 		substring substr mid substring_index replace reverse lpad rpad insert locate instr`, onText(nil))
 	return replaced

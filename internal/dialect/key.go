@@ -1,6 +1,9 @@
 package dialect
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -60,8 +63,41 @@ func collated(e sql.Expression, collation string) sql.Expression {
 	})
 }
 
+// ordered keeps a text's value, and gives it a type that compares as collated does.
+func ordered(ctx *sql.Context, e sql.Expression) sql.Expression {
+	text, ok := e.Type(ctx).(types.StringType)
+	if !ok {
+		return e
+	}
+	return retyped(e, orderedText{text, collationOf(ctx, e)})
+}
+
+type orderedText struct {
+	types.StringType
+	collation string
+}
+
+func (o orderedText) Compare(ctx context.Context, a, b any) (int, error) {
+	if hasNull, order := types.CompareNulls(a, b); hasNull {
+		return order, nil
+	}
+	x, xErr := types.ConvertToString(ctx, a, types.LongText, nil)
+	y, yErr := types.ConvertToString(ctx, b, types.LongText, nil)
+	return bytes.Compare(codec.CollationKey(o.collation, []byte(x)), codec.CollationKey(o.collation, []byte(y))), errors.Join(xErr, yErr)
+}
+
+// Picked returns the expression behind the argument of MIN or MAX.
+func Picked(argument sql.Expression) sql.Expression {
+	if c, ok := argument.(*call); ok {
+		if _, ok := c.typ.(orderedText); ok {
+			return c.args[0]
+		}
+	}
+	return argument
+}
+
 func sortKey(ctx *sql.Context, e sql.Expression) sql.Expression {
-	return collated(e, collationOf(ctx, e))
+	return collated(jsonKey(ctx, e), collationOf(ctx, e))
 }
 
 // groupKey is for hashing, by which the engine would also tell 0 from 0.00.
@@ -86,7 +122,7 @@ func digits(e sql.Expression) sql.Expression {
 // distinctKey is a groupKey in quotes. For DISTINCT the engine joins values with commas, and spells NULL as <nil>.
 func distinctKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); !types.IsText(t) && !types.IsDecimal(t) && !types.IsTimespan(t) {
-		return e
+		return jsonKey(ctx, e)
 	}
 	return wrap("quoted", groupKey(ctx, e), types.LongText, func(_ *sql.Context, value any) (any, error) {
 		return strconv.Quote(fmt.Sprint(value)), nil

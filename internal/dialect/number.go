@@ -32,11 +32,38 @@ func decimal(ctx *sql.Context, value any) (*apd.Decimal, error) {
 }
 
 // checked is + - or * on integers, which in the engine wrap round.
-type checked struct{ *expression.Arithmetic }
+type checked struct {
+	*expression.Arithmetic
+	// unsigned is set if the result may not be negative.
+	unsigned bool
+	typ      sql.Type
+}
+
+func newChecked(ctx *sql.Context, e *expression.Arithmetic) *checked {
+	c := &checked{e, slices.ContainsFunc(e.Children(), func(side sql.Expression) bool { return isUnsigned(ctx, side) }), types.Int64}
+	if c.unsigned && (types.IsUnsigned(e.Type(ctx)) || hasType(ctx, e.Children(), func(t sql.Type) bool { return t == types.Uint64 })) {
+		c.typ = types.Uint64
+	}
+	return c
+}
+
+// isUnsigned goes by more than the type, because the engine makes a constant such as 200 unsigned, and what comes of it.
+func isUnsigned(ctx *sql.Context, e sql.Expression) bool {
+	switch e := e.(type) {
+	case *checked:
+		return e.unsigned
+	case *expression.GetField:
+		return e.Type(ctx) == types.Uint64 || types.IsUnsigned(e.Type(ctx)) && e.Database() != ""
+	default:
+		return e.Type(ctx) == types.Uint64
+	}
+}
+
+func (c *checked) Type(*sql.Context) sql.Type { return c.typ }
 
 func correctArithmetic(ctx *sql.Context, e *expression.Arithmetic) sql.Expression {
 	if types.IsInteger(e.LeftChild.Type(ctx)) && types.IsInteger(e.RightChild.Type(ctx)) && types.IsInteger(e.Type(ctx)) {
-		return &checked{e}
+		return newChecked(ctx, e)
 	}
 	if !hasType(ctx, e.Children(), types.IsDateType) {
 		return e
@@ -104,10 +131,12 @@ func (c *checked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	default:
 		result.Mul(&sides[0], &sides[1])
 	}
-	switch unsigned := types.IsUnsigned(c.Type(ctx)); {
-	case unsigned && result.IsUint64():
+	switch {
+	case c.unsigned && result.Sign() < 0:
+		return nil, fault.New(fault.BadInput, "BIGINT UNSIGNED value is out of range in '%s'", c).WithCode(erOverflow)
+	case c.typ == types.Uint64 && result.IsUint64():
 		return result.Uint64(), nil
-	case !unsigned && result.IsInt64():
+	case c.typ == types.Int64 && result.IsInt64():
 		return result.Int64(), nil
 	default:
 		return nil, fault.New(fault.BadInput, "BIGINT value is out of range in '%s'", c).WithCode(erOverflow)
@@ -165,25 +194,6 @@ func whole(sign int) func(constructor) constructor {
 			})})
 		}
 	}
-}
-
-// roundFirst is for FORMAT, which would round a DECIMAL as a DOUBLE, and print 1.005 as 1.00.
-func roundFirst(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		if len(args) > 1 && types.IsDecimal(args[0].Type(ctx)) {
-			rounded := round(ctx, args)
-			rounded.name, rounded.args, rounded.hidden = "rounded", []sql.Expression{args[0], atLeastZero(args[1])}, true
-			args = slices.Concat([]sql.Expression{rounded}, args[1:])
-		}
-		return engine(ctx, args)
-	}
-}
-
-func atLeastZero(e sql.Expression) sql.Expression {
-	return wrap("places", e, types.Int64, func(ctx *sql.Context, value any) (any, error) {
-		places, err := integer(ctx, value)
-		return int64(max(places, 0)), err
-	})
 }
 
 // onCopy is for TRUNCATE, which cuts a DECIMAL in the row itself, for all who read it later.

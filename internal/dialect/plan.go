@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -84,6 +85,15 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		if strings.HasPrefix(e.String(), "group_concat(distinct ") && collationOf(ctx, e.Children()[len(e.Children())-1]) != "" {
 			return nil, unsupported("GROUP_CONCAT(DISTINCT) of text with a collation other than the default")
 		}
+	case *function.NullIf:
+		if left, right := operands(ctx, e.LeftChild, e.RightChild); !same(left, e.LeftChild) || !same(right, e.RightChild) {
+			equal := expression.CaseBranch{Cond: expression.NewEquals(left, right), Value: expression.NewLiteral(nil, types.Null)}
+			return expression.NewCase(nil, []expression.CaseBranch{equal}, e.LeftChild), nil
+		}
+	case *aggregation.Min, *aggregation.Max:
+		if args := e.Children(); collationOf(ctx, args[0]) != "" {
+			return e.WithChildren(ctx, slices.Concat([]sql.Expression{ordered(ctx, args[0])}, args[1:])...)
+		}
 	case *aggregation.CountDistinct:
 		return e.WithChildren(ctx, keys(ctx, e.Children(), distinctKey)...)
 	}
@@ -125,9 +135,14 @@ func correctNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 			return distinct(ctx, n.Child), nil
 		}
 	case *plan.HashLookup:
-		if entry, probe := operands(ctx, n.RightEntryKey, n.LeftProbeKey); !same(entry, n.RightEntryKey) {
+		entry, probe := operands(ctx, jsonKey(ctx, n.RightEntryKey), jsonKey(ctx, n.LeftProbeKey))
+		if !same(entry, n.RightEntryKey) || !same(probe, n.LeftProbeKey) {
 			return plan.NewHashLookup(ctx, n.Child, entry, probe, n.JoinType), nil
 		}
+	case *plan.JSONTable: // it would put a DECIMAL in quotes
+		table := *n
+		table.DataExpr = changeDocument(ctx, n.DataExpr, withFloats)
+		return &table, nil
 	case *plan.SetOp:
 		return correctSetOp(ctx, n)
 	}

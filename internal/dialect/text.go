@@ -28,6 +28,8 @@ func Printable(t sql.Type, declared bool) sql.Type {
 		return temporal{t, declared && types.IsTime(t)}
 	case types.IsFloat(t):
 		return floating{t}
+	case types.IsDecimal(t):
+		return fixedPoint{t}
 	default:
 		return t
 	}

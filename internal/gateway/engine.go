@@ -43,6 +43,18 @@ func rule(change transform.NodeFunc) analyzer.RuleFunc {
 	}
 }
 
+// planKey finds, in a statement's context, where its plan is to be noted. The engine returns only its rows.
+type planKey struct{}
+
+// correct notes each plan that it has corrected. The last is that of the whole statement.
+func correct(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	node, identity, err := dialect.Correct(ctx, node)
+	if noted, ok := ctx.Value(planKey{}).(*sql.Node); ok {
+		*noted = node
+	}
+	return node, identity, err
+}
+
 // configureProcess sets what the engine keeps in globals.
 var configureProcess = sync.OnceFunc(func() {
 	// It would log every connection, and failed statements with their users' data.
@@ -51,7 +63,7 @@ var configureProcess = sync.OnceFunc(func() {
 
 	// Only these lists reach simple writes too. The engine runs a rule with TrackProcess's number on whole statements alone.
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: protectRule, Apply: rule(dialect.Protect)})
-	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: analyzer.TrackProcessId, Apply: rule(dialect.Correct)})
+	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: analyzer.TrackProcessId, Apply: rule(correct)})
 
 	const year = 365 * 24 * 60 * 60
 	seconds := func(name string, value int64) sql.SystemVariable {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -158,6 +159,12 @@ func classify(err error) (code int, message string) {
 		if wrapper, ok := err.(interface{ Cause() error }); ok { //nolint:errorlint // the engine's errors have no Unwrap
 			return mysql.ERDupEntry, fmt.Sprint(wrapper.Cause())
 		}
+	}
+	if types.ErrConvertingToTimeOutOfRange.Is(err) && strings.Contains(err.Error(), "outside of timestamp") {
+		return mysql.ERNotSupportedYet, "a TIMESTAMP whose local time is before 1970 or past 2038-01-19 03:14:07 is not supported: write it in UTC"
+	}
+	if strings.HasPrefix(err.Error(), "expected ON DUPLICATE KEY ... VALUES() to reference a column") {
+		return mysql.ERNotSupportedYet, "VALUES() of an unknown column, or in INSERT ... SELECT, is not supported: name the SELECT's column"
 	}
 	for _, e := range engineCodes {
 		if e.kind.Is(err) {

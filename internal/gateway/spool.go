@@ -131,7 +131,7 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
 		switch t := c.Type.(type) {
 		case sql.DecimalType:
 			f.Decimals = uint32(t.Scale())
-		case sql.DatetimeType:
+		case interface{ Precision() int }: // of a second
 			f.Decimals = uint32(t.Precision())
 		}
 		fields[i] = f

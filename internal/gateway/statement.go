@@ -83,7 +83,8 @@ func lost(err error) bool {
 
 func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql.Schema, _ sql.RowIter, err error) {
 	// The engine cancels the query's context when its rows are closed, which is before the commit.
-	ctx = ctx.WithContext(ctx.Context)
+	var planned sql.Node
+	ctx = ctx.WithContext(context.WithValue(ctx.Context, planKey{}, &planned))
 	ctx.ProcessList = unending{ctx.ProcessList}
 	ctx.Memory = sql.NewMemoryManager(new(heapWatch))
 
@@ -97,6 +98,7 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 	if err != nil {
 		return nil, nil, r.finish(err)
 	}
+	schema = dialect.ScaleTimes(ctx, planned, schema)
 	for class != reads || len(r.held) < heldRows {
 		row, err := r.read()
 		if err == io.EOF { //nolint:errorlint // as in read

@@ -174,7 +174,7 @@ func (e Expr) build(ctx *sql.Context, t *schema.Table) (sql.Expression, error) {
 	switch {
 	case e.Op == opColumn:
 		column := t.Columns[e.Column]
-		return expression.NewGetField(e.Column, sqltype.ToEngine(column.Type), column.Name, column.Nullable), nil
+		return expression.NewGetFieldWithTable(e.Column, 0, sqltype.ToEngine(column.Type), t.Database, t.Name, column.Name, column.Nullable), nil
 	case e.Op == opLiteral && e.Type == nil:
 		return expression.NewLiteral(nil, types.Null), nil
 	case e.Op == opLiteral:

@@ -62,6 +62,18 @@ func TestWhatWouldBeAnsweredWronglyIsRefused(t *testing.T) {
 	c.fails(1792, "DELETE FROM w")
 }
 
+func TestWhatTheEngineCannotDoIsRefused(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (n INT PRIMARY KEY, at TIMESTAMP(3) NULL)", "SET time_zone = '+05:00'")
+	for statement, name := range map[string]string{
+		"INSERT INTO w VALUES (1, '2038-01-19 08:00:00')":                           "TIMESTAMP",
+		"INSERT INTO w SELECT * FROM w x ON DUPLICATE KEY UPDATE w.at = VALUES(at)": "VALUES()",
+		"SELECT FORMAT(1234567890123456.78, 2, 'de_DE')":                            "FORMAT",
+	} {
+		_, message := c.fails(1235, statement)
+		require.Contains(t, message, name)
+	}
+}
+
 func TestCheckMeansTheSameToImportsAndWrites(t *testing.T) {
 	c := connect(t, `CREATE TABLE k (d DECIMAL(5,2) CHECK (d > 1.005), kg DECIMAL(6,3) CHECK (CEIL(kg) > 0),
 		s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci CHECK (s IN ('strasse', 'b')))`)

@@ -50,6 +50,9 @@ func (t *Table) isTimestamp(position int) bool {
 	return t.stored.Columns[position].Type.Kind == schema.Timestamp
 }
 
+// Scale returns how many digits of a second a column was declared with.
+func (t *Table) Scale(ordinal int) int { return t.stored.Columns[t.positions[ordinal]].Type.Scale }
+
 // Stored returns the table's definition.
 func (t *Table) Stored() *schema.Table { return t.stored }
 
