@@ -25,10 +25,13 @@ type accounts struct {
 }
 
 func (a *Admin) installAccounts(ctx context.Context) error {
-	_, version, err := a.Catalog.Users(ctx)
-	if err == nil && version == 0 {
-		err = a.createRoot(ctx)
-	}
+	err := patiently(ctx, func(ctx context.Context) error {
+		_, version, err := a.Catalog.Users(ctx)
+		if err == nil && version == 0 {
+			err = a.createRoot(ctx)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}

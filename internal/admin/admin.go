@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -16,8 +17,10 @@ import (
 
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/catalog"
+	"bulkhead/internal/fault"
 	"bulkhead/internal/health"
 	"bulkhead/internal/statement"
+	"bulkhead/internal/wait"
 )
 
 // Config is what the statements act on.
@@ -70,7 +73,18 @@ func follow(ctx context.Context, what string, next func() <-chan struct{}, updat
 			}
 		}
 	}()
-	return update(ctx)
+	return patiently(ctx, update)
+}
+
+// patiently waits out metas that are away or busy, so that a starting node doesn't end with them.
+func patiently(ctx context.Context, step func(context.Context) error) error {
+	for {
+		err := step(ctx)
+		if !fault.Is(err, fault.Unavailable) || !wait.Sleep(ctx, time.Second) {
+			return err
+		}
+		slog.Warn("waiting for the catalog", "error", err)
+	}
 }
 
 func (a *Admin) replace(stmt ast.Statement) ast.Statement {

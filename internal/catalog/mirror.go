@@ -114,5 +114,7 @@ func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.
 	if err != nil {
 		return err
 	}
-	return c.mirror.apply(delta)
+	err = c.mirror.apply(delta)
+	c.metas.nodes.Store(int64(c.mirror.nodes()))
+	return err
 }

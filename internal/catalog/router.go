@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/pkg/v3/notify"
@@ -18,6 +19,10 @@ import (
 const (
 	// hedgeAfter is how long a call waits for one meta before it also asks the next.
 	hedgeAfter = 500 * time.Millisecond
+	// hedgePerNode adds to that, up to maxExtraHedge. A meta that serves many nodes is more
+	// often busy than gone, and every node asking three times over would finish it.
+	hedgePerNode  = 10 * time.Millisecond
+	maxExtraHedge = 3 * time.Second
 	// patience is how long a call looks for a meta that can serve it.
 	patience = 30 * time.Second
 	// shunFor is how long a meta that failed is reached through the others, even if it is elected.
@@ -32,6 +37,7 @@ type router struct {
 	client  *wire.Client
 	addrs   []string
 	witness *witness
+	nodes   atomic.Int64 // in the cluster
 
 	mu      sync.Mutex
 	current int
@@ -70,6 +76,8 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoMetas)
 	defer cancel()
+	crowd := min(time.Duration(r.nodes.Load())*hedgePerNode, maxExtraHedge)
+	hedge += crowd
 	answers := make(chan answer, len(r.addrs))
 	asked := make([]bool, len(r.addrs))
 	next := r.preferred()
@@ -91,7 +99,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	askNext()
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
-	for backoff := time.Millisecond; ; {
+	for backoff := time.Millisecond + crowd/16; ; {
 		select {
 		case <-ctx.Done():
 			return none, context.Cause(ctx)
@@ -109,7 +117,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			}
 			asked[a.meta] = false
 			timer.Reset(backoff/2 + rand.N(backoff/2))
-			backoff = min(2*backoff, maxBackoff)
+			backoff = min(2*backoff, max(maxBackoff, crowd/2))
 		}
 	}
 }

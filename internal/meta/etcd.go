@@ -23,8 +23,11 @@ import (
 const (
 	// Losing the elected meta stalls timestamps for one or two election timeouts.
 	// A needless election, after a slow fsync, costs a few milliseconds.
-	heartbeatMillis = 50
-	electionMillis  = 500
+	baseElection = 500 * time.Millisecond
+	// In a large cluster it costs more: every node moves to the new meta at once, which keeps
+	// that one from its heartbeats in turn. So the timeout grows with the nodes.
+	electionPerNode = 5 * time.Millisecond
+	maxElection     = 3 * time.Second
 
 	quotaBytes = 8 << 30
 	// The first shard map is the largest write.
@@ -42,10 +45,15 @@ func raftURL(addr string) (string, error) {
 	return "https://" + net.JoinHostPort(host, strconv.FormatUint(port+1, 10)), nil
 }
 
+func (s *server) election() time.Duration {
+	return min(max(baseElection, time.Duration(s.ExpectNodes)*electionPerNode), maxElection)
+}
+
 func (s *server) startEtcd(how start) (*embed.Etcd, error) {
 	config := embed.NewConfig()
 	config.Name, config.Dir, config.LogLevel = s.Name, s.etcdDir(), "panic"
-	config.TickMs, config.ElectionMs, config.InitialElectionTickAdvance = heartbeatMillis, electionMillis, false
+	config.TickMs, config.InitialElectionTickAdvance = uint(s.election().Milliseconds()/10), false
+	config.ElectionMs = 10 * config.TickMs
 	config.QuotaBackendBytes, config.MaxRequestBytes, config.MaxTxnOps = quotaBytes, maxWriteBytes, maxWriteKeys
 	config.MaxLearners = len(s.Peers)
 	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
@@ -84,7 +92,7 @@ func (s *server) startEtcd(how start) (*embed.Etcd, error) {
 // stopEtcd hands the leadership on, which spares the others an election. etcd
 // itself would wait 6 s for a successor that is stopping too.
 func stopEtcd(etcd *embed.Etcd) {
-	impatient := time.AfterFunc(electionMillis*time.Millisecond, etcd.Server.HardStop)
+	impatient := time.AfterFunc(baseElection, etcd.Server.HardStop)
 	defer impatient.Stop()
 	etcd.Close()
 }

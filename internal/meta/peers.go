@@ -30,7 +30,7 @@ type admission struct{ Members, GivenUp []string }
 const (
 	reconfigureTimeout = 3 * time.Second
 	// leaderlessFor is how long a meta lets Raft try before it asks the others why there is no leader.
-	leaderlessFor = 2 * electionMillis * time.Millisecond
+	leaderlessFor = 2 * baseElection
 )
 
 // members returns the members of etcd, by the meta's name.
