@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/plan"
@@ -60,8 +61,12 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 		bytesDone -= l.plan.Tasks[a.Task].Bytes()
 	}
 	factor := 1.0
-	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() && l.Catalog.Settings().Workers == 0 {
-		factor = remoteFactor
+	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() {
+		// An object store keeps neighbouring keys together. In key order, the whole fleet would read from one server at a time.
+		rand.Shuffle(len(todo), func(i, j int) { todo[i], todo[j] = todo[j], todo[i] })
+		if l.Catalog.Settings().Workers == 0 {
+			factor = remoteFactor
+		}
 	}
 	suspect := 0 // bad rows and failures, which may yet prove to come from a wrong guess
 	return dispatch.Work[plan.Result]{
