@@ -44,7 +44,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 		}
 	}()
 
-	switch err := c.run(ctx); {
+	switch err := c.runUnlessSlow(ctx); {
 	case err == nil:
 		log.Info("published")
 	case ctx.Err() != nil || fault.Is(err, fault.Fenced):
@@ -54,6 +54,20 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	default:
 		c.abort(ctx, c.blameDisks(ctx, err))
 	}
+}
+
+// runUnlessSlow gives errCutOff once this node's link is slow, since every step would wait for it.
+func (c *coordinator) runUnlessSlow(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if c.job.Epoch <= lastHandOver {
+		defer c.Store.Host().Link().WhenSlow(func() { cancel(errCutOff) })()
+	}
+	err := c.run(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errCutOff) {
+		return errCutOff
+	}
+	return err
 }
 
 func (c *coordinator) run(ctx context.Context) error {
@@ -75,7 +89,7 @@ func (c *coordinator) handOver(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
 	if heirs := heirsOf(c.job, layout); len(heirs) > 0 {
 		_, err := c.Catalog.Adopt(ctx, c.job.ID, c.job.Epoch, heirs[0])
-		c.log.Warn("cut off from most nodes; handing over", "to", layout.Nodes[heirs[0]].Name, "error", err)
+		c.log.Warn("cut off from most nodes, or on a slow link; handing over", "to", layout.Nodes[heirs[0]].Name, "error", err)
 	}
 }
 

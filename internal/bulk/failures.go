@@ -75,7 +75,7 @@ func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints m
 	}
 	l.log.Warn("a worker's output is lost; its tasks run again", "node", layout.Nodes[m.Node].Name, "cause", m.Cause)
 	l.ledger.Forget(m.Node)
-	if !m.Gone {
+	if !m.Gone || m.Slow {
 		l.shunned[m.Node] = time.Now()
 	}
 	return dispatch.Drain

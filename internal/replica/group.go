@@ -152,7 +152,7 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.trusted && !g.stuck() && !g.host.files.Full()
+	return g.trusted && !g.stuck() && !g.host.files.Full() && !g.host.link.Slow()
 }
 
 // stuck reports whether this replica is held behind its leader, so that a reader should ask another.

@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica/attach"
 	"bulkhead/internal/replica/raftlog"
+	"bulkhead/internal/slowlink"
 	"bulkhead/internal/wait"
 	"bulkhead/internal/wire"
 )
@@ -69,6 +70,7 @@ type Host struct {
 	logs      *raftlog.Store
 	files     *attach.Store
 	transport *transport
+	link      *slowlink.Monitor
 	layout    atomic.Pointer[placement.Map]
 
 	ctx   context.Context
@@ -102,11 +104,12 @@ func Open(config Config) (*Host, error) {
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.transport = newTransport(h)
+	h.link = slowlink.New(slowlink.Config{Node: config.Node, Map: config.Directory.Map, Server: config.Server, Client: config.Client})
 	layout, _ := config.Directory.Map()
 	h.layout.Store(layout)
 	h.files, err = attach.Open(h.ctx, attach.Config{
 		Dir: filesDir(config.Dir), Memory: config.Memory, Grace: h.ticks(graceTicks),
-		Peers: h.peers, Server: config.Server, Client: config.Client,
+		Peers: h.peers, Slow: h.link.Slow, Server: config.Server, Client: config.Client,
 	})
 	if err == nil {
 		err = h.loadGroups()
@@ -182,6 +185,9 @@ func FilePath(dir string, shard int, f File) string { return attach.Path(filesDi
 
 // FilePath is where a shard's file is on this node.
 func (h *Host) FilePath(shard int, f File) string { return FilePath(h.config.Dir, shard, f) }
+
+// Link is the verdict on this node's link. While that is slow, other replicas lead.
+func (h *Host) Link() *slowlink.Monitor { return h.link }
 
 // CreateFile starts a file for a later Propose on any of the shard's replicas.
 // It is dropped if ctx ends before Close, and otherwise kept while ctx lasts and a minute more.

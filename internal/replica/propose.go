@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
 	"bulkhead/internal/replica/membership"
+	"bulkhead/internal/wait"
 )
 
 type proposal struct {
@@ -35,7 +37,7 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 		proposing, done := context.WithCancel(context.Background())
 		defer done()
 		h.files.Keep(proposing, shard, files...)
-		if err := g.gather(ctx, &content); err != nil {
+		if err := g.gatherUnlessSlow(ctx, &content); err != nil {
 			return nil, err
 		}
 	}
@@ -65,6 +67,27 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 		return nil, ctx.Err()
 	}
 }
+
+// gatherUnlessSlow stops fetching over a slow link once another replica has taken the lead.
+func (g *group) gatherUnlessSlow(ctx context.Context, content *payload) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer g.host.link.WhenSlow(func() {
+		for g.await(ctx, func() (bool, error) { return !g.leads(), nil }) != nil {
+			if !wait.Sleep(ctx, g.host.config.Tick) {
+				return
+			}
+		}
+		cancel(errLeftSlowLeader)
+	})()
+	err := g.gather(ctx, content)
+	if err != nil && errors.Is(context.Cause(ctx), errLeftSlowLeader) {
+		return errLeftSlowLeader
+	}
+	return err
+}
+
+var errLeftSlowLeader = fault.New(fault.NotLeader, "the shard has left a leader whose link is slow")
 
 // gather puts small files into the entry, and large ones on a majority.
 func (g *group) gather(ctx context.Context, content *payload) error {

@@ -59,6 +59,8 @@ func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
 		"a stuck commit holds up a build's scan":     {199, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode},
 		"a cut-off coordinator holds on":             {117, kindNamed("partition from the nodes"), 4, workload.RacedNight, claimed, coordinator},
 		"a leader asks a cut-off peer for its files": {226, kindNamed("partition from one node"), 3, workload.RacedNight, building, clientNode},
+		"builders pull over a slow link":             {60, kindNamed("slow link"), 5, workload.RacedNight, encoding, worker},
+		"a coordinator on a slow link holds on":      {33, kindNamed("slow link"), 4, workload.IndexBuild, encoding, coordinator},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -102,7 +102,9 @@ func (b *Built) Merge(o Built) {
 type Missing struct {
 	Node placement.NodeID
 	// Gone means that the worker itself said so. Otherwise the fault may be the builder's.
-	Gone  bool
+	Gone bool
+	// Slow means that it has gone because the worker's link is slow.
+	Slow  bool
 	Cause string
 }
 

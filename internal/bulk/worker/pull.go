@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/shuffle"
 	"bulkhead/internal/fault"
+	"bulkhead/internal/slowlink"
 	"bulkhead/internal/wire"
 	"bulkhead/internal/yield"
 )
@@ -102,7 +103,10 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 				return ctx.Err()
 			}
 			missing := Missing{Node: sources[i].Holder.Node, Gone: fault.Is(err, fault.NotFound, fault.Corrupt), Cause: err.Error()}
-			if !missing.Gone {
+			if errors.Is(err, slowlink.ErrSlow) {
+				missing.Gone, missing.Slow = true, true
+			}
+			if !missing.Gone || missing.Slow {
 				s.lastMissing.Store(&failedPull{missing, time.Now()})
 			}
 			return &missing
@@ -111,10 +115,14 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 	return group.Wait()
 }
 
-func (s *session) pullOne(ctx context.Context, req pullRequest, receive shuffle.Receiver) error {
+func (s *session) pullOne(ctx context.Context, req pullRequest, receive shuffle.Receiver) (err error) {
 	if req.Source.Holder == s.holder {
 		return s.outputs.Deliver(req.Source.Outputs, req.Shards, receive)
 	}
+	// The source cannot end the pull itself, since all its bytes may be in its socket already.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer func() { err = blameLink(ctx, err); cancel(nil) }()
+	defer s.link.WhenPeerIsSlow(ctx, req.Source.Holder.Node, func() { cancel(slowlink.ErrSlow) })()
 	layout, _ := s.Catalog.Map()
 	stream, err := pull.Open(ctx, s.Client, layout.Nodes[req.Source.Holder.Node].Addr, req)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/catalog"
 	"bulkhead/internal/headroom"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/slowlink"
 	"bulkhead/internal/source"
 	"bulkhead/internal/store"
 	"bulkhead/internal/wire"
@@ -45,6 +46,7 @@ type Worker struct {
 	building atomic.Int64        // shards that share the sort memory
 	checking *semaphore.Weighted // shards
 	limiter  *rate.Limiter
+	link     *slowlink.Monitor
 
 	mu       sync.Mutex
 	sessions map[sessionKey]*session
@@ -61,11 +63,12 @@ func New(config Config) (*Worker, error) {
 		working:  semaphore.NewWeighted(config.Memory / 2),
 		checking: semaphore.NewWeighted(int64(config.Store.ScansAtOnce())),
 		limiter:  rate.NewLimiter(rate.Inf, paceStep),
+		link:     config.Store.Host().Link(),
 		sessions: map[sessionKey]*session{},
 	}
-	Encode.Handle(w.Server, inSession(w, (*session).encode))
-	Relay.Handle(w.Server, inSession(w, (*session).relay))
-	Build.Handle(w.Server, inSession(w, (*session).build))
+	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).encode)))
+	Relay.Handle(w.Server, inSession(w, unlessSlow((*session).relay)))
+	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
 	Inventory.Handle(w.Server, inSession(w, (*session).inventory))
 	Pulse.Handle(w.Server, inSession(w, (*session).pulse))

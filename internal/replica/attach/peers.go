@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/slowlink"
 	"bulkhead/internal/wire"
 )
 
@@ -35,6 +36,19 @@ func (s *Store) serve() {
 	})
 }
 
+// unlessSlow cuts a stream short on a slow link. The file is fetched later.
+type unlessSlow struct {
+	io.Reader
+	slow func() bool
+}
+
+func (r unlessSlow) Read(p []byte) (int, error) {
+	if r.slow() {
+		return 0, slowlink.ErrSlow
+	}
+	return r.Reader.Read(p)
+}
+
 // receive names the file by what arrived, so one damaged on the way is simply not the one wanted.
 func (s *Store) receive(ctx context.Context, shard int, body io.Reader) (File, error) {
 	draft, err := s.newDraft(shard)
@@ -42,7 +56,7 @@ func (s *Store) receive(ctx context.Context, shard int, body io.Reader) (File, e
 		return File{}, err
 	}
 	defer draft.discard()
-	if err := draft.readFrom(body); err != nil {
+	if err := draft.readFrom(unlessSlow{body, s.config.Slow}); err != nil {
 		return File{}, err
 	}
 	f, err := draft.finish()
@@ -71,6 +85,12 @@ func (s *Store) send(_ context.Context, k key, w io.Writer) error {
 func (s *Store) fetch(ctx context.Context, k key, damage error) error {
 	if !errors.Is(damage, fs.ErrNotExist) {
 		slog.Warn("fetching a damaged file again", "shard", k.Shard, "error", damage)
+	}
+	if s.config.Slow() {
+		if err := s.slowFetch.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.slowFetch.Release(1)
 	}
 	kind, failures := fault.Corrupt, damage
 	for peers := s.config.Peers(k.Shard); len(peers) > 0; {

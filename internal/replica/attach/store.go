@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/placement"
 	"bulkhead/internal/wire"
@@ -62,7 +63,9 @@ type Config struct {
 	// Grace is how long a file that nothing refers to is kept after its last use.
 	Grace time.Duration
 	// Peers lists a shard's other members, the live ones first.
-	Peers  func(shard int) []placement.Node
+	Peers func(shard int) []placement.Node
+	// Slow reports that the node's link is slow. Files then come one at a time, so that calls still get through.
+	Slow   func() bool
 	Server *wire.Server
 	Client *wire.Client
 }
@@ -73,9 +76,10 @@ type Store struct {
 	ctx     context.Context // ends with the node
 	buffers *buffers
 	// creating lets one thread at a time look for a free inode. On ext4 more only spin on its locks.
-	creating sync.Mutex
-	folders  sync.Map // the shards whose folder is durable
-	disk     *disk
+	creating  sync.Mutex
+	folders   sync.Map // the shards whose folder is durable
+	disk      *disk
+	slowFetch *semaphore.Weighted
 
 	mu      sync.Mutex
 	records map[key]*record
@@ -110,7 +114,7 @@ type record struct {
 // Open adopts the files in config.Dir, unchecked, and serves them to peers until ctx ends.
 func Open(ctx context.Context, config Config) (*Store, error) {
 	s := &Store{
-		config: config, ctx: ctx, buffers: newBuffers(config.Memory),
+		config: config, ctx: ctx, buffers: newBuffers(config.Memory), slowFetch: semaphore.NewWeighted(1),
 		records: map[key]*record{}, shunned: map[placement.NodeID]time.Time{},
 	}
 	s.disk = newDisk(int(min(config.Memory/4, 2<<30)) / s.buffers.size)
