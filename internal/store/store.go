@@ -99,6 +99,7 @@ func Open(c Config) (*Store, error) {
 		err := s.host.ReadBarrier(ctx, id)
 		return s.host.Leader(id), err
 	})
+	s.remote.Forward(c.Server)
 	s.users.Go(s.upkeep)
 	return s, nil
 }

@@ -62,7 +62,9 @@ func (c *Client) OnShards(ctx context.Context, shards []int, visit func(ctx cont
 			shards[i] = i
 		}
 	}
-	return c.fanOut(ctx, shards, search{}, visit)
+	return c.fanOut(ctx, shards, search{}, func(ctx context.Context, node placement.Node, shards []int) error {
+		return visit(ctx, node.Addr, shards)
+	})
 }
 
 // search is what one call has learnt by failing.
@@ -72,7 +74,7 @@ type search struct {
 	giveUp   time.Time
 }
 
-func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(context.Context, string, []int) error) error {
+func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(context.Context, placement.Node, []int) error) error {
 	m, _ := c.directory.Map()
 	if len(m.Shards) == 0 {
 		return fault.New(fault.Unavailable, "the cluster is still waiting for its nodes")
@@ -80,7 +82,7 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 	groups := c.group(m, shards, s.tried)
 	call := func(ctx context.Context, node placement.NodeID) error {
 		err := c.watched(ctx, m, node, groups[node][0], func(ctx context.Context) error {
-			return visit(ctx, m.Nodes[node].Addr, groups[node])
+			return visit(ctx, m.Nodes[node], groups[node])
 		})
 		if !fault.Is(err, fault.Unavailable, fault.NotLeader) || ctx.Err() != nil {
 			return err
@@ -166,8 +168,16 @@ type Led[T any] struct {
 }
 
 func onLeader[Req, Resp any](ctx context.Context, c *Client, shard int, method wire.Method[Req, Led[Resp]], req Req) (resp Resp, err error) {
-	err = c.OnShards(ctx, []int{shard}, func(ctx context.Context, addr string, _ []int) error {
-		led, err := method.Call(ctx, c.wire, addr, req)
+	err = c.fanOut(ctx, []int{shard}, search{}, func(ctx context.Context, node placement.Node, _ []int) error {
+		led, err := method.Call(ctx, c.wire, node.Addr, req)
+		if leader := led.Leader; err == nil && led.Refused && leader != node.ID && c.unreachable(leader) {
+			led, err = forwarding(method).Call(ctx, c.wire, node.Addr, forwarded[Req]{shard, leader, req})
+			if err == nil && !led.Refused {
+				c.detour(ctx, shard, node.ID, leader)
+				resp = led.Value
+				return nil
+			}
+		}
 		if err != nil {
 			return err
 		}
