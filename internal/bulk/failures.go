@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/slowlink"
 	"bulkhead/internal/wire"
 )
 
@@ -28,6 +29,9 @@ func (l *load) failed(node placement.NodeID, err error, began *placement.Map) er
 	layout, _ := l.Catalog.Map()
 	if fault.Is(err, fault.NotLeader) && !slices.EqualFunc(layout.Shards, began.Shards, sameReplicas) {
 		return dispatch.Drain
+	}
+	if slowlink.Refused(err) {
+		l.shunned[node] = time.Now()
 	}
 	if !errors.Is(err, wire.ErrUnreachable) {
 		delete(l.failingSince, node)

@@ -29,7 +29,7 @@ type load struct {
 	stagedCount int
 	built       worker.Built
 
-	// shunned nodes get no tasks for a while, since builders could not reach them.
+	// shunned nodes get no tasks for a while, since builders could not reach them or their link is slow.
 	shunned      map[placement.NodeID]time.Time
 	failingSince map[placement.NodeID]time.Time
 }

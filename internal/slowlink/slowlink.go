@@ -40,6 +40,9 @@ const (
 // ErrSlow is why a node turns work away.
 var ErrSlow = fault.New(fault.Unavailable, "the node's link is far slower than its peers'")
 
+// Refused reports whether err is ErrSlow, even from another node.
+func Refused(err error) bool { return err != nil && err.Error() == ErrSlow.Message }
+
 // Config sets up a Monitor.
 type Config struct {
 	Node   placement.NodeID

@@ -70,7 +70,7 @@ func New(config Config) (*Worker, error) {
 	Relay.Handle(w.Server, inSession(w, unlessSlow((*session).relay)))
 	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
-	Inventory.Handle(w.Server, inSession(w, (*session).inventory))
+	Inventory.Handle(w.Server, inSession(w, unlessSlow((*session).inventory)))
 	Pulse.Handle(w.Server, inSession(w, (*session).pulse))
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/fault"
 	"bulkhead/internal/placement"
+	"bulkhead/internal/slowlink"
 	"bulkhead/internal/wait"
 )
 
@@ -17,6 +18,8 @@ const (
 	window = 8
 	// shunFor is how long a peer that failed or was too slow gets no new streams.
 	shunFor = 3 * time.Second
+	// A stream fills a slow link even if it is refused.
+	shunSlowFor = 15 * time.Second
 )
 
 // stream carries a file to one peer while it is being written. Failing is
@@ -59,8 +62,12 @@ func (s *Store) upload(st *stream, shard int, peer placement.Node) error {
 	_, err := putFile.Send(st.ctx, s.config.Client, peer.Addr, shard, st)
 	if fault.Is(err, fault.Unavailable, fault.NoSpace) || (err != nil && st.tooSlow.Load()) {
 		slog.Warn("a replica must fetch a staged file later", "shard", shard, "node", peer.Name, "error", err)
+		pause := shunFor
+		if slowlink.Refused(err) {
+			pause = shunSlowFor
+		}
 		s.mu.Lock()
-		s.shunned[peer.ID] = time.Now().Add(shunFor)
+		s.shunned[peer.ID] = time.Now().Add(pause)
 		s.mu.Unlock()
 	}
 	return err
