@@ -25,7 +25,7 @@ waited, an index build's too. Being alive is not the same as getting anywhere.
 My first guess was wrong: I blamed a replica that could not ask the catalog how a load had ended, and wrote a fix and a
 test. The test passed without the fix, since a reader's own snapshot already tells the replica. I dropped both.
 
-## Not solved: a slow link
+## A slow link
 
 With 1 Mbit/s a node answers everything in time, so nothing shuns it, and the job moves at its pace: 18 to 39 s in the
 worst seeds (33, 60, 276, 438, 519) for a few megabytes. It holds task output that every builder needs, and as a leader it
@@ -37,7 +37,27 @@ must have a shard's files before it proposes them.
 | After 1 s, and it gives up all its shards | Seed 438: 12 s, but seeds 33 and 519: 33 and 35 s. |
 
 Neither was kept. One run each showed no clear gain, and on a cluster that is merely busy both would move leaders for
-nothing. A cure must also re-run a slow worker's finished tasks, and needs a measure of a link against its peers.
+nothing.
+
+What worked was one verdict that every part obeys (`internal/slowlink`). Timing the pulls themselves was the first idea,
+and was not built: a pull also waits for locks, memory and the source's disk, and it says nothing to a leader or a
+coordinator. So a node times echoes of its own against two controls. Its peers' echoes rule out a crowded network, and its
+loopback a starved processor. Each row is one run of the 20 slow-link seeds below 540, and adds to the row above.
+
+| Step | Worst, s | Over 30 s | What the logs showed |
+|---|--:|--:|---|
+| A slow node gives up leading, tasks and output | 36.3 | 3 | All three were coordinators. The verdict took up to 14 s. |
+| It asks its peers once and waits longer, hands over its jobs, refuses streams, fetches singly | 30.8 | 1 | The next coordinator adopted its output, and peers filled its link with new streams every 3 s. |
+| It refuses the inventory, and one refusal shuns it | 15.4 | 0 | Twenty fresh seeds: 15.5 s. |
+
+With the second step, 64 healthy nodes on 8 cores imported 20 million rows twice, and none stepped aside or logged any
+warning. It has not been tried on 400 nodes, or between distant sites, where a lone far node may step aside too.
+
+## One cut link
+
+The two nodes at its ends could not write to each other's shards. Now a follower passes the call on, by one hop. The first
+version did so only within 5 s of a failure, and its test ran out of time in one run of two. Now a node counts as
+unreachable until it answers a ping. The first statement at each end still takes 5 or 16 s, and later ones 15 to 35 ms.
 
 ## The judge's own mistakes
 
