@@ -39,6 +39,7 @@ slowest; with it the writer waits for the disk, and the read-back has no cache.
 about a third more for its disk time. Three later runs, at load averages of 36 to 51, gave a p99 of 136, 400 and 87 ms.
 The goal is not yet shown for whole statements: with a real import at `ca2f361` and a load average of 40 to 55, inserts had a p99
 of 1.1 s, reads (which sync nothing) 0.9 s, and inserts on the idle cluster 0.3 s. That points at waiting for a core, and needs a quiet machine.
+[Statements beside a bulk job](live-latency.md) has those runs, and why the depth is no longer fixed.
 
 ## Small imports
 
