@@ -8,7 +8,7 @@ The twelfth may cost at most half more than the first.
 
 ## What was tried
 
-`BenchmarkNights` in `internal/stage` ingests nights of 100,000 rows into one store, with level and file sizes scaled down to match.
+`BenchmarkNights` in `internal/bulk/stage` ingests nights of 100,000 rows into one store, with level and file sizes scaled down to match.
 "Live" adds four flushes a night of writes all over the table. The figure is bytes written by compaction for each byte ingested.
 
 | Policy | 12 nights | 12, live | 60 nights | 60, live |

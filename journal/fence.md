@@ -19,7 +19,7 @@ Only the last was built. The others are ruled out by what they do, so there are 
 
 ## What was built
 
-The rules are functions over a key-value snapshot, in `internal/catalog/ledger`. `kv.Update` records what one reads, and
+The rules are functions over a key-value snapshot, in `internal/cluster/catalog/ledger`. `kv.Update` records what one reads, and
 commits its writes if none of that has changed. Nothing else changes a table or a job. The same functions run on `kv.Memory`, where
 the tests apply each transition twice, as after a lost reply, and slip other transitions between its reads and its write.
 

@@ -17,7 +17,7 @@ A fixed 4 MiB at the device for each node ([replication](replication.md)) was ri
 ## Choice
 
 **Cores.** While a node has served a statement in the last second, bulk goroutines pay for the time that they run from a token
-bucket, which fills at a fraction of the node's cores (`internal/yield`, `f0e1383`). It is CockroachDB's elastic CPU limiter
+bucket, which fills at a fraction of the node's cores (`internal/base/yield`, `f0e1383`). It is CockroachDB's elastic CPU limiter
 without the feedback loop. Two other ways were considered and not built. A lower OS priority does nothing about Go's own run
 queues, and Linux ranks threads only within a session, which each node has to itself. A semaphore of running builders would
 be held across waits for S3, the disk or a paused peer, and 16 shards through 7 slots leave a ragged last wave.

@@ -22,7 +22,7 @@ Each call in flight has a pooled connection of its own. A handler that has not b
 a second, so five seconds of silence mean that the peer is gone, whatever the call. Nothing is sent on an idle connection.
 An error keeps its kind in a header, or in a trailer once a stream has begun, so a cut stream never reads as a short one.
 
-`go test -bench . ./internal/wire` at fa85420, on a busy machine: 0.2 ms for a call, and 1.2 GB/s for one upload.
+`go test -bench . ./internal/base/wire` at fa85420, on a busy machine: 0.2 ms for a call, and 1.2 GB/s for one upload.
 
 ## What it cost
 

@@ -39,7 +39,7 @@ must have a shard's files before it proposes them.
 Neither was kept. One run each showed no clear gain, and on a cluster that is merely busy both would move leaders for
 nothing.
 
-What worked was one verdict that every part obeys (`internal/slowlink`). Timing the pulls themselves was the first idea,
+What worked was one verdict that every part obeys (`internal/storage/slowlink`). Timing the pulls themselves was the first idea,
 and was not built: a pull also waits for locks, memory and the source's disk, and it says nothing to a leader or a
 coordinator. So a node times echoes of its own against two controls. Its peers' echoes rule out a crowded network, and its
 loopback a starved processor. Each row is one run of the 20 slow-link seeds below 540, and adds to the row above.

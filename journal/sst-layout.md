@@ -8,7 +8,7 @@ should take. The aim was files as small as possible, with sort, write and read-b
 
 ## What was tried
 
-`BenchmarkLayout` in `internal/stage` writes the same 400,000 sorted rows, with three entries each, in memory on one core of an
+`BenchmarkLayout` in `internal/bulk/stage` writes the same 400,000 sorted rows, with three entries each, in memory on one core of an
 AMD EPYC. Sizes are exact. Times moved by up to a third from run to run, since the machine was shared. At `8b6632d`, with 32 KiB blocks:
 
 | Layout | Bytes a row | Write, ns a row | Scan, ns a row | Uncached seek, µs |

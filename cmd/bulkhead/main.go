@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"bulkhead/internal/cli"
+	"bulkhead/internal/app/cli"
 )
 
 // version is set by the Makefile.

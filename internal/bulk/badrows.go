@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strings"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
+	"bulkhead/internal/cluster/catalog"
 )
 
 func (l *load) inputIsBad(t plan.Totals) bool {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"sync"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 )
 
 // A build ends by waiting for disks and for its log, while another can use the core.

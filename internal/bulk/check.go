@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"bulkhead/internal/bulk/dispatch"
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/verify"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
 )
 
 // Check runs the verifier on a snapshot of the live table, on the nodes that hold

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/testhook"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // claim is step 2: it passes the fence. Each time the table turns out to have changed,

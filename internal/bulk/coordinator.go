@@ -5,11 +5,11 @@ import (
 	"errors"
 	"log/slog"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // coordinator runs one job under one epoch. All that it knows can be had again

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
 )
 
 // runDryRun reads and sorts like an import, and compares with a snapshot of the

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/testhook"
+	"bulkhead/internal/data/codec"
 )
 
 // duplicate is a key that two rows want.

@@ -5,13 +5,13 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
 )
 
 // remoteFactor runs more tasks at once for an object store, since each begins with a wait.

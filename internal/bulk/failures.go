@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/slowlink"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/slowlink"
 )
 
 const (

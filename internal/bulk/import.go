@@ -3,10 +3,10 @@ package bulk
 import (
 	"context"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // runImport takes an import through its eight steps. Each has a file of its name,

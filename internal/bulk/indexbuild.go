@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // runIndexBuild is an import whose source is the table. Its claim also adds the

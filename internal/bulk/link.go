@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bulkhead/internal/testhook"
-	"bulkhead/internal/wait"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
 )
 
 // link is step 8. Readers and writers link a load themselves when they meet it,

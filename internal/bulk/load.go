@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/placement"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
 )
 
 // maxRounds bounds how often lost outputs and moved shards may send a load back to encoding.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"bulkhead/internal/placement"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
 )
 
 // callsAtOnce bounds a coordinator's calls when it has one for every node or shard.

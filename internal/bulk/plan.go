@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
+	"bulkhead/internal/cluster/catalog"
 )
 
 // planImport is step 1.

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/wait"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/placement"
 )
 
 // The phases that SHOW IMPORT JOBS names. Staging overlaps building, shard by shard.

@@ -3,9 +3,9 @@ package bulk
 import (
 	"context"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/testhook"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog"
 )
 
 // publish is step 7, the commit point.

@@ -7,11 +7,11 @@ import (
 	"math"
 	"slices"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/testhook"
+	"bulkhead/internal/cluster/placement"
 )
 
 const (

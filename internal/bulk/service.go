@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/placement"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 )
 
 const (

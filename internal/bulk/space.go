@@ -6,10 +6,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
+	"bulkhead/internal/cluster/placement"
 )
 
 // checkSpace refuses an import for which some shard lacks room on a majority of its replicas.

@@ -6,11 +6,11 @@ import (
 	"encoding/hex"
 	"time"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/source"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // Import is an IMPORT INTO statement.

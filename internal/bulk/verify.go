@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/data/schema"
 )
 
 // verify is step 6. It asks the catalog which indexes there are, not the plan.

@@ -15,12 +15,12 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/local"
-	"bulkhead/internal/sqlclient"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/storage/health"
 	"bulkhead/test/disks/loopdisk"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/testcluster"
 )
 
 const diskSize = 1 << 30

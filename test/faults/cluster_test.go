@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/local"
-	"bulkhead/internal/sqlclient"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/storage/health"
 	"bulkhead/test/faults/netns"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/testcluster"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/local"
+	"bulkhead/internal/app/local"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/netns"
 )

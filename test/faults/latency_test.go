@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/testcluster"
 )
 
 var peakRows = flag.Int("peak-rows", 0, "also time ordinary statements while a node dies in an import of this many rows")

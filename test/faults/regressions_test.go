@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
 	"bulkhead/test/faults/netns"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/testcluster"
 )
 
 func TestIndexBuildOutlivesItsClient(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/testcluster"
 )
 
 // The checker's own tests doctor histories. This one doctors the cluster, and so covers the workload too.

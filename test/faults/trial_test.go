@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/storage/health"
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/testcluster"
 )
 
 const (

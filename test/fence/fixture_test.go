@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 const createTable = `CREATE TABLE t (id BIGINT PRIMARY KEY, code VARCHAR(64) NOT NULL, ref VARCHAR(64) NOT NULL,

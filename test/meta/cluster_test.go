@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/catalog/metarpc"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/testcluster"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/test/testcluster"
 )
 
 const patience = time.Minute

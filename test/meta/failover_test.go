@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // losses are the ways to lose the elected meta, and to bring it back.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/placement"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/test/testcluster"
 )
 
 // awaitHolds waits until no shard is moving, and the node holds that many replicas.

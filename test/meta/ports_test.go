@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/meta"
-	"bulkhead/internal/pki"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/cluster/meta"
 )
 
 func TestBothPortsNeedTheMemberCertificate(t *testing.T) {

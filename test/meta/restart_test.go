@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/catalog/metarpc"
-	"bulkhead/internal/fault"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
 func TestEachMetaRestartsOnABadDisk(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/local"
-	"bulkhead/internal/pki"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/testcluster"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/test/testcluster"
 )
 
 // BenchmarkThousandNodes starts 1,000 catalog clients at once against one meta process.

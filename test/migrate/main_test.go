@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 // Hooks hold every job of a node, so the tests run one at a time.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/bench"
-	"bulkhead/internal/local"
-	"bulkhead/internal/shipments"
+	"bulkhead/internal/app/bench"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/app/shipments"
 )
 
 func TestDemo(t *testing.T) {

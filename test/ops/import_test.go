@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/health"
-	"bulkhead/internal/sqlclient"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/health"
+	"bulkhead/test/testcluster"
 )
 
 func (c *command) says(text string) {

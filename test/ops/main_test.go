@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/console"
-	"bulkhead/internal/local"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/console"
+	"bulkhead/internal/app/local"
+	"bulkhead/test/testcluster"
 )
 
 var shared = testcluster.Shared{Options: testcluster.Options{Metas: 3, Hooks: true}}

@@ -13,10 +13,10 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/console"
-	"bulkhead/internal/health"
-	"bulkhead/internal/sqlclient"
+	"bulkhead/internal/app/console"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/storage/health"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder to save pictures of the status page in")

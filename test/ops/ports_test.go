@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/local"
-	"bulkhead/internal/pki"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/base/pki"
 )
 
 // listening asks the kernel which ports a member has, so that none is forgotten.

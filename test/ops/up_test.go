@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/local"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/storage/health"
+	"bulkhead/test/testcluster"
 )
 
 func load(t *testing.T, dir string) *local.Cluster {

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/local"
-	"bulkhead/internal/sqlclient"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/storage/health"
+	"bulkhead/test/testcluster"
 )
 
 const (

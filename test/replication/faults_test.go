@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/storage/health"
+	"bulkhead/test/testcluster"
 )
 
 func TestLeadersAreReplacedUnderWrites(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/health"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/storage/health"
+	"bulkhead/test/testcluster"
 )
 
 func TestAddAndDrainNodesUnderWrites(t *testing.T) {

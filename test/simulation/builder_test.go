@@ -9,16 +9,16 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/replica"
-	"bulkhead/internal/runs"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/shard"
-	"bulkhead/internal/stage"
-	"bulkhead/internal/store/remote"
-	"bulkhead/internal/verify"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/bulk/stage"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/runs"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/replica"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
 )
 
 // encode returns the entries that each shard is to sort, and the digest of the rows behind them.

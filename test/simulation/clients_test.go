@@ -4,15 +4,15 @@ import (
 	"errors"
 	"fmt"
 
-	"bulkhead/internal/catalog/kv"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/store/remote"
-	"bulkhead/internal/table"
-	"bulkhead/internal/txn"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/store/remote"
+	"bulkhead/internal/storage/txn"
 )
 
 // expect fails the schedule on an error of any other kind.

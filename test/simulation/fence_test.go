@@ -4,12 +4,12 @@ import (
 	"maps"
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog/kv"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // author is the coordinator or the statement behind a write to the catalog, however late that arrives.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testhook"
+	"bulkhead/internal/base/testhook"
 )
 
 // patience is how many schedules may pass before a missing guard is noticed.
@@ -20,7 +20,7 @@ const patience = 3000
 // guards finds the switches in the simulated packages, so that a new one cannot go untested.
 func guards(t *testing.T) (names []string) {
 	pattern := regexp.MustCompile(`testhook\.On\("([^"]+)"\)`)
-	for _, dir := range []string{"catalog/ledger", "shard", "store/unblock", "txn"} {
+	for _, dir := range []string{"cluster/catalog/ledger", "storage/shard", "storage/store/unblock", "storage/txn"} {
 		files, err := filepath.Glob(filepath.Join("../../internal", dir, "*.go"))
 		require.NoError(t, err)
 		before := len(names)

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog/kv"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/shard"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 )
 
 // The catalog's transitions only record the time.

@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"bulkhead/internal/codec"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // row is the table's three integer columns.

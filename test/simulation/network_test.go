@@ -3,10 +3,10 @@ package simulation
 import (
 	"context"
 
-	"bulkhead/internal/catalog/kv"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/data/mvcc"
 )
 
 // step lets time pass: a little, or so much that the actor wakes stale. Or it never wakes.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/replica"
-	"bulkhead/internal/shard"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica"
+	"bulkhead/internal/storage/shard"
 )
 
 // A shard's log stands in for Raft: whoever has applied all of it may append.

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/catalog/kv"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/shard"
-	"bulkhead/internal/store/remote"
-	"bulkhead/internal/store/unblock"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+	"bulkhead/internal/storage/store/unblock"
 )
 
 // abandoned is how long a primary lets others wait before it rolls a transaction back.

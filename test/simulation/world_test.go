@@ -8,13 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"bulkhead/internal/catalog/kv"
-	"bulkhead/internal/catalog/ledger"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/shard"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 )
 
 const (

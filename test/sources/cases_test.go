@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 // outside finds test data that is kept beside the checkout, and skips the test without it.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/shipments"
-	"bulkhead/internal/source/flaky"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/shipments"
+	"bulkhead/internal/bulk/source/flaky"
+	"bulkhead/test/testcluster"
 )
 
 // store is a cluster that reads from an S3 server through a faulty proxy.

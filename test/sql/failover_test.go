@@ -3,7 +3,7 @@ package sql_test
 import (
 	"testing"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 func TestWritesGoOnThroughAFailover(t *testing.T) {

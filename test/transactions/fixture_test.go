@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/sqlclient"
-	"bulkhead/internal/testcluster"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/test/testcluster"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 const createTable = "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(20), UNIQUE KEY by_code (code))"

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/testcluster"
+	"bulkhead/test/testcluster"
 )
 
 // tableBytes is the size of the SSTs in a node's folder, staged or stored. A

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"time"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
 )
 
 const (

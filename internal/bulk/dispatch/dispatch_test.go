@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/placement"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
 )
 
 // simulate runs units on three one-slot nodes in virtual time, and returns who won each.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/placement"
+	"bulkhead/internal/cluster/placement"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/format"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/verify"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/placement"
 )
 
 // Assignment is one way to run a task.

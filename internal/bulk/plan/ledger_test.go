@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/format"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/source"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/placement"
 )
 
 // model is a file of one-line records, read by a worker whose guesses are often wrong.

@@ -3,9 +3,9 @@ package plan
 import (
 	"slices"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/schema"
 )
 
 // mapColumns returns the positions of the columns that an import fills: the named ones, or all.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/schema"
 )
 
 var number = schema.Type{Kind: schema.Int, Bits: 32}

@@ -7,12 +7,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/convert"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/source"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
 )
 
 const (

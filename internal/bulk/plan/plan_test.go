@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/format"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/source"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
 )
 
 func TestCompressedFilesMakeAsManyTasksAsTheirText(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
-	"bulkhead/internal/schema"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/schema"
 )
 
 // MaxBadRows bounds the max_bad_rows option, since the catalog keeps each skipped row.

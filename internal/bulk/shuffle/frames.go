@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"bulkhead/internal/pool"
+	"bulkhead/internal/base/pool"
 )
 
 const (

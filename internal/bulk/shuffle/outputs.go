@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/headroom"
-	"bulkhead/internal/pool"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/pool"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/codec"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/runs"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/runs"
 )
 
 // fill writes three outputs, and returns what outputs 0 and 2 hold for each shard and stream.

@@ -3,9 +3,9 @@ package shuffle
 import (
 	"slices"
 
-	"bulkhead/internal/codec"
-	"bulkhead/internal/pool"
-	"bulkhead/internal/runs"
+	"bulkhead/internal/base/pool"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/runs"
 )
 
 type placed struct{ partition, size uint32 }

@@ -13,14 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/runs"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/stage"
-	"bulkhead/internal/store"
-	"bulkhead/internal/testhook"
-	"bulkhead/internal/yield"
+	"bulkhead/internal/bulk/stage"
+	"bulkhead/internal/data/runs"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/store"
 )
 
 // leastBuildMemory keeps a small node from sorting so many shards at once that every run is tiny.

@@ -1,15 +1,15 @@
 package worker
 
 import (
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/verify"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // What a coordinator asks of a node.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"math/bits"
 
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/format"
 )
 
 // readerMemory allows for a file reader's buffers.

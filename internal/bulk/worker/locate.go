@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/format"
-	"bulkhead/internal/runs"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/runs"
 )
 
 // MaxCopies is how many places of one duplicate an error names.

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/slowlink"
-	"bulkhead/internal/wire"
-	"bulkhead/internal/yield"
+	"bulkhead/internal/storage/slowlink"
 )
 
 // pullsAtOnce hides round trips without opening a connection to every worker at the same moment.

@@ -3,11 +3,11 @@ package worker
 import (
 	"context"
 
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/convert"
-	"bulkhead/internal/format"
-	"bulkhead/internal/yield"
+	"bulkhead/internal/data/codec"
 )
 
 // paceBatch is how many bytes pass between looks at the rate limit and at cancellation.

@@ -3,10 +3,10 @@ package worker
 import (
 	"context"
 
-	"bulkhead/internal/codec"
-	"bulkhead/internal/mvcc"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/verify"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 func (w *Worker) scan(ctx context.Context, t *schema.Table, at mvcc.Timestamp, shard int) verify.Scan {

@@ -14,12 +14,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/codec"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/mvcc"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 )
 
 type sessionKey struct {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/slowlink"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/storage/slowlink"
 )
 
 // unlessSlow refuses or stops work that would hold the job to the pace of this node's link.

@@ -9,15 +9,15 @@ import (
 	"os"
 	"time"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/fault"
-	"bulkhead/internal/headroom"
-	"bulkhead/internal/replica"
-	"bulkhead/internal/schema"
-	"bulkhead/internal/store"
-	"bulkhead/internal/testhook"
-	"bulkhead/internal/verify"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/replica"
+	"bulkhead/internal/storage/store"
 )
 
 // shardPatience outlasts an election. After it another replica should try.

@@ -14,14 +14,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/catalog"
-	"bulkhead/internal/headroom"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/slowlink"
-	"bulkhead/internal/source"
-	"bulkhead/internal/store"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/slowlink"
+	"bulkhead/internal/storage/store"
 )
 
 // Config is what bulk work needs of its node.

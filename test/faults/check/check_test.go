@@ -202,4 +202,5 @@ func TestCheckerImportsNothingOfTheSystem(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", ".", "../workload").Output()
 	require.NoError(t, err)
 	require.NotContains(t, string(out), "bulkhead/internal")
+	require.NotContains(t, string(out), "bulkhead/test/testcluster")
 }

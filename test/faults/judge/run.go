@@ -18,7 +18,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/spf13/cobra"
 
-	"bulkhead/internal/sqlclient"
+	"bulkhead/internal/app/sqlclient"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/workload"
 )

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	kinds "gopkg.in/src-d/go-errors.v1"
 
-	"bulkhead/internal/fault"
-	"bulkhead/internal/gateway"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/gateway"
 )
 
 // harness runs go-mysql-server's suites through a gateway.

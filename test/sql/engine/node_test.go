@@ -9,16 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/admin"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk"
-	"bulkhead/internal/catalog/catalogtest"
-	"bulkhead/internal/gateway"
-	"bulkhead/internal/pki"
-	"bulkhead/internal/placement"
-	"bulkhead/internal/source"
-	"bulkhead/internal/store"
-	"bulkhead/internal/txn"
-	"bulkhead/internal/wire"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog/catalogtest"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/gateway"
+	"bulkhead/internal/storage/store"
+	"bulkhead/internal/storage/txn"
 )
 
 const (

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"time"
+
+	"bulkhead/internal/app/shipments"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
+)
+
+func (r *run) verify(ctx context.Context) error {
+	start := time.Now()
+	have, err := TableSums(ctx, r.db)
+	if err != nil {
+		return fmt.Errorf("sum the table: %w", err)
+	}
+	r.result.SumSeconds = round(time.Since(start).Seconds())
+	if r.traffic != nil {
+		live, err := r.traffic.stored(ctx)
+		if err != nil {
+			return err
+		}
+		have.Remove(live)
+	}
+	r.result.Sums = have
+	if have.Rows != r.want.Rows || r.result.SumsChecked && have != r.want {
+		return fmt.Errorf("the table has %+v, and the files %+v", have, r.want)
+	}
+
+	start = time.Now()
+	if result, err := sqlclient.Check(ctx, r.db, "shipments"); err != nil {
+		return fmt.Errorf("%w: %v", err, result.Rows)
+	}
+	r.result.CheckSeconds = round(time.Since(start).Seconds())
+	fmt.Fprintf(r.Log, "sums in %.2f s, CHECK TABLE in %.2f s\n", r.result.SumSeconds, r.result.CheckSeconds)
+
+	if err := refusesDuplicates(ctx, r.db); err != nil {
+		return err
+	}
+	r.result.DuplicatesRefused = true
+	final, err := r.usage(ctx)
+	r.result.PeakMemory = final.peakMemory
+	return err
+}
+
+// TableSums sums the shipments table, which must have rows.
+func TableSums(ctx context.Context, db *sql.DB) (sums shipments.Sums, err error) {
+	var charge string
+	if err := db.QueryRowContext(ctx, shipments.SelectSums).Scan(&sums.Rows, &charge, &sums.Customers, &sums.TrackingCRC); err != nil {
+		return sums, err
+	}
+	sums.ChargeCents, err = shipments.ParseCents(charge)
+	return sums, err
+}
+
+// insert is a whole row but for its three unique keys.
+const insert = `INSERT INTO shipments (id, tracking_number, invoice_ref, customer_id, origin, destination, status, weight_kg, charge, shipped_at)
+VALUES (?, ?, ?, 7, 'NLRTM', 'SGSIN', 'booked', 1.5, 12.50, '2026-06-01 12:00:00')`
+
+func insertedSums(tracking string) shipments.Sums { return shipments.SumsOf([]byte(tracking), 7, 1250) }
+
+// refusesDuplicates inserts rows that each share one unique key with a stored row.
+func refusesDuplicates(ctx context.Context, db *sql.DB) error {
+	var id int64
+	var tracking, invoice string
+	if err := db.QueryRowContext(ctx, "SELECT id, tracking_number, invoice_ref FROM shipments ORDER BY id LIMIT 1").Scan(&id, &tracking, &invoice); err != nil {
+		return err
+	}
+	var accepted error
+	for key, row := range map[string][]any{"id": {id, "new", "new"}, "tracking_number": {-1, tracking, "new"}, "invoice_ref": {-1, "new", invoice}} {
+		if err := sqlclient.Exec(ctx, db, insert, row...); !fault.Is(err, fault.Duplicate) {
+			accepted = errors.Join(accepted, fmt.Errorf("a duplicate %s was not refused with 1062", key), err)
+		}
+	}
+	return accepted
+}

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/health"
+)
+
+func sqlCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "sql STATEMENT...",
+		Short: "Run statements in order, where no MySQL client is at hand",
+		Args:  cobra.MinimumNArgs(1),
+	}, func(c client, statements []string) error {
+		// Not the pool, which would reconnect and run the rest of a transaction outside it.
+		session, err := c.db.Conn(c.Context())
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		for _, statement := range statements {
+			if err := c.query(session, statement); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func checkCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "check TABLE",
+		Short: "Compare a table's rows with its indexes; exits with 0 only if they agree",
+		Args:  cobra.ExactArgs(1),
+	}, func(c client, args []string) error {
+		result, err := sqlclient.Check(c.Context(), c.db, args[0])
+		if len(result.Rows) == 0 {
+			return err
+		}
+		return errors.Join(err, c.printResult(result))
+	})
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show members, shards and held tables, and whether the next member may be restarted",
+		Long:  "Shows members, shards and held tables. Exits with 0 if it is safe to restart one member, and with 75 if not.",
+		Args:  cobra.NoArgs,
+	}
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for it to be safe")
+	return clientCommand(cmd, func(c client, _ []string) error {
+		report, err := c.awaitStatus(*wait, func(r health.Report) bool { return r.SafeToRestart })
+		if err != nil {
+			return err
+		}
+		if err := c.printStatus(report); err != nil || report.SafeToRestart {
+			return err
+		}
+		return fault.New(fault.Unavailable, "it is not safe to restart a member: %s", report.Unsafe)
+	})
+}
+
+// awaitStatus returns the first report that is good, or the last within the limit.
+func (c client) awaitStatus(limit time.Duration, good func(health.Report) bool) (health.Report, error) {
+	for start := time.Now(); ; time.Sleep(500 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(c.Context(), 30*time.Second)
+		report, err := sqlclient.Status(ctx, c.db)
+		cancel()
+		if err == nil && good(report) || err != nil && !sqlclient.Retryable(err) || time.Since(start) >= limit {
+			return report, err
+		}
+	}
+}
+
+// listedNodes is how many nodes status lists before it leaves out those that are up.
+const listedNodes = 20
+
+func (c client) printStatus(r health.Report) error {
+	if c.json {
+		return printJSON(c.Command, r)
+	}
+	out := newTable(c.OutOrStdout(), "MEMBER", "STATE", "ADDRESS", "MACHINE", "REPLICAS", "LEADS", "DISK FREE")
+	for _, meta := range r.Metas {
+		state := meta.State
+		if meta.Elected {
+			state += ", elected"
+		}
+		out.row(meta.Name, state, meta.Addr, "", "", "", "")
+	}
+	hidden := 0
+	for _, node := range r.Nodes {
+		if len(r.Nodes) > listedNodes && node.State == health.Up {
+			hidden++
+			continue
+		}
+		out.row(node.Name, node.State, node.SQLAddr, node.Machine, node.Replicas, node.Leads, humanize.Bytes(node.DiskFree))
+	}
+	if hidden > 0 {
+		out.row(fmt.Sprintf("%d nodes", hidden), health.Up)
+	}
+	fmt.Fprintf(out, "\nShards: %d whole, %d moving, %d degraded, %d unavailable.\n",
+		r.Count(health.Whole), r.Count(health.Moving), r.Count(health.Degraded), r.Count(health.Unavailable))
+	for _, fence := range r.Fences {
+		line := fence.Table + " is free"
+		if fence.Holder != 0 {
+			line = fmt.Sprintf("%s is held by job %d", fence.Table, fence.Holder)
+		}
+		var waiters []string
+		for _, waiter := range fence.Waiters {
+			waiters = append(waiters, waiter.String())
+		}
+		if len(waiters) > 0 {
+			line += "; waiting: " + strings.Join(waiters, ", then ")
+		}
+		out.row(line + ".")
+	}
+	for _, problem := range r.Problems {
+		out.row("Problem: " + problem + ".")
+	}
+	if r.SafeToRestart {
+		out.row("It is safe to restart one member.")
+	}
+	return out.Flush()
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move a node's replicas elsewhere, so that it can be switched off for good",
+		Args:  cobra.ExactArgs(1),
+	}
+	wait := cmd.Flags().Duration("wait", 24*time.Hour, "how long to wait for the replicas to move; they go on moving afterwards")
+	return clientCommand(cmd, func(c client, args []string) error {
+		if err := sqlclient.Exec(c.Context(), c.db, "DRAIN NODE ?", args[0]); err != nil {
+			return err
+		}
+		var node health.Node
+		_, err := c.awaitStatus(*wait, func(r health.Report) bool {
+			for _, now := range r.Nodes {
+				if now.Name == args[0] {
+					if now.Replicas != node.Replicas && now.Replicas > 0 {
+						c.PrintErrf("%d replicas to go\n", now.Replicas)
+					}
+					node = now
+				}
+			}
+			return node.State == health.Drained
+		})
+		switch {
+		case err != nil:
+			return err
+		case node.State != health.Drained:
+			return fault.New(fault.Unavailable, "%s still has %d replicas, and goes on draining", args[0], node.Replicas)
+		case c.json:
+			return printJSON(c.Command, node)
+		}
+		fmt.Fprintf(c.OutOrStdout(), "%s holds nothing, and may be switched off.\n", plain(node.Name))
+		return nil
+	})
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// confirm makes cmd refuse to run, and say its risk, unless it is given --yes.
+func confirm(cmd *cobra.Command, risk string) *cobra.Command {
+	cmd.Long = cmd.Short + ".\n" + risk
+	sure := cmd.Flags().Bool("yes", false, "accept the risk")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if !*sure {
+			return usagef("%s Add --yes to go on.", risk)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func giveUpCommand() *cobra.Command {
+	cmd := confirm(&cobra.Command{
+		Use:   "give-up NODE",
+		Short: "Declare a node lost for good",
+		Args:  cobra.ExactArgs(1),
+	}, "Its shards stop waiting for it, and it can never join again under its name. "+
+		"If another replica of those shards has lost its disk or gone back to an old copy, confirmed writes may be lost.")
+	return clientCommand(cmd, func(c client, args []string) error {
+		if err := sqlclient.Exec(c.Context(), c.db, "GIVE UP NODE ?", args[0]); err != nil {
+			return err
+		}
+		c.PrintErrf("%s is given up.\n", plain(args[0]))
+		if c.cluster != nil {
+			return local.Retire(c.Context(), c.cluster.Dir(), args[0])
+		}
+		return nil
+	})
+}
+
+// It talks to the metas with the members' certificate, since SQL is down when it is needed.
+func giveUpMetaCommand() *cobra.Command {
+	cmd := confirm(&cobra.Command{
+		Use:   "give-up-meta META",
+		Short: "Declare a meta lost for good",
+		Args:  cobra.ExactArgs(1),
+	}, "The other metas stop waiting for it. If they go on without a majority, they lose the catalog changes that only it had.")
+	dir := cmd.Flags().String("dir", "", "the folder of a cluster that up started")
+	metas := cmd.Flags().StringSlice("metas", nil, "the metas' addresses")
+	certs := cmd.Flags().String("certs", "", "the folder of the members' credentials")
+	cmd.MarkFlagsOneRequired("dir", "metas")
+	cmd.MarkFlagsMutuallyExclusive("dir", "metas")
+	cmd.MarkFlagsRequiredTogether("metas", "certs")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *dir != "" {
+			c, err := local.Load(*dir)
+			if err != nil {
+				return err
+			}
+			*metas, *certs = c.MetaAddrs(), string(c.Certs())
+		}
+		config, err := pki.Dir(*certs).Member()
+		if err != nil {
+			return err
+		}
+		if err := metarpc.Abandon(cmd.Context(), wire.NewClient(config), *metas, args[0]); err != nil {
+			return err
+		}
+		cmd.PrintErrf("%s is given up.\n", plain(args[0]))
+		return nil
+	}
+	return cmd
+}

@@ -1,0 +1,72 @@
+package console
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/storage/health"
+)
+
+// serveClusterMetrics gives what holds for the whole cluster, so any one node
+// will do. It counts nothing itself, so a restart loses nothing.
+func (o *observer) serveClusterMetrics(w http.ResponseWriter, r *http.Request) {
+	view, err := o.look(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	registry := prometheus.NewRegistry()
+	gauge := func(name, help string, labels ...string) *prometheus.GaugeVec {
+		return promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{Name: "bulkhead_" + name, Help: help}, labels)
+	}
+
+	gauge("cluster_serving", "1 if the catalog and every shard have a majority.").WithLabelValues().Set(Count(view.report.Serving))
+	gauge("cluster_safe_to_restart", "1 if no member is down or catching up.").WithLabelValues().Set(Count(view.report.SafeToRestart))
+	shards := gauge("cluster_shards", "Shards by state.", "state")
+	for _, state := range []health.ShardState{health.Whole, health.Moving, health.Degraded, health.Unavailable} {
+		shards.WithLabelValues(string(state)).Set(float64(view.report.Count(state)))
+	}
+	members := gauge("cluster_members", "Members by role and state.", "role", "state")
+	for _, meta := range view.report.Metas {
+		members.WithLabelValues("meta", string(meta.State)).Inc()
+	}
+	for _, node := range view.report.Nodes {
+		members.WithLabelValues("node", string(node.State)).Inc()
+	}
+	waiters := gauge("table_waiters", "Jobs and schema changes that wait for a table.", "table")
+	for _, fence := range view.report.Fences {
+		waiters.WithLabelValues(fence.Table).Set(float64(len(fence.Waiters)))
+	}
+
+	ended := gauge("job_last_ended_timestamp_seconds", "When a table's latest job of each kind and outcome ended.", "table", "kind", "state")
+	running := []string{"table", "kind", "job_id"}
+	age := gauge("job_age_seconds", "Age of a running job.", running...)
+	progress := gauge("job_progress_ratio", "Share of a running job that is done.", running...)
+	rows := gauge("job_rows", "Rows that a running job has read.", running...)
+	latest := map[[3]string]catalog.Job{}
+	for _, job := range view.jobs {
+		if key := [3]string{tableOf(job), string(job.Kind), string(job.State)}; !job.Ended() {
+			labels := []string{tableOf(job), string(job.Kind), strconv.FormatUint(job.ID, 10)}
+			age.WithLabelValues(labels...).Set(view.at.Sub(job.Created).Seconds())
+			progress.WithLabelValues(labels...).Set(job.Progress.Fraction)
+			rows.WithLabelValues(labels...).Set(float64(job.Progress.Rows))
+		} else if job.Finished.After(latest[key].Finished) {
+			latest[key] = job
+			ended.WithLabelValues(key[:]...).Set(float64(job.Finished.UnixMilli()) / 1000)
+		}
+	}
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+// Count is a condition as a metric's value.
+func Count(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,83 @@
+package console
+
+import (
+	"context"
+	"embed"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/storage/health"
+)
+
+//go:embed page
+var embedded embed.FS
+
+const shownJobs = 25
+
+func pageFiles() http.Handler {
+	files, _ := fs.Sub(embedded, "page") // fails only for a malformed name
+	return http.FileServerFS(files)
+}
+
+// pageData is all that the status page shows.
+type pageData struct {
+	Now     time.Time      `json:"now"`
+	Cluster *health.Report `json:"cluster"`
+	Jobs    []pageJob      `json:"jobs"`
+}
+
+type pageJob struct {
+	ID         uint64  `json:"id"`
+	Kind       string  `json:"kind"`
+	Table      string  `json:"table"`
+	Label      string  `json:"label"`
+	State      string  `json:"state"`
+	Error      string  `json:"error,omitempty"`
+	WaitingFor uint64  `json:"waiting_for,omitempty"`
+	Replans    int     `json:"replans"`
+	Fraction   float64 `json:"fraction"`
+	Files      int64   `json:"files"`
+	Bytes      int64   `json:"bytes"`
+	Rows       int64   `json:"rows"`
+
+	Timeline []pagePhase `json:"timeline"`
+	Finished time.Time   `json:"finished,omitzero"`
+}
+
+type pagePhase struct {
+	Phase string    `json:"phase"`
+	At    time.Time `json:"at"`
+}
+
+func (o *observer) page(ctx context.Context) (pageData, error) {
+	view, err := o.look(ctx)
+	return pageData{view.at, view.report, latestJobs(view.jobs)}, err
+}
+
+// latestJobs is the running jobs and then the ended ones, newest first.
+func latestJobs(all []catalog.Job) []pageJob {
+	var running, ended []pageJob
+	for _, job := range all {
+		shown := pageJob{
+			ID: job.ID, Kind: string(job.Kind), Table: tableOf(job), Label: job.Label,
+			State: string(job.State), WaitingFor: job.WaitingFor, Replans: job.Replans, Finished: job.Finished,
+			Fraction: job.Progress.Fraction, Files: job.Progress.Files, Bytes: job.Progress.Bytes, Rows: job.Progress.Rows,
+		}
+		if job.Error != nil {
+			shown.Error = job.Error.Message
+		}
+		for _, start := range job.Timeline {
+			if start.Phase != "done" {
+				shown.Timeline = append(shown.Timeline, pagePhase(start))
+			}
+		}
+		if !job.Ended() {
+			running = append(running, shown)
+		} else if len(ended) < shownJobs {
+			ended = append(ended, shown)
+		}
+	}
+	return append(running, ended...)
+}

@@ -1,0 +1,265 @@
+// Package local runs a whole cluster on one machine, one process per member.
+// It is `bulkhead up` and `down`, and what tests and benchmarks start.
+package local
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/google/renameio/v2"
+
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pki"
+)
+
+const (
+	stateFile   = "cluster.json"
+	stateFormat = 1
+
+	// MaxNodes is the largest cluster that `up` starts.
+	MaxNodes = 1000
+	// FreePorts as Config.Port lets the cluster pick its SQL ports.
+	FreePorts = -1
+
+	// RoleMeta and RoleNode are the values of Member.Role.
+	RoleMeta = "meta"
+	RoleNode = "node"
+)
+
+// Config describes a cluster. A zero field means what the folder's cluster
+// already has, or the default if the folder is new.
+type Config struct {
+	Dir      string
+	Nodes    int
+	Metas    int
+	Shards   int
+	Port     int    // the first node's SQL port, or FreePorts
+	FileRoot string // default: the current folder
+	Memory   int64  // per node
+
+	Binary   string   // default: this program
+	Env      []string // added to the members' environment, and not stored
+	Tethered bool     // members die with this process
+	// Arrange may change a new member before it first starts, for instance to
+	// put a proxy at its advertised address or to run it in a network namespace.
+	Arrange func(*Member)
+}
+
+// Cluster is the content of cluster.json.
+type Cluster struct {
+	Format          int       `json:"format"`
+	User            string    `json:"user"`
+	Password        string    `json:"password"`
+	MonitorPassword string    `json:"monitor_password"`
+	Port            int       `json:"port"`
+	Shards          int       `json:"shards,omitempty"`
+	FirstNodes      int       `json:"first_nodes"`
+	Founded         bool      `json:"founded"` // SQL has answered once
+	FileRoot        string    `json:"file_root"`
+	Memory          int64     `json:"memory,omitempty"`
+	Members         []*Member `json:"processes"`
+
+	config Config
+}
+
+// Member is one process.
+type Member struct {
+	Name     string `json:"name"`
+	Role     string `json:"role"`
+	PID      int    `json:"pid"` // of its latest start
+	DataDir  string `json:"data_dir"`
+	SQLAddr  string `json:"sql_addr,omitempty"`
+	HTTPAddr string `json:"http_addr"`
+	// Listen is for other members. A meta also takes the next port.
+	Listen    string   `json:"listen"`
+	Advertise string   `json:"advertise"`
+	Machine   string   `json:"machine,omitempty"`
+	Prefix    []string `json:"prefix,omitempty"` // a command that must exec the rest
+	Env       []string `json:"env,omitempty"`
+	Retired   bool     `json:"retired,omitempty"` // it is never started again
+
+	exited <-chan struct{} // nil unless this process started it
+}
+
+// Load reads the cluster in dir.
+func Load(dir string) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, stateFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fault.New(fault.NotFound, "no cluster in %s: `bulkhead up` makes one", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{config: Config{Dir: dir}}
+	if err := json.Unmarshal(text, c); err != nil {
+		return nil, fault.New(fault.Corrupt, "%s: %w", path, err)
+	}
+	if c.Format != stateFormat {
+		return nil, fault.New(fault.Unsupported, "%s has format %d, and this binary knows only format %d", path, c.Format, stateFormat)
+	}
+	for _, m := range c.Members {
+		m.DataDir = filepath.Join(dir, m.Name) // the folder may have moved
+	}
+	return c, nil
+}
+
+func (c *Cluster) save() error {
+	text, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(c.Dir(), stateFile), append(text, '\n'), 0o600, renameio.IgnoreUmask(), renameio.WithStaticPermissions(0o600))
+}
+
+// plan brings the folder's cluster, or a new one, in line with config.
+func plan(config Config) (*Cluster, error) {
+	c, err := Load(config.Dir)
+	if fault.Is(err, fault.NotFound) {
+		c, err = create(&config)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.config = config
+	nodes, metas := len(c.Nodes()), len(c.Metas())
+	switch {
+	case metas > 0 && cmp.Or(config.Metas, metas) != metas:
+		return nil, fault.New(fault.BadInput, "this cluster has %d metas, which cannot change", metas)
+	case cmp.Or(config.Nodes, nodes) < nodes:
+		return nil, fault.New(fault.BadInput, "this cluster has %d nodes, and `up` only adds nodes", nodes)
+	case cmp.Or(config.Shards, c.Shards) != c.Shards:
+		return nil, fault.New(fault.BadInput, "the number of shards is fixed when a cluster is made")
+	case config.Port > 0 && config.Port != c.Port && (nodes == 0 || c.Nodes()[0].SQLAddr != loopback(config.Port)):
+		return nil, fault.New(fault.BadInput, "this cluster keeps the SQL ports that it was made with")
+	}
+	c.FileRoot = cmp.Or(config.FileRoot, c.FileRoot)
+	c.Memory = cmp.Or(config.Memory, c.Memory)
+	if c.FileRoot, err = filepath.Abs(c.FileRoot); err != nil {
+		return nil, err
+	}
+	return c, c.grow(max(config.Metas, metas), max(config.Nodes, nodes))
+}
+
+func create(config *Config) (*Cluster, error) {
+	config.Nodes, config.Metas = cmp.Or(config.Nodes, 3), cmp.Or(config.Metas, 3)
+	c := &Cluster{
+		Format: stateFormat, User: "root", config: *config,
+		Port: cmp.Or(config.Port, 4000), Shards: config.Shards, FirstNodes: config.Nodes,
+	}
+	err := c.Certs().Create(nil)
+	if err != nil && !fault.Is(err, fault.Exists) {
+		return nil, err
+	}
+	if c.Password, err = c.Certs().RootPassword(); err != nil {
+		return nil, err
+	}
+	c.MonitorPassword, err = c.Certs().MonitorPassword()
+	return c, err
+}
+
+func (config Config) validate() error {
+	switch {
+	case config.Nodes < 0 || config.Nodes > MaxNodes:
+		return fault.New(fault.BadInput, "a cluster has 1 to %d nodes", MaxNodes)
+	case config.Metas != 0 && config.Metas != 1 && config.Metas != 3 && config.Metas != 5:
+		return fault.New(fault.BadInput, "a cluster has 1, 3 or 5 metas")
+	case config.Shards < 0:
+		return fault.New(fault.BadInput, "a cluster has at least one shard")
+	case config.Port < FreePorts || config.Port+max(config.Nodes, 3) > 1<<16:
+		return fault.New(fault.BadInput, "the SQL ports must lie between 1 and 65535")
+	}
+	return nil
+}
+
+// grow adds members, with their ports, up to the given numbers.
+func (c *Cluster) grow(metas, nodes int) error {
+	var added []*Member
+	for i := len(c.Metas()); i < metas; i++ {
+		added = append(added, &Member{Name: fmt.Sprintf("meta-%d", i+1), Role: RoleMeta})
+	}
+	for i := len(c.Nodes()); i < nodes; i++ {
+		m := &Member{Name: fmt.Sprintf("node-%d", i+1), Role: RoleNode}
+		if c.Port != FreePorts {
+			m.SQLAddr = loopback(c.Port + i)
+			if !portsFree(c.Port+i, 1) {
+				return fault.New(fault.Exists, "%s is in use: choose other SQL ports with --port (0 picks free ones)", m.SQLAddr)
+			}
+		}
+		added = append(added, m)
+	}
+	firsts, err := reservePorts(c.Dir(), len(added), func(port int) bool {
+		return c.Port != FreePorts && port >= c.Port && port < c.Port+MaxNodes
+	})
+	if err != nil {
+		return err
+	}
+	for i, m := range added {
+		m.DataDir = filepath.Join(c.Dir(), m.Name)
+		m.Listen, m.HTTPAddr = loopback(firsts[i]), loopback(firsts[i]+portsPerMember-1)
+		m.Advertise = m.Listen
+		if m.Role == RoleNode {
+			m.SQLAddr = cmp.Or(m.SQLAddr, loopback(firsts[i]+1))
+		}
+		if c.config.Arrange != nil {
+			c.config.Arrange(m)
+		}
+	}
+	c.Members = append(c.Members, added...)
+	return nil
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// Dir is the cluster's folder.
+func (c *Cluster) Dir() string { return c.config.Dir }
+
+// Certs is the folder of the cluster's credentials.
+func (c *Cluster) Certs() pki.Dir { return pki.Dir(filepath.Join(c.Dir(), "certs")) }
+
+// LogFile is where a member's log goes. It lies outside the member's data folder.
+func (c *Cluster) LogFile(m *Member) string { return filepath.Join(c.Dir(), "logs", m.Name+".log") }
+
+// Nodes lists the nodes in order.
+func (c *Cluster) Nodes() []*Member { return c.withRole(RoleNode) }
+
+// Metas lists the metas in order.
+func (c *Cluster) Metas() []*Member { return c.withRole(RoleMeta) }
+
+// MetaAddrs lists the metas' advertised addresses.
+func (c *Cluster) MetaAddrs() (addrs []string) {
+	for _, meta := range c.Metas() {
+		addrs = append(addrs, meta.Advertise)
+	}
+	return addrs
+}
+
+func (c *Cluster) withRole(role string) (members []*Member) {
+	for _, m := range c.Members {
+		if m.Role == role {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// Target says how to reach SQL as root on the given nodes.
+func (c *Cluster) Target(nodes ...*Member) sqlclient.Target {
+	target := sqlclient.Target{User: c.User, Password: c.Password, CAFile: c.Certs().CAFile()}
+	for _, m := range nodes {
+		target.Addrs = append(target.Addrs, m.SQLAddr)
+	}
+	return target
+}

@@ -1,0 +1,79 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/gofrs/flock"
+
+	"bulkhead/internal/base/fault"
+)
+
+// A member's ports must still be free when it restarts. So they come from below
+// the range that the kernel gives to outgoing connections, and the clusters of
+// one user reserve them in blocks, for as long as their folders exist.
+const (
+	portsPerMember = 4
+	blockSize      = 8 * portsPerMember
+	firstPort      = 12288
+	blocks         = (32768 - firstPort) / blockSize
+)
+
+// reservePorts returns the first of portsPerMember ports for each of count members.
+func reservePorts(dir string, count int, avoid func(port int) bool) ([]int, error) {
+	registry := filepath.Join(os.TempDir(), fmt.Sprintf("bulkhead-ports-%d", os.Getuid()))
+	if err := os.MkdirAll(registry, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(registry, "LOCK"))
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+
+	var firsts []int
+	for _, block := range rand.Perm(blocks) {
+		if len(firsts) >= count {
+			return firsts[:count], nil
+		}
+		base := firstPort + block*blockSize
+		link := filepath.Join(registry, strconv.Itoa(base))
+		// Stat follows the link, so it fails once the owner's folder is gone.
+		if _, err := os.Stat(link); !errors.Is(err, fs.ErrNotExist) || avoid(base) || avoid(base+blockSize-1) || !portsFree(base, blockSize) {
+			continue
+		}
+		if err := errors.Join(os.RemoveAll(link), os.Symlink(dir, link)); err != nil {
+			return nil, err
+		}
+		for port := base; port < base+blockSize; port += portsPerMember {
+			firsts = append(firsts, port)
+		}
+	}
+	return nil, fault.New(fault.Exists, "too few free ports for %d members: delete the folders of clusters that you no longer need (%s links to them)", count, registry)
+}
+
+func portsFree(first, count int) bool {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
+}
+
+// ReserveAddr returns a loopback address that stays reserved while dir exists.
+func ReserveAddr(dir string) (string, error) {
+	firsts, err := reservePorts(dir, 1, func(int) bool { return false })
+	if err != nil {
+		return "", err
+	}
+	return loopback(firsts[0]), nil
+}

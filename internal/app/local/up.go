@@ -1,0 +1,157 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/gofrs/flock"
+
+	"bulkhead/internal/base/fault"
+)
+
+// Up makes the cluster if the folder has none, starts the members that are not
+// running, and waits until SQL answers on each node that it started. With an
+// error it may also return the cluster, whose other members run on.
+func Up(ctx context.Context, config Config) (*Cluster, error) {
+	err := config.validate()
+	if err != nil {
+		return nil, err
+	}
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return nil, err
+	}
+	for _, sub := range []string{"run", "logs"} {
+		if err := os.MkdirAll(filepath.Join(config.Dir, sub), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	lock, err := lockFolder(ctx, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	c, err := plan(config)
+	if err != nil {
+		return nil, err
+	}
+	// A member that was killed a moment ago may look alive on the first round.
+	for round := range 2 {
+		started, err := c.Start(c.Members...)
+		if err != nil {
+			return c, err
+		}
+		if round == 0 || len(started) > 0 {
+			if err := c.Await(ctx, started...); err != nil {
+				return c, err
+			}
+		}
+	}
+	c.Founded = true
+	return c, c.save()
+}
+
+// Down stops the cluster in dir. The data stays.
+func Down(ctx context.Context, dir string) error {
+	return withCluster(ctx, dir, func(c *Cluster) error {
+		// Nodes go first, so that their last calls to the catalog are answered.
+		return errors.Join(c.Stop(c.Nodes()...), c.Stop(c.Metas()...))
+	})
+}
+
+// Retire keeps Up from starting a node that the cluster would turn away.
+func Retire(ctx context.Context, dir, name string) error {
+	return withCluster(ctx, dir, func(c *Cluster) error {
+		for _, m := range c.Nodes() {
+			m.Retired = m.Retired || m.Name == name
+		}
+		return c.save()
+	})
+}
+
+func withCluster(ctx context.Context, dir string, use func(*Cluster) error) error {
+	if _, err := Load(dir); err != nil {
+		return err // before a lock file is left in a folder that has no cluster
+	}
+	lock, err := lockFolder(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	c, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	return use(c)
+}
+
+// lockFolder makes commands on one folder take turns.
+func lockFolder(ctx context.Context, dir string) (*flock.Flock, error) {
+	lock := flock.New(filepath.Join(dir, "LOCK"))
+	_, err := lock.TryLockContext(ctx, 50*time.Millisecond)
+	return lock, err
+}
+
+// Await waits until SQL answers on each node among started, and on some node
+// in any case. It fails if one of started ends meanwhile.
+func (c *Cluster) Await(ctx context.Context, started ...*Member) error {
+	limit := 2*time.Minute + time.Duration(len(c.Members))*200*time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	await := func(nodes ...*Member) error {
+		var last error
+		turn := 0
+		err := poll(ctx, func() (bool, error) {
+			for _, m := range started {
+				if m.hasExited() {
+					return false, fmt.Errorf("%s ended while starting; the end of %s:\n%s", m.Name, c.LogFile(m), c.LogTail(m, 5))
+				}
+			}
+			last = c.ping(ctx, nodes[turn%len(nodes)])
+			turn++
+			return last == nil, nil
+		})
+		if errors.Is(err, context.DeadlineExceeded) {
+			return fault.New(fault.Unavailable, "SQL did not answer in time (%w); see %s", last, c.LogFile(nodes[0]))
+		}
+		return err
+	}
+	for _, m := range started {
+		if m.Role == RoleNode {
+			if err := await(m); err != nil {
+				return err
+			}
+		}
+	}
+	return await(c.Nodes()...)
+}
+
+func (c *Cluster) ping(ctx context.Context, node *Member) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	db, err := c.Target(node).Open()
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	_, err = db.ExecContext(ctx, "SELECT 1")
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok && refusal.Number == 1045 {
+		return nil // root's password has been changed since, but SQL answers
+	}
+	return err
+}
+
+// LogTail returns the last lines of a member's log.
+func (c *Cluster) LogTail(m *Member, lines int) string {
+	text, err := os.ReadFile(c.LogFile(m))
+	if err != nil {
+		return err.Error()
+	}
+	all := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}

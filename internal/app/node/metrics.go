@@ -1,0 +1,67 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bulkhead/internal/app/console"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/storage/health"
+	"bulkhead/internal/storage/store"
+)
+
+func observeStatements(registry prometheus.Registerer) func(time.Duration, error) {
+	seconds := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "bulkhead_statement_seconds", Help: "Time that SQL statements took on this node.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 5, 30, 300},
+	}, []string{"outcome"})
+	ok, failed := seconds.WithLabelValues("ok"), seconds.WithLabelValues("error")
+	return func(took time.Duration, err error) {
+		if err != nil {
+			failed.Observe(took.Seconds())
+		} else {
+			ok.Observe(took.Seconds())
+		}
+	}
+}
+
+// collector reads a node's state when it is scraped. It makes no call to another member.
+type collector struct {
+	catalog *catalog.Catalog
+	store   *store.Store
+	doctor  *health.Doctor
+}
+
+func (c *collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+
+func (c *collector) Collect(out chan<- prometheus.Metric) {
+	send := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("bulkhead_"+name, help, nil, labels), kind, value)
+	}
+	gauge := func(name, help string, value float64) { send(prometheus.GaugeValue, name, help, value, nil) }
+
+	self := c.doctor.Self()
+	var leads, behind, down float64
+	for _, replica := range self.Replicas {
+		leads += console.Count(replica.Leads)
+		behind += console.Count(!replica.Counts)
+	}
+	send(prometheus.GaugeValue, "build_info", "The version of the binary.", 1, prometheus.Labels{"version": self.Version})
+	gauge("replicas", "Replicas on this node.", float64(len(self.Replicas)))
+	gauge("replicas_leading", "Replicas on this node that lead their shards.", leads)
+	gauge("replicas_catching_up", "Replicas on this node that don't count towards a majority yet.", behind)
+	gauge("disk_free_bytes", "Room on the disk of the data folder.", float64(self.DiskFree))
+
+	m, _ := c.catalog.Map()
+	for _, node := range m.Nodes {
+		down += console.Count(!node.Live && !node.GivenUp && !node.Draining)
+	}
+	gauge("nodes_down", "Nodes of the cluster whose leases have lapsed.", down)
+
+	pebble := c.store.Metrics()
+	gauge("store_bytes", "Disk space of this node's rows and indexes.", float64(pebble.DiskSpaceUsage()))
+	gauge("store_read_amplification", "Sorted runs that a read may have to look in.", float64(pebble.ReadAmp()))
+	send(prometheus.CounterValue, "store_compaction_seconds_total", "Time spent in compactions.", pebble.Compact.Duration.Seconds(), nil)
+}

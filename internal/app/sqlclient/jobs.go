@@ -1,0 +1,222 @@
+package sqlclient
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+)
+
+const (
+	// attemptLimit is how long a node may stay silent before another is asked.
+	attemptLimit = 15 * time.Second
+	// outageLimit is how long a client waits for the cluster to come back.
+	outageLimit = 2 * time.Minute
+)
+
+// Job is a row of SHOW IMPORT JOBS.
+type Job struct {
+	ID          uint64     `json:"job_id"`
+	Kind        string     `json:"kind"`
+	Database    string     `json:"database_name"`
+	Table       string     `json:"table_name"`
+	State       string     `json:"state"`
+	Phase       string     `json:"phase"`
+	Replans     int        `json:"replans"`
+	Files       int64      `json:"files"`
+	Bytes       int64      `json:"bytes"`
+	BytesDone   int64      `json:"bytes_done"`
+	Rows        int64      `json:"rows"`
+	SkippedRows int64      `json:"skipped_rows"`
+	Progress    float64    `json:"progress"`
+	Label       string     `json:"label"`
+	WaitingFor  uint64     `json:"waiting_for"`
+	Error       string     `json:"error"`
+	ErrorKind   fault.Kind `json:"error_kind"`
+	Timeline    []Phase    `json:"timeline"`
+
+	// Row has every column.
+	Row Row `json:"-"`
+}
+
+// Phase is one stretch of a job's timeline.
+type Phase struct {
+	Phase   string  `json:"phase"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Running reports whether the job has yet to end.
+func (j Job) Running() bool { return j.State == "running" }
+
+// Seconds is how long the job has taken.
+func (j Job) Seconds() (seconds float64) {
+	for _, phase := range j.Timeline {
+		seconds += phase.Seconds
+	}
+	return seconds
+}
+
+// WorkingSeconds is the time since the job got its table, which is what its rate is of.
+func (j Job) WorkingSeconds() (seconds float64) {
+	for _, phase := range j.Timeline {
+		if seconds += phase.Seconds; phase.Phase == "claim" {
+			seconds = 0
+		}
+	}
+	return seconds
+}
+
+// Err is why the job failed or was cancelled, or else nil.
+func (j Job) Err() error {
+	switch j.State {
+	case "failed":
+		return fault.New(j.ErrorKind, "job %d failed: %s", j.ID, j.Error)
+	case "cancelled":
+		return fault.New(fault.Cancelled, "job %d was cancelled, and changed nothing", j.ID)
+	}
+	return nil
+}
+
+// Jobs runs a statement that returns jobs' rows.
+func Jobs(ctx context.Context, db *sql.DB, statement string, args ...any) ([]Job, error) {
+	result, err := Query(ctx, db, statement, args...)
+	if err != nil {
+		return nil, err
+	}
+	jobs := make([]Job, len(result.Rows))
+	for i, row := range result.Rows {
+		if err := row.Decode(&jobs[i]); err != nil {
+			return nil, fmt.Errorf("read a job's row: %w", err)
+		}
+		jobs[i].Row = row
+	}
+	return jobs, nil
+}
+
+// Import is an IMPORT INTO statement.
+type Import struct {
+	Table   string // "table" or "database.table"
+	Columns []string
+	URL     string
+	Options map[string]string // a bare option is "true"
+}
+
+var optionName = regexp.MustCompile(`^[a-z_]+$`)
+
+// Submit starts the import and returns its job. An import with no label gets a
+// random one, so that it is safe to send again when the reply is lost.
+func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
+	var statement strings.Builder
+	statement.WriteString("IMPORT INTO " + QuoteName(request.Table))
+	if len(request.Columns) > 0 {
+		var columns []string
+		for _, column := range request.Columns {
+			columns = append(columns, quoteIdentifier(column))
+		}
+		statement.WriteString(" (" + strings.Join(columns, ", ") + ")")
+	}
+	statement.WriteString(" FROM ? WITH detached")
+	args := []any{request.URL}
+	options := map[string]string{"label": "auto-" + strings.ToLower(rand.Text())}
+	maps.Copy(options, request.Options)
+	delete(options, "detached")
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		if !optionName.MatchString(name) {
+			return Job{}, fault.New(fault.BadInput, "%q is not an option's name", name)
+		}
+		statement.WriteString(", " + name + " = ?")
+		args = append(args, options[name])
+	}
+	reach, cancel := context.WithTimeout(ctx, 2*attemptLimit)
+	defer cancel()
+	if err := db.PingContext(reach); err != nil {
+		return Job{}, classify(err) // no cluster at all is not an outage to wait out
+	}
+	return insist(ctx, db, statement.String(), args...)
+}
+
+// Show returns a job.
+func Show(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
+	return insist(ctx, db, "SHOW IMPORT JOB "+strconv.FormatUint(id, 10))
+}
+
+// Follow reports a job until it ends, through another node if its own is lost.
+// The error is about following: see Job.Err for the job's own.
+func Follow(ctx context.Context, db *sql.DB, job Job, report func(Job)) (Job, error) {
+	pause := 10 * time.Millisecond
+	for report(job); job.Running(); report(job) {
+		if !wait.Sleep(ctx, pause) {
+			return job, ctx.Err()
+		}
+		pause = min(pause*3/2, 200*time.Millisecond)
+		next, err := Show(ctx, db, job.ID)
+		if err != nil {
+			return job, err
+		}
+		job = next
+	}
+	return job, nil
+}
+
+// Cancel cancels a job, and returns it as it ended: it may have been published first.
+func Cancel(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
+	refusal := persist(ctx, func(ctx context.Context) error {
+		return Exec(ctx, db, "CANCEL IMPORT JOB "+strconv.FormatUint(id, 10))
+	})
+	if Retryable(refusal) {
+		return Job{}, refusal
+	}
+	job, err := Show(ctx, db, id)
+	if err == nil && job.Running() {
+		err = refusal
+	}
+	return job, err
+}
+
+// insist runs a repeatable statement that returns one job.
+func insist(ctx context.Context, db *sql.DB, statement string, args ...any) (job Job, err error) {
+	err = persist(ctx, func(ctx context.Context) error {
+		jobs, err := Jobs(ctx, db, statement, args...)
+		if err == nil && len(jobs) != 1 {
+			return fault.New(fault.NotFound, "no such job")
+		}
+		if err == nil {
+			job = jobs[0]
+		}
+		return err
+	})
+	return job, err
+}
+
+// persist repeats attempt while the cluster is out of reach, up to outageLimit.
+func persist(ctx context.Context, attempt func(context.Context) error) error {
+	for start := time.Now(); ; {
+		limited, cancel := context.WithTimeout(ctx, attemptLimit)
+		err := attempt(limited)
+		cancel()
+		if !fault.Is(err, fault.Unavailable) || time.Since(start) > outageLimit {
+			return err
+		}
+		if !wait.Sleep(ctx, 250*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Check runs CHECK TABLE. It returns the rows, and an error unless the last one says OK.
+func Check(ctx context.Context, db *sql.DB, table string) (Result, error) {
+	result, err := Query(ctx, db, "CHECK TABLE "+QuoteName(table))
+	if rows := result.Rows; err == nil && (len(rows) == 0 || rows[len(rows)-1]["Msg_text"] != "OK") {
+		err = fault.New(fault.Corrupt, "%s failed its check", table)
+	}
+	return result, err
+}

@@ -1,0 +1,129 @@
+package sqlclient
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"encoding/json"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/go-sql-driver/mysql"
+
+	"bulkhead/internal/base/fault"
+)
+
+// Row is a result row by column name, in JSON's types. It keeps the columns
+// that this client doesn't know, so that --json shows all that the server said.
+type Row map[string]any
+
+// Result is all that a statement returned.
+type Result struct {
+	Columns []string
+	Rows    []Row
+}
+
+// Querier is a pool, or one of its connections.
+type Querier interface {
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+}
+
+// Query runs a statement and returns all of its rows.
+func Query(ctx context.Context, db Querier, statement string, args ...any) (Result, error) {
+	result := Result{Rows: []Row{}}
+	rows, err := db.QueryContext(ctx, statement, args...)
+	if err != nil {
+		return result, classify(err)
+	}
+	defer rows.Close()
+	columns, err := rows.ColumnTypes()
+	if err != nil {
+		return result, err
+	}
+	for _, column := range columns {
+		name := column.Name()
+		for slices.Contains(result.Columns, name) {
+			name += "'"
+		}
+		result.Columns = append(result.Columns, name)
+	}
+	values := make([]any, len(columns))
+	for rows.Next() {
+		for i := range values {
+			values[i] = new(any)
+		}
+		if err := rows.Scan(values...); err != nil {
+			return result, classify(err)
+		}
+		row := Row{}
+		for i, column := range columns {
+			value := *values[i].(*any)
+			if text, ok := value.([]byte); ok && column.DatabaseTypeName() == "JSON" {
+				value = json.RawMessage(text)
+			} else if ok {
+				value = string(text)
+			}
+			row[result.Columns[i]] = value
+		}
+		result.Rows = append(result.Rows, row)
+	}
+	return result, classify(rows.Err())
+}
+
+// Exec runs a statement that returns no rows.
+func Exec(ctx context.Context, db *sql.DB, statement string, args ...any) error {
+	_, err := db.ExecContext(ctx, statement, args...)
+	return classify(err)
+}
+
+// Decode fills a struct from the row, by its json tags.
+func (r Row) Decode(into any) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
+
+// QuoteName makes "table" or "database.table" safe to put in a statement.
+func QuoteName(name string) string {
+	parts := strings.SplitN(name, ".", 2)
+	for i, part := range parts {
+		parts[i] = quoteIdentifier(part)
+	}
+	return strings.Join(parts, ".")
+}
+
+func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+var kindOfCode = map[uint16]fault.Kind{
+	1062: fault.Duplicate,
+	1205: fault.LockWait,
+	1213: fault.Conflict,
+	1053: fault.Unavailable, // the node is shutting down
+	1180: fault.Unavailable, // a commit's outcome is unknown
+	1297: fault.Unavailable,
+}
+
+// classify gives the driver's errors the kinds that tell whether to try again.
+func classify(err error) error {
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		kind, known := kindOfCode[refusal.Number]
+		if !known {
+			kind = fault.BadInput
+		}
+		return fault.New(kind, "%w", err).WithCode(int(refusal.Number))
+	}
+	_, network := errors.AsType[net.Error](err)
+	if network || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) {
+		return fault.New(fault.Unavailable, "%w", err)
+	}
+	return err
+}
+
+// Retryable reports whether the same request may succeed later with nothing changed.
+func Retryable(err error) bool {
+	return fault.Is(err, fault.Unavailable, fault.NotLeader, fault.Fenced, fault.LockWait, fault.Conflict, fault.TooOld, fault.SourceDown)
+}

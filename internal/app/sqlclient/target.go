@@ -1,0 +1,100 @@
+// Package sqlclient is the client's side of Bulkhead's SQL, shared by the
+// command line, the benchmark and the tests.
+package sqlclient
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"math"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pki"
+)
+
+const connectTimeout = 5 * time.Second
+
+// Target says where and as whom to connect.
+type Target struct {
+	Addrs    []string // tried in turn, so that a lost node costs only a reconnect
+	User     string
+	Password string
+	Database string
+	CAFile   string // needed off loopback, where nodes require TLS
+	// LockWait is how long to wait for a held table. Zero leaves the server's default.
+	LockWait time.Duration
+}
+
+// Open returns a pool. It connects on first use.
+func (t Target) Open() (*sql.DB, error) {
+	if len(t.Addrs) == 0 {
+		return nil, fault.New(fault.BadInput, "no node to connect to")
+	}
+	pool := &failover{}
+	for _, addr := range t.Addrs {
+		config, err := t.config(addr)
+		if err != nil {
+			return nil, err
+		}
+		connector, err := mysql.NewConnector(config)
+		if err != nil {
+			return nil, err
+		}
+		pool.nodes = append(pool.nodes, connector)
+	}
+	return sql.OpenDB(pool), nil
+}
+
+func (t Target) config(addr string) (*mysql.Config, error) {
+	config := mysql.NewConfig()
+	config.Net, config.Addr = "tcp", addr
+	config.User, config.Passwd, config.DBName = t.User, t.Password, t.Database
+	config.InterpolateParams = true // Bulkhead's own statements cannot be prepared
+	config.Logger = &mysql.NopLogger{}
+	if t.LockWait > 0 {
+		config.Params = map[string]string{"lock_wait_timeout": strconv.Itoa(int(math.Ceil(t.LockWait.Seconds())))}
+	}
+	host, _, err := net.SplitHostPort(addr)
+	switch {
+	case err != nil:
+		return nil, fault.New(fault.BadInput, "%w", err)
+	case pki.Loopback(host):
+		return config, nil
+	case t.CAFile == "":
+		return nil, fault.New(fault.BadInput, "%s is not on loopback, so TLS needs the cluster's ca.crt (--ca)", addr)
+	}
+	config.TLS, err = pki.Client(t.CAFile)
+	return config, err
+}
+
+// failover connects to the node that last answered, or else to the next that does.
+type failover struct {
+	nodes   []driver.Connector
+	current atomic.Int64
+}
+
+func (f *failover) Driver() driver.Driver { return f.nodes[0].Driver() }
+
+func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
+	for range f.nodes {
+		current := f.current.Load()
+		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
+		conn, err = f.nodes[current].Connect(attempt)
+		cancel()
+		if _, refused := errors.AsType[*mysql.MySQLError](err); err == nil || refused {
+			return conn, err
+		}
+		f.current.CompareAndSwap(current, (current+1)%int64(len(f.nodes)))
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fault.New(fault.Unavailable, "no node let us log in in time: either the nodes are out of reach, or the metas have no majority")
+	}
+	return nil, fault.New(fault.Unavailable, "no node answers: %w", err)
+}

@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"time"
+
+	"bulkhead/internal/base/fault"
+)
+
+const (
+	// silence is how long a peer may send neither data nor heartbeats before a call gives up.
+	silence        = 5 * time.Second
+	idleConnection = 90 * time.Second
+)
+
+// ErrUnreachable marks the fault.Unavailable errors that come from the connection, not from the handler.
+var ErrUnreachable = errors.New("cannot reach member")
+
+var errSilent = errors.New("no sign of life for " + silence.String())
+
+// Client calls other members. It is safe for concurrent use.
+type Client struct{ transport *http.Transport }
+
+// NewClient makes a client that presents and checks certificates as config says.
+func NewClient(config *tls.Config) *Client {
+	config = config.Clone()
+	config.NextProtos = nil
+	config.DynamicRecordSizingDisabled = true
+	return &Client{&http.Transport{
+		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return dial(ctx, addr, config)
+		},
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     idleConnection,
+		DisableCompression:  true,
+	}}
+}
+
+// Close drops the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// answer is a response's body, watched for silence.
+type answer struct {
+	caller   context.Context
+	call     context.Context
+	cancel   context.CancelCauseFunc
+	watchdog *time.Timer
+	addr     string
+	response *http.Response
+}
+
+func (c *Client) exchange(ctx context.Context, addr, name string, req any, stream io.Reader) (*answer, error) {
+	encoded, err := Marshal(req)
+	if err != nil {
+		return nil, err
+	}
+	head := append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(encoded)), uint32(len(encoded))), encoded...)
+
+	a := &answer{caller: ctx, addr: addr}
+	a.call, a.cancel = context.WithCancelCause(ctx)
+	var body io.Reader = bytes.NewReader(head)
+	if stream != nil {
+		body = streamBody(a.call, body, stream)
+	}
+	a.watchdog = time.AfterFunc(silence, func() { a.cancel(errSilent) })
+	traced := httptrace.WithClientTrace(a.call, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			a.watchdog.Reset(silence)
+			return nil
+		},
+	})
+	request, err := http.NewRequestWithContext(traced, http.MethodPost, "https://"+addr+"/"+name, body)
+	if err == nil {
+		request.Header["User-Agent"] = nil
+		a.response, err = c.transport.RoundTrip(request) //nolint:bodyclose // answer.Close does
+	}
+	a.watchdog.Stop()
+	if err != nil {
+		defer a.cancel(nil)
+		return nil, a.broken(err)
+	}
+	if a.response.StatusCode != http.StatusOK {
+		// A member that is starting listens before all its methods are there.
+		err = fault.New(fault.Unavailable, "%s answered %s with %s", addr, name, a.response.Status)
+	} else {
+		err = handlerError(a.response.Header)
+	}
+	if err != nil {
+		_ = a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// streamBody joins a request to its stream. net/http waits for a blocked read
+// of the body before it gives up a call, so the end of the call closes the stream.
+func streamBody(call context.Context, head, stream io.Reader) io.Reader {
+	if closer, ok := stream.(io.Closer); ok {
+		context.AfterFunc(call, func() { _ = closer.Close() })
+	}
+	return io.MultiReader(head, stream)
+}
+
+// broken explains why the exchange ended early.
+func (a *answer) broken(err error) error {
+	if a.caller.Err() != nil {
+		return a.caller.Err()
+	}
+	if cause := context.Cause(a.call); cause != nil {
+		err = cause
+	}
+	// Not wrapped: a cut must never pass for io.EOF, or for the caller's own deadline.
+	return fault.New(fault.Unavailable, "%w %s: %v", ErrUnreachable, a.addr, err)
+}
+
+func (a *answer) Read(p []byte) (int, error) {
+	const mostPerWatch = 1 << 20 // the body's Read fills p if it can, which takes long on a slow link
+	a.watchdog.Reset(silence)
+	n, err := a.response.Body.Read(p[:min(len(p), mostPerWatch)])
+	a.watchdog.Stop()
+	switch {
+	case errors.Is(err, io.EOF):
+		if failure := handlerError(a.response.Trailer); failure != nil {
+			return n, failure
+		}
+	case err != nil:
+		err = a.broken(err)
+	}
+	return n, err
+}
+
+func (a *answer) Close() error {
+	defer a.cancel(nil)
+	return a.response.Body.Close()
+}
+
+func (a *answer) decode(resp any) error {
+	defer func() { _ = a.Close() }()
+	if a.response.ContentLength < 0 || a.response.ContentLength > maxMessage {
+		return fault.New(fault.BadInput, "a response of %d bytes is over the limit of %d", a.response.ContentLength, maxMessage)
+	}
+	encoded := make([]byte, a.response.ContentLength)
+	if _, err := io.ReadFull(a, encoded); err != nil {
+		return err
+	}
+	return Unmarshal(encoded, resp)
+}
+
+func handlerError(fields http.Header) error {
+	field := fields.Get(faultField)
+	if field == "" {
+		return nil
+	}
+	encoded, err := base64.StdEncoding.DecodeString(field)
+	if err != nil {
+		return err
+	}
+	failure := new(fault.Error)
+	if err := Unmarshal(encoded, failure); err != nil {
+		return err
+	}
+	return failure
+}

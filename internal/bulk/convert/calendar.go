@@ -1,0 +1,189 @@
+package convert
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"bulkhead/internal/base/fault"
+)
+
+var (
+	errNotDate   = errors.New("is not a valid date")
+	errTwoDates  = errors.New("has two readings as a date: set the option date_format, such as '%d/%m/%Y' or '%m/%d/%Y'")
+	errOtherDate = errors.New("is not a valid date in the given date_format")
+)
+
+// dateOrder reads the option date_format, written as for STR_TO_DATE or as in
+// a spreadsheet (DD/MM/YYYY). Only the order of year, month and day matters.
+func dateOrder(dateFormat string) (string, error) {
+	letters := strings.ToLower(dateFormat)
+	if specifiers := strings.Split(dateFormat, "%"); len(specifiers) > 1 {
+		letters = ""
+		for _, s := range specifiers[1:] {
+			letters += map[string]string{
+				"Y": "y", "y": "y", "m": "m", "c": "m", "b": "m", "B": "m", "M": "m", "d": "d", "e": "d", "D": "d", "F": "ymd",
+			}[s[:min(len(s), 1)]]
+		}
+	}
+	order := ""
+	for _, letter := range letters {
+		if strings.ContainsRune("ymd", letter) && !strings.ContainsRune(order, letter) {
+			order += string(letter)
+		}
+	}
+	if len(order) != 3 && dateFormat != "" {
+		return "", fault.New(fault.BadInput, "date_format %q must give the order of year, month and day, as '%%d/%%m/%%Y' or 'MM/DD/YYYY' do", dateFormat)
+	}
+	return order, nil
+}
+
+// daysOf returns the days from 1970-01-01 to a date, or false if there is no such date.
+func daysOf(year, month, day int) (days int64, ok bool) {
+	if month < 1 || month > 12 || day < 1 {
+		return 0, false
+	}
+	if day > 28 && day > time.Date(year, time.Month(month+1), 0, 0, 0, 0, 0, time.UTC).Day() || year == 0 && month == 2 && day == 29 {
+		return 0, false
+	}
+	// Years begin in March here, which puts the leap day last, and 400 years early, which keeps them positive.
+	y, m := uint(year+400), uint(month)
+	if m <= 2 {
+		y, m = y-1, m+12
+	}
+	const epoch = 719_469 + 146_097
+	return int64(365*y+y/4-y/100+y/400+(153*(m-3)+2)/5+uint(day)) - epoch, true
+}
+
+// fullYear reads a year of two digits as MySQL does.
+func fullYear(year int) int {
+	if year < 70 {
+		return 2000 + year
+	}
+	return 1900 + year
+}
+
+// datePart is a number in a date, or the name of a month.
+type datePart struct {
+	value  int
+	digits int // 0 for a name
+}
+
+// readDate reads the date at the start of b. If order is empty, the text must
+// have one reading. A year of four digits in front needs no order.
+func readDate(b []byte, order string) (days int64, rest []byte, err error) {
+	parts, rest, orders := splitDate(b, order)
+	found := false
+	for _, o := range orders {
+		if d, ok := arrange(parts, o); ok && found && d != days {
+			return 0, nil, errTwoDates
+		} else if ok {
+			days, found = d, true
+		}
+	}
+	switch {
+	case found:
+		return days, rest, nil
+	case order != "":
+		return 0, nil, errOtherDate
+	default:
+		return 0, nil, errNotDate
+	}
+}
+
+// splitDate returns a date's three parts, and the orders that they may be in.
+func splitDate(b []byte, order string) (parts [3]datePart, rest []byte, orders [3]string) {
+	if word := leadingLetters(b); nameIndex(word, weekdays) >= 0 {
+		b = bytes.TrimLeft(b[len(word):], ",. ")
+	}
+	if _, n := leadingDigits(0, b); n > 4 {
+		return splitCompactDate(b, n, order)
+	}
+	named := false
+	for i := range parts {
+		if i > 0 {
+			b = bytes.TrimLeft(b, " ,-./\\_")
+		}
+		if word := leadingLetters(b); len(word) > 0 {
+			parts[i], b, named = datePart{value: nameIndex(word, months) + 1}, b[len(word):], true
+			continue
+		}
+		value, n := leadingDigits(0, b)
+		if n == 0 || n > 4 {
+			return parts, nil, orders
+		}
+		parts[i], b = datePart{int(value), n}, b[n:]
+		if ordinal := leadingLetters(b); slices.Contains([]string{"st", "nd", "rd", "th"}, string(ordinal)) {
+			b = b[len(ordinal):]
+		}
+	}
+	switch {
+	case parts[0].digits == 4 && order != "ydm":
+		orders[0] = "ymd"
+	case named && order != "ymd":
+		orders[0], orders[1] = "dmy", "mdy"
+	case order != "":
+		orders[0] = order
+	default:
+		orders = [3]string{"ymd", "dmy", "mdy"}
+	}
+	return parts, b, orders
+}
+
+// splitCompactDate splits the n digits at the start of b: a date, and perhaps a time, with no separators.
+func splitCompactDate(b []byte, n int, order string) (parts [3]datePart, rest []byte, orders [3]string) {
+	if n != 6 && n != 8 && n != 12 && n != 14 {
+		return parts, nil, orders
+	}
+	if order == "" {
+		order = "ymd"
+	}
+	for i := range parts {
+		width := 2
+		if order[i] == 'y' && (n == 8 || n == 14) {
+			width = 4
+		}
+		value, _ := leadingDigits(0, b[:width])
+		parts[i], b = datePart{int(value), width}, b[width:]
+	}
+	return parts, b, [3]string{order}
+}
+
+func arrange(parts [3]datePart, order string) (days int64, ok bool) {
+	if order == "" {
+		return 0, false
+	}
+	y, m, d := parts[strings.IndexByte(order, 'y')], parts[strings.IndexByte(order, 'm')], parts[strings.IndexByte(order, 'd')]
+	if y.digits != 2 && y.digits != 4 || m.digits > 2 || d.digits == 0 || d.digits > 2 {
+		return 0, false
+	}
+	if y.digits == 2 {
+		y.value = fullYear(y.value)
+	}
+	return daysOf(y.value, m.value, d.value)
+}
+
+var (
+	months   = strings.Fields("january february march april may june july august september october november december")
+	weekdays = strings.Fields("monday tuesday wednesday thursday friday saturday sunday")
+)
+
+// nameIndex finds the name that word spells or shortens to at least three letters.
+func nameIndex(word []byte, names []string) int {
+	if len(word) < 3 {
+		return -1
+	}
+	return slices.IndexFunc(names, func(name string) bool {
+		return len(word) <= len(name) && strings.EqualFold(name[:len(word)], string(word))
+	})
+}
+
+func leadingLetters(b []byte) []byte {
+	n := 0
+	for n < len(b) && b[n]|0x20-'a' < 26 {
+		n++
+	}
+	return b[:n]
+}

@@ -1,0 +1,163 @@
+package convert
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+)
+
+var errNotUTF8 = errors.New("is not valid UTF-8: name the file's character set with the option encoding")
+
+const whiteSpace = " \t\n\v\f\r"
+
+// text is CHAR, VARCHAR or one of the TEXT types.
+type text struct{ schema.Type }
+
+func (t *text) parse(v *codec.Value, field *format.Field) error {
+	b := field.Text
+	if !isASCII(b) && !utf8.Valid(b) {
+		return errNotUTF8
+	}
+	if int64(len(b)) > t.Length {
+		length, unit := len(b), "bytes"
+		if !t.Large {
+			length, unit = utf8.RuneCount(b), "characters"
+		}
+		// Only white space may be cut off.
+		excess := max(length-int(t.Length), 0)
+		if len(b)-len(bytes.TrimRight(b, whiteSpace)) < excess {
+			return fmt.Errorf("%w for %s: it has %d %s", ErrTooLong, t.Type, length, unit)
+		}
+		b = b[:len(b)-excess]
+	}
+	for t.Fixed && len(b) > 0 && b[len(b)-1] == ' ' {
+		b = b[:len(b)-1]
+	}
+	v.Bytes = b
+	return nil
+}
+
+// isASCII is quicker than utf8.Valid on short strings, as it has no loop over single bytes.
+func isASCII(b []byte) bool {
+	var all uint64
+	switch n := len(b); {
+	case n >= 8:
+		all = binary.LittleEndian.Uint64(b[n-8:])
+		for ; len(b) > 8; b = b[8:] {
+			all |= binary.LittleEndian.Uint64(b)
+		}
+	case n >= 4:
+		all = uint64(binary.LittleEndian.Uint32(b) | binary.LittleEndian.Uint32(b[n-4:]))
+	case n > 0:
+		all = uint64(b[0] | b[n/2] | b[n-1])
+	}
+	return all&0x8080808080808080 == 0
+}
+
+// binaryString is BINARY, VARBINARY or one of the BLOB types.
+type binaryString struct {
+	schema.Type
+	padded []byte
+}
+
+func (t *binaryString) parse(v *codec.Value, field *format.Field) error {
+	v.Bytes = field.Text
+	switch missing := t.Length - int64(len(v.Bytes)); {
+	case missing < 0:
+		return fmt.Errorf("%w for %s: it has %d bytes", ErrTooLong, t.Type, len(v.Bytes))
+	case missing > 0 && t.Fixed:
+		t.padded = append(append(t.padded[:0], v.Bytes...), make([]byte, missing)...)
+		v.Bytes = t.padded
+	}
+	return nil
+}
+
+// enum finds a label as a key of the column's collation would.
+type enum struct {
+	schema.Type
+	collate   *codec.Table
+	positions map[string]int64
+	label     [1]codec.Value
+	key       []byte
+}
+
+func newEnum(t schema.Type) *enum {
+	e := &enum{Type: t, positions: map[string]int64{}, collate: codec.New(&schema.Table{
+		Columns: []schema.Column{{Type: schema.Type{Kind: schema.Text, Collation: t.Collation}}},
+		Visible: []int{0},
+		Indexes: []schema.Index{{Columns: []int{0}}},
+	}, 1)}
+	for i := len(t.Labels); i > 0; i-- {
+		e.positions[string(e.keyOf([]byte(t.Labels[i-1])))] = int64(i)
+	}
+	return e
+}
+
+func (e *enum) keyOf(label []byte) []byte {
+	e.label[0].Bytes = bytes.TrimRight(label, " ")
+	e.key = e.collate.AppendValues(e.key[:0], 0, e.label[:])
+	return e.key
+}
+
+func (e *enum) parse(v *codec.Value, field *format.Field) error {
+	if !utf8.Valid(field.Text) {
+		return errNotUTF8
+	}
+	if v.Int = e.positions[string(e.keyOf(field.Text))]; v.Int != 0 {
+		return nil
+	}
+	// MySQL reads a number that is no label as a label's position.
+	position, err := strconv.ParseUint(string(bytes.TrimLeft(bytes.TrimRight(field.Text, " "), whiteSpace)), 10, 16)
+	if err != nil || position == 0 || position > uint64(len(e.Labels)) {
+		return fmt.Errorf("is not a value of %.300s", e.Type)
+	}
+	v.Int = int64(position)
+	return nil
+}
+
+// document is JSON, which the engine parses and puts in MySQL's normal form.
+type document struct{ session *sql.Context }
+
+func newDocument() *document { return &document{sql.NewEmptyContext()} }
+
+func (d *document) parse(v *codec.Value, field *format.Field) (err error) {
+	if !utf8.Valid(field.Text) {
+		return errNotUTF8
+	}
+	if nesting(field.Text) > format.MaxNesting {
+		return fmt.Errorf("is nested more than %d levels deep", format.MaxNesting)
+	}
+	if *v, err = sqltype.Convert(d.session, schema.Type{Kind: schema.JSON}, string(field.Text)); err != nil {
+		return fmt.Errorf("is not valid JSON: %.200s", err.Error())
+	}
+	return nil
+}
+
+func nesting(json []byte) (deepest int) {
+	depth, inString := 0, false
+	for i := 0; i < len(json); i++ {
+		switch c := json[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			inString = !inString
+		case inString:
+		case c == '[' || c == '{':
+			depth++
+			deepest = max(deepest, depth)
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return deepest
+}

@@ -1,0 +1,144 @@
+package format
+
+import (
+	"path"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/htmlindex"
+
+	"bulkhead/internal/base/fault"
+)
+
+// Kind is a file format.
+type Kind string
+
+// The formats, named as in the format option and in file names.
+const (
+	CSV       Kind = "csv"
+	TSV       Kind = "tsv"
+	JSONLines Kind = "jsonl"
+	Parquet   Kind = "parquet"
+)
+
+var kinds = map[string]Kind{"csv": CSV, "tsv": TSV, "jsonl": JSONLines, "ndjson": JSONLines, "parquet": Parquet}
+
+// Dialect is what a statement says about its files. The zero value is the default.
+type Dialect struct {
+	// Kind overrides the name's ending.
+	Kind     Kind
+	NoHeader bool
+	// Delimiter is 0 if the header is to show it.
+	Delimiter byte
+	// Quote is 0 for the double quote.
+	Quote   byte
+	NoQuote bool
+	// Escape is 0 for none.
+	Escape byte
+	// Null is one more unquoted spelling of NULL.
+	Null     string
+	SkipRows int64
+	// Encoding is empty for UTF-8.
+	Encoding             string
+	IgnoreUnknownColumns bool
+}
+
+// ParseDialect takes the options that it knows out of options.
+func ParseDialect(options map[string]string) (Dialect, error) {
+	var d Dialect
+	const character, boolean = "one ASCII character that is not a line break", "true or false"
+	for _, option := range []struct {
+		name, want string
+		set        func(value string) bool
+	}{
+		{"format", "csv, tsv, jsonl or parquet", func(v string) (ok bool) { d.Kind, ok = kinds[strings.ToLower(v)]; return ok }},
+		{"header", boolean, func(v string) bool { on, ok := parseBool(v); d.NoHeader = !on; return ok }},
+		{"ignore_unknown_columns", boolean, func(v string) (ok bool) { d.IgnoreUnknownColumns, ok = parseBool(v); return ok }},
+		{"delimiter", character, func(v string) bool { return parseCharacter(&d.Delimiter, v) }},
+		{"quote", character + ", or '' for none", func(v string) bool { d.NoQuote = v == ""; return d.NoQuote || parseCharacter(&d.Quote, v) }},
+		{"escape", character + ", or '' for none", func(v string) bool { return v == "" || parseCharacter(&d.Escape, v) }},
+		{"null", "text without a line break", func(v string) bool { d.Null = v; return !strings.ContainsAny(v, "\r\n") }},
+		{"skip_rows", "a number, 0 or more", d.setSkipRows},
+		{"encoding", "a name such as utf-8, utf-16le, windows-1252 or shift_jis", d.setEncoding},
+	} {
+		if value, given := options[option.name]; given && !option.set(value) {
+			return d, fault.New(fault.BadInput, "option %s must be %s, not %q", option.name, option.want, value)
+		}
+		delete(options, option.name)
+	}
+	if d.Escape == d.quote() {
+		d.Escape = 0 // a doubled quote needs no option
+	}
+	if d.Delimiter != 0 && (d.Delimiter == d.quote() || d.Delimiter == d.Escape) {
+		return d, fault.New(fault.BadInput, "option delimiter must differ from quote and escape")
+	}
+	return d, nil
+}
+
+func parseBool(value string) (on, ok bool) {
+	on, err := strconv.ParseBool(strings.ToLower(value))
+	return on, err == nil
+}
+
+func parseCharacter(into *byte, value string) bool {
+	if value == `\t` {
+		value = "\t"
+	}
+	if len(value) != 1 || value[0] >= utf8.RuneSelf || strings.ContainsAny(value, "\x00\r\n") {
+		return false
+	}
+	*into = value[0]
+	return true
+}
+
+func (d *Dialect) setSkipRows(value string) bool {
+	var err error
+	d.SkipRows, err = strconv.ParseInt(value, 10, 64)
+	return err == nil && d.SkipRows >= 0
+}
+
+// mysqlEncodings are MySQL's names that the Encoding Standard lacks.
+var mysqlEncodings = strings.NewReplacer("utf8mb4", "utf-8", "utf8mb3", "utf-8", "utf16le", "utf-16le", "utf16", "utf-16be", "latin-1", "latin1")
+
+func (d *Dialect) setEncoding(value string) bool {
+	encoding, err := htmlindex.Get(mysqlEncodings.Replace(strings.ToLower(value)))
+	if err != nil {
+		return false
+	}
+	if d.Encoding, err = htmlindex.Name(encoding); d.Encoding == "utf-8" {
+		d.Encoding = ""
+	}
+	return err == nil && d.Encoding != "replacement"
+}
+
+// quote returns 0 if fields are never quoted.
+func (d Dialect) quote() byte {
+	if d.Quote == 0 && !d.NoQuote {
+		return '"'
+	}
+	return d.Quote
+}
+
+const (
+	gzipEnding = ".gz"
+	zstdEnding = ".zst"
+)
+
+// fileType reads a name's ending. Compression is empty, gzipEnding or zstdEnding.
+func (d Dialect) fileType(url string) (kind Kind, compression string, err error) {
+	name := strings.ToLower(url)
+	if ending := path.Ext(name); ending == gzipEnding || ending == zstdEnding {
+		name, compression = strings.TrimSuffix(name, ending), ending
+	}
+	if kind = d.Kind; kind == "" {
+		kind = kinds[strings.TrimPrefix(path.Ext(name), ".")]
+	}
+	switch kind {
+	case "":
+		return "", "", fault.New(fault.BadInput, "%s: the name doesn't end in .csv, .tsv, .jsonl or .parquet: narrow the pattern, or give the format option", url)
+	case Parquet:
+		return kind, "", nil // in part.gz.parquet and part.parquet.gz alike, it is the pages that are compressed
+	}
+	return kind, compression, nil
+}

@@ -1,0 +1,111 @@
+// Package format turns files into rows of text fields, matched to a table's
+// columns. It reads CSV, TSV, JSON Lines and Parquet, whole or in pieces.
+package format
+
+import (
+	"fmt"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+)
+
+// Limits on input. Past them a file is refused at once.
+const (
+	// MaxRecordSize bounds the text of one row, and so what an unclosed quote can swallow.
+	MaxRecordSize = 16 << 20
+	// MaxFields bounds a file's columns.
+	MaxFields = 4096
+	// MaxNesting bounds the depth of a JSON or Parquet value.
+	MaxNesting = 100
+)
+
+// Field is one value of a row. Every format yields text.
+type Field struct {
+	// Text is valid only during the call that receives it.
+	Text []byte
+	Null bool
+	// Absent means that the file has no such column, so its default applies.
+	Absent bool
+	// Typed means that the file gave a number or a time, not text, so Text is in
+	// SQL's own spelling whatever date_format and decimal_separator say. A
+	// Parquet instant ends in +00:00.
+	Typed bool
+	// Semicolons means that they separate the file's fields, as spreadsheets have
+	// it where the comma is the decimal separator.
+	Semicolons bool
+}
+
+// TargetColumn is a column that an import fills.
+type TargetColumn struct {
+	Name string
+	// Required columns must be in every file.
+	Required bool
+	// JSON columns get a JSON Lines value as it is written, quotes included.
+	JSON bool
+}
+
+// Target is what the files' columns are matched to.
+type Target struct {
+	// Columns are the statement's column list, or the table's.
+	Columns []TargetColumn
+	// Known holds all of the table's names. A file's column that is known but
+	// not among Columns is dropped.
+	Known []string
+	// IsRow reports whether the table would take these fields. It keeps a row
+	// above the header from passing for a title. If nil, any fields are a row.
+	IsRow func(fields []Field) bool
+}
+
+// Piece is a unit of reading: the rows of Object that begin in [Start, End).
+type Piece struct {
+	Object     source.Object
+	Start, End int64
+	// Exact says that Start is a confirmed record boundary. Otherwise the reader
+	// guesses the first one, and the previous piece's Extent must confirm it.
+	Exact bool
+}
+
+// Extent is what reading a piece consumed. The pieces of a file were read
+// correctly if each one's End is the next one's Start; where it is not, read
+// the next one again from that End, with Exact.
+type Extent struct {
+	Start, End int64
+	// Lines counts lines of text, or rows of Parquet.
+	Lines int64
+	// SkippedLines counts titles and empty rows.
+	SkippedLines int64
+}
+
+// Sink receives rows in file order. Piece is a position in the slice given to
+// Read, and line counts from 1 at the start of that piece. An error from the
+// sink ends the read, and is returned as it is.
+type Sink interface {
+	// Row gets one field for each target column, and must not change them.
+	Row(piece int, line int64, fields []Field) error
+	// BadRow gets a row that can't be read, though the rows after it can.
+	BadRow(piece int, line int64, column, cause string) error
+}
+
+// Error is a fault in a file that no row can be skipped to get past. Its text
+// leaves out the file and the line, which only the caller can place.
+type Error struct {
+	Piece int
+	// Line is relative to the piece, or 0 if the fault belongs to the whole file.
+	Line   int64
+	Column string
+	Cause  string
+}
+
+func (e *Error) Error() string {
+	if e.Column == "" {
+		return e.Cause
+	}
+	return fmt.Sprintf("column %s: %s", e.Column, e.Cause)
+}
+
+// Unwrap gives the error its kind.
+func (e *Error) Unwrap() error { return fault.New(fault.BadInput, "%s", e.Cause) }
+
+func fatal(line int64, format string, args ...any) *Error {
+	return &Error{Line: line, Cause: fmt.Sprintf(format, args...)}
+}

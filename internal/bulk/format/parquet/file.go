@@ -1,0 +1,189 @@
+// Package parquet reads the row groups of a Parquet file as text.
+//
+// The metadata types and value encodings are parquet-go's. Pages are walked here
+// because that library's reader allocates whatever a file's headers ask for,
+// so that one damaged file could take a node down.
+package parquet
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	meta "github.com/parquet-go/parquet-go/format"
+
+	"bulkhead/internal/bulk/source"
+)
+
+const (
+	maxFooterSize = 64 << 20
+	// blockSize is the most that is fetched in one go. A larger row group is streamed by column.
+	blockSize = 1 << 20
+	magic     = "PAR1"
+)
+
+// Error is a fault in the file, as opposed to a failure to fetch it.
+type Error struct{ Column, Cause string }
+
+func (e *Error) Error() string { return e.Cause }
+
+func refuse(format string, args ...any) *Error { return &Error{Cause: fmt.Sprintf(format, args...)} }
+
+func damaged(format string, args ...any) *Error {
+	return refuse("the Parquet file is damaged: "+format, args...)
+}
+
+// Config is what a File reads from, and its limits.
+type Config struct {
+	Sources *source.Sources
+	Object  source.Object
+	// Lease pays for the footer and the pages. The caller releases it after using the File.
+	Lease *source.Lease
+	// MaxColumns counts nested columns too. MaxValueSize bounds a nested value's JSON.
+	MaxColumns, MaxNesting, MaxValueSize int
+	MaxRows                              int64
+}
+
+// File is an open Parquet file. It serves one goroutine.
+type File struct {
+	Config
+	groups []meta.RowGroup
+	fields []*node
+	leaves []*column
+	// block holds the file's bytes from blockStart.
+	block      []byte
+	blockStart int64
+	// leased is what the lease was asked for pages, and held what they take.
+	leased, held int64
+}
+
+// Tail is the part of o that Open needs first: all of a small file.
+func Tail(o source.Object) source.Span {
+	if o.Size <= blockSize {
+		return source.Span{End: o.Size}
+	}
+	return source.Span{Start: o.Size - blockSize/4, End: o.Size}
+}
+
+// Open reads the footer. Tail must read the span that Tail gives.
+func Open(ctx context.Context, config Config, tail io.Reader) (*File, error) {
+	span := Tail(config.Object)
+	f := &File{Config: config, block: make([]byte, span.End-span.Start), blockStart: span.Start}
+	if _, err := io.ReadFull(tail, f.block); err != nil {
+		return nil, err
+	}
+	ending := f.block[max(len(f.block)-8, 0):]
+	switch {
+	case len(ending) == 8 && string(ending[4:]) == "PARE":
+		return nil, refuse("encrypted Parquet files can't be read")
+	case len(ending) < 8 || string(ending[4:]) != magic:
+		return nil, refuse("the file doesn't end as Parquet does: it is cut short, compressed as a whole, or of another format")
+	}
+	size := int64(binary.LittleEndian.Uint32(ending))
+	if size > f.Object.Size-8 {
+		return nil, damaged("its footer is larger than the file")
+	} else if most := min(maxFooterSize, f.Lease.Limit()/footerExpansion); size > most {
+		return nil, refuse("its footer takes %s, and this node allows %s: write it with fewer row groups, or as several files", bytesText(size), bytesText(most))
+	}
+	if err := f.Lease.Grow(ctx, size*footerExpansion); err != nil {
+		return nil, err
+	}
+	footer, err := f.fetch(ctx, source.Span{Start: f.Object.Size - 8 - size, End: f.Object.Size - 8})
+	if err != nil {
+		return nil, err
+	}
+	return f, f.readFooter(footer)
+}
+
+// footerExpansion is about how much larger a footer is once decoded.
+const footerExpansion = 8
+
+func bytesText(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func (f *File) readFooter(footer []byte) error {
+	var metadata meta.FileMetaData
+	if _, err := decodeThrift(footer, &metadata); err != nil {
+		return damaged("its footer can't be decoded: %v", err)
+	}
+	if err := f.readSchema(metadata.Schema); err != nil {
+		return err
+	}
+	f.groups = metadata.RowGroups
+	rows := int64(0)
+	for i, group := range f.groups {
+		if group.NumRows < 0 || len(group.Columns) != len(f.leaves) {
+			return damaged("row group %d doesn't fit the schema", i+1)
+		} else if group.NumRows > f.MaxRows-rows {
+			return refuse("its %s expand to more than %d rows: if that is real data, write it as several files", bytesText(f.Object.Size), f.MaxRows)
+		}
+		rows += group.NumRows
+	}
+	if rows < metadata.NumRows {
+		return damaged("it should have %d rows, but its row groups hold %d", metadata.NumRows, rows)
+	}
+	return nil
+}
+
+// Names lists the top-level columns.
+func (f *File) Names() []string {
+	names := make([]string, len(f.fields))
+	for i, field := range f.fields {
+		names[i] = field.Name
+	}
+	return names
+}
+
+// Groups returns the row groups that belong to a span of the file. Spans that
+// tile the file get each row group once, in order, and about equal work.
+func (f *File) Groups(span source.Span) (first, end int) {
+	total, before := 0.0, 0.0
+	for _, group := range f.groups {
+		total += float64(group.NumRows)
+	}
+	for _, group := range f.groups {
+		middle := (before + float64(group.NumRows)/2) / max(total, 1)
+		at := min(int64(middle*float64(f.Object.Size)), f.Object.Size-1)
+		if at < span.Start {
+			first++
+		}
+		if at < span.End {
+			end++
+		}
+		before += float64(group.NumRows)
+	}
+	return first, end
+}
+
+func (f *File) inBlock(span source.Span) bool {
+	return span.Start >= f.blockStart && span.End <= f.blockStart+int64(len(f.block))
+}
+
+// fetch returns a span of the file. It reads on to fill a block, for the sake of small row groups.
+func (f *File) fetch(ctx context.Context, span source.Span) ([]byte, error) {
+	if !f.inBlock(span) {
+		wider := source.Span{Start: span.Start, End: min(max(span.End, span.Start+blockSize), f.Object.Size)}
+		in, err := f.Sources.Open(ctx, f.Object, wider)
+		if err != nil {
+			return nil, err
+		}
+		f.block, f.blockStart = make([]byte, wider.End-wider.Start), wider.Start
+		_, err = io.ReadFull(in, f.block)
+		if err = errors.Join(err, in.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return f.block[span.Start-f.blockStart : span.End-f.blockStart], nil
+}
+
+// reserve makes the lease hold total bytes for pages.
+func (f *File) reserve(ctx context.Context, total int64) error {
+	if total <= f.leased {
+		return nil
+	}
+	more := total - f.leased
+	f.leased = total
+	return f.Lease.Grow(ctx, more)
+}

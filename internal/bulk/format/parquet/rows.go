@@ -1,0 +1,144 @@
+package parquet
+
+import (
+	"context"
+	"errors"
+
+	meta "github.com/parquet-go/parquet-go/format"
+
+	"bulkhead/internal/bulk/source"
+)
+
+// usualPageMemory is what a column is granted up front, enough for a page of 1 MiB.
+const usualPageMemory = 4 << 20
+
+// Rows reads chosen columns of one row group after another.
+type Rows struct {
+	file   *File
+	fields []*node
+	leaves []*column
+	// json holds each nested field's last value.
+	json [][]byte
+}
+
+// Select prepares to read the top-level columns at the given positions. Only they are fetched.
+func (f *File) Select(positions []int) (*Rows, error) {
+	r := &Rows{file: f, json: make([][]byte, len(positions))}
+	shared := new(scratch)
+	for _, position := range positions {
+		field := f.fields[position]
+		if _, variant := field.logicalType().(*meta.VariantType); variant {
+			return nil, &Error{Column: field.Name, Cause: "the Parquet type VARIANT can't be read: write it as JSON"}
+		}
+		for _, leaf := range field.leaves {
+			var ok bool
+			if leaf.spelling, ok = leaf.node.spelling(); !ok {
+				return nil, &Error{Column: field.Name, Cause: "its Parquet type has no SQL counterpart: write it as a number or as text"}
+			}
+			leaf.scratch = shared
+		}
+		r.fields, r.leaves = append(r.fields, field), append(r.leaves, field.leaves...)
+	}
+	return r, nil
+}
+
+// Start begins a row group and returns its number of rows. Each row is read by calling Next for each column.
+func (r *Rows) Start(ctx context.Context, group int) (rows int64, err error) {
+	r.Close()
+	f := r.file
+	all, memory := source.Span{Start: f.Object.Size}, int64(0)
+	for _, c := range r.leaves {
+		chunk := &f.groups[group].Columns[c.position]
+		c.chunk = &chunk.MetaData
+		span := c.span()
+		if chunk.FilePath != "" || span.Start < 0 || span.End < span.Start || span.End > f.Object.Size {
+			return 0, damaged("column %q of row group %d lies outside the file", c.Name, group+1)
+		}
+		all = source.Span{Start: min(all.Start, span.Start), End: max(all.End, span.End)}
+		c.memory = max(c.memory, min(pageMemory(span.End-span.Start, c.chunk.TotalUncompressedSize, c.chunk.NumValues), usualPageMemory))
+		memory += c.memory
+	}
+	// Asking once for all columns keeps waiting readers from each holding a part.
+	if err := f.reserve(ctx, memory); err != nil {
+		return 0, err
+	}
+	if all.End-all.Start <= blockSize {
+		if _, err := f.fetch(ctx, all); err != nil {
+			return 0, err
+		}
+	}
+	for _, c := range r.leaves {
+		if err := c.start(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return f.groups[group].NumRows, nil
+}
+
+func (c *column) span() source.Span {
+	start := c.chunk.DataPageOffset
+	if dictionary := c.chunk.DictionaryPageOffset; dictionary > 0 && (dictionary < start || start == 0) {
+		start = dictionary
+	}
+	return source.Span{Start: start, End: start + c.chunk.TotalCompressedSize}
+}
+
+func (c *column) start(ctx context.Context) (err error) {
+	f, span := c.file, c.span()
+	c.at, c.count, c.left, c.pending, c.unread = 0, 0, c.chunk.NumValues, nil, 0
+	c.dictionary.reset()
+	if f.inBlock(span) {
+		c.pending, err = f.fetch(ctx, span)
+		return err
+	}
+	c.unread = span.End - span.Start
+	if c.in = f.Sources.Prefetch(ctx, f.Object, span); c.in == nil {
+		c.in, err = f.Sources.Open(ctx, f.Object, span)
+	}
+	return err
+}
+
+// Typed reports whether a selected column holds numbers or times.
+func (r *Rows) Typed(i int) bool { return r.fields[i].isFlat() && r.fields[i].leaves[0].spelling.typed }
+
+func (n *node) isFlat() bool { return n.isLeaf() && !n.repeated }
+
+// Next returns a selected column's next value, valid until the one after it. Lists, maps and structs come as JSON.
+func (r *Rows) Next(ctx context.Context, i int) (text []byte, null bool, err error) {
+	field := r.fields[i]
+	if !field.isFlat() {
+		return r.nextNested(ctx, i)
+	}
+	c := field.leaves[0]
+	if c.at == c.count {
+		if err := c.need(ctx); err != nil {
+			return nil, false, inColumn(field, err)
+		}
+	}
+	text, null = c.take()
+	return text, null, nil
+}
+
+func inColumn(field *node, err error) error {
+	if inFile, ok := errors.AsType[*Error](err); ok {
+		inFile.Column = field.Name
+	}
+	return err
+}
+
+// Finish checks that the row group's rows used up its values.
+func (r *Rows) Finish() error {
+	for _, c := range r.leaves {
+		if c.at < c.count || c.left > 0 {
+			return inColumn(c.node, damaged("the column has more values than its row group has rows"))
+		}
+	}
+	return nil
+}
+
+// Close ends the requests that are under way.
+func (r *Rows) Close() {
+	for _, c := range r.leaves {
+		c.closeInput()
+	}
+}

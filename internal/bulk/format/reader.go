@@ -1,0 +1,166 @@
+package format
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/source"
+)
+
+// maxPrefetch is how many pieces a reader asks for before it needs them. At
+// 50 ms to first byte, it keeps up with files that take a millisecond to parse.
+const maxPrefetch = 64
+
+// Reader reads pieces of files into a sink. It keeps its buffers, under 1 MiB,
+// from call to call, and serves one goroutine at a time.
+type Reader struct {
+	sources *source.Sources
+	dialect Dialect
+	columns matcher
+	lease   *source.Lease
+
+	window     window
+	split      splitter
+	decompress decompressor
+	json       jsonRows
+	// row has a field for each target column.
+	row []Field
+	// top is the layout of the last file that was read in pieces.
+	top struct {
+		object source.Object
+		layout
+		whole bool
+	}
+	// ahead holds the requests that were sent for pieces not yet begun.
+	ahead map[Piece]io.ReadCloser
+
+	// The piece being read.
+	sink   Sink
+	piece  int
+	extent Extent
+}
+
+// NewReader returns a reader of files in the given dialect.
+func NewReader(sources *source.Sources, dialect Dialect, target Target) *Reader {
+	r := &Reader{
+		sources: sources,
+		dialect: dialect,
+		columns: newMatcher(target, dialect.IgnoreUnknownColumns),
+		lease:   sources.NewLease(),
+		row:     make([]Field, len(target.Columns)),
+		ahead:   map[Piece]io.ReadCloser{},
+	}
+	r.window.lease = r.lease
+	return r
+}
+
+// sinkError carries a sink's error past the code that explains the others.
+type sinkError struct{ error }
+
+// Read sends the rows of pieces to sink, in order, and returns an extent for each.
+// With an error it returns the extents so far; the last is the failing piece's,
+// of which only Start counts. A piece that began at a wrong guess may fail for
+// no fault of the file, so confirm that Start before believing the error.
+func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent, error) {
+	defer r.dropPrefetched()
+	extents := make([]Extent, 0, len(pieces))
+	r.sink = sink
+	asked := 0
+	for i, piece := range pieces {
+		for asked = max(asked, i); asked < min(i+maxPrefetch, len(pieces)) && r.prefetch(ctx, pieces[asked]); {
+			asked++
+		}
+		r.piece, r.extent = i, Extent{Start: piece.Start, End: piece.Start}
+		err := r.readPiece(ctx, piece)
+		r.releaseMemory()
+		extents = append(extents, r.extent)
+		if fromSink, ok := errors.AsType[sinkError](err); ok {
+			return extents, fromSink.error
+		} else if inFile, ok := errors.AsType[*Error](err); ok {
+			inFile.Piece = i
+		}
+		if err != nil {
+			return extents, err
+		}
+	}
+	return extents, nil
+}
+
+func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
+	kind, _, err := r.dialect.fileType(piece.Object.URL)
+	switch {
+	case err != nil:
+		return err
+	case kind == Parquet:
+		return r.readParquet(ctx, piece)
+	case piece.Start == 0:
+		return r.readFirstPiece(ctx, piece, kind)
+	}
+	return r.readLaterPiece(ctx, piece, kind)
+}
+
+// releaseMemory drops whatever grew for an unusual file.
+func (r *Reader) releaseMemory() {
+	if len(r.window.buffer) > windowSize {
+		r.window.reset(nil, 0, 0)
+		r.split, r.json = splitter{}, jsonRows{}
+	}
+	clear(r.row)
+	r.decompress.release()
+	r.lease.Release()
+}
+
+// firstSpan is the first request that reading a piece makes.
+func (r *Reader) firstSpan(piece Piece) source.Span {
+	kind, _, _ := r.dialect.fileType(piece.Object.URL) // readPiece reports the error
+	switch {
+	case kind == Parquet:
+		return parquet.Tail(piece.Object)
+	case piece.Start == 0:
+		return source.Span{End: max(piece.End+readPast, windowSize)}
+	case piece.Exact:
+		return source.Span{Start: piece.Start, End: piece.End + readPast}
+	}
+	// The byte before Start shows whether a record begins right there.
+	return source.Span{Start: piece.Start - 1, End: piece.End + readPast}
+}
+
+// prefetch reports whether it is worth going on to the next piece.
+func (r *Reader) prefetch(ctx context.Context, piece Piece) bool {
+	if !piece.Object.Remote() || piece.Start > 0 && piece.Start >= piece.End || r.ahead[piece] != nil {
+		return true
+	}
+	file := r.sources.Prefetch(ctx, piece.Object, r.firstSpan(piece))
+	if file != nil {
+		r.ahead[piece] = file
+	}
+	return file != nil
+}
+
+func (r *Reader) open(ctx context.Context, piece Piece) (io.ReadCloser, error) {
+	if file := r.ahead[piece]; file != nil {
+		delete(r.ahead, piece)
+		return file, nil
+	}
+	return r.sources.Open(ctx, piece.Object, r.firstSpan(piece))
+}
+
+func (r *Reader) dropPrefetched() {
+	for _, file := range r.ahead {
+		closeInput(file)
+	}
+	clear(r.ahead)
+}
+
+// closeInput ignores the error: every byte that was used has been checked.
+func closeInput(file io.Closer) { _ = file.Close() }
+
+// atLine places the errors that belong to a line.
+func atLine(err error, line int64) error {
+	if errors.Is(err, errRecordTooLong) {
+		return fatal(line, "%v", err)
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package format
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"bulkhead/internal/bulk/source"
+)
+
+const byteOrderMark = "\uFEFF"
+
+// startText points the window at the text of file, as UTF-8. It reports whether
+// that took decoding, in which case offsets in the text aren't offsets in the
+// file, and the first piece has to read it all.
+func (r *Reader) startText(ctx context.Context, file io.Reader, compression string) (whole bool, err error) {
+	w := &r.window
+	if compression != "" {
+		if err := r.decompress.start(ctx, file, compression, r.lease); err != nil {
+			return false, err
+		}
+		file = &r.decompress
+	}
+	w.reset(file, 0, math.MaxInt64/2)
+	top, _, err := w.peek()
+	if err != nil {
+		return false, err
+	}
+	if bytes.HasPrefix(top, []byte(byteOrderMark)) {
+		w.consume(len(byteOrderMark))
+		return compression != "", nil
+	}
+	if r.dialect.Encoding == "" && !bytes.HasPrefix(top, []byte("\xff\xfe")) && !bytes.HasPrefix(top, []byte("\xfe\xff")) {
+		return compression != "", nil
+	}
+	encoding, err := htmlindex.Get(cmp.Or(r.dialect.Encoding, "utf-16"))
+	if err != nil {
+		return false, err
+	}
+	raw := io.Reader(bytes.NewReader(bytes.Clone(top)))
+	if !w.final {
+		raw = io.MultiReader(raw, file)
+	}
+	w.reset(transform.NewReader(raw, unicode.BOMOverride(encoding.NewDecoder())), 0, w.wanted)
+	return true, nil
+}
+
+// readTop starts on a file and consumes what comes before its first row.
+func (r *Reader) readTop(ctx context.Context, o source.Object, file io.Reader) error {
+	r.top.object = source.Object{}
+	kind, compression, err := r.dialect.fileType(o.URL)
+	if err != nil {
+		return err
+	}
+	if r.top.whole, err = r.startText(ctx, file, compression); err != nil {
+		return err
+	}
+	if kind == JSONLines {
+		lines := syntax{newline: '\n'}
+		skipped, err := r.skipRows(ctx, lines)
+		if err != nil {
+			return err
+		}
+		r.top.layout = layout{syntax: lines, size: r.window.offset, lines: skipped, skipped: skipped}
+	} else if r.top.layout, err = r.readLayout(ctx, kind); err != nil {
+		return err
+	}
+	r.top.object = o
+	return nil
+}
+
+func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) error {
+	file, err := r.open(ctx, piece)
+	if err != nil {
+		return err
+	}
+	defer closeInput(file)
+	if err := r.readTop(ctx, piece.Object, file); err != nil {
+		return err
+	}
+	r.extent.Lines, r.extent.SkippedLines = r.top.lines, r.top.skipped
+	if !r.top.whole {
+		return r.readRows(ctx, kind, piece.End)
+	}
+	err = r.readRows(ctx, kind, math.MaxInt64/2)
+	r.extent.End = piece.Object.Size
+	return err
+}
+
+func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) error {
+	o := piece.Object
+	if r.top.object != o {
+		top, err := r.sources.Open(ctx, o, source.Span{End: windowSize + readPast})
+		if err != nil {
+			return err
+		}
+		err = r.readTop(ctx, o, top)
+		closeInput(top)
+		if inFile, ok := errors.AsType[*Error](err); ok {
+			inFile.Line = 0 // it is not a line of this piece; the first piece reports it too
+		}
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case r.top.whole:
+		piece.Start, piece.Exact = o.Size, true
+	case piece.Start <= r.top.size:
+		piece.Start, piece.Exact = r.top.size, true
+	}
+	if r.extent.Start, r.extent.End = piece.Start, piece.Start; piece.Start >= piece.End {
+		return nil
+	}
+	file, err := r.open(ctx, piece)
+	if err != nil {
+		return err
+	}
+	defer closeInput(file)
+	r.window.reset(file, r.firstSpan(piece).Start, piece.End)
+	if !piece.Exact {
+		if err := r.skipToRecord(ctx, kind); err != nil {
+			return err
+		}
+		r.extent.Start = r.window.offset
+	}
+	return r.readRows(ctx, kind, piece.End)
+}
+
+// skipToRecord consumes the end of a record that belongs to an earlier piece.
+func (r *Reader) skipToRecord(ctx context.Context, kind Kind) error {
+	w := &r.window
+	if kind != JSONLines {
+		data, final, err := w.peek()
+		if err != nil {
+			return err
+		}
+		if start := guessRecordStart(&r.split, r.top.layout, data, final); start >= 0 {
+			w.consume(start)
+			return nil
+		}
+	}
+	_, err := w.line(ctx, r.top.newline)
+	return atLine(err, 0)
+}
+
+// readRows reads from the window the rows that start before end.
+func (r *Reader) readRows(ctx context.Context, kind Kind, end int64) (err error) {
+	r.window.wanted = end
+	if kind == JSONLines {
+		err = r.readJSONLines(ctx, end)
+	} else {
+		err = r.readDelimited(ctx, &r.top.layout, end)
+	}
+	r.extent.End = r.window.offset
+	return err
+}

@@ -1,0 +1,117 @@
+package format
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/dustin/go-humanize"
+
+	"bulkhead/internal/bulk/source"
+)
+
+const (
+	// windowSize fits the processor's cache, and bounds the search for a header.
+	windowSize = 256 << 10
+	// A window that grows past this takes a lease.
+	unleasedSize = 1 << 20
+	// readPast is what is read at a time after the end of a piece, to finish its last row.
+	readPast = 16 << 10
+)
+
+// window is the part of a text that is in memory.
+type window struct {
+	in io.Reader
+	// data is read but not yet consumed. It starts at offset in the text.
+	data   []byte
+	offset int64
+	// final is set once data runs to the end of the text.
+	final bool
+	// wanted is the offset after which little more will be needed.
+	wanted int64
+
+	buffer, small []byte
+	lease         *source.Lease
+}
+
+var errRecordTooLong = errors.New("the row is longer than " + humanize.IBytes(MaxRecordSize))
+
+func (w *window) reset(in io.Reader, offset, wanted int64) {
+	if w.small == nil {
+		w.small = make([]byte, windowSize)
+	}
+	*w = window{in: in, offset: offset, wanted: wanted, buffer: w.small, small: w.small, lease: w.lease}
+}
+
+func (w *window) consume(n int) {
+	w.data = w.data[n:]
+	w.offset += int64(n)
+}
+
+// fill reads more text after data, which it moves.
+func (w *window) fill(ctx context.Context) error {
+	if len(w.data) == len(w.buffer) {
+		if err := w.grow(ctx); err != nil {
+			return err
+		}
+	}
+	have := copy(w.buffer, w.data)
+	return w.read(have, int(min(max(w.wanted-w.offset+readPast, int64(2*have+readPast)), int64(len(w.buffer)))))
+}
+
+// peek returns the next windowSize bytes, or all that are left.
+func (w *window) peek() (data []byte, final bool, err error) {
+	if len(w.data) < windowSize && !w.final {
+		err = w.read(copy(w.buffer, w.data), windowSize)
+	}
+	return w.data[:min(len(w.data), windowSize)], len(w.data) < windowSize, err
+}
+
+// read is not io.ReadFull, which would confuse the end of the text with a
+// decompressor's report that its input was cut short.
+func (w *window) read(have, want int) error {
+	for have < want && !w.final {
+		n, err := w.in.Read(w.buffer[have:want])
+		have += n
+		if w.final = err == io.EOF; err != nil && !w.final { //nolint:errorlint // only the bare value is a clean end
+			return err
+		}
+	}
+	w.data = w.buffer[:have]
+	return nil
+}
+
+func (w *window) grow(ctx context.Context) error {
+	switch size := len(w.buffer); {
+	case size >= MaxRecordSize:
+		return errRecordTooLong
+	case size == unleasedSize:
+		// Room for the row, and for a copy without its escapes.
+		if err := w.lease.Grow(ctx, 2*MaxRecordSize); err != nil {
+			return err
+		}
+	}
+	w.buffer = make([]byte, 4*len(w.buffer))
+	return nil
+}
+
+// line consumes and returns the next line, without its break. At the end it returns io.EOF.
+func (w *window) line(ctx context.Context, newline byte) ([]byte, error) {
+	for {
+		text := w.data
+		switch at := bytes.IndexByte(text, newline); {
+		case at >= 0:
+			w.consume(at + 1)
+			return text[:at], nil
+		case w.final && len(text) == 0:
+			return nil, io.EOF
+		case w.final:
+			w.consume(len(text))
+			return text, nil
+		}
+		if err := w.fill(ctx); err != nil {
+			return nil, err
+		}
+	}
+}

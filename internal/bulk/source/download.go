@@ -1,0 +1,139 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"bulkhead/internal/base/fault"
+)
+
+// overrun is how much is asked for at a time past the end of a reader's span.
+const overrun = 1 << 20
+
+// download reads one version of an object, resuming where a connection was cut.
+type download struct {
+	store  *objectStore
+	ctx    context.Context
+	cancel context.CancelFunc
+	object Object
+	// offset is the next byte to return, and end is where the current or next request stops.
+	offset, end int64
+	body        io.ReadCloser
+	// await, if set, waits for a request that was sent ahead.
+	await func() error
+}
+
+func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
+	ctx, cancel := context.WithCancel(ctx)
+	return &download{store: s, ctx: ctx, cancel: cancel, object: o, offset: span.Start, end: min(span.End, o.Size)}
+}
+
+// sendAhead sends the first request now, and calls release once the reader arrives.
+func (d *download) sendAhead(release func()) {
+	sent := make(chan error, 1)
+	go func() { sent <- retry(d.ctx, d.object.URL, d.request) }()
+	d.await = func() error {
+		defer release()
+		d.await = nil
+		return <-sent
+	}
+}
+
+func (d *download) Read(p []byte) (n int, err error) {
+	if d.await != nil {
+		if err := d.await(); err != nil {
+			return 0, err
+		}
+	}
+	if d.object.Size == 0 && d.body == nil {
+		// An object that was listed empty may have been filled since.
+		if err := retry(d.ctx, d.object.URL, d.request); err != nil {
+			return 0, err
+		}
+	}
+	if d.offset >= d.object.Size {
+		return 0, io.EOF
+	}
+	err = retry(d.ctx, d.object.URL, func() error {
+		n, err = d.readOnce(p)
+		return err
+	})
+	return n, err
+}
+
+// readOnce returns bytes or an error, never both.
+func (d *download) readOnce(p []byte) (int, error) {
+	if d.body == nil {
+		if err := d.request(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := d.body.Read(p[:min(int64(len(p)), d.end-d.offset)])
+	d.offset += int64(n)
+	if err != nil || d.offset == d.end {
+		d.dropBody()
+	}
+	if n == 0 && err != nil {
+		return 0, fmt.Errorf("the connection was cut at byte %d: %v", d.offset, err) //nolint:errorlint // it must not pass for io.EOF
+	}
+	return n, nil
+}
+
+func (d *download) request() error {
+	o := d.object
+	if d.end <= d.offset {
+		d.end = min(d.offset+overrun, o.Size)
+	}
+	var options minio.GetObjectOptions
+	if o.Size > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
+	}
+	if strings.HasPrefix(o.Version, `"`) {
+		options.Set("If-Match", o.Version)
+	}
+	bucket, key := splitURL(o.URL)
+	body, info, header, err := d.store.core.GetObject(d.ctx, bucket, key, options)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusNotFound:
+		return changed(o, "deleted")
+	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
+		return changed(o, "changed")
+	}
+	if err != nil {
+		return err
+	}
+	d.body = body
+	// Not every server honours If-Match or Range, so the reply is checked too.
+	got, want := header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/%d", d.offset, d.end-1, o.Size)
+	switch {
+	case objectVersion(info) != o.Version, got != "" && got != want, got == "" && info.Size != o.Size:
+		err = changed(o, "changed")
+	case got == "" && d.offset > 0:
+		err = fault.New(fault.BadInput, "cannot read %s: the object store ignores byte ranges", o.URL)
+	}
+	if err != nil {
+		d.dropBody()
+	}
+	return err
+}
+
+func (d *download) dropBody() {
+	if d.body != nil {
+		_ = d.body.Close() // the bytes were counted, so closing has nothing to add
+		d.body = nil
+	}
+}
+
+func (d *download) Close() error {
+	d.cancel()
+	if d.await != nil {
+		_ = d.await() // nothing was read, so nothing depends on it
+	}
+	d.dropBody()
+	return nil
+}

@@ -1,0 +1,185 @@
+// Package source lists and reads the files that an import names, on a local
+// disk or in an object store. A read gives the bytes of the version that was
+// listed, all of them, or an error.
+package source
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"bulkhead/internal/base/fault"
+)
+
+// MaxObjects is the most files that one import may match.
+const MaxObjects = 1_000_000
+
+const (
+	fileScheme = "file://"
+	s3Scheme   = "s3://"
+)
+
+// Config says which local files may be read. Object stores are set up by the
+// process's standard AWS settings.
+type Config struct {
+	// FileRoot is the folder below which file:// reads. Empty turns file:// off.
+	FileRoot string
+	// Forbidden folders are never read, even below FileRoot.
+	Forbidden []string
+	// Memory is the node's budget in bytes. A quarter of it backs the leases.
+	Memory int64
+}
+
+// Object is one version of one file.
+type Object struct {
+	URL     string
+	Size    int64
+	Version string
+}
+
+// Remote reports whether reads of o cross the network.
+func (o Object) Remote() bool { return strings.HasPrefix(o.URL, s3Scheme) }
+
+// Sources is a node's access to input files. It is safe for concurrent use.
+type Sources struct {
+	folder func() (*folder, error)
+	store  func() (*objectStore, error)
+	// ahead has an element for each request that was sent before its reader needs it.
+	ahead chan struct{}
+
+	shared     *semaphore.Weighted
+	sharedSize int64
+}
+
+// New touches neither the disk nor the network, so a node starts whatever
+// state its sources are in.
+func New(config Config) *Sources {
+	shared := cmp.Or(config.Memory, defaultMemory) / sharedPart
+	return &Sources{
+		shared:     semaphore.NewWeighted(shared),
+		sharedSize: shared,
+		folder:     sync.OnceValues(func() (*folder, error) { return newFolder(config) }),
+		store:      sync.OnceValues(newObjectStore),
+		ahead:      make(chan struct{}, maxAhead),
+	}
+}
+
+var credentialInURL = regexp.MustCompile(`(?i)^s3://([^/]*@|[^/]*:)|[?&][\w-]*(key|secret|token|signature|credential|password)[\w-]*=`)
+
+// Check refuses a pattern that can never be listed, or that holds a credential.
+// Call it before storing or logging a pattern: its errors don't repeat one.
+func Check(pattern string) error {
+	switch {
+	case !strings.HasPrefix(pattern, s3Scheme) && !strings.HasPrefix(pattern, fileScheme):
+		return fault.New(fault.BadInput, "the source must start with %s or %s", s3Scheme, fileScheme)
+	case credentialInURL.MatchString(pattern):
+		return fault.New(fault.BadInput, "the source must not hold credentials: they come from the nodes' AWS settings")
+	case len(pattern) > maxPatternLength:
+		return fault.New(fault.BadInput, "the source is longer than %d bytes", maxPatternLength)
+	}
+	return nil
+}
+
+// List returns the objects that match pattern, sorted by URL. No match is an
+// error. Progress, if not nil, is told the number found so far, one call at a time.
+func (s *Sources) List(ctx context.Context, pattern string, progress func(found int)) ([]Object, error) {
+	if err := Check(pattern); err != nil {
+		return nil, err
+	}
+	found := &listing{progress: progress}
+	if err := s.list(ctx, pattern, found); err != nil {
+		return nil, err
+	}
+	if len(found.objects) == 0 {
+		return nil, fault.New(fault.BadInput, "no file matches %s", pattern)
+	}
+	slices.SortFunc(found.objects, func(a, b Object) int { return strings.Compare(a.URL, b.URL) })
+	return found.objects, nil
+}
+
+func (s *Sources) list(ctx context.Context, pattern string, found *listing) error {
+	if path, ok := strings.CutPrefix(pattern, fileScheme); ok {
+		folder, err := s.folder()
+		if err != nil {
+			return err
+		}
+		return folder.list(ctx, path, found)
+	}
+	store, err := s.store()
+	if err != nil {
+		return err
+	}
+	return store.list(ctx, pattern, found)
+}
+
+// listing collects what parallel listers find.
+type listing struct {
+	mu       sync.Mutex
+	objects  []Object
+	progress func(found int)
+}
+
+func (l *listing) add(objects []Object) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.objects = append(l.objects, objects...)
+	if len(l.objects) > MaxObjects {
+		return fault.New(fault.BadInput, "more than %d files match: import them in several jobs", MaxObjects)
+	}
+	if l.progress != nil {
+		l.progress(len(l.objects))
+	}
+	return nil
+}
+
+// Span is the part of an object that a reader expects to need. It may read on
+// past End, at the cost of another request.
+type Span struct{ Start, End int64 }
+
+// Open reads o from span.Start to its end. The reader returns io.EOF only after
+// the object's last byte; all its other errors are of a fault kind, or ctx's.
+func (s *Sources) Open(ctx context.Context, o Object, span Span) (io.ReadCloser, error) {
+	if !o.Remote() {
+		folder, err := s.folder()
+		if err != nil {
+			return nil, err
+		}
+		return folder.open(ctx, o, span.Start)
+	}
+	store, err := s.store()
+	if err != nil {
+		return nil, err
+	}
+	return store.open(ctx, o, span), nil
+}
+
+// Prefetch is Open for a remote object that will be read soon: its request is
+// sent now. It returns nil if that gains nothing or the node has too many such
+// requests waiting.
+func (s *Sources) Prefetch(ctx context.Context, o Object, span Span) io.ReadCloser {
+	if !o.Remote() || span.Start > 0 && span.Start >= o.Size {
+		return nil
+	}
+	store, err := s.store()
+	if err != nil {
+		return nil // Open reports it
+	}
+	select {
+	case s.ahead <- struct{}{}:
+		d := store.open(ctx, o, span)
+		d.sendAhead(func() { <-s.ahead })
+		return d
+	default:
+		return nil
+	}
+}
+
+func changed(o Object, how string) error {
+	return fault.New(fault.BadInput, "%s was %s after it was listed", o.URL, how)
+}

@@ -1,0 +1,167 @@
+package source
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+)
+
+const (
+	statWorkers = 8
+	statBatch   = 256
+)
+
+// walk lists the local files that match one pattern.
+type walk struct {
+	*folder
+	// levels[i] matches the folders i+1 steps below the pattern's fixed part, down to its first **.
+	levels []glob
+	// endless is set if the pattern goes on with ** below levels.
+	endless bool
+	files   glob
+	found   *listing
+	group   *errgroup.Group
+}
+
+// list takes a relative pattern to start at the root.
+func (f *folder) list(ctx context.Context, pattern string, found *listing) error {
+	if !filepath.IsAbs(pattern) {
+		pattern = filepath.Join(f.given, pattern)
+	}
+	pattern = filepath.Clean(pattern)
+	files, err := compileGlob(pattern)
+	if err != nil {
+		return err
+	}
+	w := &walk{folder: f, files: files, found: found}
+	if files.prefix == pattern {
+		return w.addFile(pattern)
+	}
+	top := filepath.Dir(files.prefix + "*")
+	resolved, err := f.resolve(top)
+	if err != nil {
+		return err
+	}
+	fixed, _, endless := strings.Cut(pattern[len(top):], "**")
+	names := strings.Split(strings.TrimPrefix(fixed, "/"), "/")
+	for _, name := range names[:len(names)-1] {
+		level, err := compileGlob(name)
+		if err != nil {
+			return err
+		}
+		w.levels = append(w.levels, level)
+	}
+	w.endless = endless
+	w.group, ctx = errgroup.WithContext(ctx)
+	w.group.SetLimit(statWorkers + 1)
+	w.group.Go(func() error { return w.visit(ctx, top, resolved, 0) })
+	return w.group.Wait()
+}
+
+func (w *walk) visit(ctx context.Context, dir, resolved string, depth int) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	entries, err := readDir(resolved)
+	if missing(err) {
+		return nil
+	} else if err != nil {
+		return unreadable(dir, err)
+	}
+	if depth >= len(w.levels) {
+		for batch := range slices.Chunk(entries, statBatch) {
+			w.group.Go(func() error { return w.addFiles(ctx, dir, batch) })
+		}
+	}
+	for _, entry := range entries {
+		// ** follows no link to a folder, which could lead round in a circle.
+		named := depth < len(w.levels) && w.levels[depth].MatchString(entry.Name())
+		link := named && entry.Type() == fs.ModeSymlink
+		if !link && (!entry.IsDir() || !named && (!w.endless || depth < len(w.levels))) {
+			continue
+		}
+		path, target := filepath.Join(dir, entry.Name()), filepath.Join(resolved, entry.Name())
+		if link {
+			if target, err = w.resolve(path); err != nil {
+				return err
+			}
+		}
+		if w.isForbidden(target) {
+			continue
+		}
+		if err := w.visit(ctx, path, target, depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readDir is os.ReadDir without the sorting.
+func readDir(path string) ([]fs.DirEntry, error) {
+	dir, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = dir.Close() }()
+	return dir.ReadDir(-1)
+}
+
+func (w *walk) addFiles(ctx context.Context, dir string, entries []fs.DirEntry) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	objects := make([]Object, 0, len(entries))
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if entry.IsDir() || !w.files.MatchString(path) {
+			continue
+		}
+		if !entry.Type().IsRegular() {
+			if err := w.addFile(path); err != nil {
+				return err
+			}
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return unreadable(path, err)
+		}
+		objects = append(objects, fileObject(path, info))
+	}
+	return w.found.add(objects)
+}
+
+// addFile adds a path that may be, or lead through, a link.
+func (w *walk) addFile(path string) error {
+	resolved, err := w.resolve(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(resolved)
+	named := path == w.files.prefix
+	switch {
+	case named && missing(err):
+		return nil
+	case err != nil:
+		return unreadable(path, err)
+	case named && info.IsDir():
+		return fault.New(fault.BadInput, "%s%s is a folder: name its files, as in %[1]s%[2]s/*.csv", fileScheme, path)
+	case info.IsDir():
+		return nil
+	case !info.Mode().IsRegular():
+		return fault.New(fault.BadInput, "%s%s is not a regular file", fileScheme, path)
+	}
+	return w.found.add([]Object{fileObject(path, info)})
+}
+
+func fileObject(path string, info fs.FileInfo) Object {
+	return Object{URL: fileScheme + path, Size: info.Size(), Version: fileVersion(info)}
+}

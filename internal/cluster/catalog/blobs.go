@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+
+	"github.com/klauspost/compress/s2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+)
+
+const (
+	// chunkSize keeps a write well below etcd's limit, and brief enough not to hold up timestamps.
+	chunkSize = 512 << 10
+	// maxBlobSize bounds a plan or a list of bad rows, once compressed.
+	maxBlobSize = 128 << 20
+)
+
+// SavePlan replaces a job's plan. It is compressed here, and goes when the job ends.
+func (c *Catalog) SavePlan(ctx context.Context, hold Hold, plan []byte) error {
+	return c.saveBlob(ctx, hold, ledger.PlanBlob, plan)
+}
+
+// Plan returns a job's plan, or nil if it has none.
+func (c *Catalog) Plan(ctx context.Context, job uint64) ([]byte, error) {
+	return c.readBlob(ctx, ledger.Blob{Job: job, Name: ledger.PlanBlob})
+}
+
+// SaveBadRows replaces a running job's bad rows. They are kept as long as the job is.
+func (c *Catalog) SaveBadRows(ctx context.Context, hold Hold, rows []BadRow) error {
+	value, err := wire.Marshal(rows)
+	if err != nil {
+		return err
+	}
+	return c.saveBlob(ctx, hold, ledger.BadRowsBlob, value)
+}
+
+// BadRows returns a job's bad rows.
+func (c *Catalog) BadRows(ctx context.Context, job uint64) (rows []BadRow, err error) {
+	value, err := c.readBlob(ctx, ledger.Blob{Job: job, Name: ledger.BadRowsBlob})
+	if value != nil {
+		err = wire.Unmarshal(value, &rows)
+	}
+	return rows, err
+}
+
+func (c *Catalog) saveBlob(ctx context.Context, hold Hold, name string, value []byte) error {
+	packed := s2.EncodeBetter(nil, value)
+	if len(packed) > maxBlobSize {
+		return fault.New(fault.BadInput, "the %s record of job %d takes %d bytes, and the limit is %d", name, hold.Job, len(packed), maxBlobSize)
+	}
+	blob := ledger.Blob{Job: hold.Job, Name: name}
+	draft := ledger.Draft{Token: rand.Text(), Chunks: (len(packed) + chunkSize - 1) / chunkSize}
+	for i := range draft.Chunks {
+		chunk := packed[i*chunkSize : min(len(packed), (i+1)*chunkSize)]
+		if err := c.update(ctx, func(tx *kv.Tx) error { return blob.PutChunk(tx, hold.Epoch, draft, i, chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) readBlob(ctx context.Context, blob ledger.Blob) ([]byte, error) {
+	packed, err := result(ctx, c, blob.Read)
+	if packed == nil {
+		return nil, err
+	}
+	return s2.Decode(nil, packed)
+}

@@ -1,0 +1,176 @@
+// Package catalog is a node's way to the cluster's shared state: tables, jobs and
+// the fence, timestamps, members and the shard map.
+//
+// The rules are in package ledger, as transitions that kv.Update applies. This
+// package adds the I/O: it reaches the metas, repeats calls whose replies were
+// lost, keeps a watched copy of the small state, and waits. A call that finds no
+// majority of metas for half a minute gives fault.Unavailable.
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/batch"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
+)
+
+// The records that callers see are the ledger's.
+type (
+	Job         = ledger.Job
+	Kind        = ledger.Kind
+	State       = ledger.JobState
+	Progress    = ledger.Progress
+	PhaseStart  = ledger.PhaseStart
+	Hold        = ledger.Hold
+	Claim       = ledger.Claim
+	Publication = ledger.Publication
+	Outcome     = ledger.Outcome
+	BadRow      = ledger.BadRow
+	View        = ledger.View
+	Database    = ledger.Database
+	Move        = ledger.Move
+	Settings    = ledger.Settings
+	Users       = ledger.Users
+	MetaStatus  = metarpc.Status
+)
+
+// Kinds of job, states of a job, and outcomes of a load.
+const (
+	Import     = ledger.Import
+	IndexBuild = ledger.IndexBuild
+	DryRun     = ledger.DryRun
+
+	Running   = ledger.Running
+	Succeeded = ledger.Succeeded
+	Failed    = ledger.Failed
+	Cancelled = ledger.Cancelled
+
+	Pending   = ledger.Pending
+	Committed = ledger.Committed
+	Aborted   = ledger.Aborted
+)
+
+// Config says how to reach the metas.
+type Config struct {
+	Metas  []string
+	Client *wire.Client
+	// Dir is where the node remembers which catalog it has seen, and how far.
+	Dir string
+}
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	metas  *router
+	mirror *mirror
+	stamps batch.Batcher[struct{}, stamp]
+	// view is the newest that Now has read; safeView is the one at the safe point.
+	view, safeView atomic.Pointer[View]
+	// member is this process, once it has joined.
+	member atomic.Pointer[placement.Node]
+
+	life  context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+// Connect waits until the metas answer or ctx ends. It is fault.Corrupt if their
+// catalog is another cluster's, or behind what this node has seen.
+func Connect(ctx context.Context, config Config) (*Catalog, error) {
+	metas, err := newRouter(config)
+	if err != nil {
+		return nil, err
+	}
+	c := &Catalog{metas: metas, mirror: newMirror()}
+	c.stamps.Serve = c.fetchStamps
+	c.view.Store(&View{})
+	c.safeView.Store(&View{})
+	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
+		return nil, err
+	}
+	if err := metas.witness.save(); err != nil {
+		return nil, err
+	}
+	c.life, c.stop = context.WithCancel(context.WithoutCancel(ctx))
+	c.tasks.Go(c.follow)
+	c.tasks.Go(func() { metas.witness.keepSaved(c.life, c.mirror.nodes) })
+	return c, nil
+}
+
+// Close stops watching, and lets the node's lease lapse.
+func (c *Catalog) Close() error {
+	c.stop()
+	c.tasks.Wait()
+	return c.metas.witness.save()
+}
+
+func untilReached(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		if ctx.Err() != nil || !fault.Is(err, fault.Unavailable) {
+			return err
+		}
+		slog.Warn("waiting for the metas", "error", err)
+	}
+}
+
+// update applies a transition, and runs it again after a lost reply.
+func (c *Catalog) update(ctx context.Context, transition func(*kv.Tx) error) error {
+	_, err := c.commit(ctx, transition)
+	return err
+}
+
+func (c *Catalog) commit(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
+	// The bound also covers a pause of this process, so no repeat outlives its receipt.
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, errNoMetas)
+	defer cancel()
+	return kv.Update(ctx, c.metas, transition)
+}
+
+// result is update for a transition that returns something.
+func result[T any](ctx context.Context, c *Catalog, transition func(*kv.Tx) (T, error)) (value T, err error) {
+	err = c.update(ctx, func(tx *kv.Tx) (err error) {
+		value, err = transition(tx)
+		return err
+	})
+	if err != nil {
+		var zero T
+		return zero, err
+	}
+	return value, nil
+}
+
+// once makes a transition safe to repeat.
+func once(transition func(*kv.Tx) error) func(*kv.Tx) error {
+	token := rand.Text()
+	return func(tx *kv.Tx) error {
+		_, err := ledger.Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
+		return err
+	}
+}
+
+// updateWatched is update, and then waits until this node's copy shows the change.
+func (c *Catalog) updateWatched(ctx context.Context, transition func(*kv.Tx) error) error {
+	if err := c.update(ctx, transition); err != nil {
+		return err
+	}
+	return c.refresh(ctx)
+}
+
+// eventually applies a transition in the background, however long the metas are away.
+func (c *Catalog) eventually(transition func(*kv.Tx) error) {
+	go func() {
+		err := untilReached(c.life, func() error { return c.update(c.life, transition) })
+		if err != nil && c.life.Err() == nil {
+			slog.Error("could not clean up in the catalog", "error", err)
+		}
+	}()
+}

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"bulkhead/internal/data/schema"
+)
+
+// Fence says who holds a table and who waits for it.
+type Fence struct {
+	Table               schema.TableID
+	Database, TableName string
+	// Holder is a job, or 0 between two turns.
+	Holder  uint64
+	Waiters []Waiter
+}
+
+// Waiter is a job, or a schema change with Job 0.
+type Waiter struct {
+	Job   uint64
+	What  string
+	Since time.Time
+}
+
+// Fences lists the tables that are held or waited for, with the waiters in order.
+func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
+	if err := c.refresh(ctx); err != nil {
+		return nil, err
+	}
+	_, view, err := c.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fences := map[schema.TableID]Fence{}
+	edit := func(id schema.TableID, change func(*Fence)) {
+		if table, found := view.TableByID(id); found {
+			fence := fences[id]
+			fence.Table, fence.Database, fence.TableName = id, table.Database, table.Name
+			change(&fence)
+			fences[id] = fence
+		}
+	}
+	state := c.mirror.state.Load()
+	for _, job := range state.Jobs {
+		if job.Claimed && !job.Ended() {
+			edit(job.Table, func(f *Fence) { f.Holder = job.ID })
+		}
+	}
+	for _, ticket := range state.Queue {
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(ticket.Tables))) {
+			edit(id, func(f *Fence) { f.Waiters = append(f.Waiters, Waiter{ticket.Job, ticket.What, ticket.Since}) })
+		}
+	}
+	return slices.SortedFunc(maps.Values(fences), func(a, b Fence) int { return cmp.Compare(a.Table, b.Table) }), nil
+}

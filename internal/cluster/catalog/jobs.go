@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Every call here that takes a Hold is fault.Fenced once the epoch or the job is
+// over, and is safe to repeat.
+
+// Submit records a running job at epoch 1. The caller fills in what it is, and its
+// Coordinator. If its label is taken, Submit returns that job instead, which may have ended.
+func (c *Catalog) Submit(ctx context.Context, job Job) (_ Job, attached bool, err error) {
+	token := rand.Text()
+	job, err = result(ctx, c, func(tx *kv.Tx) (stored Job, err error) {
+		stored, attached, err = ledger.Submit(tx, token, job, time.Now())
+		return stored, err
+	})
+	return job, attached, err
+}
+
+// Claim waits for the job's turn, and then compares and claims its table. It returns
+// the job with its Version, and the table as the catalog holds it under the claim.
+// With fault.SchemaChanged it returns the table to plan on; the job keeps its place.
+// After fault.LockWait the caller aborts the job.
+func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *schema.Table, error) {
+	var got ledger.Claimed
+	err := c.takeTurn(ctx, claim.Deadline, func() (*ledger.Blocker, error) {
+		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
+			got, err = ledger.ClaimTable(tx, hold, claim, time.Now())
+			return err
+		})
+		got.Job.FillVersion(revision)
+		return got.Blocker, err
+	})
+	if err != nil {
+		return Job{}, nil, err
+	}
+	if got.Stale {
+		err = fault.New(fault.SchemaChanged, "table %s changed after job %d was planned", got.Table.Name, hold.Job)
+	}
+	return got.Job, got.Table, err
+}
+
+// Report records a job's progress. It wakes no watcher.
+func (c *Catalog) Report(ctx context.Context, hold Hold, p Progress) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return ledger.Report(tx, hold, p, time.Now()) })
+}
+
+// ReserveIDs gives a job its block of AUTO_INCREMENT values, all greater than above.
+// Later calls for the job return the same first value, whatever they ask for.
+func (c *Catalog) ReserveIDs(ctx context.Context, hold Hold, count, above uint64) (first uint64, err error) {
+	keep := func(first uint64) (Job, error) {
+		return result(ctx, c, func(tx *kv.Tx) (Job, error) { return ledger.KeepFirstID(tx, hold, first) })
+	}
+	job, err := keep(0)
+	if err != nil || job.FirstID != 0 {
+		return job.FirstID, err
+	}
+	_, view, err := c.Now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	table, found := view.TableByID(job.Table)
+	if !found {
+		return 0, fault.New(fault.NotFound, "table %s was dropped or truncated after the job began", job.TableName)
+	}
+	if first, err = c.ReserveAutoIncrement(ctx, table, count, above); err != nil {
+		return 0, err
+	}
+	job, err = keep(first)
+	return job.FirstID, err
+}
+
+// Loaded returns the last job that published the listing into the table, or 0.
+func (c *Catalog) Loaded(ctx context.Context, table schema.TableID, listing string) (job uint64, err error) {
+	return result(ctx, c, func(tx *kv.Tx) (uint64, error) { return ledger.Loaded(tx, table, listing), nil })
+}
+
+// Publish is the commit point. A dry run just succeeds.
+func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return ledger.Publish(tx, hold, p, time.Now()) })
+}
+
+// Abort fails a job and frees its table. It is fault.Fenced if the job was published or cancelled.
+func (c *Catalog) Abort(ctx context.Context, hold Hold, cause error) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return ledger.Abort(tx, hold, cause, time.Now()) })
+}
+
+// Cancel ends a job whoever runs it. It is fault.BadInput if the job has succeeded or failed.
+func (c *Catalog) Cancel(ctx context.Context, job uint64) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return ledger.Cancel(tx, job, time.Now()) })
+}
+
+// Adopt takes over a job that was seen at an epoch, and returns it under the next one, with its progress.
+func (c *Catalog) Adopt(ctx context.Context, job, epoch uint64, me placement.NodeID) (Job, error) {
+	return result(ctx, c, func(tx *kv.Tx) (Job, error) { return ledger.Adopt(tx, Hold{Job: job, Epoch: epoch}, me) })
+}
+
+// Outcome says, linearizably, what became of a load.
+func (c *Catalog) Outcome(ctx context.Context, table schema.TableID, version mvcc.Timestamp) (Outcome, error) {
+	return result(ctx, c, func(tx *kv.Tx) (Outcome, error) { return ledger.OutcomeOf(tx, table, version), nil })
+}
+
+// Settle notes that every shard has logged an ended job's outcome.
+func (c *Catalog) Settle(ctx context.Context, job uint64) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return ledger.Settle(tx, job) })
+}
+
+// Job reads a job. It is fault.NotFound if the history no longer has it.
+func (c *Catalog) Job(ctx context.Context, id uint64) (Job, error) {
+	job, err := result(ctx, c, func(tx *kv.Tx) (Job, error) { return ledger.FindJob(tx, id) })
+	c.addWaitingFor(&job)
+	return job, err
+}
+
+// Jobs lists the running jobs and the history, oldest first.
+func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
+	jobs, err := result(ctx, c, func(tx *kv.Tx) ([]Job, error) { return ledger.Jobs(tx), nil })
+	for i := range jobs {
+		c.addWaitingFor(&jobs[i])
+	}
+	return jobs, err
+}
+
+func (c *Catalog) addWaitingFor(job *Job) {
+	if job.State == Running && !job.Claimed {
+		if blocker := c.mirror.state.Load().Blocker(job.ID); blocker != nil {
+			job.WaitingFor = blocker.Job
+		}
+	}
+}
+
+// Await returns a job once it has ended, however long the metas are away meanwhile.
+func (c *Catalog) Await(ctx context.Context, id uint64) (Job, error) {
+	for {
+		jobs, changed := c.Unsettled()
+		if !slices.ContainsFunc(jobs, func(j Job) bool { return j.ID == id && !j.Ended() }) {
+			var job Job
+			err := untilReached(ctx, func() (err error) {
+				job, err = c.Job(ctx, id)
+				return err
+			})
+			if err != nil || job.Ended() {
+				return job, err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return Job{}, context.Cause(ctx)
+		}
+	}
+}
+
+// Unsettled is this node's copy of the jobs that are running, or have ended and
+// are not yet linked everywhere. It may lag, has no progress, and must not be modified.
+func (c *Catalog) Unsettled() (jobs []Job, changed <-chan struct{}) {
+	state, changed := c.mirror.watch(c.mirror.fence)
+	return state.Jobs, changed
+}

@@ -1,0 +1,143 @@
+package kv
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+)
+
+// Update runs a transition on a snapshot, and commits its writes if nothing that it
+// read has changed since. Otherwise it runs it again. It returns the revision
+// at which the transition took effect. A transition that fails writes nothing.
+func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64, error) {
+	for ctx.Err() == nil {
+		tx := &Tx{ctx: ctx, store: store, read: map[string]Entry{}, writes: map[Span][]byte{}}
+		err := transition(tx)
+		switch {
+		case fault.Is(tx.err, fault.TooOld):
+			continue
+		case tx.err != nil:
+			return 0, tx.err
+		case err != nil || len(tx.writes) == 0:
+			return tx.revision, err
+		}
+		done, err := store.Commit(ctx, tx.commit())
+		if err != nil || done.OK {
+			return done.Revision, err
+		}
+	}
+	return 0, context.Cause(ctx)
+}
+
+// Tx is a snapshot and the writes to make on top of it. After a failed read it
+// looks empty, and Update returns that failure whatever the transition decided.
+type Tx struct {
+	ctx      context.Context
+	store    Store
+	revision int64
+	read     map[string]Entry
+	guards   []Guard
+	writes   map[Span][]byte
+	err      error
+}
+
+// Revision is the snapshot's revision, once something has been read.
+func (tx *Tx) Revision() int64 { return tx.revision }
+
+// Get decodes a key's value into v, which may be nil. It sees this transaction's Put and Delete.
+func (tx *Tx) Get(key string, v any) (found bool) {
+	value, written := tx.writes[Span{Key: key}]
+	if !written {
+		value = tx.entry(key).Value
+	}
+	if value != nil && v != nil {
+		tx.fail(Decode(Entry{Key: key, Value: value}, v))
+	}
+	return value != nil && tx.err == nil
+}
+
+// WrittenAt is the revision that last wrote a key, or 0.
+func (tx *Tx) WrittenAt(key string) int64 { return tx.entry(key).Revision }
+
+func (tx *Tx) entry(key string) Entry {
+	entry, known := tx.read[key]
+	if !known {
+		if entries := tx.query(Span{Key: key}); len(entries) > 0 {
+			entry = entries[0]
+		}
+		tx.read[key] = entry
+		tx.guards = append(tx.guards, Guard{Span{Key: key}, entry.Revision})
+	}
+	return entry
+}
+
+// Scan reads the snapshot's entries under a prefix. The commit fails if one is
+// added or changed meanwhile, but not if one is deleted.
+func (tx *Tx) Scan(prefix string) []Entry {
+	span := Span{Key: prefix, Prefix: true}
+	entries := tx.query(span)
+	tx.guards = append(tx.guards, Guard{span, tx.revision})
+	return entries
+}
+
+// List is Scan, decoded.
+func List[T any](tx *Tx, prefix string) []T {
+	entries := tx.Scan(prefix)
+	values := make([]T, len(entries))
+	for i, entry := range entries {
+		tx.Decode(entry, &values[i])
+	}
+	return values
+}
+
+// Decode decodes a scanned entry.
+func (tx *Tx) Decode(entry Entry, v any) { tx.fail(Decode(entry, v)) }
+
+// Put sets a key to v, encoded.
+func (tx *Tx) Put(key string, v any) {
+	value, err := wire.Marshal(v)
+	tx.fail(err)
+	tx.writes[Span{Key: key}] = value
+}
+
+// Delete removes a key.
+func (tx *Tx) Delete(key string) { tx.writes[Span{Key: key}] = nil }
+
+// DeletePrefix removes every key under a prefix, where this transaction must put none.
+func (tx *Tx) DeletePrefix(prefix string) { tx.writes[Span{Key: prefix, Prefix: true}] = nil }
+
+func (tx *Tx) query(span Span) []Entry {
+	if tx.err != nil {
+		return nil
+	}
+	result, err := tx.store.Read(tx.ctx, Query{Span: span, Revision: tx.revision})
+	tx.fail(err)
+	tx.revision = result.Revision
+	return result.Entries
+}
+
+func (tx *Tx) fail(err error) {
+	if tx.err == nil {
+		tx.err = err
+	}
+}
+
+func (tx *Tx) commit() Commit {
+	c := Commit{Guards: tx.guards}
+	for _, span := range slices.SortedFunc(maps.Keys(tx.writes), func(a, b Span) int { return strings.Compare(a.Key, b.Key) }) {
+		c.Writes = append(c.Writes, Write{span, tx.writes[span]})
+	}
+	return c
+}
+
+// Decode decodes an entry's value.
+func Decode(entry Entry, v any) error {
+	if err := wire.Unmarshal(entry.Value, v); err != nil {
+		return fault.New(fault.Corrupt, "catalog record %q: %w", entry.Key, err)
+	}
+	return nil
+}

@@ -1,0 +1,272 @@
+package ledger
+
+import (
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// A load passes the fence in three writes:
+//
+//  1. ClaimTable compares the generation that it planned on, and takes the table.
+//  2. Publish compares again, and makes the rows visible; or Abort or Cancel ends it.
+//     All three rewrite the job's record, so exactly one of them happens.
+//  3. Settle, once every shard has logged that outcome.
+//
+// Schema changes pass the same queue and wait for the same claim: see Migrate.
+
+// Claim asks for a job's table.
+type Claim struct {
+	// Generation is the one that the job planned on.
+	Generation uint64
+	// During, for an index build, is the table with the new indexes write-only.
+	During *schema.Table
+	// Deadline ends the wait, unless it is zero.
+	Deadline time.Time
+}
+
+// Claimed is the answer to a claim. The job has the table unless Blocker or Stale is set.
+type Claimed struct {
+	Job     Job
+	Table   *schema.Table
+	Blocker *Blocker
+	// Stale says that the table has changed. The job keeps its place while it plans again.
+	Stale bool
+}
+
+// ClaimTable queues a job for its table and, at its turn, compares and claims.
+// The revision of the commit is the load's version; a repeat returns it in the job.
+func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, error) {
+	job, err := held(tx, hold)
+	if err != nil {
+		return Claimed{}, err
+	}
+	table, err := tableOf(tx, job)
+	if err != nil || job.Claimed {
+		return Claimed{Job: job, Table: table}, err
+	}
+	ticket := Ticket{ID: jobTicket(job.ID), Job: job.ID, What: string(job.Kind), Since: now, Tables: []schema.TableID{job.Table}}
+	if blocker := ticket.blocker(tx); blocker != nil {
+		ticket.wait(tx)
+		return Claimed{Job: job, Table: table, Blocker: blocker}, nil
+	}
+	if moved(table, claim.Generation) {
+		ticket.wait(tx)
+		if job.Refused != table.Generation {
+			job.Refused, job.Generation = table.Generation, table.Generation
+			job.Replans++
+			tx.Put(activeKey(job.ID), job)
+		}
+		return Claimed{Job: job, Table: table, Stale: true}, nil
+	}
+
+	job.Claimed, job.Generation = true, claim.Generation
+	if claim.During != nil {
+		table = nextGeneration(tx, table, claim.During)
+		job.Generation = table.Generation
+	}
+	tx.Delete(ticketPrefix + ticket.ID)
+	tx.Put(claimKey(job.Table), job.ID)
+	tx.Put(activeKey(job.ID), job)
+	return Claimed{Job: job, Table: table}, nil
+}
+
+func moved(table *schema.Table, generation uint64) bool {
+	return table.Generation != generation && !testhook.On("no-generation-compare")
+}
+
+// Publication is what a job's success changes.
+type Publication struct {
+	// Final, for an index build, is the table with the new indexes readable.
+	Final *schema.Table
+	// MaxID is the highest AUTO_INCREMENT value among the rows.
+	MaxID uint64
+	// Listing names the input, for Loaded. It may be empty.
+	Listing  string
+	Progress Progress
+}
+
+// Publish is the commit point: readers at or after its revision see the load.
+func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
+	job, err := FindJob(tx, hold.Job)
+	if err != nil || job.State == Succeeded && job.Epoch == hold.Epoch {
+		return err
+	}
+	reopened := job.Ended() && testhook.On("no-publish-abort-exclusion")
+	if err := job.check(hold); err != nil && !reopened {
+		return err
+	}
+	if job.Kind != DryRun {
+		if err := commitLoad(tx, &job, p); err != nil {
+			return err
+		}
+	}
+	job.advance(p.Progress, now)
+	finish(tx, job, Succeeded, nil, now)
+	return nil
+}
+
+func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
+	table, err := tableOf(tx, *job)
+	switch {
+	case err != nil:
+		return err
+	case !job.Claimed:
+		return fault.New(fault.Internal, "job %d cannot publish: it never claimed its table", job.ID)
+	case (job.Kind == IndexBuild) != (p.Final != nil):
+		return fault.New(fault.Internal, "job %d cannot publish: an index build, and only that, needs the final table", job.ID)
+	case moved(table, job.Generation):
+		return fault.New(fault.SchemaChanged, "job %d cannot publish: table %s is at generation %d, not %d",
+			job.ID, table.Name, table.Generation, job.Generation)
+	}
+	table.LastLoad = job.Version
+	if p.Final == nil {
+		putTable(tx, table)
+	} else {
+		if err := moveName(tx, table, p.Final); err != nil {
+			return err
+		}
+		job.Generation = nextGeneration(tx, table, p.Final).Generation
+	}
+	tx.Put(publishedKey(job.Version), job.ID)
+	if p.Listing != "" {
+		tx.Put(listingsOf(job.Table)+p.Listing, job.ID)
+	}
+	raiseIDs(tx, job.Table, p.MaxID)
+	return nil
+}
+
+// Abort ends a job as failed and frees its table. It is Fenced if the job has been published.
+func Abort(tx *kv.Tx, hold Hold, cause error, now time.Time) error {
+	job, err := FindJob(tx, hold.Job)
+	if err != nil || job.State == Failed && job.Epoch == hold.Epoch {
+		return err
+	}
+	if err := job.check(hold); err != nil {
+		return err
+	}
+	finish(tx, job, Failed, fault.From(cause), now)
+	return nil
+}
+
+// Cancel ends a job whoever runs it. It is BadInput if the job has ended in another way.
+func Cancel(tx *kv.Tx, id uint64, now time.Time) error {
+	job, err := FindJob(tx, id)
+	if err != nil || job.State == Cancelled {
+		return err
+	}
+	if job.Ended() && !testhook.On("no-publish-abort-exclusion") {
+		return fault.New(fault.BadInput, "job %d has already %s", id, job.State)
+	}
+	finish(tx, job, Cancelled, fault.New(fault.Cancelled, "job %d was cancelled", id), now)
+	return nil
+}
+
+// AbortStalled fails a job, unless it has got further than the seen record.
+func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
+	job, err := FindJob(tx, seen.ID)
+	if err == nil && !job.Ended() && job.Progress.Mark == seen.Progress.Mark && job.Claimed == seen.Claimed {
+		finish(tx, job, Failed, fault.From(cause), now)
+	}
+	return err
+}
+
+// finish records a job's outcome and lets go of all that it held.
+func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
+	job.State, job.Error, job.Finished = state, cause, now
+	if job.Claimed {
+		tx.Delete(claimKey(job.Table))
+		if table, found := getTable(tx, job.Table); found && job.Kind == IndexBuild && state != Succeeded {
+			nextGeneration(tx, table, schema.Abandon(table))
+		}
+	}
+	if job.holdsLabel() {
+		tx.Put(labelKey(job), job.summary())
+	} else if job.Label != "" && job.Kind == Import {
+		tx.Delete(labelKey(job))
+	}
+	tx.Delete(ticketPrefix + jobTicket(job.ID))
+	tx.Delete(progressKey(job.ID))
+	tx.DeletePrefix(Blob{job.ID, PlanBlob}.prefix())
+	if job.Claimed {
+		tx.Put(activeKey(job.ID), job)
+	} else {
+		archive(tx, job) // no shard can hold anything of it
+	}
+}
+
+// Adopt gives a running job to another coordinator under the next epoch.
+// Of several nodes that saw the same epoch, one wins and the others are Fenced.
+func Adopt(tx *kv.Tx, seen Hold, by placement.NodeID) (Job, error) {
+	job, err := FindJob(tx, seen.Job)
+	if err != nil || !job.Ended() && job.Epoch == seen.Epoch+1 && job.Coordinator == by {
+		return job, err
+	}
+	if err := job.check(seen); err != nil {
+		return Job{}, err
+	}
+	job.Epoch++
+	job.Coordinator = by
+	tx.Put(activeKey(job.ID), job)
+	return job, nil
+}
+
+// OutcomeOf says what became of the load with the given version. A published load
+// is remembered until it is settled, and then for as long as the history has its job.
+func OutcomeOf(tx *kv.Tx, table schema.TableID, version mvcc.Timestamp) Outcome {
+	if tx.Get(publishedKey(version), nil) {
+		return Committed
+	}
+	var holder uint64
+	if tx.Get(claimKey(table), &holder) {
+		if job, _ := activeJob(tx, holder); job.Version == version && !testhook.On("no-pending-outcome") {
+			return Pending
+		}
+	}
+	return Aborted
+}
+
+// Settle notes that every shard has logged an ended job's outcome.
+func Settle(tx *kv.Tx, id uint64) error {
+	job, found := activeJob(tx, id)
+	if !found {
+		return nil
+	}
+	if !job.Ended() {
+		return fault.New(fault.Internal, "job %d cannot be settled: it is running", id)
+	}
+	archive(tx, job)
+	return nil
+}
+
+// held returns the job, if the hold is still good.
+func held(tx *kv.Tx, hold Hold) (Job, error) {
+	job, found := activeJob(tx, hold.Job)
+	if !found {
+		return job, fault.New(fault.Fenced, "job %d has ended", hold.Job)
+	}
+	return job, job.check(hold)
+}
+
+func (j Job) check(hold Hold) error {
+	if j.Ended() {
+		return fault.New(fault.Fenced, "job %d has ended: %s", j.ID, j.State)
+	}
+	if j.Epoch != hold.Epoch && !testhook.On("no-epoch-check") {
+		return fault.New(fault.Fenced, "job %d was taken over: epoch %d is over", j.ID, hold.Epoch)
+	}
+	return nil
+}
+
+func tableOf(tx *kv.Tx, job Job) (*schema.Table, error) {
+	table, found := getTable(tx, job.Table)
+	if !found {
+		return nil, fault.New(fault.NotFound, "table %s.%s was dropped or truncated after the job began", job.Database, job.TableName).WithCode(codeNoTable)
+	}
+	return table, nil
+}

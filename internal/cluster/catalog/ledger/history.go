@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// maxPhases bounds a timeline, however often a job goes back a phase.
+const maxPhases = 100
+
+// Submit records a new running job at epoch 1. If a running or succeeded import of the
+// table has the same label, it returns that job instead. A repeat has the same token.
+// An attached job is not the caller's to coordinate: it is that earlier one, or
+// was taken over before the caller heard that it had been recorded.
+func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
+	if id, repeat := receipt(tx, token); repeat {
+		job, err = FindJob(tx, id)
+		return job, job.Epoch > 1 && !testhook.On("no-submit-epoch-check"), err
+	}
+	table, found := getTable(tx, job.Table)
+	if !found {
+		return Job{}, false, tableGone()
+	}
+	job.State, job.Epoch, job.Created = Running, 1, now
+	job.Database, job.TableName = table.Database, table.Name
+	job.Generation = cmp.Or(job.Generation, table.Generation)
+	if job.Progress.Phase != "" {
+		job.Timeline = []PhaseStart{{job.Progress.Phase, now}}
+	}
+	var earlier Job
+	if job.holdsLabel() && tx.Get(labelKey(job), &earlier) {
+		if earlier.Fingerprint != job.Fingerprint {
+			return Job{}, false, fault.New(fault.BadInput, "label '%s' belongs to job %d, which has another source or other options", job.Label, earlier.ID)
+		}
+		job, err = FindJob(tx, earlier.ID)
+		return job, true, err
+	}
+	tx.Get(lastJobKey, &job.ID)
+	job.ID++
+	tx.Put(lastJobKey, job.ID)
+	tx.Put(activeKey(job.ID), job)
+	if job.holdsLabel() {
+		tx.Put(labelKey(job), job.summary())
+	}
+	tx.Put(receiptPrefix+token, job.ID)
+	return job, false, nil
+}
+
+func (j Job) holdsLabel() bool {
+	return j.Label != "" && j.Kind == Import && (j.State == Running || j.State == Succeeded)
+}
+
+func labelKey(job Job) string { return labelsOf(job.Table) + job.Label }
+
+// summary is what a label keeps of its job, for as long as the table lasts.
+func (j Job) summary() Job {
+	j.Spec, j.Timeline = nil, nil
+	return j
+}
+
+// Loaded returns the last job that published the listing into the table, or 0.
+func Loaded(tx *kv.Tx, table schema.TableID, listing string) (job uint64) {
+	tx.Get(listingsOf(table)+listing, &job)
+	return job
+}
+
+// report is the part of a running job that changes often.
+type report struct {
+	Job      uint64
+	Progress Progress
+	Timeline []PhaseStart
+}
+
+// Report records a job's progress.
+func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
+	job, err := held(tx, hold)
+	if err != nil {
+		return err
+	}
+	addReport(tx, &job)
+	job.advance(p, now)
+	tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline})
+	return nil
+}
+
+func (j *Job) advance(p Progress, now time.Time) {
+	if p.Phase != j.Progress.Phase && p.Phase != "" && len(j.Timeline) < maxPhases {
+		j.Timeline = append(j.Timeline, PhaseStart{p.Phase, now})
+	}
+	p.Mark = max(p.Mark, j.Progress.Mark)
+	j.Progress = p
+}
+
+func addReport(tx *kv.Tx, job *Job) {
+	var r report
+	if !job.Ended() && tx.Get(progressKey(job.ID), &r) {
+		job.Progress, job.Timeline = r.Progress, r.Timeline
+	}
+}
+
+// activeJob reads an unsettled job, without its latest report.
+func activeJob(tx *kv.Tx, id uint64) (job Job, found bool) {
+	found = tx.Get(activeKey(id), &job)
+	job.FillVersion(tx.WrittenAt(activeKey(id)))
+	return job, found
+}
+
+// FindJob reads a job wherever it is kept.
+func FindJob(tx *kv.Tx, id uint64) (Job, error) {
+	job, found := activeJob(tx, id)
+	if found {
+		addReport(tx, &job)
+		return job, nil
+	}
+	if tx.Get(historyKey(id), &job) {
+		return job, nil
+	}
+	for _, labelled := range kv.List[Job](tx, labelPrefix) {
+		if labelled.ID == id {
+			return labelled, nil
+		}
+	}
+	return Job{}, fault.New(fault.NotFound, "there is no job %d", id)
+}
+
+// ActiveJobs lists the unsettled jobs by id, with their progress.
+func ActiveJobs(tx *kv.Tx) []Job {
+	reports := map[uint64]report{}
+	for _, r := range kv.List[report](tx, progressPrefix) {
+		reports[r.Job] = r
+	}
+	entries := tx.Scan(activePrefix)
+	jobs := make([]Job, len(entries))
+	for i, entry := range entries {
+		job := &jobs[i]
+		tx.Decode(entry, job)
+		job.FillVersion(entry.Revision)
+		if r, found := reports[job.ID]; found {
+			job.Progress, job.Timeline = r.Progress, r.Timeline
+		}
+	}
+	return jobs
+}
+
+// Jobs lists the unsettled jobs and the history, by id.
+func Jobs(tx *kv.Tx) []Job {
+	jobs := append(ActiveJobs(tx), kv.List[Job](tx, historyPrefix)...)
+	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
+	return jobs
+}
+
+func archive(tx *kv.Tx, job Job) {
+	job.Spec = nil
+	tx.Delete(activeKey(job.ID))
+	tx.Put(historyKey(job.ID), job)
+}
+
+// Surplus lists the settled jobs beyond the given number that were settled last.
+func Surplus(tx *kv.Tx, keep int) []Job {
+	entries := tx.Scan(historyPrefix)
+	slices.SortFunc(entries, func(a, b kv.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	jobs := make([]Job, max(0, len(entries)-keep))
+	for i := range jobs {
+		tx.Decode(entries[i], &jobs[i])
+	}
+	return jobs
+}
+
+// Forget drops a settled job from the history. Its label and its listing stay with the table.
+func Forget(tx *kv.Tx, job Job) {
+	tx.Delete(historyKey(job.ID))
+	tx.Delete(publishedKey(job.Version))
+	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Kind says what a job does.
+type Kind string
+
+const (
+	Import     Kind = "import"
+	IndexBuild Kind = "index_build"
+	DryRun     Kind = "dry_run"
+)
+
+// JobState is Running until one write ends the job, and never changes after that.
+type JobState string
+
+const (
+	Running   JobState = "running"
+	Succeeded JobState = "succeeded"
+	Failed    JobState = "failed"
+	Cancelled JobState = "cancelled"
+)
+
+// Job is the record of an import or an index build.
+type Job struct {
+	ID                  uint64
+	Kind                Kind
+	Table               schema.TableID
+	Database, TableName string
+	User, Label, Source string
+	// Fingerprint sums up the source and options. A label's later submissions must match it.
+	Fingerprint string
+	// Spec is what a coordinator needs to run the job. It goes when the job is settled.
+	Spec []byte
+
+	State JobState
+	// Epoch rises with every takeover. Only the current one can change the job.
+	Epoch       uint64
+	Coordinator placement.NodeID
+	// Generation is the table's, as the job last saw it. Under the claim it is the one to publish on.
+	Generation uint64
+	Replans    int
+	// Refused is the generation that last refused a claim, so that a repeat counts no second re-plan.
+	Refused uint64
+	// Claimed is set by the write that claims the table, whose revision is the Version.
+	Claimed bool
+	Version mvcc.Timestamp
+	// FirstID starts the job's block of AUTO_INCREMENT values.
+	FirstID uint64
+	Error   *fault.Error
+
+	// While a job runs these two are kept apart from it, so that reports wake no watcher.
+	Progress Progress
+	Timeline []PhaseStart
+
+	Created, Finished time.Time
+	// WaitingFor is the job that holds the table for which this one queues. It is not stored.
+	WaitingFor uint64 `cbor:"-"`
+}
+
+// Progress is a coordinator's report.
+type Progress struct {
+	Phase string
+	// Mark must rise, or meta aborts the job. A lower one is ignored.
+	Mark                            uint64
+	Fraction                        float64
+	Files, Bytes, BytesDone         int64
+	Rows, SkippedRows, SkippedLines int64
+	OutputFiles, FileBound          int
+}
+
+// PhaseStart is when a job entered a phase.
+type PhaseStart struct {
+	Phase string
+	At    time.Time
+}
+
+// Hold is a coordinator's right to act for a job.
+type Hold struct{ Job, Epoch uint64 }
+
+// Hold is the right of the job's current coordinator.
+func (j Job) Hold() Hold { return Hold{Job: j.ID, Epoch: j.Epoch} }
+
+// Ended reports whether the job has its outcome.
+func (j Job) Ended() bool { return j.State != Running }
+
+// FillVersion takes the revision of the job's record. The write that claims cannot
+// know its own revision, so the version is read off the record. The next write of the record stores it.
+func (j *Job) FillVersion(writtenAt int64) {
+	if j.Claimed && j.Version == 0 {
+		j.Version = mvcc.At(writtenAt, 0)
+	}
+}
+
+// Outcome is what became of a load.
+type Outcome string
+
+const (
+	Pending   Outcome = "pending"
+	Committed Outcome = "committed"
+	Aborted   Outcome = "aborted"
+)
+
+// BadRow is a row of the input that could not be loaded.
+type BadRow struct {
+	File          string
+	Line          int64
+	Column, Cause string
+}

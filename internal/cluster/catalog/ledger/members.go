@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+)
+
+// Join records the nodes as live, and returns their ids. A name keeps its id and
+// the operator's marks. A node that was given up gets id 0.
+func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
+	byName := map[string]placement.Node{}
+	for _, node := range kv.List[placement.Node](tx, nodePrefix) {
+		byName[node.Name] = node
+	}
+	ids := make([]placement.NodeID, len(joining))
+	for i, node := range joining {
+		old, known := byName[node.Name]
+		if old.GivenUp {
+			continue
+		}
+		if !known {
+			old.ID = placement.NodeID(len(byName) + 1) // no record is ever deleted
+		}
+		node.ID, node.Live, node.Away, node.Draining, node.GivenUp = old.ID, true, false, old.Draining, false
+		byName[node.Name], ids[i] = node, node.ID
+		tx.Put(nodeKey(node.ID), node)
+	}
+	return ids
+}
+
+// ChangeNodes edits every node's record, and stores those that differ afterwards.
+func ChangeNodes(tx *kv.Tx, edit func(*placement.Node)) {
+	for _, old := range kv.List[placement.Node](tx, nodePrefix) {
+		node := old
+		if edit(&node); node != old {
+			tx.Put(nodeKey(node.ID), node)
+		}
+	}
+}
+
+// Retire marks a node by name as draining or given up. It refuses to leave a cluster
+// with fewer nodes than replicas by draining, or with none at all.
+func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
+	nodes := kv.List[placement.Node](tx, nodePrefix)
+	i := slices.IndexFunc(nodes, func(n placement.Node) bool { return n.Name == name })
+	if i < 0 {
+		return fault.New(fault.NotFound, "there is no node named '%s'", name)
+	}
+	mark(&nodes[i])
+	node := nodes[i]
+	members := slices.DeleteFunc(nodes, func(n placement.Node) bool { return n.GivenUp })
+	needed := min(placement.Copies, len(members))
+	switch staying := len(slices.DeleteFunc(members, func(n placement.Node) bool { return n.Draining })); {
+	case node.GivenUp && node.Live:
+		return fault.New(fault.Conflict, "node '%s' still holds its lease, which lapses within 10 s of the process stopping", name)
+	case node.GivenUp && staying == 0:
+		return fault.New(fault.BadInput, "node '%s' is the last one: add another first", name)
+	case node.Draining && !node.GivenUp && staying < needed:
+		return fault.New(fault.BadInput, "draining '%s' would leave %d nodes for %d replicas: add a node first", name, staying, needed)
+	}
+	tx.Put(nodeKey(node.ID), node)
+	return nil
+}
+
+// CreateShards stores the first shard map, unless there is one.
+func CreateShards(tx *kv.Tx, targets [][]placement.NodeID) {
+	if tx.Get(shardCountKey, nil) {
+		return
+	}
+	tx.Put(shardCountKey, len(targets))
+	for i, target := range targets {
+		tx.Put(shardKey(i), placement.Shard{Target: target})
+	}
+}
+
+// SetTarget records where meta wants a shard.
+func SetTarget(tx *kv.Tx, shard int, target []placement.NodeID) error {
+	return changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+		s.Target = target
+		return true, nil
+	})
+}
+
+// MarkBorn notes that the shards are being bootstrapped on their targets. It is
+// Exists if any already was. Run it under Once.
+func MarkBorn(tx *kv.Tx, shards []int) error {
+	for _, shard := range shards {
+		err := changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+			if s.Born {
+				return false, fault.New(fault.Exists, "shard %d has been bootstrapped before", shard)
+			}
+			s.Born, s.Replicas = true, s.Target
+			return true, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecordReplicas stores a shard's members, unless later ones are stored.
+func RecordReplicas(tx *kv.Tx, shard int, replicas []placement.NodeID, confIndex uint64) error {
+	return changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+		news := confIndex > s.ConfIndex || confIndex == s.ConfIndex && !slices.Equal(replicas, s.Replicas)
+		s.Replicas, s.ConfIndex = replicas, confIndex
+		return news, nil
+	})
+}
+
+func changeShard(tx *kv.Tx, shard int, edit func(*placement.Shard) (store bool, err error)) error {
+	var s placement.Shard
+	if !tx.Get(shardKey(shard), &s) {
+		return fault.New(fault.NotFound, "there is no shard %d", shard)
+	}
+	store, err := edit(&s)
+	if store {
+		tx.Put(shardKey(shard), s)
+	}
+	return err
+}

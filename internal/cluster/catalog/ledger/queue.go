@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+)
+
+// Ticket is a place in the queue for some tables. There is one order across all
+// tables, so waiters for several cannot deadlock.
+type Ticket struct {
+	ID string
+	// A job's ticket lasts as long as the job, whoever coordinates it. Any other lasts as long as its Lease.
+	Job   uint64
+	Lease Lease
+	// What names the statement, for people.
+	What   string
+	Since  time.Time
+	Tables []schema.TableID
+	// Place is the revision that the waiter saw as it joined the queue. It is 0 before that.
+	Place int64
+}
+
+// Lease ties a record to one run of a node's process. The zero Lease never lapses.
+type Lease struct {
+	Node        placement.NodeID
+	Incarnation uint64
+}
+
+// Lapsed reports whether the process has restarted or is out of touch.
+func (l Lease) Lapsed(m *placement.Map) bool { return l.lapsedFor(m.Nodes[l.Node]) }
+
+func (l Lease) lapsedFor(node placement.Node) bool {
+	return l != Lease{} && (!node.Live || node.Incarnation != l.Incarnation)
+}
+
+// Blocker is what a waiter waits for: the holder of a table, or else a waiter ahead of it.
+type Blocker struct {
+	Job  uint64
+	What string
+}
+
+func (b Blocker) String() string {
+	if b.Job != 0 {
+		return fmt.Sprintf("job %d", b.Job)
+	}
+	return "an earlier " + b.What
+}
+
+func jobTicket(job uint64) string { return "job-" + number(job) }
+
+// blocker is nil if it is the ticket's turn.
+func (t Ticket) blocker(tx *kv.Tx) *Blocker {
+	queue := kv.List[Ticket](tx, ticketPrefix)
+	for _, table := range t.Tables {
+		var holder uint64
+		if tx.Get(claimKey(table), &holder) && !testhook.On("no-claim-exclusion") {
+			return &Blocker{Job: holder}
+		}
+	}
+	if ahead := t.Ahead(queue); ahead != nil && !testhook.On("no-queue-order") {
+		return &Blocker{Job: ahead.Job, What: ahead.What}
+	}
+	return nil
+}
+
+// Ahead returns a ticket of the queue that is served before t, or nil.
+func (t Ticket) Ahead(queue []Ticket) *Ticket {
+	if i := slices.IndexFunc(queue, func(other Ticket) bool { return other.ID == t.ID }); i >= 0 {
+		t.Place = queue[i].Place
+	}
+	for _, other := range queue {
+		shares := slices.ContainsFunc(t.Tables, func(id schema.TableID) bool { return slices.Contains(other.Tables, id) })
+		if shares && (t.Place == 0 || other.Place < t.Place) {
+			return &other
+		}
+	}
+	return nil
+}
+
+// wait joins the queue, or keeps the place. Places differ, since blocker scanned
+// the queue, and of two that join from one snapshot only one commits.
+func (t Ticket) wait(tx *kv.Tx) {
+	var stored Ticket
+	if !tx.Get(ticketPrefix+t.ID, &stored) {
+		t.Place = tx.Revision()
+		tx.Put(ticketPrefix+t.ID, t)
+	} else if !slices.Equal(stored.Tables, t.Tables) {
+		stored.Tables = t.Tables
+		tx.Put(ticketPrefix+t.ID, stored)
+	}
+}
+
+// Migration is a schema change that waits its turn at the fence.
+type Migration struct {
+	what string
+	// tables is nil where database gives them.
+	tables   []schema.TableID
+	database string
+	apply    func(*kv.Tx, []schema.TableID) error
+}
+
+// Migrate applies m if it is the ticket's turn, and otherwise queues the ticket.
+// The caller runs it until there is no blocker, or else calls Leave.
+func Migrate(tx *kv.Tx, ticket Ticket, m Migration) (*Blocker, error) {
+	if applied, found := receipt(tx, ticket.ID); found {
+		if applied == 0 {
+			return nil, fmt.Errorf("%s has left the queue", m.what)
+		}
+		return nil, nil
+	}
+	ticket.What, ticket.Tables = m.what, m.tables
+	var queued Ticket
+	if m.tables == nil {
+		ticket.Tables = kv.List[schema.TableID](tx, namesOf(m.database))
+	} else if tx.Get(ticketPrefix+ticket.ID, &queued) {
+		ticket.Tables = queued.Tables // a TRUNCATE ahead of it may have changed an id
+	}
+	if blocker := ticket.blocker(tx); blocker != nil {
+		ticket.wait(tx)
+		return blocker, nil
+	}
+	if err := m.apply(tx, ticket.Tables); err != nil {
+		return nil, err
+	}
+	tx.Delete(ticketPrefix + ticket.ID)
+	tx.Put(receiptPrefix+ticket.ID, 1)
+	return nil, nil
+}
+
+// Leave gives up a migration's place, and reports whether it had been applied
+// after all. Its receipt stops a write that is still on its way.
+func Leave(tx *kv.Tx, ticket string) (applied bool) {
+	result, found := receipt(tx, ticket)
+	if !found {
+		tx.Delete(ticketPrefix + ticket)
+		tx.Put(receiptPrefix+ticket, 0)
+	}
+	return result != 0
+}
+
+// DropTicket takes a waiter whose lease has lapsed out of the queue. If it comes back, it queues again.
+func DropTicket(tx *kv.Tx, ticket string) { tx.Delete(ticketPrefix + ticket) }
+
+// redirect makes the schema changes that wait for a truncated table wait for its successor.
+func redirect(tx *kv.Tx, from, to schema.TableID) {
+	for _, ticket := range kv.List[Ticket](tx, ticketPrefix) {
+		if ticket.Job == 0 && slices.Contains(ticket.Tables, from) {
+			for i, id := range ticket.Tables {
+				if id == from {
+					ticket.Tables[i] = to
+				}
+			}
+			tx.Put(ticketPrefix+ticket.ID, ticket)
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+)
+
+func TestLabelAndListingOutliveTheHistory(t *testing.T) {
+	w := newWorld(t)
+	night := Job{Kind: Import, Label: "night", Fingerprint: "a"}
+	submit := func(job Job, wantAttached bool) Job {
+		stored, attached, err := w.trySubmit(job)
+		require.NoError(t, err)
+		require.Equal(t, wantAttached, attached)
+		return stored
+	}
+	require.NoError(t, w.abort(submit(night, false).Hold()))
+	require.NoError(t, w.publish(submit(Job{Kind: DryRun, Label: "night"}, false).Hold(), Publication{}))
+
+	hold := submit(night, false).Hold()
+	require.Equal(t, hold.Job, submit(night, true).ID)
+	w.claim(hold)
+	require.NoError(t, w.publish(hold, Publication{Listing: "files", Progress: Progress{Rows: 7}}))
+	require.Len(t, get(w, func(tx *kv.Tx) []Job { return Surplus(tx, 0) }), 2, "an unsettled job is never surplus")
+	w.settle(hold)
+	for _, job := range get(w, func(tx *kv.Tx) []Job { return Surplus(tx, 0) }) {
+		w.must(func(tx *kv.Tx) error { Forget(tx, job); return nil })
+	}
+	require.Empty(t, get(w, Jobs))
+
+	again := submit(night, true)
+	require.Equal(t, []any{hold.Job, Succeeded, int64(7)}, []any{again.ID, again.State, again.Progress.Rows})
+	require.Equal(t, hold.Job, get(w, func(tx *kv.Tx) uint64 { return Loaded(tx, w.id, "files") }))
+	_, _, err := w.trySubmit(Job{Kind: Import, Label: "night", Fingerprint: "b"})
+	w.refused(err, fault.BadInput)
+
+	w.migrate("truncate", Truncate(w.id))
+	w.id = w.table().ID
+	submit(night, false)
+}
+
+func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
+	w := newWorld(t)
+	members := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {Live: true, Incarnation: 5}}}
+	far := mvcc.At(1000, 0)
+	advance := func() mvcc.Timestamp {
+		return get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, far, members) })
+	}
+	hold := w.submit(Import)
+	version := w.claim(hold).Job.Version
+	require.Equal(t, version-1, advance())
+	require.NoError(t, w.publish(hold, Publication{}))
+	require.Equal(t, version-1, advance())
+
+	pin := func(id string, at mvcc.Timestamp) error {
+		return w.apply(func(tx *kv.Tx) error { return AddPin(tx, Pin{id, at, Lease{1, 5}}) })
+	}
+	w.refused(pin("late", version-2), fault.TooOld)
+	require.NoError(t, pin("a", version+1))
+	require.NoError(t, pin("b", version+2))
+	w.settle(hold)
+	require.Equal(t, version+1, advance())
+
+	w.must(func(tx *kv.Tx) error { RemovePin(tx, "a"); return nil })
+	require.NoError(t, pin("a", version+1), "a late copy of the call")
+	require.Equal(t, version+2, advance())
+
+	members.Nodes[1] = placement.Node{Live: true, Incarnation: 6}
+	require.Equal(t, far, advance(), "the pin's process has gone")
+	require.Equal(t, far, w.state().SafePoint)
+}
+
+func (w *world) take(block *IDBlock, r IDRequest) (uint64, error) {
+	r.Table, r.LastLoad = w.id, w.table().LastLoad
+	if first, ok := block.Take(r); ok {
+		return first, nil
+	}
+	old := *block
+	if _, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { *block, err = ExtendIDs(tx, old, r); return err }); err != nil {
+		return 0, err
+	}
+	first, ok := block.Take(r)
+	require.True(w, ok)
+	return first, nil
+}
+
+func TestIDsHaveNoGapUnderOneMeta(t *testing.T) {
+	w := newWorld(t)
+	var block IDBlock
+	for _, step := range []struct{ count, above, want uint64 }{
+		{0, 0, 1}, {3, 0, 1}, {1, 0, 4}, {0, 100, 101}, {50_000, 7, 101}, {1, 0, 50_101}, {1, math.MaxUint64 - 1, math.MaxUint64},
+	} {
+		first, err := w.take(&block, IDRequest{Count: step.count, Above: step.above})
+		require.NoError(t, err)
+		require.Equal(t, step.want, first)
+	}
+	_, err := w.take(&block, IDRequest{Count: 1})
+	w.refused(err, fault.BadInput)
+}
+
+// Two blocks stand for a deposed meta that runs on beside its successor.
+func TestIDsAreUniqueAndAbovePublishedOnes(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		w := newWorld(t)
+		var blocks [2]IDBlock
+		var given [][2]uint64
+		var loaded uint64
+		for range 12 {
+			if rapid.IntRange(0, 3).Draw(r, "import") == 0 {
+				hold, maxID := w.submit(Import), rapid.Uint64Range(0, 60_000).Draw(r, "max")
+				w.claim(hold)
+				require.NoError(r, w.publish(hold, Publication{MaxID: maxID}))
+				loaded = max(loaded, maxID)
+			}
+			request := IDRequest{Count: rapid.Uint64Range(1, 12_000).Draw(r, "count"), Above: rapid.Uint64Range(0, 60_000).Draw(r, "above")}
+			first, err := w.take(&blocks[rapid.IntRange(0, 1).Draw(r, "meta")], request)
+			require.NoError(r, err)
+			require.Greater(r, first, max(loaded, request.Above))
+			for _, other := range given {
+				require.True(r, first >= other[1] || first+request.Count <= other[0], "%d+%d overlaps %v", first, request.Count, other)
+			}
+			given = append(given, [2]uint64{first, first + request.Count})
+		}
+	})
+}
+
+func TestCatalogFromAnOldDiskIsRefusedForGood(t *testing.T) {
+	c := Cluster{ID: "c", Eras: []Era{{"one", 1}, {"two", 50}}}
+	for _, seen := range []Witness{{}, {"c", "one", 50}, {"c", "two", 900}} {
+		require.NoError(t, c.Admit(seen))
+	}
+	require.ErrorContains(t, c.Admit(Witness{"c", "one", 51}), "behind")
+	require.ErrorContains(t, c.Admit(Witness{"c", "lost", 20}), "behind")
+	require.ErrorContains(t, c.Admit(Witness{"d", "one", 2}), "another cluster's")
+}
+
+func TestUnknownFormatIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.must(func(tx *kv.Tx) error { tx.Put(clusterKey, Cluster{Format: Format + 1}); return nil })
+	w.refused(w.apply(func(tx *kv.Tx) error { return BeginEra(tx, "era") }), fault.Unsupported)
+}
+
+func TestMembersAndShards(t *testing.T) {
+	w := newWorld(t)
+	join := func(names ...string) []placement.NodeID {
+		nodes := make([]placement.Node, len(names))
+		for i, name := range names {
+			nodes[i].Name = name
+		}
+		return get(w, func(tx *kv.Tx) []placement.NodeID { return Join(tx, nodes) })
+	}
+	retire := func(name string, mark func(*placement.Node)) error {
+		return w.apply(func(tx *kv.Tx) error { return Retire(tx, name, mark) })
+	}
+	drain, giveUp := func(n *placement.Node) { n.Draining = true }, func(n *placement.Node) { n.GivenUp = true }
+	require.Equal(t, []placement.NodeID{1, 2, 1, 3}, join("a", "b", "a", "c"))
+	w.refused(retire("a", drain), fault.BadInput)
+	w.refused(retire("a", giveUp), fault.Conflict)
+	join("d")
+	require.NoError(t, retire("a", drain))
+	w.must(func(tx *kv.Tx) error { ChangeNodes(tx, func(n *placement.Node) { n.Live = n.Name != "b" }); return nil })
+	require.NoError(t, retire("b", giveUp))
+	require.Equal(t, []placement.NodeID{1, 0}, join("a", "b"))
+	require.True(t, w.state().Map.Nodes[1].Draining)
+
+	w.must(func(tx *kv.Tx) error { CreateShards(tx, [][]placement.NodeID{{1, 3}, {3, 4}}); return nil })
+	w.mustOnce(func(tx *kv.Tx) error { return MarkBorn(tx, []int{1}) })
+	w.refused(w.apply(func(tx *kv.Tx) error { return MarkBorn(tx, []int{0, 1}) }), fault.Exists)
+	w.must(func(tx *kv.Tx) error { return RecordReplicas(tx, 1, []placement.NodeID{4}, 9) })
+	w.must(func(tx *kv.Tx) error { return RecordReplicas(tx, 1, []placement.NodeID{3}, 8) })
+	require.Equal(t, []placement.Shard{
+		{Target: []placement.NodeID{1, 3}},
+		{Target: []placement.NodeID{3, 4}, Replicas: []placement.NodeID{4}, Born: true, ConfIndex: 9},
+	}, w.state().Map.Shards)
+}

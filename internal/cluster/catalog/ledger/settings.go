@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+// Settings hold for the whole cluster. A zero leaves the choice to whoever uses the setting.
+type Settings struct {
+	// Workers, SortMemory and RateLimit (bytes per second) are for each node.
+	Workers     int
+	SortMemory  int64
+	MaxOpenRuns int
+	RateLimit   int64
+	// Retention is how long old versions are kept for transactions that hold no pin.
+	Retention time.Duration
+	// RebuildAfter is how long a node may be without its lease before its replicas are rebuilt.
+	RebuildAfter time.Duration
+	// StallLimit is how long a job may go without progress.
+	StallLimit time.Duration
+}
+
+// The defaults of the settings that the catalog itself uses.
+const (
+	DefaultRetention    = 2 * time.Minute
+	DefaultRebuildAfter = 5 * time.Minute
+	DefaultStallLimit   = time.Minute
+)
+
+// ChangeSettings edits the stored settings.
+func ChangeSettings(tx *kv.Tx, edit func(*Settings)) {
+	var s Settings
+	tx.Get(settingsKey, &s)
+	edit(&s)
+	tx.Put(settingsKey, s)
+}
+
+// Users is the SQL layer's record of accounts and grants. Version is 0 until it is first saved.
+type Users struct {
+	Data    []byte
+	Version uint64
+}
+
+// ReadUsers reads the accounts.
+func ReadUsers(tx *kv.Tx) (u Users) {
+	tx.Get(usersKey, &u)
+	return u
+}
+
+// SaveUsers replaces the accounts if they are still at edited.Version. Run it under Once.
+func SaveUsers(tx *kv.Tx, edited Users) error {
+	if ReadUsers(tx).Version != edited.Version {
+		return fault.New(fault.Conflict, "another session changed users or grants at the same time")
+	}
+	edited.Version++
+	tx.Put(usersKey, edited)
+	tx.Put(usersVersionKey, edited.Version)
+	stampSchema(tx)
+	return nil
+}

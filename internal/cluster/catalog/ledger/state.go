@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+)
+
+// State is a member's copy of the Watched keys. It is never modified.
+type State struct {
+	Revision int64
+	Map      *placement.Map
+	// Jobs are the unsettled ones, by id, without their progress. Queue is in order of service.
+	Jobs  []Job
+	Queue []Ticket
+	// FenceRevision is when Jobs or Queue last changed.
+	FenceRevision int64
+	Settings      Settings
+	Users         Users
+	SafePoint     mvcc.Timestamp
+}
+
+// NewState is the state before the first delta.
+func NewState() *State {
+	return &State{Map: &placement.Map{Nodes: map[placement.NodeID]placement.Node{}}}
+}
+
+// Apply returns the state after a delta. What the delta leaves alone is shared.
+func (s *State) Apply(d kv.Delta) (*State, error) {
+	if d.Full {
+		s = NewState()
+	}
+	next := *s
+	next.Revision = d.Revision
+	if d.Full {
+		next.Map.Revision, next.FenceRevision = d.Revision, d.Revision
+	}
+	for _, entry := range d.Entries {
+		if err := next.apply(entry); err != nil {
+			return nil, err
+		}
+	}
+	if next.FenceRevision == d.Revision {
+		slices.SortFunc(next.Jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
+		slices.SortFunc(next.Queue, func(a, b Ticket) int { return cmp.Compare(a.Place, b.Place) })
+	}
+	return &next, nil
+}
+
+func (s *State) apply(entry kv.Entry) error {
+	cut := strings.LastIndexByte(entry.Key, '/') + 1
+	switch prefix, name := entry.Key[:cut], entry.Key[cut:]; {
+	case prefix == nodePrefix:
+		var node placement.Node
+		err := kv.Decode(entry, &node)
+		s.ownMap().Nodes[node.ID] = node
+		return err
+	case prefix == shardPrefix:
+		return s.applyShard(name, entry)
+	case prefix == activePrefix || prefix == ticketPrefix:
+		return s.applyFence(prefix, name, entry)
+	case entry.Key == settingsKey:
+		s.Settings = Settings{}
+		return kv.Decode(entry, &s.Settings)
+	case entry.Key == usersKey:
+		s.Users = Users{}
+		return kv.Decode(entry, &s.Users)
+	case entry.Key == safePointKey:
+		return kv.Decode(entry, &s.SafePoint)
+	}
+	return nil
+}
+
+// ownMap copies the map, once per delta, before it is written.
+func (s *State) ownMap() *placement.Map {
+	if s.Map.Revision != s.Revision {
+		s.Map = &placement.Map{Revision: s.Revision, Nodes: maps.Clone(s.Map.Nodes), Shards: slices.Clone(s.Map.Shards)}
+	}
+	return s.Map
+}
+
+func (s *State) applyShard(name string, entry kv.Entry) error {
+	i, err := parseNumber(name)
+	if err != nil {
+		return fault.New(fault.Corrupt, "catalog key %q: %w", entry.Key, err)
+	}
+	m := s.ownMap()
+	for uint64(len(m.Shards)) <= i {
+		m.Shards = append(m.Shards, placement.Shard{})
+	}
+	m.Shards[i] = placement.Shard{}
+	return kv.Decode(entry, &m.Shards[i])
+}
+
+func (s *State) applyFence(prefix, name string, entry kv.Entry) (err error) {
+	if s.FenceRevision != s.Revision {
+		s.FenceRevision, s.Jobs, s.Queue = s.Revision, slices.Clone(s.Jobs), slices.Clone(s.Queue)
+	}
+	if prefix == ticketPrefix {
+		s.Queue, err = replace(s.Queue, entry, func(t Ticket) bool { return t.ID == name })
+		return err
+	}
+	s.Jobs, err = replace(s.Jobs, entry, func(j Job) bool { return number(j.ID) == name })
+	if err == nil && entry.Value != nil {
+		s.Jobs[len(s.Jobs)-1].FillVersion(entry.Revision)
+	}
+	return err
+}
+
+// replace takes out the old record, and appends the entry's unless that is a deletion.
+func replace[T any](records []T, entry kv.Entry, old func(T) bool) ([]T, error) {
+	records = slices.DeleteFunc(records, old)
+	if entry.Value == nil {
+		return records, nil
+	}
+	var record T
+	err := kv.Decode(entry, &record)
+	return append(records, record), err
+}
+
+// Blocker returns what a queued job waits for, or nil if it is not waiting.
+func (s *State) Blocker(job uint64) *Blocker {
+	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == job })
+	if i < 0 {
+		return nil
+	}
+	for _, holder := range s.Jobs {
+		if holder.Claimed && !holder.Ended() && slices.Contains(s.Queue[i].Tables, holder.Table) {
+			return &Blocker{Job: holder.ID}
+		}
+	}
+	if ahead := s.Queue[i].Ahead(s.Queue); ahead != nil {
+		return &Blocker{Job: ahead.Job, What: ahead.What}
+	}
+	return nil
+}

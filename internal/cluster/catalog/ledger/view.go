@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// View is the databases and tables as of one timestamp. Neither it nor its tables
+// are ever modified, and a table that has not changed is the same pointer in the
+// next view. Names match whatever their case.
+type View struct {
+	// Stamp is the revision of the last change to anything in the view.
+	Stamp int64
+	// UsersVersion is the Version of the Users.
+	UsersVersion uint64
+
+	databases map[string]Database
+	tables    map[string]*schema.Table // by key
+	byID      map[schema.TableID]*schema.Table
+	byName    map[[2]string]*schema.Table
+	lastTable schema.TableID
+}
+
+// ReadView reads the view at a revision. It fetches only the tables that have
+// changed since known, which must be an earlier view or the zero View.
+func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) (*View, error) {
+	result, err := store.Read(ctx, kv.Query{Span: kv.Span{Key: Schemas, Prefix: true}, Revision: revision, Known: known.Stamp})
+	if err != nil {
+		return nil, err
+	}
+	v := &View{
+		databases: map[string]Database{},
+		tables:    map[string]*schema.Table{},
+		byID:      map[schema.TableID]*schema.Table{},
+		byName:    map[[2]string]*schema.Table{},
+	}
+	for _, entry := range result.Entries {
+		switch {
+		case entry.Key == SchemaStamp:
+			v.Stamp = entry.Revision
+		case entry.Key == lastTableKey:
+			v.lastTable, err = changed(entry, known.lastTable)
+		case entry.Key == usersVersionKey:
+			v.UsersVersion, err = changed(entry, known.UsersVersion)
+		case strings.HasPrefix(entry.Key, databasePrefix):
+			v.databases[entry.Key], err = changed(entry, known.databases[entry.Key])
+		default:
+			v.tables[entry.Key], err = changed(entry, known.tables[entry.Key])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, t := range v.tables {
+		v.byID[t.ID], v.byName[[2]string{fold(t.Database), fold(t.Name)}] = t, t
+	}
+	return v, nil
+}
+
+func changed[T any](entry kv.Entry, known T) (record T, err error) {
+	if entry.Value == nil {
+		return known, nil
+	}
+	err = kv.Decode(entry, &record)
+	return record, err
+}
+
+// Database finds a database by name.
+func (v *View) Database(name string) (Database, bool) {
+	db, found := v.databases[databaseKey(name)]
+	return db, found
+}
+
+// Databases lists the databases by name.
+func (v *View) Databases() []Database {
+	return slices.SortedFunc(maps.Values(v.databases), func(a, b Database) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Table finds a table by name.
+func (v *View) Table(database, name string) (*schema.Table, bool) {
+	t, found := v.byName[[2]string{fold(database), fold(name)}]
+	return t, found
+}
+
+// TableByID finds a table by id.
+func (v *View) TableByID(id schema.TableID) (*schema.Table, bool) {
+	t, found := v.byID[id]
+	return t, found
+}
+
+// Tables lists a database's tables by name.
+func (v *View) Tables(database string) (tables []*schema.Table) {
+	database = fold(database)
+	for name, t := range v.byName {
+		if name[0] == database {
+			tables = append(tables, t)
+		}
+	}
+	slices.SortFunc(tables, func(a, b *schema.Table) int { return cmp.Compare(a.Name, b.Name) })
+	return tables
+}
+
+// Dead reports whether an index, or its whole table, had been dropped by the time
+// of this view. Ids are never reused, so it stays dead; ids given out later are not dead.
+func (v *View) Dead(table schema.TableID, index schema.IndexID) bool {
+	t, found := v.byID[table]
+	if !found {
+		return table <= v.lastTable
+	}
+	return index < t.NextIndexID && !slices.ContainsFunc(t.Indexes, func(i schema.Index) bool { return i.ID == index })
+}

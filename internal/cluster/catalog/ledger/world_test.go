@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+var now = time.Unix(0, 0).UTC()
+
+// world is a catalog in memory, with one table. It applies every transition twice,
+// as if the first reply had been lost, and returns the second answer.
+type world struct {
+	*testing.T
+	store  *kv.Memory
+	id     schema.TableID
+	tokens int
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{T: t, store: new(kv.Memory)}
+	w.mustOnce(func(tx *kv.Tx) error { return CreateDatabase(tx, Database{Name: "db"}) })
+	w.id = w.create("t")
+	return w
+}
+
+func (w *world) apply(transition func(*kv.Tx) error) error {
+	_, first := kv.Update(context.Background(), w.store, transition)
+	_, second := kv.Update(context.Background(), w.store, transition)
+	require.Equal(w, first, second, "a repeat gave another answer")
+	return second
+}
+
+func (w *world) must(transition func(*kv.Tx) error) { require.NoError(w, w.apply(transition)) }
+
+func (w *world) mustOnce(transition func(*kv.Tx) error) {
+	token := w.token()
+	w.must(func(tx *kv.Tx) error {
+		_, err := Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
+		return err
+	})
+}
+
+func get[T any](w *world, transition func(*kv.Tx) T) (value T) {
+	w.must(func(tx *kv.Tx) error { value = transition(tx); return nil })
+	return value
+}
+
+func (w *world) token() string {
+	w.tokens++
+	return fmt.Sprint("token-", w.tokens)
+}
+
+func (w *world) create(name string) (id schema.TableID) {
+	number := schema.Type{Kind: schema.Int, Bits: 64}
+	table, err := schema.New("db", name, []schema.Column{{Name: "id", Type: number}, {Name: "code", Type: number}}, []string{"id"})
+	require.NoError(w, err)
+	w.mustOnce(func(tx *kv.Tx) (err error) { id, err = CreateTable(tx, table); return err })
+	return id
+}
+
+func (w *world) view() *View {
+	view, err := ReadView(context.Background(), w.store, 0, &View{})
+	require.NoError(w, err)
+	return view
+}
+
+func (w *world) table() *schema.Table {
+	table, found := w.view().Table("DB", "T")
+	require.True(w, found)
+	return table
+}
+
+func (w *world) state() *State {
+	all, err := w.store.Read(context.Background(), kv.Query{Span: kv.Span{Key: Watched, Prefix: true}})
+	require.NoError(w, err)
+	state, err := NewState().Apply(kv.Delta{Revision: all.Revision, Full: true, Entries: all.Entries})
+	require.NoError(w, err)
+	return state
+}
+
+func (w *world) trySubmit(job Job) (stored Job, attached bool, err error) {
+	token := w.token()
+	job.Table = w.id
+	err = w.apply(func(tx *kv.Tx) (err error) { stored, attached, err = Submit(tx, token, job, now); return err })
+	return stored, attached, err
+}
+
+func (w *world) submit(kind Kind) Hold {
+	job, _, err := w.trySubmit(Job{Kind: kind, Coordinator: 1})
+	require.NoError(w, err)
+	return job.Hold()
+}
+
+func (w *world) job(hold Hold) (job Job) {
+	w.must(func(tx *kv.Tx) (err error) { job, err = FindJob(tx, hold.Job); return err })
+	return job
+}
+
+func (w *world) tryClaim(hold Hold, claim Claim) (got Claimed, err error) {
+	err = w.apply(func(tx *kv.Tx) (err error) { got, err = ClaimTable(tx, hold, claim, now); return err })
+	return got, err
+}
+
+// claim asks for the table at its current generation.
+func (w *world) claim(hold Hold) Claimed {
+	got, err := w.tryClaim(hold, Claim{Generation: w.table().Generation})
+	require.NoError(w, err)
+	return got
+}
+
+// build claims the table for a new unique index, and returns the table to publish.
+func (w *world) build() (Hold, *schema.Table) {
+	hold, old := w.submit(IndexBuild), w.table()
+	final, err := schema.Change{Clauses: []schema.Clause{{Op: schema.AddIndex, Columns: []string{"code"}, Unique: true}}}.Apply(old)
+	require.NoError(w, err)
+	during, _ := schema.Building(old, final)
+	got, err := w.tryClaim(hold, Claim{Generation: old.Generation, During: during})
+	require.NoError(w, err)
+	require.True(w, got.Job.Claimed)
+	return hold, final
+}
+
+func (w *world) publish(hold Hold, p Publication) error {
+	return w.apply(func(tx *kv.Tx) error { return Publish(tx, hold, p, now) })
+}
+
+func (w *world) abort(hold Hold) error {
+	return w.apply(func(tx *kv.Tx) error { return Abort(tx, hold, fault.New(fault.BadInput, "bad row"), now) })
+}
+
+func (w *world) cancel(hold Hold) error {
+	return w.apply(func(tx *kv.Tx) error { return Cancel(tx, hold.Job, now) })
+}
+
+func (w *world) settle(hold Hold) { w.must(func(tx *kv.Tx) error { return Settle(tx, hold.Job) }) }
+
+func (w *world) outcome(job Job) Outcome {
+	return get(w, func(tx *kv.Tx) Outcome { return OutcomeOf(tx, job.Table, job.Version) })
+}
+
+// migrate returns nil once the migration has been applied.
+func (w *world) migrate(ticket string, m Migration) (blocker *Blocker) {
+	w.must(func(tx *kv.Tx) (err error) { blocker, err = Migrate(tx, Ticket{ID: ticket}, m); return err })
+	return blocker
+}
+
+func (w *world) comment(text string) Migration {
+	return Alter(w.id, schema.Change{Clauses: []schema.Clause{{Op: schema.SetComment, Text: text}}})
+}
+
+func (w *world) refused(err error, kind fault.Kind) {
+	w.Helper()
+	require.True(w, fault.Is(err, kind), "want %s, got %v", kind, err)
+}

@@ -1,0 +1,104 @@
+// Package metarpc is the protocol between the catalog's clients and the metas.
+// Any meta takes any call, and relays it to the elected one.
+package metarpc
+
+import (
+	"time"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+)
+
+// Request wraps every call, so that a catalog that is foreign or behind serves none.
+type Request[T any] struct {
+	Seen    ledger.Witness
+	Relayed bool
+	Body    T
+}
+
+// Reply wraps every answer.
+type Reply[T any] struct {
+	Seen ledger.Witness
+	// Elected is the address of the meta that served the call.
+	Elected string
+	Body    T
+}
+
+// Method is a call to the elected meta. Each is safe to send to several metas at once.
+type Method[Req, Resp any] struct {
+	wire.Method[Request[Req], Reply[Resp]]
+}
+
+// The calls that the elected meta serves.
+var (
+	Read       = Method[kv.Query, kv.Result]{"meta.read"}
+	Commit     = Method[kv.Commit, kv.Committed]{"meta.commit"}
+	Timestamps = Method[int, Stamps]{"meta.timestamps"}
+	Sync       = Method[Poll, kv.Delta]{"meta.sync"}
+	Join       = Method[placement.Node, placement.NodeID]{"meta.join"}
+	TakeIDs    = Method[ledger.IDRequest, uint64]{"meta.ids"}
+)
+
+// The calls that each meta answers for itself, with or without a majority.
+var (
+	Describe = wire.Method[struct{}, Status]("meta.describe")
+	GiveUp   = wire.Method[string, struct{}]("meta.give-up")
+)
+
+// Stamps are consecutive timestamps, and the Stamp of the view that goes with them.
+type Stamps struct {
+	First  mvcc.Timestamp
+	Schema int64
+}
+
+// PollTime is the longest that a meta holds a Poll.
+const PollTime = 2 * time.Second
+
+// Poll renews a lease, and waits for the watched keys to change after a revision.
+type Poll struct {
+	After int64
+	Lease ledger.Lease
+	// Fresh asks for no wait, and for every write that finished before the call.
+	Fresh bool
+}
+
+// Phase is how far a meta has come since it started.
+type Phase string
+
+const (
+	// Waiting is a meta that does not trust its disk, and has not started etcd.
+	Waiting Phase = "waiting"
+	// Starting is a meta that is catching up, or founding the catalog again.
+	Starting Phase = "starting"
+	// Voting is a full member.
+	Voting Phase = "voting"
+)
+
+// Status is what a meta says of itself.
+type Status struct {
+	Name string
+	// Addr and Live are filled in by the caller.
+	Addr string
+	Live bool
+
+	Phase Phase
+	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.
+	Quorate, Elected bool
+	// Peers has every meta's address, by name. GivenUp names those that nobody waits for.
+	Peers   map[string]string
+	GivenUp []string
+
+	// Wait is drawn anew each time that the meta begins to wait, and Log is what its disk holds then.
+	Wait string
+	Log  LogPosition
+}
+
+// LogPosition is the end of a Raft log. It is zero for an empty disk.
+type LogPosition struct {
+	LastTerm, LastIndex uint64
+	// Term is the highest term that the member has heard of.
+	Term uint64
+}

@@ -1,0 +1,92 @@
+package metarpc
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+)
+
+const describeTimeout = time.Second
+
+// Ask returns the status of the meta at each address. One that doesn't answer is not Live.
+func Ask(ctx context.Context, client *wire.Client, addrs []string) []Status {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	all := make([]Status, len(addrs))
+	var calls sync.WaitGroup
+	for i, addr := range addrs {
+		calls.Go(func() {
+			status, err := Describe.Call(ctx, client, addr, struct{}{})
+			status.Addr, status.Live = addr, err == nil
+			all[i] = status
+		})
+	}
+	calls.Wait()
+	return all
+}
+
+// Survey returns every meta's status by name, those that are down too, if any of them answers.
+func Survey(ctx context.Context, client *wire.Client, addrs []string) ([]Status, error) {
+	byName := map[string]Status{}
+	for _, status := range Ask(ctx, client, addrs) {
+		for name, addr := range status.Peers {
+			if name == status.Name {
+				byName[name] = status
+			} else if !byName[name].Live {
+				byName[name] = Status{Name: name, Addr: addr}
+			}
+		}
+	}
+	if len(byName) == 0 {
+		return nil, fault.New(fault.Unavailable, "no meta answers at %s", strings.Join(addrs, ", "))
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b Status) int { return strings.Compare(a.Name, b.Name) }), nil
+}
+
+// Abandon tells the metas that answer to stop counting on a lost one. If they
+// then carry on without a majority, they lose the writes that only it had.
+func Abandon(ctx context.Context, client *wire.Client, addrs []string, name string) error {
+	metas, err := Survey(ctx, client, addrs)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(metas, func(s Status) bool { return s.Name == name })
+	if i < 0 {
+		return fault.New(fault.NotFound, "there is no meta named '%s'", name)
+	}
+	if metas[i].Live {
+		return fault.New(fault.BadInput, "meta '%s' is running: stop it for good before you give it up", name)
+	}
+	for _, meta := range metas {
+		if meta.Live {
+			_, refusal := GiveUp.Call(ctx, client, meta.Addr, name)
+			err = errors.Join(err, refusal)
+		}
+	}
+	return err
+}
+
+// Unsafe says why no meta should be restarted now, or is empty. Every meta that
+// has not been given up must be a voter that follows a leader.
+func Unsafe(metas []Status) string {
+	var givenUp []string
+	for _, meta := range metas {
+		givenUp = append(givenUp, meta.GivenUp...)
+	}
+	for _, meta := range metas {
+		switch {
+		case !meta.Live && !slices.Contains(givenUp, meta.Name):
+			return meta.Name + " is down"
+		case meta.Live && !meta.Quorate:
+			return meta.Name + " has not caught up"
+		}
+	}
+	return ""
+}

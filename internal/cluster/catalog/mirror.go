@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/notify"
+
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// pacePerNode spaces a node's polls while the map is changing, so that meta
+// answers at most 2,000 a second in all, and many changes come as one.
+const (
+	pacePerNode = 500 * time.Microsecond
+	maxPace     = time.Second
+)
+
+// mirror is this node's copy of the watched keys, with a signal for each part.
+type mirror struct {
+	state                          atomic.Pointer[ledger.State]
+	layout, fence, settings, users *notify.Notifier
+
+	applying sync.Mutex
+}
+
+func newMirror() *mirror {
+	m := &mirror{
+		layout: notify.NewNotifier(), fence: notify.NewNotifier(), settings: notify.NewNotifier(),
+		users: notify.NewNotifier(),
+	}
+	m.state.Store(ledger.NewState())
+	return m
+}
+
+func (m *mirror) nodes() int { return len(m.state.Load().Map.Nodes) }
+
+// watch returns the state, and a channel that is closed once the part has changed since.
+func (m *mirror) watch(part *notify.Notifier) (*ledger.State, <-chan struct{}) {
+	changed := part.Receive()
+	return m.state.Load(), changed
+}
+
+// apply takes a delta from any revision that the mirror has had: entries are whole
+// records, so it is harmless that some may have been applied already.
+func (m *mirror) apply(d kv.Delta) error {
+	m.applying.Lock()
+	defer m.applying.Unlock()
+	old := m.state.Load()
+	if d.Revision <= old.Revision {
+		return nil
+	}
+	state, err := old.Apply(d)
+	if err != nil {
+		return err
+	}
+	m.state.Store(state)
+	for part, changed := range map[*notify.Notifier]bool{
+		m.layout:   state.Map != old.Map,
+		m.fence:    state.FenceRevision != old.FenceRevision,
+		m.settings: state.Settings != old.Settings,
+		m.users:    state.Users.Version != old.Users.Version,
+	} {
+		if changed {
+			part.Notify()
+		}
+	}
+	return nil
+}
+
+// follow keeps the mirror current. Its polls also renew the node's lease.
+func (c *Catalog) follow() {
+	for c.life.Err() == nil {
+		before := c.mirror.state.Load().Map
+		if err := c.pollCurrentMeta(); err != nil {
+			slog.Error("the catalog cannot be followed", "error", err)
+			wait.Sleep(c.life, metarpc.PollTime)
+		}
+		if c.mirror.state.Load().Map != before {
+			wait.Sleep(c.life, min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode))
+		}
+		c.rejoinIfReplaced()
+	}
+}
+
+// pollCurrentMeta ends early when another call finds that the meta is gone.
+func (c *Catalog) pollCurrentMeta() error {
+	ctx, cancel := wait.Until(c.life, c.metas.moved.Receive())
+	defer cancel()
+	if err := c.poll(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *Catalog) poll(ctx context.Context) error {
+	poll := metarpc.Poll{After: c.mirror.state.Load().Revision, Lease: c.lease()}
+	return c.fetchDelta(ctx, poll, metarpc.PollTime+hedgeAfter)
+}
+
+// refresh makes the mirror show every write that has finished.
+func (c *Catalog) refresh(ctx context.Context) error {
+	return c.fetchDelta(ctx, metarpc.Poll{After: c.mirror.state.Load().Revision, Fresh: true}, hedgeAfter)
+}
+
+func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.Duration) error {
+	delta, err := call(ctx, c.metas, metarpc.Sync, poll, hedge)
+	if err != nil {
+		return err
+	}
+	err = c.mirror.apply(delta)
+	c.metas.nodes.Store(int64(c.mirror.nodes()))
+	return err
+}

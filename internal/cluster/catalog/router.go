@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/notify"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+const (
+	// hedgeAfter is how long a call waits for one meta before it also asks the next.
+	hedgeAfter = 500 * time.Millisecond
+	// hedgePerNode adds to that, up to maxExtraHedge. A meta that serves many nodes is more
+	// often busy than gone, and every node asking three times over would finish it.
+	hedgePerNode  = 10 * time.Millisecond
+	maxExtraHedge = 3 * time.Second
+	// patience is how long a call looks for a meta that can serve it.
+	patience = 30 * time.Second
+	// shunFor is how long a meta that failed is reached through the others, even if it is elected.
+	shunFor    = 10 * time.Second
+	maxBackoff = 500 * time.Millisecond
+)
+
+var errNoMetas = fault.New(fault.Unavailable, "the catalog is out of reach: no majority of the metas answers")
+
+// router sends calls to the meta that answers. It is the node's kv.Store.
+type router struct {
+	client  *wire.Client
+	addrs   []string
+	witness *witness
+	nodes   atomic.Int64 // in the cluster
+
+	mu      sync.Mutex
+	current int
+	failed  []time.Time
+	// moved is closed when current changes.
+	moved *notify.Notifier
+}
+
+func newRouter(config Config) (*router, error) {
+	if len(config.Metas) == 0 {
+		return nil, fault.New(fault.BadInput, "no meta address was given")
+	}
+	w, err := loadWitness(config.Dir)
+	return &router{
+		client: config.Client, addrs: config.Metas, witness: w,
+		failed: make([]time.Time, len(config.Metas)), moved: notify.NewNotifier(),
+	}, err
+}
+
+func (r *router) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
+	return call(ctx, r, metarpc.Read, q, hedgeAfter)
+}
+
+// Commit may send a commit several times. Its guards let one copy through, and
+// the transition finds its own effect when it runs again.
+func (r *router) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	return call(ctx, r, metarpc.Commit, c, hedgeAfter)
+}
+
+// call asks the current meta, and the others in turn as each fails or stays silent.
+func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[Req, Resp], req Req, hedge time.Duration) (none Resp, _ error) {
+	type answer struct {
+		meta  int
+		reply metarpc.Reply[Resp]
+		err   error
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoMetas)
+	defer cancel()
+	crowd := min(time.Duration(r.nodes.Load())*hedgePerNode, maxExtraHedge)
+	hedge += crowd
+	answers := make(chan answer, len(r.addrs))
+	asked := make([]bool, len(r.addrs))
+	next := r.preferred()
+	askNext := func() {
+		for range asked {
+			meta := next
+			if next = (next + 1) % len(asked); !asked[meta] {
+				asked[meta] = true
+				go func() {
+					reply, err := method.Call(ctx, r.client, r.addrs[meta], metarpc.Request[Req]{Seen: r.witness.get(), Body: req})
+					answers <- answer{meta, reply, err}
+				}()
+				return
+			}
+		}
+	}
+
+	first := next
+	askNext()
+	timer := time.NewTimer(hedge)
+	defer timer.Stop()
+	for backoff := time.Millisecond + crowd/16; ; {
+		select {
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
+		case <-timer.C:
+			askNext()
+			timer.Reset(hedge)
+		case a := <-answers:
+			switch {
+			case a.err == nil:
+				r.witness.note(a.reply.Seen)
+				r.answered(first, a.meta, a.reply.Elected)
+				return a.reply.Body, nil
+			case ctx.Err() == nil && !fault.Is(a.err, fault.Unavailable):
+				return none, a.err
+			}
+			asked[a.meta] = false
+			timer.Reset(backoff/2 + rand.N(backoff/2))
+			backoff = min(2*backoff, max(maxBackoff, crowd/2))
+		}
+	}
+}
+
+func (r *router) preferred() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current
+}
+
+// answered moves to the meta that answered, or to the elected one behind it.
+func (r *router) answered(first, meta int, elected string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if first != meta {
+		r.failed[first] = time.Now()
+	}
+	if i := slices.Index(r.addrs, elected); i >= 0 && time.Since(r.failed[i]) > shunFor {
+		meta = i
+	} else if first == meta && r.current != first {
+		return // another call has found a better one meanwhile
+	}
+	if r.current != meta {
+		r.current = meta
+		r.moved.Notify()
+	}
+}

@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/schema"
+)
+
+// CreateDatabase is fault.Exists if the name is taken.
+func (c *Catalog) CreateDatabase(ctx context.Context, db Database) error {
+	return c.update(ctx, once(func(tx *kv.Tx) error { return ledger.CreateDatabase(tx, db) }))
+}
+
+// CreateTable returns t as stored, with its id. It is fault.Exists if the name is taken.
+func (c *Catalog) CreateTable(ctx context.Context, t *schema.Table) (*schema.Table, error) {
+	return c.CreateTableFrom(ctx, t, 1)
+}
+
+// CreateTableFrom is CreateTable with the first AUTO_INCREMENT value.
+func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID uint64) (*schema.Table, error) {
+	token := rand.Text()
+	id, err := result(ctx, c, func(tx *kv.Tx) (uint64, error) {
+		return ledger.Once(tx, token, func() (uint64, error) {
+			id, err := ledger.CreateTable(tx, t)
+			ledger.StartIDs(tx, id, firstID)
+			return uint64(id), err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ledger.FirstGeneration(t, schema.TableID(id)), nil
+}
+
+// Alter applies a change that needs no index build, and is fault.SchemaChanged if it
+// needs one. Like every schema change below, it waits its turn at the fence for at most
+// wait, and is then fault.LockWait.
+func (c *Catalog) Alter(ctx context.Context, id schema.TableID, change schema.Change, wait time.Duration) error {
+	return c.migrate(ctx, ledger.Alter(id, change), wait)
+}
+
+// Truncate replaces a table with an empty one under a new id.
+func (c *Catalog) Truncate(ctx context.Context, id schema.TableID, wait time.Duration) error {
+	return c.migrate(ctx, ledger.Truncate(id), wait)
+}
+
+// Rename makes all of the moves, in order, or none. A table may move more than once.
+func (c *Catalog) Rename(ctx context.Context, moves []Move, wait time.Duration) error {
+	return c.migrate(ctx, ledger.Rename(moves), wait)
+}
+
+// DropTables drops all of the tables, or none.
+func (c *Catalog) DropTables(ctx context.Context, ids []schema.TableID, wait time.Duration) error {
+	return c.migrate(ctx, ledger.DropTables(ids), wait)
+}
+
+// DropDatabase drops a database with its tables.
+func (c *Catalog) DropDatabase(ctx context.Context, name string, wait time.Duration) error {
+	return c.migrate(ctx, ledger.DropDatabase(name), wait)
+}
+
+func (c *Catalog) migrate(ctx context.Context, m ledger.Migration, wait time.Duration) error {
+	ticket := ledger.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now()}
+	err := c.takeTurn(ctx, ticket.Since.Add(wait), func() (*ledger.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*ledger.Blocker, error) { return ledger.Migrate(tx, ticket, m) })
+	})
+	if err == nil {
+		return nil
+	}
+	// The ticket may be queued, and the write whose reply never came may have been the change itself.
+	var applied bool
+	leave := func(tx *kv.Tx) error {
+		applied = ledger.Leave(tx, ticket.ID)
+		return nil
+	}
+	if unknown := c.update(c.life, leave); unknown != nil {
+		c.eventually(leave)
+		return fault.New(fault.Unavailable, "the change may or may not have been made: %w", unknown)
+	}
+	if applied {
+		return nil
+	}
+	return err
+}
+
+// takeTurn tries until nothing blocks, again each time that the fence changes.
+func (c *Catalog) takeTurn(ctx context.Context, deadline time.Time, try func() (*ledger.Blocker, error)) error {
+	var expired <-chan time.Time
+	if !deadline.IsZero() {
+		expired = time.After(time.Until(deadline))
+	}
+	for {
+		changed := c.mirror.fence.Receive()
+		blocker, err := try()
+		if err != nil || blocker == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-expired:
+			return fault.New(fault.LockWait, "lock wait timeout exceeded: the table is held by %s; try again", blocker)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// ReserveAutoIncrement returns the first of count consecutive values, all greater than
+// above, than any reserved before, and than any that an import has published into t.
+// With a count of 0 it only notes an explicit value, and returns the next one.
+// Values come from the elected meta's memory, so they rise across all nodes.
+func (c *Catalog) ReserveAutoIncrement(ctx context.Context, t *schema.Table, count, above uint64) (first uint64, err error) {
+	return call(ctx, c.metas, metarpc.TakeIDs, ledger.IDRequest{Table: t.ID, LastLoad: t.LastLoad, Count: count, Above: above}, hedgeAfter)
+}

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/mvcc"
+)
+
+type stamp struct {
+	at   mvcc.Timestamp
+	view *View
+}
+
+// Now returns a timestamp that is higher than any given out before the call, on
+// any node, and the tables as of exactly that timestamp.
+func (c *Catalog) Now(ctx context.Context) (mvcc.Timestamp, *View, error) {
+	s, err := c.stamps.Do(ctx, struct{}{})
+	return s.at, s.view, err
+}
+
+func (c *Catalog) fetchStamps(requests []struct{}) ([]stamp, error) {
+	got, err := call(c.life, c.metas, metarpc.Timestamps, len(requests), hedgeAfter)
+	if err != nil {
+		return nil, err
+	}
+	view := c.view.Load()
+	if view.Stamp != got.Schema {
+		if view, err = ledger.ReadView(c.life, c.metas, got.First.Revision(), view); err != nil {
+			return nil, err
+		}
+		c.view.Store(view)
+	}
+	stamps := make([]stamp, len(requests))
+	for i := range stamps {
+		stamps[i] = stamp{got.First + mvcc.Timestamp(i), view}
+	}
+	return stamps, nil
+}
+
+// SafePoint is the timestamp below which old versions may be collected, and reads are refused.
+func (c *Catalog) SafePoint() mvcc.Timestamp { return c.mirror.state.Load().SafePoint }
+
+// SafeView returns the safe point and the tables as of then. Nobody can read what
+// is Dead in that view. It costs one call to meta.
+func (c *Catalog) SafeView(ctx context.Context) (mvcc.Timestamp, *View, error) {
+	known := c.safeView.Load()
+	safePoint := c.SafePoint()
+	if safePoint.Revision() == 0 {
+		return safePoint, known, nil
+	}
+	view, err := ledger.ReadView(ctx, c.metas, safePoint.Revision(), known)
+	if err == nil {
+		c.safeView.Store(view)
+	}
+	return safePoint, view, err
+}
+
+// Pin keeps the safe point from passing a timestamp until release is called, or this
+// node loses its lease. It is fault.TooOld if that has happened. Release does not block.
+func (c *Catalog) Pin(ctx context.Context, at mvcc.Timestamp) (release func(), err error) {
+	pin := ledger.Pin{ID: rand.Text(), At: at, Lease: c.lease()}
+	release = sync.OnceFunc(func() {
+		c.eventually(func(tx *kv.Tx) error {
+			ledger.RemovePin(tx, pin.ID)
+			return nil
+		})
+	})
+	if err := c.update(ctx, func(tx *kv.Tx) error { return ledger.AddPin(tx, pin) }); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}

@@ -1,0 +1,114 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// Raft assumes that a disk remembers, and a process cannot tell that its own is old.
+// So a meta never starts etcd as the member that it was:
+//
+//   - If the others have a leader, they remove it and add it as a new member. It wipes
+//     its disk and copies theirs.
+//   - If not, it waits until every meta waits. The one with the most advanced log then
+//     founds the catalog again alone, and the others join it as above.
+//
+// A new cluster is the second case, with every log empty.
+
+const (
+	// A waiting meta asks the others at these intervals, the first doubling up to the second.
+	retrySoon  = 20 * time.Millisecond
+	retryEvery = 320 * time.Millisecond
+	// complainEvery is how often a waiting meta logs what it waits for.
+	complainEvery = 10 * time.Second
+)
+
+// start says how etcd is to start.
+type start struct {
+	// found is set for the one that founds the catalog: from its disk if that has a log, or else anew.
+	found, hasLog bool
+	// members names the members that a joining meta will find, itself among them.
+	members []string
+}
+
+// decide waits until it is safe to start etcd, and prepares the disk for that.
+func (s *server) decide(ctx context.Context) (start, error) {
+	log, damage := readLogPosition(s.etcdDir())
+	if damage != nil {
+		slog.Warn("this meta's log is unreadable, and counts as empty", "error", damage)
+	}
+	beginWaiting := func() { s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Log: log}) }
+	beginWaiting()
+	complained := time.Now()
+	for pause := retrySoon; ctx.Err() == nil; pause = min(2*pause, retryEvery) {
+		metas := s.survey(ctx)
+		if i := slices.IndexFunc(metas, func(m metarpc.Status) bool { return m.Quorate }); i >= 0 {
+			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
+			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, s.Name)
+			if err == nil {
+				slog.Info("joining the other metas with an empty disk", "through", metas[i].Name)
+				return start{members: admitted.Members}, cmp.Or(s.givenUp.replace(admitted.GivenUp), os.RemoveAll(s.etcdDir()))
+			}
+			slog.Info("the other metas cannot admit this one yet", "reason", err)
+			beginWaiting()
+		}
+		chosen, missing := founder(metas, s.givenUp.list())
+		// Two equal surveys show that there was one instant at which all of them waited.
+		if chosen == s.Name && slices.EqualFunc(metas, s.survey(ctx), sameWait) {
+			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
+			return s.found(log, metas, damage)
+		}
+		if time.Since(complained) > complainEvery {
+			slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing)
+			complained = time.Now()
+		}
+		wait.Sleep(ctx, pause)
+	}
+	return start{}, ctx.Err()
+}
+
+// founder names the meta with the most advanced log, once all are waiting. Until then
+// it names those that are missing. Only a meta that was given up may be silent.
+func founder(metas []metarpc.Status, givenUp []string) (name string, missing []string) {
+	var best *metarpc.Status
+	for _, m := range metas {
+		switch {
+		case !m.Live && slices.Contains(givenUp, m.Name):
+		case !m.Live || m.Phase != metarpc.Waiting:
+			missing = append(missing, m.Name)
+		case best == nil || cmp.Or(cmp.Compare(m.Log.LastTerm, best.Log.LastTerm), cmp.Compare(m.Log.LastIndex, best.Log.LastIndex)) > 0:
+			best = &m
+		}
+	}
+	if best == nil || missing != nil {
+		return "", missing
+	}
+	return best.Name, nil
+}
+
+func sameWait(a, b metarpc.Status) bool { return a.Live == b.Live && a.Wait == b.Wait }
+
+func (s *server) found(log metarpc.LogPosition, metas []metarpc.Status, damage error) (start, error) {
+	if log.LastIndex > 0 {
+		slog.Info("founding the catalog again from this meta's disk", "term", log.LastTerm, "index", log.LastIndex)
+		latest := slices.MaxFunc(metas, func(a, b metarpc.Status) int { return cmp.Compare(a.Log.Term, b.Log.Term) })
+		return start{found: true, hasLog: true, members: []string{s.Name}}, commitWholeLog(s.etcdDir(), latest.Log.Term+1)
+	}
+	if damage != nil {
+		return start{}, fault.New(fault.Corrupt, "no meta has a readable copy of the catalog: %w", damage)
+	}
+	if s.MustExist {
+		return start{}, fault.New(fault.Corrupt, "the catalog is lost: every meta's disk is empty")
+	}
+	slog.Info("founding a new cluster")
+	return start{found: true, members: []string{s.Name}}, os.RemoveAll(s.etcdDir())
+}

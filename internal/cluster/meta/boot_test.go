@@ -1,0 +1,85 @@
+package meta
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
+)
+
+func waiting(name string, term, index uint64) metarpc.Status {
+	return metarpc.Status{Name: name, Live: true, Phase: metarpc.Waiting, Log: metarpc.LogPosition{LastTerm: term, LastIndex: index}}
+}
+
+func voting(name string) metarpc.Status {
+	return metarpc.Status{Name: name, Live: true, Phase: metarpc.Voting}
+}
+
+func silent(name string) metarpc.Status { return metarpc.Status{Name: name} }
+
+func TestFounder(t *testing.T) {
+	for _, c := range []struct {
+		why, want string
+		givenUp   []string
+		metas     []metarpc.Status
+	}{
+		{"a tie goes to the first", "a", nil, []metarpc.Status{waiting("a", 0, 0), waiting("b", 0, 0)}},
+		{"the term counts before the index", "b", nil, []metarpc.Status{waiting("a", 2, 90), waiting("b", 3, 41), waiting("c", 3, 40)}},
+		{"a silent one may have more", "", nil, []metarpc.Status{waiting("a", 2, 9), waiting("b", 2, 9), silent("c")}},
+		{"a running one may have more", "", []string{"b"}, []metarpc.Status{waiting("a", 2, 9), voting("b")}},
+		{"nobody waits for one that was given up", "a", []string{"b"}, []metarpc.Status{waiting("a", 2, 9), silent("b")}},
+		{"but it counts if it answers", "b", []string{"b"}, []metarpc.Status{waiting("a", 2, 9), waiting("b", 2, 10)}},
+	} {
+		got, _ := founder(c.metas, c.givenUp)
+		require.Equal(t, c.want, got, c.why)
+	}
+}
+
+func TestHopeless(t *testing.T) {
+	all := []string{"a", "b", "c"}
+	cut := []metarpc.Status{voting("a"), waiting("b", 1, 1), silent("c")}
+	require.False(t, hopeless(cut, all, nil), "c may only be paused")
+	require.True(t, hopeless(cut, all, []string{"c"}))
+	require.True(t, hopeless(cut, []string{"a", "b"}, nil))
+	require.True(t, hopeless([]metarpc.Status{voting("a"), waiting("b", 1, 1), waiting("c", 0, 0)}, all, nil))
+}
+
+func TestLeases(t *testing.T) {
+	var l leases
+	node := placement.Node{ID: 1, Incarnation: 7, Live: true}
+	key := ledger.Lease{Node: 1, Incarnation: 7}
+	at := func(seconds int) [2]bool {
+		l.judge(&node, time.Duration(seconds)*time.Second, time.Minute)
+		return [2]bool{node.Live, node.Away}
+	}
+	live, lost, away := [2]bool{true, false}, [2]bool{}, [2]bool{false, true}
+	require.Equal(t, live, at(0))
+	l.renew(ledger.Lease{Node: 1, Incarnation: 6}, 5*time.Second)
+	require.Equal(t, [][2]bool{live, lost, lost, away}, [][2]bool{at(9), at(10), at(69), at(70)})
+
+	first := l.renew(key, 100*time.Second)
+	second := l.renew(key, 101*time.Second)
+	l.hungUp(key, first, 101*time.Second)
+	require.Equal(t, live, at(105), "it had polled again")
+	l.hungUp(key, second, 105*time.Second)
+	require.Equal(t, lost, at(108))
+}
+
+func TestBadConfigIsRefused(t *testing.T) {
+	peers := map[string]string{"a": "127.0.0.1:0"}
+	for _, config := range []Config{
+		{Name: "b", Peers: peers, ExpectNodes: 1},
+		{Name: "a", Peers: peers},
+		{Name: "a", Peers: peers, ExpectNodes: 1, Shards: maxShards + 1},
+		{Name: "a", Peers: map[string]string{"a": "127.0.0.1:0", "b": "127.0.0.1:0"}, ExpectNodes: 1},
+	} {
+		err := Run(context.Background(), config)
+		require.True(t, fault.Is(err, fault.BadInput), err)
+	}
+}

@@ -1,0 +1,99 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// holdCall is how long a call waits here for an election, so that it is served the moment that one ends.
+const holdCall = time.Second
+
+func (s *server) handle(calls *wire.Server) {
+	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
+	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) { return struct{}{}, s.giveUp(ctx, name) })
+	admit.Handle(calls, func(ctx context.Context, name string) (admission, error) {
+		session, err := s.running()
+		if err != nil {
+			return admission{}, err
+		}
+		return session.admit(ctx, name)
+	})
+
+	elected(s, calls, metarpc.Read, func(t *term, ctx context.Context, q kv.Query) (kv.Result, error) { return t.store.Read(ctx, q) })
+	elected(s, calls, metarpc.Commit, func(t *term, ctx context.Context, c kv.Commit) (kv.Committed, error) { return t.store.Commit(ctx, c) })
+	elected(s, calls, metarpc.Timestamps, (*term).timestamps)
+	elected(s, calls, metarpc.Sync, (*term).sync)
+	elected(s, calls, metarpc.Join, (*term).join)
+	elected(s, calls, metarpc.TakeIDs, (*term).takeIDs)
+}
+
+func (s *server) running() (*session, error) {
+	if session := s.session.Load(); session != nil {
+		return session, nil
+	}
+	return nil, fault.New(fault.Unavailable, "meta '%s' has not caught up", s.Name)
+}
+
+// elected serves a method if this meta is the elected one, and otherwise relays it.
+// Relaying keeps a node working that can reach only some of the metas.
+func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method[Req, Resp], serve func(*term, context.Context, Req) (Resp, error)) {
+	method.Handle(calls, func(ctx context.Context, req metarpc.Request[Req]) (reply metarpc.Reply[Resp], _ error) {
+		for {
+			session, err := s.running()
+			if err != nil {
+				return reply, err
+			}
+			if err := session.cluster.Admit(req.Seen); err != nil {
+				return reply, err
+			}
+			changed := session.changed.Receive()
+			if t := session.term.Load(); t != nil {
+				reply.Body, err = serve(t, ctx, req.Body)
+				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.Peers[s.Name]
+				return reply, err
+			}
+			if leader := session.otherLeader(); leader != "" && !req.Relayed {
+				reply, err = relay(ctx, changed, func(ctx context.Context) (metarpc.Reply[Resp], error) {
+					return method.Call(ctx, s.client, leader, metarpc.Request[Req]{Seen: req.Seen, Relayed: true, Body: req.Body})
+				})
+				if !fault.Is(err, fault.Unavailable) {
+					return reply, err
+				}
+			}
+			select {
+			case <-changed:
+			case <-time.After(holdCall):
+				return reply, fault.New(fault.Unavailable, "meta '%s' cannot reach an elected meta", s.Name)
+			case <-ctx.Done():
+				return reply, ctx.Err()
+			}
+		}
+	})
+}
+
+// relay gives up the call when the leader changes, since the old one may never answer.
+func relay[T any](ctx context.Context, changed <-chan struct{}, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := wait.Until(ctx, changed)
+	defer cancel()
+	reply, err := call(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = classify(ctx.Err())
+	}
+	return reply, err
+}
+
+// otherLeader is the address of etcd's leader, unless that is unknown or this meta.
+func (s *session) otherLeader() string {
+	for name, member := range s.members() {
+		if member.ID == s.etcd.Leader() && name != s.Name {
+			return s.Peers[name]
+		}
+	}
+	return ""
+}

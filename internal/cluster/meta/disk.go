@@ -1,0 +1,87 @@
+package meta
+
+import (
+	"cmp"
+	"encoding/json"
+	"path/filepath"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+func (s *server) etcdDir() string { return filepath.Join(s.Dir, "etcd") }
+
+// storedLog is a stopped etcd's log, read to its end.
+type storedLog struct {
+	*wal.WAL
+	member uint64
+	end    metarpc.LogPosition
+}
+
+// readLogPosition finds the end of a stopped etcd's log.
+func readLogPosition(dir string) (metarpc.LogPosition, error) {
+	if !wal.Exist(datadir.ToWALDir(dir)) {
+		return metarpc.LogPosition{}, nil
+	}
+	log, err := openLog(dir, wal.OpenForRead)
+	if err != nil {
+		return metarpc.LogPosition{}, err
+	}
+	_ = log.Close() // nothing was written
+	return log.end, nil
+}
+
+// commitWholeLog marks every entry as committed, under a new term. Left to itself, etcd
+// founds a cluster from the entries that it knew were committed, and the others may have
+// confirmed later ones. Keeping an unconfirmed write is safe: its caller got no answer.
+func commitWholeLog(dir string, term uint64) error {
+	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // cuts off a torn write; if it cannot, opening fails
+	log, err := openLog(dir, wal.Open)
+	if err != nil {
+		return err
+	}
+	// A learner cannot found a cluster, so a last entry promotes it. For a voter that changes nothing.
+	promotion, err := json.Marshal(membership.ConfigChangeContext{Member: membership.Member{ID: types.ID(log.member)}, IsPromote: true})
+	if err == nil {
+		change := &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &log.member, Context: promotion}
+		last := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: new(log.end.LastIndex + 1), Data: pbutil.MustMarshalMessage(change)}
+		err = log.Save(&raftpb.HardState{Term: &term, Commit: last.Index}, []*raftpb.Entry{last})
+	}
+	return cmp.Or(err, log.Close())
+}
+
+func openLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (log storedLog, err error) {
+	dir = datadir.ToWALDir(dir)
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return log, err
+	}
+	from := &walpb.Snapshot{}
+	if len(snapshots) > 0 {
+		from = snapshots[len(snapshots)-1]
+	}
+	if log.WAL, err = open(zap.NewNop(), dir, from); err != nil {
+		return log, err
+	}
+	header, state, entries, err := log.ReadAll()
+	if err != nil {
+		return log, cmp.Or(err, log.Close())
+	}
+	var owner etcdserverpb.Metadata
+	pbutil.MustUnmarshalMessage(&owner, header)
+	log.member = owner.GetNodeID()
+	log.end = metarpc.LogPosition{LastTerm: from.GetTerm(), LastIndex: from.GetIndex(), Term: state.GetTerm()}
+	if n := len(entries); n > 0 {
+		log.end.LastTerm, log.end.LastIndex = entries[n-1].GetTerm(), entries[n-1].GetIndex()
+	}
+	return log, nil
+}

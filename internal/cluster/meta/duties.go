@@ -1,0 +1,189 @@
+package meta
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/placement"
+)
+
+// tickEvery is how often each duty looks at the state in memory. Most looks end there.
+const tickEvery = 250 * time.Millisecond
+
+// startDuties gives each duty a goroutine, so that a slow one holds up no other.
+func (t *term) startDuties(running *sync.WaitGroup) {
+	last := time.Now()
+	for name, duty := range map[string]func(*ledger.State) error{
+		"clock": func(*ledger.State) error {
+			t.clock.advance(time.Since(last))
+			last = time.Now()
+			return nil
+		},
+		"leases":       t.judgeLeases,
+		"queue":        t.dropLapsedWaiters,
+		"placement":    (&placer{term: t}).place,
+		"stalled jobs": (&stallWatch{term: t}).abortStalled,
+		"housekeeping": (&housekeeper{term: t}).tidy,
+	} {
+		running.Go(func() {
+			for ; t.ctx.Err() == nil; wait.Sleep(t.ctx, tickEvery) {
+				state, err := t.feed.state()
+				if err == nil {
+					err = duty(state)
+				}
+				if err != nil && t.ctx.Err() == nil {
+					slog.Warn("a duty of the elected meta failed, and will be tried again", "duty", name, "error", err)
+				}
+			}
+		})
+	}
+}
+
+func (t *term) judgeLeases(state *ledger.State) error {
+	judge := func(node *placement.Node) {
+		t.leases.judge(node, t.clock.now(), cmp.Or(state.Settings.RebuildAfter, ledger.DefaultRebuildAfter))
+	}
+	changed := false
+	for _, old := range state.Map.Nodes {
+		node := old
+		if judge(&node); node != old {
+			slog.Info("a node's lease has changed", "node", node.Name, "live", node.Live, "away", node.Away)
+			changed = true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return t.update(func(tx *kv.Tx) error {
+		ledger.ChangeNodes(tx, judge)
+		return nil
+	})
+}
+
+func (t *term) dropLapsedWaiters(state *ledger.State) error {
+	return t.update(func(tx *kv.Tx) error {
+		for _, ticket := range state.Queue {
+			if ticket.Lease.Lapsed(state.Map) {
+				ledger.DropTicket(tx, ticket.ID)
+			}
+		}
+		return nil
+	})
+}
+
+// placer keeps the shards' targets in step with the nodes.
+type placer struct {
+	*term
+	// settled are the nodes for which the plan last had nothing to change.
+	settled map[placement.NodeID]placement.Node
+}
+
+func (p *placer) place(state *ledger.State) error {
+	m := state.Map
+	if maps.Equal(m.Nodes, p.settled) {
+		return nil
+	}
+	if len(m.Shards) == 0 {
+		return p.placeFirst(m)
+	}
+	// A shard is bootstrapped on the targets that its nodes saw, so those stand until it is, or one of them is lost.
+	if slices.ContainsFunc(m.Shards, func(s placement.Shard) bool {
+		return !s.Born && !slices.ContainsFunc(s.Target, func(id placement.NodeID) bool { return !m.Nodes[id].Open() })
+	}) {
+		return nil
+	}
+	changes := placement.Plan(m)
+	if len(changes) == 0 {
+		p.settled = m.Nodes
+		return nil
+	}
+	slog.Info("placing shards anew", "shards", len(changes))
+	err := inSteps(p.term, slices.Sorted(maps.Keys(changes)), func(tx *kv.Tx, shard int) error {
+		return ledger.SetTarget(tx, shard, changes[shard])
+	})
+	return cmp.Or(err, p.feed.catchUp(p.ctx))
+}
+
+func (p *placer) placeFirst(m *placement.Map) error {
+	if open := slices.DeleteFunc(m.SortedNodes(), func(n placement.Node) bool { return !n.Open() }); len(open) < p.ExpectNodes {
+		return nil
+	}
+	slog.Info("making the shard map", "shards", p.Shards, "nodes", len(m.Nodes))
+	targets := placement.First(m.Nodes, p.Shards)
+	return cmp.Or(p.update(func(tx *kv.Tx) error {
+		ledger.CreateShards(tx, targets)
+		return nil
+	}), p.feed.catchUp(p.ctx))
+}
+
+// stallWatch aborts the jobs that make no progress, whatever their nodes are doing.
+type stallWatch struct {
+	*term
+	looked time.Duration
+	seen   map[uint64]sighting
+}
+
+type sighting struct {
+	mark    uint64
+	claimed bool
+	since   time.Duration
+}
+
+func (w *stallWatch) abortStalled(state *ledger.State) error {
+	now, limit := w.clock.now(), cmp.Or(state.Settings.StallLimit, ledger.DefaultStallLimit)
+	if len(state.Jobs) == 0 || now < w.looked+limit/30 {
+		return nil
+	}
+	jobs, err := result(w.term, ledger.ActiveJobs)
+	if err != nil {
+		return err
+	}
+	seen := map[uint64]sighting{}
+	for _, job := range jobs {
+		last, known := w.seen[job.ID]
+		if !known || last.mark != job.Progress.Mark || last.claimed != job.Claimed || state.Blocker(job.ID) != nil {
+			last = sighting{job.Progress.Mark, job.Claimed, now}
+		}
+		seen[job.ID] = last
+		if !job.Ended() && now >= last.since+limit {
+			cause := fault.New(fault.Unavailable, "job %d was aborted: it made no progress for %s in phase %q", job.ID, limit, job.Progress.Phase)
+			slog.Warn("aborting a stalled job", "job", job.ID, "phase", job.Progress.Phase)
+			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return ledger.AbortStalled(tx, job, cause, time.Now()) }))
+		}
+	}
+	w.looked, w.seen = now, seen
+	return err
+}
+
+// result is update for a transition that cannot fail and returns something.
+func result[T any](t *term, transition func(*kv.Tx) T) (value T, err error) {
+	err = t.update(func(tx *kv.Tx) error {
+		value = transition(tx)
+		return nil
+	})
+	return value, err
+}
+
+// inSteps applies a change to each item, in commits that are small enough not to hold up others.
+func inSteps[T any](t *term, items []T, change func(*kv.Tx, T) error) error {
+	for step := range slices.Chunk(items, 128) {
+		err := t.update(func(tx *kv.Tx) (err error) {
+			for _, item := range step {
+				err = cmp.Or(err, change(tx, item))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

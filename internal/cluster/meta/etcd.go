@@ -1,0 +1,171 @@
+package meta
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+const (
+	// Losing the elected meta stalls timestamps for one or two election timeouts.
+	// A needless election, after a slow fsync, costs a few milliseconds.
+	baseElection = 500 * time.Millisecond
+	// In a large cluster it costs more: every node moves to the new meta at once, which keeps
+	// that one from its heartbeats in turn. So the timeout grows with the nodes.
+	electionPerNode = 5 * time.Millisecond
+	maxElection     = 3 * time.Second
+
+	quotaBytes = 8 << 30
+	// The first shard map is the largest write.
+	maxWriteBytes = 8 << 20
+	maxWriteKeys  = 1 << 20
+)
+
+// raftURL is where the meta at addr listens for etcd's Raft.
+func raftURL(addr string) (string, error) {
+	host, portText, err := net.SplitHostPort(addr)
+	port, parseErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || parseErr != nil {
+		return "", fault.New(fault.BadInput, "a meta's address is host:port, not %q", addr)
+	}
+	return "https://" + net.JoinHostPort(host, strconv.FormatUint(port+1, 10)), nil
+}
+
+func (s *server) election() time.Duration {
+	return min(max(baseElection, time.Duration(s.ExpectNodes)*electionPerNode), maxElection)
+}
+
+func (s *server) startEtcd(how start) (*embed.Etcd, error) {
+	config := embed.NewConfig()
+	config.Name, config.Dir, config.LogLevel = s.Name, s.etcdDir(), "panic"
+	config.TickMs, config.InitialElectionTickAdvance = uint(s.election().Milliseconds()/10), false
+	config.ElectionMs = 10 * config.TickMs
+	config.QuotaBackendBytes, config.MaxRequestBytes, config.MaxTxnOps = quotaBytes, maxWriteBytes, maxWriteKeys
+	config.MaxLearners = len(s.Peers)
+	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
+	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls = nil, nil, nil
+	config.PeerTLSInfo = transport.TLSInfo{
+		CertFile: s.Certs.CertFile(), KeyFile: s.Certs.KeyFile(), TrustedCAFile: s.Certs.CAFile(),
+		ClientCertAuth: true, ServerName: pki.MemberName, SkipClientSANVerify: true,
+	}
+	config.TlsMinVersion = "TLS1.3"
+
+	listen, err := raftURL(s.Listen)
+	if err != nil {
+		return nil, err
+	}
+	asURLs := func(text string) []url.URL {
+		return []url.URL{{Scheme: "https", Host: strings.TrimPrefix(text, "https://")}}
+	}
+	config.AdvertisePeerUrls = asURLs(s.raftURLs[s.Name])
+	if len(s.Peers) > 1 {
+		config.ListenPeerUrls = asURLs(listen)
+	}
+
+	members := make([]string, len(how.members))
+	for i, name := range how.members {
+		members[i] = name + "=" + s.raftURLs[name]
+	}
+	config.InitialCluster, config.ForceNewCluster = strings.Join(members, ","), how.hasLog
+	if how.found {
+		config.InitialClusterToken = rand.Text()
+	} else {
+		config.ClusterState = embed.ClusterStateFlagExisting
+	}
+	return embed.StartEtcd(config)
+}
+
+// stopEtcd hands the leadership on, which spares the others an election. etcd
+// itself would wait 6 s for a successor that is stopping too.
+func stopEtcd(etcd *embed.Etcd) {
+	impatient := time.AfterFunc(baseElection, etcd.Server.HardStop)
+	defer impatient.Stop()
+	etcd.Close()
+}
+
+// etcdStore is the kv.Store on this process's etcd.
+type etcdStore struct{ *clientv3.Client }
+
+func (e etcdStore) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
+	options := spanOptions(q.Span)
+	if q.Revision != 0 {
+		options = append(options, clientv3.WithRev(q.Revision), clientv3.WithSerializable())
+	}
+	got, err := e.Get(ctx, q.Key, options...)
+	if err != nil {
+		return kv.Result{}, classify(err)
+	}
+	result := kv.Result{Revision: q.Revision, Entries: make([]kv.Entry, len(got.Kvs))}
+	if q.Revision == 0 {
+		result.Revision = got.Header.Revision
+	}
+	for i, pair := range got.Kvs {
+		result.Entries[i] = kv.Entry{Key: string(pair.Key), Revision: pair.ModRevision}
+		if pair.ModRevision > q.Known {
+			result.Entries[i].Value = pair.Value
+		}
+	}
+	return result, nil
+}
+
+func (e etcdStore) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	guards := make([]clientv3.Cmp, len(c.Guards))
+	for i, guard := range c.Guards {
+		if guard.Prefix {
+			guards[i] = clientv3.Compare(clientv3.ModRevision(guard.Key), "<", guard.Revision+1).WithPrefix()
+		} else {
+			guards[i] = clientv3.Compare(clientv3.ModRevision(guard.Key), "=", guard.Revision)
+		}
+	}
+	writes := make([]clientv3.Op, len(c.Writes))
+	for i, write := range c.Writes {
+		if write.Value == nil {
+			writes[i] = clientv3.OpDelete(write.Key, spanOptions(write.Span)...)
+		} else {
+			writes[i] = clientv3.OpPut(write.Key, string(write.Value))
+		}
+	}
+	done, err := e.Txn(ctx).If(guards...).Then(writes...).Commit()
+	if err != nil {
+		return kv.Committed{}, classify(err)
+	}
+	return kv.Committed{OK: done.Succeeded, Revision: done.Header.Revision}, nil
+}
+
+func spanOptions(span kv.Span) []clientv3.OpOption {
+	if span.Prefix {
+		return []clientv3.OpOption{clientv3.WithPrefix()}
+	}
+	return nil
+}
+
+func classify(err error) error {
+	kind := fault.Unavailable
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, rpctypes.ErrCompacted):
+		kind = fault.TooOld
+	case errors.Is(err, rpctypes.ErrNoSpace):
+		kind = fault.NoSpace
+	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
+		kind = fault.BadInput
+	case errors.Is(err, rpctypes.ErrDuplicateKey), errors.Is(err, rpctypes.ErrEmptyKey):
+		kind = fault.Internal
+	}
+	return fault.New(kind, "catalog: %w", err)
+}

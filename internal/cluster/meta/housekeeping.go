@@ -1,0 +1,101 @@
+package meta
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/data/mvcc"
+)
+
+const (
+	// keptJobs is the length of the history.
+	keptJobs = 1000
+	// receiptAge is longer than any call is repeated.
+	receiptAge = 5 * time.Minute
+	// historyAge is how long etcd keeps old revisions at least, for transitions under way.
+	historyAge = time.Minute
+	tidyEvery  = 20 * time.Second
+)
+
+// housekeeper raises the safe point, and keeps the catalog from growing.
+type housekeeper struct {
+	*term
+	// samples say which revision the catalog had reached by when, oldest first.
+	samples []sample
+}
+
+type sample struct {
+	at       time.Duration
+	revision int64
+}
+
+func (h *housekeeper) tidy(state *ledger.State) error {
+	now, retention := h.clock.now(), cmp.Or(state.Settings.Retention, ledger.DefaultRetention)
+	if n := len(h.samples); n > 0 && now < h.samples[n-1].at+min(tidyEvery, retention/4) {
+		return nil
+	}
+	// The write gives an idle catalog a new revision, so that the safe point can pass the last one's timestamps.
+	mark, err := h.store.Commit(h.ctx, kv.Commit{Writes: []kv.Write{{Span: kv.Span{Key: "tidied"}, Value: []byte{1}}}})
+	if err != nil {
+		return err
+	}
+	h.samples = append(h.samples, sample{h.clock.now(), mark.Revision})
+	for len(h.samples) > 1 && h.samples[1].at < now-max(retention, receiptAge) {
+		h.samples = h.samples[1:]
+	}
+
+	safePoint, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp {
+		return ledger.AdvanceSafePoint(tx, mvcc.At(h.revisionAt(now-retention), 0), state.Map)
+	})
+	if err != nil {
+		return err
+	}
+	// Nodes read the tables as of the safe point that they know, which may be the one before.
+	return errors.Join(h.compact(min(min(safePoint, state.SafePoint).Revision(), h.revisionAt(now-historyAge))),
+		h.dropReceipts(h.revisionAt(now-receiptAge)), h.trimHistory())
+}
+
+// revisionAt is a revision that the catalog had reached by then, or 0.
+func (h *housekeeper) revisionAt(then time.Duration) (revision int64) {
+	for _, s := range h.samples {
+		if s.at <= then {
+			revision = s.revision
+		}
+	}
+	return revision
+}
+
+func (h *housekeeper) compact(revision int64) error {
+	if revision > 0 {
+		if _, err := h.store.Compact(h.ctx, revision); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return err
+		}
+	}
+	if len(h.etcd.Alarms()) == 0 || h.etcd.Backend().Size() > quotaBytes/2 {
+		return nil
+	}
+	_, err := h.store.AlarmDisarm(h.ctx, &clientv3.AlarmMember{})
+	return err
+}
+
+func (h *housekeeper) dropReceipts(before int64) error {
+	keys, err := result(h.term, func(tx *kv.Tx) []string { return ledger.OldReceipts(tx, before) })
+	return cmp.Or(err, inSteps(h.term, keys, func(tx *kv.Tx, key string) error {
+		tx.Delete(key)
+		return nil
+	}))
+}
+
+func (h *housekeeper) trimHistory() error {
+	jobs, err := result(h.term, func(tx *kv.Tx) []ledger.Job { return ledger.Surplus(tx, keptJobs) })
+	return cmp.Or(err, inSteps(h.term, jobs, func(tx *kv.Tx, job ledger.Job) error {
+		ledger.Forget(tx, job)
+		return nil
+	}))
+}

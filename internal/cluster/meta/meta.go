@@ -1,0 +1,191 @@
+// Package meta is the catalog's server: embedded etcd, and the duties of the elected one.
+//
+// A meta goes through three stages, and back to the first when it loses the others:
+//
+//  1. It waits, without etcd, since it cannot tell that its disk is not old (boot.go).
+//  2. It runs a session of etcd, and relays the nodes' calls to the leader (session.go).
+//  3. While it is etcd's leader it serves a term: timestamps, leases, placement (term.go).
+//
+// Nodes never talk to etcd, which listens only for its peers.
+package meta
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
+)
+
+// Ports is how many consecutive ports a meta uses: one for calls, and the next for etcd's Raft.
+const Ports = 2
+
+// maxShards leaves the top of the shard id's two bytes to the store.
+const maxShards = 0xFF00
+
+// Config describes one meta.
+type Config struct {
+	Name, Dir string
+	Certs     pki.Dir
+	// Listen is the host:port to bind. It defaults to this meta's entry in Peers.
+	Listen string
+	// Peers has every meta's host:port by name, this one's too. All metas get the same.
+	Peers map[string]string
+	// The shard map is made once ExpectNodes have joined. Shards defaults to placement.DefaultShards.
+	Shards, ExpectNodes int
+	// MustExist says that the cluster was made before, so that empty disks are a loss and not a start.
+	MustExist bool
+}
+
+func (c *Config) complete() error {
+	c.Listen = cmp.Or(c.Listen, c.Peers[c.Name])
+	c.Shards = cmp.Or(c.Shards, placement.DefaultShards(c.ExpectNodes))
+	switch addrs := slices.Compact(slices.Sorted(maps.Values(c.Peers))); {
+	case c.Peers[c.Name] == "":
+		return fault.New(fault.BadInput, "meta '%s' is not among its own peers", c.Name)
+	case len(addrs) != len(c.Peers):
+		return fault.New(fault.BadInput, "two metas have the same address")
+	case c.ExpectNodes < 1:
+		return fault.New(fault.BadInput, "a cluster needs at least one node")
+	case c.Shards < 1 || c.Shards > maxShards:
+		return fault.New(fault.BadInput, "a cluster has 1 to %d shards, not %d", maxShards, c.Shards)
+	}
+	return nil
+}
+
+// server is one meta process.
+type server struct {
+	Config
+	client   *wire.Client
+	raftURLs map[string]string // by name
+	givenUp  *givenUp
+	session  atomic.Pointer[session]
+
+	mu sync.Mutex
+	// self has the Phase, Wait and Log of this meta's status.
+	self metarpc.Status
+}
+
+// Run runs a meta until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	if err := config.complete(); err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	return Serve(ctx, listener, config)
+}
+
+// Serve is Run on a listener that is already open. It closes the listener.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	defer listener.Close()
+	config.Listen = listener.Addr().String()
+	s, calls, err := newServer(config)
+	if err != nil {
+		return err
+	}
+	defer s.client.Close()
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return calls.Serve(listener) })
+	group.Go(func() error {
+		defer calls.Close()
+		for running.Err() == nil {
+			if err := s.runSession(running); err != nil && running.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func newServer(config Config) (*server, *wire.Server, error) {
+	if err := config.complete(); err != nil {
+		return nil, nil, err
+	}
+	tls, err := config.Certs.Member()
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &server{Config: config, client: wire.NewClient(tls), raftURLs: map[string]string{}}
+	s.self.Phase = metarpc.Starting
+	for name, addr := range config.Peers {
+		if s.raftURLs[name], err = raftURL(addr); err != nil {
+			return nil, nil, err
+		}
+	}
+	if s.givenUp, err = loadGivenUp(config.Dir); err != nil {
+		return nil, nil, err
+	}
+	calls := wire.NewServer(tls)
+	s.handle(calls)
+	return s, calls, nil
+}
+
+// runSession runs etcd once. It returns nil if the meta should wait and start again.
+func (s *server) runSession(ctx context.Context) error {
+	start, err := s.decide(ctx)
+	if err != nil {
+		return err
+	}
+	etcd, err := s.startEtcd(start)
+	if err != nil {
+		if start.found {
+			return err
+		}
+		slog.Warn("could not join the other metas", "error", err)
+		wait.Sleep(ctx, retryEvery)
+		return nil
+	}
+	defer stopEtcd(etcd)
+	return s.serveSession(ctx, etcd, start)
+}
+
+func (s *server) setPhase(self metarpc.Status) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.self = self
+}
+
+func (s *server) status() metarpc.Status {
+	s.mu.Lock()
+	status := s.self
+	s.mu.Unlock()
+	status.Name, status.Peers, status.GivenUp = s.Name, s.Peers, s.givenUp.list()
+	if session := s.session.Load(); session != nil {
+		status.Quorate, status.Elected = session.etcd.Lead() != 0, session.term.Load() != nil
+	}
+	return status
+}
+
+// survey asks every meta for its status, this one too, and returns them in order of name.
+func (s *server) survey(ctx context.Context) []metarpc.Status {
+	names := slices.Sorted(maps.Keys(s.Peers))
+	addrs := make([]string, len(names))
+	for i, name := range names {
+		addrs[i] = s.Peers[name]
+	}
+	all := metarpc.Ask(ctx, s.client, addrs)
+	for i, name := range names {
+		if all[i].Live && all[i].Name != name {
+			slog.Error("another meta answers at this address", "address", addrs[i], "want", name, "got", all[i].Name)
+			all[i] = metarpc.Status{Addr: addrs[i]}
+		}
+		all[i].Name = name
+	}
+	return all
+}

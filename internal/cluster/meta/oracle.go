@@ -1,0 +1,69 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/mvcc"
+)
+
+// electedKey is written to begin a term. The revision of that write names the term.
+const electedKey = "elected"
+
+// oracle hands out timestamps, one batch at a time.
+//
+// Each batch reads the catalog's revision and the election in one linearizable step. A
+// successor's first act is to write the election, so every revision at which the old
+// oracle found itself elected is lower than every one that the new one will use.
+type oracle struct {
+	store   etcdStore
+	deposed func()
+	elected int64
+	last    mvcc.Timestamp
+}
+
+// elect also raises the revision, which gives the counter a fresh start.
+func (o *oracle) elect(ctx context.Context) error {
+	done, err := o.store.Commit(ctx, kv.Commit{Writes: []kv.Write{{Span: kv.Span{Key: electedKey}, Value: []byte{1}}}})
+	if err != nil {
+		o.deposed()
+	}
+	o.elected = done.Revision
+	return err
+}
+
+func (o *oracle) serve(ctx context.Context, counts []int) ([]metarpc.Stamps, error) {
+	got, err := o.store.Txn(ctx).Then(clientv3.OpGet(electedKey), clientv3.OpGet(ledger.SchemaStamp)).Commit()
+	if err != nil {
+		return nil, classify(err)
+	}
+	writtenAt := func(i int) int64 {
+		if found := got.Responses[i].GetResponseRange().Kvs; len(found) > 0 {
+			return found[0].ModRevision
+		}
+		return 0
+	}
+	if writtenAt(0) != o.elected {
+		o.deposed()
+		return nil, fault.New(fault.Unavailable, "this meta is no longer elected")
+	}
+
+	last := max(o.last, mvcc.At(got.Header.Revision, 0))
+	stamps := make([]metarpc.Stamps, len(counts))
+	for i, count := range counts {
+		stamps[i] = metarpc.Stamps{First: last + 1, Schema: writtenAt(1)}
+		last += mvcc.Timestamp(count)
+	}
+	if last.Revision() != got.Header.Revision {
+		// The counter has run out. The callers ask again, at the next revision.
+		return nil, cmp.Or[error](o.elect(ctx), fault.New(fault.Unavailable, "the timestamps of revision %d are used up", got.Header.Revision))
+	}
+	o.last = last
+	return stamps, nil
+}

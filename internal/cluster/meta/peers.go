@@ -1,0 +1,197 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// admit asks a running meta to take the named one in as a new member of etcd.
+const admit = wire.Method[string, admission]("meta.admit")
+
+type admission struct{ Members, GivenUp []string }
+
+const (
+	reconfigureTimeout = 3 * time.Second
+	// leaderlessFor is how long a meta lets Raft try before it asks the others why there is no leader.
+	leaderlessFor = 2 * baseElection
+)
+
+// members returns the members of etcd, by the meta's name.
+func (s *session) members() map[string]*membership.Member {
+	byName := map[string]*membership.Member{}
+	for _, member := range s.etcd.Cluster().Members() {
+		for name, url := range s.raftURLs {
+			if slices.Contains(member.PeerURLs, url) {
+				byName[name] = member
+			}
+		}
+	}
+	return byName
+}
+
+// voters names the members that are not still catching up.
+func (s *session) voters() (names []string) {
+	for name, member := range s.members() {
+		if !member.IsLearner {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// admit removes a restarted meta and adds it as a learner under a new id, which has promised nothing.
+func (s *session) admit(ctx context.Context, name string) (admission, error) {
+	url, known := s.raftURLs[name]
+	if !known || name == s.Name {
+		return admission{}, fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
+	}
+	err := s.remove(ctx, name, func(ctx context.Context) error {
+		// An admitted meta wipes its disk. After a founding, the others keep theirs until there are two copies.
+		if len(s.voters()) == 1 && len(s.members()) > 1 {
+			return fault.New(fault.Conflict, "another meta is still copying the catalog")
+		}
+		_, err := s.store.MemberAddAsLearner(ctx, []string{url})
+		return cmp.Or(classify(err), s.forgive())
+	})
+	return admission{Members: slices.Collect(maps.Keys(s.members())), GivenUp: s.givenUp.list()}, err
+}
+
+// remove takes a meta out of etcd if it is a member, and then does more before any other change.
+func (s *session) remove(ctx context.Context, name string, then func(context.Context) error) error {
+	// A linearizable read brings the members up to date, and fails early without a majority.
+	brief, cancel := context.WithTimeout(ctx, leaderlessFor)
+	defer cancel()
+	if _, err := s.store.MemberList(brief); err != nil {
+		return classify(err)
+	}
+	s.reconfiguring.Lock()
+	defer s.reconfiguring.Unlock()
+	ctx, cancel = context.WithTimeout(ctx, reconfigureTimeout)
+	defer cancel()
+	if member := s.members()[name]; member != nil {
+		if _, err := s.store.MemberRemove(ctx, uint64(member.ID)); err != nil {
+			return classify(err)
+		}
+	}
+	return then(ctx)
+}
+
+// forgive counts again on the metas that were given up and have since been admitted.
+func (s *session) forgive() error {
+	members := s.members()
+	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != nil }))
+}
+
+// giveUp stops this meta from waiting for a lost one. With a majority it is also removed from etcd.
+func (s *server) giveUp(ctx context.Context, name string) error {
+	if _, known := s.Peers[name]; !known || name == s.Name {
+		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
+	}
+	slog.Warn("giving up a meta", "name", name)
+	note := func(context.Context) error { return s.givenUp.replace(append(s.givenUp.list(), name)) }
+	if session := s.session.Load(); session != nil && session.etcd.Lead() != 0 {
+		return session.remove(ctx, name, note)
+	}
+	return note(ctx)
+}
+
+// watchPeers returns when etcd has stopped, or can never have a leader again because
+// too many of its members are waiting. They wait for this meta to join them.
+func (s *session) watchPeers(ctx context.Context) {
+	for led := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.etcd.StopNotify():
+			slog.Warn("etcd has stopped")
+			return
+		case <-time.After(lookEvery):
+		}
+		if s.etcd.Lead() != 0 {
+			led = time.Now()
+			s.forgiveIfIdle()
+		} else if time.Since(led) > leaderlessFor && hopeless(s.survey(ctx), s.voters(), s.givenUp.list()) {
+			slog.Warn("a majority of the metas has restarted: stopping etcd to compare disks with them")
+			return
+		}
+	}
+}
+
+func (s *session) forgiveIfIdle() {
+	if len(s.givenUp.list()) > 0 && s.reconfiguring.TryLock() {
+		defer s.reconfiguring.Unlock()
+		if err := s.forgive(); err != nil {
+			slog.Error("could not note that a meta is back", "error", err)
+		}
+	}
+}
+
+// hopeless reports whether the voters that may still be running are no majority.
+// A meta that has only just joined knows no voters yet, and goes by all of the metas.
+func hopeless(metas []metarpc.Status, voters, givenUp []string) bool {
+	all, running := 0, 0
+	for _, m := range metas {
+		if slices.Contains(voters, m.Name) || len(voters) == 0 {
+			all++
+			if m.Live && m.Phase != metarpc.Waiting || !m.Live && !slices.Contains(givenUp, m.Name) {
+				running++
+			}
+		}
+	}
+	return 2*running <= all
+}
+
+// givenUp is the list of metas that the operator has declared lost. It is kept
+// beside etcd's files, since it is needed when etcd cannot run.
+type givenUp struct {
+	path  string
+	mu    sync.Mutex
+	names []string
+}
+
+func loadGivenUp(dir string) (*givenUp, error) {
+	g := &givenUp{path: filepath.Join(dir, "given-up")}
+	text, err := os.ReadFile(g.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return g, os.MkdirAll(dir, 0o700)
+	}
+	g.names = strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
+	return g, err
+}
+
+func (g *givenUp) list() []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.names)
+}
+
+func (g *givenUp) replace(names []string) error {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if slices.Equal(names, g.names) {
+		return nil
+	}
+	if err := renameio.WriteFile(g.path, []byte(strings.Join(names, "\n")), 0o600); err != nil {
+		return err
+	}
+	g.names = names
+	return nil
+}

@@ -1,0 +1,158 @@
+package meta
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/notify"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// lookEvery is how often a session checks for what etcd doesn't announce, such as having no leader.
+const lookEvery = 100 * time.Millisecond
+
+// session is one run of etcd in this process.
+type session struct {
+	*server
+	etcd  *etcdserver.EtcdServer
+	store etcdStore
+	// cluster cannot change during a session: an era begins only when no meta runs etcd.
+	cluster ledger.Cluster
+	feed    *feed
+
+	term atomic.Pointer[term]
+	// changed is notified when etcd's leader changes, when a term begins here, and when the session ends.
+	changed *notify.Notifier
+	// reconfiguring keeps this meta's changes to etcd's members apart.
+	reconfiguring sync.Mutex
+}
+
+// serveSession returns when etcd should be stopped, with an error only if the process should too.
+func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) error {
+	client := v3client.New(etcd.Server)
+	defer client.Close()
+	session := &session{server: s, etcd: etcd.Server, store: etcdStore{client}, changed: notify.NewNotifier()}
+	session.feed = newFeed(session.store)
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	tasks.Go(func() {
+		session.watchPeers(ctx)
+		end()
+	})
+	if err := session.open(ctx, how); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	tasks.Go(func() { session.feed.follow(ctx) })
+	tasks.Go(func() { session.defragment(ctx) })
+
+	s.session.Store(session)
+	defer session.changed.Notify()
+	defer s.session.Store(nil)
+	s.setPhase(metarpc.Status{Phase: metarpc.Voting})
+	slog.Info("this meta has caught up", "cluster", session.cluster.ID)
+	session.lead(ctx)
+	return nil
+}
+
+// open waits until this meta has the whole catalog, and votes. A founder first begins a new era.
+func (s *session) open(ctx context.Context, how start) error {
+	for ctx.Err() == nil && !s.becomeVoter(ctx) {
+		wait.Sleep(ctx, retrySoon)
+	}
+	era := rand.Text()
+	for {
+		_, err := kv.Update(ctx, s.store, func(tx *kv.Tx) (err error) {
+			if how.found {
+				if err := ledger.BeginEra(tx, era); err != nil {
+					return err
+				}
+			}
+			s.cluster, err = ledger.ReadCluster(tx)
+			return err
+		})
+		if err == nil {
+			err = s.feed.load(ctx)
+		}
+		if ctx.Err() != nil || !fault.Is(err, fault.Unavailable) {
+			return err
+		}
+		wait.Sleep(ctx, lookEvery)
+	}
+}
+
+// becomeVoter reports whether this meta votes, and otherwise asks to. The leader refuses
+// until it has caught up. Messages get lost while the connections to a new member are
+// made, so each try is brief; etcd's own readiness would wait 6 s for each.
+func (s *session) becomeVoter(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderlessFor)
+	defer cancel()
+	_, err := s.store.MemberList(ctx)
+	if err == nil {
+		if me := s.etcd.Cluster().Member(s.etcd.MemberID()); me != nil && !me.IsLearner {
+			return true
+		}
+		_, err = s.etcd.PromoteMember(ctx, uint64(s.etcd.MemberID()))
+	}
+	slog.Debug("this meta does not vote yet", "error", err)
+	return false
+}
+
+// lead serves a term whenever this meta is etcd's leader. Having no election
+// of its own to win, it takes over one write after etcd has chosen it.
+func (s *session) lead(ctx context.Context) {
+	for ctx.Err() == nil {
+		newLeader := s.etcd.LeaderChangedNotify()
+		if s.mayServe() {
+			s.serveTerm(ctx, newLeader)
+		}
+		select {
+		case <-newLeader:
+			s.changed.Notify()
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// mayServe is false for a leader whose Raft group is still so small that
+// a write could be confirmed by less than a majority of the metas.
+func (s *session) mayServe() bool {
+	majority := func(n int) int { return n/2 + 1 }
+	return s.etcd.Leader() == s.etcd.MemberID() &&
+		majority(len(s.voters())) >= majority(len(s.Peers)-len(s.givenUp.list()))
+}
+
+const (
+	defragmentEvery = 10 * time.Minute
+	defragmentAbove = 64 << 20
+)
+
+// defragment gives back the space that compaction has freed. It blocks this
+// meta for as long as it takes to copy what is in use, so it waits until most is not.
+func (s *session) defragment(ctx context.Context) {
+	for wait.Sleep(ctx, defragmentEvery) {
+		if disk := s.etcd.Backend(); disk.Size() > max(defragmentAbove, 2*disk.SizeInUse()) {
+			if err := s.etcd.Defragment(); err != nil {
+				slog.Error("could not defragment the catalog", "error", err)
+			}
+		}
+	}
+}

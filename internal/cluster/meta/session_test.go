@@ -1,0 +1,185 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"bulkhead/internal/app/local"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// servers prepares metas that serve no calls, so that a test can start their etcd by hand.
+func servers(t *testing.T, names ...string) (all []*server) {
+	certs := pki.Dir(t.TempDir())
+	require.NoError(t, certs.Create(nil))
+	peers := map[string]string{}
+	for _, name := range names {
+		addr, err := local.ReserveAddr(t.TempDir())
+		require.NoError(t, err)
+		peers[name] = addr
+	}
+	for _, name := range names {
+		s, _, err := newServer(Config{Name: name, Dir: t.TempDir(), Certs: certs, Peers: peers, ExpectNodes: 1})
+		require.NoError(t, err)
+		all = append(all, s)
+	}
+	return all
+}
+
+func run(t *testing.T, s *server, how start) (store etcdStore, stop func()) {
+	etcd, err := s.startEtcd(how)
+	require.NoError(t, err)
+	store = etcdStore{v3client.New(etcd.Server)}
+	stop = sync.OnceFunc(func() {
+		store.Close()
+		stopEtcd(etcd)
+	})
+	t.Cleanup(stop)
+	select {
+	case <-etcd.Server.ReadyNotify():
+	case <-time.After(20 * time.Second):
+		t.Fatal("etcd is not ready")
+	}
+	return store, stop
+}
+
+func newStore(t *testing.T) etcdStore {
+	store, _ := run(t, servers(t, "a")[0], start{found: true, members: []string{"a"}})
+	return store
+}
+
+func write(t *testing.T, store kv.Store, value []byte, keys ...string) int64 {
+	var commit kv.Commit
+	for _, key := range keys {
+		commit.Writes = append(commit.Writes, kv.Write{Span: kv.Span{Key: key}, Value: value})
+	}
+	done, err := store.Commit(t.Context(), commit)
+	require.NoError(t, err)
+	return done.Revision
+}
+
+func TestLearnerCanFoundTheCatalogAgain(t *testing.T) {
+	t.Parallel()
+	all := servers(t, "a", "b")
+	leader, stopLeader := run(t, all[0], start{found: true, members: []string{"a"}})
+	write(t, leader, []byte("kept"), "key")
+	_, err := leader.MemberAddAsLearner(t.Context(), []string{all[0].raftURLs["b"]})
+	require.NoError(t, err)
+	_, stopLearner := run(t, all[1], start{members: []string{"a", "b"}})
+	stopLearner()
+	stopLeader()
+
+	log, err := readLogPosition(all[1].etcdDir())
+	require.NoError(t, err)
+	how, err := all[1].found(log, []metarpc.Status{{Log: log}}, nil)
+	require.NoError(t, err)
+	founder, _ := run(t, all[1], how)
+	got, err := founder.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}})
+	require.NoError(t, err)
+	require.Equal(t, "kept", string(got.Entries[0].Value))
+}
+
+func TestDeposedOracleHandsOutNothing(t *testing.T) {
+	t.Parallel()
+	store, deposed := newStore(t), false
+	old, successor := &oracle{store: store, deposed: func() { deposed = true }}, &oracle{store: store}
+	require.NoError(t, old.elect(t.Context()))
+	before, err := old.serve(t.Context(), []int{5, 1})
+	require.NoError(t, err)
+	require.Equal(t, before[0].First+5, before[1].First)
+
+	require.NoError(t, successor.elect(t.Context()))
+	_, err = old.serve(t.Context(), []int{1})
+	require.True(t, deposed && fault.Is(err, fault.Unavailable), err)
+	after, err := successor.serve(t.Context(), []int{mvcc.MaxCounter})
+	require.NoError(t, err)
+	require.Greater(t, after[0].First, before[1].First)
+
+	_, err = successor.serve(t.Context(), []int{1})
+	require.True(t, fault.Is(err, fault.Unavailable), "the counter has run out")
+	next, err := successor.serve(t.Context(), []int{1})
+	require.NoError(t, err)
+	require.Equal(t, mvcc.At(after[0].First.Revision()+1, 1), next[0].First)
+}
+
+func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	f := newFeed(store)
+	require.NoError(t, f.load(t.Context()))
+	go f.follow(t.Context())
+	keys := make([]string, 200)
+	for i := range keys {
+		keys[i] = fmt.Sprint(ledger.Watched, i)
+	}
+	first := write(t, store, []byte{1}, keys...)
+	for range logSlack / len(keys) * 2 {
+		write(t, store, []byte{2}, keys...)
+	}
+	deleted := write(t, store, nil, keys[0])
+	last := write(t, store, []byte{3}, "unwatched")
+	require.NoError(t, f.catchUp(t.Context()))
+
+	require.Equal(t, kv.Delta{Revision: last, Entries: []kv.Entry{{Key: keys[0], Revision: deleted}}}, f.since(deleted-1))
+	for after := first; after < deleted; after++ {
+		if delta := f.since(after); delta.Full {
+			require.Len(t, delta.Entries, len(keys)-1)
+		} else {
+			require.Len(t, delta.Entries, int(deleted-1-after)*len(keys)+1, "no revision is cut in two")
+		}
+	}
+	require.True(t, f.since(first).Full)
+}
+
+func TestHousekeepingBoundsTheCatalog(t *testing.T) {
+	t.Parallel()
+	s := servers(t, "a")[0]
+	etcd, err := s.startEtcd(start{found: true, members: []string{"a"}})
+	require.NoError(t, err)
+	defer stopEtcd(etcd)
+	<-etcd.Server.ReadyNotify()
+	store := etcdStore{v3client.New(etcd.Server)}
+	defer store.Close()
+	h := &housekeeper{term: &term{session: &session{etcd: etcd.Server, store: store}, ctx: t.Context()}}
+
+	require.NoError(t, h.update(func(tx *kv.Tx) error {
+		err := ledger.CreateDatabase(tx, ledger.Database{Name: "db"})
+		table, _ := ledger.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		for i := range keptJobs + 5 {
+			job, _, _ := ledger.Submit(tx, fmt.Sprint(i), ledger.Job{Table: table}, time.Time{})
+			err = errors.Join(err, ledger.Cancel(tx, job.ID, time.Time{}))
+		}
+		return err
+	}))
+	early := write(t, store, []byte{1}, "key")
+	state := ledger.NewState()
+	for range receiptAge/tidyEvery + 2 {
+		require.NoError(t, h.tidy(state))
+		h.clock.elapsed.Add(int64(tidyEvery))
+		state.SafePoint, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return ledger.AdvanceSafePoint(tx, 0, state.Map) })
+		require.NoError(t, err)
+	}
+
+	require.NoError(t, h.update(func(tx *kv.Tx) error {
+		require.Len(t, ledger.Jobs(tx), keptJobs)
+		require.Empty(t, ledger.OldReceipts(tx, math.MaxInt64))
+		return nil
+	}))
+	_, err = store.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}, Revision: early})
+	require.True(t, fault.Is(err, fault.TooOld), err)
+	_, err = ledger.ReadView(t.Context(), store, state.SafePoint.Revision(), &ledger.View{})
+	require.NoError(t, err)
+}

@@ -1,0 +1,136 @@
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/batch"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+)
+
+// term is one stretch as the elected meta. All that it keeps in memory starts afresh,
+// and nothing is unsafe if an old term runs on for a while beside its successor.
+type term struct {
+	*session
+	ctx context.Context
+
+	oracle oracle
+	stamps batch.Batcher[int, metarpc.Stamps]
+	joins  batch.Batcher[placement.Node, placement.NodeID]
+	clock  clock
+	leases leases
+
+	idsMu sync.Mutex
+	ids   map[schema.TableID]*ledger.IDBlock
+}
+
+// serveTerm returns when another meta leads, or may.
+func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	duties.Go(func() {
+		defer end()
+		for ctx.Err() == nil && s.mayServe() {
+			select {
+			case <-newLeader:
+				return
+			case <-time.After(lookEvery):
+			case <-ctx.Done():
+			}
+		}
+	})
+
+	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*ledger.IDBlock{}}
+	t.stamps.Serve = func(counts []int) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, counts) }
+	t.joins.Serve = t.recordJoins
+	if err := t.oracle.elect(ctx); err != nil {
+		slog.Warn("could not begin a term", "error", err)
+		return
+	}
+	s.term.Store(t)
+	defer s.term.Store(nil)
+	s.changed.Notify()
+	slog.Info("this meta is elected")
+	t.startDuties(&duties)
+	<-ctx.Done()
+	slog.Info("this meta is no longer elected")
+}
+
+// update applies a transition. An error is Unavailable if the term ended first.
+func (t *term) update(transition func(*kv.Tx) error) error {
+	_, err := kv.Update(t.ctx, t.store, transition)
+	if err != nil && t.ctx.Err() != nil {
+		return classify(err)
+	}
+	return err
+}
+
+func (t *term) timestamps(ctx context.Context, count int) (metarpc.Stamps, error) {
+	return t.stamps.Do(ctx, count)
+}
+
+// join is batched, since a thousand nodes that start at once would each undo the others' compare-and-swap.
+func (t *term) join(ctx context.Context, node placement.Node) (placement.NodeID, error) {
+	if node.Name == "" {
+		return 0, fault.New(fault.BadInput, "a node needs a name")
+	}
+	return t.joins.Do(ctx, node)
+}
+
+func (t *term) recordJoins(nodes []placement.Node) (ids []placement.NodeID, err error) {
+	err = t.update(func(tx *kv.Tx) error {
+		ids = ledger.Join(tx, nodes)
+		return nil
+	})
+	return ids, err
+}
+
+// sync renews a node's lease, and answers when the watched keys have changed.
+func (t *term) sync(ctx context.Context, poll metarpc.Poll) (kv.Delta, error) {
+	if poll.Fresh || poll.After == 0 {
+		err := t.feed.catchUp(ctx)
+		return t.feed.since(poll.After), err
+	}
+	renewal := t.leases.renew(poll.Lease, t.clock.now())
+	held, cancel := context.WithTimeout(ctx, metarpc.PollTime)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	delta := t.feed.await(held, poll.After)
+	if ctx.Err() != nil {
+		t.leases.hungUp(poll.Lease, renewal, t.clock.now())
+	}
+	return delta, nil
+}
+
+// takeIDs serves AUTO_INCREMENT values from memory, and writes the catalog once per block.
+func (t *term) takeIDs(_ context.Context, request ledger.IDRequest) (uint64, error) {
+	t.idsMu.Lock()
+	defer t.idsMu.Unlock()
+	block := t.ids[request.Table]
+	if block == nil {
+		block = new(ledger.IDBlock)
+	}
+	if first, ok := block.Take(request); ok {
+		return first, nil
+	}
+	var next ledger.IDBlock
+	err := t.update(func(tx *kv.Tx) (err error) {
+		next, err = ledger.ExtendIDs(tx, *block, request)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	t.ids[request.Table] = &next
+	first, _ := next.Take(request)
+	return first, nil
+}

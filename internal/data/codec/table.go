@@ -1,0 +1,174 @@
+package codec
+
+import (
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/schema"
+)
+
+// Limits on the encoded bytes of one row and of one key.
+const (
+	MaxRowSize = 16 << 20
+	MaxKeySize = 16 << 10
+)
+
+// Table encodes the rows and entries of one generation of a table. It is
+// immutable. An index is named by its position in Schema.Indexes.
+//
+// The Append methods may overwrite the spare capacity of their buffers, and
+// return the buffers whole, with what they held before.
+type Table struct {
+	Schema *schema.Table
+	Shards int
+
+	// stored are the fields of a row's value: all that its key doesn't give back.
+	stored  []field
+	indexes []indexLayout
+}
+
+type indexLayout struct {
+	table  schema.TableID
+	id     schema.IndexID
+	unique bool
+	fields []*field
+}
+
+// New prepares the codec of t in a cluster with the given number of shards.
+func New(t *schema.Table, shards int) *Table {
+	c := &Table{Schema: t, Shards: shards}
+	fields := make([]field, len(t.Columns))
+	for position, column := range t.Columns {
+		f := newField(column.Type)
+		f.position, f.absent = position, column.Backfill
+		if len(f.absent) == 0 {
+			f.absent = []byte{nullTag}
+		}
+		if column.Dropped {
+			f.fixed = &Value{Null: true}
+		} else if t.Pending(position) {
+			f.fixed = new(Value)
+			f.readValue(f.fixed, f.absent)
+		}
+		fields[position] = f
+		if f.lossy() || !slices.Contains(t.Indexes[0].Columns, position) {
+			c.stored = append(c.stored, f)
+		}
+	}
+	for _, index := range t.Indexes {
+		layout := indexLayout{table: t.ID, id: index.ID, unique: index.Unique}
+		for _, position := range index.Columns {
+			layout.fields = append(layout.fields, &fields[position])
+		}
+		c.indexes = append(c.indexes, layout)
+	}
+	return c
+}
+
+// AppendRow appends a row's key and value. What row holds for dropped and pending columns is ignored.
+func (c *Table) AppendRow(key, value []byte, row []Value) (k, v []byte) {
+	key = c.AppendRowKey(key, row)
+	for i := range c.stored {
+		// Short strings and small numbers are most of most rows, and are worth a call less.
+		switch f, v := &c.stored[i], c.stored[i].of(row); {
+		case v.Null:
+			value = append(value, nullTag)
+		case f.form >= formBytes && len(v.Bytes) <= maxSmall:
+			value = append(append(value, zeroTag+byte(len(v.Bytes))), v.Bytes...)
+		case f.form <= formDecimal && v.Int >= 0 && len(v.Bytes) == 0:
+			value = appendUint(value, uint64(v.Int))
+		default:
+			value = f.appendValue(value, v)
+		}
+	}
+	return key, value
+}
+
+// AppendRowKey appends only the row's key.
+func (c *Table) AppendRowKey(key []byte, row []Value) []byte {
+	start := len(key)
+	key, _ = c.indexes[0].appendColumns(key, row)
+	c.place(key[start:])
+	return key
+}
+
+// AppendEntry appends the row's entry in a secondary index. rowKey is the row's whole key.
+func (c *Table) AppendEntry(key, value []byte, index int, row []Value, rowKey []byte) (k, v []byte) {
+	layout, start := &c.indexes[index], len(key)
+	key, hasNull := layout.appendColumns(key, row)
+	if layout.unique {
+		value = append(value, rowKey[PrefixLen:]...)
+	}
+	return c.finishEntry(key, start, layout.unique && !hasNull, rowKey), value
+}
+
+// appendPrefix leaves the shard 0, to be set once the key is complete.
+func (l *indexLayout) appendPrefix(key []byte) []byte { return AppendPrefix(key, 0, l.table, l.id) }
+
+func (l *indexLayout) appendColumns(key []byte, row []Value) (k []byte, hasNull bool) {
+	key = l.appendPrefix(key)
+	for _, f := range l.fields {
+		v := f.of(row)
+		key, hasNull = f.appendKey(key, v), hasNull || v.Null
+	}
+	return key, hasNull
+}
+
+// finishEntry places the entry at key[start:]. Values that only one row may have
+// go to the shard of their hash. Others take the primary key, and stay with their row.
+func (c *Table) finishEntry(key []byte, start int, exclusive bool, rowKey []byte) []byte {
+	if exclusive {
+		c.place(key[start:])
+		return key
+	}
+	key[start], key[start+1] = rowKey[0], rowKey[1]
+	return append(key, rowKey[PrefixLen:]...)
+}
+
+// DecodeRow sets the columns of row that want marks, or all if want is nil.
+// Their Bytes may point into key and value.
+func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
+	if _, err := c.decodeKey(0, key, setter(row, want)); err != nil {
+		return err
+	}
+	stored := c.stored
+	for want != nil && len(stored) > 0 && !want[stored[len(stored)-1].position] {
+		stored = stored[:len(stored)-1]
+	}
+	for i := range stored {
+		f := &stored[i]
+		encoded := f.absent
+		if len(value) > 0 {
+			n := f.quickLen(value)
+			if n > len(value) {
+				return c.damaged(key)
+			}
+			encoded, value = value[:n], value[n:]
+		}
+		if want == nil || want[f.position] {
+			f.readValue(&row[f.position], encoded)
+		}
+	}
+	return nil
+}
+
+func (c *Table) damaged(key []byte) error {
+	return fault.New(fault.Corrupt, "table %s: the record with key %.64x cannot be decoded", c.Schema.Name, key)
+}
+
+// CheckSize refuses a row or an entry that is past the limits.
+func (c *Table) CheckSize(key, value []byte) error {
+	if len(key) <= MaxKeySize && len(key)+len(value) <= MaxRowSize {
+		return nil
+	}
+	return tooLarge(len(key), len(value))
+}
+
+func tooLarge(key, value int) error {
+	if key > MaxKeySize {
+		return fault.New(fault.BadInput, "a key of %d bytes is past the limit of %s", key, humanize.IBytes(MaxKeySize)).WithCode(1071)
+	}
+	return fault.New(fault.BadInput, "a row of %d bytes is past the limit of %s", key+value, humanize.IBytes(MaxRowSize)).WithCode(1118)
+}

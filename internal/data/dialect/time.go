@@ -1,0 +1,111 @@
+package dialect
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder/dateparse"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/codec"
+)
+
+// ofDuration is HOUR or TIME_TO_SEC of a TIME, which the engine takes modulo a day.
+func ofDuration(unit time.Duration) definition {
+	return func(ctx *sql.Context, args []sql.Expression) *call {
+		if !types.IsTimespan(args[0].Type(ctx)) {
+			return nil
+		}
+		return &call{typ: types.Int64, apply: func(_ *sql.Context, values []any) (any, error) {
+			duration, err := types.Time.ConvertToTimeDuration(values[0])
+			if unit == time.Hour {
+				duration = duration.Abs()
+			}
+			return int64(duration / unit), err
+		}}
+	}
+}
+
+// withinDay is for TIME_FORMAT, which would print 100 hours as 04.
+func withinDay(engine constructor) constructor {
+	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+		if len(args) != 2 {
+			return engine(ctx, args)
+		}
+		return engine(ctx, []sql.Expression{wrap("within day", args[0], args[0].Type(ctx), func(_ *sql.Context, value any) (any, error) {
+			if duration, err := types.Time.ConvertToTimeDuration(value); err == nil && (duration < 0 || duration >= 24*time.Hour) {
+				return nil, unsupported("TIME_FORMAT of a negative TIME, or of 24 hours or more,")
+			}
+			return value, nil
+		}), args[1]})
+	}
+}
+
+// week takes the modes that count from 1 from YEARWEEK. The engine's WEEK misses a week 1 that starts in December.
+func week(engine constructor) constructor {
+	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+		if len(args) != 2 || !slices.Contains([]string{"2", "3", "6", "7"}, args[1].String()) {
+			return engine(ctx, args)
+		}
+		yearWeek, err := function.NewYearWeek(ctx, args...)
+		if err != nil {
+			return nil, err
+		}
+		return expression.NewConvert(expression.NewMod(yearWeek, expression.NewLiteral(int8(100), types.Int8)), expression.ConvertToSigned), nil
+	}
+}
+
+// dateDiff counts days. The engine's stops at 292 years, which is short of 9999-12-31.
+func dateDiff(*sql.Context, []sql.Expression) *call {
+	return &call{typ: types.Int64, apply: func(ctx *sql.Context, values []any) (any, error) {
+		var days [2]int64
+		for i, value := range values {
+			date, _, err := types.DatetimeMaxPrecision.Convert(ctx, value)
+			if err != nil || date.(time.Time).Equal(types.ZeroTime) {
+				ctx.Warn(erBadDate, "Incorrect datetime value: '%v'", value)
+				return nil, nil
+			}
+			days[i] = date.(time.Time).Truncate(24*time.Hour).Unix() / codec.SecondsPerDay
+		}
+		return days[0] - days[1], nil
+	}}
+}
+
+// dayAsMinute makes a format whose minute is the day as it was written.
+var dayAsMinute = strings.NewReplacer("%%", "%%", "%d", "%i", "%e", "%i", "%i", "%s", "%T", "%H:%s:%s", "%r", "%h:%s:%s %p")
+
+// strToDate gives NULL for 31 February, which the engine reads as 3 March.
+func strToDate(ctx *sql.Context, args []sql.Expression) *call {
+	return &call{typ: function.NewStrToDate(ctx, args[0], args[1]).Type(ctx), apply: func(ctx *sql.Context, values []any) (any, error) {
+		text, textErr := characters(ctx, values[0])
+		format, formatErr := characters(ctx, values[1])
+		if err := errors.Join(textErr, formatErr); err != nil {
+			return nil, err
+		}
+		parsed, err := dateparse.ParseDateWithFormat(string(text), string(format))
+		date, _ := parsed.(time.Time)
+		written, _ := dateparse.ParseDateWithFormat(string(text), dayAsMinute.Replace(string(format)))
+		if day, ok := written.(time.Time); err != nil || ok && day.Minute() != 0 && day.Minute() != date.Day() {
+			ctx.Warn(erBadArgument, "Incorrect datetime value: '%s' for function str_to_date", string(text))
+			return nil, nil //nolint:nilerr // MySQL too only warns
+		}
+		if !date.IsZero() && (strings.Contains(string(format), "%p") || strings.Contains(string(format), "%r")) { // which it ignores
+			hours := date.Hour()%12 - date.Hour()
+			if strings.Contains(strings.ToUpper(string(text)), "PM") {
+				hours += 12
+			}
+			return date.Add(time.Duration(hours) * time.Hour), nil
+		}
+		return parsed, nil
+	}}
+}
+
+const (
+	erBadDate     = 1292
+	erBadArgument = 1411
+)

@@ -1,0 +1,125 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/base/fault"
+)
+
+// NewSSTWriter writes an SST to w. Closing the writer closes w, also after an error.
+func NewSSTWriter(w io.WriteCloser, options sstable.WriterOptions) *sstable.Writer {
+	return sstable.NewWriter(writable{w}, options)
+}
+
+type writable struct{ to io.WriteCloser }
+
+func (w writable) Write(p []byte) error {
+	_, err := w.to.Write(p)
+	return err
+}
+func (w writable) Finish() error { return w.to.Close() }
+func (w writable) Abort()        { _ = w.to.Close() } // the writer reports the error that made it abort
+
+// SST reads a file outside any store, in key order.
+type SST struct {
+	file   *hashedFile
+	reader *sstable.Reader
+	blocks block.BufferPool
+	iter   sstable.Iterator
+	begun  bool
+	err    error
+}
+
+// OpenSST opens the file at path.
+func OpenSST(path string) (*SST, error) {
+	f, err := vfs.Default.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &SST{file: &hashedFile{File: f, hash: xxh3.New()}}
+	readable, err := sstable.NewSimpleReadable(s.file)
+	if err == nil {
+		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: Comparer})
+	}
+	if err != nil {
+		return nil, errors.Join(corrupt(err), f.Close())
+	}
+	if s.reader.Attributes.Intersects(sstable.AttributeRangeDels | sstable.AttributeRangeKeySets | sstable.AttributeRangeKeyUnsets | sstable.AttributeRangeKeyDels) {
+		return nil, errors.Join(fault.New(fault.Corrupt, "SST holds ranges, which Next would not show"), s.reader.Close())
+	}
+	s.blocks.Init(4)
+	s.iter, err = s.reader.NewCompactionIter(sstable.NoTransforms, sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &s.blocks}},
+		sstable.MakeTrivialReaderProvider(s.reader), sstable.AssertNoBlobHandles)
+	if err != nil {
+		return nil, errors.Join(corrupt(err), s.reader.Close())
+	}
+	return s, nil
+}
+
+// Next returns the next stored key and stored value, which are valid until the
+// following call. When ok is false, Err tells a failure from the end.
+func (s *SST) Next() (key, value []byte, ok bool) {
+	step := s.iter.Next
+	if !s.begun {
+		step, s.begun = s.iter.First, true
+	}
+	kv := step()
+	if kv == nil {
+		return nil, nil, false
+	}
+	if kv.Kind() != sstable.InternalKeyKindSet {
+		s.err = fault.New(fault.Corrupt, "SST holds a %s entry", kv.Kind())
+		return nil, nil, false
+	}
+	value, _, s.err = kv.Value(nil)
+	return kv.K.UserKey, value, s.err == nil
+}
+
+// Err returns the error that ended Next.
+func (s *SST) Err() error { return corrupt(errors.Join(s.err, s.iter.Error())) }
+
+// Hash returns the xxh3-128 of the whole file. The entries that Next has
+// returned were decoded from the very bytes that went into it.
+func (s *SST) Hash() ([16]byte, error) {
+	_, err := io.Copy(s.file.hash, io.NewSectionReader(s.file.File, s.file.hashed, math.MaxInt64))
+	return s.file.hash.Sum128().Bytes(), err
+}
+
+// Close releases the file.
+func (s *SST) Close() error {
+	defer s.blocks.Release()
+	return errors.Join(s.iter.Close(), s.reader.Close())
+}
+
+// hashedFile hashes the reads that go on where the last such read ended, as
+// those of data blocks do, which saves reading the file twice.
+type hashedFile struct {
+	vfs.File
+	hash   *xxh3.Hasher
+	hashed int64
+}
+
+func (f *hashedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if offset == f.hashed {
+		_, _ = f.hash.Write(p[:n]) // it never fails
+		f.hashed += int64(n)
+	}
+	return n, err
+}
+
+func corrupt(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fault.New(fault.Corrupt, "damaged SST: %w", err)
+	}
+	return err
+}

@@ -1,0 +1,176 @@
+// Package schema describes tables, and the changes that migrations make to them.
+// A Table that has been shared is never modified: change a Clone.
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"bulkhead/internal/data/mvcc"
+)
+
+// Ids are never reused. Table ids start at 1.
+type (
+	TableID uint32
+	IndexID uint32
+)
+
+// PrimaryID is the id of the index that holds the rows.
+const PrimaryID IndexID = 1
+
+// Table is one generation of a table.
+type Table struct {
+	ID       TableID `json:"id"`
+	Database string  `json:"database"`
+	Name     string  `json:"name"`
+	// Generation rises with every schema change.
+	Generation uint64 `json:"generation"`
+	// LastLoad is the version of the newest published import or index build.
+	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
+
+	// Columns is in storage order and only grows, so a position names a column
+	// for good. Dropped columns stay, since old rows still hold them.
+	Columns []Column `json:"columns"`
+	// Visible lists the positions of the columns that SQL shows, in SQL's order.
+	Visible []int `json:"visible"`
+	// Indexes[0] is the primary key. Without a declared one it covers a hidden RowID column.
+	Indexes     []Index `json:"indexes"`
+	NextIndexID IndexID `json:"next_index_id"`
+	Checks      []Check `json:"checks,omitempty"`
+	Collation   string  `json:"collation,omitempty"`
+	Comment     string  `json:"comment,omitempty"`
+}
+
+// Column is a stored column.
+type Column struct {
+	Name          string `json:"name"`
+	Type          Type   `json:"type"`
+	Nullable      bool   `json:"nullable,omitempty"`
+	AutoIncrement bool   `json:"auto_increment,omitempty"`
+	// Default and OnUpdate are SQL expressions, or empty.
+	Default  string `json:"default,omitempty"`
+	OnUpdate string `json:"on_update,omitempty"`
+	// Backfill is the encoded value of rows written before the column was added; nil is NULL.
+	Backfill []byte `json:"backfill,omitempty"`
+	Dropped  bool   `json:"dropped,omitempty"`
+	Comment  string `json:"comment,omitempty"`
+}
+
+// Kind is a family of types that share an encoding.
+type Kind string
+
+const (
+	Int       Kind = "int"
+	Decimal   Kind = "decimal"
+	Float     Kind = "float"
+	Text      Kind = "text"
+	Binary    Kind = "binary"
+	Date      Kind = "date"
+	DateTime  Kind = "datetime"
+	Timestamp Kind = "timestamp"
+	Time      Kind = "time"
+	Year      Kind = "year"
+	Enum      Kind = "enum"
+	JSON      Kind = "json"
+	// RowID is the hidden key of a table that declares none.
+	RowID Kind = "rowid"
+)
+
+// Type is a column's SQL type.
+type Type struct {
+	Kind Kind `json:"kind"`
+	// Bits is the width of an Int (8, 16, 24, 32, 64) or a Float (32, 64).
+	Bits     int  `json:"bits,omitempty"`
+	Unsigned bool `json:"unsigned,omitempty"`
+	// Boolean marks TINYINT(1), which some clients read as true or false.
+	Boolean bool `json:"boolean,omitempty"`
+	// Precision counts a Decimal's digits. Scale counts those after the point, for times too.
+	Precision int `json:"precision,omitempty"`
+	Scale     int `json:"scale,omitempty"`
+	// Length is the most characters of CHAR and VARCHAR, or bytes of the other Text and Binary types.
+	Length int64 `json:"length,omitempty"`
+	// Fixed marks CHAR and BINARY, and Large the TEXT and BLOB families.
+	Fixed bool `json:"fixed,omitempty"`
+	Large bool `json:"large,omitempty"`
+	// Collation is empty for the default, utf8mb4_0900_bin.
+	Collation string   `json:"collation,omitempty"`
+	Labels    []string `json:"labels,omitempty"`
+}
+
+// Index is a key over columns. Unique indexes are sharded by their own value;
+// the others lie on their row's shard.
+type Index struct {
+	ID      IndexID `json:"id"`
+	Name    string  `json:"name"`
+	Columns []int   `json:"columns"`
+	Unique  bool    `json:"unique,omitempty"`
+	// WriteOnly marks an index that writers maintain and readers ignore while it is built.
+	WriteOnly bool   `json:"write_only,omitempty"`
+	Comment   string `json:"comment,omitempty"`
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	Name       string `json:"name"`
+	Expression string `json:"expression"`
+	// Columns are the positions that Expression names.
+	Columns []int `json:"columns,omitempty"`
+}
+
+// Snapshot is what a reader at the given timestamp sees of t, which must be the table as of then.
+func (t *Table) Snapshot(at mvcc.Timestamp) mvcc.Snapshot {
+	return mvcc.Snapshot{At: at, LastLoad: t.LastLoad}
+}
+
+// Clone returns a copy whose columns, indexes and checks may be replaced, added and removed.
+func (t *Table) Clone() *Table {
+	clone := *t
+	clone.Columns = slices.Clone(t.Columns)
+	clone.Visible = slices.Clone(t.Visible)
+	clone.Indexes = slices.Clone(t.Indexes)
+	clone.Checks = slices.Clone(t.Checks)
+	return &clone
+}
+
+// Column finds a visible column by name, ignoring case, and returns its position in Columns.
+func (t *Table) Column(name string) (position int, ok bool) {
+	for _, position := range t.Visible {
+		if strings.EqualFold(t.Columns[position].Name, name) {
+			return position, true
+		}
+	}
+	return 0, false
+}
+
+// Index returns the position in Indexes of the index with the given id.
+func (t *Table) Index(id IndexID) (position int, ok bool) {
+	position = slices.IndexFunc(t.Indexes, func(index Index) bool { return index.ID == id })
+	return position, position >= 0
+}
+
+// IndexNamed finds a readable index by name, ignoring case.
+func (t *Table) IndexNamed(name string) (position int, ok bool) {
+	position = slices.IndexFunc(t.Indexes, func(index Index) bool {
+		return !index.WriteOnly && strings.EqualFold(index.Name, name)
+	})
+	return position, position >= 0
+}
+
+// RowIDColumn returns the position of the hidden key, if the table declares no primary key.
+func (t *Table) RowIDColumn() (position int, ok bool) {
+	position = t.Indexes[0].Columns[0]
+	return position, t.Columns[position].Type.Kind == RowID
+}
+
+// AutoIncrementColumn returns the position of the AUTO_INCREMENT column.
+func (t *Table) AutoIncrementColumn() (position int, ok bool) {
+	position = slices.IndexFunc(t.Columns, func(c Column) bool { return c.AutoIncrement && !c.Dropped })
+	return position, position >= 0
+}
+
+// Pending reports whether a running migration is adding the column. Until that
+// publishes, every row holds the column's Backfill.
+func (t *Table) Pending(position int) bool {
+	column := t.Columns[position]
+	return !column.Dropped && column.Type.Kind != RowID && !slices.Contains(t.Visible, position)
+}

@@ -1,0 +1,115 @@
+// Package admin runs the statements that operate the cluster: imports and their
+// jobs, CHECK TABLE, cluster settings and members, and users and grants.
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/statement"
+	"bulkhead/internal/storage/health"
+)
+
+// Config is what the statements act on.
+type Config struct {
+	Catalog *catalog.Catalog
+	Bulk    *bulk.Service
+	// RootPassword is root's, if this node is the first to start in its cluster.
+	RootPassword string
+	// Survey gives the report that SHOW CLUSTER STATUS returns as JSON.
+	Survey func(context.Context) (*health.Report, error)
+}
+
+// Admin runs the statements of one node.
+type Admin struct {
+	Config
+	engine   *sqle.Engine
+	accounts accounts
+	// showing keeps an older copy of the settings from overwriting a newer one.
+	showing sync.Mutex
+}
+
+// New returns an Admin, whose statements can run after Install.
+func New(config Config) *Admin { return &Admin{Config: config} }
+
+// Parser wraps inner with the statements of this package.
+func (a *Admin) Parser(inner sql.Parser) sql.Parser {
+	return statement.Parser{Inner: inner, Read: a.read, Replace: a.replace}
+}
+
+// Install gives the engine the cluster's settings and accounts, and keeps them current until ctx ends.
+func (a *Admin) Install(ctx context.Context, engine *sqle.Engine) error {
+	a.engine = engine
+	engine.Analyzer.Catalog.AuthHandler = authorizer{engine.Analyzer.Catalog.AuthHandler}
+	return errors.Join(a.installSettings(ctx), a.installAccounts(ctx))
+}
+
+// follow calls update now, and after each change until ctx ends.
+func follow(ctx context.Context, what string, next func() <-chan struct{}, update func(context.Context) error) error {
+	changed := next()
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			}
+			changed = next()
+			if err := update(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot apply a change yet", "to", what, "error", err)
+			}
+		}
+	}()
+	return patiently(ctx, update)
+}
+
+// patiently waits out metas that are away or busy, so that a starting node doesn't end with them.
+func patiently(ctx context.Context, step func(context.Context) error) error {
+	for {
+		err := step(ctx)
+		if !fault.Is(err, fault.Unavailable) || !wait.Sleep(ctx, time.Second) {
+			return err
+		}
+		slog.Warn("waiting for the catalog", "error", err)
+	}
+}
+
+func (a *Admin) replace(stmt ast.Statement) ast.Statement {
+	if set, ok := stmt.(*ast.Set); ok && setsGlobal(set) {
+		return statement.Exec("SET GLOBAL", func(call *statement.Call) error { return a.setGlobal(call, set) })
+	}
+	if insert, ok := stmt.(*ast.Insert); ok && len(insert.OnDup) > 0 {
+		insert.Auth.AuthType = upsert
+	}
+	if changesAccounts(stmt) {
+		return statement.Exec("account change", func(call *statement.Call) error { return a.changeAccounts(call, stmt) })
+	}
+	return stmt
+}
+
+// delegate has the engine plan and run a statement that returns no rows.
+func delegate(ctx *sql.Context, engine *analyzer.Analyzer, stmt ast.Statement) error {
+	node, _, err := planbuilder.New(ctx, engine.Catalog, nil).BindOnly(stmt, "", nil)
+	if err != nil {
+		return err
+	}
+	rows, err := engine.ExecBuilder.Build(ctx, node, nil)
+	if err != nil {
+		return err
+	}
+	_, err = sql.RowIterToRows(ctx, rows)
+	return err
+}

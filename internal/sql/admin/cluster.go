@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/sql/statement"
+)
+
+var status = result[[]byte]{{"status", types.LongText, func(report []byte) any { return string(report) }}}
+
+func (a *Admin) showStatus() ast.Statement {
+	return status.query("SHOW CLUSTER STATUS", func(call *statement.Call) ([][]byte, error) {
+		if err := call.Require(cluster, sql.PrivilegeType_Process); err != nil {
+			return nil, err
+		}
+		report, err := a.Survey(call)
+		if err != nil {
+			return nil, err
+		}
+		text, err := json.Marshal(report)
+		return [][]byte{text}, err
+	})
+}
+
+func changeMember(name string, change func(context.Context, string) error) ast.Statement {
+	return statement.Exec("member change", func(call *statement.Call) error {
+		if err := call.Require(cluster, sql.PrivilegeType_Super); err != nil {
+			return err
+		}
+		return change(call, name)
+	})
+}

@@ -1,0 +1,111 @@
+package admin
+
+import (
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/sql/statement"
+)
+
+// read parses the statements that MySQL's grammar lacks, or that the engine's does.
+func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement, end int) {
+	t := newTokens(text, options)
+	switch {
+	case t.take("IMPORT"):
+		stmt = a.importInto(readImport(t))
+	case t.take("SHOW"):
+		stmt = a.readShow(t)
+	case t.take("CANCEL"):
+		t.need("IMPORT", "JOB")
+		stmt = a.cancelJob(t.number("a job id"))
+	case t.take("CHECK"):
+		stmt = a.checkTables(readCheck(t))
+	case t.take("DRAIN"):
+		t.need("NODE")
+		stmt = changeMember(t.literal("the node's name"), a.Catalog.Drain)
+	case t.take("UNDRAIN"):
+		t.need("NODE")
+		stmt = changeMember(t.literal("the node's name"), a.Catalog.Undrain)
+	case t.take("GIVE"):
+		t.need("UP")
+		giveUp := a.Catalog.GiveUpMeta
+		if !t.take("META") {
+			t.need("NODE")
+			giveUp = a.Catalog.GiveUp
+		}
+		stmt = changeMember(t.literal("the member's name"), giveUp)
+	}
+	if stmt == nil {
+		return nil, 0
+	}
+	if end = t.finish(); t.err != nil {
+		return statement.Fail(t.err), len(text)
+	}
+	return stmt, end
+}
+
+func (a *Admin) readShow(t *tokens) ast.Statement {
+	switch {
+	case t.take("CLUSTER"):
+		t.need("STATUS")
+		return a.showStatus()
+	case !t.take("IMPORT"):
+		return nil
+	case t.take("JOB"):
+		return a.showJob(t.number("a job id"))
+	case t.take("ERRORS"):
+		return a.showErrors(t.number("a job id"))
+	case t.take("QUEUE"):
+		return a.showQueue()
+	case !t.take("JOBS"):
+		t.fail("JOBS, JOB, ERRORS or QUEUE")
+	}
+	return a.showJobs()
+}
+
+// importRequest is IMPORT INTO table [(columns)] FROM 'url' [WITH options].
+type importRequest struct {
+	table   ast.TableName
+	columns []string
+	url     string
+	options map[string]string
+}
+
+func readImport(t *tokens) (r importRequest) {
+	t.need("INTO")
+	r.table = t.table()
+	if t.take("(") {
+		for more := true; more; more = t.take(",") {
+			r.columns = append(r.columns, t.name("a column's name"))
+		}
+		t.need(")")
+	}
+	t.need("FROM")
+	r.url, r.options = t.literal("the source's URL"), map[string]string{}
+	for more := t.take("WITH"); more; more = t.take(",") {
+		name, value := strings.ToLower(t.name("an option's name")), "true"
+		if t.take("=") {
+			value = t.value()
+		}
+		if _, repeated := r.options[name]; repeated && t.err == nil {
+			t.err = statement.SyntaxError("the option %s is given twice", name)
+		}
+		r.options[name] = value
+	}
+	return r
+}
+
+func readCheck(t *tokens) (tables []ast.TableName) {
+	if !t.take("TABLES") {
+		t.need("TABLE")
+	}
+	for more := true; more; more = t.take(",") {
+		tables = append(tables, t.table())
+	}
+	// MySQL's options ask for a lighter or a fuller check. There is only the full one.
+	for _, option := range []string{"QUICK", "FAST", "MEDIUM", "EXTENDED", "CHANGED"} {
+		t.take(option)
+	}
+	return tables
+}

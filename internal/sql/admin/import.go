@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/statement"
+)
+
+func (a *Admin) importInto(request importRequest) ast.Statement {
+	return statement.Query("IMPORT INTO", jobs.schema(), func(call *statement.Call) ([]sql.Row, error) {
+		job, err := a.runImport(call, request)
+		return jobs.rows(job), err
+	})
+}
+
+func (a *Admin) runImport(call *statement.Call, request importRequest) (job catalog.Job, err error) {
+	// INSERT alone is not enough: an import holds its table, and reads with the nodes' credentials.
+	name, err := call.Authorize(request.table, sql.PrivilegeType_Insert)
+	if err != nil {
+		return job, err
+	}
+	if err := call.Require(statement.Name{Database: name.Database}, sql.PrivilegeType_LockTables); err != nil {
+		return job, err
+	}
+	if !strings.HasPrefix(strings.ToLower(request.url), "s3://") {
+		if err := call.Require(cluster, sql.PrivilegeType_File); err != nil {
+			return job, err
+		}
+	}
+	options, detached := maps.Clone(request.options), false
+	if text, ok := options["detached"]; ok {
+		if detached, err = strconv.ParseBool(text); err != nil {
+			return job, fault.New(fault.BadInput, "the option detached is true or false, not %q", text)
+		}
+		delete(options, "detached")
+	}
+	t, err := call.Table(name)
+	if err != nil {
+		return job, err
+	}
+	job, err = a.Bulk.Import(call, bulk.Import{
+		Table: t, Columns: request.columns, URL: request.url, Options: options,
+		User: call.User(), TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+	})
+	if err != nil || detached {
+		return job, err
+	}
+	ended, err := a.Catalog.Await(call, job.ID)
+	if err != nil {
+		return job, fault.New(fault.From(err).Kind, "stopped waiting for job %d, which goes on unless you CANCEL IMPORT JOB %[1]d: %w", job.ID, err)
+	}
+	return ended, statement.Outcome(ended)
+}
+
+// checkMessage is a line of CHECK TABLE's result.
+type checkMessage struct {
+	table      statement.Name
+	kind, text string
+}
+
+var checkMessages = result[checkMessage]{
+	{"Table", types.Text, func(m checkMessage) any { return m.table.String() }},
+	{"Op", types.Text, func(checkMessage) any { return "check" }},
+	{"Msg_type", types.Text, func(m checkMessage) any { return m.kind }},
+	{"Msg_text", types.Text, func(m checkMessage) any { return m.text }},
+}
+
+func (a *Admin) checkTables(tables []ast.TableName) ast.Statement {
+	return checkMessages.query("CHECK TABLE", func(call *statement.Call) (messages []checkMessage, err error) {
+		for _, table := range tables {
+			name, err := call.Authorize(table, sql.PrivilegeType_Select)
+			if err != nil {
+				return nil, err
+			}
+			t, err := call.Table(name)
+			if err != nil {
+				return nil, err
+			}
+			problems, err := a.Bulk.Check(call, t.ID)
+			if err != nil {
+				return nil, err
+			}
+			verdict := checkMessage{name, "status", "OK"}
+			for _, problem := range problems {
+				messages = append(messages, checkMessage{name, "error", problem})
+				verdict = checkMessage{name, "error", "Corrupt"}
+			}
+			messages = append(messages, verdict)
+		}
+		return messages, nil
+	})
+}

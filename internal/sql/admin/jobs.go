@@ -1,0 +1,155 @@
+package admin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/statement"
+)
+
+// cluster is what a global privilege is held on.
+var cluster statement.Name
+
+var jobs = result[catalog.Job]{
+	{"job_id", types.Uint64, func(j catalog.Job) any { return j.ID }},
+	{"table_name", types.Text, func(j catalog.Job) any { return j.TableName }},
+	{"state", types.Text, func(j catalog.Job) any { return string(j.State) }},
+	{"phase", types.Text, func(j catalog.Job) any { return j.Progress.Phase }},
+	{"schema_generation", types.Uint64, func(j catalog.Job) any { return j.Generation }},
+	{"replans", types.Int64, func(j catalog.Job) any { return int64(j.Replans) }},
+	{"files", types.Int64, func(j catalog.Job) any { return j.Progress.Files }},
+	{"bytes", types.Int64, func(j catalog.Job) any { return j.Progress.Bytes }},
+	{"rows", types.Int64, func(j catalog.Job) any { return j.Progress.Rows }},
+	{"skipped_rows", types.Int64, func(j catalog.Job) any { return j.Progress.SkippedRows }},
+	{"skipped_lines", types.Int64, func(j catalog.Job) any { return j.Progress.SkippedLines }},
+	{"progress", types.Float64, func(j catalog.Job) any { return j.Progress.Fraction }},
+	{"label", types.Text, func(j catalog.Job) any { return orNull(j.Label) }},
+	{"error", types.LongText, func(j catalog.Job) any { return orNull(failure(j).Message) }},
+	{"error_kind", types.Text, func(j catalog.Job) any { return orNull(string(failure(j).Kind)) }},
+	{"error_code", types.Int64, func(j catalog.Job) any { return orNull(int64(failure(j).Code)) }},
+	{"kind", types.Text, func(j catalog.Job) any { return string(j.Kind) }},
+	{"database_name", types.Text, func(j catalog.Job) any { return j.Database }},
+	{"source", types.LongText, func(j catalog.Job) any { return j.Source }},
+	{"user", types.Text, func(j catalog.Job) any { return j.User }},
+	{"waiting_for", types.Uint64, func(j catalog.Job) any { return orNull(j.WaitingFor) }},
+	{"bytes_done", types.Int64, func(j catalog.Job) any { return j.Progress.BytesDone }},
+	{"output_files", types.Int64, func(j catalog.Job) any { return int64(j.Progress.OutputFiles) }},
+	{"file_bound", types.Int64, func(j catalog.Job) any { return int64(j.Progress.FileBound) }},
+	{"created", types.DatetimeMaxPrecision, func(j catalog.Job) any { return instant(j.Created) }},
+	{"finished", types.DatetimeMaxPrecision, func(j catalog.Job) any { return instant(j.Finished) }},
+	{"timeline", types.JSON, timeline},
+}
+
+func failure(job catalog.Job) fault.Error {
+	if job.Error == nil {
+		return fault.Error{}
+	}
+	return *job.Error
+}
+
+func timeline(job catalog.Job) any {
+	end := job.Finished
+	if !job.Ended() {
+		end = time.Now()
+	}
+	phases := make([]any, len(job.Timeline))
+	for i, start := range slices.Backward(job.Timeline) {
+		phases[i] = map[string]any{"phase": start.Phase, "seconds": max(0, end.Sub(start.At)).Round(time.Millisecond).Seconds()}
+		end = start.At
+	}
+	return types.JSONDocument{Val: phases}
+}
+
+// job reads a job for its owner, or for a caller with the privilege over others' jobs.
+func (a *Admin) job(call *statement.Call, id uint64, overOthers sql.PrivilegeType) (catalog.Job, error) {
+	job, err := a.Catalog.Job(call, id)
+	if err == nil && job.User != call.User() {
+		err = call.Require(cluster, overOthers)
+	}
+	return job, err
+}
+
+func (a *Admin) showJobs() ast.Statement {
+	return jobs.query("SHOW IMPORT JOBS", func(call *statement.Call) ([]catalog.Job, error) {
+		all, err := a.Catalog.Jobs(call)
+		if !call.Has(cluster, sql.PrivilegeType_Process) {
+			all = slices.DeleteFunc(all, func(job catalog.Job) bool { return job.User != call.User() })
+		}
+		return all, err
+	})
+}
+
+func (a *Admin) showJob(id uint64) ast.Statement {
+	return jobs.query("SHOW IMPORT JOB", func(call *statement.Call) ([]catalog.Job, error) {
+		job, err := a.job(call, id, sql.PrivilegeType_Process)
+		return []catalog.Job{job}, err
+	})
+}
+
+func (a *Admin) cancelJob(id uint64) ast.Statement {
+	return statement.Exec("CANCEL IMPORT JOB", func(call *statement.Call) error {
+		if _, err := a.job(call, id, sql.PrivilegeType_Super); err != nil {
+			return err
+		}
+		return a.Catalog.Cancel(call, id)
+	})
+}
+
+var badRows = result[catalog.BadRow]{
+	{"file", types.LongText, func(r catalog.BadRow) any { return r.File }},
+	{"line", types.Int64, func(r catalog.BadRow) any { return r.Line }},
+	{"column", types.Text, func(r catalog.BadRow) any { return orNull(r.Column) }},
+	{"cause", types.LongText, func(r catalog.BadRow) any { return r.Cause }},
+}
+
+func (a *Admin) showErrors(id uint64) ast.Statement {
+	return badRows.query("SHOW IMPORT ERRORS", func(call *statement.Call) ([]catalog.BadRow, error) {
+		if _, err := a.job(call, id, sql.PrivilegeType_Process); err != nil {
+			return nil, err
+		}
+		return a.Catalog.BadRows(call, id)
+	})
+}
+
+// place is a waiter's place in its table's queue, from 1.
+type place struct {
+	fence  catalog.Fence
+	number int
+}
+
+func (p place) waiter() catalog.Waiter { return p.fence.Waiters[p.number-1] }
+
+var queue = result[place]{
+	{"database_name", types.Text, func(p place) any { return p.fence.Database }},
+	{"table_name", types.Text, func(p place) any { return p.fence.TableName }},
+	{"place", types.Int64, func(p place) any { return int64(p.number) }},
+	{"statement", types.LongText, func(p place) any { return p.waiter().What }},
+	{"job_id", types.Uint64, func(p place) any { return orNull(p.waiter().Job) }},
+	{"waiting_for", types.Uint64, func(p place) any { return orNull(p.fence.Holder) }},
+	{"since", types.DatetimeMaxPrecision, func(p place) any { return instant(p.waiter().Since) }},
+}
+
+// showQueue lists the waiters for the tables that the caller could wait for too.
+func (a *Admin) showQueue() ast.Statement {
+	seeing := []sql.PrivilegeType{
+		sql.PrivilegeType_Process, sql.PrivilegeType_Alter, sql.PrivilegeType_Index, sql.PrivilegeType_Drop, sql.PrivilegeType_Insert,
+	}
+	return queue.query("SHOW IMPORT QUEUE", func(call *statement.Call) (places []place, err error) {
+		fences, err := a.Catalog.Fences(call)
+		for _, fence := range fences {
+			table := statement.Name{Database: fence.Database, Table: fence.TableName}
+			if slices.ContainsFunc(seeing, func(privilege sql.PrivilegeType) bool { return call.Has(table, privilege) }) {
+				for i := range fence.Waiters {
+					places = append(places, place{fence, i + 1})
+				}
+			}
+		}
+		return places, err
+	})
+}

@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/statement"
+)
+
+// setting is a global variable that the catalog keeps for the whole cluster.
+// It reads 0 until it is set, and again after DEFAULT.
+type setting struct {
+	least, most int64
+	get         func(catalog.Settings) int64
+	set         func(*catalog.Settings, int64)
+}
+
+const maxSeconds = 366 * 24 * 60 * 60
+
+var settings = map[string]setting{
+	"bulk_workers":              counted(1, 4096, 1, func(s *catalog.Settings) *int { return &s.Workers }),
+	"bulk_sort_memory":          counted(1, math.MaxInt64, 1, func(s *catalog.Settings) *int64 { return &s.SortMemory }),
+	"bulk_max_open_runs":        counted(2, 1<<20, 1, func(s *catalog.Settings) *int { return &s.MaxOpenRuns }),
+	"bulk_rate_limit":           counted(0, math.MaxInt64, 1, func(s *catalog.Settings) *int64 { return &s.RateLimit }),
+	"bulk_stall_seconds":        counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.StallLimit }),
+	"version_retention_seconds": counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.Retention }),
+	"replica_rebuild_seconds":   counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.RebuildAfter }),
+}
+
+func counted[T ~int | ~int64](least, most int64, unit T, field func(*catalog.Settings) *T) setting {
+	return setting{
+		least: least, most: most,
+		get: func(s catalog.Settings) int64 { return int64(*field(&s) / unit) },
+		set: func(s *catalog.Settings, n int64) { *field(s) = T(n) * unit },
+	}
+}
+
+// variable is a setting as the engine reads it. The engine cannot set it.
+type variable struct{ *sql.MysqlSystemVariable }
+
+// GetSessionScope makes @@name read the global value, not a copy from when the session began.
+func (v variable) GetSessionScope() sql.SystemVariableScope { return v.Scope }
+
+// installSettings lets SELECT @@name and SHOW GLOBAL VARIABLES read the settings.
+func (a *Admin) installSettings(ctx context.Context) error {
+	for name, s := range settings {
+		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{variable{&sql.MysqlSystemVariable{
+			Name:    name,
+			Scope:   sql.GetMysqlScope(sql.SystemVariableScope_Global),
+			Type:    types.NewSystemIntType(name, 0, s.most, false),
+			Default: int64(0),
+		}}})
+	}
+	return follow(ctx, "settings", a.Catalog.SettingsChanged, a.showSettings)
+}
+
+func (a *Admin) showSettings(context.Context) error {
+	a.showing.Lock()
+	defer a.showing.Unlock()
+	values := map[string]any{}
+	for name, s := range settings {
+		values[name] = s.get(a.Catalog.Settings())
+	}
+	return sql.SystemVariables.AssignValues(values)
+}
+
+// assignee returns the variable that an assignment names, and whether it reaches beyond the session.
+func assignee(e *ast.SetVarExpr) (name string, global bool) {
+	scopes := []ast.SetScope{e.Scope}
+	name = e.Name.Name.String()
+	// The engine reads a scope from the name too.
+	if bare, scope, _, err := ast.VarScopeForColName(e.Name); err == nil {
+		name, scopes = bare.Name.String(), append(scopes, scope)
+	}
+	return strings.ToLower(name), slices.ContainsFunc(scopes, func(scope ast.SetScope) bool {
+		return scope == ast.SetScope_Global || scope == ast.SetScope_Persist || scope == ast.SetScope_PersistOnly
+	})
+}
+
+func setsGlobal(set *ast.Set) bool {
+	return slices.ContainsFunc(set.Exprs, func(e *ast.SetVarExpr) bool {
+		name, global := assignee(e)
+		_, ours := settings[name]
+		return global || ours && e.Scope != ast.SetScope_User
+	})
+}
+
+// setGlobal stores the statement's cluster settings together, and leaves other
+// variables to the engine, which by itself would let any user set them.
+func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
+	if err := call.Require(cluster, sql.PrivilegeType_Super); err != nil {
+		return err
+	}
+	values := map[string]int64{}
+	var others ast.SetVarExprs
+	for _, e := range set.Exprs {
+		name, global := assignee(e)
+		s, ours := settings[name]
+		if !ours || e.Scope == ast.SetScope_User {
+			if global {
+				call.Warn(1105, "%s is set only on this node, until it restarts", name)
+			}
+			others = append(others, e)
+			continue
+		}
+		if !global {
+			return fault.New(fault.BadInput, "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL", name).WithCode(1229)
+		}
+		n, err := s.read(name, e.Expr)
+		if err != nil {
+			return err
+		}
+		values[name] = n
+	}
+	if len(others) > 0 {
+		if err := delegate(call.Context, a.engine.Analyzer, &ast.Set{Exprs: others}); err != nil || len(values) == 0 {
+			return err
+		}
+	}
+	err := a.Catalog.Set(call, func(stored *catalog.Settings) {
+		for name, n := range values {
+			settings[name].set(stored, n)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return a.showSettings(call)
+}
+
+func (s setting) read(name string, e ast.Expr) (int64, error) {
+	if _, ok := e.(*ast.Default); ok {
+		return 0, nil
+	}
+	text := ast.String(e)
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || n < s.least || n > s.most {
+		return 0, fault.New(fault.BadInput, "Variable '%s' can't be set to the value of '%s': it takes DEFAULT or a whole number from %d to %d",
+			name, text, s.least, s.most).WithCode(1231)
+	}
+	return n, nil
+}

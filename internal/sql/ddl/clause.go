@@ -1,0 +1,127 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/statement"
+)
+
+// readChange reads the clauses of one ALTER TABLE, CREATE INDEX or DROP INDEX on t.
+func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change schema.Change, err error) {
+	if len(stmt.PartitionSpecs) > 0 {
+		return change, statement.Unsupported("PARTITION")
+	}
+	for _, part := range stmt.Statements {
+		clauses, err := readClause(ctx, t, part)
+		if err != nil {
+			return change, err
+		}
+		change.Clauses = append(change.Clauses, clauses...)
+	}
+	return change, nil
+}
+
+func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clause, error) {
+	switch {
+	case part.Action == ast.RenameStr:
+		return nil, statement.Unsupported("RENAME TO beside other clauses")
+	case part.AutoIncSpec != nil:
+		return nil, statement.Unsupported("AUTO_INCREMENT = n beside other clauses")
+	case part.AlterCollationSpec != nil:
+		return nil, statement.Unsupported("changing a table's CHARACTER SET or COLLATE")
+	case part.PartitionSpec != nil:
+		return nil, statement.Unsupported("PARTITION")
+	case part.ConstraintAction != "":
+		return readConstraintClause(t, part)
+	case part.ColumnAction != "":
+		return readColumnClause(ctx, t, part)
+	case part.IndexSpec != nil:
+		return readIndexClause(part)
+	case part.DefaultSpec != nil:
+		text, err := readDefault(part.DefaultSpec.Value)
+		return []schema.Clause{{Op: schema.SetDefault, Name: part.DefaultSpec.Column.String(), Text: text}}, err
+	case part.AlterCommentSpec != nil:
+		return []schema.Clause{{Op: schema.SetComment, Text: part.AlterCommentSpec.Comment}}, nil
+	case part.Auth.AuthType == ast.AuthType_INDEX:
+		return nil, statement.Unsupported("ALTER INDEX ... VISIBLE or INVISIBLE")
+	default:
+		// The parser keeps nothing of ALGORITHM, LOCK, ENGINE, FORCE and the like. They change no result.
+		return nil, nil
+	}
+}
+
+func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clause, error) {
+	clause := schema.Clause{Name: part.Column.String()}
+	switch part.ColumnAction {
+	case ast.DropStr:
+		clause.Op = schema.DropColumn
+		return []schema.Clause{clause}, nil
+	case ast.RenameStr:
+		clause.Op, clause.NewName = schema.RenameColumn, part.ToColumn.String()
+		return []schema.Clause{clause}, nil
+	}
+	def := part.TableSpec.Columns[0]
+	if declaresPrimary(def) {
+		return nil, statement.Unsupported("adding a PRIMARY KEY")
+	}
+	if def.Type.Constraint != nil {
+		return nil, statement.Unsupported("adding a CHECK constraint to a table that exists")
+	}
+	column, err := readColumn(def, t.Collation)
+	if err != nil {
+		return nil, err
+	}
+	clause.Op, clause.Column = schema.ModifyColumn, &column
+	if order := part.ColumnOrder; order != nil {
+		clause.First, clause.After = order.First, order.AfterColumn.String()
+	}
+	if part.ColumnAction == ast.AddStr {
+		clause.Op = schema.AddColumn
+		column.Backfill, err = backfill(ctx, column)
+	}
+	return append([]schema.Clause{clause}, inlineIndexes(def)...), err
+}
+
+func readIndexClause(part *ast.DDL) ([]schema.Clause, error) {
+	spec := part.IndexSpec
+	switch {
+	case spec.Type == ast.PrimaryStr:
+		return nil, statement.Unsupported("adding or dropping a PRIMARY KEY")
+	case spec.Type != "" && spec.Type != ast.UniqueStr:
+		return nil, statement.Unsupported("%s INDEX", strings.ToUpper(spec.Type))
+	case spec.Predicate != nil:
+		return nil, statement.Unsupported("an index with WHERE")
+	case spec.Action == ast.CreateStr:
+		clause, err := readIndex(spec.ToName.String(), spec.Type == ast.UniqueStr, spec.Fields, spec.Options)
+		clause.Optional = part.IfNotExists
+		return []schema.Clause{clause}, err
+	case spec.Action == ast.DropStr:
+		return []schema.Clause{{Op: schema.DropIndex, Name: spec.ToName.String(), Optional: part.IfExists}}, nil
+	case spec.Action == ast.RenameStr:
+		return []schema.Clause{{Op: schema.RenameIndex, Name: spec.FromName.String(), NewName: spec.ToName.String()}}, nil
+	default:
+		// Dumps send DISABLE KEYS and ENABLE KEYS, which InnoDB ignores too.
+		return nil, nil
+	}
+}
+
+func readConstraintClause(t *schema.Table, part *ast.DDL) ([]schema.Clause, error) {
+	constraint := part.TableSpec.Constraints[0]
+	if _, foreign := constraint.Details.(*ast.ForeignKeyDefinition); foreign {
+		return nil, statement.Unsupported("FOREIGN KEY")
+	}
+	if part.ConstraintAction != ast.DropStr {
+		return nil, statement.Unsupported("adding a CHECK constraint to a table that exists")
+	}
+	// DROP CONSTRAINT names a CHECK or a unique index.
+	isCheck := slices.ContainsFunc(t.Checks, func(c schema.Check) bool { return strings.EqualFold(c.Name, constraint.Name) })
+	if constraint.Details != nil || isCheck {
+		return []schema.Clause{{Op: schema.DropCheck, Name: constraint.Name}}, nil
+	}
+	return []schema.Clause{{Op: schema.DropIndex, Name: constraint.Name, Optional: part.ConstraintIfExists}}, nil
+}

@@ -1,0 +1,168 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/statement"
+)
+
+// The parser does not export its names for the key that a column declares.
+const (
+	keyNone ast.ColumnKeyOption = iota
+	keyPrimary
+	keySpatial
+	keyUnique
+	keyUniqueKey
+	keyBare // KEY alone means PRIMARY KEY
+	keyFulltext
+)
+
+func declaresPrimary(def *ast.ColumnDefinition) bool {
+	return def.Type.KeyOpt == keyPrimary || def.Type.KeyOpt == keyBare
+}
+
+// inlineIndexes returns the clause for a column that is declared UNIQUE.
+func inlineIndexes(def *ast.ColumnDefinition) []schema.Clause {
+	if def.Type.KeyOpt != keyUnique && def.Type.KeyOpt != keyUniqueKey {
+		return nil
+	}
+	return []schema.Clause{{Op: schema.AddIndex, Columns: []string{def.Name.String()}, Unique: true}}
+}
+
+// readColumn reads a column's definition. Text that names no collation gets the table's.
+func readColumn(def *ast.ColumnDefinition, tableCollation string) (column schema.Column, err error) {
+	declared := def.Type
+	column = schema.Column{
+		Name:          def.Name.String(),
+		Nullable:      !bool(declared.NotNull || declared.Autoincrement),
+		AutoIncrement: bool(declared.Autoincrement),
+	}
+	if feature := unsupportedAttribute(declared); feature != "" {
+		return column, statement.Unsupported("%s on column '%s'", feature, column.Name)
+	}
+	if column.Type, err = readType(declared, tableCollation); err != nil {
+		return column, err
+	}
+	if declared.Comment != nil {
+		column.Comment = string(declared.Comment.Val)
+	}
+	if declared.OnUpdate != nil {
+		if !isCurrentTime(declared.OnUpdate) || column.Type.Kind != schema.DateTime && column.Type.Kind != schema.Timestamp {
+			return column, fault.New(fault.BadInput, "Invalid ON UPDATE clause for '%s' column", column.Name).WithCode(1294)
+		}
+		column.OnUpdate = ast.String(declared.OnUpdate)
+	}
+	if _, null := declared.Default.(*ast.NullVal); null && !column.Nullable && !column.AutoIncrement {
+		return column, invalidDefault(column.Name, "the column is NOT NULL")
+	}
+	column.Default, err = readDefault(declared.Default)
+	return column, err
+}
+
+func unsupportedAttribute(t ast.ColumnType) string {
+	switch {
+	case t.GeneratedExpr != nil:
+		return "GENERATED ALWAYS AS"
+	case t.ForeignKeyDef != nil:
+		return "FOREIGN KEY (REFERENCES)"
+	case t.KeyOpt == keySpatial || t.SRID != nil:
+		return "SPATIAL"
+	case t.KeyOpt == keyFulltext:
+		return "FULLTEXT"
+	case bool(t.Zerofill):
+		return "ZEROFILL"
+	default:
+		return ""
+	}
+}
+
+func readType(declared ast.ColumnType, tableCollation string) (schema.Type, error) {
+	if strings.EqualFold(declared.Type, "time") {
+		return readTime(declared.Length) // the engine knows only TIME(6)
+	}
+	switch {
+	case declared.Collate != "" || declared.BinaryCollate:
+	case declared.Charset == "":
+		if !types.IsBinary(declared.SQLType()) {
+			declared.Collate = sqltype.Collation(tableCollation).Name()
+		}
+	case strings.EqualFold(declared.Charset, sql.Collation_Default.CharacterSet().Name()):
+		declared.Collate = sql.Collation_Default.Name()
+	}
+	if declared.BinaryCollate {
+		declared.Charset = cmp.Or(declared.Charset, sql.Collation_Default.CharacterSet().Name())
+	}
+	engineType, err := types.ColumnTypeToType(&declared)
+	if err != nil {
+		return schema.Type{}, fault.New(fault.BadInput, "%w", err)
+	}
+	t, err := sqltype.FromEngine(engineType)
+	switch {
+	case err != nil:
+		return t, err
+	case bool(declared.Unsigned) && t.Kind != schema.Int:
+		return t, statement.Unsupported("UNSIGNED on %s (use a CHECK constraint)", t)
+	case declared.Scale != nil && t.Kind == schema.Float:
+		return t, statement.Unsupported("%s(M,D) (use DECIMAL)", t)
+	}
+	return t, nil
+}
+
+func readTime(digits *ast.SQLVal) (t schema.Type, err error) {
+	t.Kind = schema.Time
+	if digits != nil {
+		if t.Scale, err = strconv.Atoi(string(digits.Val)); err != nil || t.Scale > types.MaxDatetimePrecision {
+			return t, fault.New(fault.BadInput, "Too-big precision %s specified for TIME. Maximum is 6.", digits.Val).WithCode(1426)
+		}
+	}
+	return t, nil
+}
+
+// readCollation reads the default of a table or a database, which inherits one if it names none.
+func readCollation(charset, collate, inherited string) (string, error) {
+	if charset == "" && collate == "" {
+		return inherited, nil
+	}
+	if collate == "" && strings.EqualFold(charset, sql.Collation_Default.CharacterSet().Name()) {
+		return "", nil
+	}
+	id, err := sql.ParseCollation(charset, collate, false)
+	if err != nil {
+		return "", fault.New(fault.BadInput, "%w", err).WithCode(1273)
+	}
+	return sqltype.CollationName(id)
+}
+
+// readIndex reads a secondary index. Order and method change no result, so they are ignored.
+func readIndex(name string, unique bool, fields []*ast.IndexField, options []*ast.IndexOption) (schema.Clause, error) {
+	clause := schema.Clause{Op: schema.AddIndex, Name: name, Unique: unique}
+	for _, field := range fields {
+		if field.Expression != nil {
+			return clause, statement.Unsupported("an index on an expression")
+		}
+		// A plain index on a prefix may cover the whole column instead. A unique one means something else.
+		if field.Length != nil && unique {
+			return clause, statement.Unsupported("a unique key on a prefix of '%s'", field.Column.String())
+		}
+		clause.Columns = append(clause.Columns, field.Column.String())
+	}
+	if slices.ContainsFunc(options, func(o *ast.IndexOption) bool { return strings.EqualFold(o.Name, "invisible") }) {
+		return clause, statement.Unsupported("an INVISIBLE index")
+	}
+	for _, option := range options {
+		if strings.EqualFold(option.Name, "comment") {
+			clause.Text = string(option.Value.Val)
+		}
+	}
+	return clause, nil
+}

@@ -1,0 +1,155 @@
+package ddl
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/statement"
+)
+
+func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
+	name, err := call.Authorize(stmt.Table, sql.PrivilegeType_Create)
+	if err != nil {
+		return err
+	}
+	view, err := call.Latest()
+	if err != nil {
+		return err
+	}
+	database, ok := view.Database(name.Database)
+	if !ok {
+		return fault.New(fault.NotFound, "Unknown database '%s'", name.Database).WithCode(1049)
+	}
+	var def definition
+	if stmt.OptLike != nil && stmt.TableSpec == nil && len(stmt.OptLike.LikeTables) == 1 {
+		def.table, err = copyDefinition(call, view, stmt.OptLike.LikeTables[0])
+	} else {
+		def, err = readTable(call.Context, database, stmt)
+	}
+	if err != nil {
+		return err
+	}
+	def.table.Database, def.table.Name = database.Name, name.Table
+	if err := schema.CheckName(name.Table); err != nil {
+		return err
+	}
+	_, err = r.Catalog.CreateTableFrom(call, def.table, def.firstID)
+	return excuse(call, err, stmt.IfNotExists, fault.Exists)
+}
+
+// copyDefinition is CREATE TABLE ... LIKE.
+func copyDefinition(call *statement.Call, view *catalog.View, like ast.TableName) (*schema.Table, error) {
+	name, err := call.Authorize(like, sql.PrivilegeType_Select)
+	if err != nil {
+		return nil, err
+	}
+	original, err := statement.Find(view, name)
+	if err != nil {
+		return nil, err
+	}
+	t := schema.Abandon(original)
+	t.LastLoad = 0
+	return t, nil
+}
+
+// definition is what CREATE TABLE asks for.
+type definition struct {
+	table *schema.Table
+	// firstID is the AUTO_INCREMENT option, or 0.
+	firstID uint64
+}
+
+func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def definition, err error) {
+	spec := stmt.TableSpec
+	switch {
+	case stmt.Temporary:
+		return def, statement.Unsupported("CREATE TEMPORARY TABLE")
+	case stmt.OptSelect != nil:
+		return def, statement.Unsupported("CREATE TABLE ... SELECT (use CREATE TABLE, then INSERT ... SELECT)")
+	case stmt.OptLike != nil || spec == nil:
+		return def, statement.Unsupported("this form of CREATE TABLE")
+	case spec.PartitionOpt != nil:
+		return def, statement.Unsupported("PARTITION BY")
+	}
+	// Options such as ENGINE and ROW_FORMAT change no result, and are ignored.
+	options := map[string]string{}
+	for _, option := range spec.TableOpts {
+		options[strings.ToLower(option.Name)] = option.Value
+	}
+	if text, ok := options["auto_increment"]; ok {
+		if def.firstID, err = readAutoIncrement(text); err != nil {
+			return def, err
+		}
+	}
+	collation, err := readCollation(options["character set"], options["collate"], database.Collation)
+	if err != nil {
+		return def, err
+	}
+	columns := make([]schema.Column, len(spec.Columns))
+	for i, column := range spec.Columns {
+		if columns[i], err = readColumn(column, collation); err != nil {
+			return def, err
+		}
+	}
+	primaryKey, indexes, err := readKeys(spec)
+	if err != nil {
+		return def, err
+	}
+	t, err := schema.New(database.Name, stmt.Table.Name.String(), columns, primaryKey)
+	if err != nil {
+		return def, err
+	}
+	t.Collation, t.Comment = collation, options["comment"]
+	for _, constraint := range spec.Constraints {
+		if err := addCheck(t, constraint); err != nil {
+			return def, err
+		}
+	}
+	if def.table, err = (schema.Change{Clauses: indexes}).Apply(t); err != nil {
+		return def, err
+	}
+	return def, checkExpressions(ctx, def.table)
+}
+
+func readAutoIncrement(text string) (uint64, error) {
+	first, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, statement.SyntaxError("AUTO_INCREMENT takes a whole number, not %s", text)
+	}
+	return first, nil
+}
+
+func readKeys(spec *ast.TableSpec) (primaryKey []string, indexes []schema.Clause, err error) {
+	primaries := 0
+	for _, column := range spec.Columns {
+		indexes = append(indexes, inlineIndexes(column)...)
+		if declaresPrimary(column) {
+			primaryKey, primaries = []string{column.Name.String()}, primaries+1
+		}
+	}
+	for _, def := range spec.Indexes {
+		info := def.Info
+		if info.Spatial || info.Fulltext || info.Vector {
+			return nil, nil, statement.Unsupported("%s", strings.ToUpper(strings.TrimSpace(info.Type)))
+		}
+		index, err := readIndex(info.Name.String(), info.Unique || info.Primary, def.Fields, def.Options)
+		if err != nil {
+			return nil, nil, err
+		}
+		if info.Primary {
+			primaryKey, primaries = index.Columns, primaries+1
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	if primaries > 1 {
+		return nil, nil, fault.New(fault.BadInput, "Multiple primary key defined").WithCode(1068)
+	}
+	return primaryKey, indexes, nil
+}

@@ -1,0 +1,186 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/statement"
+)
+
+var (
+	currentTime = []string{"now", "current_timestamp", "localtime", "localtimestamp"}
+	// changing functions may be defaults, but a CHECK must give one answer for one row.
+	changing = append(strings.Fields(`curdate current_date curtime current_time sysdate unix_timestamp utc_date utc_time
+		utc_timestamp rand random_bytes uuid uuid_short`), currentTime...)
+	// sessionBound functions read or change what an import's workers do not have.
+	sessionBound = strings.Fields(`connection_id current_user database schema user session_user system_user version found_rows row_count
+		last_insert_id last_insert_uuid load_file sleep benchmark get_lock release_lock release_all_locks is_free_lock is_used_lock`)
+)
+
+func isCurrentTime(e ast.Expr) bool {
+	call, ok := e.(*ast.FuncExpr)
+	return ok && slices.Contains(currentTime, call.Name.Lowered())
+}
+
+// inspect lists the columns that e names. It refuses what cannot be worked out
+// from one row, and the functions in refused.
+func inspect(e ast.Expr, where string, refused []string) (columns []string, err error) {
+	err = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		switch node := node.(type) {
+		case *ast.Subquery:
+			return false, statement.Unsupported("a subquery in %s", where)
+		case *ast.FuncExpr:
+			if name := node.Name.Lowered(); slices.Contains(sessionBound, name) || slices.Contains(refused, name) {
+				return false, statement.Unsupported("%s() in %s", strings.ToUpper(name), where)
+			}
+		case *ast.ColName:
+			if strings.HasPrefix(node.Name.String(), "@") || !node.Qualifier.IsEmpty() {
+				return false, statement.Unsupported("%s in %s", ast.String(node), where)
+			}
+			columns = append(columns, node.Name.String())
+		}
+		return true, nil
+	}, e)
+	return columns, err
+}
+
+// readDefault returns the text to store for a default, which may be nil.
+func readDefault(e ast.Expr) (string, error) {
+	if _, null := e.(*ast.NullVal); null || e == nil {
+		return "", nil
+	}
+	columns, err := inspect(e, "a DEFAULT", nil)
+	if err == nil && len(columns) > 0 {
+		err = statement.Unsupported("a DEFAULT that names the column '%s'", columns[0])
+	}
+	return ast.String(e), err
+}
+
+func invalidDefault(column string, cause any) error {
+	return fault.New(fault.BadInput, "Invalid default value for '%s': %v", column, cause).WithCode(1067)
+}
+
+// evalDefault works out a column's default now, which also shows that it fits the column.
+func evalDefault(ctx *sql.Context, column schema.Column) (v codec.Value, random bool, err error) {
+	if column.AutoIncrement {
+		return v, false, invalidDefault(column.Name, "the column is AUTO_INCREMENT")
+	}
+	compiled, err := sqltype.Default(column)
+	if err != nil {
+		return v, false, invalidDefault(column.Name, err)
+	}
+	result, err := compiled.Eval(ctx, nil)
+	if err == nil {
+		v, err = sqltype.Convert(ctx, column.Type, result)
+	}
+	if err != nil {
+		return v, false, invalidDefault(column.Name, err)
+	}
+	if at, ok := result.(time.Time); ok && at.Equal(types.ZeroTime) {
+		return v, false, invalidDefault(column.Name, "strict mode allows no zero date")
+	}
+	if column.Type.Kind == schema.Timestamp {
+		zone, err := sqltype.Zone(session.TimeZone(ctx))
+		if err != nil {
+			return v, false, err
+		}
+		v = sqltype.ToUTC(v, zone)
+	}
+	return v, sqltype.IsRandom(compiled), nil
+}
+
+// checkExpressions refuses a table whose defaults or CHECKs would fail on every row.
+func checkExpressions(ctx *sql.Context, t *schema.Table) error {
+	for _, position := range t.Visible {
+		if column := t.Columns[position]; column.Default != "" {
+			if _, _, err := evalDefault(ctx, column); err != nil {
+				return err
+			}
+		}
+	}
+	if _, err := sqltype.Compile(t); err != nil {
+		return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
+	}
+	return nil
+}
+
+// backfill returns what the rows that exist will hold in a new column.
+func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
+	var v codec.Value
+	switch kind := column.Type.Kind; {
+	case column.AutoIncrement:
+		return nil, statement.Unsupported("ADD COLUMN with AUTO_INCREMENT")
+	case column.Default != "":
+		v, random, err := evalDefault(ctx, column)
+		if random {
+			err = statement.Unsupported("ADD COLUMN with a DEFAULT that differs from row to row")
+		}
+		return codec.Encode(column.Type, v), err
+	case column.Nullable:
+		return nil, nil
+	case kind == schema.Date || kind == schema.DateTime || kind == schema.Timestamp:
+		return nil, statement.Unsupported("ADD COLUMN %s NOT NULL without a DEFAULT", column.Type)
+	case kind == schema.Enum:
+		v.Int = 1
+	case kind == schema.JSON:
+		v.Bytes = []byte("null")
+	case kind == schema.Binary && column.Type.Fixed:
+		v.Bytes = make([]byte, column.Type.Length)
+	}
+	return codec.Encode(column.Type, v), nil
+}
+
+// addCheck adds a constraint of CREATE TABLE to t.
+func addCheck(t *schema.Table, constraint *ast.ConstraintDefinition) error {
+	def, ok := constraint.Details.(*ast.CheckConstraintDefinition)
+	if !ok {
+		return statement.Unsupported("FOREIGN KEY")
+	}
+	if !def.Enforced {
+		return statement.Unsupported("CHECK ... NOT ENFORCED")
+	}
+	check := schema.Check{Name: cmp.Or(constraint.Name, checkName(t)), Expression: ast.String(def.Expr)}
+	if slices.ContainsFunc(t.Checks, func(other schema.Check) bool { return strings.EqualFold(other.Name, check.Name) }) {
+		return fault.New(fault.Exists, "Duplicate check constraint name '%s'.", check.Name).WithCode(3822)
+	}
+	names, err := inspect(def.Expr, "a CHECK constraint", changing)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		position, ok := t.Column(name)
+		switch {
+		case !ok:
+			return fault.New(fault.BadInput, "Check constraint '%s' refers to non-existing column '%s'.", check.Name, name).WithCode(3820)
+		case t.Columns[position].AutoIncrement:
+			return fault.New(fault.BadInput, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name).WithCode(3818)
+		case !slices.Contains(check.Columns, position):
+			check.Columns = append(check.Columns, position)
+		}
+	}
+	t.Checks = append(t.Checks, check)
+	return nil
+}
+
+// checkName numbers the constraints that have no name, as MySQL does.
+func checkName(t *schema.Table) string {
+	prefix, n := t.Name+"_chk_", 1
+	for _, check := range t.Checks {
+		if strings.HasPrefix(check.Name, prefix) {
+			n++
+		}
+	}
+	return fmt.Sprint(prefix, n)
+}

@@ -1,0 +1,131 @@
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+)
+
+// MySQL's errors for a value that strict mode refuses.
+const (
+	erOutOfRange  = 1264
+	erTruncated   = 1265
+	erBadTemporal = 1292
+	erInvalidJSON = 3140
+)
+
+// SQL's own spellings. An import also reads those of spreadsheets, which MySQL's INSERT refuses.
+var (
+	numeral  = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*$`)
+	temporal = regexp.MustCompile(`^\s*-?\d[\d\s[:punct:]TZ]*$`)
+
+	errSpelling = errors.New("is not in SQL's spelling")
+)
+
+// assigner converts values for one column as MySQL's strict mode does. The engine's own
+// conversions clamp, wrap and truncate; an import's don't, so whatever has a text form goes through those.
+type assigner struct {
+	table    *Table
+	position int
+	parse    func(*codec.Value, *format.Field) error
+	// ignore leaves a refused value to the engine, which adjusts it and warns.
+	ignore bool
+}
+
+func (t *Table) assigner(ordinal int, ignore bool) assigner {
+	position := t.positions[ordinal]
+	return assigner{t, position, convert.Parser(t.stored.Columns[position].Type, t.zone), ignore}
+}
+
+// assign returns value in the column's engine type.
+func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
+	if value == nil {
+		return nil, nil
+	}
+	column := a.table.stored.Columns[a.position]
+	var stored codec.Value
+	field, hasText, err := textOf(column.Type.Kind, value)
+	if !hasText {
+		if stored, err = sqltype.Convert(ctx, column.Type, value); err == nil && column.Type.Kind == schema.Enum && stored.Int == 0 {
+			err = errors.New("is not one of the labels")
+		}
+	} else if err == nil {
+		err = a.parse(&stored, &field)
+	}
+	switch {
+	case err == nil:
+		return a.table.decode(a.position, stored), nil
+	case a.ignore && errors.Is(err, convert.ErrTooLong) && column.Type.Kind == schema.Text && !column.Type.Large:
+		// The engine would cut by bytes, even inside a character.
+		ctx.Warn(erTruncated, "Data truncated for column '%s'", column.Name)
+		return string([]rune(string(field.Text))[:column.Type.Length]), nil
+	case a.ignore:
+		return value, nil
+	case hasText:
+		err = fmt.Errorf("%.64q %w", field.Text, err)
+	}
+	return nil, fault.New(fault.BadInput, "Incorrect value for column '%s': %w", column.Name, err).WithCode(refusalCode(column.Type.Kind, err))
+}
+
+// textOf returns the text that stands for value in a column of the given kind, if there is one.
+func textOf(kind schema.Kind, value any) (field format.Field, ok bool, err error) {
+	var spelling *regexp.Regexp
+	switch kind {
+	case schema.Int, schema.Decimal, schema.Float, schema.Year:
+		spelling = numeral
+	case schema.Date, schema.DateTime, schema.Timestamp, schema.Time:
+		spelling = temporal
+	default:
+	}
+	switch v := value.(type) {
+	case string:
+		if spelling != nil && !spelling.MatchString(v) {
+			err = errSpelling
+		}
+		return format.Field{Text: []byte(v), Typed: kind != schema.Year}, true, err
+	case []byte:
+		return format.Field{Text: v}, kind == schema.Text || kind == schema.Binary, nil
+	case time.Time:
+		return format.Field{Text: v.AppendFormat(nil, time.DateTime+".999999"), Typed: true}, spelling == temporal && kind != schema.Time, nil
+	case *apd.Decimal:
+		return format.Field{Text: v.Append(nil, 'f'), Typed: true}, spelling != nil, nil
+	case float32:
+		return textOf(kind, float64(v))
+	case float64:
+		return format.Field{Text: fmt.Append(nil, v), Typed: true}, spelling == numeral, nil
+	case int, int8, int16, int32, int64, uint8, uint16, uint32, uint64:
+		return format.Field{Text: fmt.Append(nil, v), Typed: true}, spelling != nil, nil
+	default:
+		return format.Field{}, false, nil
+	}
+}
+
+func refusalCode(kind schema.Kind, err error) int {
+	switch {
+	case kind == schema.Date || kind == schema.DateTime || kind == schema.Timestamp || kind == schema.Time:
+		return erBadTemporal
+	case kind == schema.JSON:
+		return erInvalidJSON
+	case kind == schema.Enum:
+		return erTruncated
+	case errors.Is(err, convert.ErrOutOfRange):
+		return erOutOfRange
+	case errors.Is(err, convert.ErrTooLong) || types.ErrLengthBeyondLimit.Is(errors.Unwrap(err)):
+		return mysql.ERDataTooLong
+	default:
+		return mysql.ERTruncatedWrongValueForField
+	}
+}

@@ -1,0 +1,95 @@
+package backend
+
+import (
+	"regexp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"bulkhead/internal/sql/gateway/session"
+)
+
+// Builder executes the plan nodes for which the engine's own way is wrong or slow.
+type Builder struct {
+	Provider *Provider
+	// Engine builds all other nodes, and asks this Builder first.
+	Engine sql.NodeExecBuilder
+}
+
+// Build returns nil for a node that it leaves to the engine.
+func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	switch n := node.(type) {
+	case *plan.Filter, *plan.IndexedTableAccess:
+		s, ok, err := scanOf(ctx, n, row)
+		if err != nil || !ok {
+			return nil, err
+		}
+		return s.open(ctx)
+	case *plan.GroupBy:
+		return b.Provider.aggregate(ctx, n, row)
+	case *plan.InsertInto:
+		return b.insert(ctx, n, row)
+	case *plan.Update:
+		return b.update(ctx, n, row)
+
+	case *plan.StartTransaction:
+		return sql.RowsToRowIter(), begin(ctx, n)
+	case *plan.Commit, *plan.Rollback:
+		return sql.RowsToRowIter(), end(ctx, n)
+	case *plan.CreateSavepoint:
+		return sql.RowsToRowIter(), session.SetSavepoint(ctx, n.Name)
+	case *plan.RollbackSavepoint:
+		return sql.RowsToRowIter(), session.Of(ctx).RollbackTo(n.Name)
+	case *plan.ReleaseSavepoint:
+		return sql.RowsToRowIter(), session.Of(ctx).Release(n.Name)
+
+	case *plan.LockTables:
+		return nil, Unsupported("LOCK TABLES")
+	case *plan.LoadData:
+		return nil, Unsupported("LOAD DATA (use IMPORT INTO)")
+	case *plan.Into:
+		if n.Outfile != "" || n.Dumpfile != "" {
+			return nil, Unsupported("INTO OUTFILE or DUMPFILE")
+		}
+	}
+	return nil, nil
+}
+
+// The engine's parser accepts these clauses, and keeps no trace of them.
+var (
+	consistentSnapshot = regexp.MustCompile(`(?i)\bconsistent\s+snapshot\b`)
+	andChain           = regexp.MustCompile(`(?i)\band\s+chain\b`)
+)
+
+func begin(ctx *sql.Context, n *plan.StartTransaction) error {
+	err := session.Begin(ctx, n.TransChar == sql.ReadOnly)
+	if err == nil && consistentSnapshot.MatchString(ctx.Query()) {
+		_, err = session.Txn(ctx)
+	}
+	return err
+}
+
+func end(ctx *sql.Context, n sql.Node) error {
+	if andChain.MatchString(ctx.Query()) {
+		return Unsupported("AND CHAIN")
+	}
+	if _, commits := n.(*plan.Commit); commits {
+		return session.Commit(ctx)
+	}
+	session.Of(ctx).Rollback()
+	return nil
+}
+
+func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, row sql.Row) (sql.RowIter, error) {
+	destination, err := plan.GetInsertable(n.Destination)
+	t, ours := destination.(*Table)
+	if _, seen := n.Source.(insertSource); err != nil || !ours || seen {
+		return nil, err
+	}
+	// The editor reports the first generated value, which the engine misses under REPLACE and SELECT.
+	n = n.WithSource(insertSource{Node: n.Source, builder: b.Engine, table: t, ignore: n.Ignore}).WithAutoIncrementIdx(-1)
+	if n.OnDupExprs, err = strictUpdates(ctx, n.OnDupExprs, []*Table{t}, n.Ignore); err != nil {
+		return nil, err
+	}
+	return b.Engine.Build(ctx, n, row)
+}

@@ -1,0 +1,161 @@
+package backend
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/table"
+)
+
+// Table is one statement's reference to a table.
+type Table struct {
+	*layout
+	provider *Provider
+	access   access
+	readable []int          // indexes, by position
+	zone     *time.Location // in which the session reads and writes TIMESTAMP
+
+	// The engine's rows hold these columns, at these stored positions.
+	projection []string
+	columns    sql.Schema
+	positions  []int
+}
+
+var (
+	_ sql.AutoIncrementTable    = (*Table)(nil)
+	_ sql.CheckTable            = (*Table)(nil)
+	_ sql.CommentedTable        = (*Table)(nil)
+	_ sql.IndexAddressableTable = (*Table)(nil)
+	_ sql.PrimaryKeyTable       = (*Table)(nil)
+	_ sql.ProjectedTable        = (*Table)(nil)
+	_ sql.StatisticsTable       = (*Table)(nil)
+)
+
+func newTable(ctx *sql.Context, p *Provider, l *layout, how access) (t *Table, err error) {
+	t = &Table{layout: l, provider: p, access: how, zone: time.UTC, columns: l.schema.Schema, positions: l.stored.Visible}
+	if t.readable, err = how.readable(l.stored); err != nil {
+		return nil, err
+	}
+	t.zone, err = session.Zone(ctx)
+	return t, err
+}
+
+func (t *Table) isTimestamp(position int) bool {
+	return t.stored.Columns[position].Type.Kind == schema.Timestamp
+}
+
+// Scale returns how many digits of a second a column was declared with.
+func (t *Table) Scale(ordinal int) int { return t.stored.Columns[t.positions[ordinal]].Type.Scale }
+
+// Stored returns the table's definition.
+func (t *Table) Stored() *schema.Table { return t.stored }
+
+// These describe the table to the engine.
+
+func (t *Table) Name() string                   { return t.stored.Name }
+func (t *Table) String() string                 { return t.stored.Name }
+func (t *Table) Comment() string                { return t.stored.Comment }
+func (t *Table) Schema(*sql.Context) sql.Schema { return t.columns }
+func (t *Table) Collation() sql.CollationID     { return sqltype.Collation(t.stored.Collation) }
+func (t *Table) Projections() []string          { return t.projection }
+
+func (t *Table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema { return t.schema }
+
+// RowCount is not known. If it were exact, the engine would answer COUNT(*) with it, whatever the index.
+func (t *Table) RowCount(*sql.Context) (count uint64, exact bool, err error) {
+	return 0, false, nil
+}
+
+// DataLength is not known.
+func (t *Table) DataLength(*sql.Context) (uint64, error) { return 0, nil }
+
+// WithProjections narrows the rows to the named columns.
+func (t *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
+	narrow := *t
+	narrow.projection, narrow.columns, narrow.positions = append([]string{}, names...), sql.Schema{}, nil
+	for _, name := range names {
+		ordinal := t.schema.IndexOfColName(name)
+		if ordinal < 0 {
+			return nil, sql.ErrTableColumnNotFound.New(t.Name(), name)
+		}
+		narrow.columns = append(narrow.columns, t.schema.Schema[ordinal])
+		narrow.positions = append(narrow.positions, t.stored.Visible[ordinal])
+	}
+	return &narrow, nil
+}
+
+// GetChecks returns the CHECK constraints, which the engine enforces on every write.
+func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error) {
+	for _, check := range t.stored.Checks {
+		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: check.Expression, Enforced: true})
+	}
+	return checks, nil
+}
+
+// reserveIDs returns the first of count AUTO_INCREMENT values, all greater than above.
+func (t *Table) reserveIDs(ctx *sql.Context, count, above uint64) (uint64, error) {
+	return t.provider.catalog.ReserveAutoIncrement(ctx, t.stored, count, above)
+}
+
+// PeekNextAutoIncrementValue implements sql.AutoIncrementTable.
+func (t *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
+	if _, ok := t.stored.AutoIncrementColumn(); !ok {
+		return 0, sql.ErrNoAutoIncrementCol
+	}
+	return t.reserveIDs(ctx, 0, 0)
+}
+
+// GetNextAutoIncrementValue is not called: an insertion numbers its rows in batches.
+func (t *Table) GetNextAutoIncrementValue(*sql.Context, any) (uint64, error) {
+	return 0, fmt.Errorf("table %s was asked for a single AUTO_INCREMENT value", t.Name())
+}
+
+// AutoIncrementSetter is not called: ALTER TABLE does not reach the engine.
+func (t *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return nil }
+
+func (t *Table) reader(ctx *sql.Context) (table.Table, error) {
+	tx, err := session.Reader(ctx)
+	return table.Table{Codec: t.codec, Txn: tx}, err
+}
+
+// decode returns the engine's form of a stored column.
+func (t *Table) decode(position int, value codec.Value) any {
+	if t.isTimestamp(position) {
+		value = sqltype.FromUTC(value, t.zone)
+	}
+	return sqltype.Decode(t.stored.Columns[position].Type, value)
+}
+
+// encode returns the stored form of a value of the column's engine type.
+func (t *Table) encode(ctx *sql.Context, position int, value any) (codec.Value, error) {
+	encoded, err := sqltype.Encode(ctx, t.stored.Columns[position].Type, value)
+	if err == nil && t.isTimestamp(position) {
+		encoded = sqltype.ToUTC(encoded, t.zone)
+	}
+	return encoded, err
+}
+
+func (t *Table) decodeRow(stored []codec.Value, positions []int, prefix sql.Row) sql.Row {
+	row := append(make(sql.Row, 0, len(prefix)+len(positions)), prefix...)
+	for _, position := range positions {
+		row = append(row, t.decode(position, stored[position]))
+	}
+	return row
+}
+
+// encodeRow takes all the visible columns.
+func (t *Table) encodeRow(ctx *sql.Context, row sql.Row) (stored []codec.Value, err error) {
+	stored = make([]codec.Value, len(t.stored.Columns))
+	for ordinal, position := range t.stored.Visible {
+		if stored[position], err = t.encode(ctx, position, row[ordinal]); err != nil {
+			return nil, err
+		}
+	}
+	return stored, nil
+}

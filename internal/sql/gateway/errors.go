@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/txn"
+)
+
+// Error numbers that the protocol library has no name for.
+const (
+	erNoDefault           = 1364
+	erUnknownFunction     = 1305
+	erTruncated           = 1265
+	erTemporary           = 1297
+	erTableAccessDenied   = 1142
+	erDuringCommit        = 1180
+	erOutOfRange          = 1264
+	erBadTemporal         = 1292
+	erReadOnlyTransaction = 1792
+	erInvalidJSON         = 3140
+	erInsecureTransport   = 3159
+	erCheckViolated       = 3819
+)
+
+var faultCodes = map[fault.Kind]int{
+	fault.LockWait:      mysql.ERLockWaitTimeout,
+	fault.Conflict:      mysql.ERLockDeadlock,
+	fault.SchemaChanged: mysql.ERLockDeadlock,
+	fault.TooOld:        mysql.ERLockDeadlock,
+	fault.Duplicate:     mysql.ERDupEntry,
+	fault.Unsupported:   mysql.ERNotSupportedYet,
+	fault.Denied:        mysql.ERSpecifiedAccessDenied,
+	fault.Cancelled:     mysql.ERQueryInterrupted,
+	fault.Unavailable:   erTemporary,
+	fault.SourceDown:    erTemporary,
+	fault.NotLeader:     erTemporary,
+	fault.NoSpace:       mysql.ERDiskFull,
+}
+
+// engineCodes lists the engine's errors that it would send as 1105.
+var engineCodes = []struct {
+	kind interface{ Is(error) bool }
+	code int
+}{
+	{sql.ErrSyntaxError, mysql.ERParseError},
+	{sql.ErrColumnNotFound, mysql.ERBadFieldError},
+	{sql.ErrTableColumnNotFound, mysql.ERBadFieldError},
+	{sql.ErrAmbiguousColumnName, mysql.ERNonUniq},
+	{sql.ErrAmbiguousColumnOrAliasName, mysql.ERNonUniq},
+	{sql.ErrDuplicateAliasOrTable, mysql.ERNonUniqTable},
+	{sql.ErrDuplicateColumn, mysql.ERDupFieldName},
+	{sql.ErrColumnExists, mysql.ERDupFieldName},
+	{sql.ErrDuplicateKey, mysql.ERDupKeyName},
+	{sql.ErrNoDatabaseSelected, mysql.ERNoDb},
+	{sql.ErrTableAlreadyExists, mysql.ERTableExists},
+	{sql.ErrUnknownTable, mysql.ERBadTable},
+	{sql.ErrFunctionNotFound, erUnknownFunction},
+	{sql.ErrUnknownSystemVariable, mysql.ERUnknownSystemVariable},
+	{sql.ErrInvalidSystemVariableValue, mysql.ERWrongValueForVar},
+	{sql.ErrInsertIntoMismatchValueCount, mysql.ERWrongValueCountOnRow},
+	{sql.ErrInsertIntoNonNullableDefaultNullColumn, erNoDefault},
+	{sql.ErrCheckConstraintViolated, erCheckViolated},
+	{sql.ErrValueOutOfRange, erOutOfRange},
+	{sql.ErrInvalidJson, erInvalidJSON},
+	{sql.ErrPrivilegeCheckFailed, erTableAccessDenied},
+	{sql.ErrTableAccessDeniedForUser, erTableAccessDenied},
+	{sql.ErrDatabaseAccessDeniedForUser, mysql.ERDBAccessDenied},
+	{sql.ErrUnsupportedFeature, mysql.ERNotSupportedYet},
+	{sql.ErrUnsupportedSyntax, mysql.ERNotSupportedYet},
+	{types.ErrLengthBeyondLimit, mysql.ERDataTooLong},
+	{types.ErrConvertToDecimalLimit, erOutOfRange},
+	{types.ErrConvertingToTime, erBadTemporal},
+	{types.ErrDataTruncatedForColumnAtRow, erTruncated},
+}
+
+// states gives the SQLSTATE of each number whose state is not HY000.
+var states = func() map[int]string {
+	byCode := map[int]string{}
+	for state, codes := range map[string][]int{
+		"01000": {erTruncated},
+		"21000": {mysql.ERSubqueryNo1Row, mysql.EROperandColumns},
+		"21S01": {mysql.ERWrongValueCountOnRow},
+		"22001": {mysql.ERDataTooLong},
+		"22003": {erOutOfRange},
+		"22007": {erBadTemporal},
+		"22032": {erInvalidJSON},
+		"23000": {mysql.ERDupEntry, mysql.ERBadNullError, mysql.ERNonUniq},
+		"25006": {erReadOnlyTransaction},
+		"28000": {mysql.ERAccessDeniedError},
+		"3D000": {mysql.ERNoDb},
+		"40001": {mysql.ERLockDeadlock},
+		"42000": {
+			mysql.ERParseError, mysql.ERNotSupportedYet, mysql.ERBadDb, mysql.ERDupKeyName, mysql.ERNonUniqTable,
+			erTableAccessDenied, mysql.ERDBAccessDenied, mysql.ERSpecifiedAccessDenied, mysql.ERCantDropFieldOrKey,
+			mysql.ERKeyColumnDoesNotExist, mysql.ERKeyDoesNotExist, mysql.ERWrongValueForVar, erUnknownFunction,
+		},
+		"42S01": {mysql.ERTableExists},
+		"42S02": {mysql.ERNoSuchTable, mysql.ERBadTable},
+		"42S21": {mysql.ERDupFieldName},
+		"42S22": {mysql.ERBadFieldError},
+		"70100": {mysql.ERQueryInterrupted},
+	} {
+		for _, code := range codes {
+			byCode[code] = state
+		}
+	}
+	return byCode
+}()
+
+// toMySQL gives an error the number and state that MySQL's clients act on.
+// Every error that a client sees passes through here.
+func toMySQL(err error) error {
+	if err == nil {
+		return nil
+	}
+	code, message := classify(sql.UnwrapError(err))
+	return mysql.NewSQLError(code, states[code], "%s", message)
+}
+
+// unlessStopping passes on an error of toMySQL's. But if the node's own end is what
+// interrupted the client, it says to try another node, which no client does after a KILL.
+func (g *Gateway) unlessStopping(err error) error {
+	if sent, ok := errors.AsType[*mysql.SQLError](err); ok && sent.Num == mysql.ERQueryInterrupted && g.stopping() {
+		return toMySQL(fault.New(fault.Unavailable, "this node is stopping"))
+	}
+	return err
+}
+
+func classify(err error) (code int, message string) {
+	if errors.Is(err, txn.ErrUnknown) {
+		return erDuringCommit, err.Error()
+	}
+	if known, ok := errors.AsType[*fault.Error](err); ok {
+		if known.Code != 0 {
+			return known.Code, err.Error()
+		}
+		if code, ok := faultCodes[known.Kind]; ok {
+			return code, err.Error()
+		}
+	}
+	if sent, ok := errors.AsType[*mysql.SQLError](err); ok {
+		return sent.Num, sent.Message
+	}
+	if errors.Is(err, context.Canceled) {
+		return mysql.ERQueryInterrupted, "Query execution was interrupted"
+	}
+	if sql.ErrNoMemoryAvailable.Is(err) {
+		return mysql.EROutOfSortMemory, "the statement needs more than this node's --memory: sort, group or join fewer rows"
+	}
+	if sql.ErrUniqueKeyViolation.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) {
+		if wrapper, ok := err.(interface{ Cause() error }); ok { //nolint:errorlint // the engine's errors have no Unwrap
+			return mysql.ERDupEntry, fmt.Sprint(wrapper.Cause())
+		}
+	}
+	if types.ErrConvertingToTimeOutOfRange.Is(err) && strings.Contains(err.Error(), "outside of timestamp") {
+		return mysql.ERNotSupportedYet, "a TIMESTAMP whose local time is before 1970 or past 2038-01-19 03:14:07 is not supported: write it in UTC"
+	}
+	if strings.HasPrefix(err.Error(), "expected ON DUPLICATE KEY ... VALUES() to reference a column") {
+		return mysql.ERNotSupportedYet, "VALUES() of an unknown column, or in INSERT ... SELECT, is not supported: name the SELECT's column"
+	}
+	for _, e := range engineCodes {
+		if e.kind.Is(err) {
+			return e.code, err.Error()
+		}
+	}
+	cast := sql.CastSQLError(err)
+	return cast.Num, cast.Message
+}

@@ -1,0 +1,137 @@
+// Package gateway speaks the MySQL protocol on a node, and runs SQL against the cluster.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/dialect"
+	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/ddl"
+	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/pushdown"
+	"bulkhead/internal/storage/store"
+	"bulkhead/internal/storage/txn"
+)
+
+// Config is what a gateway needs of its node.
+type Config struct {
+	Node    placement.NodeID
+	Catalog *catalog.Catalog
+	Txns    *txn.Client
+	Store   *store.Store
+	Bulk    *bulk.Service
+	Server  *wire.Server
+	Client  *wire.Client
+	// Admin's Catalog and Bulk are filled in from the above.
+	Admin admin.Config
+	// TLS is offered to all clients, and required of those that are not on loopback.
+	TLS *tls.Config
+	// Observe, if set, is told of every statement.
+	Observe func(took time.Duration, err error)
+}
+
+// Gateway is a node's SQL server.
+type Gateway struct {
+	life   context.Context
+	config Config
+	engine *sqle.Engine
+	admin  *admin.Admin
+	lines  lines
+	// connections holds each open *mysql.Conn by its id.
+	connections sync.Map
+
+	mu     sync.Mutex
+	server *server.Server
+	closed bool
+}
+
+// New makes a gateway, and has config.Server answer other gateways' filters and aggregates.
+func New(ctx context.Context, config Config) (*Gateway, error) {
+	pushdown.Serve(config.Server, config.Store)
+	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
+	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), lines: newLines()}
+
+	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
+	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
+	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(dialect.Parser{Parser: sql.DefaultMySQLParser})))
+	executor := g.engine.Analyzer.ExecBuilder
+	executor.PriorityBuilder = killer{backend.Builder{Provider: provider, Engine: executor}, g}
+	kill.Handle(config.Server, g.killHere)
+	return g, g.admin.Install(ctx, g.engine)
+}
+
+// Engine returns the SQL engine. Statements go through Run.
+func (g *Gateway) Engine() *sqle.Engine { return g.engine }
+
+// NewSession returns a session in which Run can execute statements.
+func (g *Gateway) NewSession(base *sql.BaseSession) sql.Session {
+	return session.New(base, g.config.Txns, g.config.Catalog)
+}
+
+// Serve accepts clients until Close.
+func (g *Gateway) Serve(listener net.Listener) error {
+	h := &handler{gateway: g}
+	config := server.Config{
+		Listener: listener, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
+		ProtocolListenerFactory: func(c server.Config, l mysql.ListenerConfig, events server.ServerEventListener) (server.ProtocolListener, error) {
+			l.AuthServer = login{l.AuthServer, g}
+			return server.MySQLProtocolListenerFactory(c, l, events)
+		},
+	}
+	newSession := func(ctx context.Context, c *mysql.Conn, addr string) (sql.Session, error) {
+		base, err := sql.BaseSessionFromConnection(ctx, c, addr)
+		return g.NewSession(base), err
+	}
+	s, err := server.NewServerWithHandler(config, g.engine, sql.NewContext, newSession, nil, func(inner mysql.Handler) (mysql.Handler, error) {
+		h.Handler, h.frame = inner, inner.(mysql.ExtendedHandler)
+		return h, nil
+	})
+	if err != nil {
+		return err
+	}
+	h.sessions = s.SessionManager()
+
+	g.mu.Lock()
+	closed := g.closed
+	g.server = s
+	g.mu.Unlock()
+	if closed {
+		return s.Close()
+	}
+	return s.Start()
+}
+
+// stopping is true a moment before Close, since what statements use ends with the same context.
+func (g *Gateway) stopping() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.closed || g.life.Err() != nil
+}
+
+// Close stops accepting clients, and interrupts the running statements.
+func (g *Gateway) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return
+	}
+	g.closed = true
+	if g.server != nil {
+		_ = g.server.Close() // never fails
+	}
+	_ = g.engine.Close() // reports only that its background threads were cancelled
+}

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/gateway/session"
+)
+
+// handler answers the protocol's commands. It leaves connections and
+// their sessions to the engine's handler, and has Gateway.Run execute the statements.
+type handler struct {
+	mysql.Handler
+	frame    mysql.ExtendedHandler
+	gateway  *Gateway
+	sessions *server.SessionManager
+}
+
+func (h *handler) NewConnection(c *mysql.Conn) {
+	h.number(c)
+	h.Handler.NewConnection(c)
+}
+
+func (h *handler) ConnectionAuthenticated(c *mysql.Conn) error {
+	swapPrepares(c)
+	return h.Handler.ConnectionAuthenticated(c)
+}
+
+func (h *handler) ConnectionClosed(c *mysql.Conn) {
+	h.Handler.ConnectionClosed(c)
+	h.gateway.connections.Delete(c.ConnectionID)
+}
+
+func (h *handler) ComQuery(ctx context.Context, c *mysql.Conn, text string, send mysql.ResultSpoolFn) error {
+	_, err := h.query(ctx, c, text, false, send)
+	return err
+}
+
+func (h *handler) ComMultiQuery(ctx context.Context, c *mysql.Conn, text string, send mysql.ResultSpoolFn) (string, error) {
+	return h.query(ctx, c, text, true, send)
+}
+
+func (h *handler) query(ctx context.Context, c *mysql.Conn, text string, multi bool, send mysql.ResultSpoolFn) (string, error) {
+	sqlCtx, err := h.sessions.NewContextWithQuery(ctx, c, text)
+	if err != nil {
+		return "", toMySQL(err)
+	}
+	stmt, rest, err := h.gateway.Parse(sqlCtx, text, multi)
+	if err != nil {
+		return "", toMySQL(err)
+	}
+	err = h.execute(sqlCtx, c, stmt, func(r *sqltypes.Result) error { return send(r, rest != "") })
+	if err != nil {
+		return "", err // MySQL runs nothing after a failed statement
+	}
+	return rest, nil
+}
+
+func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *mysql.PrepareData, send func(*sqltypes.Result) error) error {
+	bindings := map[string]sqlparser.Expr{}
+	for name, variable := range prepared.BindVars {
+		value, err := sqltypes.BindVariableToValue(variable)
+		if err == nil {
+			bindings[name], err = sqlparser.ExprFromValue(value)
+		}
+		if err != nil {
+			return toMySQL(err)
+		}
+	}
+	if text, ok := behindStandIn(prepared.PrepareStmt, spelled(bindings)); ok {
+		return h.ComQuery(ctx, c, text, func(r *sqltypes.Result, _ bool) error { return send(r) })
+	}
+	sqlCtx, err := h.sessions.NewContextWithQuery(ctx, c, prepared.PrepareStmt)
+	if err != nil {
+		return toMySQL(err)
+	}
+	// The engine would keep each statement's tree until the connection ends, closed or not.
+	stmt, _, err := h.gateway.Parse(sqlCtx, prepared.PrepareStmt, false)
+	if err != nil {
+		return toMySQL(err)
+	}
+	sqlCtx.PrepareQuery(stmt.Text, stmt.Parsed)
+	defer sqlCtx.UnprepareQuery(stmt.Text)
+
+	stmt.Bindings = bindings
+	return h.execute(sqlCtx, c, stmt, send)
+}
+
+func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send func(*sqltypes.Result) error) error {
+	started := time.Now()
+	e := &exchange{gateway: h.gateway, statement: stmt, conn: c, send: send}
+	err := h.frame.ComExecuteBound(ctx.Context, c, stmt.Text, e, nil)
+	if e.ran {
+		err = toMySQL(e.err)
+	}
+	err = h.gateway.unlessStopping(err)
+	if observe := h.gateway.config.Observe; observe != nil {
+		observe(time.Since(started), err)
+	}
+	return err
+}
+
+func (h *handler) ComPrepare(ctx context.Context, c *mysql.Conn, text string, prepared *mysql.PrepareData) (fields []*query.Field, err error) {
+	err = h.peek(ctx, c, func(sqlCtx *sql.Context) error {
+		if text, ok := behindStandIn(text, func(int) string { return "0" }); ok {
+			_, _, err := h.gateway.Parse(sqlCtx, text, false)
+			return err // its columns are told when it runs
+		}
+		defer sqlCtx.UnprepareQuery(sql.RemoveSpaceAndDelimiter(text, ';'))
+		if fields, err = h.Handler.ComPrepare(ctx, c, text, prepared); err != nil {
+			// The engine's handler has dropped the error's kind, so meet the error again.
+			if _, cause := h.gateway.engine.PrepareQuery(sqlCtx, text); cause != nil {
+				return cause
+			}
+		}
+		return err
+	})
+	return fields, err
+}
+
+func (h *handler) ComInitDB(c *mysql.Conn, name string) error {
+	return h.peek(context.Background(), c, func(ctx *sql.Context) error {
+		if name != "" {
+			if _, err := h.gateway.engine.Analyzer.Catalog.Database(ctx, name); err != nil {
+				return err
+			}
+		}
+		return h.Handler.ComInitDB(c, name)
+	})
+}
+
+func (h *handler) ComResetConnection(c *mysql.Conn) error {
+	if err := h.Handler.ComResetConnection(c); err != nil {
+		return toMySQL(err)
+	}
+	// The new session has looked its database up, which took a snapshot.
+	ctx, err := h.sessions.NewContextWithQuery(context.Background(), c, "")
+	if err == nil {
+		session.Of(ctx).Rollback()
+	}
+	return toMySQL(err)
+}
+
+func (h *handler) peek(ctx context.Context, c *mysql.Conn, look func(*sql.Context) error) error {
+	sqlCtx, err := h.sessions.NewContextWithQuery(ctx, c, "")
+	if err != nil {
+		return toMySQL(err)
+	}
+	return h.gateway.unlessStopping(toMySQL(session.Peek(sqlCtx, func() error { return look(sqlCtx) })))
+}
+
+// Parse reads one statement, and with multi returns the text that follows it.
+func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Statement, rest string, err error) {
+	stmt.Parsed, stmt.Text, rest, err = g.engine.Parser.ParseWithOptions(ctx, text, ';', multi, sql.LoadSqlMode(ctx).ParserOptions())
+	if errors.Is(err, sqlparser.ErrEmpty) {
+		return Statement{Text: stmt.Text}, rest, nil
+	}
+	if _, classified := errors.AsType[*fault.Error](err); err != nil && !classified {
+		err = sql.ErrSyntaxError.New(err.Error())
+	}
+	return stmt, rest, err
+}

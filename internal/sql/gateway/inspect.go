@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/sql/gateway/backend"
+)
+
+// class is how a statement relates to the session's transaction.
+type class int
+
+const (
+	// reads may be run again, and stream their rows.
+	reads class = iota
+	// writes may be run again, and finish before their first row is sent.
+	writes
+	// controls steer the session, and take no snapshot unless they read a table.
+	controls
+	// other statements, such as schema changes and imports, run once.
+	other
+)
+
+func classOf(stmt sqlparser.Statement) class {
+	switch stmt.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Show:
+		return reads
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+		return writes
+	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set, *sqlparser.Use, *sqlparser.Kill, nil:
+		return controls
+	default:
+		return other
+	}
+}
+
+// annotate attaches FOR UPDATE and index hints, which the engine parses and then drops, to the
+// table references that they apply to. It may be repeated on a prepared statement.
+func annotate(stmt sqlparser.Statement) error {
+	return sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		switch n := node.(type) {
+		case *sqlparser.Select:
+			if n != nil && n.Lock != nil {
+				return true, lockTables(n.From, n.Lock)
+			}
+		case *sqlparser.SetOp:
+			if n != nil && n.Lock != nil && n.Lock.Type != "" {
+				return false, backend.Unsupported("a locking read of a UNION, INTERSECT or EXCEPT")
+			}
+		case *sqlparser.AliasedTableExpr:
+			if n != nil {
+				return true, backend.Annotate(n, false)
+			}
+		}
+		return true, nil
+	}, stmt)
+}
+
+// lockTables marks the tables of one FROM clause. As in MySQL, subqueries need their own FOR UPDATE.
+func lockTables(from sqlparser.TableExprs, lock *sqlparser.Lock) error {
+	if lock.Type == "" {
+		return nil
+	}
+	if strings.Contains(lock.Type, "skip locked") {
+		return backend.Unsupported("SKIP LOCKED")
+	}
+	return sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		switch n := node.(type) {
+		case *sqlparser.Subquery:
+			return false, nil
+		case *sqlparser.AliasedTableExpr:
+			return false, backend.Annotate(n, true)
+		}
+		return true, nil
+	}, from)
+}

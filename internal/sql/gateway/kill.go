@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+)
+
+// A connection's id starts with its node's, so that KILL finds it from any node, and never meets another of the same number.
+const serialBits = 20
+
+func firstConnectionID(node placement.NodeID) uint32 { return uint32(node) << serialBits }
+
+// number gives a new connection an id that no open one has.
+func (h *handler) number(c *mysql.Conn) {
+	for serial := c.ConnectionID; ; serial++ {
+		c.ConnectionID = firstConnectionID(h.gateway.config.Node) | serial%(1<<serialBits)
+		if _, taken := h.gateway.connections.LoadOrStore(c.ConnectionID, c); !taken {
+			return
+		}
+	}
+}
+
+type killRequest struct {
+	Connection uint32
+	Close      bool
+}
+
+var kill = wire.Method[killRequest, bool]("gateway.kill")
+
+// killHere reports whether this node has the connection.
+func (g *Gateway) killHere(_ context.Context, r killRequest) (bool, error) {
+	conn, ok := g.connections.Load(r.Connection)
+	if !ok {
+		return false, nil
+	}
+	g.engine.ProcessList.Kill(r.Connection)
+	if r.Close {
+		conn.(*mysql.Conn).Close()
+	}
+	return true, nil
+}
+
+// killer runs KILL on the connection's node. The engine has checked the privilege.
+type killer struct {
+	sql.NodeExecBuilder
+	gateway *Gateway
+}
+
+func (k killer) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	n, ok := node.(*plan.Kill)
+	if !ok {
+		return k.NodeExecBuilder.Build(ctx, node, row)
+	}
+	config := k.gateway.config
+	members, _ := config.Catalog.Map()
+	for id, member := range members.Nodes {
+		if firstConnectionID(id)>>serialBits != n.ConnID>>serialBits {
+			continue
+		}
+		found, err := kill.Call(ctx, config.Client, member.Addr, killRequest{n.ConnID, n.Kt == plan.KillType_Connection})
+		if found || err != nil {
+			return sql.RowsToRowIter(sql.Row{types.NewOkResult(0)}), err
+		}
+	}
+	return nil, fault.New(fault.NotFound, "Unknown thread id: %d", n.ConnID).WithCode(mysql.ERNoSuchThread)
+}

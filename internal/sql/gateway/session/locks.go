@@ -1,0 +1,129 @@
+package session
+
+import (
+	"crypto/rand"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/dialect"
+)
+
+const (
+	// lockPoll is how often a connection that waits for a named lock asks for it.
+	lockPoll    = 200 * time.Millisecond
+	maxLockName = 64
+	erLockName  = 3057
+)
+
+// namedLock is a lock that GET_LOCK has taken in the catalog, so that it holds on every node.
+type namedLock struct {
+	token string
+	times int
+}
+
+// LockFunctions returns GET_LOCK and its kin.
+func LockFunctions() []sql.Function {
+	named := func(name string, arity int, run func(s *Session, ctx *sql.Context, name string, rest []any) (any, error)) sql.Function {
+		return dialect.Command(name, arity, func(ctx *sql.Context, values []any) (any, error) {
+			lock, err := types.ConvertToString(ctx, values[0], types.LongText, nil)
+			if length := utf8.RuneCountInString(lock); err != nil || length == 0 || length > maxLockName {
+				return nil, fault.New(fault.BadInput, "Incorrect user-level lock name '%.100s'", lock).WithCode(erLockName)
+			}
+			return run(Of(ctx), ctx, strings.ToLower(lock), values[1:])
+		})
+	}
+	holder := func(name string, answer func(catalog.LockHolder) any) sql.Function {
+		return named(name, 1, func(s *Session, ctx *sql.Context, name string, _ []any) (any, error) {
+			holder, err := s.catalog.HolderOf(ctx, name)
+			return answer(holder), err
+		})
+	}
+	return []sql.Function{
+		named("get_lock", 2, (*Session).getLock),
+		named("release_lock", 1, (*Session).releaseLock),
+		holder("is_free_lock", func(h catalog.LockHolder) any { return bit(h.Token == "") }),
+		holder("is_used_lock", func(h catalog.LockHolder) any { return ifHeld(h, uint64(h.Connection)) }),
+		dialect.Command("release_all_locks", 0, func(ctx *sql.Context, _ []any) (any, error) { return Of(ctx).releaseLocks(), nil }),
+	}
+}
+
+func bit(set bool) int64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func ifHeld(holder catalog.LockHolder, answer any) any {
+	if holder.Token == "" {
+		return nil
+	}
+	return answer
+}
+
+func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, error) {
+	if held := s.locks[name]; held != nil {
+		held.times++
+		return bit(true), nil
+	}
+	converted, _, err := types.Float64.Convert(ctx, timeout[0])
+	if err != nil {
+		return nil, err
+	}
+	seconds, token := converted.(float64), rand.Text()
+	for started := time.Now(); ; {
+		taken, err := s.catalog.TakeLock(ctx, name, s.ID(), token)
+		if taken {
+			s.locks[name] = &namedLock{token: token, times: 1}
+		}
+		if taken || err != nil || seconds >= 0 && time.Since(started).Seconds() >= seconds {
+			return bit(taken), err
+		}
+		if !wait.Sleep(ctx, lockPoll) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Session) releaseLock(ctx *sql.Context, name string, _ []any) (any, error) {
+	held := s.locks[name]
+	if held == nil {
+		holder, err := s.catalog.HolderOf(ctx, name)
+		return ifHeld(holder, bit(false)), err
+	}
+	if held.times--; held.times == 0 {
+		s.catalog.ReleaseLock(name, held.token)
+		delete(s.locks, name)
+	}
+	return bit(true), nil
+}
+
+func (s *Session) releaseLocks() (count int64) {
+	for name, held := range s.locks {
+		s.catalog.ReleaseLock(name, held.token)
+		count += int64(held.times)
+	}
+	clear(s.locks)
+	return count
+}
+
+// CheckLocks fails if the session has lost a named lock, because its node was out of touch.
+// It goes on failing, as a connection to MySQL that lost its locks would be closed.
+func CheckLocks(ctx *sql.Context) error {
+	s := Of(ctx)
+	for name, held := range s.locks {
+		if holder, err := s.catalog.HolderOf(ctx, name); err != nil {
+			return err
+		} else if holder.Token != held.token {
+			return fault.New(fault.Fenced, "this connection lost the lock '%s' while its node was out of touch: connect again", name)
+		}
+	}
+	return nil
+}

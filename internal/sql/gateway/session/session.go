@@ -1,0 +1,107 @@
+// Package session holds what one SQL connection remembers between statements,
+// above all its transaction.
+//
+// The engine's own transaction handling is not used: it commits the leftovers of
+// failed statements, and commits after DDL where MySQL commits before. A Session
+// is therefore no sql.TransactionSession, and the gateway brackets each statement
+// with StartStatement and FinishStatement.
+package session
+
+import (
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/storage/txn"
+)
+
+// Session is the state of one connection.
+type Session struct {
+	*sql.BaseSession
+	txns    *txn.Client
+	catalog *catalog.Catalog
+	locks   map[string]*namedLock
+
+	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
+	transaction
+	statement statement
+	firstRow  []byte
+	zoneName  string
+	zone      *time.Location
+}
+
+var _ sql.LifecycleAwareSession = (*Session)(nil)
+
+// New adds transactions to the engine's session.
+func New(base *sql.BaseSession, txns *txn.Client, c *catalog.Catalog) *Session {
+	return &Session{BaseSession: base, txns: txns, catalog: c, locks: map[string]*namedLock{}}
+}
+
+// Of returns the session of a statement that the gateway runs.
+func Of(ctx *sql.Context) *Session { return ctx.Session.(*Session) }
+
+// CommandBegin implements sql.LifecycleAwareSession.
+func (s *Session) CommandBegin() error { return nil }
+
+// CommandEnd implements sql.LifecycleAwareSession.
+func (s *Session) CommandEnd() {}
+
+// SessionEnd rolls back what a closed connection left open, and frees its named locks.
+func (s *Session) SessionEnd() {
+	s.Rollback()
+	s.releaseLocks()
+}
+
+// View returns the databases and tables as of the statement's snapshot.
+func View(ctx *sql.Context) (*catalog.View, error) {
+	t, err := Txn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return t.View(), nil
+}
+
+// LockWait is how long a schema change or an import may wait for its table.
+func LockWait(ctx *sql.Context) time.Duration {
+	return time.Duration(variable[int64](ctx, "lock_wait_timeout")) * time.Second
+}
+
+// RetryWait is how long an autocommit statement is tried again after conflicts.
+func RetryWait(ctx *sql.Context) time.Duration {
+	return time.Duration(variable[int64](ctx, "innodb_lock_wait_timeout")) * time.Second
+}
+
+// TimeZone is the session's time_zone.
+func TimeZone(ctx *sql.Context) string { return variable[string](ctx, "time_zone") }
+
+// Zone is TimeZone, resolved.
+func Zone(ctx *sql.Context) (zone *time.Location, err error) {
+	s, name := Of(ctx), TimeZone(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.zone == nil || s.zoneName != name { // loading a zone reads its rules
+		s.zoneName = name
+		s.zone, err = sqltype.Zone(name)
+	}
+	return s.zone, err
+}
+
+// CountRows adds rows that a statement has fetched from the shards to SHOW STATUS.
+func CountRows(ctx *sql.Context, rows int) {
+	s := Of(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sql.IncrementStatusVariable(ctx, "Handler_read_next", rows)
+}
+
+// variable reads a system variable that the engine defines, which cannot fail.
+func variable[T any](ctx *sql.Context, name string) T {
+	value, err := ctx.GetSessionVariable(ctx, name)
+	if err != nil {
+		panic(err)
+	}
+	return value.(T)
+}

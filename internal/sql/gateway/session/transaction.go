@@ -1,0 +1,137 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/txn"
+)
+
+const errNoSuchSavepoint = 1305
+
+// transaction is the zero value between transactions.
+type transaction struct {
+	// txn starts at the first statement that needs a snapshot, as in InnoDB.
+	txn        *txn.Txn
+	explicit   bool // opened by BEGIN
+	readOnly   bool
+	savepoints []savepoint
+}
+
+type savepoint struct {
+	name string
+	at   txn.Savepoint
+}
+
+// Txn returns the session's transaction, and starts one if there is none.
+func Txn(ctx *sql.Context) (*txn.Txn, error) {
+	s := Of(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.txn != nil {
+		return s.txn, nil
+	}
+	if s.statement.failure != nil {
+		return nil, s.statement.failure
+	}
+	t, err := s.txns.Begin(ctx)
+	if err != nil {
+		s.statement.failure = err
+		return nil, err
+	}
+	s.txn, s.statement.start, s.statement.began = t, t.Savepoint(), true
+	return t, nil
+}
+
+// Begin commits the open transaction, and opens one that lasts until COMMIT or ROLLBACK.
+func Begin(ctx *sql.Context, readOnly bool) error {
+	if err := Commit(ctx); err != nil {
+		return err
+	}
+	Of(ctx).transaction = transaction{explicit: true, readOnly: readOnly}
+	return nil
+}
+
+// Commit ends the open transaction, if any, whether or not it succeeds. The next View is a new one.
+func Commit(ctx *sql.Context) error {
+	s := Of(ctx)
+	t := s.txn
+	s.transaction = transaction{}
+	if t == nil {
+		return nil
+	}
+	return t.Commit(ctx)
+}
+
+// Rollback drops the open transaction, if any.
+func (s *Session) Rollback() {
+	if s.txn != nil {
+		s.txn.Rollback()
+	}
+	s.transaction = transaction{}
+}
+
+// InTransaction reports whether a transaction is open.
+func (s *Session) InTransaction() bool { return s.explicit || s.txn != nil }
+
+// CheckWritable refuses writes in a read-only transaction.
+func CheckWritable(ctx *sql.Context) error {
+	if Of(ctx).readOnly || variable[int8](ctx, "transaction_read_only") != 0 {
+		return sql.ErrReadOnlyTransaction.New()
+	}
+	return nil
+}
+
+// Autocommit reports whether the statement is a transaction of its own.
+func Autocommit(ctx *sql.Context) bool { return !Of(ctx).explicit && AutocommitSetting(ctx) }
+
+// AutocommitSetting is the session's autocommit variable.
+func AutocommitSetting(ctx *sql.Context) bool {
+	return variable[int8](ctx, sql.AutoCommitSessionVar) != 0
+}
+
+// SetSavepoint names the present point of the transaction, replacing an older use of the name.
+func SetSavepoint(ctx *sql.Context, name string) error {
+	t, err := Txn(ctx)
+	if err != nil {
+		return err
+	}
+	s := Of(ctx)
+	if i, err := s.findSavepoint(name); err == nil {
+		s.savepoints = slices.Delete(s.savepoints, i, i+1)
+	}
+	s.savepoints = append(s.savepoints, savepoint{name, t.Savepoint()})
+	return nil
+}
+
+// RollbackTo undoes the writes since a savepoint, and forgets the later savepoints.
+func (s *Session) RollbackTo(name string) error {
+	i, err := s.findSavepoint(name)
+	if err != nil {
+		return err
+	}
+	s.txn.RollbackTo(s.savepoints[i].at)
+	s.savepoints = s.savepoints[:i+1]
+	return nil
+}
+
+// Release forgets a savepoint and the later ones.
+func (s *Session) Release(name string) error {
+	i, err := s.findSavepoint(name)
+	if err != nil {
+		return err
+	}
+	s.savepoints = s.savepoints[:i]
+	return nil
+}
+
+func (s *Session) findSavepoint(name string) (int, error) {
+	i := slices.IndexFunc(s.savepoints, func(p savepoint) bool { return strings.EqualFold(p.name, name) })
+	if i < 0 {
+		return 0, fault.New(fault.NotFound, "SAVEPOINT %s does not exist", name).WithCode(errNoSuchSavepoint)
+	}
+	return i, nil
+}

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/data/dialect"
+	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/storage/txn"
+)
+
+const (
+	// heldRows are read before any is sent, so that a short result can still be tried again.
+	heldRows = 256
+	// The pause between tries doubles from firstPause to longestPause.
+	firstPause   = time.Millisecond
+	longestPause = 100 * time.Millisecond
+	// longestTurn is how long a statement may stay at the front of a line.
+	longestTurn = time.Second
+)
+
+// Statement is one parsed SQL statement.
+type Statement struct {
+	Text     string
+	Parsed   sqlparser.Statement // nil if Text holds only comments
+	Bindings map[string]sqlparser.Expr
+}
+
+// Run executes a statement in ctx's session, which NewSession made. An autocommit
+// statement that loses to another transaction, a migration or an import runs again,
+// and a write has committed by the time that Run returns.
+func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter, error) {
+	target := stmt.Parsed
+	if execute, ok := target.(*sqlparser.Execute); ok {
+		target, _ = ctx.GetPreparedQuery(execute.Name)
+	}
+	if err := errors.Join(annotate(target), dialect.CorrectTree(target)); err != nil {
+		return nil, nil, err
+	}
+	class := classOf(target)
+	repeatable := (class == reads || class == writes) && session.Autocommit(ctx)
+
+	var turn place
+	defer turn.leave()
+	deadline := time.Now().Add(session.RetryWait(ctx))
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		schema, rows, err := g.try(ctx, stmt, class)
+		if err == nil || !repeatable || !lost(err) || time.Now().After(deadline) {
+			return schema, rows, err
+		}
+		if time.Since(turn.since) > longestTurn { // it may wait for an import, and must not hold up others
+			turn.leave()
+		}
+		if !wait.Sleep(ctx, rand.N(pause)) {
+			return nil, nil, ctx.Err()
+		}
+		if row := session.Of(ctx).FirstRow(); turn.line == nil && row != nil && fault.Is(err, fault.Conflict) {
+			patience, cancel := context.WithDeadline(ctx, deadline)
+			turn.await(patience, g.lines, row)
+			cancel()
+			pause = firstPause
+		}
+	}
+}
+
+// lost reports whether a statement surely changed nothing, and may succeed on a new snapshot.
+func lost(err error) bool {
+	return !errors.Is(err, txn.ErrUnknown) && fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)
+}
+
+func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql.Schema, _ sql.RowIter, err error) {
+	// The engine cancels the query's context when its rows are closed, which is before the commit.
+	var planned sql.Node
+	ctx = ctx.WithContext(context.WithValue(ctx.Context, planKey{}, &planned))
+	ctx.ProcessList = unending{ctx.ProcessList}
+	ctx.Memory = sql.NewMemoryManager(new(heapWatch))
+
+	r := &result{ctx: ctx}
+	session.Of(ctx).StartStatement(class == writes)
+	defer r.recover(&err)
+	if err := g.admit(ctx, class); err != nil {
+		return nil, nil, r.finish(err)
+	}
+	schema, r.rows, _, err = g.engine.QueryWithBindings(ctx, stmt.Text, stmt.Parsed, stmt.Bindings, &sql.QueryFlags{})
+	if err != nil {
+		return nil, nil, r.finish(err)
+	}
+	schema = dialect.ScaleTimes(ctx, planned, schema)
+	for class != reads || len(r.held) < heldRows {
+		row, err := r.read()
+		if err == io.EOF { //nolint:errorlint // as in read
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		if insert, ok := stmt.Parsed.(*sqlparser.Insert); ok && types.IsOkResult(row) {
+			row = withInsertID(row[0].(types.OkResult), session.Of(ctx).InsertID(), insert)
+		}
+		r.held = append(r.held, row)
+	}
+	return schema, r, nil
+}
+
+// withInsertID corrects the id that a client is told. For an upsert the engine gives
+// LAST_INSERT_ID(), which an earlier statement may have set.
+func withInsertID(result types.OkResult, generated uint64, insert *sqlparser.Insert) sql.Row {
+	upsert := insert.Action == sqlparser.ReplaceStr || len(insert.OnDup) > 0
+	if generated != 0 || (upsert && !strings.Contains(strings.ToLower(sqlparser.String(insert.OnDup)), "last_insert_id(")) {
+		result.InsertID = generated
+	}
+	return sql.Row{result}
+}
+
+// admit makes sure that the statement is planned under grants no older than its snapshot.
+func (g *Gateway) admit(ctx *sql.Context, class class) error {
+	if err := session.CheckLocks(ctx); err != nil || class == controls {
+		return err
+	}
+	if err := session.CheckWritable(ctx); err != nil && class == writes {
+		return err
+	}
+	view, err := session.View(ctx)
+	if err != nil {
+		return err
+	}
+	return g.admin.CatchUp(ctx, view)
+}
+
+type unending struct{ sql.ProcessList }
+
+func (unending) EndQuery(*sql.Context) {}
+
+// result is a statement's rows. It finishes the statement when they end.
+type result struct {
+	ctx      *sql.Context
+	held     []sql.Row
+	rows     sql.RowIter
+	finished bool
+}
+
+func (r *result) Next(*sql.Context) (row sql.Row, err error) {
+	if len(r.held) > 0 {
+		row, r.held = r.held[0], r.held[1:]
+		return row, nil
+	}
+	defer r.recover(&err)
+	return r.read()
+}
+
+func (r *result) read() (sql.Row, error) {
+	if r.finished {
+		return nil, io.EOF
+	}
+	row, err := r.rows.Next(r.ctx)
+	if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not the end of the rows
+		if err := r.finish(nil); err != nil {
+			return nil, err
+		}
+	} else if err != nil {
+		return nil, r.finish(err)
+	}
+	return row, err
+}
+
+func (r *result) Close(*sql.Context) error { return r.finish(nil) }
+
+func (r *result) finish(err error) error {
+	if r.finished {
+		return err
+	}
+	r.finished = true
+	if r.rows != nil {
+		if closeErr := r.rows.Close(r.ctx); err == nil {
+			err = closeErr
+		}
+	}
+	return session.FinishStatement(r.ctx, err)
+}
+
+// recover fails the statement, and not the connection, when the engine panics on it.
+func (r *result) recover(err *error) {
+	if cause := recover(); cause != nil {
+		slog.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
+		r.rows = nil
+		*err = r.finish(fmt.Errorf("internal error: %v", cause))
+	}
+}

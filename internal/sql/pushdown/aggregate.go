@@ -1,0 +1,158 @@
+package pushdown
+
+import (
+	"bytes"
+	endian "encoding/binary"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/sql/pushdown/exact"
+	"bulkhead/internal/sql/table"
+)
+
+// maxGroups bounds the groups of one shard and of one node. Past it, the gateway does the grouping.
+const maxGroups = 16384
+
+// Func is an aggregate function. AVG is a Sum, which also counts.
+type Func string
+
+// The argument of Min and Max is a column.
+const (
+	Count Func = "count"
+	Sum   Func = "sum"
+	Min   Func = "min"
+	Max   Func = "max"
+)
+
+// Picks reports whether f picks one of its column's values.
+func (f Func) Picks() bool { return f == Min || f == Max }
+
+// Aggregate is a function of an expression over the rows of a group.
+type Aggregate struct {
+	Func     Func
+	Argument Expr
+}
+
+// Query aggregates the records that a filter picks from spans of its index.
+type Query struct {
+	Filter     Filter
+	Snapshot   mvcc.Snapshot
+	Spans      []table.Span
+	GroupBy    []int // columns, by position
+	Aggregates []Aggregate
+}
+
+// Want marks all the columns that the query reads.
+func (q Query) Want() []bool {
+	want := q.Filter.Want()
+	for _, position := range q.GroupBy {
+		want[position] = true
+	}
+	for _, a := range q.Aggregates {
+		a.Argument.Mark(want)
+	}
+	return want
+}
+
+// Group is the rows whose GroupBy columns hold the same bytes. A collation may make two groups equal.
+type Group struct {
+	Key    []codec.Value
+	States []State // one for each aggregate
+}
+
+// State is an aggregate's value over some rows.
+type State struct {
+	Total exact.Total
+	// Best is the least or greatest value, if Total.Count is not 0.
+	Best codec.Value
+}
+
+// collate sorts groups, and joins those that their collation makes equal.
+// Without GROUP BY there is one group, even of no rows.
+func (q Query) collate(found []*Group) (collated []*Group) {
+	if len(q.GroupBy) == 0 && len(found) == 0 {
+		return []*Group{{States: make([]State, len(q.Aggregates))}}
+	}
+	orders := make([]func(a, b *codec.Value) int, len(q.GroupBy))
+	for i, position := range q.GroupBy {
+		orders[i] = orderOf(q.Filter.Table.Columns[position].Type)
+	}
+	compare := func(a, b *Group) (order int) {
+		for i := 0; i < len(orders) && order == 0; i++ {
+			switch x, y := &a.Key[i], &b.Key[i]; {
+			case !x.Null && !y.Null:
+				order = orders[i](x, y)
+			case !y.Null:
+				order = -1
+			case !x.Null:
+				order = 1
+			}
+		}
+		return order
+	}
+	slices.SortFunc(found, compare)
+	for _, g := range found {
+		if last := len(collated) - 1; last < 0 || compare(collated[last], g) != 0 {
+			collated = append(collated, g)
+		} else {
+			q.merge(collated[last], g)
+		}
+	}
+	return collated
+}
+
+// merge adds the rows of another group to g.
+func (q Query) merge(g, other *Group) {
+	for i, a := range q.Aggregates {
+		if state, from := &g.States[i], &other.States[i]; !a.Func.Picks() {
+			state.Total.Merge(&from.Total)
+		} else if from.Total.Count > 0 {
+			state.offer(a.Func, orderOf(q.Filter.Table.Columns[a.Argument.Column].Type), &from.Best)
+		}
+	}
+}
+
+// offer keeps value if it is the least or greatest so far.
+func (s *State) offer(f Func, compare func(a, b *codec.Value) int, value *codec.Value) {
+	if s.Total.Count == 0 || (f == Min && compare(value, &s.Best) < 0) || (f == Max && compare(value, &s.Best) > 0) {
+		s.Total.Count, s.Best = 1, clone(*value)
+	}
+}
+
+func clone(v codec.Value) codec.Value {
+	v.Bytes = bytes.Clone(v.Bytes)
+	return v
+}
+
+func appendIdentity(dst []byte, v codec.Value) []byte {
+	if v.Null {
+		return append(dst, 0)
+	}
+	dst = endian.AppendVarint(endian.AppendUvarint(dst, uint64(len(v.Bytes))+1), v.Int)
+	return append(dst, v.Bytes...)
+}
+
+// groups holds groups by the identity of their keys.
+type groups map[string]*Group
+
+var errManyGroups = fault.New(fault.Unsupported, "too many groups to aggregate on the nodes")
+
+func (into groups) merge(q Query, others []*Group) error {
+	for _, other := range others {
+		var identity []byte
+		for _, value := range other.Key {
+			identity = appendIdentity(identity, value)
+		}
+		if g := into[string(identity)]; g == nil {
+			into[string(identity)] = other
+		} else {
+			q.merge(g, other)
+		}
+	}
+	if len(into) > maxGroups {
+		return errManyGroups
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package pushdown
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/pushdown/exact"
+)
+
+// aggregator runs a query over records, on one goroutine.
+type aggregator struct {
+	*evaluator
+	query    Query
+	steps    []func(*State) error
+	decodes  bool
+	groups   groups
+	current  *Group
+	identity []byte
+}
+
+func newAggregator(ctx context.Context, q Query) (*aggregator, error) {
+	e, err := newEvaluator(ctx, q.Filter)
+	if err != nil {
+		return nil, err
+	}
+	a := &aggregator{evaluator: e, query: q, groups: groups{}}
+	for _, aggregate := range q.Aggregates {
+		step, err := a.step(aggregate)
+		if err != nil {
+			return nil, err
+		}
+		a.steps = append(a.steps, step)
+	}
+	e.want = q.Want()
+	a.decodes = slices.Contains(e.want, true)
+	return a, nil
+}
+
+// step returns what adds the loaded record to an aggregate. Constants and plain columns need no boxing.
+func (a *aggregator) step(aggregate Aggregate) (func(*State) error, error) {
+	f, argument := aggregate.Func, aggregate.Argument
+	if f == Count && argument.Op == opLiteral && argument.Type != nil {
+		return func(s *State) error { s.Total.Count++; return nil }, nil
+	}
+	if argument.Op == opColumn {
+		if step := a.columnStep(f, argument.Column); step != nil {
+			value := &a.stored[argument.Column]
+			return func(s *State) error {
+				if value.Null {
+					return nil
+				}
+				return step(s, value)
+			}, nil
+		}
+	}
+	built, err := a.compile(argument)
+	if err != nil {
+		return nil, err
+	}
+	exactly := exact.IsExact(built.Type(a.ctx))
+	return func(s *State) error {
+		value, err := built.Eval(a.ctx, a.row)
+		if err != nil || value == nil {
+			return err
+		} else if f == Count {
+			s.Total.Count++
+			return nil
+		}
+		return s.Total.Add(a.ctx, value, exactly)
+	}, nil
+}
+
+func (a *aggregator) columnStep(f Func, position int) func(*State, *codec.Value) error {
+	stored := a.codec.Schema.Columns[position].Type
+	switch {
+	case f == Count:
+		return func(s *State, _ *codec.Value) error { s.Total.Count++; return nil }
+	case f.Picks():
+		order := orderOf(stored)
+		return func(s *State, v *codec.Value) error { s.offer(f, order, v); return nil }
+	case stored.Kind == schema.Int || stored.Kind == schema.Decimal:
+		unsigned := stored.Kind == schema.Int && stored.Unsigned
+		return func(s *State, v *codec.Value) error {
+			if len(v.Bytes) > 0 || (unsigned && v.Int < 0) {
+				return s.Total.Add(a.ctx, sqltype.Decode(stored, *v), true)
+			}
+			s.Total.AddScaled(v.Int, int32(stored.Scale))
+			return nil
+		}
+	default:
+		return nil
+	}
+}
+
+// add takes one record. If an expression fails, the error is fault.Unsupported,
+// so that the gateway runs the query itself and meets the error with its proper code.
+func (a *aggregator) add(key, value []byte) error {
+	if a.decodes {
+		if err := a.load(key, value); err != nil {
+			return err
+		}
+	}
+	matches, err := a.matches()
+	if matches {
+		err = a.group()
+		for i := 0; err == nil && i < len(a.steps); i++ {
+			err = a.steps[i](&a.current.States[i])
+		}
+	}
+	if err != nil {
+		return fault.New(fault.Unsupported, "%v", err)
+	}
+	return nil
+}
+
+// group makes the loaded record's group the current one.
+func (a *aggregator) group() error {
+	if a.current != nil && len(a.query.GroupBy) == 0 {
+		return nil
+	}
+	a.identity = a.identity[:0]
+	for _, position := range a.query.GroupBy {
+		a.identity = appendIdentity(a.identity, a.stored[position])
+	}
+	if a.current = a.groups[string(a.identity)]; a.current != nil {
+		return nil
+	}
+	if len(a.groups) == maxGroups {
+		return errManyGroups
+	}
+	a.current = &Group{States: make([]State, len(a.steps))}
+	for _, position := range a.query.GroupBy {
+		a.current.Key = append(a.current.Key, clone(a.stored[position]))
+	}
+	a.groups[string(a.identity)] = a.current
+	return nil
+}

@@ -1,0 +1,94 @@
+package pushdown
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+)
+
+// int64Digits is how many digits of a decimal always fit codec.Value.Int.
+const int64Digits = 18
+
+// storedOrder compares values of a type as they are stored, or is nil if only the engine can compare them.
+func storedOrder(t schema.Type) func(a, b *codec.Value) int {
+	switch {
+	case t.Kind == schema.Int && t.Unsigned:
+		return func(a, b *codec.Value) int { return cmp.Compare(uint64(a.Int), uint64(b.Int)) }
+	case t.Kind == schema.Int, t.Kind == schema.Decimal && t.Precision <= int64Digits, isInstant(t):
+		return func(a, b *codec.Value) int { return cmp.Compare(a.Int, b.Int) }
+	case t.Kind == schema.Text && t.Collation == "":
+		return func(a, b *codec.Value) int { return bytes.Compare(a.Bytes, b.Bytes) }
+	default:
+		return nil
+	}
+}
+
+// orderOf compares values of any type that are not NULL.
+func orderOf(t schema.Type) func(a, b *codec.Value) int {
+	if order := storedOrder(t); order != nil {
+		return order
+	}
+	if t.Kind == schema.Text {
+		return func(a, b *codec.Value) int {
+			return bytes.Compare(codec.CollationKey(t.Collation, a.Bytes), codec.CollationKey(t.Collation, b.Bytes))
+		}
+	}
+	engine := sqltype.ToEngine(t)
+	return func(a, b *codec.Value) int {
+		order, _ := engine.Compare(context.Background(), sqltype.Decode(t, *a), sqltype.Decode(t, *b)) // takes any values of its own type
+		return order
+	}
+}
+
+func isInstant(t schema.Type) bool {
+	return t.Kind == schema.Date || t.Kind == schema.DateTime || t.Kind == schema.Timestamp
+}
+
+func isExactNumber(t schema.Type) bool { return t.Kind == schema.Int || t.Kind == schema.Decimal }
+
+// outcomes says whether a comparison holds when its left side is less, equal and greater.
+var outcomes = map[string][3]bool{
+	"LessThan":           {true, false, false},
+	"LessThanOrEqual":    {true, true, false},
+	"Equals":             {false, true, false},
+	"GreaterThanOrEqual": {false, true, true},
+	"GreaterThan":        {false, false, true},
+}
+
+// storedTest checks the commonest condition, a column against a constant that it could
+// hold, without the engine, which takes several times as long. It returns nil for any other.
+func storedTest(ctx *sql.Context, t *schema.Table, condition Expr) func(row []codec.Value) bool {
+	holds, ok := outcomes[condition.Op]
+	if !ok || !condition.Args[0].IsColumn() || condition.Args[1].Type == nil {
+		return nil
+	}
+	position, literal := condition.Args[0].Column, condition.Args[1]
+	column, given := t.Columns[position].Type, *literal.Type
+	order, text := storedOrder(column), given.Kind == schema.Text && given.Collation == ""
+	alike := isExactNumber(column) && isExactNumber(given) || column.Kind == schema.Text && text || isInstant(column) && (text || isInstant(given))
+	if order == nil || !alike {
+		return nil
+	}
+	value := sqltype.Decode(given, *literal.Value)
+	constant, err := sqltype.Convert(ctx, column, value)
+	if err != nil {
+		return nil
+	}
+	unchanged, err := expression.NewEquals(
+		expression.NewLiteral(sqltype.Decode(column, constant), sqltype.ToEngine(column)),
+		expression.NewLiteral(value, sqltype.ToEngine(given)),
+	).Eval(ctx, nil)
+	if err != nil || unchanged != true {
+		return nil
+	}
+	return func(row []codec.Value) bool {
+		return !row[position].Null && holds[order(&row[position], &constant)+1]
+	}
+}

@@ -1,0 +1,132 @@
+package pushdown
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/table"
+)
+
+// Filter picks the records of one index that meet all of its conditions. The index covers their columns.
+type Filter struct {
+	Table      *schema.Table
+	Shards     int
+	Index      int
+	Conditions []Expr
+}
+
+// Encode returns the filter as table.Read takes it.
+func (f Filter) Encode() ([]byte, error) { return wire.Marshal(f) }
+
+// Want marks the columns that the conditions read.
+func (f Filter) Want() []bool {
+	want := make([]bool, len(f.Table.Columns))
+	for _, condition := range f.Conditions {
+		condition.Mark(want)
+	}
+	return want
+}
+
+// compileFilter is what a node's store calls for a scan that carries an encoded Filter.
+func compileFilter(encoded []byte) (func(key, value []byte) (bool, error), error) {
+	var f Filter
+	if err := wire.Unmarshal(encoded, &f); err != nil {
+		return nil, err
+	}
+	e, err := newEvaluator(context.Background(), f)
+	if err != nil {
+		return nil, err
+	}
+	return func(key, value []byte) (bool, error) {
+		if err := e.load(key, value); err != nil {
+			return false, err
+		}
+		// The gateway checks the rows again, and reports an error with its proper code.
+		matches, err := e.matches()
+		return matches || err != nil, nil
+	}, nil
+}
+
+// evaluator evaluates expressions over one record at a time, on one goroutine.
+type evaluator struct {
+	ctx        *sql.Context
+	codec      *codec.Table
+	index      int
+	tests      []func(row []codec.Value) bool
+	conditions []sql.Expression // those that are not tests
+	want       []bool
+	stored     []codec.Value
+	// boxed lists the columns that expressions read, which are also kept in the engine's form.
+	boxed []int
+	row   sql.Row
+}
+
+// quiet is a session that keeps no warnings, of which a scan could raise one for each row.
+type quiet struct{ sql.Session }
+
+func (quiet) Warn(*sql.Warning) {}
+
+func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
+	width := len(f.Table.Columns)
+	e := &evaluator{
+		ctx:    sql.NewContext(ctx, sql.WithSession(quiet{sql.NewBaseSession()})),
+		codec:  codec.New(f.Table, f.Shards),
+		index:  f.Index,
+		want:   f.Want(),
+		stored: make([]codec.Value, width),
+		row:    make(sql.Row, width),
+	}
+	for _, condition := range f.Conditions {
+		if test := storedTest(e.ctx, f.Table, condition); test != nil {
+			e.tests = append(e.tests, test)
+			continue
+		}
+		built, err := e.compile(condition)
+		if err != nil {
+			return nil, err
+		}
+		e.conditions = append(e.conditions, built)
+	}
+	return e, nil
+}
+
+func (e *evaluator) compile(expr Expr) (sql.Expression, error) {
+	reads := make([]bool, len(e.want))
+	expr.Mark(reads)
+	for _, position := range e.boxed {
+		reads[position] = false
+	}
+	for position, read := range reads {
+		if read {
+			e.boxed = append(e.boxed, position)
+		}
+	}
+	return expr.build(e.ctx, e.codec.Schema)
+}
+
+func (e *evaluator) load(key, value []byte) error {
+	return table.Decode(e.codec, e.stored, e.index, table.Record{Key: key, Value: value}, e.want)
+}
+
+// matches checks the loaded record. If it matches, expressions can be evaluated over e.row.
+func (e *evaluator) matches() (bool, error) {
+	for _, test := range e.tests {
+		if !test(e.stored) {
+			return false, nil
+		}
+	}
+	for _, position := range e.boxed {
+		e.row[position] = sqltype.Decode(e.codec.Schema.Columns[position].Type, e.stored[position])
+	}
+	for _, condition := range e.conditions {
+		if result, err := sql.EvaluateCondition(e.ctx, condition, e.row); err != nil || !sql.IsTrue(result) {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,79 @@
+// Package statement runs statements of Bulkhead's own inside the SQL engine:
+// it hooks the parser, and gives each one a plan node and a privilege check.
+package statement
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+)
+
+// Query makes a statement that returns rows. A prepared one runs many times.
+// run must check the caller's privileges itself.
+func Query(name string, columns sql.Schema, run func(*Call) ([]sql.Row, error)) ast.Statement {
+	return ast.InjectedStatement{
+		Auth:      ast.AuthInformation{AuthType: ast.AuthType_IGNORE},
+		Statement: node{name: name, columns: columns, run: run},
+	}
+}
+
+// Exec is Query for a statement that only succeeds or fails.
+func Exec(name string, run func(*Call) error) ast.Statement {
+	return Query(name, types.OkResultSchema, func(call *Call) ([]sql.Row, error) {
+		return []sql.Row{{types.NewOkResult(0)}}, run(call)
+	})
+}
+
+// Fail makes a statement that fails with err.
+func Fail(err error) ast.Statement { return Exec("refusal", func(*Call) error { return err }) }
+
+// Unsupported refuses a feature by name.
+func Unsupported(format string, args ...any) error {
+	return fault.New(fault.Unsupported, format+" is not supported", args...)
+}
+
+type node struct {
+	name      string
+	columns   sql.Schema
+	run       func(*Call) ([]sql.Row, error)
+	databases sql.DatabaseProvider
+}
+
+var (
+	_ sql.ExecSourceRel  = (*node)(nil)
+	_ sql.MultiDatabaser = (*node)(nil)
+)
+
+func (n node) WithResolvedChildren(context.Context, []any) (any, error) { return &n, nil }
+
+func (n *node) Resolved() bool                                           { return true }
+func (n *node) IsReadOnly() bool                                         { return false }
+func (n *node) String() string                                           { return n.name }
+func (n *node) Schema(*sql.Context) sql.Schema                           { return n.columns }
+func (n *node) Children() []sql.Node                                     { return nil }
+func (n *node) WithChildren(*sql.Context, ...sql.Node) (sql.Node, error) { return n, nil }
+func (n *node) DatabaseProvider() sql.DatabaseProvider                   { return n.databases }
+
+func (n *node) WithDatabaseProvider(databases sql.DatabaseProvider) (sql.Node, error) {
+	bound := *n
+	bound.databases = databases
+	return &bound, nil
+}
+
+// RowIter does all the work. The server does not watch the connection yet, so
+// only KILL cancels the context: a client that goes away does not.
+func (n *node) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
+	call, err := newCall(ctx, n.databases)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := n.run(call)
+	if err != nil {
+		return nil, err
+	}
+	return sql.RowsToRowIter(rows...), nil
+}

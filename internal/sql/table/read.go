@@ -1,0 +1,220 @@
+// Package table reads and writes a table's rows in a transaction, and keeps every index in step with them.
+package table
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/storage/txn"
+)
+
+// Rows are fetched for a secondary index's entries in batches that double between these sizes.
+const (
+	firstBatch   = 16
+	largestBatch = 1024
+)
+
+// Table is a table as one transaction sees it.
+type Table struct {
+	Codec *codec.Table
+	Txn   *txn.Txn
+}
+
+// Span is a range of an index on every shard: keys without their prefix.
+type Span = txn.Span
+
+// Bounds returns a span's whole keys on one shard.
+func Bounds(c *codec.Table, shard, index int, s Span) (lo, hi []byte) {
+	start, end := codec.IndexBounds(shard, c.Schema.ID, c.Schema.Indexes[index].ID)
+	if s.Hi != nil {
+		end = slices.Concat(start, s.Hi)
+	}
+	return slices.Concat(start, s.Lo), end
+}
+
+// Merge sorts spans, drops the empty ones and joins those that touch.
+func Merge(spans []Span) []Span {
+	slices.SortFunc(spans, func(a, b Span) int { return bytes.Compare(a.Lo, b.Lo) })
+	var merged []Span
+	for _, s := range spans {
+		if s.Hi != nil && bytes.Compare(s.Lo, s.Hi) >= 0 {
+			continue
+		}
+		if len(merged) == 0 {
+			merged = append(merged, s)
+		} else if last := &merged[len(merged)-1]; last.Hi != nil && bytes.Compare(last.Hi, s.Lo) < 0 {
+			merged = append(merged, s)
+		} else if last.Hi != nil && (s.Hi == nil || bytes.Compare(last.Hi, s.Hi) < 0) {
+			last.Hi = s.Hi
+		}
+	}
+	return merged
+}
+
+// Path is a part of one index: either whole keys of a unique one, or spans. Both are in ascending order.
+type Path struct {
+	Index   int // position in the table's indexes
+	Keys    [][]byte
+	Spans   []Span
+	Reverse bool
+}
+
+// Whole is the path through all of an index.
+func Whole(index int) Path { return Path{Index: index, Spans: []Span{{}}} }
+
+// Covers reports whether an index alone gives the wanted columns, which are marked by position.
+func Covers(c *codec.Table, index int, want []bool) bool {
+	for position, wanted := range want {
+		if wanted && index != 0 && !c.Covers(index, position) {
+			return false
+		}
+	}
+	return true
+}
+
+// Decode sets the wanted columns of row from a record of an index that covers them.
+func Decode(c *codec.Table, row []codec.Value, index int, record Record, want []bool) error {
+	if index == 0 {
+		return c.DecodeRow(row, record.Key, record.Value, want)
+	}
+	return c.DecodeEntry(row, index, record.Key, record.Value, want)
+}
+
+// Record is a row or an index entry as it is stored.
+type Record struct{ Key, Value []byte }
+
+// Read says which rows to read.
+type Read struct {
+	Path
+	Want []bool // the columns to decode, by position
+	// Filter lets the shards drop records early. The caller must still check the rows.
+	Filter []byte
+}
+
+// Rows yields rows in the order of the path. The transaction must not write the table meanwhile.
+type Rows struct {
+	table   Table
+	read    Read
+	covered bool
+	keys    [][]byte
+	scan    *txn.Iterator // nil at its end
+	ready   []Record
+	batch   int
+	last    Record
+}
+
+// Open starts a read. It does no I/O.
+func (t Table) Open(read Read) *Rows {
+	r := &Rows{table: t, read: read, keys: slices.Clone(read.Keys), batch: firstBatch}
+	r.covered = Covers(t.Codec, read.Index, read.Want)
+	if !r.covered {
+		read.Filter = nil
+	}
+	if s := t.Codec.Schema; len(read.Spans) > 0 {
+		r.scan = t.Txn.Scan(txn.Range{
+			Table: s.ID, Index: s.Indexes[read.Index].ID, Spans: read.Spans, Reverse: read.Reverse, Filter: read.Filter,
+		})
+	}
+	if read.Reverse {
+		slices.Reverse(r.keys)
+	}
+	return r
+}
+
+// Next sets the wanted columns of row to the next row's, or returns io.EOF.
+func (r *Rows) Next(ctx context.Context, row []codec.Value) error {
+	for len(r.ready) == 0 {
+		if len(r.keys) == 0 && r.scan == nil {
+			return io.EOF
+		}
+		if err := r.fill(ctx); err != nil {
+			return err
+		}
+	}
+	r.last, r.ready = r.ready[0], r.ready[1:]
+	return Decode(r.table.Codec, row, r.source(), r.last, r.read.Want)
+}
+
+// source is the index that the ready records belong to.
+func (r *Rows) source() int {
+	if r.covered {
+		return r.read.Index
+	}
+	return 0
+}
+
+// Key returns the key of the row that Next gave last.
+func (r *Rows) Key() ([]byte, error) {
+	if r.source() == 0 {
+		return r.last.Key, nil
+	}
+	return r.table.Codec.RowKeyOf(nil, r.source(), r.last.Key, r.last.Value)
+}
+
+func (r *Rows) fill(ctx context.Context) (err error) {
+	switch {
+	case len(r.keys) > 0:
+		r.ready, err = r.table.get(ctx, r.keys)
+		r.keys = nil
+	case r.covered:
+		r.ready, err = r.take(ctx, 1)
+	default:
+		r.ready, err = r.take(ctx, r.batch)
+		r.batch = min(2*r.batch, largestBatch)
+	}
+	if err == nil && !r.covered && len(r.ready) > 0 {
+		r.ready, err = r.table.rowsOf(ctx, r.read.Index, r.ready)
+	}
+	return err
+}
+
+func (r *Rows) take(ctx context.Context, count int) ([]Record, error) {
+	records := make([]Record, 0, count)
+	for len(records) < count && r.scan != nil {
+		key, value, err := r.scan.Next(ctx)
+		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
+			r.scan = nil
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		records = append(records, Record{key, value})
+	}
+	return records, nil
+}
+
+// get returns the records of those keys that exist.
+func (t Table) get(ctx context.Context, keys [][]byte) ([]Record, error) {
+	items, err := t.Txn.BatchGet(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	records := make([]Record, 0, len(items))
+	for i, item := range items {
+		if item.Found {
+			records = append(records, Record{keys[i], item.Value})
+		}
+	}
+	return records, nil
+}
+
+// rowsOf returns the rows that the entries of a secondary index point at.
+func (t Table) rowsOf(ctx context.Context, index int, entries []Record) ([]Record, error) {
+	keys := make([][]byte, len(entries))
+	for i, entry := range entries {
+		var err error
+		if keys[i], err = t.Codec.RowKeyOf(nil, index, entry.Key, entry.Value); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := t.get(ctx, keys)
+	if err == nil && len(rows) < len(entries) {
+		s := t.Codec.Schema
+		return nil, fault.New(fault.Corrupt, "index %s of table %s points at a missing row: run CHECK TABLE", s.Indexes[index].Name, s.Name)
+	}
+	return rows, err
+}

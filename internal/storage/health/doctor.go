@@ -1,0 +1,102 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica"
+)
+
+const answerLimit = 3 * time.Second
+
+var ask = wire.Method[struct{}, Answer]("health.ask")
+
+// Config is a node's parts that the doctor looks at.
+type Config struct {
+	Node         placement.NodeID
+	Dir, Version string
+	Catalog      *catalog.Catalog
+	Host         *replica.Host
+	Server       *wire.Server
+	Client       *wire.Client
+}
+
+// Doctor answers for its own node, and asks the others. It does nothing unasked.
+type Doctor struct{ config Config }
+
+// New registers the doctor with the node's server.
+func New(config Config) *Doctor {
+	d := &Doctor{config}
+	ask.Handle(config.Server, func(context.Context, struct{}) (Answer, error) { return d.Self(), nil })
+	return d
+}
+
+// Self is this node's answer.
+func (d *Doctor) Self() Answer {
+	answer := Answer{Version: d.config.Version}
+	answer.DiskFree, _, _ = headroom.ForLog().Room(d.config.Dir) // a disk that cannot be asked shows as full
+	for _, shard := range d.config.Host.Status() {
+		answer.Replicas = append(answer.Replicas, Replica{
+			Shard: shard.Shard, Leads: shard.Leader == d.config.Node, Problem: shard.Problem,
+			Counts: shard.Trusted && slices.Contains(shard.Voters, d.config.Node),
+		})
+	}
+	return answer
+}
+
+// Ready is nil if the node reaches the catalog and all of its replicas have caught up.
+func (d *Doctor) Ready(ctx context.Context) error {
+	if _, _, err := d.config.Catalog.Now(ctx); err != nil {
+		return fmt.Errorf("the catalog is out of reach: %w", err)
+	}
+	m, _ := d.config.Catalog.Map()
+	expected, counting := new(Report).assessShards(m, map[placement.NodeID]Answer{d.config.Node: d.Self()})
+	if behind := expected[d.config.Node] - counting[d.config.Node]; behind > 0 {
+		return fmt.Errorf("%d replicas are catching up", behind)
+	}
+	return nil
+}
+
+// Survey asks every member. What it cannot learn, it reports as a problem.
+func (d *Doctor) Survey(ctx context.Context) (*Report, error) {
+	m, _ := d.config.Catalog.Map()
+	var (
+		asking sync.WaitGroup
+		metas  []catalog.MetaStatus
+		fences []Fence
+		blind  error
+	)
+	asking.Go(func() { metas, _ = d.config.Catalog.Metas(ctx) }) // if none answers, fences fails too
+	asking.Go(func() { fences, blind = d.fences(ctx) })
+	answers := wire.Survey(ctx, d.config.Client, ask, m.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
+	asking.Wait()
+	report := Assess(m, metas, answers)
+	if blind != nil {
+		report.Unsafe = "the catalog does not answer, so no statement can run"
+		report.Problems = slices.Insert(report.Problems, 0, report.Unsafe)
+		report.Serving, report.Healthy, report.SafeToRestart = false, false, false
+	}
+	report.Fences = append(report.Fences, fences...)
+	return &report, ctx.Err()
+}
+
+func (d *Doctor) fences(ctx context.Context) (fences []Fence, err error) {
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	held, err := d.config.Catalog.Fences(ctx)
+	for _, f := range held {
+		fence := Fence{Table: f.Database + "." + f.TableName, Holder: f.Holder, Waiters: []Waiter{}}
+		for _, waiter := range f.Waiters {
+			fence.Waiters = append(fence.Waiters, Waiter(waiter))
+		}
+		fences = append(fences, fence)
+	}
+	return fences, err
+}

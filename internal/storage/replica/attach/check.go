@@ -1,0 +1,129 @@
+package attach
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+)
+
+// sealTime is the modification time given to a file once it is hashed. Any later
+// write moves it, so an intact file is told by one stat and not hashed again.
+const sealTime = 1_000_000_000
+
+func seal(path string) error { return os.Chtimes(path, time.Time{}, time.Unix(sealTime, 0)) }
+
+func (s *Store) sealed(k key) bool {
+	info, err := os.Stat(s.path(k))
+	return err == nil && info.Size() == k.File.Size && info.ModTime().Unix() == sealTime
+}
+
+// Ready reports, without reading them, whether the files are hashed and synced.
+func (s *Store) Ready(shard int, files []File) bool {
+	for _, f := range files {
+		if _, condition := s.use(key{shard, f}); condition != synced || !s.sealed(key{shard, f}) {
+			return false
+		}
+	}
+	return true
+}
+
+// Secure makes files whole and durable here, fetching the missing and the damaged from peers.
+func (s *Store) Secure(ctx context.Context, shard int, files []File) error {
+	const parallel = 4
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallel)
+	for _, f := range files {
+		group.Go(func() error { return s.raise(ctx, key{shard, f}, synced) })
+	}
+	return group.Wait()
+}
+
+// Read returns a small file's bytes, from a peer if need be.
+func (s *Store) Read(ctx context.Context, shard int, f File) ([]byte, error) {
+	k := key{shard, f}
+	if err := s.raise(ctx, k, hashed); err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(s.path(k))
+	if err == nil && fileOf(data) != f {
+		s.mark(k, unchecked)
+		return nil, fault.New(fault.Corrupt, "%s does not match its hash", s.path(k))
+	}
+	return data, err
+}
+
+// Put stores a small file without syncing it.
+func (s *Store) Put(shard int, data []byte) (File, error) {
+	k := key{shard, fileOf(data)}
+	if _, condition := s.use(k); condition >= hashed && s.sealed(k) {
+		return k.File, nil
+	}
+	draft, err := s.newDraft(shard)
+	if err != nil {
+		return File{}, err
+	}
+	defer draft.discard()
+	if err := draft.write(data); err != nil {
+		return File{}, err
+	}
+	return draft.finish()
+}
+
+// raise brings a file up to the wanted condition.
+func (s *Store) raise(ctx context.Context, k key, want condition) error {
+	r, _ := s.use(k)
+	r.work.Lock()
+	defer r.work.Unlock()
+	_, have := s.use(k)
+	if have == unchecked || !s.sealed(k) {
+		have = hashed
+		if damage := s.check(k); damage != nil {
+			if err := s.fetch(ctx, k, damage); err != nil {
+				return err
+			}
+		}
+	}
+	if have >= want {
+		return nil
+	}
+	s.mu.Lock()
+	writeback := r.writeback
+	s.mu.Unlock()
+	if err := s.disk.syncFile(s.path(k), writeback); err != nil {
+		// After a failed fsync the page cache no longer shows what the disk holds.
+		s.mark(k, unchecked)
+		_ = os.Remove(s.path(k))
+		return diskError(err)
+	}
+	s.mark(k, synced)
+	return nil
+}
+
+// check hashes the local copy.
+func (s *Store) check(k key) error {
+	s.mark(k, unchecked)
+	file, err := os.Open(s.path(k))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := xxh3.New()
+	size, err := io.Copy(hash, file)
+	if err != nil {
+		return err
+	}
+	if (File{hash.Sum128().Bytes(), size}) != k.File {
+		return fault.New(fault.Corrupt, "%s does not match its hash", s.path(k))
+	}
+	if err := seal(s.path(k)); err != nil {
+		return err
+	}
+	s.mark(k, hashed)
+	return nil
+}

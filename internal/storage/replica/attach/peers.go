@@ -1,0 +1,207 @@
+package attach
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/slowlink"
+)
+
+const (
+	putFile     = wire.Upload[int, File]("attach.put")
+	getFile     = wire.Download[key]("attach.get")
+	secureFiles = wire.Method[secureRequest, struct{}]("attach.secure")
+)
+
+type secureRequest struct {
+	Shard int
+	Files []File
+}
+
+func (s *Store) serve() {
+	putFile.Handle(s.config.Server, s.receive)
+	getFile.Handle(s.config.Server, s.send)
+	secureFiles.Handle(s.config.Server, func(_ context.Context, req secureRequest) (struct{}, error) {
+		// The caller leaves once a majority has answered, and the work is still wanted.
+		return struct{}{}, s.Secure(s.ctx, req.Shard, req.Files)
+	})
+}
+
+// unlessSlow cuts a stream short on a slow link. The file is fetched later.
+type unlessSlow struct {
+	io.Reader
+	slow func() bool
+}
+
+func (r unlessSlow) Read(p []byte) (int, error) {
+	if r.slow() {
+		return 0, slowlink.ErrSlow
+	}
+	return r.Reader.Read(p)
+}
+
+// receive names the file by what arrived, so one damaged on the way is simply not the one wanted.
+func (s *Store) receive(ctx context.Context, shard int, body io.Reader) (File, error) {
+	draft, err := s.newDraft(shard)
+	if err != nil {
+		return File{}, err
+	}
+	defer draft.discard()
+	if err := draft.readFrom(unlessSlow{body, s.config.Slow}); err != nil {
+		return File{}, err
+	}
+	f, err := draft.finish()
+	if err != nil {
+		return File{}, err
+	}
+	return f, s.raise(ctx, key{shard, f}, synced)
+}
+
+func (s *Store) send(_ context.Context, k key, w io.Writer) error {
+	file, err := os.Open(s.path(k))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fault.New(fault.NotFound, "no copy")
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := s.buffers.get()
+	defer buffer.release()
+	// Hiding the file's WriteTo makes CopyBuffer use the large buffer.
+	_, err = io.CopyBuffer(w, struct{ io.Reader }{file}, buffer.data[:cap(buffer.data)])
+	return err
+}
+
+// fetch replaces a missing or damaged file by the first good copy among the peers.
+func (s *Store) fetch(ctx context.Context, k key, damage error) error {
+	if !errors.Is(damage, fs.ErrNotExist) {
+		slog.Warn("fetching a damaged file again", "shard", k.Shard, "error", damage)
+	}
+	if s.config.Slow() {
+		if err := s.slowFetch.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.slowFetch.Release(1)
+	}
+	kind, failures := fault.Corrupt, damage
+	for peers := s.config.Peers(k.Shard); len(peers) > 0; {
+		i, err := s.fetchFromFirst(ctx, peers, k)
+		switch {
+		case err == nil, fault.Is(err, fault.NoSpace), ctx.Err() != nil:
+			return err
+		case fault.Is(err, fault.Unavailable):
+			kind = fault.Unavailable
+		}
+		failures = errors.Join(failures, fault.New(kind, "%s: %w", peers[i].Name, err))
+		peers = slices.Concat(peers[:i], peers[i+1:])
+	}
+	return fault.New(kind, "no replica of shard %d gave a good copy of a staged file: %v", k.Shard, failures)
+}
+
+// askNextAfter keeps a peer that is cut off from this node alone from delaying every file.
+const askNextAfter = 200 * time.Millisecond
+
+// fetchFromFirst asks one more peer for as long as none has answered, and tries the
+// first that does. The others are dropped at once, so that the file is sent only once.
+func (s *Store) fetchFromFirst(ctx context.Context, peers []placement.Node, k key) (peer int, _ error) {
+	type answer struct {
+		peer int
+		body io.ReadCloser
+		err  error
+	}
+	answers := make(chan answer)
+	var drops []context.CancelFunc
+	for {
+		if i := len(drops); i < len(peers) {
+			asking, drop := context.WithCancel(ctx)
+			defer drop()
+			drops = append(drops, drop)
+			go func() {
+				body, err := getFile.Open(asking, s.config.Client, peers[i].Addr, k)
+				select {
+				case answers <- answer{i, body, err}:
+				case <-asking.Done():
+					if err == nil {
+						body.Close()
+					}
+				}
+			}()
+		}
+		select {
+		case first := <-answers:
+			if first.err != nil {
+				return first.peer, first.err
+			}
+			for _, drop := range slices.Delete(drops, first.peer, first.peer+1) {
+				drop()
+			}
+			return first.peer, s.takeCopy(first.body, k)
+		case <-time.After(askNextAfter):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func (s *Store) takeCopy(body io.ReadCloser, k key) error {
+	defer body.Close()
+	draft, err := s.newDraft(k.Shard)
+	if err != nil {
+		return err
+	}
+	defer draft.discard()
+	if err := draft.readFrom(body); err != nil {
+		return err
+	}
+	if draft.content() != k.File {
+		return fault.New(fault.Corrupt, "the copy does not match its hash")
+	}
+	_, err = draft.finish()
+	return err
+}
+
+// Spread secures the large files here and on enough of the other voters to make a
+// majority. An entry proposed before that would hold up the shard's log while they fetch.
+func (s *Store) Spread(ctx context.Context, shard int, files []File, others []placement.Node) error {
+	files = Large(files)
+	if len(files) == 0 {
+		return nil
+	}
+	// First here, so that the others find a good copy to fetch.
+	if err := s.Secure(ctx, shard, files); err != nil {
+		return err
+	}
+	answers := make(chan error, len(others))
+	for _, peer := range others {
+		go func() {
+			_, err := secureFiles.Call(s.ctx, s.config.Client, peer.Addr, secureRequest{shard, files})
+			answers <- err
+		}()
+	}
+	var failure error
+	for wanted, left := (len(others)+1)/2, len(others); wanted > 0; left-- {
+		if left < wanted {
+			return failure
+		}
+		select {
+		case err := <-answers:
+			if err == nil {
+				wanted--
+			} else {
+				failure = err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,249 @@
+// Package attach keeps the files that Raft entries refer to. A file is named by
+// its content, so any peer's copy will do and a damaged one is recognised.
+package attach
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+)
+
+// File names some bytes.
+type File struct {
+	Hash [16]byte // xxh3-128
+	Size int64
+}
+
+// smallFile is the size up to which a copy inside the entry costs less than a stream and its fsyncs.
+const smallFile = 64 << 10
+
+// Small reports whether the file travels inside its entry.
+func (f File) Small() bool { return f.Size <= smallFile }
+
+// Large lists the files that travel on their own.
+func Large(files []File) []File { return slices.DeleteFunc(slices.Clone(files), File.Small) }
+
+func fileOf(data []byte) File { return File{xxh3.Hash128(data).Bytes(), int64(len(data))} }
+
+// folder is a shard's own, since creating a file locks its folder and an import creates some on every shard at once.
+func folder(dir string, shard int) string { return filepath.Join(dir, strconv.Itoa(shard)) }
+
+// Path is where a store in dir keeps a shard's file.
+func Path(dir string, shard int, f File) string {
+	return filepath.Join(folder(dir, shard), fmt.Sprintf("%x-%d", f.Hash, f.Size))
+}
+
+func parsePath(path string) (k key, ok bool) {
+	var hash string
+	if _, err := fmt.Sscanf(path, "%d/%32s-%d", &k.Shard, &hash, &k.File.Size); err != nil {
+		return k, false
+	}
+	n, err := hex.Decode(k.File.Hash[:], []byte(hash))
+	return k, err == nil && n == len(k.File.Hash)
+}
+
+// Config sets up a Store.
+type Config struct {
+	Dir    string
+	Memory int64 // the whole node's budget
+	// Grace is how long a file that nothing refers to is kept after its last use.
+	Grace time.Duration
+	// Peers lists a shard's other members, the live ones first.
+	Peers func(shard int) []placement.Node
+	// Slow reports that the node's link is slow. Files then come one at a time, so that calls still get through.
+	Slow   func() bool
+	Server *wire.Server
+	Client *wire.Client
+}
+
+// Store is a node's folder of attached files.
+type Store struct {
+	config  Config
+	ctx     context.Context // ends with the node
+	buffers *buffers
+	// creating lets one thread at a time look for a free inode. On ext4 more only spin on its locks.
+	creating  sync.Mutex
+	folders   sync.Map // the shards whose folder is durable
+	disk      *disk
+	slowFetch *semaphore.Weighted
+
+	mu      sync.Mutex
+	records map[key]*record
+	shunned map[placement.NodeID]time.Time // peers that get no streams until then
+}
+
+type key struct {
+	Shard int
+	File  File
+}
+
+type condition int
+
+const (
+	unchecked condition = iota
+	hashed
+	synced
+)
+
+type record struct {
+	// work admits one check, sync or fetch at a time, and naming one draft to take the name.
+	work, naming sync.Mutex
+
+	// Store.mu guards the rest.
+	condition condition
+	writeback *writeback // nil for a file from before the start
+	usedAt    time.Time
+	released  bool
+	keepers   []context.Context
+}
+
+// Open adopts the files in config.Dir, unchecked, and serves them to peers until ctx ends.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	s := &Store{
+		config: config, ctx: ctx, buffers: newBuffers(config.Memory), slowFetch: semaphore.NewWeighted(1),
+		records: map[key]*record{}, shunned: map[placement.NodeID]time.Time{},
+	}
+	s.disk = newDisk(int(min(config.Memory/4, 2<<30)) / s.buffers.size)
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	paths, err := fs.Glob(os.DirFS(config.Dir), "*/*")
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		if k, ok := parsePath(path); ok {
+			s.use(k)
+		} else if err := os.Remove(filepath.Join(config.Dir, path)); err != nil {
+			return nil, err
+		}
+	}
+	s.serve()
+	return s, errors.Join(syncPath(config.Dir), syncPath(filepath.Dir(config.Dir)))
+}
+
+func (s *Store) makeFolder(shard int) error {
+	if _, made := s.folders.Load(shard); made {
+		return nil
+	}
+	if err := errors.Join(os.MkdirAll(folder(s.config.Dir, shard), 0o700), syncPath(s.config.Dir)); err != nil {
+		return diskError(err)
+	}
+	s.folders.Store(shard, true)
+	return nil
+}
+
+func (s *Store) path(k key) string { return Path(s.config.Dir, k.Shard, k.File) }
+
+// use returns a file's record, which Sweep then leaves alone for the grace period.
+func (s *Store) use(k key) (*record, condition) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.records[k]
+	if r == nil {
+		r = new(record)
+		s.records[k] = r
+	}
+	r.usedAt = time.Now()
+	return r, r.condition
+}
+
+func (s *Store) mark(k key, c condition) {
+	r, _ := s.use(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.condition = c
+}
+
+// Keep protects files from Sweep until ctx ends.
+func (s *Store) Keep(ctx context.Context, shard int, files ...File) {
+	for _, f := range files {
+		r, _ := s.use(key{shard, f})
+		s.mu.Lock()
+		r.keepers = append(r.keepers, ctx)
+		s.mu.Unlock()
+	}
+}
+
+// Release shortens the grace period of files that no longer wait for an entry.
+func (s *Store) Release(shard int, files []File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range files {
+		if r := s.records[key{shard, f}]; r != nil {
+			r.released = true
+		}
+	}
+}
+
+// Sweep deletes the files that are past their grace, not kept and not needed.
+func (s *Store) Sweep(needed func(shard int) ([]File, error)) error {
+	var failures error
+	for shard, files := range s.expired() {
+		wanted, err := needed(shard)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		for _, f := range files {
+			if !slices.Contains(wanted, f) {
+				failures = errors.Join(failures, s.remove(key{shard, f}))
+			}
+		}
+	}
+	return failures
+}
+
+func (s *Store) pastGrace(r *record) bool {
+	grace := s.config.Grace
+	if r.released {
+		grace /= 20
+	}
+	return time.Since(r.usedAt) > grace
+}
+
+func (s *Store) expired() map[int][]File {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	expired := map[int][]File{}
+	for k, r := range s.records {
+		r.keepers = slices.DeleteFunc(r.keepers, func(ctx context.Context) bool { return ctx.Err() != nil })
+		if len(r.keepers) > 0 {
+			r.usedAt = time.Now()
+		} else if s.pastGrace(r) {
+			expired[k.Shard] = append(expired[k.Shard], k.File)
+		}
+	}
+	return expired
+}
+
+// remove renames under the lock, which is quick, and frees the blocks outside it.
+func (s *Store) remove(k key) error {
+	doomed := filepath.Join(folder(s.config.Dir, k.Shard), "swept")
+	s.mu.Lock()
+	if r := s.records[k]; !s.pastGrace(r) || len(r.keepers) > 0 { // used since it expired
+		s.mu.Unlock()
+		return nil
+	}
+	delete(s.records, k)
+	err := os.Rename(s.path(k), doomed)
+	s.mu.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, os.Remove(doomed))
+}

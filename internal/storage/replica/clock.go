@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// keepTime ticks the groups that are awake, and has no timer while none is.
+func (h *Host) keepTime() {
+	for h.pause(h.config.Tick) {
+		h.mu.RLock()
+		awake := slices.Collect(maps.Keys(h.awake))
+		h.mu.RUnlock()
+		for _, g := range awake {
+			g.tick()
+		}
+		if len(awake) == 0 {
+			select {
+			case <-h.clock:
+			case <-h.ctx.Done():
+			}
+		}
+	}
+}
+
+// wake keeps the group ticking for a while.
+func (g *group) wake() {
+	g.busyAt = g.now
+	if !g.awake {
+		clear(g.followers) // no ticks have passed, but much time may have
+		g.setAwake(true)
+	}
+}
+
+// rouse wakes the other members too. A live leader then resumes its heartbeats, and a dead one is missed by all at once.
+func (g *group) rouse() {
+	if g.raft != nil && !g.leads() && (!g.awake || g.leader == 0 && g.now == g.ledAt) {
+		for _, id := range g.log.Config.Members() {
+			if id != g.verdict.ID {
+				g.send(&pb.Message{To: new(uint64(id)), From: new(uint64(g.verdict.ID))}, flagWake)
+			}
+		}
+	}
+	g.wake()
+}
+
+func (g *group) setAwake(awake bool) {
+	h := g.host
+	g.awake = awake
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if awake {
+		h.awake[g] = struct{}{}
+		wait.Nudge(h.clock)
+	} else {
+		delete(h.awake, g)
+	}
+}
+
+// heard notes what a message of the current term says about its sender.
+func (g *group) heard(e envelope) {
+	from := membership.ID(e.message.GetFrom())
+	switch {
+	case g.leads():
+		g.followers[from] = follower{heardAt: g.now, fit: e.flags&flagFit != 0}
+	case from == g.leader:
+		g.ledAt, g.truncation.everyoneHas = g.now, e.everyoneHas
+		if e.flags&flagSleep == 0 {
+			g.wake()
+		} else if e.message.GetType() == pb.MsgHeartbeat && g.awake && g.settled() {
+			g.setAwake(false)
+		}
+	}
+}
+
+// settled reports whether this replica has nothing left to do.
+func (g *group) settled() bool {
+	return g.trusted && g.log.Commit == g.log.Last.Index && len(g.proposals) == 0 && g.reads.idle() && g.changed == nil
+}
+
+func (g *group) tick() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.awake {
+		return
+	}
+	g.now++
+	g.announce()
+	if g.raft == nil {
+		g.setAwake(false)
+		return
+	}
+	if !g.log.Writing() {
+		g.writtenAt = g.now
+	}
+	g.tickReads()
+	if g.leads() {
+		g.tickLeader()
+	} else {
+		g.tickFollower()
+	}
+	g.advance()
+}
+
+func (g *group) tickFollower() {
+	if g.now-g.leadingAt > electionTicks {
+		g.failProposals()
+	}
+	if !g.trusted && g.now-g.ledAt > stallTicks && !g.log.Writing() {
+		g.withdraw() // the members that vouched for it may have restarted since
+		return
+	}
+	if !g.mayElect(g.log.Last) {
+		return
+	}
+	g.raft.Tick()
+	g.campaignIfEager()
+	g.standIfCalled()
+
+	// A leader that is cut off from the catalog cannot see that it should hand over.
+	layout := g.host.layout.Load()
+	if g.leader != 0 && !layout.Nodes[g.leader.Node()].Live && g.fit() && g.now%idleTicks == 0 && g.heir(layout, g.leader) {
+		g.raft.TransferLeader(uint64(g.verdict.ID))
+	}
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// call asks a replica to end a term with an election, until some tick.
+type call struct {
+	term  uint64
+	until int
+}
+
+// heir reports whether this replica comes first among the live voters, leaving one aside.
+func (g *group) heir(layout *placement.Map, aside membership.ID) bool {
+	for _, node := range slices.Concat(layout.Shards[g.shard].Target, membership.Nodes(g.log.Config.Voters)) {
+		if id := g.log.Config.On(node); id != aside && layout.Nodes[node].Live && slices.Contains(g.log.Config.Voters, id) {
+			return id == g.verdict.ID
+		}
+	}
+	return false
+}
+
+// suspect starts an election at once if the node leads. A wrong guess costs little: a
+// member that still hears the leader refuses the pre-vote, and the next heartbeat undoes it.
+func (g *group) suspect(node placement.NodeID) {
+	former := g.leader
+	if former.Node() != node || g.leads() {
+		return
+	}
+	g.rouse()
+	_ = g.raft.ForgetLeader() // a local message, which cannot fail
+	if g.heir(g.host.layout.Load(), former) {
+		g.campaignEagerly()
+	}
+	g.advance()
+}
+
+// unreachable acts on a broken connection, which is how a killed process shows long before any timeout.
+func (h *Host) unreachable(node placement.NodeID) {
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		g.suspect(node)
+		g.mu.Unlock()
+	}
+}
+
+// campaignEagerly skips the election timeout, when it is known that there is no leader.
+func (g *group) campaignEagerly() {
+	g.eagerUntil = g.now + electionTicks
+	g.campaignIfEager()
+}
+
+func (g *group) campaignIfEager() {
+	status := g.raft.BasicStatus()
+	if g.now < g.eagerUntil && status.Lead == raft.None && status.RaftState != raft.StateCandidate && g.mayElect(g.log.Last) {
+		_ = g.raft.Campaign() // a local message, which cannot fail
+	}
+}
+
+// standIfCalled starts an election that the followers cannot ignore. It is tried on
+// every tick, because Raft silently declines while a change of members is unapplied.
+func (g *group) standIfCalled() {
+	if g.now < g.called.until && g.raft.BasicStatus().GetTerm() == g.called.term {
+		_ = g.raft.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()}) // a local message, which cannot fail
+	}
+}

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// The first byte of a normal entry says what follows. Raft's own entries are empty.
+const (
+	bareCommand byte = iota
+	commandWithFiles
+)
+
+// payload is what an entry holds: a command, a change of members, or nothing.
+type payload struct {
+	Command []byte
+	Files   []File
+	Inline  [][]byte // the bytes of the small files
+
+	isCommand bool
+	change    *pb.ConfChange
+	config    *membership.Config // the members after change
+}
+
+func (p payload) encode() ([]byte, error) {
+	if len(p.Files) == 0 {
+		return append([]byte{bareCommand}, p.Command...), nil
+	}
+	encoded, err := wire.Marshal(p)
+	return append([]byte{commandWithFiles}, encoded...), err
+}
+
+func encodeChange(step membership.Step) (*pb.ConfChange, error) {
+	kind := pb.ConfChangeRemoveNode
+	switch step.Action {
+	case membership.AddLearner:
+		kind = pb.ConfChangeAddLearnerNode
+	case membership.Promote:
+		kind = pb.ConfChangeAddNode
+	}
+	next, err := wire.Marshal(step.Next)
+	return &pb.ConfChange{Type: &kind, NodeId: new(uint64(step.Member)), Context: next}, err
+}
+
+func isBareCommand(entry *pb.Entry) bool {
+	return entry.GetType() == pb.EntryNormal && len(entry.GetData()) > 0 && entry.GetData()[0] == bareCommand
+}
+
+// decode panics on a malformed entry: every entry has passed TLS or Pebble's
+// checksums and the format check, so it would be a bug, and skipping it would diverge.
+func decode(entry *pb.Entry) (p payload) {
+	var err error
+	switch data := entry.GetData(); {
+	case entry.GetType() == pb.EntryConfChange:
+		p.change = new(pb.ConfChange)
+		if err = proto.Unmarshal(data, p.change); err == nil {
+			err = wire.Unmarshal(p.change.GetContext(), &p.config)
+		}
+	case len(data) == 0:
+	case isBareCommand(entry):
+		p.Command, p.isCommand = data[1:], true
+	default:
+		err = wire.Unmarshal(data[1:], &p)
+		p.isCommand = true
+	}
+	if err != nil {
+		panic(fmt.Sprintf("malformed Raft entry %d: %v", entry.GetIndex(), err))
+	}
+	return p
+}
+
+// landmark remembers an entry that matters for as long as it is in the log.
+type landmark struct {
+	index  uint64
+	files  []File
+	config *membership.Config
+}
+
+// noteLandmarks records entries that replace the log from their first index on.
+func (g *group) noteLandmarks(entries ...*pb.Entry) {
+	for len(entries) > 0 && len(g.landmarks) > 0 && g.landmarks[len(g.landmarks)-1].index >= entries[0].GetIndex() {
+		g.landmarks = g.landmarks[:len(g.landmarks)-1]
+	}
+	for _, entry := range entries {
+		if p := decode(entry); len(p.Files) > 0 || p.config != nil {
+			g.landmarks = append(g.landmarks, landmark{entry.GetIndex(), p.Files, p.config})
+		}
+	}
+}
+
+// loggedFiles lists the files of the entries up to an index.
+func (g *group) loggedFiles(through uint64) (files []File) {
+	for _, mark := range g.landmarks {
+		if mark.index <= through {
+			files = append(files, mark.files...)
+		}
+	}
+	return files
+}
+
+// pendingConfigs lists the changes of members that are logged and not yet applied.
+func (g *group) pendingConfigs() (pending []membership.Config) {
+	for _, mark := range g.landmarks {
+		if mark.config != nil && mark.config.Version > g.log.Config.Version {
+			pending = append(pending, *mark.config)
+		}
+	}
+	return pending
+}

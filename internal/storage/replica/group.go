@@ -1,0 +1,338 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/attach"
+	"bulkhead/internal/storage/replica/membership"
+	"bulkhead/internal/storage/replica/raftlog"
+)
+
+// group is this node's replica of one shard.
+type group struct {
+	host  *Host
+	shard int
+
+	// machine is held during calls that change or capture the shard's state. It is taken before mu.
+	machine sync.Mutex
+
+	mu        sync.Mutex
+	closed    bool
+	log       *raftlog.Log
+	landmarks []landmark
+	changed   chan struct{} // closed at the next tick or change of leader; nil if nobody waits
+
+	// Standing. raft is nil until a survey lets the replica take part.
+	raft      *raft.RawNode
+	verdict   membership.Verdict
+	consulted []placement.NodeID // asked too, because a report named them
+	joining   bool               // the verdict's term is being stored
+	trusted   bool               // caught up since then
+	leader    membership.ID
+	role      raft.StateType
+
+	// Times, in ticks while awake.
+	awake      bool
+	now        int
+	busyAt     int // the last request
+	ledAt      int // the last sign of a leader
+	leadingAt  int // the last tick as the leader
+	writtenAt  int // the last time that the log moved, or had nothing to write
+	eagerUntil int // it campaigns on every tick until then
+	handOverAt int // the earliest next transfer of the leadership
+	called     call
+
+	// As a leader.
+	followers map[membership.ID]follower
+	sending   map[membership.ID]bool // snapshots on their way
+	recording bool
+
+	// As a follower.
+	lacksFiles  bool // entries were refused for it
+	lacksSince  int
+	fetching    bool
+	snapshotted membership.Config // of the snapshot that is being stepped
+
+	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
+	committed []applyBatch
+	applying  bool
+	applyErr  error
+	applied   uint64
+	machineAt uint64
+	// appliedWithFiles trails applied until the small files are synced. The log is kept from there.
+	appliedWithFiles uint64
+
+	proposals map[uint64]*proposal
+	reads     reads
+
+	truncation truncation
+}
+
+func (h *Host) newGroup(shard int) *group {
+	g := &group{
+		host: h, shard: shard, proposals: map[uint64]*proposal{},
+		followers: map[membership.ID]follower{}, sending: map[membership.ID]bool{},
+	}
+	g.reads.lastID = rand.Uint64()
+	g.log = h.logs.New(shard, &g.mu)
+	return g
+}
+
+// start runs Raft on the stored log, as the verdict allows.
+func (g *group) start() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(g.verdict.ID),
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		Storage:                   g.log.Storage(),
+		Applied:                   g.log.Base.Index, // replaying finds the changes of members, and small files
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             512 << 10,
+		MaxCommittedSizePerReady:  2 << 20,
+		MaxInflightMsgs:           512,
+		MaxInflightBytes:          2 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(slog.With("shard", g.shard).Handler(), slog.LevelDebug)}},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("shard %d: %v", g.shard, err)) // NewRawNode only fails on a bad Config
+	}
+	g.raft, g.ledAt = node, g.now
+	g.rouse()
+	if g.verdict.First {
+		g.campaignEagerly()
+	}
+	g.advance()
+}
+
+// raftLogger skips formatting the lines that Raft writes for every message.
+type raftLogger struct{ *raft.DefaultLogger }
+
+func (raftLogger) Infof(string, ...any) {}
+
+// withdraw stops taking part, until another survey allows it.
+func (g *group) withdraw() {
+	g.raft, g.verdict, g.trusted, g.leader, g.role = nil, membership.Verdict{}, false, 0, raft.StateFollower
+	g.failProposals()
+	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
+	g.announce()
+	wait.Nudge(g.host.unsurveyed)
+}
+
+func (g *group) halt() {
+	g.closed = true
+	g.withdraw()
+}
+
+func (g *group) announce() {
+	if g.changed != nil {
+		close(g.changed)
+		g.changed = nil
+	}
+}
+
+func (g *group) leads() bool { return g.role == raft.StateLeader }
+
+// mayElect reports whether this replica may vote for a log that ends at last.
+func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.verdict.MayElect(last) }
+
+// fit reports whether this replica can be counted on, and could lead.
+func (g *group) fit() bool {
+	return g.trusted && !g.stuck() && !g.host.files.Full() && !g.host.link.Slow()
+}
+
+// stuck reports whether this replica is held behind its leader, so that a reader should ask another.
+func (g *group) stuck() bool {
+	const brief = 2
+	return g.applyErr != nil || g.logStuck() || g.lacksFiles && g.now-g.lacksSince >= brief
+}
+
+func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks }
+
+// receive steps a peer's message, unless this replica must not act on it.
+func (g *group) receive(e envelope) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	m := e.message
+	switch to := membership.ID(m.GetTo()); {
+	case g.raft == nil:
+		wait.Nudge(g.host.unsurveyed)
+		return
+	case to.Added() > g.verdict.ID.Added(): // removed, and added again as a new member
+		g.withdraw()
+		return
+	case to != g.verdict.ID:
+		return
+	case e.flags&flagWake != 0:
+		g.wake()
+		g.campaignIfEager()
+		g.advance()
+		return
+	case !g.admit(m):
+		return
+	}
+	led := g.leads()
+	_ = g.raft.Step(m) // fails only for a response from a former member
+	status := g.raft.BasicStatus()
+	// A response deposes a leader when a member has rejoined in a new term. Nobody else is standing.
+	deposed := led && status.RaftState != raft.StateLeader && m.GetType() == pb.MsgAppResp
+	if deposed || m.GetType() == pb.MsgTimeoutNow && m.GetTerm() == status.GetTerm() {
+		g.called = call{term: status.GetTerm(), until: g.now + electionTicks}
+		g.standIfCalled()
+	}
+	g.advance()
+	if m.GetTerm() == status.GetTerm() {
+		g.heard(e)
+	}
+}
+
+// admit applies the rules that Raft leaves to its caller.
+func (g *group) admit(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		g.rouse()
+		return g.mayElect(membership.Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	case pb.MsgTimeoutNow:
+		return g.trusted
+	case pb.MsgReadIndex:
+		g.wake()
+		return g.trusted && g.leads()
+	case pb.MsgApp:
+		return !g.logStuck() && (m.GetTerm() < g.log.Term || g.hasFiles(m.GetEntries()))
+	}
+	return true
+}
+
+// hasFiles reports whether the entries' files are synced and hashed here. If not
+// it fetches them, and the leader sends the entries again after a heartbeat.
+func (g *group) hasFiles(entries []*pb.Entry) bool {
+	var files []File
+	for _, entry := range entries {
+		if entry.GetIndex() > g.log.Commit {
+			files = append(files, attach.Large(decode(entry).Files)...)
+		}
+	}
+	h := g.host
+	if h.files.Ready(g.shard, files) {
+		return true
+	}
+	if !g.lacksFiles {
+		g.lacksFiles, g.lacksSince = true, g.now
+	}
+	if !g.fetching {
+		g.fetching = true
+		h.spawn(func() {
+			err := h.files.Secure(h.ctx, g.shard, files)
+			if err != nil && h.ctx.Err() == nil {
+				slog.Warn("this replica lags until it has an entry's files", "shard", g.shard, "error", err)
+				h.pause(h.ticks(idleTicks))
+			}
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.fetching, g.lacksFiles = false, g.lacksFiles && err != nil
+		})
+	}
+	return false
+}
+
+// advance hands out everything that Raft has ready. It never blocks.
+func (g *group) advance() {
+	for g.raft != nil && g.raft.HasReady() {
+		ready := g.raft.Ready()
+		if ready.SoftState != nil {
+			g.changeLeader(ready.SoftState)
+		}
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				g.append(m)
+			case pb.MsgStorageApply:
+				g.queueApply(m)
+			case pb.MsgSnap:
+				g.startSnapshot(m)
+			default:
+				g.send(m, 0)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			g.confirmRead(state)
+		}
+	}
+}
+
+func (g *group) changeLeader(state *raft.SoftState) {
+	g.leader, g.role = membership.ID(state.Lead), state.RaftState
+	clear(g.followers)
+	if g.leader != 0 {
+		g.eagerUntil = 0
+		g.repeatRead()
+	}
+	if g.leads() {
+		slog.Debug("leading", "shard", g.shard)
+		g.leadingAt = g.now
+	}
+	g.wake()
+	g.announce()
+}
+
+func (g *group) append(m *pb.Message) {
+	if snapshot := m.GetSnapshot(); snapshot != nil {
+		g.landmarks, g.log.Config, g.log.Needs = nil, g.snapshotted, g.machineAt
+		g.applied = max(g.applied, snapshot.GetMetadata().GetIndex())
+		g.reads.release(g.applied)
+	}
+	g.noteLandmarks(m.GetEntries()...)
+	g.lacksFiles = g.lacksFiles && len(m.GetEntries()) == 0 && m.GetSnapshot() == nil
+	node, began, rows := g.raft, time.Now(), slices.ContainsFunc(m.GetEntries(), isBareCommand)
+	g.log.Append(m, func() {
+		if rows {
+			g.host.files.RowsLogged(began)
+		}
+		g.writtenAt = g.now
+		if g.raft != node {
+			return
+		}
+		// An entry of a term that began after the survey proves that the log holds all that was committed before.
+		if !g.trusted && g.log.Durable().Term >= g.verdict.Term {
+			g.trusted = true
+			g.announce()
+		}
+		g.respond(m.GetResponses())
+	})
+}
+
+// respond delivers the messages that waited for the log or the state machine.
+func (g *group) respond(responses []*pb.Message) {
+	for _, m := range responses {
+		if membership.ID(m.GetTo()) == g.verdict.ID {
+			_ = g.raft.Step(m) // fails only if this replica has since left the group
+		} else {
+			g.send(m, 0)
+		}
+	}
+	g.advance()
+}
+
+func (g *group) send(m *pb.Message, flags byte) {
+	if g.fit() {
+		flags |= flagFit
+	}
+	if !g.awake {
+		flags |= flagSleep
+	}
+	g.host.transport.send(envelope{shard: g.shard, flags: flags, everyoneHas: g.truncation.everyoneHas, message: m})
+}

@@ -1,0 +1,205 @@
+// Package replica runs a node's share of the shards' Raft groups. It knows
+// nothing of keys: commands go to a Machine, and may carry files.
+//
+// There is no central loop. Whoever brings a group an input steps it under the
+// group's lock, and queues the outputs for the transport, the log store's one
+// writer, and the group's own apply goroutine. None of those can block the others.
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/attach"
+	"bulkhead/internal/storage/replica/raftlog"
+	"bulkhead/internal/storage/slowlink"
+)
+
+// File names an attached file by its content.
+type File = attach.File
+
+// FileWriter writes an attached file here and on the shard's other replicas.
+type FileWriter = attach.Writer
+
+// Directory is the part of the catalog that says where shards belong.
+type Directory interface {
+	Map() (m *placement.Map, changed <-chan struct{})
+	// MarkBorn records that shards have been bootstrapped, with their targets as members.
+	MarkBorn(ctx context.Context, shards ...int) error
+	// RecordReplicas stores a shard's members, unless a later version is stored.
+	RecordReplicas(ctx context.Context, shard int, replicas []placement.NodeID, version uint64) error
+}
+
+// Config sets up a Host.
+type Config struct {
+	Node      placement.NodeID
+	Dir       string
+	Machine   Machine
+	Directory Directory
+	Server    *wire.Server
+	Client    *wire.Client
+	Memory    int64 // the whole node's budget, of which the Host takes about a tenth
+	// Tick is the unit of every timeout here. The default is 100 ms.
+	Tick time.Duration
+}
+
+// Timeouts, in ticks.
+const (
+	electionTicks = 12 // and up to as many again, at random
+	idleTicks     = 10 // before a group with nothing to do sleeps
+	requestTicks  = 30 // that a request waits for a leader
+	stallTicks    = 30 // before a replica that gets nowhere tries something else
+	barrierTicks  = 100
+	cleanTicks    = 20   // between truncations and sweeps
+	graceTicks    = 600  // that a file waits for its entry
+	laggardTicks  = 3000 // that a log is kept for a member that doesn't advance
+)
+
+// Host holds a node's replicas.
+type Host struct {
+	config    Config
+	logs      *raftlog.Store
+	files     *attach.Store
+	transport *transport
+	link      *slowlink.Monitor
+	layout    atomic.Pointer[placement.Map]
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	clock       chan struct{} // a group woke
+	unsurveyed  chan struct{} // a group has reason to ask its peers
+	snapshotOut chan struct{} // bounds the snapshots being sent
+
+	mu     sync.RWMutex // taken after a group's lock, never before
+	closed bool
+	groups map[int]*group
+	awake  map[*group]struct{}
+}
+
+// Open loads the replicas in config.Dir. None takes part until its peers have vouched for it.
+func Open(config Config) (*Host, error) {
+	if config.Tick == 0 {
+		config.Tick = 100 * time.Millisecond
+	}
+	logs, err := raftlog.Open(filepath.Join(config.Dir, "log"), config.Memory)
+	if err != nil {
+		return nil, err
+	}
+	const parallelSnapshots = 4
+	h := &Host{
+		config: config, logs: logs, groups: map[int]*group{}, awake: map[*group]struct{}{},
+		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
+		snapshotOut: make(chan struct{}, parallelSnapshots),
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.transport = newTransport(h)
+	h.link = slowlink.New(slowlink.Config{Node: config.Node, Map: config.Directory.Map, Server: config.Server, Client: config.Client})
+	layout, _ := config.Directory.Map()
+	h.layout.Store(layout)
+	h.files, err = attach.Open(h.ctx, attach.Config{
+		Dir: filesDir(config.Dir), Memory: config.Memory, Grace: h.ticks(graceTicks),
+		Peers: h.peers, Slow: h.link.Slow, Server: config.Server, Client: config.Client,
+	})
+	if err == nil {
+		err = h.loadGroups()
+	}
+	if err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	raftStream.Handle(config.Server, h.transport.receive)
+	askPeer.Handle(config.Server, h.answerSurvey)
+	sendSnapshot.Handle(config.Server, h.receiveSnapshot)
+	h.place(layout)
+	for _, loop := range []func(){h.followLayout, h.keepTime, h.survey, h.clean} {
+		h.spawn(loop)
+	}
+	return h, nil
+}
+
+// Close stops the replicas. The Machine is not called after it returns.
+func (h *Host) Close() error {
+	h.mu.Lock()
+	h.closed = true
+	h.mu.Unlock()
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		g.halt()
+		g.mu.Unlock()
+	}
+	h.stop()
+	h.tasks.Wait()
+	return h.logs.Close()
+}
+
+// enter admits a task that Close must wait for. The task ends with h.tasks.Done.
+func (h *Host) enter() bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if !h.closed {
+		h.tasks.Add(1)
+	}
+	return !h.closed
+}
+
+func (h *Host) spawn(task func()) {
+	if h.enter() {
+		go func() {
+			defer h.tasks.Done()
+			task()
+		}()
+	}
+}
+
+func (h *Host) ticks(n int) time.Duration { return time.Duration(n) * h.config.Tick }
+
+// pause reports false if the Host closes first.
+func (h *Host) pause(d time.Duration) bool { return wait.Sleep(h.ctx, d) }
+
+func (h *Host) group(shard int) *group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.groups[shard]
+}
+
+func (h *Host) allGroups() []*group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.Collect(maps.Values(h.groups))
+}
+
+func filesDir(dir string) string { return filepath.Join(dir, "files") }
+
+// FilePath is where the Host with the given Config.Dir keeps a shard's file.
+func FilePath(dir string, shard int, f File) string { return attach.Path(filesDir(dir), shard, f) }
+
+// FilePath is where a shard's file is on this node.
+func (h *Host) FilePath(shard int, f File) string { return FilePath(h.config.Dir, shard, f) }
+
+// Link is the verdict on this node's link. While that is slow, other replicas lead.
+func (h *Host) Link() *slowlink.Monitor { return h.link }
+
+// CreateFile starts a file for a later Propose on any of the shard's replicas.
+// It is dropped if ctx ends before Close, and otherwise kept while ctx lasts and a minute more.
+func (h *Host) CreateFile(ctx context.Context, shard int) (*FileWriter, error) {
+	if h.group(shard) == nil {
+		return nil, h.noReplica(shard)
+	}
+	return h.files.Create(ctx, shard), nil
+}
+
+// MendFiles checks that files are still whole, and fetches again any that are not.
+// It costs a stat for a file that has not changed since this process hashed it.
+func (h *Host) MendFiles(ctx context.Context, shard int, files []File) error {
+	return h.files.Secure(ctx, shard, files)
+}

@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// loadGroups reads the stored logs. Those whose state machine is from an earlier time are useless, and dropped.
+func (h *Host) loadGroups() error {
+	shards, err := h.logs.Shards()
+	if err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		g := h.newGroup(shard)
+		if err := g.log.Load(func(entry *pb.Entry) error { g.noteLandmarks(entry); return nil }); err != nil {
+			return err
+		}
+		if g.machineAt, err = h.config.Machine.Applied(shard); err != nil {
+			return err
+		}
+		if g.machineAt < g.log.Needs {
+			slog.Warn("dropping a replica whose data is older than its log", "shard", shard)
+			if err := g.erase(); err != nil {
+				return err
+			}
+			continue
+		}
+		g.applied = g.log.Base.Index
+		h.groups[shard] = g
+	}
+	return nil
+}
+
+// ensureGroup returns the shard's group, starting an empty one if there is none. It may return nil.
+func (h *Host) ensureGroup(shard int) *group {
+	if g := h.group(shard); g != nil {
+		return g
+	}
+	if layout := h.layout.Load(); shard >= len(layout.Shards) || layout.Nodes[h.config.Node].GivenUp {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.groups[shard] == nil && !h.closed {
+		h.groups[shard] = h.newGroup(shard)
+		wait.Nudge(h.unsurveyed)
+	}
+	return h.groups[shard]
+}
+
+// followLayout keeps the set of replicas in step with the shard map.
+func (h *Host) followLayout() {
+	for {
+		layout, changed := h.config.Directory.Map()
+		var retry <-chan time.Time
+		if unborn := h.place(layout); len(unborn) > 0 {
+			// fault.Exists only means that this map is older than the last call.
+			if err := h.bootstrap(unborn); err != nil && h.ctx.Err() == nil && !fault.Is(err, fault.Exists) {
+				slog.Warn("cannot bootstrap shards yet", "error", err)
+			}
+			retry = time.After(h.ticks(idleTicks))
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// place starts, wakes and removes groups, and returns the shards that this node should bootstrap.
+func (h *Host) place(layout *placement.Map) (unborn []int) {
+	before, self := h.layout.Swap(layout), h.config.Node
+	for shard, place := range layout.Shards {
+		if listed(place, self) && h.ensureGroup(shard) != nil && !place.Born && place.Target[0] == self {
+			unborn = append(unborn, shard)
+		}
+	}
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		switch {
+		case g.shard >= len(layout.Shards):
+		case layout.Nodes[self].GivenUp || g.removed(layout.Shards[g.shard]):
+			g.destroy()
+		case g.raft != nil && g.log.Config.Stranded(layout.Nodes):
+			g.withdraw()
+		case g.shard >= len(before.Shards) || g.affected(before, layout):
+			g.wake()
+			wait.Nudge(h.unsurveyed)
+		}
+		g.mu.Unlock()
+	}
+	return unborn
+}
+
+func listed(place placement.Shard, node placement.NodeID) bool {
+	return slices.Contains(place.Target, node) || slices.Contains(place.Replicas, node)
+}
+
+// removed reports whether the catalog has a membership without this node that is no older than the replica's own.
+func (g *group) removed(place placement.Shard) bool {
+	member := g.raft != nil || g.log.Last.Index > 0
+	return member && !listed(place, g.host.config.Node) && place.ConfIndex >= g.log.Config.Version
+}
+
+// affected reports whether the shard's place changed, or any node that it involves.
+func (g *group) affected(before, after *placement.Map) bool {
+	was, is := before.Shards[g.shard], after.Shards[g.shard]
+	return was.Born != is.Born || !slices.Equal(was.Target, is.Target) ||
+		slices.ContainsFunc(g.involved(is), func(id placement.NodeID) bool { return before.Nodes[id] != after.Nodes[id] })
+}
+
+// involved lists the nodes that are, were or should be members.
+func (g *group) involved(place placement.Shard) []placement.NodeID {
+	nodes := slices.Concat(place.Replicas, place.Target, membership.Nodes(g.log.Config.Members()))
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// bootstrap writes the shards' first logs, and only then marks them born. So a born
+// shard has had a disk that held it, and finding none means loss, never a fresh start.
+func (h *Host) bootstrap(shards []int) error {
+	for _, shard := range shards {
+		if g := h.group(shard); g != nil {
+			g.mu.Lock()
+			if !g.closed && g.log.Last.Index == 0 && !g.log.Writing() {
+				g.log.Seed()
+				g.applied = g.log.Base.Index
+			}
+			g.mu.Unlock()
+		}
+	}
+	if err := h.logs.Sync(h.ctx); err != nil {
+		return err
+	}
+	return h.config.Directory.MarkBorn(h.ctx, shards...)
+}
+
+// destroy removes the replica from this node.
+func (g *group) destroy() {
+	if g.closed {
+		return
+	}
+	g.halt()
+	h, files := g.host, g.loggedFiles(g.log.Last.Index)
+	h.spawn(func() {
+		g.machine.Lock()
+		defer g.machine.Unlock()
+		held, _ := h.config.Machine.Files(g.shard) // unreleased files only go a little later
+		for err := g.erase(); err != nil; err = g.erase() {
+			slog.Error("cannot remove a replica", "shard", g.shard, "error", err)
+			if !h.pause(h.ticks(stallTicks)) {
+				return
+			}
+		}
+		h.files.Release(g.shard, append(files, held...))
+		h.mu.Lock()
+		delete(h.groups, g.shard)
+		h.mu.Unlock()
+		if listed(h.layout.Load().Shards[g.shard], h.config.Node) { // wanted again meanwhile
+			h.ensureGroup(g.shard)
+		}
+	})
+}
+
+// erase drops the data before the log, so that a crash leaves no data that nothing would clean up.
+func (g *group) erase() error {
+	machine := g.host.config.Machine
+	if err := machine.Drop(g.shard); err != nil {
+		return err
+	}
+	if err := machine.Sync(); err != nil {
+		return err
+	}
+	g.log.Delete()
+	return nil
+}
+
+// peers lists a shard's other members, the live ones first.
+func (h *Host) peers(shard int) []placement.Node {
+	layout, g := h.layout.Load(), h.group(shard)
+	if g == nil || shard >= len(layout.Shards) {
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var live, away []placement.Node
+	for _, id := range g.involved(layout.Shards[shard]) {
+		switch node := layout.Nodes[id]; {
+		case id == h.config.Node || node.GivenUp:
+		case node.Live:
+			live = append(live, node)
+		default:
+			away = append(away, node)
+		}
+	}
+	return append(live, away...)
+}

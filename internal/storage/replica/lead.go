@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// follower is what the leader last heard from a member.
+type follower struct {
+	heardAt int
+	fit     bool
+}
+
+func (g *group) tickLeader() {
+	g.ledAt, g.leadingAt = g.now, g.now
+	layout := g.host.layout.Load()
+	fit := map[membership.ID]bool{g.verdict.ID: g.fit()}
+	inStep := layout.Nodes[g.host.config.Node].Live
+	g.truncation.everyoneHas = g.log.Commit
+	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id := membership.ID(raftID)
+		g.truncation.everyoneHas = min(g.truncation.everyoneHas, progress.Match)
+		if id == g.verdict.ID {
+			return
+		}
+		const closeBehind, lately = 256, 3
+		last, heard := g.followers[id]
+		fit[id] = heard && last.fit && g.now-last.heardAt <= lately &&
+			progress.State == tracker.StateReplicate && progress.Match+closeBehind >= g.log.Commit
+		// A member without a lease is not waited for: its return changes the map, which wakes the group.
+		inStep = inStep && (fit[id] && progress.Match == g.log.Last.Index || !heard && !layout.Nodes[id.Node()].Live)
+		if heard && g.now-last.heardAt > electionTicks {
+			delete(g.followers, id)
+		}
+	})
+	moving := g.converge(layout, fit)
+	if inStep && !moving && g.settled() && g.now-g.busyAt >= idleTicks {
+		g.setAwake(false) // this tick's heartbeats tell the followers
+	}
+	g.raft.Tick()
+}
+
+// converge takes the next step towards the shard's target, and reports whether there was one.
+func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool) bool {
+	place, config := layout.Shards[g.shard], g.log.Config
+	unrecorded := place.ConfIndex < config.Version
+	if unrecorded && !g.recording {
+		g.record(config)
+	}
+	if len(g.pendingConfigs()) > 0 {
+		return true
+	}
+	step := membership.Group{
+		Leader: g.verdict.ID, Config: config, Target: place.Target, Nodes: layout.Nodes,
+		Fit: func(id membership.ID) bool { return fit[id] },
+	}.Converge()
+	switch {
+	case step.Action == membership.None:
+		return unrecorded
+	case step.Action == membership.HandOver:
+		// Proposals wait during a transfer, so one that fails is not repeated at once.
+		if g.now >= g.handOverAt {
+			g.handOverAt = g.now + stallTicks
+			g.raft.TransferLeader(uint64(step.Member))
+		}
+	case g.termApplied():
+		change, err := encodeChange(step)
+		if err == nil {
+			err = g.raft.ProposeConfChange(change)
+		}
+		slog.Debug("changing members", "shard", g.shard, "next", step.Next, "error", err)
+	}
+	return true
+}
+
+// termApplied reports whether an entry of the current term has been applied.
+// Until then an earlier leader's change of members may be pending.
+func (g *group) termApplied() bool {
+	term, err := g.log.Storage().Term(g.applied)
+	return err == nil && term == g.log.Term
+}
+
+func (g *group) record(config membership.Config) {
+	h := g.host
+	g.recording = true
+	h.spawn(func() {
+		ctx, cancel := context.WithTimeout(h.ctx, h.ticks(barrierTicks))
+		defer cancel()
+		if err := h.config.Directory.RecordReplicas(ctx, g.shard, membership.Nodes(config.Members()), config.Version); err != nil {
+			slog.Warn("cannot record a shard's members yet", "shard", g.shard, "error", err)
+			h.pause(h.ticks(idleTicks))
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.recording = false
+	})
+}

@@ -1,0 +1,198 @@
+package membership
+
+import (
+	"slices"
+
+	"bulkhead/internal/cluster/placement"
+)
+
+// Report is what a node knows of its replica. A node without one gives the zero Report.
+type Report struct {
+	ID ID
+	// Trusted says that the replica has caught up since its process started.
+	Trusted bool
+	Term    uint64
+	Last    Position
+	Config  Config   // committed
+	Pending []Config // in the log, and perhaps committed
+}
+
+// Survey is what a replica has learnt since it started. Place was read before the reports.
+type Survey struct {
+	Self    placement.NodeID
+	Place   placement.Shard
+	Nodes   map[placement.NodeID]placement.Node
+	Reports map[placement.NodeID]Report // those who answered, Self among them
+}
+
+// Outcome says whether and how a replica may take part.
+type Outcome int
+
+const (
+	// Wait for the nodes in Verdict.Missing, or for another member to act.
+	Wait Outcome = iota
+	// Outside means that the group has no member on this node.
+	Outside
+	// Follow a majority that did not restart, and vote once caught up.
+	Follow
+	// Recover with all the other voters, and vote only for a log that reaches Floor.
+	Recover
+	// Salvage the shard alone, since the operator gave up a majority.
+	Salvage
+	// Lost means that no remaining disk holds the shard.
+	Lost
+)
+
+// Verdict is the decision on a Survey.
+type Verdict struct {
+	Outcome Outcome
+	Missing []placement.NodeID
+
+	ID     ID
+	Config Config
+	// Term is above every term in which this replica can have voted or acknowledged
+	// anything. Starting there ends the leader's term, and with it the leader's
+	// belief about what this disk holds.
+	Term uint64
+	// Floor is the end of the most advanced voter's log.
+	Floor Position
+	// First says that this replica should start the election.
+	First bool
+}
+
+// MayElect reports whether a replica that has not caught up may vote for a log
+// that ends at last, be it another's or its own.
+func (v Verdict) MayElect(last Position) bool {
+	return (v.Outcome == Recover || v.Outcome == Salvage) && last.Compare(v.Floor) >= 0
+}
+
+// salvageLeap puts a salvaged group's version past any that the lost members had reached.
+const salvageLeap = 1 << 10
+
+// Decide never relies on the replica's own disk to be current: that may be empty, or an old copy.
+func (s Survey) Decide() Verdict {
+	configs := s.configs()
+	current := configs[0]
+	if verdict, behind := s.behindCatalog(configs); behind {
+		return verdict
+	}
+	v := Verdict{ID: current.On(s.Self), Config: current}
+	if v.ID == 0 {
+		return Verdict{Outcome: Outside, Missing: s.missing(Nodes(current.Voters))}
+	}
+	for _, report := range s.Reports {
+		v.Term = max(v.Term, report.Term+1)
+	}
+
+	// A pending change may be in force somewhere, so it must be satisfied too.
+	vouched, voters := true, []ID(nil)
+	for _, config := range configs {
+		vouched = vouched && config.Majority(s.vouches)
+		voters = append(voters, config.Voters...)
+	}
+	stranded := current.Stranded(s.Nodes)
+	if vouched && !stranded {
+		v.Outcome = Follow
+		return v
+	}
+	if missing := s.missing(Nodes(voters)); len(missing) > 0 {
+		return Verdict{Missing: missing}
+	}
+	if stranded {
+		return s.salvage(v)
+	}
+	best := s.mostAdvanced(current.Voters)
+	v.Outcome, v.Floor, v.First = Recover, s.Reports[best.Node()].Last, best == v.ID
+	if v.Floor.Index == 0 {
+		return Verdict{Outcome: Lost}
+	}
+	return v
+}
+
+// configs returns the newest committed membership, then the pending ones after it.
+func (s Survey) configs() []Config {
+	var current Config
+	if s.Place.ConfIndex == 0 {
+		for _, node := range s.Place.Replicas {
+			current.Voters = append(current.Voters, NewID(node, 0))
+		}
+	}
+	for _, report := range s.Reports {
+		if len(report.Config.Voters) > 0 && (len(current.Voters) == 0 || report.Config.Version > current.Version) {
+			current = report.Config
+		}
+	}
+	configs := []Config{current}
+	for _, report := range s.Reports {
+		for _, pending := range report.Pending {
+			if pending.Version > current.Version {
+				configs = append(configs, pending)
+			}
+		}
+	}
+	return configs
+}
+
+// behindCatalog handles disks that all predate the membership that the catalog has recorded.
+func (s Survey) behindCatalog(configs []Config) (Verdict, bool) {
+	known := len(configs[0].Voters) > 0
+	if known && slices.ContainsFunc(configs, func(c Config) bool { return c.Version >= s.Place.ConfIndex }) {
+		return Verdict{}, false
+	}
+	if missing := s.missing(s.Place.Replicas); len(missing) > 0 {
+		return Verdict{Missing: missing}, true
+	}
+	lossAccepted := slices.ContainsFunc(s.Place.Replicas, func(node placement.NodeID) bool { return s.Nodes[node].GivenUp })
+	return Verdict{Outcome: Lost}, !known || !lossAccepted
+}
+
+func (s Survey) vouches(id ID) bool {
+	report := s.Reports[id.Node()]
+	return id.Node() != s.Self && report.Trusted && report.ID == id && !s.Nodes[id.Node()].GivenUp
+}
+
+func (s Survey) missing(nodes []placement.NodeID) []placement.NodeID {
+	var missing []placement.NodeID
+	for _, node := range nodes {
+		if _, answered := s.Reports[node]; !answered && !s.Nodes[node].GivenUp && !slices.Contains(missing, node) {
+			missing = append(missing, node)
+		}
+	}
+	return missing
+}
+
+// mostAdvanced breaks ties by the order given, which all members share.
+func (s Survey) mostAdvanced(members []ID) ID {
+	var best ID
+	for _, id := range members {
+		if !s.Nodes[id.Node()].GivenUp &&
+			(best == 0 || s.Reports[id.Node()].Last.Compare(s.Reports[best.Node()].Last) > 0) {
+			best = id
+		}
+	}
+	return best
+}
+
+// salvage makes the most advanced survivor the only voter. The others rejoin as new members.
+func (s Survey) salvage(v Verdict) Verdict {
+	members := v.Config.Members()
+	if missing := s.missing(Nodes(members)); len(missing) > 0 {
+		return Verdict{Missing: missing}
+	}
+	for _, id := range members {
+		if s.vouches(id) {
+			return Verdict{} // it has yet to stop, so its log may still grow
+		}
+	}
+	best := s.mostAdvanced(members)
+	v.Floor = s.Reports[best.Node()].Last
+	switch {
+	case v.Floor.Index == 0:
+		return Verdict{Outcome: Lost}
+	case best != v.ID:
+		return Verdict{}
+	}
+	v.Outcome, v.First = Salvage, true
+	v.Config = Config{Version: max(v.Config.Version, s.Place.ConfIndex) + salvageLeap, Voters: []ID{v.ID}}
+	return v
+}

@@ -1,0 +1,133 @@
+package membership_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+type (
+	nodeID  = placement.NodeID
+	reports = map[nodeID]membership.Report
+)
+
+func voters(version uint64, ids ...membership.ID) membership.Config {
+	return membership.Config{Version: version, Voters: ids}
+}
+
+func restarted(id membership.ID, term, index uint64) membership.Report {
+	return membership.Report{ID: id, Term: term, Last: membership.Position{Term: term, Index: index}, Config: voters(0, 1, 2, 3)}
+}
+
+func running(id membership.ID, term, index uint64) membership.Report {
+	report := restarted(id, term, index)
+	report.Trusted = true
+	return report
+}
+
+func with(report membership.Report, config membership.Config, pending ...membership.Config) membership.Report {
+	report.Config, report.Pending = config, pending
+	return report
+}
+
+func TestDecide(t *testing.T) {
+	var empty membership.Report
+	moved := voters(3, 2, 3, 4)
+	for name, test := range map[string]struct {
+		reports  reports
+		recorded membership.Config
+		givenUp  []nodeID
+		want     membership.Outcome
+		missing  []nodeID
+		first    bool
+	}{
+		"birth":             {reports: reports{1: {Term: 1, Last: membership.Birth}, 2: empty, 3: empty}, want: membership.Recover, first: true},
+		"a majority ran on": {reports: reports{1: empty, 2: running(2, 5, 9), 3: running(3, 5, 7)}, want: membership.Follow},
+		"one is down":       {reports: reports{1: restarted(1, 5, 9), 2: running(2, 5, 9)}, missing: []nodeID{3}},
+		"one is given up": {
+			reports: reports{1: restarted(1, 5, 8), 2: running(2, 5, 9)}, givenUp: []nodeID{3}, want: membership.Recover,
+		},
+		"a later term beats a longer log": {
+			reports: reports{1: restarted(1, 6, 4), 2: restarted(2, 5, 9), 3: running(3, 5, 9)}, want: membership.Recover, first: true,
+		},
+		"every disk is empty":          {reports: reports{1: empty, 2: empty, 3: empty}, want: membership.Lost},
+		"the last disk may yet return": {reports: reports{1: empty, 2: empty}, missing: []nodeID{3}},
+		"every disk is older than the catalog": {
+			reports: reports{1: restarted(1, 5, 9), 2: restarted(2, 5, 9), 3: empty}, recorded: voters(2, 1, 2, 3), want: membership.Lost,
+		},
+		"removed while away": {
+			reports:  reports{1: restarted(1, 5, 9), 2: with(running(2, 6, 20), moved), 3: with(running(3, 6, 20), moved)},
+			recorded: moved, want: membership.Outside, missing: []nodeID{4},
+		},
+		"a pending voter may have been counted": {
+			reports: reports{1: empty, 2: with(running(2, 5, 9), voters(0, 1, 2, 3), voters(1, 1, 2, 3, 4)), 3: running(3, 5, 8)},
+			missing: []nodeID{4},
+		},
+		"a majority is given up":     {reports: reports{1: restarted(1, 5, 9)}, givenUp: []nodeID{2, 3}, want: membership.Salvage, first: true},
+		"nothing is left to salvage": {reports: reports{1: empty}, givenUp: []nodeID{2, 3}, want: membership.Lost},
+		"another survivor has more": {
+			reports: reports{1: restarted(1, 5, 8), 2: with(restarted(2, 5, 9), voters(1, 1, 2, 3, 4))}, givenUp: []nodeID{3, 4},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.recorded.Version == 0 {
+				test.recorded = voters(0, 1, 2, 3)
+			}
+			survey := membership.Survey{
+				Self: 1, Reports: test.reports, Nodes: map[nodeID]placement.Node{},
+				Place: placement.Shard{Born: true, Replicas: membership.Nodes(test.recorded.Voters), ConfIndex: test.recorded.Version},
+			}
+			for _, id := range test.givenUp {
+				survey.Nodes[id] = placement.Node{GivenUp: true}
+			}
+			verdict := survey.Decide()
+			require.Equal(t, test.want, verdict.Outcome)
+			require.Equal(t, test.missing, verdict.Missing)
+			require.Equal(t, test.first, verdict.First)
+		})
+	}
+}
+
+// A write was confirmed by a majority. Then any members restart, and one of them may have forgotten it.
+// Whoever answers whom, no restarted member may help to elect a log without that write, or stay in its term.
+func TestNoVerdictElectsALogWithoutAConfirmedWrite(t *testing.T) {
+	confirmed := membership.Position{Term: 5, Index: 10}
+	rapid.Check(t, func(t *rapid.T) {
+		members := rapid.SliceOfNDistinct(rapid.Map(rapid.IntRange(1, 5), func(n int) membership.ID { return membership.ID(n) }), 3, 5, rapid.ID).Draw(t, "members")
+		config, all := voters(0, members...), reports{}
+		for i, id := range members {
+			report := with(running(id, confirmed.Term, confirmed.Index), config)
+			if i > len(members)/2 {
+				report = with(running(id, 4, rapid.Uint64Range(1, 20).Draw(t, "lagging at")), config)
+			}
+			report.Trusted = rapid.Bool().Draw(t, "ran on")
+			all[id.Node()] = report
+		}
+		forgetful := rapid.SampledFrom(members).Draw(t, "forgetful")
+		all[forgetful.Node()] = rapid.SampledFrom([]membership.Report{{}, with(restarted(forgetful, 3, 2), config)}).Draw(t, "its disk")
+
+		for self, own := range all {
+			if own.Trusted {
+				continue
+			}
+			heard := maps.Clone(all)
+			delete(heard, nodeID(rapid.IntRange(0, 5).Draw(t, "silent")))
+			heard[self] = own
+			verdict := membership.Survey{Self: self, Place: placement.Shard{Replicas: membership.Nodes(members)}, Reports: heard}.Decide()
+			if len(heard) == len(all) {
+				require.Contains(t, []membership.Outcome{membership.Follow, membership.Recover}, verdict.Outcome)
+			}
+			if verdict.Outcome != membership.Wait {
+				require.Greater(t, verdict.Term, confirmed.Term)
+			}
+			for _, candidate := range all {
+				require.False(t, candidate.Last.Compare(confirmed) < 0 && verdict.MayElect(candidate.Last))
+			}
+		}
+	})
+}

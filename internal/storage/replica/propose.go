@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+type proposal struct {
+	term uint64
+	done chan outcome
+}
+
+type outcome struct {
+	value any
+	err   error
+}
+
+// Propose logs a command on the shard's leader, and returns the Machine's result
+// once it is applied here. By then the command and its files are on a majority's disks.
+// The files may have been created on any replica.
+//
+// After fault.NotLeader the command will never be applied. After fault.Unavailable,
+// or the end of ctx, it may be.
+func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []File) (any, error) {
+	g := h.group(shard)
+	if g == nil {
+		return nil, h.noReplica(shard)
+	}
+	content := payload{Command: command, Files: files}
+	if len(files) > 0 {
+		proposing, done := context.WithCancel(context.Background())
+		defer done()
+		h.files.Keep(proposing, shard, files...)
+		if err := g.gatherUnlessSlow(ctx, &content); err != nil {
+			return nil, err
+		}
+	}
+	data, err := content.encode()
+	if err != nil {
+		return nil, err
+	}
+	p := &proposal{done: make(chan outcome, 1)}
+	err = g.asLeader(ctx, func() bool {
+		if g.raft.Propose(data) != nil {
+			return false // the leadership is being handed over
+		}
+		g.advance()
+		if overwritten := g.proposals[g.log.Last.Index]; overwritten != nil {
+			overwritten.done <- outcome{err: g.outcomeUnknown()}
+		}
+		p.term, g.proposals[g.log.Last.Index] = g.log.Last.Term, p
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case result := <-p.done:
+		return result.value, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// gatherUnlessSlow stops fetching over a slow link once another replica has taken the lead.
+func (g *group) gatherUnlessSlow(ctx context.Context, content *payload) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer g.host.link.WhenSlow(func() {
+		for g.await(ctx, func() (bool, error) { return !g.leads(), nil }) != nil {
+			if !wait.Sleep(ctx, g.host.config.Tick) {
+				return
+			}
+		}
+		cancel(errLeftSlowLeader)
+	})()
+	err := g.gather(ctx, content)
+	if err != nil && errors.Is(context.Cause(ctx), errLeftSlowLeader) {
+		return errLeftSlowLeader
+	}
+	return err
+}
+
+var errLeftSlowLeader = fault.New(fault.NotLeader, "the shard has left a leader whose link is slow")
+
+// gather puts small files into the entry, and large ones on a majority.
+func (g *group) gather(ctx context.Context, content *payload) error {
+	h := g.host
+	var others []placement.Node
+	err := g.asLeader(ctx, func() bool {
+		for _, id := range g.log.Config.Voters {
+			if id != g.verdict.ID {
+				others = append(others, h.layout.Load().Nodes[id.Node()])
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, f := range content.Files {
+		if f.Small() {
+			data, err := h.files.Read(ctx, g.shard, f)
+			if err != nil {
+				return err
+			}
+			content.Inline = append(content.Inline, data)
+		}
+	}
+	err = h.files.Spread(ctx, g.shard, content.Files, others)
+	if fault.Is(err, fault.NoSpace) && h.files.Full() {
+		// A full leader hands over if another replica has room, and the caller then tries there.
+		if g.await(ctx, func() (bool, error) { return !g.leads(), nil }) == nil {
+			return fault.New(fault.NotLeader, "shard %d has left a leader whose disk is full", g.shard)
+		}
+	}
+	return err
+}
+
+// asLeader runs act once this replica leads, waiting out an election but not another leader.
+func (g *group) asLeader(ctx context.Context, act func() bool) error {
+	return g.await(ctx, func() (bool, error) {
+		if g.leader != 0 && !g.leads() {
+			return false, fault.New(fault.NotLeader, "shard %d is led by node %d", g.shard, g.leader.Node())
+		}
+		if g.leader == 0 && !g.mayElect(g.log.Last) { // it won't be this one, and the others may have a leader
+			return false, g.cannotServe()
+		}
+		return g.leads() && act(), nil
+	})
+}
+
+// await tries a request under the group's lock until it is done or fails, for about as long as an election takes.
+func (g *group) await(ctx context.Context, try func() (done bool, err error)) error {
+	var deadline time.Time
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for {
+		switch {
+		case g.closed:
+			return g.host.noReplica(g.shard)
+		case g.verdict.Outcome == membership.Outside:
+			return g.cannotServe()
+		case g.verdict.Outcome == membership.Lost:
+			return fault.New(fault.Corrupt, "shard %d is lost: %s", g.shard, g.problem())
+		}
+		g.rouse()
+		if done, err := try(); done || err != nil {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(g.host.ticks(requestTicks))
+		} else if time.Now().After(deadline) {
+			return g.cannotServe()
+		}
+		if g.changed == nil {
+			g.changed = make(chan struct{})
+		}
+		changed := g.changed
+		g.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		g.mu.Lock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (g *group) cannotServe() error {
+	return fault.New(fault.NotLeader, "shard %d cannot serve on node %d: %s", g.shard, g.host.config.Node, g.problem())
+}
+
+func (g *group) failProposals() {
+	for index, p := range g.proposals {
+		p.done <- outcome{err: g.outcomeUnknown()}
+		delete(g.proposals, index)
+	}
+}
+
+func (g *group) outcomeUnknown() error {
+	return fault.New(fault.Unavailable, "shard %d lost its leader before a write was confirmed", g.shard)
+}
+
+func (h *Host) noReplica(shard int) error {
+	return fault.New(fault.NotLeader, "node %d has no replica of shard %d", h.config.Node, shard)
+}

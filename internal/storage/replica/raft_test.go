@@ -1,0 +1,144 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+)
+
+func TestFollowersReadEveryConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	var want []string
+	for i := range 50 {
+		want = append(want, fmt.Sprint(i))
+		c.mustWrite(0, want[i])
+		c.expect(want, nodeID(1+i%3))
+	}
+}
+
+func TestOneAndTwoNodeClustersRestart(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range [][]nodeID{{1}, {1, 2}} {
+		c := newCluster(t, options{nodes: len(nodes)})
+		c.mustWrite(0, "a")
+		c.kill(1)
+		c.start(1)
+		c.expect([]string{"a"}, nodes...)
+	}
+}
+
+func (c *cluster) awaitSleep() {
+	c.Helper()
+	c.eventually(func(t *assert.CollectT) {
+		for _, id := range c.running() {
+			for _, status := range c.node(id).Status() {
+				require.True(t, status.Asleep)
+			}
+		}
+	})
+}
+
+func TestRequestReplacesALeaderThatDiedAsleep(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.awaitSleep()
+	c.isolate(1) // silently, as when a machine loses power
+	c.expect([]string{"a"}, 3)
+}
+
+func TestLostLeaseReplacesALeaderThatDiedAsleep(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.awaitSleep()
+	c.isolate(1)
+	c.expire(1)
+	c.eventually(func(t *assert.CollectT) { require.True(t, c.node(2).Leads(0) || c.node(3).Leads(0)) })
+	c.kill(1)
+	c.awaitSleep()
+}
+
+func TestCutOffLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, links := range map[string][]link{
+		"cannot send": {{1, 2}, {1, 3}},
+		"cannot hear": {{2, 1}, {3, 1}},
+		"both":        {{1, 2}, {1, 3}, {2, 1}, {3, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, options{})
+			c.mustWrite(0, "a")
+			c.awaitSleep()
+			c.sever(links...)
+			c.eventually(func(t *assert.CollectT) {
+				_, err2 := c.node(2).Propose(c.Context(), 0, []byte("b"), nil)
+				_, err3 := c.node(3).Propose(c.Context(), 0, []byte("b"), nil)
+				if err2 != nil && err3 != nil {
+					_ = c.node(1).ReadBarrier(c.Context(), 0) // as a client of the old leader would
+					t.FailNow()
+				}
+			})
+			require.Error(t, c.node(1).ReadBarrier(t.Context(), 0), "the old leader must not serve a stale read")
+			c.sever()
+			c.converge()
+			c.expect([]string{"a", "b"}, 1, 2, 3)
+		})
+	}
+}
+
+func TestUnconfirmedWriteOfAnOldLeaderIsDropped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.expect([]string{"a"}, 2, 3)
+	c.isolate(1)
+	_, err := c.node(1).Propose(t.Context(), 0, []byte("orphan"), nil)
+	require.True(t, fault.Is(err, fault.Unavailable, fault.NotLeader), err)
+	c.mustWrite(0, "b")
+	c.sever()
+	c.expect([]string{"a", "b"}, 1, 2, 3)
+}
+
+func TestSlowShardStallsNoOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{shards: 4})
+	resume := make(chan struct{})
+	for _, id := range c.running() {
+		c.node(id).machine.intercept(func(shard int) error {
+			if shard == 0 {
+				<-resume
+			}
+			return nil
+		})
+	}
+	slow := make(chan error)
+	go func() {
+		_, err := c.write(t.Context(), 0, "slow")
+		slow <- err
+	}()
+	for i := range 20 {
+		c.mustWrite(3, fmt.Sprint(i))
+	}
+	require.Len(t, c.read(2, 3), 20)
+	close(resume)
+	require.NoError(t, <-slow)
+}
+
+func TestLeaderThatCannotApplyHandsOverAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.node(1).machine.intercept(func(int) error { return errors.New("no space left") })
+	c.mustWrite(0, "a")
+	require.Contains(t, c.node(1).Status()[0].Problem, "no space left")
+	require.Error(t, c.node(1).ReadBarrier(t.Context(), 0))
+	c.node(1).machine.intercept(nil)
+	c.converge()
+	c.expect([]string{"a"}, 1, 2, 3)
+}

@@ -1,0 +1,228 @@
+package raftlog
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// State is all that is stored of a log apart from its entries.
+type State struct {
+	_                  struct{} `cbor:",toarray"`
+	Term, Vote, Commit uint64
+	// The entries are those after Base, up to Last. Keys beyond Last are overwritten leftovers.
+	Base, Last membership.Position
+	// Needs is the least applied index that the state machine must have for this log to continue it.
+	Needs  uint64
+	Config membership.Config
+}
+
+// Log is one shard's log. Its owner's lock guards every method, and is held during callbacks.
+type Log struct {
+	// State includes the writes that are still queued. The owner may change
+	// Term, Vote and Config, which the next write stores.
+	State
+
+	store *Store
+	shard int
+	owner sync.Locker
+
+	// Raft reads only what has been written.
+	base   membership.Position
+	last   uint64
+	terms  []membership.Position // the first entry of each term
+	bytes  int64
+	queued int
+}
+
+// New starts an empty log for a shard that has none.
+func (s *Store) New(shard int, owner sync.Locker) *Log {
+	return &Log{store: s, shard: shard, owner: owner}
+}
+
+// Load reads a stored log into a new one, and shows each entry to visit.
+func (l *Log) Load(visit func(*pb.Entry) error) error {
+	if err := l.store.get(stateKey(l.shard), func(b []byte) error { return wire.Unmarshal(b, &l.State) }); err != nil {
+		return err
+	}
+	l.base, l.last = l.Base, l.Base.Index
+	for l.last < l.Last.Index {
+		entry, _, err := l.read(l.last + 1)
+		if err != nil {
+			return err
+		}
+		l.written([]*pb.Entry{entry})
+		if err := visit(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) get(key []byte, decode func([]byte) error) error {
+	value, closer, err := s.db.Get(key)
+	if err == nil {
+		err = errors.Join(decode(value), closer.Close())
+	}
+	if err != nil {
+		return fault.New(fault.Corrupt, "read key %x of the Raft logs: %w", key, err)
+	}
+	return nil
+}
+
+func (l *Log) read(index uint64) (entry *pb.Entry, size int, err error) {
+	entry = new(pb.Entry)
+	err = l.store.get(entryKey(l.shard, index), func(b []byte) error {
+		size = len(b)
+		return proto.Unmarshal(b, entry)
+	})
+	return entry, size, err
+}
+
+// Append stores what a MsgStorageAppend asks for, and calls done once it is durable.
+func (l *Log) Append(m *pb.Message, done func()) {
+	entries, sync := m.GetEntries(), len(m.GetEntries()) > 0
+	if m.GetTerm() != 0 {
+		sync = sync || m.GetTerm() != l.Term || m.GetVote() != l.Vote
+		l.Term, l.Vote, l.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	reset := m.GetSnapshot() != nil
+	if reset {
+		at := m.GetSnapshot().GetMetadata()
+		l.Base = membership.Position{Term: at.GetTerm(), Index: at.GetIndex()}
+		l.Last = l.Base
+	}
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		l.Last = membership.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+	}
+	base := l.Base
+	l.write(sync || reset, func(b *pebble.Batch) error {
+		if reset {
+			if err := l.deleteThrough(b, math.MaxUint64-1); err != nil {
+				return err
+			}
+		}
+		return l.put(b, entries)
+	}, func() {
+		if reset {
+			l.base, l.last, l.terms, l.bytes = base, base.Index, nil, 0
+		}
+		l.written(entries)
+		done()
+	})
+}
+
+// Seed gives an empty log the position that every shard is born with.
+func (l *Log) Seed() {
+	birth := membership.Birth
+	l.Append(&pb.Message{
+		Term: &birth.Term, Commit: &birth.Index,
+		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &birth.Term, Index: &birth.Index}},
+	}, func() {})
+}
+
+// Save stores State, and calls done once it is durable.
+func (l *Log) Save(done func()) {
+	l.write(true, func(*pebble.Batch) error { return nil }, done)
+}
+
+// Truncate drops the entries up to index, which the state machine has durably applied.
+func (l *Log) Truncate(index, needs uint64) {
+	if index <= l.Base.Index || index > l.last {
+		return
+	}
+	l.bytes = l.bytes * int64(l.last-index) / int64(l.last-l.base.Index)
+	l.Base, l.Needs = membership.Position{Term: l.termOf(index), Index: index}, needs
+	l.base = l.Base
+	for len(l.terms) > 1 && l.terms[1].Index <= index {
+		l.terms = l.terms[1:]
+	}
+	l.write(false, func(b *pebble.Batch) error { return l.deleteThrough(b, index) }, func() {})
+}
+
+// Delete removes the log from the store. It must not be used again.
+func (l *Log) Delete() {
+	l.store.enqueue(write{sync: true, done: func() {}, fill: func(b *pebble.Batch) error {
+		return errors.Join(l.deleteThrough(b, math.MaxUint64-1), b.Delete(stateKey(l.shard), nil))
+	}})
+}
+
+func (l *Log) write(sync bool, fill func(*pebble.Batch) error, done func()) {
+	state := l.State
+	l.queued++
+	l.store.enqueue(write{
+		sync: sync,
+		fill: func(b *pebble.Batch) error {
+			encoded, err := wire.Marshal(state)
+			return errors.Join(err, fill(b), b.Set(stateKey(l.shard), encoded, nil))
+		},
+		done: func() {
+			l.owner.Lock()
+			defer l.owner.Unlock()
+			l.queued--
+			done()
+		},
+	})
+}
+
+func (l *Log) put(b *pebble.Batch, entries []*pb.Entry) error {
+	for _, entry := range entries {
+		encoded, err := proto.Marshal(entry)
+		if err != nil {
+			return err
+		}
+		if err := b.Set(entryKey(l.shard, entry.GetIndex()), encoded, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) deleteThrough(b *pebble.Batch, index uint64) error {
+	return b.DeleteRange(entryKey(l.shard, 0), entryKey(l.shard, index+1), nil)
+}
+
+// written shows entries to Raft, in place of any from their first index on.
+func (l *Log) written(entries []*pb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	l.terms = slices.DeleteFunc(l.terms, func(p membership.Position) bool { return p.Index >= entries[0].GetIndex() })
+	for _, entry := range entries {
+		if len(l.terms) == 0 || l.terms[len(l.terms)-1].Term != entry.GetTerm() {
+			l.terms = append(l.terms, membership.Position{Term: entry.GetTerm(), Index: entry.GetIndex()})
+		}
+		l.last = entry.GetIndex()
+		l.bytes += int64(len(entry.GetData()))
+	}
+}
+
+func (l *Log) termOf(index uint64) uint64 {
+	for _, first := range slices.Backward(l.terms) {
+		if first.Index <= index {
+			return first.Term
+		}
+	}
+	return l.base.Term
+}
+
+// Durable is the end of what has reached the disk.
+func (l *Log) Durable() membership.Position {
+	return membership.Position{Term: l.termOf(l.last), Index: l.last}
+}
+
+// Bytes estimates the size of the entries.
+func (l *Log) Bytes() int64 { return l.bytes }
+
+// Writing reports whether any write is still queued.
+func (l *Log) Writing() bool { return l.queued > 0 }

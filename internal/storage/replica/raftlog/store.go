@@ -1,0 +1,182 @@
+// Package raftlog keeps the Raft logs of all of a node's shards in one Pebble
+// store. Writes are asynchronous and ordered, and all that wait share one fsync.
+package raftlog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/data/mvcc"
+)
+
+// format covers the keys, State, and the encoding of entries and attached files.
+const format = "1"
+
+const (
+	formatKey   = "format"
+	statePrefix = 's' // shard -> State
+	entryPrefix = 'e' // shard, index -> entry
+)
+
+func stateKey(shard int) []byte {
+	return binary.BigEndian.AppendUint32([]byte{statePrefix}, uint32(shard))
+}
+
+func entryKey(shard int, index uint64) []byte {
+	key := append(make([]byte, 0, 13), entryPrefix)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key, uint32(shard)), index)
+}
+
+// Store holds the logs.
+type Store struct {
+	db      *pebble.DB
+	dir     string
+	stop    context.CancelFunc
+	stopped chan struct{}
+	pending chan struct{}
+
+	mu    sync.Mutex
+	queue []write
+}
+
+type write struct {
+	fill func(*pebble.Batch) error
+	sync bool
+	done func()
+}
+
+// Open opens or creates the store in dir. memory is the whole node's budget.
+func Open(dir string, memory int64) (*Store, error) {
+	memtable := min(max(memory/128, 2<<20), 32<<20)
+	options := &pebble.Options{
+		FS:                          vfs.Default, // Pebble's own choice adds a ticker for each open file
+		FormatMajorVersion:          pebble.FormatVirtualSSTables,
+		MemTableSize:                uint64(memtable),
+		MemTableStopWritesThreshold: 4,
+		CacheSize:                   2 * memtable,
+		L0StopWritesThreshold:       1000,
+		Logger:                      mvcc.Logger{},
+	}
+	// The default wakes ten times a second to notice a rise in concurrency, which is fixed here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("open the Raft logs: %w", err)
+	}
+	if err := checkFormat(db, dir); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Store{db: db, dir: dir, stop: stop, stopped: make(chan struct{}), pending: make(chan struct{}, 1)}
+	go s.run(ctx)
+	return s, nil
+}
+
+func checkFormat(db *pebble.DB, dir string) error {
+	stored, closer, err := db.Get([]byte(formatKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return db.Set([]byte(formatKey), []byte(format), pebble.Sync)
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if string(stored) != format {
+		return fault.New(fault.Unsupported, "the Raft logs in %s have format %q, and this binary knows only %q", dir, stored, format)
+	}
+	return nil
+}
+
+// Close drops the writes that have not begun, as a crash would.
+func (s *Store) Close() error {
+	s.stop()
+	<-s.stopped
+	return s.db.Close()
+}
+
+// Shards lists the shards that have a log.
+func (s *Store) Shards() ([]int, error) {
+	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	var shards []int
+	for iter.First(); iter.Valid(); iter.Next() {
+		shards = append(shards, int(binary.BigEndian.Uint32(iter.Key()[1:])))
+	}
+	return shards, iter.Close()
+}
+
+// Sync waits until every earlier write is durable.
+func (s *Store) Sync(ctx context.Context) error {
+	synced := make(chan struct{})
+	s.enqueue(write{
+		fill: func(b *pebble.Batch) error { return b.LogData(nil, nil) },
+		sync: true,
+		done: func() { close(synced) },
+	})
+	select {
+	case <-synced:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Store) enqueue(w write) {
+	s.mu.Lock()
+	s.queue = append(s.queue, w)
+	s.mu.Unlock()
+	wait.Nudge(s.pending)
+}
+
+func (s *Store) run(ctx context.Context) {
+	defer close(s.stopped)
+	for {
+		select {
+		case <-s.pending:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		writes := s.queue
+		s.queue = nil
+		s.mu.Unlock()
+		// While the disk is full nothing is acknowledged, and this node's replicas lag.
+		for err := s.commit(writes); err != nil; err = s.commit(writes) {
+			slog.Error("cannot write the Raft log", "error", err)
+			if !wait.Sleep(ctx, time.Second) {
+				return
+			}
+		}
+		for _, w := range writes {
+			w.done()
+		}
+	}
+}
+
+func (s *Store) commit(writes []write) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	var options pebble.WriteOptions
+	for _, w := range writes {
+		if err := w.fill(batch); err != nil {
+			return err
+		}
+		options.Sync = options.Sync || w.sync
+	}
+	if err := headroom.ForLog().Check(s.dir); err != nil {
+		return err
+	}
+	return batch.Commit(&options)
+}

@@ -1,0 +1,158 @@
+package replica_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+)
+
+// forgetful sets up the classic loss: "b" is confirmed by nodes 1 and 2 alone, then node 1
+// dies and node 2 comes back without it. Nodes 2 and 3 are a majority that has never seen "b".
+func forgetful(t *testing.T, emptyDisk bool) *cluster {
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.expect([]string{"a"}, 2, 3)
+	c.kill(2)
+	restore := c.backUp(2)
+	c.start(2)
+	c.converge()
+	c.isolate(3)
+	c.mustWrite(0, "b")
+	c.kill(1, 2)
+	if restore(); emptyDisk {
+		c.wipe(2)
+	}
+	c.sever()
+	c.start(2)
+	return c
+}
+
+func TestForgetfulDiskLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	for name, emptyDisk := range map[string]bool{"old copy": false, "empty": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := forgetful(t, emptyDisk)
+			c.refuses()
+			c.eventually(func(t *assert.CollectT) { require.Contains(t, c.node(2).Status()[0].Problem, "waits for [node-1]") })
+			c.start(1)
+			c.converge()
+			c.expect([]string{"a", "b"}, 1, 2, 3)
+		})
+	}
+}
+
+// The leader remembers that node 2 has "b". Its next heartbeat would commit past the end of node 2's log.
+func TestOldDiskRejoinsALeaderThatRemembersMore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.kill(2)
+	restore := c.backUp(2)
+	c.start(2)
+	c.mustWrite(0, "b")
+	c.expect([]string{"a", "b"}, 2)
+	c.kill(2)
+	restore()
+	c.start(2)
+	c.converge()
+	c.kill(1)
+	c.expect([]string{"a", "b"}, 2, 3)
+}
+
+func TestEmptyDiskIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{shards: 3})
+	c.mustWrite(0, "a")
+	for _, id := range c.running() {
+		c.kill(id)
+		c.wipe(id)
+		c.start(id)
+		c.converge()
+	}
+	c.expect([]string{"a"}, 1, 2, 3)
+}
+
+func TestAfterAllRestartTheMostAdvancedLeads(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.kill(1)
+	c.mustWrite(0, "b")
+	c.kill(2, 3)
+	c.wipe(2)
+	c.start(1, 2)
+	c.refuses()
+	c.start(3)
+	c.converge()
+	c.expect([]string{"a", "b"}, 1, 2, 3)
+}
+
+func TestTotalLossIsAnError(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.kill(1, 2, 3)
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.eventually(func(t *assert.CollectT) {
+		for _, id := range c.running() {
+			err := c.node(id).ReadBarrier(c.Context(), 0)
+			require.True(t, fault.Is(err, fault.Corrupt), err)
+			require.ErrorContains(t, err, "shard 0 is lost")
+		}
+	})
+}
+
+func TestDataOlderThanItsLogIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	big := strings.Repeat("x", 2<<20) // worth a truncation
+	c.mustWrite(0, big)
+	data := filepath.Join(c.dir(3), "toy")
+	c.eventually(func(t *assert.CollectT) { require.FileExists(t, data) })
+	c.mustWrite(0, "b")
+	c.kill(3)
+	require.NoError(t, os.Remove(data))
+	c.start(3)
+	c.expect([]string{big, "b"}, 3)
+}
+
+func TestGivenUpMemberIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{nodes: 4})
+	c.mustWrite(0, "a")
+	c.kill(1, 2)
+	c.start(2)
+	c.refuses()
+	c.giveUp(1)
+	c.target(0, 2, 3, 4)
+	c.converge()
+	c.expect([]string{"a"}, 2, 3, 4)
+}
+
+func TestLastSurvivorContinuesOnceTheRestAreGivenUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{nodes: 5})
+	c.mustWrite(0, "a")
+	c.expect([]string{"a"}, 3)
+	c.kill(1, 2)
+	c.giveUp(1)
+	c.target(0, 3, 4, 5)
+	c.refuses()
+	c.giveUp(2)
+	c.converge()
+	c.mustWrite(0, "b")
+
+	// The two that were given up are a majority of the old group, and must not revive it.
+	c.start(1, 2)
+	c.converge()
+	require.Empty(t, c.node(1).machine.state(0).Commands)
+	c.expect([]string{"a", "b"}, 3, 4, 5)
+}

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/storage/replica/membership"
+	"bulkhead/internal/storage/replica/raftlog"
+)
+
+const sendSnapshot = wire.Upload[snapshotHeader, struct{}]("replica.snapshot")
+
+// snapshotHeader precedes the Machine's stream. The receiver fetches the files by their hashes.
+type snapshotHeader struct {
+	Shard    int
+	From, To membership.ID
+	Term     uint64
+	At       membership.Position
+	Config   membership.Config
+	Files    []File
+	// Empty says that no command was ever applied, and nothing follows.
+	Empty bool
+}
+
+// startSnapshot answers Raft's request to send one.
+func (g *group) startSnapshot(m *pb.Message) {
+	h := g.host
+	header := snapshotHeader{Shard: g.shard, From: g.verdict.ID, To: membership.ID(m.GetTo())}
+	if g.sending[header.To] {
+		return // from an earlier term, and its end is reported just the same
+	}
+	g.sending[header.To] = true
+	h.spawn(func() {
+		status := raft.SnapshotFinish
+		err := g.sendSnapshot(header)
+		if err != nil {
+			status = raft.SnapshotFailure
+		}
+		if err != nil && !fault.Is(err, fault.NotLeader) {
+			slog.Warn("cannot send a snapshot", "shard", g.shard, "node", header.To.Node(), "error", err)
+			h.pause(h.ticks(idleTicks / 2))
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.sending, header.To)
+		if g.raft != nil {
+			g.raft.ReportSnapshot(uint64(header.To), status)
+			g.advance()
+		}
+	})
+}
+
+func (g *group) sendSnapshot(header snapshotHeader) error {
+	h := g.host
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	select {
+	case h.snapshotOut <- struct{}{}:
+		defer func() { <-h.snapshotOut }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	snapshot, err := g.capture(ctx, &header)
+	if err != nil {
+		return err
+	}
+	addr := h.layout.Load().Nodes[header.To.Node()].Addr
+	if header.Empty {
+		_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, nil)
+		return err
+	}
+	body, sink := io.Pipe()
+	written := make(chan error)
+	go func() {
+		sink.CloseWithError(snapshot.Write(sink))
+		written <- snapshot.Close()
+	}()
+	_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, body)
+	return errors.Join(err, body.Close(), <-written)
+}
+
+// capture completes the header, and takes the state that goes with it.
+func (g *group) capture(ctx context.Context, header *snapshotHeader) (Snapshot, error) {
+	h := g.host
+	g.machine.Lock()
+	defer g.machine.Unlock()
+	g.mu.Lock()
+	term, err := g.log.Storage().Term(g.applied)
+	header.At, header.Config, header.Empty = membership.Position{Term: term, Index: g.applied}, g.log.Config, g.machineAt == 0
+	if !g.leads() || g.machineAt > g.applied || g.applyErr != nil {
+		err = fault.New(fault.NotLeader, "the replica no longer leads, or is still replaying its log")
+	}
+	header.Term = g.log.Term
+	g.mu.Unlock()
+	if err != nil || header.Empty {
+		return nil, err
+	}
+	if header.Files, err = h.config.Machine.Files(g.shard); err != nil {
+		return nil, err
+	}
+	h.files.Keep(ctx, g.shard, header.Files...)
+	return h.config.Machine.Snapshot(g.shard)
+}
+
+// receiveSnapshot installs the state first, and then tells Raft. That order is safe
+// after a crash: the state is committed, and entries that it covers are skipped.
+// Two may arrive at once, so that a leader that pauses halfway does not block the next.
+func (h *Host) receiveSnapshot(ctx context.Context, header snapshotHeader, body io.Reader) (none struct{}, err error) {
+	if err := h.checkAddressee(header.To.Node()); err != nil {
+		return none, err
+	}
+	g := h.group(header.Shard)
+	if g == nil || !h.enter() {
+		return none, h.noReplica(header.Shard)
+	}
+	defer h.tasks.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+
+	g.mu.Lock()
+	wanted := g.raft != nil && g.verdict.ID == header.To
+	g.mu.Unlock()
+	if !wanted {
+		return none, fault.New(fault.NotLeader, "the replica is not ready for a snapshot")
+	}
+	if !header.Empty {
+		err = g.install(ctx, header, body)
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err != nil || g.raft == nil {
+		return none, err
+	}
+	g.snapshotted = header.Config
+	err = g.raft.Step(&pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(uint64(header.From)), To: new(uint64(header.To)), Term: &header.Term,
+		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+			Index: &header.At.Index, Term: &header.At.Term, ConfState: raftlog.ConfState(header.Config),
+		}},
+	})
+	g.advance()
+	return none, err
+}
+
+func (g *group) install(ctx context.Context, header snapshotHeader, body io.Reader) error {
+	h := g.host
+	h.files.Keep(ctx, g.shard, header.Files...)
+	if err := h.files.Secure(ctx, g.shard, header.Files); err != nil {
+		return err
+	}
+	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h.config.Dir, body})
+	if err != nil {
+		return err
+	}
+	defer incoming.Close()
+	g.machine.Lock()
+	defer g.machine.Unlock()
+	if at, err := g.machinePosition(); err != nil || at >= header.At.Index {
+		return err
+	}
+	if err := incoming.Install(); err != nil {
+		return err
+	}
+	h.files.Release(g.shard, header.Files)
+	slog.Info("installed a snapshot", "shard", g.shard, "index", header.At.Index)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.machineAt = header.At.Index
+	return nil
+}
+
+// snapshotBody ends a long snapshot when the Host closes, or before it fills the disk that holds dir.
+type snapshotBody struct {
+	ctx context.Context
+	dir string
+	io.Reader
+}
+
+func (r snapshotBody) Read(p []byte) (int, error) {
+	if err := cmp.Or(r.ctx.Err(), headroom.ForFiles().Check(r.dir)); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(p)
+}

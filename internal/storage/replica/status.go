@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// ShardStatus describes one replica on this node.
+type ShardStatus struct {
+	Shard                 int
+	Leader                placement.NodeID // 0 if none is known
+	Voters, Learners      []placement.NodeID
+	Term, Commit, Applied uint64
+	// Trusted says that the replica has caught up since the node started.
+	// When every replica is, it is safe to restart the next node.
+	Trusted bool
+	Asleep  bool
+	// Problem says what is wrong with the replica, or is empty.
+	Problem string
+}
+
+// Status describes this node's replicas, by shard. It wakes none of them.
+func (h *Host) Status() []ShardStatus {
+	var all []ShardStatus
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		all = append(all, ShardStatus{
+			Shard: g.shard, Leader: g.leader.Node(),
+			Voters: membership.Nodes(g.log.Config.Voters), Learners: membership.Nodes(g.log.Config.Learners),
+			Term: g.log.Term, Commit: g.log.Commit, Applied: g.applied,
+			Trusted: g.trusted, Asleep: !g.awake, Problem: g.problem(),
+		})
+		g.mu.Unlock()
+	}
+	slices.SortFunc(all, func(a, b ShardStatus) int { return cmp.Compare(a.Shard, b.Shard) })
+	return all
+}
+
+func (g *group) problem() string {
+	switch {
+	case g.closed:
+		return "it is being removed"
+	case g.verdict.Outcome == membership.Lost:
+		return "every replica's disk is empty, or older than the catalog"
+	case g.verdict.Outcome == membership.Outside:
+		return "it waits to be made a member"
+	case g.raft == nil && len(g.verdict.Missing) > 0:
+		var names []string
+		for _, id := range g.verdict.Missing {
+			names = append(names, g.host.layout.Load().Nodes[id].Name)
+		}
+		return fmt.Sprintf("it has restarted, and waits for %v to return or be given up", names)
+	case g.raft == nil:
+		return "it is starting"
+	case g.applyErr != nil:
+		return "it cannot apply: " + g.applyErr.Error()
+	case g.leader == 0:
+		return "it has no leader"
+	case g.host.files.Full():
+		return "its disk is full"
+	case !g.trusted || g.lacksFiles:
+		return "it is catching up"
+	case g.logStuck():
+		return "it cannot write its log"
+	}
+	return ""
+}
+
+// Leader is a hint: the shard's leader as this node last knew it, or 0.
+func (h *Host) Leader(shard int) placement.NodeID {
+	g := h.group(shard)
+	if g == nil {
+		return 0
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leader.Node()
+}
+
+// Leads reports whether this node believes that it leads the shard.
+func (h *Host) Leads(shard int) bool { return h.Leader(shard) == h.config.Node }
+
+// Shards lists the shards that have a replica here, in order.
+func (h *Host) Shards() []int {
+	var shards []int
+	for _, g := range h.allGroups() {
+		shards = append(shards, g.shard)
+	}
+	slices.Sort(shards)
+	return shards
+}

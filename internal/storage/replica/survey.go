@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+const askPeer = wire.Method[surveyRequest, map[int]membership.Report]("replica.survey")
+
+type surveyRequest struct {
+	From, To placement.NodeID
+	Shards   []int
+}
+
+// survey asks the peers of every replica that is not taking part, until membership lets it.
+func (h *Host) survey() {
+	backoff := h.config.Tick / 4
+	for {
+		var again <-chan time.Time
+		if h.surveyOnce() {
+			again = time.After(backoff)
+			backoff = min(2*backoff, h.ticks(idleTicks))
+		} else {
+			backoff = h.config.Tick / 4
+		}
+		if !h.pause(h.config.Tick / 10) {
+			return
+		}
+		select {
+		case <-again:
+		case <-h.unsurveyed:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// surveyOnce makes one call to each peer, and reports whether any replica still waits.
+func (h *Host) surveyOnce() (waiting bool) {
+	layout := h.layout.Load()
+	var groups []*group
+	questions := map[placement.NodeID][]int{}
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		if g.surveying() && g.shard < len(layout.Shards) && layout.Shards[g.shard].Born {
+			groups = append(groups, g)
+			for _, node := range slices.Concat(g.involved(layout.Shards[g.shard]), g.consulted) {
+				if node != h.config.Node && !layout.Nodes[node].GivenUp && !slices.Contains(questions[node], g.shard) {
+					questions[node] = append(questions[node], g.shard)
+				}
+			}
+		}
+		g.mu.Unlock()
+	}
+
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	answers := map[placement.NodeID]map[int]membership.Report{}
+	for node, shards := range questions {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(h.ctx, h.ticks(2*electionTicks))
+			defer cancel()
+			// A peer that doesn't answer is missing from the survey, and the verdict says so.
+			reports, err := askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards})
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[node] = reports
+			}
+		})
+	}
+	calls.Wait()
+
+	for _, g := range groups {
+		survey := membership.Survey{
+			Self: h.config.Node, Place: layout.Shards[g.shard], Nodes: layout.Nodes,
+			Reports: map[placement.NodeID]membership.Report{},
+		}
+		for node, reports := range answers {
+			if report, asked := reports[g.shard]; asked {
+				survey.Reports[node] = report
+			}
+		}
+		waiting = g.decide(survey) || waiting
+	}
+	return waiting
+}
+
+func (g *group) surveying() bool { return g.raft == nil && !g.joining && !g.closed }
+
+// decide acts on a survey, and reports whether the replica still waits.
+func (g *group) decide(survey membership.Survey) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.surveying() {
+		return false
+	}
+	survey.Reports[survey.Self] = g.report()
+	was := g.verdict.Outcome
+	g.verdict = survey.Decide()
+	if id := g.log.Config.On(survey.Self); id != 0 && testhook.On("trust-restarted-disk") {
+		g.verdict, g.trusted = membership.Verdict{Outcome: membership.Follow, ID: id, Config: g.log.Config}, true
+	}
+	for _, node := range g.verdict.Missing {
+		if !slices.Contains(g.consulted, node) {
+			g.consulted = append(g.consulted, node)
+		}
+	}
+	switch g.verdict.Outcome {
+	case membership.Wait:
+		return true
+	case membership.Lost:
+		if was != membership.Lost {
+			slog.Error("a shard is lost", "shard", g.shard, "cause", g.problem())
+		}
+		return true
+	case membership.Outside:
+		if len(g.verdict.Missing) == 0 && !listed(survey.Place, survey.Self) {
+			g.destroy()
+		}
+		return true
+	case membership.Salvage:
+		slog.Warn("continuing a shard alone, since a majority was given up", "shard", g.shard)
+	}
+	g.join()
+	return false
+}
+
+// join stores the new term, which also waits out the writes of an earlier run, and then starts Raft.
+func (g *group) join() {
+	g.joining, g.consulted = true, nil
+	if g.verdict.Term > g.log.Term {
+		g.log.Term, g.log.Vote = g.verdict.Term, 0
+	}
+	g.log.Config = g.verdict.Config
+	g.log.Save(func() {
+		if g.joining = false; !g.closed {
+			g.start()
+		}
+	})
+}
+
+func (g *group) report() membership.Report {
+	return membership.Report{
+		ID: g.verdict.ID, Trusted: g.trusted,
+		Term: g.log.Term, Last: g.log.Last, Config: g.log.Config, Pending: g.pendingConfigs(),
+	}
+}
+
+func (h *Host) answerSurvey(_ context.Context, req surveyRequest) (map[int]membership.Report, error) {
+	if err := h.checkAddressee(req.To); err != nil {
+		return nil, err
+	}
+	reports := make(map[int]membership.Report, len(req.Shards))
+	for _, shard := range req.Shards {
+		reports[shard] = membership.Report{}
+		if g := h.group(shard); g != nil {
+			reports[shard] = g.answerSurvey(req.From)
+		}
+	}
+	return reports, h.checkOpen() // a closed group would pass for an empty disk
+}
+
+func (g *group) answerSurvey(from placement.NodeID) membership.Report {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return membership.Report{}
+	}
+	report := g.report()
+	g.suspect(from) // only a replica that has stopped asks
+	return report
+}
+
+// checkAddressee refuses what was meant for a node that once had this address, and anything once the Host closes.
+func (h *Host) checkAddressee(to placement.NodeID) error {
+	if to != h.config.Node {
+		return fault.New(fault.Unavailable, "this is node %d, not node %d", h.config.Node, to)
+	}
+	return h.checkOpen()
+}
+
+func (h *Host) checkOpen() error {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.closed {
+		return fault.New(fault.Unavailable, "node %d is stopping", h.config.Node)
+	}
+	return nil
+}

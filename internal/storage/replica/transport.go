@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+)
+
+const raftStream = wire.Upload[streamHeader, struct{}]("replica.raft")
+
+type streamHeader struct{ From, To placement.NodeID }
+
+const (
+	flagFit   byte = 1 << iota // the sender is trusted and keeps up
+	flagSleep                  // the sender has stopped ticking
+	flagWake                   // not for Raft: the group should tick
+)
+
+// envelope is a Raft message on the wire: size (4), shard (4), flags (1), everyoneHas (8), message.
+type envelope struct {
+	shard       int
+	flags       byte
+	everyoneHas uint64
+	message     *pb.Message
+}
+
+const envelopeHeader = 17
+
+func (e envelope) appendTo(b []byte) ([]byte, error) {
+	start := len(b)
+	b = binary.BigEndian.AppendUint32(b, 0)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(e.shard)), e.flags)
+	b, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(b, e.everyoneHas), e.message)
+	if err != nil {
+		return nil, err
+	}
+	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-envelopeHeader))
+	return b, nil
+}
+
+// readEnvelope gives io.EOF between envelopes. It reuses scratch.
+func readEnvelope(r io.Reader, scratch *[]byte) (envelope, error) {
+	header := slices.Grow((*scratch)[:0], envelopeHeader)[:envelopeHeader]
+	if _, err := io.ReadFull(r, header); err != nil {
+		return envelope{}, err
+	}
+	size := int(binary.BigEndian.Uint32(header))
+	e := envelope{int(binary.BigEndian.Uint32(header[4:])), header[8], binary.BigEndian.Uint64(header[9:]), new(pb.Message)}
+	*scratch = slices.Grow(header[:0], size)[:size]
+	if _, err := io.ReadFull(r, *scratch); err != nil {
+		return e, err
+	}
+	return e, proto.Unmarshal(*scratch, e.message)
+}
+
+// transport keeps one ordered stream to each peer that has had messages lately.
+// It may lose messages, which Raft repeats, and so never has to block a sender.
+type transport struct {
+	host       *Host
+	mostQueued int
+
+	mu       sync.Mutex
+	outboxes map[placement.NodeID]*outbox
+}
+
+type outbox struct {
+	filled chan struct{}
+
+	mu      sync.Mutex
+	queued  []byte
+	running bool
+}
+
+func newTransport(h *Host) *transport {
+	return &transport{host: h, mostQueued: int(min(max(h.config.Memory/64, 2<<20), 64<<20)), outboxes: map[placement.NodeID]*outbox{}}
+}
+
+func (t *transport) send(e envelope) {
+	to := membership.ID(e.message.GetTo()).Node()
+	t.mu.Lock()
+	box := t.outboxes[to]
+	if box == nil {
+		box = &outbox{filled: make(chan struct{}, 1)}
+		t.outboxes[to] = box
+	}
+	t.mu.Unlock()
+
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	// Heartbeats and votes still pass when entries have filled the queue.
+	if len(box.queued) > 2*t.mostQueued || len(box.queued) > t.mostQueued && len(e.message.GetEntries()) > 0 {
+		return
+	}
+	queued, err := e.appendTo(box.queued)
+	if err != nil {
+		slog.Error("cannot encode a Raft message", "shard", e.shard, "error", err)
+		return
+	}
+	box.queued = queued
+	wait.Nudge(box.filled)
+	if !box.running {
+		box.running = true
+		t.host.spawn(func() { t.deliver(to, box) })
+	}
+}
+
+// deliver opens streams for as long as there are messages.
+func (t *transport) deliver(to placement.NodeID, box *outbox) {
+	h := t.host
+	for running := true; running; {
+		ctx, cancel := context.WithCancel(h.ctx)
+		body := &outboxReader{box: box, ctx: ctx, cancel: cancel, idle: h.ticks(barrierTicks), timer: time.NewTimer(time.Hour)}
+		_, err := raftStream.Send(ctx, h.config.Client, h.layout.Load().Nodes[to].Addr, streamHeader{h.config.Node, to}, body)
+		cancel()
+		if err != nil {
+			slog.Debug("a Raft stream broke", "node", to, "error", err)
+			h.unreachable(to)
+			box.take(nil) // stale by the time that the peer is back
+			if !h.pause(h.config.Tick / 2) {
+				return
+			}
+		}
+		box.mu.Lock()
+		running = len(box.queued) > 0
+		box.running = running
+		box.mu.Unlock()
+	}
+}
+
+// take swaps the queued bytes for a spent buffer.
+func (b *outbox) take(spent []byte) []byte {
+	const mostReused = 256 << 10
+	if cap(spent) > mostReused {
+		spent = nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	taken := b.queued
+	b.queued = spent[:0]
+	return taken
+}
+
+// outboxReader is one stream's body. Each read sends all that has queued up since the last.
+type outboxReader struct {
+	box    *outbox
+	ctx    context.Context
+	cancel context.CancelFunc
+	idle   time.Duration
+	timer  *time.Timer
+
+	batch []byte
+	sent  int
+}
+
+func (r *outboxReader) Read(p []byte) (int, error) {
+	for r.sent == len(r.batch) {
+		if r.ctx.Err() != nil {
+			return 0, r.ctx.Err()
+		}
+		if r.batch, r.sent = r.box.take(r.batch), 0; len(r.batch) > 0 {
+			break
+		}
+		r.timer.Reset(r.idle)
+		select {
+		case <-r.box.filled:
+		case <-r.timer.C:
+			return 0, io.EOF
+		case <-r.ctx.Done():
+		}
+	}
+	n := copy(p, r.batch[r.sent:])
+	r.sent += n
+	return n, nil
+}
+
+func (r *outboxReader) Close() error {
+	r.cancel()
+	return nil
+}
+
+func (t *transport) receive(_ context.Context, header streamHeader, body io.Reader) (none struct{}, err error) {
+	h := t.host
+	var scratch []byte
+	reader := bufio.NewReaderSize(body, 32<<10)
+	for err = h.checkAddressee(header.To); err == nil; err = h.checkOpen() {
+		e, err := readEnvelope(reader, &scratch)
+		if errors.Is(err, io.EOF) {
+			return none, nil
+		} else if err != nil {
+			return none, err
+		}
+		if h.layout.Load().Nodes[header.From].GivenUp {
+			continue
+		}
+		// A group may count on this node before the map says so.
+		if g := h.ensureGroup(e.shard); g != nil {
+			g.receive(e)
+		}
+	}
+	return none, err
+}

@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/replica"
+)
+
+// Command is one entry of a shard's log. Exactly one field is set, and every
+// command is safe to repeat.
+type Command struct {
+	Prewrite *Prewrite `cbor:"1,keyasint,omitempty"`
+	Decide   *Decide   `cbor:"2,keyasint,omitempty"`
+	Resolve  *Resolve  `cbor:"3,keyasint,omitempty"`
+	Prepare  *Load     `cbor:"4,keyasint,omitempty"`
+	End      *End      `cbor:"5,keyasint,omitempty"`
+	Collect  *Collect  `cbor:"6,keyasint,omitempty"`
+}
+
+// Encode returns the bytes to propose.
+func (c Command) Encode() []byte { return encode(c) }
+
+// Result is what applying a command tells its proposer.
+type Result struct {
+	// Err is set if the command was refused and changed nothing. It is a *Blocked
+	// if the command can succeed once something else has ended.
+	Err error `cbor:"-"`
+	// Outcome answers Decide.
+	Outcome Outcome
+	// Load answers Prepare with the prepare that won.
+	Load *Load `cbor:",omitempty"`
+}
+
+// Op is what a mutation does to its key.
+type Op uint8
+
+const (
+	// Lock writes nothing, but like a write it fails if the key has changed.
+	Lock Op = iota
+	Put
+	Delete
+)
+
+// Mutation is a transaction's net effect on one key.
+type Mutation struct {
+	_     struct{} `cbor:",toarray"`
+	Op    Op
+	Key   []byte
+	Value []byte
+	// Releases is the payload of the unique entry that the transaction found and
+	// removed. An index build's replay needs it.
+	Releases []byte
+}
+
+func (m *Mutation) version() version {
+	return version{live: m.Op == Put, payload: m.Value, releases: m.Releases}
+}
+
+// Txn names a transaction, and the shard that holds its outcome.
+type Txn struct {
+	Start   mvcc.Timestamp
+	Primary int
+}
+
+// Prewrite locks keys for a transaction: all of them or none.
+type Prewrite struct {
+	Txn Txn
+	// LastLoad completes the transaction's snapshot for each table that it writes.
+	LastLoad  map[schema.TableID]mvcc.Timestamp
+	Mutations []Mutation
+}
+
+// Decide, on the primary, is the commit point of a transaction. The first one stands.
+type Decide struct {
+	Start mvcc.Timestamp
+	// Commit is the commit timestamp, or 0 to roll back.
+	Commit mvcc.Timestamp
+	// Secondaries are the other shards that hold its locks. The record of a
+	// commit is kept until they have resolved them.
+	Secondaries []int `cbor:",omitempty"`
+}
+
+// Resolve carries the primary's outcome to another shard.
+type Resolve struct{ Start, Commit mvcc.Timestamp }
+
+// Outcome is what the primary knows of a transaction.
+type Outcome struct {
+	Decided bool
+	// Commit is 0 unless it committed.
+	Commit mvcc.Timestamp
+}
+
+// LoadID names an import or an index build.
+type LoadID struct {
+	Table   schema.TableID
+	Version mvcc.Timestamp
+}
+
+// Load is one shard's part of an import or an index build.
+type Load struct {
+	Job, Epoch uint64
+	Table      schema.TableID
+	Version    mvcc.Timestamp
+	IndexBuild bool
+	Files      []LoadFile
+	// Report holds the builder's digests, for whoever coordinates the job.
+	Report []byte
+}
+
+// LoadFile is a staged SST of one index.
+type LoadFile struct {
+	Index  schema.IndexID
+	Unique bool
+	replica.File
+}
+
+// unique reports whether two rows can want the same key of this file.
+func (f LoadFile) unique() bool { return f.Unique || f.Index == schema.PrimaryID }
+
+// ID returns the load's name.
+func (l *Load) ID() LoadID { return LoadID{l.Table, l.Version} }
+
+// Attached returns the files that go with the load's prepare.
+func (l *Load) Attached() []replica.File {
+	files := make([]replica.File, len(l.Files))
+	for i, f := range l.Files {
+		files[i] = f.File
+	}
+	return files
+}
+
+// End logs the catalog's outcome for a load, and links its files if it was published.
+type End struct {
+	Load      LoadID
+	Published bool
+}
+
+// Collect raises the shard's safe point and removes some of what lies below it.
+type Collect struct {
+	Safe mvcc.Timestamp
+	// Forget lists transactions that have no lock left on any shard.
+	Forget []mvcc.Timestamp
+	Drop   []Index
+}
+
+// Index names an index of a table.
+type Index struct {
+	Table schema.TableID
+	Index schema.IndexID
+}
+
+// Blocked is the error of a read or command that has met something whose
+// outcome the shard doesn't know.
+type Blocked struct {
+	// Holders have locks in the way.
+	Holders []Holder
+	// Load is a prepared load in the way.
+	Load *LoadID
+	// Published is set if the caller's snapshot proves that Load was published.
+	Published bool
+}
+
+// Holder is a transaction with locks on this replica.
+type Holder struct {
+	Txn
+	// Released is closed once they are gone, or Err has something to say.
+	Released <-chan struct{}
+	source   *holder
+}
+
+// Err, once Released is closed, is nil if the locks were resolved. If instead the
+// replica was dropped or replaced by a snapshot, the shard may well have them still.
+func (h Holder) Err() error {
+	if h.source.replaced && !testhook.On("no-replaced-replica-check") {
+		return fault.New(fault.NotLeader, "the replica was replaced while it waited for a lock")
+	}
+	return nil
+}
+
+func (b *Blocked) Error() string {
+	if b.Load != nil {
+		return fmt.Sprintf("a load of table %d is in the way", b.Load.Table)
+	}
+	return fmt.Sprintf("locks of %d transactions are in the way", len(b.Holders))
+}
+
+// Replicas must store equal bytes, so maps are written in order.
+var encoding, _ = cbor.CoreDetEncOptions().EncMode()
+
+func encode(v any) []byte {
+	b, err := encoding.Marshal(v)
+	if err != nil {
+		panic(err) // only a type that CBOR cannot hold fails
+	}
+	return b
+}

@@ -1,0 +1,275 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// preparedLoad returns a load that is still prepared. The caller holds mu.
+func (s *state) preparedLoad(id LoadID) (*Load, error) {
+	if err := s.present(); err != nil {
+		return nil, err
+	}
+	p := s.header.preparedFor(id.Table)
+	if p == nil || p.Load.Version != id.Version {
+		return nil, fault.New(fault.Fenced, "the load is not prepared on shard %d", s.id)
+	}
+	return &p.Load, nil
+}
+
+// uniqueSpans returns the load's indexes in which keys can collide.
+func (l *Load) uniqueSpans(shard int) []Span {
+	var spans []Span
+	var seen []schema.IndexID
+	for _, f := range l.Files {
+		if f.unique() && !slices.Contains(seen, f.Index) {
+			seen = append(seen, f.Index)
+			spans = append(spans, IndexSpan(shard, l.Table, f.Index))
+		}
+	}
+	return spans
+}
+
+// Contenders returns the transactions that hold a lock on a staged key. They
+// must be resolved before Conflicts; later ones were checked at their prewrite.
+func (m *Machine) Contenders(shard int, id LoadID) (_ []Holder, err error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	load, err := s.preparedLoad(id)
+	var locks []lock
+	if err == nil {
+		for _, span := range load.uniqueSpans(shard) {
+			locks = append(locks, s.locks.writing(span, math.MaxUint64)...)
+		}
+	}
+	s.mu.RUnlock()
+
+	staged := m.newStaged(shard)
+	locks = slices.DeleteFunc(locks, func(l lock) bool {
+		_, found, failure := staged.find(load, l.key)
+		err = errors.Join(err, failure)
+		return !found
+	})
+	return holdersOf(locks), errors.Join(err, staged.close())
+}
+
+// storeView is a shard's data at one moment.
+type storeView struct {
+	m        *Machine
+	state    *state
+	iter     *pebble.Iterator
+	installs int
+}
+
+// Conflicts returns up to limit staged keys that another row has or had.
+func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int) (_ [][]byte, err error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	v := storeView{m: m, state: s, installs: s.installs}
+	load, err := s.preparedLoad(id)
+	if err == nil {
+		v.iter, err = m.db.NewIter(dataSpan(shard).options())
+	}
+	s.mu.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, v.iter.Close()) }()
+
+	found := &findings{limit: max(limit, 1)}
+	switch {
+	case load.IndexBuild && !testhook.On("no-index-replay"):
+		err = v.replay(load, found)
+	case !load.IndexBuild && !testhook.On("no-conflict-check"):
+		err = m.mend(shard, load.Attached())
+		for _, f := range load.Files {
+			if f.unique() && err == nil {
+				err = v.intersect(ctx, m.filePath(shard, f.File), found, load.collides)
+			}
+		}
+	}
+	return found.keys, err
+}
+
+// collides judges a staged key by the newest version in the store. Even a
+// tombstone collides if it is newer than the import: it would bury the new row.
+func (l *Load) collides(iter *pebble.Iterator) (bool, error) {
+	_, ts := mvcc.Decode(iter.Key())
+	if ts >= l.Version {
+		return ts > l.Version, nil // the load's own version, if it is just being linked
+	}
+	value, err := iter.ValueAndErr()
+	return err == nil && decodeVersion(value).live, err
+}
+
+// SpanOf returns the keys that the SST at path covers, or nil if it is empty.
+func (m *Machine) SpanOf(path string) (*Span, error) {
+	f, err := m.openSST(path)
+	if err != nil {
+		return nil, err
+	}
+	return f.span(), errors.Join(f.Error(), f.Close())
+}
+
+// Taken returns up to limit keys of the SST at path that are live in the
+// cursor's snapshot. The cursor must be new, and cover the file's span.
+func (c *Cursor) Taken(ctx context.Context, path string, limit int) ([][]byte, error) {
+	found := &findings{limit: limit}
+	err := c.intersect(ctx, path, found, c.isLive)
+	return found.keys, err
+}
+
+func (c *Cursor) isLive(iter *pebble.Iterator) (bool, error) {
+	key, _ := mvcc.Decode(iter.Key())
+	key = bytes.Clone(key)
+	return c.settle(true) && bytes.Equal(c.key, key), c.err
+}
+
+type findings struct {
+	keys  [][]byte
+	limit int
+}
+
+func (f *findings) add(key []byte) { f.keys = append(f.keys, bytes.Clone(key)) }
+func (f *findings) full() bool     { return len(f.keys) >= f.limit }
+
+// judge says whether a key that is both staged and stored collides. It gets an
+// iterator at the key's newest version, and may move it on.
+type judge func(*pebble.Iterator) (bool, error)
+
+// intersect finds the keys of an SST that collide with the store's.
+func (v *storeView) intersect(ctx context.Context, path string, found *findings, collides judge) (err error) {
+	f, err := v.m.openSST(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Error(), v.iter.Error(), f.Close()) }()
+	span := f.span()
+	if span == nil {
+		return nil
+	}
+	bounds := span.stored()
+	v.iter.SetBounds(bounds.Start, bounds.End)
+	if !v.iter.First() {
+		return nil // rising ids end here
+	}
+	stored, err := v.m.db.EstimateDiskUsage(bounds.Start, bounds.End)
+	if err != nil {
+		return err
+	}
+	if staged := uint64(f.size()); staged >= probeFrom && stored >= staged/4 {
+		before := len(found.keys)
+		err := v.probe(f, *span, func(shared [][]byte) (bool, error) {
+			if err := yield.Pause(ctx); err != nil {
+				return false, err
+			}
+			return v.judgeEach(shared, found, collides)
+		})
+		if !errors.Is(err, errUnstable) {
+			return err
+		}
+		found.keys = found.keys[:before]
+		v.iter.SetBounds(bounds.Start, bounds.End)
+	}
+	return merge(f, v.iter, found, collides)
+}
+
+func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (more bool, err error) {
+	for _, key := range bare {
+		key = key[:len(key)-1]
+		hit := seekKey(v.iter, key)
+		if hit {
+			hit, err = collides(v.iter)
+		}
+		if err = errors.Join(err, v.iter.Error()); err != nil || found.full() {
+			return false, err
+		}
+		if hit {
+			found.add(key)
+		}
+	}
+	return !found.full(), nil
+}
+
+// stepsBeforeSeek is how many keys one side of a merge passes before a seek is cheaper.
+const stepsBeforeSeek = 24
+
+// merge walks an SST and the store side by side.
+func merge(f *sstFile, iter *pebble.Iterator, found *findings, collides judge) error {
+	kv := f.First()
+	var target []byte
+	for valid, oursPassed, theirsPassed := iter.First(), 0, 0; valid && kv != nil && !found.full(); {
+		ours, _ := mvcc.Decode(kv.K.UserKey)
+		theirs, _ := mvcc.Decode(iter.Key())
+		switch order := bytes.Compare(ours, theirs); {
+		case order > 0 && theirsPassed < stepsBeforeSeek:
+			valid, oursPassed, theirsPassed = iter.Next(), 0, theirsPassed+1
+		case order > 0:
+			target = mvcc.AppendBare(target[:0], ours)
+			valid = iter.SeekGE(target)
+		case order < 0 && oursPassed < stepsBeforeSeek:
+			kv, oursPassed, theirsPassed = f.Next(), oursPassed+1, 0
+		case order < 0:
+			target = mvcc.AppendBare(target[:0], theirs)
+			kv = f.SeekGE(target, 0)
+		default:
+			if hit, err := collides(iter); err != nil {
+				return err
+			} else if hit {
+				found.add(ours)
+			}
+			kv, valid = f.Next(), iter.Valid()
+		}
+	}
+	return nil
+}
+
+// replay goes through every key that writers have touched since the index
+// became write-only, from its staged entry through its versions in order, and
+// finds those that two rows held at once. Without it, inserting and deleting a
+// second row with a staged value would bury the first row's entry.
+func (v *storeView) replay(load *Load, found *findings) (err error) {
+	iter, staged := v.iter, v.m.newStaged(v.state.id)
+	defer func() { err = errors.Join(err, staged.close()) }()
+	for _, span := range load.uniqueSpans(v.state.id) {
+		bounds := span.stored()
+		iter.SetBounds(bounds.Start, bounds.End)
+		var key, owner []byte
+		var duplicate bool
+		// Going backwards meets a key's versions oldest first.
+		for valid := iter.Last(); valid && !found.full(); valid = iter.Prev() {
+			if next, _ := mvcc.Decode(iter.Key()); !bytes.Equal(next, key) {
+				first, _, err := staged.find(load, next)
+				if err != nil {
+					return err
+				}
+				key, owner, duplicate = append(key[:0], next...), append(owner[:0], first...), false
+			}
+			value, err := iter.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			next := decodeVersion(value)
+			if !duplicate && !next.mayFollow(owner) {
+				duplicate = true
+				found.add(key)
+			}
+			owner = append(owner[:0], next.payload...)
+		}
+		if err := iter.Error(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+//go:build testhooks
+
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/testhook"
+)
+
+func TestWriteAndImportBothWinWithoutAGuard(t *testing.T) {
+	for _, guard := range []string{"no-staged-key-refusal", "no-conflict-check", "no-write-conflict-check"} {
+		t.Run(guard, func(t *testing.T) {
+			defer testhook.Set(guard)()
+			require.NotEmpty(t, raceWriteAndImport(t))
+		})
+	}
+}
+
+func TestEntryIsBuriedWithoutTheReplay(t *testing.T) {
+	defer testhook.Set("no-index-replay")()
+	r := newRig(t)
+	build := r.claim(true)
+	r.stage(build, map[string]string{"x": "1"})
+	r.write(put("x", "2"))
+	r.write(del("x", "2"))
+	r.prepare(build)
+	require.Empty(t, r.conflicts(build))
+	r.publish(build)
+	r.end(build, true)
+	r.sees(r.snapshot()) // row 1 still has x
+}
+
+func TestStaleFilesAreLinkedWithoutTheEpochCheck(t *testing.T) {
+	defer testhook.Set("no-load-epoch-check")()
+	r := newRig(t)
+	verified := r.claim(false)
+	stale := *verified
+	verified.Epoch++
+	r.stage(verified, map[string]string{"a": "verified"})
+	r.stage(&stale, map[string]string{"a": "stale"})
+	r.prepare(verified)
+	r.prepare(&stale)
+	r.publish(verified)
+	r.end(verified, true)
+	r.sees(r.snapshot(), "a=stale")
+}

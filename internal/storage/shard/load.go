@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// prepared is a load whose files are staged, and whose outcome is not yet logged.
+type prepared struct {
+	Load Load
+	// Epoch is the highest that has tried to prepare it.
+	Epoch uint64
+}
+
+func (h *header) preparedFor(table schema.TableID) *prepared {
+	i := slices.IndexFunc(h.Prepared, func(p prepared) bool { return p.Load.Table == table })
+	if i < 0 {
+		return nil
+	}
+	return &h.Prepared[i]
+}
+
+func (h *header) preparedExcept(table schema.TableID) []prepared {
+	return slices.DeleteFunc(slices.Clone(h.Prepared), func(p prepared) bool { return p.Load.Table == table })
+}
+
+func (h *header) hasEnded(id LoadID) bool {
+	return id.Version < h.Safe || slices.ContainsFunc(h.Ended, func(ended LoadID) bool {
+		return ended.Table == id.Table && ended.Version >= id.Version
+	})
+}
+
+// unlinked returns the prepared load that must end before the snapshot can be served.
+// A newer load needs no such care: it was not published when the snapshot was taken.
+func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot) *Blocked {
+	p := h.preparedFor(table)
+	if p == nil || p.Load.Version > snapshot.LastLoad || testhook.On("no-link-before-read") {
+		return nil
+	}
+	return &Blocked{Load: new(p.Load.ID()), Published: p.Load.Version == snapshot.LastLoad}
+}
+
+// Prepared returns the shard's prepared loads.
+func (m *Machine) Prepared(shard int) []Load {
+	s := m.shard(shard)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var loads []Load
+	for _, p := range s.header.Prepared {
+		loads = append(loads, p.Load)
+	}
+	return loads
+}
+
+// prepare stages a load. The first prepare wins and never changes.
+func (c *change) prepare(load *Load) Result {
+	h := c.state.header
+	first := h.preparedFor(load.Table)
+	stale := h.hasEnded(load.ID()) || first != nil &&
+		(first.Load.Version > load.Version || first.Load.Version == load.Version && first.Epoch > load.Epoch)
+	if stale && !testhook.On("no-load-epoch-check") {
+		return Result{Err: fault.New(fault.Fenced, "epoch %d of job %d is over on shard %d", load.Epoch, load.Job, c.state.id)}
+	}
+	if first != nil && first.Load.Version < load.Version {
+		return Result{Err: &Blocked{Load: new(first.Load.ID())}}
+	}
+	winner := prepared{Load: *load, Epoch: load.Epoch}
+	if first != nil && !stale && !testhook.On("no-first-prepare-stands") {
+		winner.Load = first.Load
+	}
+	h.Prepared = append(h.preparedExcept(load.Table), winner)
+	c.setHeader(h)
+	return Result{Load: &winner.Load}
+}
+
+// end logs a load's outcome. Only this entry lets go of prepared files.
+func (c *change) end(e *End) error {
+	h := c.state.header
+	if p := h.preparedFor(e.Load.Table); p != nil && p.Load.Version == e.Load.Version {
+		if e.Published && len(p.Load.Files) > 0 {
+			if err := c.link(&p.Load); err != nil {
+				return err
+			}
+		}
+		h.Prepared = h.preparedExcept(e.Load.Table)
+	}
+	if !h.hasEnded(e.Load) {
+		others := slices.DeleteFunc(slices.Clone(h.Ended), func(ended LoadID) bool { return ended.Table == e.Load.Table })
+		h.Ended = append(others, e.Load)
+	}
+	c.setHeader(h)
+	return nil
+}
+
+// link puts a load's files into the store. Ingest is not atomic with the
+// applied index, so a marker goes in with the files and tells a replay of this
+// entry that they are there. It also deletes its inputs, so it gets hard links.
+func (c *change) link(load *Load) (err error) {
+	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
+	c.delete(marker)
+	if linked, err := m.get(marker); linked != nil || err != nil {
+		return err
+	}
+	if err := m.mend(c.state.id, load.Attached()); err != nil {
+		return err
+	}
+	// Ingest is durable at once. Were earlier entries not, a crash would replay
+	// them against rows from their future.
+	if !testhook.On("no-sync-before-link") {
+		if err := errors.Join(m.flushAround(c.state.id, load), m.Sync()); err != nil {
+			return err
+		}
+	}
+	inputs := scratchFiles{m: m}
+	defer func() { err = errors.Join(err, inputs.remove()) }()
+	for _, f := range load.Files {
+		if err := m.fs.Link(m.filePath(c.state.id, f.File), inputs.newPath()); err != nil {
+			return err
+		}
+	}
+	w, err := inputs.create()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.Set(mvcc.Bare(marker), nil), w.Close()); err != nil {
+		return err
+	}
+	return m.ingest(inputs.paths, nil)
+}
+
+// scratchFiles are the inputs of one Ingest.
+type scratchFiles struct {
+	m     *Machine
+	paths []string
+}
+
+func (s *scratchFiles) newPath() string {
+	path := s.m.fs.PathJoin(s.m.scratch, strconv.FormatUint(s.m.scratchFiles.Add(1), 10))
+	s.paths = append(s.paths, path)
+	return path
+}
+
+// create starts an SST, which closing the writer syncs.
+func (s *scratchFiles) create() (*sstable.Writer, error) {
+	f, err := s.m.fs.Create(s.newPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), mvcc.WriterOptions(true)), nil
+}
+
+// remove deletes those that Ingest has not.
+func (s *scratchFiles) remove() (err error) {
+	for _, path := range s.paths {
+		err = errors.Join(err, s.m.fs.RemoveAll(path))
+	}
+	return err
+}

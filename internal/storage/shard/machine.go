@@ -1,0 +1,314 @@
+// Package shard is the replicated state machine of a node's shards: versioned
+// keys, Percolator's locks and records, and prepared loads, in one Pebble store.
+// It has no clock, goroutine or socket, and touches files only through the
+// store's vfs.FS, so a simulation can drive it. What it cannot decide alone it
+// reports as Blocked.
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica"
+)
+
+// format is the version of the stored state, and of the commands that change it.
+const format = 1
+
+// Config says where a Machine keeps its data.
+type Config struct {
+	Dir string
+	// Options come from mvcc.StoreOptions.
+	Options *pebble.Options
+	// FilePath locates a file that is attached to a log entry.
+	FilePath func(shard int, f replica.File) string
+	// Mend, if set, is called before staged files are used, to replace any that are lost or damaged.
+	Mend func(shard int, files []replica.File) error
+}
+
+// Machine holds all of a node's shards. It implements replica.Machine.
+type Machine struct {
+	db       *pebble.DB
+	options  *pebble.Options
+	fs       vfs.FS
+	filePath func(int, replica.File) string
+	mend     func(int, []replica.File) error
+	dataDir  string
+	// scratch holds files on their way into the store.
+	scratch      string
+	scratchFiles atomic.Uint64
+
+	flusher flusher
+
+	mu     sync.Mutex
+	shards map[int]*state
+}
+
+// header is the part of a shard's state that seldom changes. It is replaced, never modified.
+type header struct {
+	// Safe is the oldest timestamp that may still read or prewrite.
+	Safe mvcc.Timestamp
+	// Collected is the key at which the garbage queue goes on.
+	Collected []byte
+	// Prepared has at most one load for each table, and Ended each table's last.
+	Prepared []prepared
+	Ended    []LoadID
+}
+
+// state mirrors in memory what a shard stores beside its data. Whoever applies
+// may read it freely, and changes it together with the store under mu.
+type state struct {
+	id      int
+	mu      sync.RWMutex
+	applied uint64
+	// dropped is set from Drop until the shard has state again.
+	dropped bool
+	header  header
+	locks   *lockTable
+	// installs counts the times that all its data was replaced.
+	installs int
+	// freed counts the bytes collected from each index since it was last compacted.
+	freed map[Index]uint64
+	// dead lists the dropped indexes whose files are still there.
+	dead []Index
+}
+
+// Open opens the store in c.Dir, or makes it.
+func Open(c Config) (*Machine, error) {
+	c.Options.EnsureDefaults()
+	if c.Mend == nil {
+		c.Mend = func(int, []replica.File) error { return nil }
+	}
+	fs := c.Options.FS
+	m := &Machine{
+		options: c.Options, fs: fs, filePath: c.FilePath, mend: c.Mend,
+		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
+	}
+	var err error
+	if m.db, err = pebble.Open(m.dataDir, c.Options); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", c.Dir, err)
+	}
+	m.flusher.db = m.db
+	if err := errors.Join(m.checkFormat(), fs.RemoveAll(m.scratch), fs.MkdirAll(m.scratch, 0o700), m.loadAll()); err != nil {
+		return nil, errors.Join(err, m.db.Close())
+	}
+	return m, nil
+}
+
+// Close closes the store. Every cursor and snapshot must be closed first.
+func (m *Machine) Close() error { return m.db.Close() }
+
+// Metrics returns the store's own figures.
+func (m *Machine) Metrics() *pebble.Metrics { return m.db.Metrics() }
+
+func (m *Machine) checkFormat() error {
+	key := []byte(formatKey)
+	stored, err := m.get(key)
+	switch {
+	case err != nil:
+		return err
+	case stored == nil:
+		return m.db.Set(mvcc.Bare(key), []byte{format}, pebble.Sync)
+	case len(stored) != 1 || stored[0] != format:
+		return fault.New(fault.Unsupported, "the store has format %d, and this binary knows only %d", stored, format)
+	}
+	return nil
+}
+
+// get returns a copy of a state key's value, or nil.
+func (m *Machine) get(userKey []byte) ([]byte, error) {
+	value, closer, err := m.db.Get(mvcc.Bare(userKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// walk visits the stored keys of a span until visit returns false.
+func walk(r pebble.Reader, span Span, visit func(stored, value []byte) (bool, error)) error {
+	iter, err := r.NewIter(span.options())
+	if err != nil {
+		return err
+	}
+	for more := iter.First(); more && err == nil; more = more && iter.Next() {
+		var value []byte
+		if value, err = iter.ValueAndErr(); err == nil {
+			more, err = visit(iter.Key(), value)
+		}
+	}
+	return errors.Join(err, iter.Close())
+}
+
+func (m *Machine) loadAll() error {
+	iter, err := m.db.NewIter(allState().options())
+	if err != nil {
+		return err
+	}
+	for more := iter.First(); more && err == nil; {
+		id := int(binary.BigEndian.Uint16(iter.Key()[2:]))
+		err = m.load(m.shard(id))
+		more = iter.SeekGE(mvcc.Bare(stateSpan(id).Hi))
+	}
+	return errors.Join(err, iter.Close())
+}
+
+// load replaces what s mirrors with what the store holds.
+func (m *Machine) load(s *state) error {
+	s.locks.discard()
+	s.applied, s.header = 0, header{}
+	if applied, err := m.get(stateKey(s.id, kindApplied)); err != nil {
+		return err
+	} else if applied != nil {
+		s.applied = binary.BigEndian.Uint64(applied)
+	}
+	if stored, err := m.get(stateKey(s.id, kindHeader)); err != nil {
+		return err
+	} else if stored != nil {
+		if err := cbor.Unmarshal(stored, &s.header); err != nil {
+			return err
+		}
+	}
+	return walk(m.db, Span{stateKey(s.id, kindLocks), stateKey(s.id, kindLocks+1)}, func(_, value []byte) (bool, error) {
+		var set lockSet
+		if err := cbor.Unmarshal(value, &set); err != nil {
+			return false, err
+		}
+		s.locks.add(&set)
+		return true, nil
+	})
+}
+
+func (m *Machine) shard(id int) *state {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.shards[id]
+	if s == nil {
+		s = &state{id: id, locks: newLockTable(), freed: map[Index]uint64{}}
+		m.shards[id] = s
+	}
+	return s
+}
+
+// held returns every shard that has been used, in order.
+func (m *Machine) held() []*state {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.SortedFunc(maps.Values(m.shards), func(a, b *state) int { return a.id - b.id })
+}
+
+// Applied implements replica.Machine.
+func (m *Machine) Applied(shard int) (uint64, error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.applied, nil
+}
+
+// Sync implements replica.Machine.
+func (m *Machine) Sync() error { return m.db.LogData(nil, pebble.Sync) }
+
+// Files implements replica.Machine.
+func (m *Machine) Files(shard int) ([]replica.File, error) {
+	var files []replica.File
+	for _, load := range m.Prepared(shard) {
+		files = append(files, load.Attached()...)
+	}
+	return files, nil
+}
+
+// Apply implements replica.Machine. Each result is a Result.
+func (m *Machine) Apply(shard int, entries []replica.Entry) ([]any, error) {
+	s := m.shard(shard)
+	results := make([]any, len(entries))
+	for i, entry := range entries {
+		c := change{m: m, state: s, index: entry.Index, batch: m.db.NewBatch()}
+		result, err := c.run(entry.Command)
+		if err == nil {
+			err = c.commit()
+		}
+		if err = errors.Join(err, c.batch.Close()); err != nil {
+			return nil, fmt.Errorf("apply entry %d of shard %d: %w", entry.Index, shard, err)
+		}
+		results[i] = result
+	}
+	return results, nil
+}
+
+// change gathers the effects of one entry, so that they happen together or not at all.
+type change struct {
+	m     *Machine
+	state *state
+	index uint64
+	batch *pebble.Batch
+	// mirror repeats in memory what batch does to the store.
+	mirror []func()
+	err    error
+}
+
+func (c *change) run(encoded []byte) (Result, error) {
+	if len(encoded) == 0 {
+		return Result{}, nil
+	}
+	var command Command
+	if err := cbor.Unmarshal(encoded, &command); err != nil {
+		return Result{}, fault.New(fault.Corrupt, "unreadable command: %w", err)
+	}
+	switch {
+	case command.Prewrite != nil:
+		return c.prewrite(command.Prewrite)
+	case command.Decide != nil:
+		return c.decide(command.Decide)
+	case command.Resolve != nil:
+		c.resolve(*command.Resolve)
+		return Result{}, nil
+	case command.Prepare != nil:
+		return c.prepare(command.Prepare), c.m.flusher.flushEarly()
+	case command.End != nil:
+		return Result{}, c.end(command.End)
+	case command.Collect != nil:
+		return Result{}, c.collect(command.Collect)
+	}
+	return Result{}, fault.New(fault.Unsupported, "the log holds a command that this binary doesn't know")
+}
+
+func (c *change) note(err error) { c.err = errors.Join(c.err, err) }
+
+func (c *change) set(userKey, value []byte) { c.note(c.batch.Set(mvcc.Bare(userKey), value, nil)) }
+
+func (c *change) delete(userKey []byte) { c.note(c.batch.Delete(mvcc.Bare(userKey), nil)) }
+
+func (c *change) setHeader(h header) {
+	c.set(stateKey(c.state.id, kindHeader), encode(h))
+	c.mirror = append(c.mirror, func() { c.state.header = h })
+}
+
+func (c *change) commit() error {
+	c.set(stateKey(c.state.id, kindApplied), binary.BigEndian.AppendUint64(nil, c.index))
+	if c.err != nil {
+		return c.err
+	}
+	c.m.flusher.written.Add(int64(c.batch.Len()))
+	c.state.mu.Lock()
+	defer c.state.mu.Unlock()
+	if err := c.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	c.state.applied, c.state.dropped = c.index, false
+	for _, mirror := range c.mirror {
+		mirror()
+	}
+	return nil
+}

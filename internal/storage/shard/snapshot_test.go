@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
+)
+
+func (r *rig) dump() []byte {
+	s, err := r.Snapshot(testShard)
+	require.NoError(r.t, err)
+	var b bytes.Buffer
+	require.NoError(r.t, s.Write(&b))
+	require.NoError(r.t, s.Close())
+	return b.Bytes()
+}
+
+func TestSnapshotReplacesTheWholeShard(t *testing.T) {
+	from, to := newRig(t), newRig(t)
+	from.importRandom(100)
+	from.write(put("a", "1"))
+	writer, load := from.snapshot(), from.claim(false)
+	require.NoError(t, from.prewrite(writer, put("b", "2")))
+	from.prepare(load)
+
+	to.write(put("stale", "1"))
+	require.NoError(t, to.prewrite(to.snapshot(), put("stale lock", "1")))
+	in, err := to.Receive(testShard, uint64(len(from.log)), bytes.NewReader(from.dump()))
+	require.NoError(t, err)
+	require.NoError(t, in.Install())
+	require.NoError(t, in.Close())
+	to.log = from.log
+
+	for range 2 {
+		require.Equal(t, from.dump(), to.dump())
+		require.Equal(t, []Load{*load}, to.Prepared(testShard))
+		holders, err := to.Holders(testShard, from.now())
+		require.NoError(t, err)
+		require.Len(t, holders, 1)
+		require.Equal(t, writer.At, holders[0].Start)
+		to.crash()
+	}
+}
+
+func TestCutSnapshotIsRefused(t *testing.T) {
+	from, to := newRig(t), newRig(t)
+	from.write(put("a", "1"))
+	whole := from.dump()
+	for n := range len(whole) {
+		_, err := to.Receive(testShard, 2, bytes.NewReader(whole[:n]))
+		require.Error(t, err)
+	}
+	left, err := to.fs.List(to.scratch)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
+
+func TestDroppedShardServesNothing(t *testing.T) {
+	r := newRig(t)
+	r.write(put("a", "1"))
+	require.NoError(t, r.Drop(testShard))
+	_, _, err := r.Get(r.snapshot(), key("a"))
+	require.True(t, fault.Is(err, fault.NotLeader))
+	applied, err := r.Applied(testShard)
+	require.NoError(t, err)
+	require.Zero(t, applied)
+}
+
+func TestUnknownFormatIsRefused(t *testing.T) {
+	r := newRig(t)
+	require.NoError(t, r.db.Set(mvcc.Bare([]byte(formatKey)), []byte{format + 1}, pebble.Sync))
+	require.True(t, fault.Is(r.checkFormat(), fault.Unsupported))
+}
+
+// A conflict check or a sweep that took this wake-up for a resolved lock would go on without the lock's outcome.
+func TestReplacingAReplicaResolvesNoLock(t *testing.T) {
+	for name, replace := range map[string]func(*rig){
+		"drop": func(r *rig) { require.NoError(t, r.Drop(testShard)) },
+		"snapshot": func(r *rig) {
+			in, err := r.Receive(testShard, uint64(len(r.log)), bytes.NewReader(r.dump()))
+			require.NoError(t, err)
+			require.NoError(t, in.Install())
+			require.NoError(t, in.Close())
+		},
+	} {
+		r := newRig(t)
+		resolved, open := r.snapshot(), r.snapshot()
+		require.NoError(t, r.prewrite(resolved, put("a", "1")))
+		require.NoError(t, r.prewrite(open, put("b", "2")))
+		holders, err := r.Holders(testShard, r.now())
+		require.NoError(t, err)
+		r.decide(resolved, r.now())
+		replace(r)
+
+		<-holders[0].Released
+		require.NoError(t, holders[0].Err(), name)
+		<-holders[1].Released
+		require.True(t, fault.Is(holders[1].Err(), fault.NotLeader), name)
+	}
+}

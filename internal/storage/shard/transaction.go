@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+)
+
+func tooOld(at, safe mvcc.Timestamp) error {
+	return fault.New(fault.TooOld, "the snapshot (revision %d) is older than the oldest that is kept (revision %d)", at.Revision(), safe.Revision())
+}
+
+// prewrite locks the keys if none has a version that the transaction could not
+// see, is locked by another, or belongs to a prepared load.
+func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
+	s := c.state
+	if p.Txn.Start < s.header.Safe && !testhook.On("no-prewrite-age-check") {
+		return Result{Err: tooOld(p.Txn.Start, s.header.Safe)}, nil
+	}
+	if p.Txn.Primary == s.id {
+		if outcome, err := c.m.outcome(s.id, p.Txn.Start); err != nil || outcome.Decided {
+			return Result{Err: fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")}, err
+		}
+	}
+	iter, err := c.m.db.NewIter(dataSpan(s.id).options())
+	if err != nil {
+		return Result{}, err
+	}
+	staged := c.m.newStaged(s.id)
+	defer func() { err = errors.Join(err, iter.Close(), staged.close()) }()
+
+	set := &lockSet{Txn: p.Txn, Entry: c.index}
+	var inTheWay []lock
+	refuseStaged := len(s.header.Prepared) > 0 && !testhook.On("no-staged-key-refusal")
+	for _, m := range p.Mutations {
+		if l, locked := s.locks.byKey.Get(lock{key: m.Key}); locked {
+			if l.holder.txn.Start != p.Txn.Start {
+				inTheWay = append(inTheWay, l)
+			}
+			continue
+		}
+		table := codec.TableOf(m.Key)
+		snapshot := mvcc.Snapshot{At: p.Txn.Start, LastLoad: p.LastLoad[table]}
+		if blocked := s.header.unlinked(table, snapshot); blocked != nil {
+			return Result{Err: blocked}, nil
+		}
+		newest, err := newestVersion(iter, m.Key)
+		if err != nil {
+			return Result{}, err
+		}
+		if newest != 0 && !snapshot.Sees(newest) && !testhook.On("no-write-conflict-check") {
+			return Result{Err: fault.New(fault.Conflict, "another transaction or an import wrote the same key first")}, nil
+		}
+		if load := s.header.preparedFor(table); load != nil && refuseStaged {
+			if refused, err := staged.refuses(&load.Load, &m, newest != 0); refused || err != nil {
+				return Result{Err: &Blocked{Load: new(load.Load.ID())}}, err
+			}
+		}
+		set.Mutations = append(set.Mutations, m)
+		set.Replaces = append(set.Replaces, newest != 0)
+	}
+	if len(inTheWay) > 0 && !testhook.On("no-lock-exclusion") {
+		return Result{Err: &Blocked{Holders: holdersOf(inTheWay)}}, nil
+	}
+	if len(set.Mutations) > 0 {
+		c.set(stateKey(s.id, kindLocks, uint64(p.Txn.Start), set.Entry), encode(set))
+		c.mirror = append(c.mirror, func() { s.locks.add(set) })
+	}
+	return Result{}, nil
+}
+
+// seekKey confines iter to one key, and moves to its newest version. It leaves
+// the filters alone: each is megabytes, and a lookup that had to load a stack of
+// them would take far longer than one block from each file.
+func seekKey(iter *pebble.Iterator, key []byte) bool {
+	bounds := keySpan(key).stored()
+	iter.SetBounds(bounds.Start, bounds.End)
+	return iter.First()
+}
+
+// newestVersion returns 0 for a key that has none.
+func newestVersion(iter *pebble.Iterator, key []byte) (mvcc.Timestamp, error) {
+	if !seekKey(iter, key) {
+		return 0, iter.Error()
+	}
+	_, ts := mvcc.Decode(iter.Key())
+	return ts, nil
+}
+
+// decide records a transaction's outcome, unless it has one, and resolves its locks here.
+func (c *change) decide(d *Decide) (Result, error) {
+	s := c.state
+	outcome, err := c.m.outcome(s.id, d.Start)
+	if err != nil || outcome.Decided && !testhook.On("no-first-decision-stands") {
+		return Result{Outcome: outcome}, err
+	}
+	if s.locks.holders[d.Start] == nil && !outcome.Decided {
+		switch {
+		case d.Commit != 0 && !testhook.On("no-commit-needs-locks"):
+			// It was decided so long ago that the record is gone, and may have gone either way.
+			return Result{Err: tooOld(d.Start, s.header.Safe)}, nil
+		case d.Commit == 0 && d.Start < s.header.Safe && !testhook.On("no-forgotten-commit-check"):
+			// It can no longer commit, but may have. A record of a rollback would tell its owner that it hadn't.
+			return Result{Outcome: Outcome{Decided: true}}, nil
+		}
+	}
+	c.set(stateKey(s.id, kindRecord, uint64(d.Start)), encode(d))
+	c.resolve(Resolve{d.Start, d.Commit})
+	return Result{Outcome: Outcome{Decided: true, Commit: d.Commit}}, nil
+}
+
+// resolve turns all of a transaction's locks on this shard into versions, or drops them.
+func (c *change) resolve(r Resolve) {
+	s := c.state
+	h := s.locks.holders[r.Start]
+	if h == nil {
+		return
+	}
+	var key, value []byte
+	for _, set := range h.sets {
+		c.delete(stateKey(s.id, kindLocks, uint64(r.Start), set.Entry))
+		for i, m := range set.Mutations {
+			if r.Commit == 0 || m.Op == Lock {
+				continue
+			}
+			key = mvcc.AppendVersion(append(key[:0], m.Key...), r.Commit)
+			value = m.version().appendTo(value[:0])
+			c.note(c.batch.Set(key, value, nil))
+			if set.Replaces[i] || m.Op == Delete || len(m.Releases) > 0 {
+				c.set(slices.Concat(stateKey(s.id, kindGarbage, uint64(r.Commit)), m.Key), nil)
+			}
+		}
+	}
+	c.mirror = append(c.mirror, func() { s.locks.release(h) })
+}
+
+// Outcome returns what a transaction's primary has recorded.
+func (m *Machine) Outcome(primary int, start mvcc.Timestamp) (Outcome, error) {
+	s := m.shard(primary)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return m.outcome(primary, start)
+}
+
+func (m *Machine) outcome(primary int, start mvcc.Timestamp) (Outcome, error) {
+	stored, err := m.get(stateKey(primary, kindRecord, uint64(start)))
+	if stored == nil || err != nil {
+		return Outcome{}, err
+	}
+	var record Decide
+	err = cbor.Unmarshal(stored, &record)
+	return Outcome{Decided: true, Commit: record.Commit}, err
+}
+
+// Holders returns the transactions that began before the given time and have locks on the shard.
+func (m *Machine) Holders(shard int, before mvcc.Timestamp) ([]Holder, error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var locks []lock
+	for start, h := range s.locks.holders {
+		if start < before {
+			locks = append(locks, lock{holder: h})
+		}
+	}
+	return holdersOf(locks), s.present()
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"bulkhead/internal/data/mvcc"
+)
+
+// The tags of a stored value, beside mvcc.Live.
+const (
+	tagTombstone byte = 1 // + the owner released
+	tagHandover  byte = 2 // + length + the owner released + payload
+)
+
+// version is one stored value. The owner of a unique entry is its payload:
+// the primary key of its row.
+type version struct {
+	live     bool
+	payload  []byte
+	releases []byte
+}
+
+func (v version) appendTo(dst []byte) []byte {
+	switch {
+	case !v.live:
+		return append(append(dst, tagTombstone), v.releases...)
+	case len(v.releases) == 0:
+		return append(append(dst, mvcc.Live), v.payload...)
+	}
+	dst = binary.AppendUvarint(append(dst, tagHandover), uint64(len(v.releases)))
+	return append(append(dst, v.releases...), v.payload...)
+}
+
+func decodeVersion(stored []byte) version {
+	tag, rest := stored[0], stored[1:]
+	switch tag {
+	case mvcc.Live:
+		return version{live: true, payload: rest}
+	case tagHandover:
+		size, n := binary.Uvarint(rest)
+		rest = rest[n:]
+		return version{live: true, releases: rest[:size], payload: rest[size:]}
+	}
+	return version{releases: rest}
+}
+
+// mayFollow reports whether v can replace a unique entry held by owner (empty
+// if vacant) without two rows having had the value at once.
+func (v version) mayFollow(owner []byte) bool {
+	if len(owner) == 0 || bytes.Equal(v.releases, owner) {
+		return true
+	}
+	return v.live && len(v.releases) == 0 && bytes.Equal(v.payload, owner)
+}

@@ -1,0 +1,187 @@
+// Package slowlink lets a node find out that its own link is far slower than its
+// peers' links. Such a node answers everything in time, so nothing else routes round it.
+package slowlink
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+)
+
+const (
+	// An echo sends echoSize bytes and gets them back. That takes 2 s at 1 Mbit/s.
+	echoSize = 128 << 10
+	// An echo is slow from slowEcho on, but only beside others that are a tenth of that.
+	slowEcho  = 1500 * time.Millisecond
+	quickEcho = slowEcho / 10
+	// askFor lets a peer's report cross a link that is full.
+	askFor = 10 * time.Second
+	// rounds of its own echoes must all be slow, which one pause of the process cannot cause.
+	rounds = 2
+	// A job that ends within checkEvery is never disturbed.
+	checkEvery = 2 * time.Second
+)
+
+const (
+	echoCall = wire.Method[[]byte, []byte]("link.echo")
+	// timeCall times an echo from the called node to another.
+	timeCall    = wire.Method[placement.NodeID, time.Duration]("link.time")
+	verdictCall = wire.Method[struct{}, bool]("link.verdict")
+)
+
+// ErrSlow is why a node turns work away.
+var ErrSlow = fault.New(fault.Unavailable, "the node's link is far slower than its peers'")
+
+// Refused reports whether err is ErrSlow, even from another node.
+func Refused(err error) bool { return err != nil && err.Error() == ErrSlow.Message }
+
+// Config sets up a Monitor.
+type Config struct {
+	Node   placement.NodeID
+	Map    func() (*placement.Map, <-chan struct{})
+	Server *wire.Server
+	Client *wire.Client
+}
+
+// Monitor holds a node's verdict on its own link.
+type Monitor struct {
+	config Config
+
+	mu      sync.Mutex
+	healthy context.Context // has ended while the link is slow
+	condemn context.CancelFunc
+}
+
+// New answers peers' measurements. The node measures nothing itself until Run.
+func New(config Config) *Monitor {
+	m := &Monitor{config: config}
+	m.healthy, m.condemn = context.WithCancel(context.Background())
+	echoCall.Handle(config.Server, func(_ context.Context, data []byte) ([]byte, error) { return data, nil })
+	timeCall.Handle(config.Server, func(ctx context.Context, to placement.NodeID) (time.Duration, error) { return m.echo(ctx, to), nil })
+	verdictCall.Handle(config.Server, func(context.Context, struct{}) (bool, error) { return m.Slow(), nil })
+	return m
+}
+
+func (m *Monitor) current() context.Context {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.healthy
+}
+
+// Slow reports whether the node should leave to others whatever they can do.
+func (m *Monitor) Slow() bool { return m.current().Err() != nil }
+
+// WhenSlow runs f once the link is slow, which may be at once, unless stop comes first.
+func (m *Monitor) WhenSlow(f func()) (stop func() bool) { return context.AfterFunc(m.current(), f) }
+
+// WhenPeerIsSlow is WhenSlow for another node. It asks nothing during a short wait.
+func (m *Monitor) WhenPeerIsSlow(ctx context.Context, peer placement.NodeID, f func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(checkEvery, func() {
+		for ctx.Err() == nil {
+			if slow, err := verdictCall.Call(ctx, m.config.Client, m.addr(peer), struct{}{}); err == nil && slow {
+				f()
+				return
+			}
+			wait.Sleep(ctx, checkEvery/2)
+		}
+	})
+	return func() { timer.Stop(); cancel() }
+}
+
+// Run measures while the link is needed or slow, until ctx ends. An idle node does nothing.
+func (m *Monitor) Run(ctx context.Context, needed func() (now bool, changed <-chan struct{})) {
+	for ctx.Err() == nil {
+		if now, changed := needed(); !now && !m.Slow() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		wait.Sleep(ctx, checkEvery)
+		if now, _ := needed(); now || m.Slow() {
+			m.check(ctx)
+		}
+	}
+}
+
+func (m *Monitor) check(ctx context.Context) {
+	layout, _ := m.config.Map()
+	pairs := standIns(layout, m.config.Node)
+	// One echo is all that a healthy node spends.
+	slow := len(pairs) > 0 && m.echo(ctx, pairs[rand.IntN(len(pairs))][rand.IntN(2)]) >= slowEcho
+	if slow && m.Slow() {
+		return
+	}
+	slow = slow && m.measure(ctx, pairs).slow()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch was := m.healthy.Err() != nil; {
+	case slow:
+		slog.Warn("this node's link is far slower than its peers'; it leaves jobs and leading to them")
+		m.condemn()
+	case was:
+		slog.Info("this node takes part in jobs and leading again")
+		m.healthy, m.condemn = context.WithCancel(context.Background())
+	}
+}
+
+// measure times the peers' echoes beside its own, so that they meet the same load.
+func (m *Monitor) measure(ctx context.Context, pairs []pair) timings {
+	t := timings{others: make([]time.Duration, len(pairs))}
+	var asked sync.WaitGroup
+	var peers []placement.NodeID
+	for i, p := range pairs {
+		asked.Go(func() { t.others[i] = m.ask(ctx, p) })
+		peers = append(peers, p[:]...)
+	}
+	slices.Sort(peers)
+	peers = slices.Compact(peers)
+	for range rounds {
+		own := make([]time.Duration, len(peers))
+		var echoes sync.WaitGroup
+		for i, peer := range peers {
+			echoes.Go(func() { own[i] = m.echo(ctx, peer) })
+		}
+		t.loopback = max(t.loopback, m.echo(ctx, m.config.Node))
+		echoes.Wait()
+		t.own = append(t.own, own...)
+	}
+	asked.Wait()
+	return t
+}
+
+// echo gives slowEcho or more if the bytes did not come back.
+func (m *Monitor) echo(ctx context.Context, to placement.NodeID) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, slowEcho)
+	defer cancel()
+	began := time.Now()
+	if _, err := echoCall.Call(ctx, m.config.Client, m.addr(to), make([]byte, echoSize)); err != nil {
+		return slowEcho
+	}
+	return time.Since(began)
+}
+
+func (m *Monitor) ask(ctx context.Context, p pair) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	took, err := timeCall.Call(ctx, m.config.Client, m.addr(p[0]), p[1])
+	if err != nil {
+		return slowEcho
+	}
+	return took
+}
+
+func (m *Monitor) addr(node placement.NodeID) string {
+	layout, _ := m.config.Map()
+	return layout.Nodes[node].Addr
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// One shard's part of an import or an index build.
+type (
+	Load     = shard.Load
+	LoadFile = shard.LoadFile
+)
+
+// Prepare logs a load whose files are on the shard's replicas, and returns the
+// load that was prepared first. It gives fault.Fenced to an older epoch, and
+// for a load that has ended.
+func (s *Store) Prepare(ctx context.Context, id int, load Load) (winner Load, err error) {
+	result, err := s.remote.Propose(ctx, remote.Proposal{Shard: id, Command: shard.Command{Prepare: &load}})
+	if err != nil {
+		return Load{}, err
+	}
+	return *result.Load, nil
+}
+
+// Prepared returns a load that is prepared on this node's replica, or nil.
+func (s *Store) Prepared(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp) (*Load, error) {
+	if err := s.host.ReadBarrier(ctx, id); err != nil {
+		return nil, err
+	}
+	for _, load := range s.machine.Prepared(id) {
+		if load.Table == table && load.Version == version {
+			return &load, nil
+		}
+	}
+	return nil, nil
+}
+
+// Conflicts returns up to limit keys that forbid publishing a prepared load.
+func (s *Store) Conflicts(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp, limit int) (userKeys [][]byte, err error) {
+	err = s.use(ctx, func(ctx context.Context) error {
+		userKeys, err = s.replica(id).Conflicts(ctx, shard.LoadID{Table: table, Version: version}, limit)
+		return err
+	})
+	return userKeys, err
+}
+
+// Taken returns up to limit keys of the SSTs at paths that are live in a snapshot of their table.
+func (s *Store) Taken(ctx context.Context, id int, snapshot mvcc.Snapshot, paths []string, limit int) (userKeys [][]byte, err error) {
+	for _, path := range paths {
+		span, err := s.machine.SpanOf(path)
+		if err == nil && span != nil && len(userKeys) < limit {
+			err = s.withCursor(ctx, id, shard.Read{Snapshot: snapshot, Spans: []shard.Span{*span}}, func(ctx context.Context, c *shard.Cursor) error {
+				taken, err := c.Taken(ctx, path, limit-len(userKeys))
+				userKeys = append(userKeys, taken...)
+				return err
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return userKeys, nil
+}
+
+// Link has a shard log the outcome of a load that has ended, if it has it
+// prepared. It works from any node, and gives fault.Conflict while the job runs.
+func (s *Store) Link(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp) error {
+	end, err := s.outcome(ctx, shard.LoadID{Table: table, Version: version})
+	if err == nil {
+		_, err = s.remote.Propose(ctx, remote.Proposal{Shard: id, Command: shard.Command{End: &end}})
+	}
+	return err
+}
+
+// end logs an outcome once, however many statements meet the load together.
+func (s *Store) end(ctx context.Context, id int, end shard.End) error {
+	_, err := shared(ctx, &s.outcomes.flights, fmt.Sprint(id, end), func() (any, error) {
+		load, err := s.Prepared(s.life, id, end.Load.Table, end.Load.Version)
+		if load == nil {
+			return nil, err
+		}
+		return s.host.Propose(s.life, id, shard.Command{End: &end}.Encode(), nil)
+	})
+	return err
+}
+
+// loadOutcomes remembers how recent loads ended, since all of a node's shards ask.
+type loadOutcomes struct {
+	flights singleflight.Group
+	mu      sync.Mutex
+	ended   map[shard.LoadID]shard.End
+}
+
+const rememberedOutcomes = 256
+
+// outcome reads how a load ended. For one that runs it gives fault.Conflict: a
+// writer that waited could deadlock with the conflict check that waits for it.
+func (s *Store) outcome(ctx context.Context, load shard.LoadID) (shard.End, error) {
+	o := &s.outcomes
+	o.mu.Lock()
+	end, known := o.ended[load]
+	o.mu.Unlock()
+	if known {
+		return end, nil
+	}
+	read := func() (any, error) { return s.catalog.Outcome(s.life, load.Table, load.Version) }
+	outcome, err := shared(ctx, &o.flights, fmt.Sprint(load), read)
+	if err == nil && outcome == catalog.Pending { // that read may have begun before this call
+		outcome, err = shared(ctx, &o.flights, fmt.Sprint(load), read)
+	}
+	if err != nil {
+		return end, err
+	}
+	if outcome == catalog.Pending {
+		return end, fault.New(fault.Conflict, "a running import or index build has the same key")
+	}
+	end = shard.End{Load: load, Published: outcome == catalog.Committed}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ended == nil || len(o.ended) >= rememberedOutcomes {
+		o.ended = map[shard.LoadID]shard.End{}
+	}
+	o.ended[load] = end
+	return end, nil
+}
+
+// shared joins or starts a call that outlives any one of its callers.
+func shared(ctx context.Context, flights *singleflight.Group, key string, call func() (any, error)) (any, error) {
+	select {
+	case result := <-flights.DoChan(key, call):
+		return result.Val, result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+	"bulkhead/internal/storage/store/unblock"
+)
+
+// abandoned is how long a primary hears nothing from a transaction that
+// others wait for before it rolls it back. Too short a time costs retries,
+// never a right answer: the first decision in the primary's log stands.
+const abandoned = 6 * remote.KeepAlive
+
+func (s *Store) replica(id int) unblock.Replica {
+	return unblock.Replica{Shard: id, Machine: s.machine, Peers: peers{s.remote, s}}
+}
+
+// peers implements unblock.Peers.
+type peers struct {
+	*remote.Client
+	store *Store
+}
+
+func (p peers) ReadBarrier(ctx context.Context, id int) error {
+	return p.store.host.ReadBarrier(ctx, id)
+}
+
+func (p peers) LoadOutcome(ctx context.Context, load shard.LoadID) (shard.End, error) {
+	return p.store.outcome(ctx, load)
+}
+
+func (peers) Await(ctx context.Context, done <-chan struct{}, limit time.Duration) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(limit):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// status answers for a transaction's primary.
+func (s *Store) status(ctx context.Context, q remote.Inquiry) (shard.Outcome, error) {
+	id := q.Txn.Primary
+	if q.Own {
+		s.silences.reset(q.Txn.Start)
+	}
+	if err := s.host.ReadBarrier(ctx, id); err != nil {
+		return shard.Outcome{}, err
+	}
+	if !s.host.Leads(id) { // only the leader hears the keep-alives
+		return shard.Outcome{}, fault.New(fault.NotLeader, "this node doesn't lead shard %d", id)
+	}
+	outcome, err := s.machine.Outcome(id, q.Txn.Start)
+	if err != nil || outcome.Decided || s.silences.length(q.Txn.Start) < abandoned {
+		return outcome, err
+	}
+	rollBack := shard.Command{Decide: &shard.Decide{Start: q.Txn.Start}}
+	result, err := s.propose(ctx, remote.Proposal{Shard: id, Command: rollBack})
+	return result.Outcome, err
+}
+
+// sweep resolves old locks, whether or not anybody has met them.
+func (s *Store) sweep(ctx context.Context, req remote.Sweep) (none struct{}, err error) {
+	if err := s.catchUp(ctx, req.Shards); err != nil {
+		return none, err
+	}
+	for _, id := range req.Shards {
+		if err := s.replica(id).Sweep(ctx, req.Before); err != nil {
+			return none, err
+		}
+	}
+	return none, nil
+}
+
+// silences times the undecided transactions that this node has been asked about.
+type silences struct {
+	mu    sync.Mutex
+	since map[mvcc.Timestamp]time.Time
+}
+
+func (s *silences) reset(start mvcc.Timestamp) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.since, start)
+}
+
+func (s *silences) length(start mvcc.Timestamp) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since, known := s.since[start]
+	if known {
+		return time.Since(since)
+	}
+	if s.since == nil {
+		s.since = map[mvcc.Timestamp]time.Time{}
+	}
+	s.since[start] = time.Now()
+	return 0
+}
+
+// forgetOld drops transactions that nobody can still be waiting for.
+func (s *silences) forgetOld() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.since, func(_ mvcc.Timestamp, since time.Time) bool { return time.Since(since) > 100*abandoned })
+}

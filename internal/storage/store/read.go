@@ -1,0 +1,143 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/runs"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// Filter compiles a scan's Range.Filter into a test of each entry.
+type Filter func(spec []byte) (keep func(userKey, payload []byte) (bool, error), err error)
+
+// SetFilter gives Range.Filter its meaning. Until then, scans return every entry.
+func (s *Store) SetFilter(f Filter) { s.filter.Store(&f) }
+
+func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, error) {
+	s.gate.Statement()
+	shards := make([]int, len(keys))
+	for i, k := range keys {
+		shards[i] = codec.ShardOf(k.Key)
+	}
+	if err := s.catchUp(ctx, slices.Compact(slices.Sorted(slices.Values(shards)))); err != nil {
+		return nil, err
+	}
+	items := make([]remote.Item, len(keys))
+	for i, k := range keys {
+		err := s.replica(shards[i]).Retry(ctx, 0, func() (err error) {
+			items[i].Value, items[i].Found, err = s.machine.Get(k.Snapshot, k.Key)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+// open returns a cursor on a replica that has caught up.
+func (s *Store) open(ctx context.Context, id int, read shard.Read) (cursor *shard.Cursor, err error) {
+	err = s.replica(id).Retry(ctx, 0, func() error {
+		cursor, err = s.machine.Open(read)
+		return err
+	})
+	return cursor, err
+}
+
+// examinedPerEntry bounds the work of a page whose filter keeps little.
+const examinedPerEntry = 256
+
+func (s *Store) page(ctx context.Context, req remote.PageRequest) (page remote.Page, err error) {
+	s.gate.Statement()
+	r := &req.Range
+	keep := func(_, _ []byte) (bool, error) { return true, nil }
+	if filter := s.filter.Load(); filter != nil && len(r.Filter) > 0 {
+		if keep, err = (*filter)(r.Filter); err != nil {
+			return page, err
+		}
+	}
+	if err := s.catchUp(ctx, r.Shards); err != nil {
+		return page, err
+	}
+	var cursors []remote.Source
+	for _, id := range r.Shards {
+		spans := r.On(id)
+		if len(spans) == 0 {
+			break
+		}
+		cursor, failure := s.open(ctx, id, shard.Read{Snapshot: req.Snapshot, Spans: spans, Reverse: r.Reverse})
+		if failure != nil {
+			return page, failure
+		}
+		defer func() { err = errors.Join(err, cursor.Close()) }()
+		cursors = append(cursors, cursor)
+	}
+	entries := remote.Order{Reverse: r.Reverse}.Merge(cursors)
+	for kept, examined := 0, 1; entries.Next(); examined++ {
+		if ok, err := keep(entries.Key(), entries.Payload()); err != nil {
+			return page, err
+		} else if ok {
+			page.Entries, kept = runs.Append(page.Entries, entries.Key(), entries.Payload()), kept+1
+		}
+		if kept >= req.Entries || len(page.Entries) >= req.Bytes || examined >= req.Entries*examinedPerEntry {
+			page.Reached = bytes.Clone(entries.Key())
+			break
+		}
+	}
+	return page, nil
+}
+
+// withCursor runs use on a cursor of this node's replica, once that holds the whole snapshot.
+func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use func(context.Context, *shard.Cursor) error) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		if err := s.host.ReadBarrier(ctx, id); err != nil {
+			return err
+		}
+		cursor, err := s.open(ctx, id, read)
+		if err != nil {
+			return err
+		}
+		if err := use(ctx, cursor); err != nil {
+			_ = cursor.Close() // the visitor's own error is the one that its caller looks for
+			return err
+		}
+		return cursor.Close()
+	})
+}
+
+// ScansAtOnce is how many whole shards one statement should scan side by side. Each
+// block read becomes garbage, and a small node's collector cannot keep up with every core.
+func (s *Store) ScansAtOnce() int {
+	const memoryPerScan = 8 << 20
+	return min(max(int(s.memory/memoryPerScan), 1), runtime.GOMAXPROCS(0))
+}
+
+// ScanLocal visits the live keys from lo up to hi, which lie in one table, on
+// this node's replica of the shard. The slices are valid only during the visit.
+func (s *Store) ScanLocal(ctx context.Context, id int, snapshot mvcc.Snapshot, lo, hi []byte, visit func(userKey, payload []byte) error) error {
+	if bytes.Compare(lo, hi) >= 0 {
+		return nil
+	}
+	read := shard.Read{Snapshot: snapshot, Spans: []shard.Span{{Lo: lo, Hi: hi}}}
+	return s.withCursor(ctx, id, read, func(ctx context.Context, cursor *shard.Cursor) error {
+		for n := 1; cursor.Next(); n++ {
+			if err := visit(cursor.Key(), cursor.Payload()); err != nil {
+				return err
+			}
+			if n%4096 == 0 {
+				if err := yield.Pause(ctx); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}

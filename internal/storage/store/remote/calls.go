@@ -1,0 +1,107 @@
+package remote
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/shard"
+)
+
+// The calls that every node serves.
+const (
+	ProposeCall = wire.Method[Proposal, Led[shard.Result]]("shard.propose")
+	StatusCall  = wire.Method[Inquiry, Led[shard.Outcome]]("shard.status")
+	GetCall     = wire.Method[[]Key, []Item]("shard.get")
+	ScanCall    = wire.Method[PageRequest, Page]("shard.scan")
+	SweepCall   = wire.Method[Sweep, struct{}]("shard.sweep")
+)
+
+// Proposal is a command for a shard's log.
+type Proposal struct {
+	Shard   int
+	Command shard.Command
+}
+
+// Propose has the leader log a command, once whatever blocks it has ended, and
+// returns its result. After fault.Unavailable it may or may not have been logged.
+func (c *Client) Propose(ctx context.Context, p Proposal) (shard.Result, error) {
+	return onLeader(ctx, c, p.Shard, ProposeCall, p)
+}
+
+// KeepAlive is how often a committing transaction tells its primary that it lives.
+const KeepAlive = 500 * time.Millisecond
+
+// Inquiry asks a transaction's primary for its outcome.
+type Inquiry struct {
+	Txn shard.Txn
+	// Own is set by the transaction itself, to say that it is still committing.
+	Own bool
+}
+
+// Status returns a transaction's outcome. One that has been silent for too long is rolled back.
+func (c *Client) Status(ctx context.Context, q Inquiry) (shard.Outcome, error) {
+	return onLeader(ctx, c, q.Txn.Primary, StatusCall, q)
+}
+
+// Key is a user key in a snapshot of its table.
+type Key struct {
+	_        struct{} `cbor:",toarray"`
+	Key      []byte
+	Snapshot mvcc.Snapshot
+}
+
+// Item is what a key holds.
+type Item struct {
+	_     struct{} `cbor:",toarray"`
+	Value []byte
+	Found bool
+}
+
+// Get returns an item for each key, with one call to each node.
+func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	positions := map[int][]int{}
+	for i, k := range keys {
+		id := codec.ShardOf(k.Key)
+		positions[id] = append(positions[id], i)
+	}
+	items := make([]Item, len(keys))
+	return items, c.OnShards(ctx, slices.Collect(maps.Keys(positions)), func(ctx context.Context, addr string, shards []int) error {
+		var asked []int
+		var request []Key
+		for _, id := range shards {
+			for _, i := range positions[id] {
+				asked, request = append(asked, i), append(request, keys[i])
+			}
+		}
+		answers, err := GetCall.Call(ctx, c.wire, addr, request)
+		for i, item := range answers {
+			items[asked[i]] = item
+		}
+		return err
+	})
+}
+
+// Sweep asks that no transaction which began before a time keep a lock on some shards.
+type Sweep struct {
+	Shards []int
+	Before mvcc.Timestamp
+}
+
+// Sweep returns once those locks are resolved.
+func (c *Client) Sweep(ctx context.Context, s Sweep) error {
+	if len(s.Shards) == 0 {
+		return nil
+	}
+	return c.OnShards(ctx, s.Shards, func(ctx context.Context, addr string, shards []int) error {
+		_, err := SweepCall.Call(ctx, c.wire, addr, Sweep{shards, s.Before})
+		return err
+	})
+}

@@ -1,0 +1,199 @@
+// Package remote reaches shards on any node. It defines the calls that package
+// store serves, and routes them to a replica that can answer, through failovers.
+package remote
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+)
+
+const (
+	// patience is how long a call looks for a replica that will serve it. It
+	// outlasts a node's lease and the election that follows.
+	patience = 30 * time.Second
+	// shunned is how long a node that could not be reached is tried last.
+	shunned = 5 * time.Second
+)
+
+// Directory says where the shards are.
+type Directory interface {
+	Map() (*placement.Map, <-chan struct{})
+}
+
+// Client routes calls to shards. It is safe for concurrent use.
+type Client struct {
+	directory Directory
+	wire      *wire.Client
+	pings     singleflight.Group
+
+	mu      sync.Mutex
+	leaders map[int]placement.NodeID
+	failed  map[placement.NodeID]time.Time
+}
+
+// NewClient returns a client that knows no leaders yet.
+func NewClient(directory Directory, client *wire.Client) *Client {
+	return &Client{directory: directory, wire: client, leaders: map[int]placement.NodeID{}, failed: map[placement.NodeID]time.Time{}}
+}
+
+// Shards returns the number of shards, which is 0 until the cluster has its nodes.
+func (c *Client) Shards() int {
+	m, _ := c.directory.Map()
+	return len(m.Shards)
+}
+
+// OnShards calls visit once for each node that leads some of the shards (nil
+// means all), concurrently. After fault.Unavailable or fault.NotLeader it calls
+// again with other replicas of those shards, so a failed call must leave no trace.
+func (c *Client) OnShards(ctx context.Context, shards []int, visit func(ctx context.Context, addr string, shards []int) error) error {
+	if shards == nil {
+		shards = make([]int, c.Shards())
+		for i := range shards {
+			shards[i] = i
+		}
+	}
+	return c.fanOut(ctx, shards, search{}, func(ctx context.Context, node placement.Node, shards []int) error {
+		return visit(ctx, node.Addr, shards)
+	})
+}
+
+// search is what one call has learnt by failing.
+type search struct {
+	tried    []placement.NodeID
+	failures int
+	giveUp   time.Time
+}
+
+func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(context.Context, placement.Node, []int) error) error {
+	m, _ := c.directory.Map()
+	if len(m.Shards) == 0 {
+		return fault.New(fault.Unavailable, "the cluster is still waiting for its nodes")
+	}
+	groups := c.group(m, shards, s.tried)
+	call := func(ctx context.Context, node placement.NodeID) error {
+		err := c.watched(ctx, m, node, groups[node][0], func(ctx context.Context) error {
+			return visit(ctx, m.Nodes[node], groups[node])
+		})
+		if !fault.Is(err, fault.Unavailable, fault.NotLeader) || ctx.Err() != nil {
+			return err
+		}
+		if fault.Is(err, fault.Unavailable) {
+			c.mu.Lock()
+			c.failed[node] = time.Now()
+			c.mu.Unlock()
+		}
+		next, ok := s.after(ctx, node)
+		if !ok {
+			return fault.New(fault.Unavailable, "no replica of shard %d is serving: %w", groups[node][0], err)
+		}
+		return c.fanOut(ctx, groups[node], next, visit)
+	}
+	calls, groupCtx := errgroup.WithContext(ctx)
+	for node := range groups {
+		if len(groups) == 1 {
+			return call(ctx, node)
+		}
+		calls.Go(func() error { return call(groupCtx, node) })
+	}
+	return calls.Wait()
+}
+
+// after notes a failure, and pauses once every replica has had its turn.
+func (s search) after(ctx context.Context, node placement.NodeID) (search, bool) {
+	if s.failures++; s.failures == 1 {
+		s.giveUp = time.Now().Add(patience)
+	}
+	if slices.Contains(s.tried, node) {
+		s.tried = nil
+		if !wait.Sleep(ctx, min(time.Duration(s.failures)*5*time.Millisecond, 250*time.Millisecond)) {
+			return s, false
+		}
+	}
+	s.tried = append(slices.Clip(s.tried), node)
+	return s, time.Now().Before(s.giveUp)
+}
+
+func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID) map[placement.NodeID][]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A paused node costs seconds a try, so one that lacks a lease or has just
+	// been silent is asked only when the others name it as their leader.
+	doubt := func(node placement.NodeID, leads bool) int {
+		failed, hasFailed := c.failed[node]
+		suspect := !m.Nodes[node].Live || hasFailed && time.Since(failed) < shunned
+		switch {
+		case slices.Contains(tried, node) && suspect:
+			return 5
+		case suspect && (!leads || len(tried) == 0):
+			return 4
+		case slices.Contains(tried, node):
+			return 3
+		case suspect:
+			return 2
+		case !leads:
+			return 1
+		}
+		return 0
+	}
+	groups := map[placement.NodeID][]int{}
+	for _, shard := range shards {
+		place, leader := m.Shards[shard], c.leaders[shard]
+		candidates := slices.Concat(place.Target, place.Replicas)
+		if place.Moving() {
+			candidates = slices.Concat(place.Replicas, place.Target)
+		}
+		best := slices.MinFunc(candidates, func(a, b placement.NodeID) int { return doubt(a, a == leader) - doubt(b, b == leader) })
+		groups[best] = append(groups[best], shard)
+	}
+	return groups
+}
+
+// Led is the answer to a call that only a shard's leader serves.
+type Led[T any] struct {
+	Value T
+	// Refused says that this node doesn't lead and did nothing.
+	Refused bool `cbor:",omitempty"`
+	// Leader is the leader as far as this node knows.
+	Leader placement.NodeID
+}
+
+func onLeader[Req, Resp any](ctx context.Context, c *Client, shard int, method wire.Method[Req, Led[Resp]], req Req) (resp Resp, err error) {
+	err = c.fanOut(ctx, []int{shard}, search{}, func(ctx context.Context, node placement.Node, _ []int) error {
+		led, err := method.Call(ctx, c.wire, node.Addr, req)
+		if leader := led.Leader; err == nil && led.Refused && leader != node.ID && c.unreachable(leader) {
+			led, err = forwarding(method).Call(ctx, c.wire, node.Addr, forwarded[Req]{shard, leader, req})
+			if err == nil && !led.Refused {
+				c.detour(ctx, shard, node.ID, leader)
+				resp = led.Value
+				return nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if led.Leader != 0 {
+			c.mu.Lock()
+			c.leaders[shard] = led.Leader
+			if !led.Refused {
+				delete(c.failed, led.Leader)
+			}
+			c.mu.Unlock()
+		}
+		if led.Refused {
+			return fault.New(fault.NotLeader, "shard %d has no leader", shard)
+		}
+		resp = led.Value
+		return nil
+	})
+	return resp, err
+}

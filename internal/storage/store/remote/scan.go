@@ -1,0 +1,180 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/runs"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+)
+
+// A scan's first round is small, so that LIMIT reads little, and the next ones
+// grow. These are for all nodes together.
+const (
+	firstRound    = 64
+	roundGrowth   = 8
+	maxRound      = 32 << 10
+	maxRoundBytes = 4 << 20
+)
+
+// Span is part of an index, in the key bytes that follow the prefix. Hi is
+// exclusive, and nil means the index's end.
+type Span struct{ Lo, Hi []byte }
+
+// Range is what a scan visits.
+type Range struct {
+	Table schema.TableID
+	Index schema.IndexID
+	// Shards is nil for all of them.
+	Shards []int
+	// Spans ascend and are disjoint. None means the whole index.
+	Spans   []Span
+	Reverse bool
+	// Filter goes to the function that was given to store.SetFilter.
+	Filter []byte
+}
+
+// On returns the range's keys on one shard, which may be none.
+func (r *Range) On(id int) []shard.Span {
+	whole := shard.IndexSpan(id, r.Table, r.Index)
+	if len(r.Spans) == 0 {
+		return []shard.Span{whole}
+	}
+	spans := make([]shard.Span, 0, len(r.Spans))
+	for _, s := range r.Spans {
+		span := shard.Span{Lo: slices.Concat(whole.Lo, s.Lo), Hi: whole.Hi}
+		if s.Hi != nil {
+			span.Hi = slices.Concat(whole.Lo, s.Hi)
+		}
+		if bytes.Compare(span.Lo, span.Hi) < 0 {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// beyond returns the spans that are left once a scan has passed key.
+func (r *Range) beyond(key []byte) []Span {
+	passed, spans := key[codec.PrefixLen:], r.Spans
+	if len(spans) == 0 {
+		spans = []Span{{}}
+	}
+	var left []Span
+	for _, s := range spans {
+		switch {
+		case r.Reverse && (s.Hi == nil || bytes.Compare(passed, s.Hi) < 0):
+			s.Hi = passed
+		case !r.Reverse && bytes.Compare(passed, s.Lo) >= 0:
+			s.Lo = append(slices.Clip(passed), 0)
+		}
+		if s.Hi == nil || bytes.Compare(s.Lo, s.Hi) < 0 {
+			left = append(left, s)
+		}
+	}
+	return left
+}
+
+// PageRequest asks a node for the first entries of a range, merged over some of its shards.
+type PageRequest struct {
+	Range    Range
+	Snapshot mvcc.Snapshot
+	// The page ends once it has this many entries, or bytes.
+	Entries, Bytes int
+}
+
+// Page holds whole user keys and their payloads, as runs.Append writes them.
+type Page struct {
+	Entries []byte
+	// Reached is the last key looked at, or nil if the range is exhausted.
+	Reached []byte
+}
+
+type pageReader struct{ key, payload, rest []byte }
+
+func (p *pageReader) Key() []byte     { return p.key }
+func (p *pageReader) Payload() []byte { return p.payload }
+
+func (p *pageReader) Next() bool {
+	if len(p.rest) == 0 {
+		return false
+	}
+	p.key, p.payload, p.rest = runs.Next(p.rest)
+	return true
+}
+
+// Scanner reads a range in order. It works in rounds of one call to each node,
+// and keeps nothing on them, so any round can go to other replicas.
+type Scanner struct {
+	client   *Client
+	left     Range
+	snapshot mvcc.Snapshot
+	entries  int
+	round    Source
+	// horizon is the key up to which the round is complete; nil in the last round.
+	horizon []byte
+}
+
+// Scan returns a scanner, which fetches nothing until Next.
+func (c *Client) Scan(r Range, snapshot mvcc.Snapshot) *Scanner {
+	return &Scanner{client: c, left: r, snapshot: snapshot, entries: firstRound}
+}
+
+// Next returns the next user key and payload, which stay valid, or io.EOF.
+func (s *Scanner) Next(ctx context.Context) (key, payload []byte, err error) {
+	order := Order{s.left.Reverse}
+	for {
+		if s.round != nil {
+			if s.round.Next() && (s.horizon == nil || order.Compare(s.round.Key(), s.horizon) <= 0) {
+				return s.round.Key(), s.round.Payload(), nil
+			}
+			if s.horizon == nil {
+				return nil, nil, io.EOF
+			}
+			if s.left.Spans = s.left.beyond(s.horizon); len(s.left.Spans) == 0 {
+				s.round, s.horizon = &pageReader{}, nil
+				continue
+			}
+		}
+		if err := s.fetch(ctx, order); err != nil {
+			s.round = nil
+			return nil, nil, err
+		}
+	}
+}
+
+func (s *Scanner) fetch(ctx context.Context, order Order) error {
+	total := len(s.left.Shards)
+	if s.left.Shards == nil {
+		total = s.client.Shards()
+	}
+	var mu sync.Mutex
+	var pages []Source
+	s.horizon = nil
+	err := s.client.OnShards(ctx, s.left.Shards, func(ctx context.Context, addr string, shards []int) error {
+		// Keys are spread by hash, so pages in proportion to shards reach about equally far.
+		request := PageRequest{
+			Range: s.left, Snapshot: s.snapshot,
+			Entries: max(s.entries*len(shards)/total, 16), Bytes: max(maxRoundBytes*len(shards)/total, 16<<10),
+		}
+		request.Range.Shards = shards
+		page, err := ScanCall.Call(ctx, s.client.wire, addr, request)
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		pages = append(pages, &pageReader{rest: page.Entries})
+		if page.Reached != nil && (s.horizon == nil || order.Compare(page.Reached, s.horizon) < 0) {
+			s.horizon = page.Reached
+		}
+		return nil
+	})
+	s.round, s.entries = order.Merge(pages), min(s.entries*roundGrowth, maxRound)
+	return err
+}

@@ -1,0 +1,202 @@
+// Package store is a node's shard service. It joins the state machine of
+// package shard to Raft and the network, serves the calls of package remote,
+// and has package unblock find out whatever a shard is blocked on.
+package store
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// Config describes a node's store.
+type Config struct {
+	Node placement.NodeID
+	Dir  string
+	// Memory is for the data and the Raft logs together.
+	Memory  int64
+	Catalog *catalog.Catalog
+	Server  *wire.Server
+	Client  *wire.Client
+}
+
+// Store serves the replicas on one node.
+type Store struct {
+	catalog *catalog.Catalog
+	machine *shard.Machine
+	host    *replica.Host
+	remote  *remote.Client
+	gate    *yield.Gate
+	memory  int64
+	filter  atomic.Pointer[Filter]
+
+	outcomes loadOutcomes
+	silences silences
+
+	// life ends when Close begins. users counts all that may touch the machine.
+	life    context.Context
+	stop    context.CancelFunc
+	closing sync.RWMutex
+	users   sync.WaitGroup
+}
+
+// Open opens the store, joins its replicas to their groups, and starts its upkeep.
+func Open(c Config) (*Store, error) {
+	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory}
+	s.life, s.stop = context.WithCancel(context.Background())
+	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
+	var err error
+	s.machine, err = shard.Open(shard.Config{
+		Dir:      c.Dir,
+		Options:  mvcc.StoreOptions(c.Memory * 3 / 4),
+		FilePath: func(id int, f replica.File) string { return replica.FilePath(raftDir, id, f) },
+		Mend: func(id int, files []replica.File) error {
+			select {
+			case <-opened:
+				return s.host.MendFiles(s.life, id, files)
+			default:
+				return fault.New(fault.Unavailable, "the node is starting") // the entry comes again
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.host, err = replica.Open(replica.Config{
+		Node: c.Node, Dir: raftDir, Machine: s.machine, Directory: c.Catalog,
+		Server: c.Server, Client: c.Client, Memory: c.Memory / 4,
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.machine.Close())
+	}
+	close(opened)
+	handle(s, c.Server, remote.GetCall, s.get)
+	handle(s, c.Server, remote.ScanCall, s.page)
+	handle(s, c.Server, remote.SweepCall, s.sweep)
+	handle(s, c.Server, remote.ProposeCall, func(ctx context.Context, p remote.Proposal) (remote.Led[shard.Result], error) {
+		return lead(s, p.Shard, func() (shard.Result, error) { return s.propose(ctx, p) })
+	})
+	handle(s, c.Server, remote.StatusCall, func(ctx context.Context, q remote.Inquiry) (remote.Led[shard.Outcome], error) {
+		return lead(s, q.Txn.Primary, func() (shard.Outcome, error) { return s.status(ctx, q) })
+	})
+	handle(s, c.Server, remote.PingCall, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
+	handle(s, c.Server, remote.LeaderCall, func(ctx context.Context, id int) (placement.NodeID, error) {
+		err := s.host.ReadBarrier(ctx, id)
+		return s.host.Leader(id), err
+	})
+	s.remote.Forward(c.Server)
+	s.users.Go(s.upkeep)
+	return s, nil
+}
+
+// Close ends the calls in progress and closes the store.
+func (s *Store) Close() error {
+	s.closing.Lock()
+	s.stop()
+	s.closing.Unlock()
+	s.users.Wait()
+	return errors.Join(s.host.Close(), s.machine.Close())
+}
+
+// Host returns the node's Raft host.
+func (s *Store) Host() *replica.Host { return s.host }
+
+// Gate returns what makes bulk work give way to the statements that this store serves.
+func (s *Store) Gate() *yield.Gate { return s.gate }
+
+// Metrics returns the figures of the Pebble store that holds the data.
+func (s *Store) Metrics() *pebble.Metrics { return s.machine.Metrics() }
+
+// use runs work with the store held open. Close cancels it.
+func (s *Store) use(ctx context.Context, work func(context.Context) error) error {
+	errClosed := func() error { return fault.New(fault.Unavailable, "the node is shutting down") }
+	s.closing.RLock()
+	if s.life.Err() != nil {
+		s.closing.RUnlock()
+		return errClosed()
+	}
+	s.users.Add(1)
+	s.closing.RUnlock()
+	defer s.users.Done()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	err := work(ctx)
+	if err != nil && s.life.Err() != nil {
+		return errClosed()
+	}
+	return err
+}
+
+func handle[Req, Resp any](s *Store, server *wire.Server, method wire.Method[Req, Resp], serve func(context.Context, Req) (Resp, error)) {
+	method.Handle(server, func(ctx context.Context, req Req) (resp Resp, err error) {
+		err = s.use(ctx, func(ctx context.Context) error {
+			resp, err = serve(ctx, req)
+			return err
+		})
+		return resp, err
+	})
+}
+
+// lead turns fault.NotLeader into an answer that names the leader.
+func lead[T any](s *Store, id int, serve func() (T, error)) (remote.Led[T], error) {
+	value, err := serve()
+	led := remote.Led[T]{Value: value, Leader: s.host.Leader(id), Refused: fault.Is(err, fault.NotLeader)}
+	if led.Refused {
+		return led, nil
+	}
+	return led, err
+}
+
+// catchUp returns once this node's replicas have applied all that was committed before the call.
+func (s *Store) catchUp(ctx context.Context, shards []int) error {
+	if len(shards) == 1 {
+		return s.host.ReadBarrier(ctx, shards[0])
+	}
+	barriers, ctx := errgroup.WithContext(ctx)
+	for _, id := range shards {
+		barriers.Go(func() error { return s.host.ReadBarrier(ctx, id) })
+	}
+	return barriers.Wait()
+}
+
+// propose logs a command, again after each thing that blocks it has ended.
+func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Result, err error) {
+	var files []replica.File
+	var writer mvcc.Timestamp
+	switch command := p.Command; {
+	case command.Prepare != nil:
+		files = command.Prepare.Attached()
+	case command.Prewrite != nil:
+		s.gate.Statement()
+		writer = command.Prewrite.Txn.Start
+	case command.End != nil:
+		return result, s.end(ctx, p.Shard, *command.End)
+	}
+	encoded := p.Command.Encode()
+	err = s.replica(p.Shard).Retry(ctx, writer, func() error {
+		applied, err := s.host.Propose(ctx, p.Shard, encoded, files)
+		if err != nil {
+			return err
+		}
+		result = applied.(shard.Result)
+		return result.Err
+	})
+	return result, err
+}

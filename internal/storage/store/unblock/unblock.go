@@ -1,0 +1,164 @@
+// Package unblock finds out what a replica cannot know alone, the outcomes of
+// other shards' transactions and of loads, and logs them. All its I/O and all its
+// waiting go through Peers, so a simulation can drive it.
+package unblock
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// grace is how long a lock is left to its owner before the primary is asked.
+const grace = 25 * time.Millisecond
+
+// Peers is the rest of the cluster, as one node reaches it.
+type Peers interface {
+	Propose(context.Context, remote.Proposal) (shard.Result, error)
+	Status(context.Context, remote.Inquiry) (shard.Outcome, error)
+	Sweep(context.Context, remote.Sweep) error
+	// ReadBarrier returns once this node has applied all that the shard had committed.
+	ReadBarrier(ctx context.Context, shard int) error
+	// LoadOutcome gives fault.Conflict while the load's job runs.
+	LoadOutcome(context.Context, shard.LoadID) (shard.End, error)
+	// Await reports whether done is closed within the given time.
+	Await(ctx context.Context, done <-chan struct{}, limit time.Duration) bool
+}
+
+// Replica is one shard on one node.
+type Replica struct {
+	Shard   int
+	Machine *shard.Machine
+	Peers   Peers
+}
+
+// Retry repeats try, and between tries settles what it was blocked on. writer is
+// the start of the calling transaction if it holds locks or is taking them, or 0.
+func (r Replica) Retry(ctx context.Context, writer mvcc.Timestamp, try func() error) error {
+	for {
+		err := try()
+		blocked, ok := errors.AsType[*shard.Blocked](err)
+		switch {
+		case !ok:
+			return err
+		case blocked.Load != nil:
+			err = r.awaitLoad(ctx, blocked)
+		default:
+			err = r.awaitLocks(ctx, writer, blocked.Holders)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r Replica) awaitLoad(ctx context.Context, blocked *shard.Blocked) (err error) {
+	end := shard.End{Load: *blocked.Load, Published: true}
+	if !blocked.Published {
+		if end, err = r.Peers.LoadOutcome(ctx, end.Load); err != nil {
+			return err
+		}
+	}
+	return r.log(ctx, shard.Command{End: &end})
+}
+
+// awaitLocks returns once the holders have no locks on this replica. A writer
+// waits only for younger transactions, and gives way to older ones, so waits
+// cannot form a circle.
+func (r Replica) awaitLocks(ctx context.Context, writer mvcc.Timestamp, holders []shard.Holder) error {
+	for _, h := range holders {
+		for pause := grace; !r.Peers.Await(ctx, h.Released, pause); pause = min(2*pause, 10*grace) {
+			outcome, err := r.Peers.Status(ctx, remote.Inquiry{Txn: h.Txn})
+			switch {
+			case err != nil:
+				return err
+			case outcome.Decided:
+				if err := r.log(ctx, shard.Command{Resolve: &shard.Resolve{Start: h.Start, Commit: outcome.Commit}}); err != nil {
+					return err
+				}
+			case writer > h.Start:
+				return fault.New(fault.Conflict, "an older transaction is committing the same key")
+			}
+		}
+		if err := h.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// log returns once this replica has applied the command, wherever the leader is.
+func (r Replica) log(ctx context.Context, command shard.Command) error {
+	if _, err := r.Peers.Propose(ctx, remote.Proposal{Shard: r.Shard, Command: command}); err != nil {
+		return err
+	}
+	return r.Peers.ReadBarrier(ctx, r.Shard)
+}
+
+// Conflicts returns up to limit keys that forbid publishing a prepared load.
+// Since the shard guards staged keys from the prepare on, an empty answer holds for good.
+func (r Replica) Conflicts(ctx context.Context, load shard.LoadID, limit int) (userKeys [][]byte, err error) {
+	if err := r.Peers.ReadBarrier(ctx, r.Shard); err != nil {
+		return nil, err
+	}
+	contenders, err := r.Machine.Contenders(r.Shard, load)
+	if err == nil && !testhook.On("no-wait-for-contenders") {
+		err = r.awaitLocks(ctx, 0, contenders)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.Machine.Conflicts(ctx, r.Shard, load, limit)
+}
+
+// Sweep resolves the locks that this replica has applied of transactions that
+// began before a time, whether or not anybody has met them.
+func (r Replica) Sweep(ctx context.Context, before mvcc.Timestamp) error {
+	holders, err := r.Machine.Holders(r.Shard, before)
+	if err != nil {
+		return err
+	}
+	return r.awaitLocks(ctx, 0, holders)
+}
+
+// Collect removes what the shard holds below the safe point, and the indexes that
+// were dead by then. It returns the timestamp up to which it found nothing more.
+func (r Replica) Collect(ctx context.Context, safe mvcc.Timestamp, dead func(schema.TableID, schema.IndexID) bool) (clean mvcc.Timestamp, err error) {
+	for {
+		if err := r.Sweep(ctx, safe); err != nil {
+			return 0, err
+		}
+		garbage, err := r.Machine.Garbage(r.Shard, safe)
+		if err != nil {
+			return 0, err
+		}
+		command := shard.Collect{Safe: garbage.Safe}
+		if garbage.Safe >= safe {
+			command.Drop = slices.DeleteFunc(garbage.Indexes, func(i shard.Index) bool { return !dead(i.Table, i.Index) })
+		}
+		var secondaries []int
+		for _, record := range garbage.Records {
+			command.Forget, secondaries = append(command.Forget, record.Start), append(secondaries, record.Secondaries...)
+		}
+		if !garbage.Versions && len(command.Forget) == 0 && len(command.Drop) == 0 {
+			return garbage.Safe, nil
+		}
+		// A lock whose primary has forgotten its commit would be rolled back.
+		if slices.Sort(secondaries); !testhook.On("no-sweep-before-forget") {
+			if err := r.Peers.Sweep(ctx, remote.Sweep{Shards: slices.Compact(secondaries), Before: garbage.Safe}); err != nil {
+				return 0, err
+			}
+		}
+		if err := r.log(ctx, shard.Command{Collect: &command}); err != nil {
+			return 0, err
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
+)
+
+// upkeepEvery is slow because a round is only a backstop: statements and jobs
+// link what they meet. A round with nothing to do sends nothing and wakes no shard.
+const upkeepEvery = 3 * time.Second
+
+// upkeep links loads that nobody has met, and collects garbage, on the shards that this node leads.
+func (s *Store) upkeep() {
+	ticker := time.NewTicker(upkeepEvery)
+	defer ticker.Stop()
+	gc := collector{Store: s, done: map[int]mvcc.Timestamp{}}
+	for ctx := s.life; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		var err error
+		for _, id := range s.host.Shards() {
+			if s.host.Leads(id) {
+				err = errors.Join(err, s.linkEnded(ctx, id), gc.collect(ctx, id))
+			}
+		}
+		s.silences.forgetOld()
+		if err = errors.Join(err, s.machine.Reclaim(ctx)); err != nil && ctx.Err() == nil {
+			slog.Warn("the store's upkeep failed, and will be tried again", "error", err)
+		}
+	}
+}
+
+func (s *Store) linkEnded(ctx context.Context, id int) error {
+	for _, load := range s.machine.Prepared(id) {
+		if err := s.Link(ctx, id, load.Table, load.Version); err != nil && !fault.Is(err, fault.Conflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+// collector follows the cluster's safe point.
+type collector struct {
+	*Store
+	safe mvcc.Timestamp
+	view *catalog.View
+	// done is the safe point at which each shard was last found clean.
+	done map[int]mvcc.Timestamp
+}
+
+// collect removes all that a shard holds below the safe point.
+func (s *collector) collect(ctx context.Context, id int) error {
+	if s.safe < s.catalog.SafePoint() {
+		safe, view, err := s.catalog.SafeView(ctx)
+		if err != nil {
+			return err
+		}
+		s.safe, s.view = safe, view
+	}
+	if s.done[id] >= s.safe {
+		return nil
+	}
+	clean, err := s.replica(id).Collect(ctx, s.safe, s.view.Dead)
+	s.done[id] = clean
+	return err
+}

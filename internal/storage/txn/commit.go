@@ -1,0 +1,108 @@
+package txn
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+const (
+	// parallelProposals bounds the calls that one commit has in flight.
+	parallelProposals = 32
+	// stuckAfter is how long one call may take before its commit stops defending its
+	// locks. A node that is cut off from one shard or from the catalog can still reach
+	// the primary, and would hold up every reader of those keys for as long as it tries.
+	stuckAfter = 4 * time.Second
+)
+
+// Commit ends the transaction and makes its writes visible, all at once. It
+// rides out failovers. Every error means that nothing was written, except one
+// that holds ErrUnknown; after fault.Conflict or fault.TooOld it is worth running again.
+func (t *Txn) Commit(ctx context.Context) error {
+	defer t.unpin()
+	p, err := t.Finish()
+	if p == nil {
+		return err
+	}
+	c := t.client
+	fallSilent := c.keepAlive(ctx, p.Txn())
+	defer fallSilent()
+	// A client that leaves must neither strand locks nor turn a commit into an unknown.
+	detached := context.WithoutCancel(ctx)
+	defer func() { go c.cleanUp(detached, p.Cleanup()) }()
+
+	if err := c.proposeAll(ctx, p.Prewrites(), fallSilent); err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "after-prewrite")
+	stuck := time.AfterFunc(stuckAfter, fallSilent)
+	at, view, err := c.catalog.Now(ctx)
+	stuck.Stop()
+	if err != nil {
+		return err
+	}
+	decision, err := p.Decision(at, TablesOf(view))
+	if err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "before-decision")
+	return p.Decided(c.shards.Propose(detached, decision))
+}
+
+// Finish ends the transaction and plans its commit. It returns nil if there is nothing to commit.
+func (t *Txn) Finish() (*Protocol, error) {
+	writes, wasOpen := t.end()
+	if !wasOpen {
+		return nil, errEnded
+	}
+	mutations := writes.all()
+	if len(mutations) == 0 {
+		return nil, nil
+	}
+	return NewProtocol(t.start, TablesOf(t.view), mutations)
+}
+
+func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal, whenStuck func()) error {
+	// One failure doesn't cancel the calls in flight: a lock that landed after the
+	// cleanup would stay until somebody met it.
+	calls, failed := errgroup.WithContext(context.Background())
+	calls.SetLimit(parallelProposals)
+	for _, proposal := range proposals {
+		if failed.Err() != nil && proposal.Command.Prewrite != nil {
+			break
+		}
+		calls.Go(func() error {
+			defer time.AfterFunc(stuckAfter, whenStuck).Stop()
+			_, err := c.shards.Propose(ctx, proposal)
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (c *Client) cleanUp(ctx context.Context, proposals []remote.Proposal) {
+	testhook.Wait(ctx, "before-cleanup")
+	if err := c.proposeAll(ctx, proposals, func() {}); err != nil {
+		slog.Debug("locks are left for others to resolve", "error", err)
+	}
+}
+
+// keepAlive tells the primary that a slow commit is not an abandoned one.
+func (c *Client) keepAlive(ctx context.Context, txn shard.Txn) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(remote.KeepAlive, func() {
+		for ticks := time.Tick(remote.KeepAlive); ctx.Err() == nil; <-ticks {
+			_, _ = c.shards.Status(ctx, remote.Inquiry{Txn: txn, Own: true}) // at worst, the commit is refused
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}

@@ -1,0 +1,143 @@
+package txn
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// prewriteSize bounds one log entry, so that a large transaction doesn't hold up a shard.
+const prewriteSize = 256 << 10
+
+// ErrUnknown is in the error of a commit that may or may not have happened.
+// Running the transaction again could apply it twice.
+var ErrUnknown = errors.New("the outcome of the commit is unknown")
+
+// Tables finds a table as of some moment, or returns nil.
+type Tables func(schema.TableID) *schema.Table
+
+// Protocol makes the decisions of one two-phase commit, and does no I/O. Its driver:
+//
+//  1. proposes all of Prewrites;
+//  2. once they have all succeeded, takes a timestamp and calls Decision;
+//  3. proposes the decision, which is the commit point, and calls Decided;
+//  4. whatever happened, and wherever it stopped, proposes Cleanup.
+//
+// The driver may vanish at any step: whoever meets a lock asks the primary.
+type Protocol struct {
+	txn       shard.Txn
+	mutations map[int][]shard.Mutation
+	shards    []int
+	began     map[schema.TableID]*schema.Table
+	// proposed is set once a decision to commit may have reached the primary.
+	proposed bool
+	outcome  shard.Outcome
+}
+
+// NewProtocol plans the commit of at least one mutation, by a transaction that
+// began with the given tables.
+func NewProtocol(start mvcc.Timestamp, tables Tables, mutations []shard.Mutation) (*Protocol, error) {
+	p := &Protocol{
+		txn:       shard.Txn{Start: start, Primary: codec.ShardOf(mutations[0].Key)},
+		mutations: map[int][]shard.Mutation{},
+		began:     map[schema.TableID]*schema.Table{},
+	}
+	for _, m := range mutations {
+		id, table := codec.ShardOf(m.Key), codec.TableOf(m.Key)
+		p.mutations[id] = append(p.mutations[id], m)
+		if p.began[table] == nil {
+			if p.began[table] = tables(table); p.began[table] == nil {
+				return nil, fault.New(fault.Conflict, "table %d did not exist when the transaction began", table)
+			}
+		}
+	}
+	p.shards = slices.Sorted(maps.Keys(p.mutations))
+	return p, nil
+}
+
+// Txn names the transaction.
+func (p *Protocol) Txn() shard.Txn { return p.txn }
+
+// Prewrites returns the commands that lock the keys. They can go in any order.
+func (p *Protocol) Prewrites() []remote.Proposal {
+	lastLoad := map[schema.TableID]mvcc.Timestamp{}
+	for id, table := range p.began {
+		lastLoad[id] = table.LastLoad
+	}
+	var proposals []remote.Proposal
+	for _, id := range p.shards {
+		for rest := p.mutations[id]; len(rest) > 0; {
+			n := 0
+			for size := 0; n < len(rest) && size < prewriteSize; n++ {
+				size += sizeOf(&rest[n])
+			}
+			prewrite := &shard.Prewrite{Txn: p.txn, LastLoad: lastLoad, Mutations: rest[:n]}
+			proposals, rest = append(proposals, remote.Proposal{Shard: id, Command: shard.Command{Prewrite: prewrite}}), rest[n:]
+		}
+	}
+	return proposals
+}
+
+// Decision returns the command that commits at the given timestamp, as of which
+// the tables are given. It refuses if a table that was written has changed its
+// schema, or published rows that the transaction could not see.
+func (p *Protocol) Decision(at mvcc.Timestamp, tables Tables) (remote.Proposal, error) {
+	for _, id := range slices.Sorted(maps.Keys(p.began)) {
+		was, is := p.began[id], tables(id)
+		switch {
+		case is == nil || is.Generation != was.Generation && !testhook.On("no-commit-generation-check"):
+			return remote.Proposal{}, fault.New(fault.Conflict, "the schema of table %q changed during the transaction", was.Name)
+		case is.LastLoad != was.LastLoad && !testhook.On("no-commit-load-check"):
+			return remote.Proposal{}, fault.New(fault.Conflict, "an import into table %q was published during the transaction", was.Name)
+		}
+	}
+	p.proposed = true
+	return p.decide(at), nil
+}
+
+func (p *Protocol) decide(commit mvcc.Timestamp) remote.Proposal {
+	decide := &shard.Decide{Start: p.txn.Start, Commit: commit}
+	if commit != 0 {
+		decide.Secondaries = p.secondaries()
+	}
+	return remote.Proposal{Shard: p.txn.Primary, Command: shard.Command{Decide: decide}}
+}
+
+func (p *Protocol) secondaries() []int {
+	return slices.DeleteFunc(slices.Clone(p.shards), func(id int) bool { return id == p.txn.Primary })
+}
+
+// Decided takes the primary's answer to the decision, and returns what to tell the client.
+func (p *Protocol) Decided(result shard.Result, err error) error {
+	if err != nil {
+		return fault.New(fault.Internal, "%w: %s", ErrUnknown, err.Error())
+	}
+	if p.outcome = result.Outcome; p.outcome.Commit == 0 {
+		return fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")
+	}
+	return nil
+}
+
+// Cleanup returns the commands that release the locks, in any order. While the
+// outcome is unknown there are none.
+func (p *Protocol) Cleanup() []remote.Proposal {
+	var proposals []remote.Proposal
+	if !p.proposed {
+		proposals = append(proposals, p.decide(0))
+	} else if !p.outcome.Decided {
+		return nil
+	}
+	for _, id := range p.secondaries() {
+		resolve := &shard.Resolve{Start: p.txn.Start, Commit: p.outcome.Commit}
+		proposals = append(proposals, remote.Proposal{Shard: id, Command: shard.Command{Resolve: resolve}})
+	}
+	return proposals
+}

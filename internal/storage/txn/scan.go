@@ -1,0 +1,54 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// Iterator yields a range in order. It holds nothing on the nodes, and needs no closing.
+type Iterator struct {
+	order  remote.Order
+	own    []*shard.Mutation
+	stored *remote.Scanner
+	// key and value are the next stored entry, if it has been fetched.
+	key, value []byte
+	err        error
+}
+
+// Scan reads a range, with the transaction's own writes as they are now: later
+// ones don't show, so a statement never meets the rows that it has moved. Own
+// writes are not filtered.
+func (t *Txn) Scan(r Range) *Iterator {
+	snapshot, err := t.snapshotOf(r.Table)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return &Iterator{order: remote.Order{Reverse: r.Reverse}, own: t.writes.within(&r), stored: t.client.shards.Scan(r, snapshot), err: err}
+}
+
+// Next returns the next key and value, which stay valid and are read only, or io.EOF.
+func (it *Iterator) Next(ctx context.Context) (key, value []byte, err error) {
+	for {
+		if it.key == nil && it.err == nil {
+			it.key, it.value, it.err = it.stored.Next(ctx)
+		}
+		if it.err != nil && (len(it.own) == 0 || !errors.Is(it.err, io.EOF)) {
+			return nil, nil, it.err
+		}
+		if len(it.own) == 0 || it.key != nil && it.order.Compare(it.key, it.own[0].Key) < 0 {
+			key, it.key = it.key, nil
+			return key, it.value, nil
+		}
+		own := it.own[0]
+		it.own = it.own[1:]
+		if it.key != nil && it.order.Compare(it.key, own.Key) == 0 {
+			it.key = nil
+		}
+		if own.Op == shard.Put {
+			return own.Key, own.Value, nil
+		}
+	}
+}

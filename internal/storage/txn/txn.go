@@ -1,0 +1,230 @@
+// Package txn runs transactions across shards, with snapshot isolation. Writes
+// are buffered, and committed in two phases in Percolator's manner.
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+const (
+	// pinAfter is the age at which a transaction starts to hold back the safe point.
+	pinAfter = time.Second
+	// MaxAge is the age at which it stops, so that a forgotten one cannot fill the disks.
+	MaxAge = time.Hour
+)
+
+// The vocabulary of reads.
+type (
+	Item  = remote.Item
+	Range = remote.Range
+	Span  = remote.Span
+)
+
+// Client begins transactions. It is safe for concurrent use.
+type Client struct {
+	catalog *catalog.Catalog
+	shards  *remote.Client
+}
+
+// NewClient returns a client of the cluster that the catalog describes.
+func NewClient(c *catalog.Catalog, client *wire.Client) *Client {
+	return &Client{catalog: c, shards: remote.NewClient(c, client)}
+}
+
+// OnShards routes any call that a replica can answer: see remote.Client.OnShards.
+func (c *Client) OnShards(ctx context.Context, shards []int, visit func(ctx context.Context, addr string, shards []int) error) error {
+	return c.shards.OnShards(ctx, shards, visit)
+}
+
+// Shards returns the cluster's number of shards.
+func (c *Client) Shards() int { return c.shards.Shards() }
+
+// Txn is one transaction. It is safe for concurrent use, and must end with Commit or Rollback.
+type Txn struct {
+	client *Client
+	stored Getter
+	start  mvcc.Timestamp
+	view   *catalog.View
+	unpin  func()
+
+	mu     sync.Mutex
+	writes buffer
+	ended  bool
+}
+
+// Begin starts a transaction that sees everything committed or published before the call.
+func (c *Client) Begin(ctx context.Context) (*Txn, error) {
+	start, view, err := c.catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Txn{client: c, stored: c.shards, start: start, view: view, unpin: c.pinLater(start)}, nil
+}
+
+// Getter fetches stored keys.
+type Getter interface {
+	Get(context.Context, []remote.Key) ([]Item, error)
+}
+
+// Driven starts a transaction whose caller does all the I/O, as a simulation
+// does. It reads by key only, and ends with Finish in place of Commit.
+func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
+	return &Txn{stored: stored, start: start, view: view, unpin: func() {}}
+}
+
+// pinLater spares the many short transactions a write to the catalog.
+func (c *Client) pinLater(start mvcc.Timestamp) (unpin func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(pinAfter, func() {
+		ctx, cancel := context.WithTimeout(ctx, MaxAge)
+		defer cancel()
+		// Without the pin the transaction may get fault.TooOld, never a wrong answer.
+		if release, err := c.catalog.Pin(ctx, start); err == nil {
+			<-ctx.Done()
+			release()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// View returns the databases and tables as of the transaction's start.
+func (t *Txn) View() *catalog.View { return t.view }
+
+// Snapshot returns what the transaction sees of a table from its View, apart from its own writes.
+func (t *Txn) Snapshot(table *schema.Table) mvcc.Snapshot { return table.Snapshot(t.start) }
+
+func (t *Txn) snapshotOf(id schema.TableID) (mvcc.Snapshot, error) {
+	table := TablesOf(t.view)(id)
+	if table == nil {
+		return mvcc.Snapshot{}, fault.New(fault.Conflict, "table %d did not exist when the transaction began", id)
+	}
+	return t.Snapshot(table), nil
+}
+
+// TablesOf finds tables in a view.
+func TablesOf(view *catalog.View) Tables {
+	return func(id schema.TableID) *schema.Table {
+		table, _ := view.TableByID(id)
+		return table
+	}
+}
+
+// Get returns a key's value.
+func (t *Txn) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+	items, err := t.BatchGet(ctx, [][]byte{key})
+	if err != nil {
+		return nil, false, err
+	}
+	return items[0].Value, items[0].Found, nil
+}
+
+// BatchGet returns an item for each key, with one call to each node.
+func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([]Item, error) {
+	items := make([]Item, len(keys))
+	var asked []remote.Key
+	var positions []int
+	for i, key := range keys {
+		t.mu.Lock()
+		own := t.writes.get(key)
+		t.mu.Unlock()
+		if own != nil && own.Op != shard.Lock {
+			items[i] = Item{Value: own.Value, Found: own.Op == shard.Put}
+			continue
+		}
+		snapshot, err := t.snapshotOf(codec.TableOf(key))
+		if err != nil {
+			return nil, err
+		}
+		asked, positions = append(asked, remote.Key{Key: key, Snapshot: snapshot}), append(positions, i)
+	}
+	answers, err := t.stored.Get(ctx, asked)
+	if err != nil {
+		return nil, err
+	}
+	for i, item := range answers {
+		items[positions[i]] = item
+	}
+	return items, nil
+}
+
+// Put sets a key. To give a unique entry another payload, Delete it first.
+func (t *Txn) Put(key, value []byte) error {
+	return t.mutate(shard.Mutation{Op: shard.Put, Key: key, Value: value})
+}
+
+// Delete removes a key. For a unique entry, owner is its payload; otherwise nil.
+func (t *Txn) Delete(key, owner []byte) error {
+	return t.mutate(shard.Mutation{Op: shard.Delete, Key: key, Releases: owner})
+}
+
+// Lock makes Commit fail if anyone else has written the key since the transaction began.
+func (t *Txn) Lock(key []byte) error { return t.mutate(shard.Mutation{Op: shard.Lock, Key: key}) }
+
+func (t *Txn) mutate(m shard.Mutation) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ended {
+		return errEnded
+	}
+	return t.writes.add(m)
+}
+
+var errEnded = fault.New(fault.Internal, "the transaction has ended")
+
+// Wrote reports whether the transaction has put or deleted a key of the table.
+func (t *Txn) Wrote(table schema.TableID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.writes.touches(table)
+}
+
+// Savepoint is a transaction's writes at one moment.
+type Savepoint struct{ writes buffer }
+
+// Savepoint takes constant time.
+func (t *Txn) Savepoint() Savepoint {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Savepoint{t.writes.clone()}
+}
+
+// RollbackTo undoes the writes and locks since a savepoint, which stays usable.
+func (t *Txn) RollbackTo(s Savepoint) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.writes = s.writes.clone()
+}
+
+// At returns a transaction that only reads, with the same snapshot and the writes
+// as of a savepoint. It needs no Rollback.
+func (t *Txn) At(s Savepoint) *Txn {
+	return &Txn{client: t.client, stored: t.stored, start: t.start, view: t.view, unpin: func() {}, writes: s.writes, ended: true}
+}
+
+// Rollback ends the transaction, if it has not ended. No shard has heard of its writes.
+func (t *Txn) Rollback() {
+	t.end()
+	t.unpin()
+}
+
+func (t *Txn) end() (writes buffer, wasOpen bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	writes, wasOpen = t.writes, !t.ended
+	t.writes, t.ended = buffer{}, true
+	return writes, wasOpen
+}

@@ -1,0 +1,64 @@
+package testcluster
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/app/local"
+)
+
+// Hook is a hook of package testhook, set in running members.
+type Hook struct {
+	c       *Cluster
+	name    string
+	members []*local.Member
+}
+
+func hookDir(clusterDir string, m *local.Member) string {
+	return filepath.Join(clusterDir, "hooks", m.Name)
+}
+
+// Hook sets a hook on the named members, or on all, until Release or the end of the test.
+func (c *Cluster) Hook(name string, members ...string) *Hook {
+	c.t.Helper()
+	h := &Hook{c: c, name: name, members: c.Local.Members}
+	if len(members) > 0 {
+		h.members = c.members(members)
+	}
+	for _, m := range h.members {
+		require.True(c.t, slices.Contains(m.Env, "BULKHEAD_HOOKS="+hookDir(c.Local.Dir(), m)), "the cluster needs Options.Hooks")
+		require.NoError(c.t, os.RemoveAll(h.path(m)+".reached"))
+		writeFile(c.t, h.path(m), nil)
+	}
+	c.t.Cleanup(h.Release)
+	return h
+}
+
+func (h *Hook) path(m *local.Member) string {
+	return filepath.Join(hookDir(h.c.Local.Dir(), m), h.name)
+}
+
+// Reached waits until a member is held at the hook, and returns its name.
+func (h *Hook) Reached() string {
+	h.c.t.Helper()
+	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(5 * time.Millisecond) {
+		for _, m := range h.members {
+			if _, err := os.Stat(h.path(m) + ".reached"); err == nil {
+				return m.Name
+			}
+		}
+	}
+	h.c.t.Fatalf("no member reached the hook %s", h.name)
+	return ""
+}
+
+// Release clears the hook.
+func (h *Hook) Release() {
+	for _, m := range h.members {
+		require.NoError(h.c.t, os.RemoveAll(h.path(m)))
+	}
+}
