@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/test/faults/history"
@@ -199,6 +200,14 @@ func Recover(h *history.History, f history.Fault) (Recovery, bool) {
 	return Recovery{l.last, end.Sub(f.Start)}, end != never
 }
 
+// asWithoutFault reports whether a job ended as it must on a healthy cluster.
+func asWithoutFault(job history.Job) bool {
+	if job.Night == history.DoomedNight {
+		return job.State != history.Succeeded && strings.HasPrefix(job.Error, "Duplicate entry")
+	}
+	return job.State == history.Succeeded
+}
+
 func (c *checker) recovery() {
 	var undisturbed time.Duration // the first night is as large as any, and is loaded before the faults
 	for _, op := range ops(c.History, history.Import, history.OK) {
@@ -212,7 +221,7 @@ func (c *checker) recovery() {
 		case !recovered:
 			c.broken(JobsEnd, "job %d never ended after %s at %v", f.Job, f.Kind, f.Start)
 			continue
-		case f.Bearable && r.Job.State != history.Succeeded:
+		case f.Bearable && !asWithoutFault(r.Job):
 			c.broken(JobsEnd, "job %d should have survived %s at %v, but %s: %s", f.Job, f.Kind, f.Start, r.Job.State, r.Job.Error)
 		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
 			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)

@@ -111,6 +111,9 @@ const (
 	Cancelled = "cancelled"
 )
 
+// DoomedNight repeats a code of the first night, so its import must fail.
+const DoomedNight = 3
+
 // Fault is something done to the cluster while a job ran.
 type Fault struct {
 	Kind  string

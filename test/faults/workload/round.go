@@ -39,7 +39,7 @@ type Config struct {
 const (
 	BaseNight   = 1 // loaded before anything else
 	RacedNight  = 2 // races the index build
-	doomedNight = 3 // repeats a code of the base night, so it must fail
+	doomedNight = history.DoomedNight
 )
 
 const (
