@@ -119,7 +119,7 @@ type Fault struct {
 	Kind  string
 	Start Time
 	Job   int64
-	// Bearable says that every shard and the catalog kept a majority, so the job must succeed.
+	// Bearable says that every shard and the catalog kept a majority, so the job must end as it would have without it.
 	Bearable bool
 }
 
