@@ -1,0 +1,39 @@
+package codec
+
+import "bulkhead/internal/data/pages"
+
+// Layout tells a page how the index's keys, without their prefix, and payloads split into columns.
+func (c *Table) Layout(index int) pages.Layout {
+	layout := pages.Layout{Key: c.indexes[index].pageFields()}
+	switch {
+	case index == 0:
+		for i := range c.stored {
+			layout.Payload = c.stored[i].appendPageFields(layout.Payload, pages.Counted)
+		}
+	case c.indexes[index].unique:
+		layout.Payload = c.indexes[0].pageFields()
+	default:
+		layout.Key = append(layout.Key, c.indexes[0].pageFields()...)
+	}
+	return layout
+}
+
+func (l *indexLayout) pageFields() (fields []pages.Field) {
+	for _, f := range l.fields {
+		fields = f.appendPageFields(fields, pages.Terminated)
+	}
+	return fields
+}
+
+func (f *field) appendPageFields(dst []pages.Field, text pages.Field) []pages.Field {
+	switch f.form {
+	case formBytes, formCollated:
+		return append(dst, text)
+	case formInstant:
+		return append(dst, pages.Instant)
+	case formRowID:
+		return append(dst, pages.Number, pages.Number)
+	default:
+		return append(dst, pages.Number)
+	}
+}
