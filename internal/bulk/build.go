@@ -45,7 +45,7 @@ func (l *load) build(ctx context.Context, round int) error {
 	var briefed sync.Map // the manifests that nodes are known to have
 	err = dispatch.Work[worker.Built]{
 		Hosts: hosts, Map: l.Catalog.Map,
-		Slots: l.slots(buildsPerWorker),
+		Slots: l.slots(buildsPerWorker, 1),
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
 			brief := briefing{node.ID, route.batches[unit].manifest}
 			req := worker.BuildRequest{Order: l.order, Shards: route.batches[unit].shards, Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
@@ -78,13 +78,18 @@ func (l *load) accept(shards []int, built worker.Built) error {
 	for _, shard := range shards {
 		l.staged[shard] = true
 	}
+	staged := 0
+	for _, is := range l.staged {
+		if is {
+			staged++
+		}
+	}
 	if room := l.plan.Options.Duplicates() - len(l.built.Repeated) - len(l.built.Taken); room <= 0 {
 		built.Repeated, built.Taken = nil, nil
 	}
 	l.built.Merge(built)
-	l.stagedCount += len(shards)
 	l.progress.update(func(p *catalog.Progress) { p.OutputFiles = l.built.Files })
-	l.progress.reach(encodeShare + buildShare*float64(l.stagedCount)/float64(len(l.staged)))
+	l.progress.reach(encodeShare + buildShare*float64(staged)/float64(len(l.staged)))
 	if !l.plan.Options.DryRun && len(built.Repeated)+len(built.Taken) > 0 {
 		return errDuplicate
 	}

@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/dispatch"
@@ -60,17 +59,16 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 	for _, a := range todo {
 		bytesDone -= l.plan.Tasks[a.Task].Bytes()
 	}
-	factor := 1.0
+	slots := l.slots(1, 1)
 	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() {
-		// An object store keeps neighbouring keys together. In key order, the whole fleet would read from one server at a time.
-		rand.Shuffle(len(todo), func(i, j int) { todo[i], todo[j] = todo[j], todo[i] })
+		plan.Scatter(todo)
 		if l.Catalog.Settings().Workers == 0 {
-			factor = remoteFactor
+			slots = l.slots(remoteFactor, 2)
 		}
 	}
 	suspect := 0 // bad rows and failures, which may yet prove to come from a wrong guess
 	return dispatch.Work[plan.Result]{
-		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(factor),
+		Hosts: hosts, Map: l.Catalog.Map, Slots: slots,
 		Run: func(ctx context.Context, node placement.Node, unit int) (plan.Result, error) {
 			return worker.Encode.Call(ctx, l.Client, node.Addr, worker.EncodeRequest{Order: l.order, Assignment: todo[unit]})
 		},

@@ -30,6 +30,9 @@ func (l *load) failed(node placement.NodeID, err error, began *placement.Map) er
 	if fault.Is(err, fault.NotLeader) && !slices.EqualFunc(layout.Shards, began.Shards, sameReplicas) {
 		return dispatch.Drain
 	}
+	if fault.Is(err, fault.SourceDown) {
+		l.progress.beat() // the next node may wait as long, and a stall would hide the cause
+	}
 	if slowlink.Refused(err) {
 		l.shunned[node] = time.Now()
 	}

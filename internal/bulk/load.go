@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -22,12 +23,11 @@ type load struct {
 	order    worker.Order
 	snapshot mvcc.Snapshot // for a dry run
 
-	ledger      *plan.Ledger
-	totals      plan.Totals
-	firstID     uint64 // of the generated ids, once they are known to be needed
-	staged      []bool // by shard
-	stagedCount int
-	built       worker.Built
+	ledger  *plan.Ledger
+	totals  plan.Totals
+	firstID uint64 // of the generated ids, once they are known to be needed
+	staged  []bool // by shard
+	built   worker.Built
 
 	// shunned nodes get no tasks for a while, since builders could not reach them or their link is slow.
 	shunned      map[placement.NodeID]time.Time
@@ -58,22 +58,22 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 		if err := l.encode(ctx); err != nil {
 			return err
 		}
-		if err := l.build(ctx, round); err != nil || l.stagedCount == len(l.staged) {
+		if err := l.build(ctx, round); err != nil || !slices.Contains(l.staged, false) {
 			return err
 		}
 	}
 	return fault.New(fault.Unavailable, "workers were lost %d times during the build", maxRounds)
 }
 
-// slots gives each node one, and so many more for each further worker. A shunned node gets none.
-func (l *load) slots(perWorker float64) func(*placement.Map) func(placement.Node) int {
+// slots gives each node one, and so many more for each further worker, or least. A shunned node gets none.
+func (l *load) slots(perWorker float64, least int) func(*placement.Map) func(placement.Node) int {
 	return func(layout *placement.Map) func(placement.Node) int {
 		workers := l.workers(layout)
 		return func(node placement.Node) int {
 			if time.Since(l.shunned[node.ID]) < shunFor {
 				return 0
 			}
-			return 1 + int(perWorker*float64(workers(node)-1))
+			return max(least, 1+int(perWorker*float64(workers(node)-1)))
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (r *run[R]) settle(o outcome[R]) error {
 		return r.Done(o.unit, o.node, o.result)
 	}
 	failures, failing := r.queue.fail(o.unit, o.node, time.Now())
-	if !retry(o.err, failures, failing) {
+	if !retry(o.err, failures, failing) || fault.Is(o.err, fault.SourceDown) && r.queue.sourceIsDown(o.unit, o.node, r.liveNodes()) {
 		return o.err
 	}
 	if r.Failed != nil {
@@ -148,8 +148,14 @@ func (r *run[R]) settle(o outcome[R]) error {
 	return nil
 }
 
+func (r *run[R]) liveNodes() int {
+	return len(r.layout.Addrs(func(n placement.Node) bool { return n.Live }))
+}
+
 func retry(err error, failures int, failing time.Duration) bool {
 	switch fault.From(err).Kind {
+	case fault.SourceDown:
+		return true
 	case fault.Unavailable, fault.NotLeader, fault.NoSpace:
 		return failures < tries || failing < patience
 	case fault.Internal, fault.Corrupt:

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -87,4 +89,40 @@ func TestNoLiveHostIsAnError(t *testing.T) {
 		_, err := simulate(t, [][]placement.NodeID{{4}}, nil)
 		require.True(t, fault.Is(err, fault.Unavailable), err)
 	})
+}
+
+// unanswered is a read that the object store leaves waiting until the node gives up.
+func unanswered(ctx context.Context) error {
+	wait.Sleep(ctx, 30*time.Second)
+	return cmp.Or(ctx.Err(), error(fault.New(fault.SourceDown, "no byte for 30 s")))
+}
+
+func TestUnitThatOneNodeCannotReadRunsElsewhere(t *testing.T) {
+	// With 200 units the others are still busy when the read fails. With 4 they don't wait for that.
+	for units, limit := range map[int]time.Duration{200: 105 * time.Second, 4: 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			winners, err := simulate(t, make([][]placement.NodeID, units), func(ctx context.Context, node placement.NodeID) error {
+				if node == 1 {
+					return unanswered(ctx)
+				}
+				time.Sleep(time.Second)
+				return nil
+			})
+			require.NoError(t, err)
+			require.Len(t, winners, units)
+			require.Less(t, time.Since(began), limit, "in virtual time")
+		})
+	}
+}
+
+func TestSourceThatNoNodeCanReadEndsTheWork(t *testing.T) {
+	for _, units := range []int{1, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			_, err := simulate(t, make([][]placement.NodeID, units), func(ctx context.Context, _ placement.NodeID) error { return unanswered(ctx) })
+			require.True(t, fault.Is(err, fault.SourceDown), err)
+			require.Less(t, time.Since(began), 40*time.Second, "in virtual time")
+		})
+	}
 }

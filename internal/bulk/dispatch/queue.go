@@ -28,6 +28,7 @@ type unit struct {
 	firstFailure time.Time
 	lastFailure  time.Time
 	failedOn     placement.NodeID
+	unreadOn     placement.NodeID // where the source last failed it
 }
 
 type host struct {
@@ -44,12 +45,17 @@ type queue struct {
 	running  map[int]struct{}
 	nodes    map[placement.NodeID]*host
 	left     int
+	// unread has the nodes that the source has failed since a unit last succeeded.
+	unread map[placement.NodeID]bool
 	// Of the attempts that won.
 	spent, longest time.Duration
 }
 
 func newQueue(hosts [][]placement.NodeID) *queue {
-	q := &queue{units: make([]unit, len(hosts)), running: map[int]struct{}{}, nodes: map[placement.NodeID]*host{}, left: len(hosts)}
+	q := &queue{
+		units: make([]unit, len(hosts)), left: len(hosts),
+		running: map[int]struct{}{}, nodes: map[placement.NodeID]*host{}, unread: map[placement.NodeID]bool{},
+	}
 	for u, ids := range hosts {
 		q.units[u].hosts = ids
 		if ids == nil {
@@ -156,6 +162,7 @@ func (q *queue) succeed(u int, id placement.NodeID, now time.Time) {
 	q.units[u].done = true
 	q.left--
 	q.host(id).rest = 0
+	clear(q.unread)
 }
 
 // fail puts the unit back, and returns how often and for how long it has been failing.
@@ -172,7 +179,15 @@ func (q *queue) fail(u int, id placement.NodeID, now time.Time) (int, time.Durat
 	failed.failures++
 	failed.lastFailure, failed.failedOn = now, id
 	if failed.hosts == nil && len(failed.attempts) == 0 {
-		q.anywhere = append(q.anywhere, u)
+		q.anywhere = slices.Insert(q.anywhere, 0, u)
 	}
 	return failed.failures, now.Sub(failed.firstFailure)
+}
+
+// sourceIsDown notes that a node waited in vain for a unit's input, and reports whether the
+// source is to blame: it has failed two nodes for this unit, or most of them with no success between.
+func (q *queue) sourceIsDown(u int, id placement.NodeID, liveNodes int) bool {
+	earlier := q.units[u].unreadOn
+	q.units[u].unreadOn, q.unread[id] = id, true
+	return earlier != 0 && earlier != id || 2*len(q.unread) > liveNodes
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -17,6 +18,18 @@ type Assignment struct {
 	Pieces Task
 	// FirstID begins the task's block of generated ids. With 0 a task that needs some only counts them.
 	FirstID uint64
+}
+
+// Scatter orders assignments for an object store, which keeps neighbouring keys together: in key
+// order a whole fleet would read from one server at a time. The pieces of a file keep their
+// order, since a bad row is believed only once all pieces before it are done.
+func Scatter(todo []Assignment) {
+	turn := make(map[int]float64, len(todo))
+	for _, a := range todo {
+		piece := a.Pieces[0]
+		turn[a.Task] = (float64(piece.Start) + rand.Float64()*float64(piece.End-piece.Start)) / float64(max(piece.Object.Size, 1))
+	}
+	slices.SortFunc(todo, func(a, b Assignment) int { return cmp.Compare(turn[a.Task], turn[b.Task]) })
 }
 
 // Holder is one run of a worker's process. Outputs do not outlive it.

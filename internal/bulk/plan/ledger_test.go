@@ -102,3 +102,27 @@ func TestPlaceAfterALostPieceNamesOnlyTheFile(t *testing.T) {
 	ledger.Forget(1)
 	require.Equal(t, "file:///a.csv", ledger.Place(1, format.Error{Line: 2}).Where())
 }
+
+func TestScatterMixesFilesAndKeepsTheOrderOfPieces(t *testing.T) {
+	const pieces, files = 100, 100
+	var todo []Assignment
+	for i := range int64(pieces + files) {
+		piece := format.Piece{Object: source.Object{Size: 10}, End: 10}
+		if i < pieces {
+			piece = format.Piece{Object: source.Object{Size: 10 * pieces}, Start: 10 * i, End: 10*i + 10}
+		}
+		todo = append(todo, Assignment{Task: int(i), Pieces: Task{piece}})
+	}
+	Scatter(todo)
+	var cut, whole []int
+	for _, a := range todo {
+		if a.Task < pieces {
+			cut = append(cut, a.Task)
+		} else {
+			whole = append(whole, a.Task)
+		}
+	}
+	require.Len(t, cut, pieces)
+	require.IsIncreasing(t, cut)
+	require.False(t, slices.IsSorted(whole))
+}
