@@ -15,9 +15,28 @@ import (
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/test/testcluster"
 )
+
+// A start must cost the meta a few writes in all, and a few bytes for each shard and node.
+func TestManyNodesStartOnFewWritesAndBytes(t *testing.T) {
+	const nodes, shards = 200, 4000
+	meta := catalogtest.Start(t, catalogtest.Options{Nodes: nodes, Shards: shards})
+	observer := meta.Connect(t)
+	var group errgroup.Group
+	for i := range nodes {
+		config := catalog.Config{Metas: []string{meta.Addr}, Client: wire.NewClient(meta.TLS), Dir: t.TempDir()}
+		group.Go(func() error { return actAsNode(t, config, i) })
+	}
+	require.NoError(t, group.Wait())
+	now, _, err := observer.Now(t.Context())
+	require.NoError(t, err)
+	t.Logf("%d writes, %d bytes for each node", now.Revision(), meta.Sent()/nodes)
+	require.Less(t, now.Revision(), int64(nodes), "a write for each node's join or births")
+	require.Less(t, meta.Sent()/nodes, int64(40*shards), "the map twice over, uncompressed, takes 90 bytes a shard")
+}
 
 // BenchmarkThousandNodes starts 1,000 catalog clients at once against one meta process.
 // Each joins, bootstraps the shards that it leads, and waits until all 8,000 are born.
@@ -63,7 +82,7 @@ func startMeta(b *testing.B, certs pki.Dir, nodes int) (addr string, usage func(
 	}
 }
 
-func actAsNode(b *testing.B, config catalog.Config, i int) error {
+func actAsNode(b testing.TB, config catalog.Config, i int) error {
 	c, err := catalog.Connect(b.Context(), config)
 	if err != nil {
 		return err

@@ -62,10 +62,10 @@ func (c *Catalog) Map() (m *placement.Map, changed <-chan struct{}) {
 	return state.Map, changed
 }
 
-// MarkBorn gives the caller the one right to bootstrap the shards, on their targets.
-// It marks all of them, or is fault.Exists and marks none.
+// MarkBorn records that the shards have been bootstrapped on their targets.
 func (c *Catalog) MarkBorn(ctx context.Context, shards ...int) error {
-	return c.update(ctx, once(func(tx *kv.Tx) error { return ledger.MarkBorn(tx, shards) }))
+	_, err := call(ctx, c.metas, metarpc.MarkBorn, shards, metarpc.PollTime)
+	return err
 }
 
 // RecordReplicas stores a shard's members as of a Raft index, unless later ones are stored.

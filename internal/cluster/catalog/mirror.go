@@ -16,9 +16,9 @@ import (
 )
 
 // pacePerNode spaces a node's polls while the map is changing, so that meta
-// answers at most 2,000 a second in all, and many changes come as one.
+// answers at most 1,000 a second in all, and many changes come as one.
 const (
-	pacePerNode = 500 * time.Microsecond
+	pacePerNode = time.Millisecond
 	maxPace     = time.Second
 )
 
@@ -110,7 +110,11 @@ func (c *Catalog) refresh(ctx context.Context) error {
 }
 
 func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.Duration) error {
-	delta, err := call(ctx, c.metas, metarpc.Sync, poll, hedge)
+	changes, err := call(ctx, c.metas, metarpc.Sync, poll, hedge)
+	if err != nil {
+		return err
+	}
+	delta, err := changes.Unpack()
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,8 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 
@@ -15,11 +12,8 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/ledger"
+	"bulkhead/internal/cluster/catalog/metarpc"
 )
-
-// logSlack is how many more changes the feed keeps than there are keys. A node
-// that is further behind gets a full copy, which is then the smaller answer.
-const logSlack = 1024
 
 // feed answers every node's polls from one watch on etcd.
 type feed struct {
@@ -27,12 +21,8 @@ type feed struct {
 	// changed is notified when a watched key is written, advanced when any is.
 	changed, advanced *notify.Notifier
 
-	mu       sync.Mutex
-	revision int64
-	current  map[string]kv.Entry
-	// log has every change to a watched key after revision logFrom, in order.
-	log     []kv.Entry
-	logFrom int64
+	mu  sync.Mutex
+	log changeLog
 
 	decoding sync.Mutex
 	decoded  *ledger.State
@@ -48,10 +38,7 @@ func (f *feed) load(ctx context.Context) error {
 		return err
 	}
 	f.mu.Lock()
-	f.revision, f.logFrom, f.log, f.current = all.Revision, all.Revision, nil, map[string]kv.Entry{}
-	for _, entry := range all.Entries {
-		f.current[entry.Key] = entry
-	}
+	f.log = newChangeLog(all)
 	f.mu.Unlock()
 	f.changed.Notify()
 	f.advanced.Notify()
@@ -72,55 +59,43 @@ func (f *feed) follow(ctx context.Context) {
 }
 
 func (f *feed) record(events []*clientv3.Event) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	before := len(f.log)
-	for _, event := range events {
-		entry := kv.Entry{Key: string(event.Kv.Key), Revision: event.Kv.ModRevision}
-		f.revision = entry.Revision
-		if !strings.HasPrefix(entry.Key, ledger.Watched) {
-			continue
-		}
-		if event.Type == clientv3.EventTypeDelete {
-			delete(f.current, entry.Key)
-		} else {
-			entry.Value = event.Kv.Value
-			f.current[entry.Key] = entry
-		}
-		f.log = append(f.log, entry)
+	if len(events) == 0 {
+		return
 	}
-	if len(f.log) > before {
+	var watched []kv.Entry
+	for _, event := range events {
+		if key := string(event.Kv.Key); strings.HasPrefix(key, ledger.Watched) {
+			watched = append(watched, kv.Entry{Key: key, Value: event.Kv.Value, Revision: event.Kv.ModRevision})
+		}
+	}
+	f.mu.Lock()
+	f.log.add(watched, events[len(events)-1].Kv.ModRevision)
+	f.mu.Unlock()
+	if len(watched) > 0 {
 		f.changed.Notify()
 	}
 	f.advanced.Notify()
-	if extra := len(f.log) - len(f.current) - logSlack; extra > 0 {
-		f.logFrom, f.log = f.log[extra-1].Revision, f.log[extra:]
-	}
 }
 
 func (f *feed) at() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.revision
+	return f.log.revision
 }
 
 // since returns the changes after a revision.
-func (f *feed) since(revision int64) kv.Delta {
+func (f *feed) since(revision int64) metarpc.Changes {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if revision < f.logFrom {
-		return kv.Delta{Revision: f.revision, Full: true, Entries: slices.Collect(maps.Values(f.current))}
-	}
-	i, _ := slices.BinarySearchFunc(f.log, revision+1, func(e kv.Entry, r int64) int { return cmp.Compare(e.Revision, r) })
-	return kv.Delta{Revision: f.revision, Entries: f.log[i:]}
+	return f.log.since(revision)
 }
 
 // await returns the changes after a revision as soon as there are some, or none when ctx ends.
-func (f *feed) await(ctx context.Context, revision int64) kv.Delta {
+func (f *feed) await(ctx context.Context, revision int64) metarpc.Changes {
 	for {
 		changed := f.changed.Receive()
-		if delta := f.since(revision); delta.Full || len(delta.Entries) > 0 || ctx.Err() != nil {
-			return delta
+		if changes := f.since(revision); len(changes.Parcels) > 0 || ctx.Err() != nil {
+			return changes
 		}
 		select {
 		case <-changed:
@@ -150,7 +125,11 @@ func (f *feed) catchUp(ctx context.Context) error {
 func (f *feed) state() (*ledger.State, error) {
 	f.decoding.Lock()
 	defer f.decoding.Unlock()
-	if delta := f.since(f.decoded.Revision); delta.Revision > f.decoded.Revision {
+	if changes := f.since(f.decoded.Revision); changes.Revision > f.decoded.Revision {
+		delta, err := changes.Unpack()
+		if err != nil {
+			return nil, err
+		}
 		next, err := f.decoded.Apply(delta)
 		if err != nil {
 			return nil, err

@@ -126,22 +126,27 @@ func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {
 		keys[i] = fmt.Sprint(ledger.Watched, i)
 	}
 	first := write(t, store, []byte{1}, keys...)
+	since := func(revision int64) kv.Delta {
+		require.NoError(t, f.catchUp(t.Context()))
+		delta, err := f.since(revision).Unpack()
+		require.NoError(t, err)
+		return delta
+	}
 	for range logSlack / len(keys) * 2 {
-		write(t, store, []byte{2}, keys...)
+		since(write(t, store, []byte{2}, keys...))
 	}
 	deleted := write(t, store, nil, keys[0])
 	last := write(t, store, []byte{3}, "unwatched")
-	require.NoError(t, f.catchUp(t.Context()))
 
-	require.Equal(t, kv.Delta{Revision: last, Entries: []kv.Entry{{Key: keys[0], Revision: deleted}}}, f.since(deleted-1))
+	require.Equal(t, kv.Delta{Revision: last, Entries: []kv.Entry{{Key: keys[0], Revision: deleted}}}, since(deleted-1))
 	for after := first; after < deleted; after++ {
-		if delta := f.since(after); delta.Full {
+		if delta := since(after); delta.Full {
 			require.Len(t, delta.Entries, len(keys)-1)
 		} else {
 			require.Len(t, delta.Entries, int(deleted-1-after)*len(keys)+1, "no revision is cut in two")
 		}
 	}
-	require.True(t, f.since(first).Full)
+	require.True(t, since(first).Full)
 }
 
 func TestHousekeepingBoundsTheCatalog(t *testing.T) {

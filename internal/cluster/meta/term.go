@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
+// restPerNode spaces the writes of joins and births. Each reads all nodes or all
+// shards, and is then sent to every node, so a large cluster needs few.
+const restPerNode = 250 * time.Microsecond
+
 // term is one stretch as the elected meta. All that it keeps in memory starts afresh,
 // and nothing is unsafe if an old term runs on for a while beside its successor.
 type term struct {
@@ -24,6 +29,7 @@ type term struct {
 	oracle oracle
 	stamps batch.Batcher[int, metarpc.Stamps]
 	joins  batch.Batcher[placement.Node, placement.NodeID]
+	births batch.Batcher[[]int, struct{}]
 	clock  clock
 	leases leases
 
@@ -51,7 +57,9 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 
 	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*ledger.IDBlock{}}
 	t.stamps.Serve = func(counts []int) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, counts) }
-	t.joins.Serve = t.recordJoins
+	t.joins.Serve, t.births.Serve = t.recordJoins, t.recordBirths
+	t.joins.Rest = time.Duration(s.ExpectNodes) * restPerNode
+	t.births.Rest = t.joins.Rest
 	if err := t.oracle.elect(ctx); err != nil {
 		slog.Warn("could not begin a term", "error", err)
 		return
@@ -94,8 +102,19 @@ func (t *term) recordJoins(nodes []placement.Node) (ids []placement.NodeID, err 
 	return ids, err
 }
 
+func (t *term) markBorn(ctx context.Context, shards []int) (struct{}, error) {
+	return t.births.Do(ctx, shards)
+}
+
+func (t *term) recordBirths(requests [][]int) ([]struct{}, error) {
+	return make([]struct{}, len(requests)), t.update(func(tx *kv.Tx) error {
+		ledger.MarkBorn(tx, slices.Concat(requests...))
+		return nil
+	})
+}
+
 // sync renews a node's lease, and answers when the watched keys have changed.
-func (t *term) sync(ctx context.Context, poll metarpc.Poll) (kv.Delta, error) {
+func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, error) {
 	if poll.Fresh || poll.After == 0 {
 		err := t.feed.catchUp(ctx)
 		return t.feed.since(poll.After), err
@@ -104,11 +123,11 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (kv.Delta, error) {
 	held, cancel := context.WithTimeout(ctx, metarpc.PollTime)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	delta := t.feed.await(held, poll.After)
+	changes := t.feed.await(held, poll.After)
 	if ctx.Err() != nil {
 		t.leases.hungUp(poll.Lease, renewal, t.clock.now())
 	}
-	return delta, nil
+	return changes, nil
 }
 
 // takeIDs serves AUTO_INCREMENT values from memory, and writes the catalog once per block.

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -63,8 +62,7 @@ func (h *Host) followLayout() {
 		layout, changed := h.config.Directory.Map()
 		var retry <-chan time.Time
 		if unborn := h.place(layout); len(unborn) > 0 {
-			// fault.Exists only means that this map is older than the last call.
-			if err := h.bootstrap(unborn); err != nil && h.ctx.Err() == nil && !fault.Is(err, fault.Exists) {
+			if err := h.bootstrap(unborn); err != nil && h.ctx.Err() == nil {
 				slog.Warn("cannot bootstrap shards yet", "error", err)
 			}
 			retry = time.After(h.ticks(idleTicks))

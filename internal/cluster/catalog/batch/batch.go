@@ -4,6 +4,7 @@ package batch
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // Batcher gathers the requests that arrive while a batch is served into the next
@@ -11,6 +12,8 @@ import (
 type Batcher[Req, Resp any] struct {
 	// Serve returns one response for each request. It must return in bounded time.
 	Serve func([]Req) ([]Resp, error)
+	// Rest is a pause after each batch, in which the next one grows.
+	Rest time.Duration
 
 	mu      sync.Mutex
 	next    *group[Req, Resp]
@@ -60,5 +63,6 @@ func (b *Batcher[Req, Resp]) drain() {
 		}
 		g.responses, g.err = b.Serve(g.requests)
 		close(g.done)
+		time.Sleep(b.Rest)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,31 @@ type Meta struct {
 	Addr string
 	// TLS is a member's configuration, for both ends.
 	TLS *tls.Config
+
+	sent atomic.Int64
+}
+
+// Sent is how many bytes the meta has sent to its callers.
+func (m *Meta) Sent() int64 { return m.sent.Load() }
+
+type countingListener struct {
+	net.Listener
+	sent *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return countingConn{conn, l.sent}, err
+}
+
+type countingConn struct {
+	net.Conn
+	sent *atomic.Int64
+}
+
+func (c countingConn) Write(p []byte) (int, error) {
+	c.sent.Add(int64(len(p)))
+	return c.Conn.Write(p)
 }
 
 // New starts a meta and connects to it.
@@ -46,7 +72,7 @@ func Start(t testing.TB, options Options) *Meta {
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() {
-		done <- meta.Serve(ctx, listener, meta.Config{
+		done <- meta.Serve(ctx, countingListener{listener, &m.sent}, meta.Config{
 			Name: "meta", Dir: dir, Certs: certs, Peers: map[string]string{"meta": m.Addr},
 			Shards: options.Shards, ExpectNodes: max(1, options.Nodes),
 		})

@@ -84,22 +84,22 @@ func SetTarget(tx *kv.Tx, shard int, target []placement.NodeID) error {
 	})
 }
 
-// MarkBorn notes that the shards are being bootstrapped on their targets. It is
-// Exists if any already was. Run it under Once.
-func MarkBorn(tx *kv.Tx, shards []int) error {
+// MarkBorn notes that the shards have been bootstrapped on their targets. It leaves alone those that are born.
+func MarkBorn(tx *kv.Tx, shards []int) {
+	named := map[string]bool{}
 	for _, shard := range shards {
-		err := changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
-			if s.Born {
-				return false, fault.New(fault.Exists, "shard %d has been bootstrapped before", shard)
-			}
+		named[shardKey(shard)] = true
+	}
+	for _, entry := range tx.Scan(shardPrefix) {
+		if !named[entry.Key] {
+			continue
+		}
+		var s placement.Shard
+		if tx.Decode(entry, &s); !s.Born {
 			s.Born, s.Replicas = true, s.Target
-			return true, nil
-		})
-		if err != nil {
-			return err
+			tx.Put(entry.Key, s)
 		}
 	}
-	return nil
 }
 
 // RecordReplicas stores a shard's members, unless later ones are stored.

@@ -37,8 +37,9 @@ var (
 	Read       = Method[kv.Query, kv.Result]{"meta.read"}
 	Commit     = Method[kv.Commit, kv.Committed]{"meta.commit"}
 	Timestamps = Method[int, Stamps]{"meta.timestamps"}
-	Sync       = Method[Poll, kv.Delta]{"meta.sync"}
+	Sync       = Method[Poll, Changes]{"meta.sync"}
 	Join       = Method[placement.Node, placement.NodeID]{"meta.join"}
+	MarkBorn   = Method[[]int, struct{}]{"meta.born"}
 	TakeIDs    = Method[ledger.IDRequest, uint64]{"meta.ids"}
 )
 

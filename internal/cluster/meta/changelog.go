@@ -1,0 +1,97 @@
+package meta
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// logSlack is how many more changes the log keeps than there are keys. A node
+// that is further behind gets a full copy, which is then the smaller answer.
+const logSlack = 1024
+
+// changeLog is the watched keys and their latest changes. Each change is packed
+// once, so an answer to a poll costs a copy, whatever the poller's revision.
+type changeLog struct {
+	revision int64
+	current  map[string]kv.Entry
+	// parcels and then unpacked have every change after revision from, in order.
+	from     int64
+	parcels  []parcel
+	unpacked []kv.Entry
+	// whole is every key as of some revision, made when a node needs it.
+	whole parcel
+}
+
+type parcel struct {
+	through int64
+	entries int
+	packed  metarpc.Parcel
+}
+
+func newChangeLog(all kv.Result) changeLog {
+	l := changeLog{revision: all.Revision, from: all.Revision, current: map[string]kv.Entry{}}
+	for _, entry := range all.Entries {
+		l.current[entry.Key] = entry
+	}
+	return l
+}
+
+// add takes the changes of whole revisions.
+func (l *changeLog) add(entries []kv.Entry, revision int64) {
+	l.revision, l.unpacked = revision, append(l.unpacked, entries...)
+	for _, entry := range entries {
+		if entry.Value == nil {
+			delete(l.current, entry.Key)
+		} else {
+			l.current[entry.Key] = entry
+		}
+	}
+	if len(l.unpacked) > logSlack { // nobody polls a meta that is not elected
+		l.pack()
+	}
+}
+
+func (l *changeLog) pack() {
+	if len(l.unpacked) == 0 {
+		return
+	}
+	l.parcels = append(l.parcels, parcel{l.unpacked[len(l.unpacked)-1].Revision, len(l.unpacked), metarpc.Pack(l.unpacked)})
+	l.unpacked = nil
+	for extra := countEntries(l.parcels) - len(l.current) - logSlack; extra > 0; {
+		oldest := l.parcels[0]
+		l.from, l.parcels, extra = oldest.through, l.parcels[1:], extra-oldest.entries
+	}
+}
+
+func countEntries(parcels []parcel) (n int) {
+	for _, p := range parcels {
+		n += p.entries
+	}
+	return n
+}
+
+// since returns the changes after a revision.
+func (l *changeLog) since(revision int64) metarpc.Changes {
+	l.pack()
+	changes := metarpc.Changes{Revision: l.revision, Full: revision < l.from}
+	if changes.Full {
+		if l.whole.through < l.from || countEntries(l.after(l.whole.through)) > l.whole.entries/4 {
+			entries := slices.SortedFunc(maps.Values(l.current), func(a, b kv.Entry) int { return cmp.Compare(a.Key, b.Key) })
+			l.whole = parcel{l.revision, len(entries), metarpc.Pack(entries)}
+		}
+		changes.Parcels, revision = append(changes.Parcels, l.whole.packed), l.whole.through
+	}
+	for _, p := range l.after(revision) {
+		changes.Parcels = append(changes.Parcels, p.packed)
+	}
+	return changes
+}
+
+func (l *changeLog) after(revision int64) []parcel {
+	i, _ := slices.BinarySearchFunc(l.parcels, revision+1, func(p parcel, r int64) int { return cmp.Compare(p.through, r) })
+	return l.parcels[i:]
+}
