@@ -5,15 +5,17 @@ import "bulkhead/internal/data/pages"
 // Layout tells a page how the index's keys, without their prefix, and payloads split into columns.
 func (c *Table) Layout(index int) pages.Layout {
 	layout := pages.Layout{Key: c.indexes[index].pageFields()}
-	switch {
-	case index == 0:
+	if index == 0 {
 		for i := range c.stored {
 			layout.Payload = c.stored[i].appendPageFields(layout.Payload, pages.Counted)
 		}
-	case c.indexes[index].unique:
-		layout.Payload = c.indexes[0].pageFields()
-	default:
-		layout.Key = append(layout.Key, c.indexes[0].pageFields()...)
+		return layout
+	}
+	// A unique entry's key goes on with the primary key only if it has a NULL.
+	primary := c.indexes[0].pageFields()
+	layout.Key = append(layout.Key, primary...)
+	if c.indexes[index].unique {
+		layout.Payload = primary
 	}
 	return layout
 }

@@ -2,85 +2,62 @@ package pages
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sort"
 
 	"bulkhead/internal/base/fault"
 )
 
-const (
-	format     = 1
-	maxEntries = 256
-	maxBytes   = 32 << 10
-)
-
-// Builder makes pages.
-type Builder struct {
-	layout Layout
-	body   []byte
-	n      int
+// Page reads one page after another, for one goroutine. What it returns is valid until the next Open.
+type Page struct {
+	entries        int
+	layout         Layout
+	keys, payloads decoder
+	// packed holds the payloads, until they are unpacked.
+	packed   section
+	unpacked bool
 }
 
-// NewBuilder returns an empty Builder.
-func NewBuilder(layout Layout) *Builder { return &Builder{layout: layout} }
-
-// Add copies an entry into the page. Keys must ascend.
-func (b *Builder) Add(key, payload []byte) {
-	b.body = appendCounted(appendCounted(b.body, key), payload)
-	b.n++
-}
-
-// Len is the number of entries since the last Finish.
-func (b *Builder) Len() int { return b.n }
-
-// Full reports whether it is time to Finish.
-func (b *Builder) Full() bool { return b.n >= maxEntries || len(b.body) >= maxBytes }
-
-// Finish appends the page to dst, and empties the Builder.
-func (b *Builder) Finish(dst []byte) []byte {
-	dst = appendCounted(appendCounted(append(dst, format), b.layout.Key), b.layout.Payload)
-	dst = append(dst, b.body...)
-	b.body, b.n = b.body[:0], 0
-	return dst
-}
-
-func appendCounted(dst, b []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
-}
-
-// Page reads one page after another. What it returns is valid until the next Open.
-type Page struct{ parts [][]byte }
-
-// Open reads a page's keys. It keeps referring to encoded.
+// Open decodes a page's keys. It keeps referring to encoded. After an error the page is empty.
 func (p *Page) Open(encoded []byte) error {
-	p.parts = p.parts[:0]
-	if len(encoded) == 0 || encoded[0] != format {
-		return fault.New(fault.Corrupt, "a page has an unknown format")
+	p.entries, p.unpacked = 0, false
+	r := reader{rest: encoded}
+	if got := r.byte(); got != format {
+		return fault.New(fault.Corrupt, "a page has the unknown format %d", got)
 	}
-	for rest := encoded[1:]; len(rest) > 0 || len(p.parts)%2 == 1 || len(p.parts) == 0; {
-		size, n := binary.Uvarint(rest)
-		if n <= 0 || size > uint64(len(rest)-n) {
-			return fault.New(fault.Corrupt, "a page is cut short")
-		}
-		p.parts, rest = append(p.parts, rest[n:][:size:size]), rest[n:][size:]
+	entries := r.count(maxEntries)
+	p.layout = Layout{r.counted(), r.counted()}
+	keys := section{r.counted(), r.counted()}
+	p.packed = section{r.counted(), r.counted()}
+	if r.failed || len(r.rest) > 0 || !p.keys.decode(keys, entries) {
+		return fault.New(fault.Corrupt, "the keys of a page cannot be decoded")
 	}
+	p.entries = entries
 	return nil
 }
 
 // Len is the number of entries.
-func (p *Page) Len() int { return max(len(p.parts)/2-1, 0) }
+func (p *Page) Len() int { return p.entries }
 
 // Key returns the key of entry i.
-func (p *Page) Key(i int) []byte { return p.parts[2*i+2] }
+func (p *Page) Key(i int) []byte { return p.keys.entry(i) }
 
-// Payload returns the payload of entry i.
-func (p *Page) Payload(i int) ([]byte, error) { return p.parts[2*i+3], nil }
+// Payload returns the payload of entry i. The first call decodes the columns of all.
+func (p *Page) Payload(i int) ([]byte, error) {
+	if !p.unpacked {
+		if p.unpacked = p.payloads.decode(p.packed, p.entries); !p.unpacked {
+			return nil, fault.New(fault.Corrupt, "the payloads of a page cannot be decoded")
+		}
+	}
+	return p.payloads.entry(i), nil
+}
 
 // Search returns the first entry whose key is not below key, or Len.
 func (p *Page) Search(key []byte) int {
-	return sort.Search(p.Len(), func(i int) bool { return bytes.Compare(p.Key(i), key) >= 0 })
+	return sort.Search(p.entries, func(i int) bool { return bytes.Compare(p.Key(i), key) >= 0 })
 }
 
 // Layout returns a copy of the layout that the page was built with.
-func (p *Page) Layout() Layout { return Layout{slices.Clone(p.parts[0]), slices.Clone(p.parts[1])} }
+func (p *Page) Layout() Layout {
+	return Layout{slices.Clone(p.layout.Key), slices.Clone(p.layout.Payload)}
+}

@@ -1,18 +1,191 @@
-package pages
+package pages_test
 
 import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/pages"
+	"bulkhead/internal/data/schema"
 )
 
-func TestRoundTrip(t *testing.T) {
-	b := NewBuilder(Layout{})
-	b.Add([]byte("a"), nil)
-	b.Add([]byte("b"), []byte("c"))
-	var p Page
+// requireRoundTrip also checks that what a Page returned stays as it was, and that a page does not depend on those before it.
+func requireRoundTrip(t testing.TB, layout pages.Layout, entries []entry) {
+	var p pages.Page
+	pack(pages.NewBuilder(layout), entries, func(encoded []byte) {
+		require.NoError(t, p.Open(slices.Clip(encoded)))
+		got := make([]entry, p.Len())
+		for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(p.Len()) {
+			payload, err := p.Payload(i)
+			require.NoError(t, err)
+			got[i] = entry{p.Key(i), payload}
+		}
+		again := pages.NewBuilder(p.Layout())
+		for i, e := range got {
+			if !bytes.Equal(e.key, entries[i].key) || !bytes.Equal(e.payload, entries[i].payload) {
+				t.Fatalf("entry %d of a page is %.200x, not %.200x", i, e, entries[i])
+			}
+			again.Add(e.key, e.payload)
+		}
+		require.True(t, bytes.Equal(encoded, again.Finish(nil)), "the same entries made another page")
+		entries = entries[len(got):]
+	})
+	require.Empty(t, entries)
+}
+
+// oddColumn makes values at the edges of the encodings.
+func oddColumn(r *rand.Rand) column {
+	bits, step, outliers := r.IntN(65), r.Int64()>>r.IntN(64), 2+r.IntN(200)
+	base := []int64{0, -3, 180, math.MinInt64, math.MaxInt64 - 9, -r.Int64() >> r.IntN(64)}[r.IntN(6)]
+	spread := func(r *rand.Rand, _ int) int64 {
+		if r.IntN(outliers) == 0 {
+			return int64(r.Uint64()) >> r.IntN(64)
+		}
+		return base + int64(r.Uint64()>>(64-bits))
+	}
+	unsigned := number(spread)
+	unsigned.Unsigned = true
+	numeral := pick(r, "", "é-", "\x01") + pick(r, "%d", "%03d", "%016x", "%09X", "%070d", "%x-%[1]d.%[1]o") + pick(r, "", "z", strings.Repeat("/", 20))
+	numerals := text(func(r *rand.Rand) string { return fmt.Sprintf(numeral, spread(r, 0)) })
+	columns := []column{
+		number(spread), unsigned, float, instant(1), instant(5e5), uuid, email, note, prose(60), numerals,
+		numerals.collate(pick(r, codec.Collations()...)),
+		number(func(_ *rand.Rand, row int) int64 { return base + step*int64(row%outliers) }),
+		number(func(r *rand.Rand, _ int) int64 { return step * r.Int64N(5) }),
+		{schema.Type{Kind: schema.DateTime}, func(r *rand.Rand, _ int) codec.Value { return codec.Value{Int: -r.Int64N(1e4) * 25e4} }},
+		{schema.Type{Kind: schema.Decimal, Precision: 65}, func(r *rand.Rand, _ int) codec.Value {
+			return codec.BigDecimal(new(big.Int).Lsh(big.NewInt(spread(r, 0)), uint(r.IntN(2)*r.IntN(150))))
+		}},
+	}
+	return columns[r.IntN(len(columns))].oneIn(max(1, r.IntN(8)-4))
+}
+
+func oddIndexes(t testing.TB, r *rand.Rand, rows int) [3]index {
+	columns := []column{id}
+	for range 3 + r.IntN(4) {
+		columns = append(columns, oddColumn(r))
+	}
+	return makeIndexes(t, columns, rows)
+}
+
+func TestAnyEntriesComeBack(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		indexes := oddIndexes(t, r, 1+r.IntN(1<<r.IntN(11)))
+		for _, index := range indexes {
+			requireRoundTrip(t, index.layout, index.entries)
+			requireRoundTrip(t, indexes[r.IntN(3)].layout, index.entries)
+			requireRoundTrip(t, pages.Layout{}, index.entries)
+			for i := range index.entries {
+				switch e := &index.entries[i]; r.IntN(20) {
+				case 0:
+					e.payload = e.payload[:r.IntN(len(e.payload)+1)]
+				case 1:
+					e.key[r.IntN(len(e.key))] = byte(r.Uint32())
+				case 2:
+					e.key = nil
+				}
+			}
+			requireRoundTrip(t, index.layout, index.entries)
+		}
+	}
+}
+
+// Bytes that read as a number, but are not how it is written, must not come back as that number.
+func TestEveryTagComesBack(t *testing.T) {
+	for _, fill := range []byte{0, 1, 0x7F, 0x80, 0xBF, 0xFE, 0xFF} {
+		for _, last := range []byte{0, 0xFF} {
+			var entries []entry
+			for tag := range 256 {
+				b := append([]byte{byte(tag), fill}, bytes.Repeat([]byte{last}, 40)...)
+				entries = append(entries, entry{b, b})
+			}
+			requireRoundTrip(t, pages.Layout{Key: []pages.Field{pages.Instant}, Payload: []pages.Field{pages.Counted, pages.Number}}, entries)
+		}
+	}
+}
+
+func TestTheLargestRowComesBack(t *testing.T) {
+	huge := make([]byte, codec.MaxRowSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(huge)
+	requireRoundTrip(t, pages.Layout{Payload: []pages.Field{pages.Counted}}, []entry{{[]byte("a"), nil}, {[]byte("b"), huge}, {[]byte("c"), huge[:9]}})
+}
+
+func TestSearch(t *testing.T) {
+	b := pages.NewBuilder(pages.Layout{})
+	var p pages.Page
 	require.NoError(t, p.Open(b.Finish(nil)))
-	payload, err := p.Payload(p.Search([]byte("b")))
-	require.NoError(t, err)
-	require.Equal(t, "c", string(payload))
+	require.Zero(t, p.Search([]byte("a")))
+	b.Add([]byte("b"), nil)
+	b.Add([]byte("d"), nil)
+	require.NoError(t, p.Open(b.Finish(nil)))
+	for key, want := range map[string]int{"": 0, "a": 0, "b": 0, "b\x00": 1, "d": 1, "e": 2} {
+		require.Equal(t, want, p.Search([]byte(key)), key)
+	}
+}
+
+func TestWarmPagesDoNotAllocate(t *testing.T) {
+	rows := makeIndexes(t, shapes[0].columns, 300)[0]
+	b := pages.NewBuilder(rows.layout)
+	var p pages.Page
+	var encoded []byte
+	require.Zero(t, testing.AllocsPerRun(20, func() {
+		for _, e := range rows.entries {
+			b.Add(e.key, e.payload)
+		}
+		encoded = b.Finish(encoded[:0])
+		readOrRefuse(t, &p, encoded)
+	}))
+}
+
+// readOrRefuse reads all of a page, and reports whether it could. Telling wrong values from right ones is for the file's checksums.
+func readOrRefuse(t testing.TB, p *pages.Page, encoded []byte) bool {
+	err := p.Open(encoded)
+	for i := 0; i < p.Len() && err == nil; i++ {
+		p.Key(i)
+		_, err = p.Payload(i)
+	}
+	if err != nil && !fault.Is(err, fault.Corrupt) {
+		t.Fatal(err)
+	}
+	return err == nil
+}
+
+func oddPages(t testing.TB, seeds uint64) (all [][]byte) {
+	for seed := range seeds {
+		indexes := oddIndexes(t, rand.New(rand.NewPCG(seed, 0)), 40)
+		packed, _ := packAll(indexes[:])
+		all = append(all, packed...)
+	}
+	return all
+}
+
+func TestDamagedPagesAreRefusedOrRead(t *testing.T) {
+	var p pages.Page
+	r := rand.New(rand.NewPCG(1, 1))
+	for _, encoded := range oddPages(t, 30) {
+		require.False(t, readOrRefuse(t, &p, encoded[:r.IntN(len(encoded))]), "a page that is cut short")
+		for range 1000 {
+			damaged := bytes.Clone(encoded)
+			damaged[r.IntN(len(damaged))] ^= byte(r.Uint32() >> r.IntN(32))
+			readOrRefuse(t, &p, damaged)
+		}
+		require.True(t, readOrRefuse(t, &p, encoded))
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	for _, encoded := range oddPages(f, 10) {
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) { readOrRefuse(t, new(pages.Page), encoded) })
 }

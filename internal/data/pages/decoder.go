@@ -1,0 +1,233 @@
+package pages
+
+import (
+	"encoding/binary"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// reader takes a page apart. Once it has failed it gives zeros.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) fail() { r.rest, r.failed = nil, true }
+
+func (r *reader) bytes(n int) (b []byte) {
+	if n < 0 || n > len(r.rest) {
+		r.fail()
+		return nil
+	}
+	b, r.rest = r.rest[:n], r.rest[n:]
+	return b
+}
+
+func (r *reader) byte() byte {
+	if b := r.bytes(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+func (r *reader) varint() int64 {
+	v, n := binary.Varint(r.rest)
+	r.skipVarint(n)
+	return v
+}
+
+func (r *reader) skipVarint(n int) {
+	if n <= 0 {
+		n = -1
+	}
+	r.bytes(n)
+}
+
+func (r *reader) count(most int) int {
+	v, n := binary.Uvarint(r.rest)
+	if r.skipVarint(n); v > uint64(most) {
+		r.fail()
+		return 0
+	}
+	return int(v)
+}
+
+func (r *reader) counted() []byte { return r.bytes(r.count(len(r.rest))) }
+
+// below returns values, or none unless all are from 0 up to limit.
+func (r *reader) below(values []int64, limit int) []int64 {
+	var outside int64
+	for _, v := range values {
+		outside |= v | (int64(limit) - 1 - v)
+	}
+	if outside < 0 {
+		r.fail()
+		return nil
+	}
+	return values
+}
+
+// decoder reads a section. It decodes each column into strips, which have one cell
+// for each entry. An entry is its cells in all strips, and is joined when it is asked for.
+type decoder struct {
+	reader
+	entries int
+	// text holds the cells: the literals, of which unread is left, and then what was spelled out.
+	text   []byte
+	unread cell
+	strips []cell
+
+	joined []byte
+	places []cell // in joined; those of length 0 are yet to be joined
+
+	padded []byte
+	cells  scratch[cell]
+	ints   scratch[int64]
+}
+
+// section is the two parts of a page that hold its keys, or its payloads.
+type section struct{ columns, literals []byte }
+
+func (d *decoder) decode(s section, entries int) (ok bool) {
+	d.reader, d.entries, d.text, d.strips = reader{rest: s.columns}, entries, d.text[:0], d.strips[:0]
+	if len(s.literals) > 0 {
+		n, err := s2.DecodedLen(s.literals)
+		if err != nil || n > maxSectionBytes {
+			return false
+		}
+		if _, err := s2.Decode(extend(&d.text, n), s.literals); err != nil {
+			return false
+		}
+	}
+	d.unread = cell{0, uint32(len(d.text))}
+	for len(d.rest) > 0 {
+		d.cells.reset()
+		d.ints.reset()
+		d.column(entries, 0)
+	}
+	size := 0
+	for _, c := range d.strips {
+		size += int(c.len)
+	}
+	if d.failed || d.unread.len > 0 || size > maxSectionBytes {
+		return false
+	}
+	extend(&d.text, shortLen)
+	d.joined, d.places = d.joined[:0], d.places[:0]
+	extend(&d.joined, size+shortLen)
+	d.joined = d.joined[:0]
+	clear(extend(&d.places, entries))
+	return true
+}
+
+// entry returns the key or the payload of entry i.
+func (d *decoder) entry(i int) []byte {
+	place := &d.places[i]
+	if place.len == 0 {
+		text, strips, joined, end := d.text, d.strips, d.joined[:cap(d.joined)], len(d.joined)
+		for ; i < len(strips); i += d.entries {
+			c := strips[i]
+			if c.len <= shortLen {
+				*(*[shortLen]byte)(joined[end:]) = [shortLen]byte(text[c.at:])
+			} else {
+				copy(joined[end:], c.in(text))
+			}
+			end += int(c.len)
+		}
+		*place, d.joined = cell{uint32(len(d.joined)), uint32(end - len(d.joined))}, joined[:end]
+	}
+	return place.in(d.joined)
+}
+
+// strip adds a strip, and returns its first n cells. The column that holds this one fills the others.
+func (d *decoder) strip(n int) []cell { return extend(&d.strips, d.entries)[:n] }
+
+func (d *decoder) literal(n int64) cell {
+	if uint64(n) > uint64(d.unread.len) {
+		d.fail()
+	}
+	return d.unread.take(uint32(n))
+}
+
+func (d *decoder) column(n, depth int) {
+	// The encoder may go two deeper than maxDepth: see numeral.
+	if n == 0 || depth > maxDepth+2 || len(d.text)+len(d.strips) > maxSectionBytes {
+		d.fail()
+		return
+	}
+	switch d.byte() {
+	case asConstant:
+		if c := d.literal(int64(d.count(maxSectionBytes))); c.len > 0 {
+			strip := d.strip(n)
+			for i := range strip {
+				strip[i] = c
+			}
+		}
+	case asLiterals:
+		strip := d.strip(n)
+		for i, length := range d.integers(n) {
+			strip[i] = d.literal(length)
+		}
+	case asNumbers:
+		at := uint32(len(d.text))
+		extend(&d.text, n*maxNumberLen)
+		writeNumbers(d.text, at, d.strip(n), d.integers(n))
+	case asDictionary:
+		words := d.count(n)
+		d.gather(d.below(d.integers(n), words), words, depth)
+	case asEither:
+		d.either(d.below(d.integers(n), 2), depth)
+	case asNumeral:
+		d.column(n, depth+1)
+		d.numeral(n)
+		d.column(n, depth+1)
+	default:
+		d.fail()
+	}
+}
+
+// gather reads a column of n cells, and makes of it one with the cell at each of positions. Position n is empty.
+func (d *decoder) gather(positions []int64, n, depth int) {
+	start := len(d.strips)
+	d.column(n, depth+1)
+	from := d.cells.take(n + 1)
+	from[n] = cell{}
+	for ; start < len(d.strips) && !d.failed; start += d.entries {
+		strip := d.strips[start:][:len(positions)]
+		copy(from[:n], strip)
+		for i, position := range positions {
+			strip[i] = from[position]
+		}
+	}
+}
+
+func (d *decoder) either(marks []int64, depth int) {
+	marked := int64(sum(marks))
+	unmarked := int64(len(marks)) - marked
+	first, second := d.ints.take(len(marks)), d.ints.take(len(marks))
+	var seen int64
+	for i, mark := range marks {
+		own := int64(i) - seen
+		first[i], second[i] = own+mark*(unmarked-own), marked+mark*(seen-marked)
+		seen += mark
+	}
+	d.gather(first, int(unmarked), depth)
+	d.gather(second, int(marked), depth)
+}
+
+func (d *decoder) numeral(n int) {
+	which, digits := int(d.byte()), uint32(d.byte())
+	if which >= len(alphabets) || digits > maxDigits {
+		d.fail()
+		return
+	}
+	at := uint32(len(d.text))
+	text := extend(&d.text, n*int(digits)+wordLen)
+	for left := digits; left > 0; left -= firstWord(left) {
+		alphabets[which].write(text[digits-left:], digits, firstWord(left), d.integers(n))
+	}
+	strip := d.strip(n)
+	for i := range strip {
+		strip[i] = cell{at + uint32(i)*digits, digits}
+	}
+}

@@ -1,0 +1,83 @@
+package pages
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// shortLen is how much is compared or copied in one step. Buffers have as much to spare.
+const shortLen = 16
+
+// fingerprint is all of a short cell, or the hash of a longer one.
+type fingerprint struct{ a, b uint64 }
+
+var shortMasks = func() (masks [shortLen + 1]fingerprint) {
+	for n := range masks {
+		masks[n] = fingerprint{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
+	}
+	return masks
+}()
+
+func shortPrint(raw []byte, c cell) fingerprint {
+	b, mask := (*[shortLen]byte)(raw[c.at:]), &shortMasks[c.len]
+	return fingerprint{binary.LittleEndian.Uint64(b[:]) & mask.a, binary.LittleEndian.Uint64(b[8:]) & mask.b}
+}
+
+func allEqual(raw []byte, cells []cell) bool {
+	first := cells[0]
+	if first.len > shortLen {
+		for _, c := range cells {
+			if !bytes.Equal(c.in(raw), first.in(raw)) {
+				return false
+			}
+		}
+		return true
+	}
+	want := shortPrint(raw, first)
+	for _, c := range cells {
+		if c.len != first.len || shortPrint(raw, c) != want {
+			return false
+		}
+	}
+	return true
+}
+
+const slotBits = 11
+
+// dictionary finds the distinct cells of a column.
+type dictionary struct {
+	slots  [1 << slotBits]uint16 // a code, plus one
+	prints [maxEntries]fingerprint
+}
+
+// build appends the distinct cells to words, and gives each cell's position there in
+// codes. It gives up as soon as too few repeat.
+func (d *dictionary) build(raw []byte, cells, words []cell, codes []int64) (_ []cell, ok bool) {
+	const grace, mixer = 24, 0x9E3779B97F4A7C15
+	clear(d.slots[:])
+	codes = codes[:len(cells)]
+	for i, c := range cells {
+		var p fingerprint
+		if c.len <= shortLen {
+			p = shortPrint(raw, c)
+		} else {
+			p.a = xxh3.Hash(c.in(raw))
+		}
+		for slot := (p.a*mixer ^ p.b) * mixer >> (64 - slotBits); ; slot = (slot + 1) % (1 << slotBits) {
+			code := int(d.slots[slot]) - 1
+			if code < 0 {
+				if code = len(words); code > grace+i/2 {
+					return nil, false
+				}
+				words, d.prints[code], d.slots[slot] = append(words, c), p, uint16(code+1)
+			} else if w := words[code]; d.prints[code] != p || w.len != c.len || c.len > shortLen && !bytes.Equal(w.in(raw), c.in(raw)) {
+				continue
+			}
+			codes[i] = int64(code)
+			break
+		}
+	}
+	return words, len(words) <= len(cells)*2/3
+}

@@ -1,0 +1,150 @@
+package pages
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/parquet-go/bitpack"
+)
+
+// The first byte of a sequence of integers is these flags, and a shift.
+const (
+	byDifference = 0x80
+	patched      = 0x40
+	shiftMask    = 0x3F
+)
+
+const (
+	sampleValues = 32
+	patchBits    = 24 // about what a value costs that is past the width
+)
+
+// integers writes values, which it overwrites, in few bits each.
+func (e *encoder) integers(values []int64) {
+	stride := len(values)/sampleValues | 1
+	var sample, steps []int64 = make([]int64, 0, 2*sampleValues), make([]int64, 0, 2*sampleValues)
+	descents := 0
+	for i := 1; i < len(values); i += stride {
+		step := values[i] - values[i-1]
+		sample, steps, descents = append(sample, values[i]), append(steps, step), descents+int(uint64(step)>>63)
+	}
+	if len(sample) == 0 || descents > len(sample)/4 ||
+		cheapest(steps, 1, max(slices.Min(steps), 0), 0).cost >= cheapest(sample, 1, slices.Min(sample), 0).cost {
+		e.frame(values, 0, stride)
+		return
+	}
+	first := values[0]
+	for i, next := range values[1:] {
+		values[i] = next - values[i]
+	}
+	e.frame(values[:len(values)-1], byDifference, stride)
+	e.out = binary.AppendVarint(e.out, first)
+}
+
+type framing struct{ width, cost int }
+
+// cheapest chooses the width for values above base from every stride'th of them.
+func cheapest(values []int64, stride int, base int64, shift int) framing {
+	var ofWidth [65]int32
+	n, widest := 0, 0
+	for i := 0; i < len(values); i += stride {
+		width := bits.Len64(uint64((values[i] - base) >> (shift & 63)))
+		ofWidth[width]++
+		n, widest = n+1, max(widest, width)
+	}
+	best := framing{widest, n * widest}
+	for width, past := widest-1, 0; width >= 0 && past <= n/4; width-- {
+		past += int(ofWidth[width+1])
+		if cost := n*width + past*patchBits; cost < best.cost && past <= n/4 {
+			best = framing{width, cost}
+		}
+	}
+	return best
+}
+
+// frame writes values as distances from a base. With a stride, it judges the width by a
+// sample, and what is past it follows as patches. Without, every value fits.
+func (e *encoder) frame(values []int64, flags byte, stride int) {
+	first := values[0]
+	base, top, differing := first, first, int64(0)
+	for _, v := range values {
+		base, top, differing = min(base, v), max(top, v), differing|(v-first)
+	}
+	if flags == byDifference && base < 0 { // the few descents become patches
+		base, differing = 0, differing|first
+	}
+	shift := bits.TrailingZeros64(uint64(differing)) & shiftMask
+	width := bits.Len64(uint64((top - base) >> shift))
+	if stride > 0 && differing != 0 {
+		width = cheapest(values, stride, base, shift).width
+	}
+
+	places, highs := e.ints.take(len(values))[:0], e.ints.take(len(values))[:0]
+	mask := int64(1)<<width - 1
+	for i, v := range values {
+		v = (v - base) >> shift
+		values[i] = v & mask
+		if v&^mask != 0 {
+			places, highs = append(places, int64(i)), append(highs, v>>width)
+		}
+	}
+	if len(places) > 0 {
+		flags |= patched
+	}
+	e.out = binary.AppendVarint(append(e.out, flags|byte(shift), byte(width)), base)
+	if width > 0 {
+		bitpack.Pack(extend(&e.out, bitpack.ByteCount(uint(width*len(values)))), values, uint(width))
+	}
+	if len(places) > 0 {
+		e.out = binary.AppendUvarint(e.out, uint64(len(places)))
+		e.frame(places, 0, 0)
+		e.frame(highs, 0, 0)
+	}
+}
+
+// integers reads a sequence of n, at least one.
+func (d *decoder) integers(n int) []int64 {
+	values := d.ints.take(n)
+	flags := d.byte()
+	if flags&byDifference == 0 {
+		d.frame(values, flags)
+		return values
+	}
+	d.frame(values[1:], flags)
+	values[0] = d.varint()
+	var sum int64
+	for i, step := range values {
+		sum += step
+		values[i] = sum
+	}
+	return values
+}
+
+func (d *decoder) frame(values []int64, flags byte) {
+	width, base := uint(d.byte()), d.varint()
+	packed := d.bytes(bitpack.ByteCount(width * uint(len(values))))
+	switch {
+	case width > 64:
+		d.fail()
+	case width == 0 || len(packed) == 0:
+		clear(values)
+	default:
+		d.padded = append(append(d.padded[:0], packed...), make([]byte, bitpack.PaddingInt64)...)
+		bitpack.Unpack(values, d.padded, width)
+	}
+	if flags&patched != 0 {
+		n := d.count(len(values))
+		places, highs := d.ints.take(n), d.ints.take(n)
+		d.frame(places, d.byte()&shiftMask)
+		d.frame(highs, d.byte()&shiftMask)
+		for i, place := range d.below(places, len(values)) {
+			values[place] |= highs[i] << width
+		}
+	}
+	if shift := flags & shiftMask; shift != 0 || base != 0 {
+		for i, v := range values {
+			values[i] = v<<shift + base
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package pages
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// alphabet is a way to spell digits: as zero + digit<<step, with a gap before the letters.
+type alphabet struct{ radix, zero, step, gap uint64 }
+
+// alphabets are stored in pages by position. Those with a step are the codes
+// that collated keys have for the same characters.
+var alphabets = [...]alphabet{
+	{10, '0', 0, 0},
+	{10, 0x46, 1, 0}, // the Unicode algorithm's collations
+	{10, 0x24, 1, 0}, // utf8mb4_general_ci and utf8mb4_bin
+	{16, '0', 0, 'a' - '9' - 1},
+	{16, '0', 0, 'A' - '9' - 1},
+	{16, 0x46, 1, 0},
+	{16, 0x24, 1, 2 * ('A' - '9' - 1)},
+	{16, 0x24, 1, 2 * ('a' - '9' - 1)},
+}
+
+// alphabetsOf has a bit for each alphabet that a byte belongs to.
+var alphabetsOf = func() (of [256]uint8) {
+	for i, a := range alphabets {
+		for digit := range a.radix {
+			of[byte(a.spell(digit))] |= 1 << i
+		}
+	}
+	return of
+}()
+
+// Digits are handled a word at a time, one in each byte.
+const (
+	wordLen = 8
+	ones    = 0x0101010101010101
+	pairs   = 0x00FF00FF00FF00FF
+	quads   = 0x0000FFFF0000FFFF
+)
+
+// letters has a 1 in each byte that holds a digit past 9.
+func letters(digits uint64) uint64 { return (digits + 6*ones) >> 4 & ones }
+
+func (a alphabet) spell(digits uint64) uint64 {
+	return a.zero*ones + digits<<(a.step&1) + letters(digits)*a.gap
+}
+
+// read sets values from the n digits that lie back bytes before the end of each cell,
+// and marks the cells that have something else there.
+func (a alphabet) read(raw []byte, cells []cell, back, n uint32, values, marks []int64) {
+	values, marks = values[:len(cells)], marks[:len(cells)]
+	zeros, wanted, step := a.zero*ones, uint64(1)<<(8*n)-1, a.step&1
+	toLetters, forbidden, square := (0x80-uint64(10)<<step)*ones, ones*(^a.radix>>4&1), a.radix*a.radix
+	for i, c := range cells {
+		if c.len < back+n {
+			marks[i] = 1
+			continue
+		}
+		word := binary.BigEndian.Uint64(raw[c.end()-back-wordLen:])&wanted | zeros&^wanted
+		d := word - zeros
+		d = (d - (d+toLetters)>>7&ones*a.gap) >> step & (0x0F * ones)
+		if a.spell(d) != word || letters(d)&forbidden != 0 {
+			marks[i] = 1
+		}
+		d = d>>8&pairs*a.radix + d&pairs
+		d = d>>16&quads*square + d&quads
+		values[i] = int64(d>>32*square*square + uint64(uint32(d)))
+	}
+}
+
+// write spells n digits of each value, stride bytes apart. It overwrites a whole word.
+func (a alphabet) write(text []byte, stride, n uint32, values []int64) {
+	// It divides by multiplying, in all parts of the word at once.
+	r1, r2, r4 := a.radix, a.radix*a.radix, a.radix*a.radix*a.radix*a.radix
+	by1, by2, by4 := (1<<10+r1-1)/r1, (1<<20+r2-1)/r2, (1<<45+r4-1)/r4
+	at, unwanted := uint32(0), (64-8*n)&63
+	for _, v := range values {
+		d := uint64(v)
+		d += d * by4 >> 45 * (1<<32 - r4)
+		d += d * by2 >> 20 & 0x000000FF000000FF * (1<<16 - r2)
+		d += d * by1 >> 10 & 0x000F000F000F000F * (1<<8 - r1)
+		binary.BigEndian.PutUint64(text[at:], a.spell(d)<<unwanted)
+		at += stride
+	}
+}
+
+// numeral is a run of digits that ends back bytes before the end of a cell.
+type numeral struct {
+	alphabet     int
+	digits, back uint32
+}
+
+const (
+	minDigits   = 3
+	maxDigits   = 64
+	sampleCells = 8
+)
+
+// firstWord is how many digits are left over for the first of a numeral's words.
+func firstWord(digits uint32) uint32 { return (digits-1)%wordLen + 1 }
+
+// findNumeral looks in a few cells for the last digits that vary, and that all have at one distance from their ends.
+func findNumeral(raw []byte, cells []cell) (found numeral, ok bool) {
+	var ends [sampleCells]uint32
+	reach := uint32(maxDigits)
+	for i := range ends {
+		c := cells[i*(len(cells)-1)/(sampleCells-1)]
+		ends[i], reach = c.end(), min(reach, c.len)
+	}
+	var last, second uint8 // the alphabets of the two places before
+	for back := range reach {
+		first := raw[ends[0]-back-1]
+		shared, varies := alphabetsOf[first], byte(0)
+		for _, end := range ends[1:] {
+			b := raw[end-back-1]
+			shared, varies = shared&alphabetsOf[b], varies|(b^first)
+		}
+		if varies == 0 {
+			shared = 0
+		}
+		switch {
+		case ok && shared>>found.alphabet&1 == 0:
+			return found, true
+		case ok:
+			found.digits++
+		case shared&last&second != 0:
+			found, ok = numeral{bits.TrailingZeros8(shared & last & second), minDigits, back + 1 - minDigits}, true
+		}
+		last, second = shared, last
+	}
+	return found, ok
+}
