@@ -4,8 +4,10 @@ package disks
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +15,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/sqlclient"
 	"bulkhead/test/faults/history"
+	"bulkhead/test/testcluster"
 )
 
 func TestFullDisk(t *testing.T) {
@@ -33,7 +37,7 @@ func TestStartOnFullDisk(t *testing.T) {
 	})
 }
 
-// fill leaves the victims not one block. free also starts those that have ended, as a supervisor would.
+// fill leaves the victims not one block. They must outlive that, and recover by themselves.
 func (t *trial) fill(victims []string) (free func()) {
 	t.t.Log("filling", victims)
 	for _, victim := range victims {
@@ -43,11 +47,9 @@ func (t *trial) fill(victims []string) (free func()) {
 	return func() {
 		for _, victim := range victims {
 			require.NoError(t.t, t.disks[victim].Free())
-			if pid, _ := t.Local.Running(t.Member(victim)); pid == 0 {
-				t.t.Log(victim, "has ended")
-			}
+			pid, _ := t.Local.Running(t.Member(victim))
+			require.NotZero(t.t, pid, "%s has ended", victim)
 		}
-		t.For(t.t).Launch(victims...)
 	}
 }
 
@@ -81,10 +83,8 @@ func fillForAWhile(t *trial, victims []string) {
 func fillAndRestart(t *trial, victims []string) {
 	free := t.fill(victims)
 	t.For(t.t).Kill(victims...)
-	for range 3 {
-		t.For(t.t).Launch(victims...)
-		time.Sleep(2 * time.Second)
-	}
+	t.For(t.t).Launch(victims...)
+	time.Sleep(6 * time.Second)
 	free()
 }
 
@@ -122,4 +122,81 @@ func TestImportThatCannotFitIsRefusedAtPlanning(t *testing.T) {
 	var count int
 	require.NoError(t, c.dbs[2].QueryRow("SELECT COUNT(*) FROM big").Scan(&count))
 	require.Equal(t, rows+1, count)
+}
+
+func TestRowsAreRefusedUntilThereIsRoom(t *testing.T) {
+	needDisks(t)
+	c := startCluster(t)
+	db := c.dbs[0]
+	_, err := db.Exec("CREATE TABLE parcels (id INT PRIMARY KEY)")
+	require.NoError(t, err)
+	stored := 0
+	insert := func() error {
+		_, err := db.Exec("INSERT INTO parcels VALUES (?)", stored)
+		if err == nil {
+			stored++
+		}
+		return err
+	}
+	for _, full := range []struct {
+		nodes []string
+		spare int64
+	}{{nodes[1:], 0}, {nodes, 44 << 20}} { // the second leaves room for the log alone
+		c.awaitHealth(t)
+		time.Sleep(3 * time.Second) // the shards fall asleep, and tell each other nothing
+		for _, node := range full.nodes {
+			require.NoError(t, c.disks[node].Fill(full.spare))
+		}
+		time.Sleep(time.Second)
+		for range 5 {
+			err := insert()
+			require.Equal(t, 1021, testcluster.ErrorCode(err), err)
+			require.ErrorContains(t, err, "the disk is full on [node-")
+		}
+		var count int
+		require.NoError(t, db.QueryRow("SELECT COUNT(*) FROM parcels").Scan(&count))
+		require.Equal(t, stored, count)
+		report, err := sqlclient.Status(t.Context(), db)
+		require.NoError(t, err)
+		require.Contains(t, report.Unsafe, "its disk is full")
+
+		for _, node := range full.nodes {
+			require.NoError(t, c.disks[node].Free())
+		}
+		require.Eventually(t, func() bool { return insert() == nil }, time.Minute, 100*time.Millisecond)
+	}
+}
+
+func TestDroppingATableFreesDisksThatItsRowsFilled(t *testing.T) {
+	needDisks(t)
+	c := startCluster(t)
+	db := c.dbs[0]
+	for _, statement := range []string{
+		"SET GLOBAL version_retention_seconds = 1", "CREATE TABLE big (id INT PRIMARY KEY, note MEDIUMBLOB)", "CREATE TABLE small (id INT PRIMARY KEY)",
+	} {
+		_, err := db.Exec(statement)
+		require.NoError(t, err)
+	}
+	for _, node := range nodes {
+		require.NoError(t, c.disks[node].Fill(160<<20))
+	}
+	var err error
+	noise, note := rand.NewChaCha8([32]byte{}), make([]byte, 100<<10)
+	for id := 0; err == nil; id++ {
+		_, _ = noise.Read(note) // it never fails
+		_, err = db.Exec("INSERT INTO big VALUES (?, ?)", id, note)
+	}
+	require.Equal(t, 1021, testcluster.ErrorCode(err), err)
+
+	_, err = db.Exec("DROP TABLE big")
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		report, err := sqlclient.Status(context.Background(), db)
+		require.NoError(t, err)
+		for _, node := range report.Nodes {
+			require.Greater(t, node.DiskFree, uint64(100<<20), "%s: %s", node.Name, strings.Join(report.Problems, "; "))
+		}
+	}, time.Minute, 500*time.Millisecond)
+	_, err = db.Exec("INSERT INTO small VALUES (1)")
+	require.NoError(t, err)
 }

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 
 	"bulkhead/internal/app/budget"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk"
@@ -52,6 +53,9 @@ func RunNode(ctx context.Context, c Config) error {
 		return err
 	}
 	return c.run(ctx, "node", func(ctx context.Context, p process) error {
+		if err := headroom.ForMember().Await(ctx, c.Dir); err != nil {
+			return err
+		}
 		memberPort, err := net.Listen("tcp", c.Listen)
 		if err != nil {
 			return err

@@ -1,22 +1,41 @@
-// Package headroom keeps the last of a disk free. Pebble ends the process when
-// its own writes fail, so writers that can wait or fail cleanly stop first.
+// Package headroom keeps the last of a disk free. As it fills, writers stop in
+// turn: an import's files, new rows, the Raft log, and last the catalog. Each
+// leaves the next enough to finish what was accepted, and to delete data.
 package headroom
 
 import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
 )
+
+// lookEvery is how old the knowledge of a disk's room may be.
+const lookEvery = 100 * time.Millisecond
 
 // Reserve is the space that a kind of writer leaves free: so many bytes, or a share of a small disk.
 type Reserve struct{ bytes, oneIn uint64 }
 
-// ForFiles is the larger reserve, so that rows can still be written when an import no longer fits.
+// ForFiles is the largest reserve, so that rows can still be written when an import no longer fits.
 func ForFiles() Reserve { return Reserve{512 << 20, 10} }
+
+// ForRows leaves the log room to end transactions, and to collect dropped tables.
+func ForRows() Reserve { return Reserve{256 << 20, 20} }
 
 // ForLog leaves room for the stores to flush what they have accepted.
 func ForLog() Reserve { return Reserve{128 << 20, 25} }
+
+// ForMember is the least that a member needs: a node to open its stores, and a meta to keep running.
+func ForMember() Reserve { return Fixed(16 << 20) }
+
+// Fixed is a reserve that is the same on any disk.
+func Fixed(bytes uint64) Reserve { return Reserve{bytes, 1} }
 
 // Room returns the bytes that dir's disk has free, and how many of them lie above the reserve.
 func (r Reserve) Room(dir string) (free, usable uint64, err error) {
@@ -38,4 +57,35 @@ func (r Reserve) Check(dir string) error {
 		return fault.New(fault.NoSpace, "the disk that holds %s is full: %d MiB are left", dir, free>>20)
 	}
 	return nil
+}
+
+// Await returns once dir's disk has more than the reserve.
+func (r Reserve) Await(ctx context.Context, dir string) error {
+	err := r.Check(dir)
+	if fault.Is(err, fault.NoSpace) {
+		slog.Error("waiting for room on the disk", "error", err, "needed_mib", r.bytes>>20)
+	}
+	for ; fault.Is(err, fault.NoSpace); err = r.Check(dir) {
+		if !wait.Sleep(ctx, lookEvery) {
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// Gauge is Check for callers that ask very often.
+type Gauge struct {
+	Reserve Reserve
+	Dir     string
+
+	lookedAt atomic.Pointer[time.Time]
+	full     atomic.Bool
+}
+
+// Full reports whether the disk was down to the reserve a moment ago.
+func (g *Gauge) Full() bool {
+	if last := g.lookedAt.Load(); (last == nil || time.Since(*last) > lookEvery) && g.lookedAt.CompareAndSwap(last, new(time.Now())) {
+		g.full.Store(fault.Is(g.Reserve.Check(g.Dir), fault.NoSpace))
+	}
+	return g.full.Load()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
@@ -50,6 +51,9 @@ func (s *server) decide(ctx context.Context) (start, error) {
 	beginWaiting()
 	complained := time.Now()
 	for pause := retrySoon; ctx.Err() == nil; pause = min(2*pause, retryEvery) {
+		if err := headroom.Fixed(roomToStart).Await(ctx, s.Dir); err != nil {
+			return start{}, err
+		}
 		metas := s.survey(ctx)
 		if i := slices.IndexFunc(metas, func(m metarpc.Status) bool { return m.Quorate }); i >= 0 {
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
@@ -85,7 +89,7 @@ func founder(metas []metarpc.Status, givenUp []string) (name string, missing []s
 		case !m.Live && slices.Contains(givenUp, m.Name):
 		case !m.Live || m.Phase != metarpc.Waiting:
 			missing = append(missing, m.Name)
-		case best == nil || cmp.Or(cmp.Compare(m.Log.LastTerm, best.Log.LastTerm), cmp.Compare(m.Log.LastIndex, best.Log.LastIndex)) > 0:
+		case best == nil || better(m, *best):
 			best = &m
 		}
 	}
@@ -93,6 +97,12 @@ func founder(metas []metarpc.Status, givenUp []string) (name string, missing []s
 		return "", missing
 	}
 	return best.Name, nil
+}
+
+// better prefers the more advanced log, and of two equal ones the disk that has room.
+func better(a, b metarpc.Status) bool {
+	ahead := cmp.Or(cmp.Compare(a.Log.LastTerm, b.Log.LastTerm), cmp.Compare(a.Log.LastIndex, b.Log.LastIndex))
+	return ahead > 0 || ahead == 0 && b.Full && !a.Full
 }
 
 func sameWait(a, b metarpc.Status) bool { return a.Live == b.Live && a.Wait == b.Wait }

@@ -17,6 +17,11 @@ func waiting(name string, term, index uint64) metarpc.Status {
 	return metarpc.Status{Name: name, Live: true, Phase: metarpc.Waiting, Log: metarpc.LogPosition{LastTerm: term, LastIndex: index}}
 }
 
+func full(s metarpc.Status) metarpc.Status {
+	s.Full = true
+	return s
+}
+
 func voting(name string) metarpc.Status {
 	return metarpc.Status{Name: name, Live: true, Phase: metarpc.Voting}
 }
@@ -31,6 +36,8 @@ func TestFounder(t *testing.T) {
 	}{
 		{"a tie goes to the first", "a", nil, []metarpc.Status{waiting("a", 0, 0), waiting("b", 0, 0)}},
 		{"the term counts before the index", "b", nil, []metarpc.Status{waiting("a", 2, 90), waiting("b", 3, 41), waiting("c", 3, 40)}},
+		{"or to the first that has room", "b", nil, []metarpc.Status{full(waiting("a", 2, 9)), waiting("b", 2, 9)}},
+		{"but a full disk may have more", "a", nil, []metarpc.Status{full(waiting("a", 2, 9)), waiting("b", 2, 8)}},
 		{"a silent one may have more", "", nil, []metarpc.Status{waiting("a", 2, 9), waiting("b", 2, 9), silent("c")}},
 		{"a running one may have more", "", []string{"b"}, []metarpc.Status{waiting("a", 2, 9), voting("b")}},
 		{"nobody waits for one that was given up", "a", []string{"b"}, []metarpc.Status{waiting("a", 2, 9), silent("b")}},

@@ -166,6 +166,7 @@ func (s *server) status() metarpc.Status {
 	status := s.self
 	s.mu.Unlock()
 	status.Name, status.Peers, status.GivenUp = s.Name, s.Peers, s.givenUp.list()
+	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0, session.term.Load() != nil
 	}

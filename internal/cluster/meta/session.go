@@ -54,6 +54,10 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 		session.watchPeers(ctx)
 		end()
 	})
+	tasks.Go(func() {
+		session.watchRoom(ctx)
+		end()
+	})
 	if err := session.open(ctx, how); err != nil {
 		if ctx.Err() != nil {
 			return nil

@@ -1,17 +1,16 @@
 package mvcc
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
-	"os"
 	"runtime"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bulkhead/internal/base/headroom"
 )
 
 // The formats are fixed, so that upgrading Pebble never changes what is on disk.
@@ -104,12 +103,11 @@ func (Logger) Infof(format string, args ...any) { slog.Debug(fmt.Sprintf(format,
 // Errorf logs an error.
 func (Logger) Errorf(format string, args ...any) { slog.Error(fmt.Sprintf(format, args...)) }
 
-// Fatalf ends the process, as Pebble requires. A full disk is no bug, so it gets a cause and no stack trace.
+// Fatalf ends the process, as Pebble requires.
 func (Logger) Fatalf(format string, args ...any) {
 	for _, arg := range args {
-		if err, ok := arg.(error); ok && errors.Is(err, syscall.ENOSPC) {
-			slog.Error("the disk is full, so this node ends: free some space and start it again", "error", err)
-			os.Exit(1)
+		if err, ok := arg.(error); ok && headroom.Exhausted(err) {
+			headroom.End(err)
 		}
 	}
 	panic(fmt.Sprintf(format, args...))

@@ -44,7 +44,7 @@ func (d *Doctor) Self() Answer {
 	answer.DiskFree, _, _ = headroom.ForLog().Room(d.config.Dir) // a disk that cannot be asked shows as full
 	for _, shard := range d.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{
-			Shard: shard.Shard, Leads: shard.Leader == d.config.Node, Problem: shard.Problem,
+			Shard: shard.Shard, Leads: shard.Leader == d.config.Node, Problem: shard.Problem, Stalled: shard.Stalled,
 			Counts: shard.Trusted && slices.Contains(shard.Voters, d.config.Node),
 		})
 	}

@@ -16,7 +16,7 @@ type Report struct {
 	// Serving says that every shard has a majority, and Healthy that nothing at all is wrong.
 	Serving bool `json:"serving"`
 	Healthy bool `json:"healthy"`
-	// SafeToRestart says that no member is down or catching up, so one may go. Unsafe says why not.
+	// SafeToRestart says that no member is down, catching up or stalled, so one may go. Unsafe says why not.
 	SafeToRestart bool         `json:"safe_to_restart"`
 	Unsafe        string       `json:"unsafe,omitempty"`
 	Problems      []string     `json:"problems"`
@@ -101,7 +101,9 @@ type Replica struct {
 	Shard int
 	// Counts says that it votes, and has caught up since its node started.
 	Counts, Leads bool
-	Problem       string
+	// Stalled says that it takes no new writes, for the reason in Problem.
+	Stalled bool
+	Problem string
 }
 
 const maxProblems = 20
@@ -112,6 +114,7 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	r.assessMetas(metas)
 	expected, counting := r.assessShards(m, answers)
 	var details []string
+	var stalled string
 	for _, member := range m.SortedNodes() {
 		answer, answered := answers[member.ID]
 		node := Node{
@@ -123,7 +126,10 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 				node.Leads++
 			}
 			if replica.Problem != "" {
-				details = append(details, fmt.Sprintf("%s, shard %d: %s", node.Name, replica.Shard, replica.Problem))
+				detail := fmt.Sprintf("%s, shard %d: %s", node.Name, replica.Shard, replica.Problem)
+				if details = append(details, detail); replica.Stalled {
+					stalled = cmp.Or(stalled, detail)
+				}
 			}
 		}
 		switch {
@@ -151,7 +157,7 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("and %d more", extra))
 	}
 	r.Serving = len(r.Shards) > 0 && r.Count(Unavailable) == 0
-	r.Unsafe = cmp.Or(metarpc.Unsafe(metas), m.Unsafe(func(id placement.NodeID) bool { return counting[id] == expected[id] }))
+	r.Unsafe = cmp.Or(metarpc.Unsafe(metas), m.Unsafe(func(id placement.NodeID) bool { return counting[id] == expected[id] }), stalled)
 	r.SafeToRestart = r.Unsafe == ""
 	r.Healthy = len(r.Problems) == 0
 	return r
@@ -162,6 +168,9 @@ func (r *Report) assessMetas(metas []metarpc.Status) {
 		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, State: Up}
 		switch {
 		case status.Quorate:
+		case status.Full:
+			meta.State = Down
+			r.Problems = append(r.Problems, "the disk of "+meta.Name+" is full")
 		case status.Live:
 			meta.State = CatchingUp
 			r.Problems = append(r.Problems, meta.Name+" is waiting for the other metas, or catching up with them")

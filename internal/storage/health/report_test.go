@@ -47,6 +47,16 @@ func TestAssess(t *testing.T) {
 		"a node down": {func(c *cluster) { delete(c.answers, 2) }, Degraded, []MemberState{Up, Down, Up, Up}, false, "b is down"},
 		"restarted":   {func(c *cluster) { c.answers[3] = behind }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "c has 1 replicas that are catching up"},
 		"wiped":       {func(c *cluster) { c.answers[3] = Answer{} }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "1 shards lack a replica"},
+		"a node's disk is full": {
+			func(c *cluster) {
+				c.answers[3] = Answer{Replicas: []Replica{{Counts: true, Stalled: true, Problem: "its disk is full"}}}
+			},
+			Whole, []MemberState{Up, Up, Up, Up}, false, "c, shard 0: its disk is full",
+		},
+		"a meta's disk is full": {
+			func(c *cluster) { c.metas[0] = metarpc.Status{Name: "m", Live: true, Full: true} },
+			Whole, []MemberState{Up, Up, Up, Up}, false, "the disk of m is full",
+		},
 		"one down and one restarted": {
 			func(c *cluster) { delete(c.answers, 2); c.answers[3] = behind },
 			Unavailable, []MemberState{Up, Down, CatchingUp, Up}, false, "1 shards have no majority",

@@ -152,7 +152,7 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.trusted && !g.stuck() && !g.host.files.Full() && !g.host.link.Slow()
+	return g.trusted && !g.stuck() && !g.host.full() && !g.host.link.Slow()
 }
 
 // stuck reports whether this replica is held behind its leader, so that a reader should ask another.
@@ -161,7 +161,7 @@ func (g *group) stuck() bool {
 	return g.applyErr != nil || g.logStuck() || g.lacksFiles && g.now-g.lacksSince >= brief
 }
 
-func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks }
+func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks || g.awaitsRoom() }
 
 // receive steps a peer's message, unless this replica must not act on it.
 func (g *group) receive(e envelope) {
@@ -330,6 +330,9 @@ func (g *group) respond(responses []*pb.Message) {
 func (g *group) send(m *pb.Message, flags byte) {
 	if g.fit() {
 		flags |= flagFit
+	}
+	if g.host.rowRoom.Full() {
+		flags |= flagFull
 	}
 	if !g.awake {
 		flags |= flagSleep

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
@@ -66,12 +67,13 @@ const (
 
 // Host holds a node's replicas.
 type Host struct {
-	config    Config
-	logs      *raftlog.Store
-	files     *attach.Store
-	transport *transport
-	link      *slowlink.Monitor
-	layout    atomic.Pointer[placement.Map]
+	config           Config
+	logs             *raftlog.Store
+	files            *attach.Store
+	transport        *transport
+	link             *slowlink.Monitor
+	rowRoom, logRoom headroom.Gauge
+	layout           atomic.Pointer[placement.Map]
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -101,6 +103,7 @@ func Open(config Config) (*Host, error) {
 		config: config, logs: logs, groups: map[int]*group{}, awake: map[*group]struct{}{},
 		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
 		snapshotOut: make(chan struct{}, parallelSnapshots),
+		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir}, logRoom: headroom.Gauge{Reserve: headroom.ForLog(), Dir: config.Dir},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.transport = newTransport(h)

@@ -13,8 +13,8 @@ import (
 
 // follower is what the leader last heard from a member.
 type follower struct {
-	heardAt int
-	fit     bool
+	heardAt   int
+	fit, full bool
 }
 
 func (g *group) tickLeader() {

@@ -16,8 +16,9 @@ type ShardStatus struct {
 	Voters, Learners      []placement.NodeID
 	Term, Commit, Applied uint64
 	// Trusted says that the replica has caught up since the node started.
-	// When every replica is, it is safe to restart the next node.
 	Trusted bool
+	// Stalled says that it cannot take new entries, so that the shard depends on the others.
+	Stalled bool
 	Asleep  bool
 	// Problem says what is wrong with the replica, or is empty.
 	Problem string
@@ -32,7 +33,7 @@ func (h *Host) Status() []ShardStatus {
 			Shard: g.shard, Leader: g.leader.Node(),
 			Voters: membership.Nodes(g.log.Config.Voters), Learners: membership.Nodes(g.log.Config.Learners),
 			Term: g.log.Term, Commit: g.log.Commit, Applied: g.applied,
-			Trusted: g.trusted, Asleep: !g.awake, Problem: g.problem(),
+			Trusted: g.trusted, Stalled: g.stuck() || h.rowRoom.Full(), Asleep: !g.awake, Problem: g.problem(),
 		})
 		g.mu.Unlock()
 	}
@@ -56,12 +57,12 @@ func (g *group) problem() string {
 		return fmt.Sprintf("it has restarted, and waits for %v to return or be given up", names)
 	case g.raft == nil:
 		return "it is starting"
+	case g.host.full():
+		return "its disk is full"
 	case g.applyErr != nil:
 		return "it cannot apply: " + g.applyErr.Error()
 	case g.leader == 0:
 		return "it has no leader"
-	case g.host.files.Full():
-		return "its disk is full"
 	case !g.trusted || g.lacksFiles:
 		return "it is catching up"
 	case g.logStuck():

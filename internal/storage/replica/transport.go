@@ -28,6 +28,7 @@ const (
 	flagFit   byte = 1 << iota // the sender is trusted and keeps up
 	flagSleep                  // the sender has stopped ticking
 	flagWake                   // not for Raft: the group should tick
+	flagFull                   // the sender's disk has no room for new rows
 )
 
 // envelope is a Raft message on the wire: size (4), shard (4), flags (1), everyoneHas (8), message.

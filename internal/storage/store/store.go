@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/catalog"
@@ -60,10 +61,12 @@ func Open(c Config) (*Store, error) {
 	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory}
 	s.life, s.stop = context.WithCancel(context.Background())
 	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
+	options := mvcc.StoreOptions(c.Memory * 3 / 4)
+	options.FS = headroom.Patient(s.life, options.FS)
 	var err error
 	s.machine, err = shard.Open(shard.Config{
 		Dir:      c.Dir,
-		Options:  mvcc.StoreOptions(c.Memory * 3 / 4),
+		Options:  options,
 		FilePath: func(id int, f replica.File) string { return replica.FilePath(raftDir, id, f) },
 		Mend: func(id int, files []replica.File) error {
 			select {
@@ -186,17 +189,22 @@ func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Re
 	case command.Prewrite != nil:
 		s.gate.Statement()
 		writer = command.Prewrite.Txn.Start
+		if err := s.host.CheckRoom(p.Shard); err != nil {
+			return result, err
+		}
 	case command.End != nil:
 		return result, s.end(ctx, p.Shard, *command.End)
 	}
 	encoded := p.Command.Encode()
 	err = s.replica(p.Shard).Retry(ctx, writer, func() error {
-		applied, err := s.host.Propose(ctx, p.Shard, encoded, files)
-		if err != nil {
-			return err
-		}
-		result = applied.(shard.Result)
-		return result.Err
+		return s.unlessFull(ctx, p.Shard, func(ctx context.Context) error {
+			applied, err := s.host.Propose(ctx, p.Shard, encoded, files)
+			if err != nil {
+				return err
+			}
+			result = applied.(shard.Result)
+			return result.Err
+		})
 	})
 	return result, err
 }

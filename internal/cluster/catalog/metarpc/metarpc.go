@@ -88,6 +88,8 @@ type Status struct {
 	Phase Phase
 	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.
 	Quorate, Elected bool
+	// Full says that it waits for room on its disk.
+	Full bool
 	// Peers has every meta's address, by name. GivenUp names those that nobody waits for.
 	Peers   map[string]string
 	GivenUp []string

@@ -84,6 +84,8 @@ func Unsafe(metas []Status) string {
 		switch {
 		case !meta.Live && !slices.Contains(givenUp, meta.Name):
 			return meta.Name + " is down"
+		case meta.Full:
+			return "the disk of " + meta.Name + " is full"
 		case meta.Live && !meta.Quorate:
 			return meta.Name + " has not caught up"
 		}

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 )
@@ -132,7 +130,7 @@ func syncPath(path string) error {
 }
 
 func diskError(err error) error {
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+	if headroom.Exhausted(err) {
 		return fault.New(fault.NoSpace, "the disk is full: %w", err)
 	}
 	return err

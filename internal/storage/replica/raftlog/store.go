@@ -59,8 +59,9 @@ type write struct {
 // Open opens or creates the store in dir. memory is the whole node's budget.
 func Open(dir string, memory int64) (*Store, error) {
 	memtable := min(max(memory/128, 2<<20), 32<<20)
+	ctx, stop := context.WithCancel(context.Background())
 	options := &pebble.Options{
-		FS:                          vfs.Default, // Pebble's own choice adds a ticker for each open file
+		FS:                          headroom.Patient(ctx, vfs.Default), // Pebble's own choice adds a ticker for each open file
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
@@ -72,12 +73,13 @@ func Open(dir string, memory int64) (*Store, error) {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
+		stop()
 		return nil, fmt.Errorf("open the Raft logs: %w", err)
 	}
 	if err := checkFormat(db, dir); err != nil {
+		stop()
 		return nil, errors.Join(err, db.Close())
 	}
-	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{db: db, dir: dir, stop: stop, stopped: make(chan struct{}), pending: make(chan struct{}, 1)}
 	go s.run(ctx)
 	return s, nil

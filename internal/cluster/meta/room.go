@@ -1,0 +1,58 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wait"
+)
+
+// etcd ends the process when a write fails. So a meta stops it while the disk is nearly
+// full, and waits as after a restart. To get that far even if somebody takes the last
+// block, it holds the blocks that its database will grow into. etcd does so for its log.
+
+const (
+	ownRoom = 8 << 20
+	// roomToStart is for two segments of etcd's log, with enough left not to stop again at once.
+	roomToStart = 192 << 20
+)
+
+// lacksRoom reports whether etcd should not be started.
+func (s *server) lacksRoom() bool {
+	return fault.Is(headroom.Fixed(roomToStart).Check(s.Dir), fault.NoSpace)
+}
+
+// watchRoom returns when etcd should be stopped.
+func (s *session) watchRoom(ctx context.Context) {
+	path := datadir.ToBackendFileName(s.etcdDir())
+	var held os.FileInfo
+	for {
+		err := headroom.ForMember().Check(s.Dir)
+		// A snapshot or a defragmentation replaces the file.
+		if file, missing := os.Stat(path); err == nil && missing == nil && (!os.SameFile(file, held) || file.Size() != held.Size()) {
+			held, err = file, holdBlocks(path, file.Size()+ownRoom)
+		}
+		if fault.Is(err, fault.NoSpace) || headroom.Exhausted(err) {
+			slog.Error("this meta leaves the catalog to the others until its disk has room", "error", err)
+			return
+		}
+		if !wait.Sleep(ctx, lookEvery) {
+			return
+		}
+	}
+}
+
+func holdBlocks(path string, size int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(fileutil.Preallocate(file, size, false), file.Close())
+}
