@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -28,11 +29,13 @@ func (c *Client) Forward(server *wire.Server) {
 
 func forward[Req, Resp any](c *Client, server *wire.Server, method wire.Method[Req, Led[Resp]]) {
 	forwarding(method).Handle(server, func(ctx context.Context, f forwarded[Req]) (led Led[Resp], err error) {
+		m, _ := c.directory.Map()
 		if c.unreachable(f.Leader) {
-			go c.recheck(ctx, f.Leader)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.recheck(m.Nodes[f.Leader])
 			return Led[Resp]{Refused: true, Leader: f.Leader}, nil
 		}
-		m, _ := c.directory.Map()
 		err = c.watched(ctx, m, f.Leader, f.Shard, func(ctx context.Context) (err error) {
 			led, err = method.Call(ctx, c.wire, m.Nodes[f.Leader].Addr, f.Request)
 			return err
@@ -48,24 +51,61 @@ func forward[Req, Resp any](c *Client, server *wire.Server, method wire.Method[R
 func (c *Client) unreachable(node placement.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, failed := c.failed[node]
-	return failed
+	return c.outages[node] != nil
 }
 
-// recheck finds out whether the node is still unreachable.
-func (c *Client) recheck(ctx context.Context, node placement.NodeID) {
-	m, _ := c.directory.Map()
-	if !c.silent(ctx, m.Nodes[node].Addr) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.failed, node)
+// outage is what is known of a node that has failed a call.
+type outage struct {
+	failedAt, checkedAt time.Time
+	// via lists the nodes that were seen to reach it meanwhile. With any, it is the link that is cut.
+	via []placement.NodeID
+}
+
+// noteFailure needs mu.
+func (c *Client) noteFailure(node placement.NodeID) *outage {
+	if c.outages[node] == nil {
+		c.outages[node] = new(outage)
+	}
+	c.outages[node].failedAt = time.Now()
+	return c.outages[node]
+}
+
+// detour sends the calls for all of a leader's shards to a follower that reaches it.
+func (c *Client) detour(leader, follower placement.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if o := c.noteFailure(leader); !slices.Contains(o.via, follower) {
+		o.via = append(o.via, follower)
 	}
 }
 
-// detour sends the shard's next calls to the follower too.
-func (c *Client) detour(ctx context.Context, shard int, follower, leader placement.NodeID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.leaders[shard], c.failed[leader] = follower, time.Now()
-	go c.recheck(ctx, leader)
+// standIn names the replica that serves for a leader whose link is cut, or 0. It needs mu.
+func (c *Client) standIn(m *placement.Map, leader placement.NodeID, replicas []placement.NodeID) placement.NodeID {
+	for _, id := range replicas {
+		if o := c.outages[id]; o != nil && len(o.via) > 0 {
+			c.recheck(m.Nodes[id])
+		}
+	}
+	if o := c.outages[leader]; o != nil {
+		if i := slices.IndexFunc(o.via, func(id placement.NodeID) bool { return slices.Contains(replicas, id) }); i >= 0 {
+			return o.via[i]
+		}
+	}
+	return 0
+}
+
+// recheck finds out, now and then and in the background, whether the node is still unreachable. It needs mu.
+func (c *Client) recheck(node placement.Node) {
+	o := c.outages[node.ID]
+	if o == nil || time.Since(o.checkedAt) < slow {
+		return
+	}
+	o.checkedAt = time.Now()
+	go func() {
+		if !c.silent(context.Background(), node.Addr) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.outages, node.ID)
+		}
+	}()
 }

@@ -3,6 +3,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -38,12 +39,12 @@ type Client struct {
 
 	mu      sync.Mutex
 	leaders map[int]placement.NodeID
-	failed  map[placement.NodeID]time.Time
+	outages map[placement.NodeID]*outage
 }
 
 // NewClient returns a client that knows no leaders yet.
 func NewClient(directory Directory, client *wire.Client) *Client {
-	return &Client{directory: directory, wire: client, leaders: map[int]placement.NodeID{}, failed: map[placement.NodeID]time.Time{}}
+	return &Client{directory: directory, wire: client, leaders: map[int]placement.NodeID{}, outages: map[placement.NodeID]*outage{}}
 }
 
 // Shards returns the number of shards, which is 0 until the cluster has its nodes.
@@ -89,7 +90,7 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 		}
 		if fault.Is(err, fault.Unavailable) {
 			c.mu.Lock()
-			c.failed[node] = time.Now()
+			c.noteFailure(node)
 			c.mu.Unlock()
 		}
 		next, ok := s.after(ctx, node)
@@ -129,8 +130,8 @@ func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID)
 	// A paused node costs seconds a try, so one that lacks a lease or has just
 	// been silent is asked only when the others name it as their leader.
 	doubt := func(node placement.NodeID, leads bool) int {
-		failed, hasFailed := c.failed[node]
-		suspect := !m.Nodes[node].Live || hasFailed && time.Since(failed) < shunned
+		o := c.outages[node]
+		suspect := !m.Nodes[node].Live || o != nil && (len(o.via) > 0 || time.Since(o.failedAt) < shunned)
 		switch {
 		case slices.Contains(tried, node) && suspect:
 			return 5
@@ -152,6 +153,7 @@ func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID)
 		if place.Moving() {
 			candidates = slices.Concat(place.Replicas, place.Target)
 		}
+		leader = cmp.Or(c.standIn(m, cmp.Or(leader, candidates[0]), candidates), leader)
 		best := slices.MinFunc(candidates, func(a, b placement.NodeID) int { return doubt(a, a == leader) - doubt(b, b == leader) })
 		groups[best] = append(groups[best], shard)
 	}
@@ -173,7 +175,10 @@ func onLeader[Req, Resp any](ctx context.Context, c *Client, shard int, method w
 		if leader := led.Leader; err == nil && led.Refused && leader != node.ID && c.unreachable(leader) {
 			led, err = forwarding(method).Call(ctx, c.wire, node.Addr, forwarded[Req]{shard, leader, req})
 			if err == nil && !led.Refused {
-				c.detour(ctx, shard, node.ID, leader)
+				c.detour(leader, node.ID)
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.leaders[shard] = leader
 				resp = led.Value
 				return nil
 			}
@@ -185,7 +190,7 @@ func onLeader[Req, Resp any](ctx context.Context, c *Client, shard int, method w
 			c.mu.Lock()
 			c.leaders[shard] = led.Leader
 			if !led.Refused {
-				delete(c.failed, led.Leader)
+				delete(c.outages, led.Leader)
 			}
 			c.mu.Unlock()
 		}

@@ -2,7 +2,7 @@ package remote
 
 import (
 	"context"
-	"slices"
+	"sync"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -21,17 +21,17 @@ const (
 // slow is how long a call runs before its node is doubted, and how long that then has to answer a ping.
 const slow = 250 * time.Millisecond
 
-// watched makes a call to a node, and gives it up with fault.Unavailable as soon
-// as the node is silent and the shard has another leader. Silence alone is no
-// reason, since a crowded node is silent too, and the call would only come back to it.
+// watched makes a call to a node, and gives it up with fault.Unavailable as soon as the
+// node is silent and another replica can do better. Silence alone is no reason,
+// since a crowded node is silent too, and the call would only come back to it.
 func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.NodeID, shard int, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	errDeposed := make(chan error, 1)
+	errLeft := make(chan error, 1)
 	watch := time.AfterFunc(slow, func() {
 		for pause := slow; ctx.Err() == nil; pause = min(2*pause, 8*slow) {
-			if c.silent(ctx, m.Nodes[node].Addr) && c.deposed(ctx, m, node, shard) {
-				errDeposed <- fault.New(fault.Unavailable, "node %s is silent, and shard %d has another leader", m.Nodes[node].Name, shard)
+			if c.silent(ctx, m.Nodes[node].Addr) && c.avoidable(ctx, m, node, shard) {
+				errLeft <- fault.New(fault.Unavailable, "node %s is silent, and shard %d answers elsewhere", m.Nodes[node].Name, shard)
 				cancel()
 			}
 			wait.Sleep(ctx, pause)
@@ -39,8 +39,8 @@ func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.N
 	})
 	defer watch.Stop()
 	err := call(ctx)
-	if err != nil && len(errDeposed) > 0 {
-		return <-errDeposed
+	if err != nil && len(errLeft) > 0 {
+		return <-errLeft
 	}
 	return err
 }
@@ -55,14 +55,43 @@ func (c *Client) silent(ctx context.Context, addr string) bool {
 	return err != nil
 }
 
-func (c *Client) deposed(ctx context.Context, m *placement.Map, node placement.NodeID, shard int) bool {
-	for _, other := range slices.DeleteFunc(slices.Clone(m.Shards[shard].Replicas), func(id placement.NodeID) bool { return id == node }) {
-		if leader, err := LeaderCall.Call(ctx, c.wire, m.Nodes[other].Addr, shard); err == nil && leader != 0 {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.leaders[shard] = leader
-			return leader != node
+// avoidable reports whether the shard has left a silent node, or only the link to that is cut.
+// It is cut if the node confirms its lead to a follower at once, and then still answers no ping.
+func (c *Client) avoidable(ctx context.Context, m *placement.Map, node placement.NodeID, shard int) bool {
+	began := time.Now()
+	witness, leader := c.findLeader(ctx, m, node, shard)
+	if leader == 0 {
+		return false
+	}
+	c.mu.Lock()
+	c.leaders[shard] = leader
+	c.mu.Unlock()
+	if leader != node {
+		return true
+	}
+	cut := time.Since(began) < slow/2 && c.silent(ctx, m.Nodes[node].Addr)
+	if cut {
+		c.detour(node, witness)
+	}
+	return cut
+}
+
+// findLeader asks all replicas but one, since some may be cut off too. It returns the first answer, or zeros.
+func (c *Client) findLeader(ctx context.Context, m *placement.Map, aside placement.NodeID, shard int) (witness, leader placement.NodeID) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var asking sync.WaitGroup
+	var first sync.Once
+	for _, other := range m.Shards[shard].Replicas {
+		if other != aside {
+			asking.Go(func() {
+				if named, err := LeaderCall.Call(ctx, c.wire, m.Nodes[other].Addr, shard); err == nil && named != 0 {
+					first.Do(func() { witness, leader = other, named })
+					cancel()
+				}
+			})
 		}
 	}
-	return false
+	asking.Wait()
+	return witness, leader
 }

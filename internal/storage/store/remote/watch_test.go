@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,37 +14,68 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-func TestCallLeavesASilentNodeOnlyForAnotherLeader(t *testing.T) {
+// silentFirst has three nodes, of which the first answers no ping until it is healed.
+// The second is stuck, and the third names the shards' leader as the test says.
+func silentFirst(t *testing.T, leader func() placement.NodeID) (c *Client, m *placement.Map, heal func()) {
 	config := wiretest.TLS(t)
-	server, addr := wiretest.Serve(t, config)
-	var asked atomic.Int32
-	PingCall.Handle(server, func(ctx context.Context, none struct{}) (struct{}, error) {
-		<-ctx.Done()
-		return none, ctx.Err()
-	})
-	LeaderCall.Handle(server, func(context.Context, int) (placement.NodeID, error) {
-		if asked.Add(1) == 1 {
-			return 1, nil
-		}
-		return 3, nil
-	})
-	c, m := threeNodes()
+	c, m = threeNodes()
 	c.wire = wire.NewClient(config)
-	defer c.wire.Close()
+	t.Cleanup(c.wire.Close)
+	healed := make(chan struct{})
 	for id, node := range m.Nodes {
-		node.Addr = addr
+		var server *wire.Server
+		server, node.Addr = wiretest.Serve(t, config)
 		m.Nodes[id] = node
+		PingCall.Handle(server, func(ctx context.Context, none struct{}) (struct{}, error) {
+			select {
+			case <-healed:
+			case <-ctx.Done():
+			}
+			return none, ctx.Err()
+		})
+		LeaderCall.Handle(server, func(ctx context.Context, _ int) (placement.NodeID, error) {
+			if id != 3 {
+				<-ctx.Done()
+				return 0, ctx.Err()
+			}
+			return leader(), nil
+		})
 	}
+	return c, m, func() { close(healed) }
+}
 
-	calls := 0
-	require.NoError(t, c.OnShards(t.Context(), []int{0}, func(ctx context.Context, _ string, _ []int) error {
-		if calls++; calls > 1 {
+// visited calls shard 0, which the first node never answers, and lists the addresses that were tried.
+func visited(t *testing.T, c *Client, m *placement.Map) (addrs []string) {
+	require.NoError(t, c.OnShards(t.Context(), []int{0}, func(ctx context.Context, addr string, _ []int) error {
+		if addrs = append(addrs, addr); addr != m.Nodes[1].Addr {
 			return nil
 		}
 		<-ctx.Done()
 		return errors.New("cut short")
 	}))
-	require.Equal(t, 2, calls)
+	return addrs
+}
+
+func TestCallLeavesACrowdedNodeOnlyForAnotherLeader(t *testing.T) {
+	var asked atomic.Int32
+	c, m, _ := silentFirst(t, func() placement.NodeID {
+		if asked.Add(1) > 1 {
+			return 3
+		}
+		time.Sleep(slow) // it is as slow towards its followers
+		return 1
+	})
+	require.Equal(t, []string{m.Nodes[1].Addr, m.Nodes[3].Addr}, visited(t, c, m))
 	require.EqualValues(t, 2, asked.Load(), "the first answer named the silent node")
 	require.Contains(t, c.group(m, []int{0}, nil), placement.NodeID(3))
+}
+
+func TestCallsGoRoundACutLinkUntilItHeals(t *testing.T) {
+	c, m, heal := silentFirst(t, func() placement.NodeID { return 1 })
+	require.Equal(t, []string{m.Nodes[1].Addr, m.Nodes[3].Addr}, visited(t, c, m))
+
+	m.Shards = append(m.Shards, m.Shards[0]) // another shard of that leader, which no call has met
+	require.Equal(t, map[placement.NodeID][]int{3: {0, 3}}, c.group(m, []int{0, 3}, nil))
+	heal()
+	require.Eventually(t, func() bool { return len(c.group(m, []int{0, 3}, nil)[1]) == 2 }, time.Minute, 10*time.Millisecond)
 }
