@@ -81,6 +81,9 @@ func (s *session) open(ctx context.Context, how start) error {
 	for ctx.Err() == nil && !s.becomeVoter(ctx) {
 		wait.Sleep(ctx, retrySoon)
 	}
+	for how.hasLog && ctx.Err() == nil && !s.announceAddress(ctx) {
+		wait.Sleep(ctx, retrySoon)
+	}
 	era := rand.Text()
 	for {
 		_, err := kv.Update(ctx, s.store, func(tx *kv.Tx) (err error) {
@@ -117,6 +120,18 @@ func (s *session) becomeVoter(ctx context.Context) bool {
 	}
 	slog.Debug("this meta does not vote yet", "error", err)
 	return false
+}
+
+// announceAddress replaces the address in a founder's log, since --peers may have changed
+// during the stop. The others are admitted anew, and look for it at the one that etcd gives them.
+func (s *session) announceAddress(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
+	defer cancel()
+	_, err := s.store.MemberUpdate(ctx, uint64(s.etcd.MemberID()), []string{s.raftURLs[s.Name]})
+	if err != nil {
+		slog.Warn("could not record this meta's address, and will try again", "error", err)
+	}
+	return err == nil
 }
 
 // lead serves a term whenever this meta is etcd's leader. Having no election
