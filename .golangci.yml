@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [gms_pure_go, testhooks]
+  build-tags: [gms_pure_go, testhooks, recorder]
 
 linters:
   default: standard

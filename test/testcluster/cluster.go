@@ -36,6 +36,8 @@ type Options struct {
 	Env      []string
 	Hooks    bool // run the build with the testhooks tag
 	Arrange  func(*local.Member)
+	Binary   string           // default: a build of this checkout
+	Fill     func(dir string) // puts data or credentials into the cluster's folder before it starts
 }
 
 // Cluster is a running cluster. Its methods fail the test that it is bound to.
@@ -70,10 +72,13 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 		return nil, err
 	}
 	dir = filepath.Join(dir, "cluster")
+	if options.Fill != nil {
+		options.Fill(dir)
+	}
 	cluster, err := local.Up(context.Background(), local.Config{
 		Dir: dir, Nodes: options.Nodes, Metas: cmp.Or(options.Metas, 1), Shards: cmp.Or(options.Shards, 12),
 		Port: local.FreePorts, FileRoot: fileRoot, Memory: int64(memory),
-		Binary: binary, Env: slices.Concat(isolatedAWS, options.Env), Tethered: true,
+		Binary: cmp.Or(options.Binary, binary), Env: slices.Concat(isolatedAWS, options.Env), Tethered: true,
 		Arrange: func(m *local.Member) {
 			if options.Hooks {
 				m.Env = append(m.Env, "BULKHEAD_HOOKS="+hookDir(dir, m))
@@ -91,7 +96,7 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 		return cluster, err
 	}
 	defer db.Close()
-	_, err = db.Exec("CREATE DATABASE " + Database)
+	_, err = db.Exec("CREATE DATABASE IF NOT EXISTS " + Database)
 	return cluster, err
 }
 

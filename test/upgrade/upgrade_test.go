@@ -1,0 +1,147 @@
+package upgrade
+
+import (
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// Every member also starts at a new address, as after a move to other machines.
+func TestEarlierReleasesOpenWhole(t *testing.T) {
+	archives, err := filepath.Glob("testdata/*.tar.zst")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			c := testcluster.Start(t, options(t, archive))
+			db := c.DB(1)
+			sameAnswers(t, recordedAnswers(t, c), answers(t, db))
+			heldWorkEnded(t, db)
+			checkTables(t, db)
+			accountsHold(t, c)
+			oldKeysRefuseDuplicates(t, db)
+			workGoesOn(t, db)
+
+			// A replica that is rebuilt from a snapshot carries old and new data alike.
+			before := answers(t, db)
+			c.Wipe("node-3")
+			c.Restart(names(c)...)
+			db = c.DB(3)
+			sameAnswers(t, before, answers(t, db))
+			checkTables(t, db)
+		})
+	}
+}
+
+func recordedAnswers(t *testing.T, c *testcluster.Cluster) (recorded map[string][]string) {
+	text, err := os.ReadFile(filepath.Join(c.Local.Dir(), answersFile))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &recorded))
+	return recorded
+}
+
+// sameAnswers reports only the first row that differs, since answers have thousands.
+func sameAnswers(t *testing.T, want, got map[string][]string) {
+	t.Helper()
+	assert.Equal(t, len(want), len(got), "answers")
+	for question, rows := range want {
+		assert.Equal(t, len(rows), len(got[question]), "rows of %s", question)
+		for i := range min(len(rows), len(got[question])) {
+			if !assert.Equal(t, rows[i], got[question][i], "row %d of %s", i+1, question) {
+				break
+			}
+		}
+	}
+}
+
+func expect(t *testing.T, db *sql.DB, statement string, want any) {
+	t.Helper()
+	assert.Equal(t, []string{fmt.Sprint(want)}, query(t, db, statement).Lines("|", "NULL"), statement)
+}
+
+func refused(t *testing.T, db *sql.DB, statement string, code int) {
+	t.Helper()
+	_, err := db.Exec(statement)
+	assert.Equal(t, code, testcluster.ErrorCode(err), "%s: %v", statement, err)
+}
+
+// heldWorkEnded doesn't take the release's word for what became of the work that the stop caught.
+func heldWorkEnded(t *testing.T, db *sql.DB) {
+	expect(t, db, "SELECT COUNT(*) FROM unlinked", 2*rowsPerNight)
+	expect(t, db, "SELECT COUNT(*) FROM staged", 2*rowsPerNight)
+	expect(t, db, "SELECT COUNT(*) FROM claimed", rowsPerNight)
+	expect(t, db, "SELECT SUM(amount) FROM balances", 6*10+6*20)
+	refused(t, db, "INSERT INTO indexing (id, tracking) VALUES (0, 'TR-5')", 1062)
+}
+
+func checkTables(t *testing.T, db *sql.DB) {
+	for _, table := range query(t, db, "SHOW TABLES").Lines("", "") {
+		report := query(t, db, "CHECK TABLE "+table).Records("")
+		assert.Equal(t, "OK", report[len(report)-1]["Msg_text"], "%v", report)
+	}
+}
+
+func accountsHold(t *testing.T, c *testcluster.Cluster) {
+	as := func(user, password string) *sql.DB {
+		target := c.Local.Target(c.Node(2))
+		target.User, target.Password = user, password
+		db, err := target.Open()
+		require.NoError(t, err)
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	nightly, auditor := as("nightly", "nightly password"), as("auditor", "auditor password")
+	query(t, nightly, "IMPORT INTO test.emptied FROM 's3://nights/1.csv' WITH label = 'night-1'")
+	expect(t, nightly, "SELECT COUNT(*) FROM test.emptied", rowsPerNight)
+	expect(t, auditor, "SELECT COUNT(*) FROM test.types", 3)
+	refused(t, nightly, "DELETE FROM test.emptied", 1142)
+	refused(t, auditor, "SELECT * FROM test.parcels", 1142)
+	refused(t, as("nightly", "wrong"), "SELECT 1", 1045)
+}
+
+func oldKeysRefuseDuplicates(t *testing.T, db *sql.DB) {
+	for _, table := range []string{"parcels", "unlinked", "staged", "claimed"} {
+		refused(t, db, "INSERT INTO "+table+" (id, tracking) VALUES (2000, 'new')", 1062)
+		refused(t, db, "INSERT INTO "+table+" (id, tracking) VALUES (0, 'TR-2000')", 1062)
+		refused(t, db, "IMPORT INTO "+table+" FROM 's3://nights/2.csv' WITH reload", 1062)
+	}
+	refused(t, db, "INSERT INTO parcels (id, tracking) VALUES (0, 'only in the log')", 1062)
+	refused(t, db, "INSERT INTO collated (id, tracking) VALUES (42, 'tr-42')", 1062)
+	refused(t, db, "CREATE UNIQUE INDEX by_id ON keyless (id)", 1062)
+
+	// A label attaches to its old job, and a table with no key remembers its files.
+	again := query(t, db, "IMPORT INTO parcels FROM 's3://nights/1.csv' WITH label = 'night-1'").Records("")
+	assert.Equal(t, "1", again[0]["job_id"])
+	_, err := db.Exec("IMPORT INTO keyless FROM 's3://nights/1.csv'")
+	assert.ErrorContains(t, err, "reload")
+}
+
+func workGoesOn(t *testing.T, db *sql.DB) {
+	for _, statement := range []string{
+		"IMPORT INTO parcels FROM 's3://nights/3.csv' WITH label = 'night-3'",
+		"IMPORT INTO staged FROM 's3://nights/3.csv'",
+		"INSERT INTO parcels (id, tracking) VALUES (14, 'TR-14')", // both keys were deleted
+		"CREATE UNIQUE INDEX by_both ON parcels (tracking, kg)",
+		"DELETE FROM staged WHERE id % 2 = 0",
+		"UPDATE staged SET tracking = CONCAT('new-', tracking) WHERE id % 3 = 0",
+		"DELETE FROM unlinked WHERE id <= 1500",
+		"IMPORT INTO unlinked FROM 's3://nights/1.csv' WITH reload",
+		"UPDATE balances SET amount = amount + 1",
+		"INSERT INTO types (y) VALUES (2027)",
+	} {
+		query(t, db, statement)
+	}
+	expect(t, db, "SELECT COUNT(*) FROM parcels WHERE id > 3000", rowsPerNight)
+	expect(t, db, "SELECT COUNT(*), SUM(tracking LIKE 'new-%') FROM staged", "2250|750")
+	expect(t, db, "SELECT COUNT(*) FROM unlinked", 2*rowsPerNight)
+	expect(t, db, "SELECT y FROM types ORDER BY id DESC LIMIT 1", 2027)
+	refused(t, db, "INSERT INTO types (y) VALUES (1940)", 3819)
+}
