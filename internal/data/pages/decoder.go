@@ -78,6 +78,7 @@ type decoder struct {
 	strips []cell
 
 	joined []byte
+	end    uint32 // of what is in use of joined
 	places []cell // in joined; those of length 0 are yet to be joined
 
 	padded []byte
@@ -113,9 +114,8 @@ func (d *decoder) decode(s section, entries int) (ok bool) {
 		return false
 	}
 	extend(&d.text, shortLen)
-	d.joined, d.places = d.joined[:0], d.places[:0]
+	d.joined, d.end, d.places = d.joined[:0], 0, d.places[:0]
 	extend(&d.joined, size+shortLen)
-	d.joined = d.joined[:0]
 	clear(extend(&d.places, entries))
 	return true
 }
@@ -124,17 +124,18 @@ func (d *decoder) decode(s section, entries int) (ok bool) {
 func (d *decoder) entry(i int) []byte {
 	place := &d.places[i]
 	if place.len == 0 {
-		text, strips, joined, end := d.text, d.strips, d.joined[:cap(d.joined)], len(d.joined)
-		for ; i < len(strips); i += d.entries {
+		text, strips, stride, joined, end := d.text, d.strips, uint(d.entries), d.joined, d.end
+		for i := uint(i); i < uint(len(strips)); i += stride {
 			c := strips[i]
-			if c.len <= shortLen {
-				*(*[shortLen]byte)(joined[end:]) = [shortLen]byte(text[c.at:])
-			} else {
-				copy(joined[end:], c.in(text))
+			first := *short(text, c.at)
+			*short(joined, end) = first
+			for done := uint32(shortLen); done < c.len; done += shortLen {
+				next := *short(text, c.at+done)
+				*short(joined, end+done) = next
 			}
-			end += int(c.len)
+			end += c.len
 		}
-		*place, d.joined = cell{uint32(len(d.joined)), uint32(end - len(d.joined))}, joined[:end]
+		*place, d.end = cell{d.end, end - d.end}, end
 	}
 	return place.in(d.joined)
 }
@@ -170,7 +171,7 @@ func (d *decoder) column(n, depth int) {
 		}
 	case asNumbers:
 		at := uint32(len(d.text))
-		extend(&d.text, n*maxNumberLen)
+		extend(&d.text, n*maxNumberLen+shortLen)
 		writeNumbers(d.text, at, d.strip(n), d.integers(n))
 	case asDictionary:
 		words := d.count(n)
@@ -222,7 +223,7 @@ func (d *decoder) numeral(n int) {
 		return
 	}
 	at := uint32(len(d.text))
-	text := extend(&d.text, n*int(digits)+wordLen)
+	text := extend(&d.text, n*int(digits)+shortLen)
 	for left := digits; left > 0; left -= firstWord(left) {
 		alphabets[which].write(text[digits-left:], digits, firstWord(left), d.integers(n))
 	}

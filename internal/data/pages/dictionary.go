@@ -7,9 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// shortLen is how much is compared or copied in one step. Buffers have as much to spare.
-const shortLen = 16
-
 // fingerprint is all of a short cell, or the hash of a longer one.
 type fingerprint struct{ a, b uint64 }
 
@@ -21,7 +18,7 @@ var shortMasks = func() (masks [shortLen + 1]fingerprint) {
 }()
 
 func shortPrint(raw []byte, c cell) fingerprint {
-	b, mask := (*[shortLen]byte)(raw[c.at:]), &shortMasks[c.len]
+	b, mask := short(raw, c.at), &shortMasks[c.len]
 	return fingerprint{binary.LittleEndian.Uint64(b[:]) & mask.a, binary.LittleEndian.Uint64(b[8:]) & mask.b}
 }
 

@@ -66,13 +66,9 @@ func cheapest(values []int64, stride int, base int64, shift int) framing {
 // frame writes values as distances from a base. With a stride, it judges the width by a
 // sample, and what is past it follows as patches. Without, every value fits.
 func (e *encoder) frame(values []int64, flags byte, stride int) {
-	first := values[0]
-	base, top, differing := first, first, int64(0)
-	for _, v := range values {
-		base, top, differing = min(base, v), max(top, v), differing|(v-first)
-	}
+	base, top, differing := bounds(values)
 	if flags == byDifference && base < 0 { // the few descents become patches
-		base, differing = 0, differing|first
+		base, differing = 0, differing|values[0]
 	}
 	shift := bits.TrailingZeros64(uint64(differing)) & shiftMask
 	width := bits.Len64(uint64((top - base) >> shift))
@@ -80,14 +76,11 @@ func (e *encoder) frame(values []int64, flags byte, stride int) {
 		width = cheapest(values, stride, base, shift).width
 	}
 
-	places, highs := e.ints.take(len(values))[:0], e.ints.take(len(values))[:0]
-	mask := int64(1)<<width - 1
-	for i, v := range values {
-		v = (v - base) >> shift
-		values[i] = v & mask
-		if v&^mask != 0 {
-			places, highs = append(places, int64(i)), append(highs, v>>width)
-		}
+	places := narrow(values, e.ints.take(len(values)), base, shift, width)
+	highs := e.ints.take(len(places))
+	for i, place := range places {
+		highs[i] = values[place] >> width
+		values[place] -= highs[i] << width
 	}
 	if len(places) > 0 {
 		flags |= patched
@@ -101,6 +94,33 @@ func (e *encoder) frame(values []int64, flags byte, stride int) {
 		e.frame(places, 0, 0)
 		e.frame(highs, 0, 0)
 	}
+}
+
+// bounds also returns the bits in which values differ. Its loop, like narrow's, keeps to registers only if it is not inlined.
+//
+//go:noinline
+func bounds(values []int64) (least, most, differing int64) {
+	first := values[0]
+	least, most = first, first
+	for _, v := range values {
+		least, most, differing = min(least, v), max(most, v), differing|(v^first)
+	}
+	return least, most, differing
+}
+
+// narrow makes values distances from base, and returns the places of those that are past the width.
+//
+//go:noinline
+func narrow(values, places []int64, base int64, shift, width int) []int64 {
+	n, most := 0, uint64(1)<<width-1
+	for i, v := range values {
+		values[i] = (v - base) >> (shift & 63)
+		if uint64(values[i]) > most {
+			places[n] = int64(i)
+			n++
+		}
+	}
+	return places[:n]
 }
 
 // integers reads a sequence of n, at least one.

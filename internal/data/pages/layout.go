@@ -27,6 +27,13 @@ const (
 	fractionLen = 3
 )
 
+// shortLen is how much is read or written in one step, however little is needed. Buffers have as much to spare.
+const shortLen = 16
+
+func short(buffer []byte, at uint32) *[shortLen]byte {
+	return (*[shortLen]byte)(buffer[int(at) : int(at)+shortLen : int(at)+shortLen])
+}
+
 // cell is one entry's bytes in one column, as a place in a buffer.
 type cell struct{ at, len uint32 }
 
@@ -45,23 +52,42 @@ func (c *cell) take(n uint32) cell {
 // bytes it moved. Of an Instant it moves the integer.
 func cut(field Field, raw []byte, cells, rest []cell) (moved uint32) {
 	cells = cells[:len(rest)]
-	for i := range rest {
-		r := &rest[i]
-		tag := raw[r.at]
-		n := uint32(tags[tag].len)
-		switch {
-		case field == Counted && tag >= zeroTag && tag <= lastSmallTag:
-			n += uint32(tag - zeroTag)
-		case field == Counted && tag > lastSmallTag:
-			n += uint32(min(binary.BigEndian.Uint64(raw[r.at+1:])>>tags[tag].shift, uint64(r.len)))
-		case field == Terminated && tag != nullTag:
-			n = uint32(bytes.IndexByte(r.in(raw), terminator) + 1)
+	switch field {
+	case Counted:
+		for i := range rest {
+			tag := raw[rest[i].at]
+			n := uint32(countedLens[tag])
+			if n == 0 {
+				n = uint32(tags[tag].len) + uint32(min(binary.BigEndian.Uint64(short(raw, rest[i].at)[1:])>>tags[tag].shift, uint64(rest[i].len)))
+			}
+			cells[i] = rest[i].take(n)
+			moved += cells[i].len
 		}
-		cells[i] = r.take(n)
-		moved += cells[i].len
+	case Terminated:
+		for i := range rest {
+			n := 1
+			if raw[rest[i].at] != nullTag {
+				n += bytes.IndexByte(rest[i].in(raw), terminator)
+			}
+			cells[i] = rest[i].take(uint32(n))
+			moved += cells[i].len
+		}
+	default:
+		for i := range rest {
+			cells[i] = rest[i].take(uint32(tags[raw[rest[i].at]].len))
+			moved += cells[i].len
+		}
 	}
 	return moved
 }
+
+// countedLens is the length of a Counted field by its first byte, or 0 if more must be read.
+var countedLens = func() (lens [256]uint8) {
+	for tag := range lastSmallTag + 1 {
+		lens[tag] = uint8(1 + max(tag-zeroTag, 0))
+	}
+	return lens
+}()
 
 // cutFractions follows cut for an Instant, whose integers are in cells.
 func cutFractions(raw []byte, cells, rest []cell) (moved uint32) {

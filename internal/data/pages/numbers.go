@@ -48,7 +48,7 @@ func readNumbers(raw []byte, cells []cell, values, marks []int64) (misfits int) 
 	values, marks = values[:len(cells)], marks[:len(cells)]
 	clear(marks)
 	for i, c := range cells {
-		b := (*[maxNumberLen]byte)(raw[c.at:])
+		b := short(raw, c.at)
 		t := &tags[b[0]]
 		v := int64(binary.BigEndian.Uint64(b[1:])>>t.shift) + t.add
 		values[i] = v
@@ -64,15 +64,18 @@ func readNumbers(raw []byte, cells []cell, values, marks []int64) (misfits int) 
 func writeNumbers(text []byte, at uint32, cells []cell, values []int64) {
 	cells = cells[:len(values)]
 	for i, v := range values {
-		sign := v >> 63
-		n := int64(bits.Len64(uint64(v^sign-sign))+7) >> 3
-		tag := lastSmallTag + n + sign&(zeroTag-lastSmallTag-2*n)
+		n := int64(bits.Len64(uint64(v)|1)+7) >> 3
+		tag := lastSmallTag + n
 		if uint64(v) <= maxSmall {
 			tag, n = zeroTag+v, 0
 		}
-		b := (*[maxNumberLen]byte)(text[at:])
+		if v < 0 {
+			n = int64(bits.Len64(-uint64(v))+7) >> 3
+			tag, v = zeroTag-n, v-1
+		}
+		b := short(text, at)
 		b[0] = byte(tag)
-		binary.BigEndian.PutUint64(b[1:], uint64(v+sign)<<((64-8*n)&63))
+		binary.BigEndian.PutUint64(b[1:], uint64(v)<<((64-8*n)&63))
 		cells[i] = cell{at, uint32(1 + n)}
 		at += maxNumberLen
 	}

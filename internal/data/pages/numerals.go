@@ -57,7 +57,7 @@ func (a alphabet) read(raw []byte, cells []cell, back, n uint32, values, marks [
 			marks[i] = 1
 			continue
 		}
-		word := binary.BigEndian.Uint64(raw[c.end()-back-wordLen:])&wanted | zeros&^wanted
+		word := binary.BigEndian.Uint64(short(raw, c.end()-back-wordLen)[:])&wanted | zeros&^wanted
 		d := word - zeros
 		d = (d - (d+toLetters)>>7&ones*a.gap) >> step & (0x0F * ones)
 		if a.spell(d) != word || letters(d)&forbidden != 0 {
@@ -80,7 +80,7 @@ func (a alphabet) write(text []byte, stride, n uint32, values []int64) {
 		d += d * by4 >> 45 * (1<<32 - r4)
 		d += d * by2 >> 20 & 0x000000FF000000FF * (1<<16 - r2)
 		d += d * by1 >> 10 & 0x000F000F000F000F * (1<<8 - r1)
-		binary.BigEndian.PutUint64(text[at:], a.spell(d)<<unwanted)
+		binary.BigEndian.PutUint64(short(text, at)[:], a.spell(d)<<unwanted)
 		at += stride
 	}
 }
