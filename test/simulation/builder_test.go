@@ -148,10 +148,7 @@ func (c *coordinator) sort(a *actor, id int, entries []entry) (files []*sst, dup
 		},
 	})
 	for _, e := range entries {
-		encoded := runs.Append(nil, e.key[codec.PrefixLen:], e.value)
-		buffer, err := sorter.Buffer(e.index, len(encoded))
-		a.must(err)
-		copy(buffer, encoded)
+		a.must(sorter.Add(e.index, runs.Append(nil, e.key[codec.PrefixLen:], e.value)))
 	}
 	repeated, err := sorter.Build(a.ctx)
 	a.must(err)

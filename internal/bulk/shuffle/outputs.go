@@ -5,19 +5,13 @@ package shuffle
 
 import (
 	"errors"
-	"hash/crc32"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/pool"
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Budget is the memory that all jobs' outputs on a node may take. The rest goes to disk.
 type Budget struct {
@@ -25,20 +19,15 @@ type Budget struct {
 	used  atomic.Int64
 }
 
-func (b *Budget) take(n int) bool {
-	if b.used.Add(int64(n)) <= b.Limit {
+// indexShare is the part of a budget that is left to the indexes of spilled blocks.
+const indexShare = 16
+
+func (b *Budget) take(n int, limit int64) bool {
+	if b.used.Add(int64(n)) <= limit {
 		return true
 	}
 	b.used.Add(-int64(n))
 	return false
-}
-
-// block is a few megabytes of entries, ordered by partition.
-type block struct {
-	offsets []uint32 // of each partition, and of the end
-	data    []byte   // nil once spilled
-	at      int64
-	sums    []uint32 // of each spilled partition
 }
 
 // Config shapes one job's outputs.
@@ -66,52 +55,6 @@ func New(config Config) *Outputs {
 	})}
 }
 
-// keep takes over data, in memory if the budget allows.
-func (o *Outputs) keep(b *block, data []byte) error {
-	if o.Budget.take(cap(data)) {
-		b.data = data
-		return nil
-	}
-	defer pool.Put(data)
-	if err := headroom.ForFiles().Check(filepath.Dir(o.Path)); err != nil {
-		return err
-	}
-	b.sums = make([]uint32, len(b.offsets)-1)
-	for p := range b.sums {
-		b.sums[p] = crc32.Checksum(data[b.offsets[p]:b.offsets[p+1]], castagnoli)
-	}
-	b.at = o.spilled.Add(int64(len(data))) - int64(len(data))
-	file, err := o.spill()
-	if err == nil {
-		_, err = file.WriteAt(data, b.at)
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return fault.New(fault.NoSpace, "keeping a task's output: %w", err)
-	}
-	return err
-}
-
-func (b *block) size(partition int) int { return int(b.offsets[partition+1] - b.offsets[partition]) }
-
-// read fills dst, which has the partition's size.
-func (o *Outputs) read(dst []byte, b *block, partition int) error {
-	if b.data != nil {
-		copy(dst, b.data[b.offsets[partition]:])
-		return nil
-	}
-	file, err := o.spill()
-	if err == nil {
-		_, err = file.ReadAt(dst, b.at+int64(b.offsets[partition]))
-	}
-	if err != nil {
-		return fault.New(fault.Corrupt, "reading a task's output: %v", err)
-	}
-	if crc32.Checksum(dst, castagnoli) != b.sums[partition] {
-		return fault.New(fault.Corrupt, "a task's output in %s fails its checksum", o.Path)
-	}
-	return nil
-}
-
 func (o *Outputs) blocks(ids []int) ([]*block, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -127,7 +70,7 @@ func (o *Outputs) blocks(ids []int) ([]*block, error) {
 
 func (o *Outputs) free(blocks []*block) {
 	for _, b := range blocks {
-		o.Budget.used.Add(-int64(cap(b.data)))
+		o.Budget.used.Add(-int64(b.memory()))
 		pool.Put(b.data)
 	}
 }

@@ -1,8 +1,6 @@
 package shuffle
 
 import (
-	"slices"
-
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/runs"
@@ -13,11 +11,12 @@ type placed struct{ partition, size uint32 }
 var placements pool.Slices[placed]
 
 // Writer collects one task's output. It gathers a block's worth in arrival
-// order and then scatters it, so its memory doesn't grow with the shard count.
+// order and then scatters it, so that it needs no buffer for each shard.
 type Writer struct {
 	outputs *Outputs
 	arrived []byte
 	order   []placed
+	sizes   []uint32 // of each partition in arrived
 	blocks  []*block
 	bytes   int64
 }
@@ -25,56 +24,70 @@ type Writer struct {
 // NewWriter starts an output. It needs a little over twice blockSize while it runs.
 func (o *Outputs) NewWriter(blockSize int) *Writer {
 	const smallEntry = 16
-	return &Writer{outputs: o, arrived: pool.Get(blockSize)[:0], order: placements.Get(blockSize / smallEntry)[:0]}
+	return &Writer{
+		outputs: o, sizes: make([]uint32, o.Shards*o.Streams),
+		arrived: pool.Get(blockSize)[:0], order: placements.Get(blockSize / smallEntry)[:0],
+	}
 }
 
 // Add files an entry under the shard that its key names.
 func (w *Writer) Add(stream int, key, value []byte) error {
 	suffix := key[codec.PrefixLen:]
-	buffer, err := w.Buffer(Frame{Shard: codec.ShardOf(key), Stream: stream, Size: runs.Size(suffix, value)})
-	if err == nil {
-		runs.Append(buffer[:0], suffix, value)
+	size := runs.Size(suffix, value)
+	if !w.fits(size) {
+		if err := w.seal(); err != nil {
+			return err
+		}
 	}
-	return err
+	w.note(codec.ShardOf(key), stream, size)
+	w.arrived = runs.Append(w.arrived, suffix, value)
+	return nil
 }
 
-// Buffer returns the memory of a frame, which the caller fills before the next call.
-func (w *Writer) Buffer(frame Frame) ([]byte, error) {
-	size := frame.Size
-	if len(w.arrived)+size > cap(w.arrived) || len(w.order) == cap(w.order) {
+// AddFrame files the entries of a frame.
+func (w *Writer) AddFrame(frame Frame) error {
+	if !w.fits(len(frame.Entries)) {
 		if err := w.seal(); err != nil {
-			return nil, err
+			return err
 		}
-		w.arrived = slices.Grow(w.arrived, size)
 	}
-	w.arrived = w.arrived[:len(w.arrived)+size]
-	w.order = append(w.order, placed{uint32(frame.Shard*w.outputs.Streams + frame.Stream), uint32(size)})
-	return w.arrived[len(w.arrived)-size:], nil
+	w.note(frame.Shard, frame.Stream, len(frame.Entries))
+	w.arrived = append(w.arrived, frame.Entries...)
+	return nil
+}
+
+func (w *Writer) fits(size int) bool {
+	return len(w.arrived)+size <= cap(w.arrived) && len(w.order) < cap(w.order)
+}
+
+func (w *Writer) note(shard, stream, size int) {
+	partition := shard*w.outputs.Streams + stream
+	w.sizes[partition] += uint32(size)
+	w.order = append(w.order, placed{uint32(partition), uint32(size)})
 }
 
 func (w *Writer) seal() error {
 	if len(w.order) == 0 {
 		return nil
 	}
-	// next[p+1] starts as the offset of partition p, and ends as that of p+1.
-	next := make([]uint32, w.outputs.Shards*w.outputs.Streams+2)
-	for _, e := range w.order {
-		next[e.partition+2] += e.size
-	}
-	for p := 2; p < len(next); p++ {
-		next[p] += next[p-1]
+	// next[p] starts as the offset of partition p, and ends as that of p+1.
+	next, offset := w.sizes, uint32(0)
+	for p, size := range next {
+		next[p], offset = offset, offset+size
 	}
 	data, from := pool.Get(len(w.arrived)), w.arrived
 	for _, e := range w.order {
-		copy(data[next[e.partition+1]:], from[:e.size])
-		next[e.partition+1] += e.size
+		at := next[e.partition]
+		next[e.partition] = at + e.size
+		copy(data[at:], from[:e.size])
 		from = from[e.size:]
 	}
-	b := &block{offsets: next[:len(next)-1]}
+	b, err := w.outputs.keep(data, next)
 	w.blocks = append(w.blocks, b)
 	w.bytes += int64(len(data))
 	w.arrived, w.order = w.arrived[:0], w.order[:0]
-	return w.outputs.keep(b, data)
+	clear(w.sizes)
+	return err
 }
 
 // Finish makes the output available, and returns its id and size.

@@ -73,13 +73,12 @@ func (s *Shard) budget(index int) int64 {
 	return max(total, own)
 }
 
-// Buffer returns n bytes, which the caller must fill with whole entries of the
-// index (see runs.Append; keys without their prefix) before the next call.
-func (s *Shard) Buffer(index, n int) ([]byte, error) {
+// Add copies whole entries of the index (see runs.Append; keys without their prefix).
+func (s *Shard) Add(index int, entries []byte) error {
 	if index < 0 || index >= len(s.sorters) || s.sorters[index] == nil || slices.Contains(s.derived, index) {
-		return nil, fault.New(fault.Internal, "index %d of %s takes no entries in this load", index, s.config.Codec.Schema.Name)
+		return fault.New(fault.Internal, "index %d of %s takes no entries in this load", index, s.config.Codec.Schema.Name)
 	}
-	return s.sorters[index].Buffer(n)
+	return s.sorters[index].AddAll(entries)
 }
 
 // Build writes the files, which depend on nothing but the entries, FileSize and MaxFiles.

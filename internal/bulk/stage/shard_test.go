@@ -94,10 +94,8 @@ func TestFailedCloseFailsTheBuild(t *testing.T) {
 	}
 	shard := NewShard(b.Config)
 	entry := runs.Append(nil, []byte("key"), []byte("row"))
-	buffer, err := shard.Buffer(byTracking, len(entry))
-	require.NoError(t, err)
-	copy(buffer, entry)
-	_, err = shard.Build(t.Context())
+	require.NoError(t, shard.Add(byTracking, entry))
+	_, err := shard.Build(t.Context())
 	require.ErrorIs(t, err, errLastFlush)
 	require.NoError(t, shard.Close())
 }

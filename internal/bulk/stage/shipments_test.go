@@ -114,9 +114,7 @@ func (b *build) run(t testing.TB, in input) (duplicates [][]byte) {
 	defer func() { require.NoError(t, shard.Close()) }()
 	for i := range in.frames[rows] {
 		for index, frames := range in.frames {
-			buffer, err := shard.Buffer(index, len(frames[i]))
-			require.NoError(t, err)
-			copy(buffer, frames[i])
+			require.NoError(t, shard.Add(index, frames[i]))
 		}
 	}
 	duplicates, err := shard.Build(t.Context())

@@ -74,8 +74,8 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 	defer release()
 	s.building.Add(int64(len(builders)))
 	defer s.building.Add(-int64(len(builders)))
-	err = s.pullAll(ctx, sources, slices.Sorted(maps.Keys(builders)), func(frame shuffle.Frame, fill func([]byte) error) error {
-		return builders[frame.Shard].intake.receive(frame, fill)
+	err = s.pullAll(ctx, sources, slices.Sorted(maps.Keys(builders)), func(frame shuffle.Frame) error {
+		return builders[frame.Shard].intake.receive(ctx, frame)
 	})
 	if missing, ok := errors.AsType[*Missing](err); ok {
 		return Built{Missing: missing}, nil
@@ -125,8 +125,8 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest, shard int) *
 		config.FileSize, config.MaxFiles = 1, config.MaxFiles*max(s.Catalog.Settings().Workers, 1)
 	}
 	b.sorter = stage.NewShard(config)
-	b.intake = intake{session: s, buffer: func(frame shuffle.Frame) ([]byte, error) {
-		return b.sorter.Buffer(s.shuffled[frame.Stream], frame.Size)
+	b.intake = intake{session: s, add: func(frame shuffle.Frame) error {
+		return b.sorter.Add(s.shuffled[frame.Stream], frame.Entries)
 	}}
 	return b
 }

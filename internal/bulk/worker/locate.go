@@ -63,14 +63,9 @@ func (s *session) holdsAny(output int, keys map[string]int) (has bool, err error
 		shards[codec.ShardOf([]byte(key))] = true
 	}
 	table := s.recipe.Table
-	var buffer []byte
-	err = s.outputs.Deliver([]int{output}, slices.Collect(maps.Keys(shards)), func(frame shuffle.Frame, fill func([]byte) error) error {
-		buffer = slices.Grow(buffer[:0], frame.Size)[:frame.Size]
-		if err := fill(buffer); err != nil {
-			return err
-		}
+	err = s.outputs.Deliver([]int{output}, slices.Collect(maps.Keys(shards)), func(frame shuffle.Frame) error {
 		whole := codec.AppendPrefix(nil, frame.Shard, table.ID, table.Indexes[s.shuffled[frame.Stream]].ID)
-		for key, _, rest := runs.Next(buffer); key != nil && !has; key, _, rest = runs.Next(rest) {
+		for key, _, rest := runs.Next(frame.Entries); key != nil && !has; key, _, rest = runs.Next(rest) {
 			whole = append(whole[:codec.PrefixLen], key...)
 			_, has = keys[string(whole)]
 		}

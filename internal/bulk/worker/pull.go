@@ -58,29 +58,21 @@ func (s *session) manifest(req BuildRequest) ([]plan.Source, error) {
 // intake lets pulls that run side by side fill one sorter or output.
 type intake struct {
 	session *session
-	buffer  func(shuffle.Frame) ([]byte, error)
+	add     shuffle.Receiver
 
-	mu sync.Mutex
-	// After err, or a frame that its source cut short, the rest is thrown away.
-	torn bool
-	err  error
+	mu  sync.Mutex
+	err error // after which the rest is thrown away
 }
 
-// receive fails only through its source's fault, so that no worker is blamed for a full disk here.
-func (in *intake) receive(frame shuffle.Frame, fill func([]byte) error) error {
+// receive fails only if ctx has ended, so that no worker is blamed for a full disk here.
+func (in *intake) receive(ctx context.Context, frame shuffle.Frame) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	var buffer []byte
-	if !in.torn && in.err == nil {
-		buffer, in.err = in.buffer(frame)
+	in.session.work.Add(uint64(len(frame.Entries)))
+	if in.err == nil {
+		in.err = in.add(frame)
 	}
-	if in.torn || in.err != nil {
-		buffer = make([]byte, frame.Size)
-	}
-	in.session.work.Add(uint64(frame.Size))
-	err := fill(buffer)
-	in.torn = in.torn || err != nil
-	return err
+	return yield.Pause(ctx) // under the lock, so that all pulls take one turn
 }
 
 // pullAll gets the shards' entries from every source. It fails with *Missing if a source is to blame.
@@ -91,14 +83,10 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pullsAtOnce)
-	// The receiver fills one frame at a time, so all pulls take one turn.
-	yielding := func(frame shuffle.Frame, fill func([]byte) error) error {
-		return receive(frame, func(dst []byte) error { return errors.Join(fill(dst), yield.Pause(ctx)) })
-	}
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error {
-			err := s.pullOne(ctx, pullRequest{s.job, s.version, sources[i], shards}, yielding)
+			err := s.pullOne(ctx, pullRequest{s.job, s.version, sources[i], shards}, receive)
 			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
 			}

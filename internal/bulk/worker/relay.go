@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/shuffle"
 )
 
 // relay gathers some shards' entries from several workers into one output here.
@@ -16,8 +17,8 @@ func (s *session) relay(ctx context.Context, req RelayRequest) (Relayed, error) 
 	defer release()
 	out := s.outputs.NewWriter(s.blockSize())
 	defer out.Close()
-	in := &intake{session: s, buffer: out.Buffer}
-	err = s.pullAll(ctx, req.Sources, req.Shards, in.receive)
+	in := &intake{session: s, add: out.AddFrame}
+	err = s.pullAll(ctx, req.Sources, req.Shards, func(frame shuffle.Frame) error { return in.receive(ctx, frame) })
 	if missing, ok := errors.AsType[*Missing](err); ok {
 		return Relayed{Missing: missing}, nil
 	} else if err = errors.Join(err, in.err); err != nil {

@@ -22,72 +22,83 @@ var itemPool pool.Slices[item]
 // and then visits the entries in that order, settling ties just before it emits
 // them. So most entries leave main memory once, while others are being emitted.
 type batch struct {
-	chunks  [][]byte
-	scratch []item
-	emit    func(key, value []byte) error
+	pages [][]byte
+	radix
+	emit func(key, value []byte) error
 }
 
-// position is a place in a list of chunks.
-type position struct{ chunk, offset int }
-
-// sortBatch emits in order the count entries that begin at from, whose keys
-// share their first depth bytes, and moves from past them.
-func sortBatch(chunks [][]byte, from *position, count, depth int, emit func(key, value []byte) error) error {
+// sortBatch emits in order the count entries of the pages, whose keys share their first depth bytes.
+func sortBatch(pages [][]byte, count, depth int, emit func(key, value []byte) error) error {
 	items := itemPool.Get(count)
-	b := batch{chunks: chunks, scratch: itemPool.Get(count), emit: emit}
+	b := batch{pages: pages, radix: radix{scratch: itemPool.Get(count)}, emit: emit}
 	defer itemPool.Put(items)
 	defer itemPool.Put(b.scratch)
 
-	chunk, offset := from.chunk, from.offset
-	for i := range items {
-		for offset == len(chunks[chunk]) {
-			chunk, offset = chunk+1, 0
-		}
-		entries := chunks[chunk][offset:]
-		key, _, rest := Next(entries)
-		size := len(entries) - len(rest)
-		items[i] = item{wordAt(key, depth), uint32(offset), uint16(chunk), uint16(min(size, math.MaxUint16))}
-		offset += size
+	rest := items
+	for i, page := range pages {
+		rest = listItems(rest, page, pages[min(i+1, len(pages)-1)], uint16(i), depth)
 	}
-	*from = position{chunk, offset}
 	return b.sortAndEmit(items, depth)
 }
 
+// listItems fills an item for each entry of a page, and returns the others.
+// Each entry says where the next begins, so without help they would leave memory one at a time.
+func listItems(items []item, page, following []byte, number uint16, depth int) []item {
+	n := 0
+	for offset := 0; offset < len(page); n++ {
+		entries := page[offset:]
+		mid, size := shortEntry(entries)
+		var key []byte
+		if size > 0 {
+			key = entries[shortHead:mid]
+		} else {
+			var rest []byte
+			key, _, rest = nextLong(entries)
+			size = len(entries) - len(rest)
+		}
+		it := &items[n]
+		it.word, it.offset, it.page, it.size = wordAt(key, depth), uint32(offset), number, uint16(min(size, math.MaxUint16))
+		if offset < len(following) {
+			prefetch(&following[offset], size)
+		}
+		offset += size
+	}
+	return items[n:]
+}
+
 func (b *batch) entry(it item) (key, value []byte) {
-	key, value, _ = Next(b.chunks[it.chunk][it.offset:])
+	key, value, _ = Next(b.pages[it.page][it.offset:])
 	return key, value
 }
 
 // sortAndEmit takes items whose words hold their keys from depth on.
 func (b *batch) sortAndEmit(items []item, depth int) error {
-	sortWords(items, b.scratch)
-	cached := 0
-	for start, end := 0, 0; start < len(items); start = end {
-		word := items[start].word
-		for end++; end < len(items) && items[end].word == word; {
+	b.sortWords(items)
+	for i := 0; i < len(items); {
+		it, end := &items[i], i+1
+		if i+fetchAhead < len(items) {
+			b.fetch(items[i+fetchAhead])
+		}
+		for end < len(items) && items[end].word == it.word {
 			end++
 		}
-		// A long tie fetches for itself.
-		if end-start > fetchAhead {
-			cached = max(cached, end)
-		}
-		for ; cached < min(end+fetchAhead, len(items)); cached++ {
-			b.fetch(items[cached])
-		}
 		var err error
-		if end-start == 1 {
-			err = b.emit(b.entry(items[start]))
+		if entry := b.pages[it.page][it.offset:]; end > i+1 {
+			err = b.emitTied(items[i:end], depth+wordBytes)
+		} else if mid, size := shortEntry(entry); size > 0 {
+			err = b.emit(entry[shortHead:mid], entry[mid:size])
 		} else {
-			err = b.emitTied(items[start:end], depth+wordBytes)
+			err = b.emit(b.entry(*it))
 		}
 		if err != nil {
 			return err
 		}
+		i = end
 	}
 	return nil
 }
 
-func (b *batch) fetch(it item) { prefetch(&b.chunks[it.chunk][it.offset], int(it.size)) }
+func (b *batch) fetch(it item) { prefetch(&b.pages[it.page][it.offset], int(it.size)) }
 
 // emitTied takes items with equal words, which end at depth.
 func (b *batch) emitTied(items []item, depth int) error {

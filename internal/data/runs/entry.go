@@ -3,6 +3,7 @@ package runs
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
@@ -25,13 +26,24 @@ func uvarintLen(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
 
 // Next splits the first entry off b. The key is nil if b does not begin with a whole entry.
 func Next(b []byte) (key, value, rest []byte) {
-	if len(b) >= 2 && b[0]|b[1] < 0x80 {
-		mid := 2 + int(b[0])
-		if end := mid + int(b[1]); end <= len(b) {
-			return b[2:mid], b[mid:end], b[end:]
-		}
+	if mid, end := shortEntry(b); end > 0 {
+		return b[shortHead:mid], b[mid:end], b[end:]
 	}
 	return nextLong(b)
+}
+
+// shortHead is the lengths of an entry whose key and value are each below 128 bytes.
+const shortHead = 2
+
+// shortEntry is where the key and the value of such an entry end, or zeros. Unlike Next it is inlined.
+func shortEntry(b []byte) (mid, end int) {
+	if len(b) >= shortHead && b[0]|b[1] < 0x80 {
+		mid = shortHead + int(b[0])
+		if end = mid + int(b[1]); end <= len(b) {
+			return mid, end
+		}
+	}
+	return 0, 0
 }
 
 func nextLong(b []byte) (key, value, rest []byte) {
@@ -59,26 +71,26 @@ func compareEntries(keyA, valueA, keyB, valueB []byte) int {
 	return bytes.Compare(valueA, valueB)
 }
 
-// wordBytes is how many bytes of a key a word holds.
-const wordBytes = 7
+const (
+	// wordBytes is how many bytes of a key a word holds.
+	wordBytes = 7
+	keyGoesOn = wordBytes + 1
+)
 
 // wordAt packs the bytes of key from depth on into a number that orders as they
-// do. Its low byte counts them, and is above wordBytes if the key goes on.
+// do. Its low byte counts them, or is keyGoesOn.
 func wordAt(key []byte, depth int) uint64 {
 	tail := key[depth:]
-	n := len(tail)
-	if n > wordBytes {
-		return binary.BigEndian.Uint64(tail)&^0xFF | (wordBytes + 1)
+	n := uint(min(len(tail), keyGoesOn))
+	if cap(tail) < 8 {
+		var padded [8]byte
+		copy(padded[:], tail)
+		tail = padded[:]
 	}
-	if cap(tail) >= 8 {
-		return binary.BigEndian.Uint64(tail[:8])&^(^uint64(0)>>(8*n)) | uint64(n)
-	}
-	var padded [8]byte
-	copy(padded[:], tail)
-	return binary.BigEndian.Uint64(padded[:]) | uint64(n)
+	return binary.BigEndian.Uint64(tail[:8])&^(math.MaxUint64>>(8*n)|0xFF) | uint64(n)
 }
 
-func keyEndsIn(word uint64) bool { return word&0xFF <= wordBytes }
+func keyEndsIn(word uint64) bool { return word&keyGoesOn == 0 }
 
 // sharedPrefix returns as much of prefix as key begins with.
 func sharedPrefix(prefix, key []byte) []byte {

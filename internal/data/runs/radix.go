@@ -1,12 +1,15 @@
 package runs
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // item stands for an entry while it is sorted.
 type item struct {
 	word   uint64 // see wordAt
 	offset uint32
-	chunk  uint16
+	page   uint16
 	size   uint16 // of the entry, capped: only a hint for fetching it
 }
 
@@ -16,17 +19,50 @@ const (
 	insertionMax = 24
 )
 
-// sortWords sorts items by word, most significant digit first, so that after
-// one pass each bucket fits the cache. scratch is at least as long as items.
-func sortWords(items, scratch []item) {
-	if len(items) > insertionMax {
-		partition(items, scratch[:len(items)], true)
+// radix is the memory that sorting items takes.
+type radix struct {
+	scratch []item // as long as the longest list
+	next    [1 << maxDigitBits]uint32
+}
+
+// sortWords sorts items by word. Two passes order them by more bits than it takes
+// to tell most of them apart, which leaves few branches for the processor to guess.
+func (r *radix) sortWords(items []item) {
+	if len(items) <= insertionMax {
+		insertionSort(items)
+		return
 	}
-	// No item has to leave its small bucket.
-	for i := 1; i < len(items); i++ {
-		if items[i].word >= items[i-1].word {
-			continue
+	var varying uint64
+	first := items[0].word
+	for i := range items {
+		varying |= items[i].word ^ first
+	}
+	if varying == 0 {
+		return
+	}
+	limit := min((bits.Len(uint(len(items)))+7)/2, maxDigitBits)
+	high, varying := chooseDigit(varying, limit)
+	low, varying := chooseDigit(varying, limit)
+	scratch := r.scratch[:len(items)]
+	low.scatter(scratch, items, &r.next)
+	high.scatter(items, scratch, &r.next)
+	if varying == 0 {
+		return
+	}
+	unsorted := uint64(math.MaxUint64) >> bits.LeadingZeros64(varying)
+	for end := 1; end < len(items); end++ {
+		if items[end].word^items[end-1].word <= unsorted {
+			start := end - 1
+			for end++; end < len(items) && items[end].word^items[start].word <= unsorted; {
+				end++
+			}
+			r.sortWords(items[start:end])
 		}
+	}
+}
+
+func insertionSort(items []item) {
+	for i := 1; i < len(items); i++ {
 		moved, j := items[i], i
 		for ; j > 0 && items[j-1].word > moved.word; j-- {
 			items[j] = items[j-1]
@@ -35,49 +71,21 @@ func sortWords(items, scratch []item) {
 	}
 }
 
-// partition orders from into buckets of at most insertionMax unequal words.
-// The result is left in from if stay is set, and otherwise in to.
-func partition(from, to []item, stay bool) {
-	var varying uint64
-	first := from[0].word
+// scatter orders from into to by the digit, and keeps the order of those that share it.
+func (d *digit) scatter(to, from []item, next *[1 << maxDigitBits]uint32) {
+	used := next[:1<<d.width]
+	clear(used)
 	for i := range from {
-		varying |= from[i].word ^ first
-	}
-	if varying == 0 {
-		if !stay {
-			copy(to, from)
-		}
-		return
-	}
-	var table [1 << maxDigitBits]uint32
-	d, width := chooseDigit(varying, min(bits.Len(uint(len(from)))+1, maxDigitBits))
-	ends := table[:1<<width]
-	for i := range from {
-		table[d.of(from[i].word)]++
+		next[d.of(from[i].word)]++
 	}
 	var sum uint32
-	for i, n := range ends {
-		ends[i], sum = sum, sum+n
+	for i, n := range used {
+		used[i], sum = sum, sum+n
 	}
-	for _, it := range from {
-		slot := &table[d.of(it.word)]
-		to[*slot] = it
+	for i := range from {
+		slot := &next[d.of(from[i].word)]
+		to[*slot] = from[i]
 		*slot++
-	}
-
-	var start, settled uint32
-	for _, end := range ends {
-		if end-start > insertionMax {
-			if stay {
-				copy(from[settled:start], to[settled:start])
-			}
-			partition(to[start:end], from[start:end], !stay)
-			settled = end
-		}
-		start = end
-	}
-	if stay {
-		copy(from[settled:], to[settled:])
 	}
 }
 
@@ -86,20 +94,22 @@ func partition(from, to []item, stay bool) {
 type digit struct {
 	shift0, shift1, shift2 uint8
 	mask0, mask1, mask2    uint64
+	width                  int
 }
 
 func (d *digit) of(word uint64) uint64 {
 	return (word>>(d.shift0&63)&d.mask0 | word>>(d.shift1&63)&d.mask1 | word>>(d.shift2&63)&d.mask2) & (1<<maxDigitBits - 1)
 }
 
-func chooseDigit(varying uint64, limit int) (d digit, width int) {
+// chooseDigit takes up to limit of the varying bits, and returns the others.
+func chooseDigit(varying uint64, limit int) (d digit, rest uint64) {
 	var lows, lengths [3]int
-	for i := 0; i < 3 && varying != 0 && width < limit; i++ {
+	for i := 0; i < 3 && varying != 0 && d.width < limit; i++ {
 		top := bits.Len64(varying)
-		lengths[i] = min(bits.LeadingZeros64(^(varying << (64 - top))), limit-width)
+		lengths[i] = min(bits.LeadingZeros64(^(varying << (64 - top))), limit-d.width)
 		lows[i] = top - lengths[i]
 		varying &= 1<<lows[i] - 1
-		width += lengths[i]
+		d.width += lengths[i]
 	}
 	place := func(i, below int) (uint8, uint64) {
 		return uint8(max(lows[i]-below, 0)), (1<<lengths[i] - 1) << below
@@ -107,5 +117,5 @@ func chooseDigit(varying uint64, limit int) (d digit, width int) {
 	d.shift0, d.mask0 = place(0, lengths[1]+lengths[2])
 	d.shift1, d.mask1 = place(1, lengths[2])
 	d.shift2, d.mask2 = place(2, 0)
-	return d, width
+	return d, varying
 }

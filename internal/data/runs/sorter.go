@@ -27,11 +27,11 @@ type Config struct {
 }
 
 const (
-	minChunk = 4 << 10
-	maxChunk = 2 << 20
-	// An item must be able to address every entry in memory.
-	maxChunks  = math.MaxUint16
+	// An item must be able to address every entry of a range.
+	maxPages   = math.MaxUint16
 	maxEntries = math.MaxInt32
+	// pendingSize is how much Add gathers for AddAll, which is quicker for many entries than for one.
+	pendingSize = 2 << 10
 	// cancelEvery is how many entries pass between looks at the context.
 	cancelEvery = 1 << 12
 )
@@ -41,133 +41,121 @@ const (
 type Sorter struct {
 	config Config
 
-	chunks   [][]byte // the entries in memory
-	capacity int64    // of the chunks
-	inMemory int      // entries in the chunks, apart from lent
-	largest  int      // of those entries, in bytes
-	sample   [][]byte // some of their keys
-	lent     []byte   // the last Buffer, which its caller may still be filling
+	pending  []byte
+	ranges   []keyRange // the entries in memory
+	division *division  // nil while there is one range
+	capacity int64      // of the ranges' pages
+	inMemory int        // entries in them
 
 	total   int64  // entries taken
-	shared  []byte // what every key begins with
+	shared  []byte // what every key begins with; nil before the first
 	runs    []run
 	reading int64 // the buffers of the merge that is under way
 	err     error // entries may have been lost, so every later call fails too
 }
 
 // NewSorter returns an empty Sorter.
-func NewSorter(config Config) *Sorter { return &Sorter{config: config} }
+func NewSorter(config Config) *Sorter { return &Sorter{config: config, ranges: make([]keyRange, 1)} }
 
 // Used is the part of the budget that the Sorter holds, or will need to sort what it holds.
 func (s *Sorter) Used() int64 { return s.capacity + int64(s.inMemory)*itemCost + s.reading }
 
-// Buffer returns n bytes, which the caller must fill with whole entries (see
-// Append) before it calls any other method but Close.
-func (s *Sorter) Buffer(n int) ([]byte, error) {
-	if err := s.makeRoom(n); err != nil {
-		return nil, err
-	}
-	last := &s.chunks[len(s.chunks)-1]
-	start := len(*last)
-	*last = (*last)[:start+n]
-	s.lent = (*last)[start : start+n : start+n]
-	return s.lent, nil
-}
-
 // Add copies one entry into the Sorter.
 func (s *Sorter) Add(key, value []byte) error {
-	size := Size(key, value)
-	if err := s.makeRoom(size); err != nil {
-		return err
+	if len(key)+len(value) > pendingSize {
+		return s.addOne(key, value)
 	}
-	last := &s.chunks[len(s.chunks)-1]
-	*last = Append(*last, key, value)
-	s.count((*last)[len(*last)-len(value)-len(key):][:len(key)], size)
-	return nil
+	if s.pending = Append(s.pending, key, value); len(s.pending) < pendingSize {
+		return s.err
+	}
+	return s.flush()
 }
 
-// count takes note of an entry, given its key as it lies in a chunk.
-func (s *Sorter) count(key []byte, size int) {
-	if s.inMemory%sampleEvery == 0 {
-		s.sample = append(s.sample, key)
-	}
-	s.largest = max(s.largest, size)
-	if s.total == 0 {
-		s.shared = bytes.Clone(key)
-	}
-	s.shared = sharedPrefix(s.shared, key)
-	s.total++
-	s.inMemory++
+func (s *Sorter) flush() error {
+	entries := s.pending
+	s.pending = s.pending[:0]
+	return s.AddAll(entries)
 }
 
-// settle takes stock of the last Buffer, while it is still in the cache.
-func (s *Sorter) settle() error {
-	for len(s.lent) > 0 {
-		key, _, rest := Next(s.lent)
-		if key == nil {
-			s.lent = nil
-			s.err = fault.New(fault.Corrupt, "a buffer of entries to sort ends inside an entry")
-			break
+// AddAll copies whole entries (see Append) into the Sorter.
+func (s *Sorter) AddAll(entries []byte) error {
+	var group group
+	for len(entries) > 0 && s.err == nil {
+		if s.division != nil {
+			n := s.division.list(&group, entries)
+			rest, filed := s.file(&group, n, entries)
+			if entries = rest; filed == groupSize || len(entries) == 0 {
+				continue
+			}
 		}
-		s.count(key, len(s.lent)-len(rest))
-		s.lent = rest
+		key, value, rest := Next(entries)
+		if key == nil {
+			s.err = fault.New(fault.Corrupt, "a buffer of entries to sort ends inside an entry")
+		} else {
+			s.err, entries = s.addOne(key, value), rest
+		}
 	}
 	return s.err
 }
 
-// makeRoom leaves at least n spare bytes in the last chunk.
-func (s *Sorter) makeRoom(n int) error {
-	if len(s.lent) > 0 || s.err != nil {
-		if err := s.settle(); err != nil {
-			return err
-		}
-	}
-	if i := len(s.chunks) - 1; i >= 0 && cap(s.chunks[i])-len(s.chunks[i]) >= n {
-		return nil
-	}
-	// Chunks grow with the data, so that a small sort stays small.
-	budget := s.config.Memory()
-	size := min(max(min(s.capacity, budget/16), minChunk), maxChunk)
-	size = max(1<<(bits.Len64(uint64(size))-1), int64(n))
-	if s.Used()+size > budget || len(s.chunks) == maxChunks || s.inMemory > maxEntries {
-		if s.err = s.spill(context.Background()); s.err != nil {
+func (s *Sorter) addOne(key, value []byte) error {
+	r, size := s.place(key), Size(key, value)
+	if size > cap(r.open)-len(r.open) {
+		if r = s.makeRoom(key, size); r == nil {
 			return s.err
 		}
 	}
-	chunk := pool.Get(int(size))[:0]
-	s.chunks = append(s.chunks, chunk)
-	s.capacity += int64(cap(chunk))
+	r.open = Append(r.open, key, value)
+	r.count++
+	s.inMemory++
+	s.total++
 	return nil
 }
 
-// spill empties the memory into one run, or into several if it holds far more
-// than the budget, as after one large Buffer or when the budget has shrunk.
+// makeRoom returns the key's range with n spare bytes in its open page, or nil if it sets s.err.
+func (s *Sorter) makeRoom(key []byte, n int) *keyRange {
+	budget := s.config.Memory()
+	// Pages grow with the data, so that a small sort stays small, and with the entries, so that they are well filled.
+	size := max(min(s.capacity, budget/16), minPage)
+	if s.division != nil || size > maxPage {
+		size = max(min(8*int64(n), budget/16/int64(len(s.ranges))), maxPage)
+	}
+	size = max(1<<(bits.Len64(uint64(size))-1), int64(n))
+	switch {
+	case s.err != nil:
+	case s.Used()+size > budget || len(s.place(key).pages) == maxPages || s.inMemory > maxEntries:
+		s.err = s.spill(context.Background())
+	case s.division == nil && s.capacity >= divideAt && budget >= leastDivided:
+		s.err = s.divide()
+	}
+	if s.err != nil {
+		return nil
+	}
+	r := s.place(key)
+	if n > cap(r.open)-len(r.open) {
+		if r.open != nil {
+			r.pages = append(r.pages, r.open)
+		}
+		r.open = pool.Get(int(size))[:0]
+		s.capacity += int64(cap(r.open))
+	}
+	return r
+}
+
+// spill empties the memory into one run.
 func (s *Sorter) spill(ctx context.Context) error {
 	defer s.release()
-	budget := max(s.config.Memory(), minChunk)
-	pieces := int(max(s.Used()/budget, 1))
-	if pieces == 1 && s.inMemory > 0 {
-		return s.writeRun(ctx, func(emit emitFunc) error { return s.sortInMemory(ctx, emit) })
+	if s.inMemory == 0 {
+		return nil
 	}
-	perRun := (s.inMemory + pieces - 1) / pieces
-	var at position
-	for left := s.inMemory; left > 0; left -= perRun {
-		err := s.writeRun(ctx, func(emit emitFunc) error {
-			return sortBatch(s.chunks, &at, min(perRun, left), len(s.shared), emit)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.writeRun(ctx, s.sortInMemory)
 }
 
 func (s *Sorter) release() {
-	for _, chunk := range s.chunks {
-		pool.Put(chunk)
+	for i := range s.ranges {
+		s.free(&s.ranges[i])
 	}
-	s.chunks, s.lent, s.capacity, s.inMemory = nil, nil, 0, 0
-	s.sample, s.largest = nil, 0
+	s.ranges, s.division = s.ranges[:1], nil
 }
 
 type emitFunc = func(key, value []byte) error
@@ -176,14 +164,14 @@ type emitFunc = func(key, value []byte) error
 // Its arguments are valid during the call only. Sorted fails unless the keys
 // ascend and as many entries come out as went in.
 func (s *Sorter) Sorted(ctx context.Context, emit func(key, value []byte) error) error {
-	if err := s.settle(); err != nil {
+	if err := s.flush(); err != nil {
 		return err
 	}
 	s.err = errors.New("the sorter has been read already")
 	out := checker{ctx: ctx, emit: emit}
 	var err error
 	if len(s.runs) == 0 {
-		err = s.sortInMemory(ctx, out.pass)
+		err = s.sortInMemory(out.pass)
 		s.release()
 	} else if err = s.spill(ctx); err == nil {
 		if sabotaged, err := s.mergeLate(emit); sabotaged {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -67,9 +68,7 @@ func feed(t testing.TB, s *Sorter, entries []entry) {
 		for _, e := range entries[1:n] {
 			frame = Append(frame, []byte(e.key), []byte(e.value))
 		}
-		buffer, err := s.Buffer(len(frame))
-		require.NoError(t, err)
-		copy(buffer, frame)
+		require.NoError(t, s.AddAll(frame))
 		entries = entries[n:]
 	}
 }
@@ -114,12 +113,31 @@ func TestLargeSortsAreDividedIntoRanges(t *testing.T) {
 			t.Parallel()
 			entries := makeEntries(shape, 60_000)
 			for i := range entries {
-				// Values of up to half a kilobyte, and a few that take a large part of a page.
-				entries[i].value = strings.Repeat("v", i%500+i%997/996*(largestDivided-1000))
+				// Values of up to half a kilobyte, and a few that take more than a page.
+				entries[i].value = strings.Repeat("v", i%500+i%997/996*maxPage)
 			}
 			s := newSorter(t, 1<<30, 2)
 			feed(t, s, entries)
-			require.True(t, s.worthDividing())
+			require.Len(t, s.ranges, rangeCount)
+			requireSorted(t, s, entries)
+		})
+	}
+}
+
+func TestRangesTakeKeysUnlikeThoseThatChoseThem(t *testing.T) {
+	for first := range shapes {
+		t.Run(first, func(t *testing.T) {
+			t.Parallel()
+			entries := makeEntries(first, 60_000)
+			for _, later := range slices.Sorted(maps.Keys(shapes)) {
+				entries = append(entries, makeEntries(later, 2000)...)
+			}
+			for n := range len(entries[0].key) {
+				entries = append(entries, entry{key: entries[0].key[:n]})
+			}
+			s := newSorter(t, 1<<30, 2)
+			feed(t, s, entries)
+			require.Len(t, s.ranges, rangeCount)
 			requireSorted(t, s, entries)
 		})
 	}
@@ -130,9 +148,10 @@ func TestLargeRunsAreDividedIntoRanges(t *testing.T) {
 	for i := range entries {
 		entries[i].value = strings.Repeat("v", i%500)
 	}
-	s := newSorter(t, 3*leastDivided/2, 2)
+	s := newSorter(t, 2*leastDivided, 2)
 	feed(t, s, entries)
-	require.Len(t, s.runs, 1)
+	require.NotEmpty(t, s.runs)
+	require.Len(t, s.ranges, rangeCount)
 	requireSorted(t, s, entries)
 }
 
@@ -190,10 +209,8 @@ func TestLostRunIsNoticed(t *testing.T) {
 func TestTornBufferIsRefused(t *testing.T) {
 	s := newSorter(t, 1<<20, 4)
 	whole := Append(nil, []byte("key"), bytes.Repeat([]byte("v"), 200))
-	buffer, err := s.Buffer(len(whole) - 1)
-	require.NoError(t, err)
-	copy(buffer, whole)
-	_, err = drain(s)
+	require.Error(t, s.AddAll(whole[:len(whole)-1]))
+	_, err := drain(s)
 	require.True(t, fault.Is(err, fault.Corrupt), err)
 }
 

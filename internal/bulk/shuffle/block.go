@@ -1,0 +1,125 @@
+package shuffle
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/pool"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// block is a few megabytes of entries, ordered by partition, and their index.
+// What the budget refuses is in the spill file: first the data, then the index too.
+type block struct {
+	data []byte
+	// index has for each partition its offset and, once spilled, its checksum. The offset of the end follows.
+	index []byte
+	at    int64
+	size  uint32 // of the data
+}
+
+const (
+	offsetSize = 4
+	slotSize   = offsetSize + crc32.Size
+)
+
+// part is one partition of a block.
+type part struct{ start, sum, end uint32 }
+
+func partAt(slot []byte) part {
+	return part{binary.LittleEndian.Uint32(slot), binary.LittleEndian.Uint32(slot[offsetSize:]), binary.LittleEndian.Uint32(slot[slotSize:])}
+}
+
+func (p part) size() int { return int(p.end - p.start) }
+
+func (b *block) memory() int { return cap(b.data) + cap(b.index) }
+
+// keep takes over data, in which each partition but the first begins where the one before it ends.
+func (o *Outputs) keep(data []byte, ends []uint32) (*block, error) {
+	index := make([]byte, len(ends)*slotSize+offsetSize)
+	for p, end := range ends {
+		binary.LittleEndian.PutUint32(index[(p+1)*slotSize:], end)
+	}
+	b := &block{data: data, index: index, size: uint32(len(data))}
+	if o.Budget.take(b.memory(), o.Budget.Limit-o.Budget.Limit/indexShare) {
+		return b, nil
+	}
+	defer pool.Put(data)
+	for p := range ends {
+		part := partAt(index[p*slotSize:])
+		binary.LittleEndian.PutUint32(index[p*slotSize+offsetSize:], crc32.Checksum(data[part.start:part.end], castagnoli))
+	}
+	if b.data = nil; !o.Budget.take(b.memory(), o.Budget.Limit) {
+		b.index = nil
+	} else {
+		index = nil
+	}
+	if err := headroom.ForFiles().Check(filepath.Dir(o.Path)); err != nil {
+		return b, err
+	}
+	size := int64(len(data) + len(index))
+	b.at = o.spilled.Add(size) - size
+	if err := o.write(data, b.at); err != nil || index == nil {
+		return b, err
+	}
+	return b, o.write(index, b.at+int64(b.size))
+}
+
+func (o *Outputs) write(data []byte, at int64) error {
+	file, err := o.spill()
+	if err == nil {
+		_, err = file.WriteAt(data, at)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		return fault.New(fault.NoSpace, "keeping a task's output: %w", err)
+	}
+	return err
+}
+
+func (o *Outputs) read(dst []byte, at int64) error {
+	file, err := o.spill()
+	if err == nil && len(dst) > 0 {
+		_, err = file.ReadAt(dst, at)
+	}
+	if err != nil {
+		return fault.New(fault.Corrupt, "reading a task's output: %v", err)
+	}
+	return nil
+}
+
+func (o *Outputs) find(b *block, partition int) (part, error) {
+	if b.index != nil {
+		return partAt(b.index[partition*slotSize:]), nil
+	}
+	var slot [slotSize + offsetSize]byte
+	err := o.read(slot[:], b.at+int64(b.size)+int64(partition*slotSize))
+	p := partAt(slot[:])
+	if err == nil && (p.start > p.end || p.end > b.size) {
+		err = o.damaged()
+	}
+	return p, err
+}
+
+func (o *Outputs) appendPart(dst []byte, b *block, p part) ([]byte, error) {
+	if b.data != nil {
+		return append(dst, b.data[p.start:p.end]...), nil
+	}
+	dst = slices.Grow(dst, p.size())
+	entries := dst[len(dst):][:p.size()]
+	err := o.read(entries, b.at+int64(p.start))
+	if err == nil && crc32.Checksum(entries, castagnoli) != p.sum {
+		err = o.damaged()
+	}
+	return dst[:len(dst)+p.size()], err
+}
+
+func (o *Outputs) damaged() error {
+	return fault.New(fault.Corrupt, "a task's output in %s fails its checksum", o.Path)
+}
