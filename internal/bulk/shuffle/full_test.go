@@ -11,11 +11,12 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/pages"
 )
 
 func TestSpillLeavesTheLastOfTheDisk(t *testing.T) {
 	defer testhook.Set("disk-full")()
-	o := New(Config{Shards: 1, Streams: 1, Budget: new(Budget), Path: filepath.Join(t.TempDir(), "outputs")})
+	o := New(Config{Shards: 1, Streams: make([]pages.Layout, 1), Budget: new(Budget), Path: filepath.Join(t.TempDir(), "outputs")})
 	w := o.NewWriter(1 << 10)
 	require.NoError(t, w.Add(0, append(codec.AppendPrefix(nil, 0, 1, 1), "key"...), nil))
 	_, _, err := w.Finish()

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/data/pages"
 )
 
 // Budget is the memory that all jobs' outputs on a node may take. The rest goes to disk.
@@ -32,8 +33,10 @@ func (b *Budget) take(n int, limit int64) bool {
 
 // Config shapes one job's outputs.
 type Config struct {
-	Shards, Streams int
-	Budget          *Budget
+	Shards int
+	// Streams has the layout of each one's entries.
+	Streams []pages.Layout
+	Budget  *Budget
 	// Path is the file that takes what the budget doesn't.
 	Path string
 }
@@ -43,6 +46,7 @@ type Outputs struct {
 	Config
 	spill   func() (*os.File, error)
 	spilled atomic.Int64
+	packers []sync.Pool // of *pages.Builder, by stream
 
 	mu      sync.Mutex
 	outputs [][]*block
@@ -50,9 +54,13 @@ type Outputs struct {
 
 // New returns an empty set of outputs.
 func New(config Config) *Outputs {
-	return &Outputs{Config: config, spill: sync.OnceValues(func() (*os.File, error) {
+	o := &Outputs{Config: config, packers: make([]sync.Pool, len(config.Streams)), spill: sync.OnceValues(func() (*os.File, error) {
 		return os.OpenFile(config.Path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	})}
+	for stream, layout := range config.Streams {
+		o.packers[stream].New = func() any { return pages.NewBuilder(layout) }
+	}
+	return o
 }
 
 func (o *Outputs) blocks(ids []int) ([]*block, error) {

@@ -25,7 +25,7 @@ type Writer struct {
 func (o *Outputs) NewWriter(blockSize int) *Writer {
 	const smallEntry = 16
 	return &Writer{
-		outputs: o, sizes: make([]uint32, o.Shards*o.Streams),
+		outputs: o, sizes: make([]uint32, o.Shards*len(o.Streams)),
 		arrived: pool.Get(blockSize)[:0], order: placements.Get(blockSize / smallEntry)[:0],
 	}
 }
@@ -61,7 +61,7 @@ func (w *Writer) fits(size int) bool {
 }
 
 func (w *Writer) note(shard, stream, size int) {
-	partition := shard*w.outputs.Streams + stream
+	partition := shard*len(w.outputs.Streams) + stream
 	w.sizes[partition] += uint32(size)
 	w.order = append(w.order, placed{uint32(partition), uint32(size)})
 }

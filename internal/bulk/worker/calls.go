@@ -5,6 +5,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/shuffle"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
@@ -151,6 +152,6 @@ type Checked struct {
 type pullRequest struct {
 	Job     uint64
 	Version mvcc.Timestamp
-	Source  plan.Source
-	Shards  []int
+	Holder  plan.Holder
+	shuffle.Request
 }

@@ -86,7 +86,7 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error {
-			err := s.pullOne(ctx, pullRequest{s.job, s.version, sources[i], shards}, receive)
+			err := s.pullOne(ctx, sources[i], shards, receive)
 			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
 			}
@@ -103,16 +103,19 @@ func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []i
 	return group.Wait()
 }
 
-func (s *session) pullOne(ctx context.Context, req pullRequest, receive shuffle.Receiver) (err error) {
-	if req.Source.Holder == s.holder {
-		return s.outputs.Deliver(req.Source.Outputs, req.Shards, receive)
+func (s *session) pullOne(ctx context.Context, source plan.Source, shards []int, receive shuffle.Receiver) (err error) {
+	if source.Holder == s.holder {
+		return s.outputs.Deliver(source.Outputs, shards, receive)
 	}
 	// The source cannot end the pull itself, since all its bytes may be in its socket already.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() { err = blameLink(ctx, err); cancel(nil) }()
-	defer s.link.WhenPeerIsSlow(ctx, req.Source.Holder.Node, func() { cancel(slowlink.ErrSlow) })()
+	defer s.link.WhenPeerIsSlow(ctx, source.Holder.Node, func() { cancel(slowlink.ErrSlow) })()
 	layout, _ := s.Catalog.Map()
-	stream, err := pull.Open(ctx, s.Client, layout.Nodes[req.Source.Holder.Node].Addr, req)
+	peer := layout.Nodes[source.Holder.Node]
+	// Within a machine, moving a byte costs less than packing it away.
+	req := shuffle.Request{Outputs: source.Outputs, Shards: shards, Packed: peer.Machine != layout.Nodes[s.Node].Machine}
+	stream, err := pull.Open(ctx, s.Client, peer.Addr, pullRequest{s.job, s.version, source.Holder, req})
 	if err != nil {
 		return err
 	}
@@ -123,12 +126,12 @@ func (s *session) pullOne(ctx context.Context, req pullRequest, receive shuffle.
 func (w *Worker) servePull(_ context.Context, req pullRequest, out io.Writer) error {
 	w.mu.Lock()
 	s := w.sessions[sessionKey{req.Job, req.Version}]
-	if s == nil || s.holder != req.Source.Holder {
+	if s == nil || s.holder != req.Holder {
 		w.mu.Unlock()
 		return fault.New(fault.NotFound, "this worker no longer has its output for job %d", req.Job)
 	}
 	s.calls.Add(1)
 	w.mu.Unlock()
 	defer s.calls.Done()
-	return s.outputs.Send(out, req.Source.Outputs, req.Shards)
+	return s.outputs.Send(out, req.Request)
 }

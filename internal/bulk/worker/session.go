@@ -88,7 +88,11 @@ func (w *Worker) enter(order Order) *session {
 			manifests: map[manifestKey][]plan.Source{},
 		}
 		s.dir = filepath.Join(w.Dir, fmt.Sprintf("job-%d-%x", key.job, s.holder.Session))
-		s.outputs = shuffle.New(shuffle.Config{Shards: s.recipe.Shards, Streams: len(s.shuffled), Budget: w.kept, Path: s.dir + ".outputs"})
+		config := shuffle.Config{Shards: s.recipe.Shards, Budget: w.kept, Path: s.dir + ".outputs"}
+		for _, index := range s.shuffled {
+			config.Streams = append(config.Streams, s.planned.Layout(index))
+		}
+		s.outputs = shuffle.New(config)
 		s.ended, s.end = context.WithCancel(context.Background())
 		w.sessions[key] = s
 	}
