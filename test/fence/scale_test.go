@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/local"
 	"bulkhead/test/testcluster"
 )
 
@@ -186,7 +187,9 @@ func TestDamagedFilesAreNotPublished(t *testing.T) {
 }
 
 func TestRelayedShuffle(t *testing.T) {
-	f := start(t, testcluster.Options{Nodes: 6}, 100_000)
+	// On two machines, so that some pulls are packed and some are not.
+	nodes := 0
+	f := start(t, testcluster.Options{Nodes: 6, Arrange: func(m *local.Member) { m.Machine, nodes = strconv.Itoa(nodes%2), nodes+1 }}, 100_000)
 	f.Hook("always-relay")
 	statement := "IMPORT INTO t FROM '" + f.write(100, f.WriteFile) + "'"
 	lost := f.Hook("damage-task")
