@@ -23,7 +23,7 @@ const (
 // integers writes values, which it overwrites, in few bits each.
 func (e *encoder) integers(values []int64) {
 	stride := len(values)/sampleValues | 1
-	var sample, steps []int64 = make([]int64, 0, 2*sampleValues), make([]int64, 0, 2*sampleValues)
+	sample, steps := make([]int64, 0, 2*sampleValues), make([]int64, 0, 2*sampleValues)
 	descents := 0
 	for i := 1; i < len(values); i += stride {
 		step := values[i] - values[i-1]
