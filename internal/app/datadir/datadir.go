@@ -15,8 +15,9 @@ import (
 	"bulkhead/internal/base/fault"
 )
 
-// Format is the version of the folder's layout.
-const Format = 1
+// Format is the version of the folder's layout. Format 2 only adds to 1, whose
+// binaries would not see what loads store in it.
+const Format = 2
 
 const (
 	labelFile = "member.json"
@@ -63,8 +64,11 @@ func checkLabel(dir string, want label) error {
 	if err := json.Unmarshal(text, &have); err != nil {
 		return fault.New(fault.Corrupt, "%s: %w", path, err)
 	}
-	if have.Format != want.Format {
-		return fault.New(fault.Unsupported, "%s has data format %d, and this binary knows only format %d", dir, have.Format, want.Format)
+	if have == (label{1, want.Role, want.Name}) {
+		return writeLabel(path, want)
+	}
+	if have.Format < 1 || have.Format > want.Format {
+		return fault.New(fault.Unsupported, "%s has data format %d, and this binary knows only up to %d", dir, have.Format, want.Format)
 	}
 	if have != want {
 		return fault.New(fault.BadInput, "%s belongs to %s %q, not to %s %q", dir, have.Role, have.Name, want.Role, want.Name)

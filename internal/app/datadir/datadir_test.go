@@ -22,7 +22,7 @@ func TestOpen(t *testing.T) {
 	require.NoError(t, err)
 	release()
 
-	require.NoError(t, os.WriteFile(filepath.Join(dir, labelFile), []byte(`{"format":2,"role":"node","name":"a"}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, labelFile), []byte(`{"format":3,"role":"node","name":"a"}`), 0o600))
 	_, err = Open(dir, "node", "a")
-	require.ErrorContains(t, err, "data format 2")
+	require.ErrorContains(t, err, "data format 3")
 }

@@ -79,7 +79,7 @@ func (c *Client) exchange(ctx context.Context, addr, name string, req any, strea
 			return nil
 		},
 	})
-	request, err := http.NewRequestWithContext(traced, http.MethodPost, "https://"+addr+"/"+name, body)
+	request, err := http.NewRequestWithContext(traced, http.MethodPost, "https://"+addr+protocol+name, body)
 	if err == nil {
 		request.Header["User-Agent"] = nil
 		a.response, err = c.transport.RoundTrip(request) //nolint:bodyclose // answer.Close does
@@ -91,7 +91,7 @@ func (c *Client) exchange(ctx context.Context, addr, name string, req any, strea
 	}
 	if a.response.StatusCode != http.StatusOK {
 		// A member that is starting listens before all its methods are there.
-		err = fault.New(fault.Unavailable, "%s answered %s with %s", addr, name, a.response.Status)
+		err = fault.New(fault.Unavailable, "%s answered %s with %s: it is still starting, or runs another version", addr, name, a.response.Status)
 	} else {
 		err = handlerError(a.response.Header)
 	}

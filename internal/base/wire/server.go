@@ -24,6 +24,8 @@ const (
 	// stalledReader bounds how long a paused caller can hold a handler in one write.
 	stalledReader = time.Minute
 	maxMessage    = 1 << 30
+	// protocol begins every path. It changes when members of two versions would misread each other.
+	protocol = "/2/"
 	// faultField carries a handler's error: as a header, or as a trailer once a stream has begun.
 	faultField = "Bulkhead-Fault"
 )
@@ -63,7 +65,7 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) Close() { _ = s.http.Close() }
 
 func route[Req any](s *Server, name string, handle func(context.Context, Req, io.Reader, *responder) error) {
-	s.mux.HandleFunc("POST /"+name, func(w http.ResponseWriter, r *http.Request) {
+	s.mux.HandleFunc("POST "+protocol+name, func(w http.ResponseWriter, r *http.Request) {
 		body := &requestBody{Reader: r.Body}
 		out := respond(w, body)
 		defer out.begin()

@@ -3,62 +3,56 @@ package stage
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
 
-// files cuts the sorted entries of one index into SSTs.
+// files cuts the sorted entries of one index into runs.
 type files struct {
 	config *Config
 	index  schema.Index
+	target packed.Target // of the next file
 
-	sst   *sstable.Writer
-	set   setFunc
-	size  int64 // of the entries in sst
-	count int   // of files begun
+	run  *packed.Writer
+	put  putFunc
+	size int64 // of the entries in run
 
-	key, value []byte // as last stored; at first, just the prefix and the tag
+	// userKey is that of the last entry.
+	userKey []byte
 }
 
-type setFunc = func(key, value []byte) error
+type putFunc = func(key, payload []byte) error
 
 func newFiles(config *Config, position int) *files {
 	t := config.Codec.Schema
-	return &files{
-		config: config,
-		index:  t.Indexes[position],
-		key:    codec.AppendPrefix(nil, config.Shard, t.ID, t.Indexes[position].ID),
-		value:  []byte{mvcc.Live},
-	}
+	index := t.Indexes[position]
+	return &files{config: config, index: index, target: packed.Target{
+		Prefix: codec.AppendPrefix(nil, config.Shard, t.ID, index.ID), Version: config.Version,
+		Layout: config.Codec.Layout(position), Filtered: index.Unique,
+	}}
 }
-
-// userKey is that of the last entry.
-func (f *files) userKey() []byte { return f.key[:len(f.key)-mvcc.VersionLen] }
 
 // repeats reports whether key, without prefix, is that of the last entry.
 func (f *files) repeats(key []byte) bool {
-	return len(f.key) == codec.PrefixLen+len(key)+mvcc.VersionLen && bytes.Equal(f.userKey()[codec.PrefixLen:], key)
+	return f.userKey != nil && bytes.Equal(f.userKey[codec.PrefixLen:], key)
 }
 
 func (f *files) add(key, payload []byte) error {
-	if f.sst == nil {
+	if f.run == nil {
 		w, err := f.config.Create(f.index.ID)
 		if err != nil {
 			return err
 		}
-		f.sst, f.size = mvcc.NewSSTWriter(w, mvcc.WriterOptions(f.index.Unique)), 0
-		f.count++
-		f.set = f.sabotage(f.sst.Set)
+		f.run, f.size = packed.NewWriter(w, f.target), 0
+		f.target.File++
+		f.put = f.sabotage(f.run.Add)
 	}
-	f.key = mvcc.AppendVersion(append(f.key[:codec.PrefixLen], key...), f.config.Version)
-	f.value = append(f.value[:1], payload...)
-	if err := f.set(f.key, f.value); err != nil {
+	f.userKey = append(append(f.userKey[:0], f.target.Prefix...), key...)
+	if err := f.put(key, payload); err != nil {
 		return err
 	}
-	if f.size += int64(len(key) + len(payload)); f.size >= f.config.FileSize && f.count != f.config.MaxFiles {
+	if f.size += int64(len(key) + len(payload)); f.size >= f.config.FileSize && f.target.File != f.config.MaxFiles {
 		return f.finish()
 	}
 	return nil
@@ -66,10 +60,10 @@ func (f *files) add(key, payload []byte) error {
 
 // finish closes the open file, if there is one.
 func (f *files) finish() error {
-	sst := f.sst
-	if sst == nil {
+	if f.run == nil {
 		return nil
 	}
-	f.sst = nil
-	return sst.Close()
+	run := f.run
+	f.run = nil
+	return run.Close()
 }

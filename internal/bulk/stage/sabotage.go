@@ -7,50 +7,46 @@ import (
 	"errors"
 
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
 // damages spoil an entry in ways that leave a well-formed file with a good
 // hash, so that only the verifier can tell. They may change their arguments.
-var damages = map[string]func(set setFunc, key, value []byte, version mvcc.Timestamp) error{
-	"damage-drop": func(setFunc, []byte, []byte, mvcc.Timestamp) error { return nil },
-	"damage-double": func(set setFunc, key, value []byte, version mvcc.Timestamp) error {
-		return errors.Join(set(mvcc.AppendVersion(key, version), value), set(mvcc.AppendVersion(key, version-1), value))
+var damages = map[string]func(put putFunc, key, payload []byte) error{
+	"damage-drop": func(putFunc, []byte, []byte) error { return nil },
+	"damage-double": func(put putFunc, key, payload []byte) error {
+		return errors.Join(put(key, payload), put(key, payload))
 	},
-	"damage-alter": func(set setFunc, key, value []byte, version mvcc.Timestamp) error {
-		return set(mvcc.AppendVersion(append(key, '!'), version), value)
-	},
-	"damage-wrong-row": func(set setFunc, key, value []byte, version mvcc.Timestamp) error {
+	"damage-alter": func(put putFunc, key, payload []byte) error { return put(append(key, '!'), payload) },
+	"damage-wrong-row": func(put putFunc, key, payload []byte) error {
 		// The primary key ends the payload or, if there is none, the key.
-		if len(value) > 1 {
-			value[len(value)-1] ^= 1
+		if len(payload) > 0 {
+			payload[len(payload)-1] ^= 1
 		} else {
 			key[len(key)-1] = 0
 		}
-		return set(mvcc.AppendVersion(key, version), value)
+		return put(key, payload)
 	},
 }
 
 // sabotage damages the first entry of a file, if a hook of damages is set: in
 // secondary indexes or, while "damage-rows" is set too, in the rows.
-func (f *files) sabotage(set setFunc) setFunc {
+func (f *files) sabotage(put putFunc) putFunc {
 	if (f.index.ID == schema.PrimaryID) != testhook.On("damage-rows") {
-		return set
+		return put
 	}
 	for name, damage := range damages {
 		if !testhook.On(name) {
 			continue
 		}
 		done := false
-		return func(key, value []byte) error {
+		return func(key, payload []byte) error {
 			if done {
-				return set(key, value)
+				return put(key, payload)
 			}
 			done = true
-			userKey, version := mvcc.Decode(key)
-			return damage(set, bytes.Clone(userKey), bytes.Clone(value), version)
+			return damage(put, bytes.Clone(key), bytes.Clone(payload))
 		}
 	}
-	return set
+	return put
 }

@@ -2,4 +2,4 @@
 
 package stage
 
-func (*files) sabotage(set setFunc) setFunc { return set }
+func (*files) sabotage(put putFunc) putFunc { return put }

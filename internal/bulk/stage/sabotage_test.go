@@ -19,7 +19,7 @@ func TestVerifierAloneCatchesSabotage(t *testing.T) {
 	}{
 		{[]string{"late-readers"}, "not the 10000 of the input"},
 		{[]string{"damage-drop"}, "index by_tracking has 9999 entries for 10000 rows"},
-		{[]string{"damage-double"}, "not the load's"},
+		{[]string{"damage-double"}, "follows"},
 		{[]string{"damage-alter"}, "entries of index by_customer differ"},
 		{[]string{"damage-wrong-row"}, "entries of index by_tracking differ"},
 		{[]string{"damage-drop", "damage-rows"}, "9999 rows are stored"},

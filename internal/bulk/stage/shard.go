@@ -115,13 +115,13 @@ func (s *Shard) buildIndex(ctx context.Context, index int) error {
 	}
 	err := s.sorters[index].Sorted(ctx, func(key, payload []byte) error {
 		if files.repeats(key) {
-			s.noteDuplicate(files.userKey())
+			s.noteDuplicate(files.userKey)
 			return nil
 		}
 		if err := files.add(key, payload); err != nil || deriver == nil {
 			return err
 		}
-		if err := deriver.Derive(files.userKey(), payload, collect); err != nil {
+		if err := deriver.Derive(files.userKey, payload, collect); err != nil {
 			return err
 		}
 		return deriveErr

@@ -3,7 +3,6 @@ package verify
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +10,8 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/pages"
 )
 
 // File is a staged SST.
@@ -19,9 +20,6 @@ type File struct {
 	// Hash is the xxh3-128 of its bytes, under which it will be published.
 	Hash [16]byte
 }
-
-// cancelEvery is how many entries pass between looks at the context.
-const cancelEvery = 1 << 12
 
 // Files reads back all the files of one load on one shard. From the rows in them
 // it derives what every index of c's table should hold, whichever indexes were
@@ -55,70 +53,50 @@ type readBack struct {
 // span is the range of a file's user keys.
 type span struct{ first, last []byte }
 
-func (r *readBack) file(ctx context.Context, file File) (keys span, err error) {
-	sst, err := mvcc.OpenSST(file.Path)
-	if err != nil {
-		return span{}, err
-	}
-	defer func() { err = errors.Join(err, sst.Close()) }()
-	if keys, err = r.entries(ctx, sst); err != nil {
-		return span{}, err
-	}
-	hash, err := sst.Hash()
-	if err == nil && hash != file.Hash {
-		err = damaged("its bytes have the hash %x", hash)
-	}
-	return keys, err
-}
-
-func (r *readBack) entries(ctx context.Context, sst *mvcc.SST) (keys span, err error) {
-	var index int
-	for n := 0; ; n++ {
-		stored, value, ok := sst.Next()
-		if !ok {
-			break
+func (r *readBack) file(ctx context.Context, file File) (span, error) {
+	var (
+		index int
+		key   []byte
+	)
+	run, hash, err := packed.ReadBack(file.Path, func(run *packed.Run, page *pages.Page) (err error) {
+		if key == nil {
+			if index, err = r.indexOf(run); err != nil {
+				return err
+			}
+			key = bytes.Clone(run.Prefix())
 		}
-		key, version := mvcc.Decode(stored)
-		switch {
-		case version != r.version:
-			return span{}, damaged("key %.64x has version %d, not the load's", key, version)
-		case len(value) == 0 || value[0] != mvcc.Live:
-			return span{}, damaged("key %.64x has no live value", key)
-		case bytes.Compare(key, keys.last) <= 0:
-			return span{}, damaged("key %.64x follows %.64x", key, keys.last)
-		case n%cancelEvery == 0 && yield.Pause(ctx) != nil:
-			return span{}, context.Cause(ctx)
-		case n == 0:
-			keys.first = bytes.Clone(key)
-			if index, err = r.indexOf(key); err != nil {
-				return span{}, err
+		for i := range page.Len() {
+			payload, err := page.Payload(i)
+			if err != nil {
+				return err
+			}
+			key = append(key[:codec.PrefixLen], page.Key(i)...)
+			if err := r.tally.Add(index, key, payload); err != nil {
+				return err
 			}
 		}
-		keys.last = append(keys.last[:0], key...)
-		if err := r.tally.Add(index, key, value[1:]); err != nil {
-			return span{}, err
-		}
+		return yield.Pause(ctx)
+	})
+	if err != nil {
+		return span{}, err
+	} else if hash != file.Hash {
+		return span{}, damaged("its bytes have the hash %x", hash)
 	}
-	switch {
-	case sst.Err() != nil:
-		return span{}, sst.Err()
-	case keys.first == nil:
-		return span{}, damaged("it is empty")
-	case !bytes.HasPrefix(keys.last, keys.first[:codec.PrefixLen]): // the keys between them ascend
-		return span{}, damaged("it runs on into another index, to key %.64x", keys.last)
-	}
-	return keys, nil
+	return span{slices.Concat(run.Prefix(), run.First), slices.Concat(run.Prefix(), run.Last)}, nil
 }
 
-// indexOf returns the position of the index that key belongs to.
-func (r *readBack) indexOf(key []byte) (int, error) {
+// indexOf returns the position of the index that a run of this load belongs to.
+func (r *readBack) indexOf(run *packed.Run) (int, error) {
+	if run.Version() != r.version {
+		return 0, damaged("it has version %d, not the load's", run.Version())
+	}
 	t := r.codec.Schema
 	for position, index := range t.Indexes {
-		if bytes.HasPrefix(key, codec.AppendPrefix(nil, r.shard, t.ID, index.ID)) {
+		if bytes.Equal(run.Prefix(), codec.AppendPrefix(nil, r.shard, t.ID, index.ID)) {
 			return position, nil
 		}
 	}
-	return 0, damaged("key %.64x belongs to no index of the table on this shard", key)
+	return 0, damaged("its prefix %x belongs to no index of the table on this shard", run.Prefix())
 }
 
 func damaged(format string, args ...any) error { return fault.New(fault.Corrupt, format, args...) }

@@ -23,8 +23,8 @@ const (
 	restartInterval = 32
 )
 
-// A night's index files overlap those of every earlier night, so merging them
-// at once would rewrite the whole index each night. Instead they stay as they
+// The files of an unpacked index overlap all earlier ones, so merging them
+// at once would rewrite the whole index each time. Instead they stay as they
 // were ingested, stacked in L0, until stackDepth of them can be merged together.
 const (
 	stackDepth = 16
@@ -36,6 +36,9 @@ const (
 // DataEnd is above the keys of every shard's tables. From it on lies the
 // shards' own state, which changes with every write.
 const DataEnd = "\xFF\x00"
+
+// PackedStart is above that state. From it on lie the runs that loads brought.
+const PackedStart = "\xFF\x02"
 
 // StoreOptions returns the options for one opening of a node's store, whose block cache and
 // memtables together take about the given number of bytes.
@@ -71,27 +74,23 @@ func StoreOptions(memory int64) *pebble.Options {
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Every conflict check reads through the whole stack, which must not set off its compaction.
 	o.Experimental.ReadSamplingMultiplier = -1
-	// No file spans both data and state, or compacting the state would drag the data along.
+	// No file spans two areas, or compacting the state would drag the data along, and writes the runs.
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(compare,
-		pebble.KeyRange{Start: Bare(nil), End: Bare([]byte(DataEnd))}, pebble.SpanPolicy{})
+		pebble.KeyRange{Start: Bare([]byte(DataEnd)), End: Bare([]byte(PackedStart))}, pebble.SpanPolicy{})
 	return o
 }
 
-// WriterOptions returns the options of an SST that a store will ingest. Files
-// of unique keys should be filtered, since every later import probes them.
-func WriterOptions(filtered bool) sstable.WriterOptions {
-	o := sstable.WriterOptions{
+// WriterOptions returns the options of an SST that a store will ingest.
+func WriterOptions() sstable.WriterOptions {
+	return sstable.WriterOptions{
 		Comparer:             Comparer,
 		TableFormat:          tableFormat,
 		BlockSize:            blockSize,
 		BlockRestartInterval: restartInterval,
 		Compression:          sstable.SnappyCompression,
+		FilterPolicy:         Filter{},
 		DisableValueBlocks:   true,
 	}
-	if filtered {
-		o.FilterPolicy = Filter{}
-	}
-	return o
 }
 
 // Logger sends Pebble's messages to slog.

@@ -6,16 +6,15 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
-
-	"bulkhead/internal/base/fault"
 )
 
 // randomKey draws from few bytes, so that keys repeat, extend each other and look like suffixes.
@@ -55,11 +54,11 @@ func TestSeparatorsLieBetweenTheirKeys(t *testing.T) {
 
 func writeSST(t *testing.T, keys [][]byte) string {
 	path := filepath.Join(t.TempDir(), "keys.sst")
-	file, err := os.Create(path)
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	options := WriterOptions(true)
+	options := WriterOptions()
 	options.BlockSize = 512
-	w := NewSSTWriter(file, options)
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	for _, key := range keys {
 		require.NoError(t, w.Set(key, key))
 	}
@@ -127,45 +126,4 @@ func requireSeeks(t *testing.T, db *pebble.DB, keys [][]byte, r *rand.Rand) {
 		expect("SeekPrefixGE", it.SeekPrefixGE(target), at)
 		require.NoError(t, it.Close())
 	}
-}
-
-func TestSSTWithARangeDeletionIsRefused(t *testing.T) {
-	file, err := os.Create(filepath.Join(t.TempDir(), "ranges.sst"))
-	require.NoError(t, err)
-	w := NewSSTWriter(file, WriterOptions(false))
-	require.NoError(t, w.DeleteRange(Bare([]byte("a")), Bare([]byte("z"))))
-	require.NoError(t, w.Close())
-	_, err = OpenSST(file.Name())
-	require.True(t, fault.Is(err, fault.Corrupt), err)
-}
-
-func TestSSTIsReadBackWithItsHash(t *testing.T) {
-	var keys [][]byte
-	for i := range 5000 {
-		keys = append(keys, AppendVersion(fmt.Appendf(nil, "key%05d", i), At(3, 0)))
-	}
-	path := writeSST(t, keys)
-	read := func() (got [][]byte, hash [16]byte, err error) {
-		sst, err := OpenSST(path)
-		require.NoError(t, err)
-		for key, _, ok := sst.Next(); ok; key, _, ok = sst.Next() {
-			got = append(got, bytes.Clone(key))
-		}
-		failure := sst.Err()
-		hash, err = sst.Hash()
-		require.NoError(t, err)
-		_ = sst.Close() // it repeats the failure
-		return got, hash, failure
-	}
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	got, hash, err := read()
-	require.NoError(t, err)
-	require.Equal(t, keys, got)
-	require.Equal(t, xxh3.Hash128(data).Bytes(), hash)
-
-	data[len(data)/2] ^= 1
-	require.NoError(t, os.WriteFile(path, data, 0o600))
-	_, _, err = read()
-	require.True(t, fault.Is(err, fault.Corrupt), err)
 }

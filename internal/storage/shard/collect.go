@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,11 +11,12 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 // collectBatch bounds the keys and the records that one Collect handles, and so
 // the time for which it holds up the shard's writes.
-const collectBatch = 2048
+const collectBatch = 512
 
 // Garbage is what a shard could collect.
 type Garbage struct {
@@ -55,7 +57,7 @@ func (m *Machine) Garbage(shard int, safe mvcc.Timestamp) (g Garbage, err error)
 	s := m.shard(shard)
 	s.mu.RLock()
 	g.Safe = s.reachable(safe)
-	queue := s.queue(g.Safe)
+	queue, runs := s.queue(g.Safe), s.runs
 	s.mu.RUnlock()
 
 	versionsErr := walk(m.db, queue, func(_, _ []byte) (bool, error) {
@@ -69,11 +71,11 @@ func (m *Machine) Garbage(shard int, safe mvcc.Timestamp) (g Garbage, err error)
 		g.Records = append(g.Records, record)
 		return len(g.Records) < collectBatch, err
 	})
-	g.Indexes, err = m.indexes(shard)
+	g.Indexes, err = m.indexes(shard, runs)
 	return g, errors.Join(versionsErr, recordsErr, err)
 }
 
-func (m *Machine) indexes(shard int) ([]Index, error) {
+func (m *Machine) indexes(shard int, runs packed.Runs) ([]Index, error) {
 	iter, err := m.db.NewIter(dataSpan(shard).options())
 	if err != nil {
 		return nil, err
@@ -83,6 +85,11 @@ func (m *Machine) indexes(shard int) ([]Index, error) {
 		index := indexOf(iter.Key())
 		indexes = append(indexes, index)
 		valid = iter.SeekGE(mvcc.Bare(index.span(shard).Hi))
+	}
+	for _, prefix := range slices.Sorted(maps.Keys(runs)) {
+		if index := indexOf([]byte(prefix)); !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
 	}
 	return indexes, iter.Close()
 }
@@ -100,52 +107,76 @@ func (c *change) collect(command *Collect) error {
 			c.delete(stateKey(s.id, kindRecord, uint64(start)))
 		}
 	}
-	freed := map[Index]uint64{}
+	var dropped []Index
 	if h.Safe >= command.Safe {
-		for _, index := range command.Drop {
-			bounds := index.span(s.id).stored()
-			c.note(c.batch.DeleteRange(bounds.Start, bounds.End, nil))
-			c.mirror = append(c.mirror, func() { s.dead = append(s.dead, index) })
-		}
+		dropped = command.Drop
 	}
-	iter, err := c.m.db.NewIter(dataSpan(s.id).options())
+	s.erasing.Lock()
+	c.done = s.erasing.Unlock
+	iter, err := c.data()
 	if err != nil {
 		return err
 	}
-	pruned, entries := map[string]bool{}, 0
+	var eraser packed.Eraser
+	freed, pruned, entries := map[Index]uint64{}, map[string]bool{}, 0
 	err = walk(c.m.db, s.queue(h.Safe), func(stored, _ []byte) (bool, error) {
 		entry, _ := mvcc.Decode(stored)
 		c.delete(entry)
 		h.Collected = append(h.Collected[:0:0], entry...)
 		if key := entry[stateKeyLen+8:]; !pruned[string(key)] {
 			pruned[string(key)] = true
-			freed[indexOf(key)] += c.prune(iter, key, h.Safe)
+			freed[indexOf(key)] += c.prune(iter, &eraser, key, h.Safe)
 		}
 		entries++
 		return entries < collectBatch, c.err
 	})
+	erased, eraseErr := eraser.Write(c.batch)
 	c.setHeader(h)
 	c.mirror = append(c.mirror, func() {
+		s.runs = s.runs.With(erased...)
 		for index, size := range freed {
 			s.freed[index] += size
 		}
 	})
-	return errors.Join(err, iter.Close())
+	for _, index := range dropped { // last, so that no rewritten page outlives its run
+		c.drop(index)
+	}
+	return errors.Join(err, eraseErr, iter.Close())
+}
+
+func (c *change) drop(index Index) {
+	s := c.state
+	span := index.span(s.id)
+	ranges := []pebble.KeyRange{span.stored(), span.packed().stored()}
+	for _, r := range ranges {
+		c.note(c.batch.DeleteRange(r.Start, r.End, nil))
+	}
+	c.mirror = append(c.mirror, func() {
+		s.runs = s.runs.Without(slices.Concat(s.runs.Of(span.Lo)...)...)
+		s.dead = append(s.dead, ranges...)
+		delete(s.freed, index)
+	})
 }
 
 // prune deletes the versions of a key that no reader at or above safe can see,
 // and returns their size.
-func (c *change) prune(iter *pebble.Iterator, key []byte, safe mvcc.Timestamp) (size uint64) {
-	iter.SetBounds(mvcc.AppendVersion(bytes.Clone(key), safe), mvcc.Bare(keySpan(key).Hi))
-	for valid, visible := iter.First(), true; valid; valid, visible = iter.Next(), false {
-		value, err := iter.ValueAndErr()
-		if err != nil {
-			break
+func (c *change) prune(iter *packed.Iter, eraser *packed.Eraser, key []byte, safe mvcc.Timestamp) (size uint64) {
+	for valid, newest := seekKey(iter, key), true; valid; valid = iter.Next() {
+		if iter.Version() > safe {
+			continue
 		}
-		if !visible || !decodeVersion(value).live {
-			c.note(c.batch.DeleteSized(iter.Key(), uint32(len(value)), nil))
-			size += uint64(len(iter.Key()) + len(value))
+		v, err := versionAt(iter)
+		c.note(err)
+		if newest && v.live {
+			newest = false
+			continue
 		}
+		if newest = false; iter.Packed() {
+			eraser.Erase(iter) // and it may have a plain copy, if its run is being unpacked
+		}
+		stored := mvcc.AppendVersion(bytes.Clone(key), iter.Version())
+		c.note(c.batch.Delete(stored, nil))
+		size += uint64(len(stored) + len(v.payload) + len(v.releases))
 	}
 	c.note(iter.Error())
 	return size

@@ -7,12 +7,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/yield"
-	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
 
@@ -64,22 +63,14 @@ func (m *Machine) Contenders(shard int, id LoadID) (_ []Holder, err error) {
 	return holdersOf(locks), errors.Join(err, staged.close())
 }
 
-// storeView is a shard's data at one moment.
-type storeView struct {
-	m        *Machine
-	state    *state
-	iter     *pebble.Iterator
-	installs int
-}
-
 // Conflicts returns up to limit staged keys that another row has or had.
 func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int) (_ [][]byte, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
-	v := storeView{m: m, state: s, installs: s.installs}
+	var v storeView
 	load, err := s.preparedLoad(id)
 	if err == nil {
-		v.iter, err = m.db.NewIter(dataSpan(shard).options())
+		v, err = m.view(s)
 	}
 	s.mu.RUnlock()
 	if err != nil {
@@ -95,7 +86,7 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 		err = m.mend(shard, load.Attached())
 		for _, f := range load.Files {
 			if f.unique() && err == nil {
-				err = v.intersect(ctx, m.filePath(shard, f.File), found, load.collides)
+				err = v.intersect(ctx, m.filePath(shard, f.File), IndexSpan(shard, load.Table, f.Index), found, load.collides)
 			}
 		}
 	}
@@ -104,35 +95,35 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 
 // collides judges a staged key by the newest version in the store. Even a
 // tombstone collides if it is newer than the import: it would bury the new row.
-func (l *Load) collides(iter *pebble.Iterator) (bool, error) {
-	_, ts := mvcc.Decode(iter.Key())
-	if ts >= l.Version {
+func (l *Load) collides(iter *packed.Iter) (bool, error) {
+	if ts := iter.Version(); ts >= l.Version {
 		return ts > l.Version, nil // the load's own version, if it is just being linked
 	}
-	value, err := iter.ValueAndErr()
-	return err == nil && decodeVersion(value).live, err
+	return isLive(iter)
 }
 
-// SpanOf returns the keys that the SST at path covers, or nil if it is empty.
-func (m *Machine) SpanOf(path string) (*Span, error) {
-	f, err := m.openSST(path)
+// SpanOf returns the index that the run at path belongs to.
+func (m *Machine) SpanOf(path string) (span Span, err error) {
+	f, err := m.openStaged(path)
 	if err != nil {
-		return nil, err
+		return span, err
 	}
-	return f.span(), errors.Join(f.Error(), f.Close())
+	for prefix := range f.Runs() {
+		span = indexOf([]byte(prefix)).span(codec.ShardOf([]byte(prefix)))
+	}
+	return span, f.Close()
 }
 
-// Taken returns up to limit keys of the SST at path that are live in the
-// cursor's snapshot. The cursor must be new, and cover the file's span.
+// Taken returns up to limit keys of the load's file at path that are live in the
+// cursor's snapshot. The cursor must be new, and have the file's index as its span.
 func (c *Cursor) Taken(ctx context.Context, path string, limit int) ([][]byte, error) {
 	found := &findings{limit: limit}
-	err := c.intersect(ctx, path, found, c.isLive)
+	err := c.intersect(ctx, path, c.read.Spans[0], found, c.sees)
 	return found.keys, err
 }
 
-func (c *Cursor) isLive(iter *pebble.Iterator) (bool, error) {
-	key, _ := mvcc.Decode(iter.Key())
-	key = bytes.Clone(key)
+func (c *Cursor) sees(iter *packed.Iter) (bool, error) {
+	key := bytes.Clone(iter.Key())
 	return c.settle(true) && bytes.Equal(c.key, key), c.err
 }
 
@@ -146,31 +137,34 @@ func (f *findings) full() bool     { return len(f.keys) >= f.limit }
 
 // judge says whether a key that is both staged and stored collides. It gets an
 // iterator at the key's newest version, and may move it on.
-type judge func(*pebble.Iterator) (bool, error)
+type judge func(*packed.Iter) (bool, error)
 
-// intersect finds the keys of an SST that collide with the store's.
-func (v *storeView) intersect(ctx context.Context, path string, found *findings, collides judge) (err error) {
-	f, err := v.m.openSST(path)
+// intersect finds the keys of a load's file, of the given index, that collide with the store's.
+func (v *storeView) intersect(ctx context.Context, path string, index Span, found *findings, collides judge) (err error) {
+	f, err := v.m.openStaged(path)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, f.Error(), v.iter.Error(), f.Close()) }()
-	span := f.span()
-	if span == nil {
+	defer func() { err = errors.Join(err, v.iter.Error(), f.Close()) }()
+	if f.Within(index.Lo, index.Hi); !f.Last() {
 		return nil
 	}
-	bounds := span.stored()
-	v.iter.SetBounds(bounds.Start, bounds.End)
-	if !v.iter.First() {
+	span := keySpan(bytes.Clone(f.Key()))
+	if !f.First() {
+		return nil
+	}
+	span.Lo = bytes.Clone(f.Key())
+	if v.iter.Within(span.Lo, span.Hi); !v.iter.First() {
 		return nil // rising ids end here
 	}
-	stored, err := v.m.db.EstimateDiskUsage(bounds.Start, bounds.End)
-	if err != nil {
+	file, err := v.m.fs.Stat(path)
+	stored, sizeErr := v.m.diskUsage(span, index.packed())
+	if err = errors.Join(err, sizeErr); err != nil {
 		return err
 	}
-	if staged := uint64(f.size()); staged >= probeFrom && stored >= staged/4 {
+	if staged := uint64(file.Size()); staged >= probeFrom && stored >= staged/4 {
 		before := len(found.keys)
-		err := v.probe(f, *span, func(shared [][]byte) (bool, error) {
+		err := v.probe(f, span, func(shared [][]byte) (bool, error) {
 			if err := yield.Pause(ctx); err != nil {
 				return false, err
 			}
@@ -180,7 +174,7 @@ func (v *storeView) intersect(ctx context.Context, path string, found *findings,
 			return err
 		}
 		found.keys = found.keys[:before]
-		v.iter.SetBounds(bounds.Start, bounds.End)
+		v.iter.Within(span.Lo, span.Hi)
 	}
 	return merge(f, v.iter, found, collides)
 }
@@ -205,31 +199,30 @@ func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (m
 // stepsBeforeSeek is how many keys one side of a merge passes before a seek is cheaper.
 const stepsBeforeSeek = 24
 
-// merge walks an SST and the store side by side.
-func merge(f *sstFile, iter *pebble.Iterator, found *findings, collides judge) error {
-	kv := f.First()
-	var target []byte
-	for valid, oursPassed, theirsPassed := iter.First(), 0, 0; valid && kv != nil && !found.full(); {
-		ours, _ := mvcc.Decode(kv.K.UserKey)
-		theirs, _ := mvcc.Decode(iter.Key())
+// merge walks a load's file and the store side by side.
+func merge(f, iter *packed.Iter, found *findings, collides judge) error {
+	f.First()
+	iter.First()
+	for oursPassed, theirsPassed := 0, 0; f.Valid() && iter.Valid() && !found.full(); {
+		ours, theirs := f.Key(), iter.Key()
 		switch order := bytes.Compare(ours, theirs); {
 		case order > 0 && theirsPassed < stepsBeforeSeek:
-			valid, oursPassed, theirsPassed = iter.Next(), 0, theirsPassed+1
+			iter.Next()
+			oursPassed, theirsPassed = 0, theirsPassed+1
 		case order > 0:
-			target = mvcc.AppendBare(target[:0], ours)
-			valid = iter.SeekGE(target)
+			iter.SeekGE(ours)
 		case order < 0 && oursPassed < stepsBeforeSeek:
-			kv, oursPassed, theirsPassed = f.Next(), oursPassed+1, 0
+			f.Next()
+			oursPassed, theirsPassed = oursPassed+1, 0
 		case order < 0:
-			target = mvcc.AppendBare(target[:0], theirs)
-			kv = f.SeekGE(target, 0)
+			f.SeekGE(theirs)
 		default:
 			if hit, err := collides(iter); err != nil {
 				return err
 			} else if hit {
 				found.add(ours)
 			}
-			kv, valid = f.Next(), iter.Valid()
+			f.Next()
 		}
 	}
 	return nil
@@ -243,24 +236,22 @@ func (v *storeView) replay(load *Load, found *findings) (err error) {
 	iter, staged := v.iter, v.m.newStaged(v.state.id)
 	defer func() { err = errors.Join(err, staged.close()) }()
 	for _, span := range load.uniqueSpans(v.state.id) {
-		bounds := span.stored()
-		iter.SetBounds(bounds.Start, bounds.End)
+		iter.Within(span.Lo, span.Hi)
 		var key, owner []byte
 		var duplicate bool
 		// Going backwards meets a key's versions oldest first.
-		for valid := iter.Last(); valid && !found.full(); valid = iter.Prev() {
-			if next, _ := mvcc.Decode(iter.Key()); !bytes.Equal(next, key) {
+		for valid := iter.Last(); valid && !found.full(); valid = iter.Next() {
+			if next := iter.Key(); !bytes.Equal(next, key) {
 				first, _, err := staged.find(load, next)
 				if err != nil {
 					return err
 				}
 				key, owner, duplicate = append(key[:0], next...), append(owner[:0], first...), false
 			}
-			value, err := iter.ValueAndErr()
+			next, err := versionAt(iter)
 			if err != nil {
 				return err
 			}
-			next := decodeVersion(value)
 			if !duplicate && !next.mayFollow(owner) {
 				duplicate = true
 				found.add(key)

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
 
@@ -57,6 +58,9 @@ func dataSpan(shard int) Span { return Span{appendShard(nil, shard), appendShard
 func stateSpan(shard int) Span { return Span{stateKey(shard, 0), stateKey(shard+1, 0)} }
 
 func allState() Span { return Span{stateKey(0, 0), []byte(formatKey)} }
+
+// packed returns where the runs of a whole shard or index lie.
+func (s Span) packed() Span { return Span{packed.Area(s.Lo), packed.Area(s.Hi)} }
 
 func (s Span) stored() pebble.KeyRange {
 	return pebble.KeyRange{Start: mvcc.Bare(s.Lo), End: mvcc.Bare(s.Hi)}

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
 
@@ -117,17 +118,25 @@ func (c *change) link(load *Load) (err error) {
 	// Ingest is durable at once. Were earlier entries not, a crash would replay
 	// them against rows from their future.
 	if !testhook.On("no-sync-before-link") {
-		if err := errors.Join(m.flushAround(c.state.id, load), m.Sync()); err != nil {
+		if err := m.Sync(); err != nil {
 			return err
 		}
 	}
 	inputs := scratchFiles{m: m}
 	defer func() { err = errors.Join(err, inputs.remove()) }()
+	var runs []packed.Lane
 	for _, f := range load.Files {
-		if err := m.fs.Link(m.filePath(c.state.id, f.File), inputs.newPath()); err != nil {
+		path := m.filePath(c.state.id, f.File)
+		file, err := m.openStaged(path)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, file.Runs().Of(IndexSpan(c.state.id, load.Table, f.Index).Lo)...)
+		if err := errors.Join(file.Close(), m.fs.Link(path, inputs.newPath())); err != nil {
 			return err
 		}
 	}
+	c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(slices.Concat(runs...)...) })
 	w, err := inputs.create()
 	if err != nil {
 		return err
@@ -156,7 +165,7 @@ func (s *scratchFiles) create() (*sstable.Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), mvcc.WriterOptions(true)), nil
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), mvcc.WriterOptions()), nil
 }
 
 // remove deletes those that Ingest has not.

@@ -171,7 +171,10 @@ func TestConflictCheckFindsEverySharedKey(t *testing.T) {
 			return keys
 		}
 		stored := map[string]bool{}
-		for range 3 {
+		for i := range 3 {
+			if i == 1 {
+				r.unpackAll()
+			}
 			night, keys := r.claim(false), draw(sizes[1])
 			for k := range keys {
 				if stored[k] {
@@ -200,9 +203,10 @@ func TestConflictCheckFindsEverySharedKey(t *testing.T) {
 	}
 }
 
-func TestOnlyALinkOverFreshWritesFlushes(t *testing.T) {
+func TestALinkOverFreshWritesDoesNotFlush(t *testing.T) {
 	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
 	r.importRandom(5000)
+	r.unpackAll()
 	r.write(put("000100+", "x"))
 	iter, err := r.unflushed(wholeIndex()[0])
 	require.NoError(t, err)
@@ -217,10 +221,8 @@ func TestOnlyALinkOverFreshWritesFlushes(t *testing.T) {
 	})
 	r.prepare(load)
 	require.Equal(t, []string{"000100+"}, r.conflicts(load))
-	require.Zero(t, r.Metrics().Flush.Count)
 	r.end(load, true)
-	require.EqualValues(t, 1, r.Metrics().Flush.Count)
-	require.Zero(t, r.Metrics().Flush.AsIngestCount)
+	require.Zero(t, r.Metrics().Flush.Count)
 }
 
 func TestFirstPrepareWinsAndStaleOnesAreRefused(t *testing.T) {

@@ -20,11 +20,13 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 )
 
 // format is the version of the stored state, and of the commands that change it.
-const format = 1
+// Format 1 had no runs.
+const format = 2
 
 // Config says where a Machine keeps its data.
 type Config struct {
@@ -76,12 +78,16 @@ type state struct {
 	dropped bool
 	header  header
 	locks   *lockTable
+	// runs also changes when some are unpacked, so even who applies reads it under mu.
+	runs packed.Runs
+	// erasing is held, before mu, by whoever takes entries away or copies them.
+	erasing sync.Mutex
 	// installs counts the times that all its data was replaced.
 	installs int
 	// freed counts the bytes collected from each index since it was last compacted.
 	freed map[Index]uint64
-	// dead lists the dropped indexes whose files are still there.
-	dead []Index
+	// dead lists the deleted ranges whose files are still there.
+	dead []pebble.KeyRange
 }
 
 // Open opens the store in c.Dir, or makes it.
@@ -118,7 +124,7 @@ func (m *Machine) checkFormat() error {
 	switch {
 	case err != nil:
 		return err
-	case stored == nil:
+	case stored == nil, slices.Equal(stored, []byte{1}):
 		return m.db.Set(mvcc.Bare(key), []byte{format}, pebble.Sync)
 	case len(stored) != 1 || stored[0] != format:
 		return fault.New(fault.Unsupported, "the store has format %d, and this binary knows only %d", stored, format)
@@ -168,7 +174,16 @@ func (m *Machine) loadAll() error {
 // load replaces what s mirrors with what the store holds.
 func (m *Machine) load(s *state) error {
 	s.locks.discard()
-	s.applied, s.header = 0, header{}
+	s.applied, s.header, s.dead = 0, header{}, nil
+	records, err := m.db.NewIter(dataSpan(s.id).packed().options())
+	if err != nil {
+		return err
+	}
+	runs, err := packed.Find(records)
+	if err = errors.Join(err, records.Close()); err != nil {
+		return err
+	}
+	s.runs = packed.Runs{}.With(runs...)
 	if applied, err := m.get(stateKey(s.id, kindApplied)); err != nil {
 		return err
 	} else if applied != nil {
@@ -234,11 +249,12 @@ func (m *Machine) Apply(shard int, entries []replica.Entry) ([]any, error) {
 	s := m.shard(shard)
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		c := change{m: m, state: s, index: entry.Index, batch: m.db.NewBatch()}
+		c := change{m: m, state: s, index: entry.Index, batch: m.db.NewBatch(), done: func() {}}
 		result, err := c.run(entry.Command)
 		if err == nil {
 			err = c.commit()
 		}
+		c.done()
 		if err = errors.Join(err, c.batch.Close()); err != nil {
 			return nil, fmt.Errorf("apply entry %d of shard %d: %w", entry.Index, shard, err)
 		}
@@ -255,7 +271,9 @@ type change struct {
 	batch *pebble.Batch
 	// mirror repeats in memory what batch does to the store.
 	mirror []func()
-	err    error
+	// done follows the commit, or the failure.
+	done func()
+	err  error
 }
 
 func (c *change) run(encoded []byte) (Result, error) {
@@ -275,7 +293,7 @@ func (c *change) run(encoded []byte) (Result, error) {
 		c.resolve(*command.Resolve)
 		return Result{}, nil
 	case command.Prepare != nil:
-		return c.prepare(command.Prepare), c.m.flusher.flushEarly()
+		return c.prepare(command.Prepare), nil
 	case command.End != nil:
 		return Result{}, c.end(command.End)
 	case command.Collect != nil:
@@ -300,7 +318,6 @@ func (c *change) commit() error {
 	if c.err != nil {
 		return c.err
 	}
-	c.m.flusher.written.Add(int64(c.batch.Len()))
 	c.state.mu.Lock()
 	defer c.state.mu.Unlock()
 	if err := c.batch.Commit(pebble.NoSync); err != nil {

@@ -12,16 +12,11 @@ import (
 // Each flush adds a file to L0 that spans all shards, and enough of those set off
 // a compaction that rewrites the ingested files beneath. So flushes are rationed.
 
-// earlyFlush is how many bytes of writes are worth flushing at a prepare, so
-// that the link, which statements wait for, has little left to flush.
-const earlyFlush = 2 << 20
-
 // flusher lets shards share flushes.
 type flusher struct {
 	db *pebble.DB
-	// begun counts the flushes, and written the bytes since the last.
+	// begun counts the flushes.
 	begun   atomic.Uint64
-	written atomic.Int64
 	running sync.Mutex
 	done    uint64
 }
@@ -34,21 +29,11 @@ func (f *flusher) flush() error {
 	if f.done > before {
 		return nil
 	}
-	f.written.Store(0)
 	this := f.begun.Add(1)
 	err := f.db.Flush()
 	if err == nil {
 		f.done = this
 	}
-	return err
-}
-
-// flushEarly starts a flush if there is much to write, and doesn't wait.
-func (f *flusher) flushEarly() error {
-	if written := f.written.Load(); written < earlyFlush || !f.written.CompareAndSwap(written, 0) {
-		return nil
-	}
-	_, err := f.db.AsyncFlush()
 	return err
 }
 
@@ -65,25 +50,6 @@ func (m *Machine) unflushed(span Span) (*pebble.Iterator, error) {
 	options := span.options()
 	options.PointKeyFilters = []pebble.BlockPropertyFilter{noFiles{}}
 	return m.db.NewIter(options)
-}
-
-// flushAround flushes if the memtables hold keys of the load's indexes. Left to
-// Ingest, it would be a flush for every shard, and writes to all would wait.
-func (m *Machine) flushAround(shard int, load *Load) error {
-	for _, f := range load.Files {
-		iter, err := m.unflushed(IndexSpan(shard, load.Table, f.Index))
-		if err != nil {
-			return err
-		}
-		overlaps := iter.First()
-		if err := iter.Close(); err != nil {
-			return err
-		}
-		if overlaps {
-			return m.flusher.flush()
-		}
-	}
-	return nil
 }
 
 // ingest returns once the store lists the files among its own, which a probe

@@ -9,23 +9,25 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 // A night's random keys fall between those of every earlier night. Merging
 // them with the store costs time for each stored key, so it slows down night
-// after night. Probing asks the filter of each stored file instead, and costs
+// after night. Probing asks the filter of each stored file and run instead, and costs
 // time for each staged key and overlapping file.
 
 const (
 	// probeFrom is the size of a staged file below which seeking each key is
 	// cheaper than loading filters.
-	probeFrom = 64 << 10
+	probeFrom = 32 << 10
 	// probeChunk is how many bytes of keys go through one filter before the next.
-	probeChunk = 2 << 20
+	probeChunk = 1 << 20
 )
 
 // errUnstable says that the store's files changed under a probe.
@@ -51,7 +53,7 @@ func (v *storeView) storedFiles(span Span) ([]*storedFile, error) {
 }
 
 // probe visits, in order and in batches, the keys of f that the store has.
-func (v *storeView) probe(f *sstFile, span Span, visit func(bare [][]byte) (more bool, err error)) (err error) {
+func (v *storeView) probe(f *packed.Iter, span Span, visit func(bare [][]byte) (more bool, err error)) (err error) {
 	// In this order, a flush cannot hide a key from both.
 	unflushed, err := v.m.unflushed(span)
 	if err != nil {
@@ -67,19 +69,21 @@ func (v *storeView) probe(f *sstFile, span Span, visit func(bare [][]byte) (more
 	}()
 	var keys [][]byte
 	var hashes []uint64
-	arena := make([]byte, 0, min(probeChunk, 2*f.size()))
-	for kv, more := f.First(), true; kv != nil && more && err == nil; {
-		for keys, arena = keys[:0], arena[:0]; kv != nil && (len(keys) == 0 || len(arena)+len(kv.K.UserKey) <= cap(arena)); kv = f.Next() {
-			key, _ := mvcc.Decode(kv.K.UserKey)
+	var arena []byte
+	for more := f.First(); f.Valid() && more && err == nil; {
+		for keys, arena = keys[:0], arena[:0]; f.Valid() && len(arena) < probeChunk; f.Next() {
 			start := len(arena)
-			arena = mvcc.AppendBare(arena, key)
+			arena = mvcc.AppendBare(arena, f.Key())
 			keys = append(keys, arena[start:])
 		}
 		hashes = hashes[:0]
 		for _, key := range keys {
 			hashes = append(hashes, mvcc.Filter{}.Hash(key))
 		}
-		shared := sharedWith(unflushed, keys)
+		var shared [][]byte
+		if shared, err = v.iter.AppendShared(sharedWith(unflushed, keys), keys, hashes); err != nil {
+			return err
+		}
 		for _, file := range files {
 			if shared, err = file.appendShared(v.m, shared, keys, hashes); err != nil {
 				return err
@@ -170,3 +174,31 @@ func (s *storedFile) close() error {
 	}
 	return sst.Close()
 }
+
+// sstFile is an open SST.
+type sstFile struct {
+	reader *sstable.Reader
+	sstable.Iterator
+}
+
+func (m *Machine) openSST(path string) (*sstFile, error) {
+	f, err := m.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, m.options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return &sstFile{reader, iter}, nil
+}
+
+func (f *sstFile) Close() error { return errors.Join(f.Iterator.Close(), f.reader.Close()) }

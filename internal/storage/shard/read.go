@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 // Read is what a cursor visits: spans of one table on one shard, ascending and disjoint.
@@ -16,6 +17,37 @@ type Read struct {
 	Snapshot mvcc.Snapshot
 	Spans    []Span
 	Reverse  bool
+	// KeysOnly leaves every payload empty, which saves unpacking them.
+	KeysOnly bool
+}
+
+// storeView is a shard's data at one moment.
+type storeView struct {
+	m        *Machine
+	state    *state
+	iter     *packed.Iter
+	installs int
+}
+
+// view returns the shard's data. The caller holds mu, so that the store has the runs that s lists.
+func (m *Machine) view(s *state) (storeView, error) {
+	iter, err := packed.NewIter(m.db, s.runs)
+	return storeView{m, s, iter, s.installs}, err
+}
+
+// data returns the shard's data before the change.
+func (c *change) data() (*packed.Iter, error) {
+	c.state.mu.RLock()
+	defer c.state.mu.RUnlock()
+	v, err := c.m.view(c.state)
+	return v.iter, err
+}
+
+// seekKey confines iter to one key, and moves to its newest version. It leaves the
+// filters alone: a stack of them would take longer to load than a block from each file.
+func seekKey(iter *packed.Iter, key []byte) bool {
+	iter.Within(key, keySpan(key).Hi)
+	return iter.First()
 }
 
 // Cursor visits the live keys of a snapshot.
@@ -25,9 +57,9 @@ type Cursor struct {
 	inSpan  bool
 	key     []byte
 	payload []byte
-	// value holds the newest visible version so far, when going backwards.
-	value []byte
-	err   error
+	// backwards holds a copy of the newest visible payload so far, when going that way.
+	backwards []byte
+	err       error
 }
 
 // Open returns a cursor, or Blocked if a lock or a load might belong to the
@@ -53,7 +85,7 @@ func (m *Machine) Open(read Read) (*Cursor, error) {
 	if len(locks) > 0 && !testhook.On("no-lock-check") {
 		return nil, &Blocked{Holders: holdersOf(locks)}
 	}
-	iter, err := m.db.NewIter(first.options())
+	view, err := m.view(s)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +93,7 @@ func (m *Machine) Open(read Read) (*Cursor, error) {
 		read.Spans = slices.Clone(read.Spans)
 		slices.Reverse(read.Spans)
 	}
-	return &Cursor{storeView: storeView{m, s, iter, s.installs}, read: read}, nil
+	return &Cursor{storeView: view, read: read}, nil
 }
 
 // present guards against a replica that was dropped after its reader had caught up.
@@ -78,7 +110,7 @@ func (m *Machine) Get(snapshot mvcc.Snapshot, key []byte) (payload []byte, found
 	if err != nil {
 		return nil, false, err
 	}
-	found = c.settle(c.iter.First())
+	found = c.Next()
 	payload = bytes.Clone(c.payload)
 	return payload, found, c.Close()
 }
@@ -103,13 +135,12 @@ func (c *Cursor) step() bool {
 	if c.read.Reverse {
 		return c.settleBackwards(c.iter.Valid())
 	}
-	return c.settle(c.iter.NextPrefix())
+	return c.settle(c.iter.NextKey())
 }
 
 func (c *Cursor) enterSpan() bool {
-	bounds := c.read.Spans[0].stored()
+	c.iter.Within(c.read.Spans[0].Lo, c.read.Spans[0].Hi)
 	c.read.Spans = c.read.Spans[1:]
-	c.iter.SetBounds(bounds.Start, bounds.End)
 	if c.read.Reverse {
 		return c.settleBackwards(c.iter.Last())
 	}
@@ -119,21 +150,19 @@ func (c *Cursor) enterSpan() bool {
 // settle moves forward to the first version that is its key's newest visible one, and live.
 func (c *Cursor) settle(valid bool) bool {
 	for valid {
-		key, ts := mvcc.Decode(c.iter.Key())
-		if !c.read.Snapshot.Sees(ts) {
+		if !c.read.Snapshot.Sees(c.iter.Version()) {
 			valid = c.iter.Next()
 			continue
 		}
-		value, err := c.iter.ValueAndErr()
-		if err != nil {
-			c.err = err
+		v, err := c.version()
+		if c.err = err; err != nil {
 			return false
 		}
-		if v := decodeVersion(value); v.live {
-			c.key, c.payload = key, v.payload
+		if v.live {
+			c.key, c.payload = c.iter.Key(), v.payload
 			return true
 		}
-		valid = c.iter.NextPrefix()
+		valid = c.iter.NextKey()
 	}
 	return false
 }
@@ -141,29 +170,31 @@ func (c *Cursor) settle(valid bool) bool {
 // settleBackwards meets a key's versions oldest first, so it ends on the key before.
 func (c *Cursor) settleBackwards(valid bool) bool {
 	for valid {
-		first, _ := mvcc.Decode(c.iter.Key())
-		c.key, c.value = append(c.key[:0], first...), c.value[:0]
-		for ; valid; valid = c.iter.Prev() {
-			key, ts := mvcc.Decode(c.iter.Key())
-			if !bytes.Equal(key, c.key) {
-				break
-			}
-			if c.read.Snapshot.Sees(ts) {
-				value, err := c.iter.ValueAndErr()
-				c.value, c.err = append(c.value[:0], value...), errors.Join(c.err, err)
+		var v version
+		c.key = append(c.key[:0], c.iter.Key()...)
+		for ; valid && c.err == nil && bytes.Equal(c.iter.Key(), c.key); valid = c.iter.Next() {
+			if c.read.Snapshot.Sees(c.iter.Version()) {
+				v, c.err = c.version()
+				c.backwards = append(c.backwards[:0], v.payload...)
 			}
 		}
 		if c.err = errors.Join(c.err, c.iter.Error()); c.err != nil {
 			return false
 		}
-		if len(c.value) > 0 {
-			if v := decodeVersion(c.value); v.live {
-				c.payload = v.payload
-				return true
-			}
+		if v.live {
+			c.payload = c.backwards
+			return true
 		}
 	}
 	return false
+}
+
+func (c *Cursor) version() (version, error) {
+	if c.read.KeysOnly {
+		live, err := isLive(c.iter)
+		return version{live: live}, err
+	}
+	return versionAt(c.iter)
 }
 
 // Key returns the current user key. Like Payload, it is valid until Next.

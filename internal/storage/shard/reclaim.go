@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 )
 
 const (
@@ -19,25 +20,35 @@ func (m *Machine) Reclaim(ctx context.Context) error {
 	return errors.Join(m.exciseDead(ctx), m.compactFreed(ctx))
 }
 
-// exciseDead cuts dropped indexes out of the store, which rewrites nothing.
+// exciseDead cuts dropped indexes and unpacked runs out of the store, which rewrites nothing.
 func (m *Machine) exciseDead(ctx context.Context) error {
-	var spans []Span
-	for _, s := range m.held() {
-		s.mu.Lock()
-		for _, index := range s.dead {
-			spans = append(spans, index.span(s.id))
-			delete(s.freed, index)
-		}
-		s.dead = nil
-		s.mu.Unlock()
-	}
-	if len(spans) == 0 {
+	dying := slices.DeleteFunc(m.held(), func(s *state) bool {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return s.dead == nil
+	})
+	if len(dying) == 0 {
 		return nil
 	}
-	// An excise is durable at once, so the entries that dropped the indexes must be.
-	err := m.flusher.flush()
-	for i := 0; i < len(spans) && err == nil; i++ {
-		err = m.db.Excise(ctx, spans[i].stored())
+	err := m.flusher.flush() // or each excise would flush the deletion that it overlaps
+	for i := 0; i < len(dying) && err == nil; i++ {
+		err = m.excise(ctx, dying[i])
+	}
+	return err
+}
+
+// excise keeps a snapshot from being installed meanwhile, which may bring back a run that was unpacked here.
+func (m *Machine) excise(ctx context.Context, s *state) error {
+	s.erasing.Lock()
+	defer s.erasing.Unlock()
+	s.mu.Lock()
+	dead := s.dead
+	s.dead = nil
+	s.mu.Unlock()
+	// An excise is durable at once, so the entries that made the ranges dead must be.
+	err := m.Sync()
+	for i := 0; i < len(dead) && err == nil; i++ {
+		err = m.db.Excise(ctx, dead[i])
 	}
 	return err
 }
@@ -55,8 +66,7 @@ func (m *Machine) compactFreed(ctx context.Context) error {
 		freed := maps.Clone(s.freed)
 		s.mu.RUnlock()
 		for index, size := range freed {
-			bounds := index.span(s.id).stored()
-			stored, err := m.db.EstimateDiskUsage(bounds.Start, bounds.End)
+			stored, err := m.diskUsage(index.span(s.id), index.span(s.id).packed())
 			if err != nil {
 				return err
 			}
@@ -72,11 +82,24 @@ func (m *Machine) compactFreed(ctx context.Context) error {
 		c.state.mu.Lock()
 		delete(c.state.freed, c.index)
 		c.state.mu.Unlock()
-		bounds := c.index.span(c.state.id).stored()
-		if err := m.db.Compact(ctx, bounds.Start, bounds.End, false); err != nil {
+		span := c.index.span(c.state.id)
+		if err := errors.Join(m.compact(ctx, span), m.compact(ctx, span.packed())); err != nil {
 			return err
 		}
 	}
-	state := allState().stored()
-	return m.db.Compact(ctx, state.Start, state.End, false)
+	return m.compact(ctx, allState())
+}
+
+func (m *Machine) compact(ctx context.Context, span Span) error {
+	bounds := span.stored()
+	return m.db.Compact(ctx, bounds.Start, bounds.End, false)
+}
+
+func (m *Machine) diskUsage(spans ...Span) (total uint64, err error) {
+	for _, span := range spans {
+		bounds := span.stored()
+		size, failure := m.db.EstimateDiskUsage(bounds.Start, bounds.End)
+		total, err = total+size, errors.Join(err, failure)
+	}
+	return total, err
 }

@@ -8,13 +8,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
 )
@@ -144,14 +143,16 @@ func (r *rig) stageWith(load *Load, fill func(add func(name, payload string))) {
 	file := LoadFile{Index: unique, Unique: true, File: replica.File{Size: r.files}}
 	f, err := r.fs.Create(r.path(testShard, file.File), vfs.WriteCategoryUnspecified)
 	require.NoError(r.t, err)
-	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), mvcc.WriterOptions(true))
-	fill(func(name, payload string) {
-		err = errors.Join(err, w.Set(mvcc.AppendVersion(key(name), load.Version), append([]byte{mvcc.Live}, payload...)))
-	})
+	w := packed.NewWriter(synced{f}, packed.Target{Prefix: key(""), Version: load.Version, File: len(load.Files), Filtered: true})
+	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })
 	dir, dirErr := r.fs.OpenDir(r.dir)
 	require.NoError(r.t, errors.Join(err, w.Close(), dirErr, dir.Sync(), dir.Close()))
 	load.Files = append(load.Files, file)
 }
+
+type synced struct{ vfs.File }
+
+func (f synced) Close() error { return errors.Join(f.Sync(), f.File.Close()) }
 
 func (r *rig) prepare(load *Load) { require.NoError(r.t, r.do(Command{Prepare: load}).Err) }
 

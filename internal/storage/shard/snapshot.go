@@ -17,8 +17,8 @@ import (
 	"bulkhead/internal/storage/replica"
 )
 
-// A snapshot is the format byte, then the shard's data and its state as
-// length-prefixed keys and values, each of the two ended by an empty key.
+// A snapshot is the format byte, then the shard's plain data, its state and its runs as
+// length-prefixed keys and values, each of the three ended by an empty key.
 
 // snapshotFileSize is where a received snapshot is cut into SSTs.
 const snapshotFileSize = 64 << 20
@@ -26,17 +26,25 @@ const snapshotFileSize = 64 << 20
 // snapshot holds iterators, since unlike a Pebble snapshot they outlive an excise.
 type snapshot struct{ parts []*pebble.Iterator }
 
+func snapshotSpans(shard int) []Span {
+	return []Span{dataSpan(shard), stateSpan(shard), dataSpan(shard).packed()}
+}
+
 // Snapshot implements replica.Machine.
 func (m *Machine) Snapshot(shard int) (replica.Snapshot, error) {
+	whole, err := m.db.NewIter(nil) // its clones see one moment, so an entry being unpacked is in some part
+	if err != nil {
+		return nil, err
+	}
 	s := &snapshot{}
-	for _, span := range []Span{dataSpan(shard), stateSpan(shard)} {
-		iter, err := m.db.NewIter(span.options())
+	for _, span := range snapshotSpans(shard) {
+		iter, err := whole.Clone(pebble.CloneOptions{IterOptions: span.options()})
 		if err != nil {
-			return nil, errors.Join(err, s.Close())
+			return nil, errors.Join(err, s.Close(), whole.Close())
 		}
 		s.parts = append(s.parts, iter)
 	}
-	return s, nil
+	return s, whole.Close()
 }
 
 func (s *snapshot) Write(w io.Writer) error {
@@ -94,12 +102,14 @@ type incoming struct {
 	// sst is the file being written, and written its size so far.
 	sst     *sstable.Writer
 	written int
+	// left is the part of the current span that no finished file covers.
+	left pebble.KeyRange
 }
 
 // Receive implements replica.Machine.
 func (m *Machine) Receive(shard int, index uint64, r io.Reader) (replica.Incoming, error) {
 	in := &incoming{state: m.shard(shard), index: index, files: scratchFiles{m: m}}
-	if err := errors.Join(in.read(bufio.NewReaderSize(r, 256<<10)), in.finishFile()); err != nil {
+	if err := in.read(bufio.NewReaderSize(r, 256<<10)); err != nil {
 		return nil, errors.Join(err, in.Close())
 	}
 	return in, nil
@@ -111,27 +121,27 @@ func (in *incoming) read(r *bufio.Reader) error {
 	} else if sent != format {
 		return fault.New(fault.Unsupported, "the snapshot has format %d, and this binary knows only %d", sent, format)
 	}
-	if err := readPairs(r, in.addData); err != nil {
-		return err
-	}
-	// Ingest excises only one span, so the state file clears the other itself.
-	old, applied := stateSpan(in.state.id).stored(), mvcc.Bare(stateKey(in.state.id, kindApplied))
-	if err := in.nextFile(); err != nil {
-		return err
-	}
-	if err := errors.Join(in.sst.DeleteRange(old.Start, old.End), in.sst.Set(applied, binary.BigEndian.AppendUint64(nil, in.index))); err != nil {
-		return err
-	}
-	err := readPairs(r, func(key, value []byte) error {
-		if bytes.Equal(key, applied) {
-			return nil
+	applied := mvcc.Bare(stateKey(in.state.id, kindApplied))
+	for _, span := range snapshotSpans(in.state.id) {
+		in.left = span.stored()
+		if err := in.nextFile(); err != nil {
+			return err
 		}
-		return in.sst.Set(key, value)
-	})
-	if err != nil {
-		return err
+		var err error
+		if bytes.HasPrefix(span.Lo, []byte(mvcc.DataEnd)) {
+			err = in.add(applied, binary.BigEndian.AppendUint64(nil, in.index))
+		}
+		readErr := readPairs(r, func(key, value []byte) error {
+			if bytes.Equal(key, applied) {
+				return nil
+			}
+			return in.add(key, value)
+		})
+		if err = errors.Join(err, readErr, in.finishFile(in.left.End)); err != nil {
+			return err
+		}
 	}
-	_, err = io.Copy(io.Discard, r) // the sender's verdict comes with the end of the stream
+	_, err := io.Copy(io.Discard, r) // the sender's verdict comes with the end of the stream
 	return err
 }
 
@@ -150,9 +160,9 @@ func readPairs(r *bufio.Reader, add func(key, value []byte) error) (err error) {
 	}
 }
 
-func (in *incoming) addData(key, value []byte) error {
-	if in.sst == nil || in.written >= snapshotFileSize {
-		if err := in.nextFile(); err != nil {
+func (in *incoming) add(key, value []byte) error {
+	if in.written >= snapshotFileSize {
+		if err := errors.Join(in.finishFile(bytes.Clone(key)), in.nextFile()); err != nil {
 			return err
 		}
 	}
@@ -161,26 +171,27 @@ func (in *incoming) addData(key, value []byte) error {
 }
 
 func (in *incoming) nextFile() (err error) {
-	if err = in.finishFile(); err == nil {
-		in.sst, err = in.files.create()
-	}
+	in.sst, err = in.files.create()
 	return err
 }
 
-func (in *incoming) finishFile() error {
-	sst := in.sst
-	if in.sst, in.written = nil, 0; sst == nil {
+// finishFile has the file clear its part of the span, since Ingest excises only one of the three.
+func (in *incoming) finishFile(end []byte) error {
+	sst, start := in.sst, in.left.Start
+	if in.sst, in.written, in.left.Start = nil, 0, end; sst == nil {
 		return nil
 	}
-	return sst.Close()
+	return errors.Join(sst.DeleteRange(start, end), sst.Close())
 }
 
 // Install implements replica.Incoming.
 func (in *incoming) Install() error {
 	m, s := in.files.m, in.state
+	s.erasing.Lock()
+	defer s.erasing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := m.ingest(in.files.paths, new(dataSpan(s.id)))
+	err := m.ingest(in.files.paths, new(dataSpan(s.id).packed()))
 	s.installs++
 	loadErr := m.load(s)
 	s.dropped = s.applied == 0
@@ -191,9 +202,9 @@ func (in *incoming) Install() error {
 func (in *incoming) Close() error { return in.files.remove() }
 
 // Drop implements replica.Machine. It installs a snapshot of nothing, which
-// frees the disk space at once.
+// frees the disk space of its runs at once.
 func (m *Machine) Drop(shard int) error {
-	in, err := m.Receive(shard, 0, bytes.NewReader(appendField(appendField([]byte{format}, nil), nil)))
+	in, err := m.Receive(shard, 0, bytes.NewReader([]byte{format, 0, 0, 0}))
 	if err != nil {
 		return err
 	}

@@ -1,66 +1,27 @@
 package shard
 
 import (
-	"bytes"
-	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 )
 
-// sstFile is an open SST.
-type sstFile struct {
-	reader *sstable.Reader
-	sstable.Iterator
-}
-
-func (m *Machine) openSST(path string) (*sstFile, error) {
+// openStaged reads a load's file. It is a run, or plain if format 1 prepared it.
+func (m *Machine) openStaged(path string) (*packed.Iter, error) {
 	f, err := m.fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, m.options.MakeReaderOptions())
-	if err != nil {
-		return nil, errors.Join(err, readable.Close())
-	}
-	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return nil, errors.Join(err, reader.Close())
-	}
-	return &sstFile{reader, iter}, nil
-}
-
-func (f *sstFile) Close() error { return errors.Join(f.Iterator.Close(), f.reader.Close()) }
-
-func (f *sstFile) size() int64 { return f.reader.BlockReader().Readable().Size() }
-
-// span returns nil if the file is empty or cannot be read.
-func (f *sstFile) span() *Span {
-	kv := f.First()
-	if kv == nil {
-		return nil
-	}
-	first, _ := mvcc.Decode(bytes.Clone(kv.K.UserKey))
-	if kv = f.Last(); kv == nil {
-		return nil
-	}
-	last, _ := mvcc.Decode(kv.K.UserKey)
-	return &Span{first, keySpan(last).Hi}
+	return packed.OpenFile(m.options, f)
 }
 
 // staged looks keys up in a shard's prepared files, opening each when it is first needed.
 type staged struct {
 	m     *Machine
 	shard int
-	open  map[replica.File]*sstFile
+	open  map[replica.File]*packed.Iter
 }
 
 func (m *Machine) newStaged(shard int) *staged { return &staged{m: m, shard: shard} }
@@ -83,27 +44,19 @@ func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err e
 			if err := s.m.mend(s.shard, []replica.File{lf.File}); err != nil {
 				return nil, false, err
 			}
-			if f, err = s.m.openSST(s.m.filePath(s.shard, lf.File)); err != nil {
+			if f, err = s.m.openStaged(s.m.filePath(s.shard, lf.File)); err != nil {
 				return nil, false, err
 			}
 			if s.open == nil {
-				s.open = map[replica.File]*sstFile{}
+				s.open = map[replica.File]*packed.Iter{}
 			}
 			s.open[lf.File] = f
 		}
-		kv := f.SeekGE(mvcc.Bare(key), 0)
-		if kv == nil {
-			if err := f.Error(); err != nil {
-				return nil, false, err
-			}
-			continue
-		}
-		if next, _ := mvcc.Decode(kv.K.UserKey); bytes.Equal(next, key) {
-			value, _, err := kv.Value(nil)
-			if err != nil {
-				return nil, false, err
-			}
-			return decodeVersion(value).payload, true, nil
+		if seekKey(f, key) {
+			v, err := versionAt(f)
+			return v.payload, err == nil, err
+		} else if f.Error() != nil {
+			return nil, false, f.Error()
 		}
 	}
 	return nil, false, nil

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 func tooOld(at, safe mvcc.Timestamp) error {
@@ -29,7 +29,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 			return Result{Err: fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")}, err
 		}
 	}
-	iter, err := c.m.db.NewIter(dataSpan(s.id).options())
+	iter, err := c.data()
 	if err != nil {
 		return Result{}, err
 	}
@@ -76,22 +76,12 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 	return Result{}, nil
 }
 
-// seekKey confines iter to one key, and moves to its newest version. It leaves
-// the filters alone: each is megabytes, and a lookup that had to load a stack of
-// them would take far longer than one block from each file.
-func seekKey(iter *pebble.Iterator, key []byte) bool {
-	bounds := keySpan(key).stored()
-	iter.SetBounds(bounds.Start, bounds.End)
-	return iter.First()
-}
-
 // newestVersion returns 0 for a key that has none.
-func newestVersion(iter *pebble.Iterator, key []byte) (mvcc.Timestamp, error) {
+func newestVersion(iter *packed.Iter, key []byte) (mvcc.Timestamp, error) {
 	if !seekKey(iter, key) {
 		return 0, iter.Error()
 	}
-	_, ts := mvcc.Decode(iter.Key())
-	return ts, nil
+	return iter.Version(), nil
 }
 
 // decide records a transaction's outcome, unless it has one, and resolves its locks here.

@@ -125,7 +125,7 @@ func TestReadsMatchAModel(t *testing.T) {
 						want = append(want, k+"="+m.entries[k])
 					}
 				}
-				read := Read{m.snapshot, []Span{{key(cuts[0]), key(cuts[1])}, {key(cuts[2]), key(cuts[3])}}, rapid.Bool().Draw(t, "reverse")}
+				read := Read{Snapshot: m.snapshot, Spans: []Span{{key(cuts[0]), key(cuts[1])}, {key(cuts[2]), key(cuts[3])}}, Reverse: rapid.Bool().Draw(t, "reverse")}
 				if read.Reverse {
 					slices.Reverse(want)
 				}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 // The tags of a stored value, beside mvcc.Live.
@@ -32,17 +33,29 @@ func (v version) appendTo(dst []byte) []byte {
 	return append(append(dst, v.releases...), v.payload...)
 }
 
-func decodeVersion(stored []byte) version {
-	tag, rest := stored[0], stored[1:]
-	switch tag {
-	case mvcc.Live:
-		return version{live: true, payload: rest}
-	case tagHandover:
+// versionAt returns the value that iter is at.
+func versionAt(iter *packed.Iter) (version, error) {
+	tag, rest, err := iter.Value()
+	switch {
+	case err != nil:
+		return version{}, err
+	case tag == mvcc.Live:
+		return version{live: true, payload: rest}, nil
+	case tag == tagHandover:
 		size, n := binary.Uvarint(rest)
 		rest = rest[n:]
-		return version{live: true, releases: rest[:size], payload: rest[size:]}
+		return version{live: true, releases: rest[:size], payload: rest[size:]}, nil
 	}
-	return version{releases: rest}
+	return version{releases: rest}, nil
+}
+
+// isLive is versionAt's live, which for a packed entry needs no payload.
+func isLive(iter *packed.Iter) (bool, error) {
+	if iter.Packed() {
+		return true, nil
+	}
+	v, err := versionAt(iter)
+	return v.live, err
 }
 
 // mayFollow reports whether v can replace a unique entry held by owner (empty

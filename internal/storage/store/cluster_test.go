@@ -16,7 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
@@ -144,8 +144,8 @@ func (c *cluster) prepare(value string, n int) catalog.Job {
 	require.NoError(c, c.stores[0].Host().ReadBarrier(ctx, id))
 	file, err := c.stores[0].Host().CreateFile(ctx, id)
 	require.NoError(c, err)
-	w := mvcc.NewSSTWriter(file, mvcc.WriterOptions(true))
-	require.NoError(c, w.Set(mvcc.AppendVersion(c.key(n), job.Version), append([]byte{mvcc.Live}, value...)))
+	w := packed.NewWriter(file, packed.Target{Prefix: c.key(n)[:codec.PrefixLen], Version: job.Version})
+	require.NoError(c, w.Add(c.key(n)[codec.PrefixLen:], []byte(value)))
 	require.NoError(c, errors.Join(w.Close(), file.Durable(ctx)))
 	_, err = c.stores[0].Prepare(ctx, id, store.Load{
 		Job: job.ID, Epoch: job.Epoch, Table: c.table.ID, Version: job.Version,

@@ -120,7 +120,7 @@ func (s *Store) ScansAtOnce() int {
 	return min(max(int(s.memory/memoryPerScan), 1), runtime.GOMAXPROCS(0))
 }
 
-// ScanLocal visits the live keys from lo up to hi, which lie in one table, on
+// ScanLocal visits the live keys from lo up to hi, which lie in one index, on
 // this node's replica of the shard. The slices are valid only during the visit.
 func (s *Store) ScanLocal(ctx context.Context, id int, snapshot mvcc.Snapshot, lo, hi []byte, visit func(userKey, payload []byte) error) error {
 	if bytes.Compare(lo, hi) >= 0 {

@@ -104,6 +104,7 @@ func Open(c Config) (*Store, error) {
 	})
 	s.remote.Forward(c.Server)
 	s.users.Go(s.upkeep)
+	s.users.Go(s.unpack)
 	return s, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 )
@@ -35,6 +36,15 @@ func (s *Store) upkeep() {
 		s.silences.forgetOld()
 		if err = errors.Join(err, s.machine.Reclaim(ctx)); err != nil && ctx.Err() == nil {
 			slog.Warn("the store's upkeep failed, and will be tried again", "error", err)
+		}
+	}
+}
+
+// unpack has a goroutine of its own, since one round may take minutes.
+func (s *Store) unpack() {
+	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, upkeepEvery); {
+		if err := s.machine.Unpack(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("old loads could not be unpacked, which will be tried again", "error", err)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package mvcc
+package packed
 
 import (
 	"context"
@@ -13,24 +13,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
 )
 
-// NewSSTWriter writes an SST to w. Closing the writer closes w, also after an error.
-func NewSSTWriter(w io.WriteCloser, options sstable.WriterOptions) *sstable.Writer {
-	return sstable.NewWriter(writable{w}, options)
-}
-
-type writable struct{ to io.WriteCloser }
-
-func (w writable) Write(p []byte) error {
-	_, err := w.to.Write(p)
-	return err
-}
-func (w writable) Finish() error { return w.to.Close() }
-func (w writable) Abort()        { _ = w.to.Close() } // the writer reports the error that made it abort
-
-// SST reads a file outside any store, in key order.
-type SST struct {
+// hashedSST reads a file outside any store, in key order.
+type hashedSST struct {
 	file   *hashedFile
 	reader *sstable.Reader
 	blocks block.BufferPool
@@ -39,16 +26,15 @@ type SST struct {
 	err    error
 }
 
-// OpenSST opens the file at path.
-func OpenSST(path string) (*SST, error) {
+func openHashed(path string) (*hashedSST, error) {
 	f, err := vfs.Default.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	s := &SST{file: &hashedFile{File: f, hash: xxh3.New()}}
+	s := &hashedSST{file: &hashedFile{File: f, hash: xxh3.New()}}
 	readable, err := sstable.NewSimpleReadable(s.file)
 	if err == nil {
-		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: Comparer})
+		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: mvcc.Comparer})
 	}
 	if err != nil {
 		return nil, errors.Join(corrupt(err), f.Close())
@@ -67,7 +53,7 @@ func OpenSST(path string) (*SST, error) {
 
 // Next returns the next stored key and stored value, which are valid until the
 // following call. When ok is false, Err tells a failure from the end.
-func (s *SST) Next() (key, value []byte, ok bool) {
+func (s *hashedSST) Next() (key, value []byte, ok bool) {
 	step := s.iter.Next
 	if !s.begun {
 		step, s.begun = s.iter.First, true
@@ -85,17 +71,17 @@ func (s *SST) Next() (key, value []byte, ok bool) {
 }
 
 // Err returns the error that ended Next.
-func (s *SST) Err() error { return corrupt(errors.Join(s.err, s.iter.Error())) }
+func (s *hashedSST) Err() error { return corrupt(errors.Join(s.err, s.iter.Error())) }
 
 // Hash returns the xxh3-128 of the whole file. The entries that Next has
 // returned were decoded from the very bytes that went into it.
-func (s *SST) Hash() ([16]byte, error) {
+func (s *hashedSST) Hash() ([16]byte, error) {
 	_, err := io.Copy(s.file.hash, io.NewSectionReader(s.file.File, s.file.hashed, math.MaxInt64))
 	return s.file.hash.Sum128().Bytes(), err
 }
 
 // Close releases the file.
-func (s *SST) Close() error {
+func (s *hashedSST) Close() error {
 	defer s.blocks.Release()
 	return errors.Join(s.iter.Close(), s.reader.Close())
 }

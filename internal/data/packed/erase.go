@@ -1,0 +1,84 @@
+package packed
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/data/pages"
+)
+
+// Eraser takes entries out of their runs, and rewrites each page once. Its zero value is ready.
+type Eraser struct {
+	pages map[string]*erasure // by stored key
+	runs  map[runID]*Run
+}
+
+type erasure struct {
+	encoded []byte
+	gone    map[int]bool
+}
+
+// Erase notes the packed entry that it is at. All calls must see the store at one moment.
+func (e *Eraser) Erase(it *Iter) {
+	if e.pages == nil {
+		e.pages, e.runs = map[string]*erasure{}, map[runID]*Run{}
+	}
+	p := it.sources[0].place
+	run := *p.lane[p.run]
+	key := string(run.id.appendKey(nil, kindPage, p.bound))
+	if e.pages[key] == nil {
+		e.pages[key] = &erasure{bytes.Clone(p.encoded), map[int]bool{}}
+	}
+	if e.runs[run.id] == nil {
+		e.runs[run.id] = &run
+	}
+	e.pages[key].gone[p.at] = true
+	e.runs[run.id].Erased++
+}
+
+// Write adds the changes to a batch, and returns the runs as they will then be.
+func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
+	for _, key := range slices.Sorted(maps.Keys(e.pages)) {
+		encoded, err := e.pages[key].rewrite()
+		switch {
+		case err != nil:
+		case encoded == nil:
+			err = batch.Delete([]byte(key), nil)
+		default:
+			err = batch.Set([]byte(key), encoded, nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, run := range e.runs {
+		key, value, err := run.head()
+		if err = errors.Join(err, batch.Set(key, value, nil)); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Collect(maps.Values(e.runs)), nil
+}
+
+// rewrite returns nil if no entry is left.
+func (e *erasure) rewrite() ([]byte, error) {
+	var page pages.Page
+	if err := page.Open(e.encoded); err != nil || len(e.gone) == page.Len() {
+		return nil, err
+	}
+	rest := pages.NewBuilder(page.Layout())
+	for i := range page.Len() {
+		payload, err := page.Payload(i)
+		if err != nil {
+			return nil, err
+		}
+		if !e.gone[i] {
+			rest.Add(page.Key(i), payload)
+		}
+	}
+	return rest.Finish(nil), nil
+}

@@ -1,0 +1,277 @@
+package packed
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+)
+
+// Iter visits the versions in a span of one index, plain and packed alike: by
+// key and then newest first, or the other way round.
+type Iter struct {
+	// plain is nil if there are only runs. records is opened when a run is first read.
+	plain, records *pebble.Iterator
+	runs           Runs
+
+	// prefix is that of the index, and lo and hi are without it.
+	prefix, lo, hi []byte
+	reverse        bool
+	places         []*place
+	// sources are those with an entry left, in the order of their entries.
+	sources []source
+	key     []byte
+	err     error
+}
+
+// source is the next entry of a lane or, if place is nil, of the plain keys.
+type source struct {
+	key     []byte
+	version mvcc.Timestamp
+	place   *place
+}
+
+// NewIter reads a store, which must hold the runs given.
+func NewIter(db *pebble.DB, runs Runs) (*Iter, error) {
+	plain, err := db.NewIter(nil)
+	return &Iter{plain: plain, runs: runs}, err
+}
+
+// OpenFile reads an SST outside any store, and closes it. The SST is one run or all plain.
+func OpenFile(options *pebble.Options, f sstable.ReadableFile) (*Iter, error) {
+	iter, err := pebble.NewExternalIter(options, nil, [][]sstable.ReadableFile{{f}})
+	if err != nil {
+		return nil, err
+	}
+	runs, err := Find(iter)
+	if err != nil {
+		return nil, errors.Join(err, iter.Close())
+	} else if runs == nil {
+		return &Iter{plain: iter}, nil
+	}
+	return &Iter{records: iter, runs: Runs{}.With(runs...)}, nil
+}
+
+// NewRunIter reads just some of a store's runs.
+func NewRunIter(db *pebble.DB, runs Runs) (*Iter, error) {
+	records, err := db.NewIter(recordBounds())
+	return &Iter{records: records, runs: runs}, err
+}
+
+func recordBounds() *pebble.IterOptions { return &pebble.IterOptions{LowerBound: mvcc.Bare(Area(nil))} }
+
+// Runs returns the runs that it reads.
+func (it *Iter) Runs() Runs { return it.runs }
+
+// Within confines it to the user keys from lo up to hi, which must not span indexes.
+func (it *Iter) Within(lo, hi []byte) {
+	if it.sources = it.sources[:0]; it.plain != nil {
+		it.plain.SetBounds(mvcc.Bare(lo), mvcc.Bare(hi))
+	}
+	if prefix := lo[:codec.PrefixLen]; !bytes.Equal(prefix, it.prefix) {
+		it.enter(prefix)
+	}
+	it.lo, it.hi = bytes.Clone(lo[codec.PrefixLen:]), nil
+	if rest, ok := bytes.CutPrefix(hi, it.prefix); ok {
+		it.hi = append([]byte{}, rest...)
+	} else if !bytes.Equal(hi, codec.AppendPrefix(nil, codec.ShardOf(lo), codec.TableOf(lo), codec.IndexOf(lo)+1)) {
+		it.err = fault.New(fault.Internal, "a read from %.32x to %.32x leaves its index", lo, hi)
+	}
+}
+
+func (it *Iter) enter(prefix []byte) {
+	it.leave()
+	it.prefix = bytes.Clone(prefix)
+	it.key = append(it.key[:0], prefix...)
+	lanes := it.runs.Of(prefix)
+	if lanes != nil && it.records == nil {
+		var err error
+		if it.records, err = it.plain.Clone(pebble.CloneOptions{IterOptions: recordBounds()}); err != nil {
+			it.err = err
+			return
+		}
+	}
+	for _, lane := range lanes {
+		it.places = append(it.places, newPlace(lane, it.records))
+	}
+}
+
+func (it *Iter) leave() {
+	it.err = it.Error()
+	for _, p := range it.places {
+		p.release()
+	}
+	it.places = it.places[:0]
+}
+
+// First moves to the span's first entry, and sets the direction forwards.
+func (it *Iter) First() bool {
+	return it.start(false, it.plain != nil && it.plain.First(), func(p *place) bool { return p.seekGE(it.lo, it.hi) })
+}
+
+// SeekGE is like First, from a user key of the span on.
+func (it *Iter) SeekGE(key []byte) bool {
+	from := bytes.Clone(key[codec.PrefixLen:]) // key may be its own
+	return it.start(false, it.plain != nil && it.plain.SeekGE(mvcc.Bare(key)), func(p *place) bool { return p.seekGE(from, it.hi) })
+}
+
+// Last moves to the span's last entry, and sets the direction backwards.
+func (it *Iter) Last() bool {
+	return it.start(true, it.plain != nil && it.plain.Last(), func(p *place) bool { return p.seekLT(it.lo, it.hi) })
+}
+
+func (it *Iter) start(reverse, plainValid bool, seek func(*place) bool) bool {
+	it.reverse, it.sources = reverse, it.sources[:0]
+	if plainValid {
+		it.sources = append(it.sources, it.sourceOf(nil))
+	}
+	for _, p := range it.places {
+		if seek(p) {
+			it.sources = append(it.sources, it.sourceOf(p))
+		}
+	}
+	if it.Error() != nil {
+		it.sources = it.sources[:0]
+	}
+	slices.SortFunc(it.sources, it.compare)
+	return it.settle()
+}
+
+func (it *Iter) sourceOf(p *place) source {
+	if p != nil {
+		return source{p.key(), p.lane[p.run].Version(), p}
+	}
+	key, version := mvcc.Decode(it.plain.Key())
+	return source{key: key[codec.PrefixLen:], version: version}
+}
+
+// compare puts a plain copy of an entry before the packed one, in both directions.
+func (it *Iter) compare(a, b source) int {
+	order := bytes.Compare(a.key, b.key)
+	if order == 0 {
+		order = cmp.Compare(b.version, a.version)
+	}
+	switch {
+	case order == 0 && a.place == nil:
+		return -1
+	case order == 0:
+		return 1
+	case it.reverse:
+		return -order
+	}
+	return order
+}
+
+// settle passes over the plain copy of an entry that is being unpacked.
+func (it *Iter) settle() bool {
+	if s := it.sources; len(s) > 1 && s[0].version == s[1].version && bytes.Equal(s[0].key, s[1].key) {
+		it.advance(0, false)
+	}
+	return it.Valid()
+}
+
+// advance moves a source on, and to its place among those behind it. A source
+// that fails ends them all, or an older version would show in the place of its own.
+func (it *Iter) advance(i int, wholeKey bool) {
+	p := it.sources[i].place
+	var valid bool
+	switch {
+	case p != nil && it.reverse:
+		valid = p.prev(it.lo)
+	case p != nil:
+		valid = p.next(it.hi)
+	case it.reverse:
+		valid = it.plain.Prev()
+	case wholeKey:
+		valid = it.plain.NextPrefix()
+	default:
+		valid = it.plain.Next()
+	}
+	if !valid {
+		if it.sources = slices.Delete(it.sources, i, i+1); it.Error() != nil {
+			it.sources = it.sources[:0]
+		}
+		return
+	}
+	moved, rest, n := it.sourceOf(p), it.sources[i+1:], 0
+	if len(rest) > 0 && it.compare(moved, rest[0]) > 0 {
+		n, _ = slices.BinarySearchFunc(rest, moved, it.compare)
+		copy(it.sources[i:], rest[:n])
+	}
+	it.sources[i+n] = moved
+}
+
+// Next moves to the next version in the direction set.
+func (it *Iter) Next() bool {
+	it.advance(0, false)
+	return it.settle()
+}
+
+// NextKey moves forwards to the newest version of the next key.
+func (it *Iter) NextKey() bool {
+	last := 0
+	for last+1 < len(it.sources) && bytes.Equal(it.sources[last+1].key, it.sources[0].key) {
+		last++
+	}
+	for ; last >= 0 && it.Valid(); last-- {
+		it.advance(last, true)
+	}
+	return it.settle()
+}
+
+// Valid reports whether it is at an entry. If not, Error tells a failure from the end.
+func (it *Iter) Valid() bool { return len(it.sources) > 0 }
+
+// Key returns the user key, which is valid until it moves.
+func (it *Iter) Key() []byte {
+	it.key = append(it.key[:codec.PrefixLen], it.sources[0].key...)
+	return it.key[:len(it.key):len(it.key)]
+}
+
+// Version returns the entry's.
+func (it *Iter) Version() mvcc.Timestamp { return it.sources[0].version }
+
+// Packed reports whether the entry lies in a run. All such are live.
+func (it *Iter) Packed() bool { return it.sources[0].place != nil }
+
+// Value returns the stored value's tag, and what follows it.
+func (it *Iter) Value() (tag byte, rest []byte, err error) {
+	if p := it.sources[0].place; p != nil {
+		rest, err = p.page.Payload(p.at)
+		return mvcc.Live, rest, err
+	}
+	value, err := it.plain.ValueAndErr()
+	if err != nil {
+		return 0, nil, err
+	}
+	return value[0], value[1:], nil
+}
+
+// Error returns the failure that ended it, if any.
+func (it *Iter) Error() error {
+	for _, p := range it.places {
+		it.err = cmp.Or(it.err, p.err)
+	}
+	if it.err == nil && it.plain != nil {
+		it.err = it.plain.Error()
+	}
+	return it.err
+}
+
+// Close releases it, and returns Error.
+func (it *Iter) Close() error {
+	it.leave()
+	for _, iter := range []*pebble.Iterator{it.plain, it.records} {
+		if iter != nil {
+			it.err = cmp.Or(it.err, iter.Close())
+		}
+	}
+	return it.err
+}

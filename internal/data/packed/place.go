@@ -1,0 +1,134 @@
+package packed
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/data/pages"
+)
+
+// place is a reader's position in one lane. Its keys lack their prefix.
+type place struct {
+	lane Lane
+	// records is shared with other places, so every use begins with a seek.
+	records *pebble.Iterator
+	err     error
+
+	// The page is that of lane[run] stored under bound, unless run is negative.
+	run     int
+	bound   []byte
+	encoded []byte
+	page    pages.Page
+	at      int
+
+	target []byte
+}
+
+// places keeps the memory that pages were decoded into.
+var places = sync.Pool{New: func() any { return new(place) }}
+
+func newPlace(lane Lane, records *pebble.Iterator) *place {
+	p := places.Get().(*place)
+	p.lane, p.records, p.run, p.err = lane, records, -1, nil
+	return p
+}
+
+func (p *place) release() {
+	p.lane, p.records = nil, nil
+	places.Put(p)
+}
+
+func (p *place) key() []byte { return p.page.Key(p.at) }
+
+// open loads a page of a run: the one that seek finds from a key.
+func (p *place) open(run int, seek func([]byte) bool, key []byte) bool {
+	id := &p.lane[run].id
+	p.run, p.target = -1, id.appendKey(p.target[:0], kindPage, key)
+	if p.err != nil {
+		return false
+	} else if !seek(p.target) {
+		p.err = p.records.Error()
+		return false
+	}
+	bound, ok := id.keyOf(p.records.Key(), kindPage)
+	if !ok {
+		return false
+	}
+	value, err := p.records.ValueAndErr()
+	p.bound, p.encoded = append(p.bound[:0], bound...), append(p.encoded[:0], value...)
+	if p.err = err; err == nil {
+		p.err = p.page.Open(p.encoded)
+	}
+	if p.err == nil {
+		p.run = run
+	}
+	return p.err == nil
+}
+
+// covers reports whether key, if the lane has it, is on the page.
+func (p *place) covers(key []byte) bool {
+	return p.run >= 0 && bytes.Compare(key, p.bound) <= 0 && bytes.Compare(key, p.page.Key(0)) >= 0
+}
+
+// below reports whether key is below hi, for which nil is no bound.
+func below(key, hi []byte) bool { return hi == nil || bytes.Compare(key, hi) < 0 }
+
+// seekGE moves to the first entry from lo on, and below hi.
+func (p *place) seekGE(lo, hi []byte) bool {
+	if !p.covers(lo) && !p.openFrom(p.lane.reaching(lo), lo, hi) {
+		return false
+	}
+	p.at = p.page.Search(lo) - 1
+	return p.next(hi)
+}
+
+func (p *place) openFrom(run int, key, hi []byte) bool {
+	for ; run < len(p.lane) && below(p.lane[run].First, hi) && p.err == nil; run++ {
+		if p.open(run, p.records.SeekGE, key) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *place) next(hi []byte) bool {
+	if p.at++; p.at == p.page.Len() {
+		after := append(p.bound, 0)
+		if p.at = 0; !below(after, hi) || !p.openFrom(p.run, after, hi) {
+			return false
+		}
+	}
+	return below(p.key(), hi)
+}
+
+// seekLT moves to the last entry below hi, and from lo on.
+func (p *place) seekLT(lo, hi []byte) bool {
+	run := len(p.lane) - 1
+	if hi == nil {
+		hi = append(bytes.Clone(p.lane[run].Last), 0)
+	}
+	run = min(run, p.lane.reaching(hi))
+	if p.open(run, p.records.SeekGE, hi) {
+		p.at = p.page.Search(hi)
+		return p.prev(lo)
+	}
+	return p.openBefore(run, hi, lo) && bytes.Compare(p.key(), lo) >= 0
+}
+
+// openBefore moves to the end of the last page that is stored below key.
+func (p *place) openBefore(run int, key, lo []byte) bool {
+	for ; run >= 0 && bytes.Compare(p.lane[run].Last, lo) >= 0 && p.err == nil; run-- {
+		if p.open(run, p.records.SeekLT, key) {
+			p.at = p.page.Len() - 1
+			return true
+		}
+	}
+	return false
+}
+
+func (p *place) prev(lo []byte) bool {
+	p.at--
+	return (p.at >= 0 || p.openBefore(p.run, p.bound, lo)) && bytes.Compare(p.key(), lo) >= 0
+}

@@ -1,0 +1,51 @@
+package packed
+
+import (
+	"bytes"
+	"sort"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+)
+
+// AppendShared appends those of the bare keys that a run has. They ascend, lie in
+// the index that it is within, and come with their mvcc.Filter hashes. It loses its position.
+func (it *Iter) AppendShared(shared, bare [][]byte, hashes []uint64) ([][]byte, error) {
+	it.sources = it.sources[:0]
+	key := func(i int) []byte { return bare[i][codec.PrefixLen : len(bare[i])-1] }
+	above := func(bound []byte) int {
+		return sort.Search(len(bare), func(i int) bool { return bytes.Compare(key(i), bound) > 0 })
+	}
+	var filter []byte
+	for _, p := range it.places {
+		for from := 0; from < len(bare) && p.err == nil; {
+			run := p.lane.reaching(key(from))
+			if run == len(p.lane) {
+				break
+			}
+			var bound []byte
+			filter, bound = p.filter(p.lane[run], key(from), filter[:0])
+			for to := above(bound); from < to; from++ {
+				if len(filter) > 0 && !(mvcc.Filter{}).Has(filter, hashes[from]) {
+					continue
+				}
+				if p.seekGE(key(from), bare[from][codec.PrefixLen:]) {
+					shared = append(shared, bare[from])
+				}
+			}
+		}
+	}
+	return shared, it.Error()
+}
+
+// filter appends to dst the run's filter for key, if it has filters, and returns the last key that this covers.
+func (p *place) filter(r *Run, key, dst []byte) (filter, bound []byte) {
+	if p.records.SeekGE(r.id.appendKey(nil, kindFilter, key)) {
+		if bound, ok := r.id.keyOf(p.records.Key(), kindFilter); ok {
+			filter, p.err = p.records.ValueAndErr()
+			return append(dst, filter...), bound
+		}
+	}
+	p.err = p.records.Error()
+	return dst, r.Last
+}

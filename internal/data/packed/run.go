@@ -1,0 +1,159 @@
+// Package packed stores what a load brings as runs of pages, and reads them
+// together with a store's plain entries. A page is one value of Pebble's, which
+// so does for hundreds of entries at once what it would do for each.
+package packed
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+)
+
+// A run's records lie together, at its id and one of these.
+const (
+	kindPage   = 'd' // + a key at or above the page's last, and below the next page's first
+	kindFilter = 'f' // + the last key that it covers
+	kindHead   = 'h' // the Run
+)
+
+// runID is mvcc.PackedStart, the index's prefix, the load's version and the file's number.
+type runID [len(mvcc.PackedStart) + codec.PrefixLen + 8 + 4]byte
+
+func newRunID(prefix []byte, version mvcc.Timestamp, file int) runID {
+	id := binary.BigEndian.AppendUint64(Area(prefix), uint64(version))
+	return runID(binary.BigEndian.AppendUint32(id, uint32(file)))
+}
+
+// Area maps a bound among plain keys, no longer than an index's prefix, to the
+// same bound among runs.
+func Area(bound []byte) []byte { return append([]byte(mvcc.PackedStart), bound...) }
+
+// appendKey appends the stored key of one of the run's records.
+func (id *runID) appendKey(dst []byte, kind byte, key []byte) []byte {
+	return mvcc.AppendBare(append(append(dst, id[:]...), kind), key)
+}
+
+// keyOf undoes appendKey, if stored is such a record of this run.
+func (id *runID) keyOf(stored []byte, kind byte) (key []byte, ok bool) {
+	if len(stored) < len(id)+2 || !bytes.HasPrefix(stored, id[:]) || stored[len(id)] != kind {
+		return nil, false
+	}
+	return stored[len(id)+1 : len(stored)-1], true
+}
+
+// Run is one file of a load: entries of one index and one version, in key order.
+type Run struct {
+	id runID
+	// First and Last bound its keys, which lack their prefix.
+	First []byte `cbor:"1,keyasint"`
+	Last  []byte `cbor:"2,keyasint"`
+	// Entries is how many it was written with, of which Erased are gone.
+	Entries int64 `cbor:"3,keyasint"`
+	Erased  int64 `cbor:"4,keyasint"`
+}
+
+// Prefix is what the user keys of its entries begin with.
+func (r *Run) Prefix() []byte { return r.id[len(mvcc.PackedStart):][:codec.PrefixLen:codec.PrefixLen] }
+
+// Version is that of all its entries.
+func (r *Run) Version() mvcc.Timestamp {
+	return mvcc.Timestamp(binary.BigEndian.Uint64(r.id[len(mvcc.PackedStart)+codec.PrefixLen:]))
+}
+
+// Records returns the stored keys that it takes up.
+func (r *Run) Records() pebble.KeyRange {
+	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindHead+1, nil)}
+}
+
+func (r *Run) head() (key, value []byte, err error) {
+	value, err = cbor.Marshal(r)
+	return r.id.appendKey(nil, kindHead, nil), value, err
+}
+
+func damaged(format string, args ...any) error { return fault.New(fault.Corrupt, format, args...) }
+
+// Find returns the runs within iter's bounds.
+func Find(iter *pebble.Iterator) (found []*Run, err error) {
+	for valid := iter.SeekGE(mvcc.Bare(Area(nil))); valid; valid = iter.Next() {
+		r := &Run{}
+		copy(r.id[:], iter.Key())
+		if head := r.id.appendKey(nil, kindHead, nil); !iter.SeekGE(head) || !bytes.Equal(iter.Key(), head) {
+			return nil, cmp.Or(iter.Error(), damaged("run %x has no head", r.id))
+		}
+		value, err := iter.ValueAndErr()
+		if err = errors.Join(err, cbor.Unmarshal(value, r)); err != nil {
+			return nil, err
+		}
+		found = append(found, r)
+	}
+	return found, iter.Error()
+}
+
+// Lane is runs that don't overlap, in key order. A reader keeps one place in each.
+type Lane []*Run
+
+// Runs has the lanes of each index, by its prefix. It is replaced, never modified.
+type Runs map[string][]Lane
+
+// Of returns the lanes of the index that key belongs to. The largest run is in the first.
+func (rs Runs) Of(key []byte) []Lane { return rs[string(key[:codec.PrefixLen])] }
+
+// With adds runs, each in the place of any that has its id.
+func (rs Runs) With(runs ...*Run) Runs { return rs.change(runs, runs) }
+
+// Without removes runs.
+func (rs Runs) Without(runs ...*Run) Runs { return rs.change(runs, nil) }
+
+func (rs Runs) change(out, in []*Run) Runs {
+	gone, changed := map[runID]bool{}, map[string][]*Run{}
+	for _, r := range out {
+		gone[r.id], changed[string(r.Prefix())] = true, nil
+	}
+	for _, r := range in {
+		changed[string(r.Prefix())] = append(changed[string(r.Prefix())], r)
+	}
+	next := Runs{}
+	maps.Copy(next, rs)
+	for prefix, added := range changed {
+		kept := slices.DeleteFunc(slices.Concat(rs[prefix]...), func(r *Run) bool { return gone[r.id] })
+		if next[prefix] = arrange(append(kept, added...)); next[prefix] == nil {
+			delete(next, prefix)
+		}
+	}
+	return next
+}
+
+// arrange puts each run, the largest first, in the first lane that has room for it.
+func arrange(runs []*Run) (lanes []Lane) {
+	slices.SortFunc(runs, func(a, b *Run) int {
+		return cmp.Or(cmp.Compare(b.Entries, a.Entries), bytes.Compare(a.id[:], b.id[:]))
+	})
+	for _, r := range runs {
+		for i := 0; ; i++ {
+			if i == len(lanes) {
+				lanes = append(lanes, nil)
+			}
+			if at := lanes[i].reaching(r.First); at == len(lanes[i]) || bytes.Compare(lanes[i][at].First, r.Last) > 0 {
+				lanes[i] = slices.Insert(lanes[i], at, r)
+				break
+			}
+		}
+	}
+	return lanes
+}
+
+// reaching returns the position of the first run that does not end below key.
+func (l Lane) reaching(key []byte) int {
+	i, _ := slices.BinarySearchFunc(l, key, func(r *Run, key []byte) int { return bytes.Compare(r.Last, key) })
+	return i
+}

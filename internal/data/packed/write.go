@@ -1,0 +1,123 @@
+package packed
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/parquet-go/parquet-go/bloom"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
+)
+
+const (
+	// blockSize holds a few pages, and is what a point read fetches from a run.
+	blockSize = 16 << 10
+	// filterKeys is how many keys share a filter, which so stays in the cache while sorted keys probe it.
+	filterKeys = 8192
+	// filterBits is per key. It gives one false hit in 750, and each costs the keys of one page.
+	filterBits = 16
+)
+
+// Target says which run a Writer makes.
+type Target struct {
+	// Prefix begins the index's keys on the shard.
+	Prefix  []byte
+	Version mvcc.Timestamp
+	// File numbers the load's files of this index.
+	File   int
+	Layout pages.Layout
+	// Filtered is for unique keys, which every later import probes.
+	Filtered bool
+}
+
+// Writer makes an SST that holds one run.
+type Writer struct {
+	run      Run
+	sst      *sstable.Writer
+	page     *pages.Builder
+	filtered bool
+
+	// bare is the bare user key of the last entry.
+	bare       []byte
+	key, value []byte
+	hashes     []uint64
+	filters    []record
+}
+
+type record struct{ key, value []byte }
+
+// NewWriter writes to w. Closing the writer closes w, also after an error.
+func NewWriter(w io.WriteCloser, t Target) *Writer {
+	options := mvcc.WriterOptions()
+	options.BlockSize, options.Compression, options.FilterPolicy = blockSize, sstable.NoCompression, nil
+	return &Writer{
+		run: Run{id: newRunID(t.Prefix, t.Version, t.File)}, sst: sstable.NewWriter(writable{w}, options),
+		page: pages.NewBuilder(t.Layout), filtered: t.Filtered, bare: bytes.Clone(t.Prefix),
+	}
+}
+
+// Add takes an entry, whose key lacks its prefix. Keys must ascend.
+func (w *Writer) Add(key, payload []byte) error {
+	if w.run.Entries++; w.run.Entries == 1 {
+		w.run.First = bytes.Clone(key)
+	}
+	w.bare = mvcc.AppendBare(w.bare[:codec.PrefixLen], key)
+	if w.filtered {
+		if w.hashes = append(w.hashes, mvcc.Filter{}.Hash(w.bare)); len(w.hashes) == filterKeys {
+			w.endFilter()
+		}
+	}
+	if w.page.Add(key, payload); w.page.Full() {
+		return w.endPage()
+	}
+	return nil
+}
+
+func (w *Writer) last() []byte { return w.bare[codec.PrefixLen : len(w.bare)-1] }
+
+func (w *Writer) endPage() error {
+	if w.page.Len() == 0 {
+		return nil
+	}
+	w.key, w.value = w.run.id.appendKey(w.key[:0], kindPage, w.last()), w.page.Finish(w.value[:0])
+	return w.sst.Set(w.key, w.value)
+}
+
+func (w *Writer) endFilter() {
+	if len(w.hashes) == 0 {
+		return
+	}
+	filter := make([]byte, bloom.BlockSize*bloom.NumSplitBlocksOf(int64(len(w.hashes)), filterBits))
+	bloom.MakeSplitBlockFilter(filter).InsertBulk(w.hashes)
+	w.filters, w.hashes = append(w.filters, record{w.run.id.appendKey(nil, kindFilter, w.last()), filter}), w.hashes[:0]
+}
+
+// Close ends the run, which must have an entry.
+func (w *Writer) Close() error {
+	if w.run.Entries == 0 {
+		return errors.Join(damaged("a run of no entries"), w.sst.Close())
+	}
+	w.run.Last = w.last()
+	w.endFilter()
+	key, value, err := w.run.head()
+	err = errors.Join(err, w.endPage())
+	for _, r := range append(w.filters, record{key, value}) {
+		if err == nil {
+			err = w.sst.Set(r.key, r.value)
+		}
+	}
+	return errors.Join(err, w.sst.Close())
+}
+
+type writable struct{ to io.WriteCloser }
+
+func (w writable) Write(p []byte) error {
+	_, err := w.to.Write(p)
+	return err
+}
+func (w writable) Finish() error { return w.to.Close() }
+func (w writable) Abort()        { _ = w.to.Close() } // the writer reports the error that made it abort
