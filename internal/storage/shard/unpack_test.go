@@ -183,7 +183,7 @@ func TestLoadPreparedInFormat1(t *testing.T) {
 	require.NoError(t, w.Close())
 	r.prepare(load)
 	require.Equal(t, []string{"taken"}, r.conflicts(load))
-	r.blocked(r.try(put("new", "3")))
+	require.NotNil(t, r.blocked(r.try(put("new", "3"))).Load)
 	r.publish(load)
 	r.end(load, true)
 	r.sees(r.snapshot(), "new=2", "taken=2")
