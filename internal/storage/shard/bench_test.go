@@ -95,3 +95,14 @@ func BenchmarkLink(b *testing.B) {
 		r.end(load, true)
 	}
 }
+
+func BenchmarkUnpack(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), maxLanes+1, "12345678")
+		b.StartTimer()
+		require.NoError(b, r.Unpack(b.Context()))
+		require.Len(b, r.lanes(), 1)
+	}
+	reportPerKey(b, maxLanes*nightKeys)
+}

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
 )
@@ -143,7 +144,10 @@ func (r *rig) stageWith(load *Load, fill func(add func(name, payload string))) {
 	file := LoadFile{Index: unique, Unique: true, File: replica.File{Size: r.files}}
 	f, err := r.fs.Create(r.path(testShard, file.File), vfs.WriteCategoryUnspecified)
 	require.NoError(r.t, err)
-	w := packed.NewWriter(synced{f}, packed.Target{Prefix: key(""), Version: load.Version, File: len(load.Files), Filtered: true})
+	w := packed.NewWriter(synced{f}, packed.Target{
+		Prefix: key(""), Version: load.Version, File: len(load.Files), Filtered: true,
+		Layout: pages.Layout{Key: []pages.Field{pages.Terminated}},
+	})
 	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })
 	dir, dirErr := r.fs.OpenDir(r.dir)
 	require.NoError(r.t, errors.Join(err, w.Close(), dirErr, dir.Sync(), dir.Close()))
