@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"bulkhead/internal/base/fault"
@@ -45,10 +46,11 @@ func (l *load) build(ctx context.Context, round int) error {
 	var briefed sync.Map // the manifests that nodes are known to have
 	err = dispatch.Work[worker.Built]{
 		Hosts: hosts, Map: l.Catalog.Map,
-		Slots: l.slots(buildsPerWorker, 1),
+		Slots: l.slots(buildsPerWorker, 1), Guest: l.guests(layout, hosts),
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
 			brief := briefing{node.ID, route.batches[unit].manifest}
 			req := worker.BuildRequest{Order: l.order, Shards: route.batches[unit].shards, Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
+			req.Guest = !slices.Contains(hosts[unit], node.ID)
 			if _, has := briefed.Load(brief); !has {
 				req.Sources = manifests[brief.manifest]
 			}
@@ -70,6 +72,22 @@ func (l *load) build(ctx context.Context, round int) error {
 		return fault.New(fault.Duplicate, "%s", l.locate(ctx)[0])
 	}
 	return err
+}
+
+// guests lets other machines build for those that are behind, or the slowest three
+// would set the pace. A holder then finds the shard prepared, and only checks it for conflicts.
+func (l *load) guests(layout *placement.Map, hosts [][]placement.NodeID) func(placement.Node, int) bool {
+	machines := map[string]bool{}
+	for _, node := range layout.Nodes {
+		machines[node.Machine] = true
+	}
+	// Index builds and dry runs read the shard's rows as they build.
+	if l.plan.IndexBuild || l.plan.Options.DryRun || len(machines) <= placement.Copies {
+		return nil
+	}
+	return func(guest placement.Node, unit int) bool {
+		return !slices.ContainsFunc(hosts[unit], func(id placement.NodeID) bool { return layout.Nodes[id].Machine == guest.Machine })
+	}
 }
 
 var errDuplicate = errors.New("a duplicate was found")

@@ -201,3 +201,22 @@ func TestRelayedShuffle(t *testing.T) {
 	f.requireLoaded()
 	f.requireSorted("by_ref", "ref", byRef)
 }
+
+func TestGuestBuildsForMachinesThatAreBehind(t *testing.T) {
+	// With few rows, the files are those that a holder would put into the log entry itself.
+	for _, rows := range []int{1000, 300_000} {
+		t.Run(strconv.Itoa(rows), func(t *testing.T) {
+			f := start(t, testcluster.Options{Nodes: 6, Shards: 48, Arrange: func(m *local.Member) { m.Machine = m.Name }}, rows)
+			f.exec("SET GLOBAL bulk_workers = 5") // one shard in each call, and fewer calls at once than shards
+			behind := f.Hook("before-prepare", "node-1", "node-2", "node-3", "node-4", "node-5")
+			prepared := f.Hook("after-guest-prepare", "node-6")
+			load := f.background("IMPORT INTO t FROM '" + f.write(10, f.WriteFile) + "'")
+			prepared.Reached()
+			f.Kill("node-6")
+			behind.Release()
+			_, err := load()
+			require.NoError(t, err)
+			f.requireLoaded()
+		})
+	}
+}

@@ -32,6 +32,9 @@ type Work[R any] struct {
 	// Slots is how many units a node runs at once. It may change at any time.
 	Slots func(*placement.Map) func(placement.Node) int
 	Run   func(ctx context.Context, node placement.Node, unit int) (R, error)
+	// Guest, if set, says whether a node with nothing of its own left may run a unit
+	// that it doesn't host. The result is dropped, and a host then runs what remains of the unit.
+	Guest func(node placement.Node, unit int) bool
 
 	// Done gets each unit's one result. Calls of Done and Failed never overlap.
 	Done func(unit int, node placement.NodeID, result R) error
@@ -107,6 +110,9 @@ func (r *run[R]) fill(node placement.Node) bool {
 		return false
 	}
 	unit, ok := r.queue.start(node.ID, r.slots(node), time.Now())
+	if !ok && r.Guest != nil {
+		unit, ok = r.queue.visit(node.ID, r.slots(node), time.Now(), func(unit int) bool { return r.Guest(node, unit) })
+	}
 	if !ok {
 		return false
 	}
@@ -130,6 +136,12 @@ func (r *run[R]) settle(o outcome[R]) error {
 		return context.Cause(r.ctx)
 	case r.queue.units[o.unit].done:
 		r.queue.end(o.unit, o.node)
+		return nil
+	case o.err == nil && !r.queue.units[o.unit].hostedBy(o.node):
+		r.queue.handBack(o.unit, o.node, time.Now())
+		for _, host := range r.Hosts[o.unit] {
+			r.fill(r.layout.Nodes[host])
+		}
 		return nil
 	case o.err == nil:
 		r.queue.succeed(o.unit, o.node, time.Now())

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,4 +127,35 @@ func TestSourceThatNoNodeCanReadEndsTheWork(t *testing.T) {
 			require.Less(t, time.Since(began), 40*time.Second, "in virtual time")
 		})
 	}
+}
+
+func TestGuestsDoTheWorkOfSlowHosts(t *testing.T) {
+	layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {ID: 1, Live: true}, 2: {ID: 2, Live: true}, 3: {ID: 3, Live: true}}}
+	took := map[placement.NodeID]time.Duration{1: 4 * time.Second, 2: time.Second, 3: time.Second}
+	hosts := slices.Repeat([][]placement.NodeID{{1}, {2}, {3}}, 9)
+	synctest.Test(t, func(t *testing.T) {
+		began, done := time.Now(), 0
+		prepared := make([]atomic.Bool, len(hosts))
+		err := Work[struct{}]{
+			Hosts: hosts,
+			Map:   func() (*placement.Map, <-chan struct{}) { return layout, nil },
+			Slots: func(*placement.Map) func(placement.Node) int { return func(placement.Node) int { return 1 } },
+			Guest: func(placement.Node, int) bool { return true },
+			Run: func(_ context.Context, node placement.Node, unit int) (struct{}, error) {
+				if !prepared[unit].Load() {
+					time.Sleep(took[node.ID])
+				}
+				prepared[unit].Store(true)
+				return struct{}{}, nil
+			},
+			Done: func(unit int, node placement.NodeID, _ struct{}) error {
+				require.Equal(t, hosts[unit][0], node, "only a host's result counts")
+				done++
+				return nil
+			},
+		}.Do(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, len(hosts), done)
+		require.LessOrEqual(t, time.Since(began), 16*time.Second, "in virtual time; alone, the slow host takes 36 s")
+	})
 }

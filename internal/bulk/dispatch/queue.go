@@ -42,6 +42,7 @@ type host struct {
 type queue struct {
 	units    []unit
 	anywhere []int // waiting units that any node may run
+	fresh    []int // units with hosts that no node had begun when last looked at
 	running  map[int]struct{}
 	nodes    map[placement.NodeID]*host
 	left     int
@@ -62,6 +63,7 @@ func newQueue(hosts [][]placement.NodeID) *queue {
 			q.anywhere = append(q.anywhere, u)
 		} else if len(ids) > 0 {
 			q.host(ids[0]).units = append(q.host(ids[0]).units, u)
+			q.fresh = append(q.fresh, u)
 		}
 	}
 	// Helpers start from the far end, so they rarely take what the owner would run next.
@@ -83,23 +85,48 @@ func (q *queue) host(id placement.NodeID) *host {
 // start gives the node its next unit, if it has a free slot and there is one.
 func (q *queue) start(id placement.NodeID, slots int, now time.Time) (int, bool) {
 	h := q.host(id)
-	if h.busy >= slots || now.Before(h.restUntil) {
+	if !h.free(slots, now) {
 		return 0, false
 	}
 	u, ok := q.waiting(id, now)
 	if !ok && h.busy == 0 {
 		u, ok = q.straggler(id, now)
 	}
-	if !ok {
+	if ok {
+		q.begin(u, id, now)
+	}
+	return u, ok
+}
+
+func (h *host) free(slots int, now time.Time) bool { return h.busy < slots && !now.Before(h.restUntil) }
+
+// visit gives the node, as a guest, a unit of the hosts that are furthest behind.
+// A guest makes only a unit's first attempt, so whatever fails there falls to the hosts.
+func (q *queue) visit(id placement.NodeID, slots int, now time.Time, welcome func(u int) bool) (found int, ok bool) {
+	if !q.host(id).free(slots, now) {
 		return 0, false
 	}
+	q.fresh = slices.DeleteFunc(q.fresh, func(u int) bool { return q.units[u].attempts != nil })
+	backlog, most := map[placement.NodeID]int{}, 0
+	for _, u := range q.fresh {
+		group := slices.Min(q.units[u].hosts)
+		if backlog[group]++; backlog[group] > most && welcome(u) {
+			found, ok, most = u, true, backlog[group]
+		}
+	}
+	if ok {
+		q.begin(found, id, now)
+	}
+	return found, ok
+}
+
+func (q *queue) begin(u int, id placement.NodeID, now time.Time) {
 	if q.units[u].attempts == nil {
 		q.units[u].attempts = map[placement.NodeID]time.Time{}
 	}
 	q.units[u].attempts[id] = now
 	q.running[u] = struct{}{}
-	h.busy++
-	return u, true
+	q.host(id).busy++
 }
 
 func (q *queue) waiting(id placement.NodeID, now time.Time) (int, bool) {
@@ -119,6 +146,10 @@ func (q *queue) waiting(id placement.NodeID, now time.Time) (int, bool) {
 	return u, true
 }
 
+func (u *unit) hostedBy(id placement.NodeID) bool {
+	return u.hosts == nil || slices.Contains(u.hosts, id)
+}
+
 func (u *unit) avoids(id placement.NodeID, now time.Time) bool {
 	return u.failedOn == id && now.Sub(u.lastFailure) < avoidFor
 }
@@ -132,8 +163,7 @@ func (q *queue) straggler(id placement.NodeID, now time.Time) (found int, ok boo
 	oldest := now.Add(-max(mean*5/2, min(q.longest, 5*mean)) - stragglerSlack)
 	for u := range q.running {
 		candidate := &q.units[u]
-		if candidate.done || len(candidate.attempts) != 1 || candidate.avoids(id, now) ||
-			candidate.hosts != nil && !slices.Contains(candidate.hosts, id) {
+		if candidate.done || len(candidate.attempts) != 1 || candidate.avoids(id, now) || !candidate.hostedBy(id) {
 			continue
 		}
 		for _, since := range candidate.attempts {
@@ -156,13 +186,18 @@ func (q *queue) end(u int, id placement.NodeID) time.Time {
 	return since
 }
 
-func (q *queue) succeed(u int, id placement.NodeID, now time.Time) {
+// handBack ends an attempt that went well, and leaves the unit waiting.
+func (q *queue) handBack(u int, id placement.NodeID, now time.Time) {
 	took := now.Sub(q.end(u, id))
 	q.spent, q.longest = q.spent+took, max(q.longest, took)
-	q.units[u].done = true
-	q.left--
 	q.host(id).rest = 0
 	clear(q.unread)
+}
+
+func (q *queue) succeed(u int, id placement.NodeID, now time.Time) {
+	q.handBack(u, id, now)
+	q.units[u].done = true
+	q.left--
 }
 
 // fail puts the unit back, and returns how often and for how long it has been failing.

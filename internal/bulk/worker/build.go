@@ -42,7 +42,7 @@ type builder struct {
 	scratch []string // a dry run's files of unique keys
 }
 
-// build is steps 4 to 6 of an import for some shards, on a node that holds them.
+// build is steps 4 to 6 of an import for some shards, on a node that holds them or on a guest.
 func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 	sources, err := s.manifest(req)
 	if err != nil {
@@ -51,7 +51,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 	builders := map[int]*builder{}
 	var steps []func(context.Context) (Built, error)
 	for _, shard := range req.Shards {
-		load, err := s.prepared(ctx, shard)
+		load, err := s.prepared(ctx, req, shard)
 		if err != nil {
 			return Built{}, err
 		}
@@ -101,8 +101,8 @@ func runSteps(ctx context.Context, steps []func(context.Context) (Built, error))
 	return all, err
 }
 
-func (s *session) prepared(ctx context.Context, shard int) (*store.Load, error) {
-	if s.recipe.Options.DryRun {
+func (s *session) prepared(ctx context.Context, req BuildRequest, shard int) (*store.Load, error) {
+	if s.recipe.Options.DryRun || req.Guest {
 		return nil, nil
 	}
 	return withShard(ctx, func(ctx context.Context) (*store.Load, error) {

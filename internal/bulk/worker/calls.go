@@ -79,6 +79,8 @@ type BuildRequest struct {
 	Serial  int
 	// Snapshot is what a dry run compares its keys with.
 	Snapshot mvcc.Snapshot
+	// Guest asks a node that doesn't hold the shards to go only as far as preparing them.
+	Guest bool
 }
 
 // Built is the outcome of a BuildRequest.

@@ -57,12 +57,19 @@ func (b *builder) create(ctx context.Context, index schema.IndexID) (io.WriteClo
 		}
 		return pacedFile{file, pace}, nil
 	}
-	file, err := b.Store.Host().CreateFile(ctx, b.shard)
+	file, err := b.createStaged(ctx)
 	if err != nil {
 		return nil, err
 	}
 	b.staged = append(b.staged, stagedFile{index, file})
 	return pacedFile{file, pace}, nil
+}
+
+func (b *builder) createStaged(ctx context.Context) (*replica.FileWriter, error) {
+	if b.req.Guest {
+		return b.Store.Host().CreateGuestFile(ctx, b.shard), nil
+	}
+	return b.Store.Host().CreateFile(ctx, b.shard)
 }
 
 func (b *builder) isUnique(index schema.IndexID) bool {
@@ -92,6 +99,10 @@ func (b *builder) stage(ctx context.Context) (Built, error) {
 	winner, err := withShard(ctx, func(ctx context.Context) (store.Load, error) { return b.Store.Prepare(ctx, b.shard, load) })
 	if err != nil {
 		return Built{}, err
+	}
+	if b.req.Guest {
+		testhook.Wait(ctx, "after-guest-prepare")
+		return Built{}, nil
 	}
 	testhook.Wait(ctx, "after-prepare")
 	return b.checkPrepared(ctx, b.shard, winner)

@@ -201,6 +201,11 @@ func (h *Host) CreateFile(ctx context.Context, shard int) (*FileWriter, error) {
 	return h.files.Create(ctx, shard), nil
 }
 
+// CreateGuestFile is CreateFile for a node that need not hold the shard.
+func (h *Host) CreateGuestFile(ctx context.Context, shard int) *FileWriter {
+	return h.files.CreateAsGuest(ctx, shard)
+}
+
 // MendFiles checks that files are still whole, and fetches again any that are not.
 // It costs a stat for a file that has not changed since this process hashed it.
 func (h *Host) MendFiles(ctx context.Context, shard int, files []File) error {

@@ -187,13 +187,17 @@ func (g *group) erase() error {
 // peers lists a shard's other members, the live ones first.
 func (h *Host) peers(shard int) []placement.Node {
 	layout, g := h.layout.Load(), h.group(shard)
-	if g == nil || shard >= len(layout.Shards) {
+	if shard >= len(layout.Shards) {
 		return nil
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	members := layout.Shards[shard].Replicas
+	if g != nil {
+		g.mu.Lock()
+		members = g.involved(layout.Shards[shard])
+		g.mu.Unlock()
+	}
 	var live, away []placement.Node
-	for _, id := range g.involved(layout.Shards[shard]) {
+	for _, id := range members {
 		switch node := layout.Nodes[id]; {
 		case id == h.config.Node || node.GivenUp:
 		case node.Live:

@@ -21,6 +21,7 @@ const (
 type Writer struct {
 	store    *Store
 	shard    int
+	guest    bool
 	ctx      context.Context
 	unwatch  func() bool
 	began    time.Time
@@ -51,6 +52,13 @@ func (s *Store) Create(ctx context.Context, shard int) *Writer {
 		defer w.mu.Unlock()
 		w.end(ctx.Err())
 	})
+	return w
+}
+
+// CreateAsGuest is Create on a node that no replica would fetch from. It streams even a small file.
+func (s *Store) CreateAsGuest(ctx context.Context, shard int) *Writer {
+	w := s.Create(ctx, shard)
+	w.guest = true
 	return w
 }
 
@@ -182,7 +190,7 @@ func (w *Writer) finish() (File, error) {
 	if err := w.store.checkRoom(headroom.ForFiles()); err != nil {
 		return File{}, err
 	}
-	if w.draft == nil && len(w.buffer.data) <= smallFile {
+	if w.draft == nil && len(w.buffer.data) <= smallFile && !w.guest {
 		return w.store.Put(w.shard, w.buffer.data)
 	}
 	if err := w.flush(); err != nil {
