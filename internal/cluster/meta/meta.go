@@ -168,7 +168,7 @@ func (s *server) status() metarpc.Status {
 	status.Name, status.Peers, status.GivenUp = s.Name, s.Peers, s.givenUp.list()
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
-		status.Quorate, status.Elected = session.etcd.Lead() != 0, session.term.Load() != nil
+		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
 	}
 	return status
 }

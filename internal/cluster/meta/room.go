@@ -56,3 +56,18 @@ func holdBlocks(path string, size int64) error {
 	}
 	return cmp.Or(fileutil.Preallocate(file, size, false), file.Close())
 }
+
+// watchStall notices a disk that hangs. That stops etcd's Raft, so a leader
+// never learns that it was replaced, and would go on renewing the nodes' leases.
+func (s *session) watchStall(ctx context.Context) {
+	for ctx.Err() == nil {
+		reading, cancel := context.WithTimeout(ctx, 4*s.election())
+		_, err := s.store.Get(reading, electedKey)
+		s.stalled.Store(reading.Err() != nil)
+		if cancel(); err == nil {
+			wait.Sleep(ctx, s.election())
+		} else if !s.stalled.Load() {
+			wait.Sleep(ctx, lookEvery)
+		}
+	}
+}

@@ -32,7 +32,9 @@ type session struct {
 	cluster ledger.Cluster
 	feed    *feed
 
-	term atomic.Pointer[term]
+	// stalled is set while etcd answers no read, whatever it believes of its leader.
+	stalled atomic.Bool
+	term    atomic.Pointer[term]
 	// changed is notified when etcd's leader changes, when a term begins here, and when the session ends.
 	changed *notify.Notifier
 	// reconfiguring keeps this meta's changes to etcd's members apart.
@@ -66,6 +68,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 	}
 	tasks.Go(func() { session.feed.follow(ctx) })
 	tasks.Go(func() { session.defragment(ctx) })
+	tasks.Go(func() { session.watchStall(ctx) })
 
 	s.session.Store(session)
 	defer session.changed.Notify()
@@ -155,7 +158,7 @@ func (s *session) lead(ctx context.Context) {
 // a write could be confirmed by less than a majority of the metas.
 func (s *session) mayServe() bool {
 	majority := func(n int) int { return n/2 + 1 }
-	return s.etcd.Leader() == s.etcd.MemberID() &&
+	return s.etcd.Leader() == s.etcd.MemberID() && !s.stalled.Load() &&
 		majority(len(s.voters())) >= majority(len(s.Peers)-len(s.givenUp.list()))
 }
 

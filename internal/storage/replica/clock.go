@@ -95,9 +95,7 @@ func (g *group) tick() {
 		g.setAwake(false)
 		return
 	}
-	if !g.log.Writing() {
-		g.writtenAt = g.now
-	}
+	g.tickDisk()
 	g.tickReads()
 	if g.leads() {
 		g.tickLeader()

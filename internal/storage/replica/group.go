@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -57,6 +58,7 @@ type group struct {
 	followers map[membership.ID]follower
 	sending   map[membership.ID]bool // snapshots on their way
 	recording bool
+	gathering atomic.Int32 // proposals that wait for their files
 
 	// As a follower.
 	lacksFiles  bool // entries were refused for it
@@ -152,7 +154,7 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.trusted && !g.stuck() && !g.host.full() && !g.host.link.Slow()
+	return g.trusted && !g.stuck() && !g.host.hampered()
 }
 
 // stuck reports whether this replica is held behind its leader, so that a reader should ask another.

@@ -73,6 +73,7 @@ type Host struct {
 	transport        *transport
 	link             *slowlink.Monitor
 	rowRoom, logRoom headroom.Gauge
+	logStuckAt       atomic.Pointer[time.Time]
 	layout           atomic.Pointer[placement.Map]
 
 	ctx   context.Context

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
 )
@@ -37,7 +35,8 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 		proposing, done := context.WithCancel(context.Background())
 		defer done()
 		h.files.Keep(proposing, shard, files...)
-		if err := g.gatherUnlessSlow(ctx, &content); err != nil {
+		var err error
+		if content, err = g.gatherWhileLeading(ctx, content); err != nil {
 			return nil, err
 		}
 	}
@@ -68,26 +67,31 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 	}
 }
 
-// gatherUnlessSlow stops fetching over a slow link once another replica has taken the lead.
-func (g *group) gatherUnlessSlow(ctx context.Context, content *payload) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer g.host.link.WhenSlow(func() {
-		for g.await(ctx, func() (bool, error) { return !g.leads(), nil }) != nil {
-			if !wait.Sleep(ctx, g.host.config.Tick) {
-				return
-			}
-		}
-		cancel(errLeftSlowLeader)
-	})()
-	err := g.gather(ctx, content)
-	if err != nil && errors.Is(context.Cause(ctx), errLeftSlowLeader) {
-		return errLeftSlowLeader
+// gatherWhileLeading leaves the gathering once another replica has taken
+// the lead, as it does from one that is slow. That may be held up in the kernel.
+func (g *group) gatherWhileLeading(ctx context.Context, content payload) (payload, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := g.asLeader(ctx, func() bool { return true }); err != nil {
+		return content, err
 	}
-	return err
+	g.gathering.Add(1)
+	defer g.gathering.Add(-1)
+	gathered, done := content, make(chan error, 1)
+	g.host.spawn(func() { done <- g.gather(ctx, &gathered) })
+	for {
+		select {
+		case err := <-done:
+			return gathered, err
+		case <-ctx.Done():
+			return content, ctx.Err()
+		case <-time.After(g.host.config.Tick):
+		}
+		if err := g.asLeader(ctx, func() bool { return true }); err != nil {
+			return content, err
+		}
+	}
 }
-
-var errLeftSlowLeader = fault.New(fault.NotLeader, "the shard has left a leader whose link is slow")
 
 // gather puts small files into the entry, and large ones on a majority.
 func (g *group) gather(ctx context.Context, content *payload) error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,15 +16,18 @@ import (
 )
 
 const (
-	// An echo sends echoSize bytes and gets them back. That takes 2 s at 1 Mbit/s.
+	// An echo sends echoSize bytes and gets them back. That takes 25 ms on an idle link of
+	// 80 Mbit/s. A faster link that holds a job up is full, and the echo waits in its queue.
 	echoSize = 128 << 10
-	// An echo is slow from slowEcho on, but only beside others that are a tenth of that.
-	slowEcho  = 1500 * time.Millisecond
-	quickEcho = slowEcho / 10
+	// An echo is slow from slowEcho on, but only beside others that are so many times as quick.
+	slowEcho  = 25 * time.Millisecond
+	contrast  = 10
+	quickEcho = slowEcho / contrast
+	lostEcho  = 1500 * time.Millisecond
 	// askFor lets a peer's report cross a link that is full.
 	askFor = 10 * time.Second
-	// rounds of its own echoes must all be slow, which one pause of the process cannot cause.
-	rounds = 2
+	// Every round of its own echoes must be slow, which one pause of the process cannot cause.
+	leastRounds = 2
 	// A job that ends within checkEvery is never disturbed.
 	checkEvery = 2 * time.Second
 )
@@ -54,6 +56,8 @@ type Config struct {
 // Monitor holds a node's verdict on its own link.
 type Monitor struct {
 	config Config
+	// verdict is what condemned the link. Only Run uses it.
+	verdict timings
 
 	mu      sync.Mutex
 	healthy context.Context // has ended while the link is slow
@@ -65,7 +69,7 @@ func New(config Config) *Monitor {
 	m := &Monitor{config: config}
 	m.healthy, m.condemn = context.WithCancel(context.Background())
 	echoCall.Handle(config.Server, func(_ context.Context, data []byte) ([]byte, error) { return data, nil })
-	timeCall.Handle(config.Server, func(ctx context.Context, to placement.NodeID) (time.Duration, error) { return m.echo(ctx, to), nil })
+	timeCall.Handle(config.Server, func(ctx context.Context, to placement.NodeID) (time.Duration, error) { return m.bestEcho(ctx, to), nil })
 	verdictCall.Handle(config.Server, func(context.Context, struct{}) (bool, error) { return m.Slow(), nil })
 	return m
 }
@@ -109,66 +113,88 @@ func (m *Monitor) Run(ctx context.Context, needed func() (now bool, changed <-ch
 		}
 		wait.Sleep(ctx, checkEvery)
 		if now, _ := needed(); now || m.Slow() {
-			m.check(ctx)
+			m.check(ctx, now)
 		}
 	}
 }
 
-func (m *Monitor) check(ctx context.Context) {
+func (m *Monitor) check(ctx context.Context, needed bool) {
 	layout, _ := m.config.Map()
 	pairs := standIns(layout, m.config.Node)
-	// One echo is all that a healthy node spends.
-	slow := len(pairs) > 0 && m.echo(ctx, pairs[rand.IntN(len(pairs))][rand.IntN(2)]) >= slowEcho
-	if slow && m.Slow() {
-		return
+	var took time.Duration
+	if len(pairs) > 0 { // one echo is all that a healthy node spends
+		took = m.echo(ctx, pairs[rand.IntN(len(pairs))][rand.IntN(2)])
 	}
-	slow = slow && m.measure(ctx, pairs).slow()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	switch was := m.healthy.Err() != nil; {
-	case slow:
-		slog.Warn("this node's link is far slower than its peers'; it leaves jobs and leading to them")
-		m.condemn()
-	case was:
-		slog.Info("this node takes part in jobs and leading again")
-		m.healthy, m.condemn = context.WithCancel(context.Background())
+	switch {
+	case m.Slow():
+		if m.verdict.outdatedBy(took, needed) {
+			slog.Info("this node takes part in jobs and leading again")
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.healthy, m.condemn = context.WithCancel(context.Background())
+		}
+	case took >= slowEcho:
+		if t := m.measure(ctx, pairs, took); t.slow() {
+			slog.Warn("this node's link is far slower than its peers'; it leaves jobs and leading to them",
+				"echo", t.own.String(), "peers_echo", t.others.String(), "bytes_per_second", int64(t.carried))
+			m.verdict = t
+			m.condemn()
+		}
 	}
 }
 
-// measure times the peers' echoes beside its own, so that they meet the same load.
-func (m *Monitor) measure(ctx context.Context, pairs []pair) timings {
-	t := timings{others: make([]time.Duration, len(pairs))}
-	var asked sync.WaitGroup
-	var peers []placement.NodeID
-	for i, p := range pairs {
-		asked.Go(func() { t.others[i] = m.ask(ctx, p) })
-		peers = append(peers, p[:]...)
+// measure times the peers' echoes beside its own, so that they meet the same load. It stops once the link is cleared.
+func (m *Monitor) measure(ctx context.Context, pairs []pair, first time.Duration) timings {
+	t := timings{own: first, loopback: m.bestEcho(ctx, m.config.Node)}
+	if !t.slow() {
+		return t
 	}
-	slices.Sort(peers)
-	peers = slices.Compact(peers)
-	for range rounds {
-		own := make([]time.Duration, len(peers))
-		var echoes sync.WaitGroup
-		for i, peer := range peers {
-			echoes.Go(func() { own[i] = m.echo(ctx, peer) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	others := make(chan time.Duration, len(pairs))
+	peers := map[placement.NodeID]bool{}
+	for _, p := range pairs {
+		go func() { others <- m.ask(ctx, p) }()
+		peers[p[0]], peers[p[1]] = true, true
+	}
+	began, before := time.Now(), traffic()
+	for round := 0; round < leastRounds || time.Since(began) < lostEcho; round++ {
+		own := make(chan time.Duration, len(peers))
+		for peer := range peers {
+			go func() { own <- m.echo(ctx, peer) }()
 		}
-		t.loopback = max(t.loopback, m.echo(ctx, m.config.Node))
-		echoes.Wait()
-		t.own = append(t.own, own...)
+		for range peers {
+			if t.own = min(t.own, <-own); !t.slow() {
+				return t
+			}
+		}
 	}
-	asked.Wait()
+	t.carried = busiest(before, traffic()) / time.Since(began).Seconds()
+	for range pairs {
+		t.others = max(t.others, <-others)
+	}
 	return t
 }
 
-// echo gives slowEcho or more if the bytes did not come back.
+// echo gives lostEcho if the bytes did not come back.
 func (m *Monitor) echo(ctx context.Context, to placement.NodeID) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, slowEcho)
+	ctx, cancel := context.WithTimeout(ctx, lostEcho)
 	defer cancel()
 	began := time.Now()
 	if _, err := echoCall.Call(ctx, m.config.Client, m.addr(to), make([]byte, echoSize)); err != nil {
-		return slowEcho
+		return lostEcho
 	}
 	return time.Since(began)
+}
+
+// bestEcho leaves out a handshake, or a moment's wait for the processor.
+func (m *Monitor) bestEcho(ctx context.Context, to placement.NodeID) time.Duration {
+	const tries = 3
+	best := lostEcho
+	for try := 0; try < tries && best > quickEcho; try++ {
+		best = min(best, m.echo(ctx, to))
+	}
+	return best
 }
 
 func (m *Monitor) ask(ctx context.Context, p pair) time.Duration {
@@ -176,7 +202,7 @@ func (m *Monitor) ask(ctx context.Context, p pair) time.Duration {
 	defer cancel()
 	took, err := timeCall.Call(ctx, m.config.Client, m.addr(p[0]), p[1])
 	if err != nil {
-		return slowEcho
+		return lostEcho
 	}
 	return took
 }

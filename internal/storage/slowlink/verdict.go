@@ -31,13 +31,21 @@ func standIns(layout *placement.Map, self placement.NodeID) (pairs []pair) {
 
 // timings are of echoes that ran side by side.
 type timings struct {
-	own      []time.Duration // from this node to each peer
-	others   []time.Duration // within each pair
-	loopback time.Duration   // from this node to itself, which takes its processor but not its link
+	own      time.Duration // the best from this node to any peer
+	others   time.Duration // within the slowest pair
+	loopback time.Duration // from this node to itself, which takes its processor but not its link
+	carried  float64       // bytes a second that the machine's link moved meanwhile, in its busier direction
 }
 
-// slow blames the link only if nothing else explains the times. A crowded machine
-// slows the loopback too, a crowded network the others, and a slow peer only its own echo.
+// slow blames the link only if nothing else explains the times. A crowded machine slows the
+// loopback too, a crowded network the others, and a slow peer only its own echo. A fast link
+// that is full, as when all pull from one node, carries about as much as the others could.
 func (t timings) slow() bool {
-	return slices.Min(t.own) >= slowEcho && slices.Max(t.others) <= quickEcho && t.loopback <= quickEcho
+	const narrower = 4
+	return t.own >= max(slowEcho, contrast*t.others, contrast*t.loopback) && narrower*t.carried*t.others.Seconds() < 2*echoSize
+}
+
+// outdatedBy asks more during a job: a link is less full once its node has stepped aside, but no faster.
+func (t timings) outdatedBy(echo time.Duration, inJob bool) bool {
+	return echo < max(quickEcho, 2*t.others) || echo < slowEcho && !inJob
 }

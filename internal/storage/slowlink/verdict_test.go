@@ -10,18 +10,28 @@ import (
 )
 
 func TestOnlyItsOwnLinkCondemnsANode(t *testing.T) {
-	const quick, sluggish, slow = time.Millisecond, slowEcho / 3, slowEcho
-	type times = []time.Duration
-	require.True(t, timings{times{slow, slow}, times{quick}, quick}.slow())
+	const quick, sluggish, slow = 2 * time.Millisecond, slowEcho / 3, slowEcho // quick is 1 Gbit/s
+	const mbit = 1e6 / 8
+	require.True(t, timings{slow, quick, quick, 100 * mbit}.slow())
+	require.True(t, timings{lostEcho, sluggish, sluggish, mbit}.slow())
 	for name, r := range map[string]timings{
-		"healthy":                    {times{quick, quick}, times{quick}, quick},
-		"a starved processor":        {times{slow, slow}, times{quick}, sluggish},
-		"a crowded network":          {times{slow, slow}, times{sluggish}, quick},
-		"one slow or cut-off peer":   {times{slow, quick}, times{quick}, quick},
-		"a shard with two slow ones": {times{slow, slow, slow}, times{quick, slow}, quick},
+		"healthy":                    {quick, quick, quick, 0},
+		"slower, but fast enough":    {sluggish, quick / 10, quick / 10, 0},
+		"as fast, but full":          {lostEcho, quick, quick, 900 * mbit},
+		"a starved processor":        {slow, quick, sluggish, 0},
+		"a crowded network":          {slow, sluggish, quick, 0},
+		"a shard with two slow ones": {lostEcho, lostEcho, quick, 0},
 	} {
 		require.False(t, r.slow(), name)
 	}
+}
+
+func TestALinkThatIsOnlyLessFullStaysAsideForTheJob(t *testing.T) {
+	verdict := timings{own: lostEcho, others: 2 * time.Millisecond}
+	require.False(t, verdict.outdatedBy(slowEcho/2, true))
+	require.True(t, verdict.outdatedBy(slowEcho/2, false))
+	require.True(t, verdict.outdatedBy(3*time.Millisecond, true))
+	require.False(t, verdict.outdatedBy(slowEcho, false))
 }
 
 func TestANodeThatAShardNeedsHasNoStandIns(t *testing.T) {

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package loopdisk makes small ext4 file systems that can lose power or fill up.
+// Package loopdisk makes small ext4 file systems that can lose power, fill up or hang.
 // It needs root, loop devices, mount and mkfs.ext4.
 package loopdisk
 
@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -87,16 +88,41 @@ func (d *Disk) CutPower() error {
 		return err
 	}
 	defer dir.Close()
-	// The call takes down whichever file system holds the folder, so that must be this disk.
+	if err := d.checkMounted(); err != nil {
+		return err
+	}
+	return unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush)
+}
+
+// checkMounted guards the calls that act on whichever file system holds the folder.
+func (d *Disk) checkMounted() error {
 	var disk, home unix.Stat_t
-	if err := errors.Join(unix.Fstat(int(dir.Fd()), &disk), unix.Stat(d.home, &home)); err != nil {
+	if err := errors.Join(unix.Stat(d.Dir, &disk), unix.Stat(d.home, &home)); err != nil {
 		return err
 	}
 	const loopMajor = 7
 	if disk.Dev == home.Dev || unix.Major(disk.Dev) != loopMajor {
 		return fmt.Errorf("%s is not mounted", d.Dir)
 	}
-	return unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush)
+	return nil
+}
+
+// Hang blocks every write until thaw. A blocked writer cannot be killed, so a
+// process of its own does the thawing, also if this one ends without a word.
+func (d *Disk) Hang() (thaw func() error, err error) {
+	if err := d.checkMounted(); err != nil {
+		return nil, err
+	}
+	keeper := exec.Command("sh", "-c", `cat; fsfreeze --unfreeze "$0"`, d.Dir)
+	keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	hold, err := keeper.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := keeper.Start(); err != nil {
+		return nil, err
+	}
+	return sync.OnceValue(func() error { return errors.Join(hold.Close(), keeper.Wait()) }), run("fsfreeze", "--freeze", d.Dir)
 }
 
 // PowerOn mounts the disk again, which replays its journal. Nobody may have a file open on it.

@@ -29,6 +29,7 @@ type secureRequest struct {
 
 func (s *Store) serve() {
 	putFile.Handle(s.config.Server, s.receive)
+	leftBehind.Handle(s.config.Server, s.fallBehind)
 	getFile.Handle(s.config.Server, s.send)
 	secureFiles.Handle(s.config.Server, func(_ context.Context, req secureRequest) (struct{}, error) {
 		// The caller leaves once a majority has answered, and the work is still wanted.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -80,10 +81,12 @@ type Store struct {
 	folders   sync.Map // the shards whose folder is durable
 	disk      *disk
 	slowFetch *semaphore.Weighted
+	writing   atomic.Int32 // files that a peer could hold up
+	behindAt  atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	records map[key]*record
-	shunned map[placement.NodeID]time.Time // peers that get no streams until then
+	peers   map[placement.NodeID]*standing
 }
 
 type key struct {
@@ -115,7 +118,7 @@ type record struct {
 func Open(ctx context.Context, config Config) (*Store, error) {
 	s := &Store{
 		config: config, ctx: ctx, buffers: newBuffers(config.Memory), slowFetch: semaphore.NewWeighted(1),
-		records: map[key]*record{}, shunned: map[placement.NodeID]time.Time{},
+		records: map[key]*record{}, peers: map[placement.NodeID]*standing{},
 	}
 	s.disk = newDisk(int(min(config.Memory/4, 2<<30)) / s.buffers.size)
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {

@@ -16,39 +16,40 @@ import (
 const (
 	// window is how many buffers a writer may be ahead of a peer.
 	window = 8
-	// shunFor is how long a peer that failed or was too slow gets no new streams.
+	// shunFor is how long a peer that failed gets no new streams.
 	shunFor = 3 * time.Second
-	// A stream fills a slow link even if it is refused.
-	shunSlowFor = 15 * time.Second
 )
 
 // stream carries a file to one peer while it is being written. Failing is
 // harmless: the peer fetches the file when it meets the entry.
 type stream struct {
-	ctx      context.Context
-	cancel   context.CancelFunc
-	queue    chan *buffer
-	backlog  atomic.Int32
-	progress chan<- struct{}
-	delayed  time.Duration // how long this peer alone has held the writer up
-	tooSlow  atomic.Bool
-	unread   []byte
+	peer          placement.Node
+	ctx           context.Context
+	cancel        context.CancelFunc
+	queue         chan *buffer
+	backlog       atomic.Int32
+	progress      chan<- struct{}
+	debt          debt
+	ended, landed atomic.Bool // the upload is over, and the peer has synced the file
+	unread        []byte
 }
 
-func (s *Store) openStreams(shard int, progress chan<- struct{}, answers chan<- error) []*stream {
+func (s *Store) openStreams(shard int, progress chan<- struct{}) []*stream {
 	var streams []*stream
 	for _, peer := range s.config.Peers(shard) {
 		s.mu.Lock()
-		shunned := time.Now().Before(s.shunned[peer.ID])
+		shunned := time.Now().Before(s.peer(peer.ID).shunnedUntil)
 		s.mu.Unlock()
-		if !peer.Live || shunned || len(streams) == cap(answers) {
+		if !peer.Live || shunned || len(streams) == mostStreams {
 			continue
 		}
-		st := &stream{queue: make(chan *buffer, window), progress: progress}
+		st := &stream{peer: peer, queue: make(chan *buffer, window), progress: progress}
 		st.ctx, st.cancel = context.WithCancel(s.ctx)
 		streams = append(streams, st)
 		go func() {
-			answers <- s.upload(st, shard, peer)
+			st.landed.Store(s.upload(st, shard) == nil)
+			st.ended.Store(true)
+			wait.Nudge(progress)
 			for b := range st.queue {
 				b.release()
 			}
@@ -57,17 +58,19 @@ func (s *Store) openStreams(shard int, progress chan<- struct{}, answers chan<- 
 	return streams
 }
 
-func (s *Store) upload(st *stream, shard int, peer placement.Node) error {
+func (s *Store) upload(st *stream, shard int) error {
 	defer st.cancel()
-	_, err := putFile.Send(st.ctx, s.config.Client, peer.Addr, shard, st)
-	if fault.Is(err, fault.Unavailable, fault.NoSpace) || (err != nil && st.tooSlow.Load()) {
-		slog.Warn("a replica must fetch a staged file later", "shard", shard, "node", peer.Name, "error", err)
+	_, err := putFile.Send(st.ctx, s.config.Client, st.peer.Addr, shard, st)
+	if fault.Is(err, fault.Unavailable, fault.NoSpace) {
+		slog.Warn("a replica must fetch a staged file later", "shard", shard, "node", st.peer.Name, "error", err)
 		pause := shunFor
 		if slowlink.Refused(err) {
-			pause = shunSlowFor
+			pause = behindFor // a stream fills a slow link even if it is refused
 		}
 		s.mu.Lock()
-		s.shunned[peer.ID] = time.Now().Add(pause)
+		if peer, until := s.peer(st.peer.ID), time.Now().Add(pause); until.After(peer.shunnedUntil) {
+			peer.shunnedUntil = until
+		}
 		s.mu.Unlock()
 	}
 	return err

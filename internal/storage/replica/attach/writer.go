@@ -10,12 +10,8 @@ import (
 	"bulkhead/internal/base/headroom"
 )
 
-const (
-	// patience is how long one peer may hold a file up, beyond a quarter of the time that it has taken.
-	patience = time.Second
-	// mostStreams leaves room for a replica that is moving.
-	mostStreams = 4
-)
+// mostStreams leaves room for a replica that is moving.
+const mostStreams = 4
 
 // Writer makes one file: it hashes it, writes it here and streams it to the shard's other replicas.
 type Writer struct {
@@ -24,10 +20,7 @@ type Writer struct {
 	guest    bool
 	ctx      context.Context
 	unwatch  func() bool
-	began    time.Time
 	progress chan struct{}
-	answers  chan error // one for each stream opened
-	opened   int
 
 	mu      sync.Mutex // against the end of ctx
 	buffer  *buffer
@@ -44,8 +37,8 @@ type Writer struct {
 // After Close it is kept for as long as ctx lasts, even if no entry refers to it.
 func (s *Store) Create(ctx context.Context, shard int) *Writer {
 	w := &Writer{
-		store: s, shard: shard, ctx: ctx, began: time.Now(), buffer: s.buffers.get(),
-		progress: make(chan struct{}, 1), answers: make(chan error, mostStreams), synced: make(chan struct{}),
+		store: s, shard: shard, ctx: ctx, buffer: s.buffers.get(),
+		progress: make(chan struct{}, 1), synced: make(chan struct{}),
 	}
 	w.unwatch = context.AfterFunc(ctx, func() {
 		w.mu.Lock()
@@ -85,8 +78,8 @@ func (w *Writer) flush() (err error) {
 		if w.draft, err = w.store.newDraft(w.shard); err != nil {
 			return err
 		}
-		w.streams = w.store.openStreams(w.shard, w.progress, w.answers)
-		w.opened = len(w.streams)
+		w.streams = w.store.openStreams(w.shard, w.progress)
+		w.store.writing.Add(1)
 	}
 	if len(w.buffer.data) == 0 {
 		return nil
@@ -128,19 +121,8 @@ func (w *Writer) awaitPeers() error {
 		if slowest == nil || (most < window && w.buffer.charge()) {
 			return nil
 		}
-		since := time.Now()
-		select {
-		case <-w.progress:
-		case <-time.After(patience / 10):
-		case <-w.ctx.Done():
-			return w.ctx.Err()
-		}
-		if anyIdle {
-			slowest.delayed += time.Since(since)
-		}
-		if slowest.delayed > patience+time.Since(w.began)/4 {
-			slowest.tooSlow.Store(true)
-			slowest.cancel()
+		if err := w.await(w.ctx, slowest, anyIdle); err != nil {
+			return err
 		}
 	}
 }
@@ -159,6 +141,7 @@ func (w *Writer) end(cause error) {
 		close(st.queue)
 	}
 	if w.draft != nil {
+		w.store.writing.Add(-1)
 		w.draft.discard()
 	}
 }
@@ -205,26 +188,40 @@ func (w *Writer) File() File { return w.file }
 // Path is where the file is on this node. It is valid after Close.
 func (w *Writer) Path() string { return w.store.path(key{w.shard, w.file}) }
 
-// Durable waits, after Close, until the file is synced here and the peers have
-// answered. Once one peer has it, the others get only a little longer.
+// Durable waits, after Close, until the file is synced here and the peers have answered.
+// Once one has it, another is waited for only if it has kept up, which saves it fetching the file.
 func (w *Writer) Durable(ctx context.Context) error {
 	select {
 	case <-w.synced:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	var enough <-chan time.Time
-	for ; w.opened > 0 && w.syncErr == nil; w.opened-- {
-		select {
-		case err := <-w.answers:
-			if err == nil && enough == nil {
-				enough = time.After(patience)
-			}
-		case <-enough:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
+	w.store.writing.Add(1)
+	defer w.store.writing.Add(-1)
+	for w.syncErr == nil {
+		landed := slices.ContainsFunc(w.streams, func(st *stream) bool { return st.landed.Load() })
+		i := slices.IndexFunc(w.streams, func(st *stream) bool { return !st.ended.Load() })
+		if i < 0 {
+			break
+		}
+		if err := w.await(ctx, w.streams[i], landed); err != nil {
+			return err
 		}
 	}
 	return w.syncErr
+}
+
+// await waits a moment for any stream to move. The slowest is blamed if the others need no wait.
+func (w *Writer) await(ctx context.Context, slowest *stream, alone bool) error {
+	since := time.Now()
+	select {
+	case <-w.progress:
+	case <-time.After(patience / 10):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if alone {
+		w.store.blame(slowest, min(time.Since(since), patience/10)) // any more was this node's own pause
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/storage/replica/membership"
 )
@@ -31,6 +33,27 @@ func (h *Host) CheckRoom(shard int) error {
 
 // full reports whether the disk is too full for rows, or has lately refused a file.
 func (h *Host) full() bool { return h.rowRoom.Full() || h.files.Full() }
+
+// hampered reports whether this node's disk or link is a reason for others to lead.
+func (h *Host) hampered() bool {
+	const lately = 5
+	stuckAt := h.logStuckAt.Load() // all logs share the disk, so one speaks for those that have not yet tried
+	return stuckAt != nil && time.Since(*stuckAt) < h.ticks(lately) || h.full() || h.files.Behind() || h.link.Slow()
+}
+
+// tickDisk times the log's writes. Files or commands that take long may be waiting for a disk that hangs, so it then makes one.
+func (g *group) tickDisk() {
+	if g.logStuck() {
+		g.host.logStuckAt.Store(new(time.Now()))
+	}
+	if g.log.Writing() {
+		return
+	}
+	g.writtenAt = g.now
+	if g.now%idleTicks == 0 && (g.applying || g.gathering.Load() > 0) {
+		g.log.Save(func() {})
+	}
+}
 
 // awaitsRoom reports whether this replica's writes are held up by a full disk.
 func (g *group) awaitsRoom() bool { return (g.applying || g.log.Writing()) && g.host.logRoom.Full() }
