@@ -32,16 +32,26 @@ type BadValue struct{ Column, Cause string }
 // Converter makes the rows of one table. It belongs to one goroutine.
 type Converter struct {
 	table       *schema.Table
-	mapped      []column // one for each field
+	mapped      []*column // one for each field
 	unmapped    []column
 	expressions *expressions
 }
 
+// parser fills v, which is zero, or says what is wrong with the text. It is chosen once, for the type.
+type parser interface {
+	parse(v *codec.Value, field *format.Field) error
+}
+
+type parserFunc func(v *codec.Value, field *format.Field) error
+
+func (f parserFunc) parse(v *codec.Value, field *format.Field) error { return f(v, field) }
+
 // column is where a field goes.
 type column struct {
-	// parse fills v, or says what is wrong with the text. It is chosen once, for the type.
-	parse    func(v *codec.Value, field *format.Field) error
+	parser   parser
 	position int
+	// asIs is the length below which valid text is the value, with no call of the parser.
+	asIs int
 	schema.Column
 	// byDefault is nil if the column must be given.
 	byDefault func() (codec.Value, error)
@@ -54,15 +64,18 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 	if err != nil {
 		return nil, err
 	}
-	c := &Converter{table: t, mapped: make([]column, len(columns))}
+	c := &Converter{table: t, mapped: make([]*column, len(columns))}
 	if c.expressions, err = newExpressions(t, settings.Now, spelling.zone); err != nil {
 		return nil, err
 	}
 	for _, position := range t.Visible {
 		col := column{position: position, Column: t.Columns[position], byDefault: c.expressions.defaultOf(position)}
 		if field := slices.Index(columns, position); field >= 0 {
-			col.parse = spelling.parser(col.Type)
-			c.mapped[field] = col
+			col.parser = spelling.parser(col.Type)
+			if t, ok := col.parser.(*text); ok {
+				col.asIs = t.asIs()
+			}
+			c.mapped[field] = &col
 		} else {
 			c.unmapped = append(c.unmapped, col)
 		}
@@ -81,9 +94,10 @@ func (c *Converter) Begin(piece uint64) { c.expressions.seed(piece) }
 // An AUTO_INCREMENT value that must be generated is left Null. Bytes point into
 // the fields or the Converter, and are valid until the next call.
 func (c *Converter) Row(row []codec.Value, fields []format.Field) *BadValue {
-	for i := range c.mapped {
-		col, field := &c.mapped[i], &fields[i]
-		v := &row[col.position]
+	fields = fields[:len(c.mapped)]
+	for i, col := range c.mapped {
+		field, v := &fields[i], &row[col.position]
+		text := field.Text
 		switch {
 		case field.Absent:
 			if bad := col.fill(v); bad != nil {
@@ -94,12 +108,16 @@ func (c *Converter) Row(row []codec.Value, fields []format.Field) *BadValue {
 				return &BadValue{col.Name, "the value is NULL, and the column is NOT NULL"}
 			}
 			*v = codec.Value{Null: true}
+		case len(text) < col.asIs && field.UTF8 && len(text) > 0 && text[len(text)-1] != ' ':
+			v.Null, v.Bytes = false, text
 		default:
-			*v = codec.Value{}
-			if err := col.parse(v, field); err != nil {
-				return &BadValue{col.Name, fmt.Sprintf("%s %v", quote(field.Text), err)}
+			v.Null, v.Int, v.Bytes = false, 0, nil
+			if err := col.parser.parse(v, field); err != nil {
+				return col.refuse(field, err)
 			}
-			v.Null = col.AutoIncrement && v.Int == 0
+			if col.AutoIncrement {
+				v.Null = v.Int == 0
+			}
 		}
 	}
 	for i := range c.unmapped {
@@ -109,6 +127,10 @@ func (c *Converter) Row(row []codec.Value, fields []format.Field) *BadValue {
 		}
 	}
 	return nil
+}
+
+func (c *column) refuse(field *format.Field, err error) *BadValue {
+	return &BadValue{c.Name, fmt.Sprintf("%s %v", quote(field.Text), err)}
 }
 
 // fill gives the column its default.
@@ -169,37 +191,37 @@ func newSpelling(settings Settings) (s spelling, err error) {
 	return s, err
 }
 
-func (s spelling) parser(t schema.Type) func(*codec.Value, *format.Field) error {
+func (s spelling) parser(t schema.Type) parser {
 	switch t.Kind {
 	case schema.Int:
-		return newInteger(t, s.point).parse
+		return newInteger(t, s.point)
 	case schema.Decimal:
-		return newDecimal(t, s.point).parse
+		return newDecimal(t, s.point)
 	case schema.Float:
-		return (&float{numerals: newNumerals(t, s.point)}).parse
+		return &float{numerals: newNumerals(t, s.point)}
 	case schema.Year:
-		return (&year{numerals: newNumerals(t, s.point)}).parse
+		return &year{numerals: newNumerals(t, s.point)}
 	case schema.Date, schema.DateTime, schema.Timestamp:
-		return newInstant(t, s).parse
+		return newInstant(t, s)
 	case schema.Time:
-		return newInstant(t, s).parseTime
+		return parserFunc(newInstant(t, s).parseTime)
 	case schema.Text:
-		return (&text{t}).parse
+		return &text{t}
 	case schema.Binary:
-		return (&binaryString{Type: t}).parse
+		return &binaryString{Type: t}
 	case schema.Enum:
-		return newEnum(t).parse
+		return newEnum(t)
 	case schema.JSON:
-		return newDocument().parse
+		return newDocument()
 	default:
-		return func(*codec.Value, *format.Field) error { return errors.New("cannot be imported into this type") }
+		return parserFunc(func(*codec.Value, *format.Field) error { return errors.New("cannot be imported into this type") })
 	}
 }
 
 // Parser returns what reads text as a value of type t, for INSERT to share. It
 // needs v to be zero, and its errors read as a sentence about the text.
 func Parser(t schema.Type, zone *time.Location) func(v *codec.Value, field *format.Field) error {
-	return spelling{zone: zone}.parser(t)
+	return spelling{zone: zone}.parser(t).parse
 }
 
 // Causes that MySQL gives codes of their own.

@@ -23,9 +23,12 @@ const whiteSpace = " \t\n\v\f\r"
 // text is CHAR, VARCHAR or one of the TEXT types.
 type text struct{ schema.Type }
 
+// asIs is a length below which no text is too long.
+func (t *text) asIs() int { return int(min(t.Length, format.MaxRecordSize)) + 1 }
+
 func (t *text) parse(v *codec.Value, field *format.Field) error {
 	b := field.Text
-	if !isASCII(b) && !utf8.Valid(b) {
+	if !field.UTF8 && !isASCII(b) && !utf8.Valid(b) {
 		return errNotUTF8
 	}
 	if int64(len(b)) > t.Length {

@@ -47,7 +47,7 @@ func (r readings) check(t *testing.T, settings Settings, field format.Field) {
 	s, err := newSpelling(settings)
 	require.NoError(t, err)
 	for name, texts := range r {
-		parse := s.parser(types[name])
+		parse := s.parser(types[name]).parse
 		for text, want := range texts {
 			var v codec.Value
 			field.Text = []byte(text)

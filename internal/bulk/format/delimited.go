@@ -183,7 +183,7 @@ func (r *Reader) sendRecords(l *layout, end int64) (outcome, error) {
 		r.extent.Lines += int64(1 + s.breaks)
 		s.noteSemicolons()
 		var err error
-		if l.direct && len(s.fields) == width && !s.fields[0].Null && s.start >= s.asciiFrom {
+		if l.direct && len(s.fields) == width && !s.fields[0].Null && s.isASCII() {
 			err = r.sink.Row(r.piece, line, s.fields)
 		} else {
 			err = r.sendUnusual(l, line)
@@ -204,7 +204,7 @@ func (r *Reader) sendUnusual(l *layout, line int64) error {
 	if len(s.fields) != width {
 		return r.sink.BadRow(r.piece, line, l.name(len(s.fields)), r.wrongWidth(len(s.fields), width))
 	}
-	if s.start < s.asciiFrom && r.undecodable(s.data[s.start:s.end]) {
+	if !s.isASCII() && r.undecodable(s.data[s.start:s.end]) {
 		for i, field := range s.fields {
 			if r.undecodable(field.Text) {
 				return r.sink.BadRow(r.piece, line, l.name(i), r.wrongEncoding(field.Text))
@@ -237,10 +237,7 @@ func (r *Reader) wrongWidth(got, want int) string {
 
 // undecodable also catches the replacement that a decoder writes for bytes that it doesn't know.
 func (r *Reader) undecodable(text []byte) bool {
-	if r.dialect.Encoding != "" {
-		return bytes.Contains(text, []byte(string(utf8.RuneError)))
-	}
-	return !utf8.Valid(text)
+	return !utf8.Valid(text) || r.dialect.Encoding != "" && bytes.Contains(text, []byte(string(utf8.RuneError)))
 }
 
 func (r *Reader) wrongEncoding(text []byte) string {

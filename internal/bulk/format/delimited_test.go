@@ -143,7 +143,7 @@ func FuzzSplitter(f *testing.F) {
 		s.reset(syntax{delimiter: ',', newline: '\n', quote: '"'}, []byte(text), true)
 		result := s.next()
 		for ; result == gotRecord; result = s.next() {
-			require.True(t, s.start < s.asciiFrom || utf8.Valid(s.data[s.start:s.end]))
+			require.True(t, !s.isASCII() || utf8.Valid(s.data[s.start:s.end]))
 			if len(s.fields) > MaxFields {
 				return
 			} else if text[s.start] == '\n' {

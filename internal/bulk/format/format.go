@@ -33,6 +33,8 @@ type Field struct {
 	// Semicolons means that they separate the file's fields, as spreadsheets have
 	// it where the comma is the decimal separator.
 	Semicolons bool
+	// UTF8 means that the reader has found Text to be valid.
+	UTF8 bool
 }
 
 // TargetColumn is a column that an import fills.

@@ -3,7 +3,6 @@ package format
 import (
 	"bytes"
 	"cmp"
-	"math/bits"
 
 	"bulkhead/internal/bulk/format/marks"
 )
@@ -26,9 +25,6 @@ const (
 	textAfterQuote
 )
 
-// markedAtOnce is how many bytes are searched ahead of the splitter.
-const markedAtOnce = 64 * marks.BlockSize
-
 // splitter cuts delimited text into records and fields, with no I/O. It visits
 // only the bytes that can end a field, and copies only fields that hold escapes.
 type splitter struct {
@@ -50,42 +46,34 @@ type splitter struct {
 	strayQuotes int
 	unescaped   []byte
 
-	// mask has a bit for each mark not yet visited in the block at data[block].
-	mask  uint64
-	block int
-	masks [markedAtOnce / marks.BlockSize]uint64
-	// asciiFrom is where data starts to be plain ASCII, as far as it is marked.
-	asciiFrom int
+	// found has the marks of the stretch at data[base], of which so many have been visited.
+	base, visited int
+	found         marks.Found
 }
 
 func (s *splitter) reset(syntax syntax, data []byte, final bool) {
 	s.syntax, s.data, s.final = syntax, data, final
 	s.start, s.end, s.strayQuotes = 0, 0, 0
-	s.mask, s.block, s.asciiFrom = 0, -marks.BlockSize, 0
-}
-
-// markFrom finds the marks of the next stretch of data.
-func (s *splitter) markFrom(at int) {
-	stretch := s.data[at:min(at+markedAtOnce, len(s.data))]
-	if !marks.Find(s.masks[:], stretch, marks.Set{s.delimiter, s.newline, cmp.Or(s.quote, s.newline), cmp.Or(s.escape, s.newline)}) {
-		s.asciiFrom = at + len(stretch)
-	}
+	s.base, s.visited, s.found.Count = -marks.Stretch, 0, 0
 }
 
 // nextMark returns the position of the next mark, or len(data).
 func (s *splitter) nextMark() int {
-	for s.mask == 0 {
-		if s.block += marks.BlockSize; s.block >= len(s.data) {
+	for s.visited == s.found.Count {
+		if s.base += marks.Stretch; s.base >= len(s.data) {
 			return len(s.data)
 		}
-		if s.block%markedAtOnce == 0 {
-			s.markFrom(s.block)
-		}
-		s.mask = s.masks[s.block%markedAtOnce/marks.BlockSize]
+		s.visited = 0
+		s.found.Find(s.data[s.base:min(s.base+marks.Stretch, len(s.data))],
+			marks.Set{s.delimiter, s.newline, cmp.Or(s.quote, s.newline), cmp.Or(s.escape, s.newline)})
 	}
-	at := s.block + bits.TrailingZeros64(s.mask)
-	s.mask &= s.mask - 1
-	return at
+	s.visited++
+	return s.base + int(s.found.At[s.visited-1])
+}
+
+// isASCII reports whether the last record is known to be.
+func (s *splitter) isASCII() bool {
+	return s.start >= s.base && s.found.ASCII(s.start-s.base, s.end-s.base)
 }
 
 // next reads one record into fields.
@@ -117,7 +105,7 @@ func (s *splitter) next() outcome {
 		}
 		if count := len(s.fields); count <= MaxFields {
 			s.fields = append(s.fields, Field{})
-			s.fields[count].Text, s.fields[count].Null = text, null
+			s.fields[count].set(text, null)
 		}
 		if stop == len(s.data) || s.data[stop] == s.newline {
 			s.end = min(stop+1, len(s.data))
@@ -127,41 +115,51 @@ func (s *splitter) next() outcome {
 	}
 }
 
-// plainFields is the hot loop. It takes fields until the record ends or it meets
-// anything unusual, and returns where the next field starts. It makes no calls,
-// so that its state stays in registers.
+// plainFields takes fields until the record ends or it meets anything unusual,
+// and returns where the next field starts.
 func (s *splitter) plainFields(from int) (next int, ended bool) {
-	data, mask, block := s.data, s.mask, s.block
-	fields, count := s.fields[:cap(s.fields)], len(s.fields)
-	for !ended && uint(count) < uint(len(fields)) {
-		if mask == 0 {
-			following := uint(block + marks.BlockSize)
-			if following%markedAtOnce == 0 || following >= uint(len(data)) {
-				break
-			}
-			block, mask = int(following), s.masks[following%markedAtOnce/marks.BlockSize]
-			continue
+	ends, fields := s.found.At[s.visited:s.found.Count], s.fields[len(s.fields):cap(s.fields)]
+	ends = ends[:min(len(ends), len(fields))]
+	n, from := cutFields(fields, ends, s.data, s.base, from, s.delimiter)
+	if n < len(ends) {
+		if at := s.base + int(ends[n]); s.data[at] == s.newline {
+			text := withoutReturn(s.data[from:at])
+			fields[n].set(text, isNull(text))
+			n, from, ended = n+1, at+1, true
 		}
-		at := block + bits.TrailingZeros64(mask)
-		text := data[from:at]
-		if c := data[at]; c != s.delimiter {
-			if ended = c == s.newline; !ended {
-				break
-			}
-			text = withoutReturn(text)
-		}
-		fields[count] = Field{Text: text, Null: isNull(text)}
-		count++
-		mask &= mask - 1
-		from = at + 1
 	}
 	if s.null != "" {
-		for i := len(s.fields); i < count; i++ {
+		for i := range fields[:n] {
 			fields[i].Null = fields[i].Null || string(fields[i].Text) == s.null
 		}
 	}
-	s.mask, s.block, s.fields = mask, block, s.fields[:count]
+	s.visited, s.fields = s.visited+n, s.fields[:len(s.fields)+n]
 	return from, ended
+}
+
+// cutFields is the hot loop. It fills fields for as long as their ends, which count
+// from base, are delimiters. It has so little state that all stays in registers.
+//
+//go:noinline
+func cutFields(fields []Field, ends []uint16, data []byte, base, from int, delimiter byte) (n, next int) {
+	fields, data = fields[:len(ends)], data[:len(data):len(data)]
+	for ; n < len(ends); n++ {
+		at := base + int(ends[n])
+		if data[at] != delimiter {
+			break
+		}
+		text := data[from:at]
+		if fields[n].set(text, false); isNull(text) {
+			fields[n].Null = true
+		}
+		from = at + 1
+	}
+	return n, from
+}
+
+// set fills a field of delimited text. The reader passes on no record that is not UTF-8.
+func (f *Field) set(text []byte, null bool) {
+	f.Text, f.Null, f.Absent, f.Typed, f.Semicolons, f.UTF8 = text, null, false, false, false, true
 }
 
 func (s *splitter) opensQuote(at int) bool {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // An integer is a tag and as few bytes as it needs, and sorts as bytes. Small
@@ -17,11 +18,22 @@ const (
 )
 
 func appendUint(dst []byte, u uint64) []byte {
+	dst = slices.Grow(dst, maxUintLen)
+	return dst[:len(dst)+putUint(dst[len(dst):cap(dst)], u)]
+}
+
+const maxUintLen = 9
+
+// putUint writes u, and returns its length. It overwrites all of maxUintLen bytes.
+func putUint(dst []byte, u uint64) int {
 	if u <= maxSmall {
-		return append(dst, zeroTag+byte(u))
+		dst[0] = zeroTag + byte(u)
+		return 1
 	}
 	n := (bits.Len64(u) + 7) >> 3
-	return appendLow(append(dst, lastSmallTag+byte(n)), u, n)
+	dst[0] = lastSmallTag + byte(n)
+	binary.BigEndian.PutUint64(dst[1:], u<<(-n*8&63))
+	return 1 + n
 }
 
 func appendInt(dst []byte, i int64) []byte {

@@ -70,20 +70,46 @@ func New(t *schema.Table, shards int) *Table {
 // AppendRow appends a row's key and value. What row holds for dropped and pending columns is ignored.
 func (c *Table) AppendRow(key, value []byte, row []Value) (k, v []byte) {
 	key = c.AppendRowKey(key, row)
-	for i := range c.stored {
-		// Short strings and small numbers are most of most rows, and are worth a call less.
-		switch f, v := &c.stored[i], c.stored[i].of(row); {
-		case v.Null:
-			value = append(value, nullTag)
-		case f.form >= formBytes && len(v.Bytes) <= maxSmall:
-			value = append(append(value, zeroTag+byte(len(v.Bytes))), v.Bytes...)
-		case f.form <= formDecimal && v.Int >= 0 && len(v.Bytes) == 0:
-			value = appendUint(value, uint64(v.Int))
-		default:
-			value = f.appendValue(value, v)
+	for fields := c.stored; len(fields) > 0; {
+		var done int
+		if value, done = appendCommon(value, fields, row); done == len(fields) {
+			break
 		}
+		value = fields[done].appendValue(slices.Grow(value, commonRoom), fields[done].of(row))
+		fields = fields[done+1:]
 	}
 	return key, value
+}
+
+const (
+	// A string of up to shortString bytes is copied as if it had that many.
+	shortString = 32
+	commonRoom  = 1 + shortString
+)
+
+// appendCommon is appendValue for the fields that most rows are made of, until it meets
+// another or dst is nearly full. It makes no call, so its state stays in registers.
+func appendCommon(dst []byte, fields []field, row []Value) (_ []byte, done int) {
+	at, room := len(dst), dst[:cap(dst)]
+	for ; done < len(fields) && at+commonRoom <= len(room); done++ {
+		f, to := &fields[done], (*[commonRoom]byte)(room[at:at+commonRoom])
+		switch v := f.of(row); {
+		case v.Null:
+			to[0] = nullTag
+			at++
+		case f.form >= formBytes && len(v.Bytes) <= shortString && cap(v.Bytes) >= shortString:
+			from := (*[shortString]byte)(v.Bytes[:shortString])
+			to[0], *(*[16]byte)(to[1:]), *(*[16]byte)(to[17:]) = zeroTag+byte(len(v.Bytes)), [16]byte(from[:]), [16]byte(from[16:])
+			at += 1 + len(v.Bytes)
+		case f.form <= formDecimal && v.Int >= 0 && len(v.Bytes) == 0:
+			at += putUint(to[:], uint64(v.Int))
+		case f.form == formInstant && v.Int >= 0 && v.Int%microsPerSecond == 0:
+			at += putUint(to[:], 2*uint64(v.Int)/microsPerSecond)
+		default:
+			return room[:at], done
+		}
+	}
+	return room[:at], done
 }
 
 // AppendRowKey appends only the row's key.

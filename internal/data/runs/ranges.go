@@ -38,7 +38,8 @@ type keyRange struct {
 type division struct {
 	// prefix is what the keys that chose the bounds begin with. Words are taken after it.
 	prefix []byte
-	bounds [rangeCount]uint64 // the lowest word of each range
+	// bounds is a tree with its root at 1. Words up to bounds[i] go on to 2i, and the others to 2i+1.
+	bounds [rangeCount]uint64
 }
 
 // group is some entries on their way into ranges. Each step takes all of them,
@@ -51,15 +52,16 @@ type group struct {
 
 const groupSize = 64
 
-// rangesOf finds for each word the last bound that is not above it, with no branch to mispredict.
+// rangesOf walks the tree for each word, with no branch to mispredict.
 func (d *division) rangesOf(ranges []uint8, words []uint64) {
 	ranges = ranges[:len(words)]
 	for n, word := range words {
-		step := func(i, by uint) uint {
-			_, below := bits.Sub64(word, d.bounds[(i+by)%rangeCount], 0)
-			return i + by&(uint(below)-1)
+		down := func(i uint64) uint64 {
+			_, above := bits.Sub64(d.bounds[i%rangeCount], word, 0)
+			i, _ = bits.Add64(i, i, above)
+			return i
 		}
-		ranges[n] = uint8(step(step(step(step(step(step(0, 32), 16), 8), 4), 2), 1))
+		ranges[n] = uint8(down(down(down(down(down(down(1)))))) % rangeCount)
 	}
 }
 
@@ -173,7 +175,8 @@ func (s *Sorter) divide() error {
 	}
 	slices.Sort(words)
 	for i := 1; i < rangeCount; i++ {
-		d.bounds[i] = words[i*len(words)/rangeCount]
+		level := bits.Len(uint(i))
+		d.bounds[i] = words[(2*i+1-1<<level)*len(words)>>level]
 	}
 	s.division, s.ranges = d, make([]keyRange, rangeCount)
 	s.capacity, s.inMemory, s.total = 0, 0, s.total-int64(only.count)

@@ -16,8 +16,8 @@
 	POR      X6, X4         \
 	PMOVMSKB X4, bits
 
-// func findBlocks(masks []uint64, data []byte, set Set) (ascii bool)
-TEXT ·findBlocks(SB), NOSPLIT, $0-57
+// func findBlocks(masks []uint64, data []byte, set Set) (highBlocks uint64)
+TEXT ·findBlocks(SB), NOSPLIT, $0-64
 	MOVQ masks_base+0(FP), DI
 	MOVQ masks_len+8(FP), CX
 	MOVQ data_base+24(FP), SI
@@ -31,9 +31,11 @@ TEXT ·findBlocks(SB), NOSPLIT, $0-57
 	PSHUFD    $0x55, X4, X1
 	PSHUFD    $0xaa, X4, X2
 	PSHUFD    $0xff, X4, X3
-	PXOR      X8, X8
+	XORQ      R9, R9
+	MOVQ      $1, R10
 
 block:
+	PXOR X8, X8
 	MATCH(0, AX)
 	MATCH(16, BX)
 	MATCH(32, DX)
@@ -45,12 +47,18 @@ block:
 	ORQ  R8, DX
 	ORQ  DX, AX
 	MOVQ AX, (DI)
+
+	// R10 is this block's bit of the result, R9.
+	PMOVMSKB X8, AX
+	TESTQ    AX, AX
+	CMOVQNE  R10, AX
+	ORQ      AX, R9
+	ADDQ     R10, R10
+
 	ADDQ $64, SI
 	ADDQ $8, DI
 	DECQ CX
 	JNZ  block
 
-	PMOVMSKB X8, AX
-	TESTL    AX, AX
-	SETEQ    ascii+56(FP)
+	MOVQ R9, highBlocks+56(FP)
 	RET

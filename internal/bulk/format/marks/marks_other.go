@@ -2,4 +2,4 @@
 
 package marks
 
-func findBlocks(masks []uint64, data []byte, set Set) bool { return findWords(masks, data, set) }
+func findBlocks(masks []uint64, data []byte, set Set) uint64 { return findWords(masks, data, set) }

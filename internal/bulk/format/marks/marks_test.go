@@ -15,30 +15,40 @@ func FuzzFind(f *testing.F) {
 		f.Add(bytes.Repeat([]byte("a,\"b-\n"), 40)[:length], csvMarks[:])
 		f.Add(bytes.Repeat([]byte("\x00\x80é\xff\x01"), 40)[:length], []byte{0, 0xff, 0x80, 'a'})
 	}
+	f.Add(bytes.Repeat(csvMarks[:1], Stretch), csvMarks[:])
+	for _, at := range []int{0, 63, 64, 1000, Stretch - 1} {
+		f.Add(slices.Insert(make([]byte, Stretch-1), at, 0x80), csvMarks[:])
+	}
 	f.Fuzz(func(t *testing.T, data, members []byte) {
 		var set Set
 		copy(set[:], members)
-		want, ascii := make([]uint64, (len(data)+BlockSize-1)/BlockSize), true
+		data = data[:min(len(data), Stretch)]
+		var found Found
+		found.Find(data, set)
+		want := []uint16{}
 		for i, c := range data {
-			if ascii = ascii && c < 0x80; slices.Contains(set[:], c) {
-				want[i/BlockSize] |= 1 << (i % BlockSize)
+			if slices.Contains(set[:], c) {
+				want = append(want, uint16(i))
 			}
 		}
-		got := make([]uint64, len(want))
-		require.Equal(t, ascii, Find(got, data, set))
-		require.Equal(t, want, got)
-
-		whole := len(data) / BlockSize
-		clear(got)
-		high := slices.ContainsFunc(data[:whole*BlockSize], func(c byte) bool { return c >= 0x80 })
-		require.Equal(t, !high, findWords(got[:whole], data, set))
-		require.Equal(t, want[:whole], got[:whole])
+		require.Equal(t, want, found.At[:found.Count])
+		for start := 0; start < len(data); start += blockSize {
+			for end := start + blockSize; end < len(data)+blockSize; end += blockSize {
+				part := data[start:min(end, len(data))]
+				require.Equal(t, slices.Max(part) < 0x80, found.ASCII(start, start+len(part)))
+			}
+		}
+		if whole := len(data) / blockSize; whole > 0 {
+			native, portable := make([]uint64, whole), make([]uint64, whole)
+			require.Equal(t, findBlocks(native, data, set), findWords(portable, data, set))
+			require.Equal(t, native, portable)
+		}
 	})
 }
 
 func BenchmarkFind(b *testing.B) {
 	data, masks := bytes.Repeat([]byte("1234567,"), 512), make([]uint64, 64)
-	for name, find := range map[string]func([]uint64, []byte, Set) bool{"native": findBlocks, "portable": findWords} {
+	for name, find := range map[string]func([]uint64, []byte, Set) uint64{"native": findBlocks, "portable": findWords} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
