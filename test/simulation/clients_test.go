@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -22,16 +23,27 @@ func (a *actor) expect(err error, kinds ...fault.Kind) {
 	}
 }
 
-// write is one transaction of a few inserts, updates, deletes and locks.
+// write is one transaction of a few inserts, updates, deletes and locks. Or it is
+// blind, only inserts, and starts at the commit timestamp of an earlier one.
 func (a *actor) write() {
 	a.mortal = true
+	var rows table.Table
 	start, view := a.timestamp("begin")
-	rows := table.Table{Codec: codec.New(tableIn(view), shards), Txn: txn.Driven(start, view, a)}
+	change := a.change
+	if rows.Txn = txn.Driven(start, view, a); a.chance(0.25) {
+		if n := len(a.spares); n > 0 {
+			i := max(n-1-a.rand.IntN(4), 0)
+			start, view = a.spares[i].at, a.spares[i].view
+			a.spares = slices.Delete(a.spares, i, i+1)
+		}
+		rows.Txn, change = txn.DrivenBlind(start, view), a.add
+	}
+	rows.Codec = codec.New(tableIn(view), shards)
 	t := &transaction{table: rows.Codec.Schema, before: map[int64]*row{}, after: map[int64]*row{}}
 	a.transactions[start] = t
 	var err error
 	for n := 1 + a.rand.IntN(3); n > 0 && err == nil; n-- {
-		err = a.change(rows, t)
+		err = change(rows, t)
 	}
 	if err == nil {
 		err = a.commit(rows.Txn, t)
@@ -42,6 +54,24 @@ func (a *actor) write() {
 	}
 	a.expect(err, fault.Conflict, fault.TooOld)
 	t.refused = err != nil
+}
+
+// add inserts a row without looking.
+func (a *actor) add(rows table.Table, t *transaction) error {
+	added := &row{a.someID(), a.someValue(), a.someValue()}
+	err := table.NewWriter(rows).Change(a.ctx, nil, added.values())
+	if _, duplicate := errors.AsType[*table.Duplicate](err); duplicate { // of its own rows
+		return nil
+	}
+	t.record(added[idColumn], nil, added)
+	t.blind = true
+	return err
+}
+
+// stamp is a timestamp, and the tables as of then.
+type stamp struct {
+	at   mvcc.Timestamp
+	view *ledger.View
 }
 
 func (a *actor) change(rows table.Table, t *transaction) error {
@@ -99,12 +129,15 @@ func (a *actor) commit(tx *txn.Txn, t *transaction) error {
 	}
 	if err = a.proposeAll(p.Prewrites()); err == nil {
 		at, view := a.timestamp("commit timestamp")
+		a.spares = append(a.spares, stamp{at, view})
 		var decision remote.Proposal
 		if decision, err = p.Decision(at, txn.TablesOf(view)); err == nil {
 			err = p.Decided(a.propose(decision))
 		}
 	}
-	t.confirmed = err == nil
+	if t.confirmed = err == nil; t.confirmed && t.blind {
+		a.count("blind insert confirmed")
+	}
 	a.spawn(func(a *actor) { a.must(a.proposeAll(p.Cleanup())) }).mortal = true
 	return err
 }

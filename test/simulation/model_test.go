@@ -44,6 +44,7 @@ type history struct {
 type transaction struct {
 	// table is as of its start.
 	table *schema.Table
+	blind bool
 	// before and after hold the rows that it wrote or locked, by id. Nil is no row.
 	before, after map[int64]*row
 	// committed comes from the primary's log. The client was told confirmed, refused or neither.

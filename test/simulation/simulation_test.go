@@ -52,7 +52,7 @@ var mustHappen = []string{
 	"import succeeded", "import cancelled", "import failed: duplicate", "import failed: corrupt", "import failed: not_found",
 	"index_build succeeded", "index_build cancelled", "index_build failed: duplicate", "index_build failed: corrupt",
 	"re-plan", "takeover", "coordinator fenced", "write met a staged key", "transaction taken for abandoned", "reader too old",
-	"actor killed", "request late or lost", "reply lost", "replica crashed", "replica rebuilt",
+	"blind insert confirmed", "actor killed", "request late or lost", "reply lost", "replica crashed", "replica rebuilt",
 }
 
 func TestSchedules(t *testing.T) {

@@ -45,6 +45,7 @@ type world struct {
 	catalog   *kv.Memory
 	fence     fence
 	lastStamp mvcc.Timestamp
+	spares    []stamp // commit timestamps that no transaction has started at
 	nodes     []*node
 	logs      [shards][]logEntry
 	prepares  map[loadPart][]shard.LoadFile

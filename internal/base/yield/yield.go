@@ -28,13 +28,15 @@ const (
 
 // Gate is one node's bucket.
 type Gate struct {
-	bucket      *rate.Limiter // of microseconds
-	statementAt atomic.Int64
+	bucket *rate.Limiter // of microseconds
+	born   time.Time
+	// busyUntil, like all times here, counts from born, so that setting the clock changes nothing.
+	busyUntil atomic.Int64
 }
 
 // NewGate returns a gate for one core, which is open until there is a statement.
 func NewGate() *Gate {
-	g := &Gate{bucket: rate.NewLimiter(0, int(mostCharge.Microseconds()))}
+	g := &Gate{born: time.Now(), bucket: rate.NewLimiter(0, int(mostCharge.Microseconds()))}
 	g.SetCores(1)
 	return g
 }
@@ -45,7 +47,9 @@ func (g *Gate) SetCores(cores int) {
 }
 
 // Statement notes that the node is serving one.
-func (g *Gate) Statement() { g.statementAt.Store(time.Now().UnixNano()) }
+func (g *Gate) Statement() { g.busyUntil.Store(int64(g.now() + lately)) }
+
+func (g *Gate) now() time.Duration { return time.Since(g.born) }
 
 // turn is the stretch of work since a goroutine last paid.
 type turn struct {
@@ -58,7 +62,7 @@ type turnKey struct{}
 // Enter returns the context for one goroutine of bulk work.
 func (g *Gate) Enter(ctx context.Context) context.Context {
 	t := &turn{gate: g}
-	t.began.Store(time.Now().UnixNano())
+	t.began.Store(int64(g.now()))
 	return context.WithValue(ctx, turnKey{}, t)
 }
 
@@ -81,18 +85,18 @@ func Pause(ctx context.Context) error {
 }
 
 func (t *turn) pay(ctx context.Context) {
-	now := time.Now()
-	ran := time.Duration(now.UnixNano() - t.began.Load())
+	now := t.gate.now()
+	ran := now - time.Duration(t.began.Load())
 	if ran < leastCharge {
 		return
 	}
-	if now.UnixNano()-t.gate.statementAt.Load() < int64(lately) {
-		if wait := t.gate.bucket.ReserveN(now, int(min(ran, mostCharge).Microseconds())).DelayFrom(now); wait > 0 {
+	if int64(now) < t.gate.busyUntil.Load() {
+		if wait := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); wait > 0 {
 			select {
 			case <-time.After(wait):
 			case <-ctx.Done():
 			}
 		}
 	}
-	t.began.Store(time.Now().UnixNano())
+	t.began.Store(int64(t.gate.now()))
 }

@@ -16,6 +16,8 @@ const (
 	reads class = iota
 	// writes may be run again, and finish before their first row is sent.
 	writes
+	// adds are writes that read nothing. Their first try is blind, and only its success counts.
+	adds
 	// controls steer the session, and take no snapshot unless they read a table.
 	controls
 	// other statements, such as schema changes and imports, run once.
@@ -33,6 +35,24 @@ func classOf(stmt sqlparser.Statement) class {
 	default:
 		return other
 	}
+}
+
+// onlyAdds reports whether a statement is an INSERT of given values that any duplicate would fail.
+func onlyAdds(stmt sqlparser.Statement) bool {
+	insert, ok := stmt.(*sqlparser.Insert)
+	if !ok || insert.Action != sqlparser.InsertStr || insert.Ignore != "" || len(insert.OnDup)+len(insert.Returning) > 0 || insert.With != nil {
+		return false
+	}
+	values, plain := insert.Rows.(*sqlparser.AliasedValues)
+	if !plain {
+		return false
+	}
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
+		_, reads := node.(*sqlparser.Subquery)
+		plain = plain && !reads
+		return plain, nil
+	}, values.Values)
+	return plain
 }
 
 // annotate attaches FOR UPDATE and index hints, which the engine parses and then drops, to the

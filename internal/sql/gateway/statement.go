@@ -53,9 +53,17 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	class := classOf(target)
 	repeatable := (class == reads || class == writes) && session.Autocommit(ctx)
 
+	deadline := time.Now().Add(session.RetryWait(ctx))
+	session.Of(ctx).ForgetIDs()
+	if repeatable && onlyAdds(target) {
+		schema, rows, err := g.try(ctx, stmt, adds)
+		if err == nil || errors.Is(err, txn.ErrUnknown) || ctx.Err() != nil || fault.Is(err, fault.Unavailable) && time.Now().After(deadline) {
+			return schema, rows, err
+		}
+	}
+
 	var turn place
 	defer turn.leave()
-	deadline := time.Now().Add(session.RetryWait(ctx))
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.try(ctx, stmt, class)
 		if err == nil || !repeatable || !lost(err) || time.Now().After(deadline) {
@@ -89,7 +97,9 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 	ctx.Memory = sql.NewMemoryManager(new(heapWatch))
 
 	r := &result{ctx: ctx}
-	session.Of(ctx).StartStatement(class == writes)
+	if session.Of(ctx).StartStatement(class == writes || class == adds); class == adds {
+		session.Of(ctx).GoBlind()
+	}
 	defer r.recover(&err)
 	if err := g.admit(ctx, class); err != nil {
 		return nil, nil, r.finish(err)
@@ -129,7 +139,7 @@ func (g *Gateway) admit(ctx *sql.Context, class class) error {
 	if err := session.CheckLocks(ctx); err != nil || class == controls {
 		return err
 	}
-	if err := session.CheckWritable(ctx); err != nil && class == writes {
+	if err := session.CheckWritable(ctx); err != nil && session.Of(ctx).Writes() {
 		return err
 	}
 	view, err := session.View(ctx)

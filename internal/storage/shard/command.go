@@ -74,6 +74,8 @@ type Prewrite struct {
 	// LastLoad completes the transaction's snapshot for each table that it writes.
 	LastLoad  map[schema.TableID]mvcc.Timestamp
 	Mutations []Mutation
+	// Vacant requires that none of the keys is live. The transaction has not read them.
+	Vacant bool `cbor:",omitempty"`
 }
 
 // Decide, on the primary, is the commit point of a transaction. The first one stands.

@@ -106,7 +106,7 @@ func handOver(name, from, to string) Mutation {
 
 func (r *rig) prewrite(s mvcc.Snapshot, mutations ...Mutation) error {
 	lastLoad := map[schema.TableID]mvcc.Timestamp{testTable: s.LastLoad}
-	return r.do(Command{Prewrite: &Prewrite{Txn{s.At, testShard}, lastLoad, mutations}}).Err
+	return r.do(Command{Prewrite: &Prewrite{Txn: Txn{s.At, testShard}, LastLoad: lastLoad, Mutations: mutations}}).Err
 }
 
 func (r *rig) decide(s mvcc.Snapshot, commit mvcc.Timestamp) Result {

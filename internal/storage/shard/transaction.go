@@ -51,12 +51,15 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		if blocked := s.header.unlinked(table, snapshot); blocked != nil {
 			return Result{Err: blocked}, nil
 		}
-		newest, err := newestVersion(iter, m.Key)
+		newest, live, err := newestVersion(iter, m.Key)
 		if err != nil {
 			return Result{}, err
 		}
 		if newest != 0 && !snapshot.Sees(newest) && !testhook.On("no-write-conflict-check") {
 			return Result{Err: fault.New(fault.Conflict, "another transaction or an import wrote the same key first")}, nil
+		}
+		if p.Vacant && live && !testhook.On("no-vacancy-check") {
+			return Result{Err: fault.New(fault.Conflict, "a key that was taken for vacant is in use")}, nil
 		}
 		if load := s.header.preparedFor(table); load != nil && refuseStaged {
 			if refused, err := staged.refuses(&load.Load, &m, newest != 0); refused || err != nil {
@@ -77,11 +80,12 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 }
 
 // newestVersion returns 0 for a key that has none.
-func newestVersion(iter *packed.Iter, key []byte) (mvcc.Timestamp, error) {
+func newestVersion(iter *packed.Iter, key []byte) (ts mvcc.Timestamp, live bool, err error) {
 	if !seekKey(iter, key) {
-		return 0, iter.Error()
+		return 0, false, iter.Error()
 	}
-	return iter.Version(), nil
+	v, err := versionAt(iter)
+	return iter.Version(), v.live, err
 }
 
 // decide records a transaction's outcome, unless it has one, and resolves its locks here.

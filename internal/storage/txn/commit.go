@@ -47,6 +47,10 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.spares.add(at, view)
+	if err := t.confirmBy(view); err != nil {
+		return err
+	}
 	decision, err := p.Decision(at, TablesOf(view))
 	if err != nil {
 		return err
@@ -65,7 +69,11 @@ func (t *Txn) Finish() (*Protocol, error) {
 	if len(mutations) == 0 {
 		return nil, nil
 	}
-	return NewProtocol(t.start, TablesOf(t.view), mutations)
+	p, err := NewProtocol(t.start, TablesOf(t.view), mutations)
+	if err == nil {
+		p.blind = t.blind
+	}
+	return p, err
 }
 
 func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal, whenStuck func()) error {

@@ -37,6 +37,7 @@ type Protocol struct {
 	mutations map[int][]shard.Mutation
 	shards    []int
 	began     map[schema.TableID]*schema.Table
+	blind     bool
 	// proposed is set once a decision to commit may have reached the primary.
 	proposed bool
 	outcome  shard.Outcome
@@ -79,7 +80,7 @@ func (p *Protocol) Prewrites() []remote.Proposal {
 			for size := 0; n < len(rest) && size < prewriteSize; n++ {
 				size += sizeOf(&rest[n])
 			}
-			prewrite := &shard.Prewrite{Txn: p.txn, LastLoad: lastLoad, Mutations: rest[:n]}
+			prewrite := &shard.Prewrite{Txn: p.txn, LastLoad: lastLoad, Mutations: rest[:n], Vacant: p.blind}
 			proposals, rest = append(proposals, remote.Proposal{Shard: id, Command: shard.Command{Prewrite: prewrite}}), rest[n:]
 		}
 	}

@@ -35,6 +35,7 @@ type (
 type Client struct {
 	catalog *catalog.Catalog
 	shards  *remote.Client
+	spares  spares
 }
 
 // NewClient returns a client of the cluster that the catalog describes.
@@ -57,6 +58,8 @@ type Txn struct {
 	start  mvcc.Timestamp
 	view   *catalog.View
 	unpin  func()
+	// blind is set by BeginBlind, and stale while its view is not known to have been current.
+	blind, stale bool
 
 	mu     sync.Mutex
 	writes buffer

@@ -100,7 +100,7 @@ func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error
 
 // reserveIDs returns the first of count AUTO_INCREMENT values, all greater than above.
 func (t *Table) reserveIDs(ctx *sql.Context, count, above uint64) (uint64, error) {
-	return t.provider.catalog.ReserveAutoIncrement(ctx, t.stored, count, above)
+	return session.ReserveIDs(ctx, session.IDRequest{Table: t.stored, Count: count, Above: above}, t.provider.catalog)
 }
 
 // PeekNextAutoIncrementValue implements sql.AutoIncrementTable.

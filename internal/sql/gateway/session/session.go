@@ -28,9 +28,11 @@ type Session struct {
 	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction
 	statement statement
-	firstRow  []byte
-	zoneName  string
-	zone      *time.Location
+	// ids are what a blind try of the running statement reserved, and the next has yet to use.
+	ids      []reservation
+	firstRow []byte
+	zoneName string
+	zone     *time.Location
 }
 
 var _ sql.LifecycleAwareSession = (*Session)(nil)

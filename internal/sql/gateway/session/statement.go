@@ -12,6 +12,7 @@ import (
 // statement is the state of one try of one statement.
 type statement struct {
 	writes bool
+	blind  bool
 	start  txn.Savepoint
 	began  bool // the transaction's snapshot was taken by this statement
 	// failure is why no snapshot could be taken. Some of the engine's lookups
@@ -29,6 +30,9 @@ func (s *Session) StartStatement(writes bool) {
 		s.statement.start = s.txn.Savepoint()
 	}
 }
+
+// GoBlind has the statement begin its transaction with txn.Client.BeginBlind.
+func (s *Session) GoBlind() { s.statement.blind = true }
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.writes }

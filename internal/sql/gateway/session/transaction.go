@@ -37,7 +37,11 @@ func Txn(ctx *sql.Context) (*txn.Txn, error) {
 	if s.statement.failure != nil {
 		return nil, s.statement.failure
 	}
-	t, err := s.txns.Begin(ctx)
+	begin := s.txns.Begin
+	if s.statement.blind {
+		begin = s.txns.BeginBlind
+	}
+	t, err := begin(ctx)
 	if err != nil {
 		s.statement.failure = err
 		return nil, err

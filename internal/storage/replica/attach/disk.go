@@ -18,7 +18,7 @@ const parallelSyncs = 8
 type disk struct {
 	dirty  chan extent // its capacity is how far writers may run ahead of the device
 	syncs  chan struct{}
-	fullAt atomic.Int64 // when a file last did not fit
+	fullAt atomic.Pointer[time.Time] // when a file last did not fit
 
 	mu      sync.Mutex
 	depth   depth
@@ -53,7 +53,7 @@ func (s *Store) RowsLogged(began time.Time) {
 func (s *Store) checkRoom(reserve headroom.Reserve) error {
 	err := reserve.Check(s.config.Dir)
 	if err != nil {
-		s.disk.fullAt.Store(time.Now().UnixNano())
+		s.disk.fullAt.Store(new(time.Now()))
 	}
 	return err
 }
@@ -61,7 +61,8 @@ func (s *Store) checkRoom(reserve headroom.Reserve) error {
 // Full reports whether a file has been refused lately for lack of space.
 func (s *Store) Full() bool {
 	const lately = 5 * time.Second
-	return time.Since(time.Unix(0, s.disk.fullAt.Load())) < lately
+	at := s.disk.fullAt.Load()
+	return at != nil && time.Since(*at) < lately
 }
 
 // enqueue blocks while too much is dirty.
