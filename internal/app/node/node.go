@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 
 	"bulkhead/internal/app/budget"
@@ -44,6 +43,7 @@ func RunNode(ctx context.Context, c Config) error {
 		return err
 	}
 	debug.SetMemoryLimit(memory.Runtime)
+	cores := takeCores()
 	host, _, err := net.SplitHostPort(c.Advertise)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func RunNode(ctx context.Context, c Config) error {
 		defer logClose("catalog", cat.Close)
 		id, err := cat.Join(ctx, placement.Node{
 			Name: c.Name, Addr: c.Advertise, SQLAddr: Reachable(c.SQL, host), Machine: c.Machine,
-			Cores: runtime.GOMAXPROCS(0), Memory: c.Memory,
+			Cores: cores, Memory: c.Memory,
 		})
 		if err != nil {
 			return err
