@@ -92,6 +92,7 @@ func (w *Writer) endFilter() {
 		return
 	}
 	filter := make([]byte, bloom.BlockSize*bloom.NumSplitBlocksOf(int64(len(w.hashes)), filterBits))
+	clear(filter) // a fresh page that is read first faults twice, and the second fault interrupts every core
 	bloom.MakeSplitBlockFilter(filter).InsertBulk(w.hashes)
 	w.filters, w.hashes = append(w.filters, record{w.run.id.appendKey(nil, kindFilter, w.last()), filter}), w.hashes[:0]
 }
