@@ -112,7 +112,7 @@ func Open(config Config) (*Host, error) {
 	layout, _ := config.Directory.Map()
 	h.layout.Store(layout)
 	h.files, err = attach.Open(h.ctx, attach.Config{
-		Dir: filesDir(config.Dir), Memory: config.Memory, Grace: h.ticks(graceTicks),
+		Node: config.Node, Dir: filesDir(config.Dir), Memory: config.Memory, Grace: h.ticks(graceTicks),
 		Peers: h.peers, Slow: h.link.Slow, Server: config.Server, Client: config.Client,
 	})
 	if err == nil {

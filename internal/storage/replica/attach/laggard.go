@@ -3,6 +3,7 @@ package attach
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/wire"
@@ -19,7 +20,7 @@ const (
 	behindFor = 15 * time.Second
 )
 
-const leftBehind = wire.Method[struct{}, struct{}]("attach.behind")
+const leftBehind = wire.Method[placement.NodeID, struct{}]("attach.behind")
 
 // debt is the time that a peer has cost, less what has been forgiven.
 type debt struct {
@@ -33,28 +34,34 @@ func (d *debt) add(delay time.Duration, now time.Time) bool {
 	return d.owed > patience
 }
 
-// blame notes that a file has waited for this peer alone, and cuts the stream once that
-// has gone too far: for this file, or for the average of those that are being written.
-func (s *Store) blame(st *stream, delay time.Duration) {
+// blame notes that a file has waited for one of its streams alone, and cuts that once
+// it has gone too far: for this file, or for the average of those that are being written.
+func (s *Store) blame(st *stream, all []*stream, delay time.Duration) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	peer := s.peer(st.peer.ID)
-	all, this := peer.debt.add(delay/time.Duration(max(s.writing.Load(), 1)), now), st.debt.add(delay, now)
-	if shunned := now.Before(peer.shunnedUntil); shunned {
+	shunned := func(st *stream) bool { return now.Before(s.peer(st.peer.ID).shunnedUntil) }
+	if shunned(st) {
 		st.cancel()
-	} else if all || this {
+	}
+	if slices.ContainsFunc(all, shunned) { // the majority needs the rest
+		return
+	}
+	peer := s.peer(st.peer.ID)
+	average, this := peer.debt.add(delay/time.Duration(max(s.writing.Load(), 1)), now), st.debt.add(delay, now)
+	if average || this {
 		st.cancel()
 		peer.shunnedUntil = now.Add(behindFor)
 		slog.Warn("a slow replica is left behind, and must fetch staged files later", "node", st.peer.Name)
-		go func() { _, _ = leftBehind.Call(s.ctx, s.config.Client, st.peer.Addr, struct{}{}) }() // at worst it leads on
+		go func() { _, _ = leftBehind.Call(s.ctx, s.config.Client, st.peer.Addr, s.config.Node) }() // at worst it leads on
 	}
 }
 
-// standing is how a peer has taken streams.
+// standing is how a peer has taken streams, and what it has said of this node's.
 type standing struct {
 	debt         debt
 	shunnedUntil time.Time
+	complainedAt time.Time
 }
 
 // peer needs mu.
@@ -65,13 +72,27 @@ func (s *Store) peer(id placement.NodeID) *standing {
 	return s.peers[id]
 }
 
-func (s *Store) fallBehind(context.Context, struct{}) (struct{}, error) {
-	s.behindAt.Store(new(time.Now()))
+func (s *Store) fallBehind(_ context.Context, by placement.NodeID) (struct{}, error) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.peer(by).complainedAt = now
+	s.complainedAt.Store(&now)
 	return struct{}{}, nil
 }
 
-// Behind reports whether a peer has stopped sending files here because this node took them too slowly.
+// Behind reports whether a peer has stopped sending files here because this node took them too
+// slowly. A slow link looks alike from both ends, so the word of a peer that is itself shunned doesn't count.
 func (s *Store) Behind() bool {
-	at := s.behindAt.Load()
-	return at != nil && time.Since(*at) < behindFor
+	if at := s.complainedAt.Load(); at == nil || time.Since(*at) > behindFor {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, peer := range s.peers {
+		if time.Since(peer.complainedAt) < behindFor && time.Now().After(peer.shunnedUntil) {
+			return true
+		}
+	}
+	return false
 }

@@ -43,9 +43,9 @@ func TestPeerThatDelaysEveryFileIsLeftBehindAndTold(t *testing.T) {
 			time.Sleep(delay)
 			return File{}, err
 		})
-		leftBehind.Handle(server, func(_ context.Context, none struct{}) (struct{}, error) {
+		leftBehind.Handle(server, func(_ context.Context, _ placement.NodeID) (struct{}, error) {
 			told <- id
-			return none, nil
+			return struct{}{}, nil
 		})
 	}
 	server, _ := wiretest.Serve(t, config)
@@ -65,4 +65,10 @@ func TestPeerThatDelaysEveryFileIsLeftBehindAndTold(t *testing.T) {
 	}
 	require.EqualValues(t, 2, w.streams[0].peer.ID)
 	require.EqualValues(t, 3, <-told)
+
+	for _, peer := range []placement.NodeID{3, 2} {
+		_, err = s.fallBehind(t.Context(), peer)
+		require.NoError(t, err)
+		require.Equal(t, peer == 2, s.Behind(), "only the quick peer is believed")
+	}
 }

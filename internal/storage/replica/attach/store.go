@@ -59,6 +59,7 @@ func parsePath(path string) (k key, ok bool) {
 
 // Config sets up a Store.
 type Config struct {
+	Node   placement.NodeID
 	Dir    string
 	Memory int64 // the whole node's budget
 	// Grace is how long a file that nothing refers to is kept after its last use.
@@ -77,12 +78,12 @@ type Store struct {
 	ctx     context.Context // ends with the node
 	buffers *buffers
 	// creating lets one thread at a time look for a free inode. On ext4 more only spin on its locks.
-	creating  sync.Mutex
-	folders   sync.Map // the shards whose folder is durable
-	disk      *disk
-	slowFetch *semaphore.Weighted
-	writing   atomic.Int32 // files that a peer could hold up
-	behindAt  atomic.Pointer[time.Time]
+	creating     sync.Mutex
+	folders      sync.Map // the shards whose folder is durable
+	disk         *disk
+	slowFetch    *semaphore.Weighted
+	writing      atomic.Int32 // files that a peer could hold up
+	complainedAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	records map[key]*record

@@ -221,7 +221,7 @@ func (w *Writer) await(ctx context.Context, slowest *stream, alone bool) error {
 		return ctx.Err()
 	}
 	if alone {
-		w.store.blame(slowest, min(time.Since(since), patience/10)) // any more was this node's own pause
+		w.store.blame(slowest, w.streams, min(time.Since(since), patience/10)) // any more was this node's own pause
 	}
 	return nil
 }
