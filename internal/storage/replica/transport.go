@@ -84,7 +84,13 @@ type outbox struct {
 	mu      sync.Mutex
 	queued  []byte
 	running bool
+	// notice sends what is queued, unless another message does so first. It is nil while nothing waits.
+	notice *time.Timer
 }
+
+// noticeWait is how long a message that only raises a follower's commit index waits for company.
+// With their answers, such notices are half of all messages, and no client waits for them.
+const noticeWait = 5 * time.Millisecond
 
 func newTransport(h *Host) *transport {
 	return &transport{host: h, mostQueued: int(min(max(h.config.Memory/64, 2<<20), 64<<20)), outboxes: map[placement.NodeID]*outbox{}}
@@ -112,7 +118,11 @@ func (t *transport) send(e envelope) {
 		return
 	}
 	box.queued = queued
-	wait.Nudge(box.filled)
+	if m := e.message; m.GetType() != pb.MsgApp || len(m.GetEntries()) > 0 {
+		wait.Nudge(box.filled)
+	} else if box.notice == nil {
+		box.notice = time.AfterFunc(noticeWait, func() { wait.Nudge(box.filled) })
+	}
 	if !box.running {
 		box.running = true
 		t.host.spawn(func() { t.deliver(to, box) })
@@ -150,6 +160,10 @@ func (b *outbox) take(spent []byte) []byte {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.notice != nil {
+		b.notice.Stop()
+		b.notice = nil
+	}
 	taken := b.queued
 	b.queued = spent[:0]
 	return taken
