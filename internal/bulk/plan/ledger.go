@@ -46,7 +46,7 @@ type Result struct {
 	Output  int
 	Bytes   int64 // of the output
 
-	// Rows digests the rows as the worker encoded them.
+	// Rows digests the rows as the worker encoded them. An index build only counts them.
 	Rows verify.Digest
 	// Extent sums the pieces' lines. Its Start and End matter for a file that was cut.
 	Extent  format.Extent

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/schema"
 )
 
@@ -33,6 +34,15 @@ func (t *Tally) Add(index int, key, payload []byte) error {
 	if index != 0 {
 		return nil
 	}
+	return t.deriver.Derive(key, payload, t.derived)
+}
+
+// Fields returns what AddPartOfRow needs.
+func (t *Tally) Fields() pages.Fields { return t.deriver.Fields() }
+
+// AddPartOfRow derives a row's entries, and counts the row without digesting it.
+func (t *Tally) AddPartOfRow(key, payload []byte) error {
+	t.have[0].Count++
 	return t.deriver.Derive(key, payload, t.derived)
 }
 

@@ -87,8 +87,8 @@ func (s *session) deriveEntries(ctx context.Context, shard int, out *shuffle.Wri
 		}
 	}
 	deriver := s.planned.NewDeriver(s.shuffled)
-	err = s.scanRows(ctx, shard, func(key, value []byte) error {
-		result.Rows.Add(key, value)
+	err = s.scanRows(ctx, shard, deriver.Fields(), func(key, value []byte) error {
+		result.Rows.Count++
 		if err := deriver.Derive(key, value, add); err != nil {
 			return err
 		}

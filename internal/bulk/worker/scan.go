@@ -6,28 +6,24 @@ import (
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/store"
 )
 
 func (w *Worker) scan(ctx context.Context, t *schema.Table, at mvcc.Timestamp, shard int) verify.Scan {
 	return func(index schema.IndexID, visit func(key, value []byte) error) error {
 		lo, hi := codec.IndexBounds(shard, t.ID, index)
-		return w.Store.ScanLocal(ctx, shard, t.Snapshot(at), lo, hi, visit)
+		return w.Store.ScanLocal(ctx, store.LocalScan{Snapshot: t.Snapshot(at), Lo: lo, Hi: hi}, visit)
 	}
 }
 
-// scanRows visits the rows that an index build covers: those committed before its claim.
-func (s *session) scanRows(ctx context.Context, shard int, visit func(key, value []byte) error) error {
-	unpaced := 0
-	return s.scan(ctx, s.claimed.Schema, s.version, shard)(schema.PrimaryID, func(key, value []byte) error {
-		if unpaced += len(key) + len(value); unpaced >= paceBatch {
-			if err := s.pace(ctx, unpaced); err != nil {
-				return err
-			}
-			unpaced = 0
-		}
-		return visit(key, value)
-	})
+// scanRows visits the rows that an index build covers: those committed before its claim. They may lack all but the given fields.
+func (s *session) scanRows(ctx context.Context, shard int, fields pages.Fields, visit func(key, value []byte) error) error {
+	t := s.claimed.Schema
+	lo, hi := codec.IndexBounds(shard, t.ID, schema.PrimaryID)
+	pace := func(n int) error { return s.pace(ctx, n) }
+	return s.Store.ScanLocal(ctx, store.LocalScan{Snapshot: t.Snapshot(s.version), Lo: lo, Hi: hi, Fields: fields, Pace: pace}, visit)
 }
 
 func (w *Worker) check(ctx context.Context, req CheckRequest) (checked Checked, err error) {

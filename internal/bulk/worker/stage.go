@@ -120,7 +120,7 @@ func (b *builder) readBack(ctx context.Context) (verify.Report, error) {
 	}
 	// An index build's rows are in the store. They are read afresh, not taken from the scan that fed the sort.
 	tally := verify.NewTally(b.claimed, plan.Built(b.claimed.Schema, true))
-	err = b.scanRows(ctx, b.shard, func(key, value []byte) error { return tally.Add(0, key, value) })
+	err = b.scanRows(ctx, b.shard, tally.Fields(), tally.AddPartOfRow)
 	report.Merge(tally.Report())
 	return report, err
 }

@@ -1,91 +1,134 @@
 package codec
 
-import "slices"
+import (
+	"slices"
+
+	"bulkhead/internal/data/pages"
+)
 
 // Deriver makes index entries from stored rows, copying encoded columns where
 // it can instead of decoding them. It belongs to one goroutine.
 type Deriver struct {
 	table   *Table
-	indexes []int
-	// stored is the part of a row's value that reaches the last indexed column.
-	stored []field
-	// inKey marks the primary key's columns, and readsKey whether any is indexed.
-	inKey    []bool
-	readsKey bool
+	entries []derivation
+	// indexed marks the columns of the indexes.
+	indexed []bool
 
-	encoded [][]byte // by column position
-	key     []byte
+	// inValue reaches the last indexed column of a row's value, and inKey that of its key.
+	inValue, inKey []*field
+	// valueEnds and keyEnds are where each of those ends in the current row, after a 0.
+	valueEnds, keyEnds []int
+}
+
+// derivation makes the entries of one index.
+type derivation struct {
+	index  int
+	unique bool
+	parts  []part
+	key    []byte
+}
+
+// part is the nth field of a row's key or value.
+type part struct {
+	*field
+	n     int
+	inKey bool
 }
 
 // NewDeriver returns a Deriver for the given secondary indexes.
 func (c *Table) NewDeriver(indexes []int) *Deriver {
-	columns := len(c.Schema.Columns)
-	d := &Deriver{table: c, indexes: indexes, inKey: make([]bool, columns), encoded: make([][]byte, columns)}
-	for _, f := range c.indexes[0].fields {
-		d.inKey[f.position] = !f.lossy()
+	d := &Deriver{table: c, indexed: make([]bool, len(c.Schema.Columns))}
+	var stored []*field
+	for i := range c.stored {
+		stored = append(stored, &c.stored[i])
 	}
 	for _, index := range indexes {
-		for _, f := range c.indexes[index].fields {
-			d.readsKey = d.readsKey || d.inKey[f.position]
-			if i := slices.IndexFunc(c.stored, func(s field) bool { return s.position == f.position }); i >= len(d.stored) {
-				d.stored = c.stored[:i+1]
+		layout := &c.indexes[index]
+		entry := derivation{index: index, unique: layout.unique, key: layout.appendPrefix(nil)}
+		for _, f := range layout.fields {
+			p := part{field: f, n: slices.IndexFunc(stored, func(s *field) bool { return s.position == f.position })}
+			if p.inKey = p.n < 0; p.inKey {
+				p.n = slices.Index(c.indexes[0].fields, f)
+				d.inKey = c.indexes[0].fields[:max(len(d.inKey), p.n+1)]
+			} else {
+				d.inValue = stored[:max(len(d.inValue), p.n+1)]
 			}
+			d.indexed[f.position], entry.parts = true, append(entry.parts, p)
 		}
+		d.entries = append(d.entries, entry)
 	}
+	d.valueEnds, d.keyEnds = make([]int, len(d.inValue)+1), make([]int, len(d.inKey)+1)
 	return d
 }
+
+// Fields returns what Derive needs of a row's value.
+func (d *Deriver) Fields() pages.Fields { return d.table.Fields(0, d.indexed) }
 
 // Derive calls emit with the row's entry in each index, exactly as AppendEntry
 // makes it. The key and value are valid only during the call.
 func (d *Deriver) Derive(rowKey, rowValue []byte, emit func(index int, key, value []byte)) error {
-	if err := d.split(rowKey, rowValue); err != nil {
-		return err
+	if len(rowKey) < PrefixLen || !d.splitKey(rowKey[PrefixLen:]) || !d.splitValue(rowValue) {
+		return d.table.damaged(rowKey)
 	}
-	for _, index := range d.indexes {
-		layout := &d.table.indexes[index]
-		key, hasNull := layout.appendPrefix(d.key[:0]), false
-		for _, f := range layout.fields {
-			encoded := d.encoded[f.position]
-			hasNull = hasNull || encoded[0] == nullTag
-			if f.form < formFloat || d.inKey[f.position] {
+	primary := rowKey[PrefixLen:]
+	for i := range d.entries {
+		entry := &d.entries[i]
+		key, hasNull := entry.key[:PrefixLen], false
+		for _, p := range entry.parts {
+			from, ends := rowValue, d.valueEnds
+			if p.inKey {
+				from, ends = primary, d.keyEnds
+			}
+			encoded := from[ends[p.n]:ends[p.n+1]]
+			if len(encoded) == 0 {
+				encoded = p.absent
+			}
+			switch {
+			case encoded[0] == nullTag:
+				key, hasNull = append(key, nullTag), true
+			case p.form < formFloat || p.inKey:
 				key = append(key, encoded...)
-			} else {
+			case p.form == formBytes:
+				key = appendEscaped(key, encoded[numberLen(encoded[0]):])
+			default:
 				var v Value
-				f.readValue(&v, encoded)
-				key = f.appendKey(key, &v)
+				p.readValue(&v, encoded)
+				key = p.appendKey(key, &v)
 			}
 		}
 		var value []byte
-		if layout.unique {
-			value = rowKey[PrefixLen:]
+		if entry.unique {
+			value = primary
 		}
-		d.key = d.table.finishEntry(key, 0, layout.unique && !hasNull, rowKey)
-		emit(index, d.key, value)
+		entry.key = d.table.finishEntry(key, 0, entry.unique && !hasNull, rowKey)
+		emit(entry.index, entry.key, value)
 	}
 	return nil
 }
 
-// split finds the bytes of every indexed column.
-func (d *Deriver) split(key, value []byte) error {
-	if len(key) < PrefixLen {
-		return d.table.damaged(key)
-	}
-	if d.readsKey {
-		if _, err := d.table.decodeKey(0, key, func(f *field, encoded []byte) { d.encoded[f.position] = encoded }); err != nil {
-			return err
+func (d *Deriver) splitKey(columns []byte) (ok bool) {
+	end := 0
+	for i, f := range d.inKey {
+		if end += f.keyLen(columns[end:]); end > len(columns) {
+			return false
 		}
+		d.keyEnds[i+1] = end
 	}
-	for i := range d.stored {
-		f := &d.stored[i]
-		if len(value) == 0 {
-			d.encoded[f.position] = f.absent
-			continue
+	return true
+}
+
+// splitValue leaves empty the fields that an old row lacks.
+func (d *Deriver) splitValue(value []byte) (ok bool) {
+	end, ends := 0, d.valueEnds[1:][:len(d.inValue)]
+	for i, f := range d.inValue {
+		if uint(end) < uint(len(value)) {
+			n := int(f.lengths[value[end]])
+			if n == 0 {
+				n = f.valueLen(value[end:])
+			}
+			end += n
 		}
-		n := f.quickLen(value)
-		if n > len(value) {
-			return d.table.damaged(key)
-		}
-		d.encoded[f.position], value = value[:n], value[n:]
+		ends[i] = end
 	}
-	return nil
+	return end <= len(value)
 }

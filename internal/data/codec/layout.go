@@ -20,6 +20,18 @@ func (c *Table) Layout(index int) pages.Layout {
 	return layout
 }
 
+// Fields returns what DecodeRow or DecodeEntry needs of the index's payloads, to set the columns that want marks.
+func (c *Table) Fields(index int, want []bool) pages.Fields {
+	if index != 0 || want == nil {
+		return nil
+	}
+	fields := make(pages.Fields, len(c.stored)) // a hidden key, which is two, is never among them
+	for i := range c.stored {
+		fields[i] = want[c.stored[i].position]
+	}
+	return fields
+}
+
 func (l *indexLayout) pageFields() (fields []pages.Field) {
 	for _, f := range l.fields {
 		fields = f.appendPageFields(fields, pages.Terminated)

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
 )
 
 // Iter visits the versions in a span of one index, plain and packed alike: by
@@ -20,6 +21,7 @@ type Iter struct {
 	// plain is nil if there are only runs. records is opened when a run is first read.
 	plain, records *pebble.Iterator
 	runs           Runs
+	only           pages.Fields
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
@@ -70,6 +72,9 @@ func recordBounds() *pebble.IterOptions { return &pebble.IterOptions{LowerBound:
 // Runs returns the runs that it reads.
 func (it *Iter) Runs() Runs { return it.runs }
 
+// Only lets Value leave the other fields out of a packed row. It must come before Within.
+func (it *Iter) Only(fields pages.Fields) { it.only = fields }
+
 // Within confines it to the user keys from lo up to hi, which must not span indexes.
 func (it *Iter) Within(lo, hi []byte) {
 	if it.sources = it.sources[:0]; it.plain != nil {
@@ -99,7 +104,7 @@ func (it *Iter) enter(prefix []byte) {
 		}
 	}
 	for _, lane := range lanes {
-		it.places = append(it.places, newPlace(lane, it.records))
+		it.places = append(it.places, newPlace(lane, it.records, it.only))
 	}
 }
 
@@ -252,6 +257,15 @@ func (it *Iter) Value() (tag byte, rest []byte, err error) {
 		return 0, nil, err
 	}
 	return value[0], value[1:], nil
+}
+
+// Size is about how long the entry's key and whole value are, whatever Value leaves out.
+func (it *Iter) Size() int {
+	if p := it.sources[0].place; p != nil {
+		return codec.PrefixLen + p.page.Size()/p.page.Len()
+	}
+	value := it.plain.LazyValue()
+	return codec.PrefixLen + len(it.sources[0].key) + value.Len()
 }
 
 // Error returns the failure that ended it, if any.

@@ -23,15 +23,16 @@ type place struct {
 	page    pages.Page
 	at      int
 
+	only   pages.Fields
 	target []byte
 }
 
 // places keeps the memory that pages were decoded into.
 var places = sync.Pool{New: func() any { return new(place) }}
 
-func newPlace(lane Lane, records *pebble.Iterator) *place {
+func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 	p := places.Get().(*place)
-	p.lane, p.records, p.run, p.err = lane, records, -1, nil
+	p.lane, p.records, p.only, p.run, p.err = lane, records, only, -1, nil
 	return p
 }
 
@@ -63,6 +64,7 @@ func (p *place) open(run int, seek func([]byte) bool, key []byte) bool {
 	}
 	if p.err == nil {
 		p.run = run
+		p.page.Only(p.only)
 	}
 	return p.err == nil
 }

@@ -46,8 +46,9 @@ func (b *Builder) Finish(dst []byte) []byte {
 	if b.Len() > maxEntries || len(e.raw) > maxSectionBytes {
 		panic("pages: entries were added to a full page")
 	}
-	clear(extend(&e.raw, shortLen))
 	dst = binary.AppendUvarint(append(dst, format), uint64(b.Len()))
+	dst = binary.AppendUvarint(dst, uint64(len(e.raw)-shortLen))
+	clear(extend(&e.raw, shortLen))
 	dst = appendCounted(appendCounted(dst, b.layout.Key), b.layout.Payload)
 	dst = e.appendSection(dst, b.layout.Key, b.keys)
 	dst = e.appendSection(dst, b.layout.Payload, b.payloads)

@@ -72,10 +72,10 @@ func (r *reader) below(values []int64, limit int) []int64 {
 type decoder struct {
 	reader
 	entries int
-	// text holds the cells: the literals, of which unread is left, and then what was spelled out.
-	text   []byte
-	unread cell
-	strips []cell
+	// text holds the cells: the literals, and what was spelled out. unread is what is left of a field's literals.
+	text             []byte
+	literals, unread cell
+	strips           []cell
 
 	joined []byte
 	end    uint32 // of what is in use of joined
@@ -87,30 +87,34 @@ type decoder struct {
 }
 
 // section is the two parts of a page that hold its keys, or its payloads.
-type section struct{ columns, literals []byte }
+type section struct{ fields, literals []byte }
 
-func (d *decoder) decode(s section, entries int) (ok bool) {
-	d.reader, d.entries, d.text, d.strips = reader{rest: s.columns}, entries, d.text[:0], d.strips[:0]
-	if len(s.literals) > 0 {
-		n, err := s2.DecodedLen(s.literals)
-		if err != nil || n > maxSectionBytes {
-			return false
-		}
-		if _, err := s2.Decode(extend(&d.text, n), s.literals); err != nil {
-			return false
-		}
+func (d *decoder) decode(s section, entries int, only Fields) (ok bool) {
+	d.reader, d.entries, d.literals, d.text, d.strips = reader{}, entries, cell{}, d.text[:0], d.strips[:0]
+	fields := reader{rest: s.fields}
+	for len(only) > 0 && !only[len(only)-1] {
+		only = only[:len(only)-1]
 	}
-	d.unread = cell{0, uint32(len(d.text))}
-	for len(d.rest) > 0 {
-		d.cells.reset()
-		d.ints.reset()
-		d.column(entries, 0)
+	var used, skipped int // literals and fields
+	for i := 0; len(fields.rest) > 0 && (only == nil || i < len(only)) && !d.failed; i++ {
+		header, columns := fields.count(2*maxSectionBytes), fields.counted()
+		literals, inAll := header>>1, header&1 == 1
+		if used += literals; only != nil && !only[i] && inAll {
+			skipped++
+			continue
+		}
+		if literals > 0 && (!d.inflate(s.literals) || used > int(d.literals.len)) {
+			return false
+		}
+		d.nulls(skipped)
+		d.field(columns, cell{d.literals.at + uint32(used-literals), uint32(literals)})
+		skipped = 0
 	}
 	size := 0
 	for _, c := range d.strips {
 		size += int(c.len)
 	}
-	if d.failed || d.unread.len > 0 || size > maxSectionBytes {
+	if fields.failed || d.failed || size > maxSectionBytes {
 		return false
 	}
 	extend(&d.text, shortLen)
@@ -118,6 +122,37 @@ func (d *decoder) decode(s section, entries int) (ok bool) {
 	extend(&d.joined, size+shortLen)
 	clear(extend(&d.places, entries))
 	return true
+}
+
+// inflate makes the literals ready, when the first field needs them.
+func (d *decoder) inflate(compressed []byte) (ok bool) {
+	if d.literals.len > 0 {
+		return true
+	}
+	n, err := s2.DecodedLen(compressed)
+	if err != nil || n > maxSectionBytes {
+		return false
+	}
+	d.literals = cell{uint32(len(d.text)), uint32(n)}
+	_, err = s2.Decode(extend(&d.text, n), compressed)
+	return err == nil
+}
+
+// nulls stands in for n fields.
+func (d *decoder) nulls(n int) {
+	d.constant(cell{uint32(len(d.text)), uint32(n)}, d.entries)
+	clear(extend(&d.text, n))
+}
+
+func (d *decoder) field(columns []byte, literals cell) {
+	for d.rest, d.unread = columns, literals; len(d.rest) > 0; {
+		d.cells.reset()
+		d.ints.reset()
+		d.column(d.entries, 0)
+	}
+	if d.unread.len > 0 {
+		d.fail()
+	}
 }
 
 // entry returns the key or the payload of entry i.
@@ -158,12 +193,7 @@ func (d *decoder) column(n, depth int) {
 	}
 	switch d.byte() {
 	case asConstant:
-		if c := d.literal(int64(d.count(maxSectionBytes))); c.len > 0 {
-			strip := d.strip(n)
-			for i := range strip {
-				strip[i] = c
-			}
-		}
+		d.constant(d.literal(int64(d.count(maxSectionBytes))), n)
 	case asLiterals:
 		strip := d.strip(n)
 		for i, length := range d.integers(n) {
@@ -184,6 +214,15 @@ func (d *decoder) column(n, depth int) {
 		d.column(n, depth+1)
 	default:
 		d.fail()
+	}
+}
+
+func (d *decoder) constant(c cell, n int) {
+	if c.len > 0 {
+		strip := d.strip(n)
+		for i := range strip {
+			strip[i] = c
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package pages
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -24,7 +25,10 @@ type encoder struct {
 	// raw holds the cells, with shortLen bytes to spare at both ends.
 	raw []byte
 	// literals are the bytes that no encoding did away with. All columns' are compressed together.
-	literals, out []byte
+	literals []byte
+	// out holds the columns of one field, and fields those that are done, with their share of the literals.
+	out, fields []byte
+	shared      int
 
 	dictionary dictionary
 	cells      scratch[cell]
@@ -33,7 +37,7 @@ type encoder struct {
 
 // appendSection packs rest, which it overwrites.
 func (e *encoder) appendSection(dst []byte, fields []Field, rest []cell) []byte {
-	e.literals, e.out = e.literals[:0], e.out[:0]
+	e.literals, e.fields, e.shared = e.literals[:0], e.fields[:0], 0
 	var left uint32
 	for _, c := range rest {
 		left += c.len
@@ -42,10 +46,9 @@ func (e *encoder) appendSection(dst []byte, fields []Field, rest []cell) []byte 
 		if left == 0 {
 			break
 		}
-		e.cells.reset()
-		e.ints.reset()
 		cells := e.cells.take(len(rest))
 		left -= cut(field, e.raw, cells, rest)
+		inAll := !slices.ContainsFunc(cells, func(c cell) bool { return c.len == 0 })
 		if field == Number || field == Instant {
 			e.numbers(cells)
 		} else {
@@ -57,18 +60,30 @@ func (e *encoder) appendSection(dst []byte, fields []Field, rest []cell) []byte 
 				e.column(cells, 0)
 			}
 		}
+		e.endField(inAll)
 	}
 	if left > 0 {
-		e.cells.reset()
-		e.ints.reset()
 		e.nullable(rest)
+		e.endField(false)
 	}
-	columns := len(e.out)
+	var compressed []byte
 	if len(e.literals) > 0 {
-		compressed := s2.Encode(extend(&e.out, s2.MaxEncodedLen(len(e.literals))), e.literals)
-		e.out = e.out[:columns+len(compressed)]
+		compressed = s2.Encode(extend(&e.out, s2.MaxEncodedLen(len(e.literals))), e.literals)
+		e.out = e.out[:0]
 	}
-	return appendCounted(appendCounted(dst, e.out[:columns]), e.out[columns:])
+	return appendCounted(appendCounted(dst, e.fields), compressed)
+}
+
+// endField puts before a field's columns what a reader needs to skip them.
+func (e *encoder) endField(inAll bool) {
+	header := uint64(len(e.literals)-e.shared) << 1
+	if inAll {
+		header |= 1
+	}
+	e.fields = appendCounted(binary.AppendUvarint(e.fields, header), e.out)
+	e.out, e.shared = e.out[:0], len(e.literals)
+	e.cells.reset()
+	e.ints.reset()
 }
 
 func appendCounted(dst, b []byte) []byte {

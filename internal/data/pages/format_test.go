@@ -19,9 +19,9 @@ func TestFormatIsStable(t *testing.T) {
 	for i, id := range []byte{10, 12, 16, 18} {
 		b.Add([]byte{0x20 + id}, []byte([]string{"\x22no", "\x23yes"}[i%2]))
 	}
-	want := "01" + "04" + "0101" + "0103" + // format, entries and layout
-		"06" + "02" + "81010402" + "14" + "00" + // keys: numbers by difference, and no literals
-		"0b" + "03020001000a" + "0100010602" + "09" + "0718226e6f23796573" // payloads: a dictionary of two literals
+	want := "01" + "04" + "12" + "0101" + "0103" + // format, entries, size and layout
+		"08" + "0106" + "02" + "81010402" + "14" + "00" + // keys: numbers by difference, and no literals
+		"0d" + "0f0b" + "03020001000a" + "0100010602" + "09" + "0718226e6f23796573" // payloads: a dictionary of two literals
 	require.Equal(t, want, hex.EncodeToString(b.Finish(nil)))
 }
 

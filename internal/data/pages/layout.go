@@ -22,6 +22,9 @@ const (
 // entries that don't fit it take more room. The zero Layout splits nothing.
 type Layout struct{ Key, Payload []Field }
 
+// Fields marks some fields of a layout's payloads. Nil stands for all.
+type Fields []bool
+
 const (
 	terminator  = 0x01
 	fractionLen = 3

@@ -69,18 +69,18 @@ func oddColumn(r *rand.Rand) column {
 	return columns[r.IntN(len(columns))].oneIn(max(1, r.IntN(8)-4))
 }
 
-func oddIndexes(t testing.TB, r *rand.Rand, rows int) [3]index {
+func oddColumns(r *rand.Rand) []column {
 	columns := []column{id}
 	for range 3 + r.IntN(4) {
 		columns = append(columns, oddColumn(r))
 	}
-	return makeIndexes(t, columns, rows)
+	return columns
 }
 
 func TestAnyEntriesComeBack(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		indexes := oddIndexes(t, r, 1+r.IntN(1<<r.IntN(11)))
+		indexes := makeIndexes(t, oddColumns(r), 1+r.IntN(1<<r.IntN(11)))
 		for _, index := range indexes {
 			requireRoundTrip(t, index.layout, index.entries)
 			requireRoundTrip(t, indexes[r.IntN(3)].layout, index.entries)
@@ -118,6 +118,58 @@ func TestTheLargestRowComesBack(t *testing.T) {
 	huge := make([]byte, codec.MaxRowSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(huge)
 	requireRoundTrip(t, pages.Layout{Payload: []pages.Field{pages.Counted}}, []entry{{[]byte("a"), nil}, {[]byte("b"), huge}, {[]byte("c"), huge[:9]}})
+}
+
+func TestOnlySomeFields(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		columns := oddColumns(r)
+		c, rows := makeTable(t, columns), makeIndexes(t, columns, 1+r.IntN(100))[0]
+		for i := range c.Schema.Columns { // so that a row that ends early does not read as NULLs
+			c.Schema.Columns[i].Backfill = codec.Encode(columns[i].Type, columns[i].value(r, 0))
+		}
+		c = codec.New(c.Schema, 1)
+		if r.IntN(3) == 0 {
+			rows.entries[0].payload = codec.Encode(columns[1].Type, columns[1].value(r, 0))
+		}
+		want := make([]bool, len(columns))
+		for i := range want {
+			want[i] = r.IntN(3) == 0
+		}
+		decode := func(key, payload []byte) []codec.Value {
+			row := make([]codec.Value, len(columns))
+			require.NoError(t, c.DecodeRow(row, append(make([]byte, codec.PrefixLen), key...), payload, want))
+			return row
+		}
+		var p pages.Page
+		pack(pages.NewBuilder([]pages.Layout{rows.layout, rows.layout, {}}[r.IntN(3)]), rows.entries, func(encoded []byte) {
+			require.NoError(t, p.Open(encoded))
+			p.Only(c.Fields(0, want))
+			for i, whole := range rows.entries[:p.Len()] {
+				part, err := p.Payload(i)
+				require.NoError(t, err)
+				require.Equal(t, decode(whole.key, whole.payload), decode(whole.key, part), "seed %d", seed)
+			}
+			rows.entries = rows.entries[p.Len():]
+		})
+	}
+}
+
+func TestOnlyLeavesOutTheOthersUntilTheNextOpen(t *testing.T) {
+	b := pages.NewBuilder(pages.Layout{Payload: []pages.Field{pages.Counted, pages.Number, pages.Number}})
+	b.Add(nil, []byte("\x22no\x21\x22"))
+	encoded := b.Finish(nil)
+	var p pages.Page
+	for _, want := range []string{"\x00\x21", "\x22no\x21\x22"} {
+		require.NoError(t, p.Open(encoded))
+		if len(want) == 2 {
+			p.Only(pages.Fields{false, true, false})
+		}
+		payload, err := p.Payload(0)
+		require.NoError(t, err)
+		require.Equal(t, want, string(payload))
+		require.Equal(t, 5, p.Size())
+	}
 }
 
 func TestSearch(t *testing.T) {
@@ -162,7 +214,7 @@ func readOrRefuse(t testing.TB, p *pages.Page, encoded []byte) bool {
 
 func oddPages(t testing.TB, seeds uint64) (all [][]byte) {
 	for seed := range seeds {
-		indexes := oddIndexes(t, rand.New(rand.NewPCG(seed, 0)), 40)
+		indexes := makeIndexes(t, oddColumns(rand.New(rand.NewPCG(seed, 0))), 40)
 		packed, _ := packAll(indexes[:])
 		all = append(all, packed...)
 	}

@@ -141,7 +141,7 @@ type index struct {
 	entries []entry
 }
 
-func makeIndexes(t testing.TB, columns []column, rows int) (indexes [3]index) {
+func makeTable(t testing.TB, columns []column) *codec.Table {
 	var definitions []schema.Column
 	for i, c := range columns {
 		definitions = append(definitions, schema.Column{Name: fmt.Sprint("c", i), Type: c.Type, Nullable: true})
@@ -153,7 +153,11 @@ func makeIndexes(t testing.TB, columns []column, rows int) (indexes [3]index) {
 		{Op: schema.AddIndex, Columns: []string{"c2", "c3"}},
 	}}.Apply(table)
 	require.NoError(t, err)
-	c, r, row := codec.New(table, 1), rand.New(rand.NewPCG(1, 2)), make([]codec.Value, len(columns))
+	return codec.New(table, 1)
+}
+
+func makeIndexes(t testing.TB, columns []column, rows int) (indexes [3]index) {
+	c, r, row := makeTable(t, columns), rand.New(rand.NewPCG(1, 2)), make([]codec.Value, len(columns))
 	for n := range rows {
 		for i := range row {
 			row[i] = columns[i].value(r, n)

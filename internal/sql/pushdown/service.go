@@ -49,7 +49,7 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query) (_ 
 	}
 	for _, span := range q.Spans {
 		lo, hi := table.Bounds(a.codec, shard, q.Filter.Index, span)
-		if err := s.ScanLocal(ctx, shard, q.Snapshot, lo, hi, a.add); err != nil {
+		if err := s.ScanLocal(ctx, store.LocalScan{Snapshot: q.Snapshot, Lo: lo, Hi: hi, Fields: a.codec.Fields(q.Filter.Index, a.want)}, a.add); err != nil {
 			return nil, err
 		}
 	}

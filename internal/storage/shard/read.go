@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/pages"
 )
 
 // Read is what a cursor visits: spans of one table on one shard, ascending and disjoint.
@@ -19,6 +20,8 @@ type Read struct {
 	Reverse  bool
 	// KeysOnly leaves every payload empty, which saves unpacking them.
 	KeysOnly bool
+	// Fields, unless nil, are those of a row's payload that will be read. The others may be left out.
+	Fields pages.Fields
 }
 
 // storeView is a shard's data at one moment.
@@ -89,6 +92,7 @@ func (m *Machine) Open(read Read) (*Cursor, error) {
 	if err != nil {
 		return nil, err
 	}
+	view.iter.Only(read.Fields)
 	if read.Reverse {
 		read.Spans = slices.Clone(read.Spans)
 		slices.Reverse(read.Spans)
@@ -202,6 +206,9 @@ func (c *Cursor) Key() []byte { return c.key }
 
 // Payload returns the current value, without its tag.
 func (c *Cursor) Payload() []byte { return c.payload }
+
+// Size is about how long the current key and whole payload are, in a forward read.
+func (c *Cursor) Size() int { return c.iter.Size() }
 
 // Close releases the cursor and returns the error that ended Next, if any.
 func (c *Cursor) Close() error { return errors.Join(c.err, c.iter.Close()) }

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/runs"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -120,15 +121,35 @@ func (s *Store) ScansAtOnce() int {
 	return min(max(int(s.memory/memoryPerScan), 1), runtime.GOMAXPROCS(0))
 }
 
-// ScanLocal visits the live keys from lo up to hi, which lie in one index, on
-// this node's replica of the shard. The slices are valid only during the visit.
-func (s *Store) ScanLocal(ctx context.Context, id int, snapshot mvcc.Snapshot, lo, hi []byte, visit func(userKey, payload []byte) error) error {
-	if bytes.Compare(lo, hi) >= 0 {
+// paceBytes is how much a scan reads between calls to its Pace.
+const paceBytes = 128 << 10
+
+// LocalScan is the keys from Lo up to Hi, which lie in one index on one shard.
+type LocalScan struct {
+	Snapshot mvcc.Snapshot
+	Lo, Hi   []byte
+	// Fields are as in shard.Read.
+	Fields pages.Fields
+	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
+	Pace func(bytes int) error
+}
+
+// ScanLocal visits the live keys on this node's replica. The slices are valid only during the visit.
+func (s *Store) ScanLocal(ctx context.Context, scan LocalScan, visit func(userKey, payload []byte) error) error {
+	if bytes.Compare(scan.Lo, scan.Hi) >= 0 {
 		return nil
 	}
-	read := shard.Read{Snapshot: snapshot, Spans: []shard.Span{{Lo: lo, Hi: hi}}}
+	id, read := codec.ShardOf(scan.Lo), shard.Read{Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}}, Fields: scan.Fields}
 	return s.withCursor(ctx, id, read, func(ctx context.Context, cursor *shard.Cursor) error {
-		for n := 1; cursor.Next(); n++ {
+		for n, unpaced := 1, 0; cursor.Next(); n++ {
+			if scan.Pace != nil {
+				if unpaced += cursor.Size(); unpaced >= paceBytes {
+					if err := scan.Pace(unpaced); err != nil {
+						return err
+					}
+					unpaced = 0
+				}
+			}
 			if err := visit(cursor.Key(), cursor.Payload()); err != nil {
 				return err
 			}

@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/store"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -164,7 +165,7 @@ func TestCollectionSparesOpenTransactionsAndUnresolvedCommits(t *testing.T) {
 	id := codec.ShardOf(c.key(1))
 	lo, hi := codec.IndexBounds(id, c.table.ID, schema.PrimaryID)
 	require.Eventually(t, func() bool {
-		return fault.Is(c.stores[0].ScanLocal(ctx, id, c.table.Snapshot(old), lo, hi, func(_, _ []byte) error { return nil }), fault.TooOld)
+		return fault.Is(c.stores[0].ScanLocal(ctx, store.LocalScan{Snapshot: c.table.Snapshot(old), Lo: lo, Hi: hi}, func(_, _ []byte) error { return nil }), fault.TooOld)
 	}, time.Minute, 100*time.Millisecond)
 	time.Sleep(4 * time.Second)
 	require.Equal(t, []string{"00001=second", "00002=unresolved", "00003=unresolved", "00004=unresolved"}, c.scan(open, txn.Range{}))
