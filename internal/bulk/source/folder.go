@@ -15,9 +15,9 @@ import (
 	"bulkhead/internal/base/fault"
 )
 
-// folder confines file:// to one tree.
+// folder confines file:// to one tree. It serves one listing or one open, since the
+// root may be a mount or a link that comes, goes and is replaced while the node runs.
 type folder struct {
-	root *os.Root
 	// given and real are the root's absolute path before and after following links.
 	given, real string
 	forbidden   []string
@@ -33,9 +33,6 @@ func newFolder(config Config) (*folder, error) {
 		return nil, unreadable(config.FileRoot, err)
 	}
 	if f.real, err = filepath.EvalSymlinks(f.given); err != nil {
-		return nil, unreadable(f.given, err)
-	}
-	if f.root, err = os.OpenRoot(f.real); err != nil {
 		return nil, unreadable(f.given, err)
 	}
 	f.forbidden = make([]string, len(config.Forbidden))
@@ -109,9 +106,14 @@ func (f *folder) open(ctx context.Context, o Object, offset int64) (io.ReadClose
 	if err != nil {
 		return nil, err
 	}
+	root, err := os.OpenRoot(f.real)
+	if err != nil {
+		return nil, unreadable(f.given, err)
+	}
+	defer root.Close()
 	// The root holds even if a link was swapped in since resolve looked, and
 	// O_NONBLOCK keeps a pipe that was swapped in from hanging the open.
-	file, err := f.root.OpenFile(strings.TrimLeft(resolved[len(f.real):], "/"), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := root.OpenFile(strings.TrimLeft(resolved[len(f.real):], "/"), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if missing(err) {
 		return nil, changed(o, "deleted")
 	} else if err != nil {

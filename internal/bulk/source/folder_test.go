@@ -113,6 +113,22 @@ func TestFileRootConfines(t *testing.T) {
 	require.ErrorContains(t, err, "--file-root")
 }
 
+func TestRootMayComeLateAndBeReplaced(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "mount")
+	s := source.New(source.Config{FileRoot: root})
+	_, err := s.List(t.Context(), "file://*.csv", nil)
+	require.ErrorContains(t, err, "no such file")
+	for _, name := range []string{"first.csv", "second.csv"} {
+		write(t, root, name)
+		objects, err := s.List(t.Context(), "file://*.csv", nil)
+		require.NoError(t, err)
+		content, err := read(t, s, objects[0], source.Span{})
+		require.NoError(t, err)
+		require.Equal(t, name, content)
+		require.NoError(t, os.RemoveAll(root))
+	}
+}
+
 func TestLocalFileIsPinned(t *testing.T) {
 	root := t.TempDir()
 	path := filepath.Join(root, "a.csv")

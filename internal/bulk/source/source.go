@@ -64,7 +64,7 @@ func New(config Config) *Sources {
 	return &Sources{
 		shared:     semaphore.NewWeighted(shared),
 		sharedSize: shared,
-		folder:     sync.OnceValues(func() (*folder, error) { return newFolder(config) }),
+		folder:     func() (*folder, error) { return newFolder(config) },
 		store:      sync.OnceValues(newObjectStore),
 		ahead:      make(chan struct{}, maxAhead),
 	}
