@@ -12,8 +12,11 @@ import (
 
 // planImport is step 1.
 func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
-	if p, err := c.savedPlan(ctx); p != nil || err != nil {
-		return p, err
+	if p, err := c.savedPlan(ctx); err != nil {
+		return nil, err
+	} else if p != nil {
+		c.progress.measure(p) // the last coordinator may have been lost before it could report
+		return p, nil
 	}
 	c.progress.enter(phasePlan)
 	table, err := c.table(ctx)
@@ -44,7 +47,7 @@ func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
 		}
 	}
 	p := plan.Import(recipe, files, taskSize)
-	c.progress.update(func(progress *catalog.Progress) { progress.Files, progress.Bytes = int64(p.Files), p.Bytes })
+	c.progress.measure(p)
 	return p, c.checkSpace(ctx, layout, p)
 }
 

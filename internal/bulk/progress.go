@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/ledger"
@@ -56,6 +57,13 @@ func (p *progress) reach(fraction float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.Fraction = max(p.current.Fraction, fraction)
+}
+
+// measure notes the input's size. Every takeover does that, so it leaves the mark alone.
+func (p *progress) measure(input *plan.Plan) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current.Files, p.current.Bytes = int64(input.Files), input.Bytes
 }
 
 // enter starts a phase. That alone is no progress, or takeovers would keep a stuck job alive.

@@ -106,7 +106,9 @@ func TestImportReattachesWhenItsNodeDies(t *testing.T) {
 	require.Equal(t, "node-1", hold.Reached(), "the client's node coordinates")
 	s.Kill("node-1")
 	hold.Release()
-	require.Equal(t, "succeeded", decode[sqlclient.Job](running.exits(0)).State)
+	job := decode[sqlclient.Job](running.exits(0))
+	require.Equal(t, "succeeded", job.State)
+	require.EqualValues(t, 1, job.Files)
 	require.Equal(t, 1000, s.count())
 
 	report := decode[health.Report](s.run("status", "--json").exits(75))
