@@ -141,3 +141,12 @@ func TestMetricsHealthAndLogs(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherClustersAuthorityIsAFinalFailure(t *testing.T) {
+	c := shared.Get(t)
+	other := pki.Dir(t.TempDir())
+	require.NoError(t, other.Create(nil))
+	// Spelt this way, the name doesn't count as loopback, so the client uses TLS.
+	addr := strings.Replace(c.Node(1).SQLAddr, "127.0.0.1", "LOCALHOST", 1)
+	require.Contains(t, start(t, "status", "--wait", "1m", "--addr", addr, "--ca", other.CAFile()).exits(1).stderr.String(), "unknown authority")
+}

@@ -2,6 +2,7 @@ package ops
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,4 +90,27 @@ func TestDrainAndGiveUp(t *testing.T) {
 	require.Empty(t, report.Problems)
 	require.True(t, load(t, s.Local.Dir()).Nodes()[2].Retired, "up would start it again")
 	require.Equal(t, 1000, s.count())
+}
+
+func TestStartingMembersSayWhomTheyWaitFor(t *testing.T) {
+	t.Parallel()
+	s := newSession(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 3}))
+	s.Kill("meta-1", "meta-2", "meta-3", "node-1")
+	s.Launch("meta-1", "meta-2", "node-1")
+	require.Eventually(t, func() bool { return strings.Contains(s.Log("node-1"), "has not joined yet") }, time.Minute, 100*time.Millisecond)
+
+	missing := "the meta at " + s.Member("meta-3").Advertise + " does not answer"
+	require.Contains(t, s.Log("node-1"), missing)
+	for _, ask := range [][2]string{{"meta-1", "/readyz"}, {"node-1", "/readyz"}, {"node-1", "/"}} {
+		status, body := get(t, s.Member(ask[0]), ask[1], s.Local.MonitorPassword)
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		require.Contains(t, body, missing)
+		require.Contains(t, body, "connection refused")
+	}
+	require.Contains(t, s.run("status").exits(75).stderr.String(), "/readyz")
+
+	s.Launch("meta-3")
+	s.run("status", "--wait", "1m").exits(0)
+	status, _ := get(t, s.Node(1), "/", s.Local.MonitorPassword)
+	require.Equal(t, http.StatusOK, status)
 }

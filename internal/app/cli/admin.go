@@ -60,6 +60,9 @@ func statusCommand() *cobra.Command {
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for it to be safe")
 	return clientCommand(cmd, func(c client, _ []string) error {
 		report, err := c.awaitStatus(*wait, func(r health.Report) bool { return r.SafeToRestart })
+		if sqlclient.Retryable(err) {
+			return fmt.Errorf("%w\nA member that runs says what it waits for in its log, and at /readyz on its HTTP port", err)
+		}
 		if err != nil {
 			return err
 		}
@@ -89,13 +92,13 @@ func (c client) printStatus(r health.Report) error {
 	if c.json {
 		return printJSON(c.Command, r)
 	}
-	out := newTable(c.OutOrStdout(), "MEMBER", "STATE", "ADDRESS", "MACHINE", "REPLICAS", "LEADS", "DISK FREE")
+	out := newTable(c.OutOrStdout(), "MEMBER", "ROLE", "STATE", "ADDRESS", "MACHINE", "REPLICAS", "LEADS", "DISK FREE", "VERSION")
 	for _, meta := range r.Metas {
 		state := meta.State
 		if meta.Elected {
 			state += ", elected"
 		}
-		out.row(meta.Name, state, meta.Addr, "", "", "", "")
+		out.row(meta.Name, "meta", state, meta.Addr, "", "", "", "", "")
 	}
 	hidden := 0
 	for _, node := range r.Nodes {
@@ -103,10 +106,14 @@ func (c client) printStatus(r health.Report) error {
 			hidden++
 			continue
 		}
-		out.row(node.Name, node.State, node.SQLAddr, node.Machine, node.Replicas, node.Leads, humanize.Bytes(node.DiskFree))
+		free := humanize.Bytes(node.DiskFree)
+		if node.State == health.Down || node.State == health.GivenUp {
+			free = ""
+		}
+		out.row(node.Name, "node", node.State, node.SQLAddr, node.Machine, node.Replicas, node.Leads, free, node.Version)
 	}
 	if hidden > 0 {
-		out.row(fmt.Sprintf("%d nodes", hidden), health.Up)
+		out.row(fmt.Sprintf("%d more", hidden), "node", health.Up)
 	}
 	fmt.Fprintf(out, "\nShards: %d whole, %d moving, %d degraded, %d unavailable.\n",
 		r.Count(health.Whole), r.Count(health.Moving), r.Count(health.Degraded), r.Count(health.Unavailable))

@@ -13,6 +13,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +35,7 @@ type Server struct {
 
 	mux      *http.ServeMux
 	password string
+	explain  atomic.Pointer[func(context.Context) []string]
 }
 
 // New makes a server that has the process's metrics and is not yet ready.
@@ -41,14 +44,29 @@ func New(role, password string) *Server {
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	s.mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "starting", http.StatusServiceUnavailable)
-	})
+	s.mux.HandleFunc("/readyz", s.serveStarting)
 	s.mux.Handle("GET /usage", serveJSON(func(context.Context) (Usage, error) { return measureUsage(role) }))
 	s.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	s.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	s.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return s
+}
+
+// Starting makes a node's paths give explain's lines, until Started and ShowCluster take them over.
+func (s *Server) Starting(explain func(context.Context) []string) {
+	s.explain.Store(&explain)
+	for _, path := range []string{"/{$}", "/status.json", "/metrics/cluster"} {
+		s.mux.HandleFunc(path, s.serveStarting)
+	}
+}
+
+func (s *Server) serveStarting(w http.ResponseWriter, r *http.Request) {
+	lines := []string{"starting"}
+	if explain := s.explain.Load(); explain != nil {
+		lines = append(lines, (*explain)(r.Context())...)
+	}
+	w.Header().Set("Refresh", "2") // a browser gets the page as soon as there is one
+	http.Error(w, strings.Join(lines, "\n"), http.StatusServiceUnavailable)
 }
 
 // Started hands /readyz over to ready.

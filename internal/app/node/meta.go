@@ -3,7 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -28,7 +31,8 @@ func RunMeta(ctx context.Context, c MetaConfig) error {
 		defer client.Close()
 		p.console.Started(func(ctx context.Context) error {
 			if status := metarpc.Ask(ctx, client, []string{c.Listen})[0]; !status.Quorate {
-				return errors.New("not part of a majority of metas")
+				metas := metarpc.Ask(ctx, client, slices.Sorted(maps.Values(c.Peers)))
+				return errors.New("not part of a majority of metas\n" + strings.Join(metarpc.Explain(metas), "\n"))
 			}
 			return nil
 		})

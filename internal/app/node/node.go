@@ -64,6 +64,8 @@ func RunNode(ctx context.Context, c Config) error {
 		server, client := wire.NewServer(p.tls), wire.NewClient(p.tls)
 		defer client.Close()
 
+		joined := p.explainStart(ctx, client, c.Metas)
+		defer joined()
 		cat, err := catalog.Connect(ctx, catalog.Config{Metas: c.Metas, Client: client, Dir: c.Dir})
 		if err != nil {
 			return err
@@ -76,6 +78,7 @@ func RunNode(ctx context.Context, c Config) error {
 		if err != nil {
 			return err
 		}
+		joined()
 		if err := awaitShards(ctx, cat); err != nil {
 			return err
 		}

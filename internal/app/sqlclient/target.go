@@ -4,9 +4,11 @@ package sqlclient
 
 import (
 	"context"
+	"crypto/tls"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"strconv"
@@ -19,7 +21,10 @@ import (
 	"bulkhead/internal/base/pki"
 )
 
-const connectTimeout = 5 * time.Second
+const (
+	connectTimeout = 5 * time.Second
+	shownCauses    = 5
+)
 
 // Target says where and as whom to connect.
 type Target struct {
@@ -37,7 +42,7 @@ func (t Target) Open() (*sql.DB, error) {
 	if len(t.Addrs) == 0 {
 		return nil, fault.New(fault.BadInput, "no node to connect to")
 	}
-	pool := &failover{}
+	pool := &failover{addrs: t.Addrs}
 	for _, addr := range t.Addrs {
 		config, err := t.config(addr)
 		if err != nil {
@@ -76,6 +81,7 @@ func (t Target) config(addr string) (*mysql.Config, error) {
 
 // failover connects to the node that last answered, or else to the next that does.
 type failover struct {
+	addrs   []string
 	nodes   []driver.Connector
 	current atomic.Int64
 }
@@ -83,6 +89,8 @@ type failover struct {
 func (f *failover) Driver() driver.Driver { return f.nodes[0].Driver() }
 
 func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
+	var causes []error
+	kind := fault.Denied // if every certificate is foreign, trying again won't help
 	for range f.nodes {
 		current := f.current.Load()
 		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -91,10 +99,14 @@ func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
 		if _, refused := errors.AsType[*mysql.MySQLError](err); err == nil || refused {
 			return conn, err
 		}
+		if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); !foreign {
+			kind = fault.Unavailable
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = errors.New("no login in time: either it is out of reach, or the metas have no majority")
+		}
+		causes = append(causes, fmt.Errorf("%s: %w", f.addrs[current], err))
 		f.current.CompareAndSwap(current, (current+1)%int64(len(f.nodes)))
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fault.New(fault.Unavailable, "no node let us log in in time: either the nodes are out of reach, or the metas have no majority")
-	}
-	return nil, fault.New(fault.Unavailable, "no node answers: %w", err)
+	return nil, fault.New(kind, "cannot connect to any node:\n%w", errors.Join(causes[:min(len(causes), shownCauses)]...))
 }

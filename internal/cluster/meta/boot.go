@@ -72,7 +72,7 @@ func (s *server) decide(ctx context.Context) (start, error) {
 			return s.found(log, metas, damage)
 		}
 		if time.Since(complained) > complainEvery {
-			slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing)
+			slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing, "metas", metarpc.Explain(metas))
 			complained = time.Now()
 		}
 		wait.Sleep(ctx, pause)

@@ -184,7 +184,7 @@ func (s *server) survey(ctx context.Context) []metarpc.Status {
 	for i, name := range names {
 		if all[i].Live && all[i].Name != name {
 			slog.Error("another meta answers at this address", "address", addrs[i], "want", name, "got", all[i].Name)
-			all[i] = metarpc.Status{Addr: addrs[i]}
+			all[i] = metarpc.Status{Addr: addrs[i], Silence: "another meta is there"}
 		}
 		all[i].Name = name
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -139,10 +140,10 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 			node.State = Drained
 		case !answered:
 			node.State = Down
-			r.Problems = append(r.Problems, node.Name+" is down")
+			r.Problems = append(r.Problems, title("node", node.Name)+" is down")
 		case counting[member.ID] < node.Replicas:
 			node.State = CatchingUp
-			r.Problems = append(r.Problems, fmt.Sprintf("%s has %d replicas that are catching up", node.Name, node.Replicas-counting[member.ID]))
+			r.Problems = append(r.Problems, fmt.Sprintf("%s has %d replicas that are catching up", title("node", node.Name), node.Replicas-counting[member.ID]))
 		case member.Draining:
 			node.State = Draining
 		default:
@@ -163,6 +164,14 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	return r
 }
 
+// title tells a meta from a node, which are both named after their host unless told otherwise.
+func title(role, name string) string {
+	if strings.Contains(name, role) {
+		return name
+	}
+	return role + " " + name
+}
+
 func (r *Report) assessMetas(metas []metarpc.Status) {
 	for _, status := range metas {
 		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, State: Up}
@@ -170,15 +179,15 @@ func (r *Report) assessMetas(metas []metarpc.Status) {
 		case status.Quorate:
 		case status.Full:
 			meta.State = Down
-			r.Problems = append(r.Problems, "the disk of "+meta.Name+" is full")
+			r.Problems = append(r.Problems, "the disk of "+title("meta", meta.Name)+" is full")
 		case status.Live:
 			meta.State = CatchingUp
-			r.Problems = append(r.Problems, meta.Name+" is waiting for the other metas, or catching up with them")
+			r.Problems = append(r.Problems, title("meta", meta.Name)+" is waiting for the other metas, or catching up with them")
 		case slices.ContainsFunc(metas, func(other metarpc.Status) bool { return slices.Contains(other.GivenUp, meta.Name) }):
 			meta.State = GivenUp
 		default:
 			meta.State = Down
-			r.Problems = append(r.Problems, meta.Name+" is down")
+			r.Problems = append(r.Problems, title("meta", meta.Name)+" is down")
 		}
 		r.Metas = append(r.Metas, meta)
 	}

@@ -43,9 +43,9 @@ func TestAssess(t *testing.T) {
 		problem string
 	}{
 		"all well":    {func(*cluster) {}, Whole, []MemberState{Up, Up, Up, Up}, true, ""},
-		"a meta down": {func(c *cluster) { c.metas[0] = metarpc.Status{Name: "m"} }, Whole, []MemberState{Up, Up, Up, Up}, false, "m is down"},
-		"a node down": {func(c *cluster) { delete(c.answers, 2) }, Degraded, []MemberState{Up, Down, Up, Up}, false, "b is down"},
-		"restarted":   {func(c *cluster) { c.answers[3] = behind }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "c has 1 replicas that are catching up"},
+		"a meta down": {func(c *cluster) { c.metas[0] = metarpc.Status{Name: "m"} }, Whole, []MemberState{Up, Up, Up, Up}, false, "meta m is down"},
+		"a node down": {func(c *cluster) { delete(c.answers, 2) }, Degraded, []MemberState{Up, Down, Up, Up}, false, "node b is down"},
+		"restarted":   {func(c *cluster) { c.answers[3] = behind }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "node c has 1 replicas that are catching up"},
 		"wiped":       {func(c *cluster) { c.answers[3] = Answer{} }, Degraded, []MemberState{Up, Up, CatchingUp, Up}, false, "1 shards lack a replica"},
 		"a node's disk is full": {
 			func(c *cluster) {
@@ -55,7 +55,7 @@ func TestAssess(t *testing.T) {
 		},
 		"a meta's disk is full": {
 			func(c *cluster) { c.metas[0] = metarpc.Status{Name: "m", Live: true, Full: true} },
-			Whole, []MemberState{Up, Up, Up, Up}, false, "the disk of m is full",
+			Whole, []MemberState{Up, Up, Up, Up}, false, "the disk of meta m is full",
 		},
 		"one down and one restarted": {
 			func(c *cluster) { delete(c.answers, 2); c.answers[3] = behind },

@@ -81,9 +81,10 @@ const (
 // Status is what a meta says of itself.
 type Status struct {
 	Name string
-	// Addr and Live are filled in by the caller.
-	Addr string
-	Live bool
+	// Addr, Live and Silence, which says why it is not Live, are filled in by the caller.
+	Addr    string
+	Live    bool
+	Silence string
 
 	Phase Phase
 	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.

@@ -25,11 +25,33 @@ func Ask(ctx context.Context, client *wire.Client, addrs []string) []Status {
 		calls.Go(func() {
 			status, err := Describe.Call(ctx, client, addr, struct{}{})
 			status.Addr, status.Live = addr, err == nil
+			if errors.Is(err, context.DeadlineExceeded) {
+				status.Silence = "no reply within " + describeTimeout.String()
+			} else if err != nil {
+				status.Silence = err.Error()
+			}
 			all[i] = status
 		})
 	}
 	calls.Wait()
 	return all
+}
+
+// Explain says how each of the metas is, for an operator who waits for them.
+func Explain(metas []Status) (lines []string) {
+	for _, meta := range metas {
+		state := "is up"
+		switch {
+		case !meta.Live:
+			state = "does not answer: " + meta.Silence
+		case meta.Full:
+			state = "waits for room on its disk"
+		case !meta.Quorate:
+			state = "waits for the other metas"
+		}
+		lines = append(lines, "the meta at "+meta.Addr+" "+state)
+	}
+	return lines
 }
 
 // Survey returns every meta's status by name, those that are down too, if any of them answers.
