@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"errors"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -105,7 +106,9 @@ func actAsNode(b testing.TB, config catalog.Config, i int) error {
 			led = append(led, number)
 		}
 	}
-	if err := c.MarkBorn(b.Context(), led...); err != nil {
+	_, _, usersErr := c.Users(b.Context())
+	_, _, nowErr := c.Now(b.Context())
+	if err := errors.Join(usersErr, nowErr, c.MarkBorn(b.Context(), led...)); err != nil {
 		return err
 	}
 	await(func(all []placement.Shard) bool {

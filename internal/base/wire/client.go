@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -26,17 +27,18 @@ const (
 // ErrUnreachable marks the fault.Unavailable errors that come from the connection, not from the handler.
 var ErrUnreachable = errors.New("cannot reach member")
 
-var errSilent = errors.New("no sign of life for " + silence.String())
-
 // Client calls other members. It is safe for concurrent use.
-type Client struct{ transport *http.Transport }
+type Client struct {
+	transport *http.Transport
+	silence   time.Duration
+}
 
 // NewClient makes a client that presents and checks certificates as config says.
 func NewClient(config *tls.Config) *Client {
 	config = config.Clone()
 	config.NextProtos = nil
 	config.DynamicRecordSizingDisabled = true
-	return &Client{&http.Transport{
+	return &Client{silence: silence, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			return dial(ctx, addr, config)
 		},
@@ -45,6 +47,9 @@ func NewClient(config *tls.Config) *Client {
 		DisableCompression:  true,
 	}}
 }
+
+// Patient returns a client on the same connections, whose calls bear so much more silence.
+func (c *Client) Patient(extra time.Duration) *Client { return &Client{c.transport, c.silence + extra} }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
@@ -72,10 +77,10 @@ func (c *Client) exchange(ctx context.Context, addr, name string, req any, strea
 	if stream != nil {
 		body = streamBody(a.call, body, stream)
 	}
-	a.watchdog = time.AfterFunc(silence, func() { a.cancel(errSilent) })
+	a.watchdog = time.AfterFunc(c.silence, func() { a.cancel(fmt.Errorf("no sign of life for %s", c.silence)) })
 	traced := httptrace.WithClientTrace(a.call, &httptrace.ClientTrace{
 		Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			a.watchdog.Reset(silence)
+			a.watchdog.Reset(c.silence)
 			return nil
 		},
 	})

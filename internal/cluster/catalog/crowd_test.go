@@ -15,26 +15,32 @@ import (
 )
 
 // A meta that is busy with a thousand nodes would be finished by each asking all three.
+// So would one that they have yet to hear from.
 func TestBusyMetaOfALargeClusterIsAskedOnce(t *testing.T) {
 	t.Parallel()
-	for nodes, wantAsked := range map[int64]int64{3: 3, 1000: 1} {
+	for nodes, wantAsked := range map[int64]int64{3: 3, 1000: 1, 0: 1} {
 		tls := wiretest.TLS(t)
 		config := Config{Client: wire.NewClient(tls), Dir: t.TempDir()}
 		var asked atomic.Int64
+		ended := make(chan error, 3)
 		for range 3 {
 			server, addr := wiretest.Serve(t, tls)
 			config.Metas = append(config.Metas, addr)
-			metarpc.Read.Handle(server, func(context.Context, metarpc.Request[kv.Query]) (metarpc.Reply[kv.Result], error) {
+			metarpc.Read.Handle(server, func(ctx context.Context, _ metarpc.Request[kv.Query]) (metarpc.Reply[kv.Result], error) {
 				asked.Add(1)
 				time.Sleep(4 * hedgeAfter)
+				ended <- ctx.Err()
 				return metarpc.Reply[kv.Result]{}, nil
 			})
 		}
 		r, err := newRouter(config)
 		require.NoError(t, err)
-		r.nodes.Store(nodes)
+		r.joined.Store(nodes)
 		_, err = r.Read(t.Context(), kv.Query{})
 		require.NoError(t, err)
 		require.Equal(t, wantAsked, asked.Load(), "%d nodes", nodes)
+		for range wantAsked {
+			require.NoError(t, <-ended, "hanging up on a call would cost its connection")
+		}
 	}
 }

@@ -119,6 +119,6 @@ func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.
 		return err
 	}
 	err = c.mirror.apply(delta)
-	c.metas.nodes.Store(int64(c.mirror.nodes()))
+	c.metas.joined.Store(int64(c.mirror.nodes()))
 	return err
 }

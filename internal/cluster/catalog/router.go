@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,12 +18,8 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a call waits for one meta before it also asks the next.
+	// hedgeAfter is how long a call waits for one meta, beyond metarpc.Leeway, before it also asks the next.
 	hedgeAfter = 500 * time.Millisecond
-	// hedgePerNode adds to that, up to maxExtraHedge. A meta that serves many nodes is more
-	// often busy than gone, and every node asking three times over would finish it.
-	hedgePerNode  = 10 * time.Millisecond
-	maxExtraHedge = 3 * time.Second
 	// patience is how long a call looks for a meta that can serve it.
 	patience = 30 * time.Second
 	// shunFor is how long a meta that failed is reached through the others, even if it is elected.
@@ -37,7 +34,8 @@ type router struct {
 	client  *wire.Client
 	addrs   []string
 	witness *witness
-	nodes   atomic.Int64 // in the cluster
+	// expected and joined count the cluster's nodes. They are 0 until a meta has answered.
+	expected, joined atomic.Int64
 
 	mu      sync.Mutex
 	current int
@@ -68,7 +66,7 @@ func (r *router) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) 
 }
 
 // call asks the current meta, and the others in turn as each fails or stays silent.
-func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[Req, Resp], req Req, hedge time.Duration) (none Resp, _ error) {
+func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[Req, Resp], req Req, hedge time.Duration) (none Resp, err error) {
 	type answer struct {
 		meta  int
 		reply metarpc.Reply[Resp]
@@ -76,20 +74,31 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoMetas)
 	defer cancel()
-	crowd := min(time.Duration(r.nodes.Load())*hedgePerNode, maxExtraHedge)
-	hedge += crowd
-	answers := make(chan answer, len(r.addrs))
 	asked := make([]bool, len(r.addrs))
+	// Calls that lose the race run on, so that their connections can be used again.
+	calls, hangUp := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	var running sync.WaitGroup
+	defer func() {
+		if err != nil || !slices.Contains(asked, true) {
+			hangUp()
+		} else {
+			go func() { running.Wait(); hangUp() }()
+		}
+	}()
+	nodes, backoff := r.crowd()
+	client, leeway := r.client.Patient(metarpc.ExtraSilence(nodes)), metarpc.Leeway(nodes)
+	hedge += leeway
+	answers := make(chan answer, len(r.addrs))
 	next := r.preferred()
 	askNext := func() {
 		for range asked {
 			meta := next
 			if next = (next + 1) % len(asked); !asked[meta] {
 				asked[meta] = true
-				go func() {
-					reply, err := method.Call(ctx, r.client, r.addrs[meta], metarpc.Request[Req]{Seen: r.witness.get(), Body: req})
+				running.Go(func() {
+					reply, err := method.Call(calls, client, r.addrs[meta], metarpc.Request[Req]{Seen: r.witness.get(), Body: req})
 					answers <- answer{meta, reply, err}
-				}()
+				})
 				return
 			}
 		}
@@ -99,7 +108,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	askNext()
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
-	for backoff := time.Millisecond + crowd/16; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return none, context.Cause(ctx)
@@ -107,19 +116,29 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			askNext()
 			timer.Reset(hedge)
 		case a := <-answers:
+			asked[a.meta] = false
 			switch {
 			case a.err == nil:
+				r.expected.Store(int64(a.reply.Nodes))
 				r.witness.note(a.reply.Seen)
 				r.answered(first, a.meta, a.reply.Elected)
 				return a.reply.Body, nil
-			case ctx.Err() == nil && !fault.Is(a.err, fault.Unavailable):
+			case ctx.Err() == nil && calls.Err() == nil && !fault.Is(a.err, fault.Unavailable):
 				return none, a.err
 			}
-			asked[a.meta] = false
 			timer.Reset(backoff/2 + rand.N(backoff/2))
-			backoff = min(2*backoff, max(maxBackoff, crowd/2))
+			backoff = min(2*backoff, max(maxBackoff, leeway/2))
 		}
 	}
+}
+
+// crowd returns how many nodes the metas serve, and the first pause after a refusal. A node that has
+// yet to hear assumes many, since a large cluster is never busier than when all of its nodes start.
+func (r *router) crowd() (nodes int, backoff time.Duration) {
+	if nodes = int(max(r.expected.Load(), r.joined.Load())); nodes == 0 {
+		return math.MaxInt16, time.Millisecond
+	}
+	return nodes, time.Millisecond + metarpc.Leeway(nodes)/16
 }
 
 func (r *router) preferred() int {

@@ -14,6 +14,9 @@ import (
 // holdCall is how long a call waits here for an election, so that it is served the moment that one ends.
 const holdCall = time.Second
 
+// mostRelays bounds the calls that a meta has under way at the elected one, held polls aside. Each takes a connection.
+const mostRelays = 64
+
 func (s *server) handle(calls *wire.Server) {
 	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
 	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) { return struct{}{}, s.giveUp(ctx, name) })
@@ -57,11 +60,19 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 			if t := session.term.Load(); t != nil {
 				reply.Body, err = serve(t, ctx, req.Body)
 				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.Peers[s.Name]
+				reply.Nodes = s.ExpectNodes
 				return reply, err
 			}
 			if leader := session.otherLeader(); leader != "" && !req.Relayed {
 				reply, err = relay(ctx, changed, func(ctx context.Context) (metarpc.Reply[Resp], error) {
-					return method.Call(ctx, s.client, leader, metarpc.Request[Req]{Seen: req.Seen, Relayed: true, Body: req.Body})
+					if poll, ok := any(req.Body).(metarpc.Poll); !ok || !poll.Waits() {
+						if err := s.relays.Acquire(ctx, 1); err != nil {
+							return reply, err
+						}
+						defer s.relays.Release(1)
+					}
+					client := s.client.Patient(metarpc.ExtraSilence(s.ExpectNodes))
+					return method.Call(ctx, client, leader, metarpc.Request[Req]{Seen: req.Seen, Relayed: true, Body: req.Body})
 				})
 				if !fault.Is(err, fault.Unavailable) {
 					return reply, err

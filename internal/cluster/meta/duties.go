@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ func (t *term) startDuties(running *sync.WaitGroup) {
 	last := time.Now()
 	for name, duty := range map[string]func(*ledger.State) error{
 		"clock": func(*ledger.State) error {
+			runtime.Gosched() // behind the calls that wait, so that a backlog slows the clock
 			t.clock.advance(time.Since(last))
 			last = time.Now()
 			return nil

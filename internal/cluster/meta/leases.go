@@ -17,12 +17,12 @@ const (
 )
 
 // clock is the time since a term began, leaving out the stretches in which this
-// process did not run. A meta that was paused must not blame the nodes for it.
+// process did not run. A meta that was paused or busy must not blame the nodes for it.
 type clock struct{ elapsed atomic.Int64 }
 
 func (c *clock) now() time.Duration { return time.Duration(c.elapsed.Load()) }
 
-func (c *clock) advance(passed time.Duration) { c.elapsed.Add(int64(min(passed, 4*tickEvery))) }
+func (c *clock) advance(passed time.Duration) { c.elapsed.Add(int64(min(passed, 2*tickEvery))) }
 
 // leases are renewed in memory. Only a change between live and not is written to the catalog.
 type leases struct {

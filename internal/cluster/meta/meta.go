@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
@@ -69,6 +70,7 @@ func (c *Config) complete() error {
 type server struct {
 	Config
 	client   *wire.Client
+	relays   *semaphore.Weighted
 	raftURLs map[string]string // by name
 	givenUp  *givenUp
 	session  atomic.Pointer[session]
@@ -121,7 +123,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &server{Config: config, client: wire.NewClient(tls), raftURLs: map[string]string{}}
+	s := &server{Config: config, client: wire.NewClient(tls), relays: semaphore.NewWeighted(mostRelays), raftURLs: map[string]string{}}
 	s.self.Phase = metarpc.Starting
 	for name, addr := range config.Peers {
 		if s.raftURLs[name], err = raftURL(addr); err != nil {

@@ -115,7 +115,7 @@ func (t *term) recordBirths(requests [][]int) ([]struct{}, error) {
 
 // sync renews a node's lease, and answers when the watched keys have changed.
 func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, error) {
-	if poll.Fresh || poll.After == 0 {
+	if !poll.Waits() {
 		err := t.feed.catchUp(ctx)
 		return t.feed.since(poll.After), err
 	}

@@ -3,8 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -24,13 +26,23 @@ type accounts struct {
 	version atomic.Uint64
 }
 
+// rootTurn is the mean time between two nodes' tries to create root.
+const rootTurn = 20 * time.Millisecond
+
 func (a *Admin) installAccounts(ctx context.Context) error {
 	err := patiently(ctx, func(ctx context.Context) error {
-		_, version, err := a.Catalog.Users(ctx)
-		if err == nil && version == 0 {
-			err = a.createRoot(ctx)
+		created := a.Catalog.UsersChanged()
+		if _, version, err := a.Catalog.Users(ctx); err != nil || version != 0 {
+			return err
 		}
-		return err
+		// A new cluster's nodes all get here at once, and one is enough.
+		layout, _ := a.Catalog.Map()
+		select {
+		case <-created:
+			return nil
+		case <-time.After(rand.N(time.Duration(len(layout.Nodes)+1) * rootTurn)):
+			return a.createRoot(ctx)
+		}
 	})
 	if err != nil {
 		return err

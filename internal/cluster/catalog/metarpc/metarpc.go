@@ -24,7 +24,9 @@ type Reply[T any] struct {
 	Seen ledger.Witness
 	// Elected is the address of the meta that served the call.
 	Elected string
-	Body    T
+	// Nodes is how many the cluster was made for.
+	Nodes int
+	Body  T
 }
 
 // Method is a call to the elected meta. Each is safe to send to several metas at once.
@@ -65,6 +67,9 @@ type Poll struct {
 	// Fresh asks for no wait, and for every write that finished before the call.
 	Fresh bool
 }
+
+// Waits reports whether a meta may hold the poll.
+func (p Poll) Waits() bool { return !p.Fresh && p.After != 0 }
 
 // Phase is how far a meta has come since it started.
 type Phase string
