@@ -157,6 +157,9 @@ func (d *decoder) field(columns []byte, literals cell) {
 
 // entry returns the key or the payload of entry i.
 func (d *decoder) entry(i int) []byte {
+	if len(d.strips) == d.entries {
+		return d.strips[i].in(d.text)
+	}
 	place := &d.places[i]
 	if place.len == 0 {
 		text, strips, stride, joined, end := d.text, d.strips, uint(d.entries), d.joined, d.end

@@ -49,40 +49,66 @@ func (a alphabet) spell(digits uint64) uint64 {
 // read sets values from the n digits that lie back bytes before the end of each cell,
 // and marks the cells that have something else there.
 func (a alphabet) read(raw []byte, cells []cell, back, n uint32, values, marks []int64) {
+	// Short loops keep their constants in registers.
 	values, marks = values[:len(cells)], marks[:len(cells)]
 	zeros, wanted, step := a.zero*ones, uint64(1)<<(8*n)-1, a.step&1
-	toLetters, forbidden, square := (0x80-uint64(10)<<step)*ones, ones*(^a.radix>>4&1), a.radix*a.radix
 	for i, c := range cells {
 		if c.len < back+n {
 			marks[i] = 1
 			continue
 		}
-		word := binary.BigEndian.Uint64(short(raw, c.end()-back-wordLen)[:])&wanted | zeros&^wanted
-		d := word - zeros
-		d = (d - (d+toLetters)>>7&ones*a.gap) >> step & (0x0F * ones)
-		if a.spell(d) != word || letters(d)&forbidden != 0 {
+		values[i] = int64(binary.BigEndian.Uint64(short(raw, c.end()-back-wordLen)[:])&wanted - zeros&wanted)
+	}
+	if a.radix == 16 {
+		for i, v := range values {
+			d := (uint64(v) - (uint64(v)+(0x80-uint64(10)<<step)*ones)>>7&ones*a.gap) >> step & (0x0F * ones)
+			if a.spell(d) != uint64(v)+zeros {
+				marks[i] = 1
+			}
+			values[i] = fromDigits(d, 16)
+		}
+		return
+	}
+	for i, v := range values {
+		d := bits.RotateLeft64(uint64(v), -int(step))
+		if (d|(d+6*ones))&(0xF0*ones) != 0 {
 			marks[i] = 1
 		}
-		d = d>>8&pairs*a.radix + d&pairs
-		d = d>>16&quads*square + d&quads
-		values[i] = int64(d>>32*square*square + uint64(uint32(d)))
+		values[i] = fromDigits(d, 10)
 	}
 }
 
-// write spells n digits of each value, stride bytes apart. It overwrites a whole word.
+// write spells n digits of each value, stride bytes apart. It overwrites values, and a whole word of text.
 func (a alphabet) write(text []byte, stride, n uint32, values []int64) {
-	// It divides by multiplying, in all parts of the word at once.
-	r1, r2, r4 := a.radix, a.radix*a.radix, a.radix*a.radix*a.radix*a.radix
-	by1, by2, by4 := (1<<10+r1-1)/r1, (1<<20+r2-1)/r2, (1<<45+r4-1)/r4
+	if a.radix == 16 {
+		for i, v := range values {
+			values[i] = int64(a.spell(toDigits(uint64(v), 16)))
+		}
+	} else {
+		for i, v := range values {
+			values[i] = int64(a.zero*ones + toDigits(uint64(v), 10)<<(a.step&1))
+		}
+	}
 	at, unwanted := uint32(0), (64-8*n)&63
 	for _, v := range values {
-		d := uint64(v)
-		d += d * by4 >> 45 * (1<<32 - r4)
-		d += d * by2 >> 20 & 0x000000FF000000FF * (1<<16 - r2)
-		d += d * by1 >> 10 & 0x000F000F000F000F * (1<<8 - r1)
-		binary.BigEndian.PutUint64(short(text, at)[:], a.spell(d)<<unwanted)
+		binary.BigEndian.PutUint64(short(text, at)[:], uint64(v)<<unwanted)
 		at += stride
 	}
+}
+
+// fromDigits and toDigits are inlined with a constant radix.
+func fromDigits(d, radix uint64) int64 {
+	d = d>>8&pairs*radix + d&pairs
+	d = d>>16&quads*(radix*radix) + d&quads
+	return int64(d>>32*(radix*radix*radix*radix) + uint64(uint32(d)))
+}
+
+// toDigits divides by multiplying, in all parts of the word at once.
+func toDigits(d, radix uint64) uint64 {
+	r2 := radix * radix
+	d += d / (r2 * r2) * (1<<32 - r2*r2)
+	d += d * ((1<<20-1)/r2 + 1) >> 20 & 0x000000FF000000FF * (1<<16 - r2)
+	return d + d*((1<<10-1)/radix+1)>>10&0x000F000F000F000F*(1<<8-radix)
 }
 
 // numeral is a run of digits that ends back bytes before the end of a cell.
