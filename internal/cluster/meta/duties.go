@@ -115,11 +115,13 @@ func (p *placer) place(state *ledger.State) error {
 }
 
 func (p *placer) placeFirst(m *placement.Map) error {
-	if open := slices.DeleteFunc(m.SortedNodes(), func(n placement.Node) bool { return !n.Open() }); len(open) < p.ExpectNodes {
+	open := slices.DeleteFunc(m.SortedNodes(), func(n placement.Node) bool { return !n.Open() })
+	if len(open) < p.ExpectNodes {
 		return nil
 	}
-	slog.Info("making the shard map", "shards", p.Shards, "nodes", len(m.Nodes))
-	targets := placement.First(m.Nodes, p.Shards)
+	shards := cmp.Or(p.Shards, min(placement.DefaultShards(open[:p.ExpectNodes]), maxShards))
+	slog.Info("making the shard map", "shards", shards, "nodes", len(m.Nodes))
+	targets := placement.First(m.Nodes, shards)
 	return cmp.Or(p.update(func(tx *kv.Tx) error {
 		ledger.CreateShards(tx, targets)
 		return nil

@@ -27,7 +27,6 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
-	"bulkhead/internal/cluster/placement"
 )
 
 // Ports is how many consecutive ports a meta uses: one for calls, and the next for etcd's Raft.
@@ -52,7 +51,6 @@ type Config struct {
 
 func (c *Config) complete() error {
 	c.Listen = cmp.Or(c.Listen, c.Peers[c.Name])
-	c.Shards = cmp.Or(c.Shards, placement.DefaultShards(c.ExpectNodes))
 	switch addrs := slices.Compact(slices.Sorted(maps.Values(c.Peers))); {
 	case c.Peers[c.Name] == "":
 		return fault.New(fault.BadInput, "meta '%s' is not among its own peers", c.Name)
@@ -60,7 +58,7 @@ func (c *Config) complete() error {
 		return fault.New(fault.BadInput, "two metas have the same address")
 	case c.ExpectNodes < 1:
 		return fault.New(fault.BadInput, "a cluster needs at least one node")
-	case c.Shards < 1 || c.Shards > maxShards:
+	case c.Shards < 0 || c.Shards > maxShards:
 		return fault.New(fault.BadInput, "a cluster has 1 to %d shards, not %d", maxShards, c.Shards)
 	}
 	return nil

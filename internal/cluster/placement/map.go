@@ -81,5 +81,11 @@ func (s Shard) Moving() bool {
 		slices.ContainsFunc(s.Target, func(id NodeID) bool { return !slices.Contains(s.Replicas, id) })
 }
 
-// DefaultShards is the shard count for a cluster that is meant to reach the given size.
-func DefaultShards(nodes int) int { return max(48, 8*nodes) }
+// DefaultShards is the shard count for a cluster of these nodes. A core builds one shard at
+// a time, and each replica costs a load some files and syncs, so small nodes get fewer.
+func DefaultShards(nodes []Node) (shards int) {
+	for _, node := range nodes {
+		shards += min(max(2*node.Cores, 4), 8)
+	}
+	return max(48, shards)
+}

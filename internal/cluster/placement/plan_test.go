@@ -95,7 +95,7 @@ func machinesOf(m *Map, ids []NodeID) int {
 func TestFirstMapIsEvenAndGrouped(t *testing.T) {
 	for _, size := range []struct{ nodes, machines int }{{1, 1}, {2, 1}, {3, 1}, {3, 3}, {4, 4}, {5, 1}, {6, 2}, {9, 3}, {400, 1}, {400, 100}, {400, 400}, {1000, 250}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			m := firstMap(size.nodes, size.machines, DefaultShards(size.nodes))
+			m := firstMap(size.nodes, size.machines, max(48, 8*size.nodes))
 			for _, shard := range m.Shards {
 				require.Len(t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), min(Copies, size.nodes))
 				require.Equal(t, min(Copies, size.machines), machinesOf(m, shard.Target))
@@ -208,5 +208,11 @@ func BenchmarkPlanAtRest(b *testing.B) {
 	m := firstMap(1000, 250, 8000)
 	for b.Loop() {
 		Plan(m)
+	}
+}
+
+func TestDefaultShardsFollowTheCores(t *testing.T) {
+	for _, c := range []struct{ nodes, cores, want int }{{3, 1, 48}, {3, 32, 48}, {400, 1, 1600}, {400, 3, 2400}, {400, 32, 3200}} {
+		require.Equal(t, c.want, DefaultShards(slices.Repeat([]Node{{Cores: c.cores}}, c.nodes)), c)
 	}
 }

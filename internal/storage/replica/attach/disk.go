@@ -65,6 +65,13 @@ func (s *Store) Full() bool {
 	return at != nil && time.Since(*at) < lately
 }
 
+// rationed reports whether statements need a share of the disk.
+func (d *disk) rationed() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.depth.limit(time.Now()) < depthAlone
+}
+
 // enqueue blocks while too much is dirty.
 func (d *disk) enqueue(e extent) {
 	e.file.pending.Add(1)

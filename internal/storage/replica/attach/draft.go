@@ -10,6 +10,9 @@ import (
 	"bulkhead/internal/base/headroom"
 )
 
+// extentSize is how much of a file goes to the device at a time.
+const extentSize = 1 << 20
+
 // draft is a file being written, whose name is not yet known.
 type draft struct {
 	store *Store
@@ -17,6 +20,8 @@ type draft struct {
 	file  *os.File
 	hash  *xxh3.Hasher
 	size  int64
+	// queued is how much of it the disk has been asked to write.
+	queued int64
 
 	writeback *writeback
 	named     bool
@@ -48,11 +53,15 @@ func (d *draft) write(p []byte) error {
 	if _, err := d.file.Write(p); err != nil {
 		return diskError(err)
 	}
-	if large && len(p) > 0 {
-		d.store.disk.enqueue(extent{d.writeback, d.size, int64(len(p))})
+	if d.size += int64(len(p)); d.size-d.queued >= extentSize {
+		d.queueRest()
 	}
-	d.size += int64(len(p))
 	return nil
+}
+
+func (d *draft) queueRest() {
+	d.store.disk.enqueue(extent{d.writeback, d.queued, d.size - d.queued})
+	d.queued = d.size
 }
 
 // readFrom writes all of r, in whole buffers.
@@ -76,6 +85,10 @@ func (d *draft) content() File { return File{d.hash.Sum128().Bytes(), d.size} }
 // finish gives the file its name. It is not yet synced.
 func (d *draft) finish() (File, error) {
 	s, k := d.store, key{d.shard, d.content()}
+	// The file's sync takes its tail along, which saves a wait for the device but jumps the queue.
+	if d.size > max(d.queued, smallFile) && s.disk.rationed() {
+		d.queueRest()
+	}
 	if err := seal(d.file.Name()); err != nil {
 		return File{}, diskError(err)
 	}

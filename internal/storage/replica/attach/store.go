@@ -121,7 +121,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		config: config, ctx: ctx, buffers: newBuffers(config.Memory), slowFetch: semaphore.NewWeighted(1),
 		records: map[key]*record{}, peers: map[placement.NodeID]*standing{},
 	}
-	s.disk = newDisk(int(min(config.Memory/4, 2<<30)) / s.buffers.size)
+	s.disk = newDisk(int(min(config.Memory/4, 2<<30) / extentSize))
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
