@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -57,17 +58,20 @@ func holdBlocks(path string, size int64) error {
 	return cmp.Or(fileutil.Preallocate(file, size, false), file.Close())
 }
 
-// watchStall notices a disk that hangs. That stops etcd's Raft, so a leader
-// never learns that it was replaced, and would go on renewing the nodes' leases.
+// watchStall notices a disk that hangs. If it holds up etcd's database, reads wait while Raft
+// goes on leading. If it holds up the log, a leader never learns that it was replaced.
 func (s *session) watchStall(ctx context.Context) {
-	for ctx.Err() == nil {
-		reading, cancel := context.WithTimeout(ctx, 4*s.election())
-		_, err := s.store.Get(reading, electedKey)
-		s.stalled.Store(reading.Err() != nil)
-		if cancel(); err == nil {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, lookEvery) {
+		alarm := time.AfterFunc(4*s.election(), func() {
+			s.stalled.Store(true)
+			if s.etcd.Leader() == s.etcd.MemberID() {
+				_, _ = s.store.Put(ctx, "stalled", "1") // on a hung disk this stops Raft too, so the others elect
+			}
+		})
+		_, err := s.store.Get(ctx, electedKey)
+		if alarm.Stop() && err == nil {
+			s.stalled.Store(false)
 			wait.Sleep(ctx, s.election())
-		} else if !s.stalled.Load() {
-			wait.Sleep(ctx, lookEvery)
 		}
 	}
 }
