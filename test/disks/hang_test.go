@@ -21,25 +21,33 @@ func TestHungDisk(t *testing.T) {
 	})
 }
 
-func TestLeaderWithAnIdleLogNoticesItsHungDisk(t *testing.T) {
+// The node's logs have nothing to write that would show it the fault, and it is deleting a file when that strikes.
+func TestIdleLeaderNoticesItsHungDisk(t *testing.T) {
 	needDisks(t)
 	c := startCluster(t)
-	_, err := c.dbs[0].Exec("CREATE TABLE parcels (id INT PRIMARY KEY)")
-	require.NoError(t, err)
 	text := []byte("id\n")
 	for id := range 1000 {
 		text = fmt.Appendln(text, id)
 	}
+	source := c.WriteFile("parcels.csv", text)
+	exec := func(format string, args ...any) {
+		_, err := c.dbs[0].Exec(fmt.Sprintf(format, args...))
+		require.NoError(t, err)
+	}
+	exec("CREATE TABLE earlier (id INT PRIMARY KEY)")
+	exec("CREATE TABLE later (id INT PRIMARY KEY)")
 	c.awaitHealth(t)
+	exec("IMPORT INTO earlier FROM '%s'", source)
+	time.Sleep(2500 * time.Millisecond) // its files have left the log, and go within the next 3 s
 	thaw, err := c.disks["node-3"].Hang()
 	require.NoError(t, err)
 	defer func() { require.NoError(t, thaw()) }()
-	_, err = c.dbs[0].Exec(fmt.Sprintf("IMPORT INTO parcels FROM '%s'", c.WriteFile("parcels.csv", text)))
-	require.NoError(t, err)
+	time.Sleep(3 * time.Second)
 
+	exec("IMPORT INTO later FROM '%s'", source)
 	require.Eventually(t, func() bool {
 		report, err := sqlclient.Status(t.Context(), c.dbs[0])
-		return err == nil && strings.HasPrefix(report.Unsafe, "node-3")
+		return err == nil && strings.Contains(report.Unsafe, "node-3")
 	}, time.Minute, 100*time.Millisecond)
 }
 

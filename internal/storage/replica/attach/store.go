@@ -235,19 +235,34 @@ func (s *Store) expired() map[int][]File {
 	return expired
 }
 
-// remove renames under the lock, which is quick, and frees the blocks outside it.
+// remove holds only the file's own locks while it waits for the disk, since Raft needs the store's.
 func (s *Store) remove(k key) error {
-	doomed := filepath.Join(folder(s.config.Dir, k.Shard), "swept")
+	unused := func(r *record) bool { return s.pastGrace(r) && len(r.keepers) == 0 }
 	s.mu.Lock()
-	if r := s.records[k]; !s.pastGrace(r) || len(r.keepers) > 0 { // used since it expired
+	r := s.records[k]
+	s.mu.Unlock()
+	if !r.work.TryLock() {
+		return nil
+	}
+	defer r.work.Unlock()
+	r.naming.Lock()
+	defer r.naming.Unlock()
+
+	s.mu.Lock()
+	if !unused(r) { // used since it expired
 		s.mu.Unlock()
 		return nil
 	}
-	delete(s.records, k)
-	err := os.Rename(s.path(k), doomed)
+	r.condition = unchecked
 	s.mu.Unlock()
+	err := os.Remove(s.path(k))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if unused(r) {
+		delete(s.records, k)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(err, os.Remove(doomed))
+	return err
 }
