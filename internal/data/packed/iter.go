@@ -221,6 +221,10 @@ func (it *Iter) Next() bool {
 
 // NextKey moves forwards to the newest version of the next key.
 func (it *Iter) NextKey() bool {
+	if s := it.sources; len(s) == 1 && s[0].place != nil && s[0].place.step(it.hi) { // most of a scan
+		s[0].key = s[0].place.key()
+		return true
+	}
 	last := 0
 	for last+1 < len(it.sources) && bytes.Equal(it.sources[last+1].key, it.sources[0].key) {
 		last++

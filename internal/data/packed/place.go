@@ -95,6 +95,15 @@ func (p *place) openFrom(run int, key, hi []byte) bool {
 	return false
 }
 
+// step is next, if that stays on the page and the page ends below hi. If not, it doesn't move.
+func (p *place) step(hi []byte) bool {
+	if p.at+1 == p.page.Len() || !below(p.bound, hi) {
+		return false
+	}
+	p.at++
+	return true
+}
+
 func (p *place) next(hi []byte) bool {
 	if p.at++; p.at == p.page.Len() {
 		after := append(p.bound, 0)

@@ -160,22 +160,27 @@ func (d *decoder) entry(i int) []byte {
 	if len(d.strips) == d.entries {
 		return d.strips[i].in(d.text)
 	}
-	place := &d.places[i]
-	if place.len == 0 {
-		text, strips, stride, joined, end := d.text, d.strips, uint(d.entries), d.joined, d.end
-		for i := uint(i); i < uint(len(strips)); i += stride {
-			c := strips[i]
-			first := *short(text, c.at)
-			*short(joined, end) = first
-			for done := uint32(shortLen); done < c.len; done += shortLen {
-				next := *short(text, c.at+done)
-				*short(joined, end+done) = next
-			}
-			end += c.len
-		}
-		*place, d.end = cell{d.end, end - d.end}, end
+	if d.places[i].len == 0 {
+		start := d.end
+		d.end = join(d.joined, start, d.text, d.strips[min(i, len(d.strips)):], uint(d.entries))
+		d.places[i] = cell{start, d.end - start}
 	}
-	return place.in(d.joined)
+	return d.places[i].in(d.joined)
+}
+
+// join copies every stride'th cell of text to joined, from end on. Inlined, its loop would not keep to registers.
+//
+//go:noinline
+func join(joined []byte, end uint32, text []byte, cells []cell, stride uint) uint32 {
+	for i := uint(0); i < uint(len(cells)); i += stride {
+		c := cells[i]
+		copy(short(joined, end)[:], short(text, c.at)[:])
+		for done := uint32(shortLen); done < c.len; done += shortLen {
+			copy(short(joined, end+done)[:], short(text, c.at+done)[:])
+		}
+		end += c.len
+	}
+	return end
 }
 
 // strip adds a strip, and returns its first n cells. The column that holds this one fills the others.

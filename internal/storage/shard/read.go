@@ -158,6 +158,11 @@ func (c *Cursor) settle(valid bool) bool {
 			valid = c.iter.Next()
 			continue
 		}
+		if c.iter.Packed() && !c.read.KeysOnly { // it is live, and releases nothing
+			c.key = c.iter.Key()
+			_, c.payload, c.err = c.iter.Value()
+			return c.err == nil
+		}
 		v, err := c.version()
 		if c.err = err; err != nil {
 			return false
