@@ -16,6 +16,10 @@ import (
 const (
 	// keptJobs is the length of the history.
 	keptJobs = 1000
+	// keptMarks is how many labels and listings a table keeps: a year of an import every five minutes.
+	// Forgetting one lets its files load again, so there are many, and they are counted seldom.
+	keptMarks      = 110_000
+	trimMarksEvery = time.Hour
 	// receiptAge is longer than any call is repeated.
 	receiptAge = 5 * time.Minute
 	// historyAge is how long etcd keeps old revisions at least, for transitions under way.
@@ -27,7 +31,8 @@ const (
 type housekeeper struct {
 	*term
 	// samples say which revision the catalog had reached by when, oldest first.
-	samples []sample
+	samples        []sample
+	marksTrimmedAt time.Duration
 }
 
 type sample struct {
@@ -58,7 +63,7 @@ func (h *housekeeper) tidy(state *ledger.State) error {
 	}
 	// Nodes read the tables as of the safe point that they know, which may be the one before.
 	return errors.Join(h.compact(min(min(safePoint, state.SafePoint).Revision(), h.revisionAt(now-historyAge))),
-		h.dropReceipts(h.revisionAt(now-receiptAge)), h.trimHistory())
+		h.dropReceipts(h.revisionAt(now-receiptAge)), h.trimHistory(), h.trimMarks(now))
 }
 
 // revisionAt is a revision that the catalog had reached by then, or 0.
@@ -96,6 +101,18 @@ func (h *housekeeper) trimHistory() error {
 	jobs, err := result(h.term, func(tx *kv.Tx) []ledger.Job { return ledger.Surplus(tx, keptJobs) })
 	return cmp.Or(err, inSteps(h.term, jobs, func(tx *kv.Tx, job ledger.Job) error {
 		ledger.Forget(tx, job)
+		return nil
+	}))
+}
+
+func (h *housekeeper) trimMarks(now time.Duration) error {
+	if now < h.marksTrimmedAt+trimMarksEvery {
+		return nil
+	}
+	h.marksTrimmedAt = now
+	marks, err := result(h.term, func(tx *kv.Tx) []kv.Entry { return ledger.SurplusMarks(tx, keptMarks) })
+	return cmp.Or(err, inSteps(h.term, marks, func(tx *kv.Tx, mark kv.Entry) error {
+		ledger.ForgetMark(tx, mark)
 		return nil
 	}))
 }

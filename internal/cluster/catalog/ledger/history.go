@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -58,7 +59,7 @@ func (j Job) holdsLabel() bool {
 
 func labelKey(job Job) string { return labelsOf(job.Table) + job.Label }
 
-// summary is what a label keeps of its job, for as long as the table lasts.
+// summary is what a label keeps of its job, beyond the history.
 func (j Job) summary() Job {
 	j.Spec, j.Timeline = nil, nil
 	return j
@@ -177,4 +178,27 @@ func Forget(tx *kv.Tx, job Job) {
 	tx.Delete(historyKey(job.ID))
 	tx.Delete(publishedKey(job.Version))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
+}
+
+// SurplusMarks lists each table's labels, and its listings, beyond the given number that were written last.
+func SurplusMarks(tx *kv.Tx, keep int) (surplus []kv.Entry) {
+	for _, prefix := range []string{labelPrefix, listingPrefix} {
+		entries := tx.Scan(prefix)
+		slices.SortFunc(entries, func(a, b kv.Entry) int { return cmp.Compare(b.Revision, a.Revision) })
+		newer := map[string]int{}
+		for _, entry := range entries {
+			table, _, _ := strings.Cut(entry.Key[len(prefix):], "/")
+			if newer[table]++; newer[table] > keep {
+				surplus = append(surplus, entry)
+			}
+		}
+	}
+	return surplus
+}
+
+// ForgetMark drops a label or a listing, unless it has been written since it was listed.
+func ForgetMark(tx *kv.Tx, mark kv.Entry) {
+	if tx.WrittenAt(mark.Key) == mark.Revision {
+		tx.Delete(mark.Key)
+	}
 }

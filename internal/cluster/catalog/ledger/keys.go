@@ -44,6 +44,7 @@ const (
 	historyPrefix  = "job/"
 	progressPrefix = "progress/"
 	labelPrefix    = "label/"
+	listingPrefix  = "listing/"
 	pinPrefix      = "pin/"
 	receiptPrefix  = "receipt/"
 )
@@ -67,7 +68,7 @@ func claimKey(id schema.TableID) string { return "claim/" + number(id) }
 func idsKey(id schema.TableID) string   { return "ids/" + number(id) }
 
 func labelsOf(id schema.TableID) string   { return labelPrefix + number(id) + "/" }
-func listingsOf(id schema.TableID) string { return "listing/" + number(id) + "/" }
+func listingsOf(id schema.TableID) string { return listingPrefix + number(id) + "/" }
 
 func namedLockKey(name string) string { return "lock/" + name }
 

@@ -47,6 +47,28 @@ func TestLabelAndListingOutliveTheHistory(t *testing.T) {
 	submit(night, false)
 }
 
+func TestOnlyATablesOldestMarksAreForgotten(t *testing.T) {
+	w := newWorld(t)
+	put := func(key string) { w.must(func(tx *kv.Tx) error { tx.Put(key, 1); return nil }) }
+	for _, name := range []string{"z/oldest", "a", "b", "c"} {
+		put(labelsOf(1) + name)
+		put(listingsOf(1) + name)
+	}
+	put(labelsOf(2) + "only")
+	surplus := get(w, func(tx *kv.Tx) []kv.Entry { return SurplusMarks(tx, 2) })
+	put(listingsOf(1) + "a") // reloaded meanwhile
+	for _, mark := range surplus {
+		w.must(func(tx *kv.Tx) error { ForgetMark(tx, mark); return nil })
+	}
+	var left []string
+	for _, mark := range get(w, func(tx *kv.Tx) []kv.Entry { return SurplusMarks(tx, 0) }) {
+		left = append(left, mark.Key)
+	}
+	require.ElementsMatch(t, []string{
+		labelsOf(1) + "b", labelsOf(1) + "c", labelsOf(2) + "only", listingsOf(1) + "a", listingsOf(1) + "b", listingsOf(1) + "c",
+	}, left)
+}
+
 func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	w := newWorld(t)
 	members := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {Live: true, Incarnation: 5}}}
