@@ -85,7 +85,8 @@ func (c *Cluster) spawn(m *Member) (pid int, err error) {
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 
-	if m.exited, err = StartProcess(cmd, c.config.Tethered); err != nil {
+	crowded := m.Role == RoleNode && len(c.Nodes()) > runtime.GOMAXPROCS(0)
+	if m.exited, err = start(cmd, c.config.Tethered, crowded); err != nil {
 		return 0, err
 	}
 	_, err = fmt.Fprintln(pidFile, cmd.Process.Pid)
@@ -95,11 +96,18 @@ func (c *Cluster) spawn(m *Member) (pid int, err error) {
 // StartProcess starts cmd apart from the terminal, and closes exited once it has
 // ended. A tethered process dies with this one.
 func StartProcess(cmd *exec.Cmd, tethered bool) (exited <-chan struct{}, err error) {
+	return start(cmd, tethered, false)
+}
+
+func start(cmd *exec.Cmd, tethered, crowded bool) (exited <-chan struct{}, err error) {
 	cmd.SysProcAttr = processAttributes(tethered)
 	started, ended := make(chan error), make(chan struct{})
 	go func() {
 		defer close(ended)
 		runtime.LockOSThread() // the tether is to the thread that forks
+		if crowded {
+			slackenTimers()
+		}
 		err := cmd.Start()
 		started <- err
 		if err == nil {

@@ -9,3 +9,5 @@ import "syscall"
 func processAttributes(tethered bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setsid: !tethered}
 }
+
+func slackenTimers() {}
