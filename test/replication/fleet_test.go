@@ -65,6 +65,29 @@ func TestEveryReplicaMovesBetweenPrepareAndPublish(t *testing.T) {
 	}, 2*patience, time.Second)
 }
 
+func TestNodeThatReturnsIsCleanedOfAnAbortedJob(t *testing.T) {
+	c := start(t, testcluster.Options{Hooks: true})
+	hold := c.Hook("before-publish")
+	imported := make(chan error, 1)
+	db, statement := c.DB(1), c.source()
+	go func() {
+		_, err := db.ExecContext(t.Context(), statement)
+		imported <- err
+	}()
+	hold.Reached()
+	c.Kill("node-3")
+	require.NotEmpty(t, c.stagedFiles(3))
+	c.exec(2, "CANCEL IMPORT JOB 1")
+	require.Error(t, <-imported)
+	c.imported = 0
+	hold.Release()
+
+	c.Restart("node-3")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.Empty(t, c.stagedFiles(3)) }, 2*patience, time.Second)
+	c.Kill("node-1")
+	c.verify(3)
+}
+
 func (c *cluster) stagedFiles(node int) []string {
 	paths, err := filepath.Glob(filepath.Join(c.Node(node).DataDir, "store", "raft", "files", "*", "*"))
 	require.NoError(c.t, err)

@@ -3,7 +3,9 @@
 package slowlink
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -30,14 +32,19 @@ const (
 	leastRounds = 2
 	// A job that ends within checkEvery is never disturbed.
 	checkEvery = 2 * time.Second
+	// A node that is short of processor time can tell nothing about its link, and rests.
+	crowdedRest = 4 * time.Second
 )
 
 const (
-	echoCall = wire.Method[[]byte, []byte]("link.echo")
+	echoThere = wire.Upload[struct{}, struct{}]("link.there")
+	echoBack  = wire.Download[struct{}]("link.back")
 	// timeCall times an echo from the called node to another.
 	timeCall    = wire.Method[placement.NodeID, time.Duration]("link.time")
 	verdictCall = wire.Method[struct{}, bool]("link.verdict")
 )
+
+var zeros [echoSize]byte
 
 // ErrSlow is why a node turns work away.
 var ErrSlow = fault.New(fault.Unavailable, "the node's link is far slower than its peers'")
@@ -68,7 +75,14 @@ type Monitor struct {
 func New(config Config) *Monitor {
 	m := &Monitor{config: config}
 	m.healthy, m.condemn = context.WithCancel(context.Background())
-	echoCall.Handle(config.Server, func(_ context.Context, data []byte) ([]byte, error) { return data, nil })
+	echoThere.Handle(config.Server, func(_ context.Context, none struct{}, body io.Reader) (struct{}, error) {
+		_, err := io.Copy(io.Discard, body)
+		return none, err
+	})
+	echoBack.Handle(config.Server, func(_ context.Context, _ struct{}, w io.Writer) error {
+		_, err := w.Write(zeros[:])
+		return err
+	})
 	timeCall.Handle(config.Server, func(ctx context.Context, to placement.NodeID) (time.Duration, error) { return m.bestEcho(ctx, to), nil })
 	verdictCall.Handle(config.Server, func(context.Context, struct{}) (bool, error) { return m.Slow(), nil })
 	return m
@@ -122,8 +136,12 @@ func (m *Monitor) check(ctx context.Context, needed bool) {
 	layout, _ := m.config.Map()
 	pairs := standIns(layout, m.config.Node)
 	var took time.Duration
-	if len(pairs) > 0 { // one echo is all that a healthy node spends
+	switch {
+	case len(pairs) == 0:
+	case m.Slow():
 		took = m.echo(ctx, pairs[rand.IntN(len(pairs))][rand.IntN(2)])
+	default: // one echo, on a connection that is open, is all that a healthy node spends
+		took = m.echo(ctx, pairs[0][0])
 	}
 	switch {
 	case m.Slow():
@@ -139,6 +157,8 @@ func (m *Monitor) check(ctx context.Context, needed bool) {
 				"echo", t.own.String(), "peers_echo", t.others.String(), "bytes_per_second", int64(t.carried))
 			m.verdict = t
 			m.condemn()
+		} else if t.loopback >= slowEcho {
+			wait.Sleep(ctx, crowdedRest)
 		}
 	}
 }
@@ -181,7 +201,15 @@ func (m *Monitor) echo(ctx context.Context, to placement.NodeID) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, lostEcho)
 	defer cancel()
 	began := time.Now()
-	if _, err := echoCall.Call(ctx, m.config.Client, m.addr(to), make([]byte, echoSize)); err != nil {
+	if _, err := echoThere.Send(ctx, m.config.Client, m.addr(to), struct{}{}, bytes.NewReader(zeros[:])); err != nil {
+		return lostEcho
+	}
+	back, err := echoBack.Open(ctx, m.config.Client, m.addr(to), struct{}{})
+	if err != nil {
+		return lostEcho
+	}
+	defer back.Close()
+	if _, err := io.Copy(io.Discard, back); err != nil {
 		return lostEcho
 	}
 	return time.Since(began)
