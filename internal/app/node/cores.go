@@ -2,13 +2,19 @@ package node
 
 import "runtime"
 
-// takeCores returns the cores that this process may use, and makes sure that Go runs at least two
-// threads. With one, a busy goroutine keeps the network from being polled for 10 ms at a time, and
-// the core idles while a write blocks. With two, the kernel runs whichever has just woken.
-func takeCores() int {
-	cores := runtime.GOMAXPROCS(0)
-	if cores == 1 {
-		runtime.GOMAXPROCS(2)
+// addThreads lets Go run more threads than the node has cores, of which own are not shared with other nodes.
+//
+// While all of Go's threads are busy it polls the network only every 10 ms, and a statement makes
+// twenty hops. A spare thread waits in the poller, and the kernel runs it as soon as it wakes.
+// It also uses a core that would idle while a write blocks.
+func addThreads(own int) {
+	const sparePerCore, mostSpare = 3, 20
+	threads := 2
+	// Under a quota or a GOMAXPROCS of the operator's, more threads would take more than was meant.
+	if runtime.GOMAXPROCS(0) == runtime.NumCPU() {
+		threads = max(threads, own+min(sparePerCore*own, mostSpare))
 	}
-	return cores
+	if threads > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(threads)
+	}
 }

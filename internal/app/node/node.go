@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 
 	"bulkhead/internal/app/budget"
@@ -43,7 +44,6 @@ func RunNode(ctx context.Context, c Config) error {
 		return err
 	}
 	debug.SetMemoryLimit(memory.Runtime)
-	cores := takeCores()
 	host, _, err := net.SplitHostPort(c.Advertise)
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func RunNode(ctx context.Context, c Config) error {
 		defer logClose("catalog", cat.Close)
 		id, err := cat.Join(ctx, placement.Node{
 			Name: c.Name, Addr: c.Advertise, SQLAddr: Reachable(c.SQL, host), Machine: c.Machine,
-			Cores: cores, Memory: c.Memory,
+			Cores: runtime.GOMAXPROCS(0), Memory: c.Memory,
 		})
 		if err != nil {
 			return err
@@ -124,6 +124,9 @@ func RunNode(ctx context.Context, c Config) error {
 		if err != nil {
 			return err
 		}
+
+		layout, _ := cat.Map()
+		addThreads(layout.OwnCores()(layout.Nodes[id])) // last, since the parts size themselves by the cores
 
 		defer server.Close()
 		p.serve(ctx, func() error { return server.Serve(memberPort) })

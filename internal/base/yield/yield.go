@@ -1,9 +1,10 @@
-// Package yield makes bulk work leave some cores to statements.
+// Package yield makes bulk work leave some threads to statements.
 //
 // Go has no priorities. A statement is a dozen short hops between goroutines,
-// and with every core busy each hop waits out somebody's time slice. So while a
+// and with every thread busy each hop waits out somebody's time slice. So while a
 // node serves statements, its bulk goroutines pay for the time that they run
-// from a bucket that fills more slowly than the node's cores could spend it.
+// from a bucket, which lets about one of them run for each core. The node's
+// other threads then stay free, and the kernel runs them as soon as they wake.
 // Nothing is held while they run, so one that blocks holds up no other.
 package yield
 
@@ -16,9 +17,9 @@ import (
 )
 
 const (
-	// share is the part of the cores that is paid for. Receiving files, the
-	// kernel and the garbage collector come on top, and the rest stays idle.
-	share = 0.55
+	// share is how many bulk goroutines run at once for each core. Receiving
+	// files, the kernel and the garbage collector come on top.
+	share = 0.9
 	// lately is how long after a statement the next is expected.
 	lately = time.Second
 	// A stretch of work is not worth a pause below leastCharge. Above mostCharge it was mostly waiting.
@@ -37,13 +38,14 @@ type Gate struct {
 // NewGate returns a gate for one core, which is open until there is a statement.
 func NewGate() *Gate {
 	g := &Gate{born: time.Now(), bucket: rate.NewLimiter(0, int(mostCharge.Microseconds()))}
-	g.SetCores(1)
+	g.SetCores(1, 2)
 	return g
 }
 
-// SetCores says how many cores the node has to itself.
-func (g *Gate) SetCores(cores int) {
-	g.bucket.SetLimit(rate.Limit(share * float64(max(cores, 1)) * float64(time.Second.Microseconds())))
+// SetCores says how many cores the node has to itself, and how many threads Go runs. Half of those stay free.
+func (g *Gate) SetCores(cores, threads int) {
+	running := min(share*float64(max(cores, 1)), float64(threads)/2)
+	g.bucket.SetLimit(rate.Limit(running * float64(time.Second.Microseconds())))
 }
 
 // Statement notes that the node is serving one.

@@ -11,12 +11,12 @@ import (
 )
 
 // busyCores runs 40 goroutines for ten seconds of a fake clock, and returns how many ran at once on average.
-func busyCores(t *testing.T, enter func(*Gate, context.Context) context.Context, statements bool) (cores float64) {
+func busyCores(t *testing.T, threads int, enter func(*Gate, context.Context) context.Context, statements bool) (cores float64) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		const step, length = time.Millisecond, 10 * time.Second
 		gate := NewGate()
-		gate.SetCores(10)
+		gate.SetCores(10, threads)
 		ctx, cancel := context.WithTimeout(t.Context(), length)
 		defer cancel()
 		var (
@@ -42,15 +42,19 @@ func busyCores(t *testing.T, enter func(*Gate, context.Context) context.Context,
 }
 
 func TestBulkWorkGetsItsShareBesideStatements(t *testing.T) {
-	assert.InDelta(t, 10*share, busyCores(t, (*Gate).Enter, true), 0.1)
+	assert.InDelta(t, 10*share, busyCores(t, 30, (*Gate).Enter, true), 0.1)
 	fork := func(g *Gate, ctx context.Context) context.Context { return Fork(g.Enter(ctx)) }
-	assert.InDelta(t, 10*share, busyCores(t, fork, true), 0.1)
+	assert.InDelta(t, 10*share, busyCores(t, 30, fork, true), 0.1)
+}
+
+func TestHalfOfTheThreadsStayFree(t *testing.T) {
+	assert.InDelta(t, 5, busyCores(t, 10, (*Gate).Enter, true), 0.1)
 }
 
 func TestBulkWorkAloneNeverWaits(t *testing.T) {
-	assert.InDelta(t, 40, busyCores(t, (*Gate).Enter, false), 0.1)
+	assert.InDelta(t, 40, busyCores(t, 30, (*Gate).Enter, false), 0.1)
 }
 
 func TestOtherWorkNeverWaits(t *testing.T) {
-	assert.InDelta(t, 40, busyCores(t, func(_ *Gate, ctx context.Context) context.Context { return Fork(ctx) }, true), 0.1)
+	assert.InDelta(t, 40, busyCores(t, 30, func(_ *Gate, ctx context.Context) context.Context { return Fork(ctx) }, true), 0.1)
 }

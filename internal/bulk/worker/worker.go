@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -110,7 +111,7 @@ func (s *session) pace(ctx context.Context, bytes int) error {
 // yielding returns the context of work that gives way to statements.
 func (w *Worker) yielding(ctx context.Context) context.Context {
 	layout, _ := w.Catalog.Map()
-	w.Store.Gate().SetCores(layout.OwnCores()(layout.Nodes[w.Node]))
+	w.Store.Gate().SetCores(layout.OwnCores()(layout.Nodes[w.Node]), runtime.GOMAXPROCS(0))
 	return w.Store.Gate().Enter(ctx)
 }
 

@@ -44,6 +44,7 @@ const PackedStart = "\xFF\x02"
 // memtables together take about the given number of bytes.
 func StoreOptions(memory int64) *pebble.Options {
 	memTable := min(max(memory/8, 1<<20), 64<<20)
+	compactions := max(1, runtime.GOMAXPROCS(0)/8)
 	o := &pebble.Options{
 		Comparer:           Comparer,
 		FormatMajorVersion: storeFormat,
@@ -60,7 +61,7 @@ func StoreOptions(memory int64) *pebble.Options {
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              baseLevelBytes,
 		FlushSplitBytes:            baseLevelBytes / 8,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/8) },
+		CompactionConcurrencyRange: func() (int, int) { return 1, compactions },
 	}
 	o.TargetFileSizes[0] = 32 << 20
 	o.Levels[0] = pebble.LevelOptions{

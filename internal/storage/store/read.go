@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 
 	"bulkhead/internal/base/yield"
@@ -118,7 +117,7 @@ func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use fun
 // block read becomes garbage, and a small node's collector cannot keep up with every core.
 func (s *Store) ScansAtOnce() int {
 	const memoryPerScan = 8 << 20
-	return min(max(int(s.memory/memoryPerScan), 1), runtime.GOMAXPROCS(0))
+	return min(max(int(s.memory/memoryPerScan), 1), s.cores)
 }
 
 // paceBytes is how much a scan reads between calls to its Pace.

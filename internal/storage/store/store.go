@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -44,6 +45,7 @@ type Store struct {
 	remote  *remote.Client
 	gate    *yield.Gate
 	memory  int64
+	cores   int
 	filter  atomic.Pointer[Filter]
 
 	outcomes loadOutcomes
@@ -58,7 +60,7 @@ type Store struct {
 
 // Open opens the store, joins its replicas to their groups, and starts its upkeep.
 func Open(c Config) (*Store, error) {
-	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory}
+	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0)}
 	s.life, s.stop = context.WithCancel(context.Background())
 	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
 	options := mvcc.StoreOptions(c.Memory * 3 / 4)
