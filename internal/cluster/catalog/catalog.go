@@ -14,9 +14,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/batch"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/ledger"
 	"bulkhead/internal/cluster/catalog/metarpc"

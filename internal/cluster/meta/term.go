@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/batch"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/ledger"
 	"bulkhead/internal/cluster/catalog/metarpc"

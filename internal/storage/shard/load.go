@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -115,13 +116,6 @@ func (c *change) link(load *Load) (err error) {
 	if err := m.mend(c.state.id, load.Attached()); err != nil {
 		return err
 	}
-	// Ingest is durable at once. Were earlier entries not, a crash would replay
-	// them against rows from their future.
-	if !testhook.On("no-sync-before-link") {
-		if err := m.Sync(); err != nil {
-			return err
-		}
-	}
 	inputs := scratchFiles{m: m}
 	defer func() { err = errors.Join(err, inputs.remove()) }()
 	var runs []packed.Lane
@@ -144,7 +138,20 @@ func (c *change) link(load *Load) (err error) {
 	if err := errors.Join(w.Set(mvcc.Bare(marker), nil), w.Close()); err != nil {
 		return err
 	}
-	return m.ingest(inputs.paths, nil)
+	_, err = m.links.Do(context.Background(), inputs.paths)
+	return err
+}
+
+// ingestLinks gives the shards that link at one time one Ingest, and so one set of syncs.
+func (m *Machine) ingestLinks(inputs [][]string) ([]struct{}, error) {
+	// Ingest is durable at once. Were earlier entries not, a crash would replay
+	// them against rows from their future.
+	if !testhook.On("no-sync-before-link") {
+		if err := m.Sync(); err != nil {
+			return nil, err
+		}
+	}
+	return make([]struct{}, len(inputs)), m.ingest(slices.Concat(inputs...), nil)
 }
 
 // scratchFiles are the inputs of one Ingest.

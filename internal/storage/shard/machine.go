@@ -1,6 +1,6 @@
 // Package shard is the replicated state machine of a node's shards: versioned
 // keys, Percolator's locks and records, and prepared loads, in one Pebble store.
-// It has no clock, goroutine or socket, and touches files only through the
+// It has no clock, socket or background work, and touches files only through the
 // store's vfs.FS, so a simulation can drive it. What it cannot decide alone it
 // reports as Blocked.
 package shard
@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -52,6 +53,7 @@ type Machine struct {
 	scratchFiles atomic.Uint64
 
 	flusher flusher
+	links   batch.Batcher[[]string, struct{}]
 
 	mu     sync.Mutex
 	shards map[int]*state
@@ -105,7 +107,7 @@ func Open(c Config) (*Machine, error) {
 	if m.db, err = pebble.Open(m.dataDir, c.Options); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", c.Dir, err)
 	}
-	m.flusher.db = m.db
+	m.flusher.db, m.links.Serve = m.db, m.ingestLinks
 	if err := errors.Join(m.checkFormat(), fs.RemoveAll(m.scratch), fs.MkdirAll(m.scratch, 0o700), m.loadAll()); err != nil {
 		return nil, errors.Join(err, m.db.Close())
 	}
