@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -67,11 +68,35 @@ func TestWhatTheEngineCannotDoIsRefused(t *testing.T) {
 	for statement, name := range map[string]string{
 		"INSERT INTO w VALUES (1, '2038-01-19 08:00:00')":                           "TIMESTAMP",
 		"INSERT INTO w SELECT * FROM w x ON DUPLICATE KEY UPDATE w.at = VALUES(at)": "VALUES()",
+		"SELECT REGEXP_REPLACE('ab', '(b)', '[$1]')":                                "REGEXP_REPLACE",
+		`SELECT JSON_EXTRACT('{"a": {"x": 1}}', '$**.x')`:                           "**",
+		"SELECT STR_TO_DATE('01.5', '%s.%f')":                                       "%f",
+		"SELECT CAST('10:00' AS TIME) + INTERVAL 1 DAY":                             "TIME",
+		"SELECT EXTRACT(HOUR FROM CAST('100:00' AS TIME))":                          "TIME",
+		"SET auto_increment_increment = 10":                                         "auto_increment_increment",
+		"SET div_precision_increment = 8":                                           "div_precision_increment",
+		"SET timestamp = 1700000000":                                                "timestamp",
+		"SET sql_mode = 'ANSI,NO_BACKSLASH_ESCAPES'":                                "NO_BACKSLASH_ESCAPES",
 		"SELECT FORMAT(1234567890123456.78, 2, 'de_DE')":                            "FORMAT",
 	} {
 		_, message := c.fails(1235, statement)
 		require.Contains(t, message, name)
 	}
+	c.do("SET auto_increment_increment = 1, sql_auto_is_null = 0, timestamp = DEFAULT, sql_mode = 'TRADITIONAL'")
+}
+
+func TestUnknownSizesAreNull(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (n INT PRIMARY KEY)", "INSERT INTO w VALUES (1)")
+	c.gives("NULL,NULL", "SELECT table_rows, data_length FROM information_schema.tables WHERE table_schema = DATABASE()")
+	require.Contains(t, c.query("SHOW TABLE STATUS"), "w,InnoDB,10,Fixed,NULL,NULL,NULL,")
+}
+
+func TestPreparedFloatKeepsItsBits(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (f FLOAT)", "INSERT INTO w VALUES (1.2345678)")
+	var f float32
+	prepared := c.with(func(config *mysql.Config) { config.InterpolateParams = false })
+	require.NoError(t, prepared.QueryRowContext(t.Context(), "SELECT f FROM w WHERE f > ?", 1).Scan(&f))
+	require.Equal(t, math.Float32bits(1.2345678), math.Float32bits(f))
 }
 
 func TestCheckMeansTheSameToImportsAndWrites(t *testing.T) {

@@ -1,9 +1,11 @@
 package sql_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -51,4 +53,20 @@ func TestKillReachesAnotherNode(t *testing.T) {
 	requireCode(t, 1317, <-ended, "the killed statement")
 	a.gives(id, "SELECT CONNECTION_ID()")
 	b.fails(1094, "KILL 7")
+}
+
+// Both ways to check a password exchange further packets inside TLS, and one of them works only there.
+func TestLoginsOverTLS(t *testing.T) {
+	c := connect(t)
+	for n, plugin := range []string{"mysql_native_password", "caching_sha2_password"} {
+		user := c.database + strconv.Itoa(n)
+		c.do("CREATE USER " + user + " IDENTIFIED WITH " + plugin + " BY 'right'")
+		login := func(password string) error {
+			return c.pool(func(config *mysql.Config) {
+				config.User, config.Passwd, config.DBName, config.TLS, config.TLSConfig = user, password, "", nil, "skip-verify"
+			}).PingContext(t.Context())
+		}
+		require.NoError(t, login("right"), plugin)
+		requireCode(t, 1045, login("wrong"), plugin)
+	}
 }

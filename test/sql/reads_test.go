@@ -166,3 +166,17 @@ func TestIndexesAndPushdownAgreeWithTheEngine(t *testing.T) {
 		c.gives(c.query(fmt.Sprintf(shape, unpushed(condition))), fmt.Sprintf(shape, condition))
 	}
 }
+
+// A scan of several rounds filters a node's shards side by side, and must still give each row once and in order.
+func TestLongFilteredScans(t *testing.T) {
+	c := connect(t, "CREATE TABLE l (id INT PRIMARY KEY, s VARCHAR(20))")
+	c.fill("l", 40000, "n, CONCAT('ä', n * 7919 % 40000)")
+	for _, condition := range []string{
+		"s LIKE '%99%'", "s LIKE 'ä1%1%1'", "s LIKE '%0'", "s LIKE 'ä12%123'", "s LIKE '%'", "s = 'ä77'", "s = 'none'", "id % 3 = 0 AND id > 9000",
+	} {
+		for _, order := range []string{"id", "id DESC", "id LIMIT 700"} {
+			want := c.query("SELECT id FROM (SELECT * FROM l LIMIT 40000) x WHERE IF(RAND() < 2, " + condition + ", 0) ORDER BY " + order)
+			c.gives(want, "SELECT id FROM l WHERE "+condition+" ORDER BY "+order)
+		}
+	}
+}

@@ -87,6 +87,49 @@ func Collations() []string { return slices.Sorted(maps.Keys(collations)) }
 // CollationKey returns bytes that compare as text does in a key under one of Collations.
 func CollationKey(name string, text []byte) []byte { return collations[name]().appendKey(nil, text) }
 
+// Pads reports whether the named collation compares texts as if spaces followed them.
+func Pads(name string) bool { return name != "" && collations[name]().padSpace }
+
+// OrderKey is equal for two texts when CollationKey is, and sorts as MySQL does. If the collation Pads,
+// "a" comes after "a\t", since a tab is below a space. In stored keys it comes before.
+func OrderKey(name string, text []byte) []byte {
+	c := collations[name]()
+	key := c.appendKey(nil, text)
+	if !c.padSpace {
+		return key
+	}
+	// Each space is followed by how the text goes on after the spaces. The end counts as one more space.
+	const below, ends, above = 0, 1, 2
+	space, order := c.ascii[' '], make([]byte, 0, len(key)+2)
+	for key[0] != terminator {
+		size := codeLen(key[0])
+		if order = append(order, key[:size]...); key[0] == space {
+			side := byte(above)
+			if key[slices.IndexFunc(key, func(code byte) bool { return code != space })] < space {
+				side = below
+			}
+			for order = append(order, side); key[size] == space; size++ {
+				order = append(order, space, side)
+			}
+		}
+		key = key[size:]
+	}
+	return append(order, space, ends)
+}
+
+// Stem returns text up to its first character that sorts below a space. Texts with equal
+// stems stand together in stored keys and in the order of OrderKey, and only their own order differs.
+func Stem(name string, text []byte) []byte {
+	c := collations[name]()
+	if at := bytes.IndexFunc(text, func(r rune) bool {
+		codes := c.appendKnown(make([]byte, 0, 16), r)
+		return len(codes) > 0 && codes[0] < c.ascii[' ']
+	}); at >= 0 {
+		return text[:at]
+	}
+	return text
+}
+
 // collation writes one code per weight. A weight that a printable ASCII
 // character has is one even byte. Any other is the odd byte of the gap that it
 // falls in, followed by the weight itself.

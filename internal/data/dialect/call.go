@@ -18,6 +18,8 @@ type call struct {
 	args  []sql.Expression
 	typ   sql.Type
 	apply func(ctx *sql.Context, values []any) (any, error)
+	// choose takes the place of apply in a function that evaluates only some of its arguments, and may pass over a NULL.
+	choose func(ctx *sql.Context, row sql.Row, args []sql.Expression) (any, error)
 	// hidden is set if the user did not write the call. It prints as its argument.
 	hidden bool
 	acts   bool
@@ -78,6 +80,9 @@ func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 }
 
 func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
+	if c.choose != nil {
+		return c.choose(ctx, row, c.args)
+	}
 	values := make([]any, len(c.args))
 	for i, arg := range c.args {
 		if values[i], err = arg.Eval(ctx, row); err != nil || values[i] == nil {

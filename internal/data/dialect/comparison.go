@@ -43,9 +43,14 @@ func operands(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression
 		}
 		return lefts, rights
 	}
+	if both := []sql.Expression{left, right}; hasType(ctx, both, types.IsJSON) && hasType(ctx, both, isLargeInteger) {
+		return asNumber(left), asNumber(right)
+	}
 	collation := collationOf(ctx, left, right)
 	return collated(exactConstant(ctx, left, right), collation), collated(exactConstant(ctx, right, left), collation)
 }
+
+func isLargeInteger(t sql.Type) bool { return t == types.Int64 || t == types.Uint64 }
 
 // exactConstant gives a whole number, in quotes or not, the type of the integer that it is compared with.
 // The engine would compare them as DOUBLE, which takes 2^53 for 2^53 + 1.
@@ -90,7 +95,7 @@ func listable(ctx *sql.Context, left sql.Expression, list expression.Tuple) bool
 			return !slices.ContainsFunc(list, func(e sql.Expression) bool { return !family(e.Type(ctx)) })
 		}
 	}
-	return !types.IsNumber(typ)
+	return !types.IsNumber(typ) && !types.IsJSON(typ)
 }
 
 // anyEqual spells IN as a balanced tree of comparisons.
@@ -127,6 +132,9 @@ func correctInSubquery(ctx *sql.Context, in *plan.InSubquery) sql.Expression {
 
 // correctCase spells out the comparisons of CASE x WHEN y if x has a collation, and prints the dates among texts.
 func correctCase(ctx *sql.Context, c *expression.Case) sql.Expression {
+	if c.Expr != nil && types.IsJSON(c.Expr.Type(ctx)) && isText(c.Branches[0].Cond.Type(ctx)) { // by its text, unlike =
+		c = expression.NewCase(expression.NewConvert(c.Expr, expression.ConvertToChar), c.Branches, c.Else)
+	}
 	spelled, printed := c.Expr != nil && collationOf(ctx, c.Expr) != "", isText(c.Type(ctx)) && hasType(ctx, c.Children(), types.IsDateType)
 	if !spelled && !printed {
 		return c

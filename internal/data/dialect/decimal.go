@@ -1,12 +1,15 @@
 package dialect
 
 import (
-	"slices"
+	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dustin/go-humanize"
@@ -22,63 +25,113 @@ func (f fixedPoint) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Valu
 	return f.engineType.SQL(ctx, dest, value)
 }
 
-// atOneScale is for COALESCE and IFNULL. It gives a whole constant the places of the DECIMAL that it stands in for.
-func atOneScale(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		if len(args) == 0 || hasType(ctx, args, func(t sql.Type) bool { return !types.IsInteger(t) && !types.IsDecimal(t) }) {
-			return engine(ctx, args)
-		}
-		finest := slices.MaxFunc(args, func(a, b sql.Expression) int { return scaleOf(ctx, a) - scaleOf(ctx, b) })
-		typ, scale := finest.Type(ctx), scaleOf(ctx, finest)
-		return engine(ctx, each(args, func(e sql.Expression) sql.Expression {
-			literal, ok := e.(*expression.Literal)
-			if !ok || scale == 0 || !types.IsInteger(literal.Typ) {
-				return e
-			}
-			number, _, err := typ.Convert(ctx, literal.Value())
-			if err == nil {
-				number, err = sql.DecimalRound(number.(*apd.Decimal), int32(scale))
-			}
-			if err != nil {
-				return e
-			}
-			return expression.NewLiteral(number, typ)
-		}))
-	}
+func fixed(scale int) sql.Type {
+	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(scale, types.DecimalTypeMaxScale)))
 }
 
-// scaleOf returns how many places e's values have, or 0 if that is not known. The engine gives the most to what it does not know.
-func scaleOf(ctx *sql.Context, e sql.Expression) int {
-	typ, ok := e.Type(ctx).(sql.DecimalType)
-	if !ok || typ.Scale() == types.DecimalTypeMaxScale {
+// quotientDigits is how many more places a quotient has than its dividend.
+const quotientDigits = 4
+
+// Scale returns how many digits e's values have after the point. The engine gives the most to a DECIMAL that it knows nothing of.
+func Scale(ctx *sql.Context, e sql.Expression) int {
+	if op, ok := e.(expression.ArithmeticOp); ok && types.IsDecimal(e.Type(ctx)) { // its type counts a quotient's spare digits
+		switch left, right := Scale(ctx, op.Left()), Scale(ctx, op.Right()); op.Operator() {
+		case "/":
+			return left + quotientDigits
+		case "*":
+			return left + right
+		default:
+			return max(left, right)
+		}
+	}
+	switch t := e.Type(ctx).(type) {
+	case sql.DecimalType:
+		return int(t.Scale())
+	case sql.DatetimeType:
+		return t.Precision()
+	default:
 		return 0
 	}
-	if f, ok := e.(sql.FunctionExpression); ok && slices.Contains([]string{"round", "truncate"}, strings.ToLower(f.FunctionName())) {
-		places := 0
-		if literal, ok := f.Children()[len(f.Children())-1].(*expression.Literal); ok && len(f.Children()) == 2 {
-			places, _ = integer(ctx, literal.Value())
-		}
-		return max(min(places, int(typ.Scale())), 0)
-	}
-	return int(typ.Scale())
 }
 
-// zeroWithPlaces is for TRUNCATE, whose zero would have none.
-func zeroWithPlaces(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		e, err := engine(ctx, args)
-		if err != nil || scaleOf(ctx, args[0]) == 0 || !types.IsInteger(args[1].Type(ctx)) {
-			return e, err
+// Unrounded lets a quotient keep the spare digits that MySQL rounds away only to print it.
+// The engine rounds at the outermost operator, so 0.12496 would go to 0.1250, and ROUND would make that 0.13.
+func Unrounded(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if !types.IsDecimal(e.Type(ctx)) || !transform.InspectExpr(ctx, e, isQuotient) {
+		return e
+	}
+	switch c := e.(type) {
+	case expression.ArithmeticOp:
+		own, err := transform.Clone(ctx, e) // an operator marks its operands
+		if err != nil {
+			return e
 		}
-		scale := scaleOf(ctx, args[0])
-		padded := func(ctx *sql.Context, values []any) (any, error) {
-			if number, ok := values[0].(*apd.Decimal); !ok || !number.IsZero() {
-				return values[0], nil
+		scale, zero := Scale(ctx, e), expression.NewLiteral(apd.New(0, -types.DecimalTypeMaxScale), fixed(types.DecimalTypeMaxScale))
+		return wrap("unrounded", expression.NewPlus(own, zero), fixed(scale), func(ctx *sql.Context, value any) (any, error) {
+			number, _ := new(apd.Decimal).Reduce(value.(*apd.Decimal))
+			return padded(number, scale), nil
+		})
+	case *call:
+		if c.choose == nil && c.name != "retyped" {
+			return e
+		}
+	case *expression.Alias, *expression.Case, *expression.UnaryMinus, *function.AbsVal:
+	default:
+		return e
+	}
+	if changed, err := e.WithChildren(ctx, keys(ctx, e.Children(), Unrounded)...); err == nil {
+		return changed
+	}
+	return e
+}
+
+func isQuotient(_ *sql.Context, e sql.Expression) bool {
+	_, ok := e.(*expression.Div)
+	return ok
+}
+
+// padded returns number with zeros added up to a Scale, if that is known.
+func padded(number *apd.Decimal, scale int) *apd.Decimal {
+	if int(-number.Exponent) < scale && scale < types.DecimalTypeMaxScale {
+		if longer, err := sql.DecimalRound(number, int32(scale)); err == nil {
+			return longer
+		}
+	}
+	return number
+}
+
+// cut is ROUND or TRUNCATE of a DECIMAL or an unsigned integer. The engine's TRUNCATE cuts it in the row itself, for all who read it later.
+func cut(rounding apd.Rounder) definition {
+	exact := apd.BaseContext.WithPrecision(4 * types.DecimalTypeMaxPrecision)
+	exact.Rounding = rounding
+	return func(ctx *sql.Context, args []sql.Expression) *call {
+		scale := Scale(ctx, args[0])
+		kept := scale
+		if len(args) == 1 {
+			kept = 0
+		} else if places, err := strconv.ParseFloat(strings.Trim(args[1].String(), "'"), 64); err == nil { // a constant
+			kept = int(max(min(float64(kept), places), 0))
+		}
+		typ := fixed(kept)
+		if types.IsUnsigned(args[0].Type(ctx)) {
+			typ = types.Uint64
+		} else if !types.IsDecimal(args[0].Type(ctx)) {
+			return nil
+		}
+		return &call{typ: typ, apply: func(ctx *sql.Context, values []any) (any, error) {
+			places, err := integer(ctx, append(values, 0)[1])
+			number, numberErr := decimal(ctx, values[0])
+			if err = errors.Join(err, numberErr); err != nil {
+				return nil, err
 			}
-			places, err := integer(ctx, values[1])
-			return apd.New(0, -int32(max(min(places, scale), 0))), err
-		}
-		return &call{name: "truncate", args: []sql.Expression{e, args[1]}, typ: e.Type(ctx), hidden: true, apply: padded}, nil
+			result := new(apd.Decimal)
+			places = min(places, scale, types.DecimalTypeMaxScale)
+			if _, err = exact.Quantize(result, number, int32(min(max(-places, min(int(number.Exponent), 0)), types.DecimalTypeMaxPrecision))); err != nil {
+				return nil, err
+			}
+			result.Negative = result.Negative && !result.IsZero()
+			return convert(ctx, result, typ)
+		}}
 	}
 }
 

@@ -3,11 +3,12 @@ package dialect
 import (
 	"errors"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -47,29 +48,35 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	}
 	for name, define := range map[string]definition{
 		"round": round, "greatest": extreme(1), "least": extreme(-1), "lpad": pad(true), "rpad": pad(false), "insert": splice,
-		"locate": locate(0, 1), "instr": locate(1, 0), "hour": ofDuration(time.Hour), "time_to_sec": ofDuration(time.Second),
-		"str_to_date": strToDate, "datediff": dateDiff, "sign": signOf,
+		"locate": locate(0, 1), "instr": locate(1, 0),
+		"hour": ofDuration(hours), "minute": ofDuration(minutes), "second": ofDuration(seconds), "time_to_sec": ofDuration(allSeconds),
+		"str_to_date": strToDate, "datediff": dateDiff, "sign": signOf, "truncate": cut(apd.RoundDown), "coalesce": coalesce, "ifnull": coalesce, "if": either,
+		"find_in_set": findInSet, "json_merge_patch": merging(patch), "json_merge_preserve": merging(preserve), "json_merge": merging(preserve),
 	} {
 		change(name, func(engine constructor) constructor { return redefined(name, engine, define) })
 	}
 	change("ceil ceiling", whole(1))
 	change("floor", whole(-1))
-	change("truncate", onCopy)
-	change("truncate", zeroWithPlaces)
 	change("format", formatExactly)
-	change("json_object json_array json_arrayagg json_set json_insert json_replace", onText(isEnumOrDate))
+	change("round truncate ceil ceiling floor format", onEach(Unrounded))
+	change("mod", remainder)
+	change("abs", onEach(asDouble))
+	change(`json_object json_array json_arrayagg json_objectagg json_set json_insert json_replace json_array_append json_array_insert
+		hex field strcmp elt`, onText(misprinted))
+	change("regexp_replace", withoutGroups)
+	change("ascii ord microsecond", signed)
 	change("json_set json_insert json_replace json_remove json_array_append json_array_insert", onDocuments(1, asEditable))
 	change("json_extract json_set json_insert json_replace json_remove json_array_append json_array_insert", onDocument)
-	change("json_contains json_overlaps json_merge json_merge_patch json_merge_preserve", onDocuments(math.MaxInt, withFloats))
+	change("json_contains json_overlaps", onDocuments(math.MaxInt, withFloats))
 	change("json_pretty", onDocuments(1, withNumerals))
 	change("json_type", jsonType)
 	change("week", week)
 	change("time_format", withinDay)
 	change("min max", onText(types.IsEnum))
 	change("coalesce ifnull if", choosing)
-	change("coalesce ifnull", atOneScale)
 	change(`concat concat_ws crc32 md5 sha sha1 sha2 length char_length upper lower ucase lcase left right
-		substring substr mid substring_index replace reverse lpad rpad insert locate instr`, onText(nil))
+		substring substr mid substring_index replace reverse lpad rpad insert locate instr ltrim rtrim repeat quote ascii ord
+		to_base64 find_in_set regexp_replace regexp_substr regexp_instr regexp_like`, onEach(asText))
 	return replaced
 })
 
@@ -88,18 +95,23 @@ func redefined(name string, engine constructor, define definition) constructor {
 	}
 }
 
-// onText passes arguments as text: all of them, or only those of the chosen types.
-func onText(chosen func(sql.Type) bool) func(constructor) constructor {
+// onEach passes every argument through change.
+func onEach(change func(*sql.Context, sql.Expression) sql.Expression) func(constructor) constructor {
 	return func(engine constructor) constructor {
 		return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-			return engine(ctx, each(args, func(e sql.Expression) sql.Expression {
-				if chosen == nil || chosen(e.Type(ctx)) {
-					return asText(ctx, e)
-				}
-				return e
-			}))
+			return engine(ctx, keys(ctx, args, change))
 		}
 	}
+}
+
+// onText passes the arguments of the chosen types as text.
+func onText(chosen func(sql.Type) bool) func(constructor) constructor {
+	return onEach(func(ctx *sql.Context, e sql.Expression) sql.Expression {
+		if chosen(e.Type(ctx)) {
+			return asText(ctx, e)
+		}
+		return e
+	})
 }
 
 // choosing is for functions that return one of their arguments. The engine's give an ENUM's
@@ -113,6 +125,49 @@ func choosing(engine constructor) constructor {
 			return e
 		}))
 	}
+}
+
+// signed is for functions that the engine takes for unsigned.
+func signed(engine constructor) constructor {
+	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+		e, err := engine(ctx, args)
+		if err != nil {
+			return nil, err
+		}
+		return converted(e, types.Int64), nil
+	}
+}
+
+var groupReference = regexp.MustCompile(`\$\d|\\`)
+
+// withoutGroups is for REGEXP_REPLACE, which would copy a $1 as it stands.
+func withoutGroups(engine constructor) constructor {
+	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+		if args = slices.Clone(args); len(args) > 2 {
+			args[2] = wrap("replacement", args[2], args[2].Type(ctx), func(_ *sql.Context, value any) (any, error) {
+				if text, _ := value.(string); groupReference.MatchString(text) {
+					return nil, unsupported("a $n or a backslash in the replacement of REGEXP_REPLACE")
+				}
+				return value, nil
+			})
+		}
+		return engine(ctx, args)
+	}
+}
+
+// findInSet follows the collation. The engine's always ignores case.
+func findInSet(ctx *sql.Context, args []sql.Expression) *call {
+	order := Ordered(types.LongText, collationOf(ctx, args...))
+	return &call{typ: types.Int64, apply: func(ctx *sql.Context, values []any) (any, error) {
+		list, err := characters(ctx, values[1])
+		if err != nil || len(list) == 0 {
+			return int64(0), err
+		}
+		return int64(1 + slices.IndexFunc(strings.Split(string(list), ","), func(element string) bool {
+			side, err := order.Compare(ctx, element, values[0])
+			return err == nil && side == 0
+		})), nil
+	}}
 }
 
 // maxPadded is the longest result of LPAD or RPAD. Past it they give NULL, as MySQL does past its largest packet.

@@ -186,3 +186,20 @@ func jsonType(engine constructor) constructor {
 		})(engine))(ctx, args)
 	}
 }
+
+// asNumber lets an integer and a document be compared as DECIMALs. As the engine's floats, 2^53 would equal 2^53 + 1.
+// JSON's null is less than any number, and all its other values are greater.
+func asNumber(e sql.Expression) sql.Expression {
+	return wrap("number", e, types.InternalDecimalType, func(ctx *sql.Context, value any) (any, error) {
+		const beyond = 30
+		if document, ok := value.(types.JSONDocument); ok {
+			switch value = document.Val; value.(type) {
+			case nil:
+				return apd.New(-1, beyond), nil
+			case string, bool, []any, map[string]any:
+				return apd.New(1, beyond), nil
+			}
+		}
+		return decimal(ctx, value)
+	})
+}

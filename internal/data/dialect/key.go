@@ -51,7 +51,7 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 	return collation, rank
 }
 
-// collated turns text into what an index holds for it, so that scans and lookups agree.
+// collated turns text into bytes that are equal where an index's keys are, so that scans and lookups agree.
 // The engine's own comparisons know nothing of trailing spaces, or of ß being ss.
 func collated(e sql.Expression, collation string) sql.Expression {
 	if collation == "" {
@@ -59,7 +59,7 @@ func collated(e sql.Expression, collation string) sql.Expression {
 	}
 	return wrap(collation, e, types.LongBlob, func(ctx *sql.Context, value any) (any, error) {
 		text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-		return string(codec.CollationKey(collation, []byte(text))), err
+		return string(codec.OrderKey(collation, []byte(text))), err
 	})
 }
 
@@ -72,10 +72,20 @@ func ordered(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return retyped(e, orderedText{text, collationOf(ctx, e)})
 }
 
+// Ordered returns a type of text that compares as collated does.
+func Ordered(text sql.Type, collation string) sql.Type {
+	if collation == "" {
+		return text
+	}
+	return orderedText{text.(types.StringType), collation}
+}
+
 type orderedText struct {
 	types.StringType
 	collation string
 }
+
+func (o orderedText) Promote() sql.Type { return Ordered(o.StringType.Promote(), o.collation) }
 
 func (o orderedText) Compare(ctx context.Context, a, b any) (int, error) {
 	if hasNull, order := types.CompareNulls(a, b); hasNull {
@@ -83,7 +93,7 @@ func (o orderedText) Compare(ctx context.Context, a, b any) (int, error) {
 	}
 	x, xErr := types.ConvertToString(ctx, a, types.LongText, nil)
 	y, yErr := types.ConvertToString(ctx, b, types.LongText, nil)
-	return bytes.Compare(codec.CollationKey(o.collation, []byte(x)), codec.CollationKey(o.collation, []byte(y))), errors.Join(xErr, yErr)
+	return bytes.Compare(codec.OrderKey(o.collation, []byte(x)), codec.OrderKey(o.collation, []byte(y))), errors.Join(xErr, yErr)
 }
 
 // Picked returns the expression behind the argument of MIN or MAX.

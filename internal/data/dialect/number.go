@@ -3,13 +3,13 @@ package dialect
 import (
 	"errors"
 	"math"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -31,80 +31,92 @@ func decimal(ctx *sql.Context, value any) (*apd.Decimal, error) {
 	return number.(*apd.Decimal), nil
 }
 
-// checked is + - or * on integers, which in the engine wrap round.
+// checked is + - * % or DIV on integers, which in the engine wrap round.
 type checked struct {
 	*expression.Arithmetic
-	// unsigned is set if the result may not be negative.
-	unsigned bool
-	typ      sql.Type
-}
-
-func newChecked(ctx *sql.Context, e *expression.Arithmetic) *checked {
-	c := &checked{e, slices.ContainsFunc(e.Children(), func(side sql.Expression) bool { return isUnsigned(ctx, side) }), types.Int64}
-	if c.unsigned && (types.IsUnsigned(e.Type(ctx)) || hasType(ctx, e.Children(), func(t sql.Type) bool { return t == types.Uint64 })) {
-		c.typ = types.Uint64
-	}
-	return c
-}
-
-// isUnsigned goes by more than the type, because the engine makes a constant such as 200 unsigned, and what comes of it.
-func isUnsigned(ctx *sql.Context, e sql.Expression) bool {
-	switch e := e.(type) {
-	case *checked:
-		return e.unsigned
-	case *expression.GetField:
-		return e.Type(ctx) == types.Uint64 || types.IsUnsigned(e.Type(ctx)) && e.Database() != ""
-	default:
-		return e.Type(ctx) == types.Uint64
-	}
+	typ sql.Type
 }
 
 func (c *checked) Type(*sql.Context) sql.Type { return c.typ }
 
-func correctArithmetic(ctx *sql.Context, e *expression.Arithmetic) sql.Expression {
-	if types.IsInteger(e.LeftChild.Type(ctx)) && types.IsInteger(e.RightChild.Type(ctx)) && types.IsInteger(e.Type(ctx)) {
-		return newChecked(ctx, e)
-	}
-	if !hasType(ctx, e.Children(), types.IsDateType) {
-		return e
-	}
-	for _, side := range e.Children() {
-		if interval, ok := side.(*expression.Interval); ok {
-			if !slices.Contains([]string{"DAY", "WEEK", "MONTH", "QUARTER", "YEAR", "YEAR_MONTH"}, interval.Unit) {
-				return e
-			}
-			return retyped(e, types.Date)
-		}
-	}
-	sides := each(e.Children(), func(side sql.Expression) sql.Expression { return dateAsNumber(ctx, side) })
-	return Arithmetic(ctx, sides[0], sides[1], e.Op)
+func (c *checked) IsNullable(ctx *sql.Context) bool {
+	return c.Op == "%" || c.Op == "div" || c.Arithmetic.IsNullable(ctx)
 }
 
-// dateAsNumber spells a DATE as YYYYMMDD, to which the engine would add six zeros.
+func isWhole(t sql.Type) bool    { return types.IsInteger(t) || types.IsYear(t) }
+func isUnsigned(t sql.Type) bool { return types.IsUnsigned(t) || types.IsYear(t) }
+
+func correctArithmetic(ctx *sql.Context, e expression.ArithmeticOp) (sql.Expression, error) {
+	left, right, op := e.Left(), e.Right(), strings.ToLower(e.Operator())
+	if isInterval(left) {
+		left, right = right, left
+	}
+	switch {
+	case isInterval(right) && op == "-":
+		return correctTime(ctx, &function.DateSub{Date: left, Interval: right.(*expression.Interval)})
+	case isInterval(right) && op == "+":
+		return correctTime(ctx, &function.DateAdd{Date: left, Interval: right.(*expression.Interval)})
+	case hasType(ctx, e.Children(), types.IsTimespan):
+		return nil, unsupported("arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)")
+	case hasType(ctx, e.Children(), types.IsTime):
+		return Arithmetic(ctx, dateAsNumber(ctx, left), dateAsNumber(ctx, right), op)
+	case !isWhole(left.Type(ctx)) || !isWhole(right.Type(ctx)):
+		return e, nil
+	case isUnsigned(left.Type(ctx)) || isUnsigned(right.Type(ctx)) && op != "%":
+		return &checked{expression.NewArithmetic(left, right, op), types.Uint64}, nil
+	default:
+		return &checked{expression.NewArithmetic(left, right, op), types.Int64}, nil
+	}
+}
+
+var withoutPunctuation = strings.NewReplacer("-", "", ":", "", " ", "")
+
+// dateAsNumber spells a DATE as YYYYMMDD, to which the engine would add six zeros, and a DATETIME with its fraction.
 func dateAsNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if !types.IsDateType(e.Type(ctx)) {
+	if !types.IsTime(e.Type(ctx)) {
 		return e
 	}
-	return wrap("number", asText(ctx, e), types.Int64, func(_ *sql.Context, value any) (any, error) {
-		return strconv.ParseInt(strings.ReplaceAll(value.(string), "-", ""), 10, 64)
+	typ := sql.Type(types.Int64)
+	if scale := Scale(ctx, e); scale > 0 {
+		typ = fixed(scale)
+	}
+	return wrap("number", asText(ctx, e), typ, func(ctx *sql.Context, value any) (any, error) {
+		return convert(ctx, withoutPunctuation.Replace(value.(string)), typ)
 	})
 }
 
-// Operator returns the engine's arithmetic behind e, if there is one.
-func Operator(e sql.Expression) sql.Expression {
-	if c, ok := e.(*checked); ok {
-		return c.Arithmetic
+// Arithmetic makes the operator op, which is + - * % or div.
+func Arithmetic(ctx *sql.Context, left, right sql.Expression, op string) (sql.Expression, error) {
+	switch op {
+	case "%":
+		return correctArithmetic(ctx, expression.NewMod(left, right))
+	case "div":
+		return correctArithmetic(ctx, expression.NewIntDiv(left, right))
+	default:
+		return correctArithmetic(ctx, expression.NewArithmetic(left, right, op))
+	}
+}
+
+// asDouble is for what makes a DOUBLE of a FLOAT.
+func asDouble(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if e.Type(ctx) == types.Float32 {
+		return converted(e, types.Float64)
 	}
 	return e
 }
 
-// Arithmetic makes the operator op, which is + - or *.
-func Arithmetic(ctx *sql.Context, left, right sql.Expression, op string) sql.Expression {
-	return correctArithmetic(ctx, expression.NewArithmetic(left, right, op))
+// remainder is MOD().
+func remainder(engine constructor) constructor {
+	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+		if len(args) != 2 {
+			return engine(ctx, args)
+		}
+		return Arithmetic(ctx, args[0], args[1], "%")
+	}
 }
 
 func (c *checked) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return Arithmetic(ctx, children[0], children[1], c.Op), nil
+	return Arithmetic(ctx, children[0], children[1], c.Op)
 }
 
 func (c *checked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -123,16 +135,23 @@ func (c *checked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	var result apd.BigInt
-	switch c.Op {
-	case "+":
+	switch {
+	case c.Op == "+":
 		result.Add(&sides[0], &sides[1])
-	case "-":
+	case c.Op == "-":
 		result.Sub(&sides[0], &sides[1])
-	default:
+	case c.Op == "*":
 		result.Mul(&sides[0], &sides[1])
+	case sides[1].Sign() == 0:
+		ctx.Warn(expression.ERDivisionByZero, "Division by 0")
+		return nil, nil
+	case c.Op == "%":
+		result.Rem(&sides[0], &sides[1])
+	default:
+		result.Quo(&sides[0], &sides[1])
 	}
 	switch {
-	case c.unsigned && result.Sign() < 0:
+	case c.typ == types.Uint64 && result.Sign() < 0:
 		return nil, fault.New(fault.BadInput, "BIGINT UNSIGNED value is out of range in '%s'", c).WithCode(erOverflow)
 	case c.typ == types.Uint64 && result.IsUint64():
 		return result.Uint64(), nil
@@ -146,8 +165,15 @@ func (c *checked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 // correctCast has a DATE keep its form as CHAR, and a number too large for a DECIMAL become its largest, not 0.
 func correctCast(ctx *sql.Context, cast *expression.Convert) (sql.Expression, error) {
 	target, ok := cast.Type(ctx).(sql.DecimalType)
-	if from := cast.Child.Type(ctx); isText(cast.Type(ctx)) && (types.IsTime(from) || types.IsTimespan(from)) {
+	if from := cast.Child.Type(ctx); isText(cast.Type(ctx)) && (types.IsTime(from) || types.IsTimespan(from) || types.IsFloat(from)) {
 		return cast.WithChildren(ctx, asText(ctx, cast.Child))
+	} else if isText(cast.Type(ctx)) && types.IsDecimal(from) && transform.InspectExpr(ctx, cast.Child, isQuotient) { // it would keep the spare digits
+		places := expression.NewLiteral(int64(Scale(ctx, cast.Child)), types.Int64)
+		rounded, err := functions()["round"](ctx, []sql.Expression{cast.Child, places})
+		if err != nil {
+			return nil, err
+		}
+		return cast.WithChildren(ctx, rounded)
 	} else if types.IsJSON(cast.Type(ctx)) {
 		return cast.WithChildren(ctx, exactJSON(ctx, cast.Child))
 	} else if types.IsTimespan(from) && types.IsNumber(cast.Type(ctx)) {
@@ -196,82 +222,26 @@ func whole(sign int) func(constructor) constructor {
 	}
 }
 
-// onCopy is for TRUNCATE, which cuts a DECIMAL in the row itself, for all who read it later.
-func onCopy(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		return engine(ctx, each(args, func(e sql.Expression) sql.Expression {
-			return wrap("copy", e, e.Type(ctx), func(_ *sql.Context, value any) (any, error) {
-				if number, ok := value.(*apd.Decimal); ok {
-					return new(apd.Decimal).Set(number), nil
-				}
-				return value, nil
-			})
-		}))
-	}
-}
+// maxExponent is that of the largest DOUBLE.
+const maxExponent = 308
 
 // round takes a DOUBLE's half to the even side, and adds no zeros to a DECIMAL.
 func round(ctx *sql.Context, args []sql.Expression) *call {
 	typ := args[0].Type(ctx)
-	if isText(typ) || types.IsFloat(typ) || types.IsJSON(typ) {
-		typ = types.Float64
-	} else if !types.IsDecimal(typ) {
-		return nil
+	if !isText(typ) && !types.IsFloat(typ) && !types.IsJSON(typ) {
+		return cut(apd.RoundHalfUp)(ctx, args)
 	}
-	return &call{typ: typ, apply: func(ctx *sql.Context, values []any) (any, error) {
+	return &call{typ: types.Float64, apply: func(ctx *sql.Context, values []any) (any, error) {
 		places, err := integer(ctx, append(values, 0)[1])
-		number, numberErr := decimal(ctx, values[0])
-		if err = errors.Join(err, numberErr); err != nil {
-			return nil, err
+		number, _, numberErr := types.ConvertOrTruncate(ctx, values[0], types.Float64)
+		x, _ := number.(float64)
+		if unit := math.Pow10(min(max(places, -places), maxExponent)); places < 0 {
+			x = math.RoundToEven(x/unit) * unit
+		} else if math.Abs(x*unit) < 1<<53 { // or else it has no such digits
+			x = math.RoundToEven(x*unit) / unit
 		}
-		places = max(min(places, int(max(-number.Exponent, 0))), -types.DecimalTypeMaxPrecision)
-		if typ == types.Float64 {
-			x, err := number.Float64()
-			if unit := math.Pow10(max(places, -places)); places < 0 {
-				x = math.RoundToEven(x/unit) * unit
-			} else if !math.IsInf(x*unit, 0) {
-				x = math.RoundToEven(x*unit) / unit
-			}
-			return x, err
-		}
-		if number, err = sql.DecimalRound(number, int32(places)); err == nil && places < 0 {
-			number, err = sql.DecimalRound(number, 0)
-		}
-		number.Negative = number.Negative && !number.IsZero()
-		return number, err
+		return x, errors.Join(err, numberErr)
 	}}
-}
-
-// extreme is GREATEST if sign is 1, and LEAST if it is -1. The engine's go through DOUBLE.
-func extreme(sign int) definition {
-	return func(ctx *sql.Context, args []sql.Expression) *call {
-		typ := sql.Type(types.Int64)
-		switch not := func(is func(sql.Type) bool) bool { return hasType(ctx, args, func(t sql.Type) bool { return !is(t) }) }; {
-		case hasType(ctx, args, types.IsTime) && hasType(ctx, args, func(t sql.Type) bool { return types.IsTime(t) && !types.IsDateType(t) }):
-			typ = types.DatetimeMaxPrecision
-		case hasType(ctx, args, types.IsTime):
-			typ = types.Date
-		case !not(types.IsTimespan):
-			typ = types.Time
-		case not(func(t sql.Type) bool { return types.IsInteger(t) || types.IsDecimal(t) }):
-			return nil
-		case hasType(ctx, args, func(t sql.Type) bool { return types.IsDecimal(t) || t == types.Uint64 }):
-			typ = types.InternalDecimalType
-		}
-		return &call{typ: typ, apply: func(ctx *sql.Context, values []any) (best any, err error) {
-			for _, value := range values {
-				if value, _, err = typ.Convert(ctx, value); err != nil {
-					return nil, err
-				}
-				if order, err := typ.Compare(ctx, value, best); err != nil {
-					return nil, err
-				} else if best == nil || order == sign {
-					best = value
-				}
-			}
-			return best, nil
-		}}
-	}
 }
 
 // signOf is SIGN, for which the engine rounds first.

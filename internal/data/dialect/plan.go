@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -37,11 +38,12 @@ func CorrectExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 
 // Correct corrects a whole plan, once its indexes have been chosen.
 func Correct(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if _, prints := node.(*plan.ShowCreateTable); prints {
-		return node, transform.SameTree, nil
+	if show, prints := node.(*plan.ShowCreateTable); prints {
+		scaled, err := show.WithTargetSchema(withLabels(ctx, ScaleTimes(ctx, show.Child, show.TargetSchema())))
+		return scaled, transform.NewTree, err
 	}
 	return transform.NodeWithOpaque(ctx, node, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		node, identity, err := transform.OneNodeExpressions(ctx, node, rewriting(correctExpression))
+		node, identity, err := transform.OneNodeExpressions(ctx, node, rewriting(scaleTexts(node)))
 		if err != nil {
 			return nil, identity, err
 		}
@@ -50,6 +52,19 @@ func Correct(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity,
 		}
 		return node, identity, nil
 	})
+}
+
+// withLabels has SHOW CREATE TABLE print an ENUM's default by its label. The engine prints its number, in quotes.
+func withLabels(ctx *sql.Context, columns sql.Schema) sql.Schema {
+	columns = columns.Copy()
+	for _, column := range columns {
+		if types.IsEnum(column.Type) && column.Default != nil && column.Default.IsLiteral() {
+			if label, err := asText(ctx, column.Default).Eval(ctx, nil); err == nil && label != nil {
+				column.Default = &sql.ColumnDefaultValue{Expr: expression.NewLiteral(label, types.LongText), OutType: types.LongText, Literal: true}
+			}
+		}
+	}
+	return columns
 }
 
 func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
@@ -71,12 +86,13 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 	case *expression.Case:
 		return correctCase(ctx, e), nil
 	case *expression.Arithmetic:
-		if hasType(ctx, e.Children(), types.IsTimespan) && !slices.ContainsFunc(e.Children(), isInterval) {
-			return nil, unsupported("arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)")
-		}
-		return correctArithmetic(ctx, e), nil
+		return correctArithmetic(ctx, e)
 	case *expression.Convert:
 		return correctCast(ctx, e)
+	case *json.JSONExtract:
+		if slices.ContainsFunc(e.Paths, func(path sql.Expression) bool { return strings.Contains(path.String(), "**") }) {
+			return nil, unsupported("** in a JSON path")
+		}
 	case *expression.SetField:
 		if value := assignable(ctx, e.RightChild, e.LeftChild.Type(ctx)); !same(value, e.RightChild) {
 			return expression.NewSetField(e.LeftChild, value), nil
@@ -139,10 +155,12 @@ func correctNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		if !same(entry, n.RightEntryKey) || !same(probe, n.LeftProbeKey) {
 			return plan.NewHashLookup(ctx, n.Child, entry, probe, n.JoinType), nil
 		}
-	case *plan.JSONTable: // it would put a DECIMAL in quotes
-		table := *n
-		table.DataExpr = changeDocument(ctx, n.DataExpr, withFloats)
-		return &table, nil
+	case *plan.Into: // a variable would give a DATE a time of day
+		return n.WithChildren(ctx, plan.NewProject(ctx, each(columnsOf(ctx, n.Child), func(e sql.Expression) sql.Expression {
+			return assignable(ctx, e, types.LongText)
+		}), n.Child))
+	case *plan.JSONTable:
+		return correctJSONTable(ctx, n)
 	case *plan.SetOp:
 		return correctSetOp(ctx, n)
 	}
@@ -150,18 +168,27 @@ func correctNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 }
 
 // assignable has an ENUM go by its label, and a DATE without a time of day, into a column of text or another ENUM.
+// It leaves the rounding of a quotient to the column.
 func assignable(ctx *sql.Context, e sql.Expression, column sql.Type) sql.Expression {
-	if (types.IsText(column) || types.IsEnum(column)) && isEnumOrDate(e.Type(ctx)) {
+	if (types.IsText(column) || types.IsEnum(column)) && misprinted(e.Type(ctx)) {
 		return asText(ctx, e)
 	}
-	return e
+	return Unrounded(ctx, e)
 }
 
 // correctInserted takes the projection that puts an INSERT's values in the table's order. It gives them the table's types.
 func correctInserted(ctx *sql.Context, n *plan.Project) (sql.Node, error) {
+	switch values := n.Child.(type) {
+	case *plan.Values, *plan.Project:
+		exact, err := values.(sql.Expressioner).WithExpressions(ctx, keys(ctx, values.(sql.Expressioner).Expressions(), Unrounded)...)
+		if err != nil {
+			return nil, err
+		}
+		n = plan.NewProject(ctx, n.Projections, exact)
+	}
 	given := n.Child.Schema(ctx)
 	return n.WithExpressions(ctx, each(n.Projections, func(e sql.Expression) sql.Expression {
-		if field, ok := e.(*expression.GetField); ok && field.Index() < len(given) && isEnumOrDate(given[field.Index()].Type) {
+		if field, ok := e.(*expression.GetField); ok && field.Index() < len(given) && misprinted(given[field.Index()].Type) {
 			return assignable(ctx, retyped(field, given[field.Index()].Type), field.Type(ctx))
 		}
 		return e
@@ -209,3 +236,13 @@ func sortedBy(ctx *sql.Context, conditions sql.SortConditions) sql.SortCondition
 }
 
 func unsupported(what string) error { return fault.New(fault.Unsupported, "%s is not supported", what) }
+
+// Strictly returns the error that strict mode makes of a write's warnings: a division by zero, or text that is no number or date.
+func Strictly(warnings []*sql.Warning) error {
+	for _, w := range warnings {
+		if w.Code == expression.ERDivisionByZero || w.Code == erBadDate || w.Code == erBadArgument {
+			return fault.New(fault.BadInput, "%s", w.Message).WithCode(w.Code)
+		}
+	}
+	return nil
+}

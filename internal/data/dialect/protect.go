@@ -9,9 +9,14 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/codec"
 )
 
 const unindexed = "after_limit"
+
+// longestKey is how many characters an indexed column can have.
+const longestKey = 768
 
 // Protect hides from the planner what it would rewrite wrongly. It may be repeated.
 func Protect(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -25,6 +30,10 @@ func Protect(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity,
 				return hidden, transform.NewTree, err
 			}
 		}
+		if union, ok := node.(*plan.SetOp); ok {
+			aligned, err := alignSides(ctx, union)
+			return aligned, transform.NewTree, err
+		}
 		return transform.OneNodeExpressions(ctx, node, rewriting(protect))
 	})
 }
@@ -34,6 +43,12 @@ func isTotal(node sql.Node) bool {
 		return len(group.GroupByExprs) == 0
 	}
 	return len(node.Children()) == 1 && isTotal(node.Children()[0])
+}
+
+func skipsFirst(node sql.Node) bool {
+	limit, limits := node.(*plan.Limit)
+	_, skips := node.(*plan.Offset)
+	return skips || limits && limit.Limit.String() == "0" || len(node.Children()) == 1 && skipsFirst(node.Children()[0])
 }
 
 func hasLimit(node sql.Node) bool {
@@ -53,16 +68,17 @@ func protect(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	}
 	switch e := e.(type) {
 	case *expression.Like:
-		// With no ESCAPE, the planner turns the pattern into a range and leaves the backslash in.
+		if types.IsTime(e.LeftChild.Type(ctx)) {
+			return protect(ctx, expression.NewLike(asText(ctx, e.LeftChild), e.RightChild, e.Escape))
+		}
 		if pattern, ok := e.RightChild.(*expression.Literal); ok && e.Escape == nil {
-			if text, _ := pattern.Value().(string); strings.Contains(text, `\`) {
-				return expression.NewLike(e.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText)), nil
-			}
+			return protectLike(ctx, e, pattern), nil
 		}
 	case *plan.ExistsSubquery:
-		// It turns EXISTS into a join, and forgets that a total of no rows is still a row.
-		if isTotal(e.Query.Query) {
-			one := plan.NewProject(ctx, []sql.Expression{expression.NewLiteral(true, types.Boolean)}, e.Query.Query)
+		// It turns EXISTS into a join, and forgets that a total of no rows is still a row, or that LIMIT may keep none.
+		if isTotal(e.Query.Query) || skipsFirst(e.Query.Query) {
+			first := plan.NewLimit(expression.NewLiteral(int64(1), types.Int64), e.Query.Query)
+			one := plan.NewProject(ctx, []sql.Expression{expression.NewLiteral(true, types.Boolean)}, first)
 			return expression.NewNot(expression.NewIsNull(e.Query.WithQuery(one))), nil
 		}
 	case *expression.Not:
@@ -76,8 +92,28 @@ func protect(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		if comparesLabels(ctx, e) {
 			return e.WithChildren(ctx, keys(ctx, e.Children(), asText)...)
 		}
+		for _, side := range e.Children() {
+			if t := side.Type(ctx); types.IsTime(t) || types.IsYear(t) {
+				return e.WithChildren(ctx, each(e.Children(), func(e sql.Expression) sql.Expression { return asDate(ctx, e, t) })...)
+			}
+		}
 	}
 	return e, nil
+}
+
+// asDate reads a constant such as 20260131 that is compared with a date, or 26 with a YEAR.
+func asDate(ctx *sql.Context, e sql.Expression, date sql.Type) sql.Expression {
+	if list, ok := e.(expression.Tuple); ok {
+		return expression.Tuple(each(list, func(e sql.Expression) sql.Expression { return asDate(ctx, e, date) }))
+	}
+	if literal, ok := e.(*expression.Literal); ok && types.IsInteger(literal.Typ) {
+		if !types.IsYear(date) && len(e.String()) >= len("YYYYMMDD") {
+			return expression.NewLiteral(e.String(), types.LongText)
+		} else if year, _, err := types.Year.Convert(ctx, literal.Value()); types.IsYear(date) && err == nil {
+			return expression.NewLiteral(year, types.Int16)
+		}
+	}
+	return e
 }
 
 // comparesLabels reports whether a comparison goes by an ENUM's label, where the engine and its indexes would go by the number.
@@ -102,4 +138,28 @@ func hasCollate(e sql.Expression) bool {
 func isSubquery(e sql.Expression) bool {
 	_, ok := e.(*plan.Subquery)
 	return ok
+}
+
+// protectLike gives an ESCAPE to a LIKE that the planner would turn into a wrong comparison, and adds the right one for an index to use.
+func protectLike(ctx *sql.Context, e *expression.Like, pattern *expression.Literal) sql.Expression {
+	text, _ := pattern.Value().(string)
+	kept := expression.NewLike(e.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText))
+	prefix, open := strings.CutSuffix(text, "%")
+	column, _ := e.LeftChild.Type(ctx).(sql.StringType)
+	switch collation := collationOf(ctx, e.LeftChild); {
+	case strings.Contains(text, `\`): // it would leave the backslash in
+		return kept
+	case prefix == "" || strings.ContainsAny(prefix, "%_"):
+	case !open && column == nil:
+		return kept
+	case !open && collation != "": // it would put = in its place, to which trailing spaces do not count
+		return expression.NewAnd(expression.NewEquals(e.LeftChild, pattern), kept)
+	case codec.Pads(collation) && (column == nil || column.MaxCharacterLength() > longestKey):
+		return kept
+	case codec.Pads(collation): // it would start at the prefix, which sorts after the prefix and a tab
+		room := int(column.MaxCharacterLength())
+		lowest := prefix + strings.Repeat("\x00", room) + strings.Repeat("\t", room) // some collations ignore a zero
+		return expression.NewAnd(expression.NewGreaterThanOrEqual(e.LeftChild, expression.NewLiteral(lowest, types.LongText)), kept)
+	}
+	return e
 }

@@ -2,78 +2,117 @@ package dialect
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
 
-// ScaleTimes gives the TIME columns of a plan's result the digits that they were declared with. The engine has a single TIME type.
+// ScaleTimes gives the times of a plan's result the digits of a second that they have in MySQL.
 func ScaleTimes(ctx *sql.Context, node sql.Node, result sql.Schema) sql.Schema {
 	for i, column := range result {
-		if node == nil || !types.IsTimespan(column.Type) {
+		if node == nil || !unscaled(column.Type) {
 			continue
 		}
-		if scale, ok := declaredScale(ctx, node, i); ok {
-			result = slices.Clone(result)
-			result[i] = column.Copy()
-			result[i].Type = scaledTime{column.Type, scale}
-		}
+		result = slices.Clone(result)
+		result[i] = column.Copy()
+		result[i].Type = scaledTime{Printable(column.Type), columnScale(ctx, node, i)}
 	}
 	return result
 }
 
-// declaredScale finds the scale of the stored column that a node's column repeats, if it does.
-func declaredScale(ctx *sql.Context, node sql.Node, at int) (scale int, ok bool) {
-	if schema := node.Schema(ctx); at < 0 || at >= len(schema) || !types.IsTimespan(schema[at].Type) {
-		return 0, false
-	}
-	children := node.Children()
+// unscaled types hide their digits of a second: the engine has a single TIME type, and gives six digits to the DATETIME of a UNION.
+func unscaled(t sql.Type) bool { return types.IsTimespan(t) || types.DatetimeMaxPrecision.Equals(t) }
+
+// columnScale returns the digits of a second in one of a node's columns.
+func columnScale(ctx *sql.Context, node sql.Node, at int) int {
 	switch n := node.(type) {
 	case sql.TableNode:
 		if table, ok := n.UnderlyingTable().(interface{ Scale(ordinal int) int }); ok {
-			return table.Scale(at), true
+			return table.Scale(at)
 		}
-		return 0, false
 	case sql.Projector:
-		if field, ok := repeated(n.ProjectedExprs()[at]).(*expression.GetField); ok && len(children) == 1 {
-			return declaredScale(ctx, children[0], field.Index())
-		}
-		return 0, false
+		return timeScale(ctx, node, n.ProjectedExprs()[at])
 	case *plan.SetOp:
-		left, leftOK := declaredScale(ctx, n.Left(), at)
-		right, rightOK := declaredScale(ctx, n.Right(), at)
-		return max(left, right), leftOK && rightOK
+		return max(columnScale(ctx, n.Left(), at), columnScale(ctx, n.Right(), at))
 	}
-	for _, child := range children { // a join has its sides' columns in turn
+	for _, child := range node.Children() { // a join has its sides' columns in turn
 		width := len(child.Schema(ctx))
 		if at < width {
-			return declaredScale(ctx, child, at)
+			return columnScale(ctx, child, at)
 		}
 		at -= width
 	}
-	return 0, false
+	return 0
 }
 
-func repeated(e sql.Expression) sql.Expression {
-	switch e.(type) {
-	case *expression.Alias, *aggregation.Min, *aggregation.Max:
-		return repeated(e.Children()[0])
-	default:
-		return e
+// timeScale returns the digits of a second in one of a node's expressions: the most of any time that it is made from.
+func timeScale(ctx *sql.Context, node sql.Node, e sql.Expression) (scale int) {
+	if c, ok := e.(*call); ok {
+		if digits, ok := strings.CutPrefix(c.name, roundedTime); ok {
+			return int(digits[0] - '0')
+		}
+	}
+	switch e := e.(type) {
+	case *expression.Alias:
+		return timeScale(ctx, node, e.Child)
+	case *plan.Subquery:
+		return columnScale(ctx, e.Query, 0)
+	case *expression.GetField:
+		for _, child := range node.Children() {
+			if at := child.Schema(ctx).IndexOf(e.Name(), e.Table()); at >= 0 && unscaled(e.Type(ctx)) {
+				return columnScale(ctx, child, at)
+			}
+		}
+	}
+	if !types.IsTimespan(e.Type(ctx)) {
+		return secondScale(ctx, e)
+	}
+	for _, child := range e.Children() {
+		if t := child.Type(ctx); !types.IsNumber(t) {
+			scale = max(scale, timeScale(ctx, node, child))
+		}
+	}
+	return scale
+}
+
+// scaleTexts has a TIME keep its digits when one of a node's expressions reads it as text.
+func scaleTexts(node sql.Node) func(*sql.Context, sql.Expression) (sql.Expression, error) {
+	return func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+		e, err := correctExpression(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		text, isCall := e.(*call)
+		if cast, ok := e.(*expression.Convert); ok {
+			text, isCall = cast.Child.(*call)
+		}
+		if isCall && text.name == "text" && types.IsTimespan(text.args[0].Type(ctx)) {
+			if scale := timeScale(ctx, node, text.args[0]); scale > 0 {
+				return printedAs("scaled text", text.args[0], scaledTime{types.Time, scale}, text.typ), nil
+			}
+		}
+		return e, nil
 	}
 }
 
+// scaledTime prints so many digits of a second, and more if a value has them.
 type scaledTime struct {
 	engineType
 	scale int
 }
 
 func (s scaledTime) Precision() int { return s.scale }
+
+func (s scaledTime) String() string {
+	name, _, _ := strings.Cut(s.engineType.String(), "(")
+	return strings.TrimSuffix(fmt.Sprintf("%s(%d)", name, s.scale), "(0)")
+}
 
 func (s scaledTime) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value, error) {
 	printed, err := s.engineType.SQL(ctx, dest, value)

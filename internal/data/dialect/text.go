@@ -7,25 +7,28 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
 
 func isText(t sql.Type) bool { return types.IsTextOnly(t) }
 
-func isEnumOrDate(t sql.Type) bool { return types.IsEnum(t) || types.IsDateType(t) }
+// misprinted types are those that the engine turns into other text than a client would see.
+func misprinted(t sql.Type) bool {
+	return types.IsEnum(t) || types.IsDateType(t) || types.IsTimespan(t)
+}
 
-// Printable returns a type that prints t's values as MySQL does. Unless t was declared
-// for a column, its six digits of a second are only the engine's guess.
-func Printable(t sql.Type, declared bool) sql.Type {
+// Printable returns a type that prints t's values as MySQL does.
+func Printable(t sql.Type) sql.Type {
 	if stamp, ok := t.(sql.DatetimeType); ok && t.Type() == sqltypes.Timestamp {
 		// The engine would hold a local time to the range that applies in UTC.
 		t = types.MustCreateDatetimeType(sqltypes.Datetime, stamp.Precision())
 	}
 	switch {
-	case types.IsTime(t) || types.IsTimespan(t):
-		return temporal{t, declared && types.IsTime(t)}
+	case types.IsTime(t):
+		return temporal{t}
+	case types.IsTimespan(t):
+		return scaledTime{t, 0}
 	case types.IsFloat(t):
 		return floating{t}
 	case types.IsDecimal(t):
@@ -38,55 +41,54 @@ func Printable(t sql.Type, declared bool) sql.Type {
 type engineType = sql.Type
 
 // temporal pads a year to four digits.
-type temporal struct {
-	engineType
-	keepsZeros bool
-}
+type temporal struct{ engineType }
 
 func (t temporal) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value, error) {
 	printed, err := t.engineType.SQL(ctx, dest, value)
 	text := printed.Raw()
-	if !t.keepsZeros {
-		text = bytes.TrimSuffix(text, []byte(".000000"))
-	}
 	if digits := bytes.IndexByte(text, '-'); digits > 0 && digits < 4 {
 		text = append([]byte("000"[digits-1:]), text...)
 	}
 	return sqltypes.MakeTrusted(printed.Type(), text), err
 }
 
+// floatDigits is how many digits MySQL prints of a FLOAT.
+const floatDigits = 6
+
 // floating prints a million as 1000000, where the engine has 1e+06.
 type floating struct{ engineType }
 
-func (f floating) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value, error) {
-	printed, err := f.engineType.SQL(ctx, dest, value)
-	if err != nil || !bytes.ContainsRune(printed.Raw(), 'e') {
-		return printed, err
+func (f floating) SQL(ctx *sql.Context, _ []byte, value any) (sqltypes.Value, error) {
+	converted, _, err := types.Float64.Convert(ctx, value)
+	if err != nil || converted == nil {
+		return sqltypes.NULL, err
 	}
-	text := strings.Replace(printed.ToString(), "e+", "e", 1)
-	number, err := strconv.ParseFloat(text, 64)
-	if size := math.Abs(number); size >= 1e-15 && size < 1e15 {
-		text = strconv.FormatFloat(number, 'f', -1, 64)
+	number := converted.(float64)
+	if f.engineType == types.Float32 {
+		number, _ = strconv.ParseFloat(strconv.FormatFloat(number, 'e', floatDigits-1, 32), 64)
 	}
-	return sqltypes.MakeTrusted(printed.Type(), []byte(text)), err
+	text := strconv.FormatFloat(number, 'f', -1, 64)
+	if size := math.Abs(number); size != 0 && size < 1e-15 || size >= 1e15 && number == math.Trunc(number) {
+		text = strings.Replace(strconv.FormatFloat(number, 'e', -1, 64), "e+", "e", 1)
+	}
+	return sqltypes.MakeTrusted(f.Type(), []byte(text)), nil
 }
 
-// asText gives a date, time, ENUM or DECIMAL the text that a client would see.
+// asText gives a date, time, ENUM or fraction the text that a client would see.
 // The engine's string functions fail on some of these, and add a time of day to a DATE.
 func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if sum, ok := e.(*expression.Arithmetic); ok {
-		e = correctArithmetic(ctx, sum)
-	}
 	from, to := e.Type(ctx), sql.Type(types.LongText)
 	if enum, ok := from.(sql.EnumType); ok {
 		to = types.CreateLongText(enum.Collation())
-	} else if !types.IsTime(from) && !types.IsTimespan(from) && !types.IsDecimal(from) {
+	} else if !types.IsTime(from) && !types.IsTimespan(from) && !types.IsDecimal(from) && !types.IsFloat(from) {
 		return e
 	}
-	_, declared := e.(*expression.GetField)
-	printer := Printable(from, declared)
-	return wrap("text", e, to, func(ctx *sql.Context, value any) (any, error) {
-		if enum, ok := from.(sql.EnumType); ok { // its SQL method would use the client's character set
+	return printedAs("text", e, Printable(from), to)
+}
+
+func printedAs(name string, e sql.Expression, printer, to sql.Type) sql.Expression {
+	return wrap(name, e, to, func(ctx *sql.Context, value any) (any, error) {
+		if enum, ok := printer.(sql.EnumType); ok { // its SQL method would use the client's character set
 			label, _, err := types.TypeAwareConversion(ctx, value, enum, to)
 			return label, err
 		}

@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -15,21 +16,35 @@ import (
 	"bulkhead/internal/data/codec"
 )
 
-// ofDuration is HOUR or TIME_TO_SEC of a TIME, which the engine takes modulo a day.
-func ofDuration(unit time.Duration) definition {
-	return func(ctx *sql.Context, args []sql.Expression) *call {
-		if !types.IsTimespan(args[0].Type(ctx)) {
-			return nil
-		}
-		return &call{typ: types.Int64, apply: func(_ *sql.Context, values []any) (any, error) {
-			duration, err := types.Time.ConvertToTimeDuration(values[0])
-			if unit == time.Hour {
-				duration = duration.Abs()
+var timeOfDay = regexp.MustCompile(`^\s*-?\d+:\d`)
+
+// ofDuration is HOUR, MINUTE, SECOND or TIME_TO_SEC. The engine takes a TIME modulo a day, and reads no time from text without a date.
+func ofDuration(part func(time.Duration) time.Duration) definition {
+	return func(*sql.Context, []sql.Expression) *call {
+		return &call{typ: types.Int64, apply: func(ctx *sql.Context, values []any) (any, error) {
+			value := values[0]
+			if text, ok := value.(string); ok && !timeOfDay.MatchString(text) {
+				if instant, _, err := types.DatetimeMaxPrecision.Convert(ctx, text); err == nil {
+					value = instant
+				}
 			}
-			return int64(duration / unit), err
+			if instant, ok := value.(time.Time); ok {
+				return int64(part(instant.Sub(instant.Truncate(24 * time.Hour)))), nil
+			}
+			duration, err := types.Time.ConvertToTimeDuration(value)
+			if err != nil {
+				ctx.Warn(erBadDate, "Truncated incorrect time value: '%v'", value)
+				return nil, nil //nolint:nilerr // MySQL too only warns
+			}
+			return int64(part(duration)), nil
 		}}
 	}
 }
+
+func hours(d time.Duration) time.Duration      { return d.Abs() / time.Hour }
+func minutes(d time.Duration) time.Duration    { return d.Abs() % time.Hour / time.Minute }
+func seconds(d time.Duration) time.Duration    { return d.Abs() % time.Minute / time.Second }
+func allSeconds(d time.Duration) time.Duration { return d / time.Second }
 
 // withinDay is for TIME_FORMAT, which would print 100 hours as 04.
 func withinDay(engine constructor) constructor {
@@ -81,7 +96,11 @@ var dayAsMinute = strings.NewReplacer("%%", "%%", "%d", "%i", "%e", "%i", "%i", 
 
 // strToDate gives NULL for 31 February, which the engine reads as 3 March.
 func strToDate(ctx *sql.Context, args []sql.Expression) *call {
-	return &call{typ: function.NewStrToDate(ctx, args[0], args[1]).Type(ctx), apply: func(ctx *sql.Context, values []any) (any, error) {
+	typ := function.NewStrToDate(ctx, args[0], args[1]).Type(ctx)
+	if strings.Contains(args[1].String(), "%f") {
+		return &call{typ: typ, apply: func(*sql.Context, []any) (any, error) { return nil, unsupported("%f in STR_TO_DATE (use CAST)") }}
+	}
+	return &call{typ: typ, apply: func(ctx *sql.Context, values []any) (any, error) {
 		text, textErr := characters(ctx, values[0])
 		format, formatErr := characters(ctx, values[1])
 		if err := errors.Join(textErr, formatErr); err != nil {
@@ -95,11 +114,11 @@ func strToDate(ctx *sql.Context, args []sql.Expression) *call {
 			return nil, nil //nolint:nilerr // MySQL too only warns
 		}
 		if !date.IsZero() && (strings.Contains(string(format), "%p") || strings.Contains(string(format), "%r")) { // which it ignores
-			hours := date.Hour()%12 - date.Hour()
+			offset := date.Hour()%12 - date.Hour()
 			if strings.Contains(strings.ToUpper(string(text)), "PM") {
-				hours += 12
+				offset += 12
 			}
-			return date.Add(time.Duration(hours) * time.Hour), nil
+			return date.Add(time.Duration(offset) * time.Hour), nil
 		}
 		return parsed, nil
 	}}

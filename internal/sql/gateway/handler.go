@@ -30,11 +30,6 @@ func (h *handler) NewConnection(c *mysql.Conn) {
 	h.Handler.NewConnection(c)
 }
 
-func (h *handler) ConnectionAuthenticated(c *mysql.Conn) error {
-	swapPrepares(c)
-	return h.Handler.ConnectionAuthenticated(c)
-}
-
 func (h *handler) ConnectionClosed(c *mysql.Conn) {
 	h.Handler.ConnectionClosed(c)
 	h.gateway.connections.Delete(c.ConnectionID)
@@ -76,15 +71,18 @@ func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *m
 			return toMySQL(err)
 		}
 	}
-	if text, ok := behindStandIn(prepared.PrepareStmt, spelled(bindings)); ok {
-		return h.ComQuery(ctx, c, text, func(r *sqltypes.Result, _ bool) error { return send(r) })
+	text, standsIn := behindStandIn(prepared.PrepareStmt, spelled(bindings))
+	if standsIn {
+		clear(bindings)
+	} else {
+		text = prepared.PrepareStmt
 	}
-	sqlCtx, err := h.sessions.NewContextWithQuery(ctx, c, prepared.PrepareStmt)
+	sqlCtx, err := h.sessions.NewContextWithQuery(ctx, c, text)
 	if err != nil {
 		return toMySQL(err)
 	}
 	// The engine would keep each statement's tree until the connection ends, closed or not.
-	stmt, _, err := h.gateway.Parse(sqlCtx, prepared.PrepareStmt, false)
+	stmt, _, err := h.gateway.Parse(sqlCtx, text, false)
 	if err != nil {
 		return toMySQL(err)
 	}

@@ -55,6 +55,13 @@ func onlyAdds(stmt sqlparser.Statement) bool {
 	return plain
 }
 
+// ignores reports whether a write has IGNORE.
+func ignores(stmt sqlparser.Statement) bool {
+	insert, isInsert := stmt.(*sqlparser.Insert)
+	update, isUpdate := stmt.(*sqlparser.Update)
+	return isInsert && insert.Ignore != "" || isUpdate && update.Ignore != ""
+}
+
 // annotate attaches FOR UPDATE and index hints, which the engine parses and then drops, to the
 // table references that they apply to. It may be repeated on a prepared statement.
 func annotate(stmt sqlparser.Statement) error {

@@ -29,7 +29,15 @@ type loginMethod struct {
 	gateway *Gateway
 }
 
-func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, server, client []byte, from net.Addr) (mysql.Getter, error) {
+// HandleUser is the first that the library asks about a login, so here it learns of TLS.
+func (m loginMethod) HandleUser(c *mysql.Conn, user string) bool {
+	if peer, ok := c.Conn.(*client); ok && peer.encrypted {
+		c.Capabilities |= mysql.CapabilityClientSSL
+	}
+	return m.AuthMethod.HandleUser(c, user)
+}
+
+func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, challenge, answer []byte, from net.Addr) (mysql.Getter, error) {
 	if peer, ok := from.(*net.TCPAddr); !c.TLSEnabled() && (!ok || !peer.IP.IsLoopback()) {
 		return nil, mysql.NewSQLError(erInsecureTransport, "", "connections from other machines must use TLS")
 	}
@@ -38,5 +46,5 @@ func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, server, cl
 	if err := m.gateway.admin.Refresh(ctx); err != nil {
 		return nil, m.gateway.unlessStopping(toMySQL(err))
 	}
-	return m.AuthMethod.HandleAuthPluginData(c, user, server, client, from)
+	return m.AuthMethod.HandleAuthPluginData(c, user, challenge, answer, from)
 }

@@ -15,7 +15,11 @@ import (
 	"bulkhead/internal/sql/gateway/session"
 )
 
-const spoolRows = 128
+// Rows are sent in batches of spoolRows, whose text is guessed to take spoolBytes.
+const (
+	spoolRows  = 128
+	spoolBytes = 32 << 10
+)
 
 // exchange runs one statement and sends its result.
 //
@@ -59,9 +63,10 @@ func (e *exchange) run(ctx *sql.Context) error {
 
 	var fields []*query.Field
 	if !types.IsOkResultSchema(schema) {
-		fields, schema = fieldsOf(ctx, schema), printable(schema)
+		fields, schema = fieldsOf(ctx, schema), e.printable(schema)
 	}
 	result := &sqltypes.Result{Fields: fields}
+	var texts *sql.ByteBuffer // only a long result is worth one
 	for {
 		row, err := rows.Next(ctx)
 		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not the end of the rows
@@ -79,9 +84,9 @@ func (e *exchange) run(ctx *sql.Context) error {
 			if err := e.send(result); err != nil {
 				return err
 			}
-			result = &sqltypes.Result{Fields: fields}
+			result, texts = &sqltypes.Result{Fields: fields, Rows: make([][]sqltypes.Value, 0, spoolRows)}, sql.NewByteBuffer(spoolBytes)
 		}
-		values, err := server.RowToSQL(ctx, schema, row, nil, nil)
+		values, err := server.RowToSQL(ctx, schema, row, nil, texts)
 		if err != nil {
 			return err
 		}
@@ -99,10 +104,13 @@ func (e *exchange) setStatus(ctx *sql.Context) {
 	}
 }
 
-func printable(schema sql.Schema) sql.Schema {
+func (e *exchange) printable(schema sql.Schema) sql.Schema {
 	printed := make(sql.Schema, len(schema))
 	for i, column := range schema {
-		printed[i] = &sql.Column{Type: dialect.Printable(column.Type, column.Source != "")}
+		printed[i] = &sql.Column{Type: dialect.Printable(column.Type)}
+		if e.statement.Bindings != nil && column.Type == types.Float32 { // the binary protocol has all of its bits
+			printed[i].Type = column.Type
+		}
 	}
 	return printed
 }

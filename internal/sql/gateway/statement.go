@@ -35,18 +35,24 @@ const (
 // Statement is one parsed SQL statement.
 type Statement struct {
 	Text     string
-	Parsed   sqlparser.Statement // nil if Text holds only comments
-	Bindings map[string]sqlparser.Expr
+	Parsed   sqlparser.Statement       // nil if Text holds only comments
+	Bindings map[string]sqlparser.Expr // nil unless it came by the binary protocol
+}
+
+// target is the statement itself, or the one that its EXECUTE names.
+func (s Statement) target(ctx *sql.Context) sqlparser.Statement {
+	if execute, ok := s.Parsed.(*sqlparser.Execute); ok {
+		prepared, _ := ctx.GetPreparedQuery(execute.Name)
+		return prepared
+	}
+	return s.Parsed
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
 // statement that loses to another transaction, a migration or an import runs again,
 // and a write has committed by the time that Run returns.
 func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter, error) {
-	target := stmt.Parsed
-	if execute, ok := target.(*sqlparser.Execute); ok {
-		target, _ = ctx.GetPreparedQuery(execute.Name)
-	}
+	target := stmt.target(ctx)
 	if err := errors.Join(annotate(target), dialect.CorrectTree(target)); err != nil {
 		return nil, nil, err
 	}
@@ -96,8 +102,9 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 	ctx.ProcessList = unending{ctx.ProcessList}
 	ctx.Memory = sql.NewMemoryManager(new(heapWatch))
 
-	r := &result{ctx: ctx}
-	if session.Of(ctx).StartStatement(class == writes || class == adds); class == adds {
+	writing := class == writes || class == adds
+	r := &result{ctx: ctx, strict: writing && !ignores(stmt.target(ctx))}
+	if session.Of(ctx).StartStatement(writing); class == adds {
 		session.Of(ctx).GoBlind()
 	}
 	defer r.recover(&err)
@@ -159,6 +166,8 @@ type result struct {
 	held     []sql.Row
 	rows     sql.RowIter
 	finished bool
+	// strict makes errors of the warnings about bad values.
+	strict bool
 }
 
 func (r *result) Next(*sql.Context) (row sql.Row, err error) {
@@ -196,6 +205,9 @@ func (r *result) finish(err error) error {
 		if closeErr := r.rows.Close(r.ctx); err == nil {
 			err = closeErr
 		}
+	}
+	if err == nil && r.strict {
+		err = dialect.Strictly(r.ctx.Warnings())
 	}
 	return session.FinishStatement(r.ctx, err)
 }

@@ -37,7 +37,7 @@ func orderOf(t schema.Type) func(a, b *codec.Value) int {
 	}
 	if t.Kind == schema.Text {
 		return func(a, b *codec.Value) int {
-			return bytes.Compare(codec.CollationKey(t.Collation, a.Bytes), codec.CollationKey(t.Collation, b.Bytes))
+			return bytes.Compare(codec.OrderKey(t.Collation, a.Bytes), codec.OrderKey(t.Collation, b.Bytes))
 		}
 	}
 	engine := sqltype.ToEngine(t)
@@ -63,15 +63,22 @@ var outcomes = map[string][3]bool{
 }
 
 // storedTest checks the commonest condition, a column against a constant that it could
-// hold, without the engine, which takes several times as long. It returns nil for any other.
+// hold or a pattern with only %, without the engine, which takes several times as long. It returns nil for any other.
 func storedTest(ctx *sql.Context, t *schema.Table, condition Expr) func(row []codec.Value) bool {
 	holds, ok := outcomes[condition.Op]
-	if !ok || !condition.Args[0].IsColumn() || condition.Args[1].Type == nil {
+	if !ok && condition.Op != "Like" || !condition.Args[0].IsColumn() || condition.Args[1].Type == nil {
 		return nil
 	}
 	position, literal := condition.Args[0].Column, condition.Args[1]
 	column, given := t.Columns[position].Type, *literal.Type
 	order, text := storedOrder(column), given.Kind == schema.Text && given.Collation == ""
+	if condition.Op == "Like" {
+		if order == nil || column.Kind != schema.Text || !text || bytes.ContainsAny(literal.Value.Bytes, `_\`) {
+			return nil
+		}
+		parts := bytes.Split(literal.Value.Bytes, []byte("%"))
+		return func(row []codec.Value) bool { return !row[position].Null && spansParts(row[position].Bytes, parts) }
+	}
 	alike := isExactNumber(column) && isExactNumber(given) || column.Kind == schema.Text && text || isInstant(column) && (text || isInstant(given))
 	if order == nil || !alike {
 		return nil
@@ -91,4 +98,18 @@ func storedTest(ctx *sql.Context, t *schema.Table, condition Expr) func(row []co
 	return func(row []codec.Value) bool {
 		return !row[position].Null && holds[order(&row[position], &constant)+1]
 	}
+}
+
+// spansParts reports whether text is the parts in turn, with anything between them.
+func spansParts(text []byte, parts [][]byte) bool {
+	text, ok := bytes.CutPrefix(text, parts[0])
+	if !ok || len(parts) == 1 {
+		return ok && len(text) == 0
+	}
+	for _, part := range parts[1 : len(parts)-1] {
+		if _, text, ok = bytes.Cut(text, part); !ok {
+			return false
+		}
+	}
+	return bytes.HasSuffix(text, parts[len(parts)-1])
 }

@@ -60,7 +60,6 @@ var operators = func() map[string]builder {
 		"GreaterThan":        binary(expression.NewGreaterThan),
 		"GreaterThanOrEqual": binary(expression.NewGreaterThanOrEqual),
 		"InTuple":            binary(expression.NewInTuple),
-		"Mod":                binary(expression.NewMod),
 		"Like":               binary(func(a, b sql.Expression) sql.Expression { return expression.NewLike(a, b, nil) }),
 		"Tuple": func(_ *sql.Context, args []sql.Expression) (sql.Expression, error) {
 			return expression.NewTuple(args...), nil
@@ -76,15 +75,18 @@ var operators = func() map[string]builder {
 	}
 	for _, f := range function.BuiltIns {
 		if pure[f.FunctionName()] {
+			if corrected, ok := dialect.Function(f.FunctionName()); ok {
+				f = corrected
+			}
 			known[f.FunctionName()+"()"] = f.NewInstance
 		}
 	}
 	for name, build := range dialect.Hidden() {
 		known[name+"()"] = func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) { return build(ctx, args[0]), nil }
 	}
-	for _, op := range []string{"+", "-", "*"} {
+	for _, op := range []string{"+", "-", "*", "%", "div"} {
 		known[op] = func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-			return dialect.Arithmetic(ctx, args[0], args[1], op), nil
+			return dialect.Arithmetic(ctx, args[0], args[1], op)
 		}
 	}
 	return known
@@ -129,20 +131,21 @@ const maxDepth = 256
 
 func describe(ctx *sql.Context, e sql.Expression, resolve Resolver, depth int) (Expr, bool) {
 	described := Expr{Op: reflect.Indirect(reflect.ValueOf(e)).Type().Name()}
-	switch e := dialect.Operator(e).(type) {
+	switch e := e.(type) {
 	case *expression.GetField:
 		return resolve(e)
 	case *expression.Literal:
 		return Literal(ctx, e.Value(), e.Type(ctx))
 	case *expression.Alias:
 		return describe(ctx, e.Child, resolve, depth)
-	case *expression.Arithmetic:
-		described.Op = e.Op
+	case expression.ArithmeticOp:
+		described.Op = strings.ToLower(e.Operator())
 	case *expression.Like:
 		if e.Escape != nil {
-			return Expr{}, false
+			if escape, ok := e.Escape.(*expression.Literal); !ok || escape.Value() != `\` {
+				return Expr{}, false
+			}
 		}
-	case *expression.Mod:
 	case sql.FunctionExpression:
 		described.Op = strings.ToLower(e.FunctionName()) + "()"
 	}

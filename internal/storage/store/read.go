@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -55,8 +57,43 @@ func (s *Store) open(ctx context.Context, id int, read shard.Read) (cursor *shar
 // examinedPerEntry bounds the work of a page whose filter keeps little.
 const examinedPerEntry = 256
 
-func (s *Store) page(ctx context.Context, req remote.PageRequest) (page remote.Page, err error) {
+func (s *Store) page(ctx context.Context, req remote.PageRequest) (remote.Page, error) {
 	s.gate.Statement()
+	if err := s.catchUp(ctx, req.Range.Shards); err != nil {
+		return remote.Page{}, err
+	}
+	if req.Long && len(req.Range.Filter) > 0 {
+		return s.sift(ctx, req)
+	}
+	return s.walk(ctx, req)
+}
+
+// sift filters the shards side by side. Keys are spread by hash, so equal shares of the work reach about equally far.
+func (s *Store) sift(ctx context.Context, req remote.PageRequest) (page remote.Page, err error) {
+	shards := req.Range.Shards
+	parts := make([]remote.Page, len(shards))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(s.ScansAtOnce())
+	for i := range shards {
+		part := req
+		part.Range.Shards, part.Entries, part.Bytes = shards[i:i+1], max(req.Entries/len(shards), remote.FewestEntries), req.Bytes/len(shards)+1
+		workers.Go(func() (err error) {
+			parts[i], err = s.walk(ctx, part)
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return page, err
+	}
+	entries, reached := remote.Order{Reverse: req.Range.Reverse}.Join(parts)
+	for page.Reached = reached; entries.Next(); {
+		page.Entries = runs.Append(page.Entries, entries.Key(), entries.Payload())
+	}
+	return page, nil
+}
+
+// walk fills a page from the shards' merged keys.
+func (s *Store) walk(ctx context.Context, req remote.PageRequest) (page remote.Page, err error) {
 	r := &req.Range
 	keep := func(_, _ []byte) (bool, error) { return true, nil }
 	if filter := s.filter.Load(); filter != nil && len(r.Filter) > 0 {
@@ -64,16 +101,13 @@ func (s *Store) page(ctx context.Context, req remote.PageRequest) (page remote.P
 			return page, err
 		}
 	}
-	if err := s.catchUp(ctx, r.Shards); err != nil {
-		return page, err
-	}
 	var cursors []remote.Source
 	for _, id := range r.Shards {
 		spans := r.On(id)
 		if len(spans) == 0 {
 			break
 		}
-		cursor, failure := s.open(ctx, id, shard.Read{Snapshot: req.Snapshot, Spans: spans, Reverse: r.Reverse})
+		cursor, failure := s.open(ctx, id, shard.Read{Snapshot: req.Snapshot, Spans: spans, Reverse: r.Reverse, Fields: r.Fields})
 		if failure != nil {
 			return page, failure
 		}

@@ -29,6 +29,13 @@ var leftOut = regexp.MustCompile(`(?is)` + strings.Join([]string{
 	`^select round\(5e29`,
 	// MySQL gives 1.0.
 	`^select coalesce\(1, 0\.0\)`,
+	// MySQL gives integers, and text for what has text in it. The engine expects its own types.
+	`^select 1 % true`, `% 12345`, `^select mod\(`, `^select 4294967295`, `^select ascii\(s\)`, `^select (greatest|least)\((1, 2, "|i, s)`,
+	`^select '2018-05-02' . interval`,
+	// MySQL applies the LIMIT inside the parentheses.
+	`order by \w+ desc limit \d\) union select j from a`,
+	// The engine expects its own wording of a warning.
+	`^select truncate\(1\.223, ?'`,
 	// The engine expects AVG as a DOUBLE, its own names and its own plan.
 	`avg\(v2\) over`, `^select (@@)?version`, `^show variables (like 'version|where variable_name)`, `^explain plan select count\(\*\) from mytable`,
 }, "|")).MatchString

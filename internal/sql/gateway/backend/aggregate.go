@@ -150,7 +150,8 @@ func (a *pushedAggregate) output(ctx *sql.Context, e sql.Expression) func(*pushd
 func (a *pushedAggregate) isExtreme() bool {
 	q := a.query
 	return a.filter == nil && a.path.Index == 0 && len(q.GroupBy) == 0 && len(q.Aggregates) == 1 &&
-		q.Aggregates[0].Func.Picks() && q.Aggregates[0].Argument.Column == q.Filter.Table.Indexes[0].Columns[0]
+		q.Aggregates[0].Func.Picks() && q.Aggregates[0].Argument.Column == q.Filter.Table.Indexes[0].Columns[0] &&
+		!pads(q.Filter.Table.Columns[q.Aggregates[0].Argument.Column].Type)
 }
 
 // extreme reads one row from an end of the primary key. The engine's rule for this

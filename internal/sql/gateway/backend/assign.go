@@ -3,6 +3,7 @@ package backend
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"time"
 
@@ -100,11 +101,16 @@ func textOf(kind schema.Kind, value any) (field format.Field, ok bool, err error
 		return format.Field{Text: v}, kind == schema.Text || kind == schema.Binary, nil
 	case time.Time:
 		return format.Field{Text: v.AppendFormat(nil, time.DateTime+".999999"), Typed: true}, spelling == temporal && kind != schema.Time, nil
+	case types.Timespan:
+		return format.Field{Text: v.Bytes()}, kind == schema.Text, nil
 	case *apd.Decimal:
 		return format.Field{Text: v.Append(nil, 'f'), Typed: true}, spelling != nil, nil
 	case float32:
 		return textOf(kind, float64(v))
 	case float64:
+		if kind == schema.Int {
+			v = math.RoundToEven(v)
+		}
 		return format.Field{Text: fmt.Append(nil, v), Typed: true}, spelling == numeral, nil
 	case int, int8, int16, int32, int64, uint8, uint16, uint32, uint64:
 		return format.Field{Text: fmt.Append(nil, v), Typed: true}, spelling != nil, nil

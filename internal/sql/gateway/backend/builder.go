@@ -32,6 +32,9 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.Update:
 		return b.update(ctx, n, row)
 
+	case *plan.ShowTableStatus, *plan.ShowColumns:
+		return b.show(ctx, n, row)
+
 	case *plan.StartTransaction:
 		return sql.RowsToRowIter(), begin(ctx, n)
 	case *plan.Commit, *plan.Rollback:

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/dialect"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/table"
@@ -50,7 +51,6 @@ func (i index) IsGenerated() bool                          { return false }
 func (i index) PrefixLengths() []uint16                    { return nil }
 func (i index) CanSupport(*sql.Context, ...sql.Range) bool { return true }
 func (i index) CanSupportOrderBy(sql.Expression) bool      { return false }
-func (i index) Order(*sql.Context) sql.IndexOrder          { return sql.IndexOrderAsc }
 func (i index) Reversible(*sql.Context) bool               { return true }
 
 func (i index) CoversColumns(names []string) bool {
@@ -88,7 +88,7 @@ func (i index) boundType(n int) sql.Type {
 	case schema.Date, schema.DateTime, schema.Timestamp:
 		return types.DatetimeMaxPrecision
 	case schema.Text, schema.Binary:
-		return sqltype.ToEngine(stored).Promote()
+		return dialect.Ordered(sqltype.ToEngine(stored).Promote(), stored.Collation)
 	default:
 		return sqltype.ToEngine(stored)
 	}
@@ -187,6 +187,9 @@ func (i index) span(ctx *sql.Context, equal []codec.Value, columns sql.MySQLRang
 		b := i.bound(ctx, n, sql.GetMySQLRangeCutKey(cut))
 		if !b.known {
 			return nil, false
+		}
+		if i.pads(n) {
+			b = widened(b, i.columnType(n).Collation, upper)
 		}
 		key := i.table.codec.AppendValues(nil, i.position, append(slices.Clip(equal), b.value))
 		if _, above := cut.(sql.Above); (b.exact && above) || (!b.exact && upper) {

@@ -53,6 +53,8 @@ type scan struct {
 	filter sql.Expression // or nil
 	// outer is the row of the enclosing query, which the engine puts before the table's columns.
 	outer sql.Row
+	// ordered is set if the plan may count on the index's order.
+	ordered bool
 }
 
 // scanOf recognises a scan.
@@ -74,6 +76,7 @@ func scanOf(ctx *sql.Context, node sql.Node, row sql.Row) (s scan, ok bool, err 
 	case *plan.IndexedTableAccess:
 		if s.table, ok = sql.GetUnderlyingTable(n.Table).(*Table); ok {
 			s.path, err = s.table.lookUp(ctx, n, row)
+			s.ordered = len(s.path.Keys) != 1
 		}
 	}
 	return s, ok, err
@@ -145,6 +148,11 @@ func (s scan) open(ctx *sql.Context) (sql.RowIter, error) {
 		iter.seen = t.seen(ctx)
 		needed = slices.Concat(t.stored.Visible, t.stored.Indexes[0].Columns)
 	}
+	var rows sql.RowIter = iter
+	i := index{t, s.path.Index, &t.stored.Indexes[s.path.Index]}
+	if s.ordered && i.pads(len(i.stored.Columns)-1) && i.Order(ctx) == sql.IndexOrderAsc {
+		rows, needed = &resorted{scanIter: iter, index: i}, slices.Concat(needed, i.stored.Columns)
+	}
 	for _, position := range needed {
 		read.Want[position] = true
 	}
@@ -167,7 +175,7 @@ func (s scan) open(ctx *sql.Context) (sql.RowIter, error) {
 		}
 	}
 	iter.rows = stored.Open(read)
-	return iter, nil
+	return rows, nil
 }
 
 type scanIter struct {

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/dialect"
 )
 
 // averageDigits is how many more decimal places AVG has than its argument.
@@ -42,14 +44,11 @@ func (s *Sum) Type(ctx *sql.Context) sql.Type {
 	if !IsExact(argument) {
 		return types.Float64
 	}
-	var scale uint8
-	if d, ok := argument.(sql.DecimalType); ok {
-		scale = d.Scale()
-	}
+	scale := dialect.Scale(ctx, s.Argument())
 	if s.average {
-		scale = min(scale+averageDigits, types.DecimalTypeMaxScale)
+		scale += averageDigits
 	}
-	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
+	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(scale, types.DecimalTypeMaxScale)))
 }
 
 // IsNullable is true, since the sum of no rows is NULL.
@@ -89,9 +88,15 @@ func (s *Sum) Result(ctx *sql.Context, t *Total) any {
 		return t.float
 	}
 	t.carry()
-	sum := new(apd.Decimal).Set(&t.large)
+	sum, scale := new(apd.Decimal).Set(&t.large), int32(dialect.Scale(ctx, s.Argument()))
+	if scale >= types.DecimalTypeMaxScale { // not known
+		scale = max(-sum.Exponent, 0)
+	}
 	if s.average {
-		return types.DecimalDiv(sum, apd.New(t.Count, 0), max(-sum.Exponent, 0)+averageDigits, false)
+		return types.DecimalDiv(sum, apd.New(t.Count, 0), scale+averageDigits, false)
+	}
+	if rounded, err := sql.DecimalRound(sum, scale); err == nil {
+		return rounded
 	}
 	return sum
 }
@@ -102,7 +107,7 @@ func (s *Sum) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &buffer{sum: s, argument: argument, exactly: IsExact(argument.Type(ctx))}, nil
+	return &buffer{sum: s, argument: dialect.Unrounded(ctx, argument), exactly: IsExact(argument.Type(ctx))}, nil
 }
 
 type buffer struct {

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/runs"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -22,6 +23,9 @@ const (
 	maxRound      = 32 << 10
 	maxRoundBytes = 4 << 20
 )
+
+// FewestEntries is the least that a page is asked for.
+const FewestEntries = 16
 
 // Span is part of an index, in the key bytes that follow the prefix. Hi is
 // exclusive, and nil means the index's end.
@@ -38,6 +42,8 @@ type Range struct {
 	Reverse bool
 	// Filter goes to the function that was given to store.SetFilter.
 	Filter []byte
+	// Fields are as in shard.Read.
+	Fields pages.Fields
 }
 
 // On returns the range's keys on one shard, which may be none.
@@ -86,6 +92,8 @@ type PageRequest struct {
 	Snapshot mvcc.Snapshot
 	// The page ends once it has this many entries, or bytes.
 	Entries, Bytes int
+	// Long is set once a scan has outlasted its first round, and is worth several cores.
+	Long bool
 }
 
 // Page holds whole user keys and their payloads, as runs.Append writes them.
@@ -106,6 +114,28 @@ func (p *pageReader) Next() bool {
 	}
 	p.key, p.payload, p.rest = runs.Next(p.rest)
 	return true
+}
+
+// Join merges pages of different shards, up to the key that all of them have reached. That is nil if all are exhausted.
+func (o Order) Join(parts []Page) (entries Source, horizon []byte) {
+	readers := make([]Source, len(parts))
+	for i, page := range parts {
+		readers[i] = &pageReader{rest: page.Entries}
+		if page.Reached != nil && (horizon == nil || o.Compare(page.Reached, horizon) < 0) {
+			horizon = page.Reached
+		}
+	}
+	return &upTo{o.Merge(readers), o, horizon}, horizon
+}
+
+type upTo struct {
+	Source
+	order   Order
+	horizon []byte
+}
+
+func (u *upTo) Next() bool {
+	return u.Source.Next() && (u.horizon == nil || u.order.Compare(u.Key(), u.horizon) <= 0)
 }
 
 // Scanner reads a range in order. It works in rounds of one call to each node,
@@ -130,7 +160,7 @@ func (s *Scanner) Next(ctx context.Context) (key, payload []byte, err error) {
 	order := Order{s.left.Reverse}
 	for {
 		if s.round != nil {
-			if s.round.Next() && (s.horizon == nil || order.Compare(s.round.Key(), s.horizon) <= 0) {
+			if s.round.Next() {
 				return s.round.Key(), s.round.Payload(), nil
 			}
 			if s.horizon == nil {
@@ -154,13 +184,12 @@ func (s *Scanner) fetch(ctx context.Context, order Order) error {
 		total = s.client.Shards()
 	}
 	var mu sync.Mutex
-	var pages []Source
-	s.horizon = nil
+	var parts []Page
 	err := s.client.OnShards(ctx, s.left.Shards, func(ctx context.Context, addr string, shards []int) error {
 		// Keys are spread by hash, so pages in proportion to shards reach about equally far.
 		request := PageRequest{
-			Range: s.left, Snapshot: s.snapshot,
-			Entries: max(s.entries*len(shards)/total, 16), Bytes: max(maxRoundBytes*len(shards)/total, 16<<10),
+			Range: s.left, Snapshot: s.snapshot, Long: s.entries > firstRound,
+			Entries: max(s.entries*len(shards)/total, FewestEntries), Bytes: max(maxRoundBytes*len(shards)/total, 16<<10),
 		}
 		request.Range.Shards = shards
 		page, err := ScanCall.Call(ctx, s.client.wire, addr, request)
@@ -169,12 +198,10 @@ func (s *Scanner) fetch(ctx context.Context, order Order) error {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		pages = append(pages, &pageReader{rest: page.Entries})
-		if page.Reached != nil && (s.horizon == nil || order.Compare(page.Reached, s.horizon) < 0) {
-			s.horizon = page.Reached
-		}
+		parts = append(parts, page)
 		return nil
 	})
-	s.round, s.entries = order.Merge(pages), min(s.entries*roundGrowth, maxRound)
+	s.round, s.horizon = order.Join(parts)
+	s.entries = min(s.entries*roundGrowth, maxRound)
 	return err
 }

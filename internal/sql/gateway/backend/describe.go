@@ -1,0 +1,150 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/dialect"
+	"bulkhead/internal/data/schema"
+)
+
+// description is what MySQL tells of a column, by the names that SHOW FULL COLUMNS and information_schema give it.
+type description map[string]any
+
+func (t *Table) describe(ctx *sql.Context, name string) description {
+	ordinal := t.schema.IndexOfColName(name)
+	column, position := t.schema.Schema[ordinal], t.stored.Visible[ordinal]
+	stored, key := t.stored.Columns[position], ""
+	for n, index := range t.stored.Indexes {
+		switch {
+		case n == 0 && column.PrimaryKey:
+			key = "PRI"
+		case index.Columns[0] != position || key == "PRI":
+		case index.Unique && len(index.Columns) == 1:
+			key = "UNI"
+		case key == "":
+			key = "MUL"
+		}
+	}
+	printer, value := dialect.Printable(column.Type), information_schema.GetColumnDefault(ctx, column.Default)
+	if value != nil && column.Default.IsLiteral() && (types.IsTime(column.Type) || types.IsDecimal(column.Type)) {
+		if converted, err := t.assigner(ordinal, false).assign(ctx, value); err == nil {
+			printed, _ := printer.SQL(ctx, nil, converted) // takes any value of its type
+			value = printed.ToString()
+		}
+	}
+	extra := []string{column.Extra}
+	if !column.Default.IsLiteral() {
+		extra = append(extra, "DEFAULT_GENERATED")
+	}
+	digits := strings.TrimSuffix(fmt.Sprintf("(%d)", stored.Type.Scale), "(0)")
+	if column.OnUpdate != nil {
+		extra = append(extra, "on update CURRENT_TIMESTAMP"+digits)
+	}
+	d := description{"key": key, "default": value, "extra": strings.TrimSpace(strings.Join(extra, " "))}
+	switch stored.Type.Kind {
+	case schema.Time:
+		d["type"], d["datetime_precision"] = "time"+digits, stored.Type.Scale
+	case schema.Date:
+		d["datetime_precision"] = nil
+	case schema.Text, schema.Enum:
+		d["collation"] = column.Type.(sql.TypeWithCollation).Collation().Name()
+		if stored.Type.Large {
+			d["character_maximum_length"] = stored.Type.Length
+		}
+		d["type"], _, _ = strings.Cut(column.Type.String(), " COLLATE utf8mb4")
+	default:
+	}
+	return d
+}
+
+// unknownSizes takes the place of the engine's zeros. No statistics are kept, and a count would read the table.
+func unknownSizes(*sql.Context, sql.Row) (description, error) {
+	return description{"rows": nil, "avg_row_length": nil, "data_length": nil, "index_length": nil}, nil
+}
+
+// amend replaces values in the rows that the engine has listed.
+func amend(ctx *sql.Context, listed sql.RowIter, columns sql.Schema, describe func(*sql.Context, sql.Row) (description, error)) (sql.RowIter, error) {
+	rows, err := sql.RowIterToRows(ctx, listed)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		d, err := describe(ctx, row)
+		if err != nil {
+			return nil, err
+		}
+		for at, column := range columns {
+			if value, ok := d[strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(column.Name), "column_"), "table_")]; ok {
+				row[at] = value
+			}
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
+}
+
+// amending marks the context in which the engine builds a SHOW that Builder is about to amend.
+type amending struct{}
+
+// show amends SHOW TABLE STATUS and SHOW COLUMNS.
+func (b Builder) show(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	describe := unknownSizes
+	if columns, ok := node.(*plan.ShowColumns); ok {
+		s, ours, err := scanOf(ctx, columns.Child, row)
+		if err != nil || !ours {
+			return nil, err
+		}
+		describe = func(ctx *sql.Context, row sql.Row) (description, error) {
+			return s.table.describe(ctx, row[0].(string)), nil
+		}
+	}
+	if ctx.Value(amending{}) != nil {
+		return nil, nil
+	}
+	listed, err := b.Engine.Build(ctx.WithContext(context.WithValue(ctx.Context, amending{}, true)), node, row)
+	if err != nil {
+		return nil, err
+	}
+	return amend(ctx, listed, node.Schema(ctx), describe)
+}
+
+// AmendInformationSchema has the engines that are made from now on amend TABLES and COLUMNS.
+func AmendInformationSchema() {
+	tables, columns := information_schema.NewTablesTable, information_schema.NewColumnsTable
+	information_schema.NewTablesTable = func() *information_schema.InformationSchemaTable {
+		t := tables()
+		list := t.Reader
+		t.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
+			listed, err := list(ctx, catalog)
+			if err != nil {
+				return nil, err
+			}
+			return amend(ctx, listed, t.TableSchema, unknownSizes)
+		}
+		return t
+	}
+	information_schema.NewColumnsTable = func() *information_schema.ColumnsTable {
+		t := columns()
+		list := t.RowIter
+		t.RowIter = func(ctx *sql.Context, catalog sql.Catalog, defaults sql.Schema) (sql.RowIter, error) {
+			listed, err := list(ctx, catalog, defaults)
+			if err != nil {
+				return nil, err
+			}
+			return amend(ctx, listed, t.TableSchema, func(ctx *sql.Context, row sql.Row) (description, error) {
+				found, _, err := catalog.Table(ctx, row[1].(string), row[2].(string))
+				if ours, ok := found.(*Table); ok {
+					return ours.describe(ctx, row[3].(string)), nil
+				}
+				return nil, err
+			})
+		}
+		return t
+	}
+}

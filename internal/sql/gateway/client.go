@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+const (
+	headerLen = 4
+	// sequenceAt is where a header numbers its packet. A command starts again from 0.
+	sequenceAt = 3
+	// longestSwapped is the longest packet that is looked into.
+	longestSwapped = 16 << 10
+)
+
+// clients makes a client of each connection.
+type clients struct {
+	net.Listener
+	tls *tls.Config
+}
+
+func (l clients) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn}, nil
+}
+
+// client stands between a connection and the protocol library, to swap statements for their stand-ins.
+// It has to see them in the clear, so it answers a request for TLS itself, and the library sees a login without one.
+// It loses nothing when a deadline interrupts it.
+type client struct {
+	net.Conn
+	tls  *tls.Config
+	from *bufio.Reader
+	to   io.Writer
+
+	greeted, encrypted bool
+	// ahead is set while the peer's packets are numbered one higher than the library's: from the request for TLS to the first command.
+	ahead   bool
+	swapped bytes.Buffer
+	// reading and writing are what is left of the present packets.
+	reading, writing int
+}
+
+func packetLen(header []byte) int {
+	return headerLen + int(binary.LittleEndian.Uint32(header)&mysql.MaxPacketSize)
+}
+
+func (c *client) Read(p []byte) (int, error) {
+	if c.reading == 0 && c.swapped.Len() == 0 {
+		if err := c.nextPacket(); err != nil {
+			return 0, err
+		}
+	}
+	if c.swapped.Len() > 0 {
+		return c.swapped.Read(p)
+	}
+	n, err := c.from.Read(p[:min(len(p), c.reading)])
+	c.reading -= n
+	return n, err
+}
+
+func (c *client) nextPacket() error {
+	if !c.greeted {
+		if err := c.secure(); err != nil {
+			return err
+		}
+	}
+	header, err := c.from.Peek(headerLen)
+	if err != nil {
+		return err
+	}
+	size, startsCommand := packetLen(header), header[sequenceAt] == 0
+	if c.ahead {
+		if c.ahead = !startsCommand; c.ahead {
+			header[sequenceAt]--
+		}
+	}
+	if startsCommand && size > headerLen && size <= longestSwapped {
+		packet, err := c.from.Peek(size)
+		if err != nil {
+			return err
+		}
+		if standIn := swapped(packet[headerLen:]); standIn != nil {
+			c.swapped.Write(standIn)
+			_, err = c.from.Discard(size)
+			return err
+		}
+	}
+	c.reading = size
+	return nil
+}
+
+// secure starts TLS if the first packet asks for it, and takes that wish out of the login that follows.
+func (c *client) secure() error {
+	const flagsEnd = headerLen + 4
+	c.greeted = true
+	request, err := c.from.Peek(flagsEnd)
+	if err != nil || c.tls == nil || binary.LittleEndian.Uint32(request[headerLen:])&mysql.CapabilityClientSSL == 0 {
+		return err
+	}
+	if _, err := c.from.Discard(packetLen(request)); err != nil {
+		return err
+	}
+	conn := tls.Server(buffered{c.Conn, c.from}, c.tls)
+	c.from, c.to, c.encrypted, c.ahead = bufio.NewReaderSize(conn, longestSwapped), conn, true, true
+	login, err := c.from.Peek(flagsEnd)
+	if err == nil {
+		binary.LittleEndian.PutUint32(login[headerLen:], binary.LittleEndian.Uint32(login[headerLen:])&^mysql.CapabilityClientSSL)
+	}
+	return err
+}
+
+// Write counts on the library to start a write with each header, as it does until the login has ended.
+func (c *client) Write(p []byte) (int, error) {
+	if c.ahead {
+		if c.writing == 0 {
+			c.writing, p = packetLen(p), bytes.Clone(p)
+			p[sequenceAt]++
+		}
+		c.writing -= len(p)
+	}
+	return c.to.Write(p)
+}
+
+// buffered is a connection of which some has been read ahead.
+type buffered struct {
+	net.Conn
+	from *bufio.Reader
+}
+
+func (b buffered) Read(p []byte) (int, error) { return b.from.Read(p) }
