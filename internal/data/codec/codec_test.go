@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,22 @@ func TestRowsRoundTrip(t *testing.T) {
 			}
 		}
 		require.Equal(t, spellRow(row), spellRow(got))
+	})
+}
+
+func TestRowsHaveTheSameBytesHoweverMuchRoomThereIs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table := drawTable(t, allTypes)
+		c, row := New(table, 48), drawRow(t, table)
+		var want []byte
+		for i := range c.stored {
+			want = c.stored[i].appendValue(want, c.stored[i].of(row))
+		}
+		for i := range row {
+			row[i].Bytes = slices.Grow(row[i].Bytes, rapid.IntRange(0, 2*shortString).Draw(t, "spare"))
+		}
+		_, got := c.AppendRow(nil, make([]byte, 0, rapid.IntRange(0, 300).Draw(t, "room")), row)
+		require.Equal(t, string(want), string(got))
 	})
 }
 
