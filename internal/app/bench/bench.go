@@ -196,7 +196,8 @@ func (r *run) measure(ctx context.Context, name, kind string, statement func(con
 	}
 	start := time.Now()
 	err = statement(ctx)
-	job := Job{Name: name, Seconds: round(time.Since(start).Seconds()), Traffic: stopTraffic()}
+	job := Job{Name: name, Seconds: round(time.Since(start).Seconds())}
+	job.Traffic = stopTraffic()
 	if err != nil {
 		return job, err
 	}

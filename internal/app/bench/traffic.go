@@ -18,6 +18,8 @@ const (
 	trafficNodes   = 16
 	connections    = 128 // in all
 	statementLimit = time.Minute
+	// aftermath covers the linking of a load's files, which follows the job's reply and holds writers up.
+	aftermath = 250 * time.Millisecond
 )
 
 // Latency describes live traffic during one stretch.
@@ -88,7 +90,7 @@ func (t *traffic) close() {
 	}
 }
 
-// start sends statements until stop, which waits for those under way.
+// start sends statements until shortly after stop, which waits for those under way.
 func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 	var inserts, reads samples
 	var running sync.WaitGroup
@@ -115,6 +117,7 @@ func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 		}
 	})
 	return func() *Latency {
+		time.Sleep(aftermath)
 		close(done)
 		running.Wait()
 		return &Latency{inserts.summary(), reads.summary()}
