@@ -68,7 +68,8 @@ func (e *encoder) appendSection(dst []byte, fields []Field, rest []cell) []byte 
 	}
 	var compressed []byte
 	if len(e.literals) > 0 {
-		compressed = s2.Encode(extend(&e.out, s2.MaxEncodedLen(len(e.literals))), e.literals)
+		// S2 reads Snappy's blocks, which are made faster at this size.
+		compressed = s2.EncodeSnappy(extend(&e.out, s2.MaxEncodedLen(len(e.literals))), e.literals)
 		e.out = e.out[:0]
 	}
 	return appendCounted(appendCounted(dst, e.fields), compressed)

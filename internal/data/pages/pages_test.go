@@ -199,15 +199,21 @@ func TestWarmPagesDoNotAllocate(t *testing.T) {
 	}))
 }
 
+var someThenAll = []pages.Fields{{false, true, false, true}, nil}
+
 // readOrRefuse reads all of a page, and reports whether it could. Telling wrong values from right ones is for the file's checksums.
 func readOrRefuse(t testing.TB, p *pages.Page, encoded []byte) bool {
-	err := p.Open(encoded)
-	for i := 0; i < p.Len() && err == nil; i++ {
-		p.Key(i)
-		_, err = p.Payload(i)
-	}
-	if err != nil && !fault.Is(err, fault.Corrupt) {
-		t.Fatal(err)
+	var err error
+	for _, fields := range someThenAll {
+		err = p.Open(encoded)
+		p.Only(fields)
+		for i := 0; i < p.Len() && err == nil; i++ {
+			p.Key(i)
+			_, err = p.Payload(i)
+		}
+		if err != nil && !fault.Is(err, fault.Corrupt) {
+			t.Fatal(err)
+		}
 	}
 	return err == nil
 }
