@@ -24,10 +24,10 @@ next one, and so on until the nodes gave up after 30 s. One machine had never sh
 
 Starting the nodes over eight seconds did not help: the load comes with the map. 39029dc makes both timeouts grow with the
 node count, and has a starting node wait. 400 nodes then started three times out of three. The price is a longer stall of timestamps
-when a large cluster loses its elected meta. No test covers this; it needs a starved meta.
+when a large cluster loses its elected meta.
 
-1,000 nodes still don't start on one-core metas: no election is lost now, but the meta's core is full and leases lapse and return
-without end. Next to try: mark all shards born in one write, and encode each change of the map once for all nodes.
+1,000 nodes still did not start on one-core metas: no election was lost, but the meta's core was full and leases lapsed and returned
+without end. [busy-metas.md](busy-metas.md) has the cause.
 
 ## 3. Everyone read from one storage server
 
