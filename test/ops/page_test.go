@@ -94,6 +94,10 @@ func TestPageFollowsJobs(t *testing.T) {
 	}
 	require.Subset(t, evaluate[[]string](p, `[...document.querySelectorAll("#jobs tr:first-child [data-phase]")].map(e => e.dataset.phase)`), []string{"plan", "encode", "build"})
 	require.False(t, evaluate[bool](p, `!!document.getElementById("injected")`), "users' text stays text")
+
+	require.NoError(t, chromedp.Do(p.tab, chromedp.EmulateViewport(390, 800)))
+	require.True(t, evaluate[bool](p, `[...document.querySelectorAll("#jobs td")].every(e => e.getBoundingClientRect().right <= innerWidth)`),
+		"a phone shows why a job failed without scrolling sideways")
 }
 
 func TestPageShows400NodesOnOneScreen(t *testing.T) {
