@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
@@ -58,5 +60,6 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 }
 
 func (c *coordinator) dryRunSummary(badRows, duplicates int) string {
-	return fmt.Sprintf("; the dry run found %d bad rows and %d duplicate keys: see SHOW IMPORT ERRORS %d", badRows, duplicates, c.job.ID)
+	return fmt.Sprintf("; the dry run found %s and %s: see SHOW IMPORT ERRORS %d",
+		english.Plural(badRows, "bad row", ""), english.Plural(int(duplicates), "duplicate key", ""), c.job.ID)
 }

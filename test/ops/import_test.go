@@ -29,6 +29,7 @@ func TestImportJobsAndCheck(t *testing.T) {
 
 	again := s.run("import", s.database+".t", strings.TrimPrefix(url, "file://"), "--label", "night \x1b[2J'1").exits(0)
 	require.Contains(t, again.stdout.String(), "Job "+strconv.Itoa(int(job.ID))+" published 500 rows")
+	require.Contains(t, again.stderr.String(), "nothing is loaded again")
 	require.Equal(t, 500, s.count())
 
 	require.Contains(t, decode[[]sqlclient.Job](s.run("jobs", "--json").exits(0)), job)
@@ -49,6 +50,8 @@ func TestExitCodesTellFinalFromRetryable(t *testing.T) {
 	require.Contains(t, s.run("import", "t", bad, "--with", "max_bad_rows=1").exits(0).stdout.String(), "skipped 1 bad row")
 
 	s.run("import", "t").exits(2)
+	require.Contains(t, s.run("import", "t", "a.csv", "b.csv").exits(2).stderr.String(), "quote its wildcards")
+	require.NotContains(t, s.run("jobs", "999999", "--cancel").exits(1).stderr.String(), "may still be running")
 	s.run("import", "t", bad, "--no-such-flag").exits(2)
 	start(t, "status").exits(2)
 

@@ -62,7 +62,7 @@ func Main(version string) int {
 		return 0
 	}
 	for line := range strings.SplitSeq("bulkhead: "+err.Error(), "\n") {
-		fmt.Fprintln(os.Stderr, plain(line))
+		fmt.Fprintln(os.Stderr, plain(strings.ReplaceAll(line, "\t", "  ")))
 	}
 	_, misused := errors.AsType[usageError](err)
 	switch {

@@ -22,7 +22,12 @@ func importCommand() *cobra.Command {
 			"If its node is lost it goes on through another. Ctrl-C cancels the job.\n\n" +
 			"Exit codes: 0 published, 1 failed for good, 2 wrong usage, 75 worth running again, 130 interrupted.",
 		Example: "  bulkhead import shop.orders 's3://exports/night-42/*.csv.gz' --label night-42 --with expect_files=800",
-		Args:    cobra.ExactArgs(2),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 2 {
+				return fmt.Errorf("an import has one source, not %d: quote its wildcards, so that the shell leaves them alone", len(args)-1)
+			}
+			return cobra.ExactArgs(2)(cmd, args)
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&request.Columns, "columns", nil, "the columns that the files fill (default all)")
@@ -53,6 +58,9 @@ func importCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if job.State == "succeeded" && request.Options["label"] != "" && job.Kind == "import" {
+			c.PrintErrf("Job %d has this label and has succeeded, so nothing is loaded again.\n", job.ID)
+		}
 		if *detach || request.Options["detached"] == "true" {
 			return c.printOutcome(job)
 		}
@@ -79,8 +87,10 @@ func sourceURL(source string) (string, error) {
 // cancel prints how the job ended. If being cancelled was the aim, then that is the success.
 func (c client) cancel(id uint64, aim bool) error {
 	job, err := sqlclient.Cancel(context.WithoutCancel(c.Context()), c.db, id)
-	if err != nil {
+	if sqlclient.Retryable(err) {
 		return fmt.Errorf("job %d may still be running: %w", id, err)
+	} else if err != nil {
+		return fmt.Errorf("cannot cancel job %d: %w", id, err)
 	}
 	err = c.printOutcome(job)
 	switch {

@@ -22,7 +22,7 @@ import (
 // follow shows a job until it ends: as a bar on a terminal, and otherwise as lines for a log.
 func follow(ctx context.Context, db *sql.DB, job sqlclient.Job, out io.Writer) (sqlclient.Job, error) {
 	report, finish := progressLines(out), func() {}
-	if file, ok := out.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(out) {
 		report, finish = progressBar(out)
 	}
 	job, err := sqlclient.Follow(ctx, db, job, report)
@@ -31,6 +31,11 @@ func follow(ctx context.Context, db *sql.DB, job sqlclient.Job, out io.Writer) (
 		err = fmt.Errorf("job %d may still be running (`bulkhead jobs %[1]d --follow`): %w", job.ID, err)
 	}
 	return job, err
+}
+
+func isTerminal(out io.Writer) bool {
+	file, ok := out.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }
 
 func progressLines(out io.Writer) func(sqlclient.Job) {

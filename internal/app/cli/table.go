@@ -14,6 +14,9 @@ import (
 	"bulkhead/internal/app/sqlclient"
 )
 
+// wideRow is the most columns that a lone row is laid across on a terminal.
+const wideRow = 12
+
 type table struct{ *tabwriter.Writer }
 
 func newTable(out io.Writer, headings ...string) table {
@@ -67,6 +70,10 @@ func (c client) query(db sqlclient.Querier, statement string) error {
 func (c client) printResult(result sqlclient.Result) error {
 	if c.json {
 		return printJSON(c.Command, result.Rows)
+	}
+	// A job's row, as IMPORT returns it, would wrap several times.
+	if len(result.Rows) == 1 && len(result.Columns) > wideRow && isTerminal(c.OutOrStdout()) {
+		return c.printRecord(result.Rows[0])
 	}
 	out := newTable(c.OutOrStdout(), result.Columns...)
 	cells := make([]any, len(result.Columns))
