@@ -1,8 +1,6 @@
 package stage
 
 import (
-	"bytes"
-
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -17,9 +15,6 @@ type files struct {
 	run  *packed.Writer
 	put  putFunc
 	size int64 // of the entries in run
-
-	// userKey is that of the last entry.
-	userKey []byte
 }
 
 type putFunc = func(key, payload []byte) error
@@ -33,11 +28,6 @@ func newFiles(config *Config, position int) *files {
 	}}
 }
 
-// repeats reports whether key, without prefix, is that of the last entry.
-func (f *files) repeats(key []byte) bool {
-	return f.userKey != nil && bytes.Equal(f.userKey[codec.PrefixLen:], key)
-}
-
 func (f *files) add(key, payload []byte) error {
 	if f.run == nil {
 		w, err := f.config.Create(f.index.ID)
@@ -48,7 +38,6 @@ func (f *files) add(key, payload []byte) error {
 		f.target.File++
 		f.put = f.sabotage(f.run.Add)
 	}
-	f.userKey = append(append(f.userKey[:0], f.target.Prefix...), key...)
 	if err := f.put(key, payload); err != nil {
 		return err
 	}

@@ -113,20 +113,22 @@ func (s *Shard) buildIndex(ctx context.Context, index int) error {
 			deriveErr = err
 		}
 	}
-	err := s.sorters[index].Sorted(ctx, func(key, payload []byte) error {
-		if files.repeats(key) {
-			s.noteDuplicate(files.userKey)
+	sorter, userKey := s.sorters[index], slices.Clone(files.target.Prefix)
+	err := sorter.Sorted(ctx, func(key, payload []byte) error {
+		if sorter.Repeats() {
+			s.noteDuplicate(append(userKey[:codec.PrefixLen], key...))
 			return nil
 		}
 		if err := files.add(key, payload); err != nil || deriver == nil {
 			return err
 		}
-		if err := deriver.Derive(files.userKey, payload, collect); err != nil {
+		userKey = append(userKey[:codec.PrefixLen], key...)
+		if err := deriver.Derive(userKey, payload, collect); err != nil {
 			return err
 		}
 		return deriveErr
 	})
-	return errors.Join(err, files.finish(), s.sorters[index].Close())
+	return errors.Join(err, files.finish(), sorter.Close())
 }
 
 func (s *Shard) noteDuplicate(key []byte) {

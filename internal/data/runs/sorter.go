@@ -51,6 +51,7 @@ type Sorter struct {
 	shared  []byte // what every key begins with; nil before the first
 	runs    []run
 	reading int64 // the buffers of the merge that is under way
+	out     checker
 	err     error // entries may have been lost, so every later call fails too
 }
 
@@ -168,7 +169,8 @@ func (s *Sorter) Sorted(ctx context.Context, emit func(key, value []byte) error)
 		return err
 	}
 	s.err = errors.New("the sorter has been read already")
-	out := checker{ctx: ctx, emit: emit}
+	s.out = checker{ctx: ctx, emit: emit}
+	out := &s.out
 	var err error
 	if len(s.runs) == 0 {
 		err = s.sortInMemory(out.pass)
@@ -185,6 +187,9 @@ func (s *Sorter) Sorted(ctx context.Context, emit func(key, value []byte) error)
 	return err
 }
 
+// Repeats reports, during Sorted, whether the entry has the key of the one before it.
+func (s *Sorter) Repeats() bool { return s.out.repeats }
+
 // Close frees the memory and removes the runs.
 func (s *Sorter) Close() error {
 	s.release()
@@ -195,10 +200,11 @@ func (s *Sorter) Close() error {
 
 // checker counts a stream of entries, and stops it if its keys descend.
 type checker struct {
-	ctx   context.Context
-	emit  emitFunc
-	last  []byte // a copy: the stream reuses its buffers
-	count int64
+	ctx     context.Context
+	emit    emitFunc
+	last    []byte // a copy: the stream reuses its buffers
+	count   int64
+	repeats bool
 }
 
 func (c *checker) pass(key, value []byte) error {
@@ -207,10 +213,11 @@ func (c *checker) pass(key, value []byte) error {
 			return err
 		}
 	}
-	if bytes.Compare(key, c.last) < 0 {
+	order := bytes.Compare(key, c.last)
+	if order < 0 {
 		return fault.New(fault.Internal, "a sort gave key %x after %x", key, c.last)
 	}
-	c.last = append(c.last[:0], key...)
+	c.last, c.repeats = append(c.last[:0], key...), order == 0 && c.count > 0
 	c.count++
 	return c.emit(key, value)
 }
