@@ -5,20 +5,18 @@ import (
 	"sync/atomic"
 )
 
+// bufferSize is small on every node: 1 MiB took up to half as much CPU again.
+const bufferSize = 256 << 10
+
 // buffers bounds the memory of file transfers: two buffers for each open
 // writer, one for each incoming file, and a shared budget for running ahead of peers.
 type buffers struct {
-	size   int
 	pool   sync.Pool
 	budget chan struct{}
 }
 
 func newBuffers(memory int64) *buffers {
-	size := 1 << 20
-	if memory < 1<<30 {
-		size = 256 << 10
-	}
-	return &buffers{size: size, budget: make(chan struct{}, min(memory/32, 256<<20)/int64(size))}
+	return &buffers{budget: make(chan struct{}, min(memory/32, 256<<20)/bufferSize)}
 }
 
 // buffer is shared by a writer and its streams, and goes back to the pool with the last of them.
@@ -32,7 +30,7 @@ type buffer struct {
 func (b *buffers) get() *buffer {
 	got, _ := b.pool.Get().(*buffer)
 	if got == nil {
-		got = &buffer{data: make([]byte, 0, b.size), owner: b}
+		got = &buffer{data: make([]byte, 0, bufferSize), owner: b}
 	}
 	got.users.Store(1)
 	return got

@@ -15,7 +15,7 @@ import (
 
 const (
 	// window is how many buffers a writer may be ahead of a peer.
-	window = 8
+	window = 32
 	// shunFor is how long a peer that failed gets no new streams.
 	shunFor = 3 * time.Second
 )
