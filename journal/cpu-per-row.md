@@ -51,8 +51,39 @@ The guess was a gain of 200 ns. Finding each entry's range and copying it takes 
 | Profile-guided optimisation | Go code outside Pebble took 1,828 to 1,883 with it, and 1,829 to 1,871 without. Pebble's fell by about 40. That is 1%, for a second compilation of every dependency: six CPU-minutes. |
 | Pebble's older table format 2, which does less for each entry | About 40 less. Not worth depending on an old format. |
 
-## What is left
+## A second round, before the files
 
-Over a third of a row is decimal digits, which Snappy cannot shorten. Packing two to a byte should save a sixth of the stored
-bytes, but reading a string would then need a copy. It was not built. Neither was an SST writer of our own, which could
-emit the 20 constant bytes of each entry as a back reference without searching for them.
+With [packed files](sst-layout.md) on their way, the steps before them were half of job A. `perf` over the whole three-node run,
+20 million rows, in three alternating pairs on a busy machine, in CPU seconds:
+
+| | Encode | Serve, pull, sort and derive |
+|---|---|---|
+| `bd53d07` | 14.9, 18.0, 19.0 | 17.2, 16.7, 20.6 |
+| `f4e4778` and a few commits more | 11.3, 14.0, 16.1 | 14.2, 16.2, 17.8 |
+
+That is 0.28 µs a row. The aim was 0.8: the guess was that copies and branches held it, but the profile is flat, and most of it is
+plain instructions, at about 50 for each step of each field.
+
+| Kept | ns a row, before and after, in single runs |
+|---|---|
+| [Filing entries under key ranges as they arrive](sorting.md) (`dc13683`) | Pull, sort and derive: 805, 720 |
+| Text that the reader has validated skips the parser, and digits are read eight at a time (`635d1bb`) | Convert: 220, 120 |
+| The splitter lists its marks first, and knows which 64 bytes are not ASCII (`635d1bb`) | Split: 130, 105 |
+| Short strings are copied as 32 bytes, with no call (`635d1bb`) | Too small to tell from the noise |
+| A new filter is written before it is read (`f4e4778`) | Its page faults: 85, under 5 |
+
+The last was found by accident. Reading a fresh page maps the kernel's zero page, and the write that follows must replace it on every core.
+
+**Fresh memory** costs 0.17 µs a row, half for the tasks' output and half for the sorts. The output cannot be freed before its
+shards are staged, or a lost builder would cost every task. And with 48 shards on 32 cores all the sorts run at once, so only
+the derived indexes find pages to reuse. Ten threads that each filled 300 MiB took, in CPU seconds a GB:
+
+| Page faults | `MADV_POPULATE_WRITE` | Huge pages |
+|---|---|---|
+| 0.80, 0.63 | 0.67, 0.71 | 4.3, 5.2 |
+
+This virtual machine seems to give whole free huge pages back to its host, which would explain why they failed twice before, and why a
+machine's first run is slow.
+
+Blocks of 256 KiB in the shuffle's writer, with 128 ranges of 16 KiB pages in the sort, were meant to fit the second-level cache.
+Pull and sort took 16.9 and 15.8 CPU seconds with them, and 14.6 and 16.2 without.

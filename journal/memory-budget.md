@@ -19,3 +19,7 @@ busy 32-core machine, one run each:
 
 **Wrong guesses.** That the program takes 48 MiB: after a run its resident pages were 58 MB. And that 128 MiB would do. Every
 overshoot came in the closing sums and check, not in a job. Less than 200 MiB is now refused.
+
+**A gap, closed in `dc13683`.** Each block of task output has an index with a place for every shard and stream, and those were outside the budget:
+128 KiB a block at 8,000 shards, even once the block had spilled. They now count. A sixteenth of the output's budget is left to the
+indexes of spilled blocks, and past that they spill too, at the price of a second read for each part.

@@ -46,6 +46,28 @@ The direct run is worse than its handshakes explain: they starved nodes for five
 Both stay, because the better one depends on the bytes for each pair: from 32 workers on, the shuffle is relayed when a
 direct pull would carry less than 256 KiB.
 
+## Plain or packed
+
+A row is 131 bytes of entries. On one machine sending and receiving them costs about 0.2 µs, but between one-core machines each byte was put
+at 10 ns. Both codecs ran on the same frames of job A, on a busy machine:
+
+| | Bytes a row | Packing and unpacking, µs a row | Pays from |
+|---|---|---|---|
+| s2 (not committed) | 92 | 0.43 | 11 ns a byte |
+| **Pages, as in the files (`225526d`)** | 41 | 0.79 | 9 ns a byte |
+
+So in CPU the gain is small at best, against a guess of 0.5 µs. What decides is the link. Three nodes on 12 cores, 8 million rows,
+with the loopback of a network namespace limited by `tc`, alternately:
+
+| All links together | Plain: build, s | Packed: build, s | Plain: CPU, s | Packed: CPU, s |
+|---|---|---|---|---|
+| No limit | 2.8, 2.2 | 2.7, 3.0 | 24.1, 23.6 | 26.8, 26.4 |
+| 10 Gbit/s | 2.2, 2.3 | 2.1, 2.3 | 26.4, 23.7 | 27.0, 28.1 |
+| 3 Gbit/s | 3.9, 3.9 | 2.6, 2.7 | 26.8, 27.6 | 28.8, 28.6 |
+
+Packing draws level at about 0.8 Gbit/s a core, and wins below it. So a pull is packed if its two nodes have different `--machine` values.
+On a fast network that costs a tenth more CPU than it need. Task output is kept plain, because in a large cluster a task has too few rows for each shard to fill a page.
+
 ## What went wrong
 
 - **Large batches.** Batches were first made as large as possible, to save pulls. On small nodes eight shards then shared the
