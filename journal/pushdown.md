@@ -22,6 +22,20 @@ test compares 400 random conditions, through indexes and on the nodes, with the 
 The plan is matched when it is executed, not by an analyzer rule. The analyzer has fixed rule lists for simple SELECT,
 UPDATE and DELETE, which skip added rules. The price is that EXPLAIN doesn't show what was pushed down.
 
+## Filters without an aggregate
+
+These merged a node's shards in key order on one goroutine. Now, from a scan's second round on, each shard fills its share of the page
+on its own, and the node keeps what lies below the key that all have reached. Keys are spread by hash, so little is thrown away, and the
+order is kept. The first round stays on one goroutine, because a lookup by index would pay for a filter compiled for each shard.
+
+| 40 million rows, three runs | bd53d07, load 20 to 65 | After, load 30 to 150 |
+|---|---|---|
+| `invoice_ref = 'x'` | 6.5 to 6.6 s | 0.8 to 0.9 s |
+| `invoice_ref LIKE '%99999%'`, now also matched as stored | 17.6 to 19.7 s | 0.8 to 0.9 s |
+
+The later runs also unpack only the columns that they read. `COUNT(*) … WHERE DATE(shipped_at) >= '2026-01-01'` still took 25 to 29 s then.
+As a range of the column it takes 0.7 to 1.0 s.
+
 ## What failed
 
 - The first version pushed nothing that had a `COUNT(*)`. The engine writes it as a literal whose Go type is not the one
@@ -33,5 +47,5 @@ UPDATE and DELETE, which skip added rules. The price is that EXPLAIN doesn't sho
 
 ## Left
 
-A filter without an aggregate merges a node's shards in key order on one goroutine: 4.8 s for 40 million rows, at 13 CPU-s.
-Scanning them in parallel when no order is needed should bring that near the aggregates' time.
+A dump is bound by one gateway goroutine, which boxes and prints every value: about 2.5 µs of CPU a row, with no single cause in the profile.
+A 1,000-row INSERT takes about 50 ms of the gateway's CPU, spread over the engine's parser, analyzer and row loop. COUNT(DISTINCT) runs on the gateway.

@@ -37,6 +37,11 @@ func wrap(name string, e sql.Expression, typ sql.Type, apply func(*sql.Context, 
 	}}
 }
 
+// refused fails on any value of e but NULL. It can still be built, so that a table whose default has it can be read.
+func refused(ctx *sql.Context, e sql.Expression, what string) *call {
+	return wrap("refused", e, e.Type(ctx), func(*sql.Context, any) (any, error) { return nil, unsupported(what) })
+}
+
 // retyped has e's value, and is no plain column to the planner.
 func retyped(e sql.Expression, typ sql.Type) *call {
 	return wrap("retyped", e, typ, func(_ *sql.Context, value any) (any, error) { return value, nil })

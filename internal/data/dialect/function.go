@@ -50,7 +50,7 @@ var functions = sync.OnceValue(func() map[string]constructor {
 		"round": round, "greatest": extreme(1), "least": extreme(-1), "lpad": pad(true), "rpad": pad(false), "insert": splice,
 		"locate": locate(0, 1), "instr": locate(1, 0),
 		"hour": ofDuration(hours), "minute": ofDuration(minutes), "second": ofDuration(seconds), "time_to_sec": ofDuration(allSeconds),
-		"str_to_date": strToDate, "datediff": dateDiff, "sign": signOf, "truncate": cut(apd.RoundDown), "coalesce": coalesce, "ifnull": coalesce, "if": either,
+		"str_to_date": strToDate, "datediff": dateDiff, "date": dateOf, "sign": signOf, "truncate": cut(apd.RoundDown), "coalesce": coalesce, "ifnull": coalesce, "if": either,
 		"find_in_set": findInSet, "json_merge_patch": merging(patch), "json_merge_preserve": merging(preserve), "json_merge": merging(preserve),
 	} {
 		change(name, func(engine constructor) constructor { return redefined(name, engine, define) })

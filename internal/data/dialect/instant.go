@@ -119,7 +119,7 @@ func shift(ctx *sql.Context, from sql.Expression, by *expression.Interval, engin
 	}
 	withinDay := strings.Contains(by.Unit, "HOUR") || strings.Contains(by.Unit, "MINUTE") || strings.Contains(by.Unit, "SECOND")
 	if types.IsTimespan(typ) && !withinDay {
-		return nil, unsupported("a TIME with an INTERVAL of days or more")
+		return refused(ctx, from, "a TIME with an INTERVAL of days or more"), nil
 	} else if types.IsTimespan(typ) {
 		return shiftTime(ctx, from, by, engine, scale)
 	}
@@ -152,7 +152,7 @@ func correctExtract(ctx *sql.Context, e *function.Extract) (sql.Expression, erro
 	case unit == "'WEEK'" && !types.IsNumber(e.RightChild.Type(ctx)):
 		return function.NewWeek(ctx, e.RightChild)
 	case types.IsTimespan(e.RightChild.Type(ctx)):
-		return nil, unsupported("EXTRACT from a TIME (use HOUR, MINUTE or SECOND)")
+		return refused(ctx, e, "EXTRACT from a TIME (use HOUR, MINUTE or SECOND)"), nil
 	default:
 		return e, nil
 	}

@@ -57,7 +57,7 @@ func correctArithmetic(ctx *sql.Context, e expression.ArithmeticOp) (sql.Express
 	case isInterval(right) && op == "+":
 		return correctTime(ctx, &function.DateAdd{Date: left, Interval: right.(*expression.Interval)})
 	case hasType(ctx, e.Children(), types.IsTimespan):
-		return nil, unsupported("arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)")
+		return refused(ctx, retyped(left, types.Float64), "arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)"), nil
 	case hasType(ctx, e.Children(), types.IsTime):
 		return Arithmetic(ctx, dateAsNumber(ctx, left), dateAsNumber(ctx, right), op)
 	case !isWhole(left.Type(ctx)) || !isWhole(right.Type(ctx)):

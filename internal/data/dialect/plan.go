@@ -91,7 +91,7 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		return correctCast(ctx, e)
 	case *json.JSONExtract:
 		if slices.ContainsFunc(e.Paths, func(path sql.Expression) bool { return strings.Contains(path.String(), "**") }) {
-			return nil, unsupported("** in a JSON path")
+			return refused(ctx, e.JSON, "** in a JSON path"), nil
 		}
 	case *expression.SetField:
 		if value := assignable(ctx, e.RightChild, e.LeftChild.Type(ctx)); !same(value, e.RightChild) {

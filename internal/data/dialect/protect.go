@@ -89,7 +89,9 @@ func protect(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 			}
 		}
 	case expression.Comparer, *expression.Between:
-		if comparesLabels(ctx, e) {
+		if bounds := asRange(ctx, e); bounds != nil {
+			return bounds, nil
+		} else if comparesLabels(ctx, e) {
 			return e.WithChildren(ctx, keys(ctx, e.Children(), asText)...)
 		}
 		for _, side := range e.Children() {

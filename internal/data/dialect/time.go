@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ func ofDuration(part func(time.Duration) time.Duration) definition {
 				}
 			}
 			if instant, ok := value.(time.Time); ok {
-				return int64(part(instant.Sub(instant.Truncate(24 * time.Hour)))), nil
+				return int64(part(instant.Sub(instant.Truncate(day)))), nil
 			}
 			duration, err := types.Time.ConvertToTimeDuration(value)
 			if err != nil {
@@ -53,7 +54,7 @@ func withinDay(engine constructor) constructor {
 			return engine(ctx, args)
 		}
 		return engine(ctx, []sql.Expression{wrap("within day", args[0], args[0].Type(ctx), func(_ *sql.Context, value any) (any, error) {
-			if duration, err := types.Time.ConvertToTimeDuration(value); err == nil && (duration < 0 || duration >= 24*time.Hour) {
+			if duration, err := types.Time.ConvertToTimeDuration(value); err == nil && (duration < 0 || duration >= day) {
 				return nil, unsupported("TIME_FORMAT of a negative TIME, or of 24 hours or more,")
 			}
 			return value, nil
@@ -75,6 +76,67 @@ func week(engine constructor) constructor {
 	}
 }
 
+const day = 24 * time.Hour
+
+// dateOf is DATE of an instant, which the engine gives as text, to be parsed again.
+func dateOf(ctx *sql.Context, args []sql.Expression) *call {
+	if !types.IsTime(args[0].Type(ctx)) {
+		return nil
+	}
+	return &call{typ: types.Date, apply: func(ctx *sql.Context, values []any) (any, error) {
+		if at, ok := values[0].(time.Time); ok {
+			return time.Date(at.Year(), at.Month(), at.Day(), 0, 0, 0, 0, time.UTC), nil
+		}
+		return convert(ctx, values[0], types.Date)
+	}}
+}
+
+// asRange spells a comparison of DATE(column) with a day as a range of the column, which an index or the nodes check quickly.
+// It returns nil for anything else.
+func asRange(ctx *sql.Context, e sql.Expression) sql.Expression {
+	sides := e.Children()
+	date, ok := sides[0].(*call)
+	if !ok || date.name != "date" {
+		return nil
+	}
+	column, ok := date.args[0].(*expression.GetField)
+	first, last := constantDay(ctx, sides[1]), constantDay(ctx, sides[len(sides)-1])
+	if !ok || first.IsZero() || last.IsZero() {
+		return nil
+	}
+	from := func(at time.Time) sql.Expression {
+		return expression.NewGreaterThanOrEqual(column, expression.NewLiteral(at, types.Datetime))
+	}
+	before := func(at time.Time) sql.Expression {
+		return expression.NewLessThan(column, expression.NewLiteral(at, types.Datetime))
+	}
+	switch e.(type) {
+	case *expression.Equals, *expression.Between:
+		return expression.NewAnd(from(first), before(last.Add(day)))
+	case *expression.GreaterThanOrEqual:
+		return from(first)
+	case *expression.GreaterThan:
+		return from(first.Add(day))
+	case *expression.LessThan:
+		return before(first)
+	case *expression.LessThanOrEqual:
+		return before(first.Add(day))
+	default:
+		return nil
+	}
+}
+
+// constantDay returns the day that a literal names, if it is one and has a next.
+func constantDay(ctx *sql.Context, e sql.Expression) (at time.Time) {
+	if literal, ok := e.(*expression.Literal); ok {
+		text, _ := asText(ctx, literal).Eval(ctx, nil) // what fails is no day
+		if at, _ = time.Parse(time.DateOnly, fmt.Sprint(text)); at.Year() < 1000 || at.Add(day).Year() > 9999 {
+			return time.Time{}
+		}
+	}
+	return at
+}
+
 // dateDiff counts days. The engine's stops at 292 years, which is short of 9999-12-31.
 func dateDiff(*sql.Context, []sql.Expression) *call {
 	return &call{typ: types.Int64, apply: func(ctx *sql.Context, values []any) (any, error) {
@@ -85,7 +147,7 @@ func dateDiff(*sql.Context, []sql.Expression) *call {
 				ctx.Warn(erBadDate, "Incorrect datetime value: '%v'", value)
 				return nil, nil
 			}
-			days[i] = date.(time.Time).Truncate(24*time.Hour).Unix() / codec.SecondsPerDay
+			days[i] = date.(time.Time).Truncate(day).Unix() / codec.SecondsPerDay
 		}
 		return days[0] - days[1], nil
 	}}
@@ -98,7 +160,7 @@ var dayAsMinute = strings.NewReplacer("%%", "%%", "%d", "%i", "%e", "%i", "%i", 
 func strToDate(ctx *sql.Context, args []sql.Expression) *call {
 	typ := function.NewStrToDate(ctx, args[0], args[1]).Type(ctx)
 	if strings.Contains(args[1].String(), "%f") {
-		return &call{typ: typ, apply: func(*sql.Context, []any) (any, error) { return nil, unsupported("%f in STR_TO_DATE (use CAST)") }}
+		return &call{typ: typ, apply: refused(ctx, args[0], "%f in STR_TO_DATE (use CAST)").apply}
 	}
 	return &call{typ: typ, apply: func(ctx *sql.Context, values []any) (any, error) {
 		text, textErr := characters(ctx, values[0])
@@ -109,7 +171,7 @@ func strToDate(ctx *sql.Context, args []sql.Expression) *call {
 		parsed, err := dateparse.ParseDateWithFormat(string(text), string(format))
 		date, _ := parsed.(time.Time)
 		written, _ := dateparse.ParseDateWithFormat(string(text), dayAsMinute.Replace(string(format)))
-		if day, ok := written.(time.Time); err != nil || ok && day.Minute() != 0 && day.Minute() != date.Day() {
+		if given, ok := written.(time.Time); err != nil || ok && given.Minute() != 0 && given.Minute() != date.Day() {
 			ctx.Warn(erBadArgument, "Incorrect datetime value: '%s' for function str_to_date", string(text))
 			return nil, nil //nolint:nilerr // MySQL too only warns
 		}

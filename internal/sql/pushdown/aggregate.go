@@ -37,10 +37,12 @@ type Aggregate struct {
 
 // Query aggregates the records that a filter picks from spans of its index.
 type Query struct {
-	Filter     Filter
-	Snapshot   mvcc.Snapshot
-	Spans      []table.Span
-	GroupBy    []int // columns, by position
+	Filter   Filter
+	Snapshot mvcc.Snapshot
+	Spans    []table.Span
+	GroupBy  []int // columns, by position
+	// Computed, if set, tells the groups apart. GroupBy is then the columns that it reads, as one row of the group has them.
+	Computed   []Expr
 	Aggregates []Aggregate
 }
 
@@ -56,10 +58,11 @@ func (q Query) Want() []bool {
 	return want
 }
 
-// Group is the rows whose GroupBy columns hold the same bytes. A collation may make two groups equal.
+// Group is the rows whose GroupBy columns hold the same bytes, or that give the same Computed values. A collation may make two groups equal.
 type Group struct {
-	Key    []codec.Value
-	States []State // one for each aggregate
+	Identity []byte
+	Key      []codec.Value
+	States   []State // one for each aggregate
 }
 
 // State is an aggregate's value over some rows.
@@ -94,7 +97,7 @@ func (q Query) collate(found []*Group) (collated []*Group) {
 	}
 	slices.SortFunc(found, compare)
 	for _, g := range found {
-		if last := len(collated) - 1; last < 0 || compare(collated[last], g) != 0 {
+		if last := len(collated) - 1; last < 0 || len(q.Computed) > 0 || compare(collated[last], g) != 0 {
 			collated = append(collated, g)
 		} else {
 			q.merge(collated[last], g)
@@ -141,12 +144,8 @@ var errManyGroups = fault.New(fault.Unsupported, "too many groups to aggregate o
 
 func (into groups) merge(q Query, others []*Group) error {
 	for _, other := range others {
-		var identity []byte
-		for _, value := range other.Key {
-			identity = appendIdentity(identity, value)
-		}
-		if g := into[string(identity)]; g == nil {
-			into[string(identity)] = other
+		if g := into[string(other.Identity)]; g == nil {
+			into[string(other.Identity)] = other
 		} else {
 			q.merge(g, other)
 		}

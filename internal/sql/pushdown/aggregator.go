@@ -2,7 +2,11 @@ package pushdown
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
@@ -20,6 +24,7 @@ type aggregator struct {
 	groups   groups
 	current  *Group
 	identity []byte
+	computed []sql.Expression
 }
 
 func newAggregator(ctx context.Context, q Query) (*aggregator, error) {
@@ -34,6 +39,13 @@ func newAggregator(ctx context.Context, q Query) (*aggregator, error) {
 			return nil, err
 		}
 		a.steps = append(a.steps, step)
+	}
+	for _, key := range q.Computed {
+		built, err := a.compile(key)
+		if err != nil {
+			return nil, err
+		}
+		a.computed = append(a.computed, built)
 	}
 	e.want = q.Want()
 	a.decodes = slices.Contains(e.want, true)
@@ -122,9 +134,8 @@ func (a *aggregator) group() error {
 	if a.current != nil && len(a.query.GroupBy) == 0 {
 		return nil
 	}
-	a.identity = a.identity[:0]
-	for _, position := range a.query.GroupBy {
-		a.identity = appendIdentity(a.identity, a.stored[position])
+	if err := a.identify(); err != nil {
+		return err
 	}
 	if a.current = a.groups[string(a.identity)]; a.current != nil {
 		return nil
@@ -132,10 +143,41 @@ func (a *aggregator) group() error {
 	if len(a.groups) == maxGroups {
 		return errManyGroups
 	}
-	a.current = &Group{States: make([]State, len(a.steps))}
+	a.current = &Group{Identity: slices.Clone(a.identity), States: make([]State, len(a.steps))}
 	for _, position := range a.query.GroupBy {
 		a.current.Key = append(a.current.Key, clone(a.stored[position]))
 	}
 	a.groups[string(a.identity)] = a.current
+	return nil
+}
+
+// identify works out which group the loaded record belongs to.
+func (a *aggregator) identify() error {
+	a.identity = a.identity[:0]
+	if len(a.computed) == 0 {
+		for _, position := range a.query.GroupBy {
+			a.identity = appendIdentity(a.identity, a.stored[position])
+		}
+	}
+	for _, key := range a.computed {
+		result, err := key.Eval(a.ctx, a.row)
+		if err != nil {
+			return err
+		}
+		var value codec.Value
+		switch result := result.(type) {
+		case nil:
+			value.Null = true
+		case string:
+			value.Bytes = []byte(result)
+		case time.Time:
+			value.Int = result.UnixMicro()
+		case int, int8, int16, int32, int64, uint8, uint16, uint32, uint64:
+			value.Bytes = fmt.Append(nil, result)
+		default:
+			return fmt.Errorf("a %T cannot tell groups apart", result)
+		}
+		a.identity = appendIdentity(a.identity, value)
+	}
 	return nil
 }

@@ -70,7 +70,7 @@ var operators = func() map[string]builder {
 	}
 	pure := map[string]bool{
 		"abs": true, "char_length": true, "coalesce": true, "concat": true, "concat_ws": true, "crc32": true,
-		"date": true, "day": true, "if": true, "ifnull": true, "left": true, "length": true, "lower": true,
+		"date": true, "date_format": true, "hour": true, "day": true, "if": true, "ifnull": true, "left": true, "length": true, "lower": true,
 		"month": true, "right": true, "rtrim": true, "substring": true, "upper": true, "year": true,
 	}
 	for _, f := range function.BuiltIns {

@@ -87,7 +87,10 @@ func (a *pushedAggregate) describe(ctx *sql.Context, node *plan.GroupBy) (ok boo
 	for _, e := range node.GroupByExprs {
 		position, ok := a.column(ctx, dialect.Grouped(e))
 		if !ok {
-			return false
+			if !a.groupByValues(ctx, node.GroupByExprs) {
+				return false
+			}
+			break
 		}
 		a.query.GroupBy = append(a.query.GroupBy, position)
 	}
@@ -99,6 +102,26 @@ func (a *pushedAggregate) describe(ctx *sql.Context, node *plan.GroupBy) (ok boo
 		a.outputs = append(a.outputs, output)
 	}
 	return len(a.query.Aggregates) > 0 || len(a.query.GroupBy) > 0
+}
+
+// groupByValues is for keys that are not all plain columns. The gateway works them out again, from one row of each group.
+func (a *pushedAggregate) groupByValues(ctx *sql.Context, keys []sql.Expression) bool {
+	reads := make([]bool, len(a.table.stored.Columns))
+	for _, key := range keys {
+		described, ok := pushdown.Describe(ctx, key, a.resolver(ctx))
+		if !ok {
+			return false
+		}
+		described.Mark(reads)
+		a.query.Computed = append(a.query.Computed, described)
+	}
+	a.query.GroupBy = nil
+	for position, read := range reads {
+		if read {
+			a.query.GroupBy = append(a.query.GroupBy, position)
+		}
+	}
+	return len(a.query.GroupBy) > 0
 }
 
 func (a *pushedAggregate) column(ctx *sql.Context, e sql.Expression) (position int, ok bool) {

@@ -93,7 +93,8 @@ func (s *Sum) Result(ctx *sql.Context, t *Total) any {
 		scale = max(-sum.Exponent, 0)
 	}
 	if s.average {
-		return types.DecimalDiv(sum, apd.New(t.Count, 0), scale+averageDigits, false)
+		scale += averageDigits
+		sum = types.DecimalDiv(sum, apd.New(t.Count, 0), scale, false)
 	}
 	if rounded, err := sql.DecimalRound(sum, scale); err == nil {
 		return rounded

@@ -1,0 +1,36 @@
+# Where the engine's answers are corrected
+
+## Problem
+
+go-mysql-server answers some statements differently from MySQL, without an error. New expressions and statements were run on
+both MySQL 8.4.2 and bd53d07. Of the first 626, 214 differed, some only because an earlier write had. Most had one cause: the engine's types are rough. It takes the constant 200
+for unsigned, gives COALESCE the type of one argument (so 1.255 became 1.26), and gives `x + INTERVAL` no fraction of a second.
+
+## Options for types
+
+| Option | Result |
+|---|---|
+| Correct the finished plan (bd53d07) | Too late. A derived table's columns already have the wrong type, so an unsigned column went below zero through one. |
+| Wrap each operator in the syntax tree, and correct it as the engine builds it | All that uses it sees the right type. Chosen. |
+| A TIME type that knows its digits | Not possible: the engine recognises TIME by its own empty struct. The digits are traced through the plan instead. |
+
+## Padded collations
+
+A stored key drops trailing spaces and ends with a low byte, so it has `a` before `a<tab>`. MySQL has it after. Keys are a released format.
+
+| Option | Result |
+|---|---|
+| Never take an order from such an index | Right, but paging by a text key would sort the table for each page. Not built. |
+| Sort each run of keys that share a stem | Runs are short only if the index is unique and the padded column is its last. Chosen for those, and the others are sorted in full. |
+
+## Prepared IMPORT
+
+The protocol library parses a prepared statement before any hook, so Bulkhead's own statements are swapped on the wire. With TLS, the library
+reads through a private buffer, which bd53d07 reached by reflection. Turning that buffer off makes the library's TLS path use a nil reader.
+The gateway now answers the request for TLS itself, and renumbers the login's packets. That is about 60 more lines, and uses only the protocol.
+
+## What failed
+
+- A quotient is rounded at the engine's outermost operator, so `ROUND(12496 / 100000, 2)` was rounded twice, to 0.13. Keeping the spare
+  digits in window sums was wrong too: MySQL rounds there.
+- MySQL is no perfect judge. Through an index under `utf8mb4_bin`, it missed `'a \n'` for `LIKE 'a %'`.
