@@ -48,6 +48,9 @@ func columnScale(ctx *sql.Context, node sql.Node, at int) int {
 		}
 		at -= width
 	}
+	if columns := node.Schema(ctx); len(node.Children()) == 0 && types.IsTime(columns[at].Type) {
+		return columns[at].Type.(sql.DatetimeType).Precision()
+	}
 	return 0
 }
 
