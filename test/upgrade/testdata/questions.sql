@@ -10,7 +10,7 @@ SELECT * FROM parcels WHERE tracking IN ('TR-1', 'TR-11', 're-TR-11', 'TR-14', '
 SELECT id FROM parcels WHERE hub = 'MOVED' ORDER BY id
 SELECT id FROM parcels WHERE kg BETWEEN 10 AND 20 ORDER BY id
 SELECT id FROM parcels ORDER BY id DESC LIMIT 5
-SELECT hub, COUNT(*), SUM(kg), MAX(seen) FROM parcels GROUP BY hub ORDER BY hub
+SELECT hub, COUNT(*), SUM(kg), DATE_FORMAT(MAX(seen), '%Y-%m-%d %H:%i:%s.%f') FROM parcels GROUP BY hub ORDER BY hub
 SELECT * FROM staged ORDER BY id
 SELECT * FROM claimed ORDER BY id
 SELECT * FROM emptied
