@@ -61,5 +61,5 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 
 func (c *coordinator) dryRunSummary(badRows, duplicates int) string {
 	return fmt.Sprintf("; the dry run found %s and %s: see SHOW IMPORT ERRORS %d",
-		english.Plural(badRows, "bad row", ""), english.Plural(int(duplicates), "duplicate key", ""), c.job.ID)
+		english.Plural(badRows, "bad row", ""), english.Plural(duplicates, "duplicate key", ""), c.job.ID)
 }

@@ -65,12 +65,12 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	return fault.New(fault.Unavailable, "workers were lost %d times during the build", maxRounds)
 }
 
-// slots gives each node one, and so many more for each further worker, or least. A shunned node gets none.
+// slots gives each node one, and so many more for each further worker, or least. A shunned or spared node gets none.
 func (l *load) slots(perWorker float64, least int) func(*placement.Map) func(placement.Node) int {
 	return func(layout *placement.Map) func(placement.Node) int {
-		workers := l.workers(layout)
+		workers, spared := l.workers(layout), sparedMachine(layout, l.Node)
 		return func(node placement.Node) int {
-			if time.Since(l.shunned[node.ID]) < shunFor {
+			if time.Since(l.shunned[node.ID]) < shunFor || spared(node) {
 				return 0
 			}
 			return max(least, 1+int(perWorker*float64(workers(node)-1)))

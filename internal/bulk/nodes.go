@@ -32,6 +32,21 @@ func (s *Service) totalWorkers(layout *placement.Map) (total int) {
 	return total
 }
 
+// sparedMachine keeps work from the coordinator's machine if that has only a sliver of the
+// fleet's cores. Every node waits for the coordinator between units, so it must not wait for a core.
+func sparedMachine(layout *placement.Map, coordinator placement.NodeID) func(placement.Node) bool {
+	const sliver = 64
+	cores, total := map[string]int{}, 0
+	for _, node := range layout.Nodes {
+		if node.Live && cores[node.Machine] == 0 {
+			cores[node.Machine], total = node.Cores, total+node.Cores
+		}
+	}
+	own := layout.Nodes[coordinator].Machine
+	spare := len(cores) > placement.Copies && sliver*cores[own] <= total
+	return func(node placement.Node) bool { return spare && node.Machine == own }
+}
+
 // holders lists the nodes that have a shard, with the one that should lead it first.
 func holders(shard placement.Shard) []placement.NodeID {
 	if len(shard.Replicas) == 0 {

@@ -146,8 +146,8 @@ func IndexBuild(t *schema.Table, change schema.Change, shards int) (*Plan, error
 	}, nil
 }
 
-// LeastStored is a low guess at the bytes of one copy of the load.
-func (p *Plan) LeastStored() uint64 { return uint64(p.Bytes) / 2 }
+// LeastStored is a low guess at the bytes of one copy of the load: packed pages take just over a third of plain CSV.
+func (p *Plan) LeastStored() uint64 { return uint64(p.Bytes) / 3 }
 
 // Decode reads a plan that the catalog kept.
 func Decode(encoded []byte) (*Plan, error) {
