@@ -81,11 +81,7 @@ func keepDigits(operand sqlparser.Expr) sqlparser.Expr {
 	if enclosed, ok := operand.(*sqlparser.ParenExpr); ok {
 		enclosed.Expr = keepDigits(enclosed.Expr)
 	}
-	constant := operand
-	if signed, ok := operand.(*sqlparser.UnaryExpr); ok {
-		constant = signed.Expr
-	}
-	if value, ok := constant.(*sqlparser.SQLVal); !ok || (value.Type != sqlparser.FloatVal && value.Type != sqlparser.ValArg) {
+	if value, ok := operand.(*sqlparser.SQLVal); !ok || (value.Type != sqlparser.FloatVal && value.Type != sqlparser.ValArg) {
 		return operand
 	}
 	return onceBuilt(operand, func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
