@@ -19,7 +19,7 @@ import (
 const (
 	// share is how many bulk goroutines run at once for each core. Receiving
 	// files, the kernel and the garbage collector come on top.
-	share = 0.9
+	share = 0.75
 	// lately is how long after a statement the next is expected.
 	lately = time.Second
 	// A stretch of work is not worth a pause below leastCharge. Above mostCharge it was mostly waiting.
