@@ -40,13 +40,17 @@ func (g *group) wake() {
 // rouse wakes the other members too. A live leader then resumes its heartbeats, and a dead one is missed by all at once.
 func (g *group) rouse() {
 	if g.raft != nil && !g.leads() && (!g.awake || g.leader == 0 && g.now == g.ledAt) {
-		for _, id := range g.log.Config.Members() {
-			if id != g.verdict.ID {
-				g.send(&pb.Message{To: new(uint64(id)), From: new(uint64(g.verdict.ID))}, flagWake)
-			}
-		}
+		g.wakeOthers()
 	}
 	g.wake()
+}
+
+func (g *group) wakeOthers() {
+	for _, id := range g.log.Config.Members() {
+		if id != g.verdict.ID {
+			g.send(&pb.Message{To: new(uint64(id)), From: new(uint64(g.verdict.ID))}, flagWake)
+		}
+	}
 }
 
 func (g *group) setAwake(awake bool) {

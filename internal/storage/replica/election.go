@@ -37,6 +37,8 @@ func (g *group) suspect(node placement.NodeID) {
 	_ = g.raft.ForgetLeader() // a local message, which cannot fail
 	if g.heir(g.host.layout.Load(), former) {
 		g.campaignEagerly()
+	} else {
+		g.wakeOthers() // an heir that noticed first was refused here, and asks again
 	}
 	g.advance()
 }

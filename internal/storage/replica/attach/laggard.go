@@ -30,7 +30,7 @@ type debt struct {
 
 // add reports whether patience has run out.
 func (d *debt) add(delay time.Duration, now time.Time) bool {
-	d.owed, d.at = max(d.owed-now.Sub(d.at)/4, 0)+delay, now
+	d.owed, d.at = max(max(d.owed-now.Sub(d.at)/4, 0)+delay, 0), now
 	return d.owed > patience
 }
 
@@ -47,8 +47,15 @@ func (s *Store) blame(st *stream, all []*stream, delay time.Duration) {
 	if slices.ContainsFunc(all, shunned) { // the majority needs the rest
 		return
 	}
+	share := delay / time.Duration(max(s.writing.Load(), 1))
+	for _, other := range all {
+		if other != st { // peers that are equally busy take turns at being last
+			s.peer(other.peer.ID).debt.add(-share, now)
+			other.debt.add(-delay, now)
+		}
+	}
 	peer := s.peer(st.peer.ID)
-	average, this := peer.debt.add(delay/time.Duration(max(s.writing.Load(), 1)), now), st.debt.add(delay, now)
+	average, this := peer.debt.add(share, now), st.debt.add(delay, now)
 	if average || this {
 		st.cancel()
 		peer.shunnedUntil = now.Add(behindFor)

@@ -26,6 +26,7 @@ type Writer struct {
 	buffer  *buffer
 	draft   *draft
 	streams []*stream
+	opened  time.Time
 	err     error
 
 	file    File
@@ -79,6 +80,7 @@ func (w *Writer) flush() (err error) {
 			return err
 		}
 		w.streams = w.store.openStreams(w.shard, w.progress)
+		w.opened = time.Now()
 		w.store.writing.Add(1)
 	}
 	if len(w.buffer.data) == 0 {
@@ -189,7 +191,7 @@ func (w *Writer) File() File { return w.file }
 func (w *Writer) Path() string { return w.store.path(key{w.shard, w.file}) }
 
 // Durable waits, after Close, until the file is synced here and the peers have answered.
-// Once one has it, another is waited for only if it has kept up, which saves it fetching the file.
+// Once one has it, another gets a little longer, which saves it fetching the file.
 func (w *Writer) Durable(ctx context.Context) error {
 	select {
 	case <-w.synced:
@@ -198,13 +200,18 @@ func (w *Writer) Durable(ctx context.Context) error {
 	}
 	w.store.writing.Add(1)
 	defer w.store.writing.Add(-1)
+	var landed time.Time
 	for w.syncErr == nil {
-		landed := slices.ContainsFunc(w.streams, func(st *stream) bool { return st.landed.Load() })
+		if landed.IsZero() && slices.ContainsFunc(w.streams, func(st *stream) bool { return st.landed.Load() }) {
+			landed = time.Now()
+		}
 		i := slices.IndexFunc(w.streams, func(st *stream) bool { return !st.ended.Load() })
-		if i < 0 {
+		if i < 0 || !landed.IsZero() && time.Since(landed) > patience {
 			break
 		}
-		if err := w.await(ctx, w.streams[i], landed); err != nil {
+		// Disks that are equally fast differ in what is queued before this file, so it takes twice the time to be slow.
+		slow := !landed.IsZero() && time.Since(landed) > landed.Sub(w.opened)
+		if err := w.await(ctx, w.streams[i], slow); err != nil {
 			return err
 		}
 	}
