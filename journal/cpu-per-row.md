@@ -61,7 +61,7 @@ With [packed files](sst-layout.md) on their way, the steps before them were half
 | `bd53d07` | 14.9, 18.0, 19.0 | 17.2, 16.7, 20.6 |
 | `f4e4778` and a few commits more | 11.3, 14.0, 16.1 | 14.2, 16.2, 17.8 |
 
-That is 0.28 µs a row. The aim was 0.8: the guess was that copies and branches held it, but the profile is flat, and most of it is
+That is 0.28 µs a row, and the second column owes some of it to the cheaper closing of packed files. The aim was 0.8: the guess was that copies and branches held it, but the profile is flat, and most of it is
 plain instructions, at about 50 for each step of each field.
 
 | Kept | ns a row, before and after, in single runs |
@@ -71,8 +71,10 @@ plain instructions, at about 50 for each step of each field.
 | The splitter lists its marks first, and knows which 64 bytes are not ASCII (`635d1bb`) | Split: 130, 105 |
 | Short strings are copied as 32 bytes, with no call (`635d1bb`) | Too small to tell from the noise |
 | A new filter is written before it is read (`f4e4778`) | Its page faults: 85, under 5 |
+| Untouched ballast, a 64th of Go's limit, so that the collector starts later | Collector and write barriers: 50 to 65, 10 to 15 |
 
-The last was found by accident. Reading a fresh page maps the kernel's zero page, and the write that follows must replace it on every core.
+`GOGC=400` did about as much as the ballast, but would let garbage grow to four times a job's buffers.
+The filter's cost was found by accident. Reading a fresh page maps the kernel's zero page, and the write that follows must replace it on every core.
 
 **Fresh memory** costs 0.17 µs a row, half for the tasks' output and half for the sorts. The output cannot be freed before its
 shards are staged, or a lost builder would cost every task. And with 48 shards on 32 cores all the sorts run at once, so only

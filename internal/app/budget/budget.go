@@ -2,6 +2,9 @@
 package budget
 
 import (
+	"runtime"
+	"runtime/debug"
+
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
@@ -13,6 +16,8 @@ const (
 	Min = 200 << 20
 	// program is about what the binary's own pages take, outside Go's limit.
 	program = 64 << 20
+	// ballastShare is large enough that a small node loses next to nothing.
+	ballastShare = 64
 )
 
 // Budget is a node's memory in bytes.
@@ -28,8 +33,17 @@ func Divide(total int64) (Budget, error) {
 	if total < Min {
 		return Budget{}, fault.New(fault.BadInput, "a node needs at least %s of memory", humanize.IBytes(Min))
 	}
-	runtime := total - total/20 - program
-	return Budget{Runtime: runtime, Store: runtime / 5, Bulk: runtime * 9 / 20}, nil
+	limit := total - total/20 - program
+	return Budget{Runtime: limit, Store: limit / 5, Bulk: limit * 9 / 20}, nil
+}
+
+// Apply holds the process to the budget, until release is called.
+func (b Budget) Apply() (release func()) {
+	debug.SetMemoryLimit(b.Runtime)
+	// The collector runs whenever the heap has doubled, which a job's buffers make it do six times in a
+	// second, for nothing. Ballast starts the doubling higher. It is never touched, and so takes no pages.
+	ballast := make([]byte, b.Runtime/ballastShare)
+	return func() { runtime.KeepAlive(ballast) }
 }
 
 // Default is the memory of each of the nodes that share this machine or

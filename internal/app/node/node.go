@@ -6,7 +6,6 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 
 	"bulkhead/internal/app/budget"
 	"bulkhead/internal/base/headroom"
@@ -43,7 +42,7 @@ func RunNode(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(memory.Runtime)
+	defer memory.Apply()()
 	host, _, err := net.SplitHostPort(c.Advertise)
 	if err != nil {
 		return err
