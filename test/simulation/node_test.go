@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/shard"
 )
@@ -102,6 +104,24 @@ func (a *actor) crash(n *node) {
 		n.applied[id] = int(applied)
 		a.applyTo(n, id, reached)
 	}
+}
+
+// unpack turns one in so many of a node's runs into plain entries, which no other node does at that time.
+func (a *actor) unpack(n *node, oneIn uint64) {
+	salt := a.rand.Uint64()
+	a.must(n.machine.Unpack(a.ctx, func(lanes []packed.Lane) (due []*packed.Run) {
+		for _, run := range slices.Concat(lanes...) {
+			if run.Erased > 0 && run.Erased < run.Entries {
+				a.count("run with a rewritten page")
+			}
+			if xxh3.HashSeed(run.First, salt)%oneIn == 0 {
+				a.count("run unpacked")
+				due = append(due, run)
+			}
+		}
+		return due
+	}))
+	a.must(n.machine.Reclaim(a.ctx))
 }
 
 func (a *actor) snapshotOf(n *node, id int) []byte {

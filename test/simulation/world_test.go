@@ -20,9 +20,10 @@ import (
 const (
 	shards = 3
 	// Times are in ticks. A message takes about four, and a quiet import a few hundred.
-	stormLasts = 2500
-	deadline   = stormLasts + 10_000
-	pollEvery  = 40
+	stormLasts  = 2500
+	deadline    = stormLasts + 10_000
+	pollEvery   = 40
+	unpackEvery = 800
 )
 
 var addIndex = []schema.Clause{
@@ -125,6 +126,7 @@ func (a *actor) storm() {
 	every(w.interrupts, (*actor).interrupt)
 	every(2*pollEvery, (*actor).supervise)
 	every(w.nodeFaults, (*actor).breakNode)
+	every(unpackEvery, func(a *actor) { a.unpack(pick(a.rand, a.nodes...), 2) })
 	every(w.safePoints, func(a *actor) { a.keepHouse(pick[int64](a.rand, 0, 0, 6)) })
 	every(w.upkeeps, func(a *actor) {
 		a.expect(a.onAnyNode().upkeep(a.rand.IntN(shards)), fault.Conflict, fault.Unavailable, fault.NotLeader)
@@ -165,6 +167,12 @@ func (a *actor) checkRecovery() {
 		s := a.onAnyNode()
 		a.catchUp(s.node, id)
 		a.must(s.upkeep(id))
+	}
+	for _, n := range a.nodes { // only then do replicas have equal bytes
+		for id := range shards {
+			a.catchUp(n, id)
+		}
+		a.unpack(n, 1)
 	}
 	at, view = a.timestamp("begin to read")
 	a.must(a.readAt(at, tableIn(view)))

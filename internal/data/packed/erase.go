@@ -18,6 +18,7 @@ type Eraser struct {
 }
 
 type erasure struct {
+	// encoded is nil for a page of one entry, which may be huge.
 	encoded []byte
 	gone    map[int]bool
 }
@@ -31,7 +32,9 @@ func (e *Eraser) Erase(it *Iter) {
 	run := *p.lane[p.run]
 	key := string(run.id.appendKey(nil, kindPage, p.bound))
 	if e.pages[key] == nil {
-		e.pages[key] = &erasure{bytes.Clone(p.encoded), map[int]bool{}}
+		if e.pages[key] = (&erasure{gone: map[int]bool{}}); p.page.Len() > 1 {
+			e.pages[key].encoded = bytes.Clone(p.encoded)
+		}
 	}
 	if e.runs[run.id] == nil {
 		e.runs[run.id] = &run
@@ -66,6 +69,9 @@ func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
 
 // rewrite returns nil if no entry is left.
 func (e *erasure) rewrite() ([]byte, error) {
+	if e.encoded == nil {
+		return nil, nil
+	}
 	var page pages.Page
 	if err := page.Open(e.encoded); err != nil || len(e.gone) == page.Len() {
 		return nil, err

@@ -118,7 +118,14 @@ func (it *Iter) leave() {
 
 // First moves to the span's first entry, and sets the direction forwards.
 func (it *Iter) First() bool {
-	return it.start(false, it.plain != nil && it.plain.First(), func(p *place) bool { return p.seekGE(it.lo, it.hi) })
+	seek := func(p *place) bool { return p.seekGE(it.lo, it.hi) }
+	if rest, ok := bytes.CutPrefix(it.hi, it.lo); ok && string(rest) == "\x00" && len(it.places) > 1 {
+		// The span is one key, which most lanes lack. A filter costs less than a page.
+		it.key = append(it.key[:codec.PrefixLen], it.hi...)
+		hash := mvcc.Filter{}.Hash(it.key)
+		seek = func(p *place) bool { return p.mayHave(it.lo, hash) && p.seekGE(it.lo, it.hi) }
+	}
+	return it.start(false, it.plain != nil && it.plain.First(), seek)
 }
 
 // SeekGE is like First, from a user key of the span on.

@@ -23,8 +23,8 @@ func (it *Iter) AppendShared(shared, bare [][]byte, hashes []uint64) ([][]byte, 
 			if run == len(p.lane) {
 				break
 			}
-			var bound []byte
-			filter, bound = p.filter(p.lane[run], key(from), filter[:0])
+			stored, bound := p.filter(p.lane[run], key(from))
+			filter = append(filter[:0], stored...)
 			for to := above(bound); from < to; from++ {
 				if len(filter) > 0 && !(mvcc.Filter{}).Has(filter, hashes[from]) {
 					continue
@@ -38,14 +38,26 @@ func (it *Iter) AppendShared(shared, bare [][]byte, hashes []uint64) ([][]byte, 
 	return shared, it.Error()
 }
 
-// filter appends to dst the run's filter for key, if it has filters, and returns the last key that this covers.
-func (p *place) filter(r *Run, key, dst []byte) (filter, bound []byte) {
-	if p.records.SeekGE(r.id.appendKey(nil, kindFilter, key)) {
+// mayHave reports whether key is worth seeking in the lane.
+func (p *place) mayHave(key []byte, hash uint64) bool {
+	run := p.lane.reaching(key)
+	if p.err != nil || run == len(p.lane) || bytes.Compare(key, p.lane[run].First) < 0 {
+		return false
+	} else if p.covers(key) {
+		return true
+	}
+	filter, _ := p.filter(p.lane[run], key)
+	return len(filter) == 0 || mvcc.Filter{}.Has(filter, hash)
+}
+
+// filter returns the run's filter for key, if it has filters, and the last key that this covers. Both are valid until a seek.
+func (p *place) filter(r *Run, key []byte) (filter, bound []byte) {
+	if p.target = r.id.appendKey(p.target[:0], kindFilter, key); p.records.SeekGE(p.target) {
 		if bound, ok := r.id.keyOf(p.records.Key(), kindFilter); ok {
 			filter, p.err = p.records.ValueAndErr()
-			return append(dst, filter...), bound
+			return filter, bound
 		}
 	}
 	p.err = p.records.Error()
-	return dst, r.Last
+	return nil, r.Last
 }

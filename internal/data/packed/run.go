@@ -115,6 +115,9 @@ func (rs Runs) With(runs ...*Run) Runs { return rs.change(runs, runs) }
 func (rs Runs) Without(runs ...*Run) Runs { return rs.change(runs, nil) }
 
 func (rs Runs) change(out, in []*Run) Runs {
+	if len(out) == 0 {
+		return rs
+	}
 	gone, changed := map[runID]bool{}, map[string][]*Run{}
 	for _, r := range out {
 		gone[r.id], changed[string(r.Prefix())] = true, nil

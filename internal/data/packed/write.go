@@ -62,6 +62,11 @@ func NewWriter(w io.WriteCloser, t Target) *Writer {
 
 // Add takes an entry, whose key lacks its prefix. Keys must ascend.
 func (w *Writer) Add(key, payload []byte) error {
+	if pages.Fills(key, payload) { // or reading and erasing its neighbours would copy it
+		if err := w.endPage(); err != nil {
+			return err
+		}
+	}
 	if w.run.Entries++; w.run.Entries == 1 {
 		w.run.First = bytes.Clone(key)
 	}

@@ -40,6 +40,9 @@ func (b *Builder) Len() int { return len(b.keys) }
 // Full reports whether it is time to Finish.
 func (b *Builder) Full() bool { return len(b.keys) >= fullEntries || len(b.encoder.raw) >= fullBytes }
 
+// Fills reports whether an entry would fill a page by itself.
+func Fills(key, payload []byte) bool { return len(key)+len(payload) >= fullBytes }
+
 // Finish appends the page to dst, and empties the Builder.
 func (b *Builder) Finish(dst []byte) []byte {
 	e := &b.encoder

@@ -61,11 +61,17 @@ func BenchmarkConflicts(b *testing.B) {
 }
 
 func BenchmarkGet(b *testing.B) {
-	random := rand.New(rand.NewPCG(1, 2))
-	r := rigWithNights(b, random, 11, "12345678")
-	for b.Loop() {
-		_, _, err := r.Get(r.snapshot(), key(fmt.Sprintf("%016x", random.Uint64())))
-		require.NoError(b, err)
+	for _, nights := range []int{1, 2, 11} {
+		r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), nights, "12345678")
+		for seed, name := range []string{"missing", "present"} {
+			b.Run(fmt.Sprint(nights, " nights, ", name), func(b *testing.B) {
+				random := rand.New(rand.NewPCG(uint64(seed), 2))
+				for b.Loop() {
+					_, _, err := r.Get(r.snapshot(), key(fmt.Sprintf("%016x", random.Uint64())))
+					require.NoError(b, err)
+				}
+			})
+		}
 	}
 }
 
@@ -101,7 +107,7 @@ func BenchmarkUnpack(b *testing.B) {
 		b.StopTimer()
 		r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), maxLanes+1, "12345678")
 		b.StartTimer()
-		require.NoError(b, r.Unpack(b.Context()))
+		require.NoError(b, r.Unpack(b.Context(), Burdens))
 		require.Len(b, r.lanes(), 1)
 	}
 	reportPerKey(b, maxLanes*nightKeys)

@@ -2,8 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,12 +86,11 @@ func (m *Machine) indexes(shard int, runs packed.Runs) ([]Index, error) {
 		indexes = append(indexes, index)
 		valid = iter.SeekGE(mvcc.Bare(index.span(shard).Hi))
 	}
-	for _, prefix := range slices.Sorted(maps.Keys(runs)) {
-		if index := indexOf([]byte(prefix)); !slices.Contains(indexes, index) {
-			indexes = append(indexes, index)
-		}
+	for prefix := range runs {
+		indexes = append(indexes, indexOf([]byte(prefix)))
 	}
-	return indexes, iter.Close()
+	slices.SortFunc(indexes, func(a, b Index) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Index, b.Index)) })
+	return slices.Compact(indexes), iter.Close()
 }
 
 func indexOf(key []byte) Index { return Index{codec.TableOf(key), codec.IndexOf(key)} }

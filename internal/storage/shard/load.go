@@ -110,8 +110,12 @@ func (c *change) end(e *End) error {
 func (c *change) link(load *Load) (err error) {
 	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
 	c.delete(marker)
-	if linked, err := m.get(marker); linked != nil || err != nil {
+	if linked, err := m.get(marker); err != nil {
 		return err
+	} else if linked != nil { // perhaps by an attempt that failed afterwards, and so listed no run
+		c.state.mu.Lock()
+		defer c.state.mu.Unlock()
+		return m.loadRuns(c.state)
 	}
 	if err := m.mend(c.state.id, load.Attached()); err != nil {
 		return err
@@ -151,7 +155,8 @@ func (m *Machine) ingestLinks(inputs [][]string) ([]struct{}, error) {
 			return nil, err
 		}
 	}
-	return make([]struct{}, len(inputs)), m.ingest(slices.Concat(inputs...), nil)
+	listed, err := m.ingest(slices.Concat(inputs...))
+	return make([]struct{}, len(inputs)), errors.Join(err, listed())
 }
 
 // scratchFiles are the inputs of one Ingest.

@@ -82,9 +82,9 @@ type state struct {
 	locks   *lockTable
 	// runs also changes when some are unpacked, so even who applies reads it under mu.
 	runs packed.Runs
-	// erasing is held, before mu, by whoever takes entries away or copies them.
+	// erasing is held, before mu, by whoever takes entries away or stores copies of them.
 	erasing sync.Mutex
-	// installs counts the times that all its data was replaced.
+	// installs counts the times that all its data was replaced. It changes under both locks.
 	installs int
 	// freed counts the bytes collected from each index since it was last compacted.
 	freed map[Index]uint64
@@ -177,15 +177,9 @@ func (m *Machine) loadAll() error {
 func (m *Machine) load(s *state) error {
 	s.locks.discard()
 	s.applied, s.header, s.dead = 0, header{}, nil
-	records, err := m.db.NewIter(dataSpan(s.id).packed().options())
-	if err != nil {
+	if err := m.loadRuns(s); err != nil {
 		return err
 	}
-	runs, err := packed.Find(records)
-	if err = errors.Join(err, records.Close()); err != nil {
-		return err
-	}
-	s.runs = packed.Runs{}.With(runs...)
 	if applied, err := m.get(stateKey(s.id, kindApplied)); err != nil {
 		return err
 	} else if applied != nil {
@@ -206,6 +200,18 @@ func (m *Machine) load(s *state) error {
 		s.locks.add(&set)
 		return true, nil
 	})
+}
+
+func (m *Machine) loadRuns(s *state) error {
+	records, err := m.db.NewIter(dataSpan(s.id).packed().options())
+	if err != nil {
+		return err
+	}
+	runs, err := packed.Find(records)
+	if err = errors.Join(err, records.Close()); err == nil {
+		s.runs = packed.Runs{}.With(runs...)
+	}
+	return err
 }
 
 func (m *Machine) shard(id int) *state {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -52,17 +51,12 @@ func (m *Machine) unflushed(span Span) (*pebble.Iterator, error) {
 	return m.db.NewIter(options)
 }
 
-// ingest returns once the store lists the files among its own, which a probe
-// relies on: Pebble queues files behind a memtable that they overlap.
-func (m *Machine) ingest(paths []string, excise *Span) (err error) {
-	var stats pebble.IngestOperationStats
-	if excise == nil {
-		stats, err = m.db.IngestWithStats(context.Background(), paths)
-	} else {
-		stats, err = m.db.IngestAndExcise(context.Background(), paths, nil, nil, excise.stored())
+// ingest adds files to the store. Pebble queues them behind a memtable that they overlap,
+// and a probe sees only the files that it lists. So the caller then awaits listed.
+func (m *Machine) ingest(paths []string) (listed func() error, err error) {
+	stats, err := m.db.IngestWithStats(context.Background(), paths)
+	if stats.MemtableOverlappingFiles > 0 {
+		return m.flusher.flush, err
 	}
-	if excise != nil || stats.MemtableOverlappingFiles > 0 {
-		err = errors.Join(err, m.flusher.flush())
-	}
-	return err
+	return func() error { return nil }, err
 }

@@ -37,18 +37,19 @@ func (m *Machine) exciseDead(ctx context.Context) error {
 	return err
 }
 
-// excise keeps a snapshot from being installed meanwhile, which may bring back a run that was unpacked here.
 func (m *Machine) excise(ctx context.Context, s *state) error {
-	s.erasing.Lock()
-	defer s.erasing.Unlock()
 	s.mu.Lock()
-	dead := s.dead
+	dead, installs := s.dead, s.installs
 	s.dead = nil
 	s.mu.Unlock()
 	// An excise is durable at once, so the entries that made the ranges dead must be.
 	err := m.Sync()
 	for i := 0; i < len(dead) && err == nil; i++ {
-		err = m.db.Excise(ctx, dead[i])
+		s.erasing.Lock()
+		if s.installs == installs { // a snapshot may bring back a run that was unpacked here
+			err = m.db.Excise(ctx, dead[i])
+		}
+		s.erasing.Unlock()
 	}
 	return err
 }

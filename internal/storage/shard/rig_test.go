@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/data/codec"
@@ -35,6 +37,8 @@ type rig struct {
 	revision int64
 	lastLoad mvcc.Timestamp
 	files    int64
+	// onDisk, if set, comes before each operation of the store's, and may fail it.
+	onDisk atomic.Pointer[func(errorfs.Op) error]
 }
 
 func newRig(t testing.TB) *rig {
@@ -51,7 +55,14 @@ func openRig(t require.TestingT, fs vfs.FS, dir string) *rig {
 
 func (r *rig) open() {
 	options := mvcc.StoreOptions(32 << 20)
-	options.FS = r.fs
+	if options.FS = r.fs; r.fs != vfs.Default {
+		options.FS = errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if hook := r.onDisk.Load(); hook != nil {
+				return (*hook)(op)
+			}
+			return nil
+		}))
+	}
 	var err error
 	r.Machine, err = Open(Config{Dir: r.dir, Options: options, FilePath: r.path})
 	require.NoError(r.t, err)
@@ -67,6 +78,10 @@ func (r *rig) crash() {
 	require.NoError(r.t, r.Close())
 	r.fs = survivor
 	r.open()
+	r.replay()
+}
+
+func (r *rig) replay() {
 	applied, err := r.Applied(testShard)
 	require.NoError(r.t, err)
 	_, err = r.Apply(testShard, r.log[applied:])

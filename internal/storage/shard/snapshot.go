@@ -3,6 +3,7 @@ package shard
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -191,7 +192,8 @@ func (in *incoming) Install() error {
 	defer s.erasing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := m.ingest(in.files.paths, new(dataSpan(s.id).packed()))
+	_, err := m.db.IngestAndExcise(context.Background(), in.files.paths, nil, nil, dataSpan(s.id).packed().stored())
+	err = errors.Join(err, m.flusher.flush()) // see ingest
 	s.installs++
 	loadErr := m.load(s)
 	s.dropped = s.applied == 0
@@ -201,12 +203,15 @@ func (in *incoming) Install() error {
 // Close implements replica.Incoming.
 func (in *incoming) Close() error { return in.files.remove() }
 
-// Drop implements replica.Machine. It installs a snapshot of nothing, which
-// frees the disk space of its runs at once.
+// Drop implements replica.Machine. It installs a snapshot of nothing, and then
+// cuts the plain entries out of the files that they share with other shards.
 func (m *Machine) Drop(shard int) error {
 	in, err := m.Receive(shard, 0, bytes.NewReader([]byte{format, 0, 0, 0}))
 	if err != nil {
 		return err
 	}
-	return errors.Join(in.Install(), in.Close())
+	if err := errors.Join(in.Install(), in.Close()); err != nil {
+		return err
+	}
+	return m.db.Excise(context.Background(), dataSpan(shard).stored())
 }

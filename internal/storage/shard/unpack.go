@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,12 +21,14 @@ const (
 	maxLanes = 16
 	// maxSmallRuns bounds an index's runs of under smallRun entries, each of which is a file.
 	maxSmallRuns, smallRun = 64, 4096
-	// unpackSlice is how many bytes are copied at a time, while collection waits.
-	unpackSlice = 16 << 20
+	// unpackSlice is how many bytes are copied at a time, and leastSlice how many after a copy was wasted.
+	unpackSlice, leastSlice = 16 << 20, 1 << 20
+	// pauseEvery is about how many entries are copied in a millisecond.
+	pauseEvery = 2048
 )
 
-// burdens returns those of an index's runs that should be unpacked.
-func burdens(lanes []packed.Lane) []*packed.Run {
+// Burdens returns those of an index's runs that should be unpacked.
+func Burdens(lanes []packed.Lane) []*packed.Run {
 	var due, small []*packed.Run
 	for i, lane := range lanes {
 		for _, run := range lane {
@@ -45,22 +46,20 @@ func burdens(lanes []packed.Lane) []*packed.Run {
 	return due
 }
 
-// Unpack turns the runs that are due into plain entries. No reader can tell, so
-// each replica does it by itself. One call may run at a time.
-func (m *Machine) Unpack(ctx context.Context) error {
+// Unpack turns into plain entries the runs that choose picks from each index's. No reader
+// can tell, so each replica does it by itself. One call may run at a time.
+func (m *Machine) Unpack(ctx context.Context, choose func([]packed.Lane) []*packed.Run) (err error) {
 	for _, s := range m.held() {
 		s.mu.RLock()
 		runs, installs := s.runs, s.installs
 		s.mu.RUnlock()
-		for _, prefix := range slices.Sorted(maps.Keys(runs)) {
-			if due := burdens(runs[prefix]); due != nil {
-				if err := m.newUnpacking(s, installs, due).run(ctx); err != nil {
-					return err
-				}
+		for _, lanes := range runs {
+			if due := choose(lanes); len(due) > 0 && ctx.Err() == nil {
+				err = errors.Join(err, m.newUnpacking(s, installs, due).run(ctx))
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 // unpacking copies runs of one index, and then removes them. Meanwhile, or after
@@ -80,35 +79,75 @@ func (m *Machine) newUnpacking(s *state, installs int, due []*packed.Run) *unpac
 }
 
 func (u *unpacking) run(ctx context.Context) error {
-	for u.left.Lo != nil {
-		if err := yield.Pause(ctx); err != nil {
-			return err
-		}
-		if stale, err := u.step(); stale || err != nil {
+	for {
+		if over, err := u.step(ctx); over || err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// step excludes whatever takes entries away, which the copy would bring back.
-func (u *unpacking) step() (stale bool, err error) {
+// erased counts the entries that the index's runs have lost, unless the index or the replica is gone.
+func (u *unpacking) erased() (n int64, gone bool) {
+	s := u.state
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	lanes := s.runs.Of(u.due[0].Prefix())
+	for _, run := range slices.Concat(lanes...) {
+		n += run.Erased
+	}
+	return n, s.installs != u.installs || lanes == nil
+}
+
+// step copies one slice or, after the last, removes the runs.
+func (u *unpacking) step(ctx context.Context) (over bool, err error) {
+	if u.left.Lo == nil {
+		return true, u.remove()
+	}
+	erased, gone := u.erased()
+	if gone {
+		return true, nil
+	}
+	files := scratchFiles{m: u.m}
+	defer func() { err = errors.Join(err, files.remove()) }()
+	next, err := u.copySlice(ctx, &files)
+	if err != nil {
+		return false, err
+	}
+	listed, err := u.store(files.paths, erased)
+	if listed == nil { // a shorter copy is likelier to fit between two collections
+		u.slice = min(u.slice, leastSlice)
+		return false, err
+	}
+	u.left.Lo, u.slice = next, min(2*u.slice, unpackSlice)
+	return false, errors.Join(err, listed())
+}
+
+// store ingests a copy, unless entries have been taken away since it began: it would bring them back.
+func (u *unpacking) store(paths []string, erased int64) (listed func() error, err error) {
+	u.state.erasing.Lock()
+	defer u.state.erasing.Unlock()
+	if now, gone := u.erased(); gone || now != erased {
+		return nil, nil
+	}
+	// Ingest is durable at once, so the entries that erased what the copy lacks must be.
+	if err := u.m.Sync(); err != nil {
+		return nil, err
+	}
+	return u.m.ingest(paths)
+}
+
+func (u *unpacking) remove() (err error) {
 	s := u.state
 	s.erasing.Lock()
 	defer s.erasing.Unlock()
-	s.mu.RLock()
-	stale = s.installs != u.installs || s.runs.Of(u.left.Lo) == nil
-	s.mu.RUnlock()
-	if stale {
-		return true, nil
-	}
-	if err := u.copySlice(); err != nil || u.left.Lo != nil {
-		return false, err
+	if _, gone := u.erased(); gone {
+		return nil
 	}
 	batch := u.m.db.NewBatch()
+	var dead []pebble.KeyRange
 	for _, run := range u.due {
 		records := run.Records()
-		err = errors.Join(err, batch.DeleteRange(records.Start, records.End, nil))
+		dead, err = append(dead, records), errors.Join(err, batch.DeleteRange(records.Start, records.End, nil))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -116,43 +155,40 @@ func (u *unpacking) step() (stale bool, err error) {
 		err = batch.Commit(pebble.NoSync)
 	}
 	if err == nil {
-		s.runs = s.runs.Without(u.due...)
-		for _, run := range u.due {
-			s.dead = append(s.dead, run.Records())
-		}
+		s.runs, s.dead = s.runs.Without(u.due...), append(s.dead, dead...)
 	}
-	return false, errors.Join(err, batch.Close())
+	return errors.Join(err, batch.Close())
 }
 
-func (u *unpacking) copySlice() (err error) {
+// copySlice writes a file, and returns the key that the next begins at, or nil.
+func (u *unpacking) copySlice(ctx context.Context, files *scratchFiles) (next []byte, err error) {
 	iter, err := packed.NewRunIter(u.m.db, packed.Runs{}.With(u.due...))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	files := scratchFiles{m: u.m}
-	defer func() { err = errors.Join(err, iter.Close(), files.remove()) }()
-	iter.Within(u.left.Lo, u.left.Hi)
-	if u.left.Lo = nil; !iter.First() {
-		return iter.Error()
-	}
+	defer func() { err = errors.Join(err, iter.Close()) }()
 	sst, err := files.create()
 	if err != nil {
-		return err
+		return nil, err
 	}
+	defer func() { err = errors.Join(err, sst.Close()) }()
+	iter.Within(u.left.Lo, u.left.Hi)
 	var key, value []byte
-	for size := 0; iter.Valid() && err == nil; iter.Next() {
-		if size >= u.slice && !slices.Equal(key[:len(key)-mvcc.VersionLen], iter.Key()) {
-			u.left.Lo = slices.Clone(iter.Key())
-			break
+	for valid, size, n := iter.First(), 0, 0; valid; valid, n = iter.Next(), n+1 {
+		if n%pauseEvery == 0 {
+			if err := yield.Pause(ctx); err != nil {
+				return nil, err
+			}
 		}
-		tag, payload, failure := iter.Value()
+		if size >= u.slice && !slices.Equal(key[:len(key)-mvcc.VersionLen], iter.Key()) {
+			return slices.Clone(iter.Key()), nil
+		}
+		tag, payload, err := iter.Value()
 		key, value = mvcc.AppendVersion(append(key[:0], iter.Key()...), iter.Version()), append(append(value[:0], tag), payload...)
 		size += len(key) - codec.PrefixLen + len(value)
-		err = errors.Join(failure, sst.Set(key, value))
+		if err = errors.Join(err, sst.Set(key, value)); err != nil {
+			return nil, err
+		}
 	}
-	// Ingest is durable at once, so the entries that erased what the copy lacks must be.
-	if err = errors.Join(err, iter.Error(), sst.Close(), u.m.Sync()); err != nil {
-		return err
-	}
-	return u.m.ingest(files.paths, nil)
+	return nil, nil
 }

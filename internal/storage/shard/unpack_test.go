@@ -2,10 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -25,9 +24,10 @@ func (r *rig) unpacking(runs []*packed.Run) *unpacking {
 	return r.newUnpacking(s, s.installs, runs)
 }
 
+func everyRun(lanes []packed.Lane) []*packed.Run { return slices.Concat(lanes...) }
+
 func (r *rig) unpackAll() {
-	_, err := r.unpacking(slices.Concat(r.lanes()...)).step()
-	require.NoError(r.t, err)
+	require.NoError(r.t, r.Unpack(context.Background(), everyRun))
 	require.Empty(r.t, r.lanes())
 }
 
@@ -51,104 +51,6 @@ func (r *rig) reinstall() {
 	require.NoError(r.t, errors.Join(in.Install(), in.Close()))
 }
 
-// history is what each snapshot that is still kept should see.
-type history []struct {
-	snapshot mvcc.Snapshot
-	entries  map[string]string
-}
-
-func (h history) check(r *rig, random *rand.Rand, name func() string) {
-	past := h[random.IntN(len(h))]
-	lo, hi := name(), name()
-	span := Span{key(min(lo, hi)), key(max(lo, hi))}
-	if random.IntN(3) == 0 {
-		span = wholeIndex()[0]
-	}
-	var want []string
-	for _, k := range slices.Sorted(maps.Keys(past.entries)) {
-		if bytes.Compare(key(k), span.Lo) >= 0 && bytes.Compare(key(k), span.Hi) < 0 {
-			want = append(want, k+"="+past.entries[k])
-		}
-	}
-	for _, reverse := range []bool{false, true} {
-		got, err := r.scan(Read{Snapshot: past.snapshot, Spans: []Span{span}, Reverse: reverse})
-		require.NoError(r.t, err)
-		require.Equal(r.t, want, got)
-		slices.Reverse(want)
-	}
-	payload, found, err := r.Get(past.snapshot, key(lo))
-	require.NoError(r.t, err)
-	require.Equal(r.t, []any{past.entries[lo], past.entries[lo] != ""}, []any{string(payload), found})
-}
-
-func TestRunsMatchAModelWhileErasedAndUnpacked(t *testing.T) {
-	for seed := range uint64(12) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			r, random, now := newRig(t), rand.New(rand.NewPCG(seed, 1)), map[string]string{}
-			name := func() string { return fmt.Sprintf("%04d", random.IntN(4000)) }
-			stretch := func(visit func(name string)) {
-				from, every := random.IntN(4000), 1+random.IntN(3)
-				for i := range 1 + random.IntN(1<<random.IntN(12)) {
-					visit(fmt.Sprintf("%04d", (from+i*every)%4000))
-				}
-			}
-			var kept history
-			var copying *unpacking
-			for step := range 150 {
-				value := fmt.Sprint("v", step)
-				switch action := random.IntN(20); {
-				case action < 5:
-					fresh := map[string]string{}
-					stretch(func(name string) {
-						if now[name] == "" {
-							fresh[name] = value
-						}
-					})
-					if maps.Copy(now, fresh); len(fresh) > 0 {
-						r.importAll(fresh)
-					}
-				case action < 10:
-					changes, deleting := map[string]Mutation{}, random.IntN(3) > 0
-					stretch(func(name string) {
-						if changes[name], now[name] = put(name, value), value; deleting {
-							changes[name] = del(name, "")
-							delete(now, name)
-						}
-					})
-					r.write(slices.Collect(maps.Values(changes))...)
-				case action < 13 && len(kept) > 0:
-					kept = kept[random.IntN(len(kept)):]
-					r.collectAll(kept[0].snapshot.At)
-				case action < 18 && copying != nil:
-					stale, err := copying.step()
-					if require.NoError(t, err); stale || copying.left.Lo == nil {
-						copying = nil
-					}
-				case action < 18 && r.lanes() != nil:
-					runs := slices.Concat(r.lanes()...)
-					copying = r.unpacking(runs[random.IntN(len(runs)):])
-					copying.slice = 8 << 10
-				case action == 18:
-					r.crash()
-					copying = nil
-				case len(r.log) > 0:
-					r.reinstall()
-				}
-				require.NoError(t, r.Reclaim(t.Context()))
-				kept = append(kept, history{{r.snapshot(), maps.Clone(now)}}...)
-				kept.check(r, random, name)
-			}
-			r.collectAll(r.now())
-			if r.lanes() != nil {
-				r.unpackAll()
-			}
-			require.Equal(t, len(now), r.count(dataSpan(testShard)), "one version of each key, and no tombstone")
-			require.Zero(t, r.count(dataSpan(testShard).packed()))
-		})
-	}
-}
-
 func TestRunsStayFew(t *testing.T) {
 	for name, nameOf := range map[string]func(night, i int) string{
 		"overlapping": func(night, i int) string { return fmt.Sprintf("%d-%03d", i, night) },
@@ -156,15 +58,15 @@ func TestRunsStayFew(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			for night := range 100 {
+			for night := range 365 {
 				r.importAll(map[string]string{nameOf(night, 0): "x", nameOf(night, 1): "x"})
-				require.NoError(t, r.Unpack(t.Context()))
+				require.NoError(t, r.Unpack(t.Context(), Burdens))
 				require.LessOrEqual(t, len(r.lanes()), maxLanes)
 				require.LessOrEqual(t, len(slices.Concat(r.lanes()...)), maxSmallRuns)
 			}
 			all, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
 			require.NoError(t, err)
-			require.Len(t, all, 200)
+			require.Len(t, all, 730)
 		})
 	}
 }

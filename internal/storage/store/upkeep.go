@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/shard"
 )
 
 // upkeepEvery is slow because a round is only a backstop: statements and jobs
@@ -43,7 +44,7 @@ func (s *Store) upkeep() {
 // unpack has a goroutine of its own, since one round may take minutes.
 func (s *Store) unpack() {
 	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, upkeepEvery); {
-		if err := s.machine.Unpack(ctx); err != nil && ctx.Err() == nil {
+		if err := s.machine.Unpack(ctx, shard.Burdens); err != nil && ctx.Err() == nil {
 			slog.Warn("old loads could not be unpacked, which will be tried again", "error", err)
 		}
 	}

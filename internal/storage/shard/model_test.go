@@ -1,0 +1,258 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+	"bulkhead/internal/storage/replica"
+)
+
+const modelKeys = 4000
+
+// modelName gives keys of which many begin others. One is empty, and a few are as long as a key may be.
+func modelName(i int) string {
+	switch stem := fmt.Sprintf("%04d", i/4); {
+	case i == 0:
+		return ""
+	case i%997 == 0:
+		return stem + string(bytes.Repeat([]byte{0xFF}, codec.MaxKeySize-len(stem)))
+	default:
+		return stem + []string{"", "\x00", "\x00\x00", "\x09"}[i%4]
+	}
+}
+
+// moment is what a snapshot should see.
+type moment struct {
+	snapshot mvcc.Snapshot
+	entries  map[string]string
+}
+
+func (m moment) check(r *rig, random *rand.Rand) error {
+	lo, hi := modelName(random.IntN(modelKeys)), modelName(random.IntN(modelKeys))
+	for _, span := range []Span{keySpan(key(lo)), {key(min(lo, hi)), key(max(lo, hi))}, wholeIndex()[0]}[:2+random.IntN(2)] {
+		var names, want []string
+		for name := range m.entries {
+			if k := key(name); bytes.Compare(k, span.Lo) >= 0 && bytes.Compare(k, span.Hi) < 0 {
+				names = append(names, name)
+			}
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			want = append(want, name+"="+m.entries[name])
+		}
+		for _, reverse := range []bool{false, true} {
+			got, err := r.scan(Read{Snapshot: m.snapshot, Spans: []Span{span}, Reverse: reverse})
+			if err != nil {
+				return err
+			} else if !slices.Equal(want, got) {
+				return fmt.Errorf("from %.24q to %.24q (reverse: %t) came %d entries that are not the model's %d", span.Lo, span.Hi, reverse, len(got), len(want))
+			}
+			slices.Reverse(want)
+		}
+	}
+	return nil
+}
+
+// model changes a shard at random, and knows what each snapshot that is still kept should see.
+type model struct {
+	*rig
+	random *rand.Rand
+	latest map[string]string
+	kept   []moment
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	m := &model{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 1)), latest: map[string]string{}}
+	m.remember()
+	return m
+}
+
+func (m *model) remember() { m.kept = append(m.kept, moment{m.snapshot(), maps.Clone(m.latest)}) }
+
+func (m *model) somePast() moment { return m.kept[m.random.IntN(len(m.kept))] }
+
+func (m *model) stretch() (names []string) {
+	from, every := m.random.IntN(modelKeys), 1+m.random.IntN(3)
+	for i := range 1 + m.random.IntN(1<<m.random.IntN(12)) {
+		names = append(names, modelName((from+i*every)%modelKeys))
+	}
+	return names
+}
+
+func (m *model) change() {
+	defer m.remember()
+	switch value, action := fmt.Sprint("v", len(m.log)), m.random.IntN(14); {
+	case action < 5:
+		fresh := map[string]string{}
+		for _, name := range m.stretch() {
+			if m.latest[name] == "" {
+				fresh[name] = value
+			}
+		}
+		if maps.Copy(m.latest, fresh); len(fresh) > 0 {
+			m.importAll(fresh)
+		}
+	case action < 10:
+		changes, deleting := map[string]Mutation{}, m.random.IntN(3) > 0
+		for _, name := range m.stretch() {
+			if changes[name], m.latest[name] = put(name, value), value; deleting {
+				changes[name] = del(name, "")
+				delete(m.latest, name)
+			}
+		}
+		m.write(slices.Collect(maps.Values(changes))...)
+	case action < 13:
+		m.kept = m.kept[m.random.IntN(len(m.kept)):]
+		m.collectAll(m.kept[0].snapshot.At)
+	case len(m.log) > 0:
+		m.reinstall()
+	}
+}
+
+// endsClean checks a replica that has applied the model's log, whose garbage is all collected.
+func (m *model) endsClean(r *rig) {
+	r.unpackAll()
+	require.NoError(m.t, moment{m.snapshot(), m.latest}.check(r, m.random))
+	require.Equal(m.t, len(m.latest), r.count(dataSpan(testShard)), "one version of each key, and no tombstone")
+	require.Zero(m.t, r.count(dataSpan(testShard).packed()))
+}
+
+func TestRunsMatchAModelWhileErasedAndUnpacked(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			var copying *unpacking
+			for range 150 {
+				switch action := m.random.IntN(20); {
+				case action < 5 && copying != nil:
+					copying.slice = 8 << 10
+					over, err := copying.step(t.Context())
+					if require.NoError(t, err); over {
+						copying = nil
+					}
+				case action < 5 && m.lanes() != nil:
+					runs := everyRun(m.lanes())
+					copying = m.unpacking(runs[m.random.IntN(len(runs)):])
+				case action == 5:
+					m.crash()
+					copying = nil
+				default:
+					m.change()
+				}
+				require.NoError(t, m.Reclaim(t.Context()))
+				require.NoError(t, m.somePast().check(m.rig, m.random))
+			}
+			m.collectAll(m.now())
+			m.endsClean(m.rig)
+		})
+	}
+}
+
+// Unpacking, reclaiming and a reader run beside the log, and the power fails at any write of any of them.
+func TestRunsSurviveRacesAndPowerLoss(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			survivors := m.losePower(seed)
+			var past atomic.Pointer[moment]
+			past.Store(new(m.somePast()))
+			readers, choices := rand.New(rand.NewPCG(seed, 2)), rand.New(rand.NewPCG(seed, 3))
+			stop := meanwhile(t,
+				func() error { return m.Reclaim(t.Context()) },
+				func() error {
+					return m.Unpack(t.Context(), func(lanes []packed.Lane) []*packed.Run { return everyRun(lanes[choices.IntN(len(lanes))+1:]) })
+				},
+				func() error {
+					err := past.Load().check(m.rig, readers)
+					if _, blocked := errors.AsType[*Blocked](err); blocked || fault.Is(err, fault.TooOld) {
+						return nil
+					}
+					return err
+				})
+			defer stop()
+			for range 80 {
+				m.change()
+				past.Store(new(m.somePast()))
+			}
+			m.collectAll(m.now())
+			stop()
+			for _, disk := range survivors() {
+				for file := range m.files {
+					path := m.path(testShard, replica.File{Size: file + 1})
+					require.NoError(t, errors.Join(disk.RemoveAll(path), vfs.CopyAcrossFS(m.fs, path, disk, path)))
+				}
+				r := openRig(t, disk, "")
+				r.log = m.log
+				r.replay()
+				m.endsClean(r)
+				require.NoError(t, r.Close())
+			}
+			m.endsClean(m.rig)
+		})
+	}
+}
+
+// losePower keeps what some of the store's writes would have left, had the power failed there.
+func (r *rig) losePower(seed uint64) (survivors func() []vfs.FS) {
+	const most = 6
+	var (
+		mu     sync.Mutex
+		writes int
+		disks  = make([]vfs.FS, most)
+	)
+	random := rand.New(rand.NewPCG(seed, 4))
+	r.onDisk.Store(new(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			writes++
+			if i := random.IntN(writes); i < most { // each write is as likely as any
+				disks[i] = r.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: random})
+			}
+		}
+		return nil
+	}))
+	return func() []vfs.FS {
+		r.onDisk.Store(nil)
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.DeleteFunc(slices.Clone(disks), func(disk vfs.FS) bool { return disk == nil })
+	}
+}
+
+// meanwhile repeats each task until stop.
+func meanwhile(t *testing.T, tasks ...func() error) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() {
+			for ctx.Err() == nil && assert.NoError(t, task()) {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}

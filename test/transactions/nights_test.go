@@ -1,0 +1,96 @@
+package transactions
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+const nights, rowsANight = 20, 300
+
+type parcel struct{ code, kg int }
+
+// parcels is what the table should hold, by id.
+type parcels map[int]parcel
+
+func (p parcels) check(f *fixture) {
+	f.t.Helper()
+	var rows []string
+	heavy := 0
+	for _, id := range slices.Sorted(maps.Keys(p)) {
+		if rows = append(rows, fmt.Sprintf("%d c%d %d", id, p[id].code, p[id].kg)); p[id].kg >= 50 {
+			heavy++
+		}
+	}
+	f.gives("SELECT CONCAT_WS(' ', id, code, kg) FROM t ORDER BY id", rows...)
+	slices.Reverse(rows)
+	f.gives("SELECT CONCAT_WS(' ', id, code, kg) FROM t ORDER BY id DESC", rows...)
+	f.gives("SELECT COUNT(*) FROM t WHERE kg >= 50", fmt.Sprint(heavy))
+}
+
+// Every night's keys fall between those of the others, so runs pile up, lose entries and are unpacked.
+func TestOverlappingNightsMatchAModel(t *testing.T) {
+	t.Parallel()
+	f := on(t, testcluster.Start(t, testcluster.Options{Shards: 3}), "SET GLOBAL version_retention_seconds = 1",
+		"CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(20), code VARCHAR(20), kg INT, UNIQUE KEY by_code (code))")
+	random, want := rand.New(rand.NewPCG(1, 2)), parcels{}
+	ids := random.Perm(nights * rowsANight)
+	load := func(name string, ids []int) string {
+		var text strings.Builder
+		text.WriteString("id,code,kg\n")
+		for _, id := range ids {
+			fmt.Fprintf(&text, "%d,c%d,%d\n", id, id, id%100)
+		}
+		return fmt.Sprintf("IMPORT INTO t (id, code, kg) FROM '%s'", f.WriteFile(name+".csv", []byte(text.String())))
+	}
+	var deleted []int
+	for night := range nights {
+		fresh := slices.Concat(ids[night*rowsANight:][:rowsANight], deleted[:len(deleted)/2])
+		deleted = deleted[len(deleted)/2:]
+		f.exec(load(fmt.Sprint("night", night), fresh))
+		for _, id := range fresh {
+			want[id] = parcel{id, id % 100}
+		}
+		f.exec(fmt.Sprintf("UPDATE t SET kg = kg + 1, code = CONCAT('c', -id) WHERE id %% 23 = %d", night))
+		f.exec(fmt.Sprintf("DELETE FROM t WHERE id %% 29 = %d", night))
+		for _, id := range slices.Sorted(maps.Keys(want)) {
+			if id%29 == night {
+				delete(want, id)
+				deleted = append(deleted, id)
+			} else if id%23 == night {
+				want[id] = parcel{-id, want[id].kg + 1}
+			}
+		}
+		switch night {
+		case 4:
+			f.exec("ALTER TABLE t ADD COLUMN added INT NOT NULL DEFAULT 7")
+		case 8:
+			f.exec("ALTER TABLE t DROP COLUMN note")
+		case 12:
+			f.Restart("node-1")
+		}
+		want.check(f)
+	}
+	f.awaitCollection()
+	f.Wipe("node-1")
+	f.Restart("node-1")
+	f.exec("CREATE INDEX by_kg ON t (kg, added)")
+	want.check(f)
+	f.gives("SELECT SUM(added) FROM t", fmt.Sprint(7*len(want)))
+	require.Equal(t, erDuplicate, testcluster.ErrorCode(run(f.dbs[1], load("again", slices.Sorted(maps.Keys(want))[:1]))))
+	require.Equal(t, "OK", f.verdict("t"))
+
+	f.exec("TRUNCATE t")
+	f.gives("SELECT COUNT(*) FROM t", "0")
+}
+
+// awaitCollection leaves time for the safe point to pass all writes, and for a round of collecting and one of unpacking.
+func (f *fixture) awaitCollection() { time.Sleep(8 * time.Second) }
