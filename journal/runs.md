@@ -48,3 +48,26 @@ The whole jobs are in [docs/performance.md](../docs/performance.md), and the pag
   the run would have been cut out of the new data. Freeing now excludes installing.
 - A snapshot took one iterator for each key area. A run unpacked between two of them would have been in neither. They are now clones of one.
 - The writer and the deriver shared one copy of the last key. A test that drops an entry on purpose showed it, by panicking.
+
+## What a review found
+
+Each was shown by a test in `internal/storage/shard` first, but for the last two, which came from reading.
+
+| Defect | Cure |
+|---|---|
+| A link that failed after its ingest found its marker at the next try, and listed no run. The replica lacked the load until it restarted. | The marker makes it read its runs again. |
+| Collection, and so the shard's log, waited while 16 MiB were unpacked. | The copy is made outside the lock, and thrown away if an entry was erased meanwhile. |
+| A dropped replica's plain entries stayed in the files that it shared with its neighbours. | They are excised. |
+| Collecting a small row rewrote a 16 MiB row on the same page, 512 times in a batch at worst. | A row that fills a page has its own. |
+| A snapshot's files of runs each deleted a range, for which Pebble rewrites a file. | Only the other two parts do. |
+| Unpacking ignored the disk's reserve, on all replicas on the same night. | It begins only with room for three times the runs, and stops at an import's reserve. |
+| One index that could not be unpacked held up all after it. | The round goes on. |
+
+Space after a crash between removing runs and freeing their files was suspected too, but Pebble deletes files that a range deletion covers.
+
+A point read decoded a page in every overlapping run. It now asks their filters, if there are several. `BenchmarkGet` in µs, two alternating runs on a busy machine:
+
+| Nights | A missing key, before | After | A present key, before | After |
+|---|---|---|---|---|
+| 2 | 21, 26 | 8, 7 | 23, 27 | 16, 21 |
+| 11 | 110, 164 | 26, 23 | 109, 108 | 37, 34 |

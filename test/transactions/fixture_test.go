@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,6 +87,15 @@ func (f *fixture) column(db sqlclient.Querier, query string) (values []string) {
 func (f *fixture) gives(query string, want ...string) {
 	f.t.Helper()
 	require.Equal(f.t, want, f.column(f.dbs[2], query), query)
+}
+
+// awaitReplicas returns once all have caught up.
+func (f *fixture) awaitReplicas() {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool {
+		report, err := sqlclient.Status(f.t.Context(), f.dbs[2])
+		return err == nil && report.SafeToRestart
+	}, time.Minute, 100*time.Millisecond)
 }
 
 // verdict returns what CHECK TABLE says.

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/app/sqlclient"
 	"bulkhead/test/testcluster"
 )
 
@@ -88,10 +87,7 @@ func TestTransfersKeepTheTotalWhileNodesDie(t *testing.T) {
 		f.Kill(node)
 		progress()
 		f.Restart(node)
-		require.Eventually(t, func() bool {
-			report, err := sqlclient.Status(ctx, f.dbs[2])
-			return err == nil && report.SafeToRestart
-		}, time.Minute, 100*time.Millisecond)
+		f.awaitReplicas()
 	}
 	stop()
 	clients.Wait()

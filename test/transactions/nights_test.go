@@ -79,9 +79,14 @@ func TestOverlappingNightsMatchAModel(t *testing.T) {
 		}
 		want.check(f)
 	}
-	f.awaitCollection()
-	f.Wipe("node-1")
-	f.Restart("node-1")
+	// Nothing tells a client of collection and unpacking, which have a round every 3 seconds. No answer may depend on them.
+	for end := time.Now().Add(7 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		want.check(f)
+	}
+	f.Wipe("node-3")
+	f.Restart("node-3")
+	f.awaitReplicas()
+	f.Kill("node-1") // so that the rebuilt replicas count
 	f.exec("CREATE INDEX by_kg ON t (kg, added)")
 	want.check(f)
 	f.gives("SELECT SUM(added) FROM t", fmt.Sprint(7*len(want)))
@@ -91,6 +96,3 @@ func TestOverlappingNightsMatchAModel(t *testing.T) {
 	f.exec("TRUNCATE t")
 	f.gives("SELECT COUNT(*) FROM t", "0")
 }
-
-// awaitCollection leaves time for the safe point to pass all writes, and for a round of collecting and one of unpacking.
-func (f *fixture) awaitCollection() { time.Sleep(8 * time.Second) }

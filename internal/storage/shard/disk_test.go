@@ -9,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
 )
 
@@ -127,6 +130,34 @@ func TestSpaceOfUnpackedRunsComesBack(t *testing.T) {
 	}
 }
 
+func TestUnpackingLeavesAFullDiskAlone(t *testing.T) {
+	for name, rooms := range map[string][]uint64{"too small for the copy": {100 << 10}, "filled meanwhile": {1 << 30, 0}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.importRandom(2000)
+			r.room = func() (room uint64, _ error) {
+				room, rooms = rooms[0], rooms[1:]
+				return room, nil
+			}
+			u := r.unpacking(everyRun(r.lanes()))
+			u.slice = 8 << 10
+			require.True(t, fault.Is(u.run(t.Context()), fault.NoSpace))
+			require.Less(t, r.count(dataSpan(testShard)), 100)
+		})
+	}
+}
+
+func TestAFailedUnpackingHoldsUpNoOther(t *testing.T) {
+	r := newRig(t)
+	for _, r.index = range []schema.IndexID{unique + 1, unique} {
+		r.importAll(map[string]string{"a": "1"})
+	}
+	r.once(errorfs.OpCreate, "scratch", broken)
+	require.ErrorIs(t, r.Unpack(t.Context(), everyRun), errorfs.ErrInjected)
+	require.Len(t, r.shard(testShard).runs, 1)
+	r.sees(r.snapshot(), "a=1")
+}
+
 func noise(n int) string {
 	b := make([]byte, n)
 	_, _ = rand.Read(b)
@@ -160,4 +191,24 @@ func TestCollectingASmallRowLeavesAHugeOneAlone(t *testing.T) {
 		require.True(t, len(got) == 1 && got[0] == "b="+huge)
 		r.unpackAll()
 	}
+}
+
+func TestAFlippedBitInARunIsNeverRead(t *testing.T) {
+	r := newRig(t)
+	r.importRandom(2000)
+	f, err := r.fs.OpenReadWrite(r.path(testShard, replica.File{Size: 1}), vfs.WriteCategoryUnspecified) // the store has a hard link
+	require.NoError(t, err)
+	b := make([]byte, 1)
+	_, err = f.ReadAt(b, 50_000)
+	require.NoError(t, err)
+	_, err = f.WriteAt([]byte{b[0] ^ 4}, 50_000)
+	require.NoError(t, errors.Join(err, f.Close()))
+	c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+	require.NoError(t, err)
+	defer c.Close()
+	require.Panics(t, func() {
+		for c.Next() {
+			require.Len(t, c.Payload(), 104)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,8 @@ type Config struct {
 	FilePath func(shard int, f replica.File) string
 	// Mend, if set, is called before staged files are used, to replace any that are lost or damaged.
 	Mend func(shard int, files []replica.File) error
+	// Room, if set, returns how many bytes of the disk Unpack may still take.
+	Room func() (uint64, error)
 }
 
 // Machine holds all of a node's shards. It implements replica.Machine.
@@ -47,6 +50,7 @@ type Machine struct {
 	fs       vfs.FS
 	filePath func(int, replica.File) string
 	mend     func(int, []replica.File) error
+	room     func() (uint64, error)
 	dataDir  string
 	// scratch holds files on their way into the store.
 	scratch      string
@@ -98,9 +102,12 @@ func Open(c Config) (*Machine, error) {
 	if c.Mend == nil {
 		c.Mend = func(int, []replica.File) error { return nil }
 	}
+	if c.Room == nil {
+		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
+	}
 	fs := c.Options.FS
 	m := &Machine{
-		options: c.Options, fs: fs, filePath: c.FilePath, mend: c.Mend,
+		options: c.Options, fs: fs, filePath: c.FilePath, mend: c.Mend, room: c.Room,
 		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	var err error

@@ -37,6 +37,8 @@ type rig struct {
 	revision int64
 	lastLoad mvcc.Timestamp
 	files    int64
+	// index is the one that staged files belong to.
+	index schema.IndexID
 	// onDisk, if set, comes before each operation of the store's, and may fail it.
 	onDisk atomic.Pointer[func(errorfs.Op) error]
 }
@@ -48,7 +50,7 @@ func newRig(t testing.TB) *rig {
 }
 
 func openRig(t require.TestingT, fs vfs.FS, dir string) *rig {
-	r := &rig{t: t, fs: fs, dir: dir}
+	r := &rig{t: t, fs: fs, dir: dir, index: unique}
 	r.open()
 	return r
 }
@@ -156,11 +158,11 @@ func (r *rig) stage(load *Load, entries map[string]string) {
 
 func (r *rig) stageWith(load *Load, fill func(add func(name, payload string))) {
 	r.files++
-	file := LoadFile{Index: unique, Unique: true, File: replica.File{Size: r.files}}
+	file := LoadFile{Index: r.index, Unique: true, File: replica.File{Size: r.files}}
 	f, err := r.fs.Create(r.path(testShard, file.File), vfs.WriteCategoryUnspecified)
 	require.NoError(r.t, err)
 	w := packed.NewWriter(synced{f}, packed.Target{
-		Prefix: key(""), Version: load.Version, File: len(load.Files), Filtered: true,
+		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version, File: len(load.Files), Filtered: true,
 		Layout: pages.Layout{Key: []pages.Field{pages.Terminated}},
 	})
 	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })

@@ -103,7 +103,7 @@ type incoming struct {
 	// sst is the file being written, and written its size so far.
 	sst     *sstable.Writer
 	written int
-	// left is the part of the current span that no finished file covers.
+	// left is the part of the current span that its files have yet to clear.
 	left pebble.KeyRange
 }
 
@@ -124,7 +124,9 @@ func (in *incoming) read(r *bufio.Reader) error {
 	}
 	applied := mvcc.Bare(stateKey(in.state.id, kindApplied))
 	for _, span := range snapshotSpans(in.state.id) {
-		in.left = span.stored()
+		if in.left = span.stored(); bytes.HasPrefix(span.Lo, []byte(mvcc.PackedStart)) {
+			in.left = pebble.KeyRange{} // Install excises these, and Pebble rewrites a file that deletes a range
+		}
 		if err := in.nextFile(); err != nil {
 			return err
 		}
@@ -181,6 +183,8 @@ func (in *incoming) finishFile(end []byte) error {
 	sst, start := in.sst, in.left.Start
 	if in.sst, in.written, in.left.Start = nil, 0, end; sst == nil {
 		return nil
+	} else if in.left.End == nil {
+		return sst.Close()
 	}
 	return errors.Join(sst.DeleteRange(start, end), sst.Close())
 }

@@ -2,6 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -102,4 +105,42 @@ func TestReplacingAReplicaResolvesNoLock(t *testing.T) {
 		<-holders[1].Released
 		require.True(t, fault.Is(holders[1].Err(), fault.NotLeader), name)
 	}
+}
+
+func TestSnapshotOfSeveralFiles(t *testing.T) {
+	from, to := newRig(t), newRig(t)
+	entries, row := map[string]string{}, strings.Repeat("x", 1<<20)
+	for i := range snapshotFileSize/len(row) + 2 {
+		entries[fmt.Sprint(i)] = row
+	}
+	from.importAll(entries)
+	from.unpackAll()
+	from.importRandom(100)
+	for name := range entries {
+		to.write(put(name+" is stale", "1"))
+	}
+	to.importRandom(200)
+	sent := from.dump()
+	in, err := to.Receive(testShard, uint64(len(from.log)), bytes.NewReader(sent))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(in.Install(), in.Close()))
+	require.True(t, bytes.Equal(sent, to.dump()))
+}
+
+// Pebble would rewrite each such file to be rid of it.
+func TestSnapshotOfRunsDeletesNoRange(t *testing.T) {
+	r := newRig(t)
+	r.importRandom(100)
+	var deletions []uint64
+	in, err := r.Receive(testShard, 2, bytes.NewReader(r.dump()))
+	require.NoError(t, err)
+	for _, path := range in.(*incoming).files.paths {
+		f, err := r.openSST(path)
+		require.NoError(t, err)
+		properties, err := f.reader.ReadPropertiesBlock(t.Context(), nil)
+		require.NoError(t, errors.Join(err, f.Close()))
+		deletions = append(deletions, properties.NumRangeDeletions)
+	}
+	require.Equal(t, []uint64{1, 1, 0}, deletions)
+	require.NoError(t, in.Close())
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -23,6 +24,8 @@ const (
 	maxSmallRuns, smallRun = 64, 4096
 	// unpackSlice is how many bytes are copied at a time, and leastSlice how many after a copy was wasted.
 	unpackSlice, leastSlice = 16 << 20, 1 << 20
+	// growth is about how much more room entries take once they are plain.
+	growth = 3
 	// pauseEvery is about how many entries are copied in a millisecond.
 	pauseEvery = 2048
 )
@@ -78,8 +81,23 @@ func (m *Machine) newUnpacking(s *state, installs int, due []*packed.Run) *unpac
 	return &unpacking{m, s, installs, due, indexOf(due[0].Prefix()).span(s.id), unpackSlice}
 }
 
+// run begins only if the copy should fit. All replicas unpack on the same night, and must not fill their disks.
 func (u *unpacking) run(ctx context.Context) error {
-	for {
+	var need uint64
+	for _, run := range u.due {
+		records := run.Records()
+		size, err := u.m.db.EstimateDiskUsage(records.Start, records.End)
+		if err != nil {
+			return err
+		}
+		need += growth * size / uint64(run.Entries) * uint64(run.Entries-run.Erased)
+	}
+	for ; ; need = 0 {
+		if room, err := u.m.room(); err != nil {
+			return err
+		} else if room <= need {
+			return fault.New(fault.NoSpace, "shard %d has %d MiB of room, and needs more than %d", u.state.id, room>>20, need>>20)
+		}
 		if over, err := u.step(ctx); over || err != nil {
 			return err
 		}

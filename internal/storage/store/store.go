@@ -70,6 +70,10 @@ func Open(c Config) (*Store, error) {
 		Dir:      c.Dir,
 		Options:  options,
 		FilePath: func(id int, f replica.File) string { return replica.FilePath(raftDir, id, f) },
+		Room: func() (uint64, error) {
+			_, usable, err := headroom.ForFiles().Room(c.Dir)
+			return usable, err
+		},
 		Mend: func(id int, files []replica.File) error {
 			select {
 			case <-opened:

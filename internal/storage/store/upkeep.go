@@ -46,6 +46,7 @@ func (s *Store) unpack() {
 	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, upkeepEvery); {
 		if err := s.machine.Unpack(ctx, shard.Burdens); err != nil && ctx.Err() == nil {
 			slog.Warn("old loads could not be unpacked, which will be tried again", "error", err)
+			wait.Sleep(ctx, time.Minute)
 		}
 	}
 }
