@@ -84,8 +84,8 @@ func newestVersion(iter *packed.Iter, key []byte) (ts mvcc.Timestamp, live bool,
 	if !seekKey(iter, key) {
 		return 0, false, iter.Error()
 	}
-	v, err := versionAt(iter)
-	return iter.Version(), v.live, err
+	live, err = isLive(iter)
+	return iter.Version(), live, err
 }
 
 // decide records a transaction's outcome, unless it has one, and resolves its locks here.
