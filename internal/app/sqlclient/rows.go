@@ -3,16 +3,9 @@ package sqlclient
 import (
 	"context"
 	"database/sql"
-	"database/sql/driver"
 	"encoding/json"
-	"errors"
-	"net"
 	"slices"
 	"strings"
-
-	"github.com/go-sql-driver/mysql"
-
-	"bulkhead/internal/base/fault"
 )
 
 // Row is a result row by column name, in JSON's types. It keeps the columns
@@ -97,33 +90,3 @@ func QuoteName(name string) string {
 }
 
 func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
-
-var kindOfCode = map[uint16]fault.Kind{
-	1062: fault.Duplicate,
-	1205: fault.LockWait,
-	1213: fault.Conflict,
-	1053: fault.Unavailable, // the node is shutting down
-	1180: fault.Unavailable, // a commit's outcome is unknown
-	1297: fault.Unavailable,
-}
-
-// classify gives the driver's errors the kinds that tell whether to try again.
-func classify(err error) error {
-	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
-		kind, known := kindOfCode[refusal.Number]
-		if !known {
-			kind = fault.BadInput
-		}
-		return fault.New(kind, "%w", err).WithCode(int(refusal.Number))
-	}
-	_, network := errors.AsType[net.Error](err)
-	if network || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) {
-		return fault.New(fault.Unavailable, "%w", err)
-	}
-	return err
-}
-
-// Retryable reports whether the same request may succeed later with nothing changed.
-func Retryable(err error) bool {
-	return fault.Is(err, fault.Unavailable, fault.NotLeader, fault.Fenced, fault.LockWait, fault.Conflict, fault.TooOld, fault.SourceDown)
-}

@@ -61,7 +61,7 @@ func (t Target) config(addr string) (*mysql.Config, error) {
 	config := mysql.NewConfig()
 	config.Net, config.Addr = "tcp", addr
 	config.User, config.Passwd, config.DBName = t.User, t.Password, t.Database
-	config.InterpolateParams = true // Bulkhead's own statements cannot be prepared
+	config.InterpolateParams = true // one round trip for each statement
 	config.Logger = &mysql.NopLogger{}
 	if t.LockWait > 0 {
 		config.Params = map[string]string{"lock_wait_timeout": strconv.Itoa(int(math.Ceil(t.LockWait.Seconds())))}

@@ -5,6 +5,7 @@ package fault
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Kind is stored in job records, so its values never change.
@@ -50,6 +51,11 @@ func New(kind Kind, format string, args ...any) *Error {
 	return &Error{Kind: kind, Message: err.Error(), cause: errors.Unwrap(err)}
 }
 
+// NotSupported refuses a feature by name.
+func NotSupported(format string, args ...any) error {
+	return New(Unsupported, format+" is not supported", args...)
+}
+
 // WithCode sets the MySQL error number.
 func (e *Error) WithCode(code int) *Error {
 	e.Code = code
@@ -72,10 +78,5 @@ func From(err error) *Error {
 // Is reports whether err's outermost kind is one of kinds.
 func Is(err error, kinds ...Kind) bool {
 	known, ok := errors.AsType[*Error](err)
-	for _, kind := range kinds {
-		if ok && known.Kind == kind {
-			return true
-		}
-	}
-	return false
+	return ok && slices.Contains(kinds, known.Kind)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/base/fault"
 )
 
 // call is a function whose result is NULL if any argument is.
@@ -39,7 +41,7 @@ func wrap(name string, e sql.Expression, typ sql.Type, apply func(*sql.Context, 
 
 // refused fails on any value of e but NULL. It can still be built, so that a table whose default has it can be read.
 func refused(ctx *sql.Context, e sql.Expression, what string) *call {
-	return wrap("refused", e, e.Type(ctx), func(*sql.Context, any) (any, error) { return nil, unsupported(what) })
+	return wrap("refused", e, e.Type(ctx), func(*sql.Context, any) (any, error) { return nil, fault.NotSupported("%s", what) })
 }
 
 // retyped has e's value, and is no plain column to the planner.

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 )
@@ -85,7 +86,7 @@ func convert(ctx *sql.Context, value any, typ sql.Type) (any, error) {
 	}
 	result, inRange, err := typ.Convert(ctx, value)
 	if err == nil && inRange != sql.InRange {
-		err = fault.New(fault.BadInput, "%s value is out of range: %v", strings.ToUpper(typ.String()), value).WithCode(erOverflow)
+		err = fault.New(fault.BadInput, "%s value is out of range: %v", strings.ToUpper(typ.String()), value).WithCode(mysql.ERDataOutOfRange)
 	}
 	return result, err
 }

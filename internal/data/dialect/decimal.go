@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dustin/go-humanize"
+
+	"bulkhead/internal/base/fault"
 )
 
 // fixedPoint prints no sign before a zero.
@@ -153,7 +155,7 @@ func formatExactly(engine constructor) constructor {
 			if len(args) == 2 {
 				return withCommas(number), nil
 			} else if reduced, _ := new(apd.Decimal).Reduce(number); reduced.NumDigits()+int64(max(reduced.Exponent, 0)) > doubleDigits {
-				return nil, unsupported("FORMAT of more than 15 digits, with a locale,")
+				return nil, fault.NotSupported("FORMAT of more than 15 digits, with a locale,")
 			}
 			return number.Text('f'), nil
 		}}

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 )
 
@@ -146,7 +147,7 @@ func withoutGroups(engine constructor) constructor {
 		if args = slices.Clone(args); len(args) > 2 {
 			args[2] = wrap("replacement", args[2], args[2].Type(ctx), func(_ *sql.Context, value any) (any, error) {
 				if text, _ := value.(string); groupReference.MatchString(text) {
-					return nil, unsupported("a $n or a backslash in the replacement of REGEXP_REPLACE")
+					return nil, fault.NotSupported("a $n or a backslash in the replacement of REGEXP_REPLACE")
 				}
 				return value, nil
 			})

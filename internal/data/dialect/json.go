@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 )
@@ -34,7 +35,7 @@ func ParseJSON(text []byte) (document types.JSONDocument, err error) {
 }
 
 func invalidJSON(cause error) error {
-	return fault.New(fault.BadInput, "Invalid JSON text: %w", cause).WithCode(3140)
+	return fault.New(fault.BadInput, "Invalid JSON text: %w", cause).WithCode(mysql.ERInvalidJSONText)
 }
 
 // readNumbers makes each number a float64, which the engine's functions expect, unless that would change

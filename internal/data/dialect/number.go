@@ -11,13 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
-)
-
-const (
-	erOutOfRange = 1264
-	erOverflow   = 1690
 )
 
 func decimal(ctx *sql.Context, value any) (*apd.Decimal, error) {
@@ -152,13 +148,13 @@ func (c *checked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	switch {
 	case c.typ == types.Uint64 && result.Sign() < 0:
-		return nil, fault.New(fault.BadInput, "BIGINT UNSIGNED value is out of range in '%s'", c).WithCode(erOverflow)
+		return nil, fault.New(fault.BadInput, "BIGINT UNSIGNED value is out of range in '%s'", c).WithCode(mysql.ERDataOutOfRange)
 	case c.typ == types.Uint64 && result.IsUint64():
 		return result.Uint64(), nil
 	case c.typ == types.Int64 && result.IsInt64():
 		return result.Int64(), nil
 	default:
-		return nil, fault.New(fault.BadInput, "BIGINT value is out of range in '%s'", c).WithCode(erOverflow)
+		return nil, fault.New(fault.BadInput, "BIGINT value is out of range in '%s'", c).WithCode(mysql.ERDataOutOfRange)
 	}
 }
 
@@ -177,7 +173,7 @@ func correctCast(ctx *sql.Context, cast *expression.Convert) (sql.Expression, er
 	} else if types.IsJSON(cast.Type(ctx)) {
 		return cast.WithChildren(ctx, exactJSON(ctx, cast.Child))
 	} else if types.IsTimespan(from) && types.IsNumber(cast.Type(ctx)) {
-		return nil, unsupported("a CAST of a TIME to a number (use TIME_TO_SEC)")
+		return nil, fault.NotSupported("a CAST of a TIME to a number (use TIME_TO_SEC)")
 	} else if !ok || target.Precision() >= types.DecimalTypeMaxPrecision || !types.IsNumber(from) && !isText(from) && !types.IsJSON(from) {
 		return cast, nil
 	}
@@ -192,7 +188,7 @@ func correctCast(ctx *sql.Context, cast *expression.Convert) (sql.Expression, er
 		if !ok || new(apd.Decimal).Abs(number).Cmp(largest) <= 0 {
 			return value, nil
 		}
-		ctx.Warn(erOutOfRange, "Out of range value for %s", target)
+		ctx.Warn(mysql.ERWarnDataOutOfRange, "Out of range value for %s", target)
 		clamped := new(apd.Decimal).Set(largest)
 		clamped.Negative = number.Negative
 		return clamped, nil

@@ -8,6 +8,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
 )
 
 // Parser respells the text where the engine's parser departs from MySQL's.
@@ -34,7 +36,7 @@ func (p Parser) ParseWithOptions(
 	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
 		for _, parts := range missingSyntax.FindAllStringSubmatch(text, -1) {
 			if name := parts[1] + parts[2]; name != "" {
-				return nil, "", "", unsupported(strings.ToUpper(name))
+				return nil, "", "", fault.NotSupported("%s", strings.ToUpper(name))
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 )
@@ -99,7 +100,7 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		}
 	case *aggregation.GroupConcat:
 		if strings.HasPrefix(e.String(), "group_concat(distinct ") && collationOf(ctx, e.Children()[len(e.Children())-1]) != "" {
-			return nil, unsupported("GROUP_CONCAT(DISTINCT) of text with a collation other than the default")
+			return nil, fault.NotSupported("GROUP_CONCAT(DISTINCT) of text with a collation other than the default")
 		}
 	case *function.NullIf:
 		if left, right := operands(ctx, e.LeftChild, e.RightChild); !same(left, e.LeftChild) || !same(right, e.RightChild) {
@@ -207,7 +208,7 @@ func hasCollation(ctx *sql.Context, node sql.Node) bool {
 func correctSetOp(ctx *sql.Context, n *plan.SetOp) (sql.Node, error) {
 	isUnion := n.SetOpType == plan.UnionType
 	if !isUnion && hasCollation(ctx, n) {
-		return nil, unsupported("INTERSECT or EXCEPT on text with a collation other than the default")
+		return nil, fault.NotSupported("INTERSECT or EXCEPT on text with a collation other than the default")
 	}
 	bare := *n
 	bare.Distinct, bare.SortConditions, bare.Offset, bare.Limit = n.Distinct && !isUnion, nil, nil, nil
@@ -235,12 +236,10 @@ func sortedBy(ctx *sql.Context, conditions sql.SortConditions) sql.SortCondition
 	return conditions
 }
 
-func unsupported(what string) error { return fault.New(fault.Unsupported, "%s is not supported", what) }
-
 // Strictly returns the error that strict mode makes of a write's warnings: a division by zero, or text that is no number or date.
 func Strictly(warnings []*sql.Warning) error {
 	for _, w := range warnings {
-		if w.Code == expression.ERDivisionByZero || w.Code == erBadDate || w.Code == erBadArgument {
+		if w.Code == expression.ERDivisionByZero || w.Code == mysql.ERTruncatedWrongValue || w.Code == mysql.ErrWrongValueForType {
 			return fault.New(fault.BadInput, "%s", w.Message).WithCode(w.Code)
 		}
 	}

@@ -13,7 +13,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder/dateparse"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 )
 
@@ -34,7 +36,7 @@ func ofDuration(part func(time.Duration) time.Duration) definition {
 			}
 			duration, err := types.Time.ConvertToTimeDuration(value)
 			if err != nil {
-				ctx.Warn(erBadDate, "Truncated incorrect time value: '%v'", value)
+				ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect time value: '%v'", value)
 				return nil, nil //nolint:nilerr // MySQL too only warns
 			}
 			return int64(part(duration)), nil
@@ -55,7 +57,7 @@ func withinDay(engine constructor) constructor {
 		}
 		return engine(ctx, []sql.Expression{wrap("within day", args[0], args[0].Type(ctx), func(_ *sql.Context, value any) (any, error) {
 			if duration, err := types.Time.ConvertToTimeDuration(value); err == nil && (duration < 0 || duration >= day) {
-				return nil, unsupported("TIME_FORMAT of a negative TIME, or of 24 hours or more,")
+				return nil, fault.NotSupported("TIME_FORMAT of a negative TIME, or of 24 hours or more,")
 			}
 			return value, nil
 		}), args[1]})
@@ -144,7 +146,7 @@ func dateDiff(*sql.Context, []sql.Expression) *call {
 		for i, value := range values {
 			date, _, err := types.DatetimeMaxPrecision.Convert(ctx, value)
 			if err != nil || date.(time.Time).Equal(types.ZeroTime) {
-				ctx.Warn(erBadDate, "Incorrect datetime value: '%v'", value)
+				ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect datetime value: '%v'", value)
 				return nil, nil
 			}
 			days[i] = date.(time.Time).Truncate(day).Unix() / codec.SecondsPerDay
@@ -172,7 +174,7 @@ func strToDate(ctx *sql.Context, args []sql.Expression) *call {
 		date, _ := parsed.(time.Time)
 		written, _ := dateparse.ParseDateWithFormat(string(text), dayAsMinute.Replace(string(format)))
 		if given, ok := written.(time.Time); err != nil || ok && given.Minute() != 0 && given.Minute() != date.Day() {
-			ctx.Warn(erBadArgument, "Incorrect datetime value: '%s' for function str_to_date", string(text))
+			ctx.Warn(mysql.ErrWrongValueForType, "Incorrect datetime value: '%s' for function str_to_date", string(text))
 			return nil, nil //nolint:nilerr // MySQL too only warns
 		}
 		if !date.IsZero() && (strings.Contains(string(format), "%p") || strings.Contains(string(format), "%r")) { // which it ignores
@@ -185,8 +187,3 @@ func strToDate(ctx *sql.Context, args []sql.Expression) *call {
 		return parsed, nil
 	}}
 }
-
-const (
-	erBadDate     = 1292
-	erBadArgument = 1411
-)

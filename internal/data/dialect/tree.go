@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
 )
 
 // unchecked marks a node that needs no privilege of its own. The tables inside it are still checked.
@@ -44,7 +46,7 @@ func correctTree(node sqlparser.SQLNode) (descend bool, err error) {
 	case *sqlparser.Set:
 		for _, e := range n.Exprs { // the engine would set it for the whole session
 			if e.Scope == sqlparser.SetScope_None && strings.EqualFold(sqlparser.String(e.Expr), "'read only'") && e.Name.Name.EqualString("transaction") {
-				return false, unsupported("SET TRANSACTION READ ONLY (use START TRANSACTION READ ONLY)")
+				return false, fault.NotSupported("SET TRANSACTION READ ONLY (use START TRANSACTION READ ONLY)")
 			}
 		}
 	case *sqlparser.ConvertExpr:

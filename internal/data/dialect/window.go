@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"bulkhead/internal/base/fault"
 )
 
 // frameless functions look at the whole partition, whatever the frame.
@@ -49,7 +51,7 @@ func (r ranged) NewWindowFunction(ctx *sql.Context) (sql.WindowFunction, error) 
 		return framed{f, &peers{order: order, fromStart: frame.UnboundedPreceding(), toEnd: frame.UnboundedFollowing()}}, nil
 	}
 	if order[0].Order == sql.Descending {
-		return nil, unsupported("RANGE with a distance, in descending order,")
+		return nil, fault.NotSupported("RANGE with a distance, in descending order,")
 	}
 	return withoutNulls{f, order[0].Expr}, nil
 }
@@ -69,7 +71,7 @@ type withoutNulls struct {
 func (w withoutNulls) StartPartition(ctx *sql.Context, partition sql.WindowInterval, rows sql.WindowBuffer) error {
 	if partition.Start < partition.End { // NULL sorts first
 		if first, err := w.order.Eval(ctx, rows[partition.Start]); err == nil && first == nil {
-			return unsupported("RANGE with a distance, over a NULL,")
+			return fault.NotSupported("RANGE with a distance, over a NULL,")
 		}
 	}
 	return w.WindowFunction.StartPartition(ctx, partition, rows)

@@ -173,7 +173,7 @@ func (t *Table) changeIndex(c Clause) error {
 	case !ok:
 		return cannotDrop(c.Name)
 	case i == 0:
-		return fault.New(fault.Unsupported, "dropping or renaming the PRIMARY KEY is not supported")
+		return fault.NotSupported("dropping or renaming the PRIMARY KEY")
 	case c.Op == RenameIndex:
 		t.Indexes[i].Name = c.NewName
 	default:
@@ -205,7 +205,7 @@ func (t *Table) changeColumn(c Clause) error {
 // columns left gets a new id, since its entries must be built again.
 func (t *Table) dropColumn(position int) error {
 	if slices.Contains(t.Indexes[0].Columns, position) {
-		return fault.New(fault.Unsupported, "DROP COLUMN of primary key column '%s' is not supported", t.Columns[position].Name)
+		return fault.NotSupported("DROP COLUMN of primary key column '%s'", t.Columns[position].Name)
 	}
 	if err := t.requireUnchecked(position); err != nil {
 		return err
@@ -240,9 +240,9 @@ func (t *Table) modifyColumn(position int, c Clause) error {
 	case !next.Type.Widens(old.Type):
 		return fault.New(fault.Unsupported, "changing column '%s' from %s to %s is not supported: a column can only be widened", old.Name, old.Type, next.Type)
 	case old.Nullable && !next.Nullable:
-		return fault.New(fault.Unsupported, "adding NOT NULL to column '%s' is not supported", old.Name)
+		return fault.NotSupported("adding NOT NULL to column '%s'", old.Name)
 	case next.AutoIncrement && !old.AutoIncrement:
-		return fault.New(fault.Unsupported, "adding AUTO_INCREMENT to column '%s' is not supported", old.Name)
+		return fault.NotSupported("adding AUTO_INCREMENT to column '%s'", old.Name)
 	}
 	if err := t.renameColumn(position, next.Name); err != nil {
 		return err
@@ -293,32 +293,4 @@ func duplicateColumn(name string) error {
 
 func cannotDrop(name string) error {
 	return fault.New(fault.NotFound, "Can't DROP '%s'; check that column/key exists", name).WithCode(1091)
-}
-
-// Building returns the table that readers and writers use while final's new
-// indexes are built: old, with final's new columns pending and its new indexes
-// write-only. Without new indexes there is nothing to build.
-func Building(old, final *Table) (during *Table, needsBuild bool) {
-	during = old.Clone()
-	during.Columns = append(during.Columns, final.Columns[len(old.Columns):]...)
-	during.NextIndexID = final.NextIndexID
-	for _, index := range final.Indexes {
-		if _, built := old.Index(index.ID); !built {
-			index.WriteOnly, needsBuild = true, true
-			during.Indexes = append(during.Indexes, index)
-		}
-	}
-	return during, needsBuild
-}
-
-// Abandon returns the table after an aborted build. Ids and positions stay used.
-func Abandon(during *Table) *Table {
-	t := during.Clone()
-	t.Indexes = slices.DeleteFunc(t.Indexes, func(index Index) bool { return index.WriteOnly })
-	for position := range t.Columns {
-		if t.Pending(position) {
-			t.Columns[position].Dropped = true
-		}
-	}
-	return t
 }

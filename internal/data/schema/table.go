@@ -56,47 +56,6 @@ type Column struct {
 	Comment  string `json:"comment,omitempty"`
 }
 
-// Kind is a family of types that share an encoding.
-type Kind string
-
-const (
-	Int       Kind = "int"
-	Decimal   Kind = "decimal"
-	Float     Kind = "float"
-	Text      Kind = "text"
-	Binary    Kind = "binary"
-	Date      Kind = "date"
-	DateTime  Kind = "datetime"
-	Timestamp Kind = "timestamp"
-	Time      Kind = "time"
-	Year      Kind = "year"
-	Enum      Kind = "enum"
-	JSON      Kind = "json"
-	// RowID is the hidden key of a table that declares none.
-	RowID Kind = "rowid"
-)
-
-// Type is a column's SQL type.
-type Type struct {
-	Kind Kind `json:"kind"`
-	// Bits is the width of an Int (8, 16, 24, 32, 64) or a Float (32, 64).
-	Bits     int  `json:"bits,omitempty"`
-	Unsigned bool `json:"unsigned,omitempty"`
-	// Boolean marks TINYINT(1), which some clients read as true or false.
-	Boolean bool `json:"boolean,omitempty"`
-	// Precision counts a Decimal's digits. Scale counts those after the point, for times too.
-	Precision int `json:"precision,omitempty"`
-	Scale     int `json:"scale,omitempty"`
-	// Length is the most characters of CHAR and VARCHAR, or bytes of the other Text and Binary types.
-	Length int64 `json:"length,omitempty"`
-	// Fixed marks CHAR and BINARY, and Large the TEXT and BLOB families.
-	Fixed bool `json:"fixed,omitempty"`
-	Large bool `json:"large,omitempty"`
-	// Collation is empty for the default, utf8mb4_0900_bin.
-	Collation string   `json:"collation,omitempty"`
-	Labels    []string `json:"labels,omitempty"`
-}
-
 // Index is a key over columns. Unique indexes are sharded by their own value;
 // the others lie on their row's shard.
 type Index struct {

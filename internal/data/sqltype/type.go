@@ -102,7 +102,7 @@ func FromEngine(t sql.Type) (schema.Type, error) {
 			return p.stored, nil
 		}
 	}
-	return schema.Type{}, fault.New(fault.Unsupported, "the column type %s is not supported", t)
+	return schema.Type{}, fault.NotSupported("the column type %s", t)
 }
 
 func fromString(t sql.StringType) (stored schema.Type, err error) {

@@ -15,7 +15,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -127,7 +127,7 @@ func changesAccounts(stmt ast.Statement) bool {
 // statement that fails halfway changes nothing, and two nodes lose neither's change.
 func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
 	if option := ignoredOption(stmt); option != "" {
-		return statement.Unsupported("%s", option)
+		return fault.NotSupported("%s", option)
 	}
 	if alter, ok := stmt.(*ast.DDL); ok && !a.isCaller(call, alter.User) {
 		// The engine would let a user alter the accounts of the same name at other hosts.

@@ -6,13 +6,12 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -60,43 +59,4 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (job cata
 		return job, fault.New(fault.From(err).Kind, "stopped waiting for job %d, which goes on unless you CANCEL IMPORT JOB %[1]d: %w", job.ID, err)
 	}
 	return ended, statement.Outcome(ended)
-}
-
-// checkMessage is a line of CHECK TABLE's result.
-type checkMessage struct {
-	table      statement.Name
-	kind, text string
-}
-
-var checkMessages = result[checkMessage]{
-	{"Table", types.Text, func(m checkMessage) any { return m.table.String() }},
-	{"Op", types.Text, func(checkMessage) any { return "check" }},
-	{"Msg_type", types.Text, func(m checkMessage) any { return m.kind }},
-	{"Msg_text", types.Text, func(m checkMessage) any { return m.text }},
-}
-
-func (a *Admin) checkTables(tables []ast.TableName) ast.Statement {
-	return checkMessages.query("CHECK TABLE", func(call *statement.Call) (messages []checkMessage, err error) {
-		for _, table := range tables {
-			name, err := call.Authorize(table, sql.PrivilegeType_Select)
-			if err != nil {
-				return nil, err
-			}
-			t, err := call.Table(name)
-			if err != nil {
-				return nil, err
-			}
-			problems, err := a.Bulk.Check(call, t.ID)
-			if err != nil {
-				return nil, err
-			}
-			verdict := checkMessage{name, "status", "OK"}
-			for _, problem := range problems {
-				messages = append(messages, checkMessage{name, "error", problem})
-				verdict = checkMessage{name, "error", "Corrupt"}
-			}
-			messages = append(messages, verdict)
-		}
-		return messages, nil
-	})
 }

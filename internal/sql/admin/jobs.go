@@ -13,9 +13,6 @@ import (
 	"bulkhead/internal/sql/statement"
 )
 
-// cluster is what a global privilege is held on.
-var cluster statement.Name
-
 var jobs = result[catalog.Job]{
 	{"job_id", types.Uint64, func(j catalog.Job) any { return j.ID }},
 	{"table_name", types.Text, func(j catalog.Job) any { return j.TableName }},

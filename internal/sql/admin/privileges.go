@@ -8,6 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/statement"
 )
 
 // upsert is the privilege that INSERT ... ON DUPLICATE KEY UPDATE asks for. The parser asks only for INSERT.
@@ -50,3 +51,6 @@ func (h authorizer) HandleAuth(ctx *sql.Context, state sql.AuthorizationQuerySta
 func isWrite(authType string) bool {
 	return authType == ast.AuthType_INSERT || authType == ast.AuthType_UPDATE || authType == ast.AuthType_DELETE || authType == ast.AuthType_REPLACE
 }
+
+// cluster is what a global privilege is held on.
+var cluster statement.Name

@@ -7,14 +7,14 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/statement"
 )
 
 // readChange reads the clauses of one ALTER TABLE, CREATE INDEX or DROP INDEX on t.
 func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change schema.Change, err error) {
 	if len(stmt.PartitionSpecs) > 0 {
-		return change, statement.Unsupported("PARTITION")
+		return change, fault.NotSupported("PARTITION")
 	}
 	for _, part := range stmt.Statements {
 		clauses, err := readClause(ctx, t, part)
@@ -29,13 +29,13 @@ func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change
 func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clause, error) {
 	switch {
 	case part.Action == ast.RenameStr:
-		return nil, statement.Unsupported("RENAME TO beside other clauses")
+		return nil, fault.NotSupported("RENAME TO beside other clauses")
 	case part.AutoIncSpec != nil:
-		return nil, statement.Unsupported("AUTO_INCREMENT = n beside other clauses")
+		return nil, fault.NotSupported("AUTO_INCREMENT = n beside other clauses")
 	case part.AlterCollationSpec != nil:
-		return nil, statement.Unsupported("changing a table's CHARACTER SET or COLLATE")
+		return nil, fault.NotSupported("changing a table's CHARACTER SET or COLLATE")
 	case part.PartitionSpec != nil:
-		return nil, statement.Unsupported("PARTITION")
+		return nil, fault.NotSupported("PARTITION")
 	case part.ConstraintAction != "":
 		return readConstraintClause(t, part)
 	case part.ColumnAction != "":
@@ -48,7 +48,7 @@ func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clau
 	case part.AlterCommentSpec != nil:
 		return []schema.Clause{{Op: schema.SetComment, Text: part.AlterCommentSpec.Comment}}, nil
 	case part.Auth.AuthType == ast.AuthType_INDEX:
-		return nil, statement.Unsupported("ALTER INDEX ... VISIBLE or INVISIBLE")
+		return nil, fault.NotSupported("ALTER INDEX ... VISIBLE or INVISIBLE")
 	default:
 		// The parser keeps nothing of ALGORITHM, LOCK, ENGINE, FORCE and the like. They change no result.
 		return nil, nil
@@ -67,10 +67,10 @@ func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schem
 	}
 	def := part.TableSpec.Columns[0]
 	if declaresPrimary(def) {
-		return nil, statement.Unsupported("adding a PRIMARY KEY")
+		return nil, fault.NotSupported("adding a PRIMARY KEY")
 	}
 	if def.Type.Constraint != nil {
-		return nil, statement.Unsupported("adding a CHECK constraint to a table that exists")
+		return nil, fault.NotSupported("adding a CHECK constraint to a table that exists")
 	}
 	column, err := readColumn(def, t.Collation)
 	if err != nil {
@@ -91,11 +91,11 @@ func readIndexClause(part *ast.DDL) ([]schema.Clause, error) {
 	spec := part.IndexSpec
 	switch {
 	case spec.Type == ast.PrimaryStr:
-		return nil, statement.Unsupported("adding or dropping a PRIMARY KEY")
+		return nil, fault.NotSupported("adding or dropping a PRIMARY KEY")
 	case spec.Type != "" && spec.Type != ast.UniqueStr:
-		return nil, statement.Unsupported("%s INDEX", strings.ToUpper(spec.Type))
+		return nil, fault.NotSupported("%s INDEX", strings.ToUpper(spec.Type))
 	case spec.Predicate != nil:
-		return nil, statement.Unsupported("an index with WHERE")
+		return nil, fault.NotSupported("an index with WHERE")
 	case spec.Action == ast.CreateStr:
 		clause, err := readIndex(spec.ToName.String(), spec.Type == ast.UniqueStr, spec.Fields, spec.Options)
 		clause.Optional = part.IfNotExists
@@ -113,10 +113,10 @@ func readIndexClause(part *ast.DDL) ([]schema.Clause, error) {
 func readConstraintClause(t *schema.Table, part *ast.DDL) ([]schema.Clause, error) {
 	constraint := part.TableSpec.Constraints[0]
 	if _, foreign := constraint.Details.(*ast.ForeignKeyDefinition); foreign {
-		return nil, statement.Unsupported("FOREIGN KEY")
+		return nil, fault.NotSupported("FOREIGN KEY")
 	}
 	if part.ConstraintAction != ast.DropStr {
-		return nil, statement.Unsupported("adding a CHECK constraint to a table that exists")
+		return nil, fault.NotSupported("adding a CHECK constraint to a table that exists")
 	}
 	// DROP CONSTRAINT names a CHECK or a unique index.
 	isCheck := slices.ContainsFunc(t.Checks, func(c schema.Check) bool { return strings.EqualFold(c.Name, constraint.Name) })

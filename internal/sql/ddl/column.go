@@ -13,7 +13,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
-	"bulkhead/internal/sql/statement"
 )
 
 // The parser does not export its names for the key that a column declares.
@@ -48,7 +47,7 @@ func readColumn(def *ast.ColumnDefinition, tableCollation string) (column schema
 		AutoIncrement: bool(declared.Autoincrement),
 	}
 	if feature := unsupportedAttribute(declared); feature != "" {
-		return column, statement.Unsupported("%s on column '%s'", feature, column.Name)
+		return column, fault.NotSupported("%s on column '%s'", feature, column.Name)
 	}
 	if column.Type, err = readType(declared, tableCollation); err != nil {
 		return column, err
@@ -111,9 +110,9 @@ func readType(declared ast.ColumnType, tableCollation string) (schema.Type, erro
 	case err != nil:
 		return t, err
 	case bool(declared.Unsigned) && t.Kind != schema.Int:
-		return t, statement.Unsupported("UNSIGNED on %s (use a CHECK constraint)", t)
+		return t, fault.NotSupported("UNSIGNED on %s (use a CHECK constraint)", t)
 	case declared.Scale != nil && t.Kind == schema.Float:
-		return t, statement.Unsupported("%s(M,D) (use DECIMAL)", t)
+		return t, fault.NotSupported("%s(M,D) (use DECIMAL)", t)
 	}
 	return t, nil
 }
@@ -148,16 +147,16 @@ func readIndex(name string, unique bool, fields []*ast.IndexField, options []*as
 	clause := schema.Clause{Op: schema.AddIndex, Name: name, Unique: unique}
 	for _, field := range fields {
 		if field.Expression != nil {
-			return clause, statement.Unsupported("an index on an expression")
+			return clause, fault.NotSupported("an index on an expression")
 		}
 		// A plain index on a prefix may cover the whole column instead. A unique one means something else.
 		if field.Length != nil && unique {
-			return clause, statement.Unsupported("a unique key on a prefix of '%s'", field.Column.String())
+			return clause, fault.NotSupported("a unique key on a prefix of '%s'", field.Column.String())
 		}
 		clause.Columns = append(clause.Columns, field.Column.String())
 	}
 	if slices.ContainsFunc(options, func(o *ast.IndexOption) bool { return strings.EqualFold(o.Name, "invisible") }) {
-		return clause, statement.Unsupported("an INVISIBLE index")
+		return clause, fault.NotSupported("an INVISIBLE index")
 	}
 	for _, option := range options {
 		if strings.EqualFold(option.Name, "comment") {

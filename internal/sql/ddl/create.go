@@ -69,13 +69,13 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 	spec := stmt.TableSpec
 	switch {
 	case stmt.Temporary:
-		return def, statement.Unsupported("CREATE TEMPORARY TABLE")
+		return def, fault.NotSupported("CREATE TEMPORARY TABLE")
 	case stmt.OptSelect != nil:
-		return def, statement.Unsupported("CREATE TABLE ... SELECT (use CREATE TABLE, then INSERT ... SELECT)")
+		return def, fault.NotSupported("CREATE TABLE ... SELECT (use CREATE TABLE, then INSERT ... SELECT)")
 	case stmt.OptLike != nil || spec == nil:
-		return def, statement.Unsupported("this form of CREATE TABLE")
+		return def, fault.NotSupported("this form of CREATE TABLE")
 	case spec.PartitionOpt != nil:
-		return def, statement.Unsupported("PARTITION BY")
+		return def, fault.NotSupported("PARTITION BY")
 	}
 	// Options such as ENGINE and ROW_FORMAT change no result, and are ignored.
 	options := map[string]string{}
@@ -136,7 +136,7 @@ func readKeys(spec *ast.TableSpec) (primaryKey []string, indexes []schema.Clause
 	for _, def := range spec.Indexes {
 		info := def.Info
 		if info.Spatial || info.Fulltext || info.Vector {
-			return nil, nil, statement.Unsupported("%s", strings.ToUpper(strings.TrimSpace(info.Type)))
+			return nil, nil, fault.NotSupported("%s", strings.ToUpper(strings.TrimSpace(info.Type)))
 		}
 		index, err := readIndex(info.Name.String(), info.Unique || info.Primary, def.Fields, def.Options)
 		if err != nil {

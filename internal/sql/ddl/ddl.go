@@ -13,22 +13,14 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/gateway/session"
 	"bulkhead/internal/sql/statement"
 )
 
-// Config is what schema changes act on.
-type Config struct {
+// Runner runs schema changes.
+type Runner struct {
 	Catalog *catalog.Catalog
 	Bulk    *bulk.Service
 }
-
-// Runner runs schema changes.
-type Runner struct{ Config }
-
-// New returns a Runner.
-func New(config Config) *Runner { return &Runner{config} }
 
 // Parser wraps inner, so that the engine hands every schema change to r.
 func (r *Runner) Parser(inner sql.Parser) sql.Parser {
@@ -58,7 +50,7 @@ func (r *Runner) changeTables(call *statement.Call, stmt *ast.DDL) error {
 	case object != "" && stmt.Action == ast.DropStr && stmt.IfExists:
 		return nil // there is none, and dumps ask anyway
 	case object != "":
-		return statement.Unsupported("%s %s", strings.ToUpper(stmt.Action), object)
+		return fault.NotSupported("%s %s", strings.ToUpper(stmt.Action), object)
 	}
 	switch stmt.Action {
 	case ast.CreateStr:
@@ -70,7 +62,7 @@ func (r *Runner) changeTables(call *statement.Call, stmt *ast.DDL) error {
 	case ast.RenameStr:
 		return r.rename(call, stmt)
 	default:
-		return statement.Unsupported("%s", ast.String(stmt))
+		return fault.NotSupported("%s", ast.String(stmt))
 	}
 }
 
@@ -89,58 +81,6 @@ func otherObject(stmt *ast.DDL) string {
 	default:
 		return ""
 	}
-}
-
-func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
-	privilege := sql.PrivilegeType_Create
-	switch stmt.Action {
-	case ast.DropStr:
-		privilege = sql.PrivilegeType_Drop
-	case ast.AlterStr:
-		return statement.Unsupported("ALTER DATABASE")
-	}
-	if err := call.Require(statement.Name{Database: stmt.DBName}, privilege); err != nil {
-		return err
-	}
-	if name := strings.ToLower(stmt.DBName); name == "mysql" || name == "information_schema" {
-		return fault.New(fault.Denied, "Access to system schema '%s' is rejected.", name).WithCode(3552)
-	}
-	if err := session.Commit(call.Context); err != nil {
-		return err
-	}
-	if stmt.Action == ast.CreateStr {
-		return r.createDatabase(call, stmt)
-	}
-	err := r.Catalog.DropDatabase(call, stmt.DBName, session.LockWait(call.Context))
-	if err == nil && strings.EqualFold(call.GetCurrentDatabase(), stmt.DBName) {
-		call.SetCurrentDatabase("")
-	}
-	return excuse(call, err, stmt.IfExists, fault.NotFound)
-}
-
-func (r *Runner) createDatabase(call *statement.Call, stmt *ast.DBDDL) error {
-	if err := schema.CheckName(stmt.DBName); err != nil {
-		return err
-	}
-	// The engine checks a database's privileges by the part of its name before a slash.
-	if strings.Contains(stmt.DBName, "/") {
-		return fault.New(fault.BadInput, "Incorrect database name '%s'", stmt.DBName).WithCode(1102)
-	}
-	var charset, collate string
-	for _, option := range stmt.CharsetCollate {
-		switch strings.ToLower(option.Type) {
-		case "character set", "charset":
-			charset = option.Value
-		case "collate":
-			collate = option.Value
-		}
-	}
-	collation, err := readCollation(charset, collate, "")
-	if err != nil {
-		return err
-	}
-	err = r.Catalog.CreateDatabase(call, catalog.Database{Name: stmt.DBName, Collation: collation})
-	return excuse(call, err, stmt.IfNotExists, fault.Exists)
 }
 
 // excuse turns the error that IF EXISTS or IF NOT EXISTS allows into a note.

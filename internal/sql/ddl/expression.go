@@ -15,8 +15,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
-	"bulkhead/internal/sql/gateway/session"
-	"bulkhead/internal/sql/statement"
+	"bulkhead/internal/sql/session"
 )
 
 var (
@@ -40,14 +39,14 @@ func inspect(e ast.Expr, where string, refused []string) (columns []string, err 
 	err = ast.Walk(func(node ast.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *ast.Subquery:
-			return false, statement.Unsupported("a subquery in %s", where)
+			return false, fault.NotSupported("a subquery in %s", where)
 		case *ast.FuncExpr:
 			if name := node.Name.Lowered(); slices.Contains(sessionBound, name) || slices.Contains(refused, name) {
-				return false, statement.Unsupported("%s() in %s", strings.ToUpper(name), where)
+				return false, fault.NotSupported("%s() in %s", strings.ToUpper(name), where)
 			}
 		case *ast.ColName:
 			if strings.HasPrefix(node.Name.String(), "@") || !node.Qualifier.IsEmpty() {
-				return false, statement.Unsupported("%s in %s", ast.String(node), where)
+				return false, fault.NotSupported("%s in %s", ast.String(node), where)
 			}
 			columns = append(columns, node.Name.String())
 		}
@@ -63,7 +62,7 @@ func readDefault(e ast.Expr) (string, error) {
 	}
 	columns, err := inspect(e, "a DEFAULT", nil)
 	if err == nil && len(columns) > 0 {
-		err = statement.Unsupported("a DEFAULT that names the column '%s'", columns[0])
+		err = fault.NotSupported("a DEFAULT that names the column '%s'", columns[0])
 	}
 	return ast.String(e), err
 }
@@ -121,17 +120,17 @@ func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
 	var v codec.Value
 	switch kind := column.Type.Kind; {
 	case column.AutoIncrement:
-		return nil, statement.Unsupported("ADD COLUMN with AUTO_INCREMENT")
+		return nil, fault.NotSupported("ADD COLUMN with AUTO_INCREMENT")
 	case column.Default != "":
 		v, random, err := evalDefault(ctx, column)
 		if random {
-			err = statement.Unsupported("ADD COLUMN with a DEFAULT that differs from row to row")
+			err = fault.NotSupported("ADD COLUMN with a DEFAULT that differs from row to row")
 		}
 		return codec.Encode(column.Type, v), err
 	case column.Nullable:
 		return nil, nil
-	case kind == schema.Date || kind == schema.DateTime || kind == schema.Timestamp:
-		return nil, statement.Unsupported("ADD COLUMN %s NOT NULL without a DEFAULT", column.Type)
+	case kind.HasDate():
+		return nil, fault.NotSupported("ADD COLUMN %s NOT NULL without a DEFAULT", column.Type)
 	case kind == schema.Enum:
 		v.Int = 1
 	case kind == schema.JSON:
@@ -146,10 +145,10 @@ func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
 func addCheck(t *schema.Table, constraint *ast.ConstraintDefinition) error {
 	def, ok := constraint.Details.(*ast.CheckConstraintDefinition)
 	if !ok {
-		return statement.Unsupported("FOREIGN KEY")
+		return fault.NotSupported("FOREIGN KEY")
 	}
 	if !def.Enforced {
-		return statement.Unsupported("CHECK ... NOT ENFORCED")
+		return fault.NotSupported("CHECK ... NOT ENFORCED")
 	}
 	check := schema.Check{Name: cmp.Or(constraint.Name, checkName(t)), Expression: ast.String(def.Expr)}
 	if slices.ContainsFunc(t.Checks, func(other schema.Check) bool { return strings.EqualFold(other.Name, check.Name) }) {

@@ -15,7 +15,7 @@ import (
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 

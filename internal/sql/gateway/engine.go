@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"fmt"
 	"io"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	sqle "github.com/dolthub/go-mysql-server"
@@ -13,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/sirupsen/logrus"
 
 	"bulkhead/internal/data/dialect"
@@ -68,52 +64,5 @@ var configureProcess = sync.OnceFunc(func() {
 	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: analyzer.TrackProcessId, Apply: rule(correct)})
 
 	backend.AmendInformationSchema()
-
-	const year = 365 * 24 * 60 * 60
-	seconds := func(name string, value int64) sql.SystemVariable {
-		return &sql.MysqlSystemVariable{
-			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-			Type: types.NewSystemIntType(name, 1, year, false), Default: value,
-		}
-	}
-	fixed := func(name, value string) sql.SystemVariable {
-		return &sql.MysqlSystemVariable{
-			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Type: types.NewSystemStringType(name), Default: value,
-		}
-	}
-	refusing := func(name, what string, refused func(value, standard string) bool) sql.SystemVariable {
-		engines, _, _ := sql.SystemVariables.GetGlobal(name)
-		variable := *engines.(*sql.MysqlSystemVariable)
-		variable.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, value sql.SystemVarValue) error {
-			if bits, ok := value.Val.(uint64); ok && name == "sql_mode" {
-				value.Val, _ = variable.Type.(sql.SetType).BitsToString(bits) // they are its own
-			}
-			if refused(fmt.Sprint(value.Val), fmt.Sprint(variable.Default)) {
-				return backend.Unsupported(what)
-			}
-			return nil
-		}
-		return &variable
-	}
-	holding := func(word string) func(_, _ string) bool {
-		return func(value, _ string) bool { return strings.Contains(strings.ToUpper(value), word) }
-	}
-	// The engine takes these and pays them no heed.
-	for name := range strings.FieldsSeq(`sql_safe_updates auto_increment_increment auto_increment_offset insert_id timestamp
-		div_precision_increment default_week_format lc_time_names sql_auto_is_null`) {
-		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-			refusing(name, "changing "+name, func(value, standard string) bool { return value != standard }),
-		})
-	}
-	const serializable = "SERIALIZABLE (transactions have snapshot isolation; use FOR UPDATE against write skew)"
-	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-		refusing("transaction_isolation", serializable, holding("SERIALIZABLE")),
-		refusing("tx_isolation", serializable, holding("SERIALIZABLE")),
-		refusing("sql_mode", "NO_BACKSLASH_ESCAPES", holding("NO_BACKSLASH_ESCAPES")),
-		seconds("lock_wait_timeout", 24*60*60),
-		seconds("innodb_lock_wait_timeout", 50),
-		// Statements that use the server's files are refused by name. This also shuts out a default or a CHECK.
-		fixed("secure_file_priv", os.DevNull),
-		fixed("version_comment", "Bulkhead"),
-	})
+	defineVariables()
 })

@@ -16,16 +16,10 @@ import (
 
 // Error numbers that the protocol library has no name for.
 const (
-	erNoDefault           = 1364
-	erUnknownFunction     = 1305
-	erTruncated           = 1265
 	erTemporary           = 1297
 	erTableAccessDenied   = 1142
 	erDuringCommit        = 1180
-	erOutOfRange          = 1264
-	erBadTemporal         = 1292
 	erReadOnlyTransaction = 1792
-	erInvalidJSON         = 3140
 	erInsecureTransport   = 3159
 	erCheckViolated       = 3819
 )
@@ -62,36 +56,36 @@ var engineCodes = []struct {
 	{sql.ErrNoDatabaseSelected, mysql.ERNoDb},
 	{sql.ErrTableAlreadyExists, mysql.ERTableExists},
 	{sql.ErrUnknownTable, mysql.ERBadTable},
-	{sql.ErrFunctionNotFound, erUnknownFunction},
+	{sql.ErrFunctionNotFound, mysql.ERSPDoesNotExist},
 	{sql.ErrUnknownSystemVariable, mysql.ERUnknownSystemVariable},
 	{sql.ErrInvalidSystemVariableValue, mysql.ERWrongValueForVar},
 	{sql.ErrInsertIntoMismatchValueCount, mysql.ERWrongValueCountOnRow},
-	{sql.ErrInsertIntoNonNullableDefaultNullColumn, erNoDefault},
+	{sql.ErrInsertIntoNonNullableDefaultNullColumn, mysql.ERNoDefaultForField},
 	{sql.ErrCheckConstraintViolated, erCheckViolated},
-	{sql.ErrValueOutOfRange, erOutOfRange},
-	{sql.ErrInvalidJson, erInvalidJSON},
+	{sql.ErrValueOutOfRange, mysql.ERWarnDataOutOfRange},
+	{sql.ErrInvalidJson, mysql.ERInvalidJSONText},
 	{sql.ErrPrivilegeCheckFailed, erTableAccessDenied},
 	{sql.ErrTableAccessDeniedForUser, erTableAccessDenied},
 	{sql.ErrDatabaseAccessDeniedForUser, mysql.ERDBAccessDenied},
 	{sql.ErrUnsupportedFeature, mysql.ERNotSupportedYet},
 	{sql.ErrUnsupportedSyntax, mysql.ERNotSupportedYet},
 	{types.ErrLengthBeyondLimit, mysql.ERDataTooLong},
-	{types.ErrConvertToDecimalLimit, erOutOfRange},
-	{types.ErrConvertingToTime, erBadTemporal},
-	{types.ErrDataTruncatedForColumnAtRow, erTruncated},
+	{types.ErrConvertToDecimalLimit, mysql.ERWarnDataOutOfRange},
+	{types.ErrConvertingToTime, mysql.ERTruncatedWrongValue},
+	{types.ErrDataTruncatedForColumnAtRow, mysql.ERWarnDataTruncated},
 }
 
 // states gives the SQLSTATE of each number whose state is not HY000.
 var states = func() map[int]string {
 	byCode := map[int]string{}
 	for state, codes := range map[string][]int{
-		"01000": {erTruncated},
+		"01000": {mysql.ERWarnDataTruncated},
 		"21000": {mysql.ERSubqueryNo1Row, mysql.EROperandColumns},
 		"21S01": {mysql.ERWrongValueCountOnRow},
 		"22001": {mysql.ERDataTooLong},
-		"22003": {erOutOfRange},
-		"22007": {erBadTemporal},
-		"22032": {erInvalidJSON},
+		"22003": {mysql.ERWarnDataOutOfRange},
+		"22007": {mysql.ERTruncatedWrongValue},
+		"22032": {mysql.ERInvalidJSONText},
 		"23000": {mysql.ERDupEntry, mysql.ERBadNullError, mysql.ERNonUniq},
 		"25006": {erReadOnlyTransaction},
 		"28000": {mysql.ERAccessDeniedError},
@@ -100,7 +94,7 @@ var states = func() map[int]string {
 		"42000": {
 			mysql.ERParseError, mysql.ERNotSupportedYet, mysql.ERBadDb, mysql.ERDupKeyName, mysql.ERNonUniqTable,
 			erTableAccessDenied, mysql.ERDBAccessDenied, mysql.ERSpecifiedAccessDenied, mysql.ERCantDropFieldOrKey,
-			mysql.ERKeyColumnDoesNotExist, mysql.ERKeyDoesNotExist, mysql.ERWrongValueForVar, erUnknownFunction,
+			mysql.ERKeyColumnDoesNotExist, mysql.ERKeyDoesNotExist, mysql.ERWrongValueForVar, mysql.ERSPDoesNotExist,
 		},
 		"42S01": {mysql.ERTableExists},
 		"42S02": {mysql.ERNoSuchTable, mysql.ERBadTable},

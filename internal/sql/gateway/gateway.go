@@ -21,8 +21,8 @@ import (
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
-	"bulkhead/internal/sql/gateway/session"
 	"bulkhead/internal/sql/pushdown"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/store"
 	"bulkhead/internal/storage/txn"
 )
@@ -65,7 +65,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), lines: newLines()}
 
-	definitions := ddl.New(ddl.Config{Catalog: config.Catalog, Bulk: config.Bulk})
+	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(dialect.Parser{Parser: sql.DefaultMySQLParser})))
 	executor := g.engine.Analyzer.ExecBuilder

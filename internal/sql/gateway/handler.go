@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/server"
@@ -12,8 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/fault"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 )
 
 // handler answers the protocol's commands. It leaves connections and
@@ -154,16 +152,4 @@ func (h *handler) peek(ctx context.Context, c *mysql.Conn, look func(*sql.Contex
 		return toMySQL(err)
 	}
 	return h.gateway.unlessStopping(toMySQL(session.Peek(sqlCtx, func() error { return look(sqlCtx) })))
-}
-
-// Parse reads one statement, and with multi returns the text that follows it.
-func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Statement, rest string, err error) {
-	stmt.Parsed, stmt.Text, rest, err = g.engine.Parser.ParseWithOptions(ctx, text, ';', multi, sql.LoadSqlMode(ctx).ParserOptions())
-	if errors.Is(err, sqlparser.ErrEmpty) {
-		return Statement{Text: stmt.Text}, rest, nil
-	}
-	if _, classified := errors.AsType[*fault.Error](err); err != nil && !classified {
-		err = sql.ErrSyntaxError.New(err.Error())
-	}
-	return stmt, rest, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/gateway/backend"
 )
 
@@ -73,7 +74,7 @@ func annotate(stmt sqlparser.Statement) error {
 			}
 		case *sqlparser.SetOp:
 			if n != nil && n.Lock != nil && n.Lock.Type != "" {
-				return false, backend.Unsupported("a locking read of a UNION, INTERSECT or EXCEPT")
+				return false, fault.NotSupported("a locking read of a UNION, INTERSECT or EXCEPT")
 			}
 		case *sqlparser.AliasedTableExpr:
 			if n != nil {
@@ -90,7 +91,7 @@ func lockTables(from sqlparser.TableExprs, lock *sqlparser.Lock) error {
 		return nil
 	}
 	if strings.Contains(lock.Type, "skip locked") {
-		return backend.Unsupported("SKIP LOCKED")
+		return fault.NotSupported("SKIP LOCKED")
 	}
 	return sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {

@@ -12,7 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"bulkhead/internal/data/dialect"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 )
 
 // Rows are sent in batches of spoolRows, whose text is guessed to take spoolBytes.

@@ -3,11 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"log/slog"
 	"math/rand/v2"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -18,7 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/dialect"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -160,63 +157,14 @@ type unending struct{ sql.ProcessList }
 
 func (unending) EndQuery(*sql.Context) {}
 
-// result is a statement's rows. It finishes the statement when they end.
-type result struct {
-	ctx      *sql.Context
-	held     []sql.Row
-	rows     sql.RowIter
-	finished bool
-	// strict makes errors of the warnings about bad values.
-	strict bool
-}
-
-func (r *result) Next(*sql.Context) (row sql.Row, err error) {
-	if len(r.held) > 0 {
-		row, r.held = r.held[0], r.held[1:]
-		return row, nil
+// Parse reads one statement, and with multi returns the text that follows it.
+func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Statement, rest string, err error) {
+	stmt.Parsed, stmt.Text, rest, err = g.engine.Parser.ParseWithOptions(ctx, text, ';', multi, sql.LoadSqlMode(ctx).ParserOptions())
+	if errors.Is(err, sqlparser.ErrEmpty) {
+		return Statement{Text: stmt.Text}, rest, nil
 	}
-	defer r.recover(&err)
-	return r.read()
-}
-
-func (r *result) read() (sql.Row, error) {
-	if r.finished {
-		return nil, io.EOF
+	if _, classified := errors.AsType[*fault.Error](err); err != nil && !classified {
+		err = sql.ErrSyntaxError.New(err.Error())
 	}
-	row, err := r.rows.Next(r.ctx)
-	if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not the end of the rows
-		if err := r.finish(nil); err != nil {
-			return nil, err
-		}
-	} else if err != nil {
-		return nil, r.finish(err)
-	}
-	return row, err
-}
-
-func (r *result) Close(*sql.Context) error { return r.finish(nil) }
-
-func (r *result) finish(err error) error {
-	if r.finished {
-		return err
-	}
-	r.finished = true
-	if r.rows != nil {
-		if closeErr := r.rows.Close(r.ctx); err == nil {
-			err = closeErr
-		}
-	}
-	if err == nil && r.strict {
-		err = dialect.Strictly(r.ctx.Warnings())
-	}
-	return session.FinishStatement(r.ctx, err)
-}
-
-// recover fails the statement, and not the connection, when the engine panics on it.
-func (r *result) recover(err *error) {
-	if cause := recover(); cause != nil {
-		slog.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
-		r.rows = nil
-		*err = r.finish(fmt.Errorf("internal error: %v", cause))
-	}
+	return stmt, rest, err
 }

@@ -21,7 +21,7 @@ func storedOrder(t schema.Type) func(a, b *codec.Value) int {
 	switch {
 	case t.Kind == schema.Int && t.Unsigned:
 		return func(a, b *codec.Value) int { return cmp.Compare(uint64(a.Int), uint64(b.Int)) }
-	case t.Kind == schema.Int, t.Kind == schema.Decimal && t.Precision <= int64Digits, isInstant(t):
+	case t.Kind == schema.Int, t.Kind == schema.Decimal && t.Precision <= int64Digits, t.Kind.HasDate():
 		return func(a, b *codec.Value) int { return cmp.Compare(a.Int, b.Int) }
 	case t.Kind == schema.Text && t.Collation == "":
 		return func(a, b *codec.Value) int { return bytes.Compare(a.Bytes, b.Bytes) }
@@ -45,10 +45,6 @@ func orderOf(t schema.Type) func(a, b *codec.Value) int {
 		order, _ := engine.Compare(context.Background(), sqltype.Decode(t, *a), sqltype.Decode(t, *b)) // takes any values of its own type
 		return order
 	}
-}
-
-func isInstant(t schema.Type) bool {
-	return t.Kind == schema.Date || t.Kind == schema.DateTime || t.Kind == schema.Timestamp
 }
 
 func isExactNumber(t schema.Type) bool { return t.Kind == schema.Int || t.Kind == schema.Decimal }
@@ -79,7 +75,7 @@ func storedTest(ctx *sql.Context, t *schema.Table, condition Expr) func(row []co
 		parts := bytes.Split(literal.Value.Bytes, []byte("%"))
 		return func(row []codec.Value) bool { return !row[position].Null && spansParts(row[position].Bytes, parts) }
 	}
-	alike := isExactNumber(column) && isExactNumber(given) || column.Kind == schema.Text && text || isInstant(column) && (text || isInstant(given))
+	alike := isExactNumber(column) && isExactNumber(given) || column.Kind == schema.Text && text || column.Kind.HasDate() && (text || given.Kind.HasDate())
 	if order == nil || !alike {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 )
 
 // Call is one run of a statement.

@@ -8,8 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"bulkhead/internal/base/fault"
 )
 
 // Query makes a statement that returns rows. A prepared one runs many times.
@@ -30,11 +28,6 @@ func Exec(name string, run func(*Call) error) ast.Statement {
 
 // Fail makes a statement that fails with err.
 func Fail(err error) ast.Statement { return Exec("refusal", func(*Call) error { return err }) }
-
-// Unsupported refuses a feature by name.
-func Unsupported(format string, args ...any) error {
-	return fault.New(fault.Unsupported, format+" is not supported", args...)
-}
 
 type node struct {
 	name      string
@@ -64,8 +57,6 @@ func (n *node) WithDatabaseProvider(databases sql.DatabaseProvider) (sql.Node, e
 	return &bound, nil
 }
 
-// RowIter does all the work. The server does not watch the connection yet, so
-// only KILL cancels the context: a client that goes away does not.
 func (n *node) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
 	call, err := newCall(ctx, n.databases)
 	if err != nil {

@@ -42,7 +42,7 @@ func Annotate(reference *sqlparser.AliasedTableExpr, lock bool) error {
 
 func parseAccess(annotation any) (how access, err error) {
 	if text, _ := annotation.(string); json.Unmarshal([]byte(text), &how) != nil {
-		return how, Unsupported("AS OF")
+		return how, fault.NotSupported("AS OF")
 	}
 	return how, nil
 }

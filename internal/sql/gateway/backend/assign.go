@@ -20,14 +20,6 @@ import (
 	"bulkhead/internal/data/sqltype"
 )
 
-// MySQL's errors for a value that strict mode refuses.
-const (
-	erOutOfRange  = 1264
-	erTruncated   = 1265
-	erBadTemporal = 1292
-	erInvalidJSON = 3140
-)
-
 // SQL's own spellings. An import also reads those of spreadsheets, which MySQL's INSERT refuses.
 var (
 	numeral  = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*$`)
@@ -71,7 +63,7 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 		return a.table.decode(a.position, stored), nil
 	case a.ignore && errors.Is(err, convert.ErrTooLong) && column.Type.Kind == schema.Text && !column.Type.Large:
 		// The engine would cut by bytes, even inside a character.
-		ctx.Warn(erTruncated, "Data truncated for column '%s'", column.Name)
+		ctx.Warn(mysql.ERWarnDataTruncated, "Data truncated for column '%s'", column.Name)
 		return string([]rune(string(field.Text))[:column.Type.Length]), nil
 	case a.ignore:
 		return value, nil
@@ -121,14 +113,14 @@ func textOf(kind schema.Kind, value any) (field format.Field, ok bool, err error
 
 func refusalCode(kind schema.Kind, err error) int {
 	switch {
-	case kind == schema.Date || kind == schema.DateTime || kind == schema.Timestamp || kind == schema.Time:
-		return erBadTemporal
+	case kind.HasDate() || kind == schema.Time:
+		return mysql.ERTruncatedWrongValue
 	case kind == schema.JSON:
-		return erInvalidJSON
+		return mysql.ERInvalidJSONText
 	case kind == schema.Enum:
-		return erTruncated
+		return mysql.ERWarnDataTruncated
 	case errors.Is(err, convert.ErrOutOfRange):
-		return erOutOfRange
+		return mysql.ERWarnDataOutOfRange
 	case errors.Is(err, convert.ErrTooLong) || types.ErrLengthBeyondLimit.Is(errors.Unwrap(err)):
 		return mysql.ERDataTooLong
 	default:

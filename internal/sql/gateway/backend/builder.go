@@ -6,7 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/session"
 )
 
 // Builder executes the plan nodes for which the engine's own way is wrong or slow.
@@ -47,12 +48,12 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		return sql.RowsToRowIter(), session.Of(ctx).Release(n.Name)
 
 	case *plan.LockTables:
-		return nil, Unsupported("LOCK TABLES")
+		return nil, fault.NotSupported("LOCK TABLES")
 	case *plan.LoadData:
-		return nil, Unsupported("LOAD DATA (use IMPORT INTO)")
+		return nil, fault.NotSupported("LOAD DATA (use IMPORT INTO)")
 	case *plan.Into:
 		if n.Outfile != "" || n.Dumpfile != "" {
-			return nil, Unsupported("INTO OUTFILE or DUMPFILE")
+			return nil, fault.NotSupported("INTO OUTFILE or DUMPFILE")
 		}
 	}
 	return nil, nil
@@ -74,7 +75,7 @@ func begin(ctx *sql.Context, n *plan.StartTransaction) error {
 
 func end(ctx *sql.Context, n sql.Node) error {
 	if andChain.MatchString(ctx.Query()) {
-		return Unsupported("AND CHAIN")
+		return fault.NotSupported("AND CHAIN")
 	}
 	if _, commits := n.(*plan.Commit); commits {
 		return session.Commit(ctx)

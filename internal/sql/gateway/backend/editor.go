@@ -8,7 +8,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 )
 

@@ -13,9 +13,9 @@ import (
 	"bulkhead/internal/data/dialect"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
-	"bulkhead/internal/sql/gateway/session"
 	"bulkhead/internal/sql/pushdown"
 	"bulkhead/internal/sql/pushdown/exact"
+	"bulkhead/internal/sql/session"
 )
 
 // maxLayouts bounds the cache of layouts, which would otherwise keep dropped tables.
@@ -38,17 +38,12 @@ var _ sql.FunctionProvider = (*Provider)(nil)
 func NewProvider(c *catalog.Catalog, nodes pushdown.Client) *Provider {
 	functions := exact.Functions()
 	functions["load_file"] = sql.FunctionN{Name: "load_file", Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-		return nil, Unsupported("LOAD_FILE")
+		return nil, fault.NotSupported("LOAD_FILE")
 	}}
 	for _, f := range session.LockFunctions() {
 		functions[f.FunctionName()] = f
 	}
 	return &Provider{catalog: c, pushdown: nodes, functions: functions, layouts: map[schema.TableID]*layout{}}
-}
-
-// Unsupported refuses a feature by name.
-func Unsupported(what string) error {
-	return fault.New(fault.Unsupported, "%s is not supported", what)
 }
 
 // Function returns the functions that replace the engine's.
@@ -111,100 +106,4 @@ func (p *Provider) layout(t *schema.Table) (*layout, error) {
 	placement, _ := p.catalog.Map()
 	p.layouts[t.ID] = &layout{stored: t, codec: codec.New(t, len(placement.Shards)), schema: columns}
 	return p.layouts[t.ID], nil
-}
-
-type database struct {
-	provider *Provider
-	record   catalog.Database
-}
-
-var (
-	_ sql.VersionedDatabase       = database{}
-	_ sql.CollatedDatabase        = database{}
-	_ sql.TriggerDatabase         = database{}
-	_ sql.ViewDatabase            = database{}
-	_ sql.StoredProcedureDatabase = database{}
-)
-
-func (d database) Name() string { return d.record.Name }
-
-func (d database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
-	return d.table(ctx, name, access{})
-}
-
-func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, annotation any) (sql.Table, bool, error) {
-	how, err := parseAccess(annotation)
-	if err != nil {
-		return nil, false, err
-	}
-	return d.table(ctx, name, how)
-}
-
-func (d database) table(ctx *sql.Context, name string, how access) (sql.Table, bool, error) {
-	view, err := session.View(ctx)
-	if err != nil {
-		return nil, false, err
-	}
-	stored, ok := view.Table(d.Name(), name)
-	if !ok {
-		return nil, false, nil
-	}
-	layout, err := d.provider.layout(stored)
-	if err != nil {
-		return nil, false, err
-	}
-	t, err := newTable(ctx, d.provider, layout, how)
-	if err != nil {
-		return nil, false, err
-	}
-	return t, true, nil
-}
-
-func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
-	view, err := session.View(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range view.Tables(d.Name()) {
-		names = append(names, t.Name)
-	}
-	return names, nil
-}
-
-func (d database) GetTableNamesAsOf(*sql.Context, any) ([]string, error) {
-	return nil, Unsupported("AS OF")
-}
-
-func (d database) GetCollation(*sql.Context) sql.CollationID {
-	return sqltype.Collation(d.record.Collation)
-}
-
-func (d database) SetCollation(*sql.Context, sql.CollationID) error {
-	return Unsupported("ALTER DATABASE")
-}
-
-// The engine asks for views on every lookup, for triggers on every write, and for procedures in SHOW. There are none.
-
-func (d database) AllViews(*sql.Context) ([]sql.ViewDefinition, error) { return nil, nil }
-func (d database) GetViewDefinition(*sql.Context, string) (sql.ViewDefinition, bool, error) {
-	return sql.ViewDefinition{}, false, nil
-}
-func (d database) CreateView(*sql.Context, string, string, string) error { return Unsupported("VIEW") }
-func (d database) DropView(*sql.Context, string) error                   { return Unsupported("VIEW") }
-
-func (d database) GetTriggers(*sql.Context) ([]sql.TriggerDefinition, error) { return nil, nil }
-func (d database) DropTrigger(*sql.Context, string) error                    { return Unsupported("TRIGGER") }
-func (d database) CreateTrigger(*sql.Context, sql.TriggerDefinition) error {
-	return Unsupported("TRIGGER")
-}
-
-func (d database) GetStoredProcedures(*sql.Context) ([]sql.StoredProcedureDetails, error) {
-	return nil, nil
-}
-func (d database) GetStoredProcedure(*sql.Context, string) (sql.StoredProcedureDetails, bool, error) {
-	return sql.StoredProcedureDetails{}, false, nil
-}
-func (d database) DropStoredProcedure(*sql.Context, string) error { return Unsupported("PROCEDURE") }
-func (d database) SaveStoredProcedure(*sql.Context, sql.StoredProcedureDetails) error {
-	return Unsupported("PROCEDURE")
 }

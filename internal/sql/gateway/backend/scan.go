@@ -12,8 +12,8 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/gateway/session"
 	"bulkhead/internal/sql/pushdown"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/txn"
 )

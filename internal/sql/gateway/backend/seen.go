@@ -9,7 +9,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 )
 
 // losesIdentity reports whether the engine's row is not enough to find the stored one:

@@ -9,7 +9,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
-	"bulkhead/internal/sql/gateway/session"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 )
 
@@ -52,9 +52,6 @@ func (t *Table) isTimestamp(position int) bool {
 
 // Scale returns how many digits of a second a column was declared with.
 func (t *Table) Scale(ordinal int) int { return t.stored.Columns[t.positions[ordinal]].Type.Scale }
-
-// Stored returns the table's definition.
-func (t *Table) Stored() *schema.Table { return t.stored }
 
 // These describe the table to the engine.
 

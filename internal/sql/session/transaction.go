@@ -5,12 +5,11 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/storage/txn"
 )
-
-const errNoSuchSavepoint = 1305
 
 // transaction is the zero value between transactions.
 type transaction struct {
@@ -135,7 +134,7 @@ func (s *Session) Release(name string) error {
 func (s *Session) findSavepoint(name string) (int, error) {
 	i := slices.IndexFunc(s.savepoints, func(p savepoint) bool { return strings.EqualFold(p.name, name) })
 	if i < 0 {
-		return 0, fault.New(fault.NotFound, "SAVEPOINT %s does not exist", name).WithCode(errNoSuchSavepoint)
+		return 0, fault.New(fault.NotFound, "SAVEPOINT %s does not exist", name).WithCode(mysql.ERSPDoesNotExist)
 	}
 	return i, nil
 }

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"bulkhead/internal/app/local"
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/storage/health"
 )
 
 // confirm makes cmd refuse to run, and say its risk, unless it is given --yes.
@@ -74,4 +79,40 @@ func giveUpMetaCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move a node's replicas elsewhere, so that it can be switched off for good",
+		Args:  cobra.ExactArgs(1),
+	}
+	wait := cmd.Flags().Duration("wait", 24*time.Hour, "how long to wait for the replicas to move; they go on moving afterwards")
+	return clientCommand(cmd, func(c client, args []string) error {
+		if err := sqlclient.Exec(c.Context(), c.db, "DRAIN NODE ?", args[0]); err != nil {
+			return err
+		}
+		var node health.Node
+		_, err := c.awaitStatus(*wait, func(r health.Report) bool {
+			for _, now := range r.Nodes {
+				if now.Name == args[0] {
+					if now.Replicas != node.Replicas && now.Replicas > 0 {
+						c.PrintErrf("%d replicas to go\n", now.Replicas)
+					}
+					node = now
+				}
+			}
+			return node.State == health.Drained
+		})
+		switch {
+		case err != nil:
+			return err
+		case node.State != health.Drained:
+			return fault.New(fault.Unavailable, "%s still has %d replicas, and goes on draining", args[0], node.Replicas)
+		case c.json:
+			return printJSON(c.Command, node)
+		}
+		fmt.Fprintf(c.OutOrStdout(), "%s holds nothing, and may be switched off.\n", plain(node.Name))
+		return nil
+	})
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -14,41 +13,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/storage/health"
 )
-
-func sqlCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:   "sql STATEMENT...",
-		Short: "Run statements in order, where no MySQL client is at hand",
-		Args:  cobra.MinimumNArgs(1),
-	}, func(c client, statements []string) error {
-		// Not the pool, which would reconnect and run the rest of a transaction outside it.
-		session, err := c.db.Conn(c.Context())
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		for _, statement := range statements {
-			if err := c.query(session, statement); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func checkCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:   "check TABLE",
-		Short: "Compare a table's rows with its indexes; exits with 0 only if they agree",
-		Args:  cobra.ExactArgs(1),
-	}, func(c client, args []string) error {
-		result, err := sqlclient.Check(c.Context(), c.db, args[0])
-		if len(result.Rows) == 0 {
-			return err
-		}
-		return errors.Join(err, c.printResult(result))
-	})
-}
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -138,40 +102,4 @@ func (c client) printStatus(r health.Report) error {
 		out.row("It is safe to restart one member.")
 	}
 	return out.Flush()
-}
-
-func drainCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "drain NODE",
-		Short: "Move a node's replicas elsewhere, so that it can be switched off for good",
-		Args:  cobra.ExactArgs(1),
-	}
-	wait := cmd.Flags().Duration("wait", 24*time.Hour, "how long to wait for the replicas to move; they go on moving afterwards")
-	return clientCommand(cmd, func(c client, args []string) error {
-		if err := sqlclient.Exec(c.Context(), c.db, "DRAIN NODE ?", args[0]); err != nil {
-			return err
-		}
-		var node health.Node
-		_, err := c.awaitStatus(*wait, func(r health.Report) bool {
-			for _, now := range r.Nodes {
-				if now.Name == args[0] {
-					if now.Replicas != node.Replicas && now.Replicas > 0 {
-						c.PrintErrf("%d replicas to go\n", now.Replicas)
-					}
-					node = now
-				}
-			}
-			return node.State == health.Drained
-		})
-		switch {
-		case err != nil:
-			return err
-		case node.State != health.Drained:
-			return fault.New(fault.Unavailable, "%s still has %d replicas, and goes on draining", args[0], node.Replicas)
-		case c.json:
-			return printJSON(c.Command, node)
-		}
-		fmt.Fprintf(c.OutOrStdout(), "%s holds nothing, and may be switched off.\n", plain(node.Name))
-		return nil
-	})
 }

@@ -1,0 +1,66 @@
+package ddl
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
+)
+
+func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
+	privilege := sql.PrivilegeType_Create
+	switch stmt.Action {
+	case ast.DropStr:
+		privilege = sql.PrivilegeType_Drop
+	case ast.AlterStr:
+		return fault.NotSupported("ALTER DATABASE")
+	}
+	if err := call.Require(statement.Name{Database: stmt.DBName}, privilege); err != nil {
+		return err
+	}
+	if name := strings.ToLower(stmt.DBName); name == "mysql" || name == "information_schema" {
+		return fault.New(fault.Denied, "Access to system schema '%s' is rejected.", name).WithCode(3552)
+	}
+	if err := session.Commit(call.Context); err != nil {
+		return err
+	}
+	if stmt.Action == ast.CreateStr {
+		return r.createDatabase(call, stmt)
+	}
+	err := r.Catalog.DropDatabase(call, stmt.DBName, session.LockWait(call.Context))
+	if err == nil && strings.EqualFold(call.GetCurrentDatabase(), stmt.DBName) {
+		call.SetCurrentDatabase("")
+	}
+	return excuse(call, err, stmt.IfExists, fault.NotFound)
+}
+
+func (r *Runner) createDatabase(call *statement.Call, stmt *ast.DBDDL) error {
+	if err := schema.CheckName(stmt.DBName); err != nil {
+		return err
+	}
+	// The engine checks a database's privileges by the part of its name before a slash.
+	if strings.Contains(stmt.DBName, "/") {
+		return fault.New(fault.BadInput, "Incorrect database name '%s'", stmt.DBName).WithCode(1102)
+	}
+	var charset, collate string
+	for _, option := range stmt.CharsetCollate {
+		switch strings.ToLower(option.Type) {
+		case "character set", "charset":
+			charset = option.Value
+		case "collate":
+			collate = option.Value
+		}
+	}
+	collation, err := readCollation(charset, collate, "")
+	if err != nil {
+		return err
+	}
+	err = r.Catalog.CreateDatabase(call, catalog.Database{Name: stmt.DBName, Collation: collation})
+	return excuse(call, err, stmt.IfNotExists, fault.Exists)
+}

@@ -1,0 +1,110 @@
+package backend
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/session"
+)
+
+type database struct {
+	provider *Provider
+	record   catalog.Database
+}
+
+var (
+	_ sql.VersionedDatabase       = database{}
+	_ sql.CollatedDatabase        = database{}
+	_ sql.TriggerDatabase         = database{}
+	_ sql.ViewDatabase            = database{}
+	_ sql.StoredProcedureDatabase = database{}
+)
+
+func (d database) Name() string { return d.record.Name }
+
+func (d database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	return d.table(ctx, name, access{})
+}
+
+func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, annotation any) (sql.Table, bool, error) {
+	how, err := parseAccess(annotation)
+	if err != nil {
+		return nil, false, err
+	}
+	return d.table(ctx, name, how)
+}
+
+func (d database) table(ctx *sql.Context, name string, how access) (sql.Table, bool, error) {
+	view, err := session.View(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	stored, ok := view.Table(d.Name(), name)
+	if !ok {
+		return nil, false, nil
+	}
+	layout, err := d.provider.layout(stored)
+	if err != nil {
+		return nil, false, err
+	}
+	t, err := newTable(ctx, d.provider, layout, how)
+	if err != nil {
+		return nil, false, err
+	}
+	return t, true, nil
+}
+
+func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
+	view, err := session.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range view.Tables(d.Name()) {
+		names = append(names, t.Name)
+	}
+	return names, nil
+}
+
+func (d database) GetTableNamesAsOf(*sql.Context, any) ([]string, error) {
+	return nil, fault.NotSupported("AS OF")
+}
+
+func (d database) GetCollation(*sql.Context) sql.CollationID {
+	return sqltype.Collation(d.record.Collation)
+}
+
+func (d database) SetCollation(*sql.Context, sql.CollationID) error {
+	return fault.NotSupported("ALTER DATABASE")
+}
+
+// The engine asks for views on every lookup, for triggers on every write, and for procedures in SHOW. There are none.
+
+func (d database) AllViews(*sql.Context) ([]sql.ViewDefinition, error) { return nil, nil }
+func (d database) GetViewDefinition(*sql.Context, string) (sql.ViewDefinition, bool, error) {
+	return sql.ViewDefinition{}, false, nil
+}
+func (d database) CreateView(*sql.Context, string, string, string) error {
+	return fault.NotSupported("VIEW")
+}
+func (d database) DropView(*sql.Context, string) error { return fault.NotSupported("VIEW") }
+
+func (d database) GetTriggers(*sql.Context) ([]sql.TriggerDefinition, error) { return nil, nil }
+func (d database) DropTrigger(*sql.Context, string) error                    { return fault.NotSupported("TRIGGER") }
+func (d database) CreateTrigger(*sql.Context, sql.TriggerDefinition) error {
+	return fault.NotSupported("TRIGGER")
+}
+
+func (d database) GetStoredProcedures(*sql.Context) ([]sql.StoredProcedureDetails, error) {
+	return nil, nil
+}
+func (d database) GetStoredProcedure(*sql.Context, string) (sql.StoredProcedureDetails, bool, error) {
+	return sql.StoredProcedureDetails{}, false, nil
+}
+func (d database) DropStoredProcedure(*sql.Context, string) error {
+	return fault.NotSupported("PROCEDURE")
+}
+func (d database) SaveStoredProcedure(*sql.Context, sql.StoredProcedureDetails) error {
+	return fault.NotSupported("PROCEDURE")
+}
