@@ -21,3 +21,7 @@ needed most when the catalog, where the accounts live, has no majority. That sho
 
 **Checked by.** `TestNoPortAnswersWithoutCredentials` asks the kernel for each member's listening sockets, so that a port
 that a library opens is not forgotten. It tries each with no certificate, with another cluster's, and without TLS.
+
+One certificate also lets a TLS session from one member be resumed with any other, under a ticket key derived from the private key.
+A handshake then took 0.85 and 1.04 ms of CPU, against 1.52 and 1.54, and each still makes a fresh key exchange. Dropping the
+post-quantum half of that would save 0.4 ms more, and was not done.

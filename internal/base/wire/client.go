@@ -37,6 +37,7 @@ type Client struct {
 func NewClient(config *tls.Config) *Client {
 	config = config.Clone()
 	config.NextProtos = nil
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all members have one name
 	config.DynamicRecordSizingDisabled = true
 	return &Client{silence: silence, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {

@@ -2,7 +2,10 @@ package wire
 
 import (
 	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -42,7 +45,7 @@ func NewServer(config *tls.Config) *Server {
 	config = config.Clone()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.NextProtos = nil
-	config.SessionTicketsDisabled = true
+	config.SetSessionTicketKeys([][32]byte{ticketKey(config.Certificates[0])})
 	config.DynamicRecordSizingDisabled = true
 	mux := http.NewServeMux()
 	return &Server{tls: config, mux: mux, http: &http.Server{
@@ -51,6 +54,13 @@ func NewServer(config *tls.Config) *Server {
 		IdleTimeout:       2 * idleConnection, // the caller hangs up first, so it never reuses a closing connection
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}}
+}
+
+// ticketKey is the same on all members, which share one certificate. So a ticket from any spares the
+// next handshake with any other its signatures, and only a holder of the private key can make or read one.
+func ticketKey(certificate tls.Certificate) [32]byte {
+	secret := must(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))
+	return [32]byte(must(hkdf.Key(sha256.New, secret, nil, "bulkhead session tickets", 32)))
 }
 
 // Serve answers calls on l until Close.
