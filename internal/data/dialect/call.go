@@ -1,6 +1,3 @@
-// Package dialect makes the SQL engine answer as MySQL does, where by itself it gives a
-// wrong answer. It corrects a statement's text, its tree, its functions and its plan.
-// Queries, writes, imports' CHECK constraints and the nodes' filters all go through it.
 package dialect
 
 import (
@@ -24,7 +21,8 @@ type call struct {
 	choose func(ctx *sql.Context, row sql.Row, args []sql.Expression) (any, error)
 	// hidden is set if the user did not write the call. It prints as its argument.
 	hidden bool
-	acts   bool
+	// acts is set if the call has effects.
+	acts bool
 }
 
 var (
@@ -97,15 +95,6 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 		}
 	}
 	return c.apply(ctx, values)
-}
-
-// each applies change to every element.
-func each(list []sql.Expression, change func(sql.Expression) sql.Expression) []sql.Expression {
-	changed := make([]sql.Expression, len(list))
-	for i, e := range list {
-		changed[i] = change(e)
-	}
-	return changed
 }
 
 // Command makes a function that returns an integer and has effects, so the planner may not work it out beforehand.

@@ -2,7 +2,6 @@ package dialect
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"math"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -88,13 +86,15 @@ func exactJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 	})
 }
 
-// onDocument is for the functions whose first argument is a document.
-func onDocument(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		if len(args) > 0 {
-			args = append([]sql.Expression{exactJSON(ctx, args[0])}, args[1:]...)
-		}
-		return engine(ctx, args)
+// changeDocument passes the values that are documents through change.
+func changeDocument(change func(types.JSONDocument) any) rewrite {
+	return func(ctx *sql.Context, e sql.Expression) sql.Expression {
+		return wrap("document", e, e.Type(ctx), func(_ *sql.Context, value any) (any, error) {
+			if document, ok := value.(types.JSONDocument); ok {
+				return change(document), nil
+			}
+			return value, nil
+		})
 	}
 }
 
@@ -120,87 +120,10 @@ func copyJSON(v any, change func(*apd.Decimal) any) any {
 	}
 }
 
-// editable is a document that keeps its DECIMALs when the engine clones it for a change.
-type editable struct{ types.JSONDocument }
-
-func (e editable) Clone(context.Context) sql.JSONWrapper {
-	return types.JSONDocument{Val: copyJSON(e.Val, func(number *apd.Decimal) any { return number })}
-}
-
-func asEditable(document types.JSONDocument) any { return editable{document} }
-
 // withFloats is for the functions that know no other kind of fraction.
 func withFloats(document types.JSONDocument) any {
 	return types.JSONDocument{Val: copyJSON(document.Val, func(number *apd.Decimal) any {
 		f, _ := number.Float64()
 		return f
 	})}
-}
-
-// withNumerals is for JSON_PRETTY, which would put a DECIMAL in quotes.
-func withNumerals(document types.JSONDocument) any {
-	return types.JSONDocument{Val: copyJSON(document.Val, func(number *apd.Decimal) any { return json.Number(number.Text('f')) })}
-}
-
-func changeDocument(ctx *sql.Context, e sql.Expression, change func(types.JSONDocument) any) sql.Expression {
-	return wrap("document", e, e.Type(ctx), func(_ *sql.Context, value any) (any, error) {
-		if document, ok := value.(types.JSONDocument); ok {
-			return change(document), nil
-		}
-		return value, nil
-	})
-}
-
-// jsonKey is for hashing, by which the engine would tell 1 from 1.0.
-func jsonKey(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if !types.IsJSON(e.Type(ctx)) {
-		return e
-	}
-	return changeDocument(ctx, e, withFloats)
-}
-
-// onDocuments passes the first count arguments through change, if they are documents.
-func onDocuments(count int, change func(types.JSONDocument) any) func(constructor) constructor {
-	return func(engine constructor) constructor {
-		return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-			split := min(count, len(args))
-			return engine(ctx, append(each(args[:split], func(e sql.Expression) sql.Expression {
-				return changeDocument(ctx, e, change)
-			}), args[split:]...))
-		}
-	}
-}
-
-// jsonType is for JSON_TYPE, to which the 1.0 of readNumbers is a DOUBLE.
-func jsonType(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		if len(args) == 1 {
-			if cast, ok := args[0].(*expression.Convert); ok && !isText(cast.Child.Type(ctx)) {
-				return engine(ctx, args)
-			}
-		}
-		return onDocument(onDocuments(1, func(document types.JSONDocument) any {
-			if number, ok := document.Val.(*apd.Decimal); ok && strings.HasSuffix(number.Text('f'), ".0") {
-				document.Val = 0.5 // the engine takes any whole float for an INTEGER
-			}
-			return document
-		})(engine))(ctx, args)
-	}
-}
-
-// asNumber lets an integer and a document be compared as DECIMALs. As the engine's floats, 2^53 would equal 2^53 + 1.
-// JSON's null is less than any number, and all its other values are greater.
-func asNumber(e sql.Expression) sql.Expression {
-	return wrap("number", e, types.InternalDecimalType, func(ctx *sql.Context, value any) (any, error) {
-		const beyond = 30
-		if document, ok := value.(types.JSONDocument); ok {
-			switch value = document.Val; value.(type) {
-			case nil:
-				return apd.New(-1, beyond), nil
-			case string, bool, []any, map[string]any:
-				return apd.New(1, beyond), nil
-			}
-		}
-		return decimal(ctx, value)
-	})
 }

@@ -7,8 +7,10 @@ import (
 	"runtime/debug"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/vitess/go/mysql"
 
-	"bulkhead/internal/data/dialect"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/session"
 )
 
@@ -59,7 +61,7 @@ func (r *result) finish(err error) error {
 		}
 	}
 	if err == nil && r.strict {
-		err = dialect.Strictly(r.ctx.Warnings())
+		err = strictly(r.ctx.Warnings())
 	}
 	return session.FinishStatement(r.ctx, err)
 }
@@ -71,4 +73,14 @@ func (r *result) recover(err *error) {
 		r.rows = nil
 		*err = r.finish(fmt.Errorf("internal error: %v", cause))
 	}
+}
+
+// strictly returns the error that strict mode makes of a write's warnings: a division by zero, or text that is no number or date.
+func strictly(warnings []*sql.Warning) error {
+	for _, w := range warnings {
+		if w.Code == expression.ERDivisionByZero || w.Code == mysql.ERTruncatedWrongValue || w.Code == mysql.ErrWrongValueForType {
+			return fault.New(fault.BadInput, "%s", w.Message).WithCode(w.Code)
+		}
+	}
+	return nil
 }

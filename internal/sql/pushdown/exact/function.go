@@ -11,9 +11,6 @@ import (
 	"bulkhead/internal/data/dialect"
 )
 
-// averageDigits is how many more decimal places AVG has than its argument.
-const averageDigits = 4
-
 // Functions returns SUM and AVG by name, to take the place of the engine's.
 func Functions() map[string]sql.Function {
 	return map[string]sql.Function{
@@ -46,9 +43,9 @@ func (s *Sum) Type(ctx *sql.Context) sql.Type {
 	}
 	scale := dialect.Scale(ctx, s.Argument())
 	if s.average {
-		scale += averageDigits
+		scale += dialect.QuotientDigits
 	}
-	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(scale, types.DecimalTypeMaxScale)))
+	return dialect.Fixed(scale)
 }
 
 // IsNullable is true, since the sum of no rows is NULL.
@@ -93,7 +90,7 @@ func (s *Sum) Result(ctx *sql.Context, t *Total) any {
 		scale = max(-sum.Exponent, 0)
 	}
 	if s.average {
-		scale += averageDigits
+		scale += dialect.QuotientDigits
 		sum = types.DecimalDiv(sum, apd.New(t.Count, 0), scale, false)
 	}
 	if rounded, err := sql.DecimalRound(sum, scale); err == nil {

@@ -12,14 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
 )
-
-const microDigits = 6
-
-func datetime(scale int) sql.Type {
-	return types.MustCreateDatetimeType(sqltypes.Datetime, min(scale, microDigits))
-}
 
 // timeFunctions are those to which the engine gives six digits of a second, whatever their arguments.
 var timeFunctions = strings.Fields(`date_add date_sub adddate subdate timestamp convert_tz from_unixtime
@@ -81,7 +74,7 @@ func fromUnixTime(ctx *sql.Context, f *function.FromUnixtime) (sql.Expression, e
 	} else if scale == 0 {
 		return retyped(f, datetime(0)), nil
 	}
-	exact := converted(args[0], fixed(scale))
+	exact := converted(args[0], Fixed(scale))
 	whole, err := function.NewFromUnixtime(ctx, expression.NewIntDiv(exact, one))
 	if err == nil {
 		whole, err = shift(ctx, retyped(whole, datetime(0)), expression.NewInterval(expression.NewMod(exact, one), "SECOND"), function.NewDateAdd)
@@ -114,7 +107,7 @@ func shift(ctx *sql.Context, from sql.Expression, by *expression.Interval, engin
 		scale = microDigits
 	} else if by.Unit == "SECOND" && secondScale(ctx, by.Child) > 0 {
 		scale = secondScale(ctx, by.Child)
-		micros := expression.NewMult(converted(by.Child, fixed(scale)), expression.NewLiteral(int64(time.Second/time.Microsecond), types.Int64))
+		micros := expression.NewMult(converted(by.Child, Fixed(scale)), expression.NewLiteral(int64(time.Second/time.Microsecond), types.Int64))
 		by = expression.NewInterval(micros, "MICROSECOND")
 	}
 	withinDay := strings.Contains(by.Unit, "HOUR") || strings.Contains(by.Unit, "MINUTE") || strings.Contains(by.Unit, "SECOND")

@@ -1,10 +1,10 @@
 package dialect
 
 import (
-	"reflect"
 	"slices"
 	"strconv"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -52,6 +52,23 @@ func operands(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression
 
 func isLargeInteger(t sql.Type) bool { return t == types.Int64 || t == types.Uint64 }
 
+// asNumber lets an integer and a document be compared as DECIMALs. As the engine's floats, 2^53 would equal 2^53 + 1.
+// JSON's null is less than any number, and all its other values are greater.
+func asNumber(e sql.Expression) sql.Expression {
+	return wrap("number", e, types.InternalDecimalType, func(ctx *sql.Context, value any) (any, error) {
+		const beyond = 30
+		if document, ok := value.(types.JSONDocument); ok {
+			switch value = document.Val; value.(type) {
+			case nil:
+				return apd.New(-1, beyond), nil
+			case string, bool, []any, map[string]any:
+				return apd.New(1, beyond), nil
+			}
+		}
+		return decimal(ctx, value)
+	})
+}
+
 // exactConstant gives a whole number, in quotes or not, the type of the integer that it is compared with.
 // The engine would compare them as DOUBLE, which takes 2^53 for 2^53 + 1.
 func exactConstant(ctx *sql.Context, e, other sql.Expression) sql.Expression {
@@ -92,7 +109,7 @@ func listable(ctx *sql.Context, left sql.Expression, list expression.Tuple) bool
 	}
 	for _, family := range []func(sql.Type) bool{types.IsSigned, types.IsUnsigned, isText} {
 		if family(typ) {
-			return !slices.ContainsFunc(list, func(e sql.Expression) bool { return !family(e.Type(ctx)) })
+			return allOfType(ctx, list, family)
 		}
 	}
 	return !types.IsNumber(typ) && !types.IsJSON(typ)
@@ -121,7 +138,7 @@ func correctInSubquery(ctx *sql.Context, in *plan.InSubquery) sql.Expression {
 	if collation := collationOf(ctx, left, right); collation != "" {
 		left, right = collated(left, collation), collated(right, collation)
 	} else if types.IsNumber(l) && types.IsNumber(r) && (types.IsDecimal(l) || types.IsDecimal(r) || types.IsInteger(l) != types.IsInteger(r)) {
-		left, right = digits(left), digits(right)
+		left, right = decimalKey(left), decimalKey(right)
 	} else if types.IsJSON(l) || types.IsJSON(r) {
 		left, right = jsonKey(ctx, left), jsonKey(ctx, right)
 	} else {
@@ -153,14 +170,4 @@ func correctCase(ctx *sql.Context, c *expression.Case) sql.Expression {
 		corrected.Else = asText(ctx, c.Else)
 	}
 	return &corrected
-}
-
-// same reports whether a correction has left an expression as it was.
-func same(a, b sql.Expression) bool {
-	as, isList := a.(expression.Tuple)
-	bs, _ := b.(expression.Tuple)
-	if isList {
-		return slices.EqualFunc(as, bs, same)
-	}
-	return reflect.TypeOf(a) == reflect.TypeOf(b) && (reflect.TypeOf(a).Kind() != reflect.Pointer || a == b)
 }

@@ -2,7 +2,6 @@ package dialect
 
 import (
 	"errors"
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +17,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 )
+
+const day = 24 * time.Hour
 
 var timeOfDay = regexp.MustCompile(`^\s*-?\d+:\d`)
 
@@ -50,18 +51,13 @@ func seconds(d time.Duration) time.Duration    { return d.Abs() % time.Minute / 
 func allSeconds(d time.Duration) time.Duration { return d / time.Second }
 
 // withinDay is for TIME_FORMAT, which would print 100 hours as 04.
-func withinDay(engine constructor) constructor {
-	return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-		if len(args) != 2 {
-			return engine(ctx, args)
+func withinDay(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return wrap("within day", e, e.Type(ctx), func(_ *sql.Context, value any) (any, error) {
+		if duration, err := types.Time.ConvertToTimeDuration(value); err == nil && (duration < 0 || duration >= day) {
+			return nil, fault.NotSupported("TIME_FORMAT of a negative TIME, or of 24 hours or more,")
 		}
-		return engine(ctx, []sql.Expression{wrap("within day", args[0], args[0].Type(ctx), func(_ *sql.Context, value any) (any, error) {
-			if duration, err := types.Time.ConvertToTimeDuration(value); err == nil && (duration < 0 || duration >= day) {
-				return nil, fault.NotSupported("TIME_FORMAT of a negative TIME, or of 24 hours or more,")
-			}
-			return value, nil
-		}), args[1]})
-	}
+		return value, nil
+	})
 }
 
 // week takes the modes that count from 1 from YEARWEEK. The engine's WEEK misses a week 1 that starts in December.
@@ -78,8 +74,6 @@ func week(engine constructor) constructor {
 	}
 }
 
-const day = 24 * time.Hour
-
 // dateOf is DATE of an instant, which the engine gives as text, to be parsed again.
 func dateOf(ctx *sql.Context, args []sql.Expression) *call {
 	if !types.IsTime(args[0].Type(ctx)) {
@@ -91,52 +85,6 @@ func dateOf(ctx *sql.Context, args []sql.Expression) *call {
 		}
 		return convert(ctx, values[0], types.Date)
 	}}
-}
-
-// asRange spells a comparison of DATE(column) with a day as a range of the column, which an index or the nodes check quickly.
-// It returns nil for anything else.
-func asRange(ctx *sql.Context, e sql.Expression) sql.Expression {
-	sides := e.Children()
-	date, ok := sides[0].(*call)
-	if !ok || date.name != "date" {
-		return nil
-	}
-	column, ok := date.args[0].(*expression.GetField)
-	first, last := constantDay(ctx, sides[1]), constantDay(ctx, sides[len(sides)-1])
-	if !ok || first.IsZero() || last.IsZero() {
-		return nil
-	}
-	from := func(at time.Time) sql.Expression {
-		return expression.NewGreaterThanOrEqual(column, expression.NewLiteral(at, types.Datetime))
-	}
-	before := func(at time.Time) sql.Expression {
-		return expression.NewLessThan(column, expression.NewLiteral(at, types.Datetime))
-	}
-	switch e.(type) {
-	case *expression.Equals, *expression.Between:
-		return expression.NewAnd(from(first), before(last.Add(day)))
-	case *expression.GreaterThanOrEqual:
-		return from(first)
-	case *expression.GreaterThan:
-		return from(first.Add(day))
-	case *expression.LessThan:
-		return before(first)
-	case *expression.LessThanOrEqual:
-		return before(first.Add(day))
-	default:
-		return nil
-	}
-}
-
-// constantDay returns the day that a literal names, if it is one and has a next.
-func constantDay(ctx *sql.Context, e sql.Expression) (at time.Time) {
-	if literal, ok := e.(*expression.Literal); ok {
-		text, _ := asText(ctx, literal).Eval(ctx, nil) // what fails is no day
-		if at, _ = time.Parse(time.DateOnly, fmt.Sprint(text)); at.Year() < 1000 || at.Add(day).Year() > 9999 {
-			return time.Time{}
-		}
-	}
-	return at
 }
 
 // dateDiff counts days. The engine's stops at 292 years, which is short of 9999-12-31.

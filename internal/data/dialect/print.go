@@ -6,17 +6,11 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
-
-func isText(t sql.Type) bool { return types.IsTextOnly(t) }
-
-// misprinted types are those that the engine turns into other text than a client would see.
-func misprinted(t sql.Type) bool {
-	return types.IsEnum(t) || types.IsDateType(t) || types.IsTimespan(t)
-}
 
 // Printable returns a type that prints t's values as MySQL does.
 func Printable(t sql.Type) sql.Type {
@@ -74,6 +68,21 @@ func (f floating) SQL(ctx *sql.Context, _ []byte, value any) (sqltypes.Value, er
 	return sqltypes.MakeTrusted(f.Type(), []byte(text)), nil
 }
 
+// fixedPoint prints no sign before a zero.
+type fixedPoint struct{ engineType }
+
+func (f fixedPoint) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value, error) {
+	if number, ok := value.(*apd.Decimal); ok && number.Negative && number.IsZero() {
+		value = new(apd.Decimal).Abs(number)
+	}
+	return f.engineType.SQL(ctx, dest, value)
+}
+
+// misprinted types are those that the engine turns into other text than a client would see.
+func misprinted(t sql.Type) bool {
+	return types.IsEnum(t) || types.IsDateType(t) || types.IsTimespan(t)
+}
+
 // asText gives a date, time, ENUM or fraction the text that a client would see.
 // The engine's string functions fail on some of these, and add a time of day to a DATE.
 func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
@@ -95,17 +104,4 @@ func printedAs(name string, e sql.Expression, printer, to sql.Type) sql.Expressi
 		printed, err := printer.SQL(ctx, nil, value)
 		return printed.ToString(), err
 	})
-}
-
-// characters and integer read an argument of any type.
-
-func characters(ctx *sql.Context, value any) ([]rune, error) {
-	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-	return []rune(text), err
-}
-
-func integer(ctx *sql.Context, value any) (int, error) {
-	number, _, err := types.ConvertOrTruncate(ctx, value, types.Int64)
-	whole, _ := number.(int64)
-	return int(whole), err
 }

@@ -84,24 +84,18 @@ func timeScale(ctx *sql.Context, node sql.Node, e sql.Expression) (scale int) {
 	return scale
 }
 
-// scaleTexts has a TIME keep its digits when one of a node's expressions reads it as text.
-func scaleTexts(node sql.Node) func(*sql.Context, sql.Expression) (sql.Expression, error) {
-	return func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
-		e, err := correctExpression(ctx, e)
-		if err != nil {
-			return nil, err
-		}
-		text, isCall := e.(*call)
-		if cast, ok := e.(*expression.Convert); ok {
-			text, isCall = cast.Child.(*call)
-		}
-		if isCall && text.name == "text" && types.IsTimespan(text.args[0].Type(ctx)) {
-			if scale := timeScale(ctx, node, text.args[0]); scale > 0 {
-				return printedAs("scaled text", text.args[0], scaledTime{types.Time, scale}, text.typ), nil
-			}
-		}
-		return e, nil
+// scaleText has a TIME keep its digits when one of a node's expressions reads it as text.
+func scaleText(ctx *sql.Context, node sql.Node, e sql.Expression) sql.Expression {
+	text, isCall := e.(*call)
+	if cast, ok := e.(*expression.Convert); ok {
+		text, isCall = cast.Child.(*call)
 	}
+	if isCall && text.name == "text" && types.IsTimespan(text.args[0].Type(ctx)) {
+		if scale := timeScale(ctx, node, text.args[0]); scale > 0 {
+			return printedAs("scaled text", text.args[0], scaledTime{types.Time, scale}, text.typ)
+		}
+	}
+	return e
 }
 
 // scaledTime prints so many digits of a second, and more if a value has them.

@@ -3,7 +3,6 @@ package dialect
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -17,73 +16,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// documentOf returns the value of a document, or of its text.
-func documentOf(ctx *sql.Context, value any) (any, error) {
-	if document, ok := value.(sql.JSONWrapper); ok {
-		return document.ToInterface(ctx)
-	}
-	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-	document, parseErr := ParseJSON([]byte(text))
-	return document.Val, errors.Join(err, parseErr)
-}
-
-// merging folds documents from the left. The engine's functions lose digits, change their arguments, and keep a patch's nested nulls.
-func merging(merge func(base, added any) any) definition {
-	return func(*sql.Context, []sql.Expression) *call {
-		return &call{typ: types.JSON, apply: func(ctx *sql.Context, values []any) (_ any, err error) {
-			for i := range values {
-				if values[i], err = documentOf(ctx, values[i]); err != nil {
-					return nil, err
-				} else if i > 0 {
-					values[0] = merge(values[0], values[i])
-				}
-			}
-			return types.JSONDocument{Val: values[0]}, nil
-		}}
-	}
-}
-
-// patch follows RFC 7396.
-func patch(base, added any) any {
-	changes, ok := added.(map[string]any)
-	if !ok {
-		return added
-	}
-	merged := map[string]any{}
-	if old, ok := base.(map[string]any); ok {
-		maps.Copy(merged, old)
-	}
-	for key, value := range changes {
-		if merged[key] = patch(merged[key], value); value == nil {
-			delete(merged, key)
-		}
-	}
-	return merged
-}
-
-func preserve(base, added any) any {
-	old, isObject := base.(map[string]any)
-	more, addsObject := added.(map[string]any)
-	if !isObject || !addsObject {
-		return append([]any{}, slices.Concat(asArray(base), asArray(added))...)
-	}
-	merged := maps.Clone(old)
-	for key, value := range more {
-		if have, ok := old[key]; ok {
-			value = preserve(have, value)
-		}
-		merged[key] = value
-	}
-	return merged
-}
-
-func asArray(v any) []any {
-	if array, ok := v.([]any); ok {
-		return array
-	}
-	return []any{v}
-}
-
 // correctJSONTable reads the document exactly, and makes one row of an array that a path without * names.
 func correctJSONTable(ctx *sql.Context, n *plan.JSONTable) (_ sql.Node, err error) {
 	table := *n
@@ -93,7 +25,8 @@ func correctJSONTable(ctx *sql.Context, n *plan.JSONTable) (_ sql.Node, err erro
 		if err != nil {
 			return nil, err
 		}
-		table.RootPath, table.DataExpr = "$[*]", changeDocument(ctx, found, func(d types.JSONDocument) any { return types.JSONDocument{Val: []any{d.Val}} })
+		inArray := changeDocument(func(d types.JSONDocument) any { return types.JSONDocument{Val: []any{d.Val}} })
+		table.RootPath, table.DataExpr = "$[*]", inArray(ctx, found)
 	}
 	return &table, nil
 }

@@ -22,7 +22,7 @@ func correctWindow(ctx *sql.Context, n *plan.Window) (sql.Node, error) {
 			continue
 		}
 		window := *f.Window()
-		window.PartitionBy, window.OrderBy = keys(ctx, window.PartitionBy, sortKey), sortedBy(ctx, window.OrderBy)
+		window.PartitionBy, window.OrderBy = mapped(ctx, window.PartitionBy, sortKey), sortedBy(ctx, window.OrderBy)
 		f = f.WithWindow(ctx, &window)
 		named, _ := f.(sql.FunctionExpression)
 		isRange := window.Frame == nil || strings.HasPrefix(window.Frame.String(), "RANGE")

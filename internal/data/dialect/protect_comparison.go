@@ -1,0 +1,131 @@
+package dialect
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/codec"
+)
+
+// protectComparison gives the sides the form in which an index holds them.
+func protectComparison(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	if bounds := asRange(ctx, e); bounds != nil {
+		return bounds, nil
+	}
+	if comparesLabels(ctx, e) {
+		return e.WithChildren(ctx, mapped(ctx, e.Children(), asText)...)
+	}
+	for _, side := range e.Children() {
+		if t := side.Type(ctx); types.IsTime(t) || types.IsYear(t) {
+			return e.WithChildren(ctx, each(e.Children(), func(e sql.Expression) sql.Expression { return asDate(ctx, e, t) })...)
+		}
+	}
+	return e, nil
+}
+
+// asRange spells a comparison of DATE(column) with a day as a range of the column, which an index or the nodes check quickly.
+// It returns nil for anything else.
+func asRange(ctx *sql.Context, e sql.Expression) sql.Expression {
+	sides := e.Children()
+	date, ok := sides[0].(*call)
+	if !ok || date.name != "date" {
+		return nil
+	}
+	column, ok := date.args[0].(*expression.GetField)
+	first, last := constantDay(ctx, sides[1]), constantDay(ctx, sides[len(sides)-1])
+	if !ok || first.IsZero() || last.IsZero() {
+		return nil
+	}
+	from := func(at time.Time) sql.Expression {
+		return expression.NewGreaterThanOrEqual(column, expression.NewLiteral(at, types.Datetime))
+	}
+	before := func(at time.Time) sql.Expression {
+		return expression.NewLessThan(column, expression.NewLiteral(at, types.Datetime))
+	}
+	switch e.(type) {
+	case *expression.Equals, *expression.Between:
+		return expression.NewAnd(from(first), before(last.Add(day)))
+	case *expression.GreaterThanOrEqual:
+		return from(first)
+	case *expression.GreaterThan:
+		return from(first.Add(day))
+	case *expression.LessThan:
+		return before(first)
+	case *expression.LessThanOrEqual:
+		return before(first.Add(day))
+	default:
+		return nil
+	}
+}
+
+// constantDay returns the day that a literal names, if it is one and has a next.
+func constantDay(ctx *sql.Context, e sql.Expression) (at time.Time) {
+	if literal, ok := e.(*expression.Literal); ok {
+		text, _ := asText(ctx, literal).Eval(ctx, nil) // what fails is no day
+		if at, _ = time.Parse(time.DateOnly, fmt.Sprint(text)); at.Year() < 1000 || at.Add(day).Year() > 9999 {
+			return time.Time{}
+		}
+	}
+	return at
+}
+
+// asDate reads a constant such as 20260131 that is compared with a date, or 26 with a YEAR.
+func asDate(ctx *sql.Context, e sql.Expression, date sql.Type) sql.Expression {
+	if list, ok := e.(expression.Tuple); ok {
+		return expression.Tuple(each(list, func(e sql.Expression) sql.Expression { return asDate(ctx, e, date) }))
+	}
+	if literal, ok := e.(*expression.Literal); ok && types.IsInteger(literal.Typ) {
+		if !types.IsYear(date) && len(e.String()) >= len("YYYYMMDD") {
+			return expression.NewLiteral(e.String(), types.LongText)
+		} else if year, _, err := types.Year.Convert(ctx, literal.Value()); types.IsYear(date) && err == nil {
+			return expression.NewLiteral(year, types.Int16)
+		}
+	}
+	return e
+}
+
+// comparesLabels reports whether a comparison goes by an ENUM's label, where the engine and its indexes would go by the number.
+func comparesLabels(ctx *sql.Context, e sql.Expression) bool {
+	sides := e.Children()
+	if left, right := sides[0].Type(ctx), sides[1].Type(ctx); types.IsEnum(left) && types.IsEnum(right) {
+		return !left.Equals(right)
+	}
+	switch e.(type) {
+	case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual, *expression.Between:
+		return hasType(ctx, sides, types.IsEnum) && hasType(ctx, sides, isText)
+	default:
+		return false
+	}
+}
+
+// longestKey is how many characters an indexed column can have.
+const longestKey = 768
+
+// protectLike gives an ESCAPE to a LIKE that the planner would turn into a wrong comparison, and adds the right one for an index to use.
+func protectLike(ctx *sql.Context, e *expression.Like, pattern *expression.Literal) sql.Expression {
+	text, _ := pattern.Value().(string)
+	kept := expression.NewLike(e.LeftChild, pattern, expression.NewLiteral(`\`, types.LongText))
+	prefix, open := strings.CutSuffix(text, "%")
+	column, _ := e.LeftChild.Type(ctx).(sql.StringType)
+	switch collation := collationOf(ctx, e.LeftChild); {
+	case strings.Contains(text, `\`): // it would leave the backslash in
+		return kept
+	case prefix == "" || strings.ContainsAny(prefix, "%_"):
+	case !open && column == nil:
+		return kept
+	case !open && collation != "": // it would put = in its place, to which trailing spaces do not count
+		return expression.NewAnd(expression.NewEquals(e.LeftChild, pattern), kept)
+	case codec.Pads(collation) && (column == nil || column.MaxCharacterLength() > longestKey):
+		return kept
+	case codec.Pads(collation): // it would start at the prefix, which sorts after the prefix and a tab
+		room := int(column.MaxCharacterLength())
+		lowest := prefix + strings.Repeat("\x00", room) + strings.Repeat("\t", room) // some collations ignore a zero
+		return expression.NewAnd(expression.NewGreaterThanOrEqual(e.LeftChild, expression.NewLiteral(lowest, types.LongText)), kept)
+	}
+	return e
+}
