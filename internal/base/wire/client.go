@@ -27,6 +27,8 @@ const (
 // ErrUnreachable marks the fault.Unavailable errors that come from the connection, not from the handler.
 var ErrUnreachable = errors.New("cannot reach member")
 
+var errHungUp = errors.New("it closed the connection")
+
 // Client calls other members. It is safe for concurrent use.
 type Client struct {
 	transport *http.Transport
@@ -41,12 +43,29 @@ func NewClient(config *tls.Config) *Client {
 	config.DynamicRecordSizingDisabled = true
 	return &Client{silence: silence, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			return dial(ctx, addr, config)
+			secure, err := dial(ctx, addr, config)
+			if err != nil {
+				return nil, err
+			}
+			open, closed := context.WithCancel(context.Background())
+			return dialled{secure, open, closed}, nil
 		},
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     idleConnection,
 		DisableCompression:  true,
 	}}
+}
+
+// dialled is a connection that tells when it is closed.
+type dialled struct {
+	net.Conn
+	open   context.Context
+	closed context.CancelFunc
+}
+
+func (d dialled) Close() error {
+	d.closed()
+	return d.Conn.Close()
 }
 
 // Patient returns a client on the same connections, whose calls bear so much more silence.
@@ -79,7 +98,13 @@ func (c *Client) exchange(ctx context.Context, addr, name string, req any, strea
 		body = streamBody(a.call, body, stream)
 	}
 	a.watchdog = time.AfterFunc(c.silence, func() { a.cancel(fmt.Errorf("no sign of life for %s", c.silence)) })
+	unwatch := func() bool { return false }
 	traced := httptrace.WithClientTrace(a.call, &httptrace.ClientTrace{
+		GotConn: func(got httptrace.GotConnInfo) {
+			if unwatch(); stream != nil { // or an idle stream would learn of a dead peer only at its next write
+				unwatch = context.AfterFunc(got.Conn.(dialled).open, func() { a.cancel(errHungUp) })
+			}
+		},
 		Got1xxResponse: func(int, textproto.MIMEHeader) error {
 			a.watchdog.Reset(c.silence)
 			return nil
@@ -91,6 +116,7 @@ func (c *Client) exchange(ctx context.Context, addr, name string, req any, strea
 		a.response, err = c.transport.RoundTrip(request) //nolint:bodyclose // answer.Close does
 	}
 	a.watchdog.Stop()
+	unwatch()
 	if err != nil {
 		defer a.cancel(nil)
 		return nil, a.broken(err)

@@ -96,6 +96,7 @@ func TestIdleUploadEndsWithItsPeer(t *testing.T) {
 	idle, _ := io.Pipe()
 	_, err := up.Send(t.Context(), client, addr, "", idle)
 	require.True(t, fault.Is(err, fault.Unavailable), err)
+	require.NotContains(t, err.Error(), "no sign of life", "it need not wait for silence")
 }
 
 func TestUploadCanBeRefusedEarly(t *testing.T) {

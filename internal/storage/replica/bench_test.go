@@ -114,3 +114,18 @@ func BenchmarkLoad(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFailover times a write to a shard whose leader has just closed its connections.
+func BenchmarkFailover(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		c := newCluster(b, options{tick: 100 * time.Millisecond})
+		c.mustWrite(0, "before")
+		c.kill(1)
+		b.StartTimer()
+		c.mustWrite(0, "after")
+		b.StopTimer()
+		c.kill(2, 3)
+		b.StartTimer()
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -152,7 +153,11 @@ func (m *Monitor) check(ctx context.Context, needed bool) {
 			m.healthy, m.condemn = context.WithCancel(context.Background())
 		}
 	case took >= slowEcho:
-		if t := m.measure(ctx, pairs, took); t.slow() {
+		t := m.measure(ctx, pairs, took)
+		if t.slow() && t.own < lostEcho { // among many crowded nodes, some are unlucky once
+			t = m.measure(ctx, pairs, t.own)
+		}
+		if t.slow() {
 			slog.Warn("this node's link is far slower than its peers'; it leaves jobs and leading to them",
 				"echo", t.own.String(), "peers_echo", t.others.String(), "bytes_per_second", int64(t.carried))
 			m.verdict = t
@@ -177,18 +182,22 @@ func (m *Monitor) measure(ctx context.Context, pairs []pair, first time.Duration
 		go func() { others <- m.ask(ctx, p) }()
 		peers[p[0]], peers[p[1]] = true, true
 	}
+	var loopbacks []time.Duration
 	began, before := time.Now(), traffic()
 	for round := 0; round < leastRounds || time.Since(began) < lostEcho; round++ {
 		own := make(chan time.Duration, len(peers))
 		for peer := range peers {
 			go func() { own <- m.echo(ctx, peer) }()
 		}
+		loopbacks = append(loopbacks, m.echo(ctx, m.config.Node))
 		for range peers {
 			if t.own = min(t.own, <-own); !t.slow() {
 				return t
 			}
 		}
 	}
+	slices.Sort(loopbacks)
+	t.loopback = loopbacks[len(loopbacks)/2]
 	t.carried = busiest(before, traffic()) / time.Since(began).Seconds()
 	for range pairs {
 		t.others = max(t.others, <-others)

@@ -10,7 +10,8 @@ import (
 // pair is two replicas that can serve a shard without this node.
 type pair [2]placement.NodeID
 
-// standIns has a pair for each of the node's shards, and is nil if one of them cannot do without it.
+// standIns has a pair for each of the node's shards, and is nil if one of them cannot do
+// without it, or has another replica on this machine and so behind the same link.
 func standIns(layout *placement.Map, self placement.NodeID) (pairs []pair) {
 	for _, shard := range layout.Shards {
 		if !slices.Contains(shard.Replicas, self) {
@@ -19,7 +20,7 @@ func standIns(layout *placement.Map, self placement.NodeID) (pairs []pair) {
 		others := slices.DeleteFunc(slices.Sorted(slices.Values(shard.Replicas)), func(id placement.NodeID) bool {
 			return id == self || !layout.Nodes[id].Live
 		})
-		if len(others) < 2 {
+		if len(others) < 2 || slices.ContainsFunc(others, func(id placement.NodeID) bool { return layout.Nodes[id].Machine == layout.Nodes[self].Machine }) {
 			return nil
 		}
 		if p := pair(others); !slices.Contains(pairs, p) {
