@@ -14,6 +14,7 @@ import (
 // An INSERT starts at the timestamp of its node's last commit. Here another node changes things since.
 func TestAnInsertSeesAllThatWasConfirmedBeforeIt(t *testing.T) {
 	f := on(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE)", "CREATE TABLE other (id INT PRIMARY KEY)")
+	f.dbs[0].SetMaxOpenConns(1) // after a failed insert, a session must have one succeed before it is blind again
 	for i, step := range []struct {
 		elsewhere, insert string
 		code              int

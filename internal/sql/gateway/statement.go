@@ -54,22 +54,33 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 		return nil, nil, err
 	}
 	class := classOf(target)
-	repeatable := (class == reads || class == writes) && session.Autocommit(ctx)
-
+	s := session.Of(ctx)
+	s.ForgetIDs()
+	if class != reads && class != writes || !session.Autocommit(ctx) {
+		return g.try(ctx, stmt, class)
+	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
-	session.Of(ctx).ForgetIDs()
-	if repeatable && onlyAdds(target) {
+	if !onlyAdds(target) {
+		return g.repeat(ctx, stmt, class, deadline)
+	}
+	if !s.InsertFailed {
 		schema, rows, err := g.try(ctx, stmt, adds)
 		if err == nil || errors.Is(err, txn.ErrUnknown) || ctx.Err() != nil || fault.Is(err, fault.Unavailable) && time.Now().After(deadline) {
 			return schema, rows, err
 		}
 	}
+	schema, rows, err := g.repeat(ctx, stmt, class, deadline)
+	s.InsertFailed = err != nil
+	return schema, rows, err
+}
 
+// repeat tries a statement until it has not lost, or the deadline has passed.
+func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, class class, deadline time.Time) (sql.Schema, sql.RowIter, error) {
 	var turn place
 	defer turn.leave()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.try(ctx, stmt, class)
-		if err == nil || !repeatable || !lost(err) || time.Now().After(deadline) {
+		if err == nil || !lost(err) || time.Now().After(deadline) {
 			return schema, rows, err
 		}
 		if time.Since(turn.since) > longestTurn { // it may wait for an import, and must not hold up others

@@ -21,6 +21,9 @@ import (
 // Session is the state of one connection.
 type Session struct {
 	*sql.BaseSession
+	// InsertFailed spares a run of duplicates its blind tries, each of which would waste two rounds of the log.
+	InsertFailed bool
+
 	txns    *txn.Client
 	catalog *catalog.Catalog
 	locks   map[string]*namedLock
