@@ -178,6 +178,8 @@ func TestGapsInTheEnginesChecksAreClosed(t *testing.T) {
 	root.refuse("DELETE FROM mysql.user WHERE user = '"+name+"'", 1044, "read-only")
 	root.refuse("INSERT INTO mysql.user (host, user) VALUES ('%', 'x')", 1044, "read-only")
 	root.refuse("CREATE USER "+name+"x IDENTIFIED BY 'x' ACCOUNT LOCK", 1235, "ACCOUNT LOCK")
+	root.refuse("CREATE USER "+name+"x IDENTIFIED BY 'x' REQUIRE CIPHER 'TLS_AES_128_GCM_SHA256'", 1235, "REQUIRE")
+	root.refuse("CREATE USER "+name+"x IDENTIFIED BY 'x' REQUIRE X509", 1235, "REQUIRE")
 	// The engine would empty the password.
 	root.refuse("ALTER USER "+name+" WITH MAX_USER_CONNECTIONS 1", 1235, "ALTER USER")
 	root.refuse("ALTER USER "+name, 1235, "ALTER USER")

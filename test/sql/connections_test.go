@@ -70,3 +70,15 @@ func TestLoginsOverTLS(t *testing.T) {
 		requireCode(t, 1045, login("wrong"), plugin)
 	}
 }
+
+func TestAccountMayRequireTLSOnLoopbackToo(t *testing.T) {
+	c := connect(t)
+	c.do("CREATE USER " + c.database + " IDENTIFIED BY 'right' REQUIRE SSL")
+	login := func(tls string) error {
+		return c.pool(func(config *mysql.Config) {
+			config.User, config.Passwd, config.DBName, config.TLS, config.TLSConfig = c.database, "right", "", nil, tls
+		}).PingContext(t.Context())
+	}
+	require.NoError(t, login("skip-verify"))
+	requireCode(t, 1045, login("false"), "without TLS")
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -238,4 +239,13 @@ func TestRandomWritesMatchAModel(t *testing.T) {
 		c.gives(strings.Join(want, " "), "SELECT id, u FROM a")
 	}
 	c.checks("a")
+}
+
+// A driver that spells out -5 after a minus writes --5, which is no comment to MySQL.
+func TestTwoMinusesDoNotHideTheRestOfAStatement(t *testing.T) {
+	c := connect(t, "CREATE TABLE m (id INT PRIMARY KEY, v INT)", "INSERT INTO m VALUES (1, 10), (2, 20)")
+	c.with(func(config *mysql.Config) { config.InterpolateParams = true }).exec("UPDATE m SET v = v-? WHERE id = ?", -5, 1)
+	c.gives("15 20", "SELECT v FROM m ORDER BY id")
+	c.affects(0, "DELETE FROM m WHERE id = id--1 AND v = 0")
+	c.gives("2,0,3,--x,1", "SELECT 1--1, 1---1, 5 --- it's\n 2, '--x', /**/ 1--\t1\n--")
 }

@@ -29,7 +29,7 @@ func (p Parser) ParseSimple(text string) (sqlparser.Statement, error) {
 func (p Parser) ParseWithOptions(
 	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
 ) (stmt sqlparser.Statement, parsed, rest string, err error) {
-	text = keepEscapedWildcards(text)
+	text = separateMinuses(keepEscapedWildcards(text))
 	if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options); err != nil {
 		stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, useOlderSyntax(splitAddedColumns(text)), delimiter, multi, options)
 	}
@@ -45,11 +45,11 @@ func (p Parser) ParseWithOptions(
 
 // ParseOneWithOptions implements sql.Parser.
 func (p Parser) ParseOneWithOptions(ctx context.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, int, error) {
-	return p.Parser.ParseOneWithOptions(ctx, useOlderSyntax(keepEscapedWildcards(text)), options)
+	return p.Parser.ParseOneWithOptions(ctx, useOlderSyntax(separateMinuses(keepEscapedWildcards(text))), options)
 }
 
 // opaque matches strings, and the names and comments in which a quote starts none.
-const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*[^!].*?\*/|(?:#|--\s)[^\n]*`
+const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)??\*/|(?:#|//)[^\n]*|--(?:\n|$|[\x00- ][^\n]*)`
 
 var (
 	opaqueToken = regexp.MustCompile(`(?s)` + opaque)
@@ -58,7 +58,7 @@ var (
 	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))`)
 	missingSyntax = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|:=)|[<>=]\s*(any|all|some)\s*\(`)
 	columnList    = regexp.MustCompile(`(?is)` + opaque + `|\badd(?:\s+column)?\s*\(|[(),]`)
-	placeholder   = regexp.MustCompile(`(?s)` + opaque + `|\?`)
+	minus         = regexp.MustCompile(`(?s)` + opaque + `|-`)
 	barePrimary   = regexp.MustCompile(`(?i)([(,]\s*)primary(\s*[,)])`)
 )
 
@@ -74,6 +74,24 @@ func keepEscapedWildcards(text string) string {
 		}
 		return wildcards.Replace(token)
 	})
+}
+
+// separateMinuses spells 1--2 as 1- -2. The engine's parser takes any -- for a comment, and would drop the rest of the line.
+func separateMinuses(text string) string {
+	if !strings.Contains(text, "--") {
+		return text
+	}
+	var separated strings.Builder
+	for {
+		token := minus.FindStringIndex(text)
+		if token == nil {
+			return separated.String() + text
+		}
+		separated.WriteString(text[:token[1]])
+		if text = text[token[1]:]; token[1]-token[0] == 1 && strings.HasPrefix(text, "-") {
+			separated.WriteByte(' ')
+		}
+	}
 }
 
 // useOlderSyntax replaces FOR SHARE, FORCE KEY and FORCE INDEX (PRIMARY), which the engine's parser lacks.
@@ -109,16 +127,4 @@ func splitAddedColumns(text string) string {
 		}
 		return token
 	})
-}
-
-// Fill replaces each ? in a statement with the text that value gives for its number, from 1. It returns how many there were.
-func Fill(text string, value func(n int) string) (filled string, count int) {
-	filled = placeholder.ReplaceAllStringFunc(text, func(token string) string {
-		if token != "?" {
-			return token
-		}
-		count++
-		return " " + value(count) + " "
-	})
-	return filled, count
 }

@@ -169,6 +169,8 @@ func ignoredOption(stmt ast.Statement) string {
 		switch {
 		case stmt.Locked:
 			return "ACCOUNT LOCK"
+		case stmt.TLSOptions != nil && *stmt.TLSOptions != (ast.TLSOptions{SSL: stmt.TLSOptions.SSL}):
+			return "REQUIRE other than SSL" // the account could never log in
 		case stmt.AccountLimits != nil:
 			return "a resource limit on an account"
 		case stmt.PasswordOptions != nil:

@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -17,12 +19,18 @@ const (
 	sequenceAt = 3
 	// longestSwapped is the longest packet that is looked into.
 	longestSwapped = 16 << 10
+	// longestLogin is the longest packet before the login has ended. The library makes room for whatever a header announces.
+	longestLogin = 128 << 10
 )
+
+var errLongLogin = errors.New("the packet is too long for a login")
 
 // clients makes a client of each connection.
 type clients struct {
 	net.Listener
 	tls *tls.Config
+	// patience is how long a peer may take to log in.
+	patience time.Duration
 }
 
 func (l clients) Accept() (net.Conn, error) {
@@ -30,6 +38,7 @@ func (l clients) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = conn.SetReadDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
 	return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn}, nil
 }
 
@@ -42,7 +51,7 @@ type client struct {
 	from *bufio.Reader
 	to   io.Writer
 
-	greeted, encrypted bool
+	greeted, encrypted, admitted bool
 	// ahead is set while the peer's packets are numbered one higher than the library's: from the request for TLS to the first command.
 	ahead   bool
 	swapped bytes.Buffer
@@ -52,6 +61,12 @@ type client struct {
 
 func packetLen(header []byte) int {
 	return headerLen + int(binary.LittleEndian.Uint32(header)&mysql.MaxPacketSize)
+}
+
+// admit lifts the limits on a peer that has logged in.
+func (c *client) admit() error {
+	c.admitted = true
+	return c.SetReadDeadline(time.Time{})
 }
 
 func (c *client) Read(p []byte) (int, error) {
@@ -78,7 +93,10 @@ func (c *client) nextPacket() error {
 	if err != nil {
 		return err
 	}
-	size, startsCommand := packetLen(header), header[sequenceAt] == 0
+	size, startsCommand := packetLen(header), c.admitted && header[sequenceAt] == 0
+	if !c.admitted && size > longestLogin {
+		return errLongLogin
+	}
 	if c.ahead {
 		if c.ahead = !startsCommand; c.ahead {
 			header[sequenceAt]--
@@ -100,6 +118,7 @@ func (c *client) nextPacket() error {
 }
 
 // secure starts TLS if the first packet asks for it, and takes that wish out of the login that follows.
+// All that has come after the request goes to the handshake, so nothing sent in the clear is read as a packet.
 func (c *client) secure() error {
 	const flagsEnd = headerLen + 4
 	c.greeted = true
@@ -111,12 +130,14 @@ func (c *client) secure() error {
 		return err
 	}
 	conn := tls.Server(buffered{c.Conn, c.from}, c.tls)
-	c.from, c.to, c.encrypted, c.ahead = bufio.NewReaderSize(conn, longestSwapped), conn, true, true
+	c.from, c.to = bufio.NewReaderSize(conn, longestSwapped), conn
 	login, err := c.from.Peek(flagsEnd)
-	if err == nil {
-		binary.LittleEndian.PutUint32(login[headerLen:], binary.LittleEndian.Uint32(login[headerLen:])&^mysql.CapabilityClientSSL)
+	if err != nil {
+		return err
 	}
-	return err
+	c.encrypted, c.ahead = true, true
+	binary.LittleEndian.PutUint32(login[headerLen:], binary.LittleEndian.Uint32(login[headerLen:])&^mysql.CapabilityClientSSL)
+	return nil
 }
 
 // Write counts on the library to start a write with each header, as it does until the login has ended.

@@ -86,7 +86,7 @@ func (g *Gateway) NewSession(base *sql.BaseSession) sql.Session {
 func (g *Gateway) Serve(listener net.Listener) error {
 	h := &handler{gateway: g}
 	config := server.Config{
-		Listener: clients{listener, g.config.TLS}, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
+		Listener: clients{listener, g.config.TLS, loginPatience}, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
 		ProtocolListenerFactory: func(c server.Config, l mysql.ListenerConfig, events server.ServerEventListener) (server.ProtocolListener, error) {
 			l.AuthServer = login{l.AuthServer, g}
 			return server.MySQLProtocolListenerFactory(c, l, events)

@@ -28,6 +28,13 @@ func (h *handler) NewConnection(c *mysql.Conn) {
 	h.Handler.NewConnection(c)
 }
 
+func (h *handler) ConnectionAuthenticated(c *mysql.Conn) error {
+	if err := c.Conn.(*client).admit(); err != nil {
+		return err
+	}
+	return h.Handler.ConnectionAuthenticated(c)
+}
+
 func (h *handler) ConnectionClosed(c *mysql.Conn) {
 	h.Handler.ConnectionClosed(c)
 	h.gateway.connections.Delete(c.ConnectionID)

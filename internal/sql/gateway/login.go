@@ -8,7 +8,12 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 )
 
-const loginTimeout = 15 * time.Second
+const (
+	// refreshTimeout bounds a login's wait for the catalog.
+	refreshTimeout = 15 * time.Second
+	// loginPatience bounds all of a login.
+	loginPatience = time.Minute
+)
 
 // login adds two steps to each of the engine's ways to check a password: it
 // refuses plain connections from other machines, and brings the users up to date.
@@ -41,7 +46,7 @@ func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, challenge,
 	if peer, ok := from.(*net.TCPAddr); !c.TLSEnabled() && (!ok || !peer.IP.IsLoopback()) {
 		return nil, mysql.NewSQLError(erInsecureTransport, "", "connections from other machines must use TLS")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), loginTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
 	defer cancel()
 	if err := m.gateway.admin.Refresh(ctx); err != nil {
 		return nil, m.gateway.unlessStopping(toMySQL(err))

@@ -9,8 +9,6 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"bulkhead/internal/data/dialect"
 )
 
 // The protocol library parses a statement to be prepared before any hook sees it, and so would refuse
@@ -19,7 +17,7 @@ import (
 const standInPrefix = "SELECT /* stand-in */ x'"
 
 func standIn(text string) string {
-	_, placeholders := dialect.Fill(text, func(int) string { return "" })
+	_, placeholders := fill(text, func(int) string { return "" })
 	return standInPrefix + hex.EncodeToString([]byte(text)) + "'" + strings.Repeat(", ?", placeholders)
 }
 
@@ -31,8 +29,24 @@ func behindStandIn(text string, value func(n int) string) (string, bool) {
 	}
 	digits, _, _ = strings.Cut(digits, "'")
 	original, err := hex.DecodeString(digits)
-	filled, _ := dialect.Fill(string(original), value)
+	filled, _ := fill(string(original), value)
 	return filled, err == nil
+}
+
+// fill replaces each ? in a statement with the text that value gives for its number, from 1. It returns how many there were.
+func fill(text string, value func(n int) string) (_ string, count int) {
+	var filled strings.Builder
+	tokens, copied := sqlparser.NewStringTokenizer(text), 0
+	tokens.SkipSpecialComments = true // a value could end one
+	for kind, _ := tokens.Scan(); kind != 0; kind, _ = tokens.Scan() {
+		// The tokenizer reads one byte ahead. It also finds :name.
+		if at := tokens.Position - 2; kind == sqlparser.VALUE_ARG && text[at] == '?' {
+			count++
+			filled.WriteString(text[copied:at] + " " + value(count) + " ")
+			copied = at + 1
+		}
+	}
+	return filled.String() + text[copied:], count
 }
 
 // spelled gives the bindings as SQL's literals.
