@@ -28,6 +28,7 @@ A stored key drops trailing spaces and ends with a low byte, so it has `a` befor
 The protocol library parses a prepared statement before any hook, so Bulkhead's own statements are swapped on the wire. With TLS, the library
 reads through a private buffer, which bd53d07 reached by reflection. Turning that buffer off makes the library's TLS path use a nil reader.
 The gateway now answers the request for TLS itself, and renumbers the login's packets. That is about 60 more lines, and uses only the protocol.
+It has one cost: the engine no longer sees a TLS connection, so it cannot check `REQUIRE CIPHER`, which is now refused.
 
 ## What failed
 

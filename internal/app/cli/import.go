@@ -52,27 +52,32 @@ func importCommand() *cobra.Command {
 		if *dryRun {
 			request.Options["dry_run"] = "true"
 		}
-		// Ctrl-C waits for the job's number, or it could not cancel the job.
-		job, err := sqlclient.Submit(context.WithoutCancel(c.Context()), c.db, request)
-		if err != nil {
-			return err
-		}
-		if job.State == "succeeded" && request.Options["label"] != "" && job.Kind == "import" {
-			c.PrintErrf("Job %d has this label and has succeeded, so nothing is loaded again.\n", job.ID)
-		}
-		if *detach || request.Options["detached"] == "true" {
-			return c.printOutcome(job)
-		}
-		job, err = follow(c.Context(), c.db, job, c.ErrOrStderr())
-		if err != nil && c.Context().Err() != nil {
-			c.PrintErrf("Cancelling job %d. Press Ctrl-C again to leave without waiting.\n", job.ID)
-			return c.cancel(job.ID, false)
-		}
-		if err != nil {
-			return err
-		}
-		return c.printOutcome(job)
+		return c.runImport(request, *detach || request.Options["detached"] == "true")
 	})
+}
+
+// runImport submits the import, and follows it to its end unless detach is set.
+func (c client) runImport(request sqlclient.Import, detach bool) error {
+	// Ctrl-C waits for the job's number, or it could not cancel the job.
+	job, err := sqlclient.Submit(context.WithoutCancel(c.Context()), c.db, request)
+	if err != nil {
+		return err
+	}
+	if job.State == "succeeded" && request.Options["label"] != "" && job.Kind == "import" {
+		c.PrintErrf("Job %d has this label and has succeeded, so nothing is loaded again.\n", job.ID)
+	}
+	if detach {
+		return c.printOutcome(job)
+	}
+	job, err = follow(c.Context(), c.db, job, c.ErrOrStderr())
+	if err != nil && c.Context().Err() != nil {
+		c.PrintErrf("Cancelling job %d. Press Ctrl-C again to leave without waiting.\n", job.ID)
+		return c.cancel(job.ID, false)
+	}
+	if err != nil {
+		return err
+	}
+	return c.printOutcome(job)
 }
 
 func sourceURL(source string) (string, error) {
