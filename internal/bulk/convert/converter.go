@@ -212,7 +212,7 @@ func (s spelling) parser(t schema.Type) parser {
 	case schema.Enum:
 		return newEnum(t)
 	case schema.JSON:
-		return newDocument()
+		return &document{}
 	default:
 		return parserFunc(func(*codec.Value, *format.Field) error { return errors.New("cannot be imported into this type") })
 	}

@@ -8,12 +8,10 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/dialect"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqltype"
 )
 
 var errNotUTF8 = errors.New("is not valid UTF-8: name the file's character set with the option encoding")
@@ -128,10 +126,8 @@ func (e *enum) parse(v *codec.Value, field *format.Field) error {
 	return nil
 }
 
-// document is JSON, which the engine parses and puts in MySQL's normal form.
-type document struct{ session *sql.Context }
-
-func newDocument() *document { return &document{sql.NewEmptyContext()} }
+// document is JSON, which is stored in MySQL's normal form.
+type document struct{ dialect.Normalizer }
 
 func (d *document) parse(v *codec.Value, field *format.Field) (err error) {
 	if !utf8.Valid(field.Text) {
@@ -140,7 +136,7 @@ func (d *document) parse(v *codec.Value, field *format.Field) (err error) {
 	if nesting(field.Text) > format.MaxNesting {
 		return fmt.Errorf("is nested more than %d levels deep", format.MaxNesting)
 	}
-	if *v, err = sqltype.Convert(d.session, schema.Type{Kind: schema.JSON}, string(field.Text)); err != nil {
+	if v.Bytes, err = d.Normalize(field.Text); err != nil {
 		return fmt.Errorf("is not valid JSON: %.200s", err.Error())
 	}
 	return nil
