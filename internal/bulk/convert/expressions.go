@@ -28,6 +28,8 @@ type expressions struct {
 	zone    *time.Location
 	chance  *rand.ChaCha8
 	row     sql.Row
+	// passes has for each CHECK a quick test, or nil. The engine judges the rows that it doesn't pass.
+	passes []sqltype.Test
 }
 
 func newExpressions(t *schema.Table, now time.Time, zone *time.Location) (e *expressions, err error) {
@@ -41,6 +43,12 @@ func newExpressions(t *schema.Table, now time.Time, zone *time.Location) (e *exp
 	}
 	e.session = sql.NewEmptyContext()
 	e.session.SetQueryTime(now)
+	e.passes = make([]sqltype.Test, len(t.Checks))
+	for i, check := range t.Checks {
+		if !slices.ContainsFunc(check.Columns, func(c int) bool { return t.Columns[c].Type.Kind == schema.Timestamp && zone != time.UTC }) {
+			e.passes[i] = sqltype.StoredTest(e.session, t, e.Checks[i])
+		}
+	}
 	return e, e.session.SetSessionVariable(e.session, "time_zone", now.In(zone).Format("-07:00"))
 }
 
@@ -120,6 +128,9 @@ type drawn struct {
 func (d *drawn) Eval(*sql.Context, sql.Row) (any, error) { return d.draw(), nil }
 
 func (e *expressions) check(i int, row []codec.Value) *BadValue {
+	if passes := e.passes[i]; passes != nil && passes(row) {
+		return nil
+	}
 	check := &e.table.Checks[i]
 	for _, position := range check.Columns {
 		t, v := e.table.Columns[position].Type, row[position]

@@ -57,7 +57,7 @@ type evaluator struct {
 	ctx        *sql.Context
 	codec      *codec.Table
 	index      int
-	tests      []func(row []codec.Value) bool
+	tests      []sqltype.Test
 	conditions []sql.Expression // those that are not tests
 	want       []bool
 	stored     []codec.Value
@@ -82,20 +82,27 @@ func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 		row:    make(sql.Row, width),
 	}
 	for _, condition := range f.Conditions {
-		if test := storedTest(e.ctx, f.Table, condition); test != nil {
-			e.tests = append(e.tests, test)
-			continue
-		}
-		built, err := e.compile(condition)
+		built, err := condition.build(e.ctx, f.Table)
 		if err != nil {
 			return nil, err
 		}
-		e.conditions = append(e.conditions, built)
+		if test := sqltype.StoredTest(e.ctx, f.Table, built); test != nil {
+			e.tests = append(e.tests, test)
+		} else {
+			e.box(condition)
+			e.conditions = append(e.conditions, built)
+		}
 	}
 	return e, nil
 }
 
 func (e *evaluator) compile(expr Expr) (sql.Expression, error) {
+	e.box(expr)
+	return expr.build(e.ctx, e.codec.Schema)
+}
+
+// box adds the columns that expr reads to boxed.
+func (e *evaluator) box(expr Expr) {
 	reads := make([]bool, len(e.want))
 	expr.Mark(reads)
 	for _, position := range e.boxed {
@@ -106,7 +113,6 @@ func (e *evaluator) compile(expr Expr) (sql.Expression, error) {
 			e.boxed = append(e.boxed, position)
 		}
 	}
-	return expr.build(e.ctx, e.codec.Schema)
 }
 
 func (e *evaluator) load(key, value []byte) error {
