@@ -43,6 +43,7 @@ func (l *load) build(ctx context.Context, round int) error {
 		node     placement.NodeID
 		manifest int
 	}
+	longest := l.totals.Longest
 	var briefed sync.Map // the manifests that nodes are known to have
 	err = dispatch.Work[worker.Built]{
 		Hosts: hosts, Map: l.Catalog.Map,
@@ -50,7 +51,7 @@ func (l *load) build(ctx context.Context, round int) error {
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
 			brief := briefing{node.ID, route.batches[unit].manifest}
 			req := worker.BuildRequest{Order: l.order, Shards: route.batches[unit].shards, Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
-			req.Guest = !slices.Contains(hosts[unit], node.ID)
+			req.Guest, req.Longest = !slices.Contains(hosts[unit], node.ID), longest
 			if _, has := briefed.Load(brief); !has {
 				req.Sources = manifests[brief.manifest]
 			}

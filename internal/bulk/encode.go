@@ -55,10 +55,10 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 			hosts[i] = holders(layout.Shards[a.Task])
 		}
 	}
-	tasksDone, bytesDone, rows := len(l.plan.Tasks)-len(todo), l.plan.Bytes, int64(l.ledger.RowsBesides(todo))
-	for _, a := range todo {
-		bytesDone -= l.plan.Tasks[a.Task].Bytes()
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	meter := l.newTaskMeter(todo)
+	go l.watchTasks(ctx, meter, len(layout.Nodes))
 	slots := l.slots(1, 1)
 	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() {
 		plan.Scatter(todo)
@@ -76,9 +76,8 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 		Done: func(_ int, node placement.NodeID, result plan.Result) error {
 			delete(l.failingSince, node)
 			l.ledger.Accept(result)
-			tasksDone, bytesDone, rows = tasksDone+1, bytesDone+l.plan.Tasks[result.Task].Bytes(), rows+int64(result.Rows.Count)
-			l.progress.update(func(p *catalog.Progress) { p.Rows, p.BytesDone = rows, bytesDone })
-			l.progress.reach(encodeShare * float64(tasksDone) / float64(len(l.plan.Tasks)))
+			meter.finish(result)
+			l.progress.beat()
 			if suspect += len(result.BadRows); result.Failure != nil || len(result.BadRows) > 0 && suspect > l.plan.Options.Tolerance() {
 				if totals := l.ledger.Totals(); l.inputIsBad(totals) {
 					return l.refuseInput(ctx, totals)

@@ -59,6 +59,13 @@ func (p *progress) reach(fraction float64) {
 	p.current.Fraction = max(p.current.Fraction, fraction)
 }
 
+// show sets what has been read. A task that runs again would raise that for ever, so it leaves the mark alone.
+func (p *progress) show(rows, bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current.Rows, p.current.BytesDone = rows, bytes
+}
+
 // measure notes the input's size. Every takeover does that, so it leaves the mark alone.
 func (p *progress) measure(input *plan.Plan) {
 	p.mu.Lock()

@@ -1,7 +1,9 @@
 package sources_test
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"runtime"
@@ -15,10 +17,6 @@ import (
 )
 
 func TestEndlessInputStaysWithinMemory(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("reads a process's peak memory from /proc")
-	}
-	const budget = 200 << 20
 	cluster := testcluster.Start(t, testcluster.Options{Memory: "200MiB"})
 	c := connect(t, cluster, notes, "SET GLOBAL bulk_workers = 64")
 	endless := func(start, repeated string) string {
@@ -36,7 +34,31 @@ func TestEndlessInputStaysWithinMemory(t *testing.T) {
 	}
 	c.load(c.write("good.csv", numbered(0, 10)), "")
 	c.requireCount(10)
+	requirePeaksBelow(t, cluster, 200<<20)
+}
 
+func TestLongestRowsStayWithinMemory(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Memory: "256MiB"})
+	c := connect(t, cluster, "CREATE TABLE t (id INT PRIMARY KEY, k INT, body LONGTEXT)")
+	const rows = 24
+	noise := make([]byte, 11<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+	body := base64.StdEncoding.EncodeToString(noise)
+	for id := range rows {
+		c.write(fmt.Sprintf("%d.csv", id), fmt.Sprintf("id,k,body\n%d,1,%s\n", id, body))
+	}
+	c.load(c.url("*.csv"), "")
+	c.lines("CREATE INDEX by_k ON t (k)")
+	require.Contains(t, c.lines("CHECK TABLE t")[0], "|OK")
+	require.Equal(t, []string{fmt.Sprint(rows * len(body))}, c.lines("SELECT SUM(LENGTH(body)) FROM t"))
+	requirePeaksBelow(t, cluster, 256<<20)
+}
+
+func requirePeaksBelow(t *testing.T, cluster *testcluster.Cluster, budget int) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("reads a process's peak memory from /proc")
+	}
 	for node := 1; node <= 3; node++ {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.Node(node).PID))
 		require.NoError(t, err)

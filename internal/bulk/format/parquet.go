@@ -46,7 +46,10 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 	for i, slot := range slots {
 		r.row[slot] = Field{Typed: rows.Typed(i)}
 	}
-	for group, end := file.Groups(source.Span{Start: piece.Start, End: piece.End}); group < end; group++ {
+	first, end := file.Groups(source.Span{Start: piece.Start, End: piece.End})
+	rowSize := float64(r.size) / max(file.RowCount(first, end), 1)
+	r.position = func() int64 { return int64(float64(r.extent.Lines) * rowSize) }
+	for group := first; group < end; group++ {
 		if err := r.readRowGroup(ctx, rows, group, slots); err != nil {
 			return parquetError(err, r.extent.Lines+1)
 		}

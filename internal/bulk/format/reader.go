@@ -40,6 +40,9 @@ type Reader struct {
 	sink   Sink
 	piece  int
 	extent Extent
+	// before and size are the bytes of the earlier pieces and of this one, and position says how many of those are read.
+	before, size int64
+	position     func() int64
 }
 
 // NewReader returns a reader of files in the given dialect.
@@ -66,13 +69,14 @@ type sinkError struct{ error }
 func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent, error) {
 	defer r.dropPrefetched()
 	extents := make([]Extent, 0, len(pieces))
-	r.sink = sink
+	r.sink, r.before, r.size = sink, 0, 0
 	asked := 0
 	for i, piece := range pieces {
 		for asked = max(asked, i); asked < min(i+maxPrefetch, len(pieces)) && r.prefetch(ctx, pieces[asked]); {
 			asked++
 		}
 		r.piece, r.extent = i, Extent{Start: piece.Start, End: piece.Start}
+		r.before, r.size, r.position = r.before+r.size, piece.End-piece.Start, func() int64 { return r.window.offset - piece.Start }
 		err := r.readPiece(ctx, piece)
 		r.releaseMemory()
 		extents = append(extents, r.extent)
@@ -87,6 +91,9 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 	}
 	return extents, nil
 }
+
+// Consumed tells a sink about how many of the pieces' bytes have been read, as they are stored.
+func (r *Reader) Consumed() int64 { return r.before + min(max(r.position(), 0), r.size) }
 
 func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 	kind, _, err := r.dialect.fileType(piece.Object.URL)

@@ -26,7 +26,7 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, compression stri
 		if err := r.decompress.start(ctx, file, compression, r.lease); err != nil {
 			return false, err
 		}
-		file = &r.decompress
+		file, r.position = &r.decompress, func() int64 { return r.decompress.file.count }
 	}
 	w.reset(file, 0, math.MaxInt64/2)
 	top, _, err := w.peek()

@@ -45,6 +45,7 @@ type Result struct {
 	Holder  Holder
 	Output  int
 	Bytes   int64 // of the output
+	Longest int   // of its rows
 
 	// Rows digests the rows as the worker encoded them. An index build only counts them.
 	Rows verify.Digest
@@ -132,6 +133,7 @@ type Totals struct {
 	Tasks        int
 	Rows         verify.Digest
 	Bytes        int64
+	Longest      int
 	SkippedLines int64
 	NeedIDs      uint64
 	MaxID        uint64
@@ -193,6 +195,7 @@ func (l *Ledger) Totals() Totals {
 		t.Tasks++
 		t.Rows.Merge(r.Rows)
 		t.Bytes += r.Bytes
+		t.Longest = max(t.Longest, r.Longest)
 		t.SkippedLines += r.Extent.SkippedLines
 		t.NeedIDs += r.NeedIDs
 		t.MaxID = max(t.MaxID, r.MaxID)

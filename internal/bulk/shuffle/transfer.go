@@ -47,7 +47,7 @@ func (o *Outputs) Send(w io.Writer, req Request) error {
 	s.out.Reset(w)
 	defer func() { s.out.Reset(nil); senders.Put(s) }()
 	err := o.Deliver(req.Outputs, req.Shards, func(frame Frame) error {
-		if !req.Packed || len(frame.Entries) < leastPacked {
+		if !req.Packed || len(frame.Entries) < leastPacked || len(frame.Entries) > pages.Oversized {
 			return s.write(frame, false, frame.Entries)
 		}
 		builder := o.packers[frame.Stream].Get().(*pages.Builder)
@@ -91,7 +91,11 @@ var receivers = sync.Pool{New: func() any { return new(receiver) }}
 // Receive reads what Send wrote.
 func Receive(in io.Reader, receive Receiver) error {
 	r := receivers.Get().(*receiver)
-	defer receivers.Put(r)
+	defer func() {
+		if cap(r.body) <= pages.Oversized {
+			receivers.Put(r)
+		}
+	}()
 	for {
 		var h header
 		if err := binary.Read(in, binary.BigEndian, &h); errors.Is(err, io.EOF) {

@@ -40,8 +40,14 @@ func (w *Writer) Add(stream int, key, value []byte) error {
 		}
 	}
 	w.note(codec.ShardOf(key), stream, size)
-	w.arrived = runs.Append(w.arrived, suffix, value)
-	return nil
+	block := w.arrived
+	if w.arrived = runs.Append(w.arrived, suffix, value); size <= cap(block) {
+		return nil
+	}
+	// An entry longer than a block leaves at once, with the buffer that it took.
+	err := w.seal()
+	w.arrived = block
+	return err
 }
 
 // AddFrame files the entries of a frame.

@@ -26,6 +26,9 @@ import (
 // leastBuildMemory keeps a small node from sorting so many shards at once that every run is tiny.
 const leastBuildMemory = 16 << 20
 
+// rowCopies is how often a row can be in memory at once while it is sorted, packed and written.
+const rowCopies = 8
+
 // defaultMaxOpenRuns is the fan-in of a merge unless bulk_max_open_runs sets it.
 const defaultMaxOpenRuns = 64
 
@@ -63,18 +66,20 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 		defer b.close()
 		builders[shard], steps = b, append(steps, b.finish)
 	}
+	perShard := rowCopies * int64(req.Longest)
+	width := int(max(s.Memory/2/(perShard+1), 1)) // how many pulls or shards have room for the longest row
 	if len(builders) == 0 {
-		return runSteps(ctx, steps)
+		return runSteps(ctx, steps, width)
 	}
 
-	release, err := s.reserve(ctx, leastBuildMemory)
+	release, err := s.reserve(ctx, max(leastBuildMemory, perShard*int64(len(builders))))
 	if err != nil {
 		return Built{}, err
 	}
 	defer release()
 	s.building.Add(int64(len(builders)))
 	defer s.building.Add(-int64(len(builders)))
-	err = s.pullAll(ctx, sources, slices.Sorted(maps.Keys(builders)), func(frame shuffle.Frame) error {
+	err = s.pullAll(ctx, sources, slices.Sorted(maps.Keys(builders)), width, func(frame shuffle.Frame) error {
 		return builders[frame.Shard].intake.receive(ctx, frame)
 	})
 	if missing, ok := errors.AsType[*Missing](err); ok {
@@ -82,11 +87,12 @@ func (s *session) build(ctx context.Context, req BuildRequest) (Built, error) {
 	} else if err != nil {
 		return Built{}, err
 	}
-	return runSteps(ctx, steps)
+	return runSteps(ctx, steps, width)
 }
 
-func runSteps(ctx context.Context, steps []func(context.Context) (Built, error)) (all Built, err error) {
+func runSteps(ctx context.Context, steps []func(context.Context) (Built, error), width int) (all Built, err error) {
 	var group errgroup.Group // with no cancelling: a shard that gets prepared needn't be built again
+	group.SetLimit(width)
 	results := make([]Built, len(steps))
 	for i, step := range steps {
 		group.Go(func() (err error) {

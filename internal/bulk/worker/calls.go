@@ -27,6 +27,8 @@ const (
 	Inventory = wire.Method[Order, []plan.Result]("bulk.inventory")
 	// Pulse returns a count that rises while the node works on the job.
 	Pulse = wire.Method[Order, uint64]("bulk.pulse")
+	// Underway says how far the node's running tasks have got.
+	Underway = wire.Method[Order, []Advance]("bulk.underway")
 	// Space tells of the node's disk.
 	Space = wire.Method[struct{}, Disk]("bulk.space")
 	// Check runs the verifier on a snapshot of one live shard.
@@ -77,6 +79,8 @@ type BuildRequest struct {
 	// a node that is known to have the one with this serial number.
 	Sources []byte
 	Serial  int
+	// Longest is the length of the job's longest row.
+	Longest int
 	// Snapshot is what a dry run compares its keys with.
 	Snapshot mvcc.Snapshot
 	// Guest asks a node that doesn't hold the shards to go only as far as preparing them.

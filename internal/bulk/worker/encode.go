@@ -59,7 +59,10 @@ func (s *session) readFiles(ctx context.Context, a plan.Assignment, emit emitter
 	}
 	target := plan.Target(s.recipe.Table, s.recipe.Columns)
 	target.IsRow = func(fields []format.Field) bool { return sink.converter.Row(sink.row, fields) == nil }
-	extents, err := format.NewReader(s.Sources, s.recipe.Options.Dialect, target).Read(ctx, a.Pieces, sink)
+	reader, meter := format.NewReader(s.Sources, s.recipe.Options.Dialect, target), &meter{s, a.Task}
+	defer meter.close()
+	sink.advanced = func() { meter.note(sink.result.Rows.Count, reader.Consumed()) }
+	extents, err := reader.Read(ctx, a.Pieces, sink)
 	result := sink.result
 	for _, extent := range extents {
 		extent.Lines += result.Extent.Lines
@@ -86,9 +89,13 @@ func (s *session) deriveEntries(ctx context.Context, shard int, out *shuffle.Wri
 			addErr = err
 		}
 	}
-	deriver := s.planned.NewDeriver(s.shuffled)
+	deriver, meter := s.planned.NewDeriver(s.shuffled), &meter{s, shard}
+	defer meter.close()
 	err = s.scanRows(ctx, shard, deriver.Fields(), func(key, value []byte) error {
-		result.Rows.Count++
+		const noteEvery = 1 << 10
+		if result.Rows.Count++; result.Rows.Count%noteEvery == 0 {
+			meter.note(result.Rows.Count, 0)
+		}
 		if err := deriver.Derive(key, value, add); err != nil {
 			return err
 		}

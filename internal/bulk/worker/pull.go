@@ -75,14 +75,14 @@ func (in *intake) receive(ctx context.Context, frame shuffle.Frame) error {
 	return yield.Pause(ctx) // under the lock, so that all pulls take one turn
 }
 
-// pullAll gets the shards' entries from every source. It fails with *Missing if a source is to blame.
-func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []int, receive shuffle.Receiver) error {
+// pullAll gets the shards' entries from every source, at most width at once. It fails with *Missing if a source is to blame.
+func (s *session) pullAll(ctx context.Context, sources []plan.Source, shards []int, width int, receive shuffle.Receiver) error {
 	if recent := s.lastMissing.Load(); recent != nil && time.Since(recent.at) < missingFor &&
 		slices.ContainsFunc(sources, func(source plan.Source) bool { return source.Holder.Node == recent.Node }) {
 		return &recent.Missing
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(pullsAtOnce)
+	group.SetLimit(min(width, pullsAtOnce))
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error {

@@ -18,7 +18,7 @@ func (s *session) relay(ctx context.Context, req RelayRequest) (Relayed, error) 
 	out := s.outputs.NewWriter(s.blockSize())
 	defer out.Close()
 	in := &intake{session: s, add: out.AddFrame}
-	err = s.pullAll(ctx, req.Sources, req.Shards, func(frame shuffle.Frame) error { return in.receive(ctx, frame) })
+	err = s.pullAll(ctx, req.Sources, req.Shards, pullsAtOnce, func(frame shuffle.Frame) error { return in.receive(ctx, frame) })
 	if missing, ok := errors.AsType[*Missing](err); ok {
 		return Relayed{Missing: missing}, nil
 	} else if err = errors.Join(err, in.err); err != nil {

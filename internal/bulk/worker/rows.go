@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/pages"
 )
 
 // paceBatch is how many bytes pass between looks at the rate limit and at cancellation.
@@ -22,6 +23,7 @@ type rows struct {
 	session   *session
 	converter *convert.Converter
 	emit      emitter
+	advanced  func() // after every paceBatch
 	task      int
 	firstID   uint64
 	// Positions of the hidden key and the AUTO_INCREMENT column, or -1.
@@ -69,6 +71,7 @@ func (r *rows) Row(piece int, line int64, fields []format.Field) error {
 		return r.BadRow(piece, line, "", err.Error())
 	}
 	r.result.Rows.Add(r.entries[0].key, r.entries[0].value)
+	r.result.Longest = max(r.result.Longest, len(r.entries[0].value))
 	onlyCounting := r.result.NeedIDs > 0 && r.firstID == 0
 	for stream, e := range r.entries {
 		r.unpaced += len(e.key) + len(e.value)
@@ -80,12 +83,23 @@ func (r *rows) Row(piece int, line int64, fields []format.Field) error {
 	}
 	if n := r.unpaced; n >= paceBatch {
 		r.unpaced = 0
+		if r.advanced(); n > pages.Oversized { // the reader may give back its lease next
+			r.forget()
+		}
 		if err := r.session.pace(r.ctx, n); err != nil {
 			return err
 		}
 		return yield.Pause(r.ctx)
 	}
 	return nil
+}
+
+// forget lets go of a long row.
+func (r *rows) forget() {
+	clear(r.entries)
+	for i := range r.row {
+		r.row[i].Bytes = nil
+	}
 }
 
 // giveIDs fills generated keys from the row's place in the plan, so that a retry repeats them.

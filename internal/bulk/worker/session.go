@@ -51,6 +51,7 @@ type session struct {
 	// uses it, so that it notices an index which the plan doesn't know.
 	claimed   *codec.Table
 	finished  map[int]finishedTask // by output
+	advances  map[*meter]Advance
 	manifests map[manifestKey][]plan.Source
 }
 
@@ -85,6 +86,7 @@ func (w *Worker) enter(order Order) *session {
 			planned:   codec.New(order.Recipe.Table, order.Recipe.Shards),
 			shuffled:  order.Recipe.Shuffled(),
 			finished:  map[int]finishedTask{},
+			advances:  map[*meter]Advance{},
 			manifests: map[manifestKey][]plan.Source{},
 		}
 		s.dir = filepath.Join(w.Dir, fmt.Sprintf("job-%d-%x", key.job, s.holder.Session))

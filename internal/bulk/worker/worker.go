@@ -73,6 +73,7 @@ func New(config Config) (*Worker, error) {
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
 	Inventory.Handle(w.Server, inSession(w, unlessSlow((*session).inventory)))
 	Pulse.Handle(w.Server, inSession(w, (*session).pulse))
+	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
 	pull.Handle(w.Server, w.servePull)

@@ -52,13 +52,17 @@ func OpenFile(options *pebble.Options, f sstable.ReadableFile) (*Iter, error) {
 	if err != nil {
 		return nil, err
 	}
-	runs, err := Find(iter)
-	if err != nil {
-		return nil, errors.Join(err, iter.Close())
-	} else if runs == nil {
+	// A run ends with its head. Its first page may be long, and every shard of a load opens its files at once.
+	if !iter.Last() && iter.Error() != nil {
+		return nil, errors.Join(iter.Error(), iter.Close())
+	} else if !iter.Valid() || !bytes.HasPrefix(iter.Key(), Area(nil)) {
 		return &Iter{plain: iter}, nil
 	}
-	return &Iter{records: iter, runs: Runs{}.With(runs...)}, nil
+	run, err := seekHead(iter)
+	if err != nil {
+		return nil, errors.Join(err, iter.Close())
+	}
+	return &Iter{records: iter, runs: Runs{}.With(run)}, nil
 }
 
 // NewRunIter reads just some of a store's runs.

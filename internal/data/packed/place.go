@@ -22,6 +22,8 @@ type place struct {
 	encoded []byte
 	page    pages.Page
 	at      int
+	// oversized is set once its buffers have grown for a very long entry.
+	oversized bool
 
 	only   pages.Fields
 	target []byte
@@ -37,8 +39,9 @@ func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 }
 
 func (p *place) release() {
-	p.lane, p.records = nil, nil
-	places.Put(p)
+	if p.lane, p.records = nil, nil; !p.oversized {
+		places.Put(p)
+	}
 }
 
 func (p *place) key() []byte { return p.page.Key(p.at) }
@@ -63,7 +66,7 @@ func (p *place) open(run int, seek func([]byte) bool, key []byte) bool {
 		p.err = p.page.Open(p.encoded)
 	}
 	if p.err == nil {
-		p.run = run
+		p.run, p.oversized = run, p.oversized || p.page.Size() > pages.Oversized
 		p.page.Only(p.only)
 	}
 	return p.err == nil

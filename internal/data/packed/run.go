@@ -60,6 +60,8 @@ type Run struct {
 	// Entries is how many it was written with, of which Erased are gone.
 	Entries int64 `cbor:"3,keyasint"`
 	Erased  int64 `cbor:"4,keyasint"`
+	// Longest is the length of its longest payload.
+	Longest int `cbor:"5,keyasint,omitempty"`
 }
 
 // Prefix is what the user keys of its entries begin with.
@@ -85,18 +87,24 @@ func damaged(format string, args ...any) error { return fault.New(fault.Corrupt,
 // Find returns the runs within iter's bounds.
 func Find(iter *pebble.Iterator) (found []*Run, err error) {
 	for valid := iter.SeekGE(mvcc.Bare(Area(nil))); valid; valid = iter.Next() {
-		r := &Run{}
-		copy(r.id[:], iter.Key())
-		if head := r.id.appendKey(nil, kindHead, nil); !iter.SeekGE(head) || !bytes.Equal(iter.Key(), head) {
-			return nil, cmp.Or(iter.Error(), damaged("run %x has no head", r.id))
-		}
-		value, err := iter.ValueAndErr()
-		if err = errors.Join(err, cbor.Unmarshal(value, r)); err != nil {
+		r, err := seekHead(iter)
+		if err != nil {
 			return nil, err
 		}
 		found = append(found, r)
 	}
 	return found, iter.Error()
+}
+
+// seekHead moves from any record of a run to its head, and reads that.
+func seekHead(iter *pebble.Iterator) (*Run, error) {
+	r := &Run{}
+	copy(r.id[:], iter.Key())
+	if head := r.id.appendKey(nil, kindHead, nil); !iter.SeekGE(head) || !bytes.Equal(iter.Key(), head) {
+		return nil, cmp.Or(iter.Error(), damaged("run %x has no head", r.id))
+	}
+	value, err := iter.ValueAndErr()
+	return r, errors.Join(err, cbor.Unmarshal(value, r))
 }
 
 // Lane is runs that don't overlap, in key order. A reader keeps one place in each.
@@ -107,6 +115,15 @@ type Runs map[string][]Lane
 
 // Of returns the lanes of the index that key belongs to. The largest run is in the first.
 func (rs Runs) Of(key []byte) []Lane { return rs[string(key[:codec.PrefixLen])] }
+
+// ReadMemory is about what a reader of key's index holds at worst, for its longest entries.
+func (rs Runs) ReadMemory(key []byte) (total int64) {
+	const copies = 4 // Pebble's block, the page, its literals and the joined entry
+	for _, lane := range rs.Of(key) {
+		total += copies * int64(slices.MaxFunc(lane, func(a, b *Run) int { return cmp.Compare(a.Longest, b.Longest) }).Longest)
+	}
+	return total
+}
 
 // With adds runs, each in the place of any that has its id.
 func (rs Runs) With(runs ...*Run) Runs { return rs.change(runs, runs) }

@@ -70,7 +70,7 @@ func (w *Writer) Add(key, payload []byte) error {
 	if w.run.Entries++; w.run.Entries == 1 {
 		w.run.First = bytes.Clone(key)
 	}
-	w.bare = mvcc.AppendBare(w.bare[:codec.PrefixLen], key)
+	w.bare, w.run.Longest = mvcc.AppendBare(w.bare[:codec.PrefixLen], key), max(w.run.Longest, len(payload))
 	if w.filtered {
 		if w.hashes = append(w.hashes, mvcc.Filter{}.Hash(w.bare)); len(w.hashes) == filterKeys {
 			w.endFilter()
@@ -88,8 +88,12 @@ func (w *Writer) endPage() error {
 	if w.page.Len() == 0 {
 		return nil
 	}
-	w.key, w.value = w.run.id.appendKey(w.key[:0], kindPage, w.last()), w.page.Finish(w.value[:0])
-	return w.sst.Set(w.key, w.value)
+	page := w.page.Finish(w.value[:0])
+	if cap(page) <= pages.Oversized {
+		w.value = page
+	}
+	w.key = w.run.id.appendKey(w.key[:0], kindPage, w.last())
+	return w.sst.Set(w.key, page)
 }
 
 func (w *Writer) endFilter() {

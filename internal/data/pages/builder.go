@@ -9,6 +9,9 @@ const (
 	fullEntries = 512
 	fullBytes   = 40 << 10
 
+	// Oversized is a size that a page has only for a very long entry. Its buffers are not worth keeping.
+	Oversized = 1 << 20
+
 	// No page has more. They bound the memory that a damaged one can take.
 	maxEntries      = 1024
 	maxSectionBytes = 64 << 20
@@ -53,8 +56,14 @@ func (b *Builder) Finish(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(e.raw)-shortLen))
 	clear(extend(&e.raw, shortLen))
 	dst = appendCounted(appendCounted(dst, b.layout.Key), b.layout.Payload)
-	dst = e.appendSection(dst, b.layout.Key, b.keys)
-	dst = e.appendSection(dst, b.layout.Payload, b.payloads)
+	e.pack(b.layout.Key, b.keys)
+	dst = e.appendSection(dst)
+	if e.pack(b.layout.Payload, b.payloads); len(e.raw) > Oversized {
+		e.raw = make([]byte, shortLen)
+	}
+	if dst = e.appendSection(dst); len(e.literals) > Oversized {
+		e.literals = nil
+	}
 	b.keys, b.payloads, e.raw = b.keys[:0], b.payloads[:0], e.raw[:shortLen]
 	return dst
 }

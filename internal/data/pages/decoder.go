@@ -2,6 +2,7 @@ package pages
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -133,7 +134,7 @@ func (d *decoder) inflate(compressed []byte) (ok bool) {
 	if err != nil || n > maxSectionBytes {
 		return false
 	}
-	d.literals = cell{uint32(len(d.text)), uint32(n)}
+	d.literals, d.text = cell{uint32(len(d.text)), uint32(n)}, slices.Grow(d.text, n+n/64) // or the next column would copy a long row
 	_, err = s2.Decode(extend(&d.text, n), compressed)
 	return err == nil
 }

@@ -35,8 +35,8 @@ type encoder struct {
 	ints       scratch[int64]
 }
 
-// appendSection packs rest, which it overwrites.
-func (e *encoder) appendSection(dst []byte, fields []Field, rest []cell) []byte {
+// pack makes the columns of a section from rest, which it overwrites.
+func (e *encoder) pack(fields []Field, rest []cell) {
 	e.literals, e.fields, e.shared = e.literals[:0], e.fields[:0], 0
 	var left uint32
 	for _, c := range rest {
@@ -66,13 +66,17 @@ func (e *encoder) appendSection(dst []byte, fields []Field, rest []cell) []byte 
 		e.nullable(rest)
 		e.endField(false)
 	}
-	var compressed []byte
-	if len(e.literals) > 0 {
-		// S2 reads Snappy's blocks, which are made faster at this size.
-		compressed = s2.EncodeSnappy(extend(&e.out, s2.MaxEncodedLen(len(e.literals))), e.literals)
-		e.out = e.out[:0]
+}
+
+// appendSection writes what was packed, and no longer needs raw.
+func (e *encoder) appendSection(dst []byte) []byte {
+	if dst = appendCounted(dst, e.fields); len(e.literals) == 0 {
+		return appendCounted(dst, nil)
 	}
-	return appendCounted(appendCounted(dst, e.fields), compressed)
+	// S2 reads Snappy's blocks, which are made faster at this size. The block then moves up to its length.
+	end := len(dst)
+	room := extend(&dst, binary.MaxVarintLen32+s2.MaxEncodedLen(len(e.literals)))[binary.MaxVarintLen32:]
+	return appendCounted(dst[:end], s2.EncodeSnappy(room, e.literals))
 }
 
 // endField puts before a field's columns what a reader needs to skip them.

@@ -22,6 +22,9 @@ type Read struct {
 	KeysOnly bool
 	// Fields, unless nil, are those of a row's payload that will be read. The others may be left out.
 	Fields pages.Fields
+	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
+	// Payload may then fail: it gives nothing, and Close says why.
+	Lazy bool
 }
 
 // storeView is a shard's data at one moment.
@@ -60,6 +63,7 @@ type Cursor struct {
 	inSpan  bool
 	key     []byte
 	payload []byte
+	packed  bool // the payload is yet to be unpacked
 	// backwards holds a copy of the newest visible payload so far, when going that way.
 	backwards []byte
 	err       error
@@ -158,9 +162,10 @@ func (c *Cursor) settle(valid bool) bool {
 			valid = c.iter.Next()
 			continue
 		}
-		if c.iter.Packed() && !c.read.KeysOnly { // it is live, and releases nothing
-			c.key = c.iter.Key()
-			_, c.payload, c.err = c.iter.Value()
+		if c.packed = c.iter.Packed() && !c.read.KeysOnly; c.packed { // it is live, and releases nothing
+			if c.key = c.iter.Key(); !c.read.Lazy {
+				c.unpack()
+			}
 			return c.err == nil
 		}
 		v, err := c.version()
@@ -210,10 +215,23 @@ func (c *Cursor) version() (version, error) {
 func (c *Cursor) Key() []byte { return c.key }
 
 // Payload returns the current value, without its tag.
-func (c *Cursor) Payload() []byte { return c.payload }
+func (c *Cursor) Payload() []byte {
+	if c.packed {
+		c.unpack()
+	}
+	return c.payload
+}
+
+func (c *Cursor) unpack() {
+	c.packed = false
+	_, c.payload, c.err = c.iter.Value()
+}
 
 // Size is about how long the current key and whole payload are, in a forward read.
 func (c *Cursor) Size() int { return c.iter.Size() }
+
+// Memory is about the most that it will hold for long rows. It must come before Next.
+func (c *Cursor) Memory() int64 { return c.iter.Runs().ReadMemory(c.read.Spans[0].Lo) }
 
 // Close releases the cursor and returns the error that ended Next, if any.
 func (c *Cursor) Close() error { return errors.Join(c.err, c.iter.Close()) }

@@ -107,7 +107,7 @@ func (s *Store) walk(ctx context.Context, req remote.PageRequest) (page remote.P
 		if len(spans) == 0 {
 			break
 		}
-		cursor, failure := s.open(ctx, id, shard.Read{Snapshot: req.Snapshot, Spans: spans, Reverse: r.Reverse, Fields: r.Fields})
+		cursor, failure := s.open(ctx, id, shard.Read{Snapshot: req.Snapshot, Spans: spans, Reverse: r.Reverse, Fields: r.Fields, Lazy: true})
 		if failure != nil {
 			return page, failure
 		}
@@ -149,10 +149,9 @@ func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use fun
 
 // ScansAtOnce is how many whole shards one statement should scan side by side. Each
 // block read becomes garbage, and a small node's collector cannot keep up with every core.
-func (s *Store) ScansAtOnce() int {
-	const memoryPerScan = 8 << 20
-	return min(max(int(s.memory/memoryPerScan), 1), s.cores)
-}
+func (s *Store) ScansAtOnce() int { return min(max(int(s.memory/memoryPerScan), 1), s.cores) }
+
+const memoryPerScan = 8 << 20
 
 // paceBytes is how much a scan reads between calls to its Pace.
 const paceBytes = 128 << 10
@@ -174,6 +173,12 @@ func (s *Store) ScanLocal(ctx context.Context, scan LocalScan, visit func(userKe
 	}
 	id, read := codec.ShardOf(scan.Lo), shard.Read{Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}}, Fields: scan.Fields}
 	return s.withCursor(ctx, id, read, func(ctx context.Context, cursor *shard.Cursor) error {
+		if need := min(cursor.Memory(), s.memory); need > memoryPerScan {
+			if err := s.longRows.Acquire(ctx, need); err != nil {
+				return err
+			}
+			defer s.longRows.Release(need)
+		}
 		for n, unpaced := 1, 0; cursor.Next(); n++ {
 			if scan.Pace != nil {
 				if unpaced += cursor.Size(); unpaced >= paceBytes {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
@@ -47,6 +48,8 @@ type Store struct {
 	memory  int64
 	cores   int
 	filter  atomic.Pointer[Filter]
+	// longRows has the bytes for which scans of very long rows take turns.
+	longRows *semaphore.Weighted
 
 	outcomes loadOutcomes
 	silences silences
@@ -61,6 +64,7 @@ type Store struct {
 // Open opens the store, joins its replicas to their groups, and starts its upkeep.
 func Open(c Config) (*Store, error) {
 	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0)}
+	s.longRows = semaphore.NewWeighted(c.Memory)
 	s.life, s.stop = context.WithCancel(context.Background())
 	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
 	options := mvcc.StoreOptions(c.Memory * 3 / 4)

@@ -139,10 +139,7 @@ func (f *File) Names() []string {
 // Groups returns the row groups that belong to a span of the file. Spans that
 // tile the file get each row group once, in order, and about equal work.
 func (f *File) Groups(span source.Span) (first, end int) {
-	total, before := 0.0, 0.0
-	for _, group := range f.groups {
-		total += float64(group.NumRows)
-	}
+	total, before := f.RowCount(0, len(f.groups)), 0.0
 	for _, group := range f.groups {
 		middle := (before + float64(group.NumRows)/2) / max(total, 1)
 		at := min(int64(middle*float64(f.Object.Size)), f.Object.Size-1)
@@ -155,6 +152,14 @@ func (f *File) Groups(span source.Span) (first, end int) {
 		before += float64(group.NumRows)
 	}
 	return first, end
+}
+
+// RowCount adds up the row groups from first to before end.
+func (f *File) RowCount(first, end int) (total float64) {
+	for _, group := range f.groups[first:end] {
+		total += float64(group.NumRows)
+	}
+	return total
 }
 
 func (f *File) inBlock(span source.Span) bool {

@@ -1,0 +1,47 @@
+package format
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// gauge notes at each row what its reader has consumed.
+type gauge struct {
+	transcript
+	reader   *Reader
+	consumed []int64
+}
+
+func (g *gauge) Row(int, int64, []Field) error {
+	g.consumed = append(g.consumed, g.reader.Consumed())
+	return nil
+}
+
+func TestConsumedFollowsTheRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var csv, lines strings.Builder
+	csv.WriteString("id,note\n")
+	rows := make([]parcel, 200_000)
+	for i := range rows {
+		rows[i] = parcel{int64(i), fmt.Sprint(random.Uint64())}
+		fmt.Fprintf(&csv, "%d,%s\n", i, rows[i].Note)
+		fmt.Fprintf(&lines, `{"id":%d,"note":%q}`+"\n", i, rows[i].Note)
+	}
+	for name, content := range map[string]string{
+		"in.csv": csv.String(), "in.jsonl": lines.String(), "in.csv.gz": gzipped(csv.String()), "in.parquet": parquetFile(t, rows),
+	} {
+		reader, pieces := input{name: name, content: content, columns: "id note"}.open(t, t.TempDir())
+		g := &gauge{reader: reader}
+		_, err := reader.Read(t.Context(), slices.Repeat(pieces, 2), g)
+		require.NoError(t, err)
+		require.True(t, slices.IsSorted(g.consumed), name)
+		for _, row := range []int{len(rows) / 2, len(rows) * 3 / 2} {
+			require.InDelta(t, float64(row)/float64(len(rows)), float64(g.consumed[row])/float64(len(content)), 0.1, name)
+		}
+	}
+}

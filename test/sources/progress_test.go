@@ -1,0 +1,32 @@
+package sources_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+func TestProgressMovesWithinATask(t *testing.T) {
+	const rows = 400_000
+	c := connect(t, testcluster.Start(t, testcluster.Options{}), notes, "SET GLOBAL bulk_rate_limit = 300000")
+	content := gzipped(t, numbered(0, rows))
+	id := c.load(c.write("one-task.csv.gz", content), "detached")["job_id"]
+	figure := func(column string) float64 {
+		value, err := strconv.ParseFloat(c.job("SHOW IMPORT JOB %s", id)[column], 64)
+		require.NoError(t, err)
+		return value
+	}
+	for column, atTheEnd := range map[string]float64{"rows": rows, "bytes_done": float64(len(content)), "progress": 0.35} {
+		first := figure(column)
+		require.Eventually(t, func() bool { return figure(column) > first }, time.Minute, 50*time.Millisecond, column)
+		require.Less(t, figure(column), atTheEnd, column)
+	}
+
+	c.lines("SET GLOBAL bulk_rate_limit = 0")
+	require.Eventually(t, func() bool { return figure("progress") == 1 }, time.Minute, 50*time.Millisecond)
+	require.Equal(t, []float64{rows, float64(len(content))}, []float64{figure("rows"), figure("bytes_done")})
+}
