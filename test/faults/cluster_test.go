@@ -39,8 +39,12 @@ type cluster struct {
 func startCluster(t *testing.T, nodes int) *cluster {
 	c := &cluster{hosts: map[string]*netns.Host{}}
 	disks := t.TempDir()
+	shards := 12
+	if nodes == guestNodes {
+		shards = guestShards
+	}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Nodes: nodes, Metas: 3, Memory: "200MiB", Hooks: true, Env: []string{"GOMAXPROCS=2"},
+		Nodes: nodes, Metas: 3, Shards: shards, Memory: "200MiB", Hooks: true, Env: []string{"GOMAXPROCS=2"},
 		Arrange: func(m *local.Member) {
 			host, err := netns.NewHost()
 			require.NoError(t, err)

@@ -29,6 +29,8 @@ const (
 	trialsPerCluster = 10
 	// A fault that misses its job is no run, and its seed is tried again.
 	triesToHit = 4
+	// Every so many seeds also have a trial with a guest. It shares no factor with the number of their kinds.
+	guestEvery = 9
 )
 
 func TestMain(m *testing.M) {
@@ -54,13 +56,20 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	needNamespaces(t)
 	selected := regexp.MustCompile(*only)
 	queues := map[int]chan scenario{}
-	for _, nodes := range clusterSizes {
+	for _, nodes := range append([]int{guestNodes}, clusterSizes...) {
 		queues[nodes] = make(chan scenario, *faults)
 	}
 	// Backwards, since the last kinds take longest.
 	for i := *faults - 1; i >= 0; i-- {
-		if s := draw(*firstSeed + uint64(i)); selected.MatchString(s.String()) {
-			queues[s.nodes] <- s
+		seed := *firstSeed + uint64(i)
+		scenarios := []scenario{draw(seed)}
+		if seed%guestEvery == 0 {
+			scenarios = append(scenarios, drawGuest(seed))
+		}
+		for _, s := range scenarios {
+			if selected.MatchString(s.String()) {
+				queues[s.nodes] <- s
+			}
 		}
 	}
 	var (

@@ -200,10 +200,7 @@ func (t *trial) fillDisk() {
 	})
 }
 
-func (t *trial) spillRuns() {
-	require.NoError(t.t, t.set(t.ctx, "bulk_sort_memory", 65536))
-	t.t.Cleanup(func() { t.check(t.set(t.ctx, "bulk_sort_memory", "DEFAULT")) })
-}
+func (t *trial) spillRuns() { t.setForNow("bulk_sort_memory", 65536) }
 
 func (t *trial) flipOutput() { t.flipFirst(fmt.Sprintf("bulk/job-%d-*.outputs", t.jobID)) }
 

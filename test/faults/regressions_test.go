@@ -4,7 +4,6 @@ package faults
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -67,10 +66,6 @@ func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
 			new(results).hit(t, startCluster(t, s.nodes), s)
 		})
 	}
-}
-
-func kindNamed(name string) kind {
-	return kinds[slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })]
 }
 
 func TestCommitThatIsCutOffFromTheCatalogLetsReadersPass(t *testing.T) {

@@ -18,14 +18,15 @@ type phase struct {
 }
 
 var (
-	planned  = phase{"1 planned", "before-claim"}
-	claimed  = phase{"2 claimed", "after-claim"}
-	encoding = phase{"3 encode", ""}
-	building = phase{"4 build", ""}
-	written  = phase{"5 files written", "before-prepare"}
-	prepared = phase{"6 prepared", "after-prepare"}
-	verified = phase{"7 verified", "before-publish"}
-	unlinked = phase{"8 published", "before-link"}
+	planned       = phase{"1 planned", "before-claim"}
+	claimed       = phase{"2 claimed", "after-claim"}
+	encoding      = phase{"3 encode", ""}
+	building      = phase{"4 build", ""}
+	written       = phase{"5 files written", "before-prepare"}
+	prepared      = phase{"6 prepared", "after-prepare"}
+	verified      = phase{"7 verified", "before-publish"}
+	unlinked      = phase{"8 published", "before-link"}
+	guestPrepared = phase{"6 prepared by a guest", "after-guest-prepare"}
 
 	everyPhase = []phase{planned, claimed, encoding, building, written, prepared, verified, unlinked}
 )
@@ -36,6 +37,7 @@ type role string
 const (
 	worker      role = "worker"
 	builder     role = "builder"
+	guest       role = "guest builder"
 	leader      role = "shard leader"
 	coordinator role = "coordinator"
 	clientNode  role = "client's node"
@@ -77,6 +79,23 @@ func draw(seed uint64) scenario {
 	}
 	s.phase = pick(random, phases)
 	return s
+}
+
+// A node builds as a guest only where there are more machines than replicas, and more shards than builders.
+const guestNodes, guestShards = 6, 48
+
+var guestKinds = []string{
+	"kill", "partition", "pause, wake after the publish", "restart with an empty disk", "kill and restart",
+	"pause, wake around the takeover", "partition from one node", "full disk", "slow link", "pause, wake after a cancel",
+}
+
+// drawGuest strikes a node that has prepared a shard of which it holds no replica.
+func drawGuest(seed uint64) scenario {
+	return scenario{seed, kindNamed(guestKinds[seed%uint64(len(guestKinds))]), guestNodes, workload.RacedNight, guestPrepared, guest}
+}
+
+func kindNamed(name string) kind {
+	return kinds[slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })]
 }
 
 func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }

@@ -32,6 +32,9 @@ const (
 	stretchedRate = 300_000
 )
 
+// retentions has one so short that deleted rows are collected, and their runs unpacked, while faults strike.
+var retentions = [2]string{"DEFAULT", "2"}
+
 // trial is one round with one fault.
 type trial struct {
 	scenario
@@ -65,6 +68,7 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 		t.keepEvidence()
 	})
 	t.awaitHealth(test)
+	require.NoError(test, t.set(ctx, "version_retention_seconds", retentions[s.seed%2]))
 	if s.kind.arrange != nil {
 		s.kind.arrange(t)
 	}
@@ -199,6 +203,12 @@ func (t *trial) reachPhase() {
 		if reached := t.holds[0].Reached(); t.role == builder {
 			t.victim = reached
 		}
+	case guestPrepared: // the others fall behind, so the victim takes their shards
+		t.setForNow("bulk_workers", 5) // one shard in each call, and fewer calls at once than shards
+		others := t.Hook(prepared.hook, t.others(t.Local.Nodes())...)
+		t.advance(t.phase, []string{t.victim})
+		t.holds = append(t.holds, others)
+		t.holds[0].Reached()
 	case unlinked:
 		t.advance(verified, nodes)
 		t.holds[0].Reached()
@@ -288,6 +298,12 @@ func (t *trial) repeat(step func()) {
 		cancel()
 		<-stopped
 	})
+}
+
+// setForNow changes a setting until the trial ends.
+func (t *trial) setForNow(name string, value any) {
+	require.NoError(t.t, t.set(t.ctx, name, value))
+	t.t.Cleanup(func() { t.check(t.set(t.ctx, name, "DEFAULT")) })
 }
 
 // check is for goroutines other than the test's.

@@ -4,6 +4,7 @@ package check
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -17,6 +18,7 @@ type Promise string
 const (
 	AllOrNothing     Promise = "an import is all or nothing"
 	IndexesMatch     Promise = "indexes match the rows"
+	OneWins          Promise = "of two rows with one key, exactly one is stored"
 	ChangesWait      Promise = "an index change waits for an import"
 	JobsEnd          Promise = "a job resumes or aborts in time"
 	WritesLast       Promise = "a confirmed write lasts and a refused one leaves nothing"
@@ -54,6 +56,7 @@ func History(h *history.History, sources fs.FS) ([]Violation, error) {
 	}
 	c.rows()
 	c.indexes()
+	c.duplicates()
 	c.visibility()
 	c.outcomes()
 	c.changesWait()
@@ -62,7 +65,7 @@ func History(h *history.History, sources fs.FS) ([]Violation, error) {
 	c.insertCounts()
 	c.transfers()
 	c.errors()
-	err = c.registers()
+	err = errors.Join(c.registers(), c.edits())
 	return c.found, err
 }
 
@@ -123,6 +126,7 @@ func (c *checker) errors() {
 		switch {
 		case slices.Contains([]int{0, diskFull, unknownCommit, lockWait, conflict, unavailable}, op.Code):
 		case op.Kind == history.Import || op.Kind == history.Build || op.Kind == history.Cancel:
+		case op.Code == duplicate && mayRepeat(op):
 		default:
 			c.broken(DocumentedErrors, "%s on node %d at %v: %s", op.Kind, op.Node, op.End, op.Error)
 		}

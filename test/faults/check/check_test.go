@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -18,7 +19,59 @@ var sources = fstest.MapFS{
 	"night-1/a.csv": {Data: []byte("id,night,code,tag,customer,note\n10,1,c10,t10,7,\"two\nlines\"\n")},
 	"night-2/a.csv": {Data: []byte("id,night,code,tag,customer,note\n20,2,c20,t20,7,n\n")},
 	"night-2/b.csv": {Data: []byte("id,night,code,tag,customer,note\n21,2,c21,t21,8,n\n")},
+	"night-4/a.csv": {Data: []byte(editedNight())},
+	"night-5/a.csv": {Data: []byte("id,night,code,tag,customer,note\n50,5,c5,t50,7,n\n")},
 	"night-3/a.csv": {Data: []byte("id,night,code,tag,customer,note\n30,3,c10,t30,7,n\n")},
+}
+
+// editedRow is a row of the edited night, whose ids begin at 1000.
+func editedRow(i int) string { return fmt.Sprintf("%d,4,c%[1]d,t%[1]d,7,n", 1000+i) }
+
+func editedNight() string {
+	text := "id,night,code,tag,customer,note\n"
+	for i := range h.KeptRows + 1 {
+		text += editedRow(i) + "\n"
+	}
+	return text
+}
+
+// withEdits adds the edited night. Its first row is deleted, put back and updated.
+func withEdits(s *h.History) *h.History {
+	for i := range h.KeptRows {
+		stored := row(editedRow(i))
+		if i == 0 {
+			stored[h.Tag] = "moved"
+		}
+		s.Audit.Rows = append(s.Audit.Rows, stored)
+		s.Audit.Indexes[0].Entries = append(s.Audit.Indexes[0].Entries, []string{stored[h.Tag], stored[h.ID]})
+	}
+	with(
+		at(30, h.Op{Kind: h.LookUp, Key: 1000, Row: row(editedRow(0))}),
+		at(32, taken("c1000", h.Op{Kind: h.Restore, Key: 1000, Value: "never"})),
+		at(34, h.Op{Kind: h.Delete, Key: 1000, Changed: 1}),
+		at(36, h.Op{Kind: h.Retag, Key: 1000, Value: "nobody"}),
+		at(38, h.Op{Kind: h.Restore, Key: 1000, Value: "back"}),
+		at(40, h.Op{Kind: h.Retag, Key: 1000, Value: "moved", Outcome: h.Unknown}),
+		at(42, taken("c10", h.Op{Kind: h.Clash, Value: "c10"})),
+		at(44, taken("c10", h.Op{Kind: h.Import, Night: 3})),
+	)(s)
+	return s
+}
+
+func duplicateOf(code string) string {
+	return "Duplicate entry '" + code + "' for key 'parcels.by_code'"
+}
+
+func taken(code string, op h.Op) h.Op {
+	op.Outcome, op.Code, op.Error = h.Refused, 1062, "Error 1062 (23000): "+duplicateOf(code)
+	return op
+}
+
+// without takes a row out of the table.
+func without(id string) func(*h.History) {
+	return func(s *h.History) {
+		s.Audit.Rows = slices.DeleteFunc(s.Audit.Rows, func(row []string) bool { return row[h.ID] == id })
+	}
 }
 
 func row(text string) []string { return strings.Split(text, ",") }
@@ -35,21 +88,25 @@ func at(start int, op h.Op) h.Op {
 }
 
 var (
-	base    = h.Job{ID: 1, Night: 1, State: h.Succeeded, Rows: 1}
-	running = h.Job{ID: 2, Night: 2, State: h.Running, Phase: "build"}
-	raced   = h.Job{ID: 2, Night: 2, State: h.Succeeded, Rows: 2}
-	waiting = h.Job{ID: 3, State: h.Running, Phase: "claim"}
-	built   = h.Job{ID: 3, State: h.Succeeded}
-	doomed  = h.Job{ID: 4, Night: 3, State: "failed"}
+	base      = h.Job{ID: 1, Night: 1, State: h.Succeeded, Rows: 1}
+	running   = h.Job{ID: 2, Night: 2, State: h.Running, Phase: "build"}
+	raced     = h.Job{ID: 2, Night: 2, State: h.Succeeded, Rows: 2}
+	waiting   = h.Job{ID: 3, State: h.Running, Phase: "claim"}
+	built     = h.Job{ID: 3, State: h.Succeeded}
+	doomed    = h.Job{ID: 4, Night: 3, State: "failed", Error: duplicateOf("c10")}
+	contested = h.Job{ID: 6, Night: 5, State: "failed", Error: duplicateOf("c5")}
 )
 
 func poll(start int, jobs ...h.Job) h.Op { return at(start, h.Op{Kind: h.Poll, Jobs: jobs}) }
 
-func count(start int, counts map[int]int) h.Op { return at(start, h.Op{Kind: h.Count, Counts: counts}) }
+func count(start int, counts map[int]int) h.Op {
+	counts[h.EditedNight] += h.KeptRows
+	return at(start, h.Op{Kind: h.Count, Counts: counts})
+}
 
 // sound is a history that keeps every promise: night 2 is hit at second 12 and appears at about second 20.
 func sound() *h.History {
-	return &h.History{
+	return withEdits(&h.History{
 		Faults: []h.Fault{{Kind: "kill", Start: second(12), Job: 2, Bearable: true}},
 		Ops: []h.Op{
 			at(1, h.Op{Kind: h.Write, Key: 1, Value: "first"}),
@@ -70,7 +127,7 @@ func sound() *h.History {
 			at(24, h.Op{Kind: h.Total, Value: "0"}),
 		},
 		Audit: h.Audit{
-			Jobs: []h.Job{base, raced, built, doomed}, Schema: "`extra` int, KEY `spare`", Check: "OK",
+			Jobs: []h.Job{base, raced, built, doomed, contested}, Schema: "`extra` int, KEY `spare`", Check: "OK",
 			Rows: [][]string{
 				row("1,-1,r,late,0,"), row("5,0,c5,t5,1,n"), row("10,1,c10,t10,7,two\nlines"), row("20,2,c20,t20,7,n"), row("21,2,c21,t21,8,n"),
 			},
@@ -81,7 +138,7 @@ func sound() *h.History {
 			Transfers: [][]string{row("1,0,1,50")},
 			Balances:  [][]string{row("0,-50"), row("1,50"), row("2,0"), row("3,0"), row("4,0"), row("5,0"), row("6,0"), row("7,0")},
 		},
-	}
+	})
 }
 
 func TestSoundHistoryPasses(t *testing.T) {
@@ -117,17 +174,18 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	index := func(s *h.History) *h.Index { return &s.Audit.Indexes[0] }
 	for promise, cases := range map[check.Promise]map[string]func(*h.History){
 		check.AllOrNothing: {
-			"an imported row is missing":     func(s *h.History) { s.Audit.Rows = s.Audit.Rows[:4] },
-			"an imported row differs":        func(s *h.History) { s.Audit.Rows[2][h.Note] = "two lines" },
-			"a row is stored twice":          func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, s.Audit.Rows[3]) },
-			"a failed import left a row":     func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("30,3,c10,t30,7,n")) },
-			"the job miscounts":              func(s *h.History) { s.Audit.Jobs[1].Rows = 3 },
-			"half a night was visible":       with(count(20, map[int]int{0: 1, 1: 1, 2: 1})),
-			"rows showed before the publish": with(count(15, map[int]int{0: 1, 1: 1, 2: 2})),
-			"rows were missed after it":      with(at(25, h.Op{Kind: h.Probe, Night: 2})),
-			"a failed night was seen":        with(at(25, h.Op{Kind: h.Probe, Night: 3, Row: row("30,3,c10,t30,7,n")})),
-			"a failed import returned OK":    with(at(25, h.Op{Kind: h.Import, Night: 3})),
-			"a look-up gave a wrong row":     with(at(25, h.Op{Kind: h.Probe, Night: 2, Row: row("20,2,c20,t20,9,n")})),
+			"an imported row is missing":       without("21"),
+			"a row that nobody edited is gone": without("1100"),
+			"an imported row differs":          func(s *h.History) { s.Audit.Rows[2][h.Note] = "two lines" },
+			"a row is stored twice":            func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, s.Audit.Rows[3]) },
+			"a failed import left a row":       func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("30,3,c10,t30,7,n")) },
+			"the job miscounts":                func(s *h.History) { s.Audit.Jobs[1].Rows = 3 },
+			"half a night was visible":         with(count(20, map[int]int{0: 1, 1: 1, 2: 1})),
+			"rows showed before the publish":   with(count(15, map[int]int{0: 1, 1: 1, 2: 2})),
+			"rows were missed after it":        with(at(25, h.Op{Kind: h.Probe, Night: 2})),
+			"a failed night was seen":          with(at(25, h.Op{Kind: h.Probe, Night: 3, Row: row("30,3,c10,t30,7,n")})),
+			"a failed import returned OK":      with(at(25, h.Op{Kind: h.Import, Night: 3})),
+			"a look-up gave a wrong row":       with(at(25, h.Op{Kind: h.Probe, Night: 2, Row: row("20,2,c20,t20,9,n")})),
 		},
 		check.IndexesMatch: {
 			"an entry is missing though CHECK TABLE is content": func(s *h.History) { index(s).Entries = index(s).Entries[:4] },
@@ -139,6 +197,18 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			"the built index is gone":      func(s *h.History) { s.Audit.Indexes = nil },
 			"a failed build left an index": func(s *h.History) { s.Audit.Jobs[2].State = "failed" },
 			"CHECK TABLE objects":          func(s *h.History) { s.Audit.Check = "Corrupt" },
+		},
+		check.OneWins: {
+			"a job names another key than the planted": func(s *h.History) { s.Audit.Jobs[3].Error = duplicateOf("c20") },
+			"a job names another index":                func(s *h.History) { s.Audit.Jobs[3].Error = "Duplicate entry 'c10' for key 'parcels.PRIMARY'" },
+			"a client is told another key":             with(at(50, taken("c20", h.Op{Kind: h.Import, Night: 3}))),
+			"a sound night is called a duplicate":      with(at(50, taken("c20", h.Op{Kind: h.Import, Night: 2}))),
+			"a build finds a duplicate":                with(at(50, taken("c20", h.Op{Kind: h.Build}))),
+			"a clash was let in":                       with(at(50, h.Op{Kind: h.Clash, Value: "c10"})),
+			"a clash names another value":              with(at(50, taken("c20", h.Op{Kind: h.Clash, Value: "c10"}))),
+			"the import lost to no insert":             without("5"),
+			"the insert lost to no import":             with(at(50, taken("c5", h.Op{Kind: h.Insert, Night: 5, Row: row("7,0,c5,t7,1,n")}))),
+			"both won":                                 func(s *h.History) { s.Audit.Jobs[4] = h.Job{ID: 6, Night: 5, State: h.Succeeded, Rows: 1} },
 		},
 		check.ChangesWait: {
 			"a migration passed the holder": with(at(15, h.Op{Kind: h.Migrate, Value: "extra"})),
@@ -153,20 +223,30 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			"a job still runs":               func(s *h.History) { s.Audit.Jobs[3].State = h.Running },
 		},
 		check.WritesLast: {
-			"a confirmed insert is gone":      with(at(30, h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")})),
-			"a refused insert is stored":      func(s *h.History) { s.Ops[2].Outcome = h.Refused },
-			"an insert is stored altered":     func(s *h.History) { s.Audit.Rows[1][h.Note] = "m" },
-			"a row came from nowhere":         func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("9,0,c9,t9,1,n")) },
-			"a confirmed transfer is gone":    with(at(30, h.Op{Kind: h.Transfer, Row: row("2,3,4,5")})),
-			"a confirmed migration is undone": func(s *h.History) { s.Audit.Schema = "KEY `spare`" },
-			"a refused migration is done":     func(s *h.History) { s.Audit.Schema = "`extra` int" },
+			"a confirmed insert is gone":       with(at(30, h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")})),
+			"a refused insert is stored":       func(s *h.History) { s.Ops[2].Outcome = h.Refused },
+			"an insert is stored altered":      func(s *h.History) { s.Audit.Rows[1][h.Note] = "m" },
+			"a row came from nowhere":          func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("9,0,c9,t9,1,n")) },
+			"a purged row is back":             func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row(editedRow(h.KeptRows))) },
+			"an update changed another column": with(at(39, h.Op{Kind: h.LookUp, Key: 1000, Row: row("1000,4,c1000,back,8,n")})),
+			"a confirmed transfer is gone":     with(at(30, h.Op{Kind: h.Transfer, Row: row("2,3,4,5")})),
+			"a confirmed migration is undone":  func(s *h.History) { s.Audit.Schema = "KEY `spare`" },
+			"a refused migration is done":      func(s *h.History) { s.Audit.Schema = "`extra` int" },
 		},
 		check.Linearizable: {
-			"a stale read":                with(at(8, h.Op{Kind: h.Read, Key: 1, Value: "first"})),
-			"a read of a refused write":   with(at(8, h.Op{Kind: h.Write, Key: 1, Value: "no", Outcome: h.Refused}), at(9, h.Op{Kind: h.Read, Key: 1, Value: "no"})),
-			"the last update is lost":     func(s *h.History) { s.Audit.Rows[0][h.Tag] = "first" },
-			"a count misses an insert":    with(count(9, map[int]int{1: 1})),
-			"a count has rows never sent": with(count(9, map[int]int{0: 3, 1: 1})),
+			"a stale read":                   with(at(8, h.Op{Kind: h.Read, Key: 1, Value: "first"})),
+			"a read of a refused write":      with(at(8, h.Op{Kind: h.Write, Key: 1, Value: "no", Outcome: h.Refused}), at(9, h.Op{Kind: h.Read, Key: 1, Value: "no"})),
+			"the last update is lost":        func(s *h.History) { s.Audit.Rows[0][h.Tag] = "first" },
+			"a deleted row is read":          with(at(35, h.Op{Kind: h.LookUp, Key: 1000, Row: row(editedRow(0))})),
+			"a deleted row is updated":       with(at(35, h.Op{Kind: h.Retag, Key: 1000, Value: "ghost", Changed: 1})),
+			"a deleted row blocks an insert": with(at(35, taken("c1000", h.Op{Kind: h.Restore, Key: 1000, Value: "blocked"}))),
+			"an insert overwrites a row":     with(at(31, h.Op{Kind: h.Restore, Key: 1000, Value: "over"})),
+			"a delete misses its row":        with(at(31, h.Op{Kind: h.Delete, Key: 1000})),
+			"an update misses its row":       with(at(31, h.Op{Kind: h.Retag, Key: 1000, Value: "missed"})),
+			"an imported version is back":    func(s *h.History) { s.Audit.Rows[5] = row(editedRow(0)) },
+			"a count has a purged row":       with(count(9, map[int]int{0: 1, 1: 1, 4: 1})),
+			"a count misses an insert":       with(count(9, map[int]int{1: 1})),
+			"a count has rows never sent":    with(count(9, map[int]int{0: 3, 1: 1})),
 		},
 		check.Atomic: {
 			"a snapshot saw half a transfer": with(at(9, h.Op{Kind: h.Total, Value: "-50"})),
@@ -183,7 +263,8 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			"a failed build returned OK": func(s *h.History) { s.Audit.Jobs[2].State = "failed"; with(at(25, h.Op{Kind: h.Build}))(s) },
 		},
 		check.DocumentedErrors: {
-			"an internal error": with(at(9, h.Op{Kind: h.Read, Key: 1, Outcome: h.Refused, Code: 1105})),
+			"a new key is called a duplicate": with(at(9, taken("c7", h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")}))),
+			"an internal error":               with(at(9, h.Op{Kind: h.Read, Key: 1, Outcome: h.Refused, Code: 1105})),
 		},
 	} {
 		for name, doctor := range cases {

@@ -28,7 +28,9 @@ func (c *checker) rows() {
 		for _, row := range rows {
 			stored := c.stored[row[history.ID]]
 			delete(unexplained, row[history.ID])
-			if published && !slices.Equal(row, stored) {
+			if night == history.EditedNight {
+				continue // see edits
+			} else if published && !slices.Equal(row, stored) {
 				c.broken(AllOrNothing, "night %d succeeded, but the table has %.20q for its row %.20q", night, stored, row)
 			} else if !published && stored != nil {
 				c.broken(AllOrNothing, "night %d did not succeed, but the table has its row %s", night, row[history.ID])

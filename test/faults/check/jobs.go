@@ -3,7 +3,6 @@ package check
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"bulkhead/test/faults/history"
@@ -22,6 +21,9 @@ const (
 // kind of reader on every node, and in its job's record.
 func (c *checker) visibility() {
 	for night, rows := range c.nights {
+		if night == history.EditedNight {
+			continue // it is loaded before anyone looks
+		}
 		byID := map[string][]string{}
 		for _, row := range rows {
 			byID[row[history.ID]] = row
@@ -201,9 +203,9 @@ func Recover(h *history.History, f history.Fault) (Recovery, bool) {
 }
 
 // asWithoutFault reports whether a job ended as it must on a healthy cluster.
-func asWithoutFault(job history.Job) bool {
-	if job.Night == history.DoomedNight {
-		return job.State != history.Succeeded && strings.HasPrefix(job.Error, "Duplicate entry")
+func (c *checker) asWithoutFault(job history.Job) bool {
+	if c.repeatedCode(job.Night) != "" {
+		return job.State != history.Succeeded && c.rightlyRefused(job.Night, job.Error)
 	}
 	return job.State == history.Succeeded
 }
@@ -221,7 +223,7 @@ func (c *checker) recovery() {
 		case !recovered:
 			c.broken(JobsEnd, "job %d never ended after %s at %v", f.Job, f.Kind, f.Start)
 			continue
-		case f.Bearable && !asWithoutFault(r.Job):
+		case f.Bearable && !c.asWithoutFault(r.Job):
 			c.broken(JobsEnd, "job %d should have survived %s at %v, but %s: %s", f.Job, f.Kind, f.Start, r.Job.State, r.Job.Error)
 		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
 			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)

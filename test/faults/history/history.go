@@ -56,7 +56,12 @@ type Kind string
 const (
 	Write    Kind = "write"    // set the tag of row Key to Value
 	Read     Kind = "read"     // the tag of row Key was Value
-	Insert   Kind = "insert"   // of Row
+	Insert   Kind = "insert"   // of Row; with a Night, it has one of that night's codes
+	Clash    Kind = "clash"    // an insert of Row, whose key Value an imported row has
+	Retag    Kind = "retag"    // set the tag of imported row Key to Value, and Changed so many rows
+	Delete   Kind = "delete"   // of imported row Key, which Changed so many rows
+	Restore  Kind = "restore"  // an insert of imported row Key, with the tag Value
+	LookUp   Kind = "look-up"  // of imported row Key, which gave Row or none
 	Transfer Kind = "transfer" // one transaction moved money and logged Row: id, from, to, amount
 	Total    Kind = "total"    // the balances added up to Value
 	Count    Kind = "count"    // Counts has the rows of each night
@@ -86,13 +91,14 @@ type Op struct {
 	Code       int    `json:",omitempty"` // MySQL's error number; 0 if no answer came
 	Error      string `json:",omitempty"`
 
-	Key    int64       `json:",omitempty"`
-	Value  string      `json:",omitempty"`
-	Drops  bool        `json:",omitempty"`
-	Night  int         `json:",omitempty"`
-	Row    []string    `json:",omitempty"`
-	Counts map[int]int `json:",omitempty"`
-	Jobs   []Job       `json:",omitempty"`
+	Key     int64       `json:",omitempty"`
+	Value   string      `json:",omitempty"`
+	Changed int64       `json:",omitempty"`
+	Drops   bool        `json:",omitempty"`
+	Night   int         `json:",omitempty"`
+	Row     []string    `json:",omitempty"`
+	Counts  map[int]int `json:",omitempty"`
+	Jobs    []Job       `json:",omitempty"`
 }
 
 // Job is a row of SHOW IMPORT JOBS.
@@ -111,8 +117,15 @@ const (
 	Cancelled = "cancelled"
 )
 
-// DoomedNight repeats a code of the first night, so its import must fail.
-const DoomedNight = 3
+const (
+	// DoomedNight repeats a code of the first night, so its import must fail.
+	DoomedNight = 3
+	// EditedNight is cut to its first KeptRows before the clients start. They change the first EditedRows of those.
+	EditedNight          = 4
+	KeptRows, EditedRows = 400, 16
+	// ContestedNight is imported while an insert wants one of its codes.
+	ContestedNight = 5
+)
 
 // Fault is something done to the cluster while a job ran.
 type Fault struct {

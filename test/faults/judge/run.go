@@ -89,9 +89,14 @@ func (r *run) run(ctx context.Context) error {
 	}
 	lanes.Wait()
 	fmt.Println("reading every round again, in case a later fault cost it something")
-	for _, round := range done {
-		r.judge(ctx, round)
+	for lane := range r.lanes {
+		lanes.Go(func() {
+			for i := lane; i < len(done); i += r.lanes {
+				r.judge(ctx, done[i])
+			}
+		})
 	}
+	lanes.Wait()
 	if r.violations.Load()+r.unjudged.Load() > 0 {
 		return fmt.Errorf("%d violations, and %d rounds that got stuck or could not be read", r.violations.Load(), r.unjudged.Load())
 	}

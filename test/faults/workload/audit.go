@@ -66,7 +66,7 @@ func (r *Round) tryDuplicates(ctx context.Context, column int, stored [][]string
 		victims[row[history.Night]] = row
 	}
 	for _, victim := range victims {
-		row := r.row(history.InsertedNight, registers+int(r.serial.Add(1)))
+		row := r.newRow()
 		row[column] = victim[column]
 		_, err := r.insist(ctx, insertRow, arguments(row)...)
 		codes = append(codes, errorCode(err))

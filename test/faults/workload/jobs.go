@@ -51,7 +51,7 @@ func (r *Round) Load(ctx context.Context, night int) error {
 		try, cancel := context.WithTimeout(ctx, patience)
 		last = r.Submit(try, r.anyNode(), night)
 		cancel()
-		if last.Outcome == history.OK || night == doomedNight && last.Code == duplicate {
+		if last.Outcome == history.OK || (night == doomedNight || night == history.ContestedNight) && last.Code == duplicate {
 			return nil // the checker judges whether that was right
 		}
 	}
@@ -157,6 +157,9 @@ func (r *Round) Finish(ctx context.Context) error {
 		if err := r.Load(ctx, night); err != nil {
 			return err
 		}
+	}
+	if err := r.contest(ctx); err != nil {
+		return err
 	}
 	if err := r.AddColumn(ctx); err != nil {
 		return err

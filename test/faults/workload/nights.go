@@ -16,7 +16,8 @@ import (
 const (
 	filesPerNight = 24
 	idsPerNight   = 1_000_000_000
-	doomedRows    = 500
+	smallRows     = 500
+	editedRows    = 4 * history.KeptRows
 )
 
 // row makes a night's i-th row. Its keys are unique, and in no order.
@@ -35,14 +36,22 @@ func (r *Round) row(night, i int) []string {
 	}
 }
 
+// newRow makes a row whose keys no other has.
+func (r *Round) newRow() []string {
+	return r.row(history.InsertedNight, registers+int(r.serial.Add(1)))
+}
+
 func (r *Round) writeNight(night int) (dir string, err error) {
 	dir = filepath.Join(r.Dir, fmt.Sprint("night-", night))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
 	rows := r.Rows
-	if night == doomedNight {
-		rows = doomedRows
+	switch night {
+	case doomedNight, history.ContestedNight:
+		rows = smallRows
+	case history.EditedNight:
+		rows = editedRows
 	}
 	for file := range filesPerNight {
 		records := [][]string{history.Columns}

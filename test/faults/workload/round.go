@@ -61,10 +61,10 @@ type Round struct {
 	latest  history.Op // the poll that began last
 }
 
-// Begin writes the nights' files, makes the tables and loads the base night.
+// Begin writes the nights' files, makes the tables and loads the base night and the edited one.
 func Begin(ctx context.Context, config Config) (*Round, error) {
 	r := &Round{Config: config, urls: map[int]string{}, history: history.History{Database: config.Database}}
-	for _, night := range []int{BaseNight, RacedNight, doomedNight} {
+	for _, night := range []int{BaseNight, RacedNight, doomedNight, history.EditedNight, history.ContestedNight} {
 		dir, err := r.writeNight(night)
 		if err != nil {
 			return nil, err
@@ -98,7 +98,12 @@ func Begin(ctx context.Context, config Config) (*Round, error) {
 	for key := range int64(registers) {
 		r.add(history.Op{Kind: history.Write, Key: key + 1, Value: fmt.Sprint("first-", key+1), Start: start, End: history.Now(), Outcome: history.OK})
 	}
-	return r, r.Load(ctx, BaseNight)
+	for _, night := range []int{BaseNight, history.EditedNight} {
+		if err := r.Load(ctx, night); err != nil {
+			return r, err
+		}
+	}
+	return r, r.purge(ctx)
 }
 
 // Fault notes a fault, for the checker to hold the job to its time.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,6 +33,7 @@ func (r *Round) Traffic(ctx context.Context, pause time.Duration) (stop func()) 
 			{client.insert, client.transfer},
 			{client.count, client.probe, client.probe, client.total},
 			{client.poll},
+			{client.retag, client.remove, client.restore, client.lookUp, client.lookUp, client.clash},
 		} {
 			clients.loop(r.client(node, node<<8|i), pause, steps...)
 		}
@@ -124,7 +126,7 @@ func (c client) read(ctx context.Context) {
 }
 
 func (c client) insert(ctx context.Context) {
-	row := c.row(history.InsertedNight, registers+int(c.serial.Add(1)))
+	row := c.newRow()
 	row[history.Note] = "inserted"
 	c.record(history.Op{Kind: history.Insert, Node: c.node, Row: row}, func(*history.Op) error {
 		_, err := c.ask(ctx, insertRow, arguments(row)...)
@@ -188,21 +190,24 @@ func (c client) count(ctx context.Context) {
 	})
 }
 
-// probe looks for an imported row, by its primary key or through an index.
+// probe looks for an imported row that nobody changes.
 func (c client) probe(ctx context.Context) {
 	night := []int{BaseNight, RacedNight, RacedNight}[c.random.IntN(3)]
+	c.record(history.Op{Kind: history.Probe, Node: c.node, Night: night}, func(op *history.Op) (err error) {
+		op.Row, err = c.find(ctx, c.row(night, c.random.IntN(c.Rows)))
+		return err
+	})
+}
+
+// find looks for a row, by its primary key or through an index.
+func (c client) find(ctx context.Context, like []string) ([]string, error) {
 	column := []int{history.ID, history.Code}[c.random.IntN(2)]
-	var key any = c.row(night, c.random.IntN(c.Rows))[column]
+	var key any = like[column]
 	if column == history.ID {
 		key = number(key.(string))
 	}
-	c.record(history.Op{Kind: history.Probe, Node: c.node, Night: night}, func(op *history.Op) error {
-		result, err := c.ask(ctx, "SELECT "+rowColumns+" FROM $db.parcels WHERE "+history.Columns[column]+" = ?", key)
-		for _, row := range result.rows {
-			op.Row = append(op.Row, row...)
-		}
-		return err
-	})
+	result, err := c.ask(ctx, "SELECT "+rowColumns+" FROM $db.parcels WHERE "+history.Columns[column]+" = ?", key)
+	return slices.Concat(result.rows...), err
 }
 
 func (c client) poll(ctx context.Context) {
