@@ -35,7 +35,11 @@ type run struct {
 	started, violations, unjudged atomic.Int64
 }
 
-const bucket = "judge"
+const (
+	bucket = "judge"
+	// maxRounds keeps every round's six jobs, and some repeats, among the 1,000 that a cluster remembers.
+	maxRounds = 150
+)
 
 func runCommand() *cobra.Command {
 	var r run
@@ -71,7 +75,7 @@ func (r *run) run(ctx context.Context) error {
 	until := time.Now().Add(r.duration)
 	for range r.lanes {
 		lanes.Go(func() {
-			for time.Now().Before(until) {
+			for time.Now().Before(until) && r.started.Load() < maxRounds {
 				round, err := r.round(ctx)
 				if err != nil {
 					r.unjudged.Add(1)
