@@ -8,7 +8,7 @@ const (
 	depthAlone = 32
 	firstDepth = 4
 	// logTarget is how long an append to the log should take.
-	logTarget = 12 * time.Millisecond
+	logTarget = 5 * time.Millisecond
 	// Below one buffer the disk rests between writes. That costs a job much, so it takes an append of logLimit.
 	leastDepth = 0.2
 	logLimit   = 20 * time.Millisecond

@@ -22,11 +22,11 @@ func TestDepthFollowsTheDisk(t *testing.T) {
 	}
 	assert.Equal(t, firstDepth, settle(time.Microsecond, false), "an idle disk shows nothing")
 	assert.InDelta(t, 7, settle(logTarget/7, true), 2)
-	assert.Equal(t, 1, settle(2*logTarget, true), "files never stop")
+	assert.Equal(t, 1, settle(2*logLimit, true), "files never stop")
 	assert.InDelta(t, 4, d.rest(now), 0.01)
 	assert.Equal(t, 1, settle(logLimit-1, true))
 	assert.Zero(t, d.rest(now))
 	assert.Equal(t, depthAlone, settle(logTarget/100, true))
-	assert.Equal(t, 1, settle(2*logTarget, true))
+	assert.Equal(t, 1, settle(2*logLimit, true))
 	assert.Equal(t, depthAlone, d.limit(now.Add(2*rowsLately)))
 }
