@@ -1,7 +1,11 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
 )
@@ -15,4 +19,26 @@ func TestStatementPastTheNodesMemoryIsRefused(t *testing.T) {
 	c.fails(1038, "SELECT * FROM a x, a y ORDER BY x.v + y.v")
 	c.fails(1038, "SELECT COUNT(DISTINCT x.id * 10000 + y.id) FROM a x, a y")
 	c.gives("3000", "SELECT COUNT(*) FROM a")
+}
+
+func TestStatementPastMaxAllowedPacketIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Memory: "200MiB"})
+	client{t: t, cluster: cluster, database: testcluster.Database}.on(1).gives("4194304", "SELECT @@max_allowed_packet")
+	db := cluster.DB(1)
+	length := func(query string, args ...any) (n int, err error) {
+		return n, db.QueryRowContext(t.Context(), query, args...).Scan(&n)
+	}
+	for _, size := range []int{5 << 20, 40 << 20} {
+		long := strings.Repeat("x", size)
+		_, inText := length("SELECT LENGTH('" + long + "')")
+		_, asParameter := length("SELECT LENGTH(?)", long)
+		require.ErrorIs(t, inText, &mysql.MySQLError{Number: 1153})
+		require.ErrorIs(t, asParameter, &mysql.MySQLError{Number: 1153})
+	}
+	for range 3 {
+		n, err := length("SELECT LENGTH(?)", strings.Repeat("x", 3<<20))
+		require.NoError(t, err)
+		require.Equal(t, 3<<20, n)
+	}
 }

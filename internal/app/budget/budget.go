@@ -18,6 +18,10 @@ const (
 	program = 64 << 20
 	// ballastShare is large enough that a small node loses next to nothing.
 	ballastShare = 64
+	// statementShare is about how many times its length an INSERT of short values takes to parse and run.
+	statementShare = 50
+	// longestStatement is MySQL's default.
+	longestStatement = 64 << 20
 )
 
 // Budget is a node's memory in bytes.
@@ -25,6 +29,8 @@ type Budget struct {
 	Runtime int64 // Go's soft limit, which covers the rest
 	Store   int64 // block cache, memtables and Raft logs
 	Bulk    int64 // task output, sorting and file writers
+	// Statement is the longest that a client may send.
+	Statement int64
 }
 
 // Divide shares out total. What the parts leave of Runtime is for statements,
@@ -34,7 +40,7 @@ func Divide(total int64) (Budget, error) {
 		return Budget{}, fault.New(fault.BadInput, "a node needs at least %s of memory", humanize.IBytes(Min))
 	}
 	limit := total - total/20 - program
-	return Budget{Runtime: limit, Store: limit / 5, Bulk: limit * 9 / 20}, nil
+	return Budget{Runtime: limit, Store: limit / 5, Bulk: limit * 9 / 20, Statement: min(total/statementShare, longestStatement)}, nil
 }
 
 // Apply holds the process to the budget, until release is called.

@@ -108,7 +108,7 @@ func RunNode(ctx context.Context, c Config) error {
 
 		sql, err := gateway.New(ctx, gateway.Config{
 			Node: id, Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads,
-			Server: server, Client: client, TLS: pki.Public(p.tls),
+			Server: server, Client: client, TLS: pki.Public(p.tls), MaxStatement: memory.Statement,
 			Observe: observeStatements(p.console.Registry),
 			Admin: admin.Config{
 				RootPassword: rootPassword,

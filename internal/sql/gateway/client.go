@@ -30,7 +30,8 @@ type clients struct {
 	net.Listener
 	tls *tls.Config
 	// patience is how long a peer may take to log in.
-	patience time.Duration
+	patience     time.Duration
+	maxStatement int64
 }
 
 func (l clients) Accept() (net.Conn, error) {
@@ -39,7 +40,7 @@ func (l clients) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	_ = conn.SetReadDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
-	return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn}, nil
+	return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn, quota: quota{limit: l.maxStatement}}, nil
 }
 
 // client stands between a connection and the protocol library, to swap statements for their stand-ins.
@@ -55,6 +56,7 @@ type client struct {
 	// ahead is set while the peer's packets are numbered one higher than the library's: from the request for TLS to the first command.
 	ahead   bool
 	swapped bytes.Buffer
+	quota   quota
 	// reading and writing are what is left of the present packets.
 	reading, writing int
 }
@@ -100,6 +102,11 @@ func (c *client) nextPacket() error {
 	if c.ahead {
 		if c.ahead = !startsCommand; c.ahead {
 			header[sequenceAt]--
+		}
+	}
+	if c.admitted {
+		if err := c.charge(size, startsCommand); err != nil {
+			return err
 		}
 	}
 	if startsCommand && size > headerLen && size <= longestSwapped {

@@ -30,7 +30,7 @@ func accept(t *testing.T, patience time.Duration, sent []byte) *client {
 	t.Cleanup(func() { peer.Close() })
 	_, err = peer.Write(sent)
 	require.NoError(t, err)
-	conn, err := clients{listener, pki.Public(member), patience}.Accept()
+	conn, err := clients{listener, pki.Public(member), patience, 1 << 20}.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn.(*client)

@@ -40,6 +40,8 @@ type Config struct {
 	Admin admin.Config
 	// TLS is offered to all clients, and required of those that are not on loopback.
 	TLS *tls.Config
+	// MaxStatement is the most bytes that a client may send for one statement.
+	MaxStatement int64
 	// Observe, if set, is told of every statement.
 	Observe func(took time.Duration, err error)
 }
@@ -68,6 +70,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
 	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(dialect.Parser{Parser: sql.DefaultMySQLParser})))
+	showMaxStatement(config.MaxStatement)
 	executor := g.engine.Analyzer.ExecBuilder
 	executor.PriorityBuilder = killer{backend.Builder{Provider: provider, Engine: executor}, g}
 	kill.Handle(config.Server, g.killHere)
@@ -86,7 +89,7 @@ func (g *Gateway) NewSession(base *sql.BaseSession) sql.Session {
 func (g *Gateway) Serve(listener net.Listener) error {
 	h := &handler{gateway: g}
 	config := server.Config{
-		Listener: clients{listener, g.config.TLS, loginPatience}, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
+		Listener: clients{listener, g.config.TLS, loginPatience, g.config.MaxStatement}, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
 		ProtocolListenerFactory: func(c server.Config, l mysql.ListenerConfig, events server.ServerEventListener) (server.ProtocolListener, error) {
 			l.AuthServer = login{l.AuthServer, g}
 			return server.MySQLProtocolListenerFactory(c, l, events)

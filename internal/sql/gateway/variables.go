@@ -34,6 +34,14 @@ func defineVariables() {
 	sql.SystemVariables.AddSystemVariables(variables)
 }
 
+// showMaxStatement tells the limit to drivers, which cut their batches to fit it.
+func showMaxStatement(size int64) {
+	const name = "max_allowed_packet"
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
+		Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Type: types.NewSystemUintType(name, 0, uint64(size)), Default: uint64(size),
+	}})
+}
+
 func seconds(name string, standard int64) sql.SystemVariable {
 	const year = 365 * 24 * 60 * 60
 	return &sql.MysqlSystemVariable{

@@ -48,7 +48,7 @@ func startNode(t testing.TB) (*gateway.Gateway, *tls.Config) {
 	require.NoError(t, err)
 	g, err := gateway.New(t.Context(), gateway.Config{
 		Node: id, Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads, Server: server, Client: client,
-		Admin: admin.Config{RootPassword: password}, TLS: pki.Public(meta.TLS),
+		Admin: admin.Config{RootPassword: password}, TLS: pki.Public(meta.TLS), MaxStatement: 1 << 20,
 	})
 	require.NoError(t, err)
 
