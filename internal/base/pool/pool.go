@@ -15,12 +15,19 @@ type Slices[T any] struct {
 }
 
 // Get returns a slice of length n with arbitrary contents.
-func (p *Slices[T]) Get(n int) []T {
+func (p *Slices[T]) Get(n int) []T { return p.get(n, 0) }
+
+func (p *Slices[T]) get(n, slab int) []T {
 	class := bits.Len(uint(max(n, 1) - 1))
 	if s, ok := p.classes[class].Get().(*[]T); ok {
 		return (*s)[:n]
 	}
-	return make([]T, n, 1<<class)
+	size := 1 << class
+	fresh := make([]T, max(slab/size, 1)*size)
+	for at := len(fresh) - size; at > 0; at -= size {
+		p.Put(fresh[at : at+size : at+size])
+	}
+	return fresh[:n:size]
 }
 
 // Put takes back a slice, which nobody may use afterwards.
@@ -34,6 +41,13 @@ var bytes Slices[byte]
 
 // Get returns n bytes with arbitrary contents from the process's shared pool.
 func Get(n int) []byte { return bytes.Get(n) }
+
+// GetOneOfMany is Get for a caller that will want many more. An empty pool makes up to
+// slab bytes of them at once, because the heap grows under a lock that every thread waits for.
+func GetOneOfMany(n int, slab int64) []byte { return bytes.get(n, int(min(slab, maxSlab))) }
+
+// maxSlab bounds what one buffer can keep from the collector.
+const maxSlab = 16 << 20
 
 // Put returns a buffer to the shared pool.
 func Put(b []byte) { bytes.Put(b) }

@@ -81,7 +81,7 @@ func (w *Writer) seal() error {
 	for p, size := range next {
 		next[p], offset = offset, offset+size
 	}
-	data, from := pool.Get(len(w.arrived)), w.arrived
+	data, from := pool.GetOneOfMany(len(w.arrived), min(16*int64(len(w.arrived)), w.outputs.Budget.Limit/64)), w.arrived
 	for _, e := range w.order {
 		at := next[e.partition]
 		next[e.partition] = at + e.size

@@ -137,7 +137,7 @@ func (s *Sorter) makeRoom(key []byte, n int) *keyRange {
 		if r.open != nil {
 			r.pages = append(r.pages, r.open)
 		}
-		r.open = pool.Get(int(size))[:0]
+		r.open = pool.GetOneOfMany(int(size), min(int64(len(s.ranges))*8*size, budget/32))[:0]
 		s.capacity += int64(cap(r.open))
 	}
 	return r
