@@ -90,6 +90,7 @@ machine's first run is slow.
 **Idle cores.** On a quiet machine only 15 to 20 cores ran during the first 0.4 s of the build. Stacks at context switches showed threads
 waiting for the Go heap's lock, which is held while the heap maps another 4 MiB. So the pool now makes its buffers in slabs of up to 16 MiB.
 In two alternating pairs on a busy machine, pulls waited 37.8 and 16.2 thread-seconds before, and 7.0 and 5.7 after; tasks 10.4 and 7.0, then 2.7 and 1.0.
+The effect on a quiet machine was not measured apart.
 
 On the quiet machine the ballast shortened encoding (0.84, 0.74 and 0.75 s without it; 0.79, 0.69 and 0.69 s with it), but job A's CPU did not
 move: 75.8, 66.1 and 68.8 s against 76.2, 67.1 and 69.0. That machine's first run took 120, of which 23 were zeroing pages.

@@ -66,7 +66,8 @@ with the loopback of a network namespace limited by `tc`, alternately:
 | 3 Gbit/s | 3.9, 3.9 | 2.6, 2.7 | 26.8, 27.6 | 28.8, 28.6 |
 
 Packing draws level at about 0.8 Gbit/s a core, and wins below it. So a pull is packed if its two nodes have different `--machine` values.
-On a fast network that costs a tenth more CPU than it need. Task output is kept plain, because in a large cluster a task has too few rows for each shard to fill a page.
+On a fast network that costs a tenth more CPU than it need. The two forms were not compared on separate machines.
+Task output is kept plain, because in a large cluster a task has too few rows for each shard to fill a page.
 
 ## What went wrong
 
