@@ -33,6 +33,8 @@ type run struct {
 	publish                       func(context.Context, string) (string, error)
 	name                          string
 	started, violations, unjudged atomic.Int64
+	// beginning keeps the lanes out of step: no client watches a round's first loads, so a fault there doesn't count.
+	beginning sync.Mutex
 }
 
 const (
@@ -112,9 +114,11 @@ func (r *run) run(ctx context.Context) error {
 func (r *run) round(ctx context.Context) (*workload.Round, error) {
 	n := r.started.Add(1)
 	name, seed := fmt.Sprintf("%s_%03d", r.name, n), r.seed<<16+uint64(n)
+	r.beginning.Lock()
 	round, err := workload.Begin(ctx, workload.Config{
 		Nodes: r.nodes, Database: name, Seed: seed, Rows: r.rows, NoteSize: 40, Dir: filepath.Join(r.out, name), Publish: r.publish,
 	})
+	r.beginning.Unlock()
 	if err != nil {
 		return nil, err
 	}
