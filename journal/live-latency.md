@@ -2,52 +2,110 @@
 
 ## Problem
 
-With 500 statements a second beside jobs B and C, inserts should keep a p99 under 100 ms. On a quiet 32-core machine at
-`3ddd979` they did not. Running the same cluster on tmpfs split the causes (three runs each, ms):
+With 500 statements a second beside jobs B and C, inserts should keep a p99 under 100 ms. With nothing giving way (`3ddd979`) it was
+139 to 165 ms in B and 578 to 2,093 ms in C. On tmpfs it was still 82 to 553 ms, so both the cores and the disk were to blame.
 
-| Insert p99 | B | C |
-|---|---|---|
-| On the disk | 165, 141, 139 | 578, 777, 2,093 |
-| On tmpfs | 182, 82, 118 | 553, 107, 86 |
+The first answer (`df9e482`) left 45% of the cores idle, and let the disk's queue follow the Raft log's latency. Six more runs of
+it (`bd53d07`) gave 58 to 115 ms in B and 84 to 393 ms in C, and B took 5.8 to 8.0 s in place of about 4. On nodes pinned to one core each it
+was 254 to 325 ms. In three of those six runs the disk fell from 2 GB/s to 0.4 GB/s as C began to write, after about 20 GB.
+[Packed loads](runs.md) halved the bytes, and no run has shown that fall since. What follows is the rest.
 
-So the cores alone used up the allowance: 48 builders and 96 file receivers shared 32 of them. And the disk added much more in C.
-Sampling the device showed why. After about 13 GB of writes in one run it often falls from 2.3 GB/s to 0.4 GB/s, with flushes of 120 to 250 ms.
-A fixed 4 MiB at the device for each node ([replication](replication.md)) was right for one speed only.
+## Spare threads
 
-## Choice
+The wrong guess was that a statement waits for a core. It waits for one of Go's threads: while all are busy, the network is polled
+only every 10 ms, and each hop of an insert waits for that. The clue was that two cores with two threads did worse than one core with two.
+A spare thread sleeps in the poller, and the kernel runs it as soon as it wakes.
 
-**Cores.** While a node has served a statement in the last second, bulk goroutines pay for the time that they run from a token
-bucket, which fills at a fraction of the node's cores (`internal/base/yield`, `f0e1383`). It is CockroachDB's elastic CPU limiter
-without the feedback loop. Two other ways were considered and not built. A lower OS priority does nothing about Go's own run
-queues, and Linux ranks threads only within a session, which each node has to itself. A semaphore of running builders would
-be held across waits for S3, the disk or a paused peer, and 16 shards through 7 slots leave a ragged last wave.
+Three nodes, pinned, on a loaded machine; 1.5 million rows a night, 100 statements a second for each core; one run each, about 250 inserts:
 
-**Disk.** The depth of the queue follows the Raft log's latency: it shrinks by 30% when an append takes over 12 ms, and grows by
-half a buffer otherwise (`attach/depth.go`). That also works for nodes that share a disk and cannot see each other's queues.
-
-## Tuning
-
-Three runs each, on a quiet machine. The last row ran on another, noisier one.
-
-| | B, seconds | B, insert p99 | C, seconds | C, insert p99 |
+| Cores | Threads | Bulk goroutines a core | Insert p50 / p99 in B, ms | In C |
 |---|---|---|---|---|
-| No bucket, fixed depth (`3ddd979`) | 3.9, 4.2, 4.5 | 165, 141, 139 | 5.1, 5.5, 6.4 | 578, 777, 2,093 |
-| 0.7 of the cores (`83b8a9e`) | 6.1, 6.1, 5.7 | 82, 79, 74 | 8.1, 9.3, 6.4 | 290, 216, 280 |
-| 0.55 of the cores | 5.9, 6.2, 5.9 | 64, 60, 63 | 5.1, 8.0, 8.0 | 231, 217, 227 |
-| **0.55, and a slow disk rests** (`df9e482`) | 7.1, 6.8, 7.6 | 74, 69, 77 | 7.7, 5.7, 10.2 | 122, 69, 344 |
+| 1 | 1 | 0.55 | 94 / 265 | 79 / 254 |
+| 1 | 2 | 0.55 | 21 / 61; again, 28 / 414 | 19 / 49; 22 / 196 |
+| 1 | 2 | no limit | 138 / 362 | 109 / 219 |
+| 1 | 4 | 0.8 | 26 / 78 | 26 / 145 |
+| 2 | 2 | 0.55 | 63 / 358 | 53 / 142 |
+| 2 | 4 | 1.2 | 67 / 185 | 49 / 112 |
+| 2 | 8 | 1.2 | 25 / 86 | 23 / 62 |
+| 2 | 16 | no limit | 38 / 121 | 28 / 85 |
+| 4 | 4 | 0.8 | 56 / 216 | 56 / 145 |
+| 4 | 16 | 1.2 | 25 / 69 | 20 / 53 |
 
-The smaller share cost no time, since the disk is the limit. In C even one buffer for each node kept the slowed disk full, so once
-appends take over 20 ms the disk now rests between writes, for up to four times as long as each took. That lowered C's median insert
-from about 80 ms to about 30 ms. Three runs don't show that it lowers the p99, and **C still misses 100 ms in two runs of three**. The price is that
-a disk whose fsync always takes over 20 ms gives a job a fifth of its time while rows are being written.
+The p99s are noisy, as the disk was shared with other work; the medians are not. A second thread also made a one-core job faster
+with no traffic at all: B took 2.2 to 2.3 s with one and 1.1 to 1.4 s with two, in three pairs.
 
-What remains are stalls of 0.15 to 0.4 s, which a queue that reacts can only follow. Next would be a disk of its own for the Raft
-log, or a commit that needs one round of the log and not two.
+So a node runs three more threads for each core, and 20 more at most (`app/node/cores.go`, `84fdf49`). It does not under a CPU quota,
+where they would use up the quota early and stall everything, or if GOMAXPROCS is set. There bulk work gets half of the threads.
+
+## The gate and the disk's queue
+
+Spare threads stay spare only if bulk goroutines don't take them. While a node has served a statement in the last second, those
+pay for the time that they run from a token bucket (`internal/base/yield`). It is CockroachDB's elastic CPU limiter without the
+feedback loop. A semaphore was not built: it would be held across waits for S3, the disk or a paused peer.
+
+The depth of the disk's queue shrinks by 30% when an append to the Raft log takes longer than a target, and grows by half a buffer
+otherwise (`attach/depth.go`). That also works for nodes that share a disk and cannot see each other's queues. Past 20 ms the disk rests between writes.
+
+Three runs each on a quiet 32-core machine. The first three rows are of `09be118`, where A took 3.2 to 3.7 s. The rest are of `c7fccba`, on
+another machine, where B took 2.4 to 2.5 s and C 1.6 to 1.7 s with no traffic.
+
+| Goroutines a core | Target, ms | B, seconds | B, insert p99 | C, seconds | C, insert p99 |
+|---|---|---|---|---|---|
+| 0.6 | 12 | 4.3, 4.7, 4.8 | 54, 59, 60 | 3.2, 3.6, 3.5 | 49, 57, 58 |
+| 0.9 | 12 | 4.0, 3.8, 4.2 | 77, 80, 81 | 2.6, 2.9, 2.9 | 62, 70, 71 |
+| 1.3 | 12 | 3.6, 4.0, 3.8 | 97, 109, 85 | 2.6, 2.8, 2.7 | 81, 94, 88 |
+| 0.75 | 12 | 3.6, 3.1, 3.3 | 63, 65, 68 | 2.7, 2.2, 2.3 | 56, 49, 53 |
+| **0.75** | **5** | 3.4, 3.4, 3.4 | 49, 51, 50 | 2.4, 2.3, 2.4 | 43, 45, 43 |
+| 0.9 | 5 | 3.3, 3.2, 3.2 | 74, 59, 59 | 2.3, 2.2, 2.2 | 53, 72, 61 |
+
+The chosen row costs the job about 5% more than the fastest, and has half the allowance to spare. About half of its cost to the job is
+not yielding at all: the statements take 13 to 15 CPU-seconds of their own. The price of the 5 ms: while rows are being written, a disk whose
+fsync always takes longer gets one buffer at a time from each node, and one that takes over 20 ms gives the job a fifth of its time.
+
+## The path of an insert
+
+| Step | Round trips before | Now |
+|---|---|---|
+| Start timestamp: the meta, and its read of etcd's majority | 2 | 0 |
+| Uniqueness read: the leaders, and their confirmation | 2 | 0 |
+| Prewrite: the leaders, and their followers with one fsync | 2 | 2 |
+| Commit timestamp | 2 | 2 |
+| Decision, with one fsync | 2 | 2 |
+
+A plain autocommit INSERT now starts at its node's last commit timestamp, and the shards check that its keys are vacant (`3dbdc02`).
+Only its success is believed. Any failure runs it again the ordinary way, so there is no second source of error messages.
+To the protocol it is a transaction that began a while ago, so no rule changed. The simulation runs such inserts, and fails on its first seed without the check.
+
+Through the `mysql` client on a loaded machine, three runs each, before and after:
+
+| Seconds | `bd53d07` | Blind |
+|---|---|---|
+| 500 single-row inserts | 4.8, 4.7, 4.2 | 11.8, 3.8, 3.6 |
+| 40 inserts of 1,000 rows | 1.3, 1.3, 1.6 | 1.0, 1.0, 1.1 |
+| 500 duplicates | 1.5, 1.6, 1.7 | 4.1, 3.6, 3.9 |
+
+The 11.8 did not come back in four more runs. For the last row, a session now reads first after a failed insert.
+
+The other suspects were innocent. The leader's fsync already ran beside the followers', commit indexes were not synced, nobody waited for
+secondaries, and planning is under a tenth of the CPU. The profile is flat, and mostly the waking of threads. Half of all Raft
+messages only raised a commit index or answered that; they now ride with the next one, which saves 13% of the nodes' CPU (`923eae7`).
+A point read keeps its four round trips: its leader must be confirmed after its timestamp is taken.
+
+## Not built
+
+**One round of the log.** The commit timestamp would have to come before the locks. Every leader would then have to know the
+highest timestamp that each key was read at, on any replica and across elections, and a recovery would have to ask every shard. It saves
+one fsync of two, and would not have helped against a disk that stalls for 200 ms. The goal is met without it.
+
+**A log file written with zeros in advance.** In a probe beside 2 GB/s of writes, a median fsync took 1.0 to 2.2 ms with it and 1.5 to 2.7 ms without.
 
 ## What failed
 
-The first version made B take 49 s. A builder paused both in the sorter and in the file writer, on two accounts, and each was
+The first gate made B take 49 s. A builder paused both in the sorter and in the file writer, on two accounts, and each was
 charged for the time spent waiting on the other. Its p99 looked excellent. A goroutine now has one account.
+
+The benchmark stopped its traffic at the job's reply, and so missed most of the linking of files, which holds writers up for 30 to 90 ms.
+It now goes on for 250 ms (`4edf784`).
 
 ## A paused leader
 

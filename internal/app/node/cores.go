@@ -4,8 +4,8 @@ import "runtime"
 
 // addThreads lets Go run more threads than the node has cores, of which own are not shared with other nodes.
 //
-// While all of Go's threads are busy it polls the network only every 10 ms, and a statement makes
-// twenty hops. A spare thread waits in the poller, and the kernel runs it as soon as it wakes.
+// While all of Go's threads are busy it polls the network only every 10 ms, and a statement
+// waits for that at every hop. A spare thread waits in the poller, and the kernel runs it as soon as it wakes.
 // It also uses a core that would idle while a write blocks.
 func addThreads(own int) {
 	const sparePerCore, mostSpare = 3, 20
