@@ -143,11 +143,12 @@ func TestRowsAreRefusedUntilThereIsRoom(t *testing.T) {
 		spare int64
 	}{{nodes[1:], 0}, {nodes, 44 << 20}} { // the second leaves room for the log alone
 		c.awaitHealth(t)
-		time.Sleep(3 * time.Second) // the shards fall asleep, and tell each other nothing
+		time.Sleep(3 * time.Second) // for most shards to fall asleep, and so tell each other nothing
 		for _, node := range full.nodes {
 			require.NoError(t, c.disks[node].Fill(full.spare))
 		}
 		time.Sleep(time.Second)
+		_ = insert() // a shard that slept learns of its disks from this one, which may fit in the log
 		for range 5 {
 			err := insert()
 			require.Equal(t, 1021, testcluster.ErrorCode(err), err)

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
 )
 
-// CheckRoom gives fault.NoSpace on a leader if most of the shard's disks are too full
-// for new rows. Were those proposed, they would wait for room with their outcome unknown.
+// CheckRoom gives fault.NoSpace if most of the shard's disks are too full for new rows.
+// Were those proposed, they would wait for room, or for a leader that nobody can elect.
 func (h *Host) CheckRoom(shard int) error {
 	g := h.group(shard)
 	if g == nil {
@@ -16,19 +17,45 @@ func (h *Host) CheckRoom(shard int) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	hasRoom := func(id membership.ID) bool {
-		return !g.followers[id].full && (id != g.verdict.ID || !h.rowRoom.Full())
-	}
-	if !g.leads() || g.log.Config.Majority(hasRoom) {
+	return g.checkRoom()
+}
+
+func (g *group) checkRoom() error {
+	h := g.host
+	if len(g.log.Config.Voters) == 0 || g.log.Config.Majority(h.hasRoom) {
 		return nil
 	}
 	var names []string
 	for _, id := range g.log.Config.Voters {
-		if !hasRoom(id) {
+		if !h.hasRoom(id) {
 			names = append(names, h.layout.Load().Nodes[id.Node()].Name)
 		}
 	}
 	return fault.New(fault.NoSpace, "the disk is full on %v: free some space or drop a table, and try again", names)
+}
+
+// couldElect keeps a leader to confirm reads, since full disks record no votes. Disks
+// often fill together, so one that has only just done so waits for news of the others.
+func (g *group) couldElect() bool {
+	const news = 3
+	return (g.roomAt == g.now || g.now-g.roomAt > news) && g.checkRoom() == nil
+}
+
+// hasRoom goes by a peer's last message, on any shard.
+func (h *Host) hasRoom(member membership.ID) bool {
+	if member.Node() == h.config.Node {
+		return !h.rowRoom.Full()
+	}
+	saidAt, full := h.fullPeers.Load(member.Node())
+	return !full || time.Since(saidAt.(time.Time)) > h.ticks(stallTicks)
+}
+
+func (h *Host) noteRoom(peer placement.NodeID, flags byte) {
+	if flags&flagFull != 0 {
+		h.fullPeers.Store(peer, time.Now())
+	} else if _, was := h.fullPeers.Load(peer); was {
+		h.fullPeers.Delete(peer)
+	}
 }
 
 // full reports whether the disk is too full for rows, or has lately refused a file.
@@ -43,6 +70,9 @@ func (h *Host) hampered() bool {
 
 // tickDisk times the log's writes. Files or commands that take long may be waiting for a disk that hangs, so it then makes one.
 func (g *group) tickDisk() {
+	if !g.host.rowRoom.Full() {
+		g.roomAt = g.now
+	}
 	if g.logStuck() {
 		g.host.logStuckAt.Store(new(time.Now()))
 	}

@@ -73,6 +73,7 @@ type Host struct {
 	transport        *transport
 	link             *slowlink.Monitor
 	rowRoom, logRoom headroom.Gauge
+	fullPeers        sync.Map // when each last said that its disk is full
 	logStuckAt       atomic.Pointer[time.Time]
 	layout           atomic.Pointer[placement.Map]
 

@@ -13,8 +13,8 @@ import (
 
 // follower is what the leader last heard from a member.
 type follower struct {
-	heardAt   int
-	fit, full bool
+	heardAt int
+	fit     bool
 }
 
 func (g *group) tickLeader() {
@@ -65,7 +65,7 @@ func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool) bool
 		return unrecorded
 	case step.Action == membership.HandOver:
 		// Proposals wait during a transfer, so one that fails is not repeated at once.
-		if g.now >= g.handOverAt {
+		if g.now >= g.handOverAt && g.couldElect() {
 			g.handOverAt = g.now + stallTicks
 			g.raft.TransferLeader(uint64(step.Member))
 		}

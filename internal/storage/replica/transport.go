@@ -221,6 +221,7 @@ func (t *transport) receive(_ context.Context, header streamHeader, body io.Read
 		if h.layout.Load().Nodes[header.From].GivenUp {
 			continue
 		}
+		h.noteRoom(header.From, e.flags)
 		// A group may count on this node before the map says so.
 		if g := h.ensureGroup(e.shard); g != nil {
 			g.receive(e)
