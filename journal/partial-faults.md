@@ -59,6 +59,38 @@ The two nodes at its ends could not write to each other's shards. Now a follower
 version did so only within 5 s of a failure, and its test ran out of time in one run of two. Now a node counts as
 unreachable until it answers a ping. The first statement at each end still takes 5 or 16 s, and later ones 15 to 35 ms.
 
+Those 16 s were three waits in a row: 5 s of silence from the leader, then twice the caller's own replica, which is behind the same cut.
+Now a follower that confirms the silent leader at once proves the cut, and is remembered for all of that leader's shards: 0.8 to 1.1 s (`178a8c2`).
+
+## A member that is only somewhat slow
+
+The suite's jobs are too small to show a pace. `BenchmarkImport` in `test/links` has 6 million rows, and takes 2 to 4 s undisturbed.
+Times are in seconds, one run or two each, on a crowded machine.
+
+| Step | Stuttering | 50 Mbit/s | 200 Mbit/s | 1 Gbit/s |
+|---|--:|--:|--:|--:|
+| Before (`178a8c2`) | 28.6 | 63.8 | 29.2 | 10.9 |
+| A peer's delays add up over files, and it is told to stop leading. An echo is slow from 100 ms, against its peers'. | 14.5 | 11.7 | 25.2 | 10.2 |
+| From 25 ms, if the link also carries little (`dcbf91b`) | 11.4 | 9.1 | 26.3 | 9.3 |
+| Only a quick peer's complaint counts (`321cd37`) | 13.4, 12.8 | | 7.9, 7.9 | 5.4, 5.9 |
+
+- The writer of a file is the best judge: it sends the same bytes to two peers, so the comparison holds whatever the cause.
+  Being wrong is cheap, since leading moves in milliseconds. Dropping a node's task output is not, so that still takes the echoes.
+- The echo's threshold was not what held 200 Mbit/s back. From behind its slow link the node blamed both peers, so nobody was fit to take its shards.
+- A lower threshold would condemn the one node that holds a huge file's output while all pull from it. Hence the count of bytes on its device.
+- Both verdicts first struck healthy nodes. Three replicas on one busy disk left each other behind in every run of `BenchmarkLoad`, for fsync queues
+  a second apart; now the second must take twice as long as the first. And 25 of 1,000 nodes on one machine called their link slow; now a node
+  that shares its machine with a replica doesn't measure, and others measure twice. That is untried on many crowded machines.
+
+## The 200 ms when a node dies
+
+Statements that met a killed leader all ended together, 200 to 380 ms after the kill. For the first 95 to 215 ms the kernel had
+not yet closed the sockets of the process, which had 2 GiB. Only a shorter election timeout could help there.
+
+The rest looked like a lost race between two followers, and a benchmark for that took 1.6 s with and without the fix. A follower did not
+notice the closed connection at all until it next had something to send: `net/http` waits for the request body's blocked read. Reads had hidden that.
+With it fixed `BenchmarkFailover` took 7 and 32 ms, and with the race too, 2 ms (`c928ad4`).
+
 ## The judge's own mistakes
 
 - `FORCE INDEX (by_tag) WHERE tag >= ''` scanned the table, so the comparison of index and rows compared the rows with

@@ -35,10 +35,25 @@ Both now ask `headroom`, and the refusal comes in milliseconds. `TestImportThatC
 Before it aborts, the coordinator now asks for the disks. Seed 0 of `TestFullDisk` shows it.
 
 **A reserve does not hold against another writer.** In one of 28 trials the ballast took the last block while a link was
-writing Pebble's MANIFEST, and the node died in a panic inside a panic. Pebble cannot go on from there, so the node now
-ends with the cause (`TestStoreThatCannotListItsFilesEndsWithTheCause`). Two ways to survive it were not built. Blocking
-writes until there is room would also block a compaction from deleting its partial output. A spare file to delete gives
-its space to whatever filled the disk. A failed switch of Pebble's own log still panics, since it bypasses the logger.
+writing Pebble's MANIFEST, and the node died in a panic inside a panic. A meta ended at its next write. Now no member may end in these tests (`eabb0ef`).
+
+| Option | |
+|---|---|
+| A spare file to delete | Not built: it gives its space to whatever filled the disk. |
+| Block all of Pebble's writes until there is room | Not built: a compaction could not delete its partial output. |
+| Block only its log, MANIFEST and markers, and let tables fail | Chosen for nodes. |
+| Stop etcd early, inside blocks that its database already holds | Chosen for metas, since etcd has no file system to wrap. |
+
+**Rows could fill a disk for good.** They stopped only with the log, and collecting a dropped table takes a log entry. Now they stop
+one reserve earlier. The first version left a shard without a leader when two disks filled together: one handed over
+before it had heard of the other, and neither could record a vote.
+
+**A disk that hangs failed the job**, in 1 of 14 trials of a new kind of fault. I first blamed a leader whose log is idle, gave it
+a write to time, and saw 14 trials pass. The next 14 failed once again. A goroutine dump showed a sweep, stuck in a rename, with the lock
+that every proposal with files needs (`74972d8`). The timed write stayed, for a job whose shards all have that leader, though no test needs it.
+
+An elected meta on such a disk kept its place for 20 s: reads waited on its database, so nothing was proposed, and Raft never touched
+the disk. Now a read that takes too long is followed by a write. The worst of 14 trials went from 20.2 to 3.1 s (`e206245`).
 
 ## A wrong guess
 
