@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/klauspost/compress/gzip"
@@ -39,14 +40,14 @@ type decompressor struct {
 
 type countingReader struct {
 	io.Reader
-	count int64
+	count atomic.Int64
 	// failure is what the reader returned, other than io.EOF.
 	failure error
 }
 
 func (c *countingReader) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
-	c.count += int64(n)
+	c.count.Add(int64(n))
 	if err != nil && !errors.Is(err, io.EOF) {
 		c.failure = err
 	}
@@ -106,9 +107,9 @@ func (d *decompressor) release() {
 
 func (d *decompressor) Read(p []byte) (int, error) {
 	n, err := d.text.Read(p)
-	if d.text.count > freeExpansion+maxExpansion*d.file.count {
+	if d.text.count.Load() > freeExpansion+maxExpansion*d.file.count.Load() {
 		return 0, fatal(0, "its first %s expand to %s, more than %d times: if that is real data, import it uncompressed",
-			humanize.IBytes(uint64(d.file.count)), humanize.IBytes(uint64(d.text.count)), maxExpansion)
+			humanize.IBytes(uint64(d.file.count.Load())), humanize.IBytes(uint64(d.text.count.Load())), maxExpansion)
 	}
 	if err == io.EOF && d.file.failure == nil { //nolint:errorlint // only the bare value is a clean end
 		return n, io.EOF
@@ -124,7 +125,7 @@ func (d *decompressor) explain(err error) error {
 	case d.file.failure != nil:
 		return d.file.failure
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-		return fatal(0, "the compressed file is cut short, after %d bytes", d.file.count)
+		return fatal(0, "the compressed file is cut short, after %d bytes", d.file.count.Load())
 	}
 	return fatal(0, "the file is damaged, or not compressed as its name says: %v", err)
 }

@@ -2,6 +2,8 @@ package format
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -46,6 +48,31 @@ func TestDamageIsNeverAShorterFile(t *testing.T) {
 		}
 		for _, damaged := range []string{whole + "trailing text", whole[:len(whole)-1] + "?", "id,a\n1,plain text\n"} {
 			requireEntries(t, []string{"0: fatal the file is damaged..."}, input{name: name, content: damaged, columns: "id a"}.read(t, dir))
+		}
+	}
+}
+
+func TestFileThatIsReadAheadEndsAsAnyOther(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var text strings.Builder
+	text.WriteString("id,a\n")
+	for id := 0; text.Len() < 3*leastReadAhead; id++ {
+		fmt.Fprintf(&text, "%d,%x%x\n", id, random.Uint64(), random.Uint64())
+	}
+	for name, compress := range compressors {
+		whole := compress(text.String())
+		require.Greater(t, len(whole), leastReadAhead)
+		read := func(content string) []string {
+			return input{name: name, content: content, columns: "id a"}.read(t, t.TempDir()).entries
+		}
+		require.Equal(t, input{name: "in.csv", content: text.String(), columns: "id a"}.read(t, t.TempDir()).entries, read(whole))
+		for content, cause := range map[string]string{
+			whole[:len(whole)-99]:                "cut short",
+			whole + "trailing text":              "damaged",
+			compress("id,a\n1,\"x\"y\n") + whole: "followed by more text",
+		} {
+			entries := read(content)
+			require.Contains(t, entries[len(entries)-1], cause)
 		}
 	}
 }

@@ -8,14 +8,35 @@ import (
 	"io"
 	"math"
 
+	"github.com/klauspost/readahead"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/source"
 )
 
 const byteOrderMark = "\uFEFF"
+
+// A large file that cannot be cut is decoded on a second core, a few windows ahead of its rows.
+const (
+	leastReadAhead   = 4 << 20
+	readAheadWindows = 4
+)
+
+// yielding is a reader that gives way to statements.
+type yielding struct {
+	ctx context.Context
+	in  io.Reader
+}
+
+func (y yielding) Read(p []byte) (int, error) {
+	if err := yield.Pause(y.ctx); err != nil {
+		return 0, err
+	}
+	return y.in.Read(p)
+}
 
 // startText points the window at the text of file, as UTF-8. It reports whether
 // that took decoding, in which case offsets in the text aren't offsets in the
@@ -26,7 +47,7 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, compression stri
 		if err := r.decompress.start(ctx, file, compression, r.lease); err != nil {
 			return false, err
 		}
-		file, r.position = &r.decompress, func() int64 { return r.decompress.file.count }
+		file, r.position = &r.decompress, func() int64 { return r.decompress.file.count.Load() }
 	}
 	w.reset(file, 0, math.MaxInt64/2)
 	top, _, err := w.peek()
@@ -88,6 +109,14 @@ func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) err
 	r.extent.Lines, r.extent.SkippedLines = r.top.lines, r.top.skipped
 	if !r.top.whole {
 		return r.readRows(ctx, kind, piece.End)
+	}
+	if piece.Object.Size >= leastReadAhead {
+		ahead, err := readahead.NewReaderSize(yielding{yield.Fork(ctx), r.window.in}, readAheadWindows, windowSize)
+		if err != nil {
+			return err
+		}
+		defer closeInput(ahead)
+		r.window.in = ahead
 	}
 	err = r.readRows(ctx, kind, math.MaxInt64/2)
 	r.extent.End = piece.Object.Size
