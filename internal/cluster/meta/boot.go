@@ -66,10 +66,13 @@ func (s *server) decide(ctx context.Context) (start, error) {
 			beginWaiting()
 		}
 		chosen, missing := founder(metas, s.givenUp.list())
-		// Two equal surveys show that there was one instant at which all of them waited.
-		if chosen == s.Name && slices.EqualFunc(metas, s.survey(ctx), sameWait) {
+		if chosen == s.Name {
+			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
-			return s.found(log, metas, damage)
+			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
+				return s.found(log, metas, damage)
+			}
+			beginWaiting()
 		}
 		if time.Since(complained) > complainEvery {
 			slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing, "metas", metarpc.Explain(metas))
@@ -105,7 +108,10 @@ func better(a, b metarpc.Status) bool {
 	return ahead > 0 || ahead == 0 && b.Full && !a.Full
 }
 
-func sameWait(a, b metarpc.Status) bool { return a.Live == b.Live && a.Wait == b.Wait }
+// stillWaits compares a meta in two surveys. If it holds for all, there was one instant at which none of them ran.
+func (s *server) stillWaits(before, now metarpc.Status) bool {
+	return before.Name == s.Name || before.Live == now.Live && before.Wait == now.Wait
+}
 
 func (s *server) found(log metarpc.LogPosition, metas []metarpc.Status, damage error) (start, error) {
 	if log.LastIndex > 0 {

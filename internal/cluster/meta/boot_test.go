@@ -2,12 +2,15 @@ package meta
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wire/wiretest"
 	"bulkhead/internal/cluster/catalog/ledger"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/placement"
@@ -89,4 +92,31 @@ func TestBadConfigIsRefused(t *testing.T) {
 		err := Run(context.Background(), config)
 		require.True(t, fault.Is(err, fault.BadInput), err)
 	}
+}
+
+// Whether a disk has room changes while its meta waits, so each of two may find itself the better.
+func TestTwoMetasThatChooseThemselvesDoNotBothFound(t *testing.T) {
+	certs := pki.Dir(t.TempDir())
+	require.NoError(t, certs.Create(nil))
+	config, err := certs.Member()
+	require.NoError(t, err)
+	rival, rivalAddr := wiretest.Serve(t, config)
+	own, ownAddr := wiretest.Serve(t, config)
+	b, _, err := newServer(Config{Name: "b", Dir: t.TempDir(), Certs: certs, ExpectNodes: 1, Peers: map[string]string{"a": rivalAddr, "b": ownAddr}})
+	require.NoError(t, err)
+	b.handle(own)
+
+	// Meta a gets room just after its second answer, and founds if b still waits.
+	var asked atomic.Int32
+	var rivalFounded atomic.Bool
+	metarpc.Describe.Handle(rival, func(context.Context, struct{}) (metarpc.Status, error) {
+		if asked.Add(1) == 2 && b.status().Phase == metarpc.Waiting {
+			rivalFounded.Store(true)
+		}
+		return full(waiting("a", 0, 0)), nil
+	})
+	how, err := b.decide(t.Context())
+	require.NoError(t, err)
+	require.True(t, how.found)
+	require.False(t, rivalFounded.Load())
 }
