@@ -56,20 +56,21 @@ No change here was aimed at the NULLs or the 200 columns, so take a quarter as n
 
 ## Long rows and memory (`ca72f44`)
 
-At 200 and 256 MiB, nodes peaked at 172 and 228 MiB over 30 million rows, ten indexes, wide rows, wide Parquet and 19 interleaved nights.
+At 200 and 256 MiB, nodes peaked at 182 and 228 MiB over 30 million rows, ten indexes, wide rows, wide Parquet and 19 interleaved nights.
 Rows of 15 MiB broke the limit. A node's peak in MiB, with 40 of them:
 
 | | `--memory` | Import | Link and index build | CHECK TABLE |
 |---|---|---|---|---|
 | `bd53d07` | 200 | 192 | 446 | 190 |
 | `43bddc1` | 200 | 269 | 508 | 377 |
-| Now, two runs | 200 | 221, 248 | 176, 181 | 208, 210 |
+| Now, three runs | 200 | 200 to 227 | 181 to 191 | 197 to 212 |
 | `bd53d07` | 256 | 288 | 446 | 254 |
-| Now, two runs | 256 | 231, 231 | 219, 211 | 236, 230 |
+| Now, three runs | 256 | 230 to 246 | 217 to 242 | 225 to 241 |
 
 Fewer copies alone left 393 and 430 at 256 MiB, where two builds fit side by side. So tasks report their longest row and a run's head
 keeps it, and builds and scans reserve by that. Most of the index build's peak was the link before it: every shard opened its staged
-file at its first page, at the same moment. It is now opened at its head.
+file at its first page, at the same moment. It is now opened at its head. The import still reached 257 once, so a task's
+block with such a row now goes to disk.
 
 ## Progress within a task
 

@@ -48,7 +48,8 @@ func (o *Outputs) keep(data []byte, ends []uint32) (*block, error) {
 		binary.LittleEndian.PutUint32(index[(p+1)*slotSize:], end)
 	}
 	b := &block{data: data, index: index, size: uint32(len(data))}
-	if o.Budget.take(b.memory(), o.Budget.Limit-o.Budget.Limit/indexShare) {
+	// Only a very long row makes a block of over a quarter of the budget, and its build will need the room.
+	if int64(cap(data)) <= o.Budget.Limit/4 && o.Budget.take(b.memory(), o.Budget.Limit-o.Budget.Limit/indexShare) {
 		return b, nil
 	}
 	defer pool.Put(data)
