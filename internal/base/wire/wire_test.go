@@ -152,3 +152,19 @@ func TestSurveyLeavesOutThoseThatFail(t *testing.T) {
 	answers := wire.Survey(t.Context(), wire.NewClient(config), echo, map[int]string{1: answering, 2: starting}, "hello")
 	require.Equal(t, map[int]string{1: "hello"}, answers)
 }
+
+func TestPatientClientBearsSilenceWithinAnAnswer(t *testing.T) {
+	t.Parallel()
+	server, client, addr := start(t)
+	down.Handle(server, func(_ context.Context, size int, w io.Writer) error {
+		_, err := w.Write(make([]byte, size))
+		time.Sleep(6 * time.Second)
+		return err
+	})
+	body, err := down.Open(t.Context(), client.Patient(time.Minute), addr, 1<<20)
+	require.NoError(t, err)
+	defer body.Close()
+	n, err := io.Copy(io.Discard, body)
+	require.NoError(t, err)
+	require.EqualValues(t, 1<<20, n)
+}
