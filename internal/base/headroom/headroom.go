@@ -5,8 +5,10 @@ package headroom
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -88,4 +90,17 @@ func (g *Gauge) Full() bool {
 		g.full.Store(fault.Is(g.Reserve.Check(g.Dir), fault.NoSpace))
 	}
 	return g.full.Load()
+}
+
+// Exhausted reports whether err comes from a full disk or a spent quota.
+func Exhausted(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// Classify makes fault.NoSpace of an error that is Exhausted, and leaves any other as it is.
+func Classify(err error) error {
+	if Exhausted(err) {
+		return fault.New(fault.NoSpace, "the disk is full: %w", err)
+	}
+	return err
 }

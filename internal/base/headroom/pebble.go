@@ -2,12 +2,10 @@ package headroom
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,11 +90,6 @@ func (f *patientFile) synced(err error) error {
 		End(err)
 	}
 	return err
-}
-
-// Exhausted reports whether err comes from a full disk or a spent quota.
-func Exhausted(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // End ends the process, as a crash would. A full disk is no bug, so it gets a cause and no stack trace.

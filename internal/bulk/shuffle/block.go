@@ -2,11 +2,9 @@ package shuffle
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
@@ -78,10 +76,7 @@ func (o *Outputs) write(data []byte, at int64) error {
 	if err == nil {
 		_, err = file.WriteAt(data, at)
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return fault.New(fault.NoSpace, "keeping a task's output: %w", err)
-	}
-	return err
+	return headroom.Classify(err)
 }
 
 func (o *Outputs) read(dst []byte, at int64) error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,11 +37,11 @@ type run struct {
 // writeRun adds a run with the entries that produce emits.
 func (s *Sorter) writeRun(ctx context.Context, produce func(emitFunc) error) error {
 	if err := os.MkdirAll(s.config.Dir, 0o700); err != nil {
-		return diskError(err)
+		return headroom.Classify(err)
 	}
 	file, err := os.CreateTemp(s.config.Dir, "run-")
 	if err != nil {
-		return diskError(err)
+		return headroom.Classify(err)
 	}
 	size := int(min(max(s.config.Memory()/blocksPerBudget, minBlock), maxBlock))
 	buffer := pool.Get(size)
@@ -53,14 +52,7 @@ func (s *Sorter) writeRun(ctx context.Context, produce func(emitFunc) error) err
 		err = w.flush()
 	}
 	s.runs = append(s.runs, w.run) // also if it failed, for Close to remove
-	return diskError(errors.Join(err, file.Close()))
-}
-
-func diskError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
-		return fault.New(fault.NoSpace, "spilling a sort: %w", err)
-	}
-	return err
+	return headroom.Classify(errors.Join(err, file.Close()))
 }
 
 func removeRuns(runs []run) error {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 )
 
 // sealTime is the modification time given to a file once it is hashed. Any later
@@ -99,7 +100,7 @@ func (s *Store) raise(ctx context.Context, k key, want condition) error {
 		// After a failed fsync the page cache no longer shows what the disk holds.
 		s.mark(k, unchecked)
 		_ = os.Remove(s.path(k))
-		return diskError(err)
+		return headroom.Classify(err)
 	}
 	s.mark(k, synced)
 	return nil

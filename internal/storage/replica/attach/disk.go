@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 )
 
@@ -135,11 +134,4 @@ func syncPath(path string) error {
 	}
 	defer file.Close()
 	return file.Sync()
-}
-
-func diskError(err error) error {
-	if headroom.Exhausted(err) {
-		return fault.New(fault.NoSpace, "the disk is full: %w", err)
-	}
-	return err
 }

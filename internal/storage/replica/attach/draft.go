@@ -35,7 +35,7 @@ func (s *Store) newDraft(shard int) (*draft, error) {
 	file, err := os.CreateTemp(folder(s.config.Dir, shard), "draft")
 	s.creating.Unlock()
 	if err != nil {
-		return nil, diskError(err)
+		return nil, headroom.Classify(err)
 	}
 	return &draft{store: s, shard: shard, file: file, hash: xxh3.New(), writeback: &writeback{fd: int(file.Fd())}}, nil
 }
@@ -51,7 +51,7 @@ func (d *draft) write(p []byte) error {
 	}
 	_, _ = d.hash.Write(p)
 	if _, err := d.file.Write(p); err != nil {
-		return diskError(err)
+		return headroom.Classify(err)
 	}
 	if d.size += int64(len(p)); d.size-d.queued >= extentSize {
 		d.queueRest()
@@ -90,7 +90,7 @@ func (d *draft) finish() (File, error) {
 		d.queueRest()
 	}
 	if err := seal(d.file.Name()); err != nil {
-		return File{}, diskError(err)
+		return File{}, headroom.Classify(err)
 	}
 	// A good copy may already be synced and acknowledged, and must not be replaced by one that is not.
 	r, _ := s.use(k)
@@ -100,7 +100,7 @@ func (d *draft) finish() (File, error) {
 		return k.File, nil
 	}
 	if err := os.Rename(d.file.Name(), s.path(k)); err != nil {
-		return File{}, diskError(err)
+		return File{}, headroom.Classify(err)
 	}
 	d.named = true
 	s.mu.Lock()

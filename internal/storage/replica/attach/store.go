@@ -19,6 +19,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 )
@@ -145,7 +146,7 @@ func (s *Store) makeFolder(shard int) error {
 		return nil
 	}
 	if err := errors.Join(os.MkdirAll(folder(s.config.Dir, shard), 0o700), syncPath(s.config.Dir)); err != nil {
-		return diskError(err)
+		return headroom.Classify(err)
 	}
 	s.folders.Store(shard, true)
 	return nil
