@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"math"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/dispatch"
@@ -10,7 +9,6 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/data/schema"
 )
 
 // remoteFactor runs more tasks at once for an object store, since each begins with a wait.
@@ -99,7 +97,7 @@ func (l *load) assignIDs(ctx context.Context) (err error) {
 	table, first := l.plan.Table, l.firstID
 	position, _ := table.AutoIncrementColumn()
 	column, last := table.Columns[position], first+l.totals.NeedIDs-1
-	if last < first || last > largest(column.Type) {
+	if last < first || last > column.Type.Largest() {
 		return fault.New(fault.BadInput, "column %s, of type %s, has no room for %d more AUTO_INCREMENT values after %d",
 			column.Name, column.Type, l.totals.NeedIDs, first-1).WithCode(1467)
 	}
@@ -115,11 +113,4 @@ func (l *load) reserveIDs(ctx context.Context) (uint64, error) {
 	}
 	next, err := l.Catalog.ReserveAutoIncrement(ctx, l.plan.Table, 0, 0)
 	return max(next, l.totals.MaxID+1), err
-}
-
-func largest(t schema.Type) uint64 {
-	if t.Unsigned {
-		return math.MaxUint64 >> (64 - t.Bits)
-	}
-	return math.MaxUint64 >> (65 - t.Bits)
 }

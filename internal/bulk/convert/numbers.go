@@ -44,10 +44,11 @@ type integer struct {
 }
 
 func newInteger(t schema.Type, point byte) *integer {
-	if t.Unsigned {
-		return &integer{numerals: newNumerals(t, point), above: math.MaxUint64 >> (64 - t.Bits)}
+	i := &integer{numerals: newNumerals(t, point), above: t.Largest()}
+	if !t.Unsigned {
+		i.below = i.above + 1
 	}
-	return &integer{numerals: newNumerals(t, point), above: 1<<(t.Bits-1) - 1, below: 1 << (t.Bits - 1)}
+	return i
 }
 
 func (t *integer) parse(v *codec.Value, field *format.Field) (err error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -86,27 +87,21 @@ func (t *binaryString) parse(v *codec.Value, field *format.Field) error {
 // enum finds a label as a key of the column's collation would.
 type enum struct {
 	schema.Type
-	collate   *codec.Table
+	collate   func(dst, text []byte) []byte
 	positions map[string]int64
-	label     [1]codec.Value
 	key       []byte
 }
 
 func newEnum(t schema.Type) *enum {
-	e := &enum{Type: t, positions: map[string]int64{}, collate: codec.New(&schema.Table{
-		Columns: []schema.Column{{Type: schema.Type{Kind: schema.Text, Collation: t.Collation}}},
-		Visible: []int{0},
-		Indexes: []schema.Index{{Columns: []int{0}}},
-	}, 1)}
-	for i := len(t.Labels); i > 0; i-- {
-		e.positions[string(e.keyOf([]byte(t.Labels[i-1])))] = int64(i)
+	e := &enum{Type: t, positions: map[string]int64{}, collate: codec.Collator(t.Collation)}
+	for i, label := range slices.Backward(t.Labels) {
+		e.positions[string(e.keyOf([]byte(label)))] = int64(i + 1)
 	}
 	return e
 }
 
 func (e *enum) keyOf(label []byte) []byte {
-	e.label[0].Bytes = bytes.TrimRight(label, " ")
-	e.key = e.collate.AppendValues(e.key[:0], 0, e.label[:])
+	e.key = e.collate(e.key[:0], bytes.TrimRight(label, " "))
 	return e.key
 }
 

@@ -31,13 +31,18 @@ func HasCollation(name string) bool { return name == "" || collations[name] != n
 // Collations lists the names that HasCollation accepts, besides the default.
 func Collations() []string { return slices.Sorted(maps.Keys(collations)) }
 
-// CollationKey returns bytes that compare as text does in a key under one of Collations.
-func CollationKey(name string, text []byte) []byte { return collations[name]().appendKey(nil, text) }
+// Collator returns what appends bytes that compare as a text does in a key, under a name that HasCollation accepts.
+func Collator(name string) func(dst, text []byte) []byte {
+	if name == "" {
+		return appendEscaped
+	}
+	return collations[name]().appendKey
+}
 
 // Pads reports whether the named collation compares texts as if spaces followed them.
 func Pads(name string) bool { return name != "" && collations[name]().padSpace }
 
-// OrderKey is equal for two texts when CollationKey is, and sorts as MySQL does. If the collation Pads,
+// OrderKey is equal for two texts when their stored keys are, and sorts as MySQL does. If the collation Pads,
 // "a" comes after "a\t", since a tab is below a space. In stored keys it comes before.
 func OrderKey(name string, text []byte) []byte {
 	c := collations[name]()

@@ -29,8 +29,10 @@ func TestOrderKeySortsAsPaddedText(t *testing.T) {
 		b, paddedB := text()
 		want := bytes.Compare(paddedA, paddedB)
 		require.Equal(t, want, compare(codec.OrderKey, a, b), "%q %q", a, b)
-		if compare(codec.CollationKey, codec.Stem(name, a), codec.Stem(name, b)) != 0 {
-			require.Equal(t, want, compare(codec.CollationKey, a, b), "stored keys with different stems: %q %q", a, b)
+		if compare(storedKey, codec.Stem(name, a), codec.Stem(name, b)) != 0 {
+			require.Equal(t, want, compare(storedKey, a, b), "stored keys with different stems: %q %q", a, b)
 		}
 	}
 }
+
+func storedKey(collation string, text []byte) []byte { return codec.Collator(collation)(nil, text) }

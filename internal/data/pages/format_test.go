@@ -40,7 +40,7 @@ func pinnedEntries() (layout pages.Layout, entries []entry) {
 		for _, numeral := range []string{fmt.Sprintf("n-%020d", mixed), fmt.Sprintf("%016x.", mixed), fmt.Sprintf("%016X", mixed)} {
 			add(&e.key, &layout.Key, pages.Terminated, append([]byte(numeral), 1))
 			for _, collation := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_bin"} {
-				add(&e.key, &layout.Key, pages.Terminated, codec.CollationKey(collation, []byte(numeral)))
+				add(&e.key, &layout.Key, pages.Terminated, codec.Collator(collation)(nil, []byte(numeral)))
 			}
 		}
 		add(&e.payload, &layout.Payload, pages.Number, codec.Encode(integer, codec.Value{Int: int64(mixed), Null: i%5 == 0}))

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -75,6 +76,14 @@ func (t Type) Widens(old Type) bool {
 	default:
 		return t.Bits >= old.Bits && t.Scale >= old.Scale
 	}
+}
+
+// Largest is the highest value of an Int.
+func (t Type) Largest() uint64 {
+	if t.Unsigned {
+		return math.MaxUint64 >> (64 - t.Bits)
+	}
+	return math.MaxInt64 >> (64 - t.Bits)
 }
 
 func (t Type) maxBytes() int64 {
