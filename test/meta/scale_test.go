@@ -71,7 +71,7 @@ func startMeta(b *testing.B, certs pki.Dir, nodes int) (addr string, usage func(
 	require.NoError(b, err)
 	cmd := exec.CommandContext(b.Context(), testcluster.Binary(b), "meta", "--name", "meta", "--dir", b.TempDir(), "--certs", string(certs),
 		"--listen", addr, "--http", "127.0.0.1:0", "--peers", "meta="+addr, "--nodes", strconv.Itoa(nodes), "--shards", "8000")
-	exited, err := local.StartProcess(cmd, true)
+	exited, err := local.Launch{Tethered: true}.Start(cmd)
 	require.NoError(b, err)
 	b.Cleanup(func() { <-exited })
 	process, err := procfs.NewProc(cmd.Process.Pid)

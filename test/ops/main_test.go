@@ -59,7 +59,7 @@ func start(t *testing.T, args ...string) *command {
 	c := &command{Cmd: exec.Command(testcluster.Binary(t), args...), t: t}
 	c.Dir, c.Env, c.Stdout, c.Stderr = t.TempDir(), []string{"TMPDIR=" + os.TempDir()}, &c.stdout, &c.stderr
 	var err error
-	c.exited, err = local.StartProcess(c.Cmd, true)
+	c.exited, err = local.Launch{Tethered: true}.Start(c.Cmd)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = c.Process.Kill() // it has usually ended

@@ -56,7 +56,7 @@ func S3(t testing.TB) *S3Server {
 
 	cmd := exec.Command(binary, "--access", S3AccessKey, "--secret", S3SecretKey, "--port", s.Addr, "--quiet", "--keep-alive", "posix", s.Dir)
 	cmd.Stderr = os.Stderr
-	exited, err := local.StartProcess(cmd, true)
+	exited, err := local.Launch{Tethered: true}.Start(cmd)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, cmd.Process.Kill())

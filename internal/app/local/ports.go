@@ -69,7 +69,7 @@ func portsFree(first, count int) bool {
 	return true
 }
 
-// ReserveAddr returns a loopback address that stays reserved while dir exists.
+// ReserveAddr returns a loopback address that no cluster takes while dir exists. It is for the servers that tests start beside one.
 func ReserveAddr(dir string) (string, error) {
 	firsts, err := reservePorts(dir, 1, func(int) bool { return false })
 	if err != nil {

@@ -85,27 +85,30 @@ func (c *Cluster) spawn(m *Member) (pid int, err error) {
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 
-	crowded := m.Role == RoleNode && len(c.Nodes()) > runtime.GOMAXPROCS(0)
-	if m.exited, err = start(cmd, c.config.Tethered, crowded); err != nil {
+	launch := Launch{Tethered: c.config.Tethered, crowded: m.Role == RoleNode && len(c.Nodes()) > runtime.GOMAXPROCS(0)}
+	if m.exited, err = launch.Start(cmd); err != nil {
 		return 0, err
 	}
 	_, err = fmt.Fprintln(pidFile, cmd.Process.Pid)
 	return cmd.Process.Pid, err
 }
 
-// StartProcess starts cmd apart from the terminal, and closes exited once it has
-// ended. A tethered process dies with this one.
-func StartProcess(cmd *exec.Cmd, tethered bool) (exited <-chan struct{}, err error) {
-	return start(cmd, tethered, false)
+// Launch is how a process is started.
+type Launch struct {
+	// Tethered makes it die with this one.
+	Tethered bool
+	// crowded says that it is one of more nodes than the machine has cores.
+	crowded bool
 }
 
-func start(cmd *exec.Cmd, tethered, crowded bool) (exited <-chan struct{}, err error) {
-	cmd.SysProcAttr = processAttributes(tethered)
+// Start starts cmd apart from the terminal, and closes exited once it has ended.
+func (l Launch) Start(cmd *exec.Cmd) (exited <-chan struct{}, err error) {
+	cmd.SysProcAttr = processAttributes(l.Tethered)
 	started, ended := make(chan error), make(chan struct{})
 	go func() {
 		defer close(ended)
 		runtime.LockOSThread() // the tether is to the thread that forks
-		if crowded {
+		if l.crowded {
 			slackenTimers()
 		}
 		err := cmd.Start()

@@ -1,4 +1,4 @@
-// Package node assembles a member's process from its parts. RunNode reads as
+// Package node assembles a member's process from its parts. node.go reads as
 // the stack of a node, from the disk up to the MySQL port.
 package node
 

@@ -36,107 +36,128 @@ type Config struct {
 	Forbidden []string
 }
 
+// node is a running node's parts. Each of its steps starts some, calls the next, and then closes its own.
+type node struct {
+	Config
+	process
+	memory       budget.Budget
+	host         string
+	rootPassword string
+
+	memberPort net.Listener
+	server     *wire.Server
+	client     *wire.Client
+	id         placement.NodeID
+	catalog    *catalog.Catalog
+	store      *store.Store
+	doctor     *health.Doctor
+	bulk       *bulk.Service
+}
+
 // RunNode runs a node until ctx ends.
-func RunNode(ctx context.Context, c Config) error {
-	memory, err := budget.Divide(c.Memory)
-	if err != nil {
+func RunNode(ctx context.Context, c Config) (err error) {
+	n := &node{Config: c}
+	if n.memory, err = budget.Divide(c.Memory); err != nil {
 		return err
 	}
-	defer memory.Apply()()
-	host, _, err := net.SplitHostPort(c.Advertise)
-	if err != nil {
+	defer n.memory.Apply()()
+	if n.host, _, err = net.SplitHostPort(c.Advertise); err != nil {
 		return err
 	}
-	rootPassword, err := c.Certs.RootPassword()
-	if err != nil {
+	if n.rootPassword, err = c.Certs.RootPassword(); err != nil {
 		return err
 	}
 	return c.run(ctx, "node", func(ctx context.Context, p process) error {
 		if err := headroom.ForMember().Await(ctx, c.Dir); err != nil {
 			return err
 		}
-		memberPort, err := net.Listen("tcp", c.Listen)
-		if err != nil {
-			return err
-		}
-		defer memberPort.Close()
-		server, client := wire.NewServer(p.tls), wire.NewClient(p.tls)
-		defer client.Close()
-
-		joined := p.explainStart(ctx, client, c.Metas)
-		defer joined()
-		cat, err := catalog.Connect(ctx, catalog.Config{Metas: c.Metas, Client: client, Dir: c.Dir})
-		if err != nil {
-			return err
-		}
-		defer logClose("catalog", cat.Close)
-		id, err := cat.Join(ctx, placement.Node{
-			Name: c.Name, Addr: c.Advertise, SQLAddr: Reachable(c.SQL, host), Machine: c.Machine,
-			Cores: runtime.GOMAXPROCS(0), Memory: c.Memory,
-		})
-		if err != nil {
-			return err
-		}
-		joined()
-		if err := awaitShards(ctx, cat); err != nil {
-			return err
-		}
-
-		shards, err := store.Open(store.Config{
-			Node: id, Dir: filepath.Join(c.Dir, "store"), Memory: memory.Store,
-			Catalog: cat, Server: server, Client: client,
-		})
-		if err != nil {
-			return err
-		}
-		defer logClose("store", shards.Close)
-		doctor := health.New(health.Config{
-			Node: id, Dir: c.Dir, Version: c.Version,
-			Catalog: cat, Host: shards.Host(), Server: server, Client: client,
-		})
-
-		sources := source.New(source.Config{
-			FileRoot: c.FileRoot, Forbidden: append(c.Forbidden, c.Dir, string(c.Certs)), Memory: memory.Bulk,
-		})
-		loads, err := bulk.New(bulk.Config{
-			Node: id, Dir: filepath.Join(c.Dir, "bulk"), Memory: memory.Bulk,
-			Catalog: cat, Store: shards, Sources: sources, Server: server, Client: client,
-		})
-		if err != nil {
-			return err
-		}
-
-		sql, err := gateway.New(ctx, gateway.Config{
-			Node: id, Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads,
-			Server: server, Client: client, TLS: pki.Public(p.tls), MaxStatement: memory.Statement,
-			Observe: observeStatements(p.console.Registry),
-			Admin: admin.Config{
-				RootPassword: rootPassword,
-				Survey:       doctor.Survey,
-			},
-		})
-		if err != nil {
-			return err
-		}
-		defer sql.Close()
-		sqlPort, err := net.Listen("tcp", c.SQL)
-		if err != nil {
-			return err
-		}
-
-		layout, _ := cat.Map()
-		addThreads(layout.OwnCores()(layout.Nodes[id])) // last, since the parts size themselves by the cores
-
-		defer server.Close()
-		p.serve(ctx, func() error { return server.Serve(memberPort) })
-		p.serve(ctx, func() error { return sql.Serve(sqlPort) })
-		p.console.Registry.MustRegister(&collector{cat, shards, doctor})
-		p.console.ShowCluster(doctor.Survey, cat.Jobs)
-		p.console.Started(doctor.Ready)
-		slog.Info("serving", "id", id, "sql", c.SQL, "machine", c.Machine, "memory", c.Memory)
-		loads.Run(ctx)
-		return ctx.Err()
+		n.process = p
+		return n.join(ctx)
 	})
+}
+
+func (n *node) join(ctx context.Context) (err error) {
+	if n.memberPort, err = net.Listen("tcp", n.Listen); err != nil {
+		return err
+	}
+	defer n.memberPort.Close()
+	n.server, n.client = wire.NewServer(n.tls), wire.NewClient(n.tls)
+	defer n.client.Close()
+
+	joined := n.explainStart(ctx, n.client, n.Metas)
+	defer joined()
+	if n.catalog, err = catalog.Connect(ctx, catalog.Config{Metas: n.Metas, Client: n.client, Dir: n.Dir}); err != nil {
+		return err
+	}
+	defer logClose("catalog", n.catalog.Close)
+	n.id, err = n.catalog.Join(ctx, placement.Node{
+		Name: n.Name, Addr: n.Advertise, SQLAddr: Reachable(n.SQL, n.host), Machine: n.Machine,
+		Cores: runtime.GOMAXPROCS(0), Memory: n.Memory,
+	})
+	if err != nil {
+		return err
+	}
+	joined()
+	if err := awaitShards(ctx, n.catalog); err != nil {
+		return err
+	}
+	return n.openStore(ctx)
+}
+
+func (n *node) openStore(ctx context.Context) (err error) {
+	n.store, err = store.Open(store.Config{
+		Node: n.id, Dir: filepath.Join(n.Dir, "store"), Memory: n.memory.Store,
+		Catalog: n.catalog, Server: n.server, Client: n.client,
+	})
+	if err != nil {
+		return err
+	}
+	defer logClose("store", n.store.Close)
+	n.doctor = health.New(health.Config{
+		Node: n.id, Dir: n.Dir, Version: n.Version,
+		Catalog: n.catalog, Host: n.store.Host(), Server: n.server, Client: n.client,
+	})
+	sources := source.New(source.Config{
+		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), Memory: n.memory.Bulk,
+	})
+	n.bulk, err = bulk.New(bulk.Config{
+		Node: n.id, Dir: filepath.Join(n.Dir, "bulk"), Memory: n.memory.Bulk,
+		Catalog: n.catalog, Store: n.store, Sources: sources, Server: n.server, Client: n.client,
+	})
+	if err != nil {
+		return err
+	}
+	return n.serveSQL(ctx)
+}
+
+func (n *node) serveSQL(ctx context.Context) error {
+	sql, err := gateway.New(ctx, gateway.Config{
+		Node: n.id, Catalog: n.catalog, Txns: txn.NewClient(n.catalog, n.client), Store: n.store, Bulk: n.bulk,
+		Server: n.server, Client: n.client, TLS: pki.Public(n.tls), MaxStatement: n.memory.Statement,
+		Observe: observeStatements(n.console.Registry),
+		Admin:   admin.Config{RootPassword: n.rootPassword, Survey: n.doctor.Survey},
+	})
+	if err != nil {
+		return err
+	}
+	defer sql.Close()
+	sqlPort, err := net.Listen("tcp", n.SQL)
+	if err != nil {
+		return err
+	}
+
+	layout, _ := n.catalog.Map()
+	addThreads(layout.OwnCores()(layout.Nodes[n.id])) // last, since the parts size themselves by the cores
+
+	defer n.server.Close()
+	n.serve(ctx, func() error { return n.server.Serve(n.memberPort) })
+	n.serve(ctx, func() error { return sql.Serve(sqlPort) })
+	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.doctor})
+	n.console.ShowCluster(n.doctor.Survey, n.catalog.Jobs)
+	n.console.Started(n.doctor.Ready)
+	slog.Info("serving", "id", n.id, "sql", n.SQL, "machine", n.Machine, "memory", n.Memory)
+	n.bulk.Run(ctx)
+	return ctx.Err()
 }
 
 // Reachable is a listening address as others must name it: at host, unless it is bound to one address.
