@@ -26,11 +26,9 @@ func (l *load) build(ctx context.Context, round int) error {
 	if route == nil {
 		return err
 	}
-	manifests := make([][]byte, len(route.manifests))
-	for i, sources := range route.manifests {
-		if manifests[i], err = wire.Marshal(sources); err != nil {
-			return err
-		}
+	orders, err := l.newBuildOrders(route, round)
+	if err != nil {
+		return err
 	}
 	hosts := make([][]placement.NodeID, len(route.batches))
 	for i, batch := range route.batches {
@@ -39,29 +37,10 @@ func (l *load) build(ctx context.Context, round int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go l.showBuild(ctx, layout, l.totals.Bytes)
-	type briefing struct {
-		node     placement.NodeID
-		manifest int
-	}
-	longest := l.totals.Longest
-	var briefed sync.Map // the manifests that nodes are known to have
 	err = dispatch.Work[worker.Built]{
-		Hosts: hosts, Map: l.Catalog.Map,
-		Slots: l.slots(buildsPerWorker, 1), Guest: l.guests(layout, hosts),
+		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(buildsPerWorker, 1), Guest: l.guests(layout, hosts),
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
-			brief := briefing{node.ID, route.batches[unit].manifest}
-			req := worker.BuildRequest{Order: l.order, Shards: route.batches[unit].shards, Serial: brief.manifest*maxRounds + round, Snapshot: l.snapshot}
-			req.Guest, req.Longest = !slices.Contains(hosts[unit], node.ID), longest
-			if _, has := briefed.Load(brief); !has {
-				req.Sources = manifests[brief.manifest]
-			}
-			built, err := worker.Build.Call(ctx, l.Client, node.Addr, req)
-			if err != nil {
-				briefed.Delete(brief)
-				return built, err
-			}
-			briefed.Store(brief, true)
-			return built, built.Missing.Err()
+			return orders.send(ctx, node, route.batches[unit])
 		},
 		Failed: l.pullFailed(layout),
 		Done: func(unit int, node placement.NodeID, built worker.Built) error {
@@ -73,6 +52,50 @@ func (l *load) build(ctx context.Context, round int) error {
 		return fault.New(fault.Duplicate, "%s", l.locate(ctx)[0])
 	}
 	return err
+}
+
+// buildOrders sends one round's batches. A manifest is large, so each node gets it once.
+type buildOrders struct {
+	client    *wire.Client
+	common    worker.BuildRequest
+	round     int
+	manifests [][]byte
+	briefed   sync.Map // the briefings that are known to have arrived
+}
+
+type briefing struct {
+	node     placement.NodeID
+	manifest int
+}
+
+func (l *load) newBuildOrders(route *route, round int) (*buildOrders, error) {
+	o := &buildOrders{
+		client: l.Client, round: round,
+		common: worker.BuildRequest{Order: l.order, Snapshot: l.snapshot, Longest: l.totals.Longest},
+	}
+	for _, sources := range route.manifests {
+		encoded, err := wire.Marshal(sources)
+		if err != nil {
+			return nil, err
+		}
+		o.manifests = append(o.manifests, encoded)
+	}
+	return o, nil
+}
+
+func (o *buildOrders) send(ctx context.Context, node placement.Node, b batch) (worker.Built, error) {
+	req, brief := o.common, briefing{node.ID, b.manifest}
+	req.Shards, req.Serial, req.Guest = b.shards, b.manifest*maxRounds+o.round, !slices.Contains(b.hosts, node.ID)
+	if _, has := o.briefed.Load(brief); !has {
+		req.Sources = o.manifests[b.manifest]
+	}
+	built, err := worker.Build.Call(ctx, o.client, node.Addr, req)
+	if err != nil {
+		o.briefed.Delete(brief)
+		return built, err
+	}
+	o.briefed.Store(brief, true)
+	return built, built.Missing.Err()
 }
 
 // guests lets other machines build for those that are behind, or the slowest three

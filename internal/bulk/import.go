@@ -9,14 +9,14 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// runImport takes an import through its eight steps. Each has a file of its name,
+// runImport takes an import through its eight steps. They have files of their names,
 // here for the coordinator's side and in package worker for the workers'.
 //
 //  1. Plan: note the table's generation, list the files, and cut them into tasks.
 //  2. Claim: take the table if its generation is still that one; otherwise re-plan.
 //  3. Encode: workers turn tasks into entries, and keep them.
-//  4. Build: a replica of each shard pulls its entries and sorts them into SSTs.
-//  5. Stage: it copies them to the other replicas, logs them, and looks for conflicts.
+//  4. Build: a replica of each shard, or an idle guest, pulls its entries and sorts them into SSTs.
+//  5. Stage: it copies them to the replicas and logs them. A replica looks for conflicts.
 //  6. Verify: the digests of the files must match each other, and those of the tasks.
 //  7. Publish: one catalog write. This, and nothing before it, makes the rows visible.
 //  8. Link: each shard logs the outcome, whatever that is. See Service.link.

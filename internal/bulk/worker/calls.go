@@ -19,7 +19,7 @@ const (
 	Encode = wire.Method[EncodeRequest, plan.Result]("bulk.encode")
 	// Relay gathers parts of other workers' outputs into one, for builders to pull.
 	Relay = wire.Method[RelayRequest, Relayed]("bulk.relay")
-	// Build makes, stages and checks the files of some shards that the node holds.
+	// Build makes, stages and checks the files of some shards. See BuildRequest.Guest.
 	Build = wire.Method[BuildRequest, Built]("bulk.build")
 	// Locate finds where keys stand in the input.
 	Locate = wire.Method[LocateRequest, []Copy]("bulk.locate")
