@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/wait"
+
 	"golang.org/x/time/rate"
 )
 
@@ -93,11 +95,8 @@ func (t *turn) pay(ctx context.Context) {
 		return
 	}
 	if int64(now) < t.gate.busyUntil.Load() {
-		if wait := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); wait > 0 {
-			select {
-			case <-time.After(wait):
-			case <-ctx.Done():
-			}
+		if delay := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); delay > 0 {
+			wait.Sleep(ctx, delay)
 		}
 	}
 	t.began.Store(int64(t.gate.now()))

@@ -6,124 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"strings"
 	"unicode/utf8"
 )
-
-// syntaxes lists the ways in which a file with this top may be written, likeliest first.
-func (r *Reader) syntaxes(kind Kind, top []byte) []syntax {
-	d := r.dialect
-	base := syntax{delimiter: d.Delimiter, newline: '\n', quote: d.quote(), escape: d.Escape, null: d.Null}
-	// Old Macintosh programs end lines with a lone carriage return, and use line feeds inside quotes.
-	if at := bytes.IndexAny(top, "\r\n"); at >= 0 && top[at] == '\r' && !bytes.HasPrefix(bytes.TrimLeft(top[at:], "\r"), []byte("\n")) &&
-		bytes.Count(top[:at], []byte{base.quote})%2 == 0 {
-		base.newline = '\r'
-	}
-	if d.Delimiter != 0 {
-		return []syntax{base}
-	}
-	delimiters := ",;\t|"
-	if kind == TSV {
-		delimiters = "\t,;|"
-	}
-	all := make([]syntax, 0, len(delimiters))
-	for _, base.delimiter = range []byte(delimiters) {
-		all = append(all, base)
-	}
-	return all
-}
-
-// readLayout consumes what comes before the first row.
-func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
-	w := &r.window
-	top, final, err := w.peek()
-	if err != nil {
-		return layout{}, err
-	}
-	syntaxes := r.syntaxes(kind, top)
-	skipped, err := r.skipRows(ctx, syntaxes[0])
-	if err != nil {
-		return layout{}, err
-	}
-	result := layout{syntax: syntaxes[0]}
-	if r.dialect.NoHeader {
-		result.mapping = r.columns.inOrder()
-	} else {
-		if skipped > 0 {
-			if top, final, err = w.peek(); err != nil {
-				return layout{}, err
-			}
-		}
-		var refusal *Error
-		if result, refusal = (headerSearch{matcher: r.columns, split: &r.split, top: top, final: final}).find(syntaxes); refusal != nil {
-			refusal.Line += skipped
-			return layout{}, refusal
-		}
-		w.consume(int(result.size))
-	}
-	result.size, result.lines, result.skipped = w.offset, result.lines+skipped, result.skipped+skipped
-	return result, nil
-}
-
-// skipRows applies skip_rows, and returns the number of lines that it took.
-func (r *Reader) skipRows(ctx context.Context, syntax syntax) (lines int64, err error) {
-	for range r.dialect.SkipRows {
-		if _, err := r.window.line(ctx, syntax.newline); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return 0, atLine(err, lines+1)
-		}
-		lines++
-	}
-	return lines, nil
-}
-
-// guessRecordStart returns the offset in data of the first record that starts
-// after data[0], or -1. That byte may be inside quotes or outside, so it reads on both
-// ways and takes the one that makes more sense.
-func guessRecordStart(s *splitter, l layout, data []byte, final bool) int {
-	outside, inside := lineEnds(l.syntax, data)
-	if inside >= 0 && (outside < 0 || doubts(s, l, data[inside:], final) < doubts(s, l, data[outside:], final)) {
-		return inside
-	}
-	return outside
-}
-
-// lineEnds returns the offsets after the first line break that follows an even
-// and an odd number of quotes, or -1.
-func lineEnds(syntax syntax, data []byte) (even, odd int) {
-	ends, parity := [2]int{-1, -1}, 0
-	for i := 0; i < len(data) && min(ends[0], ends[1]) < 0; i++ {
-		switch c := data[i]; {
-		case c == 0:
-		case c == syntax.escape:
-			i++
-		case c == syntax.quote:
-			parity ^= 1
-		case c == syntax.newline && ends[parity] < 0:
-			ends[parity] = i + 1
-		}
-	}
-	return ends[0], ends[1]
-}
-
-// doubts counts the signs that data doesn't start at a record.
-func doubts(s *splitter, l layout, data []byte, final bool) int {
-	count := 0
-	for s.reset(l.syntax, data, final); ; {
-		switch s.next() {
-		case gotRecord:
-			if len(s.fields) != len(l.slots) && !s.isEmptyRow() {
-				count++
-			}
-		case needMore, noMoreRecords:
-			return count + s.strayQuotes
-		default:
-			return 2*len(data) - s.start // worse than any count, and the sooner the worse
-		}
-	}
-}
 
 // readDelimited sends the sink the records that start before end.
 func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error {
@@ -162,14 +46,6 @@ func linesDown(n int) string {
 
 func (r *Reader) quoteError(l *layout, cause string) *Error {
 	return &Error{Line: r.extent.Lines + 1 + int64(r.split.quoteBreaks), Column: l.name(len(r.split.fields)), Cause: cause}
-}
-
-// name is empty past the file's last column.
-func (l *layout) name(field int) string {
-	if field >= len(l.slots) {
-		return ""
-	}
-	return strings.TrimSpace(l.names[field])
 }
 
 // sendRecords returns gotRecord once the next record starts at or after end.

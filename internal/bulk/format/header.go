@@ -9,15 +9,6 @@ import (
 // maxTitleLines is how far down a header is looked for, not counting empty lines.
 const maxTitleLines = 100
 
-// layout is what the top of a delimited file says about the rest.
-type layout struct {
-	syntax
-	mapping
-	// size, lines and skipped describe what comes before the first row.
-	size           int64
-	lines, skipped int64
-}
-
 // headerSearch looks at the top of a file for the line that names the most
 // columns, under each delimiter that the file may have. It does no I/O.
 type headerSearch struct {

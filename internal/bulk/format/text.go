@@ -163,23 +163,6 @@ func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) err
 	return r.readRows(ctx, kind, piece.End)
 }
 
-// skipToRecord consumes the end of a record that belongs to an earlier piece.
-func (r *Reader) skipToRecord(ctx context.Context, kind Kind) error {
-	w := &r.window
-	if kind != JSONLines {
-		data, final, err := w.peek()
-		if err != nil {
-			return err
-		}
-		if start := guessRecordStart(&r.split, r.top.layout, data, final); start >= 0 {
-			w.consume(start)
-			return nil
-		}
-	}
-	_, err := w.line(ctx, r.top.newline)
-	return atLine(err, 0)
-}
-
 // readRows reads from the window the rows that start before end.
 func (r *Reader) readRows(ctx context.Context, kind Kind, end int64) (err error) {
 	r.window.wanted = end

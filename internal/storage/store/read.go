@@ -8,10 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/runs"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -127,76 +124,4 @@ func (s *Store) walk(ctx context.Context, req remote.PageRequest) (page remote.P
 		}
 	}
 	return page, nil
-}
-
-// withCursor runs use on a cursor of this node's replica, once that holds the whole snapshot.
-func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use func(context.Context, *shard.Cursor) error) error {
-	return s.use(ctx, func(ctx context.Context) error {
-		if err := s.host.ReadBarrier(ctx, id); err != nil {
-			return err
-		}
-		cursor, err := s.open(ctx, id, read)
-		if err != nil {
-			return err
-		}
-		if err := use(ctx, cursor); err != nil {
-			_ = cursor.Close() // the visitor's own error is the one that its caller looks for
-			return err
-		}
-		return cursor.Close()
-	})
-}
-
-// ScansAtOnce is how many whole shards one statement should scan side by side. Each
-// block read becomes garbage, and a small node's collector cannot keep up with every core.
-func (s *Store) ScansAtOnce() int { return min(max(int(s.memory/memoryPerScan), 1), s.cores) }
-
-const memoryPerScan = 8 << 20
-
-// paceBytes is how much a scan reads between calls to its Pace.
-const paceBytes = 128 << 10
-
-// LocalScan is the keys from Lo up to Hi, which lie in one index on one shard.
-type LocalScan struct {
-	Snapshot mvcc.Snapshot
-	Lo, Hi   []byte
-	// Fields are as in shard.Read.
-	Fields pages.Fields
-	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
-	Pace func(bytes int) error
-}
-
-// ScanLocal visits the live keys on this node's replica. The slices are valid only during the visit.
-func (s *Store) ScanLocal(ctx context.Context, scan LocalScan, visit func(userKey, payload []byte) error) error {
-	if bytes.Compare(scan.Lo, scan.Hi) >= 0 {
-		return nil
-	}
-	id, read := codec.ShardOf(scan.Lo), shard.Read{Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}}, Fields: scan.Fields}
-	return s.withCursor(ctx, id, read, func(ctx context.Context, cursor *shard.Cursor) error {
-		if need := min(cursor.Memory(), s.memory); need > memoryPerScan {
-			if err := s.longRows.Acquire(ctx, need); err != nil {
-				return err
-			}
-			defer s.longRows.Release(need)
-		}
-		for n, unpaced := 1, 0; cursor.Next(); n++ {
-			if scan.Pace != nil {
-				if unpaced += cursor.Size(); unpaced >= paceBytes {
-					if err := scan.Pace(unpaced); err != nil {
-						return err
-					}
-					unpaced = 0
-				}
-			}
-			if err := visit(cursor.Key(), cursor.Payload()); err != nil {
-				return err
-			}
-			if n%4096 == 0 {
-				if err := yield.Pause(ctx); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
 }

@@ -63,9 +63,7 @@ func (c *Client) avoidable(ctx context.Context, m *placement.Map, node placement
 	if leader == 0 {
 		return false
 	}
-	c.mu.Lock()
-	c.leaders[shard] = leader
-	c.mu.Unlock()
+	c.noteLeader(shard, leader)
 	if leader != node {
 		return true
 	}

@@ -5,54 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 )
-
-// forwarded is a call for a leader that the caller cannot reach, but one of its followers may.
-type forwarded[Req any] struct {
-	Shard   int
-	Leader  placement.NodeID
-	Request Req
-}
-
-func forwarding[Req, Resp any](method wire.Method[Req, Led[Resp]]) wire.Method[forwarded[Req], Led[Resp]] {
-	return wire.Method[forwarded[Req], Led[Resp]](method + ".forward")
-}
-
-// Forward passes other nodes' calls on to shards' leaders, by one hop at most.
-func (c *Client) Forward(server *wire.Server) {
-	forward(c, server, ProposeCall)
-	forward(c, server, StatusCall)
-}
-
-func forward[Req, Resp any](c *Client, server *wire.Server, method wire.Method[Req, Led[Resp]]) {
-	forwarding(method).Handle(server, func(ctx context.Context, f forwarded[Req]) (led Led[Resp], err error) {
-		m, _ := c.directory.Map()
-		if c.unreachable(f.Leader) {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.recheck(m.Nodes[f.Leader])
-			return Led[Resp]{Refused: true, Leader: f.Leader}, nil
-		}
-		err = c.watched(ctx, m, f.Leader, f.Shard, func(ctx context.Context) (err error) {
-			led, err = method.Call(ctx, c.wire, m.Nodes[f.Leader].Addr, f.Request)
-			return err
-		})
-		if fault.Is(err, fault.Unavailable) { // the caller tries again, and must not blame this node
-			return Led[Resp]{Refused: true, Leader: f.Leader}, nil
-		}
-		return led, err
-	})
-}
-
-// unreachable reports whether the node has failed a call, and has not been heard from since.
-func (c *Client) unreachable(node placement.NodeID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.outages[node] != nil
-}
 
 // outage is what is known of a node that has failed a call.
 type outage struct {
@@ -68,6 +22,12 @@ func (c *Client) noteFailure(node placement.NodeID) *outage {
 	}
 	c.outages[node].failedAt = time.Now()
 	return c.outages[node]
+}
+
+func (c *Client) endOutage(node placement.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.outages, node)
 }
 
 // detour sends the calls for all of a leader's shards to a follower that reaches it.
@@ -103,9 +63,14 @@ func (c *Client) recheck(node placement.Node) {
 	o.checkedAt = time.Now()
 	go func() {
 		if !c.silent(context.Background(), node.Addr) {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			delete(c.outages, node.ID)
+			c.endOutage(node.ID)
 		}
 	}()
+}
+
+// unreachable reports whether the node has failed a call, and has not been heard from since.
+func (c *Client) unreachable(node placement.NodeID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.outages[node] != nil
 }

@@ -1,0 +1,143 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
+)
+
+const maxProblems = 20
+
+// Assess compares what the shard map expects with what the nodes answered.
+func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.NodeID]Answer) Report {
+	r := Report{Metas: []Meta{}, Problems: []string{}, Fences: []Fence{}}
+	r.assessMetas(metas)
+	expected, counting := r.assessShards(m, answers)
+	stalled := r.assessNodes(m, answers, expected, counting)
+	if extra := len(r.Problems) - maxProblems; extra > 0 {
+		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("and %d more", extra))
+	}
+	r.Serving = len(r.Shards) > 0 && r.Count(Unavailable) == 0
+	r.Unsafe = cmp.Or(metarpc.Unsafe(metas), m.Unsafe(func(id placement.NodeID) bool { return counting[id] == expected[id] }), stalled)
+	r.SafeToRestart = r.Unsafe == ""
+	r.Healthy = len(r.Problems) == 0
+	return r
+}
+
+// assessNodes returns the problem of the first replica that is stalled, if one is.
+func (r *Report) assessNodes(m *placement.Map, answers map[placement.NodeID]Answer, expected, counting map[placement.NodeID]int) (stalled string) {
+	var details []string
+	for _, member := range m.SortedNodes() {
+		answer, answered := answers[member.ID]
+		node := Node{
+			Name: member.Name, Machine: member.Machine, SQLAddr: member.SQLAddr,
+			Replicas: expected[member.ID], DiskFree: answer.DiskFree, Version: answer.Version,
+		}
+		for _, replica := range answer.Replicas {
+			if replica.Leads {
+				node.Leads++
+			}
+			if replica.Problem != "" {
+				detail := fmt.Sprintf("%s, shard %d: %s", node.Name, replica.Shard, replica.Problem)
+				if details = append(details, detail); replica.Stalled {
+					stalled = cmp.Or(stalled, detail)
+				}
+			}
+		}
+		switch {
+		case member.GivenUp:
+			node.State = GivenUp
+		case member.Draining && node.Replicas == 0:
+			node.State = Drained
+		case !answered:
+			node.State = Down
+			r.Problems = append(r.Problems, title("node", node.Name)+" is down")
+		case counting[member.ID] < node.Replicas:
+			node.State = CatchingUp
+			r.Problems = append(r.Problems, fmt.Sprintf("%s has %d replicas that are catching up", title("node", node.Name), node.Replicas-counting[member.ID]))
+		case member.Draining:
+			node.State = Draining
+		default:
+			node.State = Up
+		}
+		r.Nodes = append(r.Nodes, node)
+	}
+	// Shorter names first, so that node-2 comes before node-10.
+	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
+	r.Problems = append(r.Problems, details...)
+	return stalled
+}
+
+// title tells a meta from a node, which are both named after their host unless told otherwise.
+func title(role, name string) string {
+	if strings.Contains(name, role) {
+		return name
+	}
+	return role + " " + name
+}
+
+func (r *Report) assessMetas(metas []metarpc.Status) {
+	for _, status := range metas {
+		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, State: Up}
+		switch {
+		case status.Quorate:
+		case status.Full:
+			meta.State = Down
+			r.Problems = append(r.Problems, "the disk of "+title("meta", meta.Name)+" is full")
+		case status.Live:
+			meta.State = CatchingUp
+			r.Problems = append(r.Problems, title("meta", meta.Name)+" is waiting for the other metas, or catching up with them")
+		case slices.ContainsFunc(metas, func(other metarpc.Status) bool { return slices.Contains(other.GivenUp, meta.Name) }):
+			meta.State = GivenUp
+		default:
+			meta.State = Down
+			r.Problems = append(r.Problems, title("meta", meta.Name)+" is down")
+		}
+		r.Metas = append(r.Metas, meta)
+	}
+}
+
+// assessShards returns how many replicas each node should have, and how many of those count.
+func (r *Report) assessShards(m *placement.Map, answers map[placement.NodeID]Answer) (expected, counting map[placement.NodeID]int) {
+	expected, counting = map[placement.NodeID]int{}, map[placement.NodeID]int{}
+	good := make([]int, len(m.Shards))
+	for id, answer := range answers {
+		for _, replica := range answer.Replicas {
+			if replica.Counts && replica.Shard < len(m.Shards) && slices.Contains(m.Shards[replica.Shard].Replicas, id) {
+				good[replica.Shard]++
+				counting[id]++
+			}
+		}
+	}
+	for i, shard := range m.Shards {
+		for _, id := range shard.Replicas {
+			expected[id]++
+		}
+		// While a shard moves it may list an extra member, which is not yet part of its majority.
+		copies := min(len(shard.Replicas), max(len(shard.Target), placement.Copies))
+		state := Whole
+		switch {
+		case good[i] <= copies/2:
+			state = Unavailable
+		case good[i] < len(shard.Replicas) || good[i] < len(shard.Target):
+			state = Degraded
+		case shard.Moving():
+			state = Moving
+		}
+		r.Shards = append(r.Shards, state)
+	}
+	if len(m.Shards) == 0 {
+		r.Problems = append(r.Problems, "the shards will be placed once the expected nodes have joined")
+	}
+	if n := r.Count(Unavailable); n > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d shards have no majority", n))
+	}
+	if n := r.Count(Degraded); n > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d shards lack a replica", n))
+	}
+	return expected, counting
+}

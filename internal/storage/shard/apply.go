@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica"
+)
+
+// Apply implements replica.Machine. Each result is a Result.
+func (m *Machine) Apply(shard int, entries []replica.Entry) ([]any, error) {
+	s := m.shard(shard)
+	results := make([]any, len(entries))
+	for i, entry := range entries {
+		c := change{m: m, state: s, index: entry.Index, batch: m.db.NewBatch(), done: func() {}}
+		result, err := c.run(entry.Command)
+		if err == nil {
+			err = c.commit()
+		}
+		c.done()
+		if err = errors.Join(err, c.batch.Close()); err != nil {
+			return nil, fmt.Errorf("apply entry %d of shard %d: %w", entry.Index, shard, err)
+		}
+		results[i] = result
+	}
+	return results, nil
+}
+
+// change gathers the effects of one entry, so that they happen together or not at all.
+type change struct {
+	m     *Machine
+	state *state
+	index uint64
+	batch *pebble.Batch
+	// mirror repeats in memory what batch does to the store.
+	mirror []func()
+	// done follows the commit, or the failure.
+	done func()
+	err  error
+}
+
+func (c *change) run(encoded []byte) (Result, error) {
+	if len(encoded) == 0 {
+		return Result{}, nil
+	}
+	var command Command
+	if err := cbor.Unmarshal(encoded, &command); err != nil {
+		return Result{}, fault.New(fault.Corrupt, "unreadable command: %w", err)
+	}
+	switch {
+	case command.Prewrite != nil:
+		return c.prewrite(command.Prewrite)
+	case command.Decide != nil:
+		return c.decide(command.Decide)
+	case command.Resolve != nil:
+		c.resolve(*command.Resolve)
+		return Result{}, nil
+	case command.Prepare != nil:
+		return c.prepare(command.Prepare), nil
+	case command.End != nil:
+		return Result{}, c.end(command.End)
+	case command.Collect != nil:
+		return Result{}, c.collect(command.Collect)
+	}
+	return Result{}, fault.New(fault.Unsupported, "the log holds a command that this binary doesn't know")
+}
+
+func (c *change) note(err error) { c.err = errors.Join(c.err, err) }
+
+func (c *change) set(userKey, value []byte) { c.note(c.batch.Set(mvcc.Bare(userKey), value, nil)) }
+
+func (c *change) delete(userKey []byte) { c.note(c.batch.Delete(mvcc.Bare(userKey), nil)) }
+
+func (c *change) setHeader(h header) {
+	c.set(stateKey(c.state.id, kindHeader), encode(h))
+	c.mirror = append(c.mirror, func() { c.state.header = h })
+}
+
+func (c *change) commit() error {
+	c.set(stateKey(c.state.id, kindApplied), binary.BigEndian.AppendUint64(nil, c.index))
+	if c.err != nil {
+		return c.err
+	}
+	c.state.mu.Lock()
+	defer c.state.mu.Unlock()
+	if err := c.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	c.state.applied, c.state.dropped = c.index, false
+	for _, mirror := range c.mirror {
+		mirror()
+	}
+	return nil
+}
