@@ -17,6 +17,9 @@ times, the build took 18.6 s, and the nodes used 8 CPU-seconds each for the whol
 A guest makes only a unit's first attempt, so any failure falls back to the holders. Index builds and dry runs read the shard's
 rows as they build, and have no guests.
 
+A replica drops a file that no entry names after a minute, and never fetches from a guest. So a longer build, as under a rate limit,
+would have been lost at its `prepare`. This was found by reading the code. The guest now renews its files on the holders.
+
 ## Figures
 
 One busy 32-core machine, each node with its own `--machine` and pinned to a core, data on tmpfs, 12 million rows from versitygw.

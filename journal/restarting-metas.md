@@ -21,6 +21,8 @@ never heard of it. etcd cannot notice, since nothing on B's disk says that it is
 - **`force-new-cluster` drops entries that the member did not know were committed**, though the others may have confirmed them. This was found by
   reading etcd's source. The founder first marks its whole log committed.
 - **Both joiners wiped their disks at once** after a founding, which left one copy. The second now waits until the first votes.
+- **Letting a tie go to the disk with room** made the choice of founder change with time, so two metas could each choose themselves.
+  A review found it. The founder now says that it starts before it checks that the others still wait.
 - **Waiting for etcd's own readiness** cost one rejoin 6 s, the length of its request timeout. The meta now tries a read of its own each second.
 
 ## Refusing a catalog that is behind

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wait"
 )
 
 // mostStreams leaves room for a replica that is moving.
@@ -49,7 +50,8 @@ func (s *Store) Create(ctx context.Context, shard int) *Writer {
 	return w
 }
 
-// CreateAsGuest is Create on a node that no replica would fetch from. It streams even a small file.
+// CreateAsGuest is Create on a node that no replica would fetch from.
+// It streams even a small file, and has the replicas keep it for as long as ctx lasts.
 func (s *Store) CreateAsGuest(ctx context.Context, shard int) *Writer {
 	w := s.Create(ctx, shard)
 	w.guest = true
@@ -162,6 +164,11 @@ func (w *Writer) Close() (err error) {
 	}
 	w.end(os.ErrClosed)
 	w.store.Keep(w.ctx, w.shard, w.file)
+	if w.guest {
+		for _, st := range w.streams {
+			go w.keepOnPeer(st)
+		}
+	}
 	go func() {
 		defer close(w.synced)
 		if !w.file.Small() { // a small file is made durable by its entry
@@ -169,6 +176,16 @@ func (w *Writer) Close() (err error) {
 		}
 	}()
 	return nil
+}
+
+// keepOnPeer is Keep for a copy that the peer could not fetch again. Each use renews its grace.
+func (w *Writer) keepOnPeer(st *stream) {
+	config := w.store.config
+	for wait.Sleep(w.ctx, config.Grace/4) {
+		if st.landed.Load() {
+			_, _ = secureFiles.Call(w.ctx, config.Client, st.peer.Addr, secureRequest{w.shard, []File{w.file}}) // at worst a replica builds
+		}
+	}
 }
 
 func (w *Writer) finish() (File, error) {
