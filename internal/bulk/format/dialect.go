@@ -1,6 +1,7 @@
 package format
 
 import (
+	"fmt"
 	"path"
 	"strconv"
 	"strings"
@@ -53,8 +54,8 @@ func ParseDialect(options map[string]string) (Dialect, error) {
 		set        func(value string) bool
 	}{
 		{"format", "csv, tsv, jsonl or parquet", func(v string) (ok bool) { d.Kind, ok = kinds[strings.ToLower(v)]; return ok }},
-		{"header", boolean, func(v string) bool { on, ok := parseBool(v); d.NoHeader = !on; return ok }},
-		{"ignore_unknown_columns", boolean, func(v string) (ok bool) { d.IgnoreUnknownColumns, ok = parseBool(v); return ok }},
+		{"header", boolean, func(v string) bool { on, err := ParseSwitch(v); d.NoHeader = !on; return err == nil }},
+		{"ignore_unknown_columns", boolean, func(v string) bool { on, err := ParseSwitch(v); d.IgnoreUnknownColumns = on; return err == nil }},
 		{"delimiter", character, func(v string) bool { return parseCharacter(&d.Delimiter, v) }},
 		{"quote", character + ", or '' for none", func(v string) bool { d.NoQuote = v == ""; return d.NoQuote || parseCharacter(&d.Quote, v) }},
 		{"escape", character + ", or '' for none", func(v string) bool { return v == "" || parseCharacter(&d.Escape, v) }},
@@ -76,9 +77,13 @@ func ParseDialect(options map[string]string) (Dialect, error) {
 	return d, nil
 }
 
-func parseBool(value string) (on, ok bool) {
+// ParseSwitch reads an option that is on or off.
+func ParseSwitch(value string) (bool, error) {
 	on, err := strconv.ParseBool(strings.ToLower(value))
-	return on, err == nil
+	if err != nil {
+		return false, fmt.Errorf("want true or false, not %q", value)
+	}
+	return on, nil
 }
 
 func parseCharacter(into *byte, value string) bool {

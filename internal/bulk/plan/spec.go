@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -90,11 +89,11 @@ func (o *Options) set(name, value string) (err error) {
 	case "decimal_separator":
 		o.DecimalSeparator = value
 	case "detached": // decides only whether the gateway waits
-		_, err = parseSwitch(value)
+		_, err = format.ParseSwitch(value)
 	case "dry_run":
-		o.DryRun, err = parseSwitch(value)
+		o.DryRun, err = format.ParseSwitch(value)
 	case "reload":
-		o.Reload, err = parseSwitch(value)
+		o.Reload, err = format.ParseSwitch(value)
 	case "max_bad_rows":
 		o.MaxBadRows, err = parseCount(value, 0, MaxBadRows)
 	case "expect_files":
@@ -103,14 +102,6 @@ func (o *Options) set(name, value string) (err error) {
 		err = fmt.Errorf("there is no such option")
 	}
 	return err
-}
-
-func parseSwitch(value string) (bool, error) {
-	on, err := strconv.ParseBool(strings.ToLower(value))
-	if err != nil {
-		return false, fmt.Errorf("want true or false, not %q", value)
-	}
-	return on, nil
 }
 
 func parseCount(value string, least, most int) (int, error) {

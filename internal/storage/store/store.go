@@ -98,21 +98,7 @@ func Open(c Config) (*Store, error) {
 		return nil, errors.Join(err, s.machine.Close())
 	}
 	close(opened)
-	handle(s, c.Server, remote.GetCall, s.get)
-	handle(s, c.Server, remote.ScanCall, s.page)
-	handle(s, c.Server, remote.SweepCall, s.sweep)
-	handle(s, c.Server, remote.ProposeCall, func(ctx context.Context, p remote.Proposal) (remote.Led[shard.Result], error) {
-		return lead(s, p.Shard, func() (shard.Result, error) { return s.propose(ctx, p) })
-	})
-	handle(s, c.Server, remote.StatusCall, func(ctx context.Context, q remote.Inquiry) (remote.Led[shard.Outcome], error) {
-		return lead(s, q.Txn.Primary, func() (shard.Outcome, error) { return s.status(ctx, q) })
-	})
-	handle(s, c.Server, remote.PingCall, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
-	handle(s, c.Server, remote.LeaderCall, func(ctx context.Context, id int) (placement.NodeID, error) {
-		err := s.host.ReadBarrier(ctx, id)
-		return s.host.Leader(id), err
-	})
-	s.remote.Forward(c.Server)
+	s.serve(c.Server)
 	s.users.Go(s.upkeep)
 	s.users.Go(s.unpack)
 	return s, nil
@@ -156,26 +142,6 @@ func (s *Store) use(ctx context.Context, work func(context.Context) error) error
 		return errClosed()
 	}
 	return err
-}
-
-func handle[Req, Resp any](s *Store, server *wire.Server, method wire.Method[Req, Resp], serve func(context.Context, Req) (Resp, error)) {
-	method.Handle(server, func(ctx context.Context, req Req) (resp Resp, err error) {
-		err = s.use(ctx, func(ctx context.Context) error {
-			resp, err = serve(ctx, req)
-			return err
-		})
-		return resp, err
-	})
-}
-
-// lead turns fault.NotLeader into an answer that names the leader.
-func lead[T any](s *Store, id int, serve func() (T, error)) (remote.Led[T], error) {
-	value, err := serve()
-	led := remote.Led[T]{Value: value, Leader: s.host.Leader(id), Refused: fault.Is(err, fault.NotLeader)}
-	if led.Refused {
-		return led, nil
-	}
-	return led, err
 }
 
 // catchUp returns once this node's replicas have applied all that was committed before the call.

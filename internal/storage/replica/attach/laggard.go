@@ -40,7 +40,7 @@ func (s *Store) blame(st *stream, all []*stream, delay time.Duration) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	shunned := func(st *stream) bool { return now.Before(s.peer(st.peer.ID).shunnedUntil) }
+	shunned := func(st *stream) bool { return s.peer(st.peer.ID).shunned(now) }
 	if shunned(st) {
 		st.cancel()
 	}
@@ -58,7 +58,7 @@ func (s *Store) blame(st *stream, all []*stream, delay time.Duration) {
 	average, this := peer.debt.add(share, now), st.debt.add(delay, now)
 	if average || this {
 		st.cancel()
-		peer.shunnedUntil = now.Add(behindFor)
+		peer.shun(now.Add(behindFor))
 		slog.Warn("a slow replica is left behind, and must fetch staged files later", "node", st.peer.Name)
 		go func() { _, _ = leftBehind.Call(s.ctx, s.config.Client, st.peer.Addr, s.config.Node) }() // at worst it leads on
 	}
@@ -69,6 +69,14 @@ type standing struct {
 	debt         debt
 	shunnedUntil time.Time
 	complainedAt time.Time
+}
+
+func (p *standing) shunned(now time.Time) bool { return now.Before(p.shunnedUntil) }
+
+func (p *standing) shun(until time.Time) {
+	if !p.shunned(until) {
+		p.shunnedUntil = until
+	}
 }
 
 // peer needs mu.
@@ -97,7 +105,7 @@ func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, peer := range s.peers {
-		if time.Since(peer.complainedAt) < behindFor && time.Now().After(peer.shunnedUntil) {
+		if time.Since(peer.complainedAt) < behindFor && !peer.shunned(time.Now()) {
 			return true
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Store) openStreams(shard int, progress chan<- struct{}) []*stream {
 	var streams []*stream
 	for _, peer := range s.config.Peers(shard) {
 		s.mu.Lock()
-		shunned := time.Now().Before(s.peer(peer.ID).shunnedUntil)
+		shunned := s.peer(peer.ID).shunned(time.Now())
 		s.mu.Unlock()
 		if !peer.Live || shunned || len(streams) == mostStreams {
 			continue
@@ -68,9 +68,7 @@ func (s *Store) upload(st *stream, shard int) error {
 			pause = behindFor // a stream fills a slow link even if it is refused
 		}
 		s.mu.Lock()
-		if peer, until := s.peer(st.peer.ID), time.Now().Add(pause); until.After(peer.shunnedUntil) {
-			peer.shunnedUntil = until
-		}
+		s.peer(st.peer.ID).shun(time.Now().Add(pause))
 		s.mu.Unlock()
 	}
 	return err

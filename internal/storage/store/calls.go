@@ -1,0 +1,50 @@
+package store
+
+import (
+	"context"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// serve answers the calls of package remote.
+func (s *Store) serve(server *wire.Server) {
+	handle(s, server, remote.GetCall, s.get)
+	handle(s, server, remote.ScanCall, s.page)
+	handle(s, server, remote.SweepCall, s.sweep)
+	handle(s, server, remote.ProposeCall, func(ctx context.Context, p remote.Proposal) (remote.Led[shard.Result], error) {
+		return lead(s, p.Shard, func() (shard.Result, error) { return s.propose(ctx, p) })
+	})
+	handle(s, server, remote.StatusCall, func(ctx context.Context, q remote.Inquiry) (remote.Led[shard.Outcome], error) {
+		return lead(s, q.Txn.Primary, func() (shard.Outcome, error) { return s.status(ctx, q) })
+	})
+	handle(s, server, remote.PingCall, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
+	handle(s, server, remote.LeaderCall, func(ctx context.Context, id int) (placement.NodeID, error) {
+		err := s.host.ReadBarrier(ctx, id)
+		return s.host.Leader(id), err
+	})
+	s.remote.Forward(server)
+}
+
+func handle[Req, Resp any](s *Store, server *wire.Server, method wire.Method[Req, Resp], serve func(context.Context, Req) (Resp, error)) {
+	method.Handle(server, func(ctx context.Context, req Req) (resp Resp, err error) {
+		err = s.use(ctx, func(ctx context.Context) error {
+			resp, err = serve(ctx, req)
+			return err
+		})
+		return resp, err
+	})
+}
+
+// lead turns fault.NotLeader into an answer that names the leader.
+func lead[T any](s *Store, id int, serve func() (T, error)) (remote.Led[T], error) {
+	value, err := serve()
+	led := remote.Led[T]{Value: value, Leader: s.host.Leader(id), Refused: fault.Is(err, fault.NotLeader)}
+	if led.Refused {
+		return led, nil
+	}
+	return led, err
+}
