@@ -40,8 +40,32 @@ On a 125 GiB machine that also held the data on tmpfs (9edf1fd), 1,000 nodes imp
 them on the metas. The index build then took 158 s, while the machine ran out of memory and leases lapsed. Both ended with the
 right sums and a clean check.
 
+## 5. One unanswered read
+
+The first whole night failed at 98% of encoding, when one storage server left a read unanswered for 30 s. Since ef3d760 the task goes
+to another node. The store gets the blame once it has failed two nodes for one task, or most nodes with no success between, so a
+store that is down still ends the job with its cause in 30 to 40 s.
+
+A shorter wait for each read was the obvious fix, and was not made: an hour's gzip file would start again after a short outage that
+it now rides out. Nor is it needed, since an idle node runs a straggler again long before its read gives up.
+
+The random order of section 3 had a cost too: a bad row in a file that was cut is believed only once all earlier pieces are done,
+which in random order is at the very end. Files are still mixed, but each one's pieces keep their order.
+
+## 6. The slowest three machines
+
+See [guest-builds.md](guest-builds.md).
+
+## 7. The coordinator's core
+
+A whole night is 24,000 tasks, and a one-core coordinator shared its core with four of its own. Since 43bddc1 its machine gets no
+work if it has at most a 64th of the fleet's cores. This comes from reasoning, not from a run. Listing 80,000 keys takes 1.1 s
+of that core, nearly all of it in decoding XML.
+
 ## Left
 
-- A read that an object store leaves unanswered for 30 s fails the job, with a retryable error. It ended the first whole night at 98%
-  of encoding. The task should run again first, and that needs the job's stall limit to allow for it.
-- The build takes twice as long as its CPU explains. The slowest of a shard's three machines probably sets its pace.
+No machines were to be had after 0.1.0, so sections 5 to 7, packed pages and the packed shuffle have run only on one. To measure first:
+
+- Where the idle half of a fleet's time goes, and how much of it guests take back.
+- Whether packing the shuffle pays on a real network ([shuffle.md](shuffle.md)).
+- Four shards a node or eight, on 400 machines: fewer cost less, and more even out better.
