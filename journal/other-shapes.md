@@ -80,6 +80,8 @@ These figures don't count against the stall limit: a task that keeps starting ag
 ## Not solved
 
 - At 200 MiB, rows of 4 MiB stay within the limit, and rows of 8 MiB reached 211. Pebble's writer holds two copies of a page, and packing two more.
-- `SELECT *` over rows of 1 MiB took a 200 MiB node to 649 MiB and 65 CPU seconds, against 512 and 30 at `bd53d07`. The engine buffers hundreds of rows,
+- `SELECT *` over rows of 1 MiB took a 200 MiB node to 649 MiB and 65 CPU seconds, against 512 and 30 at `bd53d07`. We blamed the engine for buffering rows,
   and each round of a scan opens a page on every shard. Keeping long values out of pages would change the stored format.
+  The memory was not the engine's, though: three batches of our own counted rows and not bytes. With those bounded, 600 such rows peak at 185 MiB,
+  by primary key and through an index, against 657 and 847 before.
 - Mostly-NULL tables take about a sixth more CPU than before pages: 5.8 and 6.2 against 5.0 and 5.2, in turns.

@@ -54,6 +54,19 @@ func TestLongestRowsStayWithinMemory(t *testing.T) {
 	requirePeaksBelow(t, cluster, 256<<20)
 }
 
+func TestSelectOfLongRowsStaysWithinMemory(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Memory: "256MiB"})
+	c := connect(t, cluster, "CREATE TABLE t (id INT PRIMARY KEY, k INT, body LONGTEXT, KEY by_k (k))")
+	const rows = 300
+	for id := range rows {
+		c.write(fmt.Sprintf("%d.csv", id), fmt.Sprintf("id,k,body\n%d,1,%s\n", id, strings.Repeat("x", 1<<20)))
+	}
+	c.load(c.url("*.csv"), "")
+	require.Len(t, c.lines("SELECT * FROM t"), rows)
+	require.Len(t, c.lines("SELECT * FROM t FORCE INDEX (by_k) WHERE k = 1"), rows)
+	requirePeaksBelow(t, cluster, 256<<20)
+}
+
 func requirePeaksBelow(t *testing.T, cluster *testcluster.Cluster, budget int) {
 	t.Helper()
 	if runtime.GOOS != "linux" {

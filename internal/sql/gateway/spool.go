@@ -15,10 +15,11 @@ import (
 	"bulkhead/internal/sql/session"
 )
 
-// Rows are sent in batches of spoolRows, whose text is guessed to take spoolBytes.
+// Rows are sent in batches of spoolRows, whose text is guessed to take spoolBytes. Long rows end one at spoolLimit.
 const (
 	spoolRows  = 128
 	spoolBytes = 32 << 10
+	spoolLimit = 1 << 20
 )
 
 // exchange runs one statement and sends its result.
@@ -67,7 +68,7 @@ func (e *exchange) run(ctx *sql.Context) error {
 	}
 	result := &sqltypes.Result{Fields: fields}
 	var texts *sql.ByteBuffer // only a long result is worth one
-	for {
+	for size := 0; ; {
 		row, err := rows.Next(ctx)
 		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not the end of the rows
 			return e.send(result)
@@ -80,17 +81,21 @@ func (e *exchange) run(ctx *sql.Context) error {
 			result = &sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
 			continue
 		}
-		if len(result.Rows) == spoolRows {
+		if len(result.Rows) == spoolRows || size >= spoolLimit {
 			if err := e.send(result); err != nil {
 				return err
 			}
 			result, texts = &sqltypes.Result{Fields: fields, Rows: make([][]sqltypes.Value, 0, spoolRows)}, sql.NewByteBuffer(spoolBytes)
+			size = 0
 		}
 		values, err := server.RowToSQL(ctx, schema, row, nil, texts)
 		if err != nil {
 			return err
 		}
 		result.Rows = append(result.Rows, values)
+		for _, value := range values {
+			size += value.Len()
+		}
 	}
 }
 

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// heldRows are read before any is sent, so that a short result can still be tried again.
-	heldRows = 256
+	// Up to heldRows and heldBytes are read before any is sent, so that a short result can still be tried again.
+	heldRows, heldBytes = 256, 4 << 20
 	// The pause between tries doubles from firstPause to longestPause.
 	firstPause   = time.Millisecond
 	longestPause = 100 * time.Millisecond
@@ -124,7 +124,7 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 		return nil, nil, r.finish(err)
 	}
 	schema = dialect.ScaleTimes(ctx, planned, schema)
-	for class != reads || len(r.held) < heldRows {
+	for size := 0; class != reads || len(r.held) < heldRows && size < heldBytes; {
 		row, err := r.read()
 		if err == io.EOF { //nolint:errorlint // as in read
 			break
@@ -134,7 +134,7 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 		if insert, ok := stmt.Parsed.(*sqlparser.Insert); ok && types.IsOkResult(row) {
 			row = withInsertID(row[0].(types.OkResult), session.Of(ctx).InsertID(), insert)
 		}
-		r.held = append(r.held, row)
+		r.held, size = append(r.held, row), size+textLen(row)
 	}
 	return schema, r, nil
 }

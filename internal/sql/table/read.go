@@ -12,10 +12,12 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// Rows are fetched for a secondary index's entries in batches that double between these sizes.
+// Rows are fetched for a secondary index's entries in batches that double between these sizes,
+// and hold about batchBytes at most.
 const (
 	firstBatch   = 16
 	largestBatch = 1024
+	batchBytes   = 4 << 20
 )
 
 // Table is a table as one transaction sees it.
@@ -165,12 +167,20 @@ func (r *Rows) fill(ctx context.Context) (err error) {
 		r.ready, err = r.take(ctx, 1)
 	default:
 		r.ready, err = r.take(ctx, r.batch)
-		r.batch = min(2*r.batch, largestBatch)
 	}
 	if err == nil && !r.covered && len(r.ready) > 0 {
 		r.ready, err = r.table.rowsOf(ctx, r.read.Index, r.ready)
+		r.batch = nextBatch(r.batch, r.ready)
 	}
 	return err
+}
+
+func nextBatch(batch int, last []Record) int {
+	longest := 1
+	for _, row := range last {
+		longest = max(longest, len(row.Value))
+	}
+	return max(min(2*batch, largestBatch, batchBytes/longest), 1)
 }
 
 func (r *Rows) take(ctx context.Context, count int) ([]Record, error) {
