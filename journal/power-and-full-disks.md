@@ -46,7 +46,7 @@ writing Pebble's MANIFEST, and the node died in a panic inside a panic. A meta e
 
 **Rows could fill a disk for good.** They stopped only with the log, and collecting a dropped table takes a log entry. Now they stop
 one reserve earlier. The first version left a shard without a leader when two disks filled together: one handed over
-before it had heard of the other, and neither could record a vote.
+before it had heard of the other, and neither could record a vote. And a compaction could still run the disk down to nothing, so it too has a reserve.
 
 **A disk that hangs failed the job**, in 1 of 14 trials of a new kind of fault. I first blamed a leader whose log is idle, gave it
 a write to time, and saw 14 trials pass. The next 14 failed once again. A goroutine dump showed a sweep, stuck in a rename, with the lock

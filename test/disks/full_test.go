@@ -11,11 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/testcluster"
 )
@@ -198,6 +201,22 @@ func TestDroppingATableFreesDisksThatItsRowsFilled(t *testing.T) {
 			require.Greater(t, node.DiskFree, uint64(100<<20), "%s: %s", node.Name, strings.Join(report.Problems, "; "))
 		}
 	}, time.Minute, 500*time.Millisecond)
-	_, err = db.Exec("INSERT INTO small VALUES (1)")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // a leader hears of the room with the next heartbeat
+		_, err := db.Exec("INSERT INTO small VALUES (1)")
+		require.NoError(t, err)
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestCompactionLeavesRoomForAMeta(t *testing.T) {
+	needDisks(t)
+	disk := newDisk(t)
+	require.NoError(t, disk.Fill(60<<20))
+	file, err := headroom.Patient(t.Context(), vfs.Default).Create(disk.Dir+"/000001.sst", "pebble-compaction")
 	require.NoError(t, err)
+	defer file.Close()
+	for block := make([]byte, 32<<10); err == nil; {
+		_, err = file.Write(block)
+	}
+	require.True(t, fault.Is(err, fault.NoSpace), err)
+	require.NoError(t, headroom.ForMember().Check(disk.Dir))
 }

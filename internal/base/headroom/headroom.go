@@ -33,6 +33,9 @@ func ForRows() Reserve { return Reserve{256 << 20, 20} }
 // ForLog leaves room for the stores to flush what they have accepted.
 func ForLog() Reserve { return Reserve{128 << 20, 25} }
 
+// forCompaction leaves room for flushes, and for a meta on the same disk. It is below ForLog, whose space a compaction gives back.
+func forCompaction() Reserve { return Reserve{64 << 20, 40} }
+
 // ForMember is the least that a member needs: a node to open its stores, and a meta to keep running.
 func ForMember() Reserve { return Fixed(16 << 20) }
 

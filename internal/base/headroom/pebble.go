@@ -10,11 +10,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 )
 
 // vital matches the files whose failure Pebble does not survive: its log, its list of tables, and its markers.
 var vital = regexp.MustCompile(`^(MANIFEST-|marker\.)|\.(log|dbtmp)$`)
+
+// retryAfter delays a failure, since Pebble starts a failed flush or compaction again at once.
+const retryAfter = time.Second
 
 // Patient returns a file system on which Pebble outlives a disk that somebody else
 // has filled. Writes to vital files wait for room, or end the process if ctx ends
@@ -29,7 +33,11 @@ type patientFS struct {
 func (fs patientFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	file, err := fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	if err == nil && category == "pebble-compaction" {
+		file = &compactionFile{File: file, ctx: fs.ctx, name: name}
+	}
+	return file, err
 }
 
 func (fs patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -67,7 +75,7 @@ func (f *patientFile) persist(try func() error) error {
 			}
 		}
 	default:
-		wait.Sleep(f.ctx, time.Second) // Pebble starts a failed flush again at once
+		wait.Sleep(f.ctx, retryAfter)
 	}
 	return err
 }
@@ -90,6 +98,25 @@ func (f *patientFile) synced(err error) error {
 		End(err)
 	}
 	return err
+}
+
+// compactionFile fails before the disk does.
+type compactionFile struct {
+	vfs.File
+	ctx     context.Context
+	name    string
+	allowed int // bytes, until the next look
+}
+
+func (f *compactionFile) Write(p []byte) (int, error) {
+	if f.allowed -= len(p); f.allowed < 0 {
+		if err := forCompaction().Check(f.name); fault.Is(err, fault.NoSpace) {
+			wait.Sleep(f.ctx, retryAfter)
+			return 0, err
+		}
+		f.allowed = 1 << 20
+	}
+	return f.File.Write(p)
 }
 
 // End ends the process, as a crash would. A full disk is no bug, so it gets a cause and no stack trace.
