@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/shipments"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/source/flaky"
 	"bulkhead/test/testcluster"
 )
@@ -174,4 +175,30 @@ func BenchmarkCancelListing(b *testing.B) {
 		b.StartTimer()
 		c.lines("CANCEL IMPORT JOB %s", id)
 	}
+}
+
+func TestReadsThatGetNoAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a read waits 30 s before it gives up")
+	}
+	start := func(t *testing.T, silence time.Duration) (*client, string) {
+		t.Parallel()
+		s := startStore(t, testcluster.Options{})
+		over := sync.OnceValue(func() time.Time { return time.Now().Add(silence) })
+		s.proxy.Set(flaky.Faults{Before: func(r *http.Request) {
+			if !isListing(r) {
+				wait.Sleep(r.Context(), time.Until(over()))
+			}
+		}})
+		return connect(t, s.cluster, notes), s.WriteFile("silent/a.csv", []byte(numbered(0, 100)))
+	}
+	t.Run("one node gives up, and another reads the file", func(t *testing.T) {
+		c, url := start(t, 33*time.Second)
+		c.load(url, "")
+		require.Equal(t, []string{"100"}, c.lines("SELECT COUNT(*) FROM t"))
+	})
+	t.Run("a store that stays silent is named", func(t *testing.T) {
+		c, url := start(t, time.Hour)
+		require.EqualValues(t, 1297, c.refused(importOf(url, ""), "cannot read "+url).Number)
+	})
 }
