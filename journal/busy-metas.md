@@ -31,7 +31,7 @@ cluster's timeouts. So a meta that once fell 5 s behind did only handshakes from
 - One node creates root, where all had raced to.
 
 The same clients then started in 39 s with a sixth of a core for the elected meta, and no lease lapsed. Before, none had after 75 s.
-These are single runs, and the five changes were not measured apart.
+These are single runs, and the five changes were not measured apart. The 1,000 real processes started in 25 s beside the one busy loop (2ce87c6).
 
 The price: a node that starts while its first meta is silent waits 5.5 s for the next, not 2.5 s.
 

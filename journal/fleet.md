@@ -12,8 +12,8 @@ On 100 one-core machines with four nodes each and 200 million rows, one run each
 relayed 62.8 s and 1,609 (a few commits later). We had expected direct to win there, since every byte costs tunnel CPU.
 
 **A wrong reading.** The same 50 million rows on tmpfs took 351 CPU seconds, which is 142,000 rows for each and meets the goal.
-On a disk they take 836. The runs also differ in commit and machine, and the disk run was not profiled, so the cause is open.
-The likely one is what 9,600 replicas pay for each file, sync and ingest. Fewer shards is the next thing to try.
+On a disk they take 836. The runs also differ in commit and machine, and the disk run was not profiled, so the cause stayed open until
+[many-processes.md](many-processes.md).
 
 ## 2. The metas drowned in retries
 
