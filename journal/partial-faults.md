@@ -89,7 +89,8 @@ not yet closed the sockets of the process, which had 2 GiB. Only a shorter elect
 
 The rest looked like a lost race between two followers, and a benchmark for that took 1.6 s with and without the fix. A follower did not
 notice the closed connection at all until it next had something to send: `net/http` waits for the request body's blocked read. Reads had hidden that.
-With it fixed `BenchmarkFailover` took 7 and 32 ms, and with the race too, 2 ms (`c928ad4`).
+With it fixed `BenchmarkFailover` took 7 and 32 ms, and with the race too, 2 ms (`c928ad4`). The p99 was then 149 ms in one run on a quiet machine,
+against 214 ms before at a higher load.
 
 ## The judge's own mistakes
 
