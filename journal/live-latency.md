@@ -8,7 +8,7 @@ With 500 statements a second beside jobs B and C, inserts should keep a p99 unde
 The first answer (`df9e482`) left 45% of the cores idle, and let the disk's queue follow the Raft log's latency. Six more runs of
 it (`bd53d07`) gave 58 to 115 ms in B and 84 to 393 ms in C, and B took 5.8 to 8.0 s in place of about 4. On nodes pinned to one core each it
 was 254 to 325 ms. In three of those six runs the disk fell from 2 GB/s to 0.4 GB/s as C began to write, after about 20 GB.
-[Packed loads](runs.md) halved the bytes, and no run has shown that fall since. What follows is the rest.
+[Packed loads](runs.md) halved the bytes, and ten sampled runs since have not shown that fall. What follows is the rest.
 
 ## Spare threads
 
@@ -62,6 +62,10 @@ The chosen row costs the job about 5% more than the fastest, and has half the al
 not yielding at all: the statements take 13 to 15 CPU-seconds of their own. The price of the 5 ms: while rows are being written, a disk whose
 fsync always takes longer gets one buffer at a time from each node, and one that takes over 20 ms gives the job a fifth of its time.
 
+The same settings at `c21bf13` gave 39, 47 and 54 ms in B, and 46, **188** and 43 ms in C. In that run reads were slow too (124 ms), as they were when the
+disk fell, but the disk was not sampled. So C has missed in one run of six with these settings. On pinned single cores of that quiet
+machine, `bd53d07` gave 449, 478 and 576 ms in B and 92, 96 and 108 in C; `c21bf13` gave 49, 56 and 72, and 53, 41 and 35.
+
 ## The path of an insert
 
 | Step | Round trips before | Now |
@@ -95,7 +99,7 @@ A point read keeps its four round trips: its leader must be confirmed after its 
 
 **One round of the log.** The commit timestamp would have to come before the locks. Every leader would then have to know the
 highest timestamp that each key was read at, on any replica and across elections, and a recovery would have to ask every shard. It saves
-one fsync of two, and would not have helped against a disk that stalls for 200 ms. The goal is met without it.
+one fsync of two, and would not have helped against a disk that stalls for 200 ms.
 
 **A log file written with zeros in advance.** In a probe beside 2 GB/s of writes, a median fsync took 1.0 to 2.2 ms with it and 1.5 to 2.7 ms without.
 
