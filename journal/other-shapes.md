@@ -63,14 +63,18 @@ Rows of 15 MiB broke the limit. A node's peak in MiB, with 40 of them:
 |---|---|---|---|---|
 | `bd53d07` | 200 | 192 | 446 | 190 |
 | `43bddc1` | 200 | 269 | 508 | 377 |
-| Now, three runs | 200 | 200 to 227 | 181 to 191 | 197 to 212 |
+| `ca72f44`, three runs | 200 | 200 to 227 | 181 to 191 | 197 to 212 |
 | `bd53d07` | 256 | 288 | 446 | 254 |
-| Now, three runs | 256 | 230 to 246 | 217 to 242 | 225 to 241 |
+| `ca72f44`, three runs | 256 | 230 to 246 | 217 to 242 | 225 to 241 |
 
 Fewer copies alone left 393 and 430 at 256 MiB, where two builds fit side by side. So tasks report their longest row and a run's head
 keeps it, and builds and scans reserve by that. Most of the index build's peak was the link before it: every shard opened its staged
 file at its first page, at the same moment. It is now opened at its head. The import still reached 257 once, so a task's
 block with such a row now goes to disk.
+
+That was not enough on a busy machine, where the test reached 259. Only about 130 MiB was live: Go's limit is soft, and a collector that is short
+of CPU lets several dead copies pile up. With three nodes squeezed onto three cores, 12 runs peaked at 229 to 267. Collecting at once after each
+row that exceeds a thirty-second of the limit brought 12 more runs to 201 to 216.
 
 ## Progress within a task
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/runs"
 )
@@ -47,6 +48,7 @@ func (o *Outputs) Send(w io.Writer, req Request) error {
 	s.out.Reset(w)
 	defer func() { s.out.Reset(nil); senders.Put(s) }()
 	err := o.Deliver(req.Outputs, req.Shards, func(frame Frame) error {
+		pool.SweepAfter(len(frame.Entries))
 		if !req.Packed || len(frame.Entries) < leastPacked || len(frame.Entries) > pages.Oversized {
 			return s.write(frame, false, frame.Entries)
 		}

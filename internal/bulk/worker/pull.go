@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
@@ -72,6 +73,7 @@ func (in *intake) receive(ctx context.Context, frame shuffle.Frame) error {
 	if in.err == nil {
 		in.err = in.add(frame)
 	}
+	pool.SweepAfter(len(frame.Entries))
 	return yield.Pause(ctx) // under the lock, so that all pulls take one turn
 }
 

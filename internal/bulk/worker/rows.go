@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
@@ -85,6 +86,7 @@ func (r *rows) Row(piece int, line int64, fields []format.Field) error {
 		r.unpaced = 0
 		if r.advanced(); n > pages.Oversized { // the reader may give back its lease next
 			r.forget()
+			pool.SweepAfter(n)
 		}
 		if err := r.session.pace(r.ctx, n); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/pages"
 )
 
@@ -61,6 +62,7 @@ func (p *place) open(run int, seek func([]byte) bool, key []byte) bool {
 		return false
 	}
 	value, err := p.records.ValueAndErr()
+	pool.SweepAfter(len(value))
 	p.bound, p.encoded = append(p.bound[:0], bound...), append(p.encoded[:0], value...)
 	if p.err = err; err == nil {
 		p.err = p.page.Open(p.encoded)

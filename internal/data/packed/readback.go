@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/pages"
 )
 
@@ -28,6 +29,7 @@ func ReadBack(path string, visit func(*Run, *pages.Page) error) (_ *Run, hash [1
 			copy(seen.id[:], stored)
 		}
 		if bound, ok := seen.id.keyOf(stored, kindPage); ok {
+			pool.SweepAfter(len(value))
 			if err = page.Open(value); err == nil {
 				err = seen.extend(&page, bound)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/parquet-go/parquet-go/bloom"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
@@ -93,6 +94,7 @@ func (w *Writer) endPage() error {
 		w.value = page
 	}
 	w.key = w.run.id.appendKey(w.key[:0], kindPage, w.last())
+	defer pool.SweepAfter(len(page))
 	return w.sst.Set(w.key, page)
 }
 
