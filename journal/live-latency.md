@@ -8,7 +8,7 @@ With 500 statements a second beside jobs B and C, inserts should keep a p99 unde
 The first answer (`df9e482`) left 45% of the cores idle, and let the disk's queue follow the Raft log's latency. Six more runs of
 it (`bd53d07`) gave 58 to 115 ms in B and 84 to 393 ms in C, and B took 5.8 to 8.0 s in place of about 4. On nodes pinned to one core each it
 was 254 to 325 ms. In three of those six runs the disk fell from 2 GB/s to 0.4 GB/s as C began to write, after about 20 GB.
-[Packed loads](runs.md) halved the bytes, and ten sampled runs since have not shown that fall. What follows is the rest.
+[Packed loads](runs.md) halved the bytes, and eighteen sampled runs since have not shown that fall. What follows is the rest.
 
 ## Spare threads
 
@@ -63,7 +63,11 @@ not yielding at all: the statements take 13 to 15 CPU-seconds of their own. The 
 fsync always takes longer gets one buffer at a time from each node, and one that takes over 20 ms gives the job a fifth of its time.
 
 The same settings at `c21bf13` gave 39, 47 and 54 ms in B, and 46, **188** and 43 ms in C. In that run reads were slow too (124 ms), as they were when the
-disk fell, but the disk was not sampled. So C has missed in one run of six with these settings. On pinned single cores of that quiet
+disk fell, but the disk was not sampled. Eight more runs, with the disk sampled, gave **174**, 61, 62, 78, 57, 58, 60 and 85 ms in B, and
+**187**, 48, 64, 63, 77, 49, 52 and 51 in C. The disk did not fall in any. The miss was a fresh machine's first run, in which its cores waited 76 s for the
+host's, against 16 to 52 s in the others. The gate has no feedback from statements' latency, so it cannot answer that; adding it is what to try next.
+
+On pinned single cores of a quiet
 machine, `bd53d07` gave 449, 478 and 576 ms in B and 92, 96 and 108 in C; `c21bf13` gave 49, 56 and 72, and 53, 41 and 35.
 
 ## The path of an insert
