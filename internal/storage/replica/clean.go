@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -56,7 +57,8 @@ func (h *Host) truncateLogs() error {
 	for _, c := range cuts {
 		g := c.group
 		g.mu.Lock()
-		if !g.closed && !g.joining {
+		// Raft hears of a batch only once all of it is applied, and a campaign reads the log from there.
+		if !g.closed && !g.joining && (g.raft == nil || g.raft.BasicStatus().Applied >= c.index) {
 			h.files.Release(g.shard, g.loggedFiles(c.index))
 			g.landmarks = slices.DeleteFunc(g.landmarks, func(mark landmark) bool { return mark.index <= c.index })
 			g.log.Truncate(c.index, max(c.needs, g.log.Needs))
@@ -98,5 +100,6 @@ func (h *Host) neededFiles(shard int) ([]File, error) {
 		g.mu.Unlock()
 	}
 	held, err := h.config.Machine.Files(shard)
-	return append(logged, held...), err
+	// A crash must not take the Machine back to a state that holds a file which is gone.
+	return append(logged, held...), errors.Join(err, h.config.Machine.Sync())
 }

@@ -1,0 +1,55 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/storage/replica"
+)
+
+// Raft hears of a batch only once all of it is applied, and a campaign reads the log from there.
+func TestCampaignHalfwayThroughABatchFindsItsLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	reached, proceed := make(chan struct{}, 3), make(chan struct{})
+	c.node(3).machine.intercept(func(int) error {
+		reached <- struct{}{}
+		<-proceed
+		return nil
+	})
+	c.mustWrite(0, "a")
+	<-reached
+	c.mustWrite(0, "file", c.stage(1, small))
+	c.mustWrite(0, "b")
+	time.Sleep(20 * tick) // both are queued behind "a", as one batch
+	for range 2 {
+		proceed <- struct{}{}
+		<-reached
+	}
+	c.node(3).machine.intercept(nil)
+	time.Sleep(60 * tick) // logs are truncated, while "b" is still being applied
+	c.kill(1, 2)
+	_ = c.node(3).ReadBarrier(t.Context(), 0) // wakes it, and outlasts an election timeout
+	close(proceed)
+	c.start(1, 2)
+	c.expect([]string{"a", "file", "b"}, 1, 2, 3)
+}
+
+// After a crash the entries above the Machine's last sync run again, and may read the files that it held then.
+func TestFileStaysUntilTheCommandThatFreedItIsDurable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "hold", c.stage(1, small))
+	synced := func(t require.TestingT) []replica.File {
+		stored, err := openToy(c.node(3).machine.path)
+		require.NoError(t, err)
+		return stored.state(0).Files
+	}
+	c.eventually(func(t *assert.CollectT) { require.NotEmpty(t, synced(t)) }) // and so the entry leaves the log
+	c.mustWrite(0, "free")
+	c.awaitFiles(0, 3)
+	require.Empty(t, synced(t))
+}
