@@ -51,3 +51,5 @@ Across these rows the kernel has 31%, and its largest part, 10%, is zeroing new 
   cores that idle, might pay.
 - Write sooner, by building half of a night's input while the other half is encoded. That doubles the files and deepens the stack.
 - A disk for each node, as a real cluster has. It was not measured.
+
+Fewer bytes was the answer, though not by zstd: see [runs.md](runs.md).

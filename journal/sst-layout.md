@@ -48,3 +48,4 @@ each entry, which do not compress. On one shard of generated shipments a unique 
 `BenchmarkShard` takes about 1.05 µs a row to sort and write, file system included, and 0.38 µs to read back and verify.
 That misses 1.3 µs. Snappy is 0.4 µs of it, and the rest is spread thin. With 16 MiB to sort in it takes 1.36 + 0.37 µs.
 A faster Snappy came later: see `cpu-per-row.md`.
+This layout now holds only plain entries. Loads are stored as [runs of pages](runs.md).
