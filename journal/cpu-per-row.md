@@ -97,3 +97,9 @@ move: 75.8, 66.1 and 68.8 s against 76.2, 67.1 and 69.0. That machine's first ru
 
 Blocks of 256 KiB in the shuffle's writer, with 128 ranges of 16 KiB pages in the sort, were meant to fit the second-level cache.
 Pull and sort took 16.9 and 15.8 CPU seconds with them, and 14.6 and 16.2 without.
+
+## Where that leaves it
+
+At `73d8860` job A took 71 to 76 CPU seconds on one quiet machine, against a goal of 71. On another, at `b88575d`, six runs took 63 to 72, so the
+goal lies within the difference between hosts. No step stands out any more. Next to try: start fewer sorts at once, so that later ones reuse the
+pages of earlier ones (fresh memory is 0.17 µs a row); and derive the digests from a page's columns, without joining each entry first (reading back is 0.4 µs).

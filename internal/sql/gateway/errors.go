@@ -122,10 +122,15 @@ func toMySQL(err error) error {
 // unlessStopping passes on an error of toMySQL's. But if the node's own end is what
 // interrupted the client, it says to try another node, which no client does after a KILL.
 func (g *Gateway) unlessStopping(err error) error {
-	if sent, ok := errors.AsType[*mysql.SQLError](err); ok && sent.Num == mysql.ERQueryInterrupted && g.stopping() {
+	if g.cutShort(err) {
 		return toMySQL(fault.New(fault.Unavailable, "this node is stopping"))
 	}
 	return err
+}
+
+func (g *Gateway) cutShort(err error) bool {
+	sent, ok := errors.AsType[*mysql.SQLError](err)
+	return ok && sent.Num == mysql.ERQueryInterrupted && g.stopping()
 }
 
 func classify(err error) (code int, message string) {

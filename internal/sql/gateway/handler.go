@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/server"
@@ -12,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/sql/session"
+	"bulkhead/internal/storage/txn"
 )
 
 // handler answers the protocol's commands. It leaves connections and
@@ -103,7 +105,10 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 	e := &exchange{gateway: h.gateway, statement: stmt, conn: c, send: send}
 	err := h.frame.ComExecuteBound(ctx.Context, c, stmt.Text, e, nil)
 	if e.ran {
-		err = toMySQL(e.err)
+		// The interruption may have come after the commit, so only a read is safe to repeat.
+		if err = toMySQL(e.err); h.gateway.cutShort(err) && classOf(stmt.target(ctx)) != reads {
+			err = toMySQL(fmt.Errorf("this node is stopping: %w", txn.ErrUnknown))
+		}
 	}
 	err = h.gateway.unlessStopping(err)
 	if observe := h.gateway.config.Observe; observe != nil {

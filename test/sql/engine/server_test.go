@@ -37,6 +37,15 @@ func TestOtherMachinesNeedTLS(t *testing.T) {
 }
 
 func TestStoppingNodeSendsItsClientsElsewhere(t *testing.T) {
+	require.ErrorIs(t, stopDuring(t, "SELECT SLEEP(600)"), &mysql.MySQLError{Number: 1297})
+}
+
+func TestStoppingNodeCallsOnlyAReadSafeToRepeat(t *testing.T) {
+	require.ErrorIs(t, stopDuring(t, "SET @slept = SLEEP(600)"), &mysql.MySQLError{Number: 1180})
+}
+
+// stopDuring returns what a client is told when its node stops in the middle of a statement.
+func stopDuring(t *testing.T, statement string) error {
 	g, _ := startNode(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -44,14 +53,14 @@ func TestStoppingNodeSendsItsClientsElsewhere(t *testing.T) {
 
 	db, done := open(t, listener, nil), make(chan error)
 	go func() {
-		_, err := db.ExecContext(t.Context(), "SELECT SLEEP(600)")
+		_, err := db.ExecContext(t.Context(), statement)
 		done <- err
 	}()
 	require.Eventually(t, func() bool {
-		return slices.ContainsFunc(g.Engine().ProcessList.Processes(), func(p gms.Process) bool { return p.Query == "SELECT SLEEP(600)" })
+		return slices.ContainsFunc(g.Engine().ProcessList.Processes(), func(p gms.Process) bool { return p.Query == statement })
 	}, 30*time.Second, 10*time.Millisecond)
 	g.Close()
-	require.ErrorIs(t, <-done, &mysql.MySQLError{Number: 1297})
+	return <-done
 }
 
 func open(t *testing.T, server net.Listener, secure *tls.Config) *sql.DB {
