@@ -28,9 +28,10 @@ const (
 	nightRows = 12_000
 	// Wide rows make a night too large for the memory in which a node keeps task output.
 	narrowNote, wideNote = 40, 3_600
-	// stretchedRate, in bytes a second on each node, makes encoding and building take about a second each.
-	stretchedRate = 300_000
 )
+
+// stretchedRates, in bytes a second on each node, make a phase long enough to strike in. A build's files are packed, so it has fewer bytes.
+var stretchedRates = map[phase]int{encoding: 300_000, building: 100_000}
 
 // retentions has one so short that deleted rows are collected, and their runs unpacked, while faults strike.
 var retentions = [2]string{"DEFAULT", "2"}
@@ -110,8 +111,8 @@ func (t *trial) begin() {
 	config := workload.Config{Nodes: t.dbs, Seed: t.seed, Rows: nightRows, NoteSize: narrowNote, Publish: workload.InPlace}
 	if t.kind.wideRows {
 		config.Rows, config.NoteSize = nightRows*t.nodes, wideNote
-	} else if t.job == workload.IndexBuild && (t.phase == encoding || t.kind.spills) {
-		config.Rows *= 5 // or its scan would be too short to stretch, and its entries too few to spill
+	} else if t.job == workload.IndexBuild && (t.phase.hook == "" || t.kind.spills) {
+		config.Rows *= 5 // or its scan and its files would be too short to stretch, and its entries too few to spill
 	}
 	config.Database = fmt.Sprintf("seed%d_%s", t.seed, time.Now().Format("150405"))
 	config.Dir = filepath.Join(t.Local.FileRoot, config.Database)
@@ -133,7 +134,13 @@ func (t *trial) disturb() history.Fault {
 	t.background.Go(func() { t.round.DropIndex(t.ctx) })
 	t.release()
 	if t.phase.hook == "" {
-		t.background.Go(func() { t.check(t.set(t.ctx, "bulk_rate_limit", "DEFAULT")) })
+		t.background.Go(func() {
+			// At full speed the job could end before the next poll, and the fault would not count.
+			for !t.ended() && !t.seenRunning(struck) && t.ctx.Err() == nil {
+				time.Sleep(20 * time.Millisecond)
+			}
+			t.check(t.set(t.ctx, "bulk_rate_limit", "DEFAULT"))
+		})
 	}
 
 	deadline := fault.Start.Add(check.EndWithin)
@@ -156,7 +163,7 @@ func (t *trial) disturb() history.Fault {
 	t.awaitEnd(deadline)
 
 	// A hook proves that the job was under way. Otherwise a client must have seen it running afterwards, or have cancelled it.
-	if t.phase.hook == "" && !t.cancelled && check.LastRunning(t.round.History(), t.jobID) < struck {
+	if t.phase.hook == "" && !t.cancelled && !t.seenRunning(struck) {
 		t.missed = true
 	}
 	if !t.missed {
@@ -193,7 +200,7 @@ func (t *trial) reachPhase() {
 	switch t.phase {
 	case planned:
 	case encoding, building:
-		require.NoError(t.t, t.set(t.ctx, "bulk_rate_limit", stretchedRate))
+		require.NoError(t.t, t.set(t.ctx, "bulk_rate_limit", stretchedRates[t.phase]))
 		t.release()
 		t.whileRunning(func() bool { return t.round.Job(t.job).Phase == strings.Fields(t.phase.name)[1] })
 	case written, prepared:
@@ -265,6 +272,10 @@ func (t *trial) whileRunning(try func() bool) bool {
 func (t *trial) ended() bool {
 	job := t.round.Job(t.job)
 	return job.ID != t.jobID || job.State != history.Running
+}
+
+func (t *trial) seenRunning(since history.Time) bool {
+	return check.LastRunning(t.round.History(), t.jobID) >= since
 }
 
 // awaitEnd gives up silently: the checker says what was late.
