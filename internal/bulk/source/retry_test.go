@@ -19,6 +19,7 @@ func TestOutageIsWorthAnotherImportAndARefusalIsNot(t *testing.T) {
 	}{
 		{syscall.ECONNREFUSED, fault.SourceDown},
 		{minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}, fault.SourceDown},
+		{minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "RequestTimeTooSkewed"}, fault.SourceDown},
 		{minio.ErrorResponse{StatusCode: http.StatusNotFound, Code: "NoSuchBucket"}, fault.BadInput},
 		{minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "AccessDenied"}, fault.Denied},
 	} {

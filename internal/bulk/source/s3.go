@@ -122,10 +122,13 @@ func retry(ctx context.Context, address string, attempt func() error) error {
 	return describe(address, err)
 }
 
+// clockSkew is a refusal of one node, whose clock is off. Another may still read the file.
+const clockSkew = "RequestTimeTooSkewed"
+
 func transient(err error) bool {
 	if reply, ok := errors.AsType[minio.ErrorResponse](err); ok {
 		return reply.StatusCode >= http.StatusInternalServerError || reply.StatusCode == http.StatusTooManyRequests ||
-			reply.StatusCode == http.StatusRequestTimeout || reply.Code == "RequestTimeout"
+			reply.StatusCode == http.StatusRequestTimeout || reply.Code == "RequestTimeout" || reply.Code == clockSkew
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, known := errors.AsType[*fault.Error](err)
@@ -145,6 +148,8 @@ func describe(address string, err error) error {
 	switch {
 	case !ok:
 		return fault.New(kind, "cannot read %s: %v", address, err)
+	case reply.Code == clockSkew:
+		return fault.New(kind, "cannot read %s: the object store answered 403 %s: check the node's clock", address, reply.Code)
 	case reply.StatusCode == http.StatusForbidden:
 		return fault.New(fault.Denied, "cannot read %s: the object store answered 403 %s: check the nodes' AWS credentials", address, reply.Code)
 	}
