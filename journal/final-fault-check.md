@@ -8,6 +8,7 @@ The code behind all three was in 0.1.0. So one clean run of this size says littl
 | 1 | `73d8860` | up to 121 | Seed 9 |
 | 2 | The same, with the first fix | up to 192 | Seeds 503 and 131. Seeds 493 and 332 never hit their jobs. |
 | 3 | `b88575d`, with the first two | up to about 150 | None. Seed 227 never hit its job. |
+| 4 | `f77f201`, with all three | up to 127 | None |
 
 [Faults](../docs/faults.md#results) has the latest run. Each cause below was read from the logs and the code, since a seed doesn't fix the timing.
 
