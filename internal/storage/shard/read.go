@@ -13,13 +13,11 @@ import (
 	"bulkhead/internal/data/pages"
 )
 
-// Read is what a cursor visits: spans of one table on one shard, ascending and disjoint.
+// Read is what a cursor visits: spans of one table on one shard, ascending and disjoint, each within an index.
 type Read struct {
 	Snapshot mvcc.Snapshot
 	Spans    []Span
 	Reverse  bool
-	// KeysOnly leaves every payload empty, which saves unpacking them.
-	KeysOnly bool
 	// Fields, unless nil, are those of a row's payload that will be read. The others may be left out.
 	Fields pages.Fields
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
@@ -49,8 +47,8 @@ func (c *change) data() (*packed.Iter, error) {
 	return v.iter, err
 }
 
-// seekKey confines iter to one key, and moves to its newest version. It leaves the
-// filters alone: a stack of them would take longer to load than a block from each file.
+// seekKey confines iter to one key, and moves to its newest version. It leaves plain
+// files' filters alone: a stack of them would take longer to load than a block from each file.
 func seekKey(iter *packed.Iter, key []byte) bool {
 	iter.Within(key, keySpan(key).Hi)
 	return iter.First()
@@ -162,13 +160,13 @@ func (c *Cursor) settle(valid bool) bool {
 			valid = c.iter.Next()
 			continue
 		}
-		if c.packed = c.iter.Packed() && !c.read.KeysOnly; c.packed { // it is live, and releases nothing
+		if c.packed = c.iter.Packed(); c.packed { // it is live, and releases nothing
 			if c.key = c.iter.Key(); !c.read.Lazy {
 				c.unpack()
 			}
 			return c.err == nil
 		}
-		v, err := c.version()
+		v, err := versionAt(c.iter)
 		if c.err = err; err != nil {
 			return false
 		}
@@ -188,7 +186,7 @@ func (c *Cursor) settleBackwards(valid bool) bool {
 		c.key = append(c.key[:0], c.iter.Key()...)
 		for ; valid && c.err == nil && bytes.Equal(c.iter.Key(), c.key); valid = c.iter.Next() {
 			if c.read.Snapshot.Sees(c.iter.Version()) {
-				v, c.err = c.version()
+				v, c.err = versionAt(c.iter)
 				c.backwards = append(c.backwards[:0], v.payload...)
 			}
 		}
@@ -201,14 +199,6 @@ func (c *Cursor) settleBackwards(valid bool) bool {
 		}
 	}
 	return false
-}
-
-func (c *Cursor) version() (version, error) {
-	if c.read.KeysOnly {
-		live, err := isLive(c.iter)
-		return version{live: live}, err
-	}
-	return versionAt(c.iter)
 }
 
 // Key returns the current user key. Like Payload, it is valid until Next.
