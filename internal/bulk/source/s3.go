@@ -44,7 +44,6 @@ func newObjectStore() (*objectStore, error) {
 	options := &minio.Options{
 		Secure:     endpoint.Scheme == "https",
 		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Transport:  newTransport(),
 		MaxRetries: 1, // retry covers cut bodies too, so it is the only loop
 	}
 	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
@@ -54,6 +53,7 @@ func newObjectStore() (*objectStore, error) {
 		providers = append(providers, &credentials.IAM{})
 	}
 	options.Creds = credentials.NewChainCredentials(providers)
+	options.Transport = &storeClock{next: newTransport(), keys: options.Creds}
 	core, err := minio.NewCore(endpoint.Host, options)
 	if err != nil {
 		return nil, fault.New(fault.BadInput, "AWS_ENDPOINT_URL: %w", err)
@@ -122,7 +122,7 @@ func retry(ctx context.Context, address string, attempt func() error) error {
 	return describe(address, err)
 }
 
-// clockSkew is a refusal of one node, whose clock is off. Another may still read the file.
+// clockSkew gets past storeClock only if a clock has just jumped, or the store sends no date.
 const clockSkew = "RequestTimeTooSkewed"
 
 func transient(err error) bool {
