@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
@@ -71,6 +72,7 @@ func (c *coordinator) runUnlessSlow(ctx context.Context) error {
 }
 
 func (c *coordinator) run(ctx context.Context) error {
+	testhook.Wait(ctx, "before-plan")
 	if err := wire.Unmarshal(c.job.Spec, &c.spec); err != nil {
 		return err
 	}

@@ -38,7 +38,8 @@ type S3Server struct {
 	t testing.TB
 }
 
-var versitygw = sync.OnceValues(func() (string, error) {
+// S3Binary is the path of versitygw, which it installs if need be.
+var S3Binary = sync.OnceValues(func() (string, error) {
 	if path, err := exec.LookPath("versitygw"); err == nil {
 		return path, nil
 	}
@@ -48,7 +49,7 @@ var versitygw = sync.OnceValues(func() (string, error) {
 // S3 starts a server that lasts as long as the test.
 func S3(t testing.TB) *S3Server {
 	t.Helper()
-	binary, err := versitygw()
+	binary, err := S3Binary()
 	require.NoError(t, err)
 	s := &S3Server{Dir: t.TempDir(), t: t}
 	s.Addr, err = local.ReserveAddr(s.Dir)

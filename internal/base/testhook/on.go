@@ -31,10 +31,14 @@ func On(name string) bool {
 // Wait blocks while the named hook is set, and tells the test so by a file NAME.reached.
 func Wait(ctx context.Context, name string) {
 	for ctx.Err() == nil && On(name) {
-		if dir != "" {
-			_ = os.WriteFile(filepath.Join(dir, name+".reached"), nil, 0o600) // the test times out without it
-		}
+		reached(name)
 		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func reached(name string) {
+	if dir != "" {
+		_ = os.WriteFile(filepath.Join(dir, name+".reached"), nil, 0o600) // the test times out without it
 	}
 }
 

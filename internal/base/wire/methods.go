@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/testhook"
 )
 
 // Method names a call with one request and one response.
@@ -25,6 +27,9 @@ func (m Method[Req, Resp]) Handle(s *Server, handle func(context.Context, Req) (
 
 // Call runs the method on the member at addr. After fault.Unavailable it may or may not have run.
 func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req Req) (Resp, error) {
+	if testhook.On("repeat-calls") {
+		c.repeat(addr, string(m), req)
+	}
 	return Upload[Req, Resp](m).Send(ctx, c, addr, req, nil)
 }
 

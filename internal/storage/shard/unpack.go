@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -119,6 +120,7 @@ func (u *unpacking) erased() (n int64, gone bool) {
 // step copies one slice or, after the last, removes the runs.
 func (u *unpacking) step(ctx context.Context) (over bool, err error) {
 	if u.left.Lo == nil {
+		testhook.Wait(ctx, "mid-merge")
 		return true, u.remove()
 	}
 	erased, gone := u.erased()

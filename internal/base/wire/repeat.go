@@ -1,0 +1,30 @@
+package wire
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// repeat is for a test hook. It sends a call once before its caller does, and once more up to
+// 3 s later, and drops both replies: what retries do when replies are lost and requests are late.
+func (c *Client) repeat(addr, name string, req any) {
+	encoded := cbor.RawMessage(must(Marshal(req))) // the caller may change req later
+	send := func() {
+		ctx, cancel := context.WithTimeout(context.Background(), silence)
+		defer cancel()
+		_, _ = Upload[cbor.RawMessage, cbor.RawMessage](name).Send(ctx, c, addr, encoded, nil)
+	}
+	answered := make(chan struct{})
+	go func() {
+		send()
+		close(answered)
+		time.AfterFunc(rand.N(3*time.Second), send)
+	}()
+	select {
+	case <-answered:
+	case <-time.After(100 * time.Millisecond): // a long call overlaps its copy
+	}
+}
