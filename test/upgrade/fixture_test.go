@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +22,10 @@ import (
 
 const (
 	rowsPerNight = 1500
+	strands      = 22
 	answersFile  = "answers.json"
+	// aboutJob begins the names of the answers that belong to no question.
+	aboutJob = "job "
 )
 
 // night is the CSV file of the n-th night, from 1.
@@ -33,6 +35,15 @@ func night(n int) []byte {
 		hub := []string{"OSL", "BGO", "TRD", ""}[id%4]
 		note := []string{"", `""`, "fragile", `"two` + "\n" + `lines, 日本"`, strings.Repeat("long ", 60)}[id%5]
 		text = fmt.Appendf(text, "%d,TR-%[1]d,%s,%d.%d,2027-01-%02d 10:00:%02d.%d,%s\n", id, hub, id%400, id%8*125, n, id%60, id%3, note)
+	}
+	return text
+}
+
+// strand is the n-th of the files, from 0, whose keys all overlap.
+func strand(n int) []byte {
+	text := []byte("id,token\n")
+	for id := n; id < 40*strands; id += strands {
+		text = fmt.Appendf(text, "%d,%016x\n", id, uint64(id)*0x9E3779B97F4A7C15)
 	}
 	return text
 }
@@ -47,7 +58,11 @@ const types = `id,u,d,f,b,day,clock,stamp,y,e,j
 // The cluster's credentials are new each time, so the archives hold none.
 func options(t *testing.T, archive string) testcluster.Options {
 	store := testcluster.S3(t)
-	for name, content := range map[string][]byte{"1.csv": night(1), "2.csv": night(2), "3.csv": night(3), "types.csv": []byte(types)} {
+	files := map[string][]byte{"1.csv": night(1), "2.csv": night(2), "3.csv": night(3), "types.csv": []byte(types)}
+	for n := range strands {
+		files[fmt.Sprintf("strand-%d.csv", n)] = strand(n)
+	}
+	for name, content := range files {
 		store.WriteFile("nights/"+name, content)
 		// A job in flight has pinned this time.
 		require.NoError(t, os.Chtimes(filepath.Join(store.Dir, "nights", name), time.Time{}, time.Unix(1_700_000_000, 0)))
@@ -79,15 +94,6 @@ func unpack(t *testing.T, archive, dir string) {
 	require.NoError(t, err, "%s", out)
 }
 
-// statements reads a file with one statement a line.
-func statements(t *testing.T, name string) []string {
-	text, err := os.ReadFile(filepath.Join("testdata", name))
-	require.NoError(t, err)
-	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool {
-		return line == "" || strings.HasPrefix(line, "--")
-	})
-}
-
 func query(t *testing.T, db *sql.DB, statement string) testcluster.Result {
 	t.Helper()
 	result, err := testcluster.Query(t.Context(), db, statement)
@@ -96,20 +102,20 @@ func query(t *testing.T, db *sql.DB, statement string) testcluster.Result {
 }
 
 // answers waits until the jobs that were in flight have ended, and then asks what the cluster holds.
-func answers(t *testing.T, db *sql.DB) map[string][]string {
+func answers(t *testing.T, db *sql.DB, questions []string) map[string][]string {
 	all := map[string][]string{}
 	jobs, err := sqlclient.Jobs(t.Context(), db, "SHOW IMPORT JOBS")
 	require.NoError(t, err)
 	for _, job := range jobs {
 		job, err := sqlclient.Follow(t.Context(), db, job, func(sqlclient.Job) {})
 		require.NoError(t, err)
-		name := fmt.Sprint("job ", job.ID)
+		name := fmt.Sprint(aboutJob, job.ID)
 		for _, column := range []string{"kind", "table_name", "source", "label", "user", "state", "files", "rows", "skipped_rows", "error", "created"} {
 			all[name] = append(all[name], fmt.Sprintf("%s: %v", column, job.Row[column]))
 		}
 		all[name+" errors"] = query(t, db, fmt.Sprint("SHOW IMPORT ERRORS ", job.ID)).Lines("|", "NULL")
 	}
-	for _, question := range statements(t, "questions.sql") {
+	for _, question := range questions {
 		all[question] = query(t, db, question).Lines("|", "NULL")
 	}
 	return all

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,7 +54,7 @@ func TestRecord(t *testing.T) {
 		hook.Release()
 	}
 	c.Restart(names(c)...)
-	text, err := json.MarshalIndent(answers(t, c.DB(1)), "", " ")
+	text, err := json.MarshalIndent(answers(t, c.DB(1), statements(t, "questions.sql")), "", " ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(kept, answersFile), text, 0o600))
 	run(t, ".", "tar", "-c", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "zstd -19 --long=25",
@@ -80,6 +81,15 @@ func holdWork(c *testcluster.Cluster) (hooks []*testcluster.Hook) {
 		hooks = append(hooks, hook)
 	}
 	return hooks
+}
+
+// statements reads a file with one statement a line.
+func statements(t *testing.T, name string) []string {
+	text, err := os.ReadFile(filepath.Join("testdata", name))
+	require.NoError(t, err)
+	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool {
+		return line == "" || strings.HasPrefix(line, "--")
+	})
 }
 
 func run(t *testing.T, dir, program string, args ...string) {

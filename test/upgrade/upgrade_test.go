@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,9 +22,11 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
 			c := testcluster.Start(t, options(t, archive))
 			db := c.DB(1)
-			sameAnswers(t, recordedAnswers(t, c), answers(t, db))
+			recorded, questions := recordedAnswers(t, c)
+			sameAnswers(t, recorded, answers(t, db, questions))
 			heldWorkEnded(t, db)
 			checkTables(t, db)
 			accountsHold(t, c)
@@ -31,21 +34,26 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			workGoesOn(t, db)
 
 			// A replica that is rebuilt from a snapshot carries old and new data alike.
-			before := answers(t, db)
+			before := answers(t, db, questions)
 			c.Wipe("node-3")
 			c.Restart(names(c)...)
 			db = c.DB(3)
-			sameAnswers(t, before, answers(t, db))
+			sameAnswers(t, before, answers(t, db, questions))
 			checkTables(t, db)
 		})
 	}
 }
 
-func recordedAnswers(t *testing.T, c *testcluster.Cluster) (recorded map[string][]string) {
+func recordedAnswers(t *testing.T, c *testcluster.Cluster) (recorded map[string][]string, questions []string) {
 	text, err := os.ReadFile(filepath.Join(c.Local.Dir(), answersFile))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &recorded))
-	return recorded
+	for name := range recorded {
+		if !strings.HasPrefix(name, aboutJob) {
+			questions = append(questions, name)
+		}
+	}
+	return recorded, questions
 }
 
 // sameAnswers reports only the first row that differs, since answers have thousands.

@@ -24,6 +24,31 @@ IMPORT INTO staged FROM 's3://nights/1.csv'
 IMPORT INTO emptied FROM 's3://nights/1.csv' WITH label = 'night-1'
 IMPORT INTO dropped FROM 's3://nights/1.csv'
 IMPORT INTO types FROM 's3://nights/types.csv' WITH max_bad_rows = 1
+-- The sleep lets the runs of these loads be unpacked, and the rows deleted above be collected from theirs.
+CREATE TABLE woven (id INT PRIMARY KEY, token CHAR(16) NOT NULL UNIQUE)
+IMPORT INTO woven FROM 's3://nights/strand-0.csv'
+IMPORT INTO woven FROM 's3://nights/strand-1.csv'
+IMPORT INTO woven FROM 's3://nights/strand-2.csv'
+IMPORT INTO woven FROM 's3://nights/strand-3.csv'
+IMPORT INTO woven FROM 's3://nights/strand-4.csv'
+IMPORT INTO woven FROM 's3://nights/strand-5.csv'
+IMPORT INTO woven FROM 's3://nights/strand-6.csv'
+IMPORT INTO woven FROM 's3://nights/strand-7.csv'
+IMPORT INTO woven FROM 's3://nights/strand-8.csv'
+IMPORT INTO woven FROM 's3://nights/strand-9.csv'
+IMPORT INTO woven FROM 's3://nights/strand-10.csv'
+IMPORT INTO woven FROM 's3://nights/strand-11.csv'
+IMPORT INTO woven FROM 's3://nights/strand-12.csv'
+IMPORT INTO woven FROM 's3://nights/strand-13.csv'
+IMPORT INTO woven FROM 's3://nights/strand-14.csv'
+IMPORT INTO woven FROM 's3://nights/strand-15.csv'
+IMPORT INTO woven FROM 's3://nights/strand-16.csv'
+IMPORT INTO woven FROM 's3://nights/strand-17.csv'
+IMPORT INTO woven FROM 's3://nights/strand-18.csv'
+IMPORT INTO woven FROM 's3://nights/strand-19.csv'
+SET GLOBAL version_retention_seconds = 5
+SELECT SLEEP(50)
+SET GLOBAL version_retention_seconds = DEFAULT
 CREATE USER nightly IDENTIFIED BY 'nightly password'
 GRANT SELECT, INSERT, LOCK TABLES ON test.* TO nightly
 CREATE ROLE auditing
@@ -46,5 +71,8 @@ DELETE FROM keyless WHERE id % 5 = 0
 INSERT INTO keyless (id) VALUES (1), (1)
 INSERT INTO types (u, d, f, b, y, j) VALUES (1, -0.5, -1e30, 0x00010203, 2155, '"text"')
 INSERT INTO balances VALUES (1, 10), (2, 10), (3, 10), (4, 10), (5, 10), (6, 10), (7, 10), (8, 10), (9, 10), (10, 10), (11, 10), (12, 10)
+IMPORT INTO woven FROM 's3://nights/strand-20.csv'
+IMPORT INTO woven FROM 's3://nights/strand-21.csv'
+DELETE FROM woven WHERE id % 9 = 0
 TRUNCATE TABLE emptied
 DROP TABLE dropped

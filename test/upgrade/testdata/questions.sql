@@ -1,4 +1,4 @@
--- The release's answers to these are in its archive. Adding a line means recording it again.
+-- What the release is asked. Its archive keeps the questions with the answers, so new lines don't affect older ones.
 SHOW TABLES
 SHOW CREATE TABLE parcels
 SHOW CREATE TABLE collated
@@ -24,3 +24,6 @@ SHOW GRANTS FOR nightly
 SHOW GRANTS FOR auditor
 SHOW GRANTS FOR auditing
 SELECT @@bulk_max_open_runs, @@replica_rebuild_seconds
+SELECT * FROM woven ORDER BY id
+SELECT token, id FROM woven WHERE token >= '8' ORDER BY token DESC
+SELECT * FROM woven WHERE id IN (0, 1, 17, 18, 20, 21, 43, 879) ORDER BY id
