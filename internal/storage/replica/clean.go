@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -27,7 +26,8 @@ func (h *Host) clean() {
 	for h.pause(h.ticks(cleanTicks)) {
 		err := h.truncateLogs()
 		if err == nil {
-			err = h.files.Sweep(h.neededFiles)
+			// A crash must not take the Machine back to a state that holds a file which is gone.
+			err = h.files.Sweep(h.neededFiles, h.config.Machine.Sync)
 		}
 		if err != nil && h.ctx.Err() == nil {
 			slog.Warn("cannot clean up logs and files", "error", err)
@@ -100,6 +100,5 @@ func (h *Host) neededFiles(shard int) ([]File, error) {
 		g.mu.Unlock()
 	}
 	held, err := h.config.Machine.Files(shard)
-	// A crash must not take the Machine back to a state that holds a file which is gone.
-	return append(logged, held...), errors.Join(err, h.config.Machine.Sync())
+	return append(logged, held...), err
 }

@@ -196,19 +196,27 @@ func (s *Store) Release(shard int, files []File) {
 }
 
 // Sweep deletes the files that are past their grace, not kept and not needed.
-func (s *Store) Sweep(needed func(shard int) ([]File, error)) error {
+// If there are any, it first calls persist, once, to make needed's answers outlast a crash.
+func (s *Store) Sweep(needed func(shard int) ([]File, error), persist func() error) error {
 	var failures error
+	var doomed []key
 	for shard, files := range s.expired() {
 		wanted, err := needed(shard)
-		if err != nil {
-			failures = errors.Join(failures, err)
-			continue
-		}
+		failures = errors.Join(failures, err)
 		for _, f := range files {
-			if !slices.Contains(wanted, f) {
-				failures = errors.Join(failures, s.remove(key{shard, f}))
+			if err == nil && !slices.Contains(wanted, f) {
+				doomed = append(doomed, key{shard, f})
 			}
 		}
+	}
+	if len(doomed) == 0 {
+		return failures
+	}
+	if err := persist(); err != nil {
+		return errors.Join(failures, err)
+	}
+	for _, k := range doomed {
+		failures = errors.Join(failures, s.remove(k))
 	}
 	return failures
 }

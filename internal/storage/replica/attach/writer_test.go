@@ -42,7 +42,7 @@ func TestReplicaKeepsAGuestsFileWhileTheGuestDoes(t *testing.T) {
 	require.NoError(t, w.Durable(building))
 	survives := func() bool {
 		wait.Sleep(t.Context(), grace*3/2)
-		require.NoError(t, replica.Sweep(func(int) ([]File, error) { return nil, nil }))
+		require.NoError(t, replica.Sweep(func(int) ([]File, error) { return nil, nil }, func() error { return nil }))
 		_, err := os.Stat(replica.path(key{0, w.File()}))
 		return err == nil
 	}
