@@ -38,7 +38,7 @@ func (l *load) build(ctx context.Context, round int) error {
 	defer cancel()
 	go l.showBuild(ctx, layout, l.totals.Bytes)
 	err = dispatch.Work[worker.Built]{
-		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(buildsPerWorker, 1), Guest: l.guests(layout, hosts),
+		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(buildsPerWorker, 1), Guest: l.guests(layout, hosts), Stay: true,
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
 			return orders.send(ctx, node, route.batches[unit])
 		},

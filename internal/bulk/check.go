@@ -60,7 +60,7 @@ func (s *Service) checkShards(ctx context.Context, req worker.CheckRequest) (all
 		hosts[shard] = holders(layout.Shards[shard])
 	}
 	err = dispatch.Work[worker.Checked]{
-		Hosts: hosts, Map: s.Catalog.Map, Slots: s.workers,
+		Hosts: hosts, Map: s.Catalog.Map, Slots: s.workers, Stay: true,
 		Run: func(ctx context.Context, node placement.Node, shard int) (worker.Checked, error) {
 			one := req
 			one.Shard = shard

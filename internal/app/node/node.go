@@ -92,7 +92,7 @@ func (n *node) join(ctx context.Context) (err error) {
 	defer logClose("catalog", n.catalog.Close)
 	n.id, err = n.catalog.Join(ctx, placement.Node{
 		Name: n.Name, Addr: n.Advertise, SQLAddr: Reachable(n.SQL, n.host), Machine: n.Machine,
-		Cores: runtime.GOMAXPROCS(0), Memory: n.Memory,
+		Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: runtime.NumCPU(),
 	})
 	if err != nil {
 		return err

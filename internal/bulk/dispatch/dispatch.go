@@ -35,6 +35,9 @@ type Work[R any] struct {
 	// Guest, if set, says whether a node with nothing of its own left may run a unit
 	// that it doesn't host. The result is dropped, and a host then runs what remains of the unit.
 	Guest func(node placement.Node, unit int) bool
+	// Stay lets a node in a crowd keep its turn while it has units, since its connections and buffers
+	// serve the next one too. It is for units that leave nothing in the node's memory.
+	Stay bool
 
 	// Done gets each unit's one result. Calls of Done and Failed never overlap.
 	Done func(unit int, node placement.NodeID, result R) error
@@ -61,6 +64,8 @@ type run[R any] struct {
 	outcomes chan outcome[R]
 	layout   *placement.Map
 	slots    func(placement.Node) int
+	crowds   []*crowd
+	crowdOf  map[placement.NodeID]*crowd
 	draining bool
 }
 
@@ -82,7 +87,7 @@ func (w Work[R]) Do(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			r.fill(r.layout.Nodes[o.node])
+			r.offer(o.node)
 			lastBusy = time.Now()
 		case <-ticker.C:
 			if r.fillAll(); len(r.cancels) == 0 && time.Since(lastBusy) > patience {
@@ -95,26 +100,60 @@ func (w Work[R]) Do(ctx context.Context) error {
 
 // fillAll hands out one unit per node and pass, so that small jobs spread evenly.
 func (r *run[R]) fillAll() {
-	r.layout, _ = r.Map()
+	if layout, _ := r.Map(); layout != r.layout {
+		r.layout = layout
+		r.findCrowds()
+	}
 	r.slots = r.Slots(r.layout)
+	r.queue.findOverdue(time.Now())
+	for _, c := range r.crowds {
+		r.passTurns(c)
+	}
 	for started := true; started; {
 		started = false
-		for _, node := range r.layout.Nodes {
-			started = r.fill(node) || started
+		for id, node := range r.layout.Nodes {
+			if r.crowdOf[id] == nil && (r.startOwn(node) || r.startAsGuest(node)) {
+				started = true
+			}
 		}
 	}
 }
 
-func (r *run[R]) fill(node placement.Node) bool {
+// offer finds a unit for a node that may be free, or in a crowd for whichever has the next turn.
+func (r *run[R]) offer(id placement.NodeID) {
+	node, c := r.layout.Nodes[id], r.crowdOf[id]
+	if c == nil {
+		_ = r.startOwn(node) || r.startAsGuest(node)
+	} else if !r.Stay || !r.hasTurn(c, node) || !r.startOwn(node) {
+		r.passTurns(c)
+	}
+}
+
+func (r *run[R]) startOwn(node placement.Node) bool {
 	if r.draining || !node.Live {
 		return false
 	}
 	unit, ok := r.queue.start(node.ID, r.slots(node), time.Now())
-	if !ok && r.Guest != nil {
-		unit, ok = r.queue.visit(node.ID, r.slots(node), time.Now(), func(unit int) bool { return r.Guest(node, unit) })
+	if ok {
+		r.launch(node, unit)
 	}
-	if !ok {
+	return ok
+}
+
+func (r *run[R]) startAsGuest(node placement.Node) bool {
+	if r.draining || !node.Live || r.Guest == nil {
 		return false
+	}
+	unit, ok := r.queue.visit(node.ID, r.slots(node), time.Now(), func(unit int) bool { return r.Guest(node, unit) })
+	if ok {
+		r.launch(node, unit)
+	}
+	return ok
+}
+
+func (r *run[R]) launch(node placement.Node, unit int) {
+	if c := r.crowdOf[node.ID]; c != nil {
+		c.running++
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.cancels[attempt{unit, node.ID}] = cancel
@@ -125,12 +164,14 @@ func (r *run[R]) fill(node placement.Node) bool {
 		case <-r.ctx.Done():
 		}
 	}()
-	return true
 }
 
 func (r *run[R]) settle(o outcome[R]) error {
 	r.cancels[o.attempt]()
 	delete(r.cancels, o.attempt)
+	if c := r.crowdOf[o.node]; c != nil {
+		c.running--
+	}
 	switch {
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
@@ -140,7 +181,7 @@ func (r *run[R]) settle(o outcome[R]) error {
 	case o.err == nil && !r.queue.units[o.unit].hostedBy(o.node):
 		r.queue.handBack(o.unit, o.node, time.Now())
 		for _, host := range r.Hosts[o.unit] {
-			r.fill(r.layout.Nodes[host])
+			r.offer(host)
 		}
 		return nil
 	case o.err == nil:

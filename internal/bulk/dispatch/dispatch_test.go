@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -157,5 +159,70 @@ func TestGuestsDoTheWorkOfSlowHosts(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, len(hosts), done)
 		require.LessOrEqual(t, time.Since(began), 16*time.Second, "in virtual time; alone, the slow host takes 36 s")
+	})
+}
+
+// crowded is 30 nodes on one processor, which has four turns.
+func crowded() func() (*placement.Map, <-chan struct{}) {
+	layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{}}
+	for id := range placement.NodeID(30) {
+		layout.Nodes[id+1] = placement.Node{ID: id + 1, Live: true, Processors: 1}
+	}
+	return func() (*placement.Map, <-chan struct{}) { return layout, nil }
+}
+
+// inCrowd returns how many units each node won, and the most that ran at once.
+func inCrowd(t *testing.T, hosts [][]placement.NodeID, stay bool, took func(placement.NodeID) time.Duration) (won map[placement.NodeID]int, most int) {
+	var mu sync.Mutex
+	won, running := map[placement.NodeID]int{}, 0
+	count := func(change int) {
+		mu.Lock()
+		defer mu.Unlock()
+		running += change
+		most = max(most, running)
+	}
+	require.NoError(t, Work[struct{}]{
+		Hosts: hosts, Map: crowded(), Stay: stay,
+		Slots: func(*placement.Map) func(placement.Node) int { return func(placement.Node) int { return 1 } },
+		Run: func(ctx context.Context, node placement.Node, _ int) (struct{}, error) {
+			count(1)
+			defer count(-1)
+			wait.Sleep(ctx, took(node.ID))
+			return struct{}{}, ctx.Err()
+		},
+		Done: func(_ int, node placement.NodeID, _ struct{}) error { won[node]++; return nil },
+	}.Do(t.Context()))
+	synctest.Wait()
+	return won, most
+}
+
+func TestCrowdTakesTurns(t *testing.T) {
+	second := func(placement.NodeID) time.Duration { return time.Second }
+	synctest.Test(t, func(t *testing.T) {
+		won, most := inCrowd(t, make([][]placement.NodeID, 60), false, second)
+		require.Equal(t, 4, most)
+		require.Equal(t, slices.Repeat([]int{2}, 30), slices.Collect(maps.Values(won)), "outputs spread over every node's memory")
+	})
+	synctest.Test(t, func(t *testing.T) {
+		var hosts [][]placement.NodeID
+		for group := range placement.NodeID(8) {
+			hosts = append(hosts, slices.Repeat([][]placement.NodeID{{3*group + 1, 3*group + 2, 3*group + 3}}, 6)...)
+		}
+		won, most := inCrowd(t, hosts, true, func(id placement.NodeID) time.Duration { return time.Second + time.Duration(id) })
+		require.Equal(t, 4, most)
+		require.LessOrEqual(t, len(won), 10, "about one node of each group does its units")
+	})
+}
+
+func TestHungNodesLoseTheirTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		inCrowd(t, make([][]placement.NodeID, 60), false, func(id placement.NodeID) time.Duration {
+			if id <= 4 {
+				return time.Hour
+			}
+			return 100 * time.Millisecond
+		})
+		require.Less(t, time.Since(began), 10*time.Second, "in virtual time")
 	})
 }

@@ -46,6 +46,9 @@ type queue struct {
 	running  map[int]struct{}
 	nodes    map[placement.NodeID]*host
 	left     int
+	// overdue are the units that had been running since before due when last looked at, the oldest first.
+	overdue []int
+	due     time.Time
 	// unread has the nodes that the source has failed since a unit last succeeded.
 	unread map[placement.NodeID]bool
 	// Of the attempts that won.
@@ -154,25 +157,45 @@ func (u *unit) avoids(id placement.NodeID, now time.Time) bool {
 	return u.failedOn == id && now.Sub(u.lastFailure) < avoidFor
 }
 
-// straggler picks the longest-running unit that is worth a second attempt on an idle node.
-func (q *queue) straggler(id placement.NodeID, now time.Time) (found int, ok bool) {
+// findOverdue looks for stragglers once, and not for each of a thousand idle nodes.
+func (q *queue) findOverdue(now time.Time) {
 	mean := assumedMean
 	if won := len(q.units) - q.left; won > 0 {
 		mean = q.spent / time.Duration(won)
 	}
-	oldest := now.Add(-max(mean*5/2, min(q.longest, 5*mean)) - stragglerSlack)
+	q.due = now.Add(-max(mean*5/2, min(q.longest, 5*mean)) - stragglerSlack)
+	q.overdue = q.overdue[:0]
 	for u := range q.running {
-		candidate := &q.units[u]
-		if candidate.done || len(candidate.attempts) != 1 || candidate.avoids(id, now) || !candidate.hostedBy(id) {
-			continue
-		}
-		for _, since := range candidate.attempts {
-			if since.Before(oldest) {
-				found, ok, oldest = u, true, since
-			}
+		if q.units[u].began(now).Before(q.due) {
+			q.overdue = append(q.overdue, u)
 		}
 	}
-	return found, ok
+	slices.SortFunc(q.overdue, func(a, b int) int { return q.units[a].began(now).Compare(q.units[b].began(now)) })
+}
+
+// began is when the oldest running attempt did, or now if there is none.
+func (u *unit) began(now time.Time) time.Time {
+	for _, since := range u.attempts {
+		if since.Before(now) {
+			now = since
+		}
+	}
+	return now
+}
+
+// straggler picks the longest-running unit that is worth a second attempt on an idle node.
+func (q *queue) straggler(id placement.NodeID, now time.Time) (int, bool) {
+	for _, u := range q.overdue {
+		if c := &q.units[u]; !c.done && len(c.attempts) == 1 && c.began(now).Before(q.due) && !c.avoids(id, now) && c.hostedBy(id) {
+			return u, true
+		}
+	}
+	return 0, false
+}
+
+// unattended reports whether no node is at work on any of the units that this one hosts.
+func (q *queue) unattended(id placement.NodeID) bool {
+	return !slices.ContainsFunc(q.host(id).units, func(u int) bool { return len(q.units[u].attempts) > 0 })
 }
 
 // end removes an attempt, and returns when it began.

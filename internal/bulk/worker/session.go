@@ -71,7 +71,10 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ended, cancel)()
-		return handle(s, w.yielding(ctx), req)
+		if resp, err = handle(s, w.yielding(ctx), req); err != nil && s.ended.Err() != nil {
+			err = fault.New(fault.Fenced, "job %d has ended", s.job) // which its coordinator may not know yet
+		}
+		return resp, err
 	}
 }
 

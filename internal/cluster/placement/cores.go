@@ -1,5 +1,7 @@
 package placement
 
+import "net"
+
 // OwnCores divides each machine's cores among its live nodes, rounding down.
 func (m *Map) OwnCores() func(Node) int {
 	sharing := map[string]int{}
@@ -9,4 +11,30 @@ func (m *Map) OwnCores() func(Node) int {
 		}
 	}
 	return func(node Node) int { return node.Cores / max(sharing[node.Machine], 1) }
+}
+
+// Crowd is live nodes that share too few processors to be all at work at once.
+type Crowd struct {
+	Nodes []NodeID
+	// Turns is how many of them keep the processors busy, though each sometimes waits.
+	Turns int
+}
+
+// Crowds finds them by address too, since one Machine may stand for a whole rack.
+func (m *Map) Crowds() (crowds []Crowd) {
+	type computer struct{ machine, host string }
+	sharing := map[computer]Crowd{}
+	for _, node := range m.SortedNodes() {
+		if node.Live && node.Processors > 0 {
+			host, _, _ := net.SplitHostPort(node.Addr)
+			on := computer{node.Machine, host}
+			sharing[on] = Crowd{append(sharing[on].Nodes, node.ID), max(sharing[on].Turns, 2*node.Processors+2)}
+		}
+	}
+	for _, crowd := range sharing {
+		if len(crowd.Nodes) > crowd.Turns {
+			crowds = append(crowds, crowd)
+		}
+	}
+	return crowds
 }

@@ -22,6 +22,8 @@ type Node struct {
 	Machine string // nodes with the same value fail together
 	Cores   int
 	Memory  int64
+	// Processors are those that the node may run on, of which it uses Cores. Before 0.3.0 it is 0.
+	Processors int
 
 	// Incarnation is drawn anew each time that the node's process starts.
 	Incarnation uint64
