@@ -27,7 +27,7 @@ lint: bin/golangci-lint
 
 release:
 	$(BUILD) -o dist/$(RELEASE)/bulkhead ./cmd/bulkhead
-	cp -R $(wildcard README.md) docs deploy dist/$(RELEASE)/
+	cp -R README.md CHANGELOG.md docs journal deploy dist/$(RELEASE)/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	rm -r dist/$(RELEASE)
 

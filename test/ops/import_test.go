@@ -77,6 +77,18 @@ func TestCtrlCCancelsTheJob(t *testing.T) {
 	s.run("import", "t", s.file(1, 100)).exits(0)
 }
 
+func TestCtrlCSaysThatAnIndexBuildGoesOn(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	hold := s.Hook(holdClaimed)
+	running := s.run("sql", "CREATE INDEX by_name ON t (name)")
+	hold.Reached()
+	require.NoError(t, running.Process.Signal(os.Interrupt))
+	require.Contains(t, running.exits(130).stderr.String(), "index build goes on")
+	require.Regexp(t, s.database+`\.t +running .* \d{4}-\d\d-\d\d \d\d:\d\d:\d\d `, s.run("jobs").exits(0).stdout.String())
+	hold.Release()
+	s.run("sql", "DROP TABLE t").exits(0) // waits for the build
+}
+
 func TestDetachFollowAndCancel(t *testing.T) {
 	s := newSession(t, shared.Get(t))
 	hold := s.Hook(holdClaimed)

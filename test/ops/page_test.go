@@ -109,7 +109,7 @@ func TestPageShows400NodesOnOneScreen(t *testing.T) {
 		}
 	}
 	report.Nodes[136].State, report.Shards[2000] = health.Down, health.Degraded
-	pages := console.New("node", "secret")
+	pages := console.New("node", "test", "secret")
 	pages.ShowCluster(func(context.Context) (*health.Report, error) { return report, nil }, func(context.Context) ([]catalog.Job, error) { return nil, nil })
 	server := httptest.NewServer(pages)
 	defer server.Close()

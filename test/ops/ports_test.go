@@ -131,6 +131,8 @@ func TestMetricsHealthAndLogs(t *testing.T) {
 			status, body := get(t, m, path, s.Local.MonitorPassword)
 			require.Equal(t, http.StatusOK, status, "%s %s: %s", m.Name, path, body)
 		}
+		_, own := get(t, m, "/metrics", s.Local.MonitorPassword)
+		require.Contains(t, own, `bulkhead_build_info{version="(devel)"} 1`)
 		log := s.Log(m.Name)
 		require.NotContains(t, log, s.Local.Password)
 		require.NotContains(t, log, s.Local.MonitorPassword)

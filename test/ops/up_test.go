@@ -110,7 +110,21 @@ func TestStartingMembersSayWhomTheyWaitFor(t *testing.T) {
 	require.Contains(t, s.run("status").exits(75).stderr.String(), "/readyz")
 
 	s.Launch("meta-3")
-	s.run("status", "--wait", "1m").exits(0)
+	require.Regexp(t, `meta-3 .* \(devel\)`, s.run("status", "--wait", "1m").exits(0).stdout.String(), "a meta's version")
 	status, _ := get(t, s.Node(1), "/", s.Local.MonitorPassword)
 	require.Equal(t, http.StatusOK, status)
+}
+
+func TestNodeOfANewClusterSaysThatOthersAreMissing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 2})
+	c.Wipe("meta-1", "node-1", "node-2")
+	c.Local.Founded = false
+	c.Launch("meta-1", "node-1")
+	require.Eventually(t, func() bool {
+		_, after, _ := strings.Cut(c.Log("node-1"), `"serving"`)
+		return strings.Contains(after, "as many nodes")
+	}, time.Minute, 100*time.Millisecond)
+	_, body := get(t, c.Node(1), "/readyz", c.Local.MonitorPassword)
+	require.Contains(t, body, "--nodes says: 1 so far")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -62,13 +63,14 @@ func (c client) listJobs() error {
 		}
 		return printJSON(c.Command, rows)
 	}
-	out := newTable(c.OutOrStdout(), "JOB", "KIND", "TABLE", "STATE", "PHASE", "ROWS", "SECONDS", "LABEL", "ERROR")
+	out := newTable(c.OutOrStdout(), "JOB", "KIND", "TABLE", "STATE", "PHASE", "ROWS", "CREATED (UTC)", "SECONDS", "LABEL", "ERROR")
 	for _, job := range jobs {
 		phase := ""
 		if job.Running() {
 			phase = fmt.Sprintf("%s, %.0f%%", phaseOf(job), 100*job.Progress)
 		}
-		out.row(job.ID, job.Kind, job.Database+"."+job.Table, job.State, phase, job.Rows, fmt.Sprintf("%.1f", job.Seconds()), job.Label, job.Error)
+		created, _, _ := strings.Cut(job.Created, ".")
+		out.row(job.ID, job.Kind, job.Database+"."+job.Table, job.State, phase, job.Rows, created, fmt.Sprintf("%.1f", job.Seconds()), job.Label, job.Error)
 	}
 	return out.Flush()
 }

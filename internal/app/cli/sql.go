@@ -8,6 +8,9 @@ import (
 	"bulkhead/internal/app/sqlclient"
 )
 
+var errInterrupted = errors.New("interrupted, but the statement may still take effect. " +
+	"An import or index build goes on: `bulkhead jobs` lists it, and `bulkhead jobs ID --cancel` ends it")
+
 func sqlCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
 		Use:   "sql STATEMENT...",
@@ -21,7 +24,9 @@ func sqlCommand() *cobra.Command {
 		}
 		defer session.Close()
 		for _, statement := range statements {
-			if err := c.query(session, statement); err != nil {
+			if err := c.query(session, statement); err != nil && c.Context().Err() != nil {
+				return errInterrupted
+			} else if err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,7 +64,7 @@ func (c client) printStatus(r health.Report) error {
 		if meta.Elected {
 			state += ", elected"
 		}
-		out.row(meta.Name, "meta", state, meta.Addr, "", "", "", "", "")
+		out.row(meta.Name, "meta", state, meta.Addr, "", "", "", "", meta.Version)
 	}
 	hidden := 0
 	for _, node := range r.Nodes {
@@ -71,7 +73,7 @@ func (c client) printStatus(r health.Report) error {
 			continue
 		}
 		free := humanize.Bytes(node.DiskFree)
-		if node.State == health.Down || node.State == health.GivenUp {
+		if node.Version == "" { // it did not answer
 			free = ""
 		}
 		out.row(node.Name, "node", node.State, node.SQLAddr, node.Machine, node.Replicas, node.Leads, free, node.Version)
@@ -81,6 +83,9 @@ func (c client) printStatus(r health.Report) error {
 	}
 	fmt.Fprintf(out, "\nShards: %d whole, %d moving, %d degraded, %d unavailable.\n",
 		r.Count(health.Whole), r.Count(health.Moving), r.Count(health.Degraded), r.Count(health.Unavailable))
+	if versions := nodeVersions(r.Nodes); len(versions) > 1 {
+		out.row("Nodes by version: " + strings.Join(versions, ", ") + ".")
+	}
 	for _, fence := range r.Fences {
 		line := fence.Table + " is free"
 		if fence.Holder != 0 {
@@ -102,4 +107,18 @@ func (c client) printStatus(r health.Report) error {
 		out.row("It is safe to restart one member.")
 	}
 	return out.Flush()
+}
+
+// nodeVersions shows how far an upgrade has come, also where the nodes are too many to list.
+func nodeVersions(nodes []health.Node) (counted []string) {
+	counts := map[string]int{}
+	for _, node := range nodes {
+		if node.Version != "" {
+			counts[node.Version]++
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(counts)) {
+		counted = append(counted, fmt.Sprintf("%d on %s", counts[version], version))
+	}
+	return counted
 }

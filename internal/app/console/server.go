@@ -39,9 +39,12 @@ type Server struct {
 }
 
 // New makes a server that has the process's metrics and is not yet ready.
-func New(role, password string) *Server {
+func New(role, version, password string) *Server {
 	s := &Server{Registry: prometheus.NewRegistry(), mux: http.NewServeMux(), password: password}
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bulkhead_build_info", Help: "The version of the binary.", ConstLabels: prometheus.Labels{"version": version},
+	}, func() float64 { return 1 }))
 	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	s.mux.HandleFunc("/readyz", s.serveStarting)
@@ -54,11 +57,14 @@ func New(role, password string) *Server {
 
 // Starting makes a node's paths give explain's lines, until Started and ShowCluster take them over.
 func (s *Server) Starting(explain func(context.Context) []string) {
-	s.explain.Store(&explain)
+	s.Explain(explain)
 	for _, path := range []string{"/{$}", "/status.json", "/metrics/cluster"} {
 		s.mux.HandleFunc(path, s.serveStarting)
 	}
 }
+
+// Explain replaces what Starting was given, once the node waits for something else.
+func (s *Server) Explain(explain func(context.Context) []string) { s.explain.Store(&explain) }
 
 func (s *Server) serveStarting(w http.ResponseWriter, r *http.Request) {
 	lines := []string{"starting"}

@@ -57,7 +57,7 @@ func (m Member) run(ctx context.Context, role string, body func(context.Context,
 
 	slog.Info("starting", "role", role, "version", m.Version, "listen", m.Listen, "http", m.HTTP)
 	tasks, life := errgroup.WithContext(ctx)
-	p := process{tls: config, console: console.New(role, password), tasks: tasks}
+	p := process{tls: config, console: console.New(role, m.Version, password), tasks: tasks}
 	tasks.Go(func() error { return p.console.Serve(life, listener, pki.Public(config)) })
 	tasks.Go(func() error { return body(life, p) })
 	if err := tasks.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

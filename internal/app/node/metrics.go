@@ -37,10 +37,10 @@ type collector struct {
 func (c *collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
 
 func (c *collector) Collect(out chan<- prometheus.Metric) {
-	send := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("bulkhead_"+name, help, nil, labels), kind, value)
+	send := func(kind prometheus.ValueType, name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("bulkhead_"+name, help, nil, nil), kind, value)
 	}
-	gauge := func(name, help string, value float64) { send(prometheus.GaugeValue, name, help, value, nil) }
+	gauge := func(name, help string, value float64) { send(prometheus.GaugeValue, name, help, value) }
 
 	self := c.doctor.Self()
 	var leads, behind, down float64
@@ -48,7 +48,6 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 		leads += console.Count(replica.Leads)
 		behind += console.Count(!replica.Counts)
 	}
-	send(prometheus.GaugeValue, "build_info", "The version of the binary.", 1, prometheus.Labels{"version": self.Version})
 	gauge("replicas", "Replicas on this node.", float64(len(self.Replicas)))
 	gauge("replicas_leading", "Replicas on this node that lead their shards.", leads)
 	gauge("replicas_catching_up", "Replicas on this node that don't count towards a majority yet.", behind)
@@ -63,5 +62,5 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	pebble := c.store.Metrics()
 	gauge("store_bytes", "Disk space of this node's rows and indexes.", float64(pebble.DiskSpaceUsage()))
 	gauge("store_read_amplification", "Sorted runs that a read may have to look in.", float64(pebble.ReadAmp()))
-	send(prometheus.CounterValue, "store_compaction_seconds_total", "Time spent in compactions.", pebble.Compact.Duration.Seconds(), nil)
+	send(prometheus.CounterValue, "store_compaction_seconds_total", "Time spent in compactions.", pebble.Compact.Duration.Seconds())
 }

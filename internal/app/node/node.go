@@ -98,7 +98,7 @@ func (n *node) join(ctx context.Context) (err error) {
 		return err
 	}
 	joined()
-	if err := awaitShards(ctx, n.catalog); err != nil {
+	if err := n.awaitShards(ctx, n.catalog); err != nil {
 		return err
 	}
 	return n.openStore(ctx)
@@ -166,22 +166,6 @@ func Reachable(listen, host string) string {
 		return net.JoinHostPort(host, port)
 	}
 	return listen
-}
-
-// awaitShards waits, in a new cluster, until meta has placed the shards.
-func awaitShards(ctx context.Context, cat *catalog.Catalog) error {
-	m, changed := cat.Map()
-	if len(m.Shards) == 0 {
-		slog.Info("waiting until as many nodes have joined as the metas' --nodes says", "joined", len(m.Nodes))
-	}
-	for ; len(m.Shards) == 0; m, changed = cat.Map() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
 }
 
 // serve runs a port. Its failure ends the process, unless that is ending anyway.

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -26,4 +28,27 @@ func (p process) explainStart(ctx context.Context, client *wire.Client, addrs []
 		}
 	}()
 	return joined
+}
+
+// awaitShards waits, in a new cluster, until meta has placed the shards.
+func (p process) awaitShards(ctx context.Context, cat *catalog.Catalog) error {
+	const why = "waiting until as many nodes have joined as the metas' --nodes says"
+	p.console.Explain(func(context.Context) []string {
+		if m, _ := cat.Map(); len(m.Shards) == 0 {
+			return []string{fmt.Sprintf("%s: %d so far", why, len(m.Nodes))}
+		}
+		return []string{"opening the store"}
+	})
+	m, changed := cat.Map()
+	if len(m.Shards) == 0 {
+		slog.Info(why, "joined", len(m.Nodes))
+	}
+	for ; len(m.Shards) == 0; m, changed = cat.Map() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }

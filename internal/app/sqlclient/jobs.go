@@ -42,6 +42,7 @@ type Job struct {
 	WaitingFor  uint64     `json:"waiting_for"`
 	Error       string     `json:"error"`
 	ErrorKind   fault.Kind `json:"error_kind"`
+	Created     string     `json:"created"`
 	Timeline    []Phase    `json:"timeline"`
 
 	// Row has every column.

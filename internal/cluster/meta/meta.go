@@ -37,8 +37,8 @@ const maxShards = 0xFF00
 
 // Config describes one meta.
 type Config struct {
-	Name, Dir string
-	Certs     pki.Dir
+	Name, Dir, Version string
+	Certs              pki.Dir
 	// Listen is the host:port to bind. It defaults to this meta's entry in Peers.
 	Listen string
 	// Peers has every meta's host:port by name, this one's too. All metas get the same.
@@ -165,7 +165,7 @@ func (s *server) status() metarpc.Status {
 	s.mu.Lock()
 	status := s.self
 	s.mu.Unlock()
-	status.Name, status.Peers, status.GivenUp = s.Name, s.Peers, s.givenUp.list()
+	status.Name, status.Version, status.Peers, status.GivenUp = s.Name, s.Version, s.Peers, s.givenUp.list()
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil

@@ -82,7 +82,7 @@ func title(role, name string) string {
 
 func (r *Report) assessMetas(metas []metarpc.Status) {
 	for _, status := range metas {
-		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, State: Up}
+		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, Version: status.Version, State: Up}
 		switch {
 		case status.Quorate:
 		case status.Full:

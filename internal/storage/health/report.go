@@ -27,6 +27,7 @@ type Meta struct {
 	Name    string      `json:"name"`
 	State   MemberState `json:"state"`
 	Elected bool        `json:"elected"`
+	Version string      `json:"version,omitempty"`
 }
 
 // MemberState is a word for how a member is.

@@ -85,7 +85,7 @@ const (
 
 // Status is what a meta says of itself.
 type Status struct {
-	Name string
+	Name, Version string
 	// Addr, Live and Silence, which says why it is not Live, are filled in by the caller.
 	Addr    string
 	Live    bool
