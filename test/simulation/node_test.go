@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/shard"
 )
@@ -106,22 +106,46 @@ func (a *actor) crash(n *node) {
 	}
 }
 
-// unpack turns one in so many of a node's runs into plain entries, which no other node does at that time.
-func (a *actor) unpack(n *node, oneIn uint64) {
+// tidy turns one in so many of a node's runs into plain entries, and merges
+// most of the others that have settled. No other node does at that time.
+func (a *actor) tidy(n *node, oneIn uint64) {
 	salt := a.rand.Uint64()
-	a.must(n.machine.Unpack(a.ctx, func(lanes []packed.Lane) (due []*packed.Run) {
-		for _, run := range slices.Concat(lanes...) {
+	a.must(n.machine.Tidy(a.ctx, func(stack shard.Stack) (chores shard.Chores) {
+		for i, run := range slices.Concat(stack.Settled, stack.Recent) {
 			if run.Erased > 0 && run.Erased < run.Entries {
 				a.count("run with a rewritten page")
 			}
-			if xxh3.HashSeed(run.First, salt)%oneIn == 0 {
+			if lot := xxh3.HashSeed(run.First, salt); lot%oneIn == 0 {
 				a.count("run unpacked")
-				due = append(due, run)
+				chores.Unpack = append(chores.Unpack, run)
+			} else if i < len(stack.Settled) && lot%5 > 0 {
+				a.count("run merged")
+				chores.Merge = append(chores.Merge, run)
 			}
 		}
-		return due
+		return chores
 	}))
 	a.must(n.machine.Reclaim(a.ctx))
+}
+
+// contentOf is a replica's snapshot. Data below the safe point lacks its version, which a merge may have changed.
+func (a *actor) contentOf(n *node, id int) (content []string) {
+	garbage, err := n.machine.Garbage(id, 0)
+	a.must(err)
+	rest := a.snapshotOf(n, id)[1:]
+	field := func() []byte {
+		size, head := binary.Uvarint(rest)
+		field := rest[head:][:size]
+		rest = rest[head+int(size):]
+		return field
+	}
+	for len(rest) > 0 {
+		if stored := field(); len(stored) > 0 {
+			key, version := mvcc.Decode(stored)
+			content = append(content, fmt.Sprintf("%x@%d=%x", key, max(version, garbage.Safe), field()))
+		}
+	}
+	return slices.Compact(content)
 }
 
 func (a *actor) snapshotOf(n *node, id int) []byte {

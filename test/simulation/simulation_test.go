@@ -53,7 +53,7 @@ var mustHappen = []string{
 	"index_build succeeded", "index_build cancelled", "index_build failed: duplicate", "index_build failed: corrupt",
 	"re-plan", "takeover", "coordinator fenced", "write met a staged key", "transaction taken for abandoned", "reader too old",
 	"blind insert confirmed", "actor killed", "request late or lost", "reply lost", "replica crashed", "replica rebuilt",
-	"run with a rewritten page", "run unpacked",
+	"run with a rewritten page", "run unpacked", "run merged",
 }
 
 func TestSchedules(t *testing.T) {

@@ -1,10 +1,10 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,10 +20,10 @@ import (
 const (
 	shards = 3
 	// Times are in ticks. A message takes about four, and a quiet import a few hundred.
-	stormLasts  = 2500
-	deadline    = stormLasts + 10_000
-	pollEvery   = 40
-	unpackEvery = 800
+	stormLasts = 2500
+	deadline   = stormLasts + 10_000
+	pollEvery  = 40
+	tidyEvery  = 300
 )
 
 var addIndex = []schema.Clause{
@@ -126,7 +126,7 @@ func (a *actor) storm() {
 	every(w.interrupts, (*actor).interrupt)
 	every(2*pollEvery, (*actor).supervise)
 	every(w.nodeFaults, (*actor).breakNode)
-	every(unpackEvery, func(a *actor) { a.unpack(pick(a.rand, a.nodes...), 2) })
+	every(tidyEvery, func(a *actor) { a.tidy(pick(a.rand, a.nodes...), 6) })
 	every(w.safePoints, func(a *actor) { a.keepHouse(pick[int64](a.rand, 0, 0, 6)) })
 	every(w.upkeeps, func(a *actor) {
 		a.expect(a.onAnyNode().upkeep(a.rand.IntN(shards)), fault.Conflict, fault.Unavailable, fault.NotLeader)
@@ -172,12 +172,12 @@ func (a *actor) checkRecovery() {
 		for id := range shards {
 			a.catchUp(n, id)
 		}
-		a.unpack(n, 1)
+		a.tidy(n, 1)
 	}
 	at, view = a.timestamp("begin to read")
 	a.must(a.readAt(at, tableIn(view)))
 	for id := range shards {
-		if !bytes.Equal(a.snapshotOf(a.nodes[0], id), a.snapshotOf(a.nodes[1], id)) {
+		if !slices.Equal(a.contentOf(a.nodes[0], id), a.contentOf(a.nodes[1], id)) {
 			a.fail("replicas differ: shard %d", id)
 		}
 		holders, err := a.nodes[0].machine.Holders(id, at)

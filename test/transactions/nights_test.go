@@ -36,26 +36,36 @@ func (p parcels) check(f *fixture) {
 	f.gives("SELECT COUNT(*) FROM t WHERE kg >= 50", fmt.Sprint(heavy))
 }
 
-// Every night's keys fall between those of the others, so runs pile up, lose entries and are unpacked.
+// checkFor is for collection and merging, which have a round every 3 seconds and tell no client. No answer may depend on them.
+func (p parcels) checkFor(f *fixture, length time.Duration) {
+	f.t.Helper()
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		p.check(f)
+	}
+}
+
+// importOfParcels writes a file of parcels, and returns the statement that imports it.
+func (f *fixture) importOfParcels(name string, ids []int) string {
+	var text strings.Builder
+	text.WriteString("id,code,kg\n")
+	for _, id := range ids {
+		fmt.Fprintf(&text, "%d,c%d,%d\n", id, id, id%100)
+	}
+	return fmt.Sprintf("IMPORT INTO t (id, code, kg) FROM '%s'", f.WriteFile(name+".csv", []byte(text.String())))
+}
+
+// Every night's keys fall between those of the others, so runs pile up, lose entries and are rewritten.
 func TestOverlappingNightsMatchAModel(t *testing.T) {
 	t.Parallel()
 	f := on(t, testcluster.Start(t, testcluster.Options{Shards: 3}), "SET GLOBAL version_retention_seconds = 1",
 		"CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(20), code VARCHAR(20), kg INT, UNIQUE KEY by_code (code))")
 	random, want := rand.New(rand.NewPCG(1, 2)), parcels{}
 	ids := random.Perm(nights * rowsANight)
-	load := func(name string, ids []int) string {
-		var text strings.Builder
-		text.WriteString("id,code,kg\n")
-		for _, id := range ids {
-			fmt.Fprintf(&text, "%d,c%d,%d\n", id, id, id%100)
-		}
-		return fmt.Sprintf("IMPORT INTO t (id, code, kg) FROM '%s'", f.WriteFile(name+".csv", []byte(text.String())))
-	}
 	var deleted []int
 	for night := range nights {
 		fresh := slices.Concat(ids[night*rowsANight:][:rowsANight], deleted[:len(deleted)/2])
 		deleted = deleted[len(deleted)/2:]
-		f.exec(load(fmt.Sprint("night", night), fresh))
+		f.exec(f.importOfParcels(fmt.Sprint("night", night), fresh))
 		for _, id := range fresh {
 			want[id] = parcel{id, id % 100}
 		}
@@ -79,10 +89,7 @@ func TestOverlappingNightsMatchAModel(t *testing.T) {
 		}
 		want.check(f)
 	}
-	// Nothing tells a client of collection and unpacking, which have a round every 3 seconds. No answer may depend on them.
-	for end := time.Now().Add(7 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-		want.check(f)
-	}
+	want.checkFor(f, 7*time.Second)
 	f.Wipe("node-3")
 	f.Restart("node-3")
 	f.awaitReplicas()
@@ -90,9 +97,43 @@ func TestOverlappingNightsMatchAModel(t *testing.T) {
 	f.exec("CREATE INDEX by_kg ON t (kg, added)")
 	want.check(f)
 	f.gives("SELECT SUM(added) FROM t", fmt.Sprint(7*len(want)))
-	require.Equal(t, erDuplicate, testcluster.ErrorCode(run(f.dbs[1], load("again", slices.Sorted(maps.Keys(want))[:1]))))
+	require.Equal(t, erDuplicate, testcluster.ErrorCode(run(f.dbs[1], f.importOfParcels("again", slices.Sorted(maps.Keys(want))[:1]))))
 	require.Equal(t, "OK", f.verdict("t"))
 
 	f.exec("TRUNCATE t")
 	f.gives("SELECT COUNT(*) FROM t", "0")
+}
+
+// A node dies with a merge's copy stored beside its runs. Rows that are deleted afterwards must leave both.
+func TestKillsDuringMergesLoseAndBringBackNothing(t *testing.T) {
+	t.Parallel()
+	f := on(t, testcluster.Start(t, testcluster.Options{Shards: 3, Hooks: true}), "SET GLOBAL version_retention_seconds = 1",
+		"CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(20), kg INT, UNIQUE KEY by_code (code), KEY by_kg (kg))")
+	ids, want := rand.New(rand.NewPCG(3, 4)).Perm(3*12*rowsANight), parcels{}
+	for round, node := range []string{"node-1", "node-2", "node-3"} {
+		merging := f.Hook("mid-merge", node)
+		for range 12 { // too few to be unpacked
+			f.exec(f.importOfParcels(fmt.Sprint("night", len(ids)), ids[:rowsANight]))
+			for _, id := range ids[:rowsANight] {
+				want[id] = parcel{id, id % 100}
+			}
+			ids = ids[rowsANight:]
+		}
+		merging.Reached()
+		want.check(f)
+		f.Kill(node)
+		merging.Release()
+		f.Restart(node)
+		f.awaitReplicas()
+		f.exec(fmt.Sprintf("DELETE FROM t WHERE id %% 7 = %d", round))
+		maps.DeleteFunc(want, func(id int, _ parcel) bool { return id%7 == round })
+		want.checkFor(f, 5*time.Second)
+	}
+	for _, node := range []string{"node-1", "node-2"} { // so that other replicas lead
+		f.Restart(node)
+		f.awaitReplicas()
+		want.check(f)
+		require.Equal(t, "OK", f.verdict("t"))
+	}
+	require.Equal(t, erDuplicate, testcluster.ErrorCode(run(f.dbs[1], f.importOfParcels("again", slices.Sorted(maps.Keys(want))[:1]))))
 }

@@ -51,7 +51,7 @@ func (id *runID) keyOf(stored []byte, kind byte) (key []byte, ok bool) {
 	return stored[len(id)+1 : len(stored)-1], true
 }
 
-// Run is one file of a load: entries of one index and one version, in key order.
+// Run is one file of a load, or of a merge: entries of one index and one version, in key order.
 type Run struct {
 	id runID
 	// First and Last bound its keys, which lack their prefix.
@@ -113,7 +113,7 @@ type Lane []*Run
 // Runs has the lanes of each index, by its prefix. It is replaced, never modified.
 type Runs map[string][]Lane
 
-// Of returns the lanes of the index that key belongs to. The largest run is in the first.
+// Of returns the lanes of the index that key belongs to.
 func (rs Runs) Of(key []byte) []Lane { return rs[string(key[:codec.PrefixLen])] }
 
 // ReadMemory is about what a reader of key's index holds at worst, for its longest entries.
@@ -146,28 +146,24 @@ func (rs Runs) change(out, in []*Run) Runs {
 	maps.Copy(next, rs)
 	for prefix, added := range changed {
 		kept := slices.DeleteFunc(slices.Concat(rs[prefix]...), func(r *Run) bool { return gone[r.id] })
-		if next[prefix] = arrange(append(kept, added...)); next[prefix] == nil {
+		if next[prefix] = Arrange(append(kept, added...)); next[prefix] == nil {
 			delete(next, prefix)
 		}
 	}
 	return next
 }
 
-// arrange puts each run, the largest first, in the first lane that has room for it.
-func arrange(runs []*Run) (lanes []Lane) {
+// Arrange sorts runs of one index, and puts them in the fewest lanes.
+func Arrange(runs []*Run) (lanes []Lane) {
 	slices.SortFunc(runs, func(a, b *Run) int {
-		return cmp.Or(cmp.Compare(b.Entries, a.Entries), bytes.Compare(a.id[:], b.id[:]))
+		return cmp.Or(bytes.Compare(a.First, b.First), bytes.Compare(a.id[:], b.id[:]))
 	})
 	for _, r := range runs {
-		for i := 0; ; i++ {
-			if i == len(lanes) {
-				lanes = append(lanes, nil)
-			}
-			if at := lanes[i].reaching(r.First); at == len(lanes[i]) || bytes.Compare(lanes[i][at].First, r.Last) > 0 {
-				lanes[i] = slices.Insert(lanes[i], at, r)
-				break
-			}
+		i := slices.IndexFunc(lanes, func(l Lane) bool { return bytes.Compare(l[len(l)-1].Last, r.First) < 0 })
+		if i < 0 {
+			i, lanes = len(lanes), append(lanes, nil)
 		}
+		lanes[i] = append(lanes[i], r)
 	}
 	return lanes
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/parquet-go/parquet-go/bloom"
 
@@ -52,11 +53,14 @@ type Writer struct {
 type record struct{ key, value []byte }
 
 // NewWriter writes to w. Closing the writer closes w, also after an error.
-func NewWriter(w io.WriteCloser, t Target) *Writer {
+func NewWriter(w io.WriteCloser, t Target) *Writer { return NewStoreWriter(writable{w}, t) }
+
+// NewStoreWriter is NewWriter for a file of Pebble's.
+func NewStoreWriter(w objstorage.Writable, t Target) *Writer {
 	options := mvcc.WriterOptions()
 	options.BlockSize, options.Compression, options.FilterPolicy = blockSize, sstable.NoCompression, nil
 	return &Writer{
-		run: Run{id: newRunID(t.Prefix, t.Version, t.File)}, sst: sstable.NewWriter(writable{w}, options),
+		run: Run{id: newRunID(t.Prefix, t.Version, t.File)}, sst: sstable.NewWriter(w, options),
 		page: pages.NewBuilder(t.Layout), filtered: t.Filtered, bare: bytes.Clone(t.Prefix),
 	}
 }
@@ -124,6 +128,9 @@ func (w *Writer) Close() error {
 	}
 	return errors.Join(err, w.sst.Close())
 }
+
+// Run returns what it wrote, after Close.
+func (w *Writer) Run() *Run { return new(w.run) }
 
 type writable struct{ to io.WriteCloser }
 

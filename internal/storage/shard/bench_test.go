@@ -102,13 +102,21 @@ func BenchmarkLink(b *testing.B) {
 	}
 }
 
-func BenchmarkUnpack(b *testing.B) {
-	for b.Loop() {
-		b.StopTimer()
-		r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), maxLanes+1, "12345678")
-		b.StartTimer()
-		require.NoError(b, r.Unpack(b.Context(), Burdens))
-		require.Len(b, r.lanes(), 1)
+func BenchmarkRewrite(b *testing.B) {
+	for name, choose := range map[string]func(Stack) Chores{
+		"merge":  mergeSettled,
+		"unpack": func(s Stack) Chores { return Chores{Unpack: s.Settled} },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), fanIn+1, "12345678")
+				r.collectAll(r.now())
+				b.StartTimer()
+				r.tidy(choose)
+				require.LessOrEqual(b, len(r.lanes()), 2)
+			}
+			reportPerKey(b, fanIn*nightKeys)
+		})
 	}
-	reportPerKey(b, maxLanes*nightKeys)
 }

@@ -24,6 +24,8 @@ type Garbage struct {
 	Safe mvcc.Timestamp
 	// Versions is set if there are old versions.
 	Versions bool
+	// Loads is set if the safe point would pass a load's runs, which lets earlier ones be merged.
+	Loads bool
 	// Records are some of the outcomes of old transactions.
 	Records []Decide
 	// Indexes are all that have keys on the shard, in use or not.
@@ -57,9 +59,12 @@ func (m *Machine) Garbage(shard int, safe mvcc.Timestamp) (g Garbage, err error)
 	s := m.shard(shard)
 	s.mu.RLock()
 	g.Safe = s.reachable(safe)
-	queue, runs := s.queue(g.Safe), s.runs
+	queue, runs, was := s.queue(g.Safe), s.runs, s.header.Safe
 	s.mu.RUnlock()
 
+	for _, lanes := range runs {
+		g.Loads = g.Loads || slices.ContainsFunc(slices.Concat(lanes...), func(run *packed.Run) bool { return was <= run.Version() && run.Version() < g.Safe })
+	}
 	versionsErr := walk(m.db, queue, func(_, _ []byte) (bool, error) {
 		g.Versions = true
 		return false, nil

@@ -15,7 +15,7 @@ func (r *rig) collectAll(safe mvcc.Timestamp) {
 	for {
 		garbage, err := r.Garbage(testShard, safe)
 		require.NoError(r.t, err)
-		if !garbage.Versions && len(garbage.Records) == 0 {
+		if !garbage.Versions && !garbage.Loads && len(garbage.Records) == 0 {
 			return
 		}
 		command := &Collect{Safe: safe}
@@ -106,7 +106,7 @@ func TestSpaceComesBack(t *testing.T) {
 			r.importRandom(rows)
 			full := r.diskUsage()
 			remove(r)
-			require.NoError(t, r.Unpack(t.Context(), Burdens))
+			r.tidy(Burdens)
 			require.NoError(t, r.Reclaim(t.Context()))
 			require.Less(t, r.diskUsage(), full/20)
 		})

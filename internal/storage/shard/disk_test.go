@@ -139,7 +139,7 @@ func TestUnpackingLeavesAFullDiskAlone(t *testing.T) {
 				room, rooms = rooms[0], rooms[1:]
 				return room, nil
 			}
-			u := r.unpacking(everyRun(r.lanes()))
+			u := r.rewrites(unpackEvery)[0]
 			u.slice = 8 << 10
 			require.True(t, fault.Is(u.run(t.Context()), fault.NoSpace))
 			require.Less(t, r.count(dataSpan(testShard)), 100)
@@ -153,7 +153,7 @@ func TestAFailedUnpackingHoldsUpNoOther(t *testing.T) {
 		r.importAll(map[string]string{"a": "1"})
 	}
 	r.once(errorfs.OpCreate, "scratch", broken)
-	require.ErrorIs(t, r.Unpack(t.Context(), everyRun), errorfs.ErrInjected)
+	require.ErrorIs(t, r.Tidy(t.Context(), unpackEvery), errorfs.ErrInjected)
 	require.Len(t, r.shard(testShard).runs, 1)
 	r.sees(r.snapshot(), "a=1")
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -171,13 +172,22 @@ func (s *scratchFiles) newPath() string {
 	return path
 }
 
-// create starts an SST, which closing the writer syncs.
-func (s *scratchFiles) create() (*sstable.Writer, error) {
+// createFile starts a file, which finishing syncs.
+func (s *scratchFiles) createFile() (objstorage.Writable, error) {
 	f, err := s.m.fs.Create(s.newPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), mvcc.WriterOptions()), nil
+	return objstorageprovider.NewFileWritable(f), nil
+}
+
+// create starts an SST of plain entries.
+func (s *scratchFiles) create() (*sstable.Writer, error) {
+	f, err := s.createFile()
+	if err != nil {
+		return nil, err
+	}
+	return sstable.NewWriter(f, mvcc.WriterOptions()), nil
 }
 
 // remove deletes those that Ingest has not.

@@ -39,7 +39,7 @@ type Config struct {
 	FilePath func(shard int, f replica.File) string
 	// Mend, if set, is called before staged files are used, to replace any that are lost or damaged.
 	Mend func(shard int, files []replica.File) error
-	// Room, if set, returns how many bytes of the disk Unpack may still take.
+	// Room, if set, returns how many bytes of the disk Tidy may still take.
 	Room func() (uint64, error)
 }
 
@@ -84,7 +84,7 @@ type state struct {
 	dropped bool
 	header  header
 	locks   *lockTable
-	// runs also changes when some are unpacked, so even who applies reads it under mu.
+	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
 	// erasing is held, before mu, by whoever takes entries away or stores copies of them.
 	erasing sync.Mutex

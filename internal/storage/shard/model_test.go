@@ -21,7 +21,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 )
 
@@ -101,15 +100,7 @@ func (m *model) change() {
 	defer m.remember()
 	switch value, action := fmt.Sprint("v", len(m.log)), m.random.IntN(14); {
 	case action < 5:
-		fresh := map[string]string{}
-		for _, name := range m.stretch() {
-			if m.latest[name] == "" {
-				fresh[name] = value
-			}
-		}
-		if maps.Copy(m.latest, fresh); len(fresh) > 0 {
-			m.importAll(fresh)
-		}
+		m.importSome(value)
 	case action < 10:
 		changes, deleting := map[string]Mutation{}, m.random.IntN(3) > 0
 		for _, name := range m.stretch() {
@@ -121,9 +112,47 @@ func (m *model) change() {
 		m.write(slices.Collect(maps.Values(changes))...)
 	case action < 13:
 		m.kept = m.kept[m.random.IntN(len(m.kept)):]
-		m.collectAll(m.kept[0].snapshot.At)
+		if safe := m.kept[0].snapshot.At; action == 10 {
+			m.do(Command{Collect: &Collect{Safe: safe}}) // may leave garbage below the safe point
+		} else {
+			m.collectAll(safe)
+		}
 	case len(m.log) > 0:
 		m.reinstall()
+	}
+}
+
+func (m *model) importSome(value string) {
+	fresh := map[string]string{}
+	for _, name := range m.stretch() {
+		if m.latest[name] == "" {
+			fresh[name] = value
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	load := m.claim(false)
+	m.stage(load, fresh)
+	m.prepare(load)
+	require.Empty(m.t, m.conflicts(load))
+	m.remember() // a reader that is newer than the load, and must never see it
+	m.publish(load)
+	m.end(load, true)
+	maps.Copy(m.latest, fresh)
+}
+
+// atRandom merges some runs, and unpacks fewer.
+func atRandom(random *rand.Rand) func(Stack) Chores {
+	return func(s Stack) (c Chores) {
+		for i, run := range slices.Concat(s.Settled, s.Recent) {
+			if n := random.IntN(8); n == 0 {
+				c.Unpack = append(c.Unpack, run)
+			} else if n > 2 && i < len(s.Settled) {
+				c.Merge = append(c.Merge, run)
+			}
+		}
+		return c
 	}
 }
 
@@ -131,28 +160,31 @@ func (m *model) change() {
 func (m *model) endsClean(r *rig) {
 	r.unpackAll()
 	require.NoError(m.t, moment{m.snapshot(), m.latest}.check(r, m.random))
-	require.Equal(m.t, len(m.latest), r.count(dataSpan(testShard)), "one version of each key, and no tombstone")
+	require.NoError(m.t, walk(r.db, dataSpan(testShard), func(stored, value []byte) (bool, error) {
+		key, _ := mvcc.Decode(stored) // it is there twice if a merge was cut short
+		require.Equal(m.t, string(mvcc.Live)+m.latest[string(key[codec.PrefixLen:])], string(value), "no old value, and no tombstone")
+		return true, nil
+	}))
 	require.Zero(m.t, r.count(dataSpan(testShard).packed()))
 }
 
-func TestRunsMatchAModelWhileErasedAndUnpacked(t *testing.T) {
+func TestRunsMatchAModelWhileErasedAndRewritten(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
-			var copying *unpacking
-			for range 150 {
+			var copying []*rewrite
+			for range 200 {
 				switch action := m.random.IntN(20); {
-				case action < 5 && copying != nil:
-					copying.slice = 8 << 10
-					over, err := copying.step(t.Context())
+				case action < 8 && len(copying) > 0:
+					copying[0].slice = 4 << 10
+					over, err := copying[0].step(t.Context())
 					if require.NoError(t, err); over {
-						copying = nil
+						copying = copying[1:]
 					}
-				case action < 5 && m.lanes() != nil:
-					runs := everyRun(m.lanes())
-					copying = m.unpacking(runs[m.random.IntN(len(runs)):])
-				case action == 5:
+				case action < 8:
+					copying = m.rewrites(atRandom(m.random))
+				case action == 8:
 					m.crash()
 					copying = nil
 				default:
@@ -167,7 +199,7 @@ func TestRunsMatchAModelWhileErasedAndUnpacked(t *testing.T) {
 	}
 }
 
-// Unpacking, reclaiming and a reader run beside the log, and the power fails at any write of any of them.
+// Rewriting, reclaiming and a reader run beside the log, and the power fails at any write of any of them.
 func TestRunsSurviveRacesAndPowerLoss(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -179,9 +211,7 @@ func TestRunsSurviveRacesAndPowerLoss(t *testing.T) {
 			readers, choices := rand.New(rand.NewPCG(seed, 2)), rand.New(rand.NewPCG(seed, 3))
 			stop := meanwhile(t,
 				func() error { return m.Reclaim(t.Context()) },
-				func() error {
-					return m.Unpack(t.Context(), func(lanes []packed.Lane) []*packed.Run { return everyRun(lanes[choices.IntN(len(lanes))+1:]) })
-				},
+				func() error { return m.Tidy(t.Context(), atRandom(choices)) },
 				func() error {
 					err := past.Load().check(m.rig, readers)
 					if _, blocked := errors.AsType[*Blocked](err); blocked || fault.Is(err, fault.TooOld) {

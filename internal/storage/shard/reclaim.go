@@ -20,7 +20,7 @@ func (m *Machine) Reclaim(ctx context.Context) error {
 	return errors.Join(m.exciseDead(ctx), m.compactFreed(ctx))
 }
 
-// exciseDead cuts dropped indexes and unpacked runs out of the store, which rewrites nothing.
+// exciseDead cuts dropped indexes and rewritten runs out of the store, which rewrites nothing.
 func (m *Machine) exciseDead(ctx context.Context) error {
 	dying := slices.DeleteFunc(m.held(), func(s *state) bool {
 		s.mu.RLock()
@@ -46,7 +46,10 @@ func (m *Machine) excise(ctx context.Context, s *state) error {
 	err := m.Sync()
 	for i := 0; i < len(dead) && err == nil; i++ {
 		s.erasing.Lock()
-		if s.installs == installs { // a snapshot may bring back a run that was unpacked here
+		s.mu.RLock()
+		reused := s.installs != installs || s.runs.AnyWithin(dead[i]) // by a snapshot, or by a merge
+		s.mu.RUnlock()
+		if !reused {
 			err = m.db.Excise(ctx, dead[i])
 		}
 		s.erasing.Unlock()

@@ -39,6 +39,8 @@ type rig struct {
 	files    int64
 	// index is the one that staged files belong to.
 	index schema.IndexID
+	// payloadLayout is that of staged files.
+	payloadLayout []pages.Field
 	// onDisk, if set, comes before each operation of the store's, and may fail it.
 	onDisk atomic.Pointer[func(errorfs.Op) error]
 }
@@ -163,7 +165,7 @@ func (r *rig) stageWith(load *Load, fill func(add func(name, payload string))) {
 	require.NoError(r.t, err)
 	w := packed.NewWriter(synced{f}, packed.Target{
 		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version, File: len(load.Files), Filtered: true,
-		Layout: pages.Layout{Key: []pages.Field{pages.Terminated}},
+		Layout: pages.Layout{Key: []pages.Field{pages.Terminated}, Payload: r.payloadLayout},
 	})
 	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })
 	dir, dirErr := r.fs.OpenDir(r.dir)

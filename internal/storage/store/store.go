@@ -100,7 +100,7 @@ func Open(c Config) (*Store, error) {
 	close(opened)
 	s.serve(c.Server)
 	s.users.Go(s.upkeep)
-	s.users.Go(s.unpack)
+	s.users.Go(s.tidy)
 	return s, nil
 }
 

@@ -41,11 +41,11 @@ func (s *Store) upkeep() {
 	}
 }
 
-// unpack has a goroutine of its own, since one round may take minutes.
-func (s *Store) unpack() {
+// tidy has a goroutine of its own, since one round may take minutes.
+func (s *Store) tidy() {
 	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, upkeepEvery); {
-		if err := s.machine.Unpack(ctx, shard.Burdens); err != nil && ctx.Err() == nil {
-			slog.Warn("old loads could not be unpacked, which will be tried again", "error", err)
+		if err := s.machine.Tidy(ctx, shard.Burdens); err != nil && ctx.Err() == nil {
+			slog.Warn("old loads could not be merged or unpacked, which will be tried again", "error", err)
 			wait.Sleep(ctx, time.Minute)
 		}
 	}

@@ -148,7 +148,7 @@ func (r Replica) Collect(ctx context.Context, safe mvcc.Timestamp, dead func(sch
 		for _, record := range garbage.Records {
 			command.Forget, secondaries = append(command.Forget, record.Start), append(secondaries, record.Secondaries...)
 		}
-		if !garbage.Versions && len(command.Forget) == 0 && len(command.Drop) == 0 {
+		if !garbage.Versions && !garbage.Loads && len(command.Forget) == 0 && len(command.Drop) == 0 {
 			return garbage.Safe, nil
 		}
 		// A lock whose primary has forgotten its commit would be rolled back.

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+const (
+	// fanIn is how many times larger a merge makes the largest of its loads. A year of
+	// nights is so rewritten twice, and leaves a read about 20 runs to look in at most.
+	fanIn = 8
+	// smallLoad is the entries below which a load is merged just to save its file.
+	smallLoad = 1 << 15
+	// maxSettledLanes and maxRecentLanes bound the pages that a read opens.
+	maxSettledLanes, maxRecentLanes = 24, 16
+	// maxTinyRuns bounds an index's recent runs of under tinyRun entries.
+	maxTinyRuns, tinyRun = 64, 4096
+)
+
+// Burdens picks the runs that cost more to keep than to rewrite.
+func Burdens(stack Stack) Chores {
+	worn := func(run *packed.Run) bool { return run.Erased*2 > run.Entries }
+	sound := func(runs []*packed.Run) []*packed.Run { return slices.DeleteFunc(slices.Clone(runs), worn) }
+	unpack := slices.DeleteFunc(slices.Concat(stack.Settled, stack.Recent), func(run *packed.Run) bool { return !worn(run) })
+	return Chores{Merge: toMerge(sound(stack.Settled)), Unpack: append(unpack, tooMany(sound(stack.Recent))...)}
+}
+
+func toMerge(settled []*packed.Run) []*packed.Run {
+	loads := bySize(settled)
+	if len(loads) < fanIn {
+		return nil
+	}
+	if due := alike(loads); depth(due) >= fanIn {
+		return due
+	}
+	small, _ := slices.BinarySearchFunc(loads, smallLoad, func(l packed.Lane, n int64) int { return cmp.Compare(entries(l), n) })
+	if due := alike(loads[:small]); due != nil {
+		return due
+	}
+	if depth(settled) > maxSettledLanes { // their sizes are all unlike
+		return slices.Concat(loads[:fanIn]...)
+	}
+	return nil
+}
+
+// alike returns the most of the smallest loads that together are fanIn times their largest.
+func alike(loads []packed.Lane) []*packed.Run {
+	var total int64
+	var n int
+	for i, load := range loads {
+		if total += entries(load); total >= fanIn*entries(load) {
+			n = i + 1
+		}
+	}
+	if n == 0 {
+		return nil
+	}
+	return slices.Concat(loads[:n]...)
+}
+
+// tooMany is for loads that come faster than they settle.
+func tooMany(recent []*packed.Run) []*packed.Run {
+	if depth(recent) > maxRecentLanes {
+		loads := bySize(recent)
+		return slices.Concat(loads[:len(loads)-1]...)
+	}
+	if tiny := slices.DeleteFunc(recent, func(run *packed.Run) bool { return run.Entries >= tinyRun }); len(tiny) > maxTinyRuns {
+		return tiny
+	}
+	return nil
+}
+
+// bySize returns the runs of each load or earlier merge, the smallest first.
+func bySize(runs []*packed.Run) []packed.Lane {
+	loads := map[mvcc.Timestamp]packed.Lane{}
+	for _, run := range runs {
+		loads[run.Version()] = append(loads[run.Version()], run)
+	}
+	return slices.SortedFunc(maps.Values(loads), func(a, b packed.Lane) int {
+		return cmp.Or(cmp.Compare(entries(a), entries(b)), cmp.Compare(a[0].Version(), b[0].Version()))
+	})
+}
+
+func entries(runs []*packed.Run) (n int64) {
+	for _, run := range runs {
+		n += run.Entries - run.Erased
+	}
+	return n
+}
+
+// depth is the most runs that overlap at one key.
+func depth(runs []*packed.Run) int { return len(packed.Arrange(runs)) }

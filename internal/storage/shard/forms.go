@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// form is what a rewrite turns runs into.
+type form interface {
+	// growth is about how many times their room the copy takes.
+	growth() uint64
+	// create starts the file of one slice of the runs that iter reads.
+	create(iter *packed.Iter, files *scratchFiles) (sliceFile, error)
+}
+
+type sliceFile interface {
+	// copyKey writes the key that iter is at, and moves it to the next.
+	copyKey(iter *packed.Iter) error
+	// close syncs the file, and returns its run if it is one.
+	close() ([]*packed.Run, error)
+}
+
+// unpacking makes plain entries, which keep their versions.
+type unpacking struct{}
+
+func (unpacking) growth() uint64 { return 3 }
+
+func (unpacking) create(_ *packed.Iter, files *scratchFiles) (sliceFile, error) {
+	sst, err := files.create()
+	return &plainFile{sst: sst}, err
+}
+
+type plainFile struct {
+	sst        *sstable.Writer
+	key, value []byte
+}
+
+func (f *plainFile) copyKey(iter *packed.Iter) error {
+	for {
+		tag, payload, err := iter.Value()
+		f.key, f.value = mvcc.AppendVersion(append(f.key[:0], iter.Key()...), iter.Version()), append(append(f.value[:0], tag), payload...)
+		if err = errors.Join(err, f.sst.Set(f.key, f.value)); err != nil {
+			return err
+		}
+		if !iter.Next() || !bytes.Equal(iter.Key(), f.key[:len(f.key)-mvcc.VersionLen]) {
+			return nil
+		}
+	}
+}
+
+func (f *plainFile) close() ([]*packed.Run, error) { return nil, f.sst.Close() }
+
+// merging makes runs of one version, which don't overlap.
+type merging struct {
+	version mvcc.Timestamp
+	// last is the target of the last file, if there was one.
+	last *packed.Target
+}
+
+func (*merging) growth() uint64 { return 1 }
+
+func (m *merging) create(iter *packed.Iter, files *scratchFiles) (sliceFile, error) {
+	if m.last == nil {
+		target, err := iter.TargetForAll(m.version)
+		if err != nil {
+			return nil, err
+		}
+		m.last = &target
+	}
+	m.last.File++
+	f, err := files.createFile()
+	if err != nil {
+		return nil, err
+	}
+	return runFile{packed.NewStoreWriter(f, *m.last)}, nil
+}
+
+type runFile struct{ w *packed.Writer }
+
+// copyKey takes one copy, since all that are settled are equal.
+func (f runFile) copyKey(iter *packed.Iter) error {
+	_, payload, err := iter.Value()
+	if err == nil {
+		err = f.w.Add(iter.Key()[codec.PrefixLen:], payload)
+	}
+	iter.NextKey()
+	return err
+}
+
+func (f runFile) close() ([]*packed.Run, error) {
+	if err := f.w.Close(); err != nil {
+		return nil, err
+	}
+	return []*packed.Run{f.w.Run()}, nil
+}

@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/packed"
+)
+
+const (
+	// fullSlice is how many bytes are copied at a time, and leastSlice how many after a copy was wasted.
+	fullSlice, leastSlice = 16 << 20, 1 << 20
+	// pauseEvery is about how many entries are copied in a millisecond.
+	pauseEvery = 2048
+)
+
+// rewrite copies runs of one index, and then removes them. Meanwhile, or after
+// a crash, an entry may be there twice: readers pass over one, and prune takes both.
+type rewrite struct {
+	m        *Machine
+	state    *state
+	installs int
+	due      []*packed.Run
+	into     form
+	// left is what is still to copy, in slices of so many bytes.
+	left  Span
+	slice int
+}
+
+func (o *overview) newRewrite(due []*packed.Run, into form) *rewrite {
+	return &rewrite{o.m, o.state, o.installs, due, into, indexOf(due[0].Prefix()).span(o.state.id), fullSlice}
+}
+
+// run begins only if the copy should fit. All replicas rewrite on the same night, and must not fill their disks.
+func (r *rewrite) run(ctx context.Context) error {
+	var need uint64
+	for _, run := range r.due {
+		records := run.Records()
+		size, err := r.m.db.EstimateDiskUsage(records.Start, records.End)
+		if err != nil {
+			return err
+		}
+		need += r.into.growth() * size / uint64(run.Entries) * uint64(run.Entries-run.Erased)
+	}
+	for ; ; need = 0 {
+		if room, err := r.m.room(); err != nil {
+			return err
+		} else if room <= need {
+			return fault.New(fault.NoSpace, "shard %d has %d MiB of room, and needs more than %d", r.state.id, room>>20, need>>20)
+		}
+		if over, err := r.step(ctx); over || err != nil {
+			return err
+		}
+	}
+}
+
+// erased counts the entries that the index's runs have lost, unless the index or the replica is gone.
+func (r *rewrite) erased() (n int64, gone bool) {
+	s := r.state
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	lanes := s.runs.Of(r.due[0].Prefix())
+	for _, run := range slices.Concat(lanes...) {
+		n += run.Erased
+	}
+	return n, s.installs != r.installs || lanes == nil
+}
+
+// step copies one slice or, after the last, removes the runs.
+func (r *rewrite) step(ctx context.Context) (over bool, err error) {
+	if r.left.Lo == nil {
+		testhook.Wait(ctx, "mid-merge")
+		return true, r.remove()
+	}
+	erased, gone := r.erased()
+	if gone {
+		return true, nil
+	}
+	files := scratchFiles{m: r.m}
+	defer func() { err = errors.Join(err, files.remove()) }()
+	made, next, err := r.copySlice(ctx, &files)
+	if err != nil {
+		return false, err
+	}
+	listed, err := r.store(files.paths, made, erased)
+	if listed == nil { // a shorter copy is likelier to fit between two collections
+		r.slice = min(r.slice, leastSlice)
+		return false, err
+	}
+	r.left.Lo, r.slice = next, min(2*r.slice, fullSlice)
+	return false, errors.Join(err, listed())
+}
+
+// copySlice writes a file, and returns the runs in it and the key that the next begins at, or nil.
+func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*packed.Run, next []byte, err error) {
+	iter, err := packed.NewRunIter(r.m.db, packed.Runs{}.With(r.due...))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, iter.Close()) }()
+	if iter.Within(r.left.Lo, r.left.Hi); !iter.First() {
+		return nil, nil, nil
+	}
+	file, err := r.into.create(iter, files)
+	if err != nil {
+		return nil, nil, err
+	}
+	for size, n := 0, 0; iter.Valid() && size < r.slice && err == nil; n++ {
+		size += iter.Size() - codec.PrefixLen
+		if err = file.copyKey(iter); err == nil && n%pauseEvery == 0 {
+			err = yield.Pause(ctx)
+		}
+	}
+	if iter.Valid() {
+		next = slices.Clone(iter.Key())
+	}
+	made, closeErr := file.close()
+	return made, next, errors.Join(err, closeErr)
+}
+
+// store ingests a copy, unless entries have been taken away since it began: it would bring them back.
+func (r *rewrite) store(paths []string, made []*packed.Run, erased int64) (listed func() error, err error) {
+	s := r.state
+	s.erasing.Lock()
+	defer s.erasing.Unlock()
+	if now, gone := r.erased(); gone || now != erased {
+		return nil, nil
+	}
+	// Ingest is durable at once, so the safe point and the entries that erased what the copy lacks must be.
+	if err := r.m.Sync(); err != nil {
+		return nil, err
+	}
+	listed, err = r.m.ingest(paths)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil { // the store may have the run all the same, and collection must know of it
+		return listed, errors.Join(err, r.m.loadRuns(s))
+	}
+	s.runs = s.runs.With(made...)
+	return listed, nil
+}
+
+func (r *rewrite) remove() (err error) {
+	s := r.state
+	s.erasing.Lock()
+	defer s.erasing.Unlock()
+	if _, gone := r.erased(); gone {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch, dead := r.m.db.NewBatch(), s.runs.Records(r.due)
+	for _, records := range dead {
+		err = errors.Join(err, batch.DeleteRange(records.Start, records.End, nil))
+	}
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err == nil {
+		s.runs, s.dead = s.runs.Without(r.due...), append(s.dead, dead...)
+	}
+	return errors.Join(err, batch.Close())
+}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// Pebble never merges runs, since each has keys of its own, so a replica does.
+//
+// A run has one version, and a merge gives all its entries a new one. Nobody can
+// tell if both the old and the new lie below the clean point: every reader and
+// writer is past it, and a live key has no other value below it, nor a tombstone.
+
+// Stack is the runs of one index.
+type Stack struct {
+	// Settled are those that every reader sees, and whose versions no longer matter.
+	Settled, Recent []*packed.Run
+}
+
+// Chores says which settled runs become one load, and which others become plain entries.
+type Chores struct{ Merge, Unpack []*packed.Run }
+
+// Tidy rewrites the runs that choose picks from each index's. No reader can tell,
+// so each replica does it by itself. One call may run at a time.
+func (m *Machine) Tidy(ctx context.Context, choose func(Stack) Chores) (err error) {
+	for _, s := range m.held() {
+		o, failure := m.survey(s)
+		if failure != nil {
+			err = errors.Join(err, failure)
+			continue
+		}
+		for _, prefix := range slices.Sorted(maps.Keys(o.runs)) {
+			for _, r := range o.plan(prefix, choose) {
+				if ctx.Err() == nil {
+					err = errors.Join(err, r.run(ctx))
+				}
+			}
+		}
+	}
+	return err
+}
+
+// overview is a shard's runs at one moment.
+type overview struct {
+	m        *Machine
+	state    *state
+	installs int
+	runs     packed.Runs
+	// clean is the safe point or, if older, the first commit whose garbage is still there.
+	clean mvcc.Timestamp
+}
+
+func (m *Machine) survey(s *state) (overview, error) {
+	s.mu.RLock()
+	o, queue := overview{m, s, s.installs, s.runs, s.header.Safe}, s.queue(s.header.Safe)
+	s.mu.RUnlock()
+	if len(o.runs) == 0 {
+		return o, nil
+	}
+	err := walk(m.db, queue, func(stored, _ []byte) (bool, error) {
+		o.clean = mvcc.Timestamp(binary.BigEndian.Uint64(stored[stateKeyLen:]))
+		return false, nil
+	})
+	return o, err
+}
+
+func (o *overview) plan(prefix string, choose func(Stack) Chores) (rewrites []*rewrite) {
+	runs := slices.Concat(o.runs[prefix]...)
+	chores := choose(o.stack(runs))
+	if len(chores.Merge) > 0 {
+		rewrites = append(rewrites, o.newRewrite(chores.Merge, &merging{version: o.unusedVersion(runs)}))
+	}
+	if len(chores.Unpack) > 0 {
+		rewrites = append(rewrites, o.newRewrite(chores.Unpack, unpacking{}))
+	}
+	return rewrites
+}
+
+// stack keeps back the newest load below the clean point, since a reader may have begun
+// between its claim and its publication. Earlier ones were published before that claim.
+func (o *overview) stack(runs []*packed.Run) (stack Stack) {
+	var newest mvcc.Timestamp
+	for _, run := range runs {
+		if v := run.Version(); v.IsLoad() && v < o.clean {
+			newest = max(newest, v)
+		}
+	}
+	if testhook.On("no-newest-load-kept-back") {
+		newest = o.clean
+	}
+	for _, run := range runs {
+		if v := run.Version(); v < newest || !v.IsLoad() { // a merge made it
+			stack.Settled = append(stack.Settled, run)
+		} else {
+			stack.Recent = append(stack.Recent, run)
+		}
+	}
+	return stack
+}
+
+// unusedVersion is just below the clean point. It is no load's, so every reader sees
+// it, and no other run's, so that collection finds each copy of an entry.
+func (o *overview) unusedVersion(runs []*packed.Run) mvcc.Timestamp {
+	v := o.clean - 1
+	for v.IsLoad() || slices.ContainsFunc(runs, func(run *packed.Run) bool { return run.Version() == v }) {
+		v--
+	}
+	return v
+}
