@@ -42,3 +42,20 @@ func TestStatementPastMaxAllowedPacketIsRefused(t *testing.T) {
 		require.Equal(t, 3<<20, n)
 	}
 }
+
+func TestPreparedStatementsAreBounded(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Memory: "200MiB"})
+	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)
+	prepare := func(column string) error {
+		_, err := c.PrepareContext(t.Context(), "SELECT "+column+" /* "+strings.Repeat("x", 3<<19)+" */") //nolint:sqlclosecheck // left open on purpose
+		return err
+	}
+	for range 3 {
+		requireCode(t, 1054, prepare("nothing"), "a refused statement is not kept")
+	}
+	require.NoError(t, prepare("1"))
+	require.NoError(t, prepare("2"))
+	requireCode(t, 1461, prepare("3"), "past 4 MiB")
+	c.gives("1", "SELECT 1")
+}

@@ -249,3 +249,13 @@ func TestTwoMinusesDoNotHideTheRestOfAStatement(t *testing.T) {
 	c.affects(0, "DELETE FROM m WHERE id = id--1 AND v = 0")
 	c.gives("2,0,3,--x,1", "SELECT 1--1, 1---1, 5 --- it's\n 2, '--x', /**/ 1--\t1\n--")
 }
+
+func TestIgnoredDuplicateIsAWarning(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (id INT PRIMARY KEY, s VARCHAR(20) UNIQUE)", "INSERT INTO w VALUES (1, 'not given: a'), (2, 'b')")
+	c.do("INSERT IGNORE INTO w VALUES (1, 'c')")
+	c.gives("Warning,1062,Duplicate entry '1' for key 'w.PRIMARY'", "SHOW WARNINGS")
+	for _, statement := range []string{"INSERT IGNORE INTO w VALUES (3, 'not given: a')", "UPDATE IGNORE w SET s = 'not given: a' WHERE id = 2"} {
+		c.do(statement)
+		c.gives("Warning,1062,Duplicate entry 'not given: a' for key 'w.s'", "SHOW WARNINGS")
+	}
+}

@@ -108,7 +108,7 @@ type saver struct {
 }
 
 func (s saver) Persist(ctx *sql.Context, data []byte) error {
-	return s.catalog.SetUsers(ctx, data, s.read)
+	return statement.Decide(ctx, func(ctx context.Context) error { return s.catalog.SetUsers(ctx, data, s.read) })
 }
 
 func changesAccounts(stmt ast.Statement) bool {
@@ -146,7 +146,7 @@ func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
 	for {
 		err := a.editAccounts(call.Context, stmt)
 		if err == nil {
-			return a.Refresh(call)
+			return statement.Decide(call, a.Refresh) // the change is made, so no error may deny it
 		}
 		if !fault.Is(err, fault.Conflict) {
 			return err

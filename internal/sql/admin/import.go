@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"maps"
 	"strconv"
 	"strings"
@@ -47,16 +48,15 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (job cata
 	if err != nil {
 		return job, err
 	}
-	job, err = a.Bulk.Import(call, bulk.Import{
-		Table: t, Columns: request.columns, URL: request.url, Options: options,
-		User: call.User(), TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+	err = statement.Decide(call, func(ctx context.Context) (err error) {
+		job, err = a.Bulk.Import(ctx, bulk.Import{
+			Table: t, Columns: request.columns, URL: request.url, Options: options,
+			User: call.User(), TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+		})
+		return err
 	})
 	if err != nil || detached {
 		return job, err
 	}
-	ended, err := a.Catalog.Await(call, job.ID)
-	if err != nil {
-		return job, fault.New(fault.From(err).Kind, "stopped waiting for job %d, which goes on unless you CANCEL IMPORT JOB %[1]d: %w", job.ID, err)
-	}
-	return ended, statement.Outcome(ended)
+	return statement.Await(call, a.Catalog, job.ID, func() bool { return false })
 }

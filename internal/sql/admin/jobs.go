@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -94,7 +95,7 @@ func (a *Admin) cancelJob(id uint64) ast.Statement {
 		if _, err := a.job(call, id, sql.PrivilegeType_Super); err != nil {
 			return err
 		}
-		return a.Catalog.Cancel(call, id)
+		return statement.Decide(call, func(ctx context.Context) error { return a.Catalog.Cancel(ctx, id) })
 	})
 }
 

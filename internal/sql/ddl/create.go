@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"strconv"
 	"strings"
 
@@ -39,7 +40,10 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 	if err := schema.CheckName(name.Table); err != nil {
 		return err
 	}
-	_, err = r.Catalog.CreateTableFrom(call, def.table, def.firstID)
+	err = statement.Decide(call, func(ctx context.Context) error {
+		_, err := r.Catalog.CreateTableFrom(ctx, def.table, def.firstID)
+		return err
+	})
 	return excuse(call, err, stmt.IfNotExists, fault.Exists)
 }
 

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -61,6 +62,8 @@ func (r *Runner) createDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	if err != nil {
 		return err
 	}
-	err = r.Catalog.CreateDatabase(call, catalog.Database{Name: stmt.DBName, Collation: collation})
+	err = statement.Decide(call, func(ctx context.Context) error {
+		return r.Catalog.CreateDatabase(ctx, catalog.Database{Name: stmt.DBName, Collation: collation})
+	})
 	return excuse(call, err, stmt.IfNotExists, fault.Exists)
 }

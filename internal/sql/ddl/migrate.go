@@ -107,25 +107,18 @@ func (r *Runner) apply(a *attempt, t *schema.Table, change schema.Change) error 
 	if _, needsBuild := schema.Building(t, final); !needsBuild {
 		return r.Catalog.Alter(a, t.ID, change, a.wait)
 	}
-	// KILL must not fall between submitting the job and learning its id.
-	lasting := context.WithoutCancel(a)
-	job, err := r.Bulk.BuildIndexes(lasting, bulk.Migration{Table: t, Change: change, User: a.User(), LockWait: a.wait})
+	var job catalog.Job
+	err = statement.Decide(a, func(ctx context.Context) (err error) {
+		job, err = r.Bulk.BuildIndexes(ctx, bulk.Migration{Table: t, Change: change, User: a.User(), LockWait: a.wait})
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	ended, err := r.Catalog.Await(a, job.ID)
 	// Only KILL cancels a build. It outlives its client, and another node resumes it if this one stops.
-	if a.Err() != nil && !server.ErrConnectionWasClosed.Is(context.Cause(a)) && !r.Bulk.Stopping() {
-		// The build may have been published first. Then the statement has succeeded.
-		if err := r.Catalog.Cancel(lasting, job.ID); err != nil && !fault.Is(err, fault.BadInput) {
-			return err
-		}
-		ended, err = r.Catalog.Job(lasting, job.ID)
-	}
-	if err != nil {
-		return err
-	}
-	return statement.Outcome(ended)
+	killed := func() bool { return !server.ErrConnectionWasClosed.Is(context.Cause(a)) && !r.Bulk.Stopping() }
+	_, err = statement.Await(a, r.Catalog, job.ID, killed)
+	return err
 }
 
 // raiseAutoIncrement makes first the lowest value that t may still generate.
@@ -133,8 +126,10 @@ func (r *Runner) raiseAutoIncrement(ctx context.Context, t *schema.Table, first 
 	if _, ok := t.AutoIncrementColumn(); !ok || first <= 1 {
 		return nil
 	}
-	_, err := r.Catalog.ReserveAutoIncrement(ctx, t, 0, first-1)
-	return err
+	return statement.Decide(ctx, func(ctx context.Context) error {
+		_, err := r.Catalog.ReserveAutoIncrement(ctx, t, 0, first-1)
+		return err
+	})
 }
 
 func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {

@@ -40,7 +40,10 @@ func (l clients) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	_ = conn.SetReadDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
-	return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn, quota: quota{limit: l.maxStatement}}, nil
+	return &client{
+		Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn,
+		quota: quota{limit: l.maxStatement, held: map[uint32]int64{}},
+	}, nil
 }
 
 // client stands between a connection and the protocol library, to swap statements for their stand-ins.

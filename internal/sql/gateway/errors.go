@@ -19,6 +19,7 @@ const (
 	erTemporary           = 1297
 	erTableAccessDenied   = 1142
 	erDuringCommit        = 1180
+	erTooManyPrepared     = 1461
 	erReadOnlyTransaction = 1792
 	erInsecureTransport   = 3159
 	erCheckViolated       = 3819
@@ -95,6 +96,7 @@ var states = func() map[int]string {
 			mysql.ERParseError, mysql.ERNotSupportedYet, mysql.ERBadDb, mysql.ERDupKeyName, mysql.ERNonUniqTable,
 			erTableAccessDenied, mysql.ERDBAccessDenied, mysql.ERSpecifiedAccessDenied, mysql.ERCantDropFieldOrKey,
 			mysql.ERKeyColumnDoesNotExist, mysql.ERKeyDoesNotExist, mysql.ERWrongValueForVar, mysql.ERSPDoesNotExist,
+			erTooManyPrepared,
 		},
 		"42S01": {mysql.ERTableExists},
 		"42S02": {mysql.ERNoSuchTable, mysql.ERBadTable},

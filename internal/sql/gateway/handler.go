@@ -68,6 +68,7 @@ func (h *handler) query(ctx context.Context, c *mysql.Conn, text string, multi b
 }
 
 func (h *handler) ComStmtExecute(ctx context.Context, c *mysql.Conn, prepared *mysql.PrepareData, send func(*sqltypes.Result) error) error {
+	c.Conn.(*client).quota.release(prepared.StatementID) // the library drops the parameters once it has run
 	bindings := map[string]sqlparser.Expr{}
 	for name, variable := range prepared.BindVars {
 		value, err := sqltypes.BindVariableToValue(variable)
@@ -105,7 +106,7 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 	e := &exchange{gateway: h.gateway, statement: stmt, conn: c, send: send}
 	err := h.frame.ComExecuteBound(ctx.Context, c, stmt.Text, e, nil)
 	if e.ran {
-		// The interruption may have come after the commit, so only a read is safe to repeat.
+		// A stopping node also cuts off the writes that KILL lets finish, so only a read is safe to repeat.
 		if err = toMySQL(e.err); h.gateway.cutShort(err) && classOf(stmt.target(ctx)) != reads {
 			err = toMySQL(fmt.Errorf("this node is stopping: %w", txn.ErrUnknown))
 		}
@@ -119,6 +120,9 @@ func (h *handler) execute(ctx *sql.Context, c *mysql.Conn, stmt Statement, send 
 
 func (h *handler) ComPrepare(ctx context.Context, c *mysql.Conn, text string, prepared *mysql.PrepareData) (fields []*query.Field, err error) {
 	err = h.peek(ctx, c, func(sqlCtx *sql.Context) error {
+		if err := roomToPrepare(c.PrepareData, h.gateway.config.MaxStatement); err != nil {
+			return err
+		}
 		if text, ok := behindStandIn(text, func(int) string { return "0" }); ok {
 			_, _, err := h.gateway.Parse(sqlCtx, text, false)
 			return err // its columns are told when it runs
@@ -132,6 +136,9 @@ func (h *handler) ComPrepare(ctx context.Context, c *mysql.Conn, text string, pr
 		}
 		return err
 	})
+	if err != nil {
+		delete(c.PrepareData, prepared.StatementID) // the library keeps it, though no client can close it
+	}
 	return fields, err
 }
 

@@ -2,8 +2,10 @@ package session
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/storage/txn"
@@ -15,6 +17,8 @@ type statement struct {
 	blind  bool
 	start  txn.Savepoint
 	began  bool // the transaction's snapshot was taken by this statement
+	// settled marks a statement that commits by itself, which a failure afterwards would not undo.
+	settled bool
 	// failure is why no snapshot could be taken. Some of the engine's lookups
 	// cannot return an error, and would report a database as missing instead.
 	failure error
@@ -33,6 +37,20 @@ func (s *Session) StartStatement(writes bool) {
 
 // GoBlind has the statement begin its transaction with txn.Client.BeginBlind.
 func (s *Session) GoBlind() { s.statement.blind = true }
+
+// Settle makes the statement's own result final, so that a KILL that comes after its work does not fail it.
+func (s *Session) Settle() { s.statement.settled = true }
+
+// Warn corrects the engine, which makes a note of what IGNORE lets pass, and puts its own words before a duplicate's.
+func (s *Session) Warn(w *sql.Warning) {
+	if s.statement.writes && w.Level == "Note" {
+		w.Level = "Warning"
+		if w.Code == mysql.ERDupEntry {
+			_, w.Message, _ = strings.Cut(w.Message, " given: ")
+		}
+	}
+	s.BaseSession.Warn(w)
+}
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.writes }
@@ -67,7 +85,7 @@ func FinishStatement(ctx *sql.Context, err error) error {
 	s.statement = statement{}
 	if ended.failure != nil {
 		err = ended.failure
-	} else if err == nil {
+	} else if err == nil && !ended.settled {
 		err = ctx.Err() // the engine may report a killed statement as complete
 	}
 	err = sql.UnwrapError(err)

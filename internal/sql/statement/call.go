@@ -120,15 +120,3 @@ func Find(view *catalog.View, name Name) (*schema.Table, error) {
 func NoSuchTable(name Name) error {
 	return fault.New(fault.NotFound, "Table '%s' doesn't exist", name).WithCode(1146)
 }
-
-// Outcome is the error of a statement whose job has ended, or nil if it succeeded.
-func Outcome(job catalog.Job) error {
-	switch {
-	case job.State == catalog.Succeeded:
-		return nil
-	case job.State == catalog.Cancelled || job.Error == nil:
-		return fault.New(fault.Cancelled, "job %d was %s", job.ID, job.State)
-	default:
-		return fault.New(job.Error.Kind, "%s (job %d)", job.Error.Message, job.ID).WithCode(job.Error.Code)
-	}
-}

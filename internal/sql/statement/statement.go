@@ -8,6 +8,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/sql/session"
 )
 
 // Query makes a statement that returns rows. A prepared one runs many times.
@@ -66,5 +69,7 @@ func (n *node) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
 	if err != nil {
 		return nil, err
 	}
+	session.Of(ctx).Settle()
+	testhook.Wait(ctx, "after-own-statement")
 	return sql.RowsToRowIter(rows...), nil
 }

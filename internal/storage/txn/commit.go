@@ -56,6 +56,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return err
 	}
 	testhook.Wait(ctx, "before-decision")
+	defer testhook.Wait(ctx, "after-decision")
 	return p.Decided(c.shards.Propose(detached, decision))
 }
 

@@ -11,6 +11,9 @@ import (
 	gms "github.com/dolthub/go-mysql-server/sql"
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/sql/gateway"
 )
 
 // distant is a loopback listener whose clients seem to be on another machine.
@@ -44,14 +47,43 @@ func TestStoppingNodeCallsOnlyAReadSafeToRepeat(t *testing.T) {
 	require.ErrorIs(t, stopDuring(t, "SET @slept = SLEEP(600)"), &mysql.MySQLError{Number: 1180})
 }
 
-// stopDuring returns what a client is told when its node stops in the middle of a statement.
-func stopDuring(t *testing.T, statement string) error {
+func TestStoppingNodeConfirmsWhatItHasCommitted(t *testing.T) {
+	if !testhook.Enabled {
+		t.Skip("needs the testhooks tag")
+	}
+	g, db := serve(t)
+	conn, err := db.Conn(t.Context())
+	require.NoError(t, err)
+	defer conn.Close()
+	for _, statement := range []string{"CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "BEGIN", "INSERT INTO d.t VALUES (1)"} {
+		_, err := conn.ExecContext(t.Context(), statement)
+		require.NoError(t, err)
+	}
+	defer testhook.Set("after-decision")()
+	done := make(chan error)
+	go func() {
+		_, err := conn.ExecContext(t.Context(), "COMMIT")
+		done <- err
+	}()
+	require.Eventually(t, func() bool {
+		return db.QueryRowContext(t.Context(), "SELECT id FROM d.t").Scan(new(int)) == nil
+	}, 30*time.Second, 10*time.Millisecond)
+	g.Close()
+	require.NoError(t, <-done)
+}
+
+func serve(t *testing.T) (*gateway.Gateway, *sql.DB) {
 	g, _ := startNode(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = g.Serve(listener) }()
+	return g, open(t, listener, nil)
+}
 
-	db, done := open(t, listener, nil), make(chan error)
+// stopDuring returns what a client is told when its node stops in the middle of a statement.
+func stopDuring(t *testing.T, statement string) error {
+	g, db := serve(t)
+	done := make(chan error)
 	go func() {
 		_, err := db.ExecContext(t.Context(), statement)
 		done <- err

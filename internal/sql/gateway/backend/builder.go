@@ -66,6 +66,7 @@ var (
 )
 
 func begin(ctx *sql.Context, n *plan.StartTransaction) error {
+	session.Of(ctx).Settle()
 	err := session.Begin(ctx, n.TransChar == sql.ReadOnly)
 	if err == nil && consistentSnapshot.MatchString(ctx.Query()) {
 		_, err = session.Txn(ctx)
@@ -77,6 +78,7 @@ func end(ctx *sql.Context, n sql.Node) error {
 	if andChain.MatchString(ctx.Query()) {
 		return fault.NotSupported("AND CHAIN")
 	}
+	session.Of(ctx).Settle()
 	if _, commits := n.(*plan.Commit); commits {
 		return session.Commit(ctx)
 	}
