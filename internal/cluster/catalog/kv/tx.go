@@ -13,6 +13,9 @@ import (
 // Update runs a transition on a snapshot, and commits its writes if nothing that it
 // read has changed since. Otherwise it runs it again. It returns the revision
 // at which the transition took effect. A transition that fails writes nothing.
+//
+// A commit may arrive twice and be refused on account of its own first copy. So a transition
+// that finds its work done must not write again what it has read, or it may never end.
 func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64, error) {
 	for ctx.Err() == nil {
 		tx := &Tx{ctx: ctx, store: store, read: map[string]Entry{}, writes: map[Span][]byte{}}

@@ -34,14 +34,17 @@ func (b Blob) PutChunk(tx *kv.Tx, epoch uint64, d Draft, i int, chunk []byte) er
 	if _, err := held(tx, Hold{Job: b.Job, Epoch: epoch}); err != nil {
 		return err
 	}
-	tx.Put(b.chunkKey(d, i), chunk)
 	if i == d.Chunks-1 {
 		var old Draft
-		if tx.Get(b.headKey(), &old) && old != d {
+		if tx.Get(b.headKey(), &old) {
+			if old == d {
+				return nil
+			}
 			tx.DeletePrefix(b.chunksOf(old))
 		}
 		tx.Put(b.headKey(), d)
 	}
+	tx.Put(b.chunkKey(d, i), chunk)
 	return nil
 }
 

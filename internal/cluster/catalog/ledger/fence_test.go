@@ -113,6 +113,9 @@ func TestOldEpochChangesNothing(t *testing.T) {
 	old := w.submit(Import)
 	version := w.claim(old).Job.Version
 	w.must(func(tx *kv.Tx) error { return Report(tx, old, Progress{Phase: "encode", Mark: 9}, now) })
+	w.must(func(tx *kv.Tx) error {
+		return Blob{old.Job, PlanBlob}.PutChunk(tx, old.Epoch, Draft{Token: "first", Chunks: 1}, 0, []byte("plan"))
+	})
 	var adopted Job
 	w.must(func(tx *kv.Tx) (err error) { adopted, err = Adopt(tx, old, 2); return err })
 	require.Equal(t, []any{uint64(2), version, uint64(9)}, []any{adopted.Epoch, adopted.Version, adopted.Progress.Mark})

@@ -85,8 +85,10 @@ func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
 		return err
 	}
 	addReport(tx, &job)
-	job.advance(p, now)
-	tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline})
+	before := job.Progress
+	if job.advance(p, now); job.Progress != before {
+		tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline})
+	}
 	return nil
 }
 

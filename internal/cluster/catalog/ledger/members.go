@@ -26,7 +26,9 @@ func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 		}
 		node.ID, node.Live, node.Away, node.Draining, node.GivenUp = old.ID, true, false, old.Draining, false
 		byName[node.Name], ids[i] = node, node.ID
-		tx.Put(nodeKey(node.ID), node)
+		if node != old {
+			tx.Put(nodeKey(node.ID), node)
+		}
 	}
 	return ids
 }
@@ -49,6 +51,7 @@ func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
 	if i < 0 {
 		return fault.New(fault.NotFound, "there is no node named '%s'", name)
 	}
+	old := nodes[i]
 	mark(&nodes[i])
 	node := nodes[i]
 	members := slices.DeleteFunc(nodes, func(n placement.Node) bool { return n.GivenUp })
@@ -60,8 +63,9 @@ func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
 		return fault.New(fault.BadInput, "node '%s' is the last one: add another first", name)
 	case node.Draining && !node.GivenUp && staying < needed:
 		return fault.New(fault.BadInput, "draining '%s' would leave %d nodes for %d replicas: add a node first", name, staying, needed)
+	case node != old:
+		tx.Put(nodeKey(node.ID), node)
 	}
-	tx.Put(nodeKey(node.ID), node)
 	return nil
 }
 
@@ -79,8 +83,9 @@ func CreateShards(tx *kv.Tx, targets [][]placement.NodeID) {
 // SetTarget records where meta wants a shard.
 func SetTarget(tx *kv.Tx, shard int, target []placement.NodeID) error {
 	return changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+		news := !slices.Equal(s.Target, target)
 		s.Target = target
-		return true, nil
+		return news, nil
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 var now = time.Unix(0, 0).UTC()
 
 // world is a catalog in memory, with one table. It applies every transition twice,
-// as if the first reply had been lost, and returns the second answer.
+// as if the first reply had been lost, and returns the second answer. Each commit arrives twice too.
 type world struct {
 	*testing.T
 	store  *kv.Memory
@@ -32,10 +32,26 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) apply(transition func(*kv.Tx) error) error {
-	_, first := kv.Update(context.Background(), w.store, transition)
-	_, second := kv.Update(context.Background(), w.store, transition)
+	_, first := kv.Update(context.Background(), &echo{Memory: w.store, t: w.T}, transition)
+	_, second := kv.Update(context.Background(), &echo{Memory: w.store, t: w.T}, transition)
 	require.Equal(w, first, second, "a repeat gave another answer")
 	return second
+}
+
+// echo answers for a commit's second copy, so a transition that writes again what it finds written never ends.
+type echo struct {
+	*kv.Memory
+	t       *testing.T
+	commits int
+}
+
+func (e *echo) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	e.commits++
+	require.Less(e.t, e.commits, 3, "the transition does not recognise its own writes: %v", c.Writes)
+	if _, err := e.Memory.Commit(ctx, c); err != nil {
+		return kv.Committed{}, err
+	}
+	return e.Memory.Commit(ctx, c)
 }
 
 func (w *world) must(transition func(*kv.Tx) error) { require.NoError(w, w.apply(transition)) }
