@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
@@ -71,6 +72,6 @@ func (s *Service) checkShards(ctx context.Context, req worker.CheckRequest) (all
 			all.Findings.Merge(checked.Findings)
 			return nil
 		},
-	}.Do(ctx)
+	}.Do(wire.FanOut(ctx))
 	return all, err
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -22,10 +23,18 @@ func (s *Service) link(ctx context.Context, id uint64) {
 	testhook.Wait(ctx, "before-link")
 	layout, _ := s.Catalog.Map()
 	linked := make([]bool, len(layout.Shards))
+	// The shards of one group of nodes go together, and so share their syncs.
+	order := make([]int, len(linked))
+	for shard := range order {
+		order[shard] = shard
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		return cmp.Compare(slices.Min(layout.Shards[a].Target), slices.Min(layout.Shards[b].Target))
+	})
 	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
 		var group errgroup.Group
 		group.SetLimit(min(callsAtOnce, 4*len(layout.Nodes)))
-		for shard := range linked {
+		for _, shard := range order {
 			if linked[shard] {
 				continue
 			}

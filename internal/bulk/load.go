@@ -68,7 +68,7 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 // slots gives each node one, and so many more for each further worker, or least. A shunned or spared node gets none.
 func (l *load) slots(perWorker float64, least int) func(*placement.Map) func(placement.Node) int {
 	return func(layout *placement.Map) func(placement.Node) int {
-		workers, spared := l.workers(layout), sparedMachine(layout, l.Node)
+		workers, spared := l.workers(layout), spared(layout, l.Node)
 		return func(node placement.Node) int {
 			if time.Since(l.shunned[node.ID]) < shunFor || spared(node) {
 				return 0

@@ -32,19 +32,24 @@ func (s *Service) totalWorkers(layout *placement.Map) (total int) {
 	return total
 }
 
-// sparedMachine keeps work from the coordinator's machine if that has only a sliver of the
-// fleet's cores. Every node waits for the coordinator between units, so it must not wait for a core.
-func sparedMachine(layout *placement.Map, coordinator placement.NodeID) func(placement.Node) bool {
+// spared keeps work from the coordinator's machine if that has only a sliver of the fleet's cores, and
+// from its node among many. Every node waits for the coordinator between units, so it must not wait for a core.
+func spared(layout *placement.Map, coordinator placement.NodeID) func(placement.Node) bool {
 	const sliver = 64
-	cores, total := map[string]int{}, 0
+	cores, total, live := map[string]int{}, 0, 0
 	for _, node := range layout.Nodes {
+		if node.Live {
+			live++
+		}
 		if node.Live && cores[node.Machine] == 0 {
 			cores[node.Machine], total = node.Cores, total+node.Cores
 		}
 	}
 	own := layout.Nodes[coordinator].Machine
 	spare := len(cores) > placement.Copies && sliver*cores[own] <= total
-	return func(node placement.Node) bool { return spare && node.Machine == own }
+	return func(node placement.Node) bool {
+		return spare && node.Machine == own || live > placement.ManyNodes && node.ID == coordinator
+	}
 }
 
 // holders lists the nodes that have a shard, with the one that should lead it first.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
@@ -40,7 +41,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	w, err := worker.New(config)
 	s := &Service{Config: config, worker: w, driving: map[uint64]bool{}}
-	s.life, s.stop = context.WithCancel(context.Background())
+	s.life, s.stop = context.WithCancel(wire.FanOut(context.Background()))
 	return s, err
 }
 

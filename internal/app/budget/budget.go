@@ -29,18 +29,23 @@ type Budget struct {
 	Runtime int64 // Go's soft limit, which covers the rest
 	Store   int64 // block cache, memtables and Raft logs
 	Bulk    int64 // task output, sorting and file writers
+	// Connections is for the idle ones to other members.
+	Connections int64
 	// Statement is the longest that a client may send.
 	Statement int64
 }
 
-// Divide shares out total. What the parts leave of Runtime is for statements,
-// connections and the garbage collector's slack.
+// Divide shares out total. What the parts leave of Runtime is for statements
+// and the garbage collector's slack.
 func Divide(total int64) (Budget, error) {
 	if total < Min {
 		return Budget{}, fault.New(fault.BadInput, "a node needs at least %s of memory", humanize.IBytes(Min))
 	}
 	limit := total - total/20 - program
-	return Budget{Runtime: limit, Store: limit / 5, Bulk: limit * 9 / 20, Statement: min(total/statementShare, longestStatement)}, nil
+	return Budget{
+		Runtime: limit, Store: limit / 5, Bulk: limit * 9 / 20, Connections: limit / 6,
+		Statement: min(total/statementShare, longestStatement),
+	}, nil
 }
 
 // Apply holds the process to the budget, until release is called.

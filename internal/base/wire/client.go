@@ -31,7 +31,9 @@ var errHungUp = errors.New("it closed the connection")
 // Client calls other members. It is safe for concurrent use.
 type Client struct {
 	transport *http.Transport
+	scheme    string
 	silence   time.Duration
+	deputies  *deputies
 }
 
 // NewClient makes a client that presents and checks certificates as config says.
@@ -40,7 +42,7 @@ func NewClient(config *tls.Config) *Client {
 	config.NextProtos = nil
 	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all members have one name
 	config.DynamicRecordSizingDisabled = true
-	return &Client{silence: silence, transport: &http.Transport{
+	return &Client{scheme: "https://", silence: silence, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			secure, err := dial(ctx, addr, config)
 			if err != nil {
@@ -68,7 +70,15 @@ func (d dialled) Close() error {
 }
 
 // Patient returns a client on the same connections, whose calls bear so much more silence.
-func (c *Client) Patient(extra time.Duration) *Client { return &Client{c.transport, c.silence + extra} }
+func (c *Client) Patient(extra time.Duration) *Client {
+	return &Client{transport: c.transport, scheme: c.scheme, silence: c.silence + extra}
+}
+
+// LimitIdle bounds the memory of the connections that wait for another call. It must come before the first.
+func (c *Client) LimitIdle(bytes int64) {
+	const perConnection = 64 << 10 // buffers, and two goroutines' stacks
+	c.transport.MaxIdleConns = int(bytes / perConnection)
+}
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
@@ -99,7 +109,7 @@ func (c *Client) exchange(ctx context.Context, addr, name string, req any, strea
 			return nil
 		},
 	})
-	request, err := http.NewRequestWithContext(traced, http.MethodPost, "https://"+addr+protocol+name, body)
+	request, err := http.NewRequestWithContext(traced, http.MethodPost, c.scheme+addr+protocol+name, body)
 	if err == nil {
 		request.Header["User-Agent"] = nil
 		a.response, err = c.transport.RoundTrip(request) //nolint:bodyclose // answer.Close does

@@ -1,6 +1,7 @@
 // Package wire carries typed calls and bulk byte streams between members, as
 // HTTP/1.1 over mutual TLS. Each call in flight has a pooled connection to
 // itself, so gigabytes of staged files never queue ahead of a Raft message.
+// Only calls that fan out to a large cluster share connections: see FanOut.
 package wire
 
 import (

@@ -16,19 +16,27 @@ type Method[Req, Resp any] string
 
 // Handle serves the method on s.
 func (m Method[Req, Resp]) Handle(s *Server, handle func(context.Context, Req) (Resp, error)) {
-	Upload[Req, Resp](m).Handle(s, func(ctx context.Context, req Req, rest io.Reader) (resp Resp, err error) {
+	Upload[Req, Resp](m).Handle(s, whole(handle))
+}
+
+// whole is the handler of an upload that has no stream.
+func whole[Req, Resp any](handle func(context.Context, Req) (Resp, error)) func(context.Context, Req, io.Reader) (Resp, error) {
+	return func(ctx context.Context, req Req, rest io.Reader) (resp Resp, err error) {
 		// The server only notices that a caller has gone once the body is read to its end.
 		if _, err := io.Copy(io.Discard, rest); err != nil {
 			return resp, err
 		}
 		return handle(ctx, req)
-	})
+	}
 }
 
 // Call runs the method on the member at addr. After fault.Unavailable it may or may not have run.
-func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req Req) (Resp, error) {
+func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req Req) (resp Resp, err error) {
 	if testhook.On("repeat-calls") {
 		c.repeat(addr, string(m), req)
+	}
+	if dealt, err := c.deputies.try(ctx, addr, string(m), req, &resp); dealt {
+		return resp, err
 	}
 	return Upload[Req, Resp](m).Send(ctx, c, addr, req, nil)
 }

@@ -48,8 +48,13 @@ func NewServer(config *tls.Config) *Server {
 	config.SetSessionTicketKeys([][32]byte{ticketKey(config.Certificates[0])})
 	config.DynamicRecordSizingDisabled = true
 	mux := http.NewServeMux()
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // for deputies; the listener does the TLS
 	return &Server{tls: config, mux: mux, http: &http.Server{
 		Handler:           mux,
+		Protocols:         protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: mostPassed},
 		ReadHeaderTimeout: stalledReader,
 		IdleTimeout:       2 * idleConnection, // the caller hangs up first, so it never reuses a closing connection
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),

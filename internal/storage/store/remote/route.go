@@ -24,6 +24,8 @@ const (
 	patience = 30 * time.Second
 	// shunned is how long a node that could not be reached is tried last.
 	shunned = 5 * time.Second
+	// callsAtOnce bounds the memory of a statement that asks every node.
+	callsAtOnce = 256
 )
 
 // Directory says where the shards are.
@@ -99,7 +101,11 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 		}
 		return c.fanOut(ctx, groups[node], next, visit)
 	}
+	if len(groups) > placement.ManyNodes {
+		ctx = wire.FanOut(ctx)
+	}
 	calls, groupCtx := errgroup.WithContext(ctx)
+	calls.SetLimit(callsAtOnce)
 	for node := range groups {
 		if len(groups) == 1 {
 			return call(ctx, node)
