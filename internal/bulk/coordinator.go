@@ -86,12 +86,12 @@ func (c *coordinator) run(ctx context.Context) error {
 	}
 }
 
-// handOver names another coordinator, for when this one reaches the catalog but not the nodes.
+// handOver names another coordinator, for when this one reaches the catalog but not the nodes or the source.
 func (c *coordinator) handOver(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
 	if heirs := heirsOf(c.job, layout); len(heirs) > 0 {
 		_, err := c.Catalog.Adopt(ctx, c.job.ID, c.job.Epoch, heirs[0])
-		c.log.Warn("cut off from most nodes, or on a slow link; handing over", "to", layout.Nodes[heirs[0]].Name, "error", err)
+		c.log.Warn("cut off from most nodes or from the source, or on a slow link; handing over", "to", layout.Nodes[heirs[0]].Name, "error", err)
 	}
 }
 

@@ -18,10 +18,13 @@ const (
 	cutOffAfter = 5 * time.Second
 	// A handover takes two epochs, so a job gets two of them.
 	lastHandOver = 4
-	shunFor      = 20 * time.Second
+	// A listing that stands still for listingSilence is handed over, once.
+	listingSilence      = 10 * time.Second
+	lastListingHandOver = 2
+	shunFor             = 20 * time.Second
 )
 
-var errCutOff = errors.New("the coordinator is cut off from most nodes")
+var errCutOff = errors.New("the coordinator is cut off from most nodes, or from the source")
 
 // failed notices the failures that retrying within this round cannot get past.
 func (l *load) failed(node placement.NodeID, err error, began *placement.Map) error {

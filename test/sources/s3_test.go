@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/local"
 	"bulkhead/internal/app/shipments"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/source/flaky"
@@ -201,4 +202,20 @@ func TestReadsThatGetNoAnswer(t *testing.T) {
 		c, url := start(t, time.Hour)
 		require.EqualValues(t, 1297, c.refused(importOf(url, ""), "cannot read "+url).Number)
 	})
+}
+
+func TestCoordinatorCutOffFromTheStoreHandsOver(t *testing.T) {
+	t.Parallel()
+	server := testcluster.S3(t)
+	silent := flaky.Start(t, server.Addr)
+	silent.Set(flaky.Faults{Before: func(r *http.Request) { <-r.Context().Done() }})
+	cluster := testcluster.Start(t, testcluster.Options{Env: testcluster.S3Env("http://" + server.Addr), Arrange: func(m *local.Member) {
+		if m.Name == "node-1" {
+			m.Env = testcluster.S3Env(silent.URL)
+		}
+	}})
+	c := connect(t, cluster, notes)
+	c.load(server.WriteFile("night/a.csv", []byte(numbered(0, 100))), "")
+	require.Equal(t, []string{"100"}, c.lines("SELECT COUNT(*) FROM t"))
+	require.Contains(t, cluster.Log("node-1"), "handing over")
 }
