@@ -45,8 +45,9 @@ func (e *Eraser) Erase(it *Iter) {
 
 // Write adds the changes to a batch, and returns the runs as they will then be.
 func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
+	page, rest := new(pages.Page), pages.NewBuilder(pages.Layout{})
 	for _, key := range slices.Sorted(maps.Keys(e.pages)) {
-		encoded, err := e.pages[key].rewrite()
+		encoded, err := e.pages[key].rewrite(page, rest)
 		switch {
 		case err != nil:
 		case encoded == nil:
@@ -67,16 +68,15 @@ func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
 	return slices.Collect(maps.Values(e.runs)), nil
 }
 
-// rewrite returns nil if no entry is left.
-func (e *erasure) rewrite() ([]byte, error) {
+// rewrite returns nil if no entry is left. It uses the memory of page and rest.
+func (e *erasure) rewrite(page *pages.Page, rest *pages.Builder) ([]byte, error) {
 	if e.encoded == nil {
 		return nil, nil
 	}
-	var page pages.Page
 	if err := page.Open(e.encoded); err != nil || len(e.gone) == page.Len() {
 		return nil, err
 	}
-	rest := pages.NewBuilder(page.Layout())
+	rest.SetLayout(page.Layout())
 	for i := range page.Len() {
 		payload, err := page.Payload(i)
 		if err != nil {

@@ -29,6 +29,9 @@ func NewBuilder(layout Layout) *Builder {
 	return &Builder{layout: layout, encoder: encoder{raw: make([]byte, shortLen)}}
 }
 
+// SetLayout changes the layout of the next page that it finishes.
+func (b *Builder) SetLayout(layout Layout) { b.layout = layout }
+
 // Add copies an entry, of at most 32 MiB, into a page that is not Full. Only Search needs keys to ascend.
 func (b *Builder) Add(key, payload []byte) {
 	at := uint32(len(b.encoder.raw))

@@ -120,3 +120,27 @@ func BenchmarkRewrite(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkCollect is the price of keeping an old index packed: each deleted key is on another page.
+func BenchmarkCollect(b *testing.B) {
+	for name, choose := range map[string]func(Stack) Chores{"merged": mergeSettled, "unpacked": unpackEvery} {
+		b.Run(name, func(b *testing.B) {
+			const keys = 512
+			r := rigWithNights(b, rand.New(rand.NewPCG(1, 2)), fanIn+1, "12345678")
+			r.collectAll(r.now())
+			r.tidy(choose)
+			stored := rand.New(rand.NewPCG(1, 2))
+			for b.Loop() {
+				b.StopTimer()
+				var deletions []Mutation
+				for range keys {
+					deletions = append(deletions, del(fmt.Sprintf("%016x", stored.Uint64()), ""))
+				}
+				r.write(deletions...)
+				b.StartTimer()
+				r.collectAll(r.now())
+			}
+			reportPerKey(b, keys)
+		})
+	}
+}

@@ -47,19 +47,25 @@ func TestALinkThatFailedAfterItsIngestLosesNoRow(t *testing.T) {
 }
 
 func TestCollectionDoesNotWaitForACopy(t *testing.T) {
-	r := newRig(t)
-	r.importAll(map[string]string{"a": "1", "b": "2"})
-	r.write(del("a", ""))
-	r.once(errorfs.OpCreate, "scratch", func() error {
-		if !r.shard(testShard).erasing.TryLock() {
-			return errors.New("collection would wait")
-		}
-		r.shard(testShard).erasing.Unlock()
-		r.collectAll(r.now())
-		return nil
-	})
-	r.unpackAll()
-	r.sees(r.snapshot(), "b=2")
+	for name, choose := range map[string]func(Stack) Chores{"unpacking": unpackEvery, "merge": mergeSettled} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.importAll(map[string]string{"a": "1", "b": "2"})
+			r.importAll(map[string]string{"c": "3"})
+			r.collectAll(r.now())
+			r.write(del("a", ""))
+			r.once(errorfs.OpCreate, "scratch", func() error {
+				if !r.shard(testShard).erasing.TryLock() {
+					return errors.New("collection would wait")
+				}
+				r.shard(testShard).erasing.Unlock()
+				r.collectAll(r.now())
+				return nil
+			})
+			r.tidy(choose)
+			r.sees(r.snapshot(), "b=2", "c=3")
+		})
+	}
 }
 
 // A read that meets an I/O error fails. It never shows less, or an older version.

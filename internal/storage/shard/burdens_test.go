@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// claimedRun has only the head of a run with so many entries, from first to last.
+func claimedRun(t *testing.T, version mvcc.Timestamp, first, last []byte, entries int64) *packed.Run {
+	w := packed.NewStoreWriter(&objstorage.MemObj{}, packed.Target{Prefix: key(""), Version: version})
+	require.NoError(t, w.Add(first, nil))
+	require.NoError(t, w.Close())
+	run := w.Run()
+	run.Last, run.Entries = last, entries
+	return run
+}
+
+func TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow(t *testing.T) {
+	const night = 1_000_000
+	around := func(r *rand.Rand, _ int) int64 { return night + r.Int64N(night/100) }
+	for name, c := range map[string]struct {
+		loads    int
+		rising   bool
+		size     func(*rand.Rand, int) int64
+		rewrites float64
+		runs     int
+	}{
+		"like nights":        {365, false, around, 2, 22},
+		"ten years":          {3650, false, around, 3, 24},
+		"rising ids":         {365, true, around, 0, 365},
+		"quiet weekends":     {365, false, func(r *rand.Rand, i int) int64 { return around(r, i) / int64(1+9*(i%7/5)) }, 2.5, 24},
+		"any size":           {365, false, func(r *rand.Rand, _ int) int64 { return 1 << r.IntN(24) }, 3, 24},
+		"ever smaller":       {365, false, func(_ *rand.Rand, i int) int64 { return int64(1e12 * math.Pow(0.95, float64(i))) }, 4, 24},
+		"small ones between": {3650, false, func(r *rand.Rand, i int) int64 { return max(100, around(r, i)*int64(i%10/9)) }, 2.5, 24},
+		"small, and rising":  {5000, true, func(*rand.Rand, int) int64 { return 10 }, 4, 40},
+	} {
+		t.Run(name, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, 2))
+			var runs []*packed.Run
+			var loaded, rewritten int64
+			var most int
+			for i := range c.loads {
+				first, last, version := []byte{0}, []byte{0xFF}, mvcc.At(int64(i+1), 0)
+				if c.rising {
+					first = binary.BigEndian.AppendUint32(nil, uint32(i))
+					last = first
+				}
+				run := claimedRun(t, version, first, last, c.size(random, i))
+				runs, loaded = append(runs, run), loaded+run.Entries
+				for due := Burdens(Stack{Settled: runs}).Merge; due != nil; due = Burdens(Stack{Settled: runs}).Merge {
+					first := slices.MinFunc(due, func(a, b *packed.Run) int { return slices.Compare(a.First, b.First) }).First
+					version++
+					runs = append(slices.DeleteFunc(runs, func(r *packed.Run) bool { return slices.Contains(due, r) }), claimedRun(t, version, first, last, entries(due)))
+					rewritten += entries(due)
+				}
+				most = max(most, len(runs))
+			}
+			t.Logf("%.2f rewrites of an entry, and %d runs at most", float64(rewritten)/float64(loaded), most)
+			require.LessOrEqual(t, float64(rewritten)/float64(loaded), c.rewrites)
+			require.LessOrEqual(t, most, c.runs)
+		})
+	}
+}
