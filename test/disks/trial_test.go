@@ -86,6 +86,7 @@ func (c *cluster) try(test *testing.T, s scenario) (job, whole check.Recovery) {
 	fault := history.Fault{Kind: s.kind.name, Start: history.Now(), Job: t.jobID, Bearable: s.kind.bearable}
 	s.kind.strike(t, s.kind.victims(t))
 	healed := time.Now()
+	fault.End = history.Now()
 	test.Logf("job %d: struck at %v, healed at %v", t.jobID, fault.Start, history.Now())
 	t.round.Fault(fault)
 	c.awaitHealth(test)

@@ -32,19 +32,21 @@ type cluster struct {
 	*testcluster.Cluster
 	hosts map[string]*netns.Host
 	dbs   []*sql.DB
+	store *objectStore
 	// previous is read again after the next fault, which must not cost it anything.
 	previous *workload.Round
 }
 
 func startCluster(t *testing.T, nodes int) *cluster {
-	c := &cluster{hosts: map[string]*netns.Host{}}
+	c := &cluster{hosts: map[string]*netns.Host{}, store: startObjectStore(t)}
 	disks := t.TempDir()
 	shards := 12
 	if nodes == guestNodes {
 		shards = guestShards
 	}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Nodes: nodes, Metas: 3, Shards: shards, Memory: "200MiB", Hooks: true, Env: []string{"GOMAXPROCS=2"},
+		Nodes: nodes, Metas: 3, Shards: shards, Memory: "200MiB", Hooks: true,
+		FileRoot: c.store.bucketDir, Env: append(testcluster.S3Env(c.store.url), "GOMAXPROCS=2"),
 		Arrange: func(m *local.Member) {
 			host, err := netns.NewHost()
 			require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/netns"
+	"bulkhead/test/testcluster"
 )
 
 var (
@@ -29,14 +30,18 @@ const (
 	trialsPerCluster = 10
 	// A fault that misses its job is no run, and its seed is tried again.
 	triesToHit = 4
-	// Every so many seeds also have a trial with a guest. It shares no factor with the number of their kinds.
-	guestEvery = 9
+	// Every so many seeds also have a trial with a guest, and one with a merge. Neither shares a factor with the number of its kinds.
+	guestEvery, mergeEvery = 9, 17
 )
 
 func TestMain(m *testing.M) {
 	// The namespaces have no way out, so what the clusters are built from is fetched first.
 	if out, err := exec.Command("go", "list", "-deps", "-tags", "gms_pure_go", "bulkhead/cmd/bulkhead").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "%v: %s", err, out)
+		os.Exit(1)
+	}
+	if _, err := testcluster.S3Binary(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 	noNamespaces = netns.Enter()
@@ -66,8 +71,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		if seed%guestEvery == 0 {
 			scenarios = append(scenarios, drawGuest(seed))
 		}
+		if seed%mergeEvery == 0 {
+			scenarios = append(scenarios, drawMerge(seed))
+		}
 		for _, s := range scenarios {
-			if selected.MatchString(s.String()) {
+			if selected.MatchString(s.String()) && s.possible() {
 				queues[s.nodes] <- s
 			}
 		}

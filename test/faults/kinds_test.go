@@ -27,12 +27,16 @@ type kind struct {
 	arrange, strike func(*trial)
 	// mayAbort is for faults that a job need not survive.
 	mayAbort bool
+	// mayDelay is for those that it must survive, but that stop the whole cluster while they last.
+	mayDelay bool
 	// lasts, if set, is the range of seconds after which the fault ends whatever the job does.
 	lasts [2]int
 	// endsWithJob faults end as soon as the job has, and no sooner than a lease.
 	endsWithJob bool
 	// wideRows and spills ask for data that makes task output, or sorted runs, go to disk.
 	wideRows, spills bool
+	// fromS3 has the nights read from an object store.
+	fromS3 bool
 }
 
 // pastLease is long enough for the cluster to give up on a member.
@@ -43,7 +47,7 @@ var kinds = []kind{
 	{name: "kill and restart", roles: everyRole, phases: everyPhase, strike: (*trial).kill, lasts: [2]int{0, 3}},
 	{name: "pause, wake around the takeover", roles: everyRole, phases: everyPhase, strike: (*trial).pause, lasts: [2]int{6, 16}},
 	{name: "pause, wake after the publish", roles: everyRole, phases: everyPhase, strike: (*trial).pause, endsWithJob: true},
-	{name: "pause, wake after a cancel", roles: nodeRoles, phases: everyPhase[:7], strike: (*trial).pauseAndCancel, endsWithJob: true, mayAbort: true},
+	{name: "pause, wake after a cancel", roles: nodeRoles, phases: everyPhase[:8], strike: (*trial).pauseAndCancel, endsWithJob: true},
 	{name: "slow processor", roles: everyRole, phases: everyPhase, strike: (*trial).stutter},
 	{name: "slow link", roles: everyRole, phases: everyPhase, strike: (*trial).throttle},
 	{name: "partition", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.cutOff(t.others(t.Local.Members)) }},
@@ -54,7 +58,7 @@ var kinds = []kind{
 	{name: "one-way: it can call nobody", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.dropOutgoing(netns.Requests, t.others(t.Local.Members)) }},
 	{name: "lost replies", roles: everyRole, phases: requestPhases, strike: (*trial).loseReplies},
 	{name: "late replies", roles: everyRole, phases: requestPhases, strike: (*trial).loseReplies, lasts: [2]int{2, 9}},
-	{name: "cancel racing publish", roles: []role{coordinator}, phases: []phase{verified}, strike: (*trial).raceCancel, mayAbort: true},
+	{name: "cancel racing publish", roles: []role{coordinator}, phases: []phase{verified}, strike: (*trial).raceCancel},
 	{name: "restart with an empty disk", roles: diskRoles, phases: everyPhase, strike: (*trial).emptyDisk},
 	{name: "restart with an old disk", roles: diskRoles, phases: everyPhase, arrange: (*trial).copyDisks, strike: (*trial).oldDisk},
 	{name: "full disk", roles: nodeRoles, phases: everyPhase, strike: (*trial).fillDisk},
@@ -63,9 +67,15 @@ var kinds = []kind{
 	{name: "flipped bit in a staged file", roles: []role{builder, leader}, phases: []phase{written, prepared, verified}, strike: (*trial).flipStaged},
 	{name: "flipped bit in a transfer", roles: []role{worker, coordinator}, phases: []phase{planned, claimed}, strike: (*trial).flipTransfer},
 	{name: "orderly stop", roles: everyRole, phases: everyPhase, strike: (*trial).stop},
+	{name: "clock an hour ahead", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.setClock("clock-ahead") }, fromS3: true},
+	{name: "clock an hour behind", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.setClock("clock-behind") }, fromS3: true},
+	{name: "partition from the object store", roles: nodeRoles, phases: everyPhase[:4], strike: (*trial).shun, fromS3: true},
+	{name: "repeated calls and replies", roles: []role{several}, phases: everyPhase, strike: (*trial).repeatCalls},
+	{name: "pause, wake after the next import's claim", roles: nodeRoles, phases: everyPhase, strike: (*trial).pauseUntilNextClaim, endsWithJob: true},
+	{name: "kill, and its replicas are rebuilt", roles: nodeRoles, phases: everyPhase, arrange: (*trial).rebuildSoon, strike: (*trial).kill, lasts: [2]int{12, 18}},
 	{name: "kill of all members", roles: []role{several}, phases: everyPhase, strike: func(t *trial) { t.killAll(names(t.Local.Members)) }, lasts: [2]int{0, 3}, mayAbort: true},
-	{name: "majority of metas lost", roles: []role{several}, phases: everyPhase, strike: func(t *trial) { t.killMost(t.Local.Metas()) }, lasts: [2]int{5, 20}, mayAbort: true},
-	{name: "majority of a shard lost", roles: []role{several}, phases: everyPhase[:6], strike: func(t *trial) { t.alone = true; t.killMost(t.Local.Nodes()) }, mayAbort: true},
+	{name: "majority of metas lost", roles: []role{several}, phases: everyPhase, strike: func(t *trial) { t.killMost(t.Local.Metas()) }, lasts: [2]int{5, 20}, mayDelay: true},
+	{name: "majority of a shard lost", roles: []role{several}, phases: everyPhase[:7], strike: func(t *trial) { t.alone = true; t.killMost(t.Local.Nodes()) }, mayAbort: true},
 }
 
 var (
@@ -105,6 +115,39 @@ func (t *trial) pauseAndCancel() {
 	t.pause()
 	t.cancelled = t.round.Cancel(t.ctx, t.number(pick(t.random, t.others(t.Local.Nodes()))), t.jobID).Outcome == history.OK
 }
+
+// pauseUntilNextClaim wakes the victim while a later import holds the table.
+func (t *trial) pauseUntilNextClaim() {
+	t.Pause(t.victim)
+	t.heals = append(t.heals, func() {
+		require.NoError(t.t, t.round.Load(t.ctx, t.rival()))
+		others := t.others(t.Local.Nodes())
+		held := t.Hook(pick(t.random, []phase{claimed, prepared, verified}).hook, others...)
+		t.sendAside(pick(t.random, others), history.NextNight)
+		held.Reached()
+		t.Resume(t.victim)
+		time.Sleep(2 * time.Second) // for it to do what it was about to
+		held.Release()
+	})
+}
+
+// setClock moves the victim's wall clock, and back in the end.
+func (t *trial) setClock(hook string) {
+	jump := t.Hook(hook, t.victim)
+	jump.Reached()
+	t.heals = append(t.heals, jump.Release)
+}
+
+func (t *trial) shun() {
+	ip := t.hosts[t.victim].IP
+	t.store.shunned.Store(ip, true)
+	t.heals = append(t.heals, func() { t.store.shunned.Delete(ip) })
+}
+
+// repeatCalls has every member send each call three times, the last up to 3 s late.
+func (t *trial) repeatCalls() { t.heals = append(t.heals, t.Hook("repeat-calls").Release) }
+
+func (t *trial) rebuildSoon() { t.setForNow("replica_rebuild_seconds", 1) }
 
 // raceCancel sends the cancel within a few milliseconds of the moment at which the coordinator goes on to publish.
 func (t *trial) raceCancel() {

@@ -48,6 +48,7 @@ func TestStatementsWhileANodeDies(t *testing.T) {
 	go func() { imported <- round.Submit(t.Context(), 1, workload.RacedNight) }()
 	require.Eventually(t, func() bool { return round.Job(workload.RacedNight).Phase == "build" }, time.Minute, time.Millisecond)
 	killed := history.Now()
+	round.Fault(history.Fault{Kind: "kill", Start: killed, Bearable: true})
 	c.Kill("node-3")
 	job := <-imported
 	require.Equal(t, history.OK, job.Outcome, job.Error)

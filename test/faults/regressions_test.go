@@ -54,15 +54,20 @@ func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
 	needNamespaces(t)
 	t.Parallel()
 	for name, s := range map[string]scenario{
-		"builds queue up behind a lost worker":       {9, kindNamed("partition from the nodes"), 3, workload.RacedNight, building, leader},
-		"a stuck commit holds up a build's scan":     {199, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode},
-		"a cut-off coordinator holds on":             {117, kindNamed("partition from the nodes"), 4, workload.RacedNight, claimed, coordinator},
-		"a leader asks a cut-off peer for its files": {226, kindNamed("partition from one node"), 3, workload.RacedNight, building, clientNode},
-		"builders pull over a slow link":             {60, kindNamed("slow link"), 5, workload.RacedNight, encoding, worker},
-		"a coordinator on a slow link holds on":      {33, kindNamed("slow link"), 4, workload.IndexBuild, encoding, coordinator},
+		"builds queue up behind a lost worker":         {9, kindNamed("partition from the nodes"), 3, workload.RacedNight, building, leader, direct},
+		"a stuck commit holds up a build's scan":       {199, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode, direct},
+		"a cut-off coordinator holds on":               {117, kindNamed("partition from the nodes"), 4, workload.RacedNight, claimed, coordinator, direct},
+		"a leader asks a cut-off peer for its files":   {226, kindNamed("partition from one node"), 3, workload.RacedNight, building, clientNode, direct},
+		"builders pull over a slow link":               {60, kindNamed("slow link"), 5, workload.RacedNight, encoding, worker, direct},
+		"a coordinator on a slow link holds on":        {33, kindNamed("slow link"), 4, workload.IndexBuild, encoding, coordinator, direct},
+		"a coordinator's clock is too far off to list": {34, kindNamed("clock an hour ahead"), 3, workload.RacedNight, listing, coordinator, direct},
+		"a coordinator cannot reach the object store":  {35, kindNamed("partition from the object store"), 3, workload.RacedNight, listing, coordinator, direct},
+		"a repeated commit never counts as done":       {27, kindNamed("repeated calls and replies"), 3, workload.IndexBuild, planned, several, direct},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); !s.possible() {
+				t.Skip("this machine cannot cause it")
+			}
 			new(results).hit(t, startCluster(t, s.nodes), s)
 		})
 	}

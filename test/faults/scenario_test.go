@@ -5,7 +5,9 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 
 	"bulkhead/test/faults/workload"
 )
@@ -18,6 +20,7 @@ type phase struct {
 }
 
 var (
+	listing       = phase{"0 submitted", "before-plan"}
 	planned       = phase{"1 planned", "before-claim"}
 	claimed       = phase{"2 claimed", "after-claim"}
 	encoding      = phase{"3 encode", ""}
@@ -27,8 +30,9 @@ var (
 	verified      = phase{"7 verified", "before-publish"}
 	unlinked      = phase{"8 published", "before-link"}
 	guestPrepared = phase{"6 prepared by a guest", "after-guest-prepare"}
+	merging       = phase{"9 runs half merged", "mid-merge"}
 
-	everyPhase = []phase{planned, claimed, encoding, building, written, prepared, verified, unlinked}
+	everyPhase = []phase{listing, planned, claimed, encoding, building, written, prepared, verified, unlinked}
 )
 
 // role is what the victim is to the job.
@@ -60,13 +64,31 @@ type scenario struct {
 	job   int // a night, or workload.IndexBuild
 	phase phase
 	role  role
+	route route
+}
+
+// route is how a job's calls and its shuffle travel.
+type route string
+
+const (
+	direct route = "direct"
+	// relayed takes the ways of a large cluster: deputies pass calls on, and relays the shuffle.
+	relayed route = "relayed"
+)
+
+// routeOf goes round in a number of seeds that shares no factor with those of the kinds and sizes.
+func routeOf(seed uint64) route {
+	if seed%7 < 2 {
+		return relayed
+	}
+	return direct
 }
 
 // draw takes the kinds in turn, so that any len(kinds) seeds in a row have each once.
 func draw(seed uint64) scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	turn, position := int(seed)/len(kinds), int(seed)%len(kinds)
-	s := scenario{seed: seed, kind: kinds[position], nodes: clusterSizes[(turn+position)%len(clusterSizes)]}
+	s := scenario{seed: seed, kind: kinds[position], nodes: clusterSizes[(turn+position)%len(clusterSizes)], route: routeOf(seed)}
 	s.job = pick(random, []int{workload.RacedNight, workload.IndexBuild})
 	if s.kind.wideRows {
 		s.job = workload.RacedNight
@@ -91,7 +113,27 @@ var guestKinds = []string{
 
 // drawGuest strikes a node that has prepared a shard of which it holds no replica.
 func drawGuest(seed uint64) scenario {
-	return scenario{seed, kindNamed(guestKinds[seed%uint64(len(guestKinds))]), guestNodes, workload.RacedNight, guestPrepared, guest}
+	return scenario{seed, kindNamed(guestKinds[seed%uint64(len(guestKinds))]), guestNodes, workload.RacedNight, guestPrepared, guest, routeOf(seed)}
+}
+
+var mergeKinds = []string{
+	"kill and restart", "kill of all members", "restart with an old disk", "full disk",
+	"pause, wake around the takeover", "restart with an empty disk", "kill", "orderly stop",
+}
+
+// drawMerge strikes a node that is merging the overlapping runs of many nights, just after an import.
+func drawMerge(seed uint64) scenario {
+	k := kindNamed(mergeKinds[seed%uint64(len(mergeKinds))])
+	victim := leader
+	if k.mayAbort {
+		victim = several
+	}
+	return scenario{seed, k, clusterSizes[seed%uint64(len(clusterSizes))], workload.RacedNight, merging, victim, direct}
+}
+
+// possible is false of a clock jump where the hook for it is not built.
+func (s scenario) possible() bool {
+	return runtime.GOARCH == "amd64" || !strings.HasPrefix(s.kind.name, "clock")
 }
 
 func kindNamed(name string) kind {
@@ -111,5 +153,5 @@ func (s scenario) jobName() string {
 func (s scenario) rival() int { return workload.RacedNight + workload.IndexBuild - s.job }
 
 func (s scenario) String() string {
-	return fmt.Sprintf("seed %d: %s: %s of an %s, at %s, %d nodes", s.seed, s.kind.name, s.role, s.jobName(), s.phase.name, s.nodes)
+	return fmt.Sprintf("seed %d: %s: %s of an %s, at %s, %d nodes, %s", s.seed, s.kind.name, s.role, s.jobName(), s.phase.name, s.nodes, s.route)
 }

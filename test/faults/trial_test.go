@@ -28,6 +28,8 @@ const (
 	nightRows = 12_000
 	// Wide rows make a night too large for the memory in which a node keeps task output.
 	narrowNote, wideNote = 40, 3_600
+	// With the base night and the edited one, so many are as many overlapping loads as an index bears unmerged.
+	smallNights = 14
 )
 
 // stretchedRates, in bytes a second on each node, make a phase long enough to strike in. A build's files are packed, so it has fewer bytes.
@@ -49,8 +51,9 @@ type trial struct {
 	jobID               int64
 	stagedBefore        map[string]bool
 	holds               []*testcluster.Hook
+	merge               *testcluster.Hook
 	heals               []func()
-	background          sync.WaitGroup
+	background, aside   sync.WaitGroup
 
 	alone     bool // the rival waits for the fault's end, since it could not succeed before
 	missed    bool
@@ -70,6 +73,10 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 	})
 	t.awaitHealth(test)
 	require.NoError(test, t.set(ctx, "version_retention_seconds", retentions[s.seed%2]))
+	if s.route == relayed {
+		t.Hook("always-deputies")
+		t.Hook("always-relay")
+	}
 	if s.kind.arrange != nil {
 		s.kind.arrange(t)
 	}
@@ -91,7 +98,7 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 	for _, node := range names(t.Local.Nodes()) {
 		require.Eventually(test, func() bool { return len(t.files(node, "bulk/job-*")) == 0 }, time.Minute, 10*time.Millisecond, "%s keeps a job's scratch files", node)
 	}
-	if recovery, ok := check.Recover(h, fault); ok && !t.missed {
+	if recovery, ok := check.Recover(h, fault); ok {
 		test.Logf("the job %s after %v", recovery.Job.State, recovery.Took.Round(time.Millisecond))
 		return &recovery
 	}
@@ -114,6 +121,13 @@ func (t *trial) begin() {
 	} else if t.job == workload.IndexBuild && (t.phase.hook == "" || t.kind.spills) {
 		config.Rows *= 5 // or its scan and its files would be too short to stretch, and its entries too few to spill
 	}
+	if t.kind.fromS3 {
+		config.Publish = t.store.publish
+	}
+	if t.phase == merging {
+		config.SmallNights = smallNights
+		t.merge = t.Hook(merging.hook)
+	}
 	config.Database = fmt.Sprintf("seed%d_%s", t.seed, time.Now().Format("150405"))
 	config.Dir = filepath.Join(t.Local.FileRoot, config.Database)
 	var err error
@@ -124,12 +138,15 @@ func (t *trial) begin() {
 // disturb takes the job to its phase, strikes, and heals once the job has come through.
 func (t *trial) disturb() history.Fault {
 	t.reachPhase()
-	fault := history.Fault{Kind: t.kind.name, Start: history.Now(), Job: t.jobID, Bearable: !t.kind.mayAbort}
+	fault := history.Fault{Kind: t.kind.name, Start: history.Now(), Job: t.jobID, Bearable: !t.kind.mayAbort && !t.kind.mayDelay, ShardsKept: t.kind.mayDelay}
 	t.kind.strike(t)
 	struck := history.Now()
 	t.t.Logf("%v struck %s; job %d is coordinated by %s", fault.Start, t.victim, t.jobID, t.coordinator)
 	if !t.alone {
 		t.background.Go(func() { _ = t.round.Load(t.ctx, t.rival()) }) // Finish reports a job that keeps failing
+	}
+	if t.number(t.victim) > 0 && !t.alone { // a job that begins on the member at fault
+		t.sendAside(t.victim, history.DoomedNight)
 	}
 	t.background.Go(func() { t.round.DropIndex(t.ctx) })
 	t.release()
@@ -159,16 +176,19 @@ func (t *trial) disturb() history.Fault {
 	for _, heal := range t.heals {
 		heal()
 	}
-	t.t.Logf("%v healed", history.Now())
+	fault.End = history.Now()
+	t.t.Logf("%v healed", fault.End)
 	t.awaitEnd(deadline)
+	t.aside.Wait()
 
 	// A hook proves that the job was under way. Otherwise a client must have seen it running afterwards, or have cancelled it.
 	if t.phase.hook == "" && !t.cancelled && !t.seenRunning(struck) {
 		t.missed = true
 	}
-	if !t.missed {
-		t.round.Fault(fault)
+	if t.missed {
+		fault.Job = 0
 	}
+	t.round.Fault(fault)
 	return fault
 }
 
@@ -186,7 +206,7 @@ func (t *trial) reachPhase() {
 	}
 
 	// Each job is held at its start until a poll has shown its number.
-	t.advance(planned, nodes)
+	t.advance(listing, nodes)
 	t.submit(t.coordinator)
 	require.Equal(t.t, t.coordinator, t.holds[0].Reached())
 	if t.role == clientNode && t.victim != t.coordinator {
@@ -198,7 +218,12 @@ func (t *trial) reachPhase() {
 	}, time.Minute, time.Millisecond)
 
 	switch t.phase {
-	case planned:
+	case listing:
+	case merging:
+		t.release()
+		t.awaitEnd(history.Now().Add(check.EndWithin))
+		t.holds = append(t.holds, t.merge)
+		t.victim = t.merge.Reached()
 	case encoding, building:
 		require.NoError(t.t, t.set(t.ctx, "bulk_rate_limit", stretchedRates[t.phase]))
 		t.release()
@@ -243,6 +268,16 @@ func (t *trial) submit(node string) {
 	t.background.Go(func() { t.round.Submit(t.ctx, t.number(node), t.job) })
 }
 
+// sendAside submits a further job, whose answer the trial waits for once the fault is over.
+func (t *trial) sendAside(node string, night int) {
+	t.aside.Go(func() {
+		ctx, cancel := context.WithTimeout(t.ctx, 2*check.EndWithin)
+		defer cancel()
+		t.round.Submit(ctx, t.number(node), night)
+	})
+}
+
+// number counts nodes from 1, and is 0 for a meta.
 func (t *trial) number(node string) int { return 1 + slices.Index(names(t.Local.Nodes()), node) }
 
 // advance lets the job go on to a later phase's hook.

@@ -21,6 +21,7 @@ const (
 	OneWins          Promise = "of two rows with one key, exactly one is stored"
 	ChangesWait      Promise = "an index change waits for an import"
 	JobsEnd          Promise = "a job resumes or aborts in time"
+	ServiceGoesOn    Promise = "reads and writes go on"
 	WritesLast       Promise = "a confirmed write lasts and a refused one leaves nothing"
 	Linearizable     Promise = "a read sees every write confirmed before it"
 	Atomic           Promise = "transactions are atomic"
@@ -62,6 +63,8 @@ func History(h *history.History, sources fs.FS) ([]Violation, error) {
 	c.changesWait()
 	c.migrations()
 	c.recovery()
+	c.survival()
+	c.service()
 	c.insertCounts()
 	c.transfers()
 	c.errors()
@@ -108,27 +111,4 @@ func readNights(sources fs.FS) (map[int][][]string, error) {
 		nights[night] = append(nights[night], records[1:]...)
 	}
 	return nights, nil
-}
-
-// MySQL's numbers for what the workload may be told.
-const (
-	diskFull      = 1021
-	duplicate     = 1062
-	unknownCommit = 1180
-	lockWait      = 1205
-	conflict      = 1213
-	unavailable   = 1297
-)
-
-// errors expects of every statement but a job's either success or a reason to try again.
-func (c *checker) errors() {
-	for _, op := range c.Ops {
-		switch {
-		case slices.Contains([]int{0, diskFull, unknownCommit, lockWait, conflict, unavailable}, op.Code):
-		case op.Kind == history.Import || op.Kind == history.Build || op.Kind == history.Cancel:
-		case op.Code == duplicate && mayRepeat(op):
-		default:
-			c.broken(DocumentedErrors, "%s on node %d at %v: %s", op.Kind, op.Node, op.End, op.Error)
-		}
-	}
 }

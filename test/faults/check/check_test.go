@@ -170,6 +170,33 @@ func delayed(s *h.History, kind h.Kind, by time.Duration) {
 	}
 }
 
+// lateFailure adds a job that began after second 21, and had failed by second 26.
+func lateFailure(s *h.History) {
+	failed := h.Job{ID: 7, Night: 3, State: h.Failed, Error: "the object store answered 403"}
+	s.Audit.Jobs = append(s.Audit.Jobs, failed)
+	with(poll(25, base, raced, failed))(s)
+}
+
+// lost adds the loss of a majority.
+func lost(s *h.History, from, to int, shardsKept bool) {
+	s.Faults = append(s.Faults, h.Fault{Start: second(from), End: second(to), ShardsKept: shardsKept})
+}
+
+func stuck(op h.Op) h.Op {
+	op.Start, op.End, op.Outcome = second(13), second(58), h.Unknown
+	return op
+}
+
+func TestALostMajorityExcusesAnAbortAndAnOutage(t *testing.T) {
+	s := sound()
+	lateFailure(s)
+	with(stuck(h.Op{Kind: h.Probe, Night: 1}))(s)
+	lost(s, 24, 27, false)
+	broken, err := check.History(s, sources)
+	require.NoError(t, err)
+	require.Empty(t, broken)
+}
+
 func TestDoctoredHistoriesFail(t *testing.T) {
 	index := func(s *h.History) *h.Index { return &s.Audit.Indexes[0] }
 	for promise, cases := range map[check.Promise]map[string]func(*h.History){
@@ -215,16 +242,25 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			"two jobs held the table":       with(poll(13, base, running, h.Job{ID: 3, State: h.Running, Phase: "encode"})),
 		},
 		check.JobsEnd: {
-			"one lost member cost over 30 s": func(s *h.History) { delayed(s, "", 21*time.Second) },
-			"the job took over 2 minutes":    func(s *h.History) { s.Faults[0].Bearable = false; delayed(s, "", 2*time.Minute) },
-			"the table stayed held":          func(s *h.History) { delayed(s, h.Migrate, 2*time.Minute) },
-			"one lost member aborted it":     func(s *h.History) { s.Ops[12].Jobs[1].State = "failed" },
-			"nobody saw it end":              func(s *h.History) { s.Ops = slices.Delete(s.Ops, 12, 13) },
-			"a job still runs":               func(s *h.History) { s.Audit.Jobs[3].State = h.Running },
+			"one lost member cost over 30 s":       func(s *h.History) { delayed(s, "", 21*time.Second) },
+			"the job took over 2 minutes":          func(s *h.History) { s.Faults[0].Bearable = false; delayed(s, "", 2*time.Minute) },
+			"the table stayed held":                func(s *h.History) { delayed(s, h.Migrate, 2*time.Minute) },
+			"one lost member aborted it":           func(s *h.History) { s.Ops[12].Jobs[1].State = "failed" },
+			"nobody saw it end":                    func(s *h.History) { s.Ops = slices.Delete(s.Ops, 12, 13) },
+			"a job that began later failed":        lateFailure,
+			"it failed after a majority was back":  func(s *h.History) { lateFailure(s); lost(s, 13, 19, false) },
+			"it failed while only metas were away": func(s *h.History) { lateFailure(s); lost(s, 24, 27, true) },
+			"a job that began later was slow":      with(poll(55, base, raced, waiting)),
+			"a job still runs":                     func(s *h.History) { s.Audit.Jobs[3].State = h.Running },
+		},
+		check.ServiceGoesOn: {
+			"no insert got through for 30 s": with(stuck(h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")})),
+			"no look-up did":                 with(stuck(h.Op{Kind: h.Probe, Night: 1})),
 		},
 		check.WritesLast: {
 			"a confirmed insert is gone":       with(at(30, h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")})),
 			"a refused insert is stored":       func(s *h.History) { s.Ops[2].Outcome = h.Refused },
+			"an interrupted commit is stored":  func(s *h.History) { s.Ops[4].Outcome, s.Ops[4].Code, s.Ops[4].Killed = h.Refused, 1317, true },
 			"an insert is stored altered":      func(s *h.History) { s.Audit.Rows[1][h.Note] = "m" },
 			"a row came from nowhere":          func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row("9,0,c9,t9,1,n")) },
 			"a purged row is back":             func(s *h.History) { s.Audit.Rows = append(s.Audit.Rows, row(editedRow(h.KeptRows))) },
@@ -254,6 +290,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		},
 		check.OneOutcome: {
 			"a job was cancelled unasked": func(s *h.History) { s.Audit.Jobs[3].State = h.Cancelled },
+			"a refused import succeeded":  with(at(15, h.Op{Kind: h.Import, Night: 2, Outcome: h.Refused, Code: 1297})),
 			"a cancelled job succeeded":   with(at(19, h.Op{Kind: h.Cancel, Key: 2})),
 			"a failed job succeeded":      with(poll(25, base, raced, h.Job{ID: 3, State: "failed"})),
 			"an ended job ran again":      with(poll(25, base, raced, built), poll(26, base, raced, waiting)),
@@ -263,8 +300,13 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			"a failed build returned OK": func(s *h.History) { s.Audit.Jobs[2].State = "failed"; with(at(25, h.Op{Kind: h.Build}))(s) },
 		},
 		check.DocumentedErrors: {
-			"a new key is called a duplicate": with(at(9, taken("c7", h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")}))),
-			"an internal error":               with(at(9, h.Op{Kind: h.Read, Key: 1, Outcome: h.Refused, Code: 1105})),
+			"a new key is called a duplicate":                 with(at(9, taken("c7", h.Op{Kind: h.Insert, Row: row("7,0,c7,t7,1,n")}))),
+			"an outage before any fault":                      with(at(9, h.Op{Kind: h.Read, Key: 1, Outcome: h.Refused, Code: 1297})),
+			"one full disk refuses rows":                      with(at(15, h.Op{Kind: h.Write, Key: 1, Outcome: h.Refused, Code: 1021})),
+			"a write waits for the job":                       with(at(15, h.Op{Kind: h.Write, Key: 1, Outcome: h.Refused, Code: 1205})),
+			"a statement is interrupted unasked":              with(at(15, h.Op{Kind: h.Write, Key: 1, Outcome: h.Refused, Code: 1317})),
+			"an import that succeeds gives an internal error": with(at(15, h.Op{Kind: h.Import, Night: 2, Outcome: h.Refused, Code: 1105})),
+			"an internal error":                               with(at(9, h.Op{Kind: h.Read, Key: 1, Outcome: h.Refused, Code: 1105})),
 		},
 	} {
 		for name, doctor := range cases {

@@ -3,19 +3,11 @@ package check
 import (
 	"math"
 	"slices"
-	"time"
 
 	"bulkhead/test/faults/history"
 )
 
-const (
-	// EndWithin is how long any fault may keep a job from ending and its table from being free.
-	EndWithin = 2 * time.Minute
-	// DelayAtMost is what a bearable fault may add to a job's time.
-	DelayAtMost = 30 * time.Second
-
-	never = history.Time(math.MaxInt64)
-)
+const never = history.Time(math.MaxInt64)
 
 // visibility looks for one moment at which each night appeared whole, to every
 // kind of reader on every node, and in its job's record.
@@ -67,8 +59,8 @@ func (c *checker) visibility() {
 // life is what the polls prove about a job.
 type life struct {
 	last history.Job
-	// It surely held its table from held on, was still running at ran, and had ended by ended.
-	held, ran, ended history.Time
+	// It surely existed from listed on, held its table from held on, was still running at ran, and had ended by ended.
+	listed, held, ran, ended history.Time
 }
 
 func lives(h *history.History) map[int64]*life {
@@ -76,9 +68,10 @@ func lives(h *history.History) map[int64]*life {
 	for _, poll := range ops(h, history.Poll, history.OK) {
 		for _, job := range poll.Jobs {
 			if all[job.ID] == nil {
-				all[job.ID] = &life{last: job, held: never, ended: never}
+				all[job.ID] = &life{last: job, listed: never, held: never, ended: never}
 			}
 			l := all[job.ID]
+			l.listed = min(l.listed, poll.End)
 			if job.State != history.Running {
 				l.last, l.ended = job, min(l.ended, poll.End)
 				continue
@@ -101,12 +94,15 @@ func (c *checker) outcomes() {
 		case history.Running:
 			c.broken(JobsEnd, "job %d is still running", job.ID)
 		case history.Cancelled:
-			if !slices.ContainsFunc(ops(c.History, history.Cancel), func(op history.Op) bool { return op.Key == job.ID }) {
-				c.broken(OneOutcome, "job %d is cancelled, and nobody asked for that", job.ID)
+			if !slices.ContainsFunc(ops(c.History, history.Cancel, history.OK, history.Unknown), func(op history.Op) bool { return op.Key == job.ID }) {
+				c.broken(OneOutcome, "job %d is cancelled, and nobody asked for that, or all were refused", job.ID)
 			}
 		case history.Succeeded:
 			if successes[job.Night]++; successes[job.Night] > 1 {
 				c.broken(OneOutcome, "job %d succeeded in what another had done", job.ID)
+			}
+			if c.onlyRefused(job.Night) {
+				c.broken(OneOutcome, "job %d succeeded, and every client that sent it was told that it had failed", job.ID)
 			}
 			if job.Night != 0 && job.Rows != len(c.nights[job.Night]) {
 				c.broken(AllOrNothing, "job %d reports %d rows, and its files have %d", job.ID, job.Rows, len(c.nights[job.Night]))
@@ -137,6 +133,14 @@ func (c *checker) outcomes() {
 	}
 }
 
+// onlyRefused reports whether a night, or the build, was sent and every answer was a refusal.
+func (c *checker) onlyRefused(night int) bool {
+	sent := slices.DeleteFunc(slices.Clone(c.Ops), func(op history.Op) bool {
+		return op.Kind != history.Import && op.Kind != history.Build || op.Night != night
+	})
+	return len(sent) > 0 && !slices.ContainsFunc(sent, func(op history.Op) bool { return op.Outcome != history.Refused })
+}
+
 // changesWait looks for a schema change, or another job, inside the time that a job held the table.
 func (c *checker) changesWait() {
 	all := lives(c.History)
@@ -153,86 +157,6 @@ func (c *checker) changesWait() {
 			if o.last.State == history.Succeeded && other != id && l.held < o.ran && o.ended < l.ran {
 				c.broken(ChangesWait, "job %d held the table from %v to %v, and job %d published at %v", id, l.held, l.ran, other, o.ended)
 			}
-		}
-	}
-}
-
-// Hit returns a job that surely held its table at the given time, or 0.
-func Hit(h *history.History, at history.Time) int64 {
-	for id, l := range lives(h) {
-		if l.held <= at && at <= l.ran {
-			return id
-		}
-	}
-	return 0
-}
-
-// LastRunning returns the latest time at which a job surely ran, or 0.
-func LastRunning(h *history.History, job int64) history.Time {
-	if l := lives(h)[job]; l != nil {
-		return l.ran
-	}
-	return 0
-}
-
-// Recovery is how a job came through a fault.
-type Recovery struct {
-	Job history.Job
-	// Took runs from the fault until a client saw the job's end and, if it
-	// succeeded, until the table could be counted again too.
-	Took time.Duration
-}
-
-// Recover measures the recovery from a fault. It is false if nobody saw one.
-func Recover(h *history.History, f history.Fault) (Recovery, bool) {
-	l := lives(h)[f.Job]
-	if l == nil {
-		return Recovery{}, false
-	}
-	end := l.ended
-	if l.last.State == history.Succeeded {
-		readable := never
-		for _, count := range ops(h, history.Count, history.OK) {
-			if count.Start > f.Start {
-				readable = min(readable, count.End)
-			}
-		}
-		end = max(end, readable)
-	}
-	return Recovery{l.last, end.Sub(f.Start)}, end != never
-}
-
-// asWithoutFault reports whether a job ended as it must on a healthy cluster.
-func (c *checker) asWithoutFault(job history.Job) bool {
-	if c.repeatedCode(job.Night) != "" {
-		return job.State != history.Succeeded && c.rightlyRefused(job.Night, job.Error)
-	}
-	return job.State == history.Succeeded
-}
-
-func (c *checker) recovery() {
-	var undisturbed time.Duration // the first night is as large as any, and is loaded before the faults
-	for _, op := range ops(c.History, history.Import, history.OK) {
-		if op.Night == 1 {
-			undisturbed = op.End.Sub(op.Start)
-		}
-	}
-	for _, f := range c.Faults {
-		r, recovered := Recover(c.History, f)
-		switch {
-		case !recovered:
-			c.broken(JobsEnd, "job %d never ended after %s at %v", f.Job, f.Kind, f.Start)
-			continue
-		case f.Bearable && !c.asWithoutFault(r.Job):
-			c.broken(JobsEnd, "job %d should have survived %s at %v, but %s: %s", f.Job, f.Kind, f.Start, r.Job.State, r.Job.Error)
-		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
-			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)
-		}
-		ran := max(f.Start, LastRunning(c.History, f.Job))
-		if !slices.ContainsFunc(ops(c.History, history.Migrate, history.OK), func(op history.Op) bool {
-			return op.End > ran && op.End <= f.Start.Add(EndWithin)
-		}) {
-			c.broken(JobsEnd, "no migration got job %d's table within %v of %s at %v", f.Job, EndWithin, f.Kind, f.Start)
 		}
 	}
 }

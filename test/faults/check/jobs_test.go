@@ -14,6 +14,7 @@ func TestOnlyTheDoomedNightMayFailAndOnlyOfItsDuplicate(t *testing.T) {
 	c := checker{History: &history.History{Audit: history.Audit{Rows: [][]string{first}}}, nights: map[int][][]string{1: {first}, history.DoomedNight: {doomed}}}
 	for job, want := range map[history.Job]bool{
 		{Night: 2, State: history.Succeeded}:                                                                  true,
+		{State: "failed", Error: "Duplicate key name 'by_tag'"}:                                               false,
 		{Night: 2, State: "failed", Error: duplicate}:                                                         false,
 		{Night: history.DoomedNight, State: "failed", Error: duplicate}:                                       true,
 		{Night: history.DoomedNight, State: "failed", Error: "no progress"}:                                   false,

@@ -95,6 +95,7 @@ type Op struct {
 	Value   string      `json:",omitempty"`
 	Changed int64       `json:",omitempty"`
 	Drops   bool        `json:",omitempty"`
+	Killed  bool        `json:",omitempty"` // a KILL QUERY raced it
 	Night   int         `json:",omitempty"`
 	Row     []string    `json:",omitempty"`
 	Counts  map[int]int `json:",omitempty"`
@@ -110,10 +111,11 @@ type Job struct {
 	Error        string `json:",omitempty"`
 }
 
-// The states of a job, besides "failed".
+// The states of a job.
 const (
 	Running   = "running"
 	Succeeded = "succeeded"
+	Failed    = "failed"
 	Cancelled = "cancelled"
 )
 
@@ -125,15 +127,21 @@ const (
 	KeptRows, EditedRows = 400, 16
 	// ContestedNight is imported while an insert wants one of its codes.
 	ContestedNight = 5
+	// NextNight is for a fault that must meet one more import.
+	NextNight = 6
+	// FirstSmallNight and those after it pile up before the clients start.
+	FirstSmallNight = 10
 )
 
-// Fault is something done to the cluster while a job ran.
+// Fault is something done to the cluster.
 type Fault struct {
-	Kind  string
-	Start Time
-	Job   int64
-	// Bearable says that every shard and the catalog kept a majority, so the job must end as it would have without it.
+	Kind       string
+	Start, End Time  // with no End, it lasted
+	Job        int64 // the one that it hit, if any
+	// Bearable says that every shard and the catalog kept a majority, so all jobs must end as they would have without it.
 	Bearable bool
+	// ShardsKept says of one that is not bearable that it may delay a job, but not abort it.
+	ShardsKept bool
 }
 
 // Audit is everything that the database held once the clients had stopped.

@@ -15,7 +15,7 @@ import (
 func checkCommand() *cobra.Command {
 	var faultsFile string
 	cmd := &cobra.Command{
-		Use: "check DIR", Short: "Check the histories of a run again, and time the jobs that faults hit", Args: cobra.ExactArgs(1),
+		Use: "check DIR", Short: "Check the histories of a run again, and hold their jobs to what the faults allow", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			faults, err := readFaults(faultsFile)
 			if err != nil {
@@ -24,7 +24,7 @@ func checkCommand() *cobra.Command {
 			return checkRun(args[0], faults)
 		},
 	}
-	cmd.Flags().StringVar(&faultsFile, "faults", os.DevNull, "a file with a line for each fault: Unix seconds, kind, and `one` or `many` members lost")
+	cmd.Flags().StringVar(&faultsFile, "faults", os.DevNull, "a file with a line for each fault: its start and end in Unix seconds, its kind, and `one` or `many` members lost")
 	return cmd
 }
 
@@ -39,12 +39,12 @@ func checkRun(dir string, faults []history.Fault) error {
 		if err != nil {
 			return err
 		}
+		h.Faults = nil
 		for i, f := range faults {
-			if f.Job = check.Hit(h, f.Start); f.Job != 0 {
-				h.Faults = append(h.Faults, f)
-				if r, ok := check.Recover(h, f); ok && r.Took > worst[i].Took {
-					worst[i] = r
-				}
+			f.Job = check.Hit(h, f.Start)
+			h.Faults = append(h.Faults, f)
+			if r, ok := check.Recover(h, f); ok && r.Took > worst[i].Took {
+				worst[i] = r
 			}
 		}
 		broken, err := check.History(h, os.DirFS(filepath.Dir(path)))
@@ -69,13 +69,13 @@ func readFaults(path string) (faults []history.Fault, err error) {
 	text, err := os.ReadFile(path)
 	for line := range strings.Lines(string(text)) {
 		var (
-			seconds    float64
+			start, end float64
 			kind, lost string
 		)
-		if _, err := fmt.Sscan(line, &seconds, &kind, &lost); err != nil || lost != "one" && lost != "many" {
-			return nil, fmt.Errorf("%s: %q is not `SECONDS KIND one|many`", path, line)
+		if _, err := fmt.Sscan(line, &start, &end, &kind, &lost); err != nil || lost != "one" && lost != "many" {
+			return nil, fmt.Errorf("%s: %q is not `START END KIND one|many`", path, line)
 		}
-		faults = append(faults, history.Fault{Kind: kind, Start: history.Time(seconds * 1e9), Bearable: lost == "one"})
+		faults = append(faults, history.Fault{Kind: kind, Start: history.Time(start * 1e9), End: history.Time(end * 1e9), Bearable: lost == "one"})
 	}
 	return faults, err
 }

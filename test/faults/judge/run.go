@@ -106,7 +106,7 @@ func (r *run) run(ctx context.Context) error {
 	if r.violations.Load()+r.unjudged.Load() > 0 {
 		return fmt.Errorf("%d violations, and %d rounds that got stuck or could not be read", r.violations.Load(), r.unjudged.Load())
 	}
-	fmt.Printf("no broken promise in %d rounds\n", len(done))
+	fmt.Printf("no broken promise in %d rounds; `judge check` tells whether their jobs survived the faults\n", len(done))
 	return nil
 }
 
@@ -122,6 +122,7 @@ func (r *run) round(ctx context.Context) (*workload.Round, error) {
 	if err != nil {
 		return nil, err
 	}
+	round.Fault(history.Fault{Kind: "unknown"}) // excuses any abort, until the check command is told the faults
 	defer round.Traffic(ctx, 100*time.Millisecond)()
 	racing, cancel := context.WithTimeout(ctx, 4*time.Minute)
 	defer cancel()

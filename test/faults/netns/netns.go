@@ -19,6 +19,9 @@ import (
 
 const insideVariable = "BULKHEAD_TEST_NAMESPACES"
 
+// RouterIP is where hosts reach the test's own servers.
+const RouterIP = "10.255.255.1"
+
 // Enter runs this program again as root of new user, network and mount namespaces,
 // so that nothing here needs privileges or touches the machine's own network. It
 // returns nil in that copy. The original exits with it, or returns why it cannot start.
@@ -26,6 +29,7 @@ func Enter() error {
 	if os.Getenv(insideVariable) != "" {
 		return errors.Join(
 			run("ip link set lo up"),
+			run("ip address add "+RouterIP+" dev lo"),
 			run(fmt.Sprintf("ip route add local default dev lo table %d", divertTable)),
 			os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
 			os.WriteFile("/proc/sys/net/ipv4/conf/all/rp_filter", []byte("0"), 0),

@@ -23,6 +23,9 @@ const (
 // row makes a night's i-th row. Its keys are unique, and in no order.
 func (r *Round) row(night, i int) []string {
 	id := night*idsPerNight + i
+	if night >= history.FirstSmallNight {
+		id = history.FirstSmallNight*idsPerNight + i*r.SmallNights + night
+	}
 	random := rand.New(rand.NewPCG(r.Seed, uint64(id)))
 	const letters = "abcdefghijklmnopqrstuvwxyz ,\"\n"
 	note := []byte{'n'}
@@ -46,10 +49,10 @@ func (r *Round) writeNight(night int) (dir string, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
-	rows := r.Rows
+	rows := smallRows
 	switch night {
-	case doomedNight, history.ContestedNight:
-		rows = smallRows
+	case BaseNight, RacedNight:
+		rows = r.Rows
 	case history.EditedNight:
 		rows = editedRows
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	Seed     uint64
 	Rows     int // in a night
 	NoteSize int
+	// SmallNights are loaded before the clients start. The keys of each fall between those of the others.
+	SmallNights int
 	// Dir gets the nights' files and the history.
 	Dir string
 	// Publish puts a folder of files where the nodes can read it, and returns its URL.
@@ -61,10 +63,14 @@ type Round struct {
 	latest  history.Op // the poll that began last
 }
 
-// Begin writes the nights' files, makes the tables and loads the base night and the edited one.
+// Begin writes the nights' files, makes the tables and loads the base night, the edited one and the small ones.
 func Begin(ctx context.Context, config Config) (*Round, error) {
 	r := &Round{Config: config, urls: map[int]string{}, history: history.History{Database: config.Database}}
-	for _, night := range []int{BaseNight, RacedNight, doomedNight, history.EditedNight, history.ContestedNight} {
+	first := []int{BaseNight, history.EditedNight}
+	for i := range config.SmallNights {
+		first = append(first, history.FirstSmallNight+i)
+	}
+	for _, night := range append([]int{RacedNight, doomedNight, history.ContestedNight, history.NextNight}, first...) {
 		dir, err := r.writeNight(night)
 		if err != nil {
 			return nil, err
@@ -98,7 +104,7 @@ func Begin(ctx context.Context, config Config) (*Round, error) {
 	for key := range int64(registers) {
 		r.add(history.Op{Kind: history.Write, Key: key + 1, Value: fmt.Sprint("first-", key+1), Start: start, End: history.Now(), Outcome: history.OK})
 	}
-	for _, night := range []int{BaseNight, history.EditedNight} {
+	for _, night := range first {
 		if err := r.Load(ctx, night); err != nil {
 			return r, err
 		}
@@ -106,7 +112,7 @@ func Begin(ctx context.Context, config Config) (*Round, error) {
 	return r, r.purge(ctx)
 }
 
-// Fault notes a fault, for the checker to hold the job to its time.
+// Fault notes a fault, without which the checker excuses nothing.
 func (r *Round) Fault(f history.Fault) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -156,13 +162,12 @@ func (r *Round) record(op history.Op, do func(*history.Op) error) history.Op {
 	if err != nil {
 		op.Error = err.Error()
 	}
-	changesCatalog := slices.Contains([]history.Kind{history.Import, history.Build, history.Migrate, history.Cancel}, op.Kind)
 	switch {
 	case err == nil:
 		op.Outcome = history.OK
 	case errors.Is(err, errNotSent):
 		op.Outcome = history.Refused
-	case op.Code == 0 || op.Code == unknownCommit || op.Code == unavailable && changesCatalog:
+	case op.Code == 0 || op.Code == unknownCommit:
 		op.Outcome = history.Unknown
 	default:
 		op.Outcome = history.Refused

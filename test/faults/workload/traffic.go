@@ -19,6 +19,7 @@ type client struct {
 	*Round
 	node   int
 	random *rand.Rand
+	killed bool // its commits race a KILL QUERY
 }
 
 var rowColumns = strings.Join(history.Columns, ", ")
@@ -34,6 +35,7 @@ func (r *Round) Traffic(ctx context.Context, pause time.Duration) (stop func()) 
 			{client.count, client.probe, client.probe, client.total},
 			{client.poll},
 			{client.retag, client.remove, client.restore, client.lookUp, client.lookUp, client.clash},
+			{killed(client.insert), killed(client.transfer)},
 		} {
 			clients.loop(r.client(node, node<<8|i), pause, steps...)
 		}
@@ -94,7 +96,7 @@ func (all *crowd) stop() {
 }
 
 func (r *Round) client(node, stream int) client {
-	return client{r, node, rand.New(rand.NewPCG(r.Seed, uint64(stream)))}
+	return client{Round: r, node: node, random: rand.New(rand.NewPCG(r.Seed, uint64(stream)))}
 }
 
 func (c client) ask(ctx context.Context, statement string, args ...any) (table, error) {
@@ -128,9 +130,13 @@ func (c client) read(ctx context.Context) {
 func (c client) insert(ctx context.Context) {
 	row := c.newRow()
 	row[history.Note] = "inserted"
-	c.record(history.Op{Kind: history.Insert, Node: c.node, Row: row}, func(*history.Op) error {
-		_, err := c.ask(ctx, insertRow, arguments(row)...)
-		return err
+	c.record(history.Op{Kind: history.Insert, Node: c.node, Row: row, Killed: c.killed}, func(*history.Op) error {
+		conn, err := c.connect(ctx, c.node)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return c.commit(ctx, conn, insertRow, arguments(row)...)
 	})
 }
 
@@ -146,7 +152,7 @@ func arguments(row []string) (args []any) {
 func (c client) transfer(ctx context.Context) {
 	accounts, amount := c.random.Perm(history.Accounts), 1+c.random.IntN(100)
 	row := []string{fmt.Sprint(c.serial.Add(1)), fmt.Sprint(accounts[0]), fmt.Sprint(accounts[1]), fmt.Sprint(amount)}
-	c.record(history.Op{Kind: history.Transfer, Node: c.node, Row: row}, func(*history.Op) error {
+	c.record(history.Op{Kind: history.Transfer, Node: c.node, Row: row, Killed: c.killed}, func(*history.Op) error {
 		conn, err := c.connect(ctx, c.node)
 		if err != nil {
 			return err
@@ -163,7 +169,7 @@ func (c client) transfer(ctx context.Context) {
 				return errors.Join(errNotSent, err)
 			}
 		}
-		if _, err = c.query(ctx, conn, "COMMIT"); err != nil {
+		if err = c.commit(ctx, conn, "COMMIT"); err != nil {
 			hangUp(conn)
 		}
 		return err
