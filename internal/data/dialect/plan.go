@@ -23,6 +23,12 @@ func Correct(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity,
 		return scaled, transform.NewTree, err
 	}
 	return transform.NodeWithOpaque(ctx, node, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if group, ok := node.(*plan.GroupBy); ok {
+			var err error
+			if node, _, err = protectGroupBy(ctx, group, true); err != nil { // correctNode reports it as changed
+				return nil, transform.SameTree, err
+			}
+		}
 		node, identity, err := transform.OneNodeExpressions(ctx, node, rewriting(func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 			e, err := correctExpression(ctx, e)
 			return scaleText(ctx, node, e), err
@@ -91,13 +97,9 @@ func correctNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e := e.(type) {
 	case *plan.Subquery:
-		query, identity, err := Correct(ctx, e.Query)
-		if err != nil || identity == transform.SameTree {
-			return e, err
-		}
-		return e.WithQuery(query), nil
+		return inside(ctx, e, Correct)
 	case *plan.InSubquery:
-		return correctInSubquery(ctx, e), nil
+		return correctInSubquery(ctx, e)
 	case expression.Comparer:
 		return correctComparison(ctx, e)
 	case *expression.Between:

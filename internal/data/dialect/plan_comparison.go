@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -25,10 +24,16 @@ func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression,
 		}
 		right = list
 	default:
+		if spelled := compareRows(ctx, e); spelled != nil {
+			return spelled, nil
+		}
 		left, right = operands(ctx, left, right)
 	}
 	if same(left, e.Left()) && same(right, e.Right()) {
 		return e, nil
+	}
+	if isA[*expression.HashInTuple](e) { // it would keep the hashes of the old list
+		return expression.NewHashInTuple(ctx, left, right)
 	}
 	return e.WithChildren(ctx, left, right)
 }
@@ -98,10 +103,10 @@ func exactConstant(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 }
 
 // listable reports whether the engine's IN is right. It ignores the column's collation,
-// and converts the whole list by the type of the first element, so that 2 would be IN (1, 1.5).
+// finds no TIME among texts, and converts the whole list by the type of the first element, so that 2 would be IN (1, 1.5).
 func listable(ctx *sql.Context, left sql.Expression, list expression.Tuple) bool {
 	if parts, ok := left.(expression.Tuple); ok {
-		return !slices.ContainsFunc(parts, func(e sql.Expression) bool { return collationOf(ctx, e) != "" })
+		return listableRows(ctx, parts, list)
 	}
 	typ := left.Type(ctx)
 	if text, ok := typ.(sql.StringType); ok && isText(typ) && text.Collation() != sql.Collation_Default || collationOf(ctx, left) != "" {
@@ -112,39 +117,15 @@ func listable(ctx *sql.Context, left sql.Expression, list expression.Tuple) bool
 			return allOfType(ctx, list, family)
 		}
 	}
-	return !types.IsNumber(typ) && !types.IsJSON(typ)
+	return !types.IsNumber(typ) && !types.IsJSON(typ) && !types.IsTimespan(typ)
 }
 
 // anyEqual spells IN as a balanced tree of comparisons.
 func anyEqual(ctx *sql.Context, left sql.Expression, list expression.Tuple) sql.Expression {
 	if len(list) == 1 {
-		return expression.NewEquals(operands(ctx, left, list[0]))
+		return equal(ctx, left, list[0])
 	}
 	return expression.NewOr(anyEqual(ctx, left, list[:len(list)/2]), anyEqual(ctx, left, list[len(list)/2:]))
-}
-
-// correctInSubquery has both sides hashed alike. The engine would round the left one to the type of the right.
-func correctInSubquery(ctx *sql.Context, in *plan.InSubquery) sql.Expression {
-	subquery, ok := in.RightChild.(*plan.Subquery)
-	if !ok {
-		return in
-	}
-	left, columns := in.LeftChild, columnsOf(ctx, subquery.Query)
-	if len(columns) != 1 {
-		return in
-	}
-	right := columns[0]
-	l, r := left.Type(ctx), right.Type(ctx)
-	if collation := collationOf(ctx, left, right); collation != "" {
-		left, right = collated(left, collation), collated(right, collation)
-	} else if types.IsNumber(l) && types.IsNumber(r) && (types.IsDecimal(l) || types.IsDecimal(r) || types.IsInteger(l) != types.IsInteger(r)) {
-		left, right = decimalKey(left), decimalKey(right)
-	} else if types.IsJSON(l) || types.IsJSON(r) {
-		left, right = jsonKey(ctx, left), jsonKey(ctx, right)
-	} else {
-		return in
-	}
-	return plan.NewInSubquery(ctx, left, subquery.WithQuery(plan.NewProject(ctx, []sql.Expression{right}, subquery.Query)))
 }
 
 // correctCase spells out the comparisons of CASE x WHEN y if x has a collation, and prints the dates among texts.

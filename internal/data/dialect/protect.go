@@ -30,8 +30,42 @@ func Protect(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity,
 			aligned, err := alignSides(ctx, union)
 			return aligned, transform.NewTree, err
 		}
-		return transform.OneNodeExpressions(ctx, node, rewriting(protectExpression))
+		if group, ok := node.(*plan.GroupBy); ok {
+			return protectGroupBy(ctx, group, false)
+		}
+		return transform.OneNodeExpressions(ctx, node, rewriting(func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+			if subquery, ok := e.(*plan.Subquery); ok { // the planner makes a join of IN before it has looked inside
+				return inside(ctx, subquery, Protect)
+			}
+			return protectExpression(ctx, e)
+		}))
 	})
+}
+
+// inside applies a stage to a subquery's plan.
+func inside(ctx *sql.Context, subquery *plan.Subquery, stage transform.NodeFunc) (sql.Expression, error) {
+	query, identity, err := stage(ctx, subquery.Query)
+	if err != nil || identity == transform.SameTree {
+		return subquery, err
+	}
+	return subquery.WithQuery(query), nil
+}
+
+// protectGroupBy protects either the totals of a GROUP BY or all else. The totals wait
+// for Correct, since the engine finds one by its text, and would take a changed one for a column.
+func protectGroupBy(ctx *sql.Context, group *plan.GroupBy, totals bool) (sql.Node, transform.TreeIdentity, error) {
+	all, identity := slices.Clone(group.Expressions()), transform.SameTree
+	for i, e := range all {
+		if isA[sql.Aggregation](e) == totals {
+			protected, unchanged, err := transform.Expr(ctx, e, rewriting(protectExpression))
+			if err != nil {
+				return nil, identity, err
+			}
+			all[i], identity = protected, identity && unchanged
+		}
+	}
+	changed, err := group.WithExpressions(ctx, all...)
+	return changed, identity, err
 }
 
 func protectExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {

@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,15 +18,43 @@ func protectComparison(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 	if bounds := asRange(ctx, e); bounds != nil {
 		return bounds, nil
 	}
-	if comparesLabels(ctx, e) {
-		return e.WithChildren(ctx, mapped(ctx, e.Children(), asText)...)
+	sides := e.Children()
+	if slices.ContainsFunc(sides, func(side sql.Expression) bool { return lacks(ctx, side.Type(ctx), sides) }) {
+		return e.WithChildren(ctx, mapped(ctx, sides, asPlain)...)
 	}
-	for _, side := range e.Children() {
+	if comparesLabels(ctx, e) {
+		return e.WithChildren(ctx, mapped(ctx, sides, asText)...)
+	}
+	for _, side := range sides {
 		if t := side.Type(ctx); types.IsTime(t) || types.IsYear(t) {
-			return e.WithChildren(ctx, each(e.Children(), func(e sql.Expression) sql.Expression { return asDate(ctx, e, t) })...)
+			return e.WithChildren(ctx, each(sides, func(e sql.Expression) sql.Expression { return asDate(ctx, e, t) })...)
 		}
 	}
 	return e, nil
+}
+
+// lacks reports whether an ENUM or a YEAR is compared with a constant that it cannot hold, at which the engine would fail.
+func lacks(ctx *sql.Context, column sql.Type, sides []sql.Expression) bool {
+	return (types.IsEnum(column) || types.IsYear(column)) && slices.ContainsFunc(sides, func(side sql.Expression) bool {
+		literal, ok := side.(*expression.Literal)
+		if !ok {
+			return isA[expression.Tuple](side) && lacks(ctx, column, side.Children())
+		}
+		_, _, err := column.Convert(ctx, literal.Value())
+		return err != nil && isText(literal.Typ) == types.IsEnum(column)
+	})
+}
+
+// asPlain makes text of an ENUM, and an integer of a YEAR.
+func asPlain(ctx *sql.Context, e sql.Expression) sql.Expression {
+	switch t := e.Type(ctx); {
+	case types.IsEnum(t):
+		return asText(ctx, e)
+	case types.IsYear(t):
+		return retyped(e, types.Int16)
+	default:
+		return e
+	}
 }
 
 // asRange spells a comparison of DATE(column) with a day as a range of the column, which an index or the nodes check quickly.
@@ -92,14 +121,13 @@ func asDate(ctx *sql.Context, e sql.Expression, date sql.Type) sql.Expression {
 // comparesLabels reports whether a comparison goes by an ENUM's label, where the engine and its indexes would go by the number.
 func comparesLabels(ctx *sql.Context, e sql.Expression) bool {
 	sides := e.Children()
-	if left, right := sides[0].Type(ctx), sides[1].Type(ctx); types.IsEnum(left) && types.IsEnum(right) {
-		return !left.Equals(right)
-	}
+	left, right := sides[0].Type(ctx), sides[1].Type(ctx)
+	both := types.IsEnum(left) && types.IsEnum(right)
 	switch e.(type) {
 	case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual, *expression.Between:
-		return hasType(ctx, sides, types.IsEnum) && hasType(ctx, sides, isText)
+		return both || hasType(ctx, sides, types.IsEnum) && hasType(ctx, sides, isText)
 	default:
-		return false
+		return both && !left.Equals(right)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/base/fault"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	// loginPatience bounds all of a login.
 	loginPatience = time.Minute
 )
+
+var errNoAccounts = fault.New(fault.Unavailable, "the accounts are out of reach: no majority of the metas answers")
 
 // login adds two steps to each of the engine's ways to check a password: it
 // refuses plain connections from other machines, and brings the users up to date.
@@ -46,7 +50,7 @@ func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, challenge,
 	if peer, ok := from.(*net.TCPAddr); !c.TLSEnabled() && (!ok || !peer.IP.IsLoopback()) {
 		return nil, mysql.NewSQLError(erInsecureTransport, "", "connections from other machines must use TLS")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
+	ctx, cancel := context.WithTimeoutCause(context.Background(), refreshTimeout, errNoAccounts)
 	defer cancel()
 	if err := m.gateway.admin.Refresh(ctx); err != nil {
 		return nil, m.gateway.unlessStopping(toMySQL(err))

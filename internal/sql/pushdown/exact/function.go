@@ -91,7 +91,8 @@ func (s *Sum) Result(ctx *sql.Context, t *Total) any {
 	}
 	if s.average {
 		scale += dialect.QuotientDigits
-		sum = types.DecimalDiv(sum, apd.New(t.Count, 0), scale, false)
+		const spare = 20 // a count's most digits: with fewer, rounding twice would make 0.45455 and then 0.4546 of 5/11
+		sum = types.DecimalDiv(sum, apd.New(t.Count, 0), scale+spare, false)
 	}
 	if rounded, err := sql.DecimalRound(sum, scale); err == nil {
 		return rounded
