@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -51,8 +52,13 @@ func (s *Store) tidy() {
 	}
 }
 
+// linkEnded goes by this node's copy of the jobs first, or every shard would keep asking meta while one runs.
 func (s *Store) linkEnded(ctx context.Context, id int) error {
+	jobs, _ := s.catalog.Unsettled()
 	for _, load := range s.machine.Prepared(id) {
+		if slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID == load.Job && !j.Ended() }) {
+			continue
+		}
 		if err := s.Link(ctx, id, load.Table, load.Version); err != nil && !fault.Is(err, fault.Conflict) {
 			return err
 		}
