@@ -22,7 +22,7 @@ Index files stay in L0 as they were ingested until 16 overlap. Filters keep look
 (`conflict-check.md`). Three more settings keep the stack from being compacted for other reasons: reads never trigger a compaction,
 nor does the number of files, and no file spans both data and the shards' own state, which is flushed often.
 
-Loads have since become [runs](runs.md), which Pebble does not merge. This policy now governs what is unpacked from them.
+Loads have since become [runs](runs.md), which Pebble does not merge. This policy now governs the little that is unpacked from them, and not [merged](merging.md).
 
 ## Limits
 

@@ -26,8 +26,8 @@ Three ways to collect a packed version were worked through on paper.
 - Keeping the tombstone for as long as the run. The garbage then needs a list of its own, or it stays for good once the run is merged.
 - **Rewriting the page.** It writes a few KiB for a row's first update, and leaves nothing to remember. Batches of collection went from 2,048 keys to 512 to bound the wait.
 
-Overlapping runs are unpacked into plain entries, and not merged into a larger run. A page has one version, and giving old entries the newest
-would lift them over updates made in between. The price is that an index loses its packing after 16 nights. Rows with rising ids keep theirs.
+Overlapping runs were at first unpacked into plain entries, and not merged into a larger run. A page has one version, and giving old entries the newest
+would lift them over updates made in between. So an index lost its packing after 16 nights, until [merging](merging.md) found when that is safe.
 
 ## Measured
 

@@ -257,6 +257,8 @@ func (r *rig) losePower(seed uint64) (survivors func() []vfs.FS) {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			writes++
 			if i := random.IntN(writes); i < most { // each write is as likely as any
+				r.cloning.Lock()
+				defer r.cloning.Unlock()
 				disks[i] = r.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: random})
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -43,6 +44,20 @@ type rig struct {
 	payloadLayout []pages.Field
 	// onDisk, if set, comes before each operation of the store's, and may fail it.
 	onDisk atomic.Pointer[func(errorfs.Op) error]
+	// cloning is held to clone the disk while the store runs.
+	cloning sync.Mutex
+}
+
+// linkAlone keeps Link apart from CrashClone: MemFS takes its read lock twice there, and the two would deadlock.
+type linkAlone struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs linkAlone) Link(oldname, newname string) error {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Link(oldname, newname)
 }
 
 func newRig(t testing.TB) *rig {
@@ -60,7 +75,7 @@ func openRig(t require.TestingT, fs vfs.FS, dir string) *rig {
 func (r *rig) open() {
 	options := mvcc.StoreOptions(32 << 20)
 	if options.FS = r.fs; r.fs != vfs.Default {
-		options.FS = errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		options.FS = errorfs.Wrap(linkAlone{r.fs, &r.cloning}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if hook := r.onDisk.Load(); hook != nil {
 				return (*hook)(op)
 			}
