@@ -170,8 +170,12 @@ func (c *cluster) verify(node int) {
 	require.NoError(c.t, db.QueryRowContext(c.t.Context(),
 		"SELECT COUNT(*), COALESCE(SUM(id - ?), 0) FROM t WHERE id >= ?", firstImported, firstImported).Scan(&count, &sum))
 	require.Equal(c.t, []int{c.imported, c.imported * (c.imported - 1) / 2}, []int{count, sum})
+	c.check(node)
+}
 
+func (c *cluster) check(node int) {
+	c.t.Helper()
 	var table, op, kind, text string
-	require.NoError(c.t, db.QueryRowContext(c.t.Context(), "CHECK TABLE t").Scan(&table, &op, &kind, &text))
+	require.NoError(c.t, c.DB(node).QueryRowContext(c.t.Context(), "CHECK TABLE t").Scan(&table, &op, &kind, &text))
 	require.Equal(c.t, "OK", text)
 }

@@ -54,6 +54,9 @@ func (c client) awaitStatus(limit time.Duration, good func(health.Report) bool) 
 // listedNodes is how many nodes status lists before it leaves out those that are up.
 const listedNodes = 20
 
+// rebuildShown is how long status tells of a repair.
+const rebuildShown = 7 * 24 * time.Hour
+
 func (c client) printStatus(r health.Report) error {
 	if c.json {
 		return printJSON(c.Command, r)
@@ -99,6 +102,11 @@ func (c client) printStatus(r health.Report) error {
 			line += "; waiting: " + strings.Join(waiters, ", then ")
 		}
 		out.row(line + ".")
+	}
+	for _, node := range r.Nodes {
+		if time.Since(node.RebuiltAt) < rebuildShown {
+			out.row(fmt.Sprintf("%s found a damaged file, and began to rebuild its store %s. Check its disk.", node.Name, humanize.Time(node.RebuiltAt)))
+		}
 	}
 	for _, problem := range r.Problems {
 		out.row("Problem: " + problem + ".")

@@ -52,6 +52,8 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	gauge("replicas_leading", "Replicas on this node that lead their shards.", leads)
 	gauge("replicas_catching_up", "Replicas on this node that don't count towards a majority yet.", behind)
 	gauge("disk_free_bytes", "Room on the disk of the data folder.", float64(self.DiskFree))
+	gauge("store_damaged", "Whether a file of this node's store has failed its checksum.", console.Count(self.Damage != ""))
+	send(prometheus.CounterValue, "store_rebuilds_total", "Times that the store was emptied for its damage.", float64(c.store.Damage().Discards))
 
 	m, _ := c.catalog.Map()
 	for _, node := range m.Nodes {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -72,7 +73,11 @@ func RunNode(ctx context.Context, c Config) (err error) {
 			return err
 		}
 		n.process = p
-		return n.join(ctx)
+		err := n.join(ctx)
+		if errors.Is(err, store.ErrDamaged) {
+			return n.repairUnopened(ctx, err)
+		}
+		return err
 	})
 }
 
@@ -106,9 +111,11 @@ func (n *node) join(ctx context.Context) (err error) {
 	return n.openStore(ctx)
 }
 
+func (n *node) storeDir() string { return filepath.Join(n.Dir, "store") }
+
 func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = store.Open(store.Config{
-		Node: n.id, Dir: filepath.Join(n.Dir, "store"), Memory: n.memory.Store,
+		Node: n.id, Dir: n.storeDir(), Memory: n.memory.Store, Restart: restart,
 		Catalog: n.catalog, Server: n.server, Client: n.client,
 	})
 	if err != nil {
@@ -117,7 +124,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	defer logClose("store", n.store.Close)
 	n.doctor = health.New(health.Config{
 		Node: n.id, Dir: n.Dir, Version: n.Version,
-		Catalog: n.catalog, Host: n.store.Host(), Server: n.server, Client: n.client,
+		Catalog: n.catalog, Host: n.store.Host(), Damage: n.store.Damage, Server: n.server, Client: n.client,
 	})
 	sources := source.New(source.Config{
 		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), Memory: n.memory.Bulk,
@@ -154,6 +161,7 @@ func (n *node) serveSQL(ctx context.Context) error {
 	defer n.server.Close()
 	n.serve(ctx, func() error { return n.server.Serve(n.memberPort) })
 	n.serve(ctx, func() error { return sql.Serve(sqlPort) })
+	n.serve(ctx, func() error { return n.repair(ctx, sql) })
 	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.doctor})
 	n.console.ShowCluster(n.doctor.Survey, n.catalog.Jobs)
 	n.console.Started(n.doctor.Ready)

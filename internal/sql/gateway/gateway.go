@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/cluster/catalog"
@@ -116,6 +118,15 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return s.Close()
 	}
 	return s.Start()
+}
+
+// AwaitRunning returns once the statements that are running now have ended, or ctx has.
+func (g *Gateway) AwaitRunning(ctx context.Context) {
+	now := time.Now()
+	running := func(p sql.Process) bool { return p.Command == sql.ProcessCommandQuery && p.StartedAt.Before(now) }
+	for busy := true; busy && ctx.Err() == nil; wait.Sleep(ctx, 100*time.Millisecond) { // the last pause lets an answer reach its client
+		busy = slices.ContainsFunc(g.engine.ProcessList.Processes(), running)
+	}
 }
 
 // stopping is true a moment before Close, since what statements use ends with the same context.

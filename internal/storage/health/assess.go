@@ -28,14 +28,18 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	return r
 }
 
-// assessNodes returns the problem of the first replica that is stalled, if one is.
+// assessNodes returns the problem of the first store that is damaged or replica that is stalled, if one is.
 func (r *Report) assessNodes(m *placement.Map, answers map[placement.NodeID]Answer, expected, counting map[placement.NodeID]int) (stalled string) {
 	var details []string
 	for _, member := range m.SortedNodes() {
 		answer, answered := answers[member.ID]
 		node := Node{
 			Name: member.Name, Machine: member.Machine, SQLAddr: member.SQLAddr,
-			Replicas: expected[member.ID], DiskFree: answer.DiskFree, Version: answer.Version,
+			Replicas: expected[member.ID], DiskFree: answer.DiskFree, Version: answer.Version, RebuiltAt: answer.RebuiltAt,
+		}
+		if answer.Damage != "" {
+			problem := title("node", node.Name) + " has the damaged file " + answer.Damage
+			r.Problems, stalled = append(r.Problems, problem), cmp.Or(stalled, problem)
 		}
 		for _, replica := range answer.Replicas {
 			if replica.Leads {

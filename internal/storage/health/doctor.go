@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
 )
 
@@ -24,6 +26,7 @@ type Config struct {
 	Dir, Version string
 	Catalog      *catalog.Catalog
 	Host         *replica.Host
+	Damage       func() damage.Record
 	Server       *wire.Server
 	Client       *wire.Client
 }
@@ -40,7 +43,11 @@ func New(config Config) *Doctor {
 
 // Self is this node's answer.
 func (d *Doctor) Self() Answer {
-	answer := Answer{Version: d.config.Version}
+	record := d.config.Damage()
+	answer := Answer{Version: d.config.Version, RebuiltAt: record.DiscardedAt}
+	if record.File != "" {
+		answer.Damage = fmt.Sprintf("%s, and is not rebuilt yet: %s", record.File, cmp.Or(record.Kept, "the other copies are being read"))
+	}
 	answer.DiskFree, _, _ = headroom.ForLog().Room(d.config.Dir) // a disk that cannot be asked shows as full
 	for _, shard := range d.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{

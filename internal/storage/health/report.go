@@ -52,6 +52,8 @@ type Node struct {
 	Leads    int         `json:"leads"`
 	DiskFree uint64      `json:"disk_free_bytes"`
 	Version  string      `json:"version"`
+	// RebuiltAt is when it last emptied its store because of a damaged file.
+	RebuiltAt time.Time `json:"rebuilt_at,omitzero"`
 }
 
 // ShardState is a word for how a shard is.
@@ -90,6 +92,9 @@ type Answer struct {
 	Version  string
 	DiskFree uint64
 	Replicas []Replica
+	// Damage, unless empty, names a damaged file and what its repair waits for.
+	Damage    string
+	RebuiltAt time.Time
 }
 
 // Replica is a node's copy of a shard.

@@ -75,6 +75,7 @@ type group struct {
 	machineAt uint64
 	// appliedWithFiles trails applied until the small files are synced. The log is kept from there.
 	appliedWithFiles uint64
+	damagedUntil     time.Time
 
 	proposals map[uint64]*proposal
 	reads     reads
@@ -98,7 +99,7 @@ func (g *group) start() {
 		ID:                        uint64(g.verdict.ID),
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             1,
-		Storage:                   g.log.Storage(),
+		Storage:                   guardedLog{g.log.Storage(), g.host.config.LogFailed},
 		Applied:                   g.log.Base.Index, // replaying finds the changes of members, and small files
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             512 << 10,
@@ -155,7 +156,7 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.trusted && !g.stuck() && !g.host.hampered()
+	return g.trusted && !g.stuck() && !g.damaged() && !g.host.hampered()
 }
 
 // stuck reports whether this replica is held behind its leader, so that a reader should ask another.

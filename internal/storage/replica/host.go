@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -49,6 +51,10 @@ type Config struct {
 	Server    *wire.Server
 	Client    *wire.Client
 	Memory    int64 // the whole node's budget, of which the Host takes about a tenth
+	// Events are told of the log store's damage. LogFailed, if set, is called when Raft needs
+	// an entry that cannot be read, and must end the process. Open would fail on the same entry.
+	Events    *pebble.EventListener
+	LogFailed func(error)
 	// Tick is the unit of every timeout here. The default is 100 ms.
 	Tick time.Duration
 }
@@ -63,6 +69,7 @@ const (
 	cleanTicks    = 20   // between truncations and sweeps
 	graceTicks    = 600  // that a file waits for its entry
 	laggardTicks  = 3000 // that a log is kept for a member that doesn't advance
+	damageTicks   = 3000 // before a replica that could not read its data is tried again
 )
 
 // Host holds a node's replicas.
@@ -76,6 +83,7 @@ type Host struct {
 	fullPeers        sync.Map // when each last said that its disk is full
 	logStuckAt       atomic.Pointer[time.Time]
 	layout           atomic.Pointer[placement.Map]
+	retiring         atomic.Bool // it may be about to discard its replicas
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -96,7 +104,7 @@ func Open(config Config) (*Host, error) {
 	if config.Tick == 0 {
 		config.Tick = 100 * time.Millisecond
 	}
-	logs, err := raftlog.Open(filepath.Join(config.Dir, "log"), config.Memory)
+	logs, err := raftlog.Open(logDir(config.Dir), config.Memory, config.Events)
 	if err != nil {
 		return nil, err
 	}
@@ -124,6 +132,7 @@ func Open(config Config) (*Host, error) {
 	}
 	raftStream.Handle(config.Server, h.transport.receive)
 	askPeer.Handle(config.Server, h.answerSurvey)
+	askCopies.Handle(config.Server, h.answerCopies)
 	sendSnapshot.Handle(config.Server, h.receiveSnapshot)
 	h.place(layout)
 	for _, loop := range []func(){h.followLayout, h.keepTime, h.survey, h.clean} {
@@ -183,6 +192,7 @@ func (h *Host) allGroups() []*group {
 	return slices.Collect(maps.Values(h.groups))
 }
 
+func logDir(dir string) string   { return filepath.Join(dir, "log") }
 func filesDir(dir string) string { return filepath.Join(dir, "files") }
 
 // FilePath is where the Host with the given Config.Dir keeps a shard's file.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -81,7 +82,10 @@ func (g *group) sendSnapshot(header snapshotHeader) error {
 	body, sink := io.Pipe()
 	written := make(chan error)
 	go func() {
-		sink.CloseWithError(snapshot.Write(sink))
+		err := snapshot.Write(sink)
+		if sink.CloseWithError(err); pebble.IsCorruptionError(err) {
+			h.NoteDamage(g.shard)
+		}
 		written <- snapshot.Close()
 	}()
 	_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, body)

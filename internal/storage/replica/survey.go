@@ -3,8 +3,8 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -62,34 +62,18 @@ func (h *Host) surveyOnce() (waiting bool) {
 		g.mu.Unlock()
 	}
 
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	answers := map[placement.NodeID]map[int]membership.Report{}
-	for node, shards := range questions {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(h.ctx, h.ticks(2*electionTicks))
-			defer cancel()
-			// A peer that doesn't answer is missing from the survey, and the verdict says so.
-			reports, err := askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards})
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[node] = reports
-			}
-		})
-	}
-	calls.Wait()
-
+	// A peer that doesn't answer is missing from the survey, and the verdict says so.
+	answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Report, error) {
+		ctx, cancel := context.WithTimeout(h.ctx, h.ticks(2*electionTicks))
+		defer cancel()
+		return askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards})
+	})
 	for _, g := range groups {
 		survey := membership.Survey{
 			Self: h.config.Node, Place: layout.Shards[g.shard], Nodes: layout.Nodes,
 			Reports: map[placement.NodeID]membership.Report{},
 		}
-		for node, reports := range answers {
-			if report, asked := reports[g.shard]; asked {
-				survey.Reports[node] = report
-			}
-		}
+		maps.Copy(survey.Reports, answers[g.shard])
 		waiting = g.decide(survey) || waiting
 	}
 	return waiting

@@ -211,10 +211,9 @@ func TestAFlippedBitInARunIsNeverRead(t *testing.T) {
 	require.NoError(t, errors.Join(err, f.Close()))
 	c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
 	require.NoError(t, err)
-	defer c.Close()
-	require.Panics(t, func() {
-		for c.Next() {
-			require.Len(t, c.Payload(), 104)
-		}
-	})
+	for c.Next() {
+		require.Len(t, c.Payload(), 104)
+	}
+	require.ErrorContains(t, c.Close(), "checksum mismatch")
+	require.Positive(t, r.damage.Load())
 }

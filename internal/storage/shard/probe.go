@@ -46,8 +46,7 @@ func (v *storeView) storedFiles(span Span) ([]*storedFile, error) {
 	for _, table := range slices.Concat(levels...) {
 		first, _ := mvcc.Decode(table.Smallest.UserKey)
 		last, _ := mvcc.Decode(table.Largest.UserKey)
-		path := v.m.fs.PathJoin(v.m.dataDir, table.BackingSSTNum.String()+".sst")
-		files = append(files, &storedFile{path: path, first: mvcc.Bare(first), last: mvcc.Bare(last)})
+		files = append(files, &storedFile{path: v.m.pathOf(table), first: mvcc.Bare(first), last: mvcc.Bare(last)})
 	}
 	return files, err
 }
@@ -86,7 +85,7 @@ func (v *storeView) probe(f *packed.Iter, span Span, visit func(bare [][]byte) (
 		}
 		for _, file := range files {
 			if shared, err = file.appendShared(v.m, shared, keys, hashes); err != nil {
-				return err
+				return v.m.report(file.path, err)
 			}
 		}
 		slices.SortFunc(shared, bytes.Compare)

@@ -50,7 +50,7 @@ func (m *Machine) excise(ctx context.Context, s *state) error {
 		reused := s.installs != installs || s.runs.AnyWithin(dead[i]) // by a snapshot, or by a merge
 		s.mu.RUnlock()
 		if !reused {
-			err = m.db.Excise(ctx, dead[i])
+			err = m.cutOut(ctx, dead[i])
 		}
 		s.erasing.Unlock()
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,8 @@ type rig struct {
 	index schema.IndexID
 	// payloadLayout is that of staged files.
 	payloadLayout []pages.Field
+	// damage counts the reports of damaged files.
+	damage atomic.Int32
 	// onDisk, if set, comes before each operation of the store's, and may fail it.
 	onDisk atomic.Pointer[func(errorfs.Op) error]
 	// cloning is held to clone the disk while the store runs.
@@ -74,6 +77,7 @@ func openRig(t require.TestingT, fs vfs.FS, dir string) *rig {
 
 func (r *rig) open() {
 	options := mvcc.StoreOptions(32 << 20)
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { r.damage.Add(1) }}
 	if options.FS = r.fs; r.fs != vfs.Default {
 		options.FS = errorfs.Wrap(linkAlone{r.fs, &r.cloning}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if hook := r.onDisk.Load(); hook != nil {

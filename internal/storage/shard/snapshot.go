@@ -194,9 +194,13 @@ func (in *incoming) Install() error {
 	m, s := in.files.m, in.state
 	s.erasing.Lock()
 	defer s.erasing.Unlock()
+	runs := dataSpan(s.id).packed().stored()
+	if err := m.checkEdges(runs); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := m.db.IngestAndExcise(context.Background(), in.files.paths, nil, nil, dataSpan(s.id).packed().stored())
+	_, err := m.db.IngestAndExcise(context.Background(), in.files.paths, nil, nil, runs)
 	err = errors.Join(err, m.flusher.flush()) // see ingest
 	s.installs++
 	loadErr := m.load(s)
@@ -217,5 +221,5 @@ func (m *Machine) Drop(shard int) error {
 	if err := errors.Join(in.Install(), in.Close()); err != nil {
 		return err
 	}
-	return m.db.Excise(context.Background(), dataSpan(shard).stored())
+	return m.cutOut(context.Background(), dataSpan(shard).stored())
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
@@ -42,6 +44,9 @@ func handle[Req, Resp any](s *Store, server *wire.Server, method wire.Method[Req
 // lead turns fault.NotLeader into an answer that names the leader.
 func lead[T any](s *Store, id int, serve func() (T, error)) (remote.Led[T], error) {
 	value, err := serve()
+	if pebble.IsCorruptionError(err) {
+		s.host.NoteDamage(id) // no other replica may answer while this one leads
+	}
 	led := remote.Led[T]{Value: value, Leader: s.host.Leader(id), Refused: fault.Is(err, fault.NotLeader)}
 	if led.Refused {
 		return led, nil

@@ -6,7 +6,6 @@ package store
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -36,10 +36,15 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Server  *wire.Server
 	Client  *wire.Client
+	// Restart, if set, starts the process anew when a Raft log has become unreadable.
+	Restart func(cause error)
 }
 
 // Store serves the replicas on one node.
 type Store struct {
+	node    placement.NodeID
+	dir     string
+	damage  *damage.Watch
 	catalog *catalog.Catalog
 	machine *shard.Machine
 	host    *replica.Host
@@ -63,17 +68,23 @@ type Store struct {
 
 // Open opens the store, joins its replicas to their groups, and starts its upkeep.
 func Open(c Config) (*Store, error) {
-	s := &Store{catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client), gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0)}
+	watch, err := damage.Open(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		node: c.Node, dir: c.Dir, damage: watch, catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client),
+		gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0),
+	}
 	s.longRows = semaphore.NewWeighted(c.Memory)
 	s.life, s.stop = context.WithCancel(context.Background())
-	raftDir, opened := filepath.Join(c.Dir, "raft"), make(chan struct{})
+	opened := make(chan struct{})
 	options := mvcc.StoreOptions(c.Memory * 3 / 4)
-	options.FS = headroom.Patient(s.life, options.FS)
-	var err error
+	options.FS, options.EventListener = headroom.Patient(s.life, options.FS), watch.Listener()
 	s.machine, err = shard.Open(shard.Config{
 		Dir:      c.Dir,
 		Options:  options,
-		FilePath: func(id int, f replica.File) string { return replica.FilePath(raftDir, id, f) },
+		FilePath: func(id int, f replica.File) string { return replica.FilePath(raftDir(c.Dir), id, f) },
 		Room: func() (uint64, error) {
 			_, usable, err := headroom.ForFiles().Room(c.Dir)
 			return usable, err
@@ -88,14 +99,14 @@ func Open(c Config) (*Store, error) {
 		},
 	})
 	if err != nil {
-		return nil, err
+		return nil, unopened(err)
 	}
 	s.host, err = replica.Open(replica.Config{
-		Node: c.Node, Dir: raftDir, Machine: s.machine, Directory: c.Catalog,
-		Server: c.Server, Client: c.Client, Memory: c.Memory / 4,
+		Node: c.Node, Dir: raftDir(c.Dir), Machine: s.machine, Directory: c.Catalog,
+		Server: c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
 	})
 	if err != nil {
-		return nil, errors.Join(err, s.machine.Close())
+		return nil, errors.Join(unopened(err), s.machine.Close())
 	}
 	close(opened)
 	s.serve(c.Server)
@@ -141,7 +152,7 @@ func (s *Store) use(ctx context.Context, work func(context.Context) error) error
 	if err != nil && s.life.Err() != nil {
 		return errClosed()
 	}
-	return err
+	return s.elsewhere(err)
 }
 
 // catchUp returns once this node's replicas have applied all that was committed before the call.

@@ -16,7 +16,7 @@ import (
 
 // Appends, overwrites, truncations, snapshots and reloads leave the same log as in Raft's MemoryStorage.
 func TestLogMatchesRaftsOwn(t *testing.T) {
-	store, err := Open(t.TempDir(), 0)
+	store, err := Open(t.TempDir(), 0, nil)
 	require.NoError(t, err)
 	defer store.Close()
 	rapid.Check(t, func(r *rapid.T) {
@@ -79,10 +79,10 @@ func contents(t require.TestingT, s raft.Storage) (all []any) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	store, err := Open(dir, 0)
+	store, err := Open(dir, 0, nil)
 	require.NoError(t, err)
 	require.NoError(t, store.db.Set([]byte(formatKey), []byte("2"), pebble.Sync))
 	require.NoError(t, store.Close())
-	_, err = Open(dir, 0)
+	_, err = Open(dir, 0, nil)
 	require.True(t, fault.Is(err, fault.Unsupported), err)
 }

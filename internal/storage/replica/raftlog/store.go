@@ -17,7 +17,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica/membership"
 )
 
 // format covers the keys, State, and the encoding of entries and attached files.
@@ -57,7 +59,7 @@ type write struct {
 }
 
 // Open opens or creates the store in dir. memory is the whole node's budget.
-func Open(dir string, memory int64) (*Store, error) {
+func Open(dir string, memory int64, events *pebble.EventListener) (*Store, error) {
 	memtable := min(max(memory/128, 2<<20), 32<<20)
 	ctx, stop := context.WithCancel(context.Background())
 	options := &pebble.Options{
@@ -68,6 +70,7 @@ func Open(dir string, memory int64) (*Store, error) {
 		CacheSize:                   2 * memtable,
 		L0StopWritesThreshold:       1000,
 		Logger:                      mvcc.Logger{},
+		EventListener:               events,
 	}
 	// The default wakes ten times a second to notice a rise in concurrency, which is fixed here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
@@ -117,6 +120,25 @@ func (s *Store) Shards() ([]int, error) {
 		shards = append(shards, int(binary.BigEndian.Uint32(iter.Key()[1:])))
 	}
 	return shards, iter.Close()
+}
+
+// Ends returns where each log ends, in a store that is not open.
+func Ends(dir string) (map[int]membership.Position, error) {
+	s, err := Open(dir, 0, &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}, BackgroundError: func(error) {}})
+	if err != nil {
+		return nil, err
+	}
+	ends := map[int]membership.Position{}
+	shards, err := s.Shards()
+	for _, shard := range shards {
+		var state State
+		err = errors.Join(err, s.get(stateKey(shard), func(b []byte) error { return wire.Unmarshal(b, &state) }))
+		ends[shard] = state.Last
+	}
+	if err = errors.Join(err, s.Close()); err != nil {
+		return nil, err
+	}
+	return ends, nil
 }
 
 // Sync waits until every earlier write is durable.

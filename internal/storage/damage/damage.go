@@ -1,0 +1,171 @@
+// Package damage remembers that a file of a node's store has failed its checksum,
+// and empties the store's folder at the next start once that has been found safe.
+package damage
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+
+	"bulkhead/internal/base/wait"
+)
+
+// recordFile lies in the store's folder, so that it goes with a copy that is put back.
+const recordFile = "damage.json"
+
+// Record is what is known of the store's damage.
+type Record struct {
+	// File is the first that was found damaged, or empty if the store is taken to be whole.
+	File string `json:"file,omitempty"`
+	// Kept says why the damaged store has not been discarded.
+	Kept string `json:"-"`
+	// Condemned says that other nodes have all that it holds.
+	Condemned bool `json:"condemned,omitempty"`
+	// Discards counts the times that it was emptied, last at DiscardedAt.
+	Discards    int       `json:"discards,omitempty"`
+	DiscardedAt time.Time `json:"discarded_at,omitzero"`
+}
+
+// Watch keeps the Record of one folder.
+type Watch struct {
+	dir   string
+	found chan struct{}
+
+	mu     sync.Mutex
+	record Record
+}
+
+// Open reads the folder's record, and empties the folder if that is condemned.
+func Open(dir string) (*Watch, error) {
+	w := &Watch{dir: dir, found: make(chan struct{}, 1)}
+	text, err := os.ReadFile(filepath.Join(dir, recordFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if json.Unmarshal(text, &w.record) != nil { // damage that is forgotten is found again
+		w.record = Record{}
+	}
+	if w.record.Condemned {
+		return w, w.discard()
+	}
+	return w, nil
+}
+
+// discard ends with the record, so that after a crash it begins again.
+func (w *Watch) discard() error {
+	entries, err := os.ReadDir(w.dir)
+	for _, entry := range entries {
+		if entry.Name() != recordFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(w.dir, entry.Name())))
+		}
+	}
+	if err = errors.Join(err, w.syncDir()); err != nil {
+		return err
+	}
+	slog.Warn("discarded the damaged store, and will copy its shards from the other nodes")
+	w.record = Record{Discards: w.record.Discards + 1, DiscardedAt: time.Now()}
+	return w.save()
+}
+
+func (w *Watch) save() error {
+	text, err := json.Marshal(w.record)
+	if err == nil {
+		err = renameio.WriteFile(filepath.Join(w.dir, recordFile), append(text, '\n'), 0o600)
+	}
+	return errors.Join(err, w.syncDir())
+}
+
+func (w *Watch) syncDir() error {
+	dir, err := vfs.Default.OpenDir(w.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// repeatPause slows down Pebble, which starts a failed compaction or scan again at once.
+const repeatPause = 100 * time.Millisecond
+
+// Listener has a Pebble store report damage here and fail the read. By default it would panic.
+func (w *Watch) Listener() *pebble.EventListener {
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			if !w.note(info) {
+				time.Sleep(repeatPause)
+			}
+		},
+		BackgroundError: func(err error) {
+			if pebble.ExtractDataCorruptionInfo(err) == nil {
+				slog.Error("the store's background work failed", "error", err)
+			}
+		},
+	}
+}
+
+func (w *Watch) note(info pebble.DataCorruptionInfo) (first bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.record.File != "" {
+		return false
+	}
+	w.record.File = info.Path
+	slog.Error("a file of the store is damaged", "file", info.Path, "error", errors.Join(info.Details, w.save()).Error())
+	wait.Nudge(w.found)
+	return true
+}
+
+// Found gets a value when damage is found.
+func (w *Watch) Found() <-chan struct{} { return w.found }
+
+// Record returns the present state. Damage ends with its file, as when its table is dropped.
+func (w *Watch) Record() Record {
+	record := w.stored()
+	if _, err := os.Stat(record.File); record.File == "" || !errors.Is(err, fs.ErrNotExist) {
+		return record
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.record.File == record.File {
+		slog.Info("the damaged file is no longer part of the store", "file", record.File)
+		w.record.File, w.record.Kept = "", ""
+	}
+	return w.record
+}
+
+func (w *Watch) stored() Record {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.record
+}
+
+// Keep notes why the damaged store cannot be discarded now.
+func (w *Watch) Keep(reason error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.record.Kept != reason.Error() {
+		w.record.Kept = reason.Error()
+		slog.Warn("the damaged store is kept for now", "reason", reason)
+	}
+}
+
+// Condemn has the next Open empty the folder.
+func (w *Watch) Condemn() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Condemned = true
+	err := w.save()
+	if err != nil {
+		w.record.Condemned = false
+		_ = w.save() // the first may have failed only at its sync
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+
+	"bulkhead/internal/cluster/placement"
+)
+
+// Copy is a replica as it describes itself to a node that would discard its own.
+type Copy struct {
+	// Its log has the entries after Base up to Last, and knows those up to Commit as committed.
+	Base, Commit uint64
+	Last         Position
+	Version      uint64 // of its members
+	// Lagging says that it is catching up, or cannot write its log.
+	Lagging bool
+	// Damaged says that its data could not be read or changed.
+	Damaged bool
+}
+
+// Spare asks whether a node can discard its replica of a shard. Until it has, it answers nobody who asks the same.
+type Spare struct {
+	Self   placement.NodeID
+	Place  placement.Shard
+	Nodes  map[placement.NodeID]placement.Node
+	Copies map[placement.NodeID]Copy // of the others that answered
+	// Stopped is where the node's own log ends, if that can be read and has stopped growing.
+	Stopped *Position
+}
+
+// Check returns nil if no confirmed write would be lost, and a whole copy is there to rebuild from.
+//
+// A confirmed write is in a majority's logs, and so in another if all the others have kept theirs.
+// Or else one log that is as advanced as the node's own has all that this has, as in an election.
+func (s Spare) Check() error {
+	var others []Copy
+	var doubt error
+	var base uint64
+	for _, node := range s.Place.Replicas {
+		switch c, answered := s.Copies[node]; {
+		case node == s.Self:
+		case !answered:
+			doubt = fmt.Errorf("%s does not answer", s.Nodes[node].Name)
+		case c.Last.Index == 0 || c.Lagging || c.Version > s.Place.ConfIndex:
+			doubt = fmt.Errorf("%s is not in step", s.Nodes[node].Name)
+		case s.Stopped != nil && !c.Damaged && c.Last.Compare(*s.Stopped) >= 0:
+			return nil
+		default:
+			others, base = append(others, c), max(base, c.Base)
+		}
+	}
+	if doubt != nil {
+		return doubt
+	}
+	for _, c := range others {
+		if !c.Damaged && c.Commit >= base { // it can catch up from a log, and needs no damaged replica's snapshot
+			return nil
+		}
+	}
+	return errors.New("no other node has a good copy")
+}

@@ -1,0 +1,46 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"bulkhead/internal/cluster/placement"
+)
+
+func TestAReplicaIsSpareOnlyIfOthersHaveAllOfIt(t *testing.T) {
+	type copies = map[placement.NodeID]Copy
+	at := func(index uint64) Position { return Position{Term: 2, Index: index} }
+	good, behind := Copy{Base: 5, Commit: 9, Last: at(9)}, Copy{Base: 1, Commit: 3, Last: at(3)}
+	damaged, lagging, moved := good, good, good
+	damaged.Damaged, lagging.Lagging, moved.Version = true, true, 1
+	const none = "no other node has a good copy"
+	for name, c := range map[string]struct {
+		copies  copies
+		stopped *Position
+		want    string
+	}{
+		"both are good":                      {copies{2: good, 3: good}, nil, ""},
+		"one is damaged too":                 {copies{2: damaged, 3: good}, nil, ""},
+		"both are damaged":                   {copies{2: damaged, 3: damaged}, nil, none},
+		"the good one needs a snapshot":      {copies{2: damaged, 3: behind}, nil, none},
+		"one is silent":                      {copies{2: good}, nil, "c does not answer"},
+		"one has just discarded its own":     {copies{2: {}, 3: good}, nil, "b is not in step"},
+		"one is catching up":                 {copies{2: lagging, 3: good}, nil, "b is not in step"},
+		"the catalog lacks the members":      {copies{2: moved, 3: good}, nil, "b is not in step"},
+		"one has all of a stopped log":       {copies{3: good}, new(at(9)), ""},
+		"the stopped log has more":           {copies{3: good}, new(at(10)), "b does not answer"},
+		"only a damaged one has all of that": {copies{3: damaged}, new(at(9)), "b does not answer"},
+	} {
+		err := Spare{
+			Self: 1, Place: placement.Shard{Replicas: []placement.NodeID{1, 2, 3}}, Copies: c.copies, Stopped: c.stopped,
+			Nodes: map[placement.NodeID]placement.Node{2: {Name: "b"}, 3: {Name: "c"}},
+		}.Check()
+		if c.want == "" {
+			assert.NoError(t, err, name)
+		} else {
+			assert.EqualError(t, err, c.want, name)
+		}
+	}
+	assert.EqualError(t, Spare{Self: 1, Place: placement.Shard{Replicas: []placement.NodeID{1}}, Stopped: new(at(9))}.Check(), none)
+}

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/replica/membership"
+	"bulkhead/internal/storage/replica/raftlog"
+)
+
+const askCopies = wire.Method[copiesRequest, map[int]membership.Copy]("replica.copies")
+
+type copiesRequest struct {
+	To     placement.NodeID
+	Shards []int
+	// Read has every byte of the shards read first, since damage shows only then.
+	Read bool
+}
+
+// CheckSpare returns nil if the node's replicas can all be rebuilt from the other nodes, which read theirs through to be sure.
+// It is for a node whose Host is not open, and needs only Node, Dir, Directory and Client.
+func CheckSpare(ctx context.Context, c Config) error {
+	ends, _ := raftlog.Ends(logDir(c.Dir)) // without them, all the others must answer
+	return checkSpare(ctx, c, ends, false, true)
+}
+
+// CheckSpare is the same for a node that runs. What it finds may no longer be so: Retire has the last word.
+func (h *Host) CheckSpare(ctx context.Context) error {
+	return checkSpare(ctx, h.config, nil, false, true)
+}
+
+// Retire calls condemn if the replicas are still spare, after which the process must end.
+// It stops answering others who ask before it asks them, so of two at once at most one goes.
+func (h *Host) Retire(ctx context.Context, condemn func() error) error {
+	h.retiring.Store(true)
+	err := checkSpare(ctx, h.config, nil, false)
+	if err == nil {
+		err = condemn()
+	}
+	h.retiring.Store(err == nil)
+	return err
+}
+
+// checkSpare asks the node's peers once for each of reads, which says whether they read their shards.
+func checkSpare(ctx context.Context, c Config, ends map[int]membership.Position, reads ...bool) error {
+	for _, read := range reads {
+		layout, _ := c.Directory.Map()
+		questions := map[placement.NodeID][]int{}
+		for shard, place := range layout.Shards {
+			for _, node := range place.Replicas {
+				if node != c.Node && listed(place, c.Node) {
+					questions[node] = append(questions[node], shard)
+				}
+			}
+		}
+		answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Copy, error) {
+			return askCopies.Call(ctx, c.Client, layout.Nodes[node].Addr, copiesRequest{node, shards, read})
+		})
+		for shard, place := range layout.Shards {
+			spare := membership.Spare{Self: c.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard]}
+			if end, known := ends[shard]; known {
+				spare.Stopped = &end
+			}
+			if err := spare.Check(); err != nil && listed(place, c.Node) {
+				return fmt.Errorf("for shard %d, %w", shard, err)
+			}
+		}
+	}
+	return nil
+}
+
+// askEach asks nodes about their shards, all at once, and sorts the answers by shard. A node that fails is missing from them.
+func askEach[T any](questions map[placement.NodeID][]int, ask func(placement.NodeID, []int) (map[int]T, error)) map[int]map[placement.NodeID]T {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	answers := map[int]map[placement.NodeID]T{}
+	for node, shards := range questions {
+		calls.Go(func() {
+			byShard, err := ask(node, shards)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for shard, answer := range byShard {
+				if answers[shard] == nil {
+					answers[shard] = map[placement.NodeID]T{}
+				}
+				answers[shard][node] = answer
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+func (h *Host) answerCopies(ctx context.Context, req copiesRequest) (map[int]membership.Copy, error) {
+	if err := h.checkAddressee(req.To); err != nil || !h.enter() {
+		return nil, cmp.Or(err, h.checkOpen())
+	}
+	defer h.tasks.Done()
+	ctx, cancel := wait.Until(ctx, h.ctx.Done())
+	defer cancel()
+	copies := map[int]membership.Copy{}
+	for _, shard := range req.Shards {
+		copies[shard] = membership.Copy{}
+		if g := h.group(shard); g != nil {
+			if req.Read {
+				g.readThrough(ctx)
+			}
+			copies[shard] = g.describe()
+		}
+	}
+	if h.retiring.Load() {
+		return nil, fault.New(fault.Unavailable, "node %d is about to discard its replicas", h.config.Node)
+	}
+	return copies, ctx.Err()
+}
+
+func (g *group) describe() membership.Copy {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return membership.Copy{}
+	}
+	return membership.Copy{
+		Base: g.log.Base.Index, Commit: g.log.Commit, Last: g.log.Last, Version: g.log.Config.Version,
+		Lagging: g.raft != nil && !g.trusted || g.logStuck() || g.host.rowRoom.Full(),
+		Damaged: g.damaged() || g.applyErr != nil,
+	}
+}
+
+// readThrough reads all that a snapshot would send.
+func (g *group) readThrough(ctx context.Context) {
+	g.machine.Lock()
+	snapshot, err := g.host.config.Machine.Snapshot(g.shard)
+	g.machine.Unlock()
+	if err == nil {
+		err = errors.Join(snapshot.Write(discard{ctx}), snapshot.Close())
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Error("cannot read a replica through", "shard", g.shard, "error", err)
+		g.host.NoteDamage(g.shard)
+	}
+}
+
+type discard struct{ ctx context.Context }
+
+func (d discard) Write(p []byte) (int, error) { return len(p), d.ctx.Err() }
+
+// NoteDamage has another replica lead the shard for a while, since this one could not read its data.
+func (h *Host) NoteDamage(shard int) {
+	if g := h.group(shard); g != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.damagedUntil = time.Now().Add(h.ticks(damageTicks))
+		g.wake()
+	}
+}
+
+func (g *group) damaged() bool { return !g.damagedUntil.IsZero() && time.Now().Before(g.damagedUntil) }
+
+// guardedLog keeps from Raft the failure to read an entry, at which it would panic.
+type guardedLog struct {
+	raft.Storage
+	failed func(error)
+}
+
+func (l guardedLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	entries, err := l.Storage.Entries(lo, hi, maxSize)
+	if fault.Is(err, fault.Corrupt) && l.failed != nil {
+		l.failed(err)
+	}
+	return entries, err
+}

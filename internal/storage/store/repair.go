@@ -1,0 +1,103 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/damage"
+	"bulkhead/internal/storage/replica"
+)
+
+// A damaged store is never patched. It serves what it can read until the other nodes are
+// known to have everything. Then it is emptied, and comes back as any node with an empty disk does.
+
+// ErrDamaged marks a failure of Open that only Condemn gets past.
+var ErrDamaged = errors.New("the store is too damaged to open")
+
+// unopened marks a failure of Open, if it comes from damage.
+func unopened(err error) error {
+	if pebble.IsCorruptionError(err) || fault.Is(err, fault.Corrupt) {
+		return errors.Join(ErrDamaged, err)
+	}
+	return err
+}
+
+// Condemn waits until a store that does not open is spare, and has the next Open empty it.
+// It needs no Server, and tells waiting each reason to wait.
+func Condemn(ctx context.Context, c Config, waiting func(reason string)) error {
+	watch, err := damage.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	peers := replica.Config{Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog, Client: c.Client}
+	for err := replica.CheckSpare(ctx, peers); err != nil; err = replica.CheckSpare(ctx, peers) {
+		if waiting(err.Error()); !keep(ctx, watch, err) {
+			return ctx.Err()
+		}
+	}
+	return watch.Condemn()
+}
+
+// AwaitRepair returns nil once the store is damaged and spare, and the next Open will empty it.
+// The process must then start anew. It calls windDown just before.
+func (s *Store) AwaitRepair(ctx context.Context, windDown func(context.Context)) error {
+	for {
+		if s.damage.Record().File == "" {
+			select {
+			case <-s.damage.Found():
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		err := headroom.ForFiles().Check(s.dir) // or the snapshots would not fit
+		if err == nil {
+			err = s.host.CheckSpare(ctx)
+		}
+		if err == nil {
+			windDown(ctx)
+			err = s.host.Retire(ctx, s.damage.Condemn)
+		}
+		if err == nil {
+			return nil
+		} else if !keep(ctx, s.damage, err) {
+			return ctx.Err()
+		}
+	}
+}
+
+// keep waits a random time, so that two damaged nodes don't keep asking at once. It reports false if ctx ends.
+func keep(ctx context.Context, watch *damage.Watch, reason error) bool {
+	if ctx.Err() == nil {
+		watch.Keep(reason)
+	}
+	return wait.Sleep(ctx, time.Second/2+rand.N(time.Second))
+}
+
+// Damage returns what is known of the store's damage.
+func (s *Store) Damage() damage.Record { return s.damage.Record() }
+
+// elsewhere sends a caller that has met damage to another replica, if there are any.
+func (s *Store) elsewhere(err error) error {
+	if !pebble.IsCorruptionError(err) {
+		return err
+	}
+	layout, _ := s.catalog.Map()
+	kind := fault.Corrupt
+	if slices.ContainsFunc(layout.Shards, func(place placement.Shard) bool { return len(place.Replicas) > 1 }) {
+		kind = fault.NotLeader
+	}
+	return fault.New(kind, "a file on %s is damaged: see bulkhead status", layout.Nodes[s.node].Name)
+}
+
+func raftDir(dir string) string { return filepath.Join(dir, "raft") }

@@ -1,0 +1,219 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/storage/health"
+	"bulkhead/test/testcluster"
+)
+
+const (
+	dataFiles = "store/data/*.sst"
+	logFiles  = "store/raft/log/*.sst"
+	// Opening a store reads only the ends of a load's files.
+	atStart, inTheMiddle = 0.01, 0.5
+)
+
+// loaded returns a cluster whose every node has linked an import, and read none of it.
+func loaded(t *testing.T, nodes int) *cluster {
+	c := start(t, testcluster.Options{Nodes: nodes, Shards: 3})
+	c.exec(1, c.source())
+	for node := 1; node <= nodes; node++ {
+		require.Eventually(t, func() bool { return len(c.files(node, dataFiles)) == 2*3 }, patience, 20*time.Millisecond)
+	}
+	return c
+}
+
+// files lists those of a node's files that have several blocks.
+func (c *cluster) files(node int, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(c.Node(node).DataDir, pattern))
+	require.NoError(c.t, err)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() < 128<<10
+	})
+}
+
+// flip changes one bit in each file, as a disk would: their times stay.
+func (c *cluster) flip(paths []string, where float64) {
+	require.NotEmpty(c.t, paths)
+	for _, path := range paths {
+		f, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(c.t, err)
+		info, err := f.Stat()
+		require.NoError(c.t, err)
+		b, at := []byte{0}, int64(where*float64(info.Size()))
+		_, err = f.ReadAt(b, at)
+		require.NoError(c.t, err)
+		_, err = f.WriteAt([]byte{b[0] ^ 4}, at)
+		require.NoError(c.t, errors.Join(err, f.Close(), os.Chtimes(path, time.Time{}, info.ModTime())))
+	}
+}
+
+// awaitRebuilt waits until the nodes have each been rebuilt once, and the cluster is well.
+func (c *cluster) awaitRebuilt(via int, nodes ...int) {
+	c.t.Helper()
+	began := time.Now()
+	c.awaitStatus(via, func(t *assert.CollectT, r health.Report) {
+		require.Empty(t, r.Problems)
+		for i, node := range r.Nodes {
+			require.Equal(t, slices.Contains(nodes, i+1), !node.RebuiltAt.IsZero(), node.Name)
+		}
+	})
+	c.t.Log("rebuilt after", time.Since(began))
+	for _, node := range nodes {
+		require.Equal(c.t, 1, strings.Count(c.Log(c.Node(node).Name), "discarded the damaged store"))
+	}
+}
+
+func (c *cluster) awaitProblem(via int, text string) {
+	c.t.Helper()
+	c.awaitStatus(via, func(t *assert.CollectT, r health.Report) {
+		require.Contains(t, strings.Join(r.Problems, "\n"), text)
+		require.False(t, r.SafeToRestart)
+	})
+}
+
+// Each statement but the last goes through the damaged node itself, which must let it finish.
+func TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt(t *testing.T) {
+	t.Parallel()
+	for name, meet := range map[string]func(*cluster){
+		"an aggregate": func(c *cluster) {
+			var sum int
+			require.NoError(c.t, c.DB(1).QueryRow("SELECT SUM(id - ?) + SLEEP(1) FROM t", firstImported).Scan(&sum))
+			require.Equal(c.t, c.imported*(c.imported-1)/2, sum)
+		},
+		"a scan": func(c *cluster) {
+			var id int
+			require.NoError(c.t, c.DB(1).QueryRow("SELECT id FROM t ORDER BY id LIMIT 1 OFFSET ?", c.imported-1).Scan(&id))
+			require.Equal(c.t, firstImported+c.imported-1, id)
+		},
+		"CHECK TABLE":      func(c *cluster) { c.check(1) },
+		"a conflict check": func(c *cluster) { c.exec(1, c.source()) },
+		"an index build":   func(c *cluster) { c.exec(1, "CREATE UNIQUE INDEX again ON t (code, id)") },
+		"applying the log": func(c *cluster) {
+			for from := 0; from < c.imported; from += 20_000 {
+				c.exec(2, "UPDATE t SET code = CONCAT(code, '+') WHERE id % 100 = 0 AND id - ? BETWEEN ? AND ?", firstImported, from, from+19_999)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t, 3)
+			c.flip(c.files(1, dataFiles), inTheMiddle)
+			stop := c.keepInserting(2)
+			meet(c)
+			c.awaitRebuilt(2, 1)
+			t.Log("slowest insert:", stop())
+			c.Kill("node-2")
+			c.verify(1)
+		})
+	}
+}
+
+func TestADamagedLeaderSendsNoSnapshotAndWaitsForTheNodeThatNeedsOne(t *testing.T) {
+	c := loaded(t, 3)
+	c.flip(c.files(1, dataFiles), inTheMiddle)
+	c.Wipe("node-3")
+	c.Restart("node-3")
+	c.awaitRebuilt(2, 1)
+	c.Kill("node-2")
+	c.verify(3)
+}
+
+func TestTwoDamagedNodesWaitForTheGoodOneAndGoInTurn(t *testing.T) {
+	c := loaded(t, 3)
+	c.Pause("node-3")
+	c.flip(c.files(1, dataFiles), inTheMiddle)
+	c.flip(c.files(2, dataFiles), inTheMiddle)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	require.Error(t, c.DB(1).QueryRowContext(ctx, "SELECT MAX(code) FROM t WHERE id > 0").Scan(new(string)))
+	c.awaitProblem(1, "is not rebuilt yet: for shard 0, node-3 does not answer")
+	c.Resume("node-3")
+	c.awaitRebuilt(3, 1, 2)
+	c.Kill("node-3")
+	c.verify(1)
+}
+
+// Nobody has read the other two copies, so only reading them through saves the first.
+func TestNothingIsDiscardedWhileEveryCopyIsDamaged(t *testing.T) {
+	c := loaded(t, 3)
+	for node := 1; node <= 3; node++ {
+		c.flip(c.files(node, dataFiles), inTheMiddle)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, c.DB(1).QueryRowContext(ctx, "SELECT MAX(code) FROM t WHERE id > 0").Scan(new(string)))
+	c.awaitProblem(1, "no other node has a good copy")
+	for node := 1; node <= 3; node++ {
+		require.NotContains(t, c.Log(c.Node(node).Name), "restarts itself")
+	}
+}
+
+func TestALoneDamagedNodeServesTheRestAndKeepsItsFiles(t *testing.T) {
+	c := loaded(t, 1)
+	files := c.files(1, dataFiles)
+	c.flip(files, inTheMiddle)
+	for range 2 {
+		require.ErrorContains(t, c.DB(1).QueryRow("SELECT MAX(code) FROM t WHERE id > 0").Scan(new(string)), "a file on node-1 is damaged")
+		c.Restart("node-1")
+		c.awaitProblem(1, "no other node has a good copy")
+	}
+	require.Equal(t, files, c.files(1, dataFiles))
+	c.exec(1, "DROP TABLE t")
+	c.exec(1, "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(64) NOT NULL, UNIQUE KEY (code))")
+	c.imported = 0
+	c.exec(1, c.source())
+	c.verify(1)
+}
+
+func TestStoresThatDoNotOpenAreRebuiltAfterEveryNodeHasStopped(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range [][]int{{1}, {1, 2}} {
+		t.Run(fmt.Sprint(damaged), func(t *testing.T) {
+			c := loaded(t, 3)
+			c.Kill("node-1", "node-2", "node-3")
+			for _, node := range damaged {
+				c.flip(c.files(node, dataFiles), atStart)
+			}
+			c.Launch("node-1", "node-2", "node-3")
+			c.awaitRebuilt(3, damaged...)
+			require.Contains(t, c.Log("node-1"), "cannot open the store")
+			c.Kill("node-3")
+			c.verify(1)
+		})
+	}
+}
+
+// Node 1 meets the damage when it sends node 3 what that has missed, and again as it starts.
+func TestAFlippedBitInARaftLog(t *testing.T) {
+	c := start(t, testcluster.Options{Shards: 3})
+	c.exec(1, "CREATE TABLE blobs (id INT PRIMARY KEY, data MEDIUMBLOB)")
+	c.Kill("node-3")
+	random, data, rows := rand.NewChaCha8([32]byte{}), make([]byte, 64<<10), 0
+	for ; rows < 100 || len(c.files(1, logFiles)) == 0; rows++ {
+		_, _ = random.Read(data)
+		c.exec(1, "INSERT INTO blobs VALUES (?, ?)", rows, data)
+	}
+	for _, where := range []float64{0.1, 0.3, 0.5, 0.7, 0.9} { // some are in the shard that it leads
+		c.flip(c.files(1, logFiles), where)
+	}
+	c.Restart("node-3")
+	c.awaitRebuilt(2, 1)
+	c.Kill("node-2")
+	var size int
+	require.NoError(t, c.DB(1).QueryRow("SELECT SUM(LENGTH(data)) FROM blobs").Scan(&size))
+	require.Equal(t, rows*len(data), size)
+}
