@@ -73,6 +73,7 @@ type group struct {
 	applyErr  error
 	applied   uint64
 	machineAt uint64
+	openedAt  uint64 // machineAt when the process started
 	// appliedWithFiles trails applied until the small files are synced. The log is kept from there.
 	appliedWithFiles uint64
 	damagedUntil     time.Time

@@ -33,7 +33,7 @@ func (h *Host) loadGroups() error {
 			}
 			continue
 		}
-		g.applied = g.log.Base.Index
+		g.applied, g.openedAt = g.log.Base.Index, g.machineAt
 		h.groups[shard] = g
 	}
 	return nil

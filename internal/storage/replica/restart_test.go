@@ -1,15 +1,19 @@
 package replica_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/replica/raftlog"
 )
 
 // forgetful sets up the classic loss: "b" is confirmed by nodes 1 and 2 alone, then node 1
@@ -64,6 +68,26 @@ func TestOldDiskRejoinsALeaderThatRemembersMore(t *testing.T) {
 	c.converge()
 	c.kill(1)
 	c.expect([]string{"a", "b"}, 2, 3)
+}
+
+// The commit index is not synced, and cannot rise again until the others have a snapshot.
+func TestLastDiskThatHasAppliedPastItsCommitIndexRebuildsTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.expect([]string{"a"}, 3)
+	require.NoError(t, c.node(3).machine.Sync())
+	c.kill(1, 2, 3)
+	c.wipe(1, 2)
+	logs, err := raftlog.Open(filepath.Join(c.dir(3), "log"), 0, nil)
+	require.NoError(t, err)
+	log := logs.New(0, new(sync.Mutex))
+	require.NoError(t, log.Load(func(*pb.Entry) error { return nil }))
+	log.Commit = log.Base.Index
+	log.Save(func() {})
+	require.NoError(t, errors.Join(logs.Sync(t.Context()), logs.Close()))
+	c.start(1, 2, 3)
+	c.expect([]string{"a"}, 1, 2, 3)
 }
 
 func TestEmptyDiskIsRebuilt(t *testing.T) {

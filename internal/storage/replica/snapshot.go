@@ -98,9 +98,15 @@ func (g *group) capture(ctx context.Context, header *snapshotHeader) (Snapshot, 
 	g.machine.Lock()
 	defer g.machine.Unlock()
 	g.mu.Lock()
-	term, err := g.log.Storage().Term(g.applied)
-	header.At, header.Config, header.Empty = membership.Position{Term: term, Index: g.applied}, g.log.Config, g.machineAt == 0
-	if !g.leads() || g.machineAt > g.applied || g.applyErr != nil {
+	// After a crash the Machine may be ahead of the commit index, which cannot rise while most replicas
+	// await a snapshot. What it held at the start was committed before this leader's election, so the log has the same entry.
+	at := g.applied
+	if g.openedAt <= g.log.Durable().Index && len(g.pendingConfigs()) == 0 {
+		at = max(at, g.openedAt)
+	}
+	term, err := g.log.Storage().Term(at)
+	header.At, header.Config, header.Empty = membership.Position{Term: term, Index: at}, g.log.Config, g.machineAt == 0
+	if !g.leads() || g.machineAt > at || g.applyErr != nil {
 		err = fault.New(fault.NotLeader, "the replica no longer leads, or is still replaying its log")
 	}
 	header.Term = g.log.Term
