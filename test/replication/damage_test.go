@@ -92,12 +92,12 @@ func TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt(t *testing.T) {
 	for name, meet := range map[string]func(*cluster){
 		"an aggregate": func(c *cluster) {
 			var sum int
-			require.NoError(c.t, c.DB(1).QueryRow("SELECT SUM(id - ?) + SLEEP(1) FROM t", firstImported).Scan(&sum))
+			require.NoError(c.t, c.DB(1).QueryRow("SELECT SUM(id - ?) + SLEEP(1) FROM t WHERE id >= ?", firstImported, firstImported).Scan(&sum))
 			require.Equal(c.t, c.imported*(c.imported-1)/2, sum)
 		},
 		"a scan": func(c *cluster) {
 			var id int
-			require.NoError(c.t, c.DB(1).QueryRow("SELECT id FROM t ORDER BY id LIMIT 1 OFFSET ?", c.imported-1).Scan(&id))
+			require.NoError(c.t, c.DB(1).QueryRow("SELECT id FROM t WHERE id >= ? ORDER BY id LIMIT 1 OFFSET ?", firstImported, c.imported-1).Scan(&id))
 			require.Equal(c.t, firstImported+c.imported-1, id)
 		},
 		"CHECK TABLE":      func(c *cluster) { c.check(1) },
