@@ -98,7 +98,7 @@ func (n *node) join(ctx context.Context) (err error) {
 	defer logClose("catalog", n.catalog.Close)
 	n.id, err = n.catalog.Join(ctx, placement.Node{
 		Name: n.Name, Addr: n.Advertise, SQLAddr: Reachable(n.SQL, n.host), Machine: n.Machine,
-		Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: runtime.NumCPU(),
+		Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: processors(),
 	})
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ type Node struct {
 	Machine string // nodes with the same value fail together
 	Cores   int
 	Memory  int64
-	// Processors are those that the node may run on, of which it uses Cores. Before 0.3.0 it is 0.
+	// Processors are its whole machine's, of which it uses Cores. It is 0 if unknown, as before 0.3.0.
 	Processors int
 
 	// Incarnation is drawn anew each time that the node's process starts.
