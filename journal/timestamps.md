@@ -35,7 +35,7 @@ Stall in timestamps, median and worst of 12 (`BenchmarkTimestampStall`, e85869d,
 | 50 / 500 ms, chosen | 723 / 825 ms | 776 / 877 ms | 28 / 156 ms |
 
 Single runs outside the benchmark saw 1.5 s and 2.2 s with the chosen values. A shorter timeout was not tried, since a slow fsync
-also holds up the leader's heartbeats. The two imports above caused no election.
+also holds up the leader's heartbeats. The two imports above caused no election. Slow disks later [did](slow-metas.md), and the timeout was split in two.
 
 ## Nodes don't use etcd's client
 

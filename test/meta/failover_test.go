@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,6 +71,45 @@ func TestPausedOnlyMetaBlamesNobody(t *testing.T) {
 	c.requireWhole()
 	time.Sleep(time.Second)
 	require.NotContains(t, c.Log("meta-1"), "lease has changed")
+}
+
+// To the leader, a follower that syncs a slow disk looks paused. With the third meta away, it has no other.
+func TestSlowFollowerDeposesNobody(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	elected, others := c.awaitSafe()
+	c.Kill(others[0])
+	c.mustWrite()
+	before := strings.Count(c.Log(elected), "no longer elected")
+	c.Pause(others[1])
+	time.Sleep(1500 * time.Millisecond)
+	c.Resume(others[1])
+	c.mustWrite()
+	require.Equal(t, before, strings.Count(c.Log(elected), "no longer elected"))
+}
+
+func TestStatementsThatAreHeldUpWriteNothingToTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	db := c.DB(1)
+	_, err := db.Exec("CREATE TABLE t (id INT PRIMARY KEY)")
+	require.NoError(t, err)
+	revision := func() int64 {
+		at, _, err := c.catalog.Now(t.Context())
+		require.NoError(t, err)
+		return at.Revision()
+	}
+	const statements = 20
+	before := revision()
+	for range statements {
+		tx, err := db.Begin()
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, tx.Rollback()) })
+		_, err = tx.Exec("INSERT INTO t VALUES (1)")
+		require.NoError(t, err)
+	}
+	time.Sleep(2 * time.Second)
+	require.Less(t, revision()-before, int64(statements/2))
 }
 
 func TestCallsAreRelayedRoundACut(t *testing.T) {

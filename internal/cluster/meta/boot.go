@@ -29,6 +29,8 @@ const (
 	// A waiting meta asks the others at these intervals, the first doubling up to the second.
 	retrySoon  = 20 * time.Millisecond
 	retryEvery = 320 * time.Millisecond
+	// joinTries is how often an admitted meta starts etcd before it asks to be admitted anew.
+	joinTries = 10
 	// complainEvery is how often a waiting meta logs what it waits for.
 	complainEvery = 10 * time.Second
 )

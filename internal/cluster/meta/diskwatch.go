@@ -58,11 +58,15 @@ func holdBlocks(path string, size int64) error {
 	return cmp.Or(fileutil.Preallocate(file, size, false), file.Close())
 }
 
+// leastStall is beyond what a disk that is only slow takes, since a read waits for up to five syncs.
+// A false alarm makes more of them, and so the next alarm.
+const leastStall = 6 * time.Second
+
 // watchStall notices a disk that hangs. If it holds up etcd's database, reads wait while Raft
 // goes on leading. If it holds up the log, a leader never learns that it was replaced.
 func (s *session) watchStall(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, lookEvery) {
-		alarm := time.AfterFunc(4*s.election(), func() {
+		alarm := time.AfterFunc(max(leastStall, 4*s.silence()), func() {
 			s.stalled.Store(true)
 			if s.etcd.Leader() == s.etcd.MemberID() {
 				_, _ = s.store.Put(ctx, "stalled", "1") // on a hung disk this stops Raft too, so the others elect
@@ -71,7 +75,7 @@ func (s *session) watchStall(ctx context.Context) {
 		_, err := s.store.Get(ctx, electedKey)
 		if alarm.Stop() && err == nil {
 			s.stalled.Store(false)
-			wait.Sleep(ctx, s.election())
+			wait.Sleep(ctx, s.silence())
 		}
 	}
 }

@@ -21,14 +21,6 @@ import (
 )
 
 const (
-	// Losing the elected meta stalls timestamps for one or two election timeouts.
-	// A needless election, after a slow fsync, costs a few milliseconds.
-	baseElection = 500 * time.Millisecond
-	// In a large cluster it costs more: every node moves to the new meta at once, which keeps
-	// that one from its heartbeats in turn. So the timeout grows with the nodes.
-	electionPerNode = 5 * time.Millisecond
-	maxElection     = 3 * time.Second
-
 	quotaBytes = 8 << 30
 	// The first shard map is the largest write.
 	maxWriteBytes = 8 << 20
@@ -45,15 +37,11 @@ func raftURL(addr string) (string, error) {
 	return "https://" + net.JoinHostPort(host, strconv.FormatUint(port+1, 10)), nil
 }
 
-func (s *server) election() time.Duration {
-	return min(max(baseElection, time.Duration(s.ExpectNodes)*electionPerNode), maxElection)
-}
-
 func (s *server) startEtcd(how start) (*embed.Etcd, error) {
 	config := embed.NewConfig()
 	config.Name, config.Dir, config.LogLevel = s.Name, s.etcdDir(), "panic"
-	config.TickMs, config.InitialElectionTickAdvance = uint(s.election().Milliseconds()/10), false
-	config.ElectionMs = 10 * config.TickMs
+	config.TickMs, config.InitialElectionTickAdvance = uint(s.silence().Milliseconds()/10), false
+	config.ElectionMs = uint(raftTimeout.Milliseconds())
 	config.QuotaBackendBytes, config.MaxRequestBytes, config.MaxTxnOps = quotaBytes, maxWriteBytes, maxWriteKeys
 	config.MaxLearners = len(s.Peers)
 	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
@@ -92,7 +80,7 @@ func (s *server) startEtcd(how start) (*embed.Etcd, error) {
 // stopEtcd hands the leadership on, which spares the others an election. etcd
 // itself would wait 6 s for a successor that is stopping too.
 func stopEtcd(etcd *embed.Etcd) {
-	impatient := time.AfterFunc(baseElection, etcd.Server.HardStop)
+	impatient := time.AfterFunc(baseSilence, etcd.Server.HardStop)
 	defer impatient.Stop()
 	etcd.Close()
 }

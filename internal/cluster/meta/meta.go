@@ -143,12 +143,15 @@ func (s *server) runSession(ctx context.Context) error {
 		return err
 	}
 	etcd, err := s.startEtcd(start)
+	// The meta that etcd asks may not have applied the admission yet, and being admitted again would put it behind again.
+	for try := 1; err != nil && !start.found && try < joinTries && wait.Sleep(ctx, retryEvery); try++ {
+		etcd, err = s.startEtcd(start)
+	}
 	if err != nil {
 		if start.found {
 			return err
 		}
 		slog.Warn("could not join the other metas", "error", err)
-		wait.Sleep(ctx, retryEvery)
 		return nil
 	}
 	defer stopEtcd(etcd)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
@@ -21,9 +22,10 @@ const admit = wire.Method[string, admission]("meta.admit")
 type admission struct{ Members, GivenUp []string }
 
 const (
-	reconfigureTimeout = 3 * time.Second
+	// reconfigureTimeout is for two changes, each of which syncs every disk several times.
+	reconfigureTimeout = 10 * time.Second
 	// leaderlessFor is how long a meta lets Raft try before it asks the others why there is no leader.
-	leaderlessFor = 2 * baseElection
+	leaderlessFor = 2 * baseSilence
 )
 
 // members returns the members of etcd, by the meta's name.
@@ -78,6 +80,8 @@ func (s *session) remove(ctx context.Context, name string, then func(context.Con
 	defer s.reconfiguring.Unlock()
 	ctx, cancel = context.WithTimeout(ctx, reconfigureTimeout)
 	defer cancel()
+	ctx, cancel = wait.Until(ctx, s.etcd.LeaderChangedNotify()) // which may lose the change
+	defer cancel()
 	if member := s.members()[name]; member != nil {
 		if _, err := s.store.MemberRemove(ctx, uint64(member.ID)); err != nil {
 			return classify(err)
@@ -99,10 +103,16 @@ func (s *server) giveUp(ctx context.Context, name string) error {
 	}
 	slog.Warn("giving up a meta", "name", name)
 	note := func(context.Context) error { return s.givenUp.replace(append(s.givenUp.list(), name)) }
-	if session := s.session.Load(); session != nil && session.etcd.Lead() != 0 {
-		return session.remove(ctx, name, note)
+	// A leader that has just lost its majority takes two of Raft's timeouts to find out.
+	for began := time.Now(); ; wait.Sleep(ctx, lookEvery) {
+		session := s.session.Load()
+		if session == nil || session.etcd.Lead() == 0 {
+			return note(ctx)
+		}
+		if err := session.remove(ctx, name, note); !fault.Is(err, fault.Unavailable) || ctx.Err() != nil || time.Since(began) > 3*raftTimeout {
+			return err
+		}
 	}
-	return note(ctx)
 }
 
 // watchPeers returns when etcd has stopped, or can never have a leader again because

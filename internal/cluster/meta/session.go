@@ -60,6 +60,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 		session.watchRoom(ctx)
 		end()
 	})
+	tasks.Go(func() { session.watchLeader(ctx) })
 	if err := session.open(ctx, how); err != nil {
 		if ctx.Err() != nil {
 			return nil

@@ -3,6 +3,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/ledger"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -18,8 +20,8 @@ import (
 )
 
 const (
-	// pinAfter is the age at which a transaction starts to hold back the safe point.
-	pinAfter = time.Second
+	// soonestPin is the least age at which a transaction starts to hold back the safe point.
+	soonestPin = time.Second
 	// MaxAge is the age at which it stops, so that a forgotten one cannot fill the disks.
 	MaxAge = time.Hour
 )
@@ -86,10 +88,12 @@ func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
 	return &Txn{stored: stored, start: start, view: view, unpin: func() {}}
 }
 
-// pinLater spares the many short transactions a write to the catalog.
+// pinLater spares the many short transactions a write to the catalog. It waits well into the retention
+// time: where a slow catalog is what holds statements up, their pins would keep it slow.
 func (c *Client) pinLater(start mvcc.Timestamp) (unpin func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(pinAfter, func() {
+	retention := cmp.Or(c.catalog.Settings().Retention, ledger.DefaultRetention)
+	timer := time.AfterFunc(max(soonestPin, retention/8), func() {
 		ctx, cancel := context.WithTimeout(ctx, MaxAge)
 		defer cancel()
 		// Without the pin the transaction may get fault.TooOld, never a wrong answer.
