@@ -65,6 +65,7 @@ var kinds = []kind{
 	{name: "flipped bit in a spilled output", roles: []role{worker}, phases: []phase{claimed}, strike: (*trial).flipOutput, wideRows: true},
 	{name: "flipped bit in a sorted run", roles: []role{builder}, phases: []phase{claimed}, arrange: (*trial).spillRuns, strike: (*trial).flipRun, spills: true},
 	{name: "flipped bit in a staged file", roles: []role{builder, leader}, phases: []phase{written, prepared, verified}, strike: (*trial).flipStaged},
+	{name: "flipped bit in the linked files", roles: nodeRoles, phases: everyPhase, strike: (*trial).flipLinked},
 	{name: "flipped bit in a transfer", roles: []role{worker, coordinator}, phases: []phase{planned, claimed}, strike: (*trial).flipTransfer},
 	{name: "orderly stop", roles: everyRole, phases: everyPhase, strike: (*trial).stop},
 	{name: "clock an hour ahead", roles: everyRole, phases: everyPhase, strike: func(t *trial) { t.setClock("clock-ahead") }, fromS3: true},
@@ -269,6 +270,18 @@ func (t *trial) flipStaged() {
 			t.missed = false
 		}
 	}
+}
+
+// flipLinked damages each file of the victim's store, and so the nights that it has. The next
+// fault would meet a damage that no read has yet found, so in the end the disk is replaced.
+func (t *trial) flipLinked() {
+	t.missed = true
+	for _, path := range t.files(t.victim, "store/data/*.sst") {
+		if flip(path) {
+			t.missed = false
+		}
+	}
+	t.t.Cleanup(t.emptyDisk)
 }
 
 func (t *trial) flipTransfer() {
