@@ -71,7 +71,8 @@ in a plain one. Reusing the page's memory (`ed1c263`) made it 127. A table whose
 | That version can be the one of a run whose files are still to be cut out. | A range that holds a run again is not cut. |
 
 Taking out any of these fails a test in `internal/storage/shard`. By hand, a 0.2.0 node was rebuilt from merged replicas, led two shards, deleted
-rows and later unpacked beside them, with the right sums.
+rows and later unpacked beside them, with the right sums. Two runs of 28 nights killed nodes at random, 10 times while they were writing a copy, and gave the right sums
+with each of two nodes away. Six such kills of one node left it 44.9 bytes a row.
 
 ## What is left
 
