@@ -41,4 +41,7 @@ The first idea was to wait for a majority that runs. After a power cut that neve
 ## Figures
 
 100,000 rows on three nodes of one machine, in one run of the six statements above at a load average over 100. The cluster was whole again
-0.02 to 4.2 s after the statement ended. No insert through another node failed meanwhile, and the slowest took 0.4 to 1.3 s. A large store was not timed.
+0.02 to 4.2 s after the statement ended. No insert through another node failed meanwhile, and the slowest took 0.4 to 1.3 s.
+
+With 10 million rows (236 MiB a node), one run: CHECK TABLE met the damage and passed in 1.0 s, the cluster was whole 1.0 s later, and the slowest
+insert took 0.19 s. Larger stores and separate machines were not timed.

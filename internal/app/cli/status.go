@@ -105,7 +105,7 @@ func (c client) printStatus(r health.Report) error {
 	}
 	for _, node := range r.Nodes {
 		if time.Since(node.RebuiltAt) < rebuildShown {
-			out.row(fmt.Sprintf("%s found a damaged file, and began to rebuild its store %s. Check its disk.", node.Name, humanize.Time(node.RebuiltAt)))
+			out.row(fmt.Sprintf("%s found a damaged file, and began to rebuild its store at %s. Check its disk.", node.Name, node.RebuiltAt.Format(time.RFC3339)))
 		}
 	}
 	for _, problem := range r.Problems {

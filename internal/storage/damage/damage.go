@@ -104,7 +104,7 @@ func (w *Watch) Listener() *pebble.EventListener {
 			}
 		},
 		BackgroundError: func(err error) {
-			if pebble.ExtractDataCorruptionInfo(err) == nil {
+			if pebble.ExtractDataCorruptionInfo(err) == nil && !errors.Is(err, pebble.ErrCancelledCompaction) { // an excise cancels some
 				slog.Error("the store's background work failed", "error", err)
 			}
 		},
