@@ -56,27 +56,45 @@ func TestWorkStaysOnTheNodes(t *testing.T) {
 		return rows
 	}
 	for statement, want := range map[string]int{
-		"SELECT COUNT(*), SUM(d), SUM(k), SUM(CRC32(name)) FROM s":                    0,
-		"SELECT COUNT(*) AS n FROM s x FORCE INDEX (by_k)":                            0,
-		"SELECT (SELECT COUNT(*) FROM s WHERE k > 5), (SELECT MAX(id) FROM s)":        0,
-		"SELECT k, AVG(d), MAX(name) FROM s WHERE name LIKE 'n1%' GROUP BY k":         0,
-		"SELECT SUM(d) FROM s WHERE k >= 0 AND d > 0.5 AND at > '2027-01-01'":         0,
-		"SELECT SUM(d) FROM s WHERE id BETWEEN 5 AND 5000 AND name NOT IN ('a', 'b')": 0,
-		"SELECT COUNT(*) FROM s WHERE DATE(at) >= '2027-01-01'":                       0,
-		"SELECT DATE(at) x, k % 7, SUM(d) FROM s GROUP BY x, k % 7":                   0,
-		"SELECT DATE_FORMAT(at, '%Y-%m'), COUNT(*) FROM s GROUP BY 1":                 0,
-		"SELECT SUM(d) FROM s WHERE k = 5":                                            60,
-		"SELECT * FROM s WHERE name = 'n77'":                                          1,
-		"SELECT * FROM s ORDER BY k DESC LIMIT 3":                                     3,
-		"SELECT b.d FROM s a JOIN s b ON b.k = a.k WHERE a.id = 5":                    61,
-		"SELECT a.d FROM s a JOIN s b ON b.id = a.id WHERE b.k = 6":                   120,
-		"UPDATE s SET k = 1 WHERE d = 0.77":                                           1,
-		"SELECT COUNT(*) FROM s WHERE " + unpushed("id > 0"):                          6000,
+		"SELECT COUNT(*), SUM(d), SUM(k), SUM(CRC32(name)) FROM s":                              0,
+		"SELECT COUNT(*) AS n FROM s x FORCE INDEX (by_k)":                                      0,
+		"SELECT (SELECT COUNT(*) FROM s WHERE k > 5), (SELECT MAX(id) FROM s)":                  0,
+		"SELECT k, AVG(d), MAX(name) FROM s WHERE name LIKE 'n1%' GROUP BY k":                   0,
+		"SELECT SUM(d) FROM s WHERE k >= 0 AND d > 0.5 AND at > '2027-01-01'":                   0,
+		"SELECT SUM(d) FROM s WHERE id BETWEEN 5 AND 5000 AND name NOT IN ('a', 'b')":           0,
+		"SELECT COUNT(*) FROM s WHERE DATE(at) >= '2027-01-01'":                                 0,
+		"SELECT DATE(at) x, k % 7, SUM(d) FROM s GROUP BY x, k % 7":                             0,
+		"SELECT DATE_FORMAT(at, '%Y-%m'), COUNT(*) FROM s GROUP BY 1":                           0,
+		"SELECT k, COUNT(*), COUNT(DISTINCT at), COUNT(DISTINCT d, at) FROM s GROUP BY k":       0,
+		"SELECT DISTINCT k, at FROM s WHERE d > 1 ORDER BY at":                                  0,
+		"SELECT SUM(CASE WHEN k > 5 THEN d ELSE 0 END), COUNT(CASE k WHEN 5 THEN 1 END) FROM s": 0,
+		"SELECT id, d AS x FROM s WHERE name > 'n2' ORDER BY x DESC, name LIMIT 2, 3":           5,
+		"SELECT * FROM s ORDER BY d LIMIT 5000":                                                 6000,
+		"SELECT * FROM s WHERE k < 5 OR k > 90 ORDER BY k DESC LIMIT 4":                         4,
+		"SELECT SUM(d) FROM s WHERE k = 5":                                                      60,
+		"SELECT * FROM s WHERE name = 'n77'":                                                    1,
+		"SELECT * FROM s ORDER BY k DESC LIMIT 3":                                               3,
+		"SELECT b.d FROM s a JOIN s b ON b.k = a.k WHERE a.id = 5":                              61,
+		"SELECT a.d FROM s a JOIN s b ON b.id = a.id WHERE b.k = 6":                             120,
+		"UPDATE s SET k = 1 WHERE d = 0.77":                                                     1,
+		"SELECT COUNT(*) FROM s WHERE " + unpushed("id > 0"):                                    6000,
 	} {
 		before := fetched()
 		c.query(statement)
 		assert.Equal(t, want, fetched()-before, statement)
 	}
+}
+
+func TestPagesOfEqualRowsFitTogether(t *testing.T) {
+	c := connect(t, "CREATE TABLE p (a INT, b INT, n INT, PRIMARY KEY (a, b))")
+	c.fill("p", 600, "n DIV 10, n % 10, n % 2")
+	c.gives("0,1 0,3", "SELECT a, b FROM p ORDER BY n DESC LIMIT 2")
+	c.gives("0,5 0,7", "SELECT a, b FROM p ORDER BY n DESC LIMIT 2, 2")
+	c.gives("7,9 8,0", "SELECT a, b FROM p WHERE (a, b) > (7, 8) ORDER BY a, b LIMIT 2")
+	c.gives("7,0 6,9", "SELECT a, b FROM p WHERE (a, b) < (7, 1) ORDER BY a DESC, b DESC LIMIT 2")
+	c.do("BEGIN", "INSERT INTO p VALUES (99, 0, 5)")
+	c.gives("99,0 0,1", "SELECT a, b FROM p ORDER BY n DESC LIMIT 2")
+	c.gives("3", "SELECT COUNT(DISTINCT n) FROM p")
 }
 
 func TestIndexHints(t *testing.T) {
@@ -159,13 +177,16 @@ func TestIndexesAndPushdownAgreeWithTheEngine(t *testing.T) {
 		return column.name + " " + pick("= "+a, "< "+a, "<= "+a, "> "+a, ">= "+a, "<> "+a, "<=> "+a,
 			"IS NULL", "IS NOT NULL", "BETWEEN "+a+" AND "+b, "IN ("+a+", "+b+")")
 	}
-	for range 400 {
+	for range 600 {
 		condition := pick(simple(), simple()+" AND "+simple(), simple()+" OR "+simple(), "NOT ("+simple()+")",
 			"e = 'a' AND "+simple(), "s LIKE 'a%' AND "+simple(), "i * 2 + id % 3 > 1 AND "+simple())
 		shape := pick("SELECT id, s FROM m WHERE %s ORDER BY id", "SELECT id FROM m WHERE %s ORDER BY d DESC, id LIMIT 5",
 			"SELECT COUNT(*), COUNT(u), SUM(d), AVG(i), MIN(s), MAX(day), SUM(CRC32(s)), SUM(d * i) FROM m WHERE %s",
 			"SELECT COUNT(*) FROM m WHERE %s", "SELECT COUNT(*), SUM(id), MAX(d) FROM m WHERE %s GROUP BY ci ORDER BY 2",
-			"SELECT i, e, COUNT(*) FROM m WHERE %s GROUP BY i, e ORDER BY i, e")
+			"SELECT i, e, COUNT(*) FROM m WHERE %s GROUP BY i, e ORDER BY i, e",
+			"SELECT id FROM m WHERE %s ORDER BY ci DESC, e, f DESC, id LIMIT 3, 9", "SELECT DISTINCT s, day FROM m WHERE %s ORDER BY 1, 2",
+			"SELECT e, COUNT(DISTINCT ci), COUNT(*), COUNT(DISTINCT i, d) FROM m WHERE %s GROUP BY e ORDER BY e",
+			"SELECT COUNT(DISTINCT s), AVG(CASE WHEN i > 0 THEN d WHEN s IN ('a', '') THEN 1 END) FROM m WHERE %s")
 		c.gives(c.query(fmt.Sprintf(shape, unpushed(condition))), fmt.Sprintf(shape, condition))
 	}
 }

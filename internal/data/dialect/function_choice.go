@@ -1,9 +1,11 @@
 package dialect
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -59,6 +61,29 @@ func either(ctx *sql.Context, args []sql.Expression) *call {
 		}
 		return decimal(ctx, value)
 	}}
+}
+
+// AsIf spells a CASE of integers and DECIMALs with IF, which the nodes can evaluate. It returns anything else as it is.
+func AsIf(ctx *sql.Context, e sql.Expression) sql.Expression {
+	isExact := func(e sql.Expression) bool { return types.IsInteger(e.Type(ctx)) || types.IsDecimal(e.Type(ctx)) }
+	choice, ok := e.(*expression.Case)
+	if typed, isCall := e.(*call); isCall && typed.name == "retyped" {
+		choice, ok = typed.args[0].(*expression.Case)
+	}
+	if !ok || !isExact(e) {
+		return e
+	}
+	spelled := cmp.Or(choice.Else, sql.Expression(expression.NewLiteral(nil, types.Null)))
+	for _, branch := range slices.Backward(choice.Branches) {
+		if choice.Expr != nil {
+			branch.Cond = equal(ctx, choice.Expr, branch.Cond)
+		}
+		var err error
+		if spelled, err = functions()["if"](ctx, []sql.Expression{branch.Cond, branch.Value, spelled}); err != nil || !isExact(spelled) {
+			return e
+		}
+	}
+	return spelled
 }
 
 // extreme is GREATEST if sign is 1, and LEAST if it is -1. The engine's go through DOUBLE, and know no collations.

@@ -106,6 +106,9 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		if collation := collationOf(ctx, e.Children()...); collation != "" {
 			return e.WithChildren(ctx, each(e.Children(), func(e sql.Expression) sql.Expression { return collated(e, collation) })...)
 		}
+		if signsDiffer(ctx, e.Children()) {
+			return expression.NewAnd(before(ctx, e.Lower, e.Val, true), before(ctx, e.Val, e.Upper, true)), nil
+		}
 	case *expression.Case:
 		return correctCase(ctx, e), nil
 	case *expression.Arithmetic:

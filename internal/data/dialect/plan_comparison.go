@@ -48,16 +48,25 @@ func operands(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression
 		}
 		return lefts, rights
 	}
-	if both := []sql.Expression{left, right}; hasType(ctx, both, types.IsJSON) && hasType(ctx, both, isLargeInteger) {
+	collation := collationOf(ctx, left, right)
+	left = exactConstant(ctx, left, right)
+	right = exactConstant(ctx, right, left)
+	both := []sql.Expression{left, right}
+	if signsDiffer(ctx, both) || hasType(ctx, both, types.IsJSON) && hasType(ctx, both, isLargeInteger) {
 		return asNumber(left), asNumber(right)
 	}
-	collation := collationOf(ctx, left, right)
-	return collated(exactConstant(ctx, left, right), collation), collated(exactConstant(ctx, right, left), collation)
+	return collated(left, collation), collated(right, collation)
 }
 
 func isLargeInteger(t sql.Type) bool { return t == types.Int64 || t == types.Uint64 }
 
-// asNumber lets an integer and a document be compared as DECIMALs. As the engine's floats, 2^53 would equal 2^53 + 1.
+func signsDiffer(ctx *sql.Context, sides []sql.Expression) bool {
+	has := func(want sql.Type) bool { return hasType(ctx, sides, func(t sql.Type) bool { return t == want }) }
+	return has(types.Int64) && has(types.Uint64)
+}
+
+// asNumber lets an integer be compared with a document, or a signed with an unsigned one, as DECIMALs.
+// As the engine's floats, 2^53 would equal 2^53 + 1.
 // JSON's null is less than any number, and all its other values are greater.
 func asNumber(e sql.Expression) sql.Expression {
 	return wrap("number", e, types.InternalDecimalType, func(ctx *sql.Context, value any) (any, error) {

@@ -31,10 +31,10 @@ func groupKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return decimalKey(e)
 }
 
-// Grouped returns the expression behind a key of GROUP BY.
+// Grouped returns the expression behind a key of GROUP BY, DISTINCT or ORDER BY.
 func Grouped(key sql.Expression) sql.Expression {
-	if c, ok := key.(*call); ok && c.hidden && c.typ == types.LongBlob {
-		return c.args[0]
+	if c, ok := key.(*call); ok && c.hidden && (c.typ == types.LongBlob || c.name == quoted) {
+		return Grouped(c.args[0])
 	}
 	return key
 }
@@ -59,12 +59,14 @@ func jsonKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return changeDocument(withFloats)(ctx, e)
 }
 
+const quoted = "quoted"
+
 // distinctKey is a groupKey in quotes. For DISTINCT the engine joins values with commas, and spells NULL as <nil>.
 func distinctKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); !types.IsText(t) && !types.IsDecimal(t) && !types.IsTimespan(t) {
 		return jsonKey(ctx, e)
 	}
-	return wrap("quoted", groupKey(ctx, e), types.LongText, func(_ *sql.Context, value any) (any, error) {
+	return wrap(quoted, groupKey(ctx, e), types.LongText, func(_ *sql.Context, value any) (any, error) {
 		return strconv.Quote(fmt.Sprint(value)), nil
 	})
 }

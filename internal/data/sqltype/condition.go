@@ -85,18 +85,29 @@ func (t tester) test(condition sql.Expression) Test {
 			return func(row []codec.Value) bool { return row[field.Index()].Null }
 		}
 	case *expression.InTuple:
-		list, _ := e.Right().(expression.Tuple)
-		tests := make([]Test, len(list))
-		for i, element := range list {
-			tests[i] = t.compare(e.Left(), element, equal)
+		return t.in(e)
+	case *expression.HashInTuple:
+		if len(e.Right().Children()) <= shortList {
+			return t.in(e)
 		}
-		return anyOf(tests...)
 	case *expression.Like:
 		if e.Escape == nil {
 			return t.like(e.LeftChild, e.RightChild)
 		}
 	}
 	return nil
+}
+
+// shortList is how many constants are quicker to try in turn than the engine's hash of one value.
+const shortList = 32
+
+func (t tester) in(e expression.Comparer) Test {
+	list, _ := e.Right().(expression.Tuple)
+	tests := make([]Test, len(list))
+	for i, element := range list {
+		tests[i] = t.compare(e.Left(), element, equal)
+	}
+	return anyOf(tests...)
 }
 
 func both(a, b Test) Test {

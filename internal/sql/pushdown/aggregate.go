@@ -2,6 +2,7 @@ package pushdown
 
 import (
 	"bytes"
+	"cmp"
 	endian "encoding/binary"
 	"slices"
 
@@ -12,8 +13,8 @@ import (
 	"bulkhead/internal/sql/table"
 )
 
-// maxGroups bounds the groups of one shard and of one node. Past it, the gateway does the grouping.
-const maxGroups = 16384
+// These bound the groups of one shard and of one node, and their keys. Past them, the gateway does the grouping.
+const maxGroups, maxKeyBytes = 16384, 4 << 20
 
 // Func is an aggregate function. AVG is a Sum, which also counts.
 type Func string
@@ -33,6 +34,8 @@ func (f Func) Picks() bool { return f == Min || f == Max }
 type Aggregate struct {
 	Func     Func
 	Argument Expr
+	// Distinct makes it a count of the different values of these columns. The client works that out from groups.
+	Distinct []int `cbor:"-"`
 }
 
 // Query aggregates the records that a filter picks from spans of its index.
@@ -44,6 +47,8 @@ type Query struct {
 	// Computed, if set, tells the groups apart. GroupBy is then the columns that it reads, as one row of the group has them.
 	Computed   []Expr
 	Aggregates []Aggregate
+	// Ranking is set by Client.Top.
+	Ranking *ranking `cbor:",omitempty"`
 }
 
 // Want marks all the columns that the query reads.
@@ -54,6 +59,9 @@ func (q Query) Want() []bool {
 	}
 	for _, a := range q.Aggregates {
 		a.Argument.Mark(want)
+		for _, position := range a.Distinct {
+			want[position] = true
+		}
 	}
 	return want
 }
@@ -78,11 +86,26 @@ func (q Query) collate(found []*Group) (collated []*Group) {
 	if len(q.GroupBy) == 0 && len(found) == 0 {
 		return []*Group{{States: make([]State, len(q.Aggregates))}}
 	}
+	compare := q.order()
+	// Of texts that are equal, the same one stands for them each time.
+	slices.SortFunc(found, func(a, b *Group) int { return cmp.Or(compare(a, b), bytes.Compare(a.Identity, b.Identity)) })
+	for _, g := range found {
+		if last := len(collated) - 1; last < 0 || len(q.Computed) > 0 || compare(collated[last], g) != 0 {
+			collated = append(collated, g)
+		} else {
+			q.merge(collated[last], g)
+		}
+	}
+	return collated
+}
+
+// order compares groups by their keys, as ORDER BY does.
+func (q Query) order() func(a, b *Group) int {
 	orders := make([]func(a, b *codec.Value) int, len(q.GroupBy))
 	for i, position := range q.GroupBy {
 		orders[i] = orderOf(q.Filter.Table.Columns[position].Type)
 	}
-	compare := func(a, b *Group) (order int) {
+	return func(a, b *Group) (order int) {
 		for i := 0; i < len(orders) && order == 0; i++ {
 			switch x, y := &a.Key[i], &b.Key[i]; {
 			case !x.Null && !y.Null:
@@ -92,18 +115,12 @@ func (q Query) collate(found []*Group) (collated []*Group) {
 			case !x.Null:
 				order = 1
 			}
+			if q.Ranking != nil && q.Ranking.Descending[i] {
+				order = -order
+			}
 		}
 		return order
 	}
-	slices.SortFunc(found, compare)
-	for _, g := range found {
-		if last := len(collated) - 1; last < 0 || len(q.Computed) > 0 || compare(collated[last], g) != 0 {
-			collated = append(collated, g)
-		} else {
-			q.merge(collated[last], g)
-		}
-	}
-	return collated
 }
 
 // merge adds the rows of another group to g.
@@ -150,7 +167,11 @@ func (into groups) merge(q Query, others []*Group) error {
 			q.merge(g, other)
 		}
 	}
-	if len(into) > maxGroups {
+	size := 0
+	for identity := range into {
+		size += len(identity)
+	}
+	if len(into) > maxGroups || size > maxKeyBytes {
 		return errManyGroups
 	}
 	return nil

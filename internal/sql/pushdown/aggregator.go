@@ -3,6 +3,7 @@ package pushdown
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type aggregator struct {
 	steps    []func(*State) error
 	decodes  bool
 	groups   groups
+	keyBytes int
 	current  *Group
 	identity []byte
 	computed []sql.Expression
@@ -69,6 +71,9 @@ func (a *aggregator) step(aggregate Aggregate) (func(*State) error, error) {
 			}, nil
 		}
 	}
+	if step := a.choiceStep(f, argument); step != nil {
+		return step, nil
+	}
 	built, err := a.compile(argument)
 	if err != nil {
 		return nil, err
@@ -84,6 +89,33 @@ func (a *aggregator) step(aggregate Aggregate) (func(*State) error, error) {
 		}
 		return s.Total.Add(a.ctx, value, exactly)
 	}, nil
+}
+
+// choiceStep is for an IF of exact numbers whose condition is quick to check. It returns nil for anything else.
+func (a *aggregator) choiceStep(f Func, choice Expr) func(*State) error {
+	if choice.Op != "if()" {
+		return nil
+	}
+	whole, wholeErr := choice.build(a.ctx, a.codec.Schema)
+	condition, err := choice.Args[0].build(a.ctx, a.codec.Schema)
+	if wholeErr != nil || err != nil || !exact.IsExact(whole.Type(a.ctx)) {
+		return nil
+	}
+	holds := sqltype.StoredTest(a.ctx, a.codec.Schema, condition)
+	if holds == nil {
+		return nil
+	}
+	then, thenErr := a.step(Aggregate{Func: f, Argument: choice.Args[1]})
+	otherwise, err := a.step(Aggregate{Func: f, Argument: choice.Args[2]})
+	if thenErr != nil || err != nil {
+		return nil
+	}
+	return func(s *State) error {
+		if holds(a.stored) {
+			return then(s)
+		}
+		return otherwise(s)
+	}
 }
 
 func (a *aggregator) columnStep(f Func, position int) func(*State, *codec.Value) error {
@@ -108,8 +140,7 @@ func (a *aggregator) columnStep(f Func, position int) func(*State, *codec.Value)
 	}
 }
 
-// add takes one record. If an expression fails, the error is fault.Unsupported,
-// so that the gateway runs the query itself and meets the error with its proper code.
+// add takes one record.
 func (a *aggregator) add(key, value []byte) error {
 	if a.decodes {
 		if err := a.load(key, value); err != nil {
@@ -123,6 +154,13 @@ func (a *aggregator) add(key, value []byte) error {
 			err = a.steps[i](&a.current.States[i])
 		}
 	}
+	return leaveToGateway(err)
+}
+
+func (a *aggregator) result() []*Group { return slices.Collect(maps.Values(a.groups)) }
+
+// leaveToGateway has the gateway run the query itself after an expression has failed, and so meet the error with its proper code.
+func leaveToGateway(err error) error {
 	if err != nil {
 		return fault.New(fault.Unsupported, "%v", err)
 	}
@@ -140,7 +178,7 @@ func (a *aggregator) group() error {
 	if a.current = a.groups[string(a.identity)]; a.current != nil {
 		return nil
 	}
-	if len(a.groups) == maxGroups {
+	if a.keyBytes += len(a.identity); len(a.groups) == maxGroups || a.keyBytes > maxKeyBytes {
 		return errManyGroups
 	}
 	a.current = &Group{Identity: slices.Clone(a.identity), States: make([]State, len(a.steps))}

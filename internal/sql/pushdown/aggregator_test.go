@@ -46,7 +46,7 @@ func run(t testing.TB, q Query, records []table.Record) ([]*Group, error) {
 
 func TestPartsMergeToTheWholeAcrossTheWire(t *testing.T) {
 	all, records := sample(t, 1000)
-	q := Query{Filter: all, GroupBy: []int{1}, Aggregates: []Aggregate{{Sum, Column(2)}, {Min, Column(0)}, {Max, Column(2)}}}
+	q := Query{Filter: all, GroupBy: []int{1}, Aggregates: []Aggregate{{Func: Sum, Argument: Column(2)}, {Func: Min, Argument: Column(0)}, {Func: Max, Argument: Column(2)}}}
 	merged := newCollector(q)
 	for part := range slices.Chunk(records, 77) {
 		groups, err := run(t, q, part)
@@ -78,9 +78,9 @@ func BenchmarkAggregate(b *testing.B) {
 	direct, flipped := all, all
 	direct.Conditions = []Expr{{Op: "GreaterThan", Args: []Expr{Column(2), limit}}}
 	flipped.Conditions = []Expr{{Op: "LessThan", Args: []Expr{limit, Column(2)}}}
-	count := []Aggregate{{Count, limit}}
+	count := []Aggregate{{Func: Count, Argument: limit}}
 	for name, q := range map[string]Query{
-		"checksum":         {Filter: all, Aggregates: append(count, Aggregate{Sum, Column(2)}, Aggregate{Sum, Expr{Op: "crc32()", Args: []Expr{Column(1)}}})},
+		"checksum":         {Filter: all, Aggregates: append(count, Aggregate{Func: Sum, Argument: Column(2)}, Aggregate{Func: Sum, Argument: Expr{Op: "crc32()", Args: []Expr{Column(1)}}})},
 		"filter as stored": {Filter: direct, Aggregates: count},
 		"filter by engine": {Filter: flipped, Aggregates: count},
 	} {

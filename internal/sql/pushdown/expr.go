@@ -98,13 +98,16 @@ type Resolver func(*expression.GetField) (Expr, bool)
 // Column refers to the stored column at a position.
 func Column(position int) Expr { return Expr{Op: opColumn, Column: position} }
 
+// Null is the constant NULL.
+func Null() Expr { return Expr{Op: opLiteral} }
+
 // IsColumn reports whether e is a plain column.
 func (e Expr) IsColumn() bool { return e.Op == opColumn }
 
 // Literal describes a constant, if it can travel unchanged.
 func Literal(ctx *sql.Context, value any, typ sql.Type) (Expr, bool) {
 	if value == nil {
-		return Expr{Op: opLiteral}, true
+		return Null(), true
 	}
 	if d, ok := typ.(sql.DecimalType); ok && d.Precision() > types.DecimalTypeMaxPrecision {
 		typ = d.Promote()

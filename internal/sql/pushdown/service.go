@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/store"
 	"bulkhead/internal/storage/txn"
@@ -43,17 +44,26 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query) (_ 
 			err = fault.New(fault.Unsupported, "expression panicked: %v", cause)
 		}
 	}()
-	a, err := newAggregator(ctx, q)
+	var a interface {
+		add(key, value []byte) error
+		result() []*Group
+	}
+	if q.Ranking != nil {
+		a, err = newRanker(ctx, q)
+	} else {
+		a, err = newAggregator(ctx, q)
+	}
 	if err != nil {
 		return nil, err
 	}
+	stored := codec.New(q.Filter.Table, q.Filter.Shards)
 	for _, span := range q.Spans {
-		lo, hi := table.Bounds(a.codec, shard, q.Filter.Index, span)
-		if err := s.ScanLocal(ctx, store.LocalScan{Snapshot: q.Snapshot, Lo: lo, Hi: hi, Fields: a.codec.Fields(q.Filter.Index, a.want)}, a.add); err != nil {
+		lo, hi := table.Bounds(stored, shard, q.Filter.Index, span)
+		if err := s.ScanLocal(ctx, store.LocalScan{Snapshot: q.Snapshot, Lo: lo, Hi: hi, Fields: stored.Fields(q.Filter.Index, q.Want())}, a.add); err != nil {
 			return nil, err
 		}
 	}
-	return slices.Collect(maps.Values(a.groups)), nil
+	return a.result(), nil
 }
 
 // Client sends queries to the nodes.
@@ -65,11 +75,46 @@ type Client struct {
 // Aggregate runs q on every shard, and returns its groups in order.
 // After fault.Unsupported, the caller has to read the rows and aggregate them itself.
 func (c Client) Aggregate(ctx context.Context, q Query) ([]*Group, error) {
+	var found []*Group
+	for at, a := range q.Aggregates {
+		if a.Distinct != nil {
+			counts, err := c.countDistinct(ctx, q, at)
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, counts...)
+		}
+	}
+	if len(q.Aggregates) == 0 || slices.ContainsFunc(q.Aggregates, func(a Aggregate) bool { return a.Distinct == nil }) {
+		totals, err := c.groups(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, totals...)
+	}
+	return q.collate(found), nil
+}
+
+// countDistinct groups by an aggregate's Distinct columns too, and returns each such group as one to count in q's.
+func (c Client) countDistinct(ctx context.Context, q Query, at int) ([]*Group, error) {
+	finer := q
+	finer.GroupBy, finer.Aggregates = slices.Concat(q.GroupBy, q.Aggregates[at].Distinct), nil
+	values, err := c.Aggregate(ctx, finer)
+	for _, g := range values {
+		g.States = make([]State, len(q.Aggregates))
+		if !slices.ContainsFunc(g.Key[len(q.GroupBy):], func(v codec.Value) bool { return v.Null }) {
+			g.States[at].Total.Count = 1
+		}
+	}
+	return values, err
+}
+
+func (c Client) groups(ctx context.Context, q Query) ([]*Group, error) {
 	all := newCollector(q)
 	err := c.Txns.OnShards(ctx, nil, func(ctx context.Context, addr string, shards []int) error {
 		return all.add(aggregateShards.Call(ctx, c.Wire, addr, request{Query: q, Shards: shards}))
 	})
-	return q.collate(all.list()), err
+	return all.list(), err
 }
 
 // collector merges the groups that several goroutines deliver.
@@ -77,9 +122,13 @@ type collector struct {
 	query  Query
 	mu     sync.Mutex
 	groups groups
+	podium *podium // takes the place of groups if the query has a ranking
 }
 
 func newCollector(q Query) *collector {
+	if q.Ranking != nil {
+		return &collector{podium: newPodium(q)}
+	}
 	return &collector{query: q, groups: groups{}}
 }
 
@@ -90,7 +139,18 @@ func (c *collector) add(delivered []*Group, err error) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.groups.merge(c.query, delivered)
+	if c.podium == nil {
+		return c.groups.merge(c.query, delivered)
+	}
+	for _, row := range delivered {
+		c.podium.offer(row)
+	}
+	return nil
 }
 
-func (c *collector) list() []*Group { return slices.Collect(maps.Values(c.groups)) }
+func (c *collector) list() []*Group {
+	if c.podium != nil {
+		return c.podium.trim()
+	}
+	return slices.Collect(maps.Values(c.groups))
+}

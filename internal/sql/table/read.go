@@ -65,6 +65,9 @@ type Path struct {
 	Reverse bool
 }
 
+// CompareKeys orders the whole keys of one index, whatever their shards.
+func CompareKeys(a, b []byte) int { return bytes.Compare(a[codec.PrefixLen:], b[codec.PrefixLen:]) }
+
 // Whole is the path through all of an index.
 func Whole(index int) Path { return Path{Index: index, Spans: []Span{{}}} }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
@@ -26,6 +27,8 @@ type pushedAggregate struct {
 	query pushdown.Query
 	// outputs give the columns of the result.
 	outputs []func(*pushdown.Group) any
+	// distinct is set if it has a COUNT(DISTINCT), which is too costly to be worth a scan of the table in place of an index.
+	distinct bool
 }
 
 // aggregate runs a GROUP BY on the nodes that hold the rows. It returns nil if the engine has to run it.
@@ -50,7 +53,7 @@ func (p *Provider) aggregate(ctx *sql.Context, node *plan.GroupBy, row sql.Row) 
 	}
 	a.query.Snapshot, a.query.Spans = stored.Txn.Snapshot(s.table.stored), s.path.Spans
 	if !table.Covers(stored.Codec, s.path.Index, a.query.Want()) {
-		if s.table.access.restricts() || s.filter == nil {
+		if s.table.access.restricts() || s.filter == nil || a.distinct {
 			return nil, nil
 		}
 		if many, err := exceeds(ctx, stored, s.path, fewEntries); err != nil || !many {
@@ -65,6 +68,26 @@ func (p *Provider) aggregate(ctx *sql.Context, node *plan.GroupBy, row sql.Row) 
 		return nil, err
 	}
 	return a.rows(groups), nil
+}
+
+// distinct runs SELECT DISTINCT as a GROUP BY, unless the plan may count on an index's order.
+func (p *Provider) distinct(ctx *sql.Context, node *plan.Distinct, row sql.Row) (sql.RowIter, error) {
+	source, columns := projected(ctx, node.Child)
+	if s, ok, err := scanOf(ctx, source, row); err != nil || !ok || s.ordered || len(row) > 0 {
+		return nil, err
+	}
+	return p.aggregate(ctx, plan.NewGroupBy(columns, columns, source), row)
+}
+
+// projected returns what a node gives, as expressions over the rows of the node below its projection, if it has one.
+func projected(ctx *sql.Context, node sql.Node) (source sql.Node, columns []sql.Expression) {
+	if project, ok := node.(*plan.Project); ok {
+		return project.Child, project.Projections
+	}
+	for i, column := range node.Schema(ctx) {
+		columns = append(columns, expression.NewGetField(i, column.Type, column.Name, column.Nullable))
+	}
+	return node, columns
 }
 
 func exceeds(ctx *sql.Context, t table.Table, path table.Path, count int) (bool, error) {
@@ -124,8 +147,8 @@ func (a *pushedAggregate) groupByValues(ctx *sql.Context, keys []sql.Expression)
 	return len(a.query.GroupBy) > 0
 }
 
-func (a *pushedAggregate) column(ctx *sql.Context, e sql.Expression) (position int, ok bool) {
-	described, ok := pushdown.Describe(ctx, e, a.resolver(ctx))
+func (s scan) column(ctx *sql.Context, e sql.Expression) (position int, ok bool) {
+	described, ok := pushdown.Describe(ctx, e, s.resolver(ctx))
 	return described.Column, ok && described.IsColumn()
 }
 
@@ -135,6 +158,8 @@ func (a *pushedAggregate) output(ctx *sql.Context, e sql.Expression) func(*pushd
 	switch e.(type) {
 	case *aggregation.Count:
 		f = pushdown.Count
+	case *aggregation.CountDistinct:
+		return a.countDistinct(ctx, e.Children())
 	case *exact.Sum:
 		f = pushdown.Sum
 	case *aggregation.Min:
@@ -149,7 +174,7 @@ func (a *pushedAggregate) output(ctx *sql.Context, e sql.Expression) func(*pushd
 		}
 		return func(g *pushdown.Group) any { return a.table.decode(position, g.Key[at]) }
 	}
-	argument, ok := pushdown.Describe(ctx, dialect.Picked(e.Children()[0]), a.resolver(ctx))
+	argument, ok := pushdown.Describe(ctx, dialect.AsIf(ctx, dialect.Picked(e.Children()[0])), a.resolver(ctx))
 	if !ok || (f.Picks() && !argument.IsColumn()) {
 		return nil
 	}
@@ -167,6 +192,20 @@ func (a *pushedAggregate) output(ctx *sql.Context, e sql.Expression) func(*pushd
 			return a.table.decode(argument.Column, state.Best)
 		}
 	}
+}
+
+func (a *pushedAggregate) countDistinct(ctx *sql.Context, arguments []sql.Expression) func(*pushdown.Group) any {
+	count := pushdown.Aggregate{Func: pushdown.Count, Argument: pushdown.Null()}
+	for _, e := range arguments {
+		position, ok := a.column(ctx, dialect.Grouped(e))
+		if !ok || len(a.query.Computed) > 0 {
+			return nil
+		}
+		count.Distinct = append(count.Distinct, position)
+	}
+	at := len(a.query.Aggregates)
+	a.query.Aggregates, a.distinct = append(a.query.Aggregates, count), true
+	return func(g *pushdown.Group) any { return g.States[at].Total.Count }
 }
 
 // isExtreme reports whether the query is only the MIN or MAX of the primary key's first column.

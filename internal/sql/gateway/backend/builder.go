@@ -28,6 +28,10 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		return s.open(ctx)
 	case *plan.GroupBy:
 		return b.Provider.aggregate(ctx, n, row)
+	case *plan.Distinct:
+		return b.Provider.distinct(ctx, n, row)
+	case *plan.TopN:
+		return b.top(ctx, n, row)
 	case *plan.InsertInto:
 		return b.insert(ctx, n, row)
 	case *plan.Update:

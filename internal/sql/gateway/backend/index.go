@@ -138,7 +138,7 @@ func (t *Table) pathOf(ctx *sql.Context, lookup sql.IndexLookup) table.Path {
 		path.Keys, path.Spans = nil, table.Merge(path.Spans)
 		return path
 	}
-	slices.SortFunc(path.Keys, func(a, b []byte) int { return bytes.Compare(a[codec.PrefixLen:], b[codec.PrefixLen:]) })
+	slices.SortFunc(path.Keys, table.CompareKeys)
 	path.Keys, path.Spans = slices.CompactFunc(path.Keys, bytes.Equal), nil
 	return path
 }
