@@ -30,6 +30,13 @@ reads through a private buffer, which bd53d07 reached by reflection. Turning tha
 The gateway now answers the request for TLS itself, and renumbers the login's packets. That is about 60 more lines, and uses only the protocol.
 It has one cost: the engine no longer sees a TLS connection, so it cannot check `REQUIRE CIPHER`, which is now refused.
 
+## Random queries against MySQL
+
+Random tables were imported, changed and queried beside MySQL 8.4. No difference came from the stored pages. All came from the engine, or from a correction:
+a hashed IN kept its old hashes when its list was corrected, which only a DELETE showed, because the nodes build a filter anew. The planner makes a join of an IN subquery
+before any rule has seen its inside. And it finds a total by its text, so a total that was corrected too early passed for a column. `test/sql/testdata/comparisons.txt` has the cases.
+MySQL was wrong too: a TIME is not IN a list that has it after a NULL, and MAX of an ENUM changes with an index.
+
 ## What failed
 
 - A quotient is rounded at the engine's outermost operator, so `ROUND(12496 / 100000, 2)` was rounded twice, to 0.13. Keeping the spare

@@ -21,6 +21,8 @@ A read holds back its first 256 rows, so that a short one can be retried too.
 
 - Freezing a scan's own writes when it opens seemed enough to keep a statement from meeting its own rows. A DELETE with a
   self-join opens lookups later, and missed a row. A statement now reads the transaction as of its own start.
+- Failing every statement whose context had ended seemed safe, since the engine can report a killed read as complete. But COMMIT and
+  migrations commit inside the statement, so 1317 could deny a stored row. They now settle their own result, and KILL does not reach a catalog write.
 - The engine seemed right on comparisons, and wrong only where it was known to be. Tests found that it rounds a decimal
   constant to the column's scale, holds that 2 is `IN (1, 1.5)`, ignores the collation in IN, drops the backslash of `\%`,
   stores NULL in a NOT NULL column through ON DUPLICATE KEY UPDATE, and gives no row for MAX of an empty table's key.

@@ -121,6 +121,18 @@ func toMySQL(err error) error {
 	return mysql.NewSQLError(code, states[code], "%s", message)
 }
 
+// unlessInterrupted passes on a statement's outcome. But one that KILL has stopped may show whatever
+// it was about to try again, such as a shard's redirect, and a client would repeat it for that.
+func unlessInterrupted(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() == nil {
+		return err
+	}
+	if code, _ := classify(err); code == erDuringCommit || code == mysql.ERQueryInterrupted {
+		return err
+	}
+	return ctx.Err()
+}
+
 // unlessStopping passes on an error of toMySQL's. But if the node's own end is what
 // interrupted the client, it says to try another node, which no client does after a KILL.
 func (g *Gateway) unlessStopping(err error) error {

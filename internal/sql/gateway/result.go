@@ -79,7 +79,7 @@ func (r *result) finish(err error) error {
 	if err == nil && r.strict {
 		err = strictly(r.ctx.Warnings())
 	}
-	return session.FinishStatement(r.ctx, err)
+	return unlessInterrupted(r.ctx, session.FinishStatement(r.ctx, err))
 }
 
 // recover fails the statement, and not the connection, when the engine panics on it.
