@@ -29,6 +29,7 @@ lost reply. A hook sends every call three times, and lets the caller hear only t
 |---|---|---|
 | Repeated calls | A job hung for 60 s and was aborted. The first copy of a catalog commit was applied, so the second found its guard broken, and the transition ran again and wrote again, without end. Saving a plan was safe to repeat, but never done. | `b34c477` |
 | KILL racing COMMIT | Nearly every trial had a transfer that was stored and answered with 1317. The manual called that outcome unknown. | `a7c18d6` |
+| The same | In 2 of 464 trials, a killed INSERT on a healthy cluster got 1297, "shard has no leader": the redirect that it was about to follow. | It now gets 1317. |
 | One node cut off from the object store | Its tasks ran elsewhere within 2 s, but an import that it coordinated failed in the listing. No trial had struck before the listing was over. | `9e59454` |
 
 The stricter checker was wrong once: two clients had sent the same CREATE INDEX, and it objected to the second's failure.
