@@ -252,8 +252,8 @@ func TestTwoMinusesDoNotHideTheRestOfAStatement(t *testing.T) {
 
 func TestIgnoredDuplicateIsAWarning(t *testing.T) {
 	c := connect(t, "CREATE TABLE w (id INT PRIMARY KEY, s VARCHAR(20) UNIQUE)", "INSERT INTO w VALUES (1, 'not given: a'), (2, 'b')")
-	c.do("INSERT IGNORE INTO w VALUES (1, 'c')")
-	c.gives("Warning,1062,Duplicate entry '1' for key 'w.PRIMARY'", "SHOW WARNINGS")
+	c.do("INSERT IGNORE INTO w VALUES (1, 'c'), (2, 'd')")
+	c.gives("Warning,1062,Duplicate entry '1' for key 'w.PRIMARY' Warning,1062,Duplicate entry '2' for key 'w.PRIMARY'", "SHOW WARNINGS")
 	for _, statement := range []string{"INSERT IGNORE INTO w VALUES (3, 'not given: a')", "UPDATE IGNORE w SET s = 'not given: a' WHERE id = 2"} {
 		c.do(statement)
 		c.gives("Warning,1062,Duplicate entry 'not given: a' for key 'w.s'", "SHOW WARNINGS")

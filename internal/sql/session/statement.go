@@ -2,10 +2,8 @@ package session
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/storage/txn"
@@ -40,17 +38,6 @@ func (s *Session) GoBlind() { s.statement.blind = true }
 
 // Settle makes the statement's own result final, so that a KILL that comes after its work does not fail it.
 func (s *Session) Settle() { s.statement.settled = true }
-
-// Warn corrects the engine, which makes a note of what IGNORE lets pass, and puts its own words before a duplicate's.
-func (s *Session) Warn(w *sql.Warning) {
-	if s.statement.writes && w.Level == "Note" {
-		w.Level = "Warning"
-		if w.Code == mysql.ERDupEntry {
-			_, w.Message, _ = strings.Cut(w.Message, " given: ")
-		}
-	}
-	s.BaseSession.Warn(w)
-}
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.writes }
