@@ -106,6 +106,9 @@ func (r *run[R]) fillAll() {
 	}
 	r.slots = r.Slots(r.layout)
 	r.queue.findOverdue(time.Now())
+	if r.Guest != nil {
+		r.queue.findLagging(time.Now())
+	}
 	for _, c := range r.crowds {
 		r.passTurns(c)
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type unit struct {
 	hosts    []placement.NodeID // nil: any node
 	done     bool
 	attempts map[placement.NodeID]time.Time
+	// visited: a guest has done its part. handedBack: and no host has begun the rest.
+	visited, handedBack bool
 
 	failures     int
 	firstFailure time.Time
@@ -36,6 +39,8 @@ type host struct {
 	busy      int
 	rest      time.Duration
 	restUntil time.Time
+	// last is how long its latest whole unit took, and best the least that one would have taken alone.
+	last, best time.Duration
 }
 
 // queue decides which node runs which unit next. It has no clock and does no I/O.
@@ -49,6 +54,8 @@ type queue struct {
 	// overdue are the units that had been running since before due when last looked at, the oldest first.
 	overdue []int
 	due     time.Time
+	// lagging are the units that a guest might finish sooner, when last looked at, with the longest to go first.
+	lagging []lag
 	// unread has the nodes that the source has failed since a unit last succeeded.
 	unread map[placement.NodeID]bool
 	// Of the attempts that won.
@@ -88,11 +95,11 @@ func (q *queue) host(id placement.NodeID) *host {
 // start gives the node its next unit, if it has a free slot and there is one.
 func (q *queue) start(id placement.NodeID, slots int, now time.Time) (int, bool) {
 	h := q.host(id)
-	if !h.free(slots, now) {
-		return 0, false
+	u, ok := q.handedBackTo(id, slots, now)
+	if !ok && h.free(slots, now) {
+		u, ok = q.waiting(id, now)
 	}
-	u, ok := q.waiting(id, now)
-	if !ok && h.busy == 0 {
+	if !ok && h.busy == 0 && h.free(slots, now) {
 		u, ok = q.straggler(id, now)
 	}
 	if ok {
@@ -103,31 +110,11 @@ func (q *queue) start(id placement.NodeID, slots int, now time.Time) (int, bool)
 
 func (h *host) free(slots int, now time.Time) bool { return h.busy < slots && !now.Before(h.restUntil) }
 
-// visit gives the node, as a guest, a unit of the hosts that are furthest behind.
-// A guest makes only a unit's first attempt, so whatever fails there falls to the hosts.
-func (q *queue) visit(id placement.NodeID, slots int, now time.Time, welcome func(u int) bool) (found int, ok bool) {
-	if !q.host(id).free(slots, now) {
-		return 0, false
-	}
-	q.fresh = slices.DeleteFunc(q.fresh, func(u int) bool { return q.units[u].attempts != nil })
-	backlog, most := map[placement.NodeID]int{}, 0
-	for _, u := range q.fresh {
-		group := slices.Min(q.units[u].hosts)
-		if backlog[group]++; backlog[group] > most && welcome(u) {
-			found, ok, most = u, true, backlog[group]
-		}
-	}
-	if ok {
-		q.begin(found, id, now)
-	}
-	return found, ok
-}
-
 func (q *queue) begin(u int, id placement.NodeID, now time.Time) {
 	if q.units[u].attempts == nil {
 		q.units[u].attempts = map[placement.NodeID]time.Time{}
 	}
-	q.units[u].attempts[id] = now
+	q.units[u].attempts[id], q.units[u].handedBack = now, false
 	q.running[u] = struct{}{}
 	q.host(id).busy++
 }
@@ -209,16 +196,21 @@ func (q *queue) end(u int, id placement.NodeID) time.Time {
 	return since
 }
 
-// handBack ends an attempt that went well, and leaves the unit waiting.
-func (q *queue) handBack(u int, id placement.NodeID, now time.Time) {
+// finish ends an attempt that went well.
+func (q *queue) finish(u int, id placement.NodeID, now time.Time) {
+	h := q.host(id)
 	took := now.Sub(q.end(u, id))
+	if !q.units[u].visited {
+		alone := took / time.Duration(h.busy+1)
+		h.last, h.best = took, min(cmp.Or(h.best, alone), alone)
+	}
 	q.spent, q.longest = q.spent+took, max(q.longest, took)
-	q.host(id).rest = 0
+	h.rest = 0
 	clear(q.unread)
 }
 
 func (q *queue) succeed(u int, id placement.NodeID, now time.Time) {
-	q.handBack(u, id, now)
+	q.finish(u, id, now)
 	q.units[u].done = true
 	q.left--
 }
