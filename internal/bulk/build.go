@@ -14,8 +14,14 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// A build ends by waiting for disks and for its log, while another can use the core.
-const buildsPerWorker = 1.5
+// buildsAtOnce is more than a node's cores, since a build ends by waiting for disks and for its log.
+// A single core has other builds' pulls and copies to serve meanwhile, and would only finish two late.
+func buildsAtOnce(workers int) int {
+	if workers <= 2 {
+		return 1
+	}
+	return 1 + 3*(workers-1)/2
+}
 
 // build is steps 4 and 5, for the shards that are not yet staged. It returns
 // early, with no error, if tasks must run again first.
@@ -38,7 +44,7 @@ func (l *load) build(ctx context.Context, round int) error {
 	defer cancel()
 	go l.showBuild(ctx, layout, l.totals.Bytes)
 	err = dispatch.Work[worker.Built]{
-		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(buildsPerWorker, 1), Guest: l.guests(layout, hosts), Stay: true,
+		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(buildsAtOnce), Guest: l.guests(layout, hosts), Stay: true,
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Built, error) {
 			return orders.send(ctx, node, route.batches[unit])
 		},

@@ -11,8 +11,8 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// remoteFactor runs more tasks at once for an object store, since each begins with a wait.
-const remoteFactor = 3
+// remoteTasksAtOnce is more for an object store than for files, since each task begins with a wait.
+func remoteTasksAtOnce(workers int) int { return max(2, 3*workers-2) }
 
 // encode is step 3. It runs tasks until the ledger has a confirmed output for each.
 func (l *load) encode(ctx context.Context) error {
@@ -57,11 +57,11 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 	defer cancel()
 	meter := l.newTaskMeter(todo)
 	go l.watchTasks(ctx, meter, len(layout.Nodes))
-	slots := l.slots(1, 1)
+	slots := l.slots(oneEach)
 	if !l.plan.IndexBuild && l.plan.Tasks[0][0].Object.Remote() {
 		plan.Scatter(todo)
 		if l.Catalog.Settings().Workers == 0 {
-			slots = l.slots(remoteFactor, 2)
+			slots = l.slots(remoteTasksAtOnce)
 		}
 	}
 	suspect := 0 // bad rows and failures, which may yet prove to come from a wrong guess

@@ -65,18 +65,20 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	return fault.New(fault.Unavailable, "workers were lost %d times during the build", maxRounds)
 }
 
-// slots gives each node one, and so many more for each further worker, or least. A shunned or spared node gets none.
-func (l *load) slots(perWorker float64, least int) func(*placement.Map) func(placement.Node) int {
+// slots gives each node as many as its number of workers calls for. A shunned or spared node gets none.
+func (l *load) slots(count func(workers int) int) func(*placement.Map) func(placement.Node) int {
 	return func(layout *placement.Map) func(placement.Node) int {
 		workers, spared := l.workers(layout), spared(layout, l.Node)
 		return func(node placement.Node) int {
 			if time.Since(l.shunned[node.ID]) < shunFor || spared(node) {
 				return 0
 			}
-			return max(least, 1+int(perWorker*float64(workers(node)-1)))
+			return count(workers(node))
 		}
 	}
 }
+
+func oneEach(workers int) int { return workers }
 
 // takeInventory saves an earlier coordinator's finished tasks from running again.
 func (l *load) takeInventory(ctx context.Context) {

@@ -97,7 +97,7 @@ func (l *load) relay(ctx context.Context, layout *placement.Map, sources []plan.
 	}
 	left := len(hosts)
 	err := dispatch.Work[worker.Relayed]{
-		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(1, 1), Failed: l.pullFailed(layout),
+		Hosts: hosts, Map: l.Catalog.Map, Slots: l.slots(oneEach), Failed: l.pullFailed(layout),
 		Run: func(ctx context.Context, node placement.Node, unit int) (worker.Relayed, error) {
 			req := worker.RelayRequest{Order: l.order, Sources: rows[unit/len(columns)], Shards: columns[unit%len(columns)]}
 			relayed, err := worker.Relay.Call(ctx, l.Client, node.Addr, req)
