@@ -12,7 +12,7 @@ import (
 )
 
 // remoteTasksAtOnce is more for an object store than for files, since each task begins with a wait.
-func remoteTasksAtOnce(workers int) int { return max(2, 3*workers-2) }
+func remoteTasksAtOnce(workers int) int { return max(2, 3*workers-4) }
 
 // encode is step 3. It runs tasks until the ledger has a confirmed output for each.
 func (l *load) encode(ctx context.Context) error {

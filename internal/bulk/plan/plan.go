@@ -23,6 +23,8 @@ const (
 
 	smallestTask = 512 << 10
 	largestTask  = 8 << 20
+	// Tasks may be larger by growthPerWorker, so that a coordinator's calls a second don't grow with the fleet.
+	growthPerWorker = 40 << 10
 	// tasksPerWorker keeps the last task short against the whole.
 	tasksPerWorker = 8
 	// fileCost weighs opening a file, in bytes read.
@@ -98,7 +100,7 @@ func TaskSize(objects []source.Object, dialect format.Dialect, workers int) int6
 	for _, o := range objects {
 		total += format.Weight(o, dialect) + fileCost
 	}
-	return min(max(total/int64(tasksPerWorker*max(workers, 1)), smallestTask), largestTask)
+	return min(max(total/int64(tasksPerWorker*max(workers, 1)), smallestTask), max(largestTask, int64(workers)*growthPerWorker))
 }
 
 // Import plans the reading of files, each given as its pieces.
