@@ -2,14 +2,11 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/source"
-	"bulkhead/internal/cluster/catalog"
 )
 
 // planImport is step 1.
@@ -49,30 +46,6 @@ func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
 	p := plan.Import(recipe, files, taskSize)
 	c.progress.measure(p)
 	return p, c.checkSpace(ctx, layout, p)
-}
-
-// list gives errCutOff if the listing stands still, since the fault may be this node's alone.
-// The heir then waits as long as the source allows.
-func (c *coordinator) list(ctx context.Context) ([]source.Object, error) {
-	listing, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	job := c.job
-	watchdog := time.AfterFunc(listingSilence, func() {
-		if layout, _ := c.Catalog.Map(); job.Epoch <= lastListingHandOver && len(heirsOf(job, layout)) > 0 {
-			c.progress.beat() // or the heir's wait could pass for a stall, which would hide the cause
-			_ = c.Catalog.Report(ctx, job.Hold(), c.progress.now())
-			cancel(errCutOff)
-		}
-	})
-	defer watchdog.Stop()
-	objects, err := c.Sources.List(listing, c.spec.URL, func(found int) {
-		watchdog.Reset(listingSilence)
-		c.progress.update(func(p *catalog.Progress) { p.Files = int64(found) })
-	})
-	if err != nil && errors.Is(context.Cause(listing), errCutOff) {
-		return nil, errCutOff
-	}
-	return objects, err
 }
 
 // savedPlan returns the plan of an earlier coordinator, or nil.

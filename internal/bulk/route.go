@@ -42,11 +42,16 @@ func (l *load) route(ctx context.Context, layout *placement.Map) (*route, error)
 		sources[0].Outputs = sources[0].Outputs[1:]
 	}
 	direct := &route{batches: l.batches(layout, len(sources)), manifests: [][]plan.Source{sources}}
-	small := min(len(sources), len(direct.batches)) >= relayFrom && l.totals.Bytes/int64(len(sources)*len(layout.Nodes)) < goodPull
+	small := min(len(sources), len(direct.batches)) >= relayFrom && smallPulls(l.totals.Bytes, len(sources), len(layout.Nodes))
 	if len(sources) > 0 && (small && !testhook.On("never-relay") || testhook.On("always-relay")) {
 		return l.relay(ctx, layout, sources)
 	}
 	return direct, nil
+}
+
+// smallPulls reports whether each builder would get too little from each source.
+func smallPulls(bytes int64, sources, builders int) bool {
+	return bytes/int64(sources*builders) < goodPull
 }
 
 // batches groups the shards that are not yet staged, so that a pull from each of

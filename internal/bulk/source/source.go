@@ -86,13 +86,21 @@ func Check(pattern string) error {
 	return nil
 }
 
-// List returns the objects that match pattern, sorted by URL. No match is an
-// error. Progress, if not nil, is told the number found so far, one call at a time.
-func (s *Sources) List(ctx context.Context, pattern string, progress func(found int)) ([]Object, error) {
+// ListOptions are all optional.
+type ListOptions struct {
+	// Progress is told what has been found so far, one call at a time.
+	Progress func(files int, bytes int64)
+	// Helper has another node call ListPage, since decoding an object store's
+	// pages would take one core seconds. A page that it fails is read here.
+	Helper func(context.Context, PageRequest) (Page, error)
+}
+
+// List returns the objects that match pattern, sorted by URL. No match is an error.
+func (s *Sources) List(ctx context.Context, pattern string, options ListOptions) ([]Object, error) {
 	if err := Check(pattern); err != nil {
 		return nil, err
 	}
-	found := &listing{progress: progress}
+	found := &listing{ListOptions: options}
 	if err := s.list(ctx, pattern, found); err != nil {
 		return nil, err
 	}
@@ -120,9 +128,10 @@ func (s *Sources) list(ctx context.Context, pattern string, found *listing) erro
 
 // listing collects what parallel listers find.
 type listing struct {
-	mu       sync.Mutex
-	objects  []Object
-	progress func(found int)
+	ListOptions
+	mu      sync.Mutex
+	objects []Object
+	bytes   int64
 }
 
 func (l *listing) add(objects []Object) error {
@@ -132,8 +141,11 @@ func (l *listing) add(objects []Object) error {
 	if len(l.objects) > MaxObjects {
 		return fault.New(fault.BadInput, "more than %d files match: import them in several jobs", MaxObjects)
 	}
-	if l.progress != nil {
-		l.progress(len(l.objects))
+	for _, o := range objects {
+		l.bytes += o.Size
+	}
+	if l.Progress != nil {
+		l.Progress(len(l.objects), l.bytes)
 	}
 	return nil
 }
