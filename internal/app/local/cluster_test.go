@@ -37,7 +37,8 @@ func TestPortsComeBackWhenTheFolderGoes(t *testing.T) {
 
 	_, err = reservePorts(kept, 1, elsewhere)
 	require.ErrorContains(t, err, "too few free ports")
-	require.NoError(t, os.Remove(deleted))
+	require.NoError(t, os.RemoveAll(deleted))
+	require.NoError(t, os.Mkdir(deleted, 0o700), "a new folder of the same name holds nothing")
 	second, err := reservePorts(kept, 1, elsewhere)
 	require.NoError(t, err)
 	require.Equal(t, first, second)

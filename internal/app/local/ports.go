@@ -27,6 +27,9 @@ const (
 
 // reservePorts returns the first of portsPerMember ports for each of count members.
 func reservePorts(dir string, count int, avoid func(port int) bool) ([]int, error) {
+	if count == 0 {
+		return nil, nil
+	}
 	registry := filepath.Join(os.TempDir(), fmt.Sprintf("bulkhead-ports-%d", os.Getuid()))
 	if err := os.MkdirAll(registry, 0o700); err != nil {
 		return nil, err
@@ -37,6 +40,11 @@ func reservePorts(dir string, count int, avoid func(port int) bool) ([]int, erro
 	}
 	defer lock.Close()
 
+	// A link to the folder itself would come back to life when another is made in its place.
+	owner := filepath.Join(dir, fmt.Sprintf(".ports-%x", rand.Uint64()))
+	if err := os.WriteFile(owner, nil, 0o600); err != nil {
+		return nil, err
+	}
 	var firsts []int
 	for _, block := range rand.Perm(blocks) {
 		if len(firsts) >= count {
@@ -48,7 +56,7 @@ func reservePorts(dir string, count int, avoid func(port int) bool) ([]int, erro
 		if _, err := os.Stat(link); !errors.Is(err, fs.ErrNotExist) || avoid(base) || avoid(base+blockSize-1) || !portsFree(base, blockSize) {
 			continue
 		}
-		if err := errors.Join(os.RemoveAll(link), os.Symlink(dir, link)); err != nil {
+		if err := errors.Join(os.RemoveAll(link), os.Symlink(owner, link)); err != nil {
 			return nil, err
 		}
 		for port := base; port < base+blockSize; port += portsPerMember {
