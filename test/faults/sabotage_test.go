@@ -24,7 +24,7 @@ func TestJudgeCatchesASabotagedCluster(t *testing.T) {
 		do     func(*testing.T, *workload.Round)
 		breaks check.Promise
 	}{
-		"rows show late":              {[]string{"no-link-before-read", "before-link"}, load(workload.RacedNight), check.AllOrNothing},
+		"rows show late":              {[]string{"no-link-before-read", "before-link", "before-upkeep-link"}, load(workload.RacedNight), check.AllOrNothing},
 		"an import ignores the table": {[]string{"no-conflict-check"}, load(history.DoomedNight), check.OneWins},
 		"an insert ignores the table": {[]string{"no-vacancy-check"}, clash, check.OneWins},
 	} {

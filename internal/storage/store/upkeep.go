@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
@@ -54,6 +55,7 @@ func (s *Store) tidy() {
 
 // linkEnded goes by this node's copy of the jobs first, or every shard would keep asking meta while one runs.
 func (s *Store) linkEnded(ctx context.Context, id int) error {
+	testhook.Wait(ctx, "before-upkeep-link")
 	jobs, _ := s.catalog.Unsettled()
 	for _, load := range s.machine.Prepared(id) {
 		if slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID == load.Job && !j.Ended() }) {
