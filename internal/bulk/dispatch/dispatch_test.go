@@ -226,3 +226,35 @@ func TestHungNodesLoseTheirTurns(t *testing.T) {
 		require.Less(t, time.Since(began), 10*time.Second, "in virtual time")
 	})
 }
+
+func TestIdleGuestOvertakesASlowHost(t *testing.T) {
+	layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {ID: 1, Live: true}, 2: {ID: 2, Live: true}}}
+	for slow, attempts := range map[time.Duration]int64{time.Minute: 5, 3 * time.Second: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			began, took := time.Now(), map[placement.NodeID]time.Duration{1: slow, 2: time.Second}
+			var prepared [3]atomic.Bool
+			var runs atomic.Int64
+			require.NoError(t, Work[struct{}]{
+				// Node 3 stands in for the first unit's other holders, and joins once a guest has done its part.
+				Hosts: [][]placement.NodeID{{1, 3}, {2}, {2}},
+				Map: func() (*placement.Map, <-chan struct{}) {
+					now := &placement.Map{Nodes: maps.Clone(layout.Nodes)}
+					now.Nodes[3] = placement.Node{ID: 3, Live: prepared[0].Load()}
+					return now, nil
+				},
+				Slots: func(*placement.Map) func(placement.Node) int { return func(placement.Node) int { return 1 } },
+				Guest: func(node placement.Node, unit int) bool { return node.ID == 2 && unit == 0 },
+				Run: func(ctx context.Context, node placement.Node, unit int) (struct{}, error) {
+					if runs.Add(1); !prepared[unit].Load() {
+						wait.Sleep(ctx, took[node.ID])
+					}
+					prepared[unit].Store(true)
+					return struct{}{}, ctx.Err()
+				},
+				Done: func(int, placement.NodeID, struct{}) error { return nil },
+			}.Do(t.Context()))
+			require.Less(t, time.Since(began), 6*time.Second, "in virtual time")
+			require.Equal(t, attempts, runs.Load(), "only a unit that is far behind runs twice")
+		})
+	}
+}

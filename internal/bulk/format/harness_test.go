@@ -74,7 +74,7 @@ func (in input) open(t testing.TB, dir string) (*Reader, []Piece) {
 	t.Helper()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, in.name), []byte(in.content), 0o600))
 	sources := source.New(source.Config{FileRoot: dir, Memory: in.memory})
-	objects, err := sources.List(t.Context(), "file://"+in.name, source.ListOptions{})
+	objects, err := sources.List(t.Context(), "file://"+in.name, nil)
 	require.NoError(t, err)
 	dialect, err := ParseDialect(maps.Clone(in.options))
 	require.NoError(t, err)

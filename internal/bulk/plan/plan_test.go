@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,10 @@ func TestCompressedFilesMakeAsManyTasksAsTheirText(t *testing.T) {
 	plain := tasks(".csv", 1200<<10)
 	require.Equal(t, plain, tasks(".csv.gz", 300<<10))
 	require.Equal(t, plain, tasks(".parquet", 400<<10))
+}
+
+func TestTasksGrowWithTheFleet(t *testing.T) {
+	night := slices.Repeat([]source.Object{{URL: "s3://b/a.csv", Size: 2 << 20}}, 80_000)
+	require.EqualValues(t, largestTask, TaskSize(night, format.Dialect{}, 33))
+	require.Greater(t, TaskSize(night, format.Dialect{}, 800), int64(3*largestTask))
 }

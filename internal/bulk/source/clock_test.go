@@ -23,7 +23,7 @@ func TestNodeWithAWrongClockListsAndReads(t *testing.T) {
 
 	sources := sourcesAt(t, front.URL)
 	synctest.Test(t, func(t *testing.T) {
-		objects, err := sources.List(t.Context(), "s3://other/*", source.ListOptions{})
+		objects, err := sources.List(t.Context(), "s3://other/*", nil)
 		require.NoError(t, err)
 		require.Equal(t, url, objects[0].URL)
 		for _, jump := range []time.Duration{0, time.Hour, 50 * 365 * 24 * time.Hour} {
@@ -37,7 +37,7 @@ func TestNodeWithAWrongClockListsAndReads(t *testing.T) {
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	synctest.Test(t, func(t *testing.T) {
-		_, err := source.New(source.Config{}).List(t.Context(), "s3://other/*", source.ListOptions{})
+		_, err := source.New(source.Config{}).List(t.Context(), "s3://other/*", nil)
 		require.True(t, fault.Is(err, fault.Denied), "a wrong key is still refused: %v", err)
 	})
 }

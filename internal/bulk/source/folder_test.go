@@ -53,7 +53,7 @@ func checkPatterns(t *testing.T, s *source.Sources, base string) {
 		"o/?.csv":        {"o/é.csv"},
 		"**":             oddNames,
 	} {
-		objects, err := s.List(t.Context(), base+pattern, source.ListOptions{})
+		objects, err := s.List(t.Context(), base+pattern, nil)
 		require.NoError(t, err, pattern)
 		var got []string
 		for _, o := range objects {
@@ -65,7 +65,7 @@ func checkPatterns(t *testing.T, s *source.Sources, base string) {
 		require.Equal(t, want, got, pattern)
 	}
 	for _, pattern := range []string{"a", "[a].csv", "none/*.csv", "a.csv/*"} {
-		_, err := s.List(t.Context(), base+pattern, source.ListOptions{})
+		_, err := s.List(t.Context(), base+pattern, nil)
 		require.EqualError(t, err, "no file matches "+base+pattern)
 	}
 }
@@ -92,7 +92,7 @@ func TestFileRootConfines(t *testing.T) {
 		dir + "/secret.csv", dir + "/absent.csv", dir + "/*.csv", dir + "/root2/secret.csv", "../secret.csv", "in/../../secret.csv", "*/../../secret.csv",
 		"out.tsv", "ou*.tsv", "up/secret.csv", "up/absent.csv", "u?/*.csv", "cluster/keys.csv", "cluster/*", "own.tsv", "via/keys.csv", "v*/*.csv",
 	} {
-		_, err := s.List(t.Context(), "file://"+path, source.ListOptions{})
+		_, err := s.List(t.Context(), "file://"+path, nil)
 		require.True(t, fault.Is(err, fault.Denied), "%s: %v", path, err)
 		if !filepath.IsAbs(path) && !strings.ContainsAny(path, "*?") {
 			_, err = read(t, s, source.Object{URL: "file://" + root + "/" + path}, source.Span{})
@@ -100,27 +100,27 @@ func TestFileRootConfines(t *testing.T) {
 		}
 	}
 	for _, pattern := range []string{"**/*.csv", "latest/a.csv", "lat*/a.csv"} {
-		objects, err := s.List(t.Context(), "file://"+pattern, source.ListOptions{})
+		objects, err := s.List(t.Context(), "file://"+pattern, nil)
 		require.NoError(t, err)
 		require.Len(t, objects, 1)
 		content, err := read(t, s, objects[0], source.Span{})
 		require.NoError(t, err)
 		require.Equal(t, "root/in/a.csv", content)
 	}
-	_, err := s.List(t.Context(), "file://*.txt", source.ListOptions{})
+	_, err := s.List(t.Context(), "file://*.txt", nil)
 	require.ErrorContains(t, err, "not a regular file")
-	_, err = source.New(source.Config{}).List(t.Context(), "file://"+root+"/in/a.csv", source.ListOptions{})
+	_, err = source.New(source.Config{}).List(t.Context(), "file://"+root+"/in/a.csv", nil)
 	require.ErrorContains(t, err, "--file-root")
 }
 
 func TestRootMayComeLateAndBeReplaced(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "mount")
 	s := source.New(source.Config{FileRoot: root})
-	_, err := s.List(t.Context(), "file://*.csv", source.ListOptions{})
+	_, err := s.List(t.Context(), "file://*.csv", nil)
 	require.ErrorContains(t, err, "no such file")
 	for _, name := range []string{"first.csv", "second.csv"} {
 		write(t, root, name)
-		objects, err := s.List(t.Context(), "file://*.csv", source.ListOptions{})
+		objects, err := s.List(t.Context(), "file://*.csv", nil)
 		require.NoError(t, err)
 		content, err := read(t, s, objects[0], source.Span{})
 		require.NoError(t, err)
@@ -139,7 +139,7 @@ func TestLocalFileIsPinned(t *testing.T) {
 		"deleted after it was listed": func() error { return os.Remove(path) },
 	} {
 		write(t, root, "a.csv")
-		objects, err := s.List(t.Context(), "file://a.csv", source.ListOptions{})
+		objects, err := s.List(t.Context(), "file://a.csv", nil)
 		require.NoError(t, err)
 		require.NoError(t, change())
 		_, err = read(t, s, objects[0], source.Span{})

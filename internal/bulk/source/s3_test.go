@@ -58,7 +58,7 @@ func TestParallelListingFindsEachKeyOnce(t *testing.T) {
 		slices.Sort(want)
 		proxy.Set(flaky.Faults{Latency: 20 * time.Millisecond, SlowDownEvery: 5, CutEvery: 3})
 		var progress []int
-		objects, err := s.List(t.Context(), "s3://bucket/"+name+"/**", source.ListOptions{Progress: func(found int, _ int64) { progress = append(progress, found) }})
+		objects, err := s.List(t.Context(), "s3://bucket/"+name+"/**", func(found int, _ int64) { progress = append(progress, found) })
 		require.NoError(t, err, name)
 		for _, o := range objects {
 			got = append(got, o.URL)
@@ -69,7 +69,7 @@ func TestParallelListingFindsEachKeyOnce(t *testing.T) {
 	}
 
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err := s.List(ctx, "s3://bucket/numbered/*", source.ListOptions{Progress: func(int, int64) { cancel() }})
+	_, err := s.List(ctx, "s3://bucket/numbered/*", func(int, int64) { cancel() })
 	require.ErrorIs(t, err, context.Canceled, "a cancelled listing is not a short one")
 }
 
@@ -77,7 +77,7 @@ func TestReadsResumeWhereTheyWereCut(t *testing.T) {
 	server, proxy, s := startS3(t)
 	content := make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	objects, err := s.List(t.Context(), server.WriteFile("bucket/a", content), source.ListOptions{})
+	objects, err := s.List(t.Context(), server.WriteFile("bucket/a", content), nil)
 	require.NoError(t, err)
 
 	proxy.Set(flaky.Faults{SlowDownEvery: 3, CutEvery: 2})
@@ -106,7 +106,7 @@ func TestObjectIsPinned(t *testing.T) {
 		require.NoError(t, err)
 	}
 	put("")
-	objects, err := s.List(t.Context(), "s3://bucket/a", source.ListOptions{})
+	objects, err := s.List(t.Context(), "s3://bucket/a", nil)
 	require.NoError(t, err)
 	_, err = read(t, s, objects[0], source.Span{})
 	require.NoError(t, err)
@@ -114,7 +114,7 @@ func TestObjectIsPinned(t *testing.T) {
 	_, err = read(t, s, objects[0], source.Span{})
 	require.ErrorContains(t, err, "was changed")
 
-	objects, err = s.List(t.Context(), "s3://bucket/a", source.ListOptions{})
+	objects, err = s.List(t.Context(), "s3://bucket/a", nil)
 	require.NoError(t, err)
 
 	// The reader has the first request's bytes when the object is replaced.
@@ -148,11 +148,11 @@ func TestServerThatIgnoresConditions(t *testing.T) {
 
 func TestRefusalsNameTheCauseAndNoCredential(t *testing.T) {
 	_, proxy, s := startS3(t)
-	_, err := s.List(t.Context(), "s3://absent/*.csv", source.ListOptions{})
+	_, err := s.List(t.Context(), "s3://absent/*.csv", nil)
 	require.ErrorContains(t, err, "404 NoSuchBucket")
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "hunter2")
-	_, err = source.New(source.Config{}).List(t.Context(), "s3://absent/*.csv", source.ListOptions{})
+	_, err = source.New(source.Config{}).List(t.Context(), "s3://absent/*.csv", nil)
 	require.True(t, fault.Is(err, fault.Denied))
 	require.ErrorContains(t, err, "SignatureDoesNotMatch")
 	require.NotContains(t, err.Error(), testcluster.S3AccessKey)

@@ -35,24 +35,19 @@ type lister struct {
 	running atomic.Int32
 }
 
-func (s *objectStore) newLister(pattern string) (*lister, error) {
+func (s *objectStore) list(ctx context.Context, pattern string, found *listing) error {
 	bucket, keyPattern := splitURL(pattern)
 	if strings.ContainsAny(bucket, "*?") || keyPattern == "" || strings.HasSuffix(keyPattern, "/") {
-		return nil, fault.New(fault.BadInput, "%s must name one bucket and files in it, as in s3://bucket/night/*.csv", pattern)
+		return fault.New(fault.BadInput, "%s must name one bucket and files in it, as in s3://bucket/night/*.csv", pattern)
 	}
 	keys, err := compileGlob(keyPattern)
-	return &lister{store: s, pattern: pattern, bucket: bucket, keys: keys}, err
-}
-
-func (s *objectStore) list(ctx context.Context, pattern string, found *listing) error {
-	l, err := s.newLister(pattern)
 	if err != nil {
 		return err
 	}
-	l.found = found
+	l := &lister{store: s, pattern: pattern, bucket: bucket, keys: keys, found: found}
 	l.group, ctx = errgroup.WithContext(ctx)
-	if _, key := splitURL(pattern); l.keys.prefix == key {
-		l.start(ctx, keyRange{last: key})
+	if keys.prefix == keyPattern {
+		l.start(ctx, keyRange{last: keyPattern})
 	} else {
 		l.start(ctx, keyRange{})
 	}
@@ -69,15 +64,19 @@ func (l *lister) start(ctx context.Context, r keyRange) {
 
 func (l *lister) listRange(ctx context.Context, r keyRange) error {
 	for {
-		p, err := l.page(ctx, r)
+		var p page
+		err := retry(ctx, l.pattern, func() (err error) {
+			p, err = l.readPage(ctx, r)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		if err := l.found.add(p.Matches); err != nil || !p.More {
+		if err := l.found.add(p.matches); err != nil || !p.more {
 			return err
 		}
-		r.after = p.Last
-		guesses := guessPageEnds(p.First, r, len(l.keys.prefix))
+		r.after = p.last
+		guesses := guessPageEnds(p.first, r, len(l.keys.prefix))
 		for _, end := range guesses[:min(len(guesses), max(maxListers-int(l.running.Load()), 0))] {
 			l.start(ctx, keyRange{after: r.after, last: end})
 			r.after = end
@@ -85,56 +84,14 @@ func (l *lister) listRange(ctx context.Context, r keyRange) error {
 	}
 }
 
-// Page is the start of a range of keys.
-type Page struct {
-	Matches     []Object
-	First, Last string // keys, whether or not they match
-	More        bool
+type page struct {
+	matches     []Object
+	first, last string // keys, whether or not they match
+	more        bool
 }
 
-// PageRequest names the keys above After, up to and including Last.
-type PageRequest struct {
-	Endpoint, Pattern string
-	After, Last       string
-}
-
-// ListPage reads a page for another node's listing, with one attempt.
-func (s *Sources) ListPage(ctx context.Context, req PageRequest) (Page, error) {
-	store, err := s.store()
-	if err != nil {
-		return Page{}, err
-	}
-	// Another store's page would leave files out, and no later step would notice.
-	if store.core.EndpointURL().String() != req.Endpoint {
-		return Page{}, fault.New(fault.BadInput, "this node has another AWS_ENDPOINT_URL")
-	}
-	l, err := store.newLister(req.Pattern)
-	if err != nil {
-		return Page{}, err
-	}
-	p, err := l.readPage(ctx, keyRange{req.After, req.Last})
-	if err != nil {
-		return Page{}, describe(req.Pattern, err)
-	}
-	return p, nil
-}
-
-// page reads the first page here, so that a small listing needs no other node.
-func (l *lister) page(ctx context.Context, r keyRange) (p Page, err error) {
-	if help := l.found.Helper; help != nil && r.after != "" {
-		if p, err = help(ctx, PageRequest{l.store.core.EndpointURL().String(), l.pattern, r.after, r.last}); err == nil {
-			return p, nil
-		}
-	}
-	err = retry(ctx, l.pattern, func() (err error) {
-		p, err = l.readPage(ctx, r)
-		return err
-	})
-	return p, err
-}
-
-func (l *lister) readPage(ctx context.Context, r keyRange) (Page, error) {
-	p, count := Page{Last: r.after}, 0
+func (l *lister) readPage(ctx context.Context, r keyRange) (page, error) {
+	p, count := page{last: r.after}, 0
 	options := minio.ListObjectsOptions{Prefix: l.keys.prefix, Recursive: l.keys.deep, StartAfter: r.after, MaxKeys: pageSize, FetchOwner: new(false)}
 	for info := range l.store.core.ListObjectsIter(ctx, l.bucket, options) {
 		switch {
@@ -144,17 +101,17 @@ func (l *lister) readPage(ctx context.Context, r keyRange) (Page, error) {
 			return p, nil
 		case strings.HasSuffix(info.Key, "/"):
 			continue // a folder
-		case info.Key <= p.Last:
-			return p, fault.New(fault.BadInput, "cannot list %s: the object store gave %q after %q, out of order", l.pattern, info.Key, p.Last)
+		case info.Key <= p.last:
+			return p, fault.New(fault.BadInput, "cannot list %s: the object store gave %q after %q, out of order", l.pattern, info.Key, p.last)
 		}
 		if l.keys.MatchString(info.Key) {
-			p.Matches = append(p.Matches, Object{URL: s3Scheme + l.bucket + "/" + info.Key, Size: info.Size, Version: objectVersion(info)})
+			p.matches = append(p.matches, Object{URL: s3Scheme + l.bucket + "/" + info.Key, Size: info.Size, Version: objectVersion(info)})
 		}
-		if p.Last = info.Key; count == 0 {
-			p.First = info.Key
+		if p.last = info.Key; count == 0 {
+			p.first = info.Key
 		}
-		if count++; count == pageSize || p.Last == r.last {
-			p.More = p.Last != r.last
+		if count++; count == pageSize || p.last == r.last {
+			p.more = p.last != r.last
 			return p, nil
 		}
 	}

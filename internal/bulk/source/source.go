@@ -86,21 +86,13 @@ func Check(pattern string) error {
 	return nil
 }
 
-// ListOptions are all optional.
-type ListOptions struct {
-	// Progress is told what has been found so far, one call at a time.
-	Progress func(files int, bytes int64)
-	// Helper has another node call ListPage, since decoding an object store's
-	// pages would take one core seconds. A page that it fails is read here.
-	Helper func(context.Context, PageRequest) (Page, error)
-}
-
-// List returns the objects that match pattern, sorted by URL. No match is an error.
-func (s *Sources) List(ctx context.Context, pattern string, options ListOptions) ([]Object, error) {
+// List returns the objects that match pattern, sorted by URL. No match is an
+// error. Progress, if not nil, is told what has been found so far, one call at a time.
+func (s *Sources) List(ctx context.Context, pattern string, progress func(files int, bytes int64)) ([]Object, error) {
 	if err := Check(pattern); err != nil {
 		return nil, err
 	}
-	found := &listing{ListOptions: options}
+	found := &listing{progress: progress}
 	if err := s.list(ctx, pattern, found); err != nil {
 		return nil, err
 	}
@@ -128,10 +120,10 @@ func (s *Sources) list(ctx context.Context, pattern string, found *listing) erro
 
 // listing collects what parallel listers find.
 type listing struct {
-	ListOptions
-	mu      sync.Mutex
-	objects []Object
-	bytes   int64
+	mu       sync.Mutex
+	objects  []Object
+	bytes    int64
+	progress func(files int, bytes int64)
 }
 
 func (l *listing) add(objects []Object) error {
@@ -144,8 +136,8 @@ func (l *listing) add(objects []Object) error {
 	for _, o := range objects {
 		l.bytes += o.Size
 	}
-	if l.Progress != nil {
-		l.Progress(len(l.objects), l.bytes)
+	if l.progress != nil {
+		l.progress(len(l.objects), l.bytes)
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/shuffle"
-	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
@@ -30,8 +29,6 @@ const (
 	Pulse = wire.Method[Order, uint64]("bulk.pulse")
 	// Underway says how far the node's running tasks have got.
 	Underway = wire.Method[Order, []Advance]("bulk.underway")
-	// ListPage reads one page of an object store's listing.
-	ListPage = wire.Method[source.PageRequest, source.Page]("bulk.list-page")
 	// Connect has a node begin to open connections to all the others.
 	Connect = wire.Method[struct{}, struct{}]("bulk.connect")
 	// Space tells of the node's disk.

@@ -74,7 +74,6 @@ func New(config Config) (*Worker, error) {
 	Inventory.Handle(w.Server, inSession(w, unlessSlow((*session).inventory)))
 	Pulse.Handle(w.Server, inSession(w, (*session).pulse))
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
-	ListPage.Handle(w.Server, w.Sources.ListPage)
 	Connect.Handle(w.Server, w.connect)
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
