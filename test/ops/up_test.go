@@ -71,6 +71,20 @@ func TestUpAndDown(t *testing.T) {
 	require.Contains(t, start(t, "up", "--dir", dir).exits(1).stderr.String(), "data format 99")
 }
 
+func TestUpDoesNotTakeAnotherClusterForItsOwn(t *testing.T) {
+	t.Parallel()
+	up := func(dir, port string) {
+		t.Cleanup(func() { require.NoError(t, local.Down(context.Background(), dir)) })
+		start(t, "up", "--dir", dir, "--port", port, "--meta", "1", "--nodes", "1", "--memory", "256MiB", "--shards", "2").exits(0)
+	}
+	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	up(first, "0")
+	start(t, "down", "--dir", first).exits(0)
+	_, port, _ := strings.Cut(load(t, first).Nodes()[0].SQLAddr, ":")
+	up(second, port)
+	require.Contains(t, start(t, "up", "--dir", first).exits(1).stderr.String(), "address already in use")
+}
+
 func TestDrainAndGiveUp(t *testing.T) {
 	t.Parallel()
 	s := newSession(t, testcluster.Start(t, testcluster.Options{Nodes: 5}))

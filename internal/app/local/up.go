@@ -134,7 +134,9 @@ func (c *Cluster) Await(ctx context.Context, started ...*Member) error {
 func (c *Cluster) ping(ctx context.Context, node *Member) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	db, err := c.Target(node).Open()
+	target := c.Target(node)
+	target.Verify = true // another cluster may have taken the port, and would refuse the password too
+	db, err := target.Open()
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type Target struct {
 	Password string
 	Database string
 	CAFile   string // needed off loopback, where nodes require TLS
+	// Verify uses TLS on loopback too, so that only a node of CAFile's cluster can answer.
+	Verify bool
 	// LockWait is how long to wait for a held table. Zero leaves the server's default.
 	LockWait time.Duration
 }
@@ -70,7 +72,7 @@ func (t Target) config(addr string) (*mysql.Config, error) {
 	switch {
 	case err != nil:
 		return nil, fault.New(fault.BadInput, "%w", err)
-	case pki.Loopback(host):
+	case pki.Loopback(host) && !t.Verify:
 		return config, nil
 	case t.CAFile == "":
 		return nil, fault.New(fault.BadInput, "%s is not on loopback, so TLS needs the cluster's ca.crt (--ca)", addr)
