@@ -90,6 +90,7 @@ func TestPagesOfEqualRowsFitTogether(t *testing.T) {
 	c.fill("p", 600, "n DIV 10, n % 10, n % 2")
 	c.gives("0,1 0,3", "SELECT a, b FROM p ORDER BY n DESC LIMIT 2")
 	c.gives("0,5 0,7", "SELECT a, b FROM p ORDER BY n DESC LIMIT 2, 2")
+	c.gives("59,9", "SELECT a, b FROM p ORDER BY b, a LIMIT 18446744073709551615 OFFSET 599") // as clients spell OFFSET alone
 	c.gives("7,9 8,0", "SELECT a, b FROM p WHERE (a, b) > (7, 8) ORDER BY a, b LIMIT 2")
 	c.gives("7,0 6,9", "SELECT a, b FROM p WHERE (a, b) < (7, 1) ORDER BY a DESC, b DESC LIMIT 2")
 	c.do("BEGIN", "INSERT INTO p VALUES (99, 0, 5)")

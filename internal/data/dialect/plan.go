@@ -1,6 +1,7 @@
 package dialect
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -23,11 +24,14 @@ func Correct(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity,
 		return scaled, transform.NewTree, err
 	}
 	return transform.NodeWithOpaque(ctx, node, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		if group, ok := node.(*plan.GroupBy); ok {
+		switch n := node.(type) { // correctNode reports both as changed
+		case *plan.GroupBy:
 			var err error
-			if node, _, err = protectGroupBy(ctx, group, true); err != nil { // correctNode reports it as changed
+			if node, _, err = protectGroupBy(ctx, n, true); err != nil {
 				return nil, transform.SameTree, err
 			}
+		case *plan.TopN:
+			node = withinRange(n)
 		}
 		node, identity, err := transform.OneNodeExpressions(ctx, node, rewriting(func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 			e, err := correctExpression(ctx, e)
@@ -92,6 +96,22 @@ func correctNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		return correctSetOp(ctx, n)
 	}
 	return nil, nil
+}
+
+// withinRange caps the sum of LIMIT and OFFSET. MySQL has no OFFSET alone, so clients send the largest LIMIT with it.
+func withinRange(top *plan.TopN) *plan.TopN {
+	number := func(e sql.Expression) (n int64) {
+		if literal, ok := e.(*expression.Literal); ok {
+			n, _ = literal.Value().(int64)
+		}
+		return n
+	}
+	if sum, ok := top.Limit.(*expression.Arithmetic); ok && number(sum.LeftChild) > math.MaxInt64-number(sum.RightChild) {
+		capped := *top
+		capped.Limit = expression.NewLiteral(int64(math.MaxInt64), types.Int64)
+		return &capped
+	}
+	return top
 }
 
 func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
