@@ -32,6 +32,9 @@ const (
 	TooOld        Kind = "too_old"  // the snapshot is below the safe point: begin again
 )
 
+// CodeUnknownOutcome is the MySQL error number of a statement that may or may not take effect.
+const CodeUnknownOutcome = 1180
+
 // Error is a failure of a known kind.
 type Error struct {
 	Kind    Kind   `json:"kind"`
@@ -54,6 +57,11 @@ func New(kind Kind, format string, args ...any) *Error {
 // NotSupported refuses a feature by name.
 func NotSupported(format string, args ...any) error {
 	return New(Unsupported, format+" is not supported", args...)
+}
+
+// Undecided is for a change to the catalog whose answer did not come.
+func Undecided(cause error) error {
+	return New(Unavailable, "the change may or may not have been made: %w", cause).WithCode(CodeUnknownOutcome)
 }
 
 // WithCode sets the MySQL error number.

@@ -81,7 +81,7 @@ func (c *Catalog) migrate(ctx context.Context, m ledger.Migration, wait time.Dur
 	}
 	if unknown := c.update(c.life, leave); unknown != nil {
 		c.eventually(leave)
-		return fault.New(fault.Unavailable, "the change may or may not have been made: %w", unknown).WithCode(1180)
+		return fault.Undecided(unknown)
 	}
 	if applied {
 		return nil

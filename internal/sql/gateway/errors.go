@@ -18,7 +18,6 @@ import (
 const (
 	erTemporary           = 1297
 	erTableAccessDenied   = 1142
-	erDuringCommit        = 1180
 	erTooManyPrepared     = 1461
 	erReadOnlyTransaction = 1792
 	erInsecureTransport   = 3159
@@ -127,7 +126,7 @@ func unlessInterrupted(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() == nil {
 		return err
 	}
-	if code, _ := classify(err); code == erDuringCommit || code == mysql.ERQueryInterrupted {
+	if code, _ := classify(err); code == fault.CodeUnknownOutcome || code == mysql.ERQueryInterrupted {
 		return err
 	}
 	return ctx.Err()
@@ -149,7 +148,7 @@ func (g *Gateway) cutShort(err error) bool {
 
 func classify(err error) (code int, message string) {
 	if errors.Is(err, txn.ErrUnknown) {
-		return erDuringCommit, err.Error()
+		return fault.CodeUnknownOutcome, err.Error()
 	}
 	if known, ok := errors.AsType[*fault.Error](err); ok {
 		if known.Code != 0 {

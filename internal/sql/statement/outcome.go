@@ -8,15 +8,12 @@ import (
 	"bulkhead/internal/cluster/catalog"
 )
 
-// erDuringCommit tells a client that its statement may or may not take effect.
-const erDuringCommit = 1180
-
 // Decide makes a write to the catalog that KILL cannot interrupt, since the write could land all the same.
 func Decide(ctx context.Context, write func(context.Context) error) error {
 	testhook.Wait(ctx, "before-catalog-write")
 	err := write(context.WithoutCancel(ctx))
 	if fault.Is(err, fault.Unavailable) {
-		return fault.New(fault.Unavailable, "the change may or may not have been made: %w", err).WithCode(erDuringCommit)
+		return fault.Undecided(err)
 	}
 	return err
 }
@@ -34,7 +31,7 @@ func Await(ctx context.Context, jobs *catalog.Catalog, id uint64, cancels func()
 	}
 	switch {
 	case err != nil || !job.Ended():
-		return job, fault.New(fault.Unavailable, "stopped waiting for job %d, which goes on: see SHOW IMPORT JOB %[1]d", id).WithCode(erDuringCommit)
+		return job, fault.New(fault.Unavailable, "stopped waiting for job %d, which goes on: see SHOW IMPORT JOB %[1]d", id).WithCode(fault.CodeUnknownOutcome)
 	case job.State == catalog.Succeeded:
 		return job, nil
 	case job.State == catalog.Cancelled || job.Error == nil:
