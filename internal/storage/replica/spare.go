@@ -7,10 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
@@ -33,19 +29,19 @@ type copiesRequest struct {
 // It is for a node whose Host is not open, and needs only Node, Dir, Directory and Client.
 func CheckSpare(ctx context.Context, c Config) error {
 	ends, _ := raftlog.Ends(logDir(c.Dir)) // without them, all the others must answer
-	return checkSpare(ctx, c, ends, false, true)
+	return inquiry{Config: c, ends: ends}.askTwice(ctx)
 }
 
 // CheckSpare is the same for a node that runs. What it finds may no longer be so: Retire has the last word.
 func (h *Host) CheckSpare(ctx context.Context) error {
-	return checkSpare(ctx, h.config, nil, false, true)
+	return inquiry{Config: h.config}.askTwice(ctx)
 }
 
 // Retire calls condemn if the replicas are still spare, after which the process must end.
 // It stops answering others who ask before it asks them, so of two at once at most one goes.
 func (h *Host) Retire(ctx context.Context, condemn func() error) error {
 	h.retiring.Store(true)
-	err := checkSpare(ctx, h.config, nil, false)
+	err := inquiry{Config: h.config}.ask(ctx)
 	if err == nil {
 		err = condemn()
 	}
@@ -53,29 +49,44 @@ func (h *Host) Retire(ctx context.Context, condemn func() error) error {
 	return err
 }
 
-// checkSpare asks the node's peers once for each of reads, which says whether they read their shards.
-func checkSpare(ctx context.Context, c Config, ends map[int]membership.Position, reads ...bool) error {
-	for _, read := range reads {
-		layout, _ := c.Directory.Map()
-		questions := map[placement.NodeID][]int{}
-		for shard, place := range layout.Shards {
-			for _, node := range place.Replicas {
-				if node != c.Node && listed(place, c.Node) {
-					questions[node] = append(questions[node], shard)
-				}
+// inquiry asks a node's peers whether its replicas are spare.
+type inquiry struct {
+	Config
+	// ends are those of the node's logs, if they have stopped growing.
+	ends map[int]membership.Position
+	// read has the peers read their shards through.
+	read bool
+}
+
+// askTwice has the peers read only once nothing else stands in the way.
+func (q inquiry) askTwice(ctx context.Context) error {
+	if err := q.ask(ctx); err != nil {
+		return err
+	}
+	q.read = true
+	return q.ask(ctx)
+}
+
+func (q inquiry) ask(ctx context.Context) error {
+	layout, _ := q.Directory.Map()
+	questions := map[placement.NodeID][]int{}
+	for shard, place := range layout.Shards {
+		for _, node := range place.Replicas {
+			if node != q.Node && listed(place, q.Node) {
+				questions[node] = append(questions[node], shard)
 			}
 		}
-		answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Copy, error) {
-			return askCopies.Call(ctx, c.Client, layout.Nodes[node].Addr, copiesRequest{node, shards, read})
-		})
-		for shard, place := range layout.Shards {
-			spare := membership.Spare{Self: c.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard]}
-			if end, known := ends[shard]; known {
-				spare.Stopped = &end
-			}
-			if err := spare.Check(); err != nil && listed(place, c.Node) {
-				return fmt.Errorf("for shard %d, %w", shard, err)
-			}
+	}
+	answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Copy, error) {
+		return askCopies.Call(ctx, q.Client, layout.Nodes[node].Addr, copiesRequest{node, shards, q.read})
+	})
+	for shard, place := range layout.Shards {
+		spare := membership.Spare{Self: q.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard]}
+		if end, known := q.ends[shard]; known {
+			spare.Stopped = &end
+		}
+		if err := spare.Check(); err != nil && listed(place, q.Node) {
+			return fmt.Errorf("for shard %d, %w", shard, err)
 		}
 	}
 	return nil
@@ -159,29 +170,3 @@ func (g *group) readThrough(ctx context.Context) {
 type discard struct{ ctx context.Context }
 
 func (d discard) Write(p []byte) (int, error) { return len(p), d.ctx.Err() }
-
-// NoteDamage has another replica lead the shard for a while, since this one could not read its data.
-func (h *Host) NoteDamage(shard int) {
-	if g := h.group(shard); g != nil {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.damagedUntil = time.Now().Add(h.ticks(damageTicks))
-		g.wake()
-	}
-}
-
-func (g *group) damaged() bool { return !g.damagedUntil.IsZero() && time.Now().Before(g.damagedUntil) }
-
-// guardedLog keeps from Raft the failure to read an entry, at which it would panic.
-type guardedLog struct {
-	raft.Storage
-	failed func(error)
-}
-
-func (l guardedLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	entries, err := l.Storage.Entries(lo, hi, maxSize)
-	if fault.Is(err, fault.Corrupt) && l.failed != nil {
-		l.failed(err)
-	}
-	return entries, err
-}
