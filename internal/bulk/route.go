@@ -93,11 +93,11 @@ func (l *load) relay(ctx context.Context, layout *placement.Map, sources []plan.
 		batches[i].manifest, columns[column] = column, append(columns[column], batches[i].shards...)
 	}
 
-	const deputies = 4
+	choices := min(4, len(nodes)) // of a node for each relay
 	hosts := make([][]placement.NodeID, len(rows)*len(columns))
 	for unit := range hosts {
-		for i := range min(deputies, len(nodes)) {
-			hosts[unit] = append(hosts[unit], nodes[(unit+i*len(nodes)/min(deputies, len(nodes)))%len(nodes)].ID)
+		for i := range choices {
+			hosts[unit] = append(hosts[unit], nodes[(unit+i*len(nodes)/choices)%len(nodes)].ID)
 		}
 	}
 	left := len(hosts)

@@ -35,7 +35,10 @@ type rewrite struct {
 }
 
 func (o *overview) newRewrite(due []*packed.Run, into form) *rewrite {
-	return &rewrite{o.m, o.state, o.installs, due, into, indexOf(due[0].Prefix()).span(o.state.id), fullSlice}
+	return &rewrite{
+		m: o.m, state: o.state, installs: o.installs, due: due, into: into,
+		left: indexOf(due[0].Prefix()).span(o.state.id), slice: fullSlice,
+	}
 }
 
 // run begins only if the copy should fit. All replicas rewrite on the same night, and must not fill their disks.
