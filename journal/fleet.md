@@ -59,13 +59,55 @@ See [guest-builds.md](guest-builds.md).
 ## 7. The coordinator's core
 
 A whole night is 24,000 tasks, and a one-core coordinator shared its core with four of its own. Since 43bddc1 its machine gets no
-work if it has at most a 64th of the fleet's cores. This comes from reasoning, not from a run. Listing 80,000 keys takes 1.1 s
+work if it has at most a 64th of the fleet's cores. That was not enough: see section 9. Listing 80,000 keys takes 1.1 s
 of that core, nearly all of it in decoding XML.
+
+## 8. The end of the build
+
+From here on the machines had one core each, and were sampled twice a second. With 200 million rows on 100 of them (d264528), they were
+97% busy for 10 s of a 17 s build and nearly idle for the rest. The slowest needed 16 s for the two shards that it took at the start,
+while an idle fast one built a shard in 1.2 s. We had planned for machines that differ by two times; they differed by four.
+
+One cluster, one import after another, each variant in turn. Seconds of the build:
+
+| Builds at once on a node | An idle guest runs a slow node's shard again | Runs |
+|--:|---|---|
+| 2 | No | 13.6, 15.4, 15.7 |
+| 2 | If it should gain 1 s (d7e6e0c) | 15.5, 15.5, 13.1 |
+| 2 | Only if it should take half the time | 14.2, 14.0, 14.1 |
+| **1** (14f6931) | **If it should gain 1 s** | 13.5, 12.6, 12.6 |
+
+We expected overtaking to be the gain, and it is not: it redid 15% of the shards, whose pulls and copies landed on the very machines that were behind.
+Taking one shard at a time is. On 400 machines, one run each, the build took 32.0 s with overtaking and 30.7 s without. It stays for the case that it was made
+for, a machine far slower than the rest, and costs about 3% more builds.
+
+## 9. The coordinator's core, again
+
+The first whole night on 400 took 71.5 s, and a second 64.0 s. Encoding took 22.9 and 21.5 s with the workers 38% busy and the coordinator
+full: 24,000 tasks at 1 ms each, a third of it in the tunnel. Tasks now grow with the fleet (b3755ef), to 30 MB at 400, and encoding takes 11 to 14 s.
+
+## 10. 160,000 handshakes
+
+In those two runs the build took 40.7 and 37.6 s, and a node's first pull 7 to 10 s against 2 s for later ones. Opening its 400 connections costs a
+machine 3 CPU-seconds. Nodes now open them while the coordinator lists, once the bytes found so far rule out relays. The build then took 28.0 s and 30.8 s
+on new clusters. Larger tasks went in with it, so its share of that gain is not known.
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Relays for the whole night | Build 48.4 s, against 37.6 s direct |
+| Two shards in each pull | 34.1 s, against 32.0 s |
+| 32 pulls at once, not 8 | 32.0 s, the same |
+| Other nodes decode the listing's pages (02610f9, removed in 6ccd759) | Planning 7.0, 4.9 and 5.1 s, against 7.3 and 7.6 s on new clusters and 3.1 to 4.4 s on used ones. The store took 0.25 to 2 s for a page, so decoding was not the limit. |
+| Transparent huge pages, on every other machine | The same CPU in the build, and a quarter more in encoding |
+| 32 storage servers for 100 nodes | Encoding 6.8 to 9.7 s, against 4.5 to 4.9 s with 200. The earlier figures blamed the fleet for the store. |
+
+The whole night ran once with each of the first three. A trial of 8 shards a node was lost to a mistake in the scripts, and not made again.
 
 ## Left
 
-No machines were to be had after 0.1.0, so sections 5 to 7, packed pages and the packed shuffle have run only on one. To measure first:
-
-- Where the idle half of a fleet's time goes, and how much of it guests take back.
-- Whether packing the shuffle pays on a real network ([shuffle.md](shuffle.md)).
-- Four shards a node or eight, on 400 machines: fewer cost less, and more even out better.
+- Encoding waits for the listing, and the build for the last task. Together with the build's own end, machines idle for about a quarter of the night.
+  Letting tasks start from the first page would need the claim before the listing.
+- Relays are a second barrier: in the stand-in they take 7 s, half of it waiting for the slowest. Workers that push while they parse would hide it.
+- Moving bytes costs about two fifths of a build's CPU on these machines. Only fewer bytes would cut that.

@@ -14,7 +14,7 @@ times, the build took 18.6 s, and the nodes used 8 CPU-seconds each for the whol
   files to all three holders, and logs the `prepare`. A holder then gets the same unit, finds it prepared, and checks the keys against
   its store. That path was there for takeovers, so the guest's answer is simply dropped. The price is a third copy on the network.
 
-A guest makes only a unit's first attempt, so any failure falls back to the holders. Index builds and dry runs read the shard's
+A guest takes only a unit that has not failed, so any failure falls back to the holders. It may also [overtake](fleet.md#8-the-end-of-the-build) a slow node. Index builds and dry runs read the shard's
 rows as they build, and have no guests.
 
 A replica drops a file that no entry names after a minute, and never fetches from a guest. So a longer build, as under a rate limit,

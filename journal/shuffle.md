@@ -66,7 +66,7 @@ with the loopback of a network namespace limited by `tc`, alternately:
 | 3 Gbit/s | 3.9, 3.9 | 2.6, 2.7 | 26.8, 27.6 | 28.8, 28.6 |
 
 Packing draws level at about 0.8 Gbit/s a core, and wins below it. So a pull is packed if its two nodes have different `--machine` values.
-On a fast network that costs a tenth more CPU than it need. The two forms were not compared on separate machines.
+On a fast network that costs a tenth more CPU than it need. On 100 one-core machines with 200 million rows, the build took 18.4 and 16.4 s plain, and 13.6 and 15.4 s packed, in turn.
 Task output is kept plain, because in a large cluster a task has too few rows for each shard to fill a page.
 
 ## What went wrong
