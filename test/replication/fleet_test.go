@@ -39,21 +39,14 @@ func TestAddAndDrainNodesUnderWrites(t *testing.T) {
 // The files of a prepared load must reach the new replicas in their snapshots.
 func TestEveryReplicaMovesBetweenPrepareAndPublish(t *testing.T) {
 	c := start(t, testcluster.Options{Hooks: true})
-	hold := c.Hook("before-publish")
-	imported := make(chan error, 1)
-	db, statement := c.DB(1), c.source()
-	go func() {
-		_, err := db.ExecContext(t.Context(), statement)
-		imported <- err
-	}()
-	hold.Reached()
+	release, imported := c.holdImport()
 
 	c.addNodes(6)
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		c.exec(4, "DRAIN NODE ?", name)
 	}
 	c.awaitReplicas(4, 0, 0, 0, 12, 12, 12)
-	hold.Release()
+	release()
 	require.NoError(t, <-imported)
 
 	c.Kill("node-1", "node-2", "node-3")
@@ -67,25 +60,31 @@ func TestEveryReplicaMovesBetweenPrepareAndPublish(t *testing.T) {
 
 func TestNodeThatReturnsIsCleanedOfAnAbortedJob(t *testing.T) {
 	c := start(t, testcluster.Options{Hooks: true})
-	hold := c.Hook("before-publish")
-	imported := make(chan error, 1)
-	db, statement := c.DB(1), c.source()
-	go func() {
-		_, err := db.ExecContext(t.Context(), statement)
-		imported <- err
-	}()
-	hold.Reached()
+	release, imported := c.holdImport()
 	c.Kill("node-3")
 	require.NotEmpty(t, c.stagedFiles(3))
 	c.exec(2, "CANCEL IMPORT JOB 1")
 	require.Error(t, <-imported)
 	c.imported = 0
-	hold.Release()
+	release()
 
 	c.Restart("node-3")
 	require.EventuallyWithT(t, func(t *assert.CollectT) { require.Empty(t, c.stagedFiles(3)) }, 2*patience, time.Second)
 	c.Kill("node-1")
 	c.verify(3)
+}
+
+// holdImport starts an import, and returns once all its shards are prepared.
+func (c *cluster) holdImport() (release func(), outcome <-chan error) {
+	hold := c.Hook("before-publish")
+	imported := make(chan error, 1)
+	db, statement := c.DB(1), c.source()
+	go func() {
+		_, err := db.ExecContext(c.t.Context(), statement)
+		imported <- err
+	}()
+	hold.Reached()
+	return hold.Release, imported
 }
 
 func (c *cluster) stagedFiles(node int) []string {
