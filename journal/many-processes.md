@@ -58,7 +58,7 @@ One run each, on a machine that others were using:
 The last became c86b104. A third as many nodes build, and all but their first shard finds connections and sort buffers ready. Tasks and relays still go round, since
 their output stays in the node's memory. An overdue unit gives up its turn, or hung nodes could hold them all.
 
-Those runs overstate it. On a quiet machine, with the deputies below too, the gain is 13%: see [docs/scale.md](../docs/scale.md). Other quiet runs of this code took 326, 339 and 347 CPU
+Those runs overstate it. On a quiet machine, with the changes below too, the gain is 13%: see [docs/scale.md](../docs/scale.md). Other quiet runs of this code took 326, 339 and 347 CPU
 seconds, and a later one on the busy machine 385. Turns do nothing for up to four nodes on a one-core machine. Three nodes took 69 to 72 CPU seconds for 20 million rows, against 0.2.0's 70 to 76.
 
 ## The coordinator of 1,000
@@ -81,7 +81,7 @@ We picked those from its open connections, most of which are to deputies. A new 
 ## Shards that polled
 
 Each prepared shard asked meta every 3 s whether its job had ended, at six reads a time. By that count, the end of a build at 1,000 nodes makes 8,000 reads a second. A node now looks
-at its own copy of the jobs first. The metas' CPU for an import on 400 fell from 6.4 and 6.7 s to between 2.7 and 3.3, on another host.
+at its own copy of the jobs first. The metas' CPU for an import on 400 fell from 6.4 and 6.7 s to between 2.7 and 3.3, in a later series of runs.
 
 ## Left
 
