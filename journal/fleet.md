@@ -62,6 +62,9 @@ A whole night is 24,000 tasks, and a one-core coordinator shared its core with f
 work if it has at most a 64th of the fleet's cores. That was not enough: see section 9. Listing 80,000 keys takes 1.1 s
 of that core, nearly all of it in decoding XML.
 
+With 0.1.0 (449db15) and 32 storage servers, on 100 machines, the whole night took 226.7 s, 200 million rows 40.4 s, and the same with four nodes on each 62.8 s.
+50 million rows on 25 took 23.6 s.
+
 ## 8. The end of the build
 
 From here on the machines had one core each, and were sampled twice a second. With 200 million rows on 100 of them (d264528), they were
@@ -89,7 +92,7 @@ full: 24,000 tasks at 1 ms each, a third of it in the tunnel. Tasks now grow wit
 ## 10. 160,000 handshakes
 
 In those two runs the build took 40.7 and 37.6 s, and a node's first pull 7 to 10 s against 2 s for later ones. Opening its 400 connections costs a
-machine 3 CPU-seconds. Nodes now open them while the coordinator lists, once the bytes found so far rule out relays. The build then took 28.0 s and 30.8 s
+machine 3 CPU-seconds. Nodes now open them while the coordinator lists, once the bytes found so far rule out relays. The build then took 28.0 s (in a night of 49.1 s) and 30.8 s
 on new clusters. Larger tasks went in with it, so its share of that gain is not known.
 
 ## What did not help
@@ -104,6 +107,9 @@ on new clusters. Larger tasks went in with it, so its share of that gain is not 
 | 32 storage servers for 100 nodes | Encoding 6.8 to 9.7 s, against 4.5 to 4.9 s with 200. The earlier figures blamed the fleet for the store. |
 
 The whole night ran once with each of the first three. A trial of 8 shards a node was lost to a mistake in the scripts, and not made again.
+
+With 32 storage servers, 200 million rows on 100 machines took 27.6, 21.9 and 25.6 s, and 48.2 and 51.6 s with four nodes on each.
+On 25 machines with 12 servers, d264528 took 15.8, 16.9 and 15.8 s for 50 million rows, so the changes here gained nothing at that size.
 
 ## Left
 
