@@ -116,4 +116,5 @@ On 25 machines with 12 servers, d264528 took 15.8, 16.9 and 15.8 s for 50 millio
 - Encoding waits for the listing, and the build for the last task. Together with the build's own end, machines idle for about a quarter of the night.
   Letting tasks start from the first page would need the claim before the listing.
 - Relays are a second barrier: in the stand-in they take 7 s, half of it waiting for the slowest. Workers that push while they parse would hide it.
-- Moving bytes costs about two fifths of a build's CPU on these machines. Only fewer bytes would cut that.
+- The tunnel, interrupts and the hypervisor take two fifths of a build's CPU on these machines. Only fewer bytes would cut that.
+- With four nodes on a core, inserts stall for seconds beside a job. With one they do not.
