@@ -49,8 +49,7 @@ func (l *load) build(ctx context.Context, round int) error {
 			return orders.send(ctx, node, route.batches[unit])
 		},
 		Failed: l.pullFailed(layout),
-		Done: func(unit int, node placement.NodeID, built worker.Built) error {
-			delete(l.failingSince, node)
+		Done: func(unit int, _ placement.NodeID, built worker.Built) error {
 			return l.accept(route.batches[unit].shards, built)
 		},
 	}.Do(ctx)

@@ -21,6 +21,8 @@ type coordinator struct {
 	spec     plan.Spec
 	progress *progress
 	log      *slog.Logger
+	// unreached is nudged when a worker could not be reached.
+	unreached chan struct{}
 }
 
 // coordinate runs the job until it ends or another node has it.
@@ -37,7 +39,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 
 	ctx, cancel := context.WithCancelCause(life)
 	defer cancel(nil)
-	c := &coordinator{Service: s, job: job, progress: newProgress(job.Progress), log: log}
+	c := &coordinator{Service: s, job: job, progress: newProgress(job.Progress), log: log, unreached: make(chan struct{}, 1)}
 	go func() { cancel(c.progress.report(ctx, s.Catalog, job.Hold())) }()
 	go func() {
 		if _, err := s.Catalog.Await(ctx, job.ID); err == nil {
@@ -57,12 +59,13 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	}
 }
 
-// runUnlessSlow gives errCutOff once this node's link is slow, since every step would wait for it.
+// runUnlessSlow gives errCutOff once this node's link is slow or cut, since every step would wait for it.
 func (c *coordinator) runUnlessSlow(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if c.job.Epoch <= lastHandOver {
 		defer c.Store.Host().Link().WhenSlow(func() { cancel(errCutOff) })()
+		go c.watchReach(ctx, func() { cancel(errCutOff) })
 	}
 	err := c.run(ctx)
 	if err != nil && errors.Is(context.Cause(ctx), errCutOff) {

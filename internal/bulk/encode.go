@@ -71,8 +71,7 @@ func (l *load) runTasks(ctx context.Context, todo []plan.Assignment) error {
 			return worker.Encode.Call(ctx, l.Client, node.Addr, worker.EncodeRequest{Order: l.order, Assignment: todo[unit]})
 		},
 		Failed: func(node placement.NodeID, err error) error { return l.failed(node, err, layout) },
-		Done: func(_ int, node placement.NodeID, result plan.Result) error {
-			delete(l.failingSince, node)
+		Done: func(_ int, _ placement.NodeID, result plan.Result) error {
 			l.ledger.Accept(result)
 			meter.finish(result)
 			l.progress.beat()

@@ -1,11 +1,13 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/dispatch"
 	"bulkhead/internal/bulk/worker"
@@ -16,6 +18,8 @@ import (
 const (
 	// cutOffAfter is how long most nodes must fail before the coordinator suspects itself.
 	cutOffAfter = 5 * time.Second
+	// reachSample is how many of them it asks.
+	reachSample = 32
 	// A handover takes two epochs, so a job gets two of them.
 	lastHandOver = 4
 	// A listing that stands still for listingSilence is handed over, once.
@@ -39,26 +43,41 @@ func (l *load) failed(node placement.NodeID, err error, began *placement.Map) er
 	if slowlink.Refused(err) {
 		l.shunned[node] = time.Now()
 	}
-	if !errors.Is(err, wire.ErrUnreachable) {
-		delete(l.failingSince, node)
-		return nil
+	if errors.Is(err, wire.ErrUnreachable) {
+		wait.Nudge(l.unreached)
 	}
-	if _, failing := l.failingSince[node]; !failing {
-		l.failingSince[node] = time.Now()
-	}
-	others, lost := 0, 0
-	for id, n := range layout.Nodes {
-		if n.Live && id != l.Node {
-			others++
-			if since, failing := l.failingSince[id]; failing && time.Since(since) > cutOffAfter {
-				lost++
+	return nil
+}
+
+// watchReach calls giveUp if, after a failed call, most nodes stay out of reach. It asks them
+// itself, since a small job's last unit goes to only a few, and waits for each in turn.
+func (c *coordinator) watchReach(ctx context.Context, giveUp func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.unreached:
+		}
+		for since := time.Now(); c.missesMost(ctx) && wait.Sleep(ctx, reportEvery); {
+			if time.Since(since) > cutOffAfter {
+				giveUp()
+				return
 			}
 		}
 	}
-	if 2*lost > others && l.job.Epoch <= lastHandOver {
-		return errCutOff
-	}
-	return nil
+}
+
+func (c *coordinator) missesMost(ctx context.Context) bool {
+	layout, _ := c.Catalog.Map()
+	asked := 0
+	sample := layout.Addrs(func(n placement.Node) bool {
+		if !n.Live || n.ID == c.Node {
+			return false
+		}
+		asked++
+		return asked <= reachSample
+	})
+	return 2*len(wire.Survey(ctx, c.Client, worker.Space, sample, struct{}{})) < len(sample)
 }
 
 func sameReplicas(a, b placement.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }

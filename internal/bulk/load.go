@@ -30,8 +30,7 @@ type load struct {
 	built   worker.Built
 
 	// shunned nodes get no tasks for a while, since builders could not reach them or their link is slow.
-	shunned      map[placement.NodeID]time.Time
-	failingSince map[placement.NodeID]time.Time
+	shunned map[placement.NodeID]time.Time
 }
 
 // startLoad also watches the workers' pulse, until ctx ends.
@@ -42,7 +41,7 @@ func (c *coordinator) startLoad(ctx context.Context, p *plan.Plan, version mvcc.
 		order:   worker.Order{Hold: c.job.Hold(), Version: version, Recipe: &p.Recipe},
 		ledger:  plan.NewLedger(p.Tasks),
 		staged:  make([]bool, p.Shards),
-		shunned: map[placement.NodeID]time.Time{}, failingSince: map[placement.NodeID]time.Time{},
+		shunned: map[placement.NodeID]time.Time{},
 	}
 	go l.watchPulse(ctx)
 	return l

@@ -111,8 +111,7 @@ func (l *load) relay(ctx context.Context, layout *placement.Map, sources []plan.
 			}
 			return relayed, err
 		},
-		Done: func(unit int, node placement.NodeID, relayed worker.Relayed) error {
-			delete(l.failingSince, node)
+		Done: func(unit int, _ placement.NodeID, relayed worker.Relayed) error {
 			l.progress.beat()
 			r.manifests[unit%len(columns)] = append(r.manifests[unit%len(columns)], relayed.Source)
 			left--

@@ -63,6 +63,7 @@ func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
 		"a coordinator's clock is too far off to list": {34, kindNamed("clock an hour ahead"), 3, workload.RacedNight, listing, coordinator, direct},
 		"a coordinator cannot reach the object store":  {35, kindNamed("partition from the object store"), 3, workload.RacedNight, listing, coordinator, direct},
 		"a repeated commit never counts as done":       {27, kindNamed("repeated calls and replies"), 3, workload.IndexBuild, planned, several, direct},
+		"a cut-off coordinator calls only a few nodes": {281, kindNamed("partition from the nodes"), 9, workload.RacedNight, written, builder, relayed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if t.Parallel(); !s.possible() {
