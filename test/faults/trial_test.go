@@ -85,7 +85,7 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 	fault := t.disturb()
 	require.NoError(test, t.round.Finish(ctx))
 	t.awaitHealth(test)
-	t.awaitCount()
+	require.NoError(t.t, t.round.AwaitCount(t.ctx))
 	stop()
 
 	h := judge(test, t.round)
@@ -318,16 +318,6 @@ func (t *trial) awaitEnd(deadline history.Time) {
 	for !t.ended() && history.Now() < deadline {
 		time.Sleep(20 * time.Millisecond)
 	}
-}
-
-// awaitCount lets the clients see the healed cluster.
-func (t *trial) awaitCount() {
-	now := history.Now()
-	require.Eventually(t.t, func() bool {
-		return slices.ContainsFunc(t.round.History().Ops, func(op history.Op) bool {
-			return op.Kind == history.Count && op.Outcome == history.OK && op.Start > now
-		})
-	}, time.Minute, 100*time.Millisecond, "the table cannot be counted")
 }
 
 // repeat runs a step in the background until the fault is healed.

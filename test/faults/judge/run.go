@@ -138,7 +138,10 @@ func (r *run) round(ctx context.Context) (*workload.Round, error) {
 		racers.Go(racer)
 	}
 	racers.Wait()
-	return round, round.Finish(ctx)
+	if err := round.Finish(ctx); err != nil {
+		return round, err
+	}
+	return round, round.AwaitCount(ctx)
 }
 
 func (r *run) judge(ctx context.Context, round *workload.Round) {

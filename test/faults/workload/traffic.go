@@ -43,6 +43,22 @@ func (r *Round) Traffic(ctx context.Context, pause time.Duration) (stop func()) 
 	return clients.stop
 }
 
+// AwaitCount waits a minute for Traffic to count the table afresh, since a recovery is timed up to that.
+func (r *Round) AwaitCount(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	now := history.Now()
+	counted := func(op history.Op) bool {
+		return op.Kind == history.Count && op.Outcome == history.OK && op.Start > now
+	}
+	for !slices.ContainsFunc(r.History().Ops, counted) {
+		if !sleep(ctx, 100*time.Millisecond) {
+			return errors.New("the table cannot be counted")
+		}
+	}
+	return nil
+}
+
 // Watch starts only a client that polls the jobs.
 func (r *Round) Watch(ctx context.Context, node int, pause time.Duration) (stop func()) {
 	clients := newCrowd(ctx)
