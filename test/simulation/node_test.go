@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/shard"
@@ -25,6 +26,11 @@ type logEntry struct {
 type loadPart struct {
 	load  shard.LoadID
 	shard int
+}
+
+type indexVersion struct {
+	prefix  string
+	version mvcc.Timestamp
 }
 
 // node has a replica of every shard, which lags until something makes it catch up.
@@ -115,11 +121,15 @@ func (a *actor) tidy(n *node, oneIn uint64) {
 			if run.Erased > 0 && run.Erased < run.Entries {
 				a.count("run with a rewritten page")
 			}
+			if !run.Version().IsLoad() { // a merge made it
+				a.merged[indexVersion{string(run.Prefix()), run.Version()}] = true
+			}
 			if lot := xxh3.HashSeed(run.First, salt); lot%oneIn == 0 {
 				a.count("run unpacked")
 				chores.Unpack = append(chores.Unpack, run)
 			} else if i < len(stack.Settled) && lot%5 > 0 {
 				a.count("run merged")
+				a.merged[indexVersion{string(run.Prefix()), run.Version()}] = true
 				chores.Merge = append(chores.Merge, run)
 			}
 		}
@@ -128,7 +138,8 @@ func (a *actor) tidy(n *node, oneIn uint64) {
 	a.must(n.machine.Reclaim(a.ctx))
 }
 
-// contentOf is a replica's snapshot. Data below the safe point lacks its version, which a merge may have changed.
+// contentOf is a replica's snapshot. Below the safe point, entries that a merge read or wrote lack
+// their version, and count once: a crash may have left both. All else is as stored.
 func (a *actor) contentOf(n *node, id int) (content []string) {
 	garbage, err := n.machine.Garbage(id, 0)
 	a.must(err)
@@ -142,7 +153,10 @@ func (a *actor) contentOf(n *node, id int) (content []string) {
 	for len(rest) > 0 {
 		if stored := field(); len(stored) > 0 {
 			key, version := mvcc.Decode(stored)
-			content = append(content, fmt.Sprintf("%x@%d=%x", key, max(version, garbage.Safe), field()))
+			if version != 0 && version < garbage.Safe && a.merged[indexVersion{string(key[:codec.PrefixLen]), version}] {
+				stored = mvcc.Bare(key)
+			}
+			content = append(content, fmt.Sprintf("%x=%x", stored, field()))
 		}
 	}
 	return slices.Compact(content)

@@ -50,6 +50,7 @@ type world struct {
 	nodes     []*node
 	logs      [shards][]logEntry
 	prepares  map[loadPart][]shard.LoadFile
+	merged    map[indexVersion]bool // of the runs that any replica's merge has read or written
 
 	statements map[string]*statement // by the job's Source
 	drivers    map[uint64]int        // the living coordinators of each job
@@ -67,7 +68,7 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 		weather:   someWeather(r),
 		ctx:       ctx, dir: dir, fileSize: pick[int64](r, 1, 1<<20), counts: map[string]int{},
 		catalog: new(kv.Memory), fence: fence{view: new(ledger.View), jobs: map[uint64]ledger.Job{}},
-		prepares:   map[loadPart][]shard.LoadFile{},
+		prepares: map[loadPart][]shard.LoadFile{}, merged: map[indexVersion]bool{},
 		statements: map[string]*statement{}, drivers: map[uint64]int{}, epochs: map[ledger.Hold]bool{}, waiters: map[string]bool{},
 	}
 	w.spawn(func(a *actor) {
