@@ -44,4 +44,4 @@ That was not enough for seed 227, so an index build that is struck while buildin
 
 On separate machines the checker passed 11 clock jumps. Counting the causes of aborts in the nodes' logs showed 61 imports denied during the jumps:
 S3 refuses a request signed an hour off, and one node's 403 fails the job. The checker required success only of a job that it saw running when the fault began.
-Both have since been fixed: [the checker](stricter-checker.md), and the node, which now signs by the store's clock.
+Both have since been fixed: [the checker](stricter-checker.md), and the node, which now signs by the store's clock (`ff89def`).
