@@ -45,3 +45,10 @@ That was not enough for seed 227, so an index build that is struck while buildin
 On separate machines the checker passed 11 clock jumps. Counting the causes of aborts in the nodes' logs showed 61 imports denied during the jumps:
 S3 refuses a request signed an hour off, and one node's 403 fails the job. The checker required success only of a job that it saw running when the fault began.
 Both have since been fixed: [the checker](stricter-checker.md), and the node, which now signs by the store's clock (`ff89def`).
+
+## A recovery that nobody counted
+
+A run on separate machines (`908952d`, 54 of 70 faults hit a job) ended with one violation: a job "never ended" after a power loss of all five.
+It had been published 6 s later. A recovery is timed until a client can count the table again, but four counting clients hung for 15 s on dead connections,
+the fifth was in another statement, and the round ended first. The one-machine trials already waited for a count. Since `783d359` these rounds do too, with
+the checker unchanged. The same two plans then hit only 48 jobs, so a third of 200 s followed.
