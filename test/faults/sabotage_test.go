@@ -28,6 +28,7 @@ func TestJudgeCatchesASabotagedCluster(t *testing.T) {
 		"an import ignores the table":                    {[]string{"no-conflict-check"}, load(history.DoomedNight), check.OneWins},
 		"an insert ignores the table":                    {[]string{"no-vacancy-check"}, clash, check.OneWins},
 		"writes ignore a replacing import":               {[]string{"no-staged-key-refusal"}, writeDuringReplace, check.Corrects},
+		"a write takes another row's entry":              {[]string{"no-entry-owner-check"}, shareDuringBuild, check.OneWins},
 		"an import keeps a table that has lost its name": {[]string{"no-name-compare", "no-generation-compare"}, swap, check.JobsEnd},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,6 +73,17 @@ func writeDuringReplace(t *testing.T, c *testcluster.Cluster, round *workload.Ro
 	stop()
 	held.Release()
 	require.Equal(t, history.OK, (<-answer).Outcome)
+}
+
+func shareDuringBuild(t *testing.T, c *testcluster.Cluster, round *workload.Round) {
+	held, answer := c.Hook("before-prepare"), make(chan history.Op)
+	go func() { answer <- round.Submit(t.Context(), 1, workload.IndexBuild) }()
+	held.Reached()
+	stop := round.Traffic(t.Context(), 10*time.Millisecond)
+	await(t, round, func(op history.Op) bool { return op.Kind == history.Share && op.Outcome == history.OK })
+	stop()
+	held.Release()
+	<-answer
 }
 
 func swap(t *testing.T, c *testcluster.Cluster, round *workload.Round) {

@@ -17,6 +17,7 @@ var storage = []Mutation{
 	{"no-sync-before-link", "storage/shard/load.go", "if err := m.Sync();", "if MUTATED {} else if err := m.Sync();"},
 	{"no-read-validation", "storage/shard/validate.go", "!matters && err == nil", "!matters && err == nil || MUTATED"},
 	{"no-first-snapshot-stands", "storage/txn/buffer.go", "m.readAt = earlier.readAt", "if !MUTATED { m.readAt = earlier.readAt }"},
+	{"no-entry-owner-check", "storage/txn/buffer.go", "len(m.Releases) > 0 &&", "len(m.Releases) > 0 && !MUTATED &&"},
 	{"no-replaced-replica-check", "storage/shard/command.go", "h.source.replaced", "h.source.replaced && !MUTATED"},
 	{"no-read-age-check", "storage/shard/read.go", "oldest < s.header.Safe", "oldest < s.header.Safe && !MUTATED"},
 	{"no-lock-check", "storage/shard/read.go", "len(locks) > 0", "len(locks) > 0 && !MUTATED"},

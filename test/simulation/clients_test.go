@@ -27,10 +27,18 @@ func (a *actor) expect(err error, kinds ...fault.Kind) {
 // write is one transaction of a few inserts, updates, deletes and locks. Or it is
 // blind, only inserts, and starts at the commit timestamp of an earlier one.
 func (a *actor) write() {
+	if a.chance(0.2) {
+		a.transact(a.share)
+	} else {
+		a.transact(a.change)
+	}
+}
+
+func (a *actor) transact(change func(table.Table, *transaction) error) {
 	a.mortal = true
 	var rows table.Table
 	start, view := a.timestamp("begin")
-	change, readAt, blind := a.change, start, false
+	readAt, blind := start, false
 	if rows.Txn = txn.Driven(start, view, a); a.chance(0.25) {
 		if n := len(a.spares); n > 0 {
 			i := max(n-1-a.rand.IntN(4), 0)
@@ -112,23 +120,50 @@ type stamp struct {
 
 func (a *actor) change(rows table.Table, t *transaction) error {
 	id := a.someID()
-	key := rows.Codec.AppendRowKey(nil, (&row{id}).values())
-	value, found, err := rows.Txn.Get(a.ctx, key)
+	before, err := a.get(rows, id)
 	if err != nil {
 		return err
 	}
-	var before *row
-	if found {
-		before = new(a.decode(rows.Codec, entry{0, key, value}))
-		a.values = append(a.values, before[aColumn], before[bColumn])
+	return a.replace(rows, t, id, before, a.changed(id, before))
+}
+
+// share gives a row's values to a new row, and then writes the first again. So it touches each value twice.
+func (a *actor) share(rows table.Table, t *transaction) error {
+	id, second := a.someID(), a.fresh()
+	first, err := a.get(rows, id)
+	if first == nil {
+		return err
 	}
-	after := a.changed(id, before)
+	if err := a.replace(rows, t, second, nil, &row{second, first[aColumn], first[bColumn]}); err != nil {
+		return err
+	}
+	if err := a.replace(rows, t, id, first, nil); err != nil {
+		return err
+	}
+	return a.replace(rows, t, id, nil, first)
+}
+
+func (a *actor) get(rows table.Table, id int64) (*row, error) {
+	key := rows.Codec.AppendRowKey(nil, (&row{id}).values())
+	value, found, err := rows.Txn.Get(a.ctx, key)
+	if !found {
+		return nil, err
+	}
+	r := new(a.decode(rows.Codec, entry{0, key, value}))
+	a.values = append(a.values, r[aColumn], r[bColumn])
+	return r, nil
+}
+
+func (a *actor) replace(rows table.Table, t *transaction, id int64, before, after *row) (err error) {
 	if after == before { // SELECT … FOR UPDATE
-		rows.Txn.Locking().Cover(key)
+		rows.Txn.Locking().Cover(rows.Codec.AppendRowKey(nil, (&row{id}).values()))
 	} else {
 		err = table.NewWriter(rows).Change(a.ctx, before.values(), after.values())
 	}
-	if _, duplicate := errors.AsType[*table.Duplicate](err); duplicate {
+	if d, duplicate := errors.AsType[*table.Duplicate](err); duplicate {
+		if index := rows.Codec.Schema.Indexes[d.Index]; index.WriteOnly {
+			return fmt.Errorf("wrong answer: the unfinished index %s called a row a duplicate", index.Name)
+		}
 		return nil
 	}
 	t.record(id, before, nil)

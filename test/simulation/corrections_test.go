@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/table"
 )
 
 // between is the condition that a column's value lies in a range.
@@ -92,8 +93,23 @@ func (c *coordinator) stageDraft() (err error) {
 	})
 	if job.FillVersion(revision); err == nil {
 		c.job, c.plan = job, whole.Correcting()
+		for _, r := range c.statement.rows {
+			c.spawn(func(a *actor) { a.chase(r[idColumn]) })
+		}
 	}
 	return err
+}
+
+// chase deletes a row of a job's input, some time after the draft has begun to guard it.
+func (a *actor) chase(id int64) {
+	a.sleep(a.rand.IntN(pollEvery))
+	a.transact(func(rows table.Table, t *transaction) error {
+		before, err := a.get(rows, id)
+		if before == nil {
+			return err
+		}
+		return a.replace(rows, t, id, before, nil)
+	})
 }
 
 // correct takes the steps of the shards' tasks. It passes on the stored rows that go, and returns those of the input that come.

@@ -30,7 +30,7 @@ func (f *fixture) requireExactIndex() {
 }
 
 func TestHarmlessWritesDuringABuild(t *testing.T) {
-	for _, step := range []string{"after-claim", "before-prepare", "before-publish", "before-link"} {
+	for _, step := range buildSteps {
 		t.Run(step, func(t *testing.T) {
 			f := on(t, shared.Get(t), createPlainTable)
 			f.exec(f.importOf(100))

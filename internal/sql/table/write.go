@@ -13,7 +13,7 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// Duplicate says that a row cannot be written, because another has its value in a unique index.
+// Duplicate says that a row cannot be written, because another has its value in a published unique index.
 type Duplicate struct {
 	Index int
 	// Last is set if no other unique index is checked after this one.
@@ -31,8 +31,10 @@ func (d *Duplicate) Error() string { return d.message }
 // write the same key, so one of them fails when it commits.
 type Writer struct {
 	Table
-	// checkOrder lists the indexes as MySQL checks them, those that allow NULL last.
+	// checkOrder lists the published unique indexes as MySQL checks them, those that allow NULL last.
 	checkOrder []int
+	// unfinished lists those that are being built. Their build may fail, so they decide nothing: a write that meets one must wait.
+	unfinished []int
 	// known holds keys of unique indexes that were read ahead, as the statement has since left them.
 	known map[string]txn.Item
 }
@@ -42,7 +44,11 @@ func NewWriter(t Table) *Writer {
 	w, s := &Writer{Table: t, known: map[string]txn.Item{}}, t.Codec.Schema
 	for _, nullable := range []bool{false, true} {
 		for i, index := range s.Indexes {
-			if index.Unique && nullable == slices.ContainsFunc(index.Columns, func(position int) bool { return s.Columns[position].Nullable }) {
+			switch {
+			case !index.Unique || nullable != slices.ContainsFunc(index.Columns, func(position int) bool { return s.Columns[position].Nullable }):
+			case index.WriteOnly:
+				w.unfinished = append(w.unfinished, i)
+			default:
 				w.checkOrder = append(w.checkOrder, i)
 			}
 		}
@@ -92,7 +98,7 @@ func (w *Writer) NotCurrent() error {
 }
 
 // Change replaces the row before with the row after. It inserts if before is nil,
-// and deletes if after is. The error for a value that is taken is a *Duplicate.
+// and deletes if after is. The error for a value that is taken is a *Duplicate, or a conflict if only an unfinished index has it.
 // It refuses a before that is not the current row, since it would remove the wrong entries.
 func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error {
 	if err := checkRemoval(w.Codec.Schema, before, after); err != nil {
@@ -113,7 +119,7 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 	}
 	var claimed []int
 	var keys [][]byte
-	for _, index := range w.checkOrder {
+	for _, index := range slices.Concat(w.checkOrder, w.unfinished) {
 		if fresh != nil && w.exclusive(index, after) && (old == nil || !bytes.Equal(old[index].Key, fresh[index].Key)) {
 			claimed, keys = append(claimed, index), append(keys, fresh[index].Key)
 		}
@@ -204,7 +210,10 @@ func (w *Writer) delete(index int, record Record) error {
 }
 
 func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []codec.Value) error {
-	if index != 0 && w.Txn.Moving && w.overtaken(index, holder) {
+	s := w.Codec.Schema
+	if s.Indexes[index].WriteOnly {
+		return fault.New(fault.Conflict, "another row has the value '%.192s' in index %s, which is being built", w.Codec.DescribeRow(index, row), s.Indexes[index].Name)
+	} else if index != 0 && w.Txn.Moving && w.overtaken(index, holder) {
 		return fault.New(fault.Conflict, "another transaction wrote the same row first")
 	} else if index != 0 {
 		rows, err := w.rowsOf(ctx, index, []Record{holder})
@@ -213,7 +222,6 @@ func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []
 		}
 		holder = rows[0]
 	}
-	s := w.Codec.Schema
 	d := &Duplicate{Index: index, Last: index == w.checkOrder[len(w.checkOrder)-1], Existing: make([]codec.Value, len(s.Columns))}
 	d.message = fmt.Sprintf("Duplicate entry '%.192s' for key '%s.%s'", w.Codec.DescribeRow(index, row), s.Name, s.Indexes[index].Name)
 	if err := w.Codec.DecodeRow(d.Existing, holder.Key, holder.Value, nil); err != nil {

@@ -68,6 +68,10 @@ func (b *buffer) get(key []byte) *write {
 func (b *buffer) add(m write) error {
 	size := b.size
 	if earlier := b.get(m.Key); earlier != nil {
+		// An index that is being built hides its old rows' entries, so this transaction may have given the value to a second row.
+		if earlier.Op == shard.Put && len(m.Releases) > 0 && !bytes.Equal(m.Releases, earlier.Value) {
+			return fault.New(fault.Conflict, "two rows have one value in a unique index")
+		}
 		m.Releases = earlier.Releases // only the first write met what others left there
 		size -= sizeOf(&earlier.Mutation)
 		m.readAt = earlier.readAt

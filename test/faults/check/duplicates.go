@@ -60,5 +60,5 @@ func (c *checker) duplicates() {
 
 // mayRepeat reports whether an operation's key can be taken.
 func mayRepeat(op history.Op) bool {
-	return slices.Contains([]history.Kind{history.Clash, history.Restore, history.Put}, op.Kind) || op.Kind == history.Insert && op.Night == history.ContestedNight
+	return slices.Contains([]history.Kind{history.Clash, history.Share, history.Restore, history.Put}, op.Kind) || op.Kind == history.Insert && op.Night == history.ContestedNight
 }

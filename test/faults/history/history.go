@@ -58,6 +58,7 @@ const (
 	Read     Kind = "read"     // the tag of row Key was Value
 	Insert   Kind = "insert"   // of Row; with a Night, it has one of that night's codes
 	Clash    Kind = "clash"    // an insert of Row, whose key Value an imported row has
+	Share    Kind = "share"    // one transaction gave an imported row's tag to Row, wrote the imported row again, and deleted Row
 	Retag    Kind = "retag"    // set the tag of imported row Key to Value, and Changed so many rows
 	Delete   Kind = "delete"   // of imported row Key, which Changed so many rows
 	Restore  Kind = "restore"  // an insert of imported row Key, with the tag Value

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -88,6 +89,20 @@ func (c client) clash(ctx context.Context) {
 	c.record(history.Op{Kind: history.Clash, Node: c.node, Row: row, Value: row[column]}, func(*history.Op) error {
 		_, err := c.ask(ctx, insertRow, arguments(row)...)
 		return err
+	})
+}
+
+// share lets two rows have one tag inside a transaction that, in the end, changes nothing. So it can fail no build.
+func (c client) share(ctx context.Context) {
+	first, second := c.row(BaseNight, c.random.IntN(c.Rows)), c.newRow()
+	second[history.Tag] = first[history.Tag]
+	level := []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}[c.random.IntN(3)]
+	values := func(row []string) string {
+		return "INTO $db.parcels (" + rowColumns + ") VALUES ('" + strings.Join(row, "', '") + "')"
+	}
+	c.record(history.Op{Kind: history.Share, Node: c.node, Row: second}, func(*history.Op) error {
+		return c.transact(ctx, "SET TRANSACTION ISOLATION LEVEL "+level, "BEGIN",
+			"INSERT "+values(second), "REPLACE "+values(first), "DELETE FROM $db.parcels WHERE id = "+second[history.ID]+c.neverAJob())
 	})
 }
 

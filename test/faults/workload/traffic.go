@@ -39,6 +39,7 @@ func (r *Round) Traffic(ctx context.Context, pause time.Duration) (stop func()) 
 		}, r.correctionSteps()...) {
 			clients.loop(r.client(node, node<<8|i), pause, steps...)
 		}
+		clients.loop(r.client(node, node<<8|0xff), pause, client.share)
 	}
 	return clients.stop
 }
@@ -169,27 +170,30 @@ func (c client) transfer(ctx context.Context) {
 	accounts, amount := c.random.Perm(history.Accounts), 1+c.random.IntN(100)
 	row := []string{fmt.Sprint(c.serial.Add(1)), fmt.Sprint(accounts[0]), fmt.Sprint(accounts[1]), fmt.Sprint(amount)}
 	c.record(history.Op{Kind: history.Transfer, Node: c.node, Row: row, Killed: c.killed}, func(*history.Op) error {
-		conn, err := c.connect(ctx, c.node)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		for _, statement := range []string{
-			"BEGIN",
+		return c.transact(ctx, "BEGIN",
 			fmt.Sprintf("UPDATE $db.accounts SET balance = balance - %d WHERE id = %d", amount, accounts[0]),
 			fmt.Sprintf("UPDATE $db.accounts SET balance = balance + %d WHERE id = %d", amount, accounts[1]),
-			"INSERT INTO $db.transfers VALUES (" + strings.Join(row, ", ") + ")",
-		} {
-			if _, err := c.query(ctx, conn, statement); err != nil {
-				hangUp(conn)
-				return errors.Join(errNotSent, err)
-			}
-		}
-		if err = c.commit(ctx, conn, "COMMIT"); err != nil {
-			hangUp(conn)
-		}
-		return err
+			"INSERT INTO $db.transfers VALUES ("+strings.Join(row, ", ")+")")
 	})
+}
+
+// transact runs the statements of a transaction, and commits it.
+func (c client) transact(ctx context.Context, statements ...string) error {
+	conn, err := c.connect(ctx, c.node)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for _, statement := range statements {
+		if _, err := c.query(ctx, conn, statement); err != nil {
+			hangUp(conn)
+			return errors.Join(errNotSent, err)
+		}
+	}
+	if err = c.commit(ctx, conn, "COMMIT"); err != nil {
+		hangUp(conn)
+	}
+	return err
 }
 
 func (c client) total(ctx context.Context) {
