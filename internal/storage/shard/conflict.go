@@ -206,7 +206,7 @@ func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (m
 // stepsBeforeSeek is how many keys one side of a merge passes before a seek is cheaper.
 const stepsBeforeSeek = 24
 
-// merge walks a load's file and the store side by side.
+// merge walks a load's file and the store side by side. A failed read is an error, not the end.
 func merge(f, iter *packed.Iter, found *findings, collides judge) error {
 	f.First()
 	iter.First()
@@ -232,7 +232,7 @@ func merge(f, iter *packed.Iter, found *findings, collides judge) error {
 			f.Next()
 		}
 	}
-	return nil
+	return errors.Join(f.Error(), iter.Error())
 }
 
 // replay goes through every key that writers have touched since the index

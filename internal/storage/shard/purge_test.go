@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/data/mvcc"
@@ -64,5 +66,42 @@ func TestARunIsNeverMissingWhileAPurgeReplacesIt(t *testing.T) {
 			}
 			require.EqualValues(t, 1, slices.Concat(r.lanes()...)[0].Entries)
 		})
+	}
+}
+
+func TestAPurgeThatMeetsAReadErrorBringsNothingBack(t *testing.T) {
+	const rows = 3000
+	for failing, met := int64(1), true; met; failing++ {
+		r := newRig(t)
+		r.small = true
+		var names []string
+		var puts []Mutation
+		for i := range rows {
+			names = append(names, fmt.Sprintf("%05d", i))
+			puts = append(puts, put(names[i], fmt.Sprintf("%016x", xxh3.HashString(names[i]))))
+		}
+		r.write(puts...)
+		require.NoError(t, r.db.Flush())
+		load := r.claim(false)
+		r.stageDeletions(load, names...)
+		r.publishAll(load)
+		r.collectAll(r.now())
+		require.NoError(t, errors.Join(r.db.Flush(), r.Sync()))
+		r.crash() // which empties the cache
+
+		var reads atomic.Int64
+		r.onDisk.Store(new(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && reads.Add(1) == failing {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		err := r.purge(t.Context(), r.shard(testShard))
+		r.onDisk.Store(nil)
+		if met = reads.Load() >= failing; !met {
+			require.NoError(t, err)
+			require.Greater(t, failing, int64(4), "the purge hardly read the disk")
+		}
+		r.sees(r.snapshot())
 	}
 }
