@@ -16,7 +16,8 @@ const (
 	crashBytes = 3000
 )
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: )`)
+// crash also finds a panic that the member recovered from.
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: )| panicked\b`)
 
 // Log returns all that a member has logged.
 func (c *Cluster) Log(name string) string {
@@ -26,7 +27,7 @@ func (c *Cluster) Log(name string) string {
 	return string(text)
 }
 
-// reportLogs fails the test if a member has crashed, and shows the logs if the test has failed.
+// reportLogs fails the test if a member has crashed or panicked, and shows the logs if the test has failed.
 func reportLogs(t testing.TB, cluster *local.Cluster) {
 	for _, m := range cluster.Members {
 		text, _ := os.ReadFile(cluster.LogFile(m)) // missing if the member never started

@@ -113,17 +113,23 @@ func (it *Iter) enter(prefix []byte) {
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
 	}
-	if len(lanes) > 0 && it.records == nil {
-		var err error
-		if it.records, err = it.plain.Clone(pebble.CloneOptions{IterOptions: recordBounds()}); err != nil {
-			it.err = err
-			return
-		}
+	if len(lanes) > 0 && !it.openRecords() {
+		return
 	}
 	for _, lane := range lanes {
 		p := newPlace(lane, it.records, it.only)
 		p.denied, it.places = it.denied, append(it.places, p)
 	}
+}
+
+// openRecords reports whether the runs' records can be read.
+func (it *Iter) openRecords() bool {
+	if it.records == nil {
+		var err error
+		it.records, err = it.plain.Clone(pebble.CloneOptions{IterOptions: recordBounds()})
+		it.err = cmp.Or(it.err, err)
+	}
+	return it.records != nil
 }
 
 func (it *Iter) leave() {

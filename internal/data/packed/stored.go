@@ -72,6 +72,9 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 }
 
 func (it *Iter) eachRecord(run *Run, visit func(key, value []byte) error) error {
+	if !it.openRecords() { // a reader needs none, if all runs are unpacked
+		return it.err
+	}
 	for more := it.records.SeekGE(run.Records().Start); more && bytes.HasPrefix(it.records.Key(), run.id[:]); more = it.records.Next() {
 		value, err := it.records.ValueAndErr()
 		if err = cmp.Or(err, visit(it.records.Key(), value)); err != nil {

@@ -48,3 +48,22 @@ func TestReplicasThatReadDifferentlyHashDifferently(t *testing.T) {
 		require.Equal(t, h, hash(r, s), "%s, with writes after the snapshot", name)
 	}
 }
+
+func TestAnIndexWithOnlyUnpackedDeletionsHasAHash(t *testing.T) {
+	hash := func(deleted string) uint64 {
+		r := newRig(t)
+		r.small = true
+		r.write(put("a", "1"), put("b", "2"))
+		load := r.claim(false)
+		r.stageDeletions(load, deleted)
+		r.publishAll(load)
+		c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, c.Close()) }()
+		h, err := c.HashStored(t.Context())
+		require.NoError(t, err)
+		return h
+	}
+	require.Equal(t, hash("a"), hash("a"))
+	require.NotEqual(t, hash("a"), hash("b"))
+}

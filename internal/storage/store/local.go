@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"bulkhead/internal/base/memory"
@@ -14,7 +15,7 @@ import (
 
 // withCursor runs use on a cursor of this node's replica, once that holds the whole snapshot.
 func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use func(context.Context, *shard.Cursor) error) error {
-	return s.use(ctx, func(ctx context.Context) error {
+	return s.use(ctx, func(ctx context.Context) (err error) {
 		if err := s.host.ReadBarrier(ctx, id); err != nil {
 			return err
 		}
@@ -22,11 +23,8 @@ func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use fun
 		if err != nil {
 			return err
 		}
-		if err := use(ctx, cursor); err != nil {
-			_ = cursor.Close() // the visitor's own error is the one that its caller looks for
-			return err
-		}
-		return cursor.Close()
+		defer func() { err = cmp.Or(err, cursor.Close()) }() // the visitor's own error is the one that its caller looks for
+		return use(ctx, cursor)
 	})
 }
 
