@@ -107,3 +107,23 @@ func TestWildcardsPassOverWhatWritersLeave(t *testing.T) {
 	}
 	require.Equal(t, "2 files, 0 skipped, 3 ignored, 6 rows", fileCounts(c.load(c.url("out/**"), "")))
 }
+
+func TestUndoingAReloadLeavesTheFirstLoadRemembered(t *testing.T) {
+	for name, patterns := range map[string][2]string{"same files": {"a.csv", "a.csv"}, "more files": {"a.csv", "*.csv"}, "fewer files": {"*.csv", "a.csv"}} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), generatedKey)
+			c.write("a.csv", numbered(0, 5))
+			c.write("b.csv", numbered(5, 7))
+			first := c.load(c.url(patterns[0]), "")
+			last := c.lines("SELECT MAX(k) FROM t")[0]
+			c.load(c.url(patterns[1]), "reload")
+			c.load(c.url(patterns[1]), "reload")
+			c.lines("DELETE FROM t WHERE k > %s", last)
+			c.refused(importOf(c.url(patterns[1]), ""), "job "+first["job_id"])
+
+			c.lines("INSERT INTO t (id) VALUES (-1)")
+			c.lines("DELETE FROM t WHERE k <= %s", last)
+			c.load(c.url(patterns[1]), "")
+		})
+	}
+}

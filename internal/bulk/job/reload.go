@@ -25,8 +25,8 @@ func (c *coordinator) withoutLoaded(ctx context.Context, table schema.TableID, o
 	if !c.spec.Options.SkipLoaded {
 		return objects, nil
 	}
-	earlier, err := c.loadedFiles(table).Find(ctx, objects)
-	return slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return earlier[o.URL] != 0 }), err
+	earlier, err := c.loadedFiles(table).Find(ctx, "", objects)
+	return slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return len(earlier[o.URL]) > 0 }), err
 }
 
 // guardReload keeps a file from being loaded twice. Call it with the table held: it refuses
@@ -39,12 +39,12 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (finish fun
 	files := c.loadedFiles(p.Table.ID)
 	var refusal error
 	if p.Options.SkipLoaded || !p.Options.Reload && p.Removes == nil && p.Repeats(true) != plan.RepeatsCollide {
-		earlier, err := c.loadedBefore(ctx, p)
+		earlier, err := files.Find(ctx, p.Listing, p.Objects())
 		if err != nil {
 			return nil, err
 		}
 		if p.Options.SkipLoaded {
-			p.Skip(func(o source.Object) bool { return earlier[o.URL] != 0 })
+			p.Skip(func(o source.Object) bool { return len(earlier[o.URL]) > 0 })
 			c.progress.measure(p)
 		} else if err := files.ForgetDeleted(ctx, p.Objects(), earlier); err != nil {
 			return nil, err
@@ -87,23 +87,8 @@ func keysBetween(p *plan.Plan, first, last codec.Value) *txn.Span {
 	return &txn.Span{Lo: table.AppendValues(nil, 0, []codec.Value{first}), Hi: codec.After(table.AppendValues(nil, 0, []codec.Value{last}))}
 }
 
-// loadedBefore asks for the listing as a whole first. That is all that is known of jobs before 0.4.
-func (c *coordinator) loadedBefore(ctx context.Context, p *plan.Plan) (map[string]uint64, error) {
-	job, err := c.Catalog.Loaded(ctx, p.Table.ID, p.Listing)
-	if err != nil {
-		return nil, err
-	} else if job == 0 {
-		return c.loadedFiles(p.Table.ID).Find(ctx, p.Objects())
-	}
-	earlier := map[string]uint64{}
-	for _, o := range p.Objects() {
-		earlier[o.URL] = job
-	}
-	return earlier, nil
-}
-
-func reloadRefusal(p *plan.Plan, earlier map[string]uint64) error {
-	again := slices.DeleteFunc(p.Objects(), func(o source.Object) bool { return earlier[o.URL] == 0 || o.Size == 0 })
+func reloadRefusal(p *plan.Plan, earlier loaded.Loads) error {
+	again := slices.DeleteFunc(p.Objects(), func(o source.Object) bool { return len(earlier[o.URL]) == 0 || o.Size == 0 })
 	if len(again) == 0 {
 		return nil
 	}
@@ -113,5 +98,5 @@ func reloadRefusal(p *plan.Plan, earlier map[string]uint64) error {
 	}
 	return fault.New(fault.BadInput, "job %d already loaded %s into %s%s, and no key of the table would notice the rows a second time: "+
 		"add the option skip_loaded to leave such files out, or reload if their rows were deleted or are wanted twice",
-		earlier[again[0].URL], again[0].URL, p.Table.Name, others)
+		slices.Max(earlier[again[0].URL]), again[0].URL, p.Table.Name, others)
 }

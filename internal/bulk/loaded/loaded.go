@@ -2,7 +2,7 @@
 //
 // A job saves one record before it publishes: a head, and 16 bytes for each file. Records lie in
 // the table's own key range, so they are replicated like its rows and go with them. One counts from the
-// moment that the catalog maps its listing to its job, which the publish does.
+// moment that the catalog maps its listing to its job, which the publish does. A reload's record names the job that it displaces there.
 package loaded
 
 import (
@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"maps"
 	"slices"
 	"time"
 
@@ -58,6 +57,17 @@ type head struct {
 	Parts       int
 	// Rows, if known, has the primary keys of the job's rows and of no others.
 	Rows *txn.Span `cbor:",omitempty"`
+	// Displaced is the job that had last published the same listing.
+	Displaced uint64 `cbor:",omitempty"`
+}
+
+// Loads has, by URL, the jobs that published each file that any did.
+type Loads map[string][]uint64
+
+func (l Loads) add(url string, job uint64) {
+	if !slices.Contains(l[url], job) {
+		l[url] = append(l[url], job)
+	}
 }
 
 // Files is one table's records. Its methods take objects that are sorted by URL.
@@ -114,10 +124,10 @@ func (f Files) headsFrom(ctx context.Context, tx *txn.Txn, o source.Object) (hea
 	}
 }
 
-// Find returns, by URL, the last job that published each of the objects that any did.
+// Find returns the loads of the objects. Their listing, if it is given, is all that is known of jobs before 0.4.
 // The answer lasts only while the caller holds the table.
-func (f Files) Find(ctx context.Context, objects []source.Object) (map[string]uint64, error) {
-	found := map[string]uint64{}
+func (f Files) Find(ctx context.Context, listing string, objects []source.Object) (Loads, error) {
+	found := Loads{}
 	if len(objects) == 0 {
 		return found, nil
 	}
@@ -131,6 +141,24 @@ func (f Files) Find(ctx context.Context, objects []source.Object) (map[string]ui
 	heads, err := f.headsFrom(ctx, tx, objects[0])
 	if err != nil {
 		return nil, err
+	}
+	publishers := map[string][]uint64{} // by listing
+	publishersOf := func(listing string) (_ []uint64, err error) {
+		if _, asked := publishers[listing]; !asked {
+			publishers[listing], err = f.publishers(ctx, listing, heads)
+		}
+		return publishers[listing], err
+	}
+	if listing != "" {
+		jobs, err := publishersOf(listing)
+		if err != nil {
+			return nil, err
+		}
+		for _, job := range jobs {
+			for _, o := range objects {
+				found.add(o.URL, job)
+			}
+		}
 	}
 	var keys [][]byte
 	owners := map[string]head{}
@@ -148,7 +176,6 @@ func (f Files) Find(ctx context.Context, objects []source.Object) (map[string]ui
 	for _, o := range objects {
 		urls[digestOf(o)] = o.URL
 	}
-	publishers := map[string]uint64{} // by listing
 	for batch := range slices.Chunk(keys, partsAtOnce) {
 		parts, err := tx.BatchGet(ctx, batch)
 		if err != nil {
@@ -161,18 +188,35 @@ func (f Files) Find(ctx context.Context, objects []source.Object) (map[string]ui
 				if !listed {
 					continue
 				}
-				if _, asked := publishers[h.Listing]; !asked {
-					if publishers[h.Listing], err = f.Catalog.Loaded(ctx, f.Table, h.Listing); err != nil {
-						return nil, err
-					}
-				}
-				if publishers[h.Listing] == h.Job {
-					found[url] = max(found[url], h.Job)
+				if jobs, err := publishersOf(h.Listing); err != nil {
+					return nil, err
+				} else if slices.Contains(jobs, h.Job) {
+					found.add(url, h.Job)
 				}
 			}
 		}
 	}
 	return found, nil
+}
+
+// publishers returns the jobs that published a listing. The catalog has only the last.
+func (f Files) publishers(ctx context.Context, listing string, heads []head) (jobs []uint64, err error) {
+	last, err := f.Catalog.Loaded(ctx, f.Table, listing)
+	if last == 0 {
+		return nil, err
+	}
+	for _, h := range heads {
+		if h.Listing != listing {
+			continue
+		}
+		if h.Displaced != 0 {
+			jobs = append(jobs, h.Displaced)
+		}
+		if h.Job < last && h.Rows != nil { // 0.4 named no displaced job. If this one failed, its keys are empty.
+			jobs = append(jobs, h.Job)
+		}
+	}
+	return append(jobs, last), nil
 }
 
 // Save writes the record of a job that holds the table, and that will publish with the listing.
@@ -212,6 +256,10 @@ func (f Files) save(ctx context.Context, job catalog.Job, listing string, object
 		}
 	}
 	h := head{Job: job.ID, Version: job.Version, Listing: listing, Rows: rows, First: []byte(bound(objects[0])), Last: []byte(bound(objects[len(objects)-1]))}
+	displaced, unread := f.Catalog.Loaded(ctx, f.Table, listing)
+	if h.Displaced = displaced; unread != nil {
+		return unread
+	}
 	for files := range slices.Chunk(objects, filesPerPart) {
 		part := make([]byte, 0, len(files)*len(digest{}))
 		for _, o := range files {
@@ -228,8 +276,8 @@ func (f Files) save(ctx context.Context, job catalog.Job, listing string, object
 	return tx.CommitInBackground(ctx)
 }
 
-// ForgetDeleted takes out of what Find gave the files of jobs whose rows are known to be gone, so that none could be doubled.
-func (f Files) ForgetDeleted(ctx context.Context, objects []source.Object, found map[string]uint64) error {
+// ForgetDeleted takes out of what Find gave the jobs whose rows are known to be gone, so that none could be doubled.
+func (f Files) ForgetDeleted(ctx context.Context, objects []source.Object, found Loads) error {
 	if len(found) == 0 {
 		return nil
 	}
@@ -249,16 +297,19 @@ func (f Files) ForgetDeleted(ctx context.Context, objects []source.Object, found
 		return err
 	}
 	heads, err := f.headsFrom(ctx, tx, objects[0])
-	jobs := slices.Compact(slices.Sorted(maps.Values(found)))
+	gone := map[uint64]bool{}
+	for _, jobs := range found {
+		for _, job := range jobs {
+			gone[job] = false
+		}
+	}
 	for _, h := range heads {
-		if h.Rows == nil || !slices.Contains(jobs, h.Job) {
-			continue
+		if _, counts := gone[h.Job]; counts && h.Rows != nil && err == nil {
+			gone[h.Job], err = isEmpty(*h.Rows)
 		}
-		if empty, err := isEmpty(*h.Rows); err != nil {
-			return err
-		} else if empty {
-			maps.DeleteFunc(found, func(_ string, job uint64) bool { return job == h.Job })
-		}
+	}
+	for url, jobs := range found {
+		found[url] = slices.DeleteFunc(jobs, func(job uint64) bool { return gone[job] })
 	}
 	return err
 }
