@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -20,7 +19,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 	c.progress.enter(phaseClaim)
 	deadline := time.Now().Add(c.spec.LockWait)
 	for !c.job.Claimed {
-		if p.IndexBuild && p.Table.ID != c.job.Table && !onlyIndexes(*c.spec.Change) {
+		if p.IndexBuild && p.Table.ID != c.job.Table && !c.spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.job.Name())
 		}
 		// The plan is saved first, so that a claimed job always has the one that it claimed with.
@@ -52,11 +51,6 @@ func (c *coordinator) savePlan(ctx context.Context, p *plan.Plan) error {
 		return err
 	}
 	return c.Catalog.SavePlan(ctx, c.hold, encoded)
-}
-
-// onlyIndexes reports whether a change means the same on any table. A column takes its table's collation.
-func onlyIndexes(change schema.Change) bool {
-	return !slices.ContainsFunc(change.Clauses, func(c schema.Clause) bool { return c.Op != schema.AddIndex && c.Op != schema.DropIndex })
 }
 
 func (c *coordinator) permit(users catalog.Users) error {

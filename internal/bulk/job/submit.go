@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -37,6 +38,8 @@ type Migration struct {
 	Change   schema.Change
 	Access   catalog.Access
 	LockWait time.Duration
+	// Turn is the statement's place in the queue, if it has waited already.
+	Turn fence.Turn
 }
 
 // Import records a job in the catalog, and starts to coordinate it on this node. It returns before any file
@@ -90,7 +93,7 @@ func (i Import) check(spec plan.Spec) error {
 
 // BuildIndexes starts a job as Import does. The change is made when that publishes, and not at all if it fails.
 func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, error) {
-	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String()}
+	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn}
 	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait})
 }
 

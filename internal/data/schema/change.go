@@ -93,6 +93,11 @@ func (c Change) each(apply func(Clause) error, ops ...Op) error {
 	return nil
 }
 
+// OnlyIndexes reports whether a change means the same on any table. A column takes its table's collation.
+func (c Change) OnlyIndexes() bool {
+	return !slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op != AddIndex && c.Op != DropIndex })
+}
+
 // String names the clauses, for job lists.
 func (c Change) String() string {
 	parts := make([]string, len(c.Clauses))

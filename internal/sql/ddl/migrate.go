@@ -22,7 +22,11 @@ func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Dura
 	if err := session.Commit(call.Context); err != nil {
 		return err
 	}
-	return r.Catalog.Migrate(call, m, func(users catalog.Users) error { return statement.Recheck(call.Access(), users) }, wait)
+	return r.Catalog.Migrate(call, m, permit(call), wait)
+}
+
+func permit(call *statement.Call) fence.Permit {
+	return func(users catalog.Users) error { return statement.Recheck(call.Access(), users) }
 }
 
 func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
@@ -42,40 +46,69 @@ func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
 	if err := call.Require(name, privilege); err != nil {
 		return err
 	}
-	// Whether the change needs a job may itself change while it waits, and it then queues again.
+	// A statement loses its place only if this node is out of touch for long. It then queues again.
 	deadline := time.Now().Add(session.LockWait(call.Context))
 	for {
-		err := r.alterOnce(call, name, stmt, max(time.Until(deadline), time.Millisecond))
+		build, err := r.alterOnce(call, name, stmt, max(time.Until(deadline), time.Millisecond))
+		if err == nil && build.ID != 0 {
+			// Only KILL cancels a build. It outlives its client, and another node resumes it if this one stops.
+			_, err = statement.Await(call, r.Catalog, build.ID, func() bool { return call.Killed() && !r.Bulk.Stopping() })
+		}
 		if !fault.Is(err, fault.SchemaChanged) || time.Now().After(deadline) {
 			return err
 		}
 	}
 }
 
-// alterOnce makes a change with one catalog write or, if it adds indexes, with a job that builds them.
-func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.AlterTable, wait time.Duration) error {
+// alterOnce makes a change with one catalog write or, if it adds indexes, returns the job that builds them.
+// Earlier waiters may change what a statement means, and whether it is valid, so it is read at its turn.
+// Only a plain index build, which means the same on any table, waits as a job.
+func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.AlterTable, wait time.Duration) (build catalog.Job, err error) {
 	t, err := call.Table(name)
 	if err != nil {
-		return err
+		return build, err
 	}
-	if parts := stmt.Statements; len(parts) == 1 && parts[0].AutoIncSpec != nil {
-		first, err := readAutoIncrement(ast.String(parts[0].AutoIncSpec.Value))
-		return errors.Join(err, r.Catalog.RaiseAutoIncrement(call, t, first))
+	if !setsAutoIncrement(stmt) {
+		change, needsBuild, err := checkedChange(call.Context, t, stmt)
+		if fault.Is(err, fault.Unsupported) || err == nil && len(change.Clauses) == 0 {
+			return build, err
+		} else if err == nil && needsBuild && change.OnlyIndexes() {
+			return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
+		}
+	}
+	err = r.Catalog.AtTurn(call, "ALTER TABLE", name, permit(call), wait, func(turn fence.Turn) (err error) {
+		build, err = r.alterInTurn(call, name, stmt, turn, wait)
+		return err
+	})
+	return build, err
+}
+
+func setsAutoIncrement(stmt *ast.AlterTable) bool {
+	return len(stmt.Statements) == 1 && stmt.Statements[0].AutoIncSpec != nil
+}
+
+func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt *ast.AlterTable, turn fence.Turn, wait time.Duration) (build catalog.Job, err error) {
+	t, err := call.Table(name)
+	if err != nil {
+		return build, err
+	}
+	if setsAutoIncrement(stmt) {
+		first, err := readAutoIncrement(ast.String(stmt.Statements[0].AutoIncSpec.Value))
+		return build, errors.Join(err, r.Catalog.RaiseAutoIncrement(call, t, first))
 	}
 	change, needsBuild, err := checkedChange(call.Context, t, stmt)
-	switch {
-	case err != nil || len(change.Clauses) == 0:
-		return err
-	case needsBuild:
-		return r.buildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
+	if err != nil {
+		return build, err
+	} else if needsBuild {
+		return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait, Turn: turn})
 	}
-	return r.migrate(call, fence.Alter(name, func(current *schema.Table) (schema.Change, error) {
+	return build, r.migrate(call, fence.Alter(name, func(current *schema.Table) (schema.Change, error) {
 		if current.ID == t.ID && current.Generation == t.Generation {
 			return change, nil
 		}
 		reread, _, err := checkedChange(call.Context, current, stmt)
 		return reread, err
-	}), wait)
+	}).In(turn), wait)
 }
 
 func checkedChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change schema.Change, needsBuild bool, err error) {
@@ -88,17 +121,6 @@ func checkedChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (cha
 	}
 	_, needsBuild = schema.Building(t, final)
 	return change, needsBuild, checkExpressions(ctx, final)
-}
-
-func (r *Runner) buildIndexes(call *statement.Call, m job.Migration) error {
-	submitted, err := r.Bulk.BuildIndexes(call, m)
-	if err != nil {
-		return err
-	}
-	// Only KILL cancels a build. It outlives its client, and another node resumes it if this one stops.
-	killed := func() bool { return call.Killed() && !r.Bulk.Stopping() }
-	_, err = statement.Await(call, r.Catalog, submitted.ID, killed)
-	return err
 }
 
 func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {

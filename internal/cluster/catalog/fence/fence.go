@@ -59,7 +59,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		table, err := tableNamed(tx, job.Name())
 		return Claimed{Job: job, Table: table}, err
 	}
-	ticket := Ticket{ID: jobTicket(job.ID), Job: job.ID, What: string(job.Kind), Since: now, Names: []Name{job.Name()}}
+	ticket := job.ticket(now)
 	if blocker := ticket.blocker(tx); blocker != nil {
 		ticket.wait(tx)
 		return Claimed{Job: job, Blocker: blocker}, nil

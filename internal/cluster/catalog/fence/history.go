@@ -15,7 +15,7 @@ import (
 const maxPhases = 100
 
 // Submit records a new running job at epoch 1, and returns it with its ID. The caller fills in the name, the
-// coordinator and what the job is. The job holds nothing and has no place in the queue until ClaimTable.
+// coordinator and what the job is. The job holds nothing and, without a Turn, has no place in the queue until ClaimTable.
 // A repeat has the same token. It is NotFound if no table has the name.
 //
 // If an import with the same label is running under that name, or has succeeded on its table, Submit returns
@@ -49,6 +49,11 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	tx.Put(lastJobKey, job.ID)
 	tx.Put(activeKey(job.ID), job)
 	tx.Put(receiptPrefix+token, job.ID)
+	if held, found := job.Turn.pass(tx); found {
+		ticket := job.ticket(held.Since)
+		ticket.Place = held.Place
+		ticket.wait(tx)
+	}
 	return job, false, nil
 }
 

@@ -74,6 +74,8 @@ type Job struct {
 	WaitingFor uint64 `cbor:"-"`
 	// Attached tells a statement that its label led to an earlier one's job. It is not stored.
 	Attached bool `cbor:"-"`
+	// Turn, for Submit, is a place in the queue that the job takes over. It is not stored.
+	Turn Turn `cbor:"-"`
 }
 
 // Progress is a coordinator's report.

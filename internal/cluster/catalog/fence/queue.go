@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -52,6 +53,10 @@ func (b Blocker) String() string {
 
 func jobTicket(job uint64) string { return "job-" + number(job) }
 
+func (j Job) ticket(since time.Time) Ticket {
+	return Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}}
+}
+
 // blocker is nil if it is the ticket's turn.
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
@@ -89,7 +94,7 @@ func (t Ticket) Ahead(queue []Ticket) *Ticket {
 func (t Ticket) wait(tx *kv.Tx) {
 	var stored Ticket
 	if !tx.Get(ticketPrefix+t.ID, &stored) {
-		t.Place = tx.Revision()
+		t.Place = cmp.Or(t.Place, tx.Revision())
 		tx.Put(ticketPrefix+t.ID, t)
 	} else if stored.Names == nil { // queued by 0.3.0
 		stored.Names = t.Names
@@ -103,7 +108,10 @@ type Migration struct {
 	what  string
 	names []Name
 	apply func(*kv.Tx) error
+	turn  Turn
 }
+
+func errLeft(what string) error { return fmt.Errorf("%s has left the queue", what) }
 
 // Migrate applies m if it is the ticket's turn and the permit still holds. Before its turn it queues the
 // ticket, and returns what that waits for. The caller repeats it, with the same ticket ID, until there
@@ -111,11 +119,14 @@ type Migration struct {
 func Migrate(tx *kv.Tx, ticket Ticket, m Migration, permit Permit) (*Blocker, error) {
 	if applied, found := receipt(tx, ticket.ID); found {
 		if applied == 0 {
-			return nil, fmt.Errorf("%s has left the queue", m.what)
+			return nil, errLeft(m.what)
 		}
 		return nil, nil
 	}
 	ticket.What, ticket.Names = m.what, m.names
+	if held, found := m.turn.pass(tx); found {
+		ticket.Place = held.Place
+	}
 	if blocker := ticket.blocker(tx); blocker != nil {
 		ticket.wait(tx)
 		return blocker, nil

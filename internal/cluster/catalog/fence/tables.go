@@ -60,7 +60,7 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 // Alter changes the table that has the name at its turn, as read says of that table.
 // It is SchemaChanged if the change needs an index build. Read may be called more than once.
 func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration {
-	return Migration{"ALTER TABLE", []Name{name}, func(tx *kv.Tx) error {
+	return Migration{what: "ALTER TABLE", names: []Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
 		if err != nil {
 			return err
@@ -90,7 +90,7 @@ func Rename(moves []Move) Migration {
 	for _, move := range moves {
 		names = append(names, move.From, move.To)
 	}
-	return Migration{"RENAME TABLE", names, func(tx *kv.Tx) error {
+	return Migration{what: "RENAME TABLE", names: names, apply: func(tx *kv.Tx) error {
 		for _, move := range moves {
 			old, err := tableNamed(tx, move.From)
 			if err != nil {
@@ -109,7 +109,7 @@ func Rename(moves []Move) Migration {
 
 // Truncate replaces a table with an empty one under a new id.
 func Truncate(name Name) Migration {
-	return Migration{"TRUNCATE TABLE", []Name{name}, func(tx *kv.Tx) error {
+	return Migration{what: "TRUNCATE TABLE", names: []Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
 		if err != nil {
 			return err
@@ -123,7 +123,7 @@ func Truncate(name Name) Migration {
 // DropTables drops all of the tables, or none. For a name that has no table at its turn
 // it asks absent, perhaps more than once, and goes on if that returns nil.
 func DropTables(names []Name, absent func(Name) error) Migration {
-	return Migration{"DROP TABLE", names, func(tx *kv.Tx) error {
+	return Migration{what: "DROP TABLE", names: names, apply: func(tx *kv.Tx) error {
 		var ids []schema.TableID
 		for _, name := range names {
 			if _, err := tableNamed(tx, name); err == nil {
@@ -140,7 +140,7 @@ func DropTables(names []Name, absent func(Name) error) Migration {
 // DropDatabase drops a database with the tables that it has at its turn.
 func DropDatabase(database string) Migration {
 	name := Name{Database: database}
-	return Migration{"DROP DATABASE", []Name{name}, func(tx *kv.Tx) error {
+	return Migration{what: "DROP DATABASE", names: []Name{name}, apply: func(tx *kv.Tx) error {
 		if !tx.Get(databaseKey(database), nil) {
 			return fault.New(fault.NotFound, "can't drop database '%s'; database doesn't exist", database).WithCode(codeCannotDrop)
 		}

@@ -25,7 +25,7 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 		switch {
 		case n == 0 && column.PrimaryKey:
 			key = "PRI"
-		case index.Columns[0] != position || key == "PRI":
+		case index.WriteOnly || index.Columns[0] != position || key == "PRI":
 		case index.Unique && len(index.Columns) == 1:
 			key = "UNI"
 		case key == "":

@@ -1,0 +1,33 @@
+package fence
+
+import "bulkhead/internal/cluster/catalog/kv"
+
+// Turn is the ID of a ticket that stays at the head of the queue while its statement reads the table and decides what to
+// do. A Migration or a Job takes the place over. The zero Turn, and one whose lease has lapsed, has no place.
+type Turn string
+
+// TakeTurn queues the ticket, and returns what it waits for. The caller repeats it until there is no blocker, and later calls Leave.
+func TakeTurn(tx *kv.Tx, ticket Ticket, permit Permit) (*Blocker, error) {
+	if _, left := receipt(tx, ticket.ID); left {
+		return nil, errLeft(ticket.What)
+	}
+	blocker := ticket.blocker(tx)
+	if ticket.wait(tx); blocker != nil {
+		return blocker, nil
+	}
+	return nil, permit.check(tx)
+}
+
+// In returns m, to be made in the place of a turn.
+func (m Migration) In(turn Turn) Migration {
+	m.turn = turn
+	return m
+}
+
+// pass takes the turn's ticket out of the queue, and returns it.
+func (t Turn) pass(tx *kv.Tx) (ticket Ticket, found bool) {
+	if found = t != "" && tx.Get(ticketPrefix+string(t), &ticket); found {
+		tx.Delete(ticketPrefix + string(t))
+	}
+	return ticket, found
+}
