@@ -21,7 +21,8 @@ func Arithmetic(ctx *sql.Context, left, right sql.Expression, op string) (sql.Ex
 	if err := singleValues(ctx, left, right); err != nil {
 		return nil, err
 	}
-	left, right = asNumeric(ctx, left), asNumeric(ctx, right)
+	operands := typeParameters(ctx, left, right)
+	left, right = asNumeric(ctx, operands[0]), asNumeric(ctx, operands[1])
 	a := &arithmetic{Arithmetic: expression.NewArithmetic(left, right, op)}
 	l, r := left.Type(ctx), right.Type(ctx)
 	switch a.whole = isWhole(l) && isWhole(r) && op != "/"; {

@@ -55,6 +55,9 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 			return float32(a.double(0))
 		}, asReadable(ctx, e)), nil
 	case "char", "nchar", "binary":
+		if parameter := untypedLiteral(e, size(to.Length, -1)); parameter != nil && kind == "char" && to.Charset == "" {
+			return parameter, nil
+		}
 		return castToString(ctx, format, e, kind == "binary" || strings.EqualFold(to.Charset, "binary"), size(to.Length, -1)), nil
 	case "date":
 		return operator(format, types.Date, func(a *arguments) any { return midnight(a.instant(0)) }, asInstant(ctx, e)), nil

@@ -15,7 +15,7 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	if bounds := asRange(ctx, e); bounds != nil {
 		return bounds, nil
 	}
-	sides := e.Children()
+	sides := typeSides(ctx, e.Children())
 	if comparesLabels(ctx, e) {
 		sides = mapped(ctx, sides, asLabel)
 	}
@@ -23,7 +23,7 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e.(type) {
 	case *expression.Between:
 		if sides = allAlike(ctx, sides); sides == nil {
-			return spellBetween(ctx, e.Children())
+			return spellBetween(ctx, typeSides(ctx, e.Children()))
 		}
 	case *expression.InTuple, *expression.HashInTuple:
 		if !isList || isA[expression.Tuple](sides[0]) {

@@ -8,19 +8,24 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/sql/gateway/protocol"
 )
 
 const (
-	headerLen = 4
+	headerLen = protocol.HeaderLen
 	// sequenceAt is where a header numbers its packet. A command starts again from 0.
 	sequenceAt = 3
-	// longestSwapped is the longest packet that is looked into.
-	longestSwapped = 16 << 10
+	// bufferBytes is the size of a connection's buffer in each direction.
+	bufferBytes = 16 << 10
 	// longestLogin is the longest packet before the login has ended. The library makes room for whatever a header announces.
 	longestLogin = 128 << 10
+	// loginUserAt is where the user's name starts in a login's packet.
+	loginUserAt = headerLen + 32
 )
 
 var errLongLogin = errors.New("the packet is too long for a login")
@@ -30,61 +35,63 @@ type clients struct {
 	net.Listener
 	tls *tls.Config
 	// patience is how long a peer may take to log in.
-	patience     time.Duration
-	maxStatement int64
+	patience time.Duration
+	// places has an element for each open connection.
+	places chan struct{}
 }
 
 func (l clients) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		_ = conn.SetDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
+		select {
+		case l.places <- struct{}{}:
+			return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, bufferBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}, nil
+		default:
+			refusal := protocol.Error(mysql.NewSQLError(mysql.ERConCount, "08004", "Too many connections: this node's --memory allows %d", cap(l.places)))
+			_, _ = conn.Write(append(protocol.AppendHeader(nil, len(refusal), 0), refusal...)) // it is turned away in any case
+			_ = conn.Close()
+		}
 	}
-	_ = conn.SetReadDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
-	return &client{
-		Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, longestSwapped), to: conn,
-		quota: quota{limit: l.maxStatement, held: map[uint32]int64{}},
-	}, nil
 }
 
-// client stands between a connection and the protocol library, to swap statements for their stand-ins.
-// It has to see them in the clear, so it answers a request for TLS itself, and the library sees a login without one.
-// It loses nothing when a deadline interrupts it.
+// client is a peer's socket. The protocol library logs the peer in, and never sees a command: its first read after that runs serve.
+// So that serve can read them in the clear, client answers a request for TLS itself, and the library sees a login without one.
 type client struct {
 	net.Conn
-	tls  *tls.Config
-	from *bufio.Reader
-	to   io.Writer
+	tls   *tls.Config
+	from  *bufio.Reader
+	to    io.Writer
+	leave func()
+	// serve is set once the peer has logged in. It returns when the connection is to end.
+	serve func()
 
-	greeted, encrypted, admitted bool
-	// ahead is set while the peer's packets are numbered one higher than the library's: from the request for TLS to the first command.
-	ahead     bool
-	swapped   bytes.Buffer
-	quota     quota
-	lateError lateError
-	requested *requestedAccount
-	idle      idleTimer
-	// reading and writing are what is left of the present packets.
+	greeted bool
+	// encrypted also tells that the login's packets are numbered one higher than the library's.
+	encrypted bool
+	// flags are the capabilities that the peer claims.
+	flags uint32
+	// awaitsChallenge is set if the peer has named mysql_native_password and sent no answer.
+	awaitsChallenge bool
+	requested       *requestedAccount
+	// reading and writing are what is left of the login's present packets.
 	reading, writing int
 }
 
-func packetLen(header []byte) int {
-	return headerLen + int(binary.LittleEndian.Uint32(header)&mysql.MaxPacketSize)
-}
-
-// admit lifts the limits on a peer that has logged in.
-func (c *client) admit() error {
-	c.admitted = true
-	return c.SetReadDeadline(time.Time{})
-}
+func packetLen(header []byte) int { return headerLen + protocol.BodyLen(header) }
 
 func (c *client) Read(p []byte) (int, error) {
-	if c.reading == 0 && c.swapped.Len() == 0 {
+	if c.serve != nil {
+		c.serve()
+		return 0, io.EOF
+	}
+	if c.reading == 0 {
 		if err := c.nextPacket(); err != nil {
 			return 0, err
 		}
-	}
-	if c.swapped.Len() > 0 {
-		return c.swapped.Read(p)
 	}
 	n, err := c.from.Read(p[:min(len(p), c.reading)])
 	c.reading -= n
@@ -92,42 +99,31 @@ func (c *client) Read(p []byte) (int, error) {
 }
 
 func (c *client) nextPacket() error {
-	if !c.greeted {
+	first := !c.greeted
+	if c.greeted = true; first {
 		if err := c.secure(); err != nil {
 			return err
 		}
 	}
-	header, err := c.from.Peek(headerLen)
+	packet, err := c.from.Peek(headerLen)
 	if err != nil {
 		return err
 	}
-	size, startsCommand := packetLen(header), c.admitted && header[sequenceAt] == 0
-	if !c.admitted && size > longestLogin {
+	if c.reading = packetLen(packet); c.reading > longestLogin {
 		return errLongLogin
 	}
-	if c.ahead {
-		if c.ahead = !startsCommand; c.ahead {
-			header[sequenceAt]--
-		}
+	if packet, err = c.from.Peek(min(c.reading, bufferBytes)); err != nil {
+		return err
 	}
-	if c.admitted {
-		c.idle.touch()
-		if err := c.charge(size, startsCommand); err != nil {
-			return err
-		}
+	if c.encrypted {
+		packet[sequenceAt]--
 	}
-	if startsCommand && size > headerLen && size <= longestSwapped {
-		packet, err := c.from.Peek(size)
-		if err != nil {
-			return err
-		}
-		if standIn := swapped(packet[headerLen:]); standIn != nil {
-			c.swapped.Write(standIn)
-			_, err = c.from.Discard(size)
-			return err
-		}
+	if first && len(packet) > loginUserAt {
+		c.flags = binary.LittleEndian.Uint32(packet[headerLen:])
+		_, answer, _ := bytes.Cut(packet[loginUserAt:], []byte{0})
+		c.awaitsChallenge = c.flags&mysql.CapabilityClientPluginAuth != 0 && bytes.HasPrefix(answer, []byte{0}) &&
+			bytes.Contains(answer, []byte(mysql.MysqlNativePassword))
 	}
-	c.reading = size
 	return nil
 }
 
@@ -135,7 +131,6 @@ func (c *client) nextPacket() error {
 // All that has come after the request goes to the handshake, so nothing sent in the clear is read as a packet.
 func (c *client) secure() error {
 	const flagsEnd = headerLen + 4
-	c.greeted = true
 	request, err := c.from.Peek(flagsEnd)
 	if err != nil || c.tls == nil || binary.LittleEndian.Uint32(request[headerLen:])&mysql.CapabilityClientSSL == 0 {
 		return err
@@ -144,34 +139,30 @@ func (c *client) secure() error {
 		return err
 	}
 	conn := tls.Server(buffered{c.Conn, c.from}, c.tls)
-	c.from, c.to = bufio.NewReaderSize(conn, longestSwapped), conn
+	c.from, c.to = bufio.NewReaderSize(conn, bufferBytes), conn
 	login, err := c.from.Peek(flagsEnd)
 	if err != nil {
 		return err
 	}
-	c.encrypted, c.ahead = true, true
+	c.encrypted = true
 	binary.LittleEndian.PutUint32(login[headerLen:], binary.LittleEndian.Uint32(login[headerLen:])&^mysql.CapabilityClientSSL)
 	return nil
 }
 
-// Write counts on the library to start a write with each header, as it does until the login has ended.
+// Write counts on the library to start a write with each header, as it does during a login.
 func (c *client) Write(p []byte) (int, error) {
-	if c.ahead {
+	if c.encrypted {
 		if c.writing == 0 {
 			c.writing, p = packetLen(p), bytes.Clone(p)
 			p[sequenceAt]++
 		}
 		c.writing -= len(p)
 	}
-	c.lateError.follow(p)
 	return c.to.Write(p)
 }
 
 func (c *client) Close() error {
-	if packet := c.lateError.packet(); packet != nil {
-		_ = c.SetWriteDeadline(time.Now().Add(time.Second)) // the connection is ending anyway
-		_, _ = c.to.Write(packet)
-	}
+	c.leave()
 	return c.Conn.Close()
 }
 

@@ -30,7 +30,7 @@ func accept(t *testing.T, patience time.Duration, sent []byte) *client {
 	t.Cleanup(func() { peer.Close() })
 	_, err = peer.Write(sent)
 	require.NoError(t, err)
-	conn, err := clients{listener, pki.Public(member), patience, 1 << 20}.Accept()
+	conn, err := clients{listener, pki.Public(member), patience, make(chan struct{}, 1)}.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn.(*client)
@@ -58,43 +58,7 @@ func TestPeerThatNeverLogsInIsDropped(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
-func TestOnlyALoggedInPeerMaySendLongPackets(t *testing.T) {
-	long := slices.Concat(header(longestLogin, 1), make([]byte, 8))
-	_, err := accept(t, time.Minute, long).Read(make([]byte, headerLen))
+func TestLoginMayNotBeLong(t *testing.T) {
+	_, err := accept(t, time.Minute, slices.Concat(header(longestLogin, 1), make([]byte, 8))).Read(make([]byte, headerLen))
 	require.ErrorIs(t, err, errLongLogin)
-
-	c := accept(t, time.Nanosecond, long)
-	require.NoError(t, c.admit())
-	_, err = c.Read(make([]byte, headerLen))
-	require.NoError(t, err, "and its time is no longer limited")
-}
-
-func command(kind byte, statement uint32, size int) []byte {
-	return slices.Concat(header(5+size, 0), binary.LittleEndian.AppendUint32([]byte{kind}, statement), make([]byte, size))
-}
-
-func TestParametersCountUntilTheLibraryDropsThem(t *testing.T) {
-	const limit = 1000
-	ahead := func(statement uint32) []byte { return command(mysql.ComStmtSendLongData, statement, limit/2) }
-	ping := command(mysql.ComPing, 0, 0)
-	for name, test := range map[string]struct {
-		between []byte
-		want    error
-	}{
-		"nothing":                    {nil, errLongStatement},
-		"a ping":                     {ping, errLongStatement},
-		"another statement's close":  {command(mysql.ComStmtClose, 3, 0), errLongStatement},
-		"an execute that never runs": {command(mysql.ComStmtExecute, 1, 0), errLongStatement},
-		"its close":                  {command(mysql.ComStmtClose, 1, 0), nil},
-		"its reset":                  {command(mysql.ComStmtReset, 1, 0), nil},
-		"the connection's reset":     {command(mysql.ComResetConnection, 0, 0), nil},
-	} {
-		// The last close makes room too late: what was dropped must not be missed in silence.
-		sent := slices.Concat(ahead(1), test.between, ahead(2), command(mysql.ComStmtClose, 1, 0), ping)
-		c := accept(t, time.Minute, sent)
-		c.greeted, c.quota.limit = true, limit
-		require.NoError(t, c.admit())
-		_, err := io.ReadFull(c, make([]byte, len(sent)))
-		require.ErrorIs(t, err, test.want, name)
-	}
 }

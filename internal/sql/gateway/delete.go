@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -23,7 +22,7 @@ var errJobNeeded = errors.New("the DELETE is too large for a transaction")
 // delete runs an autocommit DELETE as a transaction and, if it is too large for one, as a job.
 // Reading up to the limit takes seconds, so a sample may end the transaction early.
 func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Delete, deadline time.Time) (sql.Schema, sql.RowIter, error) {
-	job, noJob := g.admin.DeleteJob(ctx, target, stmt.placeholders())
+	job, noJob := g.admin.DeleteJob(ctx, target, stmt.Bindings)
 	asJob := func() (sql.Schema, sql.RowIter, error) {
 		return g.try(ctx, Statement{Text: stmt.Text, Parsed: job.Statement()}, other)
 	}
@@ -55,17 +54,4 @@ func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Del
 func tooLarge(err error) bool {
 	code := fault.From(err).Code
 	return code == txn.CodeTooLarge || code == mysql.EROutOfSortMemory
-}
-
-// placeholders returns the values of the binary protocol, or the variables that EXECUTE names.
-func (s Statement) placeholders() map[string]sqlparser.Expr {
-	execute, ok := s.Parsed.(*sqlparser.Execute)
-	if !ok {
-		return s.Bindings
-	}
-	variables := map[string]sqlparser.Expr{}
-	for i, name := range execute.VarList {
-		variables[fmt.Sprint("v", i+1)] = sqlparser.NewColName(name)
-	}
-	return variables
 }

@@ -43,18 +43,18 @@ func correct(ctx *sql.Context, _ *analyzer.Analyzer, n sql.Node, _ *plan.Scope, 
 
 // start plans a statement and starts to run it.
 func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, rows sql.RowIter, err error) {
-	target := stmt.target(ctx)
-	if !planner.Plans(target) {
+	if !planner.Plans(stmt.Parsed) {
+		if len(stmt.Bindings) > 0 { // the engine gives values only to a tree that it finds under the text
+			key := sql.RemoveSpaceAndDelimiter(stmt.Text, ';')
+			ctx.PrepareQuery(key, stmt.Parsed)
+			defer ctx.UnprepareQuery(key)
+		}
 		schema, rows, _, err = g.engine.QueryWithBindings(ctx, stmt.Text, stmt.Parsed, stmt.Bindings, &sql.QueryFlags{})
 		return schema, rows, err
 	}
 	sql.IncrementStatusVariable(ctx, "Questions", 1)
 	ctx.ClearWarnings()
-	parameters, err := g.planner.Parameters(ctx, stmt.Parsed, stmt.Bindings)
-	if err != nil {
-		return nil, nil, err
-	}
-	node, err := g.planner.Plan(ctx, target, parameters)
+	node, err := g.planner.Plan(ctx, stmt.Parsed, g.planner.Parameters(ctx, stmt.Bindings))
 	if err == nil {
 		schema, rows, _, err = g.engine.PrepQueryPlanForExecution(ctx, stmt.Text, node, &sql.QueryFlags{})
 	}

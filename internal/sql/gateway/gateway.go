@@ -89,6 +89,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	spilling := executor.Spilling{Dir: filepath.Join(config.Bulk.Dir, "sorts"), Bytes: int(config.Memory / sortShare)}
 	g.planner = planner.Planner{Engine: g.engine, Naive: config.NaivePlans, Spilling: spilling}
 	showMaxStatement(config.MaxStatement)
+	showMaxConnections(g.mostConnections())
 	builder := g.engine.Analyzer.ExecBuilder
 	builder.PriorityBuilder = killer{backend.Builder{Provider: provider, Engine: builder}, g}
 	kill.Handle(config.Server, g.killHere)
@@ -107,9 +108,10 @@ func (g *Gateway) NewSession(base *sql.BaseSession) sql.Session {
 func (g *Gateway) Serve(listener net.Listener) error {
 	h := &handler{gateway: g}
 	config := server.Config{
-		Listener: clients{listener, g.config.TLS, loginTimeout, g.config.MaxStatement}, Address: listener.Addr().String(), TLSConfig: g.config.TLS, Version: version,
+		Listener: clients{listener, g.config.TLS, loginTimeout, make(chan struct{}, g.mostConnections())},
+		Address:  listener.Addr().String(), TLSConfig: g.config.TLS, Version: version, DisableConnectionWatcher: true,
 		ProtocolListenerFactory: func(c server.Config, l mysql.ListenerConfig, events server.ServerEventListener) (server.ProtocolListener, error) {
-			l.AuthServer = login{g}
+			l.AuthServer, l.ConnReadBufferSize = login{g}, 0 // a client has the buffer
 			return server.MySQLProtocolListenerFactory(c, l, events)
 		},
 	}
@@ -118,7 +120,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return g.NewSession(base), err
 	}
 	s, err := server.NewServerWithHandler(config, g.engine, sql.NewContext, newSession, nil, func(inner mysql.Handler) (mysql.Handler, error) {
-		h.Handler, h.frame = inner, inner.(mysql.ExtendedHandler)
+		h.Handler = inner
 		return h, nil
 	})
 	if err != nil {

@@ -73,6 +73,11 @@ func (m loginMethod) HandleUser(c *mysql.Conn, user string) bool {
 	if peer.requested == nil {
 		peer.requested = m.gateway.findAccount(peer, user)
 	}
+	// A client whose plugin is not the greeting's waits for a challenge. The library sends one if it is turned down once.
+	if m.Name() == mysql.MysqlNativePassword && peer.awaitsChallenge {
+		peer.awaitsChallenge = false
+		return false
+	}
 	account := peer.requested.account
 	return account == nil || admin.Credential(account.AuthString).CanChallenge(m.Name()) || m.Name() == mysql.CachingSha2Password && peer.encrypted
 }

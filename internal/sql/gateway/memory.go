@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/sql/session"
@@ -39,4 +41,23 @@ func (g *Gateway) makeRoom(ctx *sql.Context, length int) (done func(), err error
 // mayWait reports whether a statement that found the memory taken should run again. A long one would keep its tree's share from the others.
 func mayWait(stmt Statement, err error) bool {
 	return errors.Is(err, memory.ErrBusy) && len(stmt.Text)*treeBytes < 1<<20
+}
+
+const (
+	// connectionBytes is about what an idle connection takes, in buffers and system variables.
+	connectionBytes = 64 << 10
+	// connectionsCeiling is MySQL's.
+	connectionsCeiling = 100_000
+)
+
+// mostConnections lets idle connections take as much again as the statements share.
+func (g *Gateway) mostConnections() int64 {
+	return min(cmp.Or(g.config.Memory/connectionBytes, connectionsCeiling), connectionsCeiling)
+}
+
+func showMaxConnections(most int64) {
+	const name = "max_connections"
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
+		Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Type: types.NewSystemIntType(name, 1, most, false), Default: most,
+	}})
 }

@@ -1,41 +1,80 @@
 package gateway
 
 import (
-	"context"
-	"encoding/binary"
-	"encoding/hex"
+	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/gateway/protocol"
+	"bulkhead/internal/sql/planner"
+	"bulkhead/internal/sql/session"
 )
 
-// The protocol library parses a statement to be prepared before any hook sees it, and so would refuse
-// IMPORT INTO, SHOW IMPORT JOB, FOR SHARE and the like. Such a statement is therefore swapped, as it is
-// read from the connection, for a stand-in: a SELECT of its text in hex, with as many placeholders.
-const standInPrefix = "SELECT /* stand-in */ x'"
+const (
+	erUnknownPrepared     = 1243
+	erCannotPrepare       = 1295
+	erTooManyPlaceholders = 1390
+	longestName           = 64
+)
 
-func standIn(text string) string {
-	_, placeholders := fill(text, func(int) string { return "" })
-	return standInPrefix + hex.EncodeToString([]byte(text)) + "'" + strings.Repeat(", ?", placeholders)
+func errUnknownPrepared(key any) error {
+	return fault.New(fault.NotFound, "Unknown prepared statement handler (%.64s)", fmt.Sprint(key)).WithCode(erUnknownPrepared)
 }
 
-// behindStandIn returns the statement that text stands in for, with each placeholder's value spelled out.
-func behindStandIn(text string, value func(n int) string) (string, bool) {
-	digits, ok := strings.CutPrefix(text, standInPrefix)
-	if !ok {
-		return "", false
+// prepare checks a statement, and returns the fields of its rows if they are known before it runs.
+func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, fields []*query.Field, err error) {
+	p := &session.Prepared{Text: text, Database: ctx.GetCurrentDatabase()}
+	if p.Mode, err = ctx.GetSessionVariable(ctx, "sql_mode"); err != nil {
+		return nil, nil, err
 	}
-	digits, _, _ = strings.Cut(digits, "'")
-	original, err := hex.DecodeString(digits)
-	filled, _ := fill(string(original), value)
-	return filled, err == nil
+	stmt, _, err := g.Parse(ctx, text, false)
+	_, inserts := stmt.Parsed.(*sqlparser.Insert)
+	if p.Spelled = err != nil || !inserts && !planner.Plans(stmt.Parsed); !p.Spelled {
+		text = stmt.Text // in which 1--? is no comment
+	}
+	withZeros, count := fill(text, func(int) string { return "0" })
+	if p.Parameters = count; count > math.MaxUint16 {
+		return nil, nil, fault.New(fault.BadInput, "Prepared statement contains too many placeholders").WithCode(erTooManyPlaceholders)
+	}
+	if err != nil {
+		_, _, err = g.Parse(ctx, withZeros, false)
+		return p, nil, err
+	}
+	err = session.Peek(ctx, func() (err error) {
+		fields, err = g.describe(ctx, stmt)
+		return err
+	})
+	return p, fields, err
+}
+
+// describe plans a statement that has no values yet.
+func (g *Gateway) describe(ctx *sql.Context, stmt Statement) (_ []*query.Field, err error) {
+	var node sql.Node
+	switch stmt.Parsed.(type) {
+	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
+		return nil, fault.New(fault.Unsupported, "This command is not supported in the prepared statement protocol yet").WithCode(erCannotPrepare)
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Explain, *sqlparser.Show:
+		if err = sqlexpr.CorrectTree(stmt.Parsed); err == nil && planner.Plans(stmt.Parsed) {
+			node, err = g.planner.Plan(ctx, stmt.Parsed, nil)
+		} else if err == nil {
+			node, _, err = planbuilder.New(ctx, g.engine.Analyzer.Catalog, nil).BindOnly(stmt.Parsed, stmt.Text, nil)
+		}
+	}
+	if err != nil || node == nil || classOf(stmt.Parsed) == writes || types.IsOkResultSchema(node.Schema(ctx)) {
+		return nil, err
+	}
+	return fieldsOf(ctx, node.Schema(ctx)), nil
 }
 
 // fill replaces each ? in a statement with the text that value gives for its number, from 1. It returns how many there were.
@@ -54,33 +93,92 @@ func fill(text string, value func(n int) string) (_ string, count int) {
 	return filled.String() + text[copied:], count
 }
 
-// spelled gives the bindings as SQL's literals.
-func spelled(bindings map[string]sqlparser.Expr) func(n int) string {
-	return func(n int) string { return sqlparser.String(bindings[fmt.Sprint("v", n)]) }
+// bind gives a prepared statement its values. It is parsed anew, since planning changes the tree, and under the sql_mode that it was prepared in.
+func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (stmt Statement, err error) {
+	if mode, _ := ctx.GetSessionVariable(ctx, "sql_mode"); mode != p.Mode { // the engine defines it
+		if err := ctx.SetSessionVariable(ctx, "sql_mode", p.Mode); err != nil {
+			return stmt, err
+		}
+		defer func() { err = errors.Join(err, ctx.SetSessionVariable(ctx, "sql_mode", mode)) }()
+	}
+	text := p.Text
+	if p.Spelled {
+		text, _ = fill(text, func(n int) string { return sqlparser.String(sqlexpr.Parameter(values[n-1])) })
+		values = nil
+	}
+	stmt, _, err = g.Parse(ctx, text, false)
+	stmt.prepared, stmt.Bindings = p, make(map[string]sqlparser.Expr, len(values))
+	for i, value := range values {
+		stmt.Bindings[fmt.Sprint("v", i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
+	}
+	return stmt, err
 }
 
-// swapped returns the packet that takes the place of a command, or nil.
-func swapped(command []byte) []byte {
-	if command[0] != mysql.ComPrepare || parses(string(command[1:])) {
-		return nil
+// Resolve returns what Run is to run for a statement. It carries out PREPARE and DEALLOCATE, which leave an empty one, and looks up EXECUTE's.
+func (g *Gateway) Resolve(ctx *sql.Context, stmt Statement) (Statement, error) {
+	kept := &session.Of(ctx).Prepared
+	switch s := stmt.Parsed.(type) {
+	case *sqlparser.Prepare:
+		kept.Drop(strings.ToLower(s.Name)) // even if this one fails
+		return Statement{}, g.prepareNamed(ctx, s)
+	case *sqlparser.Deallocate:
+		if !kept.Drop(strings.ToLower(s.Name)) {
+			return Statement{}, errUnknownPrepared(s.Name)
+		}
+		return Statement{}, nil
+	case *sqlparser.Execute:
+		p := kept.Find(strings.ToLower(s.Name))
+		if p == nil {
+			return Statement{}, errUnknownPrepared(s.Name)
+		} else if len(s.VarList) != p.Parameters {
+			return Statement{}, protocol.ErrWrongArguments
+		}
+		var values []sqltypes.Value
+		for _, name := range s.VarList {
+			value, err := sqlexpr.VariableValue(ctx, strings.TrimPrefix(name, "@"))
+			if err != nil {
+				return Statement{}, err
+			}
+			values = append(values, value)
+		}
+		return g.bind(ctx, p, values)
 	}
-	body := append([]byte{mysql.ComPrepare}, standIn(string(command[1:]))...)
-	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...)
+	return stmt, nil
 }
 
-func parses(text string) bool {
-	_, err := sqlparser.ParseWithOptions(context.Background(), text, sqlparser.ParserOptions{})
-	return err == nil
+func (g *Gateway) prepareNamed(ctx *sql.Context, stmt *sqlparser.Prepare) error {
+	if len(stmt.Name) > 4*longestName {
+		return fault.New(fault.BadInput, "Identifier name '%.64s' is too long", stmt.Name).WithCode(mysql.ERTooLongIdent)
+	}
+	text := stmt.Expr
+	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		_, value, err := ctx.GetUserVariable(ctx, name)
+		if err == nil {
+			value, _, err = types.LongText.Convert(ctx, value)
+		}
+		if text, _ = value.(string); err != nil {
+			return err
+		} else if value == nil {
+			text = "NULL"
+		}
+	}
+	done, err := g.makeRoom(ctx, len(text))
+	if err != nil {
+		return err
+	}
+	defer done()
+	p, _, err := g.prepare(ctx, text)
+	if err != nil {
+		return err
+	}
+	return session.Of(ctx).Prepared.Keep(strings.ToLower(stmt.Name), p, g.config.MaxStatement)
 }
 
-// describe plans a statement that is being prepared, and returns the fields of its rows.
-func (g *Gateway) describe(ctx *sql.Context, stmt sqlparser.Statement) ([]*query.Field, error) {
-	if err := sqlexpr.CorrectTree(stmt); err != nil {
-		return nil, err
+// InDatabase calls run with a prepared statement's own database as the session's, whatever USE has chosen since.
+func (s Statement) InDatabase(ctx *sql.Context, run func() error) error {
+	if _, uses := s.Parsed.(*sqlparser.Use); s.prepared != nil && !uses && s.prepared.Database != ctx.GetCurrentDatabase() {
+		defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+		ctx.SetCurrentDatabase(s.prepared.Database)
 	}
-	node, err := g.planner.Plan(ctx, stmt, nil)
-	if _, explains := stmt.(*sqlparser.Explain); err != nil || classOf(stmt) != reads && !explains || types.IsOkResultSchema(node.Schema(ctx)) {
-		return nil, err
-	}
-	return fieldsOf(ctx, node.Schema(ctx)), nil
+	return run()
 }

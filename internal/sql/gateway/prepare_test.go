@@ -17,8 +17,7 @@ func TestValuesGoOnlyWhereTheParserSeesAPlaceholder(t *testing.T) {
 		"// don't\n x = 'why?' AND y = ?":     "// don't\n x = 'why?' AND y =  1 ",
 		"/*! ? */ :named, 'no end to this ? ": "/*! ? */ :named, 'no end to this ? ",
 	} {
-		filled, ok := behindStandIn(standIn(text), strconv.Itoa)
-		require.True(t, ok)
+		filled, _ := fill(text, strconv.Itoa)
 		require.Equal(t, want, filled)
 	}
 }

@@ -3,12 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -36,7 +33,8 @@ const (
 type Statement struct {
 	Text     string
 	Parsed   sqlparser.Statement       // nil if Text holds only comments
-	Bindings map[string]sqlparser.Expr // nil unless it came by the binary protocol
+	Bindings map[string]sqlparser.Expr // the values of its placeholders
+	prepared *session.Prepared         // or nil
 }
 
 // target is the statement itself, or the one that its EXECUTE names.
@@ -178,17 +176,4 @@ func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Stateme
 		err = sql.ErrSyntaxError.New(err.Error())
 	}
 	return stmt, rest, err
-}
-
-// checkEncoding refuses what would need converting, since every statement is read as UTF-8.
-// A client that declares UTF-8 may still put any bytes in a binary string.
-func checkEncoding(ctx *sql.Context, text string) error {
-	if utf8.ValidString(text) {
-		return nil
-	}
-	declared, err := ctx.GetSessionVariable(ctx, "character_set_client")
-	if name := strings.ToLower(fmt.Sprint(declared)); err == nil && !strings.HasPrefix(name, "utf8") && name != "binary" {
-		return fault.NotSupported("a statement in %s (connect with utf8mb4)", name)
-	}
-	return err
 }

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"io"
 	"regexp"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -40,35 +38,4 @@ func limitTime(ctx *sql.Context, stmt Statement) *sql.Context {
 	timer := time.AfterFunc(limit, func() { interrupt(errQueryTimeout) })
 	context.AfterFunc(limited, func() { timer.Stop() })
 	return ctx.WithContext(limited)
-}
-
-// idleTimer closes a connection that has sent no command for its wait_timeout, which ends its transaction.
-type idleTimer struct {
-	mu    sync.Mutex
-	timer *time.Timer
-	// limit is 0 while a statement runs.
-	limit time.Duration
-}
-
-// set starts the wait anew, or with 0 stops it.
-func (t *idleTimer) set(limit time.Duration, conn io.Closer) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.timer == nil {
-		t.timer = time.AfterFunc(time.Hour, func() { _ = conn.Close() }) // the reader reports it
-	}
-	if t.limit = limit; limit == 0 {
-		t.timer.Stop()
-	} else {
-		t.timer.Reset(limit)
-	}
-}
-
-// touch starts the wait anew, unless it is stopped.
-func (t *idleTimer) touch() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.limit != 0 {
-		t.timer.Reset(t.limit)
-	}
 }

@@ -9,7 +9,6 @@
 package planner
 
 import (
-	"fmt"
 	"strings"
 
 	sqle "github.com/dolthub/go-mysql-server"
@@ -201,28 +200,12 @@ func (n *rowsNode) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
 	return executor.Rows(ctx, n.plan, *n.width, n.slots), nil
 }
 
-// Parameters gives the values of a statement's placeholders: those of the binary protocol, or of the variables that EXECUTE names.
-func (p Planner) Parameters(ctx *sql.Context, stmt ast.Statement, bindings map[string]ast.Expr) (map[string]sql.Expression, error) {
-	execute, ok := stmt.(*ast.Execute)
-	if !ok && len(bindings) == 0 {
-		return nil, nil
-	} else if !ok {
-		builder := planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)
-		builder.SetBindings(bindings)
-		return builder.BindCtx().Bindings, nil
+// Parameters builds the values of a statement's placeholders.
+func (p Planner) Parameters(ctx *sql.Context, bindings map[string]ast.Expr) map[string]sql.Expression {
+	if len(bindings) == 0 {
+		return nil
 	}
-	parameters := map[string]sql.Expression{}
-	for i, name := range execute.VarList {
-		typ, value, err := ctx.GetUserVariable(ctx, strings.TrimPrefix(name, "@"))
-		if value == nil {
-			typ = types.Null
-		} else if err == nil {
-			value, _, err = typ.Promote().Convert(ctx, value)
-		}
-		if err != nil {
-			return nil, err
-		}
-		parameters[fmt.Sprint("v", i+1)] = expression.NewLiteral(value, typ)
-	}
-	return parameters, nil
+	builder := planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)
+	builder.SetBindings(bindings)
+	return builder.BindCtx().Bindings
 }

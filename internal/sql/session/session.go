@@ -26,6 +26,7 @@ type Session struct {
 	*sql.BaseSession
 	// InsertFailed spares a run of duplicates its blind tries, each of which would waste two rounds of the log.
 	InsertFailed bool
+	Prepared     PreparedSet
 
 	txns    *txn.Client
 	catalog *catalog.Catalog
@@ -97,13 +98,6 @@ func MaxExecutionTime(ctx *sql.Context) time.Duration {
 // WaitTimeout is how long the connection may stay silent.
 func WaitTimeout(ctx *sql.Context) time.Duration {
 	return time.Duration(variable[int64](ctx, "wait_timeout")) * time.Second
-}
-
-// DefaultWaitTimeout is the WaitTimeout of a new connection.
-func DefaultWaitTimeout() time.Duration {
-	_, value, _ := sql.SystemVariables.GetGlobal("wait_timeout")
-	seconds := value.(int64)
-	return time.Duration(seconds) * time.Second
 }
 
 // TimeZone is the session's time_zone.

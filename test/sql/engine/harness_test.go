@@ -139,6 +139,9 @@ func (e engine) QueryWithBindings(
 		return nil, nil, nil, err
 	}
 	stmt.Bindings = bindings
+	if stmt, err = e.gateway.Resolve(ctx, stmt); err != nil {
+		return nil, nil, nil, err
+	}
 	schema, rows, err := e.gateway.Run(ctx, stmt)
 	return schema, rows, nil, err
 }

@@ -1,0 +1,94 @@
+package sqlexpr
+
+import (
+	"encoding/hex"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+var wholeNumeral = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,2})?\s*$`)
+
+// exactConstant spells a number without an exponent, which would make it a DOUBLE.
+func exactConstant(text string) *sqlparser.SQLVal {
+	number := padded(decimalOf(nil, text), 0)
+	if number.Exponent == 0 {
+		return sqlparser.NewIntVal(number.Append(nil, 'f'))
+	}
+	return sqlparser.NewFloatVal(number.Append(nil, 'f'))
+}
+
+// isTime tells a date or time that CAST leaves as it is. Any other stays text, which is refused where it would be stored.
+func isTime(typ query.Type, text string) bool {
+	if typ == sqltypes.Time {
+		d, clean, ok := parseDuration(text)
+		return ok && clean && d.Abs() <= longestTime
+	}
+	_, err := time.Parse(time.DateOnly, text[:len(time.DateOnly)])
+	if typ == sqltypes.Datetime {
+		_, err = time.Parse(time.DateTime, text)
+	}
+	return err == nil
+}
+
+// Parameter returns what a prepared statement's placeholder stands for: the constant that a text statement would have in its place.
+func Parameter(value sqltypes.Value) sqlparser.Expr {
+	text := value.Raw()
+	switch typ := value.Type(); {
+	case value.IsNull():
+		return &sqlparser.NullVal{}
+	case value.IsIntegral():
+		return sqlparser.NewIntVal(text)
+	case value.IsFloat():
+		return sqlparser.NewFloatVal(text)
+	case typ == sqltypes.Decimal && wholeNumeral.Match(text):
+		return exactConstant(string(text))
+	case (typ == sqltypes.Date || typ == sqltypes.Datetime || typ == sqltypes.Time) && isTime(typ, string(text)):
+		to := &sqlparser.ConvertType{Type: typ.String()}
+		if afterPoint.Match(text) {
+			to.Length = sqlparser.NewIntVal([]byte(strconv.Itoa(microDigits)))
+		}
+		return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: sqlparser.NewStrVal(text), Type: to})
+	case typ == sqltypes.VarBinary:
+		return sqlparser.NewHexVal(hex.AppendEncode(nil, text))
+	default:
+		return sqlparser.NewStrVal(text)
+	}
+}
+
+// VariableValue is the value of a variable that EXECUTE names, in the form that Parameter takes.
+func VariableValue(ctx *sql.Context, name string) (sqltypes.Value, error) {
+	typ, value, err := ctx.GetUserVariable(ctx, name)
+	if err != nil || value == nil {
+		return sqltypes.NULL, err
+	} else if types.IsFloat(typ) {
+		return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, doubleOf(nil, value), 'e', -1, 64)), nil
+	} else if number, ok := value.(*apd.Decimal); ok {
+		return sqltypes.MakeTrusted(sqltypes.Decimal, number.Append(nil, 'f')), nil
+	}
+	if value, err = asText(ctx, expression.NewLiteral(value, typ)).Eval(ctx, nil); err != nil {
+		return sqltypes.NULL, err
+	}
+	text, err := stringOf(ctx, value)
+	kind := sqltypes.VarChar
+	switch {
+	case isWhole(typ):
+		kind = sqltypes.Decimal
+	case isBytes(typ):
+		kind = sqltypes.VarBinary
+	case types.IsDateType(typ) || types.IsTimespan(typ):
+		kind, text = typ.Type(), strings.TrimSuffix(text, ".000000")
+	case types.IsTime(typ):
+		kind, text = sqltypes.Datetime, strings.TrimSuffix(text, ".000000")
+	}
+	return sqltypes.MakeTrusted(kind, []byte(text)), err
+}

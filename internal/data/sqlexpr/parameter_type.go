@@ -1,0 +1,187 @@
+package sqlexpr
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Many drivers send numbers and times as text, and MySQL gives a ? the type of what stands beside it.
+// Such a parameter is a literal of the type that MySQL has for one until then, VARCHAR(16383), which no other constant has.
+// It is spelled as a CAST to that length, so that it means the same in a job's condition.
+const untypedLength = 16383
+
+var mayBeNumberOrTime = regexp.MustCompile(`^[-+\d\s.:/TeE]{1,100}$`)
+
+// Untyped lets a Parameter that is text take its type from its place in an expression.
+func Untyped(parameter sqlparser.Expr) sqlparser.Expr {
+	if text, ok := parameter.(*sqlparser.SQLVal); !ok || text.Type != sqlparser.StrVal || !mayBeNumberOrTime.Match(text.Val) {
+		return parameter
+	}
+	to := &sqlparser.ConvertType{Type: "char", Length: sqlparser.NewIntVal([]byte(strconv.Itoa(untypedLength)))}
+	return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: parameter, Type: to})
+}
+
+// untypedLiteral returns nil unless e and the length of its CAST are what Untyped wrote.
+func untypedLiteral(e sql.Expression, length int) sql.Expression {
+	if literal, ok := e.(*expression.Literal); ok && length == untypedLength && isText(literal.Typ) {
+		if text, ok := literal.Value().(string); ok && mayBeNumberOrTime.MatchString(text) {
+			return expression.NewLiteral(text, types.MustCreateString(sqltypes.VarChar, untypedLength, literal.Typ.(sql.StringType).Collation()))
+		}
+	}
+	return nil
+}
+
+// typeParameters gives the untyped parameters among some operands the kind of the others, if those are all numbers, all instants or all TIMEs.
+func typeParameters(ctx *sql.Context, operands ...sql.Expression) []sql.Expression {
+	if !slices.ContainsFunc(operands, isUntyped) {
+		return operands
+	}
+	var read func(*sql.Context, string) sql.Expression
+	switch others := slices.DeleteFunc(nonNull(ctx, operands), isUntyped); {
+	case len(others) == 0 || hasType(ctx, others, types.IsYear):
+		return operands
+	case allOfType(ctx, others, isNumber):
+		read = numberLiteral
+	case allOfType(ctx, others, types.IsTime):
+		read = instantLiteral
+	case allOfType(ctx, others, types.IsTimespan):
+		read = durationLiteral
+	default:
+		return operands
+	}
+	return each(operands, func(e sql.Expression) sql.Expression { return withParameters(ctx, e, read) })
+}
+
+// typeResults is typeParameters for the results among firstTrue's arguments.
+func typeResults(ctx *sql.Context, args []sql.Expression) []sql.Expression {
+	return withResults(args, typeParameters(ctx, resultsOf(args)...))
+}
+
+func resultsOf(args []sql.Expression) (results []sql.Expression) {
+	for i := 1; i < len(args); i += 2 {
+		results = append(results, args[i])
+	}
+	return append(results, args[len(args)-1])
+}
+
+func withResults(args, results []sql.Expression) []sql.Expression {
+	args = slices.Clone(args)
+	for i, result := range results {
+		args[min(2*i+1, len(args)-1)] = result
+	}
+	return args
+}
+
+// typeSides is typeParameters for a comparison. A column of times needs none, since it converts any constant.
+func typeSides(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
+	if IsColumn(sides[0]) && !isNumber(sides[0].Type(ctx)) {
+		return sides
+	} else if list, ok := sides[1].(expression.Tuple); ok && !isA[expression.Tuple](sides[0]) {
+		all := typeParameters(ctx, slices.Concat(sides[:1], []sql.Expression(list))...)
+		return []sql.Expression{all[0], expression.Tuple(all[1:])}
+	}
+	return typeParameters(ctx, sides...)
+}
+
+// typeSources returns the operands from which an expression has its type, and what makes it anew from others.
+func typeSources(e sql.Expression) ([]sql.Expression, func(*sql.Context, []sql.Expression) sql.Expression) {
+	if a, ok := e.(*arithmetic); ok {
+		return a.Children(), func(ctx *sql.Context, operands []sql.Expression) sql.Expression {
+			remade, _ := Arithmetic(ctx, operands[0], operands[1], a.Op) // only rows fail
+			return remade
+		}
+	}
+	c, ok := e.(*call)
+	switch {
+	case !ok:
+	case c.hidden && c.name == "numeric":
+		return c.args, func(ctx *sql.Context, operands []sql.Expression) sql.Expression { return asNumeric(ctx, operands[0]) }
+	case c.format == negation:
+		return c.args, func(ctx *sql.Context, operands []sql.Expression) sql.Expression { return negate(ctx, operands[0]) }
+	case c.name == "coalesce" || c.name == "ifnull":
+		return c.args, func(ctx *sql.Context, args []sql.Expression) sql.Expression { return namedAs(c, coalesce(ctx, args)) }
+	case c.name == "if" || c.name == "case":
+		return resultsOf(c.args), func(ctx *sql.Context, results []sql.Expression) sql.Expression {
+			return namedAs(c, firstTrue(ctx, withResults(c.args, results)))
+		}
+	}
+	return nil, nil
+}
+
+func namedAs(old, c *call) *call {
+	c.name, c.format = old.name, old.format
+	return c
+}
+
+// isUntyped reports whether e has its type from untyped parameters alone.
+func isUntyped(e sql.Expression) (found bool) {
+	if literal, ok := e.(*expression.Literal); ok {
+		text, ok := literal.Typ.(sql.StringType)
+		return ok && text.Type() == sqltypes.VarChar && text.Length() == untypedLength
+	}
+	sources, _ := typeSources(e)
+	for _, source := range slices.Backward(sources) { // a long sum is deep on its left
+		if literal, ok := source.(*expression.Literal); ok && literal.Typ == types.Null {
+			continue
+		} else if found = isUntyped(source); !found {
+			break
+		}
+	}
+	return found
+}
+
+// withParameters has read convert the parameters of an expression that isUntyped. It leaves the text for which read returns nil.
+func withParameters(ctx *sql.Context, e sql.Expression, read func(*sql.Context, string) sql.Expression) sql.Expression {
+	if !isUntyped(e) {
+		return e
+	} else if sources, remake := typeSources(e); sources != nil {
+		return remake(ctx, each(sources, func(e sql.Expression) sql.Expression { return withParameters(ctx, e, read) }))
+	}
+	if text, ok := e.(*expression.Literal).Value().(string); ok {
+		if typed := read(ctx, text); typed != nil {
+			return typed
+		}
+	}
+	return e
+}
+
+func numberLiteral(_ *sql.Context, text string) sql.Expression {
+	if !wholeNumeral.MatchString(text) {
+		return nil
+	}
+	number := padded(decimalOf(nil, text), 0)
+	if n, err := number.Int64(); err == nil && number.Exponent == 0 {
+		return expression.NewLiteral(n, types.Int64)
+	} else if number.NumDigits() > types.DecimalTypeMaxPrecision || -number.Exponent > types.DecimalTypeMaxScale {
+		return nil
+	}
+	return expression.NewLiteral(number, Fixed(int(-number.Exponent)))
+}
+
+func instantLiteral(ctx *sql.Context, text string) sql.Expression {
+	switch at, timed, ok := readInstant(ctx, text); {
+	case !ok:
+		return nil
+	case !timed:
+		return expression.NewLiteral(at, types.Date)
+	case at.Nanosecond() == 0:
+		return expression.NewLiteral(at, datetime(0))
+	default:
+		return expression.NewLiteral(at, datetime(microDigits))
+	}
+}
+
+func durationLiteral(ctx *sql.Context, text string) sql.Expression {
+	if !isTime(sqltypes.Time, strings.TrimSpace(text)) {
+		return nil
+	}
+	return asDuration(ctx, expression.NewLiteral(text, types.LongText))
+}

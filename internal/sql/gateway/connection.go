@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/gateway/protocol"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/storage/txn"
+)
+
+const comChangeUser = 0x11
+
+// connection answers a client's commands, one after the other. Nothing else uses its session.
+type connection struct {
+	*packets
+	*handler
+	conn *mysql.Conn
+	// session is for what is asked between statements.
+	session *sql.Context
+	// alive ends when the client is seen to have left.
+	alive context.Context
+	left  context.CancelCauseFunc
+	// handles are the statements of the binary protocol.
+	handles    map[uint32]*handle
+	lastHandle uint32
+	// sentAhead is the bytes that they hold for their next executions.
+	sentAhead int
+	cursors   int
+}
+
+func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
+	c := &connection{handler: h, conn: conn, session: ctx, handles: map[uint32]*handle{}}
+	c.alive, c.left = context.WithCancelCause(context.Background())
+	// Other statements have their turn at the memory while a slow client is waited for.
+	c.packets = newPackets(conn.Conn.(*client), func(waiting bool) { session.Of(c.session).Account().SetIdle(waiting) })
+	return c
+}
+
+// serve returns when the connection is to end. What a client has sent ahead of leaving is not run, since the statement before it may have been cut short.
+func (c *connection) serve() {
+	defer c.closeHandles()
+	for overLimit := false; c.alive.Err() == nil; {
+		command, err := c.readCommand(c.gateway.config.MaxStatement-int64(c.sentAhead), session.WaitTimeout(c.session))
+		if command == nil || command[0] == mysql.ComQuit {
+			return
+		}
+		c.patience, overLimit = writeTimeout(c.session), overLimit || err != nil
+		if !overLimit {
+			c.sendError(c.answer(command[0], command[1:]))
+		} else if command[0] != mysql.ComStmtSendLongData && command[0] != mysql.ComStmtClose { // which have no reply to refuse them in
+			c.sendError(mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
+				"%v, %d bytes on this node: split it, or use IMPORT INTO", errLongStatement, c.gateway.config.MaxStatement))
+			c.left(errLongStatement)
+		}
+		if c.out.Flush() != nil {
+			return
+		}
+	}
+}
+
+func writeTimeout(ctx *sql.Context) time.Duration {
+	seconds, _ := ctx.GetSessionVariable(ctx, "net_write_timeout") // the engine defines it
+	return time.Duration(min(seconds.(int64), math.MaxInt32)) * time.Second
+}
+
+// answer sends a command's reply, or returns the error that is to end it.
+func (c *connection) answer(kind byte, body []byte) (err error) {
+	switch kind {
+	case mysql.ComQuery:
+		return c.query(string(body))
+	case mysql.ComPrepare:
+		return c.prepare(string(body))
+	case mysql.ComStmtExecute, mysql.ComStmtFetch, mysql.ComStmtSendLongData, mysql.ComStmtReset, mysql.ComStmtClose:
+		return c.useHandle(kind, body)
+	case mysql.ComFieldList:
+		table, _, _ := bytes.Cut(body, []byte{0})
+		return c.listFields(string(table))
+	case mysql.ComSetOption:
+		return c.setOption(body)
+	case mysql.ComInitDB:
+		err = c.ComInitDB(c.conn, string(body))
+	case mysql.ComResetConnection:
+		err = c.reset()
+	case mysql.ComPing:
+		if c.gateway.stopping() {
+			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "Server shutdown in progress")
+		}
+	case comChangeUser:
+		err = fault.NotSupported("COM_CHANGE_USER (reset the connection, or open another)")
+	default:
+		err = errUnknownCommand
+	}
+	if err == nil {
+		c.send(protocol.OK(0, 0, protocol.Status{Flags: statusFlags(c.session)}))
+	}
+	return err
+}
+
+var errUnknownCommand = mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown command")
+
+func (c *connection) query(text string) error {
+	for more := true; more && c.failed == nil; more = text != "" {
+		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
+			var stmt Statement
+			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
+				return err
+			}
+			return c.execute(ctx, stmt, reply{more: text != ""})
+		})
+		if err != nil {
+			return err // MySQL runs nothing after a failed statement
+		}
+	}
+	return nil
+}
+
+// withRoom gives a statement its context, and the memory for its tree.
+func (c *connection) withRoom(text string, run func(*sql.Context) error) error {
+	ctx, err := c.sessions.NewContextWithQuery(c.alive, c.conn, text)
+	if err != nil {
+		return err
+	}
+	done, err := c.gateway.makeRoom(ctx, len(text))
+	if err == nil {
+		defer done()
+		err = run(ctx)
+	}
+	if err != nil {
+		ctx.GetLastQueryInfo().RowCount.Store(-1)
+	}
+	return err
+}
+
+// execute lists a statement as a process, which KILL can reach, while it runs and its result is sent.
+func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err error) {
+	if ctx, err = ctx.ProcessList.BeginQuery(ctx.WithQuery(stmt.Text), stmt.Text); err != nil {
+		return err
+	}
+	defer ctx.ProcessList.EndQuery(ctx)
+	defer c.watch(func() { c.left(server.ErrConnectionWasClosed.New()) })()
+	started := time.Now()
+	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
+		err = stmt.InDatabase(ctx, func() error { return c.spool(ctx, stmt, how) })
+	}
+	// A stopping node also cuts off the writes that KILL lets finish, so only a read is safe to repeat.
+	if err = toMySQL(err); c.gateway.cutShort(err) && classOf(stmt.Parsed) != reads {
+		err = toMySQL(fmt.Errorf("this node is stopping: %w", txn.ErrUnknown))
+	}
+	err = c.gateway.unlessStopping(err)
+	if observe := c.gateway.config.Observe; observe != nil {
+		observe(time.Since(started), err)
+	}
+	return err
+}
+
+// listFields is what the mysql command completes names from.
+func (c *connection) listFields(table string) error {
+	text := "SELECT * FROM " + sqlparser.String(sqlparser.NewTableIdent(table))
+	return c.withRoom(text, func(ctx *sql.Context) error {
+		_, fields, err := c.gateway.prepare(ctx, text)
+		if err != nil {
+			return err
+		}
+		for _, field := range fields {
+			c.send(append(protocol.Column(field), mysql.NullValue)) // its default
+		}
+		c.sendEnd(0)
+		return nil
+	})
+}
+
+func (c *connection) setOption(body []byte) error {
+	if len(body) != 2 || binary.LittleEndian.Uint16(body) > 1 {
+		return errUnknownCommand
+	}
+	if c.conn.Capabilities &^= mysql.CapabilityClientMultiStatements; body[0] == 0 {
+		c.conn.Capabilities |= mysql.CapabilityClientMultiStatements
+	}
+	c.sendEnd(0)
+	return nil
+}
+
+// reset keeps the name of the database, as MySQL does even if it has been dropped.
+func (c *connection) reset() error {
+	c.closeHandles()
+	ctx, err := c.startSession(c.conn, c.session.GetCurrentDatabase())
+	if err != nil {
+		c.left(err)
+		return err
+	}
+	c.session = ctx
+	return nil
+}
+
+func statusFlags(ctx *sql.Context) (flags uint16) {
+	if session.Of(ctx).InTransaction() {
+		flags |= mysql.ServerInTransaction
+	}
+	if session.AutocommitSetting(ctx) {
+		flags |= mysql.ServerStatusAutocommit
+	}
+	return flags
+}
+
+func (c *connection) status(flags uint16) protocol.Status {
+	return protocol.Status{Flags: flags | statusFlags(c.session), Warnings: c.session.WarningCount()}
+}
+
+func (c *connection) sendError(err error) {
+	if err == nil {
+		return
+	}
+	sent, ok := errors.AsType[*mysql.SQLError](err)
+	if !ok {
+		sent, _ = errors.AsType[*mysql.SQLError](c.gateway.unlessStopping(toMySQL(err)))
+	}
+	c.send(protocol.Error(sent))
+}
+
+func (c *connection) endsWithOK() bool {
+	return c.conn.Capabilities&mysql.CapabilityClientDeprecateEOF != 0
+}
+
+func (c *connection) sendEnd(flags uint16) { c.send(protocol.End(c.status(flags), c.endsWithOK())) }
+
+// sendColumns ends the list with the flags, if there are any or the client needs an end.
+func (c *connection) sendColumns(fields []*query.Field, flags uint16) {
+	for _, field := range fields {
+		c.send(protocol.Column(field))
+	}
+	if len(fields) > 0 && (flags != 0 || !c.endsWithOK()) {
+		c.sendEnd(flags)
+	}
+}

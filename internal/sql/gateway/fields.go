@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlexpr"
+)
+
+// decimalsNotFixed tells a driver not to round a FLOAT or DOUBLE.
+const decimalsNotFixed = 31
+
+// printable gives the types that print a result's values.
+func printable(schema sql.Schema, stmt Statement, binary bool) sql.Schema {
+	// Dump tools mark their reads with SQL_NO_CACHE. They need more of a FLOAT than the six digits that MySQL prints.
+	selected, ok := stmt.Parsed.(*sqlparser.Select)
+	dumps := ok && selected.QueryOpts.SQLNoCache
+	printed := make(sql.Schema, len(schema))
+	for i, column := range schema {
+		typ := column.Type
+		if typ == types.Float32 && (binary || dumps) {
+			typ = types.Float64
+		} else if binary {
+			typ = sqlexpr.AllDigits(typ)
+		}
+		printed[i] = &sql.Column{Type: sqlexpr.Printable(typ)}
+	}
+	return printed
+}
+
+func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
+	fields := make([]*query.Field, len(schema))
+	for i, c := range schema {
+		f := &query.Field{
+			Name: c.Name, OrgName: c.Name, Table: c.Source, OrgTable: c.Source, Database: c.DatabaseSource,
+			Type: c.Type.Type(), ColumnLength: c.Type.MaxTextResponseByteLength(ctx), Charset: uint32(sql.Collation_Default.CharacterSet()),
+		}
+		if results := ctx.GetCharacterSetResults(); types.IsBinaryType(c.Type) {
+			f.Charset = uint32(sql.Collation_binary)
+		} else if results != sql.CharacterSet_Unspecified {
+			f.Charset = uint32(results)
+		}
+		flag := func(flag query.MySqlFlag, set bool) {
+			if set {
+				f.Flags |= uint32(flag)
+			}
+		}
+		flag(query.MySqlFlag_NOT_NULL_FLAG, !c.Nullable)
+		flag(query.MySqlFlag_AUTO_INCREMENT_FLAG, c.AutoIncrement)
+		flag(query.MySqlFlag_PRI_KEY_FLAG, c.PrimaryKey)
+		flag(query.MySqlFlag_UNSIGNED_FLAG, types.IsUnsigned(c.Type))
+		switch t := c.Type.(type) {
+		case sql.DecimalType:
+			f.Decimals = uint32(t.Scale())
+		case interface{ Precision() int }: // of a second
+			f.Decimals = uint32(t.Precision())
+		case sql.NumberType:
+			if t.IsFloat() {
+				f.Decimals = decimalsNotFixed
+			} else if t.DisplayWidth() == 1 && c.Source != "" { // which is all that tells a BOOLEAN. In MySQL a comparison is none.
+				f.ColumnLength = 1
+			}
+		}
+		fields[i] = f
+	}
+	return fields
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"bulkhead/internal/sql/gateway/protocol"
+	"bulkhead/internal/sql/session"
+)
+
+const erNoOpenCursor = 1421
+
+// handle is a prepared statement of the binary protocol.
+type handle struct {
+	statement  *session.Prepared
+	parameters protocol.Parameters
+	cursor     *cursor // or nil
+}
+
+var placeholderField = &query.Field{Name: "?", Type: sqltypes.VarBinary, Charset: uint32(sql.Collation_binary)}
+
+func (c *connection) prepare(text string) error {
+	return c.withRoom(text, func(ctx *sql.Context) error {
+		statement, fields, err := c.gateway.prepare(ctx, text)
+		if err != nil {
+			return err
+		}
+		for c.lastHandle++; c.lastHandle == 0 || c.handles[c.lastHandle] != nil; {
+			c.lastHandle++
+		}
+		if err := session.Of(ctx).Prepared.Keep(c.lastHandle, statement, c.gateway.config.MaxStatement); err != nil {
+			return err
+		}
+		c.handles[c.lastHandle] = &handle{statement: statement, parameters: protocol.Parameters{Count: statement.Parameters}}
+		c.send(protocol.Prepared(c.lastHandle, len(fields), statement.Parameters))
+		c.sendColumns(slices.Repeat([]*query.Field{placeholderField}, statement.Parameters), 0)
+		c.sendColumns(fields, 0)
+		return nil
+	})
+}
+
+// useHandle answers a command that starts with a statement's id.
+func (c *connection) useHandle(kind byte, body []byte) error {
+	var id uint32
+	if len(body) >= 4 {
+		id, body = binary.LittleEndian.Uint32(body), body[4:]
+	}
+	h := c.handles[id]
+	if h == nil && (kind == mysql.ComStmtClose || kind == mysql.ComStmtSendLongData) { // they have no reply
+		return nil
+	} else if h == nil {
+		return errUnknownPrepared(id)
+	}
+	before := h.parameters.AheadBytes
+	defer func() { c.sentAhead += h.parameters.AheadBytes - before }()
+	switch kind {
+	case mysql.ComStmtExecute:
+		c.closeCursor(h)
+		return c.executeHandle(h, body)
+	case mysql.ComStmtFetch:
+		if h.cursor == nil || len(body) < 4 {
+			return mysql.NewSQLError(erNoOpenCursor, "", "The statement (%d) has no open cursor.", id)
+		}
+		return c.fetch(h, binary.LittleEndian.Uint32(body))
+	case mysql.ComStmtSendLongData:
+		h.parameters.SendAhead(body)
+		return nil
+	case mysql.ComStmtClose:
+		delete(c.handles, id)
+		session.Of(c.session).Prepared.Drop(id)
+	case mysql.ComStmtReset:
+		c.send(protocol.OK(0, 0, c.status(0)))
+	}
+	h.parameters.Reset()
+	c.closeCursor(h)
+	return nil
+}
+
+func (c *connection) executeHandle(h *handle, body []byte) error {
+	values, wantsCursor, err := h.parameters.Read(body)
+	if err != nil {
+		return err
+	}
+	return c.withRoom(h.statement.Text, func(ctx *sql.Context) error {
+		for _, value := range values {
+			if err := checkEncoding(ctx, string(value.Raw())); err != nil {
+				return err
+			}
+		}
+		stmt, err := c.gateway.bind(ctx, h.statement, values)
+		if err != nil {
+			return err
+		}
+		how := reply{binary: true}
+		if wantsCursor && c.cursors < mostCursors { // a client also takes its rows at once, if the server sends them so
+			how.cursorOf = h
+		}
+		return c.execute(ctx, stmt, how)
+	})
+}
+
+func (c *connection) closeHandles() {
+	for _, h := range c.handles {
+		c.closeCursor(h)
+	}
+	clear(c.handles)
+	c.sentAhead = 0
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/sql/gateway/protocol"
+)
+
+// watchAfter is how long a statement runs before its client is watched. Most are over by then.
+const watchAfter = 20 * time.Millisecond
+
+var errLongStatement = errors.New("the statement is longer than max_allowed_packet")
+
+// packets reads a client's commands and writes the replies. Deadlines can only fail to be set on a closed socket, which the next call reports.
+type packets struct {
+	peer     *client
+	out      *bufio.Writer
+	sequence byte
+	// patience is how long the peer may take over each part of a reply, and stalling is told when it is waited for.
+	patience time.Duration
+	stalling func(bool)
+	// failed is the first error in writing. It ends the connection.
+	failed error
+}
+
+func newPackets(peer *client, stalling func(bool)) *packets {
+	p := &packets{peer: peer, stalling: stalling}
+	p.out = bufio.NewWriterSize(p, bufferBytes)
+	return p
+}
+
+// readCommand waits up to patience for each part of a command. Of one that is longer than limit, it gives the first byte and errLongStatement.
+func (p *packets) readCommand(limit int64, patience time.Duration) (command []byte, tooLong error) {
+	var header [headerLen]byte
+	p.sequence = 0
+	for size := mysql.MaxPacketSize; size == mysql.MaxPacketSize; p.sequence++ {
+		_ = p.peer.SetReadDeadline(time.Now().Add(patience))
+		if _, err := io.ReadFull(p.peer.from, header[:]); err != nil {
+			return nil, err
+		}
+		if size = protocol.BodyLen(header[:]); header[sequenceAt] != p.sequence || size+len(command) == 0 {
+			return nil, errors.New("the packet is no command")
+		}
+		if int64(len(command)+size) > limit {
+			tooLong = errLongStatement
+		}
+		for left := size; left > 0; {
+			_ = p.peer.SetReadDeadline(time.Now().Add(patience))
+			part := min(left, 1<<20)
+			command, left = slices.Grow(command, part)[:len(command)+part], left-part
+			if _, err := io.ReadFull(p.peer.from, command[len(command)-part:]); err != nil {
+				return nil, err
+			}
+			if tooLong != nil {
+				command = command[:1]
+			}
+		}
+	}
+	return command, tooLong
+}
+
+// send adds one message to the reply.
+func (p *packets) send(body []byte) {
+	for more := true; more && p.failed == nil; p.sequence++ {
+		size := min(len(body), mysql.MaxPacketSize)
+		_, _ = p.out.Write(protocol.AppendHeader(p.out.AvailableBuffer(), size, p.sequence)) // its error lasts
+		_, p.failed = p.out.Write(body[:size])
+		body, more = body[size:], size == mysql.MaxPacketSize
+	}
+}
+
+// Write is for the buffer.
+func (p *packets) Write(data []byte) (written int, err error) {
+	p.stalling(true)
+	defer p.stalling(false)
+	for part := range slices.Chunk(data, 4*bufferBytes) {
+		_ = p.peer.SetWriteDeadline(time.Now().Add(p.patience))
+		n, err := p.peer.to.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// watch calls gone if the peer closes its end before stop is called. Commands that it sends meanwhile stay in the buffer.
+func (p *packets) watch(gone func()) (stop func()) {
+	_ = p.peer.SetReadDeadline(time.Time{})
+	done := make(chan struct{})
+	watcher := time.AfterFunc(watchAfter, func() {
+		defer close(done)
+		var err error
+		for from := p.peer.from; err == nil; {
+			_, err = from.Peek(from.Buffered() + 1)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, bufio.ErrBufferFull) {
+			gone()
+		}
+	})
+	return func() {
+		if !watcher.Stop() {
+			_ = p.peer.SetReadDeadline(time.Unix(1, 0))
+			<-done
+		}
+	}
+}

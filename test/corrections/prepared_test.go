@@ -1,0 +1,29 @@
+package corrections
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+func TestDeleteOfTheBinaryProtocolRunsAsAJob(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Hooks: true, Nodes: 1, Shards: 2}), "id INT PRIMARY KEY, price DECIMAL(10,2)")
+	f.exec("INSERT INTO t VALUES (1, 1.10), (2, 2), (3, 3), (4, 4)")
+	defer f.Hook("delete-as-job").Release()
+	for statement, values := range map[string][]any{
+		"DELETE FROM t WHERE price + ? = 3.30": {"2.20"}, // which no DOUBLE does
+		"DELETE FROM t WHERE id = ?":           {2},
+		"DELETE FROM t WHERE id = 3":           nil,
+	} {
+		prepared, err := f.db.PrepareContext(t.Context(), statement)
+		require.NoError(t, err)
+		_, err = prepared.ExecContext(t.Context(), values...)
+		require.NoError(t, err, statement)
+		require.NoError(t, prepared.Close())
+	}
+	require.Equal(t, []string{"4"}, f.lines("SELECT id FROM t"))
+	require.Len(t, f.deleteJobs(), 3)
+}
