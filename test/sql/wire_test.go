@@ -66,10 +66,11 @@ func (c client) login(l login) (*wire, answer) {
 	w.write(slices.Concat(little.AppendUint32(nil, l.flags), make([]byte, 4), []byte{l.collation}, make([]byte, 23),
 		[]byte(config.User+"\x00"), counted(string(proof)), []byte(c.database+"\x00"+string(plugin)+"\x00")))
 	reply := w.read()
-	if reply[0] == vitess.AuthSwitchRequestPacket {
+	switch reply[0] {
+	case vitess.AuthSwitchRequestPacket:
 		w.write(vitess.ScrambleMysqlNativePassword(reply[len(reply)-21:len(reply)-1], []byte(config.Passwd)))
 		reply = w.read()
-	} else if reply[0] == vitess.AuthMoreDataPacket {
+	case vitess.AuthMoreDataPacket:
 		reply = w.read()
 	}
 	if reply[0] == vitess.ErrPacket {

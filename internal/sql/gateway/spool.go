@@ -96,10 +96,10 @@ func eachRow(ctx *sql.Context, rows sql.RowIter, take func(sql.Row) error) error
 		row, err := rows.Next(ctx)
 		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not the end of the rows
 			return nil
-		} else if err == nil {
-			err = take(row)
+		} else if err != nil {
+			return err
 		}
-		if err != nil {
+		if err := take(row); err != nil {
 			return err
 		}
 	}
