@@ -94,6 +94,9 @@ func (a *Admin) replace(stmt ast.Statement) ast.Statement {
 	if set, ok := stmt.(*ast.Set); ok && setsGlobal(set) {
 		return statement.Exec("SET GLOBAL", func(call *statement.Call) error { return a.setGlobal(call, set) })
 	}
+	if show, ok := stmt.(*ast.Show); ok && show.ShowIndexFilterOpt != nil {
+		return a.showIndexWhere(*show)
+	}
 	if insert, ok := stmt.(*ast.Insert); ok && len(insert.OnDup) > 0 {
 		insert.Auth.AuthType = upsert
 	}
@@ -105,14 +108,18 @@ func (a *Admin) replace(stmt ast.Statement) ast.Statement {
 
 // delegate has the engine plan and run a statement that returns no rows.
 func delegate(ctx *sql.Context, engine *analyzer.Analyzer, stmt ast.Statement) error {
+	_, err := delegateQuery(ctx, engine, stmt)
+	return err
+}
+
+func delegateQuery(ctx *sql.Context, engine *analyzer.Analyzer, stmt ast.Statement) ([]sql.Row, error) {
 	node, _, err := planbuilder.New(ctx, engine.Catalog, nil).BindOnly(stmt, "", nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	rows, err := engine.ExecBuilder.Build(ctx, node, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = sql.RowIterToRows(ctx, rows)
-	return err
+	return sql.RowIterToRows(ctx, rows)
 }

@@ -58,19 +58,13 @@ func readFilter(t *tokens) filter {
 // apply returns the rows that the filter keeps.
 func (f filter) apply(ctx *sql.Context, functions sql.Catalog, columns sql.Schema, rows []sql.Row) ([]sql.Row, error) {
 	if f.condition != "" {
-		condition, err := f.bind(ctx, functions, columns)
+		query, err := f.parse(ctx)
 		if err != nil {
 			return nil, err
 		}
-		var kept []sql.Row
-		for _, row := range rows {
-			if met, err := sql.EvaluateCondition(ctx, condition, row); err != nil {
-				return nil, err
-			} else if sql.IsTrue(met) {
-				kept = append(kept, row)
-			}
+		if rows, err = keepWhere(ctx, functions, query, columns, rows); err != nil {
+			return nil, err
 		}
-		rows = kept
 	}
 	if err := f.sort(ctx, columns, rows); err != nil {
 		return nil, err
@@ -101,8 +95,8 @@ func (f filter) sort(ctx *sql.Context, columns sql.Schema, rows []sql.Row) (err 
 	return err
 }
 
-// bind has the engine bind the condition in a SELECT from a derived table with the given columns.
-func (f filter) bind(ctx *sql.Context, functions sql.Catalog, columns sql.Schema) (sql.Expression, error) {
+// parse returns the condition as the WHERE of a SELECT.
+func (f filter) parse(ctx *sql.Context) (*ast.Select, error) {
 	parser := sqlexpr.Parser{Parser: sql.DefaultMySQLParser}
 	stmt, _, _, err := parser.ParseWithOptions(ctx, "SELECT 1 WHERE ("+f.condition+"\n)", ';', false, f.options)
 	if err != nil {
@@ -112,6 +106,27 @@ func (f filter) bind(ctx *sql.Context, functions sql.Catalog, columns sql.Schema
 	if !ok {
 		return nil, errNoCondition
 	}
+	return query, nil
+}
+
+// keepWhere returns the rows that meet the WHERE of a SELECT that has no FROM.
+func keepWhere(ctx *sql.Context, functions sql.Catalog, query *ast.Select, columns sql.Schema, rows []sql.Row) (kept []sql.Row, err error) {
+	condition, err := bindWhere(ctx, functions, query, columns)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		if met, err := sql.EvaluateCondition(ctx, condition, row); err != nil {
+			return nil, err
+		} else if sql.IsTrue(met) {
+			kept = append(kept, row)
+		}
+	}
+	return kept, nil
+}
+
+// bindWhere has the engine bind it over a derived table with the given columns.
+func bindWhere(ctx *sql.Context, functions sql.Catalog, query *ast.Select, columns sql.Schema) (sql.Expression, error) {
 	if err := sqlexpr.CorrectTree(query); err != nil {
 		return nil, err
 	}
