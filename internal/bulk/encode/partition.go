@@ -66,6 +66,8 @@ type Partitioner struct {
 	ranker  *ranker
 	// Memory is what the entries may take before they are sealed.
 	Memory int
+	// CheckKeys is for stored rows, which nobody has measured against a new index.
+	CheckKeys bool
 }
 
 // NewPartitioner returns one for the entries of the given index positions.
@@ -81,6 +83,11 @@ func NewPartitioner(table *codec.Table, indexes []int) *Partitioner {
 func (p *Partitioner) Add(rows *columns.Batch, shard int, out Output) error {
 	memory := 0
 	err := p.streams.Each(rows, shard, func(stream int, entries *columns.Batch, shards []uint16) error {
+		if p.CheckKeys {
+			if err := codec.CheckKeys(entries); err != nil {
+				return err
+			}
+		}
 		p.writers[stream].Add(p.ranker.ranked(entries), shards)
 		memory += p.writers[stream].Memory()
 		return nil

@@ -182,9 +182,7 @@ func (r *rows) checkSizes(bad []*convert.BadValue) {
 		key, value = r.table.AppendRow(key[:0], value[:0], row)
 		err := r.table.CheckSize(key, value)
 		for index := 1; index < len(r.table.Schema.Indexes) && err == nil; index++ {
-			if r.table.Schema.Indexes[index].Unique {
-				err = r.table.CheckSize(r.table.AppendEntry(key[len(key):], value[:0], index, row, key))
-			}
+			err = r.table.CheckSize(r.table.AppendEntry(key[len(key):], value[:0], index, row, key))
 		}
 		if err != nil {
 			bad[i] = &convert.BadValue{Cause: err.Error()}

@@ -79,7 +79,7 @@ func (s *session) takePartitioner() (p *encode.Partitioner) {
 	} else {
 		p = encode.NewPartitioner(s.planned, s.shuffled)
 	}
-	p.Memory = s.segmentMemory()
+	p.Memory, p.CheckKeys = s.segmentMemory(), s.recipe.IndexBuild
 	return p
 }
 

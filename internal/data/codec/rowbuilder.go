@@ -230,20 +230,24 @@ func (f *field) longest(vectors []Vector) int {
 	return vectors[f.position].Longest
 }
 
-// MayBeTooLarge reports whether CheckSize could refuse one of the rows, or an entry of theirs in a unique index.
+// MayBeTooLarge reports whether CheckSize could refuse one of the rows, or an entry of theirs.
 func (c *Table) MayBeTooLarge(vectors []Vector) bool {
-	keys := PrefixLen
+	var primary, longest int // an entry has at most its own columns and the primary key
 	for i := range c.indexes {
-		if i > 0 && !c.indexes[i].unique {
-			continue
-		}
+		key := 0
 		for _, f := range c.indexes[i].fields {
 			growth := 2 // of an escaped byte
 			if f.form == formCollated {
 				growth = 64 // of a character, under any collation
 			}
-			keys += growth*f.longest(vectors) + mostNumberLen
+			key += growth*f.longest(vectors) + mostNumberLen
+		}
+		if i == 0 {
+			primary = key
+		} else {
+			longest = max(longest, key)
 		}
 	}
+	keys := PrefixLen + primary + longest
 	return keys > MaxKeySize || keys+c.MostRowSize(vectors) > MaxRowSize
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
 
@@ -192,6 +193,21 @@ func (c *Table) CheckSize(key, value []byte) error {
 		return nil
 	}
 	return tooLarge(len(key), len(value))
+}
+
+// CheckKeys refuses a batch of entries if one has a key that is past the limit.
+func CheckKeys(entries *columns.Batch) error {
+	most := PrefixLen
+	for _, c := range entries.Key() {
+		most += max(int(columns.LensOf(c.Cells).Most), mostNumberLen)
+	}
+	var key []byte
+	for i := 0; most > MaxKeySize && i < entries.Len; i++ {
+		if key = columns.AppendEntry(key[:0], entries.Key(), i); PrefixLen+len(key) > MaxKeySize {
+			return tooLarge(PrefixLen+len(key), 0)
+		}
+	}
+	return nil
 }
 
 func tooLarge(key, value int) error {
