@@ -123,5 +123,8 @@ func readConstraintClause(t *schema.Table, part *ast.DDL) ([]schema.Clause, erro
 	if constraint.Details != nil || isCheck {
 		return []schema.Clause{{Op: schema.DropCheck, Name: constraint.Name}}, nil
 	}
+	if at, ok := t.IndexNamed(constraint.Name); ok && !t.Indexes[at].Unique {
+		return nil, fault.New(fault.NotFound, "Constraint '%s' does not exist.", constraint.Name).WithCode(3940)
+	}
 	return []schema.Clause{{Op: schema.DropIndex, Name: constraint.Name, Optional: part.ConstraintIfExists}}, nil
 }

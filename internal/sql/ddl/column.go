@@ -104,6 +104,12 @@ func readType(declared ast.ColumnType, tableCollation string) (schema.Type, erro
 		declared.Charset = cmp.Or(declared.Charset, sql.Collation_Default.CharacterSet().Name())
 	}
 	engineType, err := types.ColumnTypeToType(&declared)
+	if err == nil && strings.EqualFold(declared.Type, "text") && declared.Length != nil && types.IsTextOnly(engineType) {
+		text := engineType.(sql.StringType) // the engine has taken the characters of TEXT(n) for bytes
+		characters, _ := strconv.ParseInt(string(declared.Length.Val), 10, 64)
+		bytes := min(characters, types.LongTextBlobMax) * text.CharacterSet().MaxLength()
+		engineType, err = types.CreateString(text.Type(), min(cmp.Or(bytes, types.TextBlobMax), types.LongTextBlobMax), text.Collation())
+	}
 	if err != nil {
 		return schema.Type{}, fault.New(fault.BadInput, "%w", err)
 	}

@@ -97,6 +97,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 			return def, err
 		}
 	}
+	restoreKeyNames(ctx, spec)
 	primaryKey, indexes, err := readKeys(spec)
 	if err != nil {
 		return def, err

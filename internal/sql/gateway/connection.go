@@ -146,14 +146,14 @@ func (c *connection) withRoom(text string, run func(*sql.Context) error) error {
 
 // execute lists a statement as a process, which KILL can reach, while it runs and its result is sent.
 func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err error) {
-	if ctx, err = ctx.ProcessList.BeginQuery(ctx.WithQuery(stmt.Text), stmt.Text); err != nil {
+	if ctx, err = ctx.ProcessList.BeginQuery(ctx, stmt.Text); err != nil {
 		return err
 	}
 	defer ctx.ProcessList.EndQuery(ctx)
 	defer c.watch(func() { c.left(server.ErrConnectionWasClosed.New()) })()
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
-		err = stmt.InDatabase(ctx, func() error { return c.spool(ctx, stmt, how) })
+		err = stmt.inDatabase(ctx, func() error { return c.spool(ctx.WithQuery(stmt.Text), stmt, how) })
 	}
 	// A stopping node also cuts off the writes that KILL lets finish, so only a read is safe to repeat.
 	if err = toMySQL(err); c.gateway.cutShort(err) && classOf(stmt.Parsed) != reads {

@@ -38,6 +38,10 @@ var droppedRules = []string{
 
 func correct(ctx *sql.Context, _ *analyzer.Analyzer, n sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
+	n, err := matchNamesInAnyCase(ctx, n)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
 	return correctPlan(ctx, n)
 }
 

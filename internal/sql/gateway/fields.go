@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/planner"
 )
 
 // decimalsNotFixed tells a driver not to round a FLOAT or DOUBLE.
@@ -34,9 +35,10 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
 	fields := make([]*query.Field, len(schema))
 	for i, c := range schema {
 		f := &query.Field{
-			Name: c.Name, OrgName: c.Name, Table: c.Source, OrgTable: c.Source, Database: c.DatabaseSource,
+			Name: c.Name, Table: c.Source, Database: c.DatabaseSource,
 			Type: c.Type.Type(), ColumnLength: c.Type.MaxTextResponseByteLength(ctx), Charset: uint32(sql.Collation_Default.CharacterSet()),
 		}
+		f.OrgTable, f.OrgName = planner.Origin(c)
 		if results := ctx.GetCharacterSetResults(); types.IsBinaryType(c.Type) {
 			f.Charset = uint32(sql.Collation_binary)
 		} else if results != sql.CharacterSet_Unspecified {

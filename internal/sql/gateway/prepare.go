@@ -174,8 +174,8 @@ func (g *Gateway) prepareNamed(ctx *sql.Context, stmt *sqlparser.Prepare) error 
 	return session.Of(ctx).Prepared.Keep(strings.ToLower(stmt.Name), p, g.config.MaxStatement)
 }
 
-// InDatabase calls run with a prepared statement's own database as the session's, whatever USE has chosen since.
-func (s Statement) InDatabase(ctx *sql.Context, run func() error) error {
+// inDatabase calls run with a prepared statement's own database as the session's, whatever USE has chosen since.
+func (s Statement) inDatabase(ctx *sql.Context, run func() error) error {
 	if _, uses := s.Parsed.(*sqlparser.Use); s.prepared != nil && !uses && s.prepared.Database != ctx.GetCurrentDatabase() {
 		defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
 		ctx.SetCurrentDatabase(s.prepared.Database)

@@ -115,6 +115,7 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 		if c := b.columnOf(o.value); c != nil && c.source != nil {
 			described.Source, described.DatabaseSource = c.source.name, c.source.database
 			described.PrimaryKey, described.AutoIncrement = c.PrimaryKey, c.AutoIncrement
+			setOrigin(described, c)
 		}
 		rows.schema = append(rows.schema, described)
 	}

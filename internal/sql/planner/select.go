@@ -180,7 +180,7 @@ func (b *binder) pad(q *query, kept func(*output) bool) {
 func (b *binder) selectItem(s *scope, item ast.SelectExpr) {
 	if e, ok := item.(*ast.AliasedExpr); ok {
 		raw := b.raw(s, e.Expr)
-		b.addOutput(s.block, outputName(e, raw), raw).aliased = !e.As.IsEmpty()
+		b.addOutput(s.block, cmp.Or(b.declaredName(e, raw), outputName(e, raw)), raw).aliased = !e.As.IsEmpty()
 		return
 	}
 	star, ok := item.(*ast.StarExpr)
