@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/pages"
 )
@@ -33,7 +32,7 @@ func ReadBack(path string, begin func(*Run) (columns.Layout, error), visit func(
 			pool.SweepAfter(len(value))
 			err = r.page(value, bound)
 		} else if rest, ok := seen.id.keyOf(stored, kindHead); ok && len(rest) == 0 {
-			err = cbor.Unmarshal(value, &head)
+			err = wire.Unmarshal(value, &head)
 		} else if _, ok := seen.id.keyOf(stored, kindFilter); !ok {
 			err = damaged("record %.64x is not of its run", stored)
 		}

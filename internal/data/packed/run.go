@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 )
@@ -139,7 +140,7 @@ func seekHead(iter *pebble.Iterator) (*Run, error) {
 		return nil, cmp.Or(iter.Error(), damaged("run %x has no head", r.id))
 	}
 	value, err := iter.ValueAndErr()
-	return r, errors.Join(err, cbor.Unmarshal(value, r))
+	return r, errors.Join(err, wire.Unmarshal(value, r))
 }
 
 // Lane is runs that don't overlap, in key order. A reader keeps one place in each.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -44,7 +45,7 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 	}
 	var members []member
 	u := &Union{Filter: filter, members: map[runID]*Run{}}
-	err = cbor.Unmarshal(filter.Label(), &members)
+	err = wire.Unmarshal(filter.Label(), &members)
 	for _, m := range members {
 		m.Head.id = m.ID
 		u.members[m.ID], u.Keys, u.Prefix = m.Head, u.Keys+m.Head.Entries-m.Head.Erased, string(m.Head.Prefix())

@@ -7,9 +7,8 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 )
 
 // Segment is some entries of one index, by partition. It never changes.
@@ -79,7 +78,7 @@ type entry struct {
 }
 
 func (c *Codebook) entries() (entries []entry, err error) {
-	if cbor.Unmarshal(c.Bytes(), &entries) != nil {
+	if wire.Unmarshal(c.Bytes(), &entries) != nil {
 		return nil, errDamaged
 	}
 	return entries, nil

@@ -6,10 +6,10 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/fxamacker/cbor/v2"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
 )
@@ -67,7 +67,7 @@ func (c *change) run(encoded []byte) (Result, error) {
 		return Result{}, nil
 	}
 	var command Command
-	if err := cbor.Unmarshal(encoded, &command); err != nil {
+	if err := wire.Unmarshal(encoded, &command); err != nil {
 		return Result{}, fault.New(fault.Corrupt, "unreadable command: %w", err)
 	}
 	switch {

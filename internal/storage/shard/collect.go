@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -75,7 +75,7 @@ func (m *Machine) Garbage(shard int, safe mvcc.Timestamp) (g Garbage, err error)
 	records := Span{stateKey(shard, kindRecord), stateKey(shard, kindRecord, uint64(g.Safe))}
 	recordsErr := walk(m.db, records, func(_, value []byte) (bool, error) {
 		var record Decide
-		err := cbor.Unmarshal(value, &record)
+		err := wire.Unmarshal(value, &record)
 		g.Records = append(g.Records, record)
 		return len(g.Records) < collectBatch, err
 	})

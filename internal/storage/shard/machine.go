@@ -17,10 +17,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/fxamacker/cbor/v2"
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -204,13 +204,13 @@ func (m *Machine) load(s *state) error {
 	if stored, err := m.get(stateKey(s.id, kindHeader)); err != nil {
 		return err
 	} else if stored != nil {
-		if err := cbor.Unmarshal(stored, &s.header); err != nil {
+		if err := wire.Unmarshal(stored, &s.header); err != nil {
 			return err
 		}
 	}
 	return walk(m.db, Span{stateKey(s.id, kindLocks), stateKey(s.id, kindLocks+1)}, func(_, value []byte) (bool, error) {
 		var set lockSet
-		if err := cbor.Unmarshal(value, &set); err != nil {
+		if err := wire.Unmarshal(value, &set); err != nil {
 			return false, err
 		}
 		s.locks.add(&set)

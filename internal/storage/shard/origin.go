@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
@@ -33,7 +33,7 @@ func (m *Machine) origin(s *state) (Origin, error) {
 	o := Origin{installs: s.installs}
 	stored, err := m.get(originKey(s.id))
 	if stored != nil {
-		err = cbor.Unmarshal(stored, &o.Nodes)
+		err = wire.Unmarshal(stored, &o.Nodes)
 	}
 	return o, err
 }

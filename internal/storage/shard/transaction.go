@@ -4,9 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -151,7 +150,7 @@ func (m *Machine) outcome(primary int, start mvcc.Timestamp) (Outcome, error) {
 		return Outcome{}, err
 	}
 	var record Decide
-	err = cbor.Unmarshal(stored, &record)
+	err = wire.Unmarshal(stored, &record)
 	return Outcome{Decided: true, Commit: record.Commit}, err
 }
 

@@ -19,6 +19,9 @@ import (
 // grace is how long a lock is left to its owner before the primary is asked.
 const grace = 25 * time.Millisecond
 
+// mostListed bounds the indexes and the loads that one Collect names. The next takes the rest.
+const mostListed = 4096
+
 // Peers is the rest of the cluster, as one node reaches it.
 type Peers interface {
 	Propose(context.Context, remote.Proposal) (shard.Result, error)
@@ -170,6 +173,7 @@ func (r Replica) Collect(ctx context.Context, safe mvcc.Timestamp, tables Tables
 				table, found := tables.TableByID(load.Table)
 				return !found || table.LastLoad < load.Version
 			})
+			command.Drop, command.Seen = command.Drop[:min(len(command.Drop), mostListed)], command.Seen[:min(len(command.Seen), mostListed)]
 		}
 		var secondaries []int
 		for _, record := range garbage.Records {
