@@ -124,17 +124,19 @@ func (p *plan) count(target []NodeID, n int) {
 }
 
 // spread reports whether the nodes differ, and are on as many machines as they can be.
-func (p *plan) spread(target []NodeID) bool {
-	machines := 0
+func (p *plan) spread(target []NodeID) bool { return p.apart(target) >= min(len(target), p.machines) }
+
+// apart counts the machines that the nodes are on. It is -1 if a node is there twice.
+func (p *plan) apart(target []NodeID) (machines int) {
 	for i, id := range target {
 		if slices.Contains(target[:i], id) {
-			return false
+			return -1
 		}
 		if !slices.ContainsFunc(target[:i], func(other NodeID) bool { return p.nodes[other].Machine == p.nodes[id].Machine }) {
 			machines++
 		}
 	}
-	return machines >= min(len(target), p.machines)
+	return machines
 }
 
 // groups forms each group from the machines that have the most nodes left.
@@ -169,17 +171,21 @@ func (p *plan) groups() (groups [][]NodeID) {
 func (p *plan) repair(shard int) {
 	for _, id := range p.targets[shard] {
 		rest := slices.DeleteFunc(slices.Clone(p.targets[shard]), func(other NodeID) bool { return other == id })
-		if !p.nodes[id].leaving() && p.spread(p.targets[shard]) {
-			continue
+		// One change gains one machine at most. For a leaving node it is enough to lose none.
+		machines := min(p.apart(p.targets[shard]), p.machines)
+		if !p.nodes[id].leaving() {
+			if machines++; p.spread(p.targets[shard]) {
+				continue
+			}
 		}
-		if target := p.addLeastLoaded(rest); target != nil {
+		if target := p.addLeastLoaded(rest, machines); target != nil {
 			p.set(shard, target)
 		} else if p.nodes[id].GivenUp && len(rest) > 0 {
 			p.set(shard, rest)
 		}
 	}
 	for len(p.targets[shard]) < Copies {
-		target := p.addLeastLoaded(p.targets[shard])
+		target := p.addLeastLoaded(p.targets[shard], min(len(p.targets[shard])+1, p.machines))
 		if target == nil {
 			return
 		}
@@ -188,13 +194,13 @@ func (p *plan) repair(shard int) {
 }
 
 // addLeastLoaded adds the least loaded node that fits, so that a lost node's shards are
-// rebuilt on many nodes at once. It returns nil if none fits.
-func (p *plan) addLeastLoaded(rest []NodeID) (best []NodeID) {
+// rebuilt on many nodes at once. It returns nil if none brings them to so many machines.
+func (p *plan) addLeastLoaded(rest []NodeID, machines int) (best []NodeID) {
 	for _, id := range p.eligible {
 		if best != nil && p.holds[id] >= p.holds[best[len(rest)]] {
 			continue
 		}
-		if target := append(slices.Clone(rest), id); p.spread(target) {
+		if target := append(slices.Clone(rest), id); p.apart(target) >= machines {
 			best = target
 		}
 	}
