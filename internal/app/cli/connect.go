@@ -56,7 +56,7 @@ func (c *connection) resolve(cmd *cobra.Command) (target sqlclient.Target, clust
 			return target, nil, err
 		}
 		stored := cluster.Target(cluster.Nodes()...)
-		target.Addrs, target.CAFile = stored.Addrs, stored.CAFile
+		target.Addrs, target.CAFile, target.Check = stored.Addrs, stored.CAFile, cluster.CheckRunning
 		if target.User == stored.User {
 			target.Password = cmp.Or(target.Password, stored.Password)
 		}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,7 @@ func memberCommand(cmd *cobra.Command, m *node.Member, listen, http string, run 
 	require(cmd, "dir", "certs")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		debug.SetTraceback("crash") // or a panic exits with 2, like a wrong flag, which no unit restarts
 		m.Version = cmd.Root().Version
 		if m.Dir, err = filepath.Abs(m.Dir); err != nil {
 			return err

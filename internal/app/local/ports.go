@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -84,4 +87,34 @@ func ReserveAddr(dir string) (string, error) {
 		return "", err
 	}
 	return loopback(firsts[0]), nil
+}
+
+// checkPorts refuses to start any member while another program has the port of one. That may be
+// the cluster of which this folder is a copy, whose answers would pass for this one's, and whose metas would admit its nodes.
+func (c *Cluster) checkPorts(ctx context.Context) error {
+	const lingering = 3 * time.Second // a killed process closes its ports just after its lock
+	ctx, cancel := context.WithTimeout(ctx, lingering)
+	defer cancel()
+	for _, m := range c.Members {
+		if pid, err := c.Running(m); err != nil {
+			return err
+		} else if pid != 0 || m.Retired {
+			continue
+		}
+		for _, addr := range []string{m.SQLAddr, m.Listen, m.HTTPAddr} {
+			if addr != "" && poll(ctx, func() (bool, error) { return !inUse(addr), nil }) != nil {
+				return fault.New(fault.Exists, "cannot start %s at %s: address already in use, perhaps by a cluster of which this folder is a copy", m.Name, addr)
+			}
+		}
+	}
+	return nil
+}
+
+// inUse is false for an address of another network namespace.
+func inUse(addr string) bool {
+	listener, err := net.Listen("tcp", addr)
+	if err == nil {
+		listener.Close()
+	}
+	return errors.Is(err, syscall.EADDRINUSE)
 }

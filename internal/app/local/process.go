@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"bulkhead/internal/app/budget"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 )
 
@@ -42,6 +43,16 @@ func (c *Cluster) Running(m *Member) (pid int, err error) {
 		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
 	return pid, nil
+}
+
+// CheckRunning is fault.Unavailable if no member runs. Whatever answers at the ports is then another cluster.
+func (c *Cluster) CheckRunning() error {
+	for _, m := range c.Members {
+		if pid, err := c.Running(m); pid != 0 || err != nil {
+			return err
+		}
+	}
+	return fault.New(fault.Unavailable, "cannot connect to any node: the cluster in %s is not running, and `bulkhead up` starts it", c.Dir())
 }
 
 // Start starts those of the members that are not running, and returns them.

@@ -42,6 +42,9 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	// A member that was killed a moment ago may look alive on the first round.
 	for round := range 2 {
+		if err := c.checkPorts(ctx); err != nil {
+			return c, err
+		}
 		started, err := c.Start(c.Members...)
 		if err != nil {
 			return c, err

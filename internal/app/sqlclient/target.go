@@ -42,6 +42,8 @@ type Target struct {
 	TimeZone string
 	// KeepZeroID adds NO_AUTO_VALUE_ON_ZERO to the session's sql_mode.
 	KeepZeroID bool
+	// Check, if set, may refuse each new connection.
+	Check func() error
 }
 
 // Open returns a pool. It connects on first use.
@@ -49,7 +51,7 @@ func (t Target) Open() (*sql.DB, error) {
 	if len(t.Addrs) == 0 {
 		return nil, fault.New(fault.BadInput, "no node to connect to")
 	}
-	pool := &failover{addrs: t.Addrs}
+	pool := &failover{addrs: t.Addrs, check: t.Check}
 	for _, addr := range t.Addrs {
 		config, err := t.config(addr)
 		if err != nil {
@@ -101,6 +103,7 @@ func (t Target) config(addr string) (*mysql.Config, error) {
 // failover connects to the node that last answered, or else to the next that does.
 type failover struct {
 	addrs   []string
+	check   func() error
 	nodes   []driver.Connector
 	current atomic.Int64
 }
@@ -108,6 +111,11 @@ type failover struct {
 func (f *failover) Driver() driver.Driver { return f.nodes[0].Driver() }
 
 func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
+	if f.check != nil {
+		if err := f.check(); err != nil {
+			return nil, err
+		}
+	}
 	var causes []error
 	kind := fault.Denied // if every certificate is foreign, trying again won't help
 	for range f.nodes {
