@@ -121,7 +121,13 @@ func TestRunningMetaNeitherServesNorSpreadsDamage(t *testing.T) {
 				c.Launch(others[0])
 				c.awaitSafe()
 			}
-			require.Eventually(t, func() bool { return strings.Contains(c.Log(elected), "is damaged") }, patience, 50*time.Millisecond)
+			for deadline := time.Now().Add(patience); !strings.Contains(c.Log(elected), "is damaged"); time.Sleep(50 * time.Millisecond) {
+				require.True(t, time.Now().Before(deadline), "the damage is never found")
+				// A commit that was under way may have written the record to a page that was not flipped.
+				if content, _ := os.ReadFile(c.database(elected)); bytes.Contains(content, []byte(columnDefault)) && !strings.Contains(c.Log(elected), "is damaged") {
+					c.flipDefault(elected)
+				}
+			}
 			c.awaitSafe()
 			for _, name := range others {
 				require.NotContains(t, c.Log(name), "copy of the catalog is damaged, and")

@@ -195,10 +195,12 @@ func TestCatalogFromOldCopiesIsRefused(t *testing.T) {
 	restore()
 	c.Launch(c.names...)
 
-	// A newcomer takes the catalog past every revision that the nodes have seen.
+	// A newcomer that no node can warn takes the catalog past every revision that the nodes have seen.
 	old := c.config
 	c.config.Dir = t.TempDir()
+	c.Pause("node-1")
 	c.catalog = c.connect(c.config)
+	c.Resume("node-1")
 	for range 50 {
 		c.mustWrite()
 	}

@@ -108,6 +108,8 @@ func (n *node) join(ctx context.Context) (err error) {
 	}
 	joined()
 	n.client.Pair(n.server, n.Advertise, n.memory.Connections)
+	n.catalog.Introduce(n.server)
+	n.serve(ctx, func() error { return n.catalog.AwaitReplacement(ctx) })
 	if err := n.awaitShards(ctx, n.catalog); err != nil {
 		return err
 	}

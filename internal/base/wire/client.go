@@ -22,6 +22,7 @@ type pool struct {
 	tls      *tls.Config
 	windows  *windows
 	detector *liveness.Detector
+	roster   roster
 	member   atomic.Pointer[member]
 	dials    chan struct{}
 	// spareLanes is how many more connections for bulk may be opened, to all peers together.
@@ -58,7 +59,7 @@ func NewClient(config *tls.Config) *Client {
 // arrived and are not read yet then hold about memory bytes at most. It must come before s.Serve.
 func (c *Client) Pair(s *Server, addr string, memory int64) {
 	c.windows.memory.Store(memory)
-	s.client, s.windows = c.pool, c.windows
+	s.client, s.windows, s.roster = c.pool, c.windows, &c.roster
 	c.member.Store(&member{s, addr})
 }
 

@@ -65,5 +65,6 @@ type hello struct {
 	// Replaces says that the dialler has given up on the connection that the two had.
 	Replaces bool
 	// Window is how much of each stream may be sent to this end before any credit.
-	Window int
+	Window   int
+	Identity Identity
 }

@@ -143,7 +143,7 @@ func (p *peer) open(main bool) (*session, error) {
 	if shared := p.pool.member.Load(); shared != nil && main && shared.addr != p.addr {
 		own = *shared
 	}
-	s, err := handshake(p.pool.ctx, conn, p.pool.tls, true, hello{Addr: own.addr, Replaces: silent}, p.pool.windows)
+	s, err := handshake(p.pool.ctx, conn, p.pool.tls, true, hello{Addr: own.addr, Replaces: silent}, p.pool.windows, &p.pool.roster)
 	if err != nil {
 		return nil, err
 	}

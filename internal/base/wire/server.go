@@ -29,6 +29,7 @@ const mostCalls = 16 << 10
 type Server struct {
 	tls      *tls.Config
 	windows  *windows
+	roster   *roster
 	client   *pool    // nil unless paired
 	handlers sync.Map // of handler, by name
 	serving  chan struct{}
@@ -50,7 +51,7 @@ func NewServer(config *tls.Config) *Server {
 	config.NextProtos = []string{protocol}
 	config.SetSessionTicketKeys([][32]byte{ticketKey(config.Certificates[0])})
 	config.DynamicRecordSizingDisabled = true
-	s := &Server{tls: config, windows: newWindows(), serving: make(chan struct{}), held: map[any]func(){}}
+	s := &Server{tls: config, windows: newWindows(), roster: new(roster), serving: make(chan struct{}), held: map[any]func(){}}
 	s.ctx, s.close = context.WithCancel(context.Background())
 	return s
 }
@@ -86,7 +87,7 @@ func (s *Server) Serve(l net.Listener) error {
 }
 
 func (s *Server) accept(conn net.Conn) {
-	session, err := handshake(s.ctx, conn, s.tls, false, hello{}, s.windows)
+	session, err := handshake(s.ctx, conn, s.tls, false, hello{}, s.windows, s.roster)
 	if err != nil {
 		slog.Debug("a handshake failed", "from", conn.RemoteAddr().String(), "error", err)
 		return

@@ -65,7 +65,7 @@ type session struct {
 }
 
 // handshake sets up a connection, which it closes on failure. The session reads nothing more until run.
-func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled bool, ours hello, windows *windows) (_ *session, err error) {
+func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled bool, ours hello, windows *windows, roster *roster) (_ *session, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -90,7 +90,7 @@ func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled b
 		return nil, errVersion
 	}
 	s.socket.open = true
-	ours.Window = windows.first()
+	ours.Window, ours.Identity = windows.first(), roster.identity()
 	s.send(kindHello, 0, must(Marshal(ours)))
 	_, greeting, err := s.readFrame(new([headerSize]byte))
 	if err != nil {
@@ -98,9 +98,11 @@ func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled b
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.socket.onRead = s.noteHeard
-	err = Unmarshal(greeting.bytes, &s.theirs)
+	if err := Unmarshal(greeting.bytes, &s.theirs); err != nil {
+		return nil, err
+	}
 	s.replaces = ours.Replaces || s.theirs.Replaces
-	return s, err
+	return s, roster.admit(s)
 }
 
 func (s *session) noteHeard() {

@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -88,18 +89,24 @@ type Catalog struct {
 }
 
 // Connect waits until the metas answer or ctx ends. It is fault.Corrupt if their
-// catalog is another cluster's, or behind what this node has seen.
+// catalog is another cluster's, or behind what this node has seen. A new node goes by the others.
 func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	metas, err := newRouter(config)
 	if err != nil {
 		return nil, err
 	}
+	newcomer := metas.witness.get() == fence.Witness{}
 	c := &Catalog{metas: metas, mirror: newMirror()}
 	c.stamps.Serve = c.fetchStamps
 	c.view.Store(&View{})
 	c.safeView.Store(&View{})
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
 		return nil, err
+	}
+	if newcomer {
+		if err := untilReached(ctx, func() error { return c.consultNodes(ctx) }); err != nil {
+			return nil, err
+		}
 	}
 	if err := metas.witness.save(); err != nil {
 		return nil, err
@@ -134,11 +141,21 @@ func (c *Catalog) update(ctx context.Context, transition func(*kv.Tx) error) err
 }
 
 func (c *Catalog) commit(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
-	// The bound also covers a pause of this process, so no repeat outlives its receipt.
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, errNoMetas)
 	defer cancel()
-	return kv.Update(ctx, c.metas, transition)
+	var first int64
+	return kv.Update(ctx, c.metas, func(tx *kv.Tx) error {
+		if first != 0 && first < fence.Horizon(tx) {
+			return errForgotten
+		}
+		err := transition(tx)
+		first = cmp.Or(first, tx.Revision())
+		return err
+	})
 }
+
+// errForgotten is for a process that was paused between a write and its reply.
+var errForgotten = fault.New(fault.Unavailable, "this node stood still for so long that the catalog has forgotten what became of its write")
 
 // decide makes a write that a user's statement asked for. Cancelling ctx, as KILL does, does not interrupt it,
 // since the write could land all the same. If the metas don't answer, or not by ctx's deadline, it is fault.Undecided.

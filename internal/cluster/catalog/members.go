@@ -12,24 +12,40 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// Join makes this process the node of that name, and holds its lease until Close.
-// It waits for the metas as long as ctx lasts.
+// Join makes this process the node of that name, and holds its lease until Close. As long as
+// ctx lasts it waits for the metas, and for a namesake at another address to lose its lease.
 func (c *Catalog) Join(ctx context.Context, node placement.Node) (placement.NodeID, error) {
 	node.Incarnation = rand.Uint64()
-	if err := untilReached(ctx, func() error { return c.join(ctx, &node) }); err != nil {
-		return 0, err
+	for node.ID == 0 {
+		if err := untilReached(ctx, func() error { return c.join(ctx, &node) }); err != nil {
+			return 0, err
+		}
 	}
 	c.member.Store(&node)
 	c.metas.moved.Notify() // the poll under way renews no lease
 	return node.ID, nil
 }
 
+// join leaves the node's ID at 0 if it must be tried again.
 func (c *Catalog) join(ctx context.Context, node *placement.Node) (err error) {
+	m, changed := c.Map()
+	old := m.Named(node.Name)
+	switch {
+	case old.GivenUp:
+		return fault.New(fault.Denied, "node '%s' was given up: start it with an empty disk under a new name", node.Name)
+	case old.Incarnation == node.Incarnation: // only the reply was lost
+	case old.Live && old.Addr != node.Addr:
+		slog.Warn("another node of this name is running, so this one waits for it to stop", "address", old.Addr)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	default:
+		node.Starts = old.Starts + 1
+	}
 	if node.ID, err = call(ctx, c.metas, metarpc.Join, *node, metarpc.PollTime); err != nil {
 		return err
-	}
-	if node.ID == 0 {
-		return fault.New(fault.Denied, "node '%s' was given up: start it with an empty disk under a new name", node.Name)
 	}
 	return c.refresh(ctx)
 }
@@ -41,17 +57,18 @@ func (c *Catalog) lease() fence.Lease {
 	return fence.Lease{}
 }
 
-// rejoinIfReplaced takes the name back from a process that joined later and is gone.
-// A lease that merely lapsed needs nothing: the next poll renews it.
-func (c *Catalog) rejoinIfReplaced() {
-	me := c.member.Load()
-	if me == nil {
-		return
-	}
-	if stored := c.mirror.state.Load().Map.Nodes[me.ID]; stored.Incarnation != me.Incarnation && !stored.Live && !stored.GivenUp {
-		node := *me
-		if err := c.join(c.life, &node); err != nil {
-			slog.Warn("could not join again", "error", err)
+// AwaitReplacement returns when ctx ends, or once a later process has joined under this one's name. This one must
+// then end: the other has voted for its replicas. A lease that merely lapsed needs nothing, since the next poll renews it.
+func (c *Catalog) AwaitReplacement(ctx context.Context) error {
+	for me := c.member.Load(); ; {
+		m, changed := c.Map()
+		if now := m.Nodes[me.ID]; now.Incarnation != me.Incarnation {
+			return fault.New(fault.Fenced, "this node has been replaced: a later process, at %s, has joined as '%s'", now.Addr, me.Name)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

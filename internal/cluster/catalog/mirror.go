@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -81,12 +82,14 @@ func (c *Catalog) follow() {
 		before := c.mirror.state.Load().Map
 		if err := c.pollCurrentMeta(); err != nil {
 			slog.Error("the catalog cannot be followed", "error", err)
+			if fault.Is(err, fault.Corrupt) {
+				c.metas.client.DropPeers() // one that has seen less may have accepted that catalog
+			}
 			wait.Sleep(c.life, metarpc.PollTime)
 		}
 		if c.mirror.state.Load().Map != before {
 			wait.Sleep(c.life, min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode))
 		}
-		c.rejoinIfReplaced()
 	}
 }
 

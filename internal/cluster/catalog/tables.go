@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -44,16 +45,24 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 // most wait, and is then fault.LockWait. An error means that nothing was changed, unless it is fault.Undecided.
 func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.Permit, wait time.Duration) error {
 	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now()}
+	var tried int64 // the revision at which the last turn first sent the change, if it did
 	err := c.takeTurn(ctx, ticket.Since.Add(wait), func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.Migrate(tx, ticket, m, permit) })
+		tried = 0
+		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
+			blocker, err := fence.Migrate(tx, ticket, m, permit)
+			if blocker == nil && err == nil {
+				tried = cmp.Or(tried, tx.Revision())
+			}
+			return blocker, err
+		})
 	})
 	if err == nil {
 		return nil
 	}
 	// The ticket may be queued, and the write whose reply never came may have been the change itself.
-	var applied bool
+	var applied, forgotten bool
 	leave := func(tx *kv.Tx) error {
-		applied = fence.Leave(tx, ticket.ID)
+		applied, forgotten = fence.Leave(tx, ticket.ID), tried != 0 && tried < fence.Horizon(tx)
 		return nil
 	}
 	if unknown := c.update(c.life, leave); unknown != nil {
@@ -62,6 +71,9 @@ func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.P
 	}
 	if applied {
 		return nil
+	}
+	if forgotten {
+		return fault.Undecided(errForgotten)
 	}
 	return err
 }

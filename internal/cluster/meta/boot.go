@@ -18,11 +18,13 @@ import (
 // Raft assumes that a disk remembers, and a process cannot tell that its own is old.
 // So a meta never starts etcd as the member that it was:
 //
-//   - If the others have a leader, they remove it and add it as a new member. It wipes
-//     its disk and copies theirs.
+//   - If the others have a leader, they remove it and add it as a new member. It copies
+//     their catalog, and then drops its own (aside.go).
 //   - If not, it waits until every meta waits. The one with the most advanced log
 //     among the whole copies (inspect.go) then founds the catalog again alone, and
 //     the others join it as above.
+//   - In both cases it waits for the operator if a copy would give way to a catalog
+//     that does not continue it (descent.go).
 //
 // A new cluster is the second case, with every log empty.
 
@@ -46,14 +48,17 @@ type start struct {
 
 // awaitStart waits until it is safe to start etcd, and prepares the disk for that.
 func (s *server) awaitStart(ctx context.Context) (start, error) {
-	own, err := inspect(ctx, s.etcdDir())
+	own, err := s.ownCopy(ctx)
 	if err != nil {
 		return start{}, err
 	}
 	if own.Damage != "" {
 		slog.Error("this meta's copy of the catalog is damaged, and will not be used", "error", own.Damage)
 	}
-	beginWaiting := func() { s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Copy: own}) }
+	foreign := false
+	beginWaiting := func() {
+		s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Copy: own, Foreign: foreign})
+	}
 	beginWaiting()
 	warned := time.Now()
 	for pause := retrySoon; ctx.Err() == nil; pause = min(2*pause, retryEvery) {
@@ -64,17 +69,25 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		if err := s.givenUp.repair(metas); err != nil {
 			return start{}, err
 		}
-		if i := slices.IndexFunc(metas, isQuorate); i >= 0 {
+		chosen, missing := founder(metas, s.givenUp.list())
+		i := slices.IndexFunc(metas, isQuorate)
+		refuses := i >= 0 && !givesWay(s.Name, own, metas[i])
+		if was := foreign; was != (refuses || chosen == "" && missing == nil) {
+			if foreign = !was; foreign {
+				slog.Error("this meta " + metarpc.ForeignCopy)
+			}
+			beginWaiting()
+		}
+		if i >= 0 && !refuses {
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
-			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, s.Name)
+			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, applicant{s.Name, own})
 			if err == nil {
 				slog.Info("joining the other metas with an empty disk", "through", metas[i].Name)
-				return start{members: admitted.Members}, cmp.Or(s.givenUp.replace(admitted.GivenUp), os.RemoveAll(s.etcdDir()))
+				return start{members: admitted.Members}, cmp.Or(s.givenUp.replace(admitted.GivenUp), s.setAside())
 			}
 			slog.Info("the other metas cannot admit this one yet", "reason", err)
 			beginWaiting()
 		}
-		chosen, missing := founder(metas, s.givenUp.list())
 		if chosen == s.Name {
 			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
@@ -92,8 +105,13 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 	return start{}, ctx.Err()
 }
 
-// founder names the whole copy with the most advanced log, once all metas are waiting. Until
-// then it names those that are missing. Only a meta that was given up may be silent.
+// givesWay reports whether a meta may drop its copy for a running one's. Giving it up has accepted any loss.
+func givesWay(name string, own metarpc.Copy, running metarpc.Status) bool {
+	return continues(running.Copy, own) || own.Origin == running.Origin && slices.Contains(running.GivenUp, name)
+}
+
+// founder names the whole copy with the most advanced log among those that continue all others, once all metas
+// are waiting. Until then it names those that are missing. Only a meta that was given up may be silent.
 func founder(metas []metarpc.Status, givenUp []string) (name string, missing []string) {
 	var best *metarpc.Status
 	for _, m := range metas {
@@ -102,6 +120,10 @@ func founder(metas []metarpc.Status, givenUp []string) (name string, missing []s
 		case !m.Live || m.Phase != metarpc.Waiting:
 			missing = append(missing, m.Name)
 		case outvoted(m, metas):
+		case slices.ContainsFunc(metas, func(other metarpc.Status) bool {
+			lost := other.Damage != "" || outvoted(other, metas) || slices.Contains(givenUp, other.Name)
+			return !lost && !continues(m.Copy, other.Copy)
+		}):
 		case best == nil || betterFounder(m, *best):
 			best = &m
 		}
@@ -130,7 +152,7 @@ func outvoted(m metarpc.Status, metas []metarpc.Status) bool {
 
 // betterFounder prefers the more advanced log, and of two equal ones the disk that has room.
 func betterFounder(a, b metarpc.Status) bool {
-	ahead := cmp.Or(cmp.Compare(a.Log.LastTerm, b.Log.LastTerm), cmp.Compare(a.Log.LastIndex, b.Log.LastIndex))
+	ahead := a.Log.Compare(b.Log)
 	return ahead > 0 || ahead == 0 && b.Full && !a.Full
 }
 

@@ -20,12 +20,12 @@ const maxRelays = 64
 func (s *server) handle(calls *wire.Server) {
 	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
 	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) { return struct{}{}, s.giveUp(ctx, name) })
-	admit.Handle(calls, func(ctx context.Context, name string) (admission, error) {
+	admit.Handle(calls, func(ctx context.Context, who applicant) (admission, error) {
 		session, err := s.running()
 		if err != nil {
 			return admission{}, err
 		}
-		return session.admit(ctx, name)
+		return session.admit(ctx, who)
 	})
 	scrubNow.Handle(calls, func(context.Context, struct{}) (none struct{}, _ error) {
 		session, err := s.running()

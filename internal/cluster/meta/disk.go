@@ -27,8 +27,8 @@ func (s *server) etcdDir() string { return filepath.Join(s.Dir, "etcd") }
 // storedLog is a stopped etcd's log, read to its end.
 type storedLog struct {
 	*wal.WAL
-	member uint64
-	end    metarpc.LogPosition
+	member, origin uint64
+	end            metarpc.LogPosition
 	// entries follow the index of the last snapshot. Those up to committed are known to be.
 	entries             []*raftpb.Entry
 	snapshot, committed uint64
@@ -77,7 +77,7 @@ func openLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.W
 	}
 	var owner etcdserverpb.Metadata
 	pbutil.MustUnmarshalMessage(&owner, header)
-	log.member = owner.GetNodeID()
+	log.member, log.origin = owner.GetNodeID(), owner.GetClusterID()
 	log.end = metarpc.LogPosition{LastTerm: from.GetTerm(), LastIndex: from.GetIndex(), Term: state.GetTerm()}
 	log.entries, log.snapshot, log.committed = entries, from.GetIndex(), state.GetCommit()
 	for _, entry := range entries {

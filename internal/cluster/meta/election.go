@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"expvar"
 	"math/rand/v2"
 	"time"
 
@@ -63,7 +64,17 @@ func (s *session) leaderWorks(ctx context.Context) bool {
 // the leader refuses, so one that is mistaken disturbs nobody. etcd has no call for this, and
 // Raft takes the message only from a local sender.
 func (s *session) campaign(ctx context.Context) {
+	if s.raftIsBehind() {
+		return
+	}
 	_ = s.etcd.Process(ctx, &raftpb.Message{ // fails only if etcd is stopping
 		Type: raftpb.MsgHup.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(s.etcd.MemberID())),
 	})
+}
+
+// raftIsBehind reports whether Raft has yet to hear that its committed entries are applied. A campaign reads those,
+// and panics if etcd has compacted them. etcd shows this only as a variable, for the last one that the process started.
+func (s *session) raftIsBehind() bool {
+	status := expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
+	return status.ID == uint64(s.etcd.MemberID()) && status.Applied < status.GetCommit()
 }

@@ -19,7 +19,7 @@ const (
 	// Forgetting one lets its files load again, so there are many, and they are counted seldom.
 	keptLabels      = 110_000
 	trimLabelsEvery = time.Hour
-	// receiptAge is longer than any call is repeated.
+	// receiptAge is longer than any call is repeated, unless its process is paused: see fence.Horizon.
 	receiptAge = 5 * time.Minute
 	// historyAge is how long etcd keeps old revisions for transitions under way, which otherwise start again.
 	historyAge   = time.Minute
@@ -87,10 +87,14 @@ func (h *housekeeper) compact(revision int64) error {
 
 func (h *housekeeper) dropReceipts(before int64) error {
 	keys, err := result(h.term, func(tx *kv.Tx) []string { return fence.OldReceipts(tx, before) })
-	return cmp.Or(err, inBatches(h.term, keys, func(tx *kv.Tx, key string) error {
-		tx.Delete(key)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	h.horizon.Store(max(h.horizon.Load(), before))
+	return inBatches(h.term, keys, func(tx *kv.Tx, key string) error {
+		fence.DropReceipt(tx, key, before)
 		return nil
-	}))
+	})
 }
 
 func (h *housekeeper) trimHistory() error {

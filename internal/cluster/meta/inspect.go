@@ -43,7 +43,7 @@ func init() {
 	limitMemory(dir)
 	found, err := readCopy(dir)
 	if err != nil {
-		found = metarpc.Copy{Damage: err.Error(), Committed: found.Committed}
+		found = metarpc.Copy{Damage: err.Error(), Committed: found.Committed, Origin: found.Origin}
 	}
 	_ = json.NewEncoder(os.Stdout).Encode(found) // the parent notices
 	os.Exit(0)
@@ -88,7 +88,7 @@ func readCopy(dir string) (found metarpc.Copy, err error) {
 	if err != nil {
 		return found, fmt.Errorf("its log: %w", err)
 	}
-	found.Log, found.Committed = log.end, log.committed
+	found.Log, found.Committed, found.Origin = log.end, log.committed, log.origin
 	// A snapshot that was received takes the database's place at the next start.
 	path := filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", log.snapshot))
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -98,8 +98,10 @@ func readCopy(dir string) (found metarpc.Copy, err error) {
 	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, InitialMmapSize: int(backend.InitialMmapSize)})
 	if err == nil {
 		err = db.View(func(tx *bolt.Tx) (err error) {
-			found.Sums, err = verifyDatabase(tx, log)
-			return err
+			if found.Sums, err = verifyDatabase(tx, log); err != nil {
+				return err
+			}
+			return readDescent(boltReader{tx}, log, &found)
 		})
 	}
 	if err != nil {

@@ -26,6 +26,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -86,7 +87,7 @@ type server struct {
 //
 // It answers Describe and GiveUp at once, and the nodes' calls once it has caught up. It waits
 // out lost peers, a full disk and a damaged copy of the catalog, starting etcd as often as it
-// takes. Whenever it joins running metas, it replaces the copy in Dir with theirs.
+// takes. Whenever it joins running metas, it replaces the copy in Dir with theirs, which must continue it.
 //
 // It returns BadInput for a wrong Config, Unsupported for a catalog of a later format, and
 // Corrupt if it would have to found the catalog and no meta has a whole and current copy.
@@ -155,6 +156,7 @@ func (s *server) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	testhook.Wait(ctx, "before-etcd")
 	etcd, err := s.startEtcd(start)
 	// The meta that etcd asks may not have applied the admission yet, and being admitted again would put it behind again.
 	for try := 1; err != nil && !start.found && try < joinTries && wait.Sleep(ctx, retryEvery); try++ {
@@ -185,6 +187,7 @@ func (s *server) status() metarpc.Status {
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
+		status.Origin, status.Cluster = uint64(session.etcd.Cluster().ID()), session.cluster
 	}
 	return status
 }

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -26,7 +27,7 @@ const lockSlots = 1 << 18
 type oracle struct {
 	store   etcdStore
 	deposed func()
-	elected int64
+	elected atomic.Int64
 	last    mvcc.Timestamp
 	// lockedAt has the last commit timestamp of a lock, by its hash.
 	lockedAt [lockSlots]mvcc.Timestamp
@@ -38,7 +39,7 @@ func (o *oracle) elect(ctx context.Context) error {
 	if err != nil {
 		o.deposed()
 	}
-	o.elected = revision
+	o.elected.Store(revision)
 	return err
 }
 
@@ -58,7 +59,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		}
 		return 0
 	}
-	if writtenAt(0) != o.elected {
+	if writtenAt(0) != o.elected.Load() {
 		o.deposed()
 		return nil, fault.New(fault.Unavailable, "this meta is no longer elected")
 	}
@@ -85,7 +86,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 // exchange records a commit's locks, and returns when its writes were last locked by another.
 // Earlier oracles' locks are forgotten, so everything counts as locked at the election.
 func (o *oracle) exchange(locks metarpc.RowLocks, at mvcc.Timestamp) mvcc.Timestamp {
-	last := mvcc.At(o.elected, 0)
+	last := mvcc.At(o.elected.Load(), 0)
 	for _, hash := range locks.Written {
 		last = max(last, o.lockedAt[hash%lockSlots])
 	}

@@ -17,7 +17,12 @@ import (
 )
 
 // admit asks a running meta to take the named one in as a new member of etcd.
-const admit = wire.Method[string, admission]("meta.admit")
+const admit = wire.Method[applicant, admission]("meta.admit")
+
+type applicant struct {
+	Name string
+	Copy metarpc.Copy
+}
 
 type admission struct{ Members, GivenUp []string }
 
@@ -52,16 +57,20 @@ func (s *session) voters() (names []string) {
 }
 
 // admit removes a restarted meta and adds it as a learner under a new id, which has promised nothing.
-func (s *session) admit(ctx context.Context, name string) (admission, error) {
+func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
+	name := who.Name
 	url, known := s.raftURLs[name]
 	if !known || name == s.Name {
 		return admission{}, fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
+	}
+	if !givesWay(name, who.Copy, s.status()) { // this meta may have restarted since the other looked
+		return admission{}, fault.New(fault.Conflict, "'%s' %s", name, metarpc.ForeignCopy)
 	}
 	if err := s.scrubLeader(ctx); err != nil {
 		return admission{}, err
 	}
 	err := s.remove(ctx, name, func(ctx context.Context) error {
-		// An admitted meta wipes its disk. After a founding, the others keep theirs until there are two copies.
+		// After a founding one meta copies at a time, so that the catalog is soon on two disks.
 		if len(s.voters()) == 1 && len(s.members()) > 1 {
 			return fault.New(fault.Conflict, "another meta is still copying the catalog")
 		}

@@ -45,6 +45,11 @@ func (t *term) commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
 				"try again once its old versions have expired", humanize.IBytes(uint64(limit)), blob.Name, blob.Job)
 		}
 	}
+	// A commit that was held up, on its way or in this process, must not outlive the receipt that would stop it.
+	if c.Snapshot != 0 && c.Snapshot < t.horizon.Load() {
+		return kv.Committed{}, nil
+	}
+	c.Guards = append(c.Guards, kv.Guard{Span: kv.Span{Key: electedKey}, Revision: t.oracle.elected.Load()})
 	return t.store.Commit(ctx, c)
 }
 

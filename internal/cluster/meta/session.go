@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,9 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 	}
 	if ctx.Err() != nil {
 		return nil
+	}
+	if err := os.RemoveAll(s.asideDir()); err != nil {
+		return err
 	}
 	tasks.Go(func() { verifier.follow(ctx, client) })
 	tasks.Go(func() { verifier.saveCheckpoints(ctx) })

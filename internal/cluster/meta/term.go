@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/base/batch"
@@ -34,6 +35,8 @@ type term struct {
 	births batch.Batcher[[]int, struct{}]
 	clock  clock
 	leases leases
+	// horizon is the catalog's fence.Horizon, or more.
+	horizon atomic.Int64
 
 	idsMu sync.Mutex
 	ids   map[schema.TableID]*fence.IDBlock
@@ -63,7 +66,14 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 	t.joins.Serve, t.births.Serve = t.recordJoins, t.recordBirths
 	t.joins.Rest = time.Duration(s.ExpectNodes) * restPerNode
 	t.births.Rest = t.joins.Rest
-	if err := t.oracle.elect(ctx); err != nil {
+	err := t.oracle.elect(ctx)
+	if err == nil {
+		err = t.update(func(tx *kv.Tx) error {
+			t.horizon.Store(fence.Horizon(tx))
+			return nil
+		})
+	}
+	if err != nil {
 		slog.Warn("could not begin a term", "error", err)
 		return
 	}
@@ -134,7 +144,11 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 }
 
 // takeIDs serves AUTO_INCREMENT values from memory, and writes the catalog once per block.
-func (t *term) takeIDs(_ context.Context, request fence.IDRequest) (uint64, error) {
+func (t *term) takeIDs(ctx context.Context, request fence.IDRequest) (uint64, error) {
+	// The oracle proves that no successor, whose values are higher, had been elected when the call came.
+	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
+		return 0, err
+	}
 	t.idsMu.Lock()
 	defer t.idsMu.Unlock()
 	block := t.ids[request.Table]

@@ -27,6 +27,8 @@ type Node struct {
 
 	// Incarnation is drawn anew each time that the node's process starts.
 	Incarnation uint64
+	// Starts counts the processes that have had the name, and so says which of two has replaced the other.
+	Starts uint64
 	// Live says that the node holds its lease. It is a hint, and never makes anything safe.
 	Live bool
 	// Away marks a node that has had no lease for so long that its replicas are rebuilt elsewhere.
@@ -64,6 +66,16 @@ func (m *Map) SortedNodes() []Node {
 		nodes = append(nodes, m.Nodes[id])
 	}
 	return nodes
+}
+
+// Named returns the node of that name, or the zero Node.
+func (m *Map) Named(name string) Node {
+	for _, node := range m.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return Node{}
 }
 
 // Addrs returns the addresses of the nodes that pass the test.

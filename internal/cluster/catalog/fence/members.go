@@ -9,7 +9,7 @@ import (
 )
 
 // Join records the nodes as live, and returns their ids. A name keeps its id and
-// the operator's marks. A node that was given up gets id 0.
+// the operator's marks. A node that was given up gets id 0, as does a process that another has overtaken.
 func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 	byName := map[string]placement.Node{}
 	for _, node := range kv.List[placement.Node](tx, nodePrefix) {
@@ -18,7 +18,7 @@ func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 	ids := make([]placement.NodeID, len(joining))
 	for i, node := range joining {
 		old, known := byName[node.Name]
-		if old.GivenUp {
+		if old.GivenUp || old.Starts != 0 && node.Starts <= old.Starts && node.Incarnation != old.Incarnation {
 			continue
 		}
 		if !known {

@@ -55,6 +55,8 @@ type Write struct {
 type Commit struct {
 	Guards []Guard
 	Writes []Write
+	// Snapshot is the revision that the writes were decided at, or 0. A store may turn down one that is old.
+	Snapshot int64
 }
 
 // Committed is the answer to a Commit.

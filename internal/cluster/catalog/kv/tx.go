@@ -130,7 +130,7 @@ func (tx *Tx) fail(err error) {
 }
 
 func (tx *Tx) commit() Commit {
-	c := Commit{Guards: tx.guards}
+	c := Commit{Guards: tx.guards, Snapshot: tx.revision}
 	for _, span := range slices.SortedFunc(maps.Keys(tx.writes), func(a, b Span) int { return strings.Compare(a.Key, b.Key) }) {
 		c.Writes = append(c.Writes, Write{span, tx.writes[span]})
 	}

@@ -3,6 +3,7 @@
 package metarpc
 
 import (
+	"cmp"
 	"time"
 
 	"bulkhead/internal/base/wire"
@@ -117,11 +118,14 @@ type Status struct {
 	Quorate, Elected bool
 	// Full says that it waits for room on its disk.
 	Full bool
+	// Foreign says that it waits because it holds a catalog that the others' does not continue.
+	Foreign bool
 	// Peers has every meta's address, by name. GivenUp names those that nobody waits for.
 	Peers   map[string]string
 	GivenUp []string
 
 	// Wait is drawn anew each time that the meta begins to wait, and Copy is what its disk holds then.
+	// A meta that votes gives only its Origin and Cluster.
 	Wait string
 	Copy
 }
@@ -135,6 +139,14 @@ type Copy struct {
 	Committed uint64
 	// Sums has the digests at its last revisions, if it has no checksums that prove it whole.
 	Sums map[int64]uint64
+
+	// Origin is etcd's id of the cluster, which every copy and founding keeps. It is 0 if no log can be read.
+	Origin uint64
+	// Unused says that no node has joined this catalog, as when metas have started without their disks.
+	Unused bool
+	// Cluster is the line of descent at the log's end. Seen is the state that the database has applied.
+	Cluster fence.Cluster
+	Seen    fence.Witness
 }
 
 // LogPosition is the end of a Raft log. It is zero for an empty disk.
@@ -142,4 +154,9 @@ type LogPosition struct {
 	LastTerm, LastIndex uint64
 	// Term is the highest term that the member has heard of.
 	Term uint64
+}
+
+// Compare orders two logs of one history, as Raft's elections do.
+func (p LogPosition) Compare(o LogPosition) int {
+	return cmp.Or(cmp.Compare(p.LastTerm, o.LastTerm), cmp.Compare(p.LastIndex, o.LastIndex))
 }

@@ -15,6 +15,9 @@ import (
 
 const describeTimeout = time.Second
 
+// ForeignCopy says why a meta that is Foreign waits.
+const ForeignCopy = "holds another catalog than the other metas, and keeps it: stop them all, empty the wrong ones' folders, and start all"
+
 // Ask returns the status of the meta at each address. One that doesn't answer is not Live.
 func Ask(ctx context.Context, client *wire.Client, addrs []string) []Status {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
@@ -48,6 +51,8 @@ func Explain(metas []Status) (lines []string) {
 			state = "has a damaged copy of the catalog: " + meta.Damage
 		case meta.Full:
 			state = "waits for room on its disk"
+		case meta.Foreign:
+			state = ForeignCopy
 		case !meta.Quorate:
 			state = "waits for the other metas"
 		}

@@ -1,0 +1,82 @@
+package meta
+
+import (
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// Terms and indexes order the copies of one history only. Metas that start without their disks,
+// or from old ones, begin another. So a copy gives way only to a catalog that continues it.
+
+// continues reports whether a catalog holds all that is worth keeping of a copy. Within one era, the logs must tell.
+func continues(catalog, old metarpc.Copy) bool {
+	switch {
+	case old.Origin == 0:
+		return true
+	case old.Origin != catalog.Origin:
+		return old.Unused && catalog.Origin != 0
+	}
+	return old.Unused || catalog.Cluster.Admit(old.Seen) == nil
+}
+
+// readDescent fills in which history a whole copy belongs to.
+func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) error {
+	var revision int64
+	found.Unused = true
+	note := func(key, value []byte) error {
+		found.Unused = found.Unused && !fence.IsNodeKey(string(key))
+		if !fence.IsClusterKey(string(key)) {
+			return nil
+		}
+		found.Cluster = fence.Cluster{}
+		return wire.Unmarshal(value, &found.Cluster)
+	}
+	err := tx.UnsafeForEach(schema.Key, func(key, value []byte) error {
+		var pair mvccpb.KeyValue
+		if err := proto.Unmarshal(value, &pair); err != nil {
+			return err
+		}
+		revision = mvcc.BytesToRev(key).Main
+		return note(pair.Key, pair.Value)
+	})
+	if err != nil {
+		return err
+	}
+	found.Seen = lastWrite(found.Cluster, revision)
+
+	applied, _ := schema.UnsafeReadConsistentIndex(tx)
+	for _, entry := range log.between(applied, log.end.LastIndex) {
+		if !isRequest(entry) {
+			continue
+		}
+		var request etcdserverpb.InternalRaftRequest
+		if err := proto.Unmarshal(entry.Data, &request); err != nil {
+			return err
+		}
+		for _, op := range request.GetTxn().GetSuccess() {
+			if err := note(op.GetRequestPut().GetKey(), op.GetRequestPut().GetValue()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lastWrite leaves out the foundings after which nothing was written, of which the other metas may never have heard.
+func lastWrite(c fence.Cluster, revision int64) fence.Witness {
+	for n := len(c.Eras); n > 0; n-- {
+		if c.Eras = c.Eras[:n]; revision > c.Eras[n-1].From+1 {
+			return c.Witness(revision)
+		}
+		revision = c.Eras[n-1].From
+	}
+	return fence.Witness{}
+}

@@ -1,0 +1,119 @@
+package meta
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/test/testcluster"
+)
+
+// restartAll gives the metas' log a later term.
+func (c *cluster) restartAll(times int) {
+	for range times {
+		c.Kill(c.names...)
+		c.Launch(c.names...)
+		c.awaitSafe()
+	}
+}
+
+func (c *cluster) awaitLog(name, text string) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { return strings.Contains(c.Log(name), text) }, patience, 20*time.Millisecond, "%s never logs %q", name, text)
+}
+
+// loseDisks starts the metas on empty folders, on which they found another cluster. It returns how to put one disk back.
+func (c *cluster) loseDisks() (restore func()) {
+	c.mustWrite()
+	elected, _ := c.awaitSafe()
+	c.Kill(c.names...)
+	restore = c.copyDisks(elected)
+	c.Wipe(c.names...)
+	c.Local.Founded = false
+	c.restartAll(4)
+	return restore
+}
+
+func TestDiskThatIsBroughtBackWinsOverEmptyMetas(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	restore := c.loseDisks()
+	c.Kill(c.names...)
+	restore()
+	c.Launch(c.names...)
+	c.requireWhole()
+}
+
+func TestDiskIsKeptBesideRunningMetasOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	c.loseDisks()()
+	c.Launch(c.names...)
+	c.await("it refuses to join", func(metas []catalog.MetaStatus) bool {
+		return slices.ContainsFunc(metas, func(m catalog.MetaStatus) bool { return m.Foreign })
+	})
+	c.restartAll(1)
+	c.requireWhole()
+}
+
+func TestNewestDiskIsKeptBesideOldCopiesThatHaveRunSince(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	restoreOld := c.oldCopies(c.names...)
+	elected, others := c.awaitSafe()
+	c.Kill(c.names...)
+	restoreNewest := c.copyDisks(elected)
+	restoreOld()
+	c.restartAll(5)
+
+	c.Kill(c.names...)
+	restoreNewest()
+	c.Launch(c.names...)
+	c.awaitLog(elected, "holds another catalog")
+	c.Wipe(others...)
+	c.Launch(others...)
+	c.requireWhole()
+}
+
+func TestJoiningMetaKeepsItsCopyUntilItHasANewOne(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, testcluster.Options{Metas: 3, Nodes: 1, Shards: 2, Hooks: true})
+	c.Kill("meta-3")
+	c.mustWrite()
+	c.Kill("meta-1", "meta-2")
+	holds := map[string]*testcluster.Hook{"meta-1": c.Hook("before-etcd", "meta-1"), "meta-2": c.Hook("before-etcd", "meta-2")}
+	first := c.Hook("before-etcd", "meta-1", "meta-2")
+	c.Launch(c.names...)
+	founder := first.Reached()
+	c.Kill("meta-3") // so that the other one with the write is admitted first
+	holds[founder].Release()
+	delete(holds, founder)
+	for _, second := range holds {
+		second.Reached()
+	}
+
+	c.Kill(c.names...)
+	c.Wipe(founder)
+	first.Release()
+	c.Launch(c.names...)
+	c.requireWhole()
+}
+
+func TestNewNodeRefusesACatalogThatTheOthersKnowIsOld(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, testcluster.Options{Metas: 1, Nodes: 3, Shards: 2})
+	c.exec("CREATE TABLE test.t (id INT PRIMARY KEY)")
+	restore := c.oldCopies(c.names...)
+	for node := 1; node <= 3; node++ {
+		_, err := c.DB(node).Exec("INSERT INTO t VALUES (?)", node)
+		require.NoError(t, err)
+	}
+	c.Wipe("node-3")
+	restore()
+	c.Launch("meta-1", "node-3")
+	c.awaitLog("node-3", "the catalog is behind")
+}
