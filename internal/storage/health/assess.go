@@ -28,7 +28,7 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	return r
 }
 
-// assessNodes returns the problem of the first store that is damaged or replica that is stalled, if one is.
+// assessNodes returns the problem of the first store, link or replica that a restart could not rely on, if there is one.
 func (r *Report) assessNodes(m *placement.Map, answers map[placement.NodeID]Answer, expected, counting map[placement.NodeID]int) (stalled string) {
 	var details []string
 	for _, member := range m.SortedNodes() {
@@ -47,14 +47,26 @@ func (r *Report) assessNodes(m *placement.Map, answers map[placement.NodeID]Answ
 			problem := title("node", node.Name) + " has " + answer.Damage
 			r.Problems, stalled = append(r.Problems, problem), cmp.Or(stalled, problem)
 		}
+		for _, id := range answer.Unreached {
+			if _, up := answers[id]; up {
+				problem := fmt.Sprintf("%s cannot reach %s", title("node", node.Name), title("node", m.Nodes[id].Name))
+				r.Problems, stalled = append(r.Problems, problem), cmp.Or(stalled, problem)
+			}
+		}
 		for _, replica := range answer.Replicas {
 			if replica.Leads {
 				node.Leads++
 			}
 			if replica.Problem != "" {
 				detail := fmt.Sprintf("%s, shard %d: %s", node.Name, replica.Shard, replica.Problem)
-				if details = append(details, detail); replica.Stalled {
+				if details = append(details, detail); replica.Stalled || replica.Counts {
 					stalled = cmp.Or(stalled, detail)
+				}
+			}
+			for _, id := range replica.Behind {
+				if _, up := answers[id]; up {
+					detail := fmt.Sprintf("%s, shard %d: it does not keep up with its leader", m.Nodes[id].Name, replica.Shard)
+					details, stalled = append(details, detail), cmp.Or(stalled, detail)
 				}
 			}
 		}
@@ -98,6 +110,9 @@ func (r *Report) assessMetas(metas []metarpc.Status) {
 		case status.Full:
 			meta.State = Down
 			r.Problems = append(r.Problems, "the disk of "+title("meta", meta.Name)+" is full")
+		case status.Foreign:
+			meta.State = Down
+			r.Problems = append(r.Problems, title("meta", meta.Name)+" "+metarpc.ForeignCopy)
 		case status.Live:
 			meta.State = CatchingUp
 			r.Problems = append(r.Problems, title("meta", meta.Name)+" is waiting for the other metas, or catching up with them")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/scrub"
 )
 
@@ -92,9 +93,13 @@ func (w Waiter) String() string {
 
 // Answer is what a node says of itself.
 type Answer struct {
-	Version  string
-	DiskFree uint64
-	Replicas []Replica
+	// Node is who answers, since a dead node's address may have gone to another.
+	Node placement.NodeID
+	// Unreached are the nodes that share a shard with it, and did not answer it just now.
+	Unreached []placement.NodeID
+	Version   string
+	DiskFree  uint64
+	Replicas  []Replica
 	// Damage, unless empty, names a damaged file or replica, and what its repair waits for.
 	Damage    string
 	RebuiltAt time.Time
@@ -109,6 +114,8 @@ type Replica struct {
 	// Stalled says that it takes no new writes, for the reason in Problem.
 	Stalled bool
 	Problem string
+	// Behind are the voters that do not keep up with it, if it leads.
+	Behind []placement.NodeID
 }
 
 // Count is the number of shards in a state.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,9 +18,16 @@ import (
 	"bulkhead/internal/storage/scrub"
 )
 
-const answerLimit = 3 * time.Second
+const (
+	answerLimit = 3 * time.Second
+	// greetLimit leaves a node the time to answer after it has waited for its peers.
+	greetLimit = answerLimit / 2
+)
 
-var ask = wire.Method[struct{}, Answer]("health.ask")
+const (
+	ask   = wire.Method[struct{}, Answer]("health.ask")
+	greet = wire.Method[struct{}, placement.NodeID]("health.greet")
+)
 
 // Config is a node's parts that the reporter looks at.
 type Config struct {
@@ -39,14 +47,37 @@ type Reporter struct{ config Config }
 // New registers the reporter with the node's server.
 func New(config Config) *Reporter {
 	r := &Reporter{config}
-	ask.Handle(config.Server, func(context.Context, struct{}) (Answer, error) { return r.Self(), nil })
+	ask.Handle(config.Server, func(ctx context.Context, _ struct{}) (Answer, error) {
+		unreached := r.unreached(ctx)
+		answer := r.Self()
+		answer.Unreached = unreached
+		return answer, nil
+	})
+	greet.Handle(config.Server, func(context.Context, struct{}) (placement.NodeID, error) { return config.Node, nil })
 	return r
+}
+
+// unreached tries the links that this node's shards need, since an idle shard notices no cut.
+func (r *Reporter) unreached(ctx context.Context) (nodes []placement.NodeID) {
+	layout, _ := r.config.Catalog.Map()
+	peers := map[placement.NodeID]string{}
+	for _, shard := range layout.Shards {
+		for _, id := range shard.Replicas {
+			if id != r.config.Node && layout.Nodes[id].Live && slices.Contains(shard.Replicas, r.config.Node) {
+				peers[id] = layout.Nodes[id].Addr
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, greetLimit)
+	defer cancel()
+	answers := wire.Survey(ctx, r.config.Client, greet, peers, struct{}{})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(id placement.NodeID) bool { return answers[id] == id })
 }
 
 // Self is this node's answer.
 func (r *Reporter) Self() Answer {
 	record := r.config.Damage()
-	answer := Answer{Version: r.config.Version, RebuiltAt: record.DiscardedAt, Scrub: r.config.Scrub()}
+	answer := Answer{Node: r.config.Node, Version: r.config.Version, RebuiltAt: record.DiscardedAt, Scrub: r.config.Scrub()}
 	if record.Damaged() {
 		what := "the damaged file " + record.File
 		if record.File == "" {
@@ -57,7 +88,7 @@ func (r *Reporter) Self() Answer {
 	answer.DiskFree, _, _ = headroom.ForLog().Room(r.config.Dir) // a disk that cannot be asked shows as full
 	for _, shard := range r.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{
-			Shard: shard.Shard, Leads: shard.Leader == r.config.Node, Problem: shard.Problem, Stalled: shard.Stalled,
+			Shard: shard.Shard, Leads: shard.Leader == r.config.Node, Problem: shard.Problem, Stalled: shard.Stalled, Behind: shard.Behind,
 			Counts: shard.Trusted && slices.Contains(shard.Voters, r.config.Node),
 		})
 	}
@@ -89,6 +120,7 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 	asking.Go(func() { metas, _ = r.config.Catalog.Metas(ctx) }) // if none answers, fences fails too
 	asking.Go(func() { fences, blind = r.fences(ctx) })
 	answers := wire.Survey(ctx, r.config.Client, ask, layout.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
+	maps.DeleteFunc(answers, func(id placement.NodeID, answer Answer) bool { return answer.Node != id })
 	asking.Wait()
 	report := Assess(layout, metas, answers)
 	if blind != nil {

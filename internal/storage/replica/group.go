@@ -57,6 +57,7 @@ type group struct {
 
 	// As a leader.
 	followers map[membership.ID]follower
+	lagsSince map[membership.ID]int
 	sending   map[membership.ID]bool // snapshots on their way
 	recording bool
 	gathering atomic.Int32 // proposals that wait for their files
@@ -89,7 +90,7 @@ type group struct {
 func (h *Host) newGroup(shard int) *group {
 	g := &group{
 		host: h, shard: shard, proposals: map[uint64]*proposal{},
-		followers: map[membership.ID]follower{}, sending: map[membership.ID]bool{},
+		followers: map[membership.ID]follower{}, lagsSince: map[membership.ID]int{}, sending: map[membership.ID]bool{},
 	}
 	g.reads.lastID = rand.Uint64()
 	g.log = h.logs.New(shard, &g.mu)
@@ -292,6 +293,7 @@ func (g *group) advance() {
 func (g *group) changeLeader(state *raft.SoftState) {
 	g.leader, g.role = membership.ID(state.Lead), state.RaftState
 	clear(g.followers)
+	clear(g.lagsSince)
 	if g.leader != 0 {
 		g.eagerUntil = 0
 		g.repeatRead()

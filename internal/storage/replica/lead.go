@@ -54,8 +54,13 @@ func (g *group) tickLeader() {
 		}
 		const closeBehind, lately = 256, 3
 		last, heard := g.followers[id]
-		fit[id] = heard && last.fit && g.now-last.heardAt <= lately &&
-			progress.State == tracker.StateReplicate && progress.Match+closeBehind >= g.log.Commit
+		keepsUp := heard && g.now-last.heardAt <= lately && progress.State == tracker.StateReplicate && progress.Match+closeBehind >= g.log.Commit
+		fit[id] = keepsUp && last.fit
+		if _, lags := g.lagsSince[id]; keepsUp {
+			delete(g.lagsSince, id)
+		} else if !lags {
+			g.lagsSince[id] = g.now
+		}
 		// A member without a lease is not waited for: its return changes the map, which wakes the group.
 		inStep = inStep && (fit[id] && progress.Match == g.log.Last.Index || !heard && !layout.Nodes[id.Node()].Live)
 		if heard && g.now-last.heardAt > electionTicks {

@@ -20,6 +20,8 @@ type ShardStatus struct {
 	// Stalled says that it cannot take new entries, so that the shard depends on the others.
 	Stalled bool
 	Asleep  bool
+	// Behind are the voters that have not kept up with this replica for a while, if it leads.
+	Behind []placement.NodeID
 	// Problem says what is wrong with the replica, or is empty.
 	Problem string
 }
@@ -33,12 +35,21 @@ func (h *Host) Status() []ShardStatus {
 			Shard: g.shard, Leader: g.leader.Node(),
 			Voters: membership.Nodes(g.log.Config.Voters), Learners: membership.Nodes(g.log.Config.Learners),
 			Term: g.log.Term, Commit: g.log.Commit, Applied: g.applied,
-			Trusted: g.trusted, Stalled: g.stuck() || h.rowRoom.Full(), Asleep: !g.awake, Problem: g.problem(),
+			Trusted: g.trusted, Stalled: g.stuck() || h.rowRoom.Full(), Asleep: !g.awake, Problem: g.problem(), Behind: g.behind(),
 		})
 		g.mu.Unlock()
 	}
 	slices.SortFunc(all, func(a, b ShardStatus) int { return cmp.Compare(a.Shard, b.Shard) })
 	return all
+}
+
+func (g *group) behind() (nodes []placement.NodeID) {
+	for _, id := range g.log.Config.Voters {
+		if since, lags := g.lagsSince[id]; lags && g.now-since > stallTicks {
+			nodes = append(nodes, id.Node())
+		}
+	}
+	return nodes
 }
 
 func (g *group) problem() string {
