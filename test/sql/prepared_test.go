@@ -153,6 +153,9 @@ func TestPlaceholdersAreCountedWhereverTheyStand(t *testing.T) {
 	require.NotEmpty(t, w.execute(w.prepare("EXPLAIN SELECT * FROM t WHERE id = ?"), integer(1)).rows)
 	_, _, failure := w.tryPrepare("SELECT 1 IN (?" + strings.Repeat(",?", 1<<16) + ")")
 	w.is("error 1390", failure)
+	_, _, failure = w.tryPrepare("SELECT ? /*!80000 , ? */, ?")
+	w.is("error 1235", failure)
+	w.is("1,2", w.execute(w.prepare("SELECT /*!80000 ?, ? */"), integer(1), integer(2)))
 }
 
 // The answers are MySQL 8.4's, less the zeros with which it fills a parameter's 30 places.
@@ -191,4 +194,13 @@ func TestTextParameterFindsItsRowByAnIndex(t *testing.T) {
 		want := w.query(statement + text(value).spelled).String()
 		require.Equal(t, want, w.execute(w.prepare(statement+"?"), text(value)).String())
 	}
+}
+
+func TestWholeDoubleServesAsACountOrAnID(t *testing.T) {
+	w := connect(t, keys, "INSERT INTO t VALUES (1), (2)").wire()
+	double := func(n float64) parameter {
+		return parameter{kind: doubleType, bytes: little.AppendUint64(nil, math.Float64bits(n))}
+	}
+	w.is("2", w.execute(w.prepare("SELECT id FROM t ORDER BY id LIMIT ? OFFSET ?"), double(10), double(1)))
+	w.is(w.query("SHOW IMPORT JOB 999999").String(), w.execute(w.prepare("SHOW IMPORT JOB ?"), double(999999)))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -40,10 +41,12 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 	}
 	stmt, _, err := g.Parse(ctx, text, false)
 	_, inserts := stmt.Parsed.(*sqlparser.Insert)
-	if p.Spelled = err != nil || !inserts && !planner.Plans(stmt.Parsed); !p.Spelled {
-		text = stmt.Text // in which 1--? is no comment
-	}
 	withZeros, count := fill(text, func(int) string { return "0" })
+	if p.Spelled = err != nil || !inserts && !planner.Plans(stmt.Parsed); !p.Spelled {
+		if count, err = countPlaceholders(stmt.Text); err != nil { // in its respelled text, 1--? is no comment
+			return nil, nil, err
+		}
+	}
 	if p.Parameters = count; count > math.MaxUint16 {
 		return nil, nil, fault.New(fault.BadInput, "Prepared statement contains too many placeholders").WithCode(erTooManyPlaceholders)
 	}
@@ -77,6 +80,20 @@ func (g *Gateway) describe(ctx *sql.Context, stmt Statement) (_ []*query.Field, 
 	return fieldsOf(ctx, node.Schema(ctx)), nil
 }
 
+// countPlaceholders refuses those that the parser would misnumber: it starts again from 1 in each /*! comment.
+func countPlaceholders(text string) (count int, err error) {
+	tokens := sqlparser.NewStringTokenizer(text)
+	for kind, name := tokens.Scan(); kind != 0; kind, name = tokens.Scan() {
+		if kind != sqlparser.VALUE_ARG {
+			continue
+		}
+		if count++; string(name) != fmt.Sprint(":v", count) {
+			return 0, fault.NotSupported("a named placeholder, or placeholders both inside and outside a /*! comment")
+		}
+	}
+	return count, nil
+}
+
 // fill replaces each ? in a statement with the text that value gives for its number, from 1. It returns how many there were.
 func fill(text string, value func(n int) string) (_ string, count int) {
 	var filled strings.Builder
@@ -103,7 +120,7 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 	}
 	text := p.Text
 	if p.Spelled {
-		text, _ = fill(text, func(n int) string { return sqlparser.String(sqlexpr.Parameter(values[n-1])) })
+		text, _ = fill(text, func(n int) string { return spell(values[n-1]) })
 		values = nil
 	}
 	stmt, _, err = g.Parse(ctx, text, false)
@@ -112,6 +129,14 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 		stmt.Bindings[fmt.Sprint("v", i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
 	}
 	return stmt, err
+}
+
+// spell writes a whole DOUBLE as an integer, as the place of a job's id or a setting asks. JavaScript's drivers send no other numbers.
+func spell(value sqltypes.Value) string {
+	if n, err := strconv.ParseFloat(value.ToString(), 64); value.IsFloat() && err == nil && n == math.Trunc(n) && math.Abs(n) < 1e15 {
+		value = sqltypes.NewInt64(int64(n))
+	}
+	return sqlparser.String(sqlexpr.Parameter(value))
 }
 
 // Resolve returns what Run is to run for a statement. It carries out PREPARE and DEALLOCATE, which leave an empty one, and looks up EXECUTE's.
