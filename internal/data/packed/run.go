@@ -113,22 +113,26 @@ func (r *Run) head() (key, value []byte, err error) {
 
 func damaged(format string, args ...any) error { return fault.New(fault.Corrupt, format, args...) }
 
-// Find returns the runs within iter's bounds.
+// Find returns the runs within iter's bounds. It goes backwards, from head to head, so that damage among the pages does not stop it.
 func Find(iter *pebble.Iterator) (found []*Run, err error) {
-	for valid := iter.SeekGE(mvcc.Bare(Area(nil))); valid; {
+	for valid := iter.Last(); valid && bytes.HasPrefix(iter.Key(), Area(nil)); {
+		var id runID
+		var stamp mvcc.Timestamp
+		if copy(id[:], iter.Key()); bytes.Equal(iter.Key(), id.appendKey(nil, kindStamp, nil)) {
+			value, err := iter.ValueAndErr()
+			if err != nil || len(value) != 8 {
+				return nil, cmp.Or(err, damaged("run %x has no whole version", id))
+			}
+			stamp = mvcc.Timestamp(binary.BigEndian.Uint64(value))
+		}
 		r, err := seekHead(iter)
 		if err != nil {
 			return nil, err
 		}
-		if valid = iter.Next(); valid && bytes.Equal(iter.Key(), r.id.appendKey(nil, kindStamp, nil)) {
-			stamp, err := iter.ValueAndErr()
-			if err != nil || len(stamp) != 8 {
-				return nil, cmp.Or(err, damaged("run %x has no whole version", r.id))
-			}
-			r.stamp, valid = mvcc.Timestamp(binary.BigEndian.Uint64(stamp)), iter.Next()
-		}
-		found = append(found, r)
+		r.stamp = stamp
+		found, valid = append(found, r), iter.SeekLT(r.Records().Start)
 	}
+	slices.Reverse(found)
 	return found, iter.Error()
 }
 
