@@ -30,6 +30,9 @@ func ForFiles() Reserve { return Reserve{512 << 20, 10} }
 // ForRows leaves the log room to end transactions, and to collect dropped tables.
 func ForRows() Reserve { return Reserve{256 << 20, 20} }
 
+// ForCatchingUp is for the files that a replica must take before it gets to drop a table. It leaves the log room for that.
+func ForCatchingUp() Reserve { return Reserve{192 << 20, 22} }
+
 // ForLog leaves room for the stores to flush what they have accepted.
 func ForLog() Reserve { return Reserve{128 << 20, 25} }
 

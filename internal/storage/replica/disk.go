@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
 )
@@ -41,6 +43,13 @@ func (g *group) couldElect() bool {
 	return (g.roomAt == g.now || g.now-g.roomAt > news) && g.checkRoom() == nil
 }
 
+// mustLeave reports whether a move waits for this leader to go, and most disks can still record a vote. Moves are a way out of full disks.
+func (g *group) mustLeave() bool {
+	return g.log.Config.Leaving == g.verdict.ID && g.log.Config.Majority(func(id membership.ID) bool {
+		return g.followers[id].logs || id == g.verdict.ID && !g.host.logRoom.Full()
+	})
+}
+
 // hasRoom goes by a peer's last message, on any shard.
 func (h *Host) hasRoom(member membership.ID) bool {
 	if member.Node() == h.config.Node {
@@ -58,14 +67,14 @@ func (h *Host) noteRoom(peer placement.NodeID, flags byte) {
 	}
 }
 
-// full reports whether the disk is too full for rows, or has lately refused a file.
-func (h *Host) full() bool { return h.rowRoom.Full() || h.files.Full() }
+// Full reports whether the disk is too full for rows, or has lately refused a file.
+func (h *Host) Full() bool { return h.rowRoom.Full() || h.files.Full() }
 
 // degraded reports whether this node's disk or link is a reason for others to lead.
 func (h *Host) degraded() bool {
 	const lately = 5
 	stuckAt := h.logStuckAt.Load() // all logs share the disk, so one speaks for those that have not yet tried
-	return stuckAt != nil && time.Since(*stuckAt) < h.ticks(lately) || h.full() || h.files.Behind() || h.link.Slow()
+	return stuckAt != nil && time.Since(*stuckAt) < h.ticks(lately) || h.Full() || h.files.Behind() || h.link.Slow()
 }
 
 // tickDisk times the log's writes. Files or commands that take long may be waiting for a disk that hangs, so it then makes one.
@@ -87,3 +96,14 @@ func (g *group) tickDisk() {
 
 // awaitsRoom reports whether this replica's writes are held up by a full disk.
 func (g *group) awaitsRoom() bool { return (g.applying || g.log.Writing()) && g.host.logRoom.Full() }
+
+// ExpectDrops names the shards whose logs will drop data that their replicas here still hold.
+func (h *Host) ExpectDrops(shards []int) { h.dropping.Store(&shards) }
+
+// reserve lets a replica take the files or the snapshot that stand between it and a drop, or it would never get that room back.
+func (h *Host) reserve(shard int) headroom.Reserve {
+	if shards := h.dropping.Load(); shards != nil && slices.Contains(*shards, shard) {
+		return headroom.ForCatchingUp()
+	}
+	return headroom.ForFiles()
+}

@@ -23,7 +23,7 @@ type payload struct {
 	Inline  [][]byte // the bytes of the small files
 
 	isCommand bool
-	change    *pb.ConfChange
+	change    pb.ConfChangeI
 	config    *membership.Config // the members after change
 }
 
@@ -35,15 +35,22 @@ func (p payload) encode() ([]byte, error) {
 	return append([]byte{commandWithFiles}, encoded...), err
 }
 
-func encodeChange(step membership.Step) (*pb.ConfChange, error) {
+func encodeChange(step membership.Step) (pb.ConfChangeI, error) {
+	next, err := wire.Marshal(step.Next)
 	kind := pb.ConfChangeRemoveNode
 	switch step.Action {
+	case membership.BeginSwap:
+		return &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Context: next, Changes: []*pb.ConfChangeSingle{
+			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(step.Next.Joining))},
+			{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(step.Next.Leaving))},
+		}}, err
+	case membership.EndSwap:
+		return &pb.ConfChangeV2{Context: next}, err
 	case membership.AddLearner:
 		kind = pb.ConfChangeAddLearnerNode
 	case membership.Promote:
 		kind = pb.ConfChangeAddNode
 	}
-	next, err := wire.Marshal(step.Next)
 	return &pb.ConfChange{Type: &kind, NodeId: new(uint64(step.Member)), Context: next}, err
 }
 
@@ -61,10 +68,9 @@ func decode(entry *pb.Entry) (p payload) {
 	var err error
 	switch data := entry.GetData(); {
 	case entry.GetType() == pb.EntryConfChange:
-		p.change = new(pb.ConfChange)
-		if err = proto.Unmarshal(data, p.change); err == nil {
-			err = wire.Unmarshal(p.change.GetContext(), &p.config)
-		}
+		err = p.decodeChange(data, new(pb.ConfChange))
+	case entry.GetType() == pb.EntryConfChangeV2:
+		err = p.decodeChange(data, new(pb.ConfChangeV2))
 	case len(data) == 0:
 	case isBareCommand(entry):
 		p.Command, p.isCommand = data[1:], true
@@ -76,6 +82,14 @@ func decode(entry *pb.Entry) (p payload) {
 		panic(fmt.Sprintf("malformed Raft entry %d: %v", entry.GetIndex(), err))
 	}
 	return p
+}
+
+func (p *payload) decodeChange(data []byte, into pb.ConfChangeI) error {
+	if err := proto.Unmarshal(data, into.(proto.Message)); err != nil {
+		return err
+	}
+	p.change = into
+	return wire.Unmarshal(into.AsV2().GetContext(), &p.config)
 }
 
 // notableEntry remembers an entry that matters for as long as it is in the log.

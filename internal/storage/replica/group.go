@@ -359,6 +359,9 @@ func (g *group) send(m *pb.Message, flags byte) {
 	if g.host.rowRoom.Full() {
 		flags |= flagFull
 	}
+	if g.host.logRoom.Full() {
+		flags |= flagLogFull
+	}
 	if !g.awake {
 		flags |= flagSleep
 	}

@@ -85,6 +85,7 @@ type Host struct {
 	link             *slowlink.Monitor
 	rowRoom, logRoom headroom.Gauge
 	fullPeers        sync.Map // when each last said that its disk is full
+	dropping         atomic.Pointer[[]int]
 	logStuckAt       atomic.Pointer[time.Time]
 	layout           atomic.Pointer[placement.Map]
 	beforeCopy       atomic.Pointer[CopyCheck]
@@ -127,9 +128,9 @@ func Open(config Config) (*Host, error) {
 	h.layout.Store(layout)
 	h.files, err = staging.Open(h.ctx, staging.Config{
 		Node: config.Node, Dir: filesDir(config.Dir), Memory: config.Memory, Grace: h.ticks(graceTicks),
-		Holds: func(shard int) bool { return h.group(shard) != nil },
-		Addr:  func(id placement.NodeID) string { return h.layout.Load().Nodes[id].Addr },
-		Peers: h.peers, Slow: h.link.Slow, Server: config.Server, Client: config.Client,
+		Holds:   func(shard int) bool { return h.group(shard) != nil },
+		Addr:    func(id placement.NodeID) string { return h.layout.Load().Nodes[id].Addr },
+		Reserve: h.reserve, Peers: h.peers, Slow: h.link.Slow, Server: config.Server, Client: config.Client,
 	})
 	if err == nil {
 		err = h.loadGroups()

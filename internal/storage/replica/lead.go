@@ -13,9 +13,9 @@ import (
 
 // follower is what the leader last heard from a member.
 type follower struct {
-	heardAt int
-	fit     bool
-	probeAt int // the earliest tick at which its probe is sent again
+	heardAt   int
+	fit, logs bool
+	probeAt   int // the earliest tick at which its probe is sent again
 }
 
 // heedsHeartbeat rations the answers of a follower whose place in the log Raft is probing for. At each one Raft
@@ -93,7 +93,7 @@ func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool) bool
 		return unrecorded
 	case step.Action == membership.HandOver:
 		// Proposals wait during a transfer, so one that fails is not repeated at once.
-		if g.now >= g.handOverAt && g.couldElect() {
+		if g.now >= g.handOverAt && (g.couldElect() || g.mustLeave()) {
 			g.handOverAt = g.now + stallTicks
 			g.raft.TransferLeader(uint64(step.Member))
 		}

@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -186,7 +185,7 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	if err := h.files.Secure(ctx, g.shard, header.Files); err != nil {
 		return err
 	}
-	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h.config.Dir, body})
+	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h, g.shard, body})
 	if err != nil {
 		return err
 	}
@@ -207,15 +206,16 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	return nil
 }
 
-// snapshotBody ends a long snapshot when the Host closes, or before it fills the disk that holds dir.
+// snapshotBody ends a long snapshot when the Host closes, or before it fills the disk.
 type snapshotBody struct {
-	ctx context.Context
-	dir string
+	ctx   context.Context
+	host  *Host
+	shard int
 	io.Reader
 }
 
 func (r snapshotBody) Read(p []byte) (int, error) {
-	if err := cmp.Or(r.ctx.Err(), headroom.ForFiles().Check(r.dir)); err != nil {
+	if err := cmp.Or(r.ctx.Err(), r.host.reserve(r.shard).Check(r.host.config.Dir)); err != nil {
 		return 0, err
 	}
 	return r.Reader.Read(p)

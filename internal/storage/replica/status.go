@@ -68,7 +68,7 @@ func (g *group) problem() string {
 		return fmt.Sprintf("it has restarted, and waits for %v to return or be given up", names)
 	case g.raft == nil:
 		return "it is starting"
-	case g.host.full():
+	case g.host.Full():
 		return "its disk is full"
 	case g.quarantined:
 		return "it differs from the other replicas"

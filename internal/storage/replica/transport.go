@@ -31,6 +31,7 @@ const (
 	flagWake                        // not for Raft: the group should tick
 	flagFull                        // the sender's disk has no room for new rows
 	flagNothingNew                  // the answer is to an append without entries
+	flagLogFull                     // the sender's disk has no room for its log
 )
 
 // envelope is a Raft message on the wire: size (4), shard (4), flags (1), everyoneHas (8), message.

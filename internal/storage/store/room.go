@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/storage/shard"
 )
 
 // roomPatience is how long a command waits before full disks are suspected.
@@ -27,4 +31,26 @@ func (s *Store) unlessFull(ctx context.Context, id int, propose func(context.Con
 		return cause
 	}
 	return err
+}
+
+// expectDrops tells a Host that is short of room which replicas hold an index that nobody can read any more.
+func (s *collector) expectDrops(ctx context.Context) error {
+	if headroom.ForFiles().Check(s.dir) == nil && !s.host.Full() {
+		s.host.ExpectDrops(nil)
+		return nil
+	}
+	if err := s.refresh(ctx); err != nil || s.view == nil {
+		return err
+	}
+	var dropping []int
+	var failures error
+	for _, id := range s.host.Shards() {
+		garbage, err := s.machine.Garbage(id, s.safe)
+		if slices.ContainsFunc(garbage.Indexes, func(i shard.Index) bool { return s.view.Dead(i.Table, i.Index) }) {
+			dropping = append(dropping, id)
+		}
+		failures = errors.Join(failures, err)
+	}
+	s.host.ExpectDrops(dropping)
+	return failures
 }

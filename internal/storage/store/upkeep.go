@@ -30,7 +30,7 @@ func (s *Store) upkeep() {
 		case <-ctx.Done():
 			return
 		}
-		var err error
+		err := gc.expectDrops(ctx)
 		for _, id := range s.host.Shards() {
 			if s.host.Leads(id) {
 				err = errors.Join(err, s.linkEnded(ctx, id), gc.collect(ctx, id))
@@ -87,8 +87,7 @@ type collector struct {
 	done map[int]mvcc.Timestamp
 }
 
-// collect removes all that a shard holds below the safe point.
-func (s *collector) collect(ctx context.Context, id int) error {
+func (s *collector) refresh(ctx context.Context) error {
 	if s.safe < s.catalog.SafePoint() {
 		safe, view, err := s.catalog.SafeView(ctx)
 		if err != nil {
@@ -96,8 +95,13 @@ func (s *collector) collect(ctx context.Context, id int) error {
 		}
 		s.safe, s.view = safe, view
 	}
-	if s.done[id] >= s.safe {
-		return nil
+	return nil
+}
+
+// collect removes all that a shard holds below the safe point.
+func (s *collector) collect(ctx context.Context, id int) error {
+	if err := s.refresh(ctx); err != nil || s.done[id] >= s.safe {
+		return err
 	}
 	clean, err := s.replica(id).Collect(ctx, s.safe, s.view)
 	s.done[id] = clean

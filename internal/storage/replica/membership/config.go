@@ -40,6 +40,18 @@ type Config struct {
 	Version  uint64
 	Voters   []ID
 	Learners []ID
+	// Joining and Leaving are set while one voter takes another's place. Both are among the
+	// Voters, and a majority is then needed both without the one and without the other.
+	Joining ID `cbor:",omitempty"`
+	Leaving ID `cbor:",omitempty"`
+}
+
+// Before and After are the voters on either side of a swap. They are the same if none is under way.
+func (c Config) Before() []ID { return except(c.Voters, c.Joining) }
+func (c Config) After() []ID  { return except(c.Voters, c.Leaving) }
+
+func except(ids []ID, id ID) []ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other ID) bool { return other == id })
 }
 
 // Members lists the voters, then the learners.
@@ -57,13 +69,21 @@ func (c Config) On(node placement.NodeID) ID {
 
 // Majority reports whether most voters pass the test.
 func (c Config) Majority(test func(ID) bool) bool {
-	passed := 0
+	return c.mostBut(c.Joining, test) && (c.Leaving == 0 || c.mostBut(c.Leaving, test))
+}
+
+func (c Config) mostBut(absent ID, test func(ID) bool) bool {
+	lead := 0
 	for _, id := range c.Voters {
-		if test(id) {
-			passed++
+		switch {
+		case id == absent:
+		case test(id):
+			lead++
+		default:
+			lead--
 		}
 	}
-	return 2*passed > len(c.Voters)
+	return lead > 0
 }
 
 // Stranded reports whether so many voters were given up that the rest can never elect a leader.
@@ -82,10 +102,5 @@ func Nodes(ids []ID) []placement.NodeID {
 
 // without is the next version, less one member.
 func (c Config) without(id ID) Config {
-	is := func(other ID) bool { return other == id }
-	return Config{
-		Version:  c.Version + 1,
-		Voters:   slices.DeleteFunc(slices.Clone(c.Voters), is),
-		Learners: slices.DeleteFunc(slices.Clone(c.Learners), is),
-	}
+	return Config{Version: c.Version + 1, Voters: except(c.Voters, id), Learners: except(c.Learners, id)}
 }

@@ -14,6 +14,8 @@ const (
 	AddLearner
 	Promote
 	Remove
+	BeginSwap
+	EndSwap
 	HandOver // the leadership
 )
 
@@ -34,9 +36,12 @@ type Group struct {
 	Fit func(ID) bool
 }
 
-// Converge returns one step. A replica moves as: add a learner, let it catch up,
-// promote it, remove the old voter. So the shard never has fewer good copies than before.
+// Converge returns one step. A replica moves as: add a learner, let it catch up, swap it for
+// the old voter. So the shard never has fewer good copies than before, nor more votes on one machine.
 func (g Group) Converge() Step {
+	if g.Config.Leaving != 0 {
+		return g.endSwap()
+	}
 	if len(g.Target) == 0 {
 		return Step{}
 	}
@@ -84,7 +89,54 @@ func (g Group) grow() Step {
 			return Step{AddLearner, id, next}
 		case slices.Contains(g.Config.Learners, id) && g.Fit(id):
 			next.Voters = append(next.Voters, id)
+			if old := g.replacedBy(id); old != 0 {
+				next.Joining, next.Leaving = id, old
+				return Step{BeginSwap, id, next}
+			}
 			return Step{Promote, id, next}
+		}
+	}
+	return Step{}
+}
+
+// replacedBy picks the voter that makes way for a new one, or 0 if the shard needs all. It
+// prefers one whose machine would have two, then one that is not fit, then one that does not lead.
+func (g Group) replacedBy(joining ID) (leaving ID) {
+	if len(g.Config.Voters) < len(g.Target) {
+		return 0
+	}
+	best := -1
+	for _, id := range g.Config.Voters {
+		score := 0
+		for _, reason := range []bool{g.sharesMachine(id, joining), !g.Fit(id), id != g.Leader} {
+			if score *= 2; reason {
+				score++
+			}
+		}
+		if !g.wanted(id) && score > best {
+			leaving, best = id, score
+		}
+	}
+	return leaving
+}
+
+func (g Group) sharesMachine(id, joining ID) bool {
+	return slices.ContainsFunc(append(except(g.Config.Voters, id), joining), func(other ID) bool {
+		return g.Nodes[other.Node()].Machine == g.Nodes[id.Node()].Machine
+	})
+}
+
+// endSwap comes before any other step. A leader that is leaving first hands over.
+func (g Group) endSwap() Step {
+	if leaving := g.Config.Leaving; leaving != g.Leader {
+		return Step{EndSwap, leaving, g.Config.without(leaving)}
+	}
+	if step := g.handOver(); step.Action != None {
+		return step
+	}
+	for _, id := range g.Config.After() {
+		if g.Fit(id) {
+			return Step{Action: HandOver, Member: id}
 		}
 	}
 	return Step{}

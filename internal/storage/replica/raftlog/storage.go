@@ -12,8 +12,13 @@ import (
 // ConfState is a membership in Raft's terms.
 func ConfState(config membership.Config) *pb.ConfState {
 	state := &pb.ConfState{AutoLeave: new(false)}
-	for _, id := range config.Voters {
+	for _, id := range config.After() {
 		state.Voters = append(state.Voters, uint64(id))
+	}
+	if config.Leaving != 0 {
+		for _, id := range config.Before() {
+			state.VotersOutgoing = append(state.VotersOutgoing, uint64(id))
+		}
 	}
 	for _, id := range config.Learners {
 		state.Learners = append(state.Learners, uint64(id))

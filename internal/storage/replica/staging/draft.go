@@ -75,7 +75,7 @@ func (d *draft) append(p []byte) error {
 	// A small file is part of a committed entry, and refusing it would stop the shard.
 	reserve := headroom.ForLog()
 	if d.size+int64(len(p)) > smallFile {
-		reserve = headroom.ForFiles()
+		reserve = d.store.config.Reserve(d.shard)
 	}
 	if err := d.store.checkRoom(reserve); err != nil {
 		return err

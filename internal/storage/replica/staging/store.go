@@ -70,6 +70,8 @@ type Config struct {
 	// Holds reports whether this node has a replica of a shard.
 	Holds func(shard int) bool
 	Addr  func(placement.NodeID) string
+	// Reserve, if set, says what a shard's large files leave free.
+	Reserve func(shard int) headroom.Reserve
 	// Slow reports that the node's link is slow. Files then come one at a time, so that calls still get through.
 	Slow   func() bool
 	Server *wire.Server
@@ -129,6 +131,9 @@ type record struct {
 
 // Open adopts the files in config.Dir, unchecked, and serves them to peers until ctx ends.
 func Open(ctx context.Context, config Config) (*Store, error) {
+	if config.Reserve == nil {
+		config.Reserve = func(int) headroom.Reserve { return headroom.ForFiles() }
+	}
 	s := &Store{
 		config: config, ctx: ctx, slowFetch: semaphore.NewWeighted(1),
 		records: map[key]*record{}, routes: map[placement.NodeID]*route{}, streams: map[*stream]bool{}, senders: map[placement.NodeID]time.Time{},
