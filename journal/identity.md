@@ -15,7 +15,7 @@ that would admit it as it admits a node's witness. That covers old copies that h
 | Always wait for the operator | Safe, but the manual's remedy for empty metas would need a second step. |
 | Wait, unless no node has ever joined the losing catalog | Chosen. |
 
-A meta that was given up gives way to its own cluster whatever it holds, since the operator has accepted that loss.
+A meta that was given up was first let off this check. But its disk may have the only copy of what the others lost, so it too waits for the operator.
 
 ## Nodes
 
@@ -30,3 +30,20 @@ The catalog counts the processes of a name, and the handshake carries that count
   let in, and its nodes would have replaced the real ones. Eras must be equal.
 
 A new node that reaches no other starts all the same, since it may be needed to give them up. It can then show an old catalog's tables, but reaches none of their rows.
+
+## Metas that were given up and still run
+
+Behind a cut they cannot know it, so a second catalog cannot be prevented. What can be is that both write to one shard. A node that follows an era
+which was founded without some metas first drops its connections, and makes new ones only within that era. Each shard then has a majority on one side at most.
+Dropping them at every founding would be simpler, but would break jobs' streams each time that a lone meta restarts.
+`TestNodeThatFollowsTheSurvivingMetaLeavesThoseThatDoNot` and `TestSecondCatalogOfMetasThatWereGivenUpIsKept` show it.
+
+## Still open: a catalog that is a moment old
+
+It goes unnoticed if every meta is set back by less than the nodes' notes lag, and every node has crashed. Two fixes were weighed, and neither was built.
+
+- A node syncs its note before it uses a timestamp of a new revision. That puts a sync into commits, and a node whose disk hangs or is full could no longer serve.
+- A starting node compares the catalog with the timestamps in its store and logs. Those carry no era, and a replica that is cut off from the metas
+  rightly takes entries of an era that it has not heard of. It would then refuse a good catalog.
+
+`TestCatalogThatIsOnlyAMomentOldIsNoticed` is marked as expected to fail.

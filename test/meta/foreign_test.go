@@ -1,6 +1,9 @@
 package meta
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -64,6 +68,7 @@ func TestNewestDiskIsKeptBesideOldCopiesThatHaveRunSince(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3)
 	restoreOld := c.oldCopies(c.names...)
+	c.NewDatabase() // so that the node refuses them
 	elected, others := c.awaitSafe()
 	c.Kill(c.names...)
 	restoreNewest := c.copyDisks(elected)
@@ -116,4 +121,50 @@ func TestNewNodeRefusesACatalogThatTheOthersKnowIsOld(t *testing.T) {
 	restore()
 	c.Launch("meta-1", "node-3")
 	c.awaitLog("node-3", "the catalog is behind")
+}
+
+func TestSecondCatalogOfMetasThatWereGivenUpIsKept(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	c.Stop("node-1")
+	c.Kill("meta-1")
+	c.mustWrite()
+	c.mustWrite() // which tells both that the first is committed
+	c.Pause("meta-2", "meta-3")
+	c.Launch("meta-1")
+	for _, name := range []string{"meta-2", "meta-3"} {
+		require.Eventually(t, func() bool { return c.catalog.GiveUpMeta(t.Context(), name) == nil }, patience, 50*time.Millisecond)
+	}
+	c.await("the last one goes on alone", func(metas []catalog.MetaStatus) bool { return metas[0].Elected })
+	c.Stop("meta-2", "meta-3")
+	c.Launch("meta-2")
+	c.awaitLog("meta-2", "holds another catalog")
+}
+
+// The nodes' folders are set back only as far as they may lag.
+func TestCatalogThatIsOnlyAMomentOldIsNoticed(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	c.exec("CREATE TABLE test.t (id INT PRIMARY KEY)")
+	c.Stop("node-1", "meta-1")
+	restore := c.copyDisks("meta-1")
+	noted := filepath.Join(c.Node(1).DataDir, "catalog.json")
+	lagging, err := os.ReadFile(noted)
+	require.NoError(t, err)
+	c.Restart("meta-1", "node-1")
+	for range 20 {
+		c.mustWrite()
+	}
+	c.exec("INSERT INTO test.t VALUES (1)")
+	c.Kill("node-1")
+	restore()
+	require.NoError(t, os.WriteFile(noted, lagging, 0o600))
+	c.Launch("meta-1", "node-1")
+
+	knownbug.Open(t, "catalog-that-is-a-moment-old-goes-unnoticed", func() error {
+		if c.Local.Await(t.Context(), c.Node(1)) == nil {
+			return errors.New("the node serves, though its store has later timestamps than the catalog")
+		}
+		return nil
+	})
 }

@@ -110,7 +110,9 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			switch {
 			case a.err == nil:
 				r.expected.Store(int64(a.reply.Nodes))
-				r.witness.note(a.reply.Seen)
+				if newEra := r.witness.note(a.reply.Seen); newEra && a.reply.Alone {
+					r.client.DropPeers()
+				}
 				r.answered(first, a.meta, a.reply.Elected)
 				return a.reply.Body, nil
 			case ctx.Err() == nil && !fault.Is(a.err, fault.Unavailable):

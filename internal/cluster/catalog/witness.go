@@ -51,13 +51,14 @@ func (w *witness) get() fence.Witness {
 	return w.seen
 }
 
-func (w *witness) note(seen fence.Witness) {
+func (w *witness) note(seen fence.Witness) (newEra bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if seen.Revision > w.seen.Revision {
-		w.seen = seen
+		newEra, w.seen = seen.Era != w.seen.Era, seen
 		wait.Nudge(w.news)
 	}
+	return newEra
 }
 
 func (w *witness) keepSaved(ctx context.Context, nodes func() int) {

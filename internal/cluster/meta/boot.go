@@ -71,7 +71,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		}
 		chosen, missing := founder(metas, s.givenUp.list())
 		i := slices.IndexFunc(metas, isQuorate)
-		refuses := i >= 0 && !givesWay(s.Name, own, metas[i])
+		refuses := i >= 0 && !continues(metas[i].Copy, own)
 		if was := foreign; was != (refuses || chosen == "" && missing == nil) {
 			if foreign = !was; foreign {
 				slog.Error("this meta " + metarpc.ForeignCopy)
@@ -103,11 +103,6 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		wait.Sleep(ctx, pause)
 	}
 	return start{}, ctx.Err()
-}
-
-// givesWay reports whether a meta may drop its copy for a running one's. Giving it up has accepted any loss.
-func givesWay(name string, own metarpc.Copy, running metarpc.Status) bool {
-	return continues(running.Copy, own) || own.Origin == running.Origin && slices.Contains(running.GivenUp, name)
 }
 
 // founder names the whole copy with the most advanced log among those that continue all others, once all metas

@@ -67,7 +67,7 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 			if t := session.term.Load(); t != nil {
 				reply.Body, err = serve(t, ctx, req.Body)
 				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.Peers[s.Name]
-				reply.Nodes = s.ExpectNodes
+				reply.Nodes, reply.Alone = s.ExpectNodes, len(s.givenUp.list()) > 0
 				return reply, err
 			}
 			if leader := session.otherLeader(); leader != "" && !req.Relayed {

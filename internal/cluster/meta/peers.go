@@ -63,7 +63,7 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 	if !known || name == s.Name {
 		return admission{}, fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
 	}
-	if !givesWay(name, who.Copy, s.status()) { // this meta may have restarted since the other looked
+	if !continues(s.status().Copy, who.Copy) { // this meta may have restarted since the other looked
 		return admission{}, fault.New(fault.Conflict, "'%s' %s", name, metarpc.ForeignCopy)
 	}
 	if err := s.scrubLeader(ctx); err != nil {

@@ -27,6 +27,8 @@ type Reply[T any] struct {
 	Elected string
 	// Nodes is how many the cluster was made for.
 	Nodes int
+	// Alone says that some metas were given up. If they still run, an earlier era may go on beside this one.
+	Alone bool
 	Body  T
 }
 
