@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"bulkhead/internal/base/fault"
 )
 
@@ -116,15 +118,33 @@ func (f *folder) open(ctx context.Context, o Object, offset int64) (io.ReadClose
 	return &localFile{ctx: ctx, file: file, object: o, offset: offset}, nil
 }
 
-// openResolved keeps to the root even if a link was swapped in since resolve looked.
+// openResolved follows no link, so it opens what resolve has judged even if one was swapped in since.
+// An os.Root would follow one into a forbidden folder.
 func (f *folder) openResolved(resolved string, flags int) (*os.File, error) {
-	root, err := os.OpenRoot(f.real)
-	if err != nil {
-		return nil, err
+	file, err := os.Open(f.real)
+	names := strings.Split(cmp.Or(strings.TrimLeft(resolved[len(f.real):], "/"), "."), "/")
+	for i := 0; i < len(names) && err == nil; i++ {
+		dir, kind := file, unix.O_DIRECTORY
+		if i == len(names)-1 {
+			kind = flags
+		}
+		file, err = openIn(dir, names[i], kind)
+		_ = dir.Close() // nothing was written
 	}
-	defer root.Close()
-	// O_NONBLOCK keeps a pipe that was swapped in from hanging the open.
-	return root.OpenFile(cmp.Or(strings.TrimLeft(resolved[len(f.real):], "/"), "."), os.O_RDONLY|syscall.O_NONBLOCK|flags, 0)
+	return file, err
+}
+
+func openIn(dir *os.File, name string, flags int) (*os.File, error) {
+	path := filepath.Join(dir.Name(), name)
+	for {
+		// O_NONBLOCK keeps a pipe that was swapped in from hanging the open.
+		fd, err := unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC|flags, 0)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
 }
 
 // localFile looks at the file's size and time after every read, so it never

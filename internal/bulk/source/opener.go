@@ -34,8 +34,8 @@ func (p *Opener) Open(ctx context.Context, o Object, span Span) (io.ReadCloser, 
 		p.enter(dir)
 	}
 	if p.dir != nil && !p.root.isForbidden(filepath.Join(p.resolved, name)) {
-		if fd, err := unix.Openat(int(p.dir.Fd()), name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err == nil {
-			return &localFile{ctx: ctx, file: os.NewFile(uintptr(fd), path), object: o, offset: span.Start}, nil
+		if file, err := openIn(p.dir, name, 0); err == nil {
+			return &localFile{ctx: ctx, file: file, object: o, offset: span.Start}, nil
 		}
 	}
 	return p.sources.Open(ctx, o, span)

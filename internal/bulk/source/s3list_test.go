@@ -159,3 +159,22 @@ func BenchmarkListing(b *testing.B) {
 		})
 	}
 }
+
+func TestAListingEndsOnlyWhereTheStoreSaysSo(t *testing.T) {
+	keys := []string{"a.csv", "b.csv", "c.csv"}
+	for _, body := range []string{"<Error><Code>InternalError</Code></Error>", "<html><h1>Back in a moment</h1></html>",
+		"<ListBucketResult><NextContinuationToken>2</NextContinuationToken></ListBucketResult>"} {
+		store := &pagedStore{keys: keys, pageSize: 2, follows: above(strings.Compare)}
+		var failed atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Get("continuation-token") != "" && !failed.Swap(true) {
+				fmt.Fprint(w, body)
+			} else {
+				store.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		requireListed(t, sourcesAt(t, server.URL), "s3://bucket/", "*.csv", keys)
+		require.True(t, failed.Load())
+	}
+}

@@ -3,6 +3,8 @@ package source
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -41,8 +43,22 @@ func (t *pageTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	var rest string
 	t.taken, rest = takeEntries(body.String())
+	if !isListing(rest) {
+		return nil, errors.New("the object store's reply is no page of a listing")
+	}
 	reply.Body = io.NopCloser(strings.NewReader(rest))
 	return reply, nil
+}
+
+// isListing reports whether a document says if more pages follow. The client takes any other for an empty last page.
+func isListing(document string) bool {
+	var page struct {
+		XMLName               xml.Name
+		IsTruncated           *bool
+		NextContinuationToken string
+	}
+	return xml.Unmarshal([]byte(document), &page) == nil &&
+		(page.IsTruncated != nil || page.XMLName.Local == "ListBucketResult" && page.NextContinuationToken == "")
 }
 
 // files returns the reply's entries, whoever has read them.

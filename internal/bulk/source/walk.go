@@ -75,7 +75,7 @@ func (w *walk) visit(ctx context.Context, dir, resolved string, depth int) error
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	entries, err := readDir(ctx, resolved, func(batch []fs.DirEntry) {
+	entries, err := w.readDir(ctx, resolved, func(batch []fs.DirEntry) {
 		if depth >= len(w.levels) {
 			w.group.Go(func() error { return w.addFiles(ctx, dir, batch) })
 		}
@@ -119,8 +119,8 @@ func (w *walk) passesOver(folder string) bool {
 }
 
 // readDir gives a folder's entries to take, a batch at a time, and returns those that may lead to more folders.
-func readDir(ctx context.Context, path string, take func([]fs.DirEntry)) (deeper []fs.DirEntry, err error) {
-	dir, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+func (w *walk) readDir(ctx context.Context, resolved string, take func([]fs.DirEntry)) (deeper []fs.DirEntry, err error) {
+	dir, err := w.openResolved(resolved, syscall.O_DIRECTORY)
 	if err != nil {
 		return nil, err
 	}
