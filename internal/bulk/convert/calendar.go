@@ -2,7 +2,9 @@ package convert
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,9 +20,10 @@ var (
 // dateOrder reads the option date_format, written as for STR_TO_DATE or as in
 // a spreadsheet (DD/MM/YYYY). Only the order of year, month and day matters.
 func dateOrder(dateFormat string) (string, error) {
-	letters := strings.ToLower(dateFormat)
-	if specifiers := strings.Split(dateFormat, "%"); len(specifiers) > 1 {
-		letters = ""
+	var letters string
+	if specifiers := strings.Split(dateFormat, "%"); len(specifiers) == 1 {
+		letters = spreadsheetOrder(strings.ToLower(dateFormat))
+	} else {
 		for _, s := range specifiers[1:] {
 			letters += map[string]string{
 				"Y": "y", "y": "y", "m": "m", "c": "m", "b": "m", "B": "m", "M": "m", "d": "d", "e": "d", "D": "d", "F": "ymd",
@@ -37,6 +40,24 @@ func dateOrder(dateFormat string) (string, error) {
 		return "", fault.New(fault.BadInput, "date_format %q must give the order of year, month and day, as '%%d/%%m/%%Y' or 'MM/DD/YYYY' do", dateFormat)
 	}
 	return order, nil
+}
+
+var dateToken = regexp.MustCompile(`\b(?:month|mon|year|day|dy|do)\b|d+|m+|y+|e+|[a-z]`)
+
+// spreadsheetOrder returns the letters of a format's parts up to the third, or fewer if it meets a word that is none.
+func spreadsheetOrder(format string) (order string) {
+	tokens := dateToken.FindAllString(format, -1)
+	hasDay := slices.ContainsFunc(tokens, func(token string) bool { return token == "d" || token == "dd" || token == "do" })
+	for _, token := range tokens {
+		switch weekday := token[0] == 'e' || token == "dy" || strings.HasPrefix(token, "ddd") || token == "day" && hasDay; {
+		case weekday:
+		case len(order) == 3 || !strings.Contains("ymd", token[:1]) || strings.Contains(order, token[:1]):
+			return order
+		default:
+			order += token[:1]
+		}
+	}
+	return order
 }
 
 // daysOf returns the days from 1970-01-01 to a date, or false if there is no such date.
@@ -141,18 +162,29 @@ func splitCompactDate(b []byte, n int, order string) (parts [3]datePart, rest []
 	if n != 6 && n != 8 && n != 12 && n != 14 {
 		return parts, nil, orders
 	}
-	if order == "" {
-		order = "ymd"
-	}
-	for i := range parts {
-		width := 2
-		if order[i] == 'y' && (n == 8 || n == 14) {
-			width = 4
+	split := func(order string) (parts [3]datePart, rest []byte, orders [3]string) {
+		rest = b
+		for i := range parts {
+			width := 2
+			if order[i] == 'y' && (n == 8 || n == 14) {
+				width = 4
+			}
+			value, _ := leadingDigits(0, rest[:width])
+			parts[i], rest = datePart{int(value), width}, rest[width:]
 		}
-		value, _ := leadingDigits(0, b[:width])
-		parts[i], b = datePart{int(value), width}, b[width:]
+		return parts, rest, [3]string{order}
 	}
-	return parts, b, [3]string{order}
+	order = cmp.Or(order, "ymd")
+	if parts, rest, orders = split(order); order[0] == 'y' || n == 6 || n == 12 {
+		return parts, rest, orders
+	}
+	// A year in front needs no order. The other reading of such a date, if it has one, is before 1232.
+	front, _ := leadingDigits(0, b[:4])
+	_, valid := arrange(parts, order)
+	if year := parts[strings.IndexByte(order, 'y')].value; front >= 1900 && year < 1300 && (front < 2200 || !valid) {
+		return split("ymd")
+	}
+	return parts, rest, orders
 }
 
 func arrange(parts [3]datePart, order string) (days int64, ok bool) {

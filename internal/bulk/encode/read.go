@@ -46,7 +46,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 		return plan.Result{}, err
 	}
 	target := recipe.Target()
-	target.IsRow = rowTest(recipe)
+	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
 	r.reader = format.NewReader(sources, recipe.Options.Dialect, target)
 	extents, err := r.reader.Read(ctx, a.Pieces, r)
 	if err == nil {
@@ -245,6 +245,11 @@ func (r *rows) giveAutoIDs(bad []*convert.BadValue) {
 }
 
 func (r *rows) BadRow(piece int, line int64, column, cause string) error {
+	if r.reader != nil {
+		if err := r.reader.CheckSkip(line, column, cause); err != nil {
+			return err
+		}
+	}
 	bad := format.Error{Piece: piece, Line: line, Column: column, Cause: cause}
 	r.result.BadRows = append(r.result.BadRows, bad)
 	if len(r.result.BadRows) > r.recipe.Options.Tolerance() {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -213,6 +214,12 @@ func drawRecipe(t *testing.T, r *rand.Rand, table *schema.Table) *plan.Recipe {
 	return &recipe
 }
 
+// mayHoldRows reports whether a later line of a record has the commas of a row. Such a bad row fails the task.
+func mayHoldRows(record string, fields int) bool {
+	lines := strings.Split(strings.TrimSuffix(record, "\n"), "\n")
+	return slices.ContainsFunc(lines[1:], func(line string) bool { return strings.Count(line, ",") >= fields-1 })
+}
+
 func TestBatchesHoldWhatRowsWould(t *testing.T) {
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -230,7 +237,11 @@ func TestBatchesHoldWhatRowsWould(t *testing.T) {
 				}
 				for range r.IntN(oneOf(r, 10, 400, 400, 400+int(seed%40/39)*20_000)) {
 					text, fields := drawRecord(r, table, target, name == ".jsonl")
-					add(Place{piece, line}, fields)
+					bad := len(want.bad)
+					if add(Place{piece, line}, fields); len(want.bad) > bad && mayHoldRows(text, len(fields)) {
+						want.bad = want.bad[:bad]
+						continue
+					}
 					file.WriteString(text)
 					line += int64(strings.Count(text, "\n"))
 				}

@@ -110,14 +110,14 @@ func (g *grid) start(w *window, slots []int, delimiter byte) {
 	g.lines, g.size = g.lines[:0], 0
 }
 
-// cellOf copies text only if it is not in the window.
+// cellOf copies text only if it is not in the window, or if the grid's text has outgrown that and no longer shows what is written there.
 func (g *grid) cellOf(text []byte, null bool) columns.Cell {
 	switch at := cap(g.window) - cap(text); {
 	case null:
 		return columns.Cell{At: nullAt, Len: uint32(min(len(text), 1))}
 	case len(text) == 0:
 		return columns.Cell{At: columns.Slack}
-	case at >= 0 && at < len(g.window) && &g.window[at] == &text[0]:
+	case at >= 0 && at < len(g.window) && &g.text[at] == &text[0]:
 		return columns.Cell{At: uint32(at), Len: uint32(len(text))}
 	}
 	g.text = append(g.text, text...)
@@ -157,6 +157,7 @@ func (r *Reader) flush() error {
 	g := &r.grid
 	n := len(g.lines)
 	if n == 0 {
+		g.text = g.window // a bad row may have left copies
 		return nil
 	}
 	text := slices.Grow(g.text, columns.Slack)[:len(g.text)+columns.Slack]
@@ -188,6 +189,7 @@ func (r *Reader) send(lines []int64) error {
 	if err := r.sink.Rows(&r.batch); err != nil {
 		return sinkError{err}
 	}
+	r.holding = slices.DeleteFunc(r.holding, func(line int64) bool { return line <= lines[len(lines)-1] })
 	return nil
 }
 

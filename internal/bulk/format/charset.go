@@ -73,9 +73,12 @@ func (r *Reader) decodeFields(l *layout) (field int, cause string) {
 
 // undecodable also catches the replacement that a decoder writes for bytes that it doesn't know.
 func (r *Reader) undecodable(text []byte) bool {
-	return !simd.Valid(text) || r.dialect.Encoding != "" && bytes.Contains(text, []byte(string(utf8.RuneError)))
+	return !simd.Valid(text) || r.top.charset != charset{} && bytes.Contains(text, []byte(string(utf8.RuneError)))
 }
 
 func (r *Reader) wrongEncoding(text []byte) string {
+	if r.top.charset.transcoded && r.dialect.Encoding == "" {
+		return excerpt(text) + " is not valid UTF-16, or holds U+FFFD, which stands for what is not: mend it, or save the file as UTF-8"
+	}
 	return fmt.Sprintf("%s is not valid %s: give the file's encoding, as in encoding = 'windows-1252'", excerpt(text), cmp.Or(r.dialect.Encoding, "UTF-8"))
 }

@@ -61,6 +61,7 @@ func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, err
 		line, start, copied := r.extent.Lines+1, s.position(), len(g.text)
 		var err error
 		if s.nextCells(g, cutter) && r.isUsual(l) && (!hasUnnamed || r.unnamedAreEmpty(l)) {
+			r.noteHeldRows(l, line)
 			err = r.addRow(line, s.end-s.start)
 		} else {
 			s.rewind(start)
@@ -140,27 +141,6 @@ func (r *Reader) mayBeValue(l *layout) bool {
 	return len(fields) == 1 && r.dialect.RepeatedHeader == "" && !bytes.HasPrefix(fields[0].Text, []byte(byteOrderMark)) && r.columns.readsAsRow(&l.mapping, &r.split)
 }
 
-// swallowsRows reports whether the record is several rows if its quotes are text,
-// as they are in many files with tabs or bars.
-func (r *Reader) swallowsRows(l *layout) bool {
-	if r.dialect.Quote != 0 || r.dialect.NoQuote || l.delimiter != '\t' && l.delimiter != '|' {
-		return false
-	}
-	var lines splitter
-	unquoted := l.syntax
-	unquoted.quote = 0
-	lines.reset(unquoted, r.split.data[r.split.start:r.split.end], true)
-	if lines.next() != gotRecord || !l.fits(&lines) {
-		return false
-	}
-	for lines.next() == gotRecord {
-		if r.columns.readsAsRow(&l.mapping, &lines) {
-			return true
-		}
-	}
-	return false
-}
-
 // sendUnusual takes any record.
 func (r *Reader) sendUnusual(l *layout, line int64) error {
 	s := &r.split
@@ -170,7 +150,7 @@ func (r *Reader) sendUnusual(l *layout, line int64) error {
 		r.extent.SkippedLines++
 		return nil
 	}
-	if !l.fits(s) {
+	if r.noteHeldRows(l, line); !l.fits(s) {
 		return r.badRow(line, l.name(len(s.fields)), r.wrongWidth(len(s.fields), l))
 	}
 	if i, cause := r.decodeFields(l); cause != "" {

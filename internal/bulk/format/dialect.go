@@ -52,16 +52,18 @@ type Dialect struct {
 	// EmptyIsNull makes NULL of every empty field, quoted or not.
 	EmptyIsNull bool `cbor:",omitempty"`
 	// These options settle what a file may leave in doubt. Each is empty or one of its constants.
-	LineEnd        string `cbor:",omitempty"`
-	RepeatedHeader string `cbor:",omitempty"`
-	MissingMember  string `cbor:",omitempty"`
+	LineEnd           string `cbor:",omitempty"`
+	RepeatedHeader    string `cbor:",omitempty"`
+	MissingMember     string `cbor:",omitempty"`
+	TrailingDelimiter string `cbor:",omitempty"`
 }
 
-// The values of line_end, repeated_header and missing_member.
+// The values of line_end, repeated_header, missing_member and trailing_delimiter.
 const (
 	lineFeed, returnAndFeed       = "lf", "crlf"
 	skipRepeats, loadRepeats      = "skip", "load"
 	missingIsNull, missingDefault = "null", "default"
+	spareDelimiter, beforeField   = "spare", "field"
 )
 
 // ParseDialect takes the options that it knows out of options.
@@ -87,6 +89,7 @@ func ParseDialect(options map[string]string) (Dialect, error) {
 		{"line_end", "lf or crlf", oneOf(&d.LineEnd, lineFeed, returnAndFeed)},
 		{"repeated_header", "skip or load", oneOf(&d.RepeatedHeader, skipRepeats, loadRepeats)},
 		{"missing_member", "null or default", oneOf(&d.MissingMember, missingIsNull, missingDefault)},
+		{"trailing_delimiter", "spare or field", oneOf(&d.TrailingDelimiter, spareDelimiter, beforeField)},
 		{"skip_rows", "a number, 0 or more", d.setSkipRows},
 		{"encoding", "a name such as utf-8, utf-16le, windows-1252 or shift_jis", d.setEncoding},
 	} {

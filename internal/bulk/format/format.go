@@ -64,6 +64,8 @@ type Target struct {
 	// IsRow reports whether the table would take these fields. It keeps a row
 	// above the header from passing for a title. If nil, any fields are a row.
 	IsRow func(fields []Field) bool
+	// SkipsBadRows says that the sink will ask CheckSkip.
+	SkipsBadRows bool
 }
 
 // Piece is a unit of reading: the rows of Object that begin in [Start, End).

@@ -35,7 +35,7 @@ func (c candidate) beats(other candidate) bool {
 	return c.known > other.known || c.known == other.known && c.known > 0 && c.unknown == 0 && other.unknown > 0
 }
 
-// find returns the layout that starts at top. The first of syntaxes wins ties.
+// find returns the layout that starts at top, unless another header would give other rows.
 func (h headerSearch) find(syntaxes []syntax) (layout, *Error) {
 	var refusal *Error
 	for limit := len(h.top); ; {
@@ -52,7 +52,7 @@ func (h headerSearch) find(syntaxes []syntax) (layout, *Error) {
 		}
 		row, found := h.rowAbove(header, columns)
 		if !found {
-			return layout{syntax: header.syntax, mapping: columns, size: int64(header.end), lines: header.line + header.lines, skipped: header.line}, nil
+			return layout{syntax: header.syntax, mapping: columns, size: int64(header.end), lines: header.line + header.lines, skipped: header.line}, h.checkRivals(header, syntaxes)
 		}
 		// What looked like the header is among the rows, so the real one is further up, if anywhere.
 		refusal = fatal(row.line+1, "this line reads as a row, but the header is below it, on line %d: if it is a title, give skip_rows", header.line+1)
@@ -135,6 +135,39 @@ func (h headerSearch) rowAbove(header candidate, columns mapping) (candidate, bo
 		}
 	}
 	return candidate{}, false
+}
+
+// checkRivals refuses a header if its line is as good a one under another delimiter, or if an earlier one has a row that it would drop.
+func (h headerSearch) checkRivals(header candidate, syntaxes []syntax) *Error {
+	if header.start == 0 && header.unknown == 0 {
+		return nil
+	}
+	for _, syntax := range syntaxes {
+		type rival struct {
+			line    int64
+			columns mapping
+		}
+		var above []rival
+		for c := range h.lines(syntax, header.end) {
+			for _, r := range above {
+				if h.readsAsRow(&r.columns, h.split) {
+					return fatal(c.line+1, "this line reads as a row under a header on line %d, but line %d is a header too: "+
+						"import joined files one by one, or give skip_rows if the lines above it are titles", r.line+1, header.line+1)
+				}
+			}
+			if h.score(&c); c.known == 0 {
+				continue
+			}
+			columns, err := h.match(c.names)
+			if err != nil {
+				continue
+			} else if c.start == header.start && !header.beats(c) && !slices.Equal(c.names, header.names) {
+				return fatal(c.line+1, "the header names as many columns between %q as between %q: give the delimiter option", header.delimiter, c.delimiter)
+			}
+			above = append(above, rival{c.line, columns})
+		}
+	}
+	return nil
 }
 
 // noHeader accepts a file with nothing in it, and says what is wrong with any other.

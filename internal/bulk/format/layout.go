@@ -58,8 +58,11 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 			result.copies = newHeaderCopies(result.names)
 		}
 	}
-	r.split.reset(result.syntax, top[result.size:], final)
-	result.mapping = commonest(r.columns.shapes(header), &r.split)
+	var ambiguous bool
+	if result.mapping, ambiguous = r.shapeOf(header, result.syntax, top[result.size:], final); ambiguous {
+		return layout{}, fatal(skipped+1, "the rows end in a delimiter, and may or may not have the column that the folder names: "+
+			"give trailing_delimiter = 'field' if an empty last field follows it, or trailing_delimiter = 'spare'")
+	}
 	if r.returnsMayBeText(&result, top, final) {
 		return layout{}, &Error{Line: skipped + 1, Column: result.name(len(result.slots) - 1), Cause: "every line ends in CR LF, and the CR may be this column's: " +
 			"give line_end = 'lf' to keep it, or line_end = 'crlf' if it ends the line"}

@@ -44,6 +44,8 @@ type Reader struct {
 	sink   Sink
 	piece  int
 	extent Extent
+	// holding has the lines of the records that hold other rows, until the sink has had them.
+	holding []int64
 	// before and size are the bytes of the earlier pieces and of this one, and position says how many of those are read.
 	before, size int64
 	position     func() int64
@@ -82,7 +84,7 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 		for asked = max(asked, i); asked < min(i+maxPrefetch, len(pieces)) && r.prefetch(ctx, pieces[asked]); {
 			asked++
 		}
-		r.piece, r.extent = i, Extent{Start: piece.Start, End: piece.Start}
+		r.piece, r.extent, r.holding = i, Extent{Start: piece.Start, End: piece.Start}, r.holding[:0]
 		r.before, r.size, r.position = r.before+r.size, piece.End-piece.Start, func() int64 { return r.window.offset - piece.Start }
 		err := r.readPiece(ctx, piece)
 		r.releaseMemory()

@@ -56,20 +56,19 @@ func (d Dialect) syntaxes(kind Kind, top []byte) []syntax {
 		base.sequences = sparkSequences
 	default:
 	}
-	switch {
+	delimiters := ",;\t|"
+	if d.Delimiter != 0 {
+		delimiters = string(rune(d.Delimiter))
+	} else if kind == TSV {
+		delimiters = "\t,;|"
+	}
+	switch base.delimiter = delimiters[0]; {
 	case d.LineEnd != "":
 		base.keepReturns = d.LineEnd == lineFeed
 	case d.endsLinesInReturn(base, top):
 		base.newline = '\r'
 	case d.leavesReturnsBare():
 		base.keepReturns = !endsLinesInCRLF(base, top, d.NoHeader)
-	}
-	if d.Delimiter != 0 {
-		return []syntax{base}
-	}
-	delimiters := ",;\t|"
-	if kind == TSV {
-		delimiters = "\t,;|"
 	}
 	all := make([]syntax, 0, len(delimiters))
 	for _, base.delimiter = range []byte(delimiters) {
@@ -86,14 +85,31 @@ func (d Dialect) leavesReturnsBare() bool {
 // endsLinesInReturn knows the files of old Macintosh programs, which use line feeds only inside quotes.
 func (d Dialect) endsLinesInReturn(s syntax, top []byte) bool {
 	at := bytes.IndexByte(top, '\r')
-	if d.Exporter != "" || at < 0 || bytes.HasPrefix(bytes.TrimLeft(top[at:], "\r"), []byte("\n")) {
+	if d.Exporter != "" || at < 0 {
 		return false
+	} else if d.NoHeader { // a row may hold a carriage return, where a header doesn't
+		return hasOnlyReturnsOutsideQuotes(s, top)
 	}
-	if d.NoHeader { // a row may hold a carriage return, where a header doesn't
-		feed, _ := lineEnds(s, top)
-		return feed < 0
+	return !bytes.HasPrefix(bytes.TrimLeft(top[at:], "\r"), []byte("\n")) && bytes.IndexByte(top[:at], '\n') < 0 && bytes.Count(top[:at], []byte{s.quote})%2 == 0
+}
+
+// hasOnlyReturnsOutsideQuotes is true if there is one, and no line feed. Only a field's first quote opens it.
+func hasOnlyReturnsOutsideQuotes(s syntax, top []byte) (found bool) {
+	quoted, mayOpen := false, true
+	for i := 0; i < len(top); i++ {
+		switch c := top[i]; {
+		case c == s.escape && c != 0:
+			i, mayOpen = i+1, false
+		case c == s.quote && c != 0 && (quoted || mayOpen):
+			quoted, mayOpen = !quoted, true // a doubled one opens it again
+		case quoted:
+		case c == '\n':
+			return false
+		default:
+			found, mayOpen = found || c == '\r', c == '\r' || c == s.delimiter
+		}
 	}
-	return bytes.IndexByte(top[:at], '\n') < 0 && bytes.Count(top[:at], []byte{s.quote})%2 == 0
+	return found
 }
 
 // endsLinesInCRLF reports whether top, which has no quotes, has lines and all of them end so. A header speaks for the rest.

@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
 )
 
 const byteOrderMark = "\uFEFF"
@@ -71,7 +72,7 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 	marked := func(mark string) bool {
 		return bytes.HasPrefix(top, []byte(mark)) && (kind == JSONLines || !r.dialect.NoHeader || !r.isRaw(0))
 	}
-	if marked(byteOrderMark) {
+	if marked(byteOrderMark) && (kind == JSONLines || !r.beginsWithExportedText()) {
 		w.consume(len(byteOrderMark))
 		return compression != "", nil
 	}
@@ -90,6 +91,12 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 	r.top.charset.transcoded = true
 	w.reset(transform.NewReader(unread(), unicode.BOMOverride(encoding.NewDecoder())), 0, w.wanted)
 	return true, nil
+}
+
+// beginsWithExportedText reports whether a file's first bytes are a text value's: no exporter writes a byte order mark.
+func (r *Reader) beginsWithExportedText() bool {
+	d := r.dialect
+	return d.Exporter != "" && d.NoHeader && d.NoQuote && d.SkipRows == 0 && d.Encoding == "" && r.columns.Columns[0].Kind == schema.Text
 }
 
 // readTop starts on a file and consumes what comes before its first row.

@@ -2,10 +2,12 @@ package sqlexpr
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"bulkhead/internal/base/fault"
 )
@@ -21,8 +24,9 @@ import (
 // ParseJSON reads a document as MySQL does. The engine's own parser reads every
 // number as a float, which changes integers above 2^53.
 func ParseJSON(text []byte) (document types.JSONDocument, err error) {
-	if !json.Valid(text) {
-		return document, invalidJSON(json.Unmarshal(text, new(any)))
+	// Package json would replace half of a surrogate pair, and bytes that are not UTF-8.
+	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return document, invalidJSON(cmp.Or(json.Unmarshal(text, new(any)), errors.New("a string is not valid Unicode")))
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()

@@ -31,8 +31,7 @@ type member struct{ name, nameEnd, start, end uint32 }
 // Normalize takes valid UTF-8. Its result is valid until the next call.
 func (n *Normalizer) Normalize(text []byte) ([]byte, error) {
 	n.in, n.out, n.members, n.names = *bytes.NewBuffer(text), n.out[:0], n.members[:0], n.names[:0]
-	// Half a surrogate pair counts as invalid UTF-8, and becomes U+FFFD.
-	n.decoder.Reset(&n.in, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	n.decoder.Reset(&n.in, jsontext.AllowDuplicateNames(true))
 	if err := n.value(); err != nil {
 		return nil, invalidJSON(err)
 	}
@@ -83,7 +82,7 @@ func (n *Normalizer) text(quoted []byte) []byte {
 		n.out = append(n.out, quoted...)
 		return quoted[1 : len(quoted)-1]
 	}
-	n.scratch, _ = jsontext.AppendUnquote(n.scratch[:0], quoted) // it reports only what it has replaced
+	n.scratch, _ = jsontext.AppendUnquote(n.scratch[:0], quoted) // the decoder has checked it
 	n.out, _ = jsontext.AppendQuote(n.out, n.scratch)
 	return n.scratch
 }

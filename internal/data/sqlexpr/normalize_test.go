@@ -17,7 +17,7 @@ func randomJSON(r *rand.Rand, depth int) string {
 		return all[r.IntN(len(all))]
 	}
 	text := func() string {
-		const parts = `||a|b|\u0061|é|\u00E9|<|\/|\"|\\|\n|\b|\u001F|\u0000|\u007f|\u2028|\ud83d|\ude00|\ufffd|東`
+		const parts = `||a|b|\u0061|é|\u00E9|<|\/|\"|\\|\n|\b|\u001F|\u0000|\u007f|\u2028|\ud83d\ude00|\ud83d|\ufffd|東`
 		return `"` + pick(parts) + pick(parts) + `"`
 	}
 	space := func() string { return pick("|| |\n\t") }

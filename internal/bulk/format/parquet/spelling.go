@@ -83,7 +83,9 @@ func (f *File) spelling(n, field *node, kind schema.Kind) (spelling, error) {
 		}
 	}
 	f.keepNumbers(&s, n, kind)
-	s.forText = kind == schema.Text
+	_, isJSON := n.logicalType().(*meta.JsonType)
+	document := isJSON && kind == schema.JSON // its numbers are judged as those of JSON Lines are
+	s.typed, s.forText = s.typed || document, kind == schema.Text || document
 	return s, nil
 }
 

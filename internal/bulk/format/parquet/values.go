@@ -109,6 +109,9 @@ func (c *column) decodeValues(out *texts, encoding meta.Encoding, data []byte, c
 	default:
 		// FLOAT, DOUBLE and INT96 are encoded as byte strings of their size are.
 		size := int(map[meta.Type]int32{meta.Float: 4, meta.Double: 8, meta.Int96: 12, meta.FixedLenByteArray: c.TypeLength.V}[c.Type.V])
+		if encoding == meta.Plain { // fastparquet pads its pages
+			data = data[:min(len(data), count*size)]
+		}
 		s.bytes.data, err = decoder.DecodeFixedLenByteArray(s.bytes.data[:0], data, size)
 		if c.spelling.keep && err == nil {
 			out.numbers = appendFixed(out.numbers, c.Type.V, s.bytes.data, size)

@@ -1,0 +1,62 @@
+package format
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A quote that opens a field by mistake makes one record of all lines up to the next quote.
+
+// swallowsRows reports whether the record is several rows if its quotes are text,
+// as they are in many files with tabs or bars.
+func (r *Reader) swallowsRows(l *layout) bool {
+	if r.dialect.Quote != 0 || r.dialect.NoQuote || l.delimiter != '\t' && l.delimiter != '|' {
+		return false
+	}
+	var lines splitter
+	unquoted := l.syntax
+	unquoted.quote = 0
+	record := r.split.data[r.split.start:r.split.end]
+	lines.reset(unquoted, record, true)
+	firstFits := lines.next() == gotRecord && l.fits(&lines)
+	for lines.next() == gotRecord {
+		// The last line of a quoted first field has all the other fields, and so proves nothing by itself.
+		if (firstFits || lines.end < len(record)) && r.columns.readsAsRow(&l.mapping, &lines) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteHeldRows remembers the record if one of its later lines reads as a row, with its quotes as quotes or as text.
+func (r *Reader) noteHeldRows(l *layout, line int64) {
+	if r.split.breaks > 0 && r.columns.SkipsBadRows && r.holdsRows(l) {
+		r.holding = append(r.holding, line)
+	}
+}
+
+func (r *Reader) holdsRows(l *layout) bool {
+	var one splitter
+	unquoted := l.syntax
+	unquoted.quote = 0
+	lines := bytes.SplitAfter(bytes.TrimRight(r.split.data[r.split.start:r.split.end], "\r\n"), []byte{l.newline})
+	if one.reset(unquoted, lines[0], true); len(lines) > 1 && lines[0][0] == l.quote && (one.next() != gotRecord || !l.fits(&one)) {
+		lines = lines[:len(lines)-1] // as in swallowsRows
+	}
+	for _, text := range lines[1:] {
+		for _, syntax := range []syntax{unquoted, l.syntax} {
+			if one.reset(syntax, text, true); one.next() == gotRecord && r.columns.readsAsRow(&l.mapping, &one) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// CheckSkip refuses to let a sink skip the row that it has just been given on a line, if other rows would go with it.
+func (r *Reader) CheckSkip(line int64, column, cause string) error {
+	if !slices.Contains(r.holding, line) {
+		return nil
+	}
+	return &Error{Piece: r.piece, Line: line, Column: column, Cause: cause + "; it is not skipped, since it runs over lines that read as rows: look for a stray quote or escape"}
+}

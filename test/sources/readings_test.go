@@ -1,0 +1,198 @@
+package sources_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+)
+
+// reading is a file with the rows that it must give, or else a word of its refusal.
+type reading struct {
+	name, table, file, content, options string
+	rows                                []string
+	refusal                             string
+}
+
+func requireReadings(t *testing.T, readings []reading) {
+	for _, r := range readings {
+		t.Run(r.name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t ("+r.table+")")
+			if url := c.write(r.file, r.content); r.refusal != "" {
+				c.refused(importOf(url, r.options), r.refusal)
+			} else {
+				c.load(url, r.options)
+			}
+			require.Equal(t, r.rows, c.lines("SELECT * FROM t ORDER BY 1"))
+		})
+	}
+}
+
+func TestLastFieldOrSpareDelimiter(t *testing.T) {
+	const charges, file, bare = "hub INT, id INT PRIMARY KEY, price INT, refund INT", "hub=7/a.csv", "header = false"
+	requireReadings(t, []reading{
+		{"both fit", charges, file, "7,1001,250,\n", bare, nil, "trailing_delimiter"},
+		{"a field", charges, file, "7,1001,250,\n", bare + ", trailing_delimiter = 'field'", []string{"7|1001|250|<null>"}, ""},
+		{"spare", charges, file, "1001,250,3,\n", bare + ", trailing_delimiter = 'spare'", []string{"7|1001|250|3"}, ""},
+		{"an exporter's", charges, file, "7,1001,250,\n", bare + ", dialect = 'postgresql'", []string{"7|1001|250|<null>"}, ""},
+		{"a later row tells", charges, file, "7,1,2,\n7,2,3,4\n", bare, []string{"7|1|2|<null>", "7|2|3|4"}, ""},
+		{"the types say field", "id INT, hub CHAR(3), n INT", "hub=OSL/a.csv", "1,OSL,\n", bare, []string{"1|OSL|<null>"}, ""},
+		{"the types say spare", "id INT, hub INT, note TEXT", file, "1,fragile,\n", bare, []string{"1|7|fragile"}, ""},
+		{"the folder's column is last", "id INT, n INT, hub INT", file, "1,2,\n", bare, []string{"1|2|7"}, ""},
+	})
+}
+
+func TestRowsAboveASecondHeaderAreNoTitles(t *testing.T) {
+	const table, ignore = "id INT PRIMARY KEY, hub CHAR(3), kg INT", "ignore_unknown_columns"
+	requireReadings(t, []reading{
+		{"it has gained a column", table, "a.csv", "id,hub,clerk\n1,OSL,ann\nid,hub,kg,clerk\n2,BGO,7,bob\n", ignore, nil, "skip_rows"},
+		{"it has lost one", table, "a.csv", "id,hub,clerk\n1,OSL,ann\nid,hub\n2,BGO\n", ignore, nil, "skip_rows"},
+		{"it has another delimiter", table, "a.csv", "id;hub;clerk\n1;OSL;ann\nid,hub\n2,BGO\n", ignore, nil, "skip_rows"},
+		{"the first has one column", table, "a.csv", "id\n1\nid,hub\n2,BGO\n", "", nil, "skip_rows"},
+		{"it is a row", "id INT, status TEXT, amount INT", "a.csv", "id,field,also\n2,status,amount\n3,kg,\n", ignore, nil, "skip_rows"},
+		{"two delimiters fit", "id TEXT, hub TEXT", "a.csv", "id;x,hub\n1;y,OSL\n", ignore, nil, "delimiter"},
+		{"told so", table, "a.csv", "id\n1\nid,hub\n2,BGO\n", "skip_rows = 2", []string{"2|BGO|<null>"}, ""},
+		{"titles that name columns", table, "a.csv", "Hub,OSL\nID,night 7\n\nid,hub\n2,BGO\n", ignore, []string{"2|BGO|<null>"}, ""},
+	})
+}
+
+func TestABadRowTakesNoOtherRowsWithIt(t *testing.T) {
+	const table, skip = "id INT PRIMARY KEY, item VARCHAR(12), n INT CHECK (n < 9)", "max_bad_rows = 5"
+	requireReadings(t, []reading{
+		{"too long", table, "a.csv", "id,item,n\n1,\"Big pipe,1\n2,box,1\n3,pipe 12\",1\n", skip, nil, "read as rows"},
+		{"too wide", table, "a.csv", "id,item,n\n1,1,\"Big\n2,pipe 12\",1\n", skip, nil, "read as rows"},
+		{"closed by another's quote", table, "a.csv", "id,item,n\n1,\"Big,1\n2,\",x\",1\n", skip, nil, "read as rows"},
+		{"a check", "id INT, item TEXT, n INT CHECK (LENGTH(item) < 5)", "a.csv", "id,item,n\n1,\"a,1\n2,b\",1\n", skip + ", quote = '\"'", nil, "read as rows"},
+		{"a stray escape", table, "a.txt", "1\tbox\t1\\\n2\tbox\t1\n", skip + ", dialect = 'mysql'", nil, "read as rows"},
+		{"tabs, and a short line", "id INT, item TEXT, n INT", "a.tsv", "id\titem\tn\n1\t\"Big\n2\tbox\t1\n3\t12\"\t1\n", "", nil, "read as rows"},
+		{"a first field of two lines", "item VARCHAR(5), n INT", "a.csv", "item,n\n\"Storgata 1\nOslo\",1\nBodø,2\n", skip, []string{"Bodø|2"}, ""},
+		{"only prose", table, "a.csv", "id,item,n\n1,\"a long, long\nnote, on two, lines\",1\n2,\"a\nb\",1\n", skip, []string{"2|a\nb|1"}, ""},
+	})
+}
+
+func TestDateFormatsHaveOneMeaning(t *testing.T) {
+	var readings []reading
+	for _, c := range [][3]string{
+		{"%d/%m/%Y", "20110412", "2011-04-12 00:00:00"},
+		{"%d/%m/%Y", "20091231235958", "2009-12-31 23:59:58"},
+		{"%m/%d/%Y", "99991231", "9999-12-31 00:00:00"},
+		{"%d/%m/%Y", "20112027", "2027-11-20 00:00:00"},
+		{"%d/%m/%Y", "25121010", "1010-12-25 00:00:00"},
+		{"%d/%m/%Y", "20110431", ""},
+		{"ddd MM/DD/YYYY", "Sat 04/03/2027", "2027-04-03 00:00:00"},
+		{"Day, MM/DD/YY", "\"Saturday, 04/03/27\"", "2027-04-03 00:00:00"},
+		{"DY MM/DD/YYYY", "Sat 04/03/2027", "2027-04-03 00:00:00"},
+		{"day/month/year", "03/04/27", "2027-04-03 00:00:00"},
+		{"dd.MM.yyyy HH:mm", "03.04.2027 10:05", "2027-04-03 10:05:00"},
+		{"mdy", "04/03/27", "2027-04-03 00:00:00"},
+		{"today: MM/DD/YYYY", "04/03/2027", ""},
+	} {
+		r := reading{c[0] + " " + c[1], "at DATETIME", "a.csv", "at\n" + c[1] + "\n", "date_format = '" + c[0] + "'", []string{c[2]}, ""}
+		if c[2] == "" {
+			r.rows, r.refusal = nil, "date_format"
+		}
+		readings = append(readings, r)
+	}
+	requireReadings(t, readings)
+}
+
+func TestDecodersReplaceNothing(t *testing.T) {
+	wide := func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
+	const notes, documents, halfPair = "id INT, note TEXT", "doc JSON", "\x3d\xd8"
+	asParquet := func(doc string) string {
+		var out strings.Builder
+		require.NoError(t, parquet.Write(&out, []struct {
+			Doc string `parquet:"doc,json"`
+		}{{doc}}))
+		return out.String()
+	}
+	requireReadings(t, []reading{
+		{"half a pair in UTF-16", notes, "a.csv", "\xff\xfe" + wide("id,note\n1,a") + halfPair + wide("\n"), "", nil, "not valid UTF-16"},
+		{"the same in JSON Lines", notes, "a.jsonl", "\xff\xfe" + wide(`{"note":"`) + halfPair + wide(`"}`), "", nil, "not valid UTF-16"},
+		{"half a character", notes, "a.csv", "\xff\xfe" + wide("id,note\n1,a") + "b", "", nil, "not valid UTF-16"},
+		{"a replacement character that is meant", notes, "a.csv", "\ufeffid,note\n1,\ufffd\n", "encoding = 'latin1'", []string{"1|\ufffd"}, ""},
+		{"half a pair in a document", documents, "a.tsv", "doc\n[\"\\ud83d\"]\n", "", nil, "not valid JSON"},
+		{"a whole pair", documents, "a.tsv", "doc\n[\"\\ud83d\\ude00\"]\n", "", []string{`["😀"]`}, ""},
+		{"digits in Parquet's JSON", documents, "a.parquet", asParquet(`[12345678901234567890.12]`), "", nil, "would round"},
+		{"a double in Parquet's JSON", documents, "a.parquet", asParquet(`[0.10000000000000001]`), "", []string{"[0.1]"}, ""},
+		{"a dump's first value", "code TEXT, n INT", "a.txt", "\ufeffA\t1\n", "dialect = 'mysql'", []string{"\ufeffA|1"}, ""},
+		{"a mark before a dump's number", notes, "a.txt", "\ufeff1\tA\n", "dialect = 'mysql'", []string{"1|A"}, ""},
+		{"CR, and a quoted CRLF", notes, "a.csv", "1,\"a\r\nb\"\r2,c\r", "header = false", []string{"1|a\r\nb", "2|c"}, ""},
+		{"CR, and an inch mark", notes, "a.csv", "1,5\" pipe\r2,\"a\nb\"\r", "header = false", []string{"1|5\" pipe", "2|a\nb"}, ""},
+	})
+	c := connect(t, shared.Get(t), "CREATE TABLE t (doc JSON)")
+	require.EqualValues(t, 3140, c.refused(`INSERT INTO t VALUES ('["\\ud83d"]')`).Number)
+}
+
+func TestLongJSONStringAfterBadRows(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
+	var file strings.Builder
+	var want []string
+	for id, lines := range []int{15_000, 3500, 3500, 3500, 3500, 4000} {
+		row := map[string]any{"id": id, "body": strings.Repeat("Dear \"customer\",\n", lines)}
+		if lines == 3500 {
+			row["signed"] = true
+		} else {
+			want = append(want, row["body"].(string))
+		}
+		require.NoError(t, json.NewEncoder(&file).Encode(row))
+	}
+	c.load(c.write("a.jsonl", file.String()), "max_bad_rows = 4")
+	require.True(t, slices.Equal(want, c.lines("SELECT body FROM t ORDER BY id")), "a string was changed")
+}
+
+// Damage may change the lines that it hits. Every other row is stored unchanged, unless the import fails.
+func TestDamageSparesOtherRows(t *testing.T) {
+	const rows, width = 12, 24
+	c := connect(t, shared.Get(t), fmt.Sprintf("CREATE TABLE t (id INT, item VARCHAR(%d), n INT)", width))
+	succeeded := 0
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		delimiter := []string{",", ";", "\t"}[random.IntN(3)]
+		lines, spared := []string{"id,item,n"}, []string{""}
+		for id := 1; id <= rows; id++ {
+			item := fmt.Sprintf("%0*d", width, random.Int())
+			lines, spared = append(lines, fmt.Sprintf("%d,%s,%d", id, item, seed)), append(spared, fmt.Sprintf("%d|%s|%d", id, item, seed))
+		}
+		for range 1 + random.IntN(3) {
+			at := 1 + random.IntN(rows-2)
+			line, cut := lines[at], random.IntN(len(lines[at])+1)
+			switch spared[at] = ""; random.IntN(5) {
+			case 0:
+				lines[at] = line[:cut]
+			case 1:
+				lines[at] = line[:cut] + []string{"\"", ",", "\n", "\r", "\xff", "\x00"}[random.IntN(6)] + line[cut:]
+			case 2:
+				lines[at] = []string{"id,item,n", "id,item", "n,item,id"}[random.IntN(3)]
+			case 3:
+				lines[0], lines[at] = "id,item,other", "id,item,n"
+				spared = make([]string, len(spared))
+				for i := 1; i < at; i++ { // the first export has no n
+					if fields := strings.Split(lines[i], ","); len(fields) == 3 && len(fields[1]) == width && fields[0] == fmt.Sprint(i) && fields[2] == fmt.Sprint(seed) {
+						spared[i] = fields[0] + "|" + fields[1]
+					}
+				}
+			default:
+				lines[at] = strings.Replace(line, ",", ",\"", 1)
+				lines[at+2], spared[at+2] = strings.Replace(lines[at+2], fmt.Sprint(",", seed), fmt.Sprint("\",", seed), 1), ""
+			}
+		}
+		content := strings.ReplaceAll(strings.Join(lines, "\n"), ",", delimiter)
+		c.lines("TRUNCATE t")
+		if _, err := c.query(importOf(c.write(fmt.Sprint(seed, ".csv"), content), "max_bad_rows = 20, ignore_unknown_columns")); err != nil {
+			c.requireCount(0)
+			continue
+		}
+		succeeded++
+		stored := "\n" + strings.Join(c.lines("SELECT * FROM t"), "\n")
+		for _, row := range spared {
+			require.Contains(t, stored, "\n"+row, "seed %d:\n%s", seed, content)
+		}
+	}
+	require.Greater(t, succeeded, 20)
+}
