@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestSchemaLookupsAnswerAsMySQL`.
+**Tests.** `TestSchemaLookupsAnswerAsMySQL`, `TestCheckClauseQuotesItsColumns`.

@@ -36,3 +36,13 @@ func TestSchemaLookupsAnswerAsMySQL(t *testing.T) {
 	c.gives("text tinytext", "SELECT data_type FROM information_schema.columns WHERE table_schema = DATABASE() AND data_type LIKE '%text' ORDER BY 1")
 	c.do("INSERT INTO t (note) VALUES (REPEAT('€', 100))")
 }
+
+func TestCheckClauseQuotesItsColumns(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (kg INT, `my code` CHAR(9), abs INT, CHECK (kg > abs(abs) OR `my code` = 'kg' OR 5 = kg))")
+	clause := c.query("SELECT check_clause FROM information_schema.check_constraints WHERE constraint_schema = DATABASE()")
+	for _, part := range []string{"`kg` > abs(`abs`)", "`my code` = 'kg'", "5 = `kg`"} {
+		require.Contains(t, clause, part)
+	}
+	c.do("INSERT INTO t VALUES (2, 'a', -1)")
+	c.fails(3819, "INSERT INTO t VALUES (2, 'a', -3)")
+}

@@ -91,7 +91,7 @@ func readImport(t *tokens) (r importRequest) {
 	for more := t.take("WITH"); more; more = t.take(",") {
 		name, value := strings.ToLower(t.name("an option's name")), "true"
 		if t.take("=") {
-			value = t.value()
+			value = t.value(name == "null")
 		}
 		if _, repeated := r.options[name]; repeated && t.err == nil {
 			t.err = statement.SyntaxError("the option %s is given twice", name)

@@ -69,3 +69,11 @@ func FuzzGrammar(f *testing.F) {
 		}
 	})
 }
+
+func TestOptionIsNeverNullAndTheSpellingOfNullKeepsItsCase(t *testing.T) {
+	_, err := parseImport("IMPORT INTO t FROM 'in' WITH label = NULL")
+	require.ErrorContains(t, err, "cannot be NULL")
+	request, err := parseImport("IMPORT INTO t FROM 'in' WITH null = NA, label = 'NULL'")
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"null": "NA", "label": "NULL"}, request.options)
+}

@@ -92,16 +92,21 @@ func (t *tokens) number(what string) uint64 {
 	return n
 }
 
-// value reads what follows an option's equals sign.
-func (t *tokens) value() string {
+// value reads what follows an option's equals sign. A word is put in lower case, unless it stands for a file's text.
+func (t *tokens) value(keepCase bool) string {
 	switch {
 	case t.kind == ast.STRING:
 		return t.next()
 	case t.take("-"):
 		return "-" + t.expect(t.kind == ast.INTEGRAL, "a number")
-	default:
-		return strings.ToLower(t.expect(t.isName() || t.kind == ast.INTEGRAL, "the option's value"))
+	case t.kind == ast.NULL:
+		t.fail("the option's value, which cannot be NULL (leave the option out, or quote the word)")
 	}
+	word := t.expect(t.isName() || t.kind == ast.INTEGRAL, "the option's value")
+	if keepCase {
+		return word
+	}
+	return strings.ToLower(word)
 }
 
 func (t *tokens) table() (table ast.TableName) {

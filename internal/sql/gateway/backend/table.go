@@ -70,7 +70,7 @@ func (t *Table) DataLength(*sql.Context) (uint64, error) { return 0, nil }
 // GetChecks returns the CHECK constraints, which the engine enforces on every write.
 func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error) {
 	for _, check := range t.stored.Checks {
-		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: check.Expression, Enforced: true})
+		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: t.quoteColumns(check.Expression), Enforced: true})
 	}
 	return checks, nil
 }
