@@ -98,6 +98,12 @@ func (c *change) turnToResolve(start mvcc.Timestamp) {
 	}
 }
 
+// keepRewritesOut lasts until the change is committed.
+func (c *change) keepRewritesOut() {
+	c.state.erasing.Lock()
+	c.done = c.state.erasing.Unlock
+}
+
 func (c *change) note(err error) { c.err = errors.Join(c.err, err) }
 
 func (c *change) set(userKey, value []byte) { c.note(c.batch.Set(mvcc.Bare(userKey), value, nil)) }

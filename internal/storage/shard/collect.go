@@ -118,8 +118,7 @@ func (c *change) collect(command *Collect) error {
 	if h.Safe >= command.Safe {
 		dropped, h.Seen = command.Drop, h.seeing(command.Seen, command.Drop)
 	}
-	s.erasing.Lock()
-	c.done = s.erasing.Unlock
+	c.keepRewritesOut()
 	iter, err := c.data()
 	if err != nil {
 		return err

@@ -114,6 +114,7 @@ func (c *change) link(load *Load) (err error) {
 	if small, err := c.isSmallCorrection(load); err != nil {
 		return err
 	} else if small {
+		c.keepRewritesOut()
 		return c.linkUnpacked(load)
 	}
 	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
@@ -128,6 +129,8 @@ func (c *change) link(load *Load) (err error) {
 	if err := m.repair(c.state.id, load.Attached()); err != nil {
 		return err
 	}
+	// Until the commit lists the new runs, a rewrite would take their keys for a gap between the runs that it removes.
+	c.keepRewritesOut()
 	inputs := scratchFiles{m: m}
 	defer func() { err = errors.Join(err, inputs.remove()) }()
 	var runs []packed.Lane

@@ -94,7 +94,7 @@ type state struct {
 	locks   *lockTable
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
-	// erasing is held, before mu, by whoever takes entries away or stores copies of them.
+	// erasing is held, before mu, by whoever takes entries away, stores copies of them or links a load.
 	erasing sync.Mutex
 	// installs counts the times that all its data was replaced. It changes under both locks.
 	installs int
