@@ -46,6 +46,9 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 	}
 	if byHeader {
 		p.Columns = current.Visible
+	} else if len(spec.Columns) == 0 && !slices.Equal(p.Columns, current.Visible[:len(p.Columns)]) {
+		// The file may be in either order: the change may have been waiting before the import came.
+		return fault.New(fault.Conflict, "the columns of table %s changed their order while an import with no header was planned; submit it again, or list the columns", current.Name)
 	}
 	p.Table, p.Generation = current, current.Generation
 	_, err := p.checked()

@@ -50,6 +50,27 @@ func TestReplanKeepsTheMeaningOfTheInput(t *testing.T) {
 	}
 }
 
+func TestReplanOfAFileWithNoHeaderNeedsTheSameOrder(t *testing.T) {
+	added := &schema.Column{Name: "c", Type: number, Nullable: true}
+	for _, c := range []struct {
+		clause  schema.Clause
+		columns []string
+		ok      bool
+	}{
+		{schema.Clause{Op: schema.AddColumn, Column: added}, nil, true},
+		{schema.Clause{Op: schema.AddColumn, Column: added, After: "id"}, nil, false},
+		{schema.Clause{Op: schema.ModifyColumn, Name: "a", Column: &schema.Column{Name: "a", Type: number}, After: "b"}, nil, false},
+		{schema.Clause{Op: schema.AddColumn, Column: added, First: true}, []string{"id", "a"}, true},
+	} {
+		spec := Spec{Columns: c.columns}
+		spec.Options.Dialect.NoHeader = true
+		recipe, err := NewRecipe(spec, table(t), time.Time{})
+		require.NoError(t, err)
+		err = (&Plan{Recipe: recipe}).Replan(spec, table(t, c.clause))
+		require.Equal(t, c.ok, err == nil, "%v: %v", c.clause, err)
+	}
+}
+
 func TestWhichKeysNoticeARepeat(t *testing.T) {
 	for _, c := range []struct {
 		table     *schema.Table
