@@ -16,7 +16,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -130,9 +129,6 @@ func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
 		if err := call.Require(cluster, sql.PrivilegeType_CreateUser); err != nil {
 			return err
 		}
-	}
-	if err := session.Commit(call.Context); err != nil {
-		return err
 	}
 	useDefaultCredential(stmt)
 	if onWholeCluster(stmt) {

@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 	"bulkhead/internal/storage/health"
 	"bulkhead/internal/storage/scrub"
@@ -92,7 +93,7 @@ func patiently(ctx context.Context, step func(context.Context) error) error {
 
 func (a *Admin) replace(stmt ast.Statement) ast.Statement {
 	if set, ok := stmt.(*ast.Set); ok && setsGlobal(set) {
-		return statement.Exec("SET GLOBAL", func(call *statement.Call) error { return a.setGlobal(call, set) })
+		return statement.As(session.Sets, statement.Exec("SET GLOBAL", func(call *statement.Call) error { return a.setGlobal(call, set) }))
 	}
 	if show, ok := stmt.(*ast.Show); ok && show.ShowIndexFilterOpt != nil {
 		return a.showIndexWhere(*show)
@@ -101,7 +102,7 @@ func (a *Admin) replace(stmt ast.Statement) ast.Statement {
 		insert.Auth.AuthType = upsert
 	}
 	if changesAccounts(stmt) {
-		return statement.Exec("account change", func(call *statement.Call) error { return a.changeAccounts(call, stmt) })
+		return statement.As(session.Defines, statement.Exec("account change", func(call *statement.Call) error { return a.changeAccounts(call, stmt) }))
 	}
 	return stmt
 }

@@ -5,6 +5,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -13,14 +14,16 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 	t := newTokens(text, options)
 	switch {
 	case t.take("IMPORT"):
-		stmt = a.importInto(readImport(t))
+		stmt = statement.As(session.Defines, a.importInto(readImport(t)))
 	case t.take("SHOW"):
 		stmt = a.readShow(t)
 	case t.take("CANCEL"):
 		t.need("IMPORT", "JOB")
 		stmt = a.cancelJob(t.number("a job id"))
 	case t.take("CHECK"):
-		stmt = a.checkTables(readCheck(t))
+		stmt = statement.As(session.Maintains, a.checkTables(readCheck(t)))
+	case t.take("START"):
+		stmt = readStart(t)
 	case t.take("DRAIN"):
 		t.need("NODE")
 		stmt = changeMember(t.literal("the node's name"), a.Catalog.Drain)
@@ -113,4 +116,27 @@ func readCheck(t *tokens) (tables []ast.TableName) {
 		t.take(option)
 	}
 	return tables
+}
+
+// readStart checks the options of START TRANSACTION, of which the engine's grammar takes only one. The gateway heeds them.
+func readStart(t *tokens) ast.Statement {
+	if !t.take("TRANSACTION") {
+		return nil
+	}
+	var readOnly, readWrite bool
+	for more := t.kind != 0 && t.kind != ';'; more; more = t.take(",") {
+		switch {
+		case !t.take("READ"):
+			t.need("WITH", "CONSISTENT", "SNAPSHOT")
+		case t.take("ONLY"):
+			readOnly = true
+		default:
+			t.need("WRITE")
+			readWrite = true
+		}
+	}
+	if readOnly && readWrite {
+		t.fail("READ ONLY or READ WRITE, not both,")
+	}
+	return &ast.Begin{}
 }

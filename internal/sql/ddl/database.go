@@ -28,9 +28,6 @@ func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	if name := strings.ToLower(stmt.DBName); name == "mysql" || name == "information_schema" {
 		return fault.New(fault.Denied, "Access to system schema '%s' is rejected.", name).WithCode(3552)
 	}
-	if err := session.Commit(call.Context); err != nil {
-		return err
-	}
 	if stmt.Action == ast.CreateStr {
 		return r.createDatabase(call, stmt)
 	}

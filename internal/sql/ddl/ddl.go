@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -34,7 +35,9 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 	case *ast.AlterTable:
 		return exec(stmt, r.alterTable)
 	case *ast.DDL:
-		if stmt.User.IsEmpty() { // the parser counts ALTER USER as DDL
+		if stmt.Temporary { // which commits nothing in MySQL
+			return statement.As(session.Joins, exec(stmt, r.changeTables))
+		} else if stmt.User.IsEmpty() { // the parser counts ALTER USER as DDL
 			return exec(stmt, r.changeTables)
 		}
 	}
@@ -42,7 +45,7 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 }
 
 func exec[S ast.Statement](stmt S, run func(*statement.Call, S) error) ast.Statement {
-	return statement.Exec("schema change", func(call *statement.Call) error { return run(call, stmt) })
+	return statement.As(session.Defines, statement.Exec("schema change", func(call *statement.Call) error { return run(call, stmt) }))
 }
 
 func (r *Runner) changeTables(call *statement.Call, stmt *ast.DDL) error {

@@ -17,11 +17,8 @@ import (
 	"bulkhead/internal/sql/statement"
 )
 
-// migrate commits the open transaction, as MySQL does, and makes a change at its turn at the fence.
+// migrate makes a change at its turn at the fence.
 func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Duration) error {
-	if err := session.Commit(call.Context); err != nil {
-		return err
-	}
 	return r.Catalog.Migrate(call, m, permit(call), wait)
 }
 

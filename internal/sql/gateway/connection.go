@@ -52,7 +52,7 @@ func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
 // serve returns when the connection is to end. What a client has sent ahead of leaving is not run, since the statement before it may have been cut short.
 func (c *connection) serve() {
 	defer c.closeHandles()
-	for overLimit := false; c.alive.Err() == nil; {
+	for overLimit := false; c.alive.Err() == nil && !session.Of(c.session).Released; {
 		command, err := c.readCommand(c.gateway.config.MaxStatement-int64(c.sentAhead), session.WaitTimeout(c.session))
 		if command == nil || command[0] == mysql.ComQuit {
 			return
@@ -112,7 +112,7 @@ func (c *connection) answer(kind byte, body []byte) (err error) {
 var errUnknownCommand = mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown command")
 
 func (c *connection) query(text string) error {
-	for more := true; more && c.failed == nil; more = text != "" {
+	for more := true; more && c.failed == nil && !session.Of(c.session).Released; more = text != "" {
 		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
 			var stmt Statement
 			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
@@ -156,7 +156,7 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 		err = stmt.inDatabase(ctx, func() error { return c.spool(ctx.WithQuery(stmt.Text), stmt, how) })
 	}
 	// A stopping node also cuts off the writes that KILL lets finish, so only a read is safe to repeat.
-	if err = toMySQL(err); c.gateway.cutShort(err) && classOf(stmt.Parsed) != reads {
+	if err = toMySQL(err); c.gateway.cutShort(err) && !stmt.is(session.Reads) {
 		err = toMySQL(fmt.Errorf("this node is stopping: %w", txn.ErrUnknown))
 	}
 	err = c.gateway.unlessStopping(err)

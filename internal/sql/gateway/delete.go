@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -24,7 +25,7 @@ var errJobNeeded = errors.New("the DELETE is too large for a transaction")
 func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Delete, deadline time.Time) (sql.Schema, sql.RowIter, error) {
 	job, noJob := g.admin.DeleteJob(ctx, target, stmt.Bindings)
 	asJob := func() (sql.Schema, sql.RowIter, error) {
-		return g.try(ctx, Statement{Text: stmt.Text, Parsed: job.Statement()}, other)
+		return g.try(ctx, Statement{Text: stmt.Text, Parsed: job.Statement()}, session.Defines, false)
 	}
 	if noJob == nil && testhook.On("delete-as-job") {
 		return asJob()
@@ -36,7 +37,7 @@ func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Del
 			giveUp(errJobNeeded)
 		}
 	})
-	schema, rows, err := g.repeat(ctx.WithContext(attempt), stmt, writes, deadline)
+	schema, rows, err := g.repeat(ctx.WithContext(attempt), stmt, session.Writes, deadline)
 	sample.Stop()
 	stopSampling()
 	switch {

@@ -16,6 +16,7 @@ import (
 // Error numbers that the protocol library has no name for.
 const (
 	erTemporary           = 1297
+	erUnknownTimeZone     = 1298
 	erTableAccessDenied   = 1142
 	erTooManyPrepared     = 1461
 	erReadOnlyTransaction = 1792
@@ -58,6 +59,7 @@ var engineCodes = []struct {
 	{sql.ErrFunctionNotFound, mysql.ERSPDoesNotExist},
 	{sql.ErrUnknownSystemVariable, mysql.ERUnknownSystemVariable},
 	{sql.ErrInvalidSystemVariableValue, mysql.ERWrongValueForVar},
+	{sql.ErrInvalidTimeZone, erUnknownTimeZone},
 	{sql.ErrInsertIntoMismatchValueCount, mysql.ERWrongValueCountOnRow},
 	{sql.ErrInsertIntoNonNullableDefaultNullColumn, mysql.ERNoDefaultForField},
 	{sql.ErrCheckConstraintViolated, erCheckViolated},

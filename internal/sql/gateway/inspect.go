@@ -9,37 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/gateway/backend"
-	"bulkhead/internal/sql/session"
 )
-
-// class is how a statement relates to the session's transaction.
-type class int
-
-const (
-	// reads may be run again, and stream their rows.
-	reads class = iota
-	// writes may be run again, and finish before their first row is sent.
-	writes
-	// adds are writes that read nothing. Their first try is blind, and only its success counts.
-	adds
-	// controls steer the session, and take no snapshot unless they read a table.
-	controls
-	// other statements, such as schema changes and imports, run once.
-	other
-)
-
-func classOf(stmt sqlparser.Statement) class {
-	switch stmt.(type) {
-	case sqlparser.SelectStatement, *sqlparser.Show:
-		return reads
-	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
-		return writes
-	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set, *sqlparser.Use, *sqlparser.Kill, nil:
-		return controls
-	default:
-		return other
-	}
-}
 
 // onlyAdds reports whether a statement is an INSERT of given values that any duplicate would fail.
 func onlyAdds(stmt sqlparser.Statement) bool {
@@ -105,26 +75,6 @@ func lockTables(from sqlparser.TableExprs, lock *sqlparser.Lock) error {
 		}
 		return true, nil
 	}, from)
-}
-
-// nextTransaction reads SET TRANSACTION without SESSION or GLOBAL, which the engine would apply to the whole session.
-func nextTransaction(stmt sqlparser.Statement) (chosen session.Characteristics, ok bool) {
-	set, ok := stmt.(*sqlparser.Set)
-	if !ok {
-		return chosen, false
-	}
-	for _, e := range set.Exprs {
-		value, isText := e.Expr.(*sqlparser.SQLVal)
-		if !isText || e.Scope != sqlparser.SetScope_None || !e.Name.EqualString(sqlparser.TransactionStr) {
-			return chosen, false
-		}
-		if level, ok := strings.CutPrefix(string(value.Val), "isolation level "); ok {
-			chosen.Isolation = session.Isolation(strings.ToUpper(strings.ReplaceAll(level, " ", "-")))
-		} else {
-			chosen.ReadOnly = new(string(value.Val) == sqlparser.TxReadOnly)
-		}
-	}
-	return chosen, true
 }
 
 // renameVariables also sets the variables that MySQL 8 renamed by their present names, under which they take effect.

@@ -74,7 +74,7 @@ func (g *Gateway) describe(ctx *sql.Context, stmt Statement) (_ []*query.Field, 
 			node, _, err = planbuilder.New(ctx, g.engine.Analyzer.Catalog, nil).BindOnly(stmt.Parsed, stmt.Text, nil)
 		}
 	}
-	if err != nil || node == nil || classOf(stmt.Parsed) == writes || types.IsOkResultSchema(node.Schema(ctx)) {
+	if err != nil || node == nil || stmt.is(session.Writes) || types.IsOkResultSchema(node.Schema(ctx)) {
 		return nil, err
 	}
 	return fieldsOf(ctx, node.Schema(ctx)), nil

@@ -66,7 +66,10 @@ func (r *result) finish(err error) error {
 	} else if r.strict && fault.From(err).Code == sqlexpr.ErrWrongValue { // strict mode has failed on the warning before it
 		err = fault.New(fault.BadInput, "%s", err.Error()).WithCode(mysql.ERTruncatedWrongValue)
 	}
-	return unlessInterrupted(r.ctx, session.FinishStatement(r.ctx, err))
+	if err = session.FinishStatement(r.ctx, err); session.Of(r.ctx).Undone() {
+		return err
+	}
+	return unlessInterrupted(r.ctx, err)
 }
 
 // recover fails the statement, and not the connection, when the engine panics on it.

@@ -37,58 +37,47 @@ type Statement struct {
 	prepared *session.Prepared         // or nil
 }
 
-// target is the statement itself, or the one that its EXECUTE names.
-func (s Statement) target(ctx *sql.Context) sqlparser.Statement {
-	if execute, ok := s.Parsed.(*sqlparser.Execute); ok {
-		prepared, _ := ctx.GetPreparedQuery(execute.Name)
-		return prepared
-	}
-	return s.Parsed
-}
-
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
 // statement that loses to another transaction, a migration or an import runs again,
 // and a write has committed by the time that Run returns.
 func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter, error) {
-	target := stmt.target(ctx)
+	target := stmt.Parsed
+	kind, err := kindOf(stmt)
+	if err != nil {
+		return nil, nil, err
+	}
 	if err := errors.Join(annotate(target), sqlexpr.CorrectTree(target)); err != nil {
 		return nil, nil, err
 	}
-	class, ctx := classOf(target), limitTime(ctx, stmt)
+	ctx = limitTime(ctx, stmt)
 	s := session.Of(ctx)
-	s.ForgetIDs()
-	if chosen, ok := nextTransaction(target); ok {
-		return types.OkResultSchema, sql.RowsToRowIter(sql.Row{types.NewOkResult(0)}), s.SetNext(chosen)
-	} else if set, ok := stmt.Parsed.(*sqlparser.Set); ok {
-		renameVariables(set)
-		keepCollation(set, stmt.Text)
-	}
-	if class != reads && class != writes || !session.Autocommit(ctx) {
-		return g.try(ctx, stmt, class)
+	s.NewStatement()
+	if kind != session.Reads && kind != session.Writes || !session.Autocommit(ctx) {
+		return g.try(ctx, stmt, kind, false)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	if deletion, ok := target.(*sqlparser.Delete); ok {
 		return g.delete(ctx, stmt, deletion, deadline)
 	} else if !onlyAdds(target) {
-		return g.repeat(ctx, stmt, class, deadline)
+		return g.repeat(ctx, stmt, kind, deadline)
 	}
 	if !s.InsertFailed {
-		schema, rows, err := g.try(ctx, stmt, adds)
+		schema, rows, err := g.try(ctx, stmt, kind, true)
 		if err == nil || errors.Is(err, txn.ErrUnknown) || ctx.Err() != nil || fault.Is(err, fault.Unavailable) && time.Now().After(deadline) {
 			return schema, rows, err
 		}
 	}
-	schema, rows, err := g.repeat(ctx, stmt, class, deadline)
+	schema, rows, err := g.repeat(ctx, stmt, kind, deadline)
 	s.InsertFailed = err != nil
 	return schema, rows, err
 }
 
 // repeat tries a statement until it has not lost, or the deadline has passed.
-func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, class class, deadline time.Time) (sql.Schema, sql.RowIter, error) {
+func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time) (sql.Schema, sql.RowIter, error) {
 	var turn queuePlace
 	defer turn.leave()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		schema, rows, err := g.try(ctx, stmt, class)
+		schema, rows, err := g.try(ctx, stmt, kind, false)
 		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
 			return schema, rows, err
 		}
@@ -112,24 +101,32 @@ func lost(err error) bool {
 	return !errors.Is(err, txn.ErrUnknown) && fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)
 }
 
-func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql.Schema, _ sql.RowIter, err error) {
+// try runs a statement once. A blind try is for a write that reads nothing, and only its success counts.
+func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind bool) (schema sql.Schema, _ sql.RowIter, err error) {
 	// The engine cancels the query's context when its rows are closed, which is before the commit.
 	ctx = ctx.WithContext(ctx.Context)
 	ctx.ProcessList = keepQueryListed{ctx.ProcessList}
 
-	writing := class == writes || class == adds
-	r := &result{ctx: ctx, strict: writing && !ignores(stmt.target(ctx))}
-	if session.Of(ctx).StartStatement(writing); class == adds {
-		session.Of(ctx).GoBlind()
-	}
+	writing := kind == session.Writes
+	r := &result{ctx: ctx, strict: writing && !ignores(stmt.Parsed)}
 	defer r.recover(&err)
-	if err := g.admit(ctx, class); err != nil {
+	if err := g.admit(ctx, kind, blind); err != nil {
 		return nil, nil, r.finish(err)
+	}
+	if ran, err := control(ctx, stmt); ran {
+		sql.IncrementStatusVariable(ctx, "Questions", 1)
+		ctx.ClearWarnings()
+		return types.OkResultSchema, r, r.finish(err)
+	}
+	if set, ok := stmt.Parsed.(*sqlparser.Set); ok {
+		renameVariables(set)
+		keepCollation(set, stmt.Text)
+		session.Of(ctx).ForNextTransaction(forNextTransaction(set, stmt.Text))
 	}
 	if schema, r.rows, err = g.start(ctx, stmt); err != nil {
 		return nil, nil, r.finish(err)
 	}
-	for size := 0; class != reads || len(r.held) < heldRows && size < heldBytes; {
+	for size := 0; kind != session.Reads || len(r.held) < heldRows && size < heldBytes; {
 		row, err := r.read()
 		if err == io.EOF { //nolint:errorlint // as in read
 			break
@@ -144,13 +141,13 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, class class) (schema sql
 	return schema, r, nil
 }
 
-// admit makes sure that the statement is planned under grants no older than its snapshot.
-func (g *Gateway) admit(ctx *sql.Context, class class) error {
-	if err := session.CheckLocks(ctx); err != nil || class == controls {
+// admit starts a try, and makes sure that it is planned under grants no older than its snapshot.
+func (g *Gateway) admit(ctx *sql.Context, kind session.Kind, blind bool) error {
+	if err := session.StartStatement(ctx, kind); err != nil || !kind.NeedsView() {
 		return err
 	}
-	if err := session.CheckWritable(ctx); err != nil && session.Of(ctx).Writes() {
-		return err
+	if blind {
+		session.Of(ctx).GoBlind()
 	}
 	view, err := session.View(ctx)
 	if err != nil {

@@ -22,7 +22,7 @@ var (
 
 // limitTime interrupts a SELECT after its MAX_EXECUTION_TIME hint, or else max_execution_time. The limit ends with ctx.
 func limitTime(ctx *sql.Context, stmt Statement) *sql.Context {
-	if _, selects := stmt.target(ctx).(sqlparser.SelectStatement); !selects {
+	if _, selects := stmt.Parsed.(sqlparser.SelectStatement); !selects {
 		return ctx
 	}
 	limit := session.MaxExecutionTime(ctx)

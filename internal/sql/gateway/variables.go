@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"strings"
 
@@ -9,11 +10,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/session"
 )
 
 // unheeded variables are those that the engine takes and pays no heed.
 const unheeded = `sql_safe_updates auto_increment_increment auto_increment_offset insert_id timestamp
-	div_precision_increment default_week_format lc_time_names sql_auto_is_null last_insert_id rand_seed1 completion_type
+	div_precision_increment default_week_format lc_time_names sql_auto_is_null rand_seed1 completion_type
 	explicit_defaults_for_timestamp default_collation_for_utf8mb4 sql_require_primary_key sql_quote_show_create`
 
 // unheededModes are the like in sql_mode.
@@ -37,6 +39,12 @@ func defineVariables() {
 	}
 	for name := range strings.FieldsSeq(unheeded) {
 		variables = append(variables, unchangeable(name))
+	}
+	for _, name := range session.InsertIDVariables {
+		variables = append(variables, &sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true,
+			Type: types.NewSystemUintType(name, 0, math.MaxUint64), Default: uint64(0),
+		})
 	}
 	sql.SystemVariables.AddSystemVariables(variables)
 }

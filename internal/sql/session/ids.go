@@ -18,9 +18,6 @@ type reservation struct {
 	first uint64
 }
 
-// ForgetIDs comes before a statement's first try.
-func (s *Session) ForgetIDs() { s.ids = nil }
-
 // ReserveIDs returns the first of the values. The try that follows a blind one gets
 // the same again, so an INSERT that meets a duplicate uses up no more than in MySQL.
 func ReserveIDs(ctx *sql.Context, request IDRequest, from *catalog.Catalog) (uint64, error) {

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/txn"
 )
 
 // Isolation is a value of transaction_isolation.
@@ -17,7 +18,7 @@ const (
 	Serializable   Isolation = "SERIALIZABLE"
 )
 
-const erTransactionInProgress = 1568
+var errTransactionInProgress = fault.New(fault.BadInput, "Transaction characteristics can't be changed while a transaction is in progress").WithCode(1568)
 
 // Characteristics are what SET TRANSACTION chooses. A zero field leaves the choice to the session's variable.
 type Characteristics struct {
@@ -29,13 +30,15 @@ func (c Characteristics) or(other Characteristics) Characteristics {
 	return Characteristics{cmp.Or(c.Isolation, other.Isolation), cmp.Or(c.ReadOnly, other.ReadOnly)}
 }
 
-// SetNext chooses the characteristics of the next transaction alone.
-func (s *Session) SetNext(c Characteristics) error {
-	if s.InTransaction() {
-		return fault.New(fault.BadInput, "Transaction characteristics can't be changed while a transaction is in progress").WithCode(erTransactionInProgress)
+// without leaves out the choices that other makes.
+func (c Characteristics) without(other Characteristics) Characteristics {
+	if other.Isolation != "" {
+		c.Isolation = ""
 	}
-	s.next = c.or(s.next)
-	return nil
+	if other.ReadOnly != nil {
+		c.ReadOnly = nil
+	}
+	return c
 }
 
 // characteristics are those of the open transaction, or of the one that would begin now.
@@ -45,7 +48,7 @@ func characteristics(ctx *sql.Context) Characteristics {
 		return s.chosen
 	}
 	return s.next.or(Characteristics{
-		Isolation(variable[string](ctx, "transaction_isolation")), new(variable[int8](ctx, "transaction_read_only") != 0),
+		Isolation(variable[string](ctx, isolationVariable)), new(variable[int8](ctx, readOnlyVariable) != 0),
 	})
 }
 
@@ -56,18 +59,20 @@ func Locks(ctx *sql.Context, asks bool) bool {
 	if !asks && !s.locked && s.chosen.Isolation != Serializable || s.statement.blind {
 		return false
 	}
-	return s.Writes() || !Autocommit(ctx) // an autocommit read has nothing to protect
+	return s.Writes() || !s.statement.alone // an autocommit read has nothing to protect
 }
 
 // NoteLock records that the statement has done what locks a row in MySQL, and leaves no write for a rival to meet.
 func (s *Session) NoteLock() { s.statement.locked = true }
 
-// CheckWritable refuses writes in a read-only transaction.
-func CheckWritable(ctx *sql.Context) error {
-	if *characteristics(ctx).ReadOnly {
-		return sql.ErrReadOnlyTransaction.New()
+// LockRow counts the row under a key as a locking read.
+func LockRow(ctx *sql.Context, t *txn.Txn, key []byte) {
+	s := Of(ctx)
+	if s.NoteLock(); s.statement.alone {
+		t.CoverAlone(key)
+	} else {
+		t.Locking().Cover(key)
 	}
-	return nil
 }
 
 // snapshotPerStatement reports whether the open transaction is READ COMMITTED.

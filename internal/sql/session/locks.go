@@ -1,7 +1,9 @@
 package session
 
 import (
+	"context"
 	"crypto/rand"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -71,6 +73,7 @@ func ifHeld(holder catalog.LockHolder, answer any) any {
 func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, error) {
 	if held := s.locks[name]; held != nil {
 		held.times++
+		s.taken = append(s.taken, name)
 		return bit(true), nil
 	}
 	converted, _, err := types.Float64.Convert(ctx, timeout[0])
@@ -81,7 +84,7 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 	for started := time.Now(); ; {
 		taken, err := s.catalog.TakeLock(ctx, name, s.ID(), token)
 		if taken {
-			s.locks[name] = &namedLock{token: token, times: 1}
+			s.locks[name], s.taken = &namedLock{token: token, times: 1}, append(s.taken, name)
 		}
 		if taken || err != nil || seconds >= 0 && time.Since(started).Seconds() >= seconds {
 			return bit(taken), err
@@ -93,16 +96,30 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 }
 
 func (s *Session) releaseLock(ctx *sql.Context, name string, _ []any) (any, error) {
-	held := s.locks[name]
-	if held == nil {
+	if s.locks[name] == nil {
 		holder, err := s.catalog.HolderOf(ctx, name)
 		return ifHeld(holder, bit(false)), err
 	}
+	s.releaseOnce(name)
+	return bit(true), nil
+}
+
+func (s *Session) releaseOnce(name string) {
+	held := s.locks[name]
 	if held.times--; held.times == 0 {
 		s.catalog.ReleaseLock(name, held.token)
 		delete(s.locks, name)
 	}
-	return bit(true), nil
+	if at := slices.Index(s.taken, name); at >= 0 {
+		s.taken = slices.Delete(s.taken, at, at+1)
+	}
+}
+
+// giveBackLocks undoes the GET_LOCKs of a try that the client hears nothing of, or only that it was interrupted.
+func (s *Session) giveBackLocks() {
+	for len(s.taken) > 0 {
+		s.releaseOnce(s.taken[0])
+	}
 }
 
 func (s *Session) releaseLocks() (count int64) {
@@ -111,13 +128,13 @@ func (s *Session) releaseLocks() (count int64) {
 		count += int64(held.times)
 	}
 	clear(s.locks)
+	s.taken = nil
 	return count
 }
 
-// CheckLocks fails if the session has lost a named lock, because its node was out of touch.
+// checkLocks fails if the session has lost a named lock, because its node was out of touch.
 // It goes on failing, as a connection to MySQL that lost its locks would be closed.
-func CheckLocks(ctx *sql.Context) error {
-	s := Of(ctx)
+func (s *Session) checkLocks(ctx context.Context) error {
 	for name, held := range s.locks {
 		if holder, err := s.catalog.HolderOf(ctx, name); err != nil {
 			return err

@@ -27,6 +27,8 @@ type Session struct {
 	// InsertFailed spares a run of duplicates its blind tries, each of which would waste two rounds of the log.
 	InsertFailed bool
 	Prepared     PreparedSet
+	// Released is set by COMMIT RELEASE and ROLLBACK RELEASE, after which the connection is to close.
+	Released bool
 
 	txns    *txn.Client
 	catalog *catalog.Catalog
@@ -35,10 +37,14 @@ type Session struct {
 	reserved atomic.Int64
 	written  int64
 	locks    map[string]*namedLock
+	// taken names the lock of each GET_LOCK that has succeeded in the running statement.
+	taken []string
 
 	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction
 	statement statement
+	origin    origin
+	undone    bool
 	// next is what SET TRANSACTION chose for the transaction to come.
 	next Characteristics
 	// ids are what a blind try of the running statement reserved, and the next has yet to use.
@@ -73,11 +79,24 @@ func (s *Session) SessionEnd() {
 
 // View returns the databases and tables as of the statement's snapshot.
 func View(ctx *sql.Context) (*catalog.View, error) {
+	if s := Of(ctx); s.statement.kind.CommitsFirst() {
+		if s.statement.view != nil {
+			return s.statement.view, nil
+		}
+		return Latest(ctx)
+	}
 	t, err := open(ctx, false)
 	if err != nil {
 		return nil, err
 	}
 	return t.View(), nil
+}
+
+// Latest returns them as they are now, for a statement that commits first.
+func Latest(ctx *sql.Context) (*catalog.View, error) {
+	s := Of(ctx)
+	_, s.statement.view, s.statement.failure = s.catalog.Now(ctx)
+	return s.statement.view, s.statement.failure
 }
 
 // LockWait is how long a schema change or an import may wait for its table.

@@ -6,12 +6,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/storage/txn"
 )
 
 // statement is the state of one try of one statement.
 type statement struct {
-	writes bool
+	kind Kind
+	// alone is set if the statement is a transaction of its own. That is decided when it starts.
+	alone  bool
 	blind  bool
 	start  txn.Savepoint
 	began  bool // the transaction's snapshot was taken by this statement
@@ -27,11 +30,54 @@ type statement struct {
 	locals  map[any]any
 	// insertID is the first AUTO_INCREMENT value that the statement made up and stored, or 0.
 	insertID uint64
+	// view stands for the snapshot of a statement that commits first, and may then wait for hours.
+	view *catalog.View
+	// assignments are a SET's, and forNext names those that are for the next transaction alone.
+	assignments []assignment
+	forNext     []string
 }
 
-// StartStatement marks the point that a failure of the statement goes back to.
-func (s *Session) StartStatement(writes bool) {
-	s.statement, s.firstRow = statement{writes: writes}, nil
+// origin is what every try of a statement starts from.
+type origin struct {
+	next                          Characteristics
+	rowCount, foundRows, insertID int64
+}
+
+// NewStatement comes before a statement's first try.
+func (s *Session) NewStatement() {
+	info := s.GetLastQueryInfo()
+	s.origin = origin{s.next, info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load()}
+	s.ids, s.taken = nil, nil
+}
+
+// StartStatement begins a try, which sees no trace of an earlier one. FinishStatement must follow, even after an error.
+func StartStatement(ctx *sql.Context, kind Kind) error {
+	s, info := Of(ctx), ctx.GetLastQueryInfo()
+	s.next, s.firstRow, s.undone = s.origin.next, nil, false
+	info.RowCount.Store(s.origin.rowCount)
+	info.FoundRows.Store(s.origin.foundRows)
+	info.LastInsertId.Store(s.origin.insertID)
+	s.giveBackLocks()
+	s.mark(ctx, kind)
+
+	if err := s.checkLocks(ctx); err != nil {
+		return err
+	}
+	if kind.CommitsFirst() {
+		if err := commitImplicitly(ctx); err != nil {
+			return err
+		}
+		s.next, s.statement.alone = Characteristics{}, true
+	}
+	if kind.changesData() && *characteristics(ctx).ReadOnly {
+		return sql.ErrReadOnlyTransaction.New()
+	}
+	return nil
+}
+
+// mark notes the point that a failure of the statement goes back to.
+func (s *Session) mark(ctx *sql.Context, kind Kind) {
+	s.statement = statement{kind: kind, alone: Autocommit(ctx)}
 	if s.txn != nil {
 		s.statement.start = s.txn.Savepoint()
 	}
@@ -44,7 +90,7 @@ func (s *Session) GoBlind() { s.statement.blind = true }
 func (s *Session) Settle() { s.statement.settled = true }
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
-func (s *Session) Writes() bool { return s.statement.writes }
+func (s *Session) Writes() bool { return s.statement.kind == Writes }
 
 // NoteFirstRow records the key of the first row that the statement changes.
 func (s *Session) NoteFirstRow(key []byte) { s.firstRow = key }
@@ -82,37 +128,63 @@ func FinishStatement(ctx *sql.Context, err error) error {
 	}
 	err, s.locked = sql.UnwrapError(err), s.locked || ended.locked
 
+	s.conclude(&ended, err)
 	switch {
-	case err == nil && Autocommit(ctx) && s.txn != nil:
-		if err = Commit(ctx); err == nil {
-			s.next = Characteristics{}
+	case err != nil:
+	case ended.alone && s.txn != nil:
+		err = Commit(ctx)
+	case ended.turnsAutocommitOn(ctx):
+		err = commitImplicitly(ctx)
+	}
+	if err != nil {
+		if ctx.Err() != nil {
+			s.giveBackLocks()
 		}
-	case err == nil && ended.began && !ended.fixed && s.txn != nil: // so that what follows GET_LOCK sees its last holder's writes
+		return err
+	}
+	if ended.insertID != 0 {
+		ctx.GetLastQueryInfo().LastInsertId.Store(int64(ended.insertID))
+	}
+	return s.assign(ctx, &ended)
+}
+
+// conclude undoes what a statement's result calls for.
+func (s *Session) conclude(ended *statement, err error) {
+	if ended.began && !ended.fixed && s.txn != nil { // so that what follows GET_LOCK sees its last holder's writes
 		s.dropSnapshot()
+	}
+	switch {
 	case err == nil:
-	case Autocommit(ctx) || fault.Is(err, fault.Conflict, fault.TooOld):
+	case ended.alone || ended.kind == Ends:
 		s.Rollback()
+	case Conflicts(err):
+		s.Rollback()
+		s.undone = true
 	case s.txn != nil:
 		s.txn.RollbackTo(ended.start)
 	}
-	if err == nil && ended.insertID != 0 { // a try that failed must not change what the next one reads
-		ctx.GetLastQueryInfo().LastInsertId.Store(int64(ended.insertID))
-	}
-	return err
 }
+
+// Conflicts reports whether an error is one of those that roll the whole transaction back. No other does, but for a COMMIT's.
+func Conflicts(err error) bool {
+	return fault.Is(err, fault.Conflict, fault.SchemaChanged, fault.TooOld)
+}
+
+// Undone reports whether the last statement's failure took earlier statements with it. The client must then get that very error.
+func (s *Session) Undone() bool { return s.undone }
 
 // Peek runs a look at the catalog, such as a prepare, that must not fix the snapshot of a later transaction.
 func Peek(ctx *sql.Context, look func() error) error {
 	s := Of(ctx)
 	defer s.releaseUnused()
-	s.StartStatement(false)
+	s.mark(ctx, Reads)
 	err := look()
-	if s.statement.failure != nil {
-		err = s.statement.failure
+	ended := s.statement
+	s.statement, ended.fixed = statement{}, false
+	if ended.failure != nil {
+		err = ended.failure
 	}
-	if s.statement.began {
-		s.dropSnapshot()
-	}
+	s.conclude(&ended, sql.UnwrapError(err))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -56,18 +57,24 @@ func open(ctx *sql.Context, fixes bool) (*txn.Txn, error) {
 		return nil, err
 	}
 	s.txn, s.statement.start, s.statement.began, s.statement.fresh = t, t.Savepoint(), true, true
-	s.chosen, s.lasting = characteristics(ctx), !Autocommit(ctx)
+	s.chosen, s.lasting = characteristics(ctx), !s.statement.alone
 	t.Moving = s.snapshotPerStatement() && s.lasting
 	return t, nil
 }
 
-// Begin commits the open transaction, and opens one that lasts until COMMIT or ROLLBACK.
-func Begin(ctx *sql.Context, chosen Characteristics) error {
-	if err := Commit(ctx); err != nil {
+// Begin commits the open transaction, and opens one that lasts until COMMIT or ROLLBACK. It may take its snapshot at once.
+func Begin(ctx *sql.Context, chosen Characteristics, snapshot bool) error {
+	if err := commitImplicitly(ctx); err != nil {
 		return err
 	}
 	s := Of(ctx)
 	s.transaction, s.next = transaction{explicit: true, chosen: chosen.or(characteristics(ctx))}, Characteristics{}
+	if s.statement.alone = false; snapshot {
+		if _, err := Txn(ctx); err != nil {
+			s.Rollback()
+			return err
+		}
+	}
 	return nil
 }
 
@@ -75,13 +82,29 @@ func Begin(ctx *sql.Context, chosen Characteristics) error {
 func Commit(ctx *sql.Context) error {
 	s := Of(ctx)
 	t := s.txn
-	if t == nil || s.chosen.Isolation == Serializable && t.Size() == 0 { // it takes its place in the order at its snapshot
+	// With no write and no lock that outlasts its statement, it takes its place in the order at its snapshot.
+	if t == nil || t.Size() == 0 && (!s.locked || !s.lasting) {
 		s.Rollback()
 		return nil
 	}
 	s.end()
 	defer t.Rollback() // in case a KILL comes before its turn
+	// Whoever takes a named lock after this check reads at a later time than the commit's.
+	t.BeforeDecision(s.checkLocks)
 	return s.account.Commit(ctx, t.CommitMemory(), t.Commit)
+}
+
+// commitImplicitly is Commit for another statement, of which most errors would say that the transaction is as it was.
+func commitImplicitly(ctx *sql.Context) error {
+	s := Of(ctx)
+	if !s.InTransaction() {
+		return nil
+	}
+	err := Commit(ctx)
+	if s.undone = err != nil; err == nil || Conflicts(err) || errors.Is(err, txn.ErrUnknown) {
+		return err
+	}
+	return fault.New(fault.Conflict, "the open transaction could not commit, and was rolled back: %v", err)
 }
 
 // Rollback drops the open transaction, if any.
@@ -92,9 +115,9 @@ func (s *Session) Rollback() {
 	s.end()
 }
 
-// end keeps what SET TRANSACTION chose if the statement began the transaction, since it may be tried again.
+// end also uses up what SET TRANSACTION chose, if the transaction has used a table.
 func (s *Session) end() {
-	if s.txn != nil && s.lasting {
+	if s.txn != nil || s.statement.kind == Ends {
 		s.next = Characteristics{}
 	}
 	s.transaction = transaction{}
@@ -103,7 +126,7 @@ func (s *Session) end() {
 // InTransaction reports whether a transaction is open.
 func (s *Session) InTransaction() bool { return s.explicit || s.txn != nil }
 
-// Autocommit reports whether the statement is a transaction of its own.
+// Autocommit reports whether a statement that starts now is a transaction of its own.
 func Autocommit(ctx *sql.Context) bool { return !Of(ctx).explicit && AutocommitSetting(ctx) }
 
 // AutocommitSetting is the session's autocommit variable.
@@ -113,6 +136,9 @@ func AutocommitSetting(ctx *sql.Context) bool {
 
 // SetSavepoint names the present point of the transaction, replacing an older use of the name.
 func SetSavepoint(ctx *sql.Context, name string) error {
+	if Of(ctx).statement.alone {
+		return nil
+	}
 	t, err := Txn(ctx)
 	if err != nil {
 		return err

@@ -62,18 +62,8 @@ func (c *Call) Authorize(table ast.TableName, privileges ...sql.PrivilegeType) (
 	return name, c.Require(name, privileges...)
 }
 
-// Latest commits the open transaction, as MySQL does before a schema change,
-// and returns the catalog as it is now. It leaves no transaction open.
-func (c *Call) Latest() (*catalog.View, error) {
-	if err := session.Commit(c.Context); err != nil {
-		return nil, err
-	}
-	view, err := session.View(c.Context)
-	if err != nil {
-		return nil, err
-	}
-	return view, session.Commit(c.Context)
-}
+// Latest returns the catalog as it is now. It is for a statement whose kind commits first.
+func (c *Call) Latest() (*catalog.View, error) { return session.Latest(c.Context) }
 
 // Table finds a table in the Latest view.
 func (c *Call) Table(name Name) (*schema.Table, error) {

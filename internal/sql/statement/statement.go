@@ -29,11 +29,24 @@ func Exec(name string, run func(*Call) error) ast.Statement {
 	})
 }
 
+// As gives a statement of Query's or Exec's another kind than session.Joins.
+func As(kind session.Kind, stmt ast.Statement) ast.Statement {
+	injected := stmt.(ast.InjectedStatement)
+	n := injected.Statement.(node)
+	n.kind = kind
+	injected.Statement = n
+	return injected
+}
+
+// KindOf tells what a statement of Query's or Exec's does to the transaction.
+func KindOf(stmt ast.InjectedStatement) session.Kind { return stmt.Statement.(node).kind }
+
 // Fail makes a statement that fails with err.
 func Fail(err error) ast.Statement { return Exec("refusal", func(*Call) error { return err }) }
 
 type node struct {
 	name      string
+	kind      session.Kind
 	columns   sql.Schema
 	run       func(*Call) ([]sql.Row, error)
 	databases sql.DatabaseProvider

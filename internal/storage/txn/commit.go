@@ -51,21 +51,34 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 	testhook.Wait(ctx, "after-prewrite")
 	stuck := time.AfterFunc(stuckAfter, fallSilent)
-	at, view, err := t.stamp(ctx, t.rowLocks(p))
+	decision, err := t.decide(ctx, p)
 	stuck.Stop()
-	if err != nil {
-		return err
-	}
-	if err := t.confirmBy(view); err != nil {
-		return err
-	}
-	decision, err := p.Decision(at, TablesOf(view))
 	if err != nil {
 		return err
 	}
 	testhook.Wait(ctx, "before-decision")
 	defer testhook.Wait(ctx, "after-decision")
 	return p.Decided(c.shards.Propose(detached, decision))
+}
+
+// BeforeDecision adds a step that Commit takes once the writes are locked, checked and stamped. Its failure is the commit's.
+func (t *Txn) BeforeDecision(step func(context.Context) error) {
+	t.lastSteps = append(t.lastSteps, step)
+}
+
+// decide returns the proposal that commits the prewrites, if they may be.
+func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal, err error) {
+	at, view, err := t.stamp(ctx, t.rowLocks(p))
+	if err == nil {
+		err = t.confirmBy(view)
+	}
+	if err == nil {
+		decision, err = p.Decision(at, TablesOf(view))
+	}
+	for i := 0; err == nil && i < len(t.lastSteps); i++ {
+		err = t.lastSteps[i](ctx)
+	}
+	return decision, err
 }
 
 // CommitInBackground is Commit for a job's own records. Imports don't make room for it at the disks, as they do for statements.

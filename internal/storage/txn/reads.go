@@ -72,6 +72,8 @@ type tableReads struct {
 	keys   map[string]mvcc.Snapshot
 	ranges []*rangeRead
 	size   int
+	// partial is set once CoverAlone has left keys out.
+	partial bool
 }
 
 // rangeRead is written by its iterator alone, which ends before the commit.

@@ -20,6 +20,28 @@ func (t *Txn) Watching() *Txn {
 	return &watching
 }
 
+// CoverAlone is a Locking transaction's Cover, for one of a single statement. Past many keys it doesn't hold the whole table still, which
+// on a busy one could never commit. It tells rivals that the table is locked, and watches the key. The statement then
+// comes before whoever changes the key, unless that one has locked a row that the statement writes.
+func (t *Txn) CoverAlone(key []byte) {
+	if t.locked.overflows(codec.TableOf(key)) {
+		t.Watching().Cover(key)
+	} else {
+		t.Locking().Cover(key)
+	}
+}
+
+// overflows reports whether a table's reads are nearing their limit, and if so has its hashes stand for all its keys.
+func (r *reads) overflows(table schema.TableID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	of := r.tables[table]
+	if of != nil && of.size > mostRemembered/2 {
+		of.partial = true
+	}
+	return of != nil && of.partial
+}
+
 // allKeys is the hash of a lock that may cover any key of a table, and someKey that of every lock in it.
 func allKeys(table schema.TableID) uint32 { return hashOf(codec.AppendPrefix(nil, 0, table, 0)) }
 func someKey(table schema.TableID) uint32 { return hashOf(codec.AppendPrefix(nil, 1, table, 0)) }
@@ -55,7 +77,7 @@ func (r *reads) hashes() (hashes []uint32) {
 	defer r.mu.Unlock()
 	for table, of := range r.tables {
 		hashes = append(hashes, someKey(table))
-		if of.size > mostRemembered || len(of.ranges) > 0 || len(of.keys) > mostNamed {
+		if of.partial || of.size > mostRemembered || len(of.ranges) > 0 || len(of.keys) > mostNamed {
 			hashes = append(hashes, allKeys(table))
 			continue
 		}

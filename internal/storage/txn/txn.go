@@ -83,6 +83,8 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
+	// lastSteps are what BeforeDecision was given.
+	lastSteps []func(context.Context) error
 }
 
 // Begin starts a transaction that sees everything committed or published before the call.
@@ -193,6 +195,7 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write) ([]Ite
 	var asked []remote.Key
 	var positions []int
 	for i, key := range keys {
+		t.Cover(key) // even under an own write, which RollbackTo may undo
 		if own := own[i]; own != nil {
 			items[i] = Item{Value: own.Value, Found: own.Op == shard.Put}
 			continue
@@ -201,7 +204,6 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write) ([]Ite
 		if err != nil {
 			return nil, err
 		}
-		t.Cover(key)
 		asked, positions = append(asked, remote.Key{Key: key, Snapshot: snapshot}), append(positions, i)
 	}
 	answers, err := t.fetch(ctx, asked)

@@ -1,8 +1,6 @@
 package backend
 
 import (
-	"regexp"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
@@ -30,10 +28,6 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.ShowTableStatus, *plan.ShowColumns:
 		return b.show(ctx, n, row)
 
-	case *plan.StartTransaction:
-		return sql.RowsToRowIter(), begin(ctx, n)
-	case *plan.Commit, *plan.Rollback:
-		return sql.RowsToRowIter(), end(ctx, n)
 	case *plan.CreateSavepoint:
 		return sql.RowsToRowIter(), session.SetSavepoint(ctx, n.Name)
 	case *plan.RollbackSavepoint:
@@ -41,46 +35,10 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.ReleaseSavepoint:
 		return sql.RowsToRowIter(), session.Of(ctx).Release(n.Name)
 
-	case *plan.LockTables:
-		return nil, fault.NotSupported("LOCK TABLES")
-	case *plan.LoadData:
-		return nil, fault.NotSupported("LOAD DATA (use IMPORT INTO)")
 	case *plan.Into:
 		if n.Outfile != "" || n.Dumpfile != "" {
 			return nil, fault.NotSupported("INTO OUTFILE or DUMPFILE")
 		}
 	}
 	return nil, nil
-}
-
-// The engine's parser accepts these clauses, and keeps no trace of them.
-var (
-	consistentSnapshot = regexp.MustCompile(`(?i)\bconsistent\s+snapshot\b`)
-	readWrite          = regexp.MustCompile(`(?i)\bread\s+write\b`)
-	andChain           = regexp.MustCompile(`(?i)\band\s+chain\b`)
-)
-
-func begin(ctx *sql.Context, n *plan.StartTransaction) error {
-	session.Of(ctx).Settle()
-	var chosen session.Characteristics
-	if n.TransChar == sql.ReadOnly || readWrite.MatchString(ctx.Query()) {
-		chosen.ReadOnly = new(n.TransChar == sql.ReadOnly)
-	}
-	err := session.Begin(ctx, chosen)
-	if err == nil && consistentSnapshot.MatchString(ctx.Query()) {
-		_, err = session.Txn(ctx)
-	}
-	return err
-}
-
-func end(ctx *sql.Context, n sql.Node) error {
-	if andChain.MatchString(ctx.Query()) {
-		return fault.NotSupported("AND CHAIN")
-	}
-	session.Of(ctx).Settle()
-	if _, commits := n.(*plan.Commit); commits {
-		return session.Commit(ctx)
-	}
-	session.Of(ctx).Rollback()
-	return nil
 }

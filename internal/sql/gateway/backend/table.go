@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -19,6 +20,8 @@ type Table struct {
 	*layout
 	provider *Provider
 	access   access
+	// asksLock is set by FOR UPDATE and FOR SHARE. Without them a read may lock for its transaction's sake.
+	asksLock bool
 	readable []int          // indexes, by position
 	zone     *time.Location // in which the session reads and writes TIMESTAMP
 }
@@ -33,7 +36,7 @@ var (
 )
 
 func newTable(ctx *sql.Context, p *Provider, l *layout, how access) (t *Table, err error) {
-	t = &Table{layout: l, provider: p, access: how, zone: time.UTC}
+	t = &Table{layout: l, provider: p, access: how, asksLock: how.Lock, zone: time.UTC}
 	if t.readable, err = how.readable(l.stored); err != nil {
 		return nil, err
 	}
@@ -85,7 +88,11 @@ func (t *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
 	if _, ok := t.stored.AutoIncrementColumn(); !ok {
 		return 0, sql.ErrNoAutoIncrementCol
 	}
-	return t.reserveIDs(ctx, 0, 0)
+	next, err := t.reserveIDs(ctx, 0, 0)
+	if fault.Is(err, fault.Conflict) { // the snapshot still has the table, but its counter is gone
+		return 1, nil
+	}
+	return next, err
 }
 
 // GetNextAutoIncrementValue is not called: an insertion numbers its rows in batches.
@@ -99,8 +106,9 @@ func (t *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { retu
 func (t *Table) reader(ctx *sql.Context) (table.Table, error) {
 	tx, err := session.Reader(ctx)
 	if err == nil && t.access.Lock {
-		tx = tx.Locking()
-		session.Of(ctx).NoteLock()
+		if tx = tx.Locking(); t.asksLock {
+			session.Of(ctx).NoteLock()
+		}
 	} else if err == nil && (session.Of(ctx).Writes() || tx.Size() > 0) {
 		tx = tx.Watching()
 	}

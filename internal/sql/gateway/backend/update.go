@@ -76,30 +76,33 @@ func (e *editor) assign(ctx *sql.Context, before []codec.Value, all assignments,
 			return nil, err
 		}
 	}
+	if changed, err := e.replace(ctx, before, after, all); changed || err != nil {
+		return after, err
+	}
+	// MySQL locks a row that it leaves as it was, and programs count on that.
+	session.LockRow(ctx, e.writer.Txn, e.codec.AppendRowKey(nil, before))
+	return nil, nil
+}
+
+// replace reports whether it has changed the row.
+func (e *editor) replace(ctx *sql.Context, before, after []codec.Value, all assignments) (changed bool, err error) {
 	if e.writer.Same(before, after) {
-		if !session.Autocommit(ctx) { // which programs do to lock a row
-			key, _ := e.codec.AppendRow(nil, nil, before)
-			e.writer.Txn.Locking().Cover(key)
-			session.Of(ctx).NoteLock()
-		}
-		return nil, nil
+		return false, nil
 	}
 	if err := e.stampUpdate(ctx, after, all); err != nil {
-		return nil, err
+		return false, err
 	}
 	if ok, err := e.check(ctx, after); !ok {
-		return nil, err
-	}
-	if position, ok := e.stored.AutoIncrementColumn(); ok && after[position].Int != before[position].Int {
-		if _, err := e.reserveIDs(ctx, 0, e.idOf(position, after[position])); err != nil {
-			return nil, err
-		}
+		return false, err
 	}
 	err = e.change(ctx, before, after)
 	if duplicate, ok := errors.AsType[*table.Duplicate](err); ok {
-		return nil, e.warnIfIgnored(ctx, duplicateEntry(duplicate))
+		return false, e.warnIfIgnored(ctx, duplicateEntry(duplicate))
 	}
-	return after, err
+	if position, ok := e.stored.AutoIncrementColumn(); err == nil && ok && after[position].Int != before[position].Int {
+		_, err = e.reserveIDs(ctx, 0, e.idOf(position, after[position]))
+	}
+	return err == nil, err
 }
 
 // stampUpdate sets the columns with ON UPDATE CURRENT_TIMESTAMP that the statement does not set itself.
