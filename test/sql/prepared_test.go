@@ -121,6 +121,8 @@ func TestPreparedStatementKeepsItsDatabaseAndMode(t *testing.T) {
 func TestNamedStatements(t *testing.T) {
 	c := connect(t, "PREPARE s FROM 'SELECT 1'", "PREPARE S FROM 'SELECT ?, 2'", "SET @v = 5")
 	c.gives("5,2", "EXECUTE s USING @v")
+	c.do("PREPARE other FROM 'SELECT 1'")
+	c.gives("", "SHOW WARNINGS")
 	c.fails(1210, "EXECUTE s USING @v, @v")
 	c.fails(1210, "EXECUTE s")
 	c.fails(1064, "PREPARE s FROM 'UPDATE t SET'")

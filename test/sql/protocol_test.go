@@ -231,7 +231,7 @@ func TestCursorsPastTheLimitGiveTheirRowsAtOnce(t *testing.T) {
 }
 
 func TestLoginsThatNeedCare(t *testing.T) {
-	const compress, latin1 = 1 << 5, 8
+	const compress, latin1, gbk = 1 << 5, 8, 28
 	c := connect(t, "CREATE TABLE names (name CHAR(1))", "INSERT INTO names VALUES ('é')")
 	w, refused := c.login(login{native: true})
 	w.is("", refused)
@@ -246,6 +246,10 @@ func TestLoginsThatNeedCare(t *testing.T) {
 		w.is("error 1235", w.execute(w.prepare("SELECT * FROM names WHERE name = ?"), text("\xe9")))
 		w.is("", w.command(vitess.ComResetConnection))
 	}
+	w.is("error 1235", w.query("SELECT CONVERT(x'F09F9880' USING utf8mb4)"))
+	other, _ := c.login(login{collation: gbk})
+	other.is("a", other.query("SELECT 'a'"))
+	other.is("error 1235", other.query("SELECT name FROM names"))
 	w.do("SET NAMES utf8mb4")
 	w.is("é", w.query("SELECT * FROM names WHERE name = 'é'"))
 }

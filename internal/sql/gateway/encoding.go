@@ -23,3 +23,11 @@ func checkEncoding(ctx *sql.Context, text string) error {
 	}
 	return err
 }
+
+// limitResults has ASCII stand for a character set that the engine cannot write, and would panic on.
+func limitResults(ctx *sql.Context) error {
+	if set := ctx.GetCharacterSetResults(); set == sql.CharacterSet_Unspecified || set.Encoder() != nil {
+		return nil
+	}
+	return ctx.SetSessionVariable(ctx, "character_set_results", sql.CharacterSet_ascii.Name())
+}

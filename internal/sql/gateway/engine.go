@@ -47,7 +47,10 @@ func correct(ctx *sql.Context, _ *analyzer.Analyzer, n sql.Node, _ *plan.Scope, 
 
 // start plans a statement and starts to run it.
 func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, rows sql.RowIter, err error) {
-	if !planner.Plans(stmt.Parsed) {
+	if stmt.Parsed == nil { // the engine would warn of it
+		ctx.ClearWarnings()
+		return nil, sql.RowsToRowIter(), nil
+	} else if !planner.Plans(stmt.Parsed) {
 		if len(stmt.Bindings) > 0 { // the engine gives values only to a tree that it finds under the text
 			key := sql.RemoveSpaceAndDelimiter(stmt.Text, ';')
 			ctx.PrepareQuery(key, stmt.Parsed)

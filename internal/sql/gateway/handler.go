@@ -52,14 +52,14 @@ func (h *handler) startSession(c *mysql.Conn, database string) (*sql.Context, er
 	}
 	ctx.SetCurrentDatabase(database)
 	ctx.ProcessList.ConnectionReady(ctx.Session)
-	set := sql.CollationID(c.CharacterSet).CharacterSet().Name()
-	if c.CharacterSet == 0 || set == "" || readsAsUTF8(set) {
+	set := sql.CollationID(c.CharacterSet).CharacterSet()
+	if c.CharacterSet == 0 || set.Name() == "" || readsAsUTF8(set.Name()) {
 		return ctx, nil
 	}
-	if err := ctx.SetSessionVariable(ctx, "character_set_client", set); err != nil {
+	if err := ctx.SetSessionVariable(ctx, "character_set_client", set.Name()); err != nil {
 		return nil, err
 	}
-	return ctx, ctx.SetSessionVariable(ctx, "character_set_results", set)
+	return ctx, ctx.SetSessionVariable(ctx, "character_set_results", set.Name())
 }
 
 func (h *handler) ConnectionClosed(c *mysql.Conn) {

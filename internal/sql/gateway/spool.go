@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
@@ -28,6 +29,9 @@ type reply struct {
 
 // spool runs a statement and sends its result. An error may come after some of the rows.
 func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) error {
+	if err := limitResults(ctx); err != nil {
+		return err
+	}
 	schema, rows, err := c.gateway.Run(ctx, stmt)
 	if err != nil {
 		return err
@@ -125,7 +129,9 @@ func (e encoder) each(ctx *sql.Context, rows sql.RowIter, take func([]byte) erro
 			reserved += more
 		}
 		values, err := server.RowToSQL(ctx, e.printed, row, nil, nil)
-		if err != nil {
+		if sql.ErrCharSetFailedToEncode.Is(err) { // MySQL's ? in its place would be stored by a dump
+			return fault.NotSupported("a result that %s cannot spell (connect with utf8mb4)", ctx.GetCharacterSetResults().Name())
+		} else if err != nil {
 			return err
 		}
 		if !e.binary {
