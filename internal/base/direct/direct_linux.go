@@ -24,3 +24,6 @@ func mostlyCached(fd int, offset int64, n int) bool {
 	}
 	return int64(pages.Cache)*int64(unix.Getpagesize()) >= min(int64(n), file.Size-offset)*7/8
 }
+
+// Evict drops what is synced of a file from the page cache, so that its next reads come from the device.
+func Evict(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) } // it fails only for what is no file

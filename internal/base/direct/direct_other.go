@@ -11,3 +11,6 @@ func Set(int, bool) error { return errors.ErrUnsupported }
 func PreferHugePages([]byte) {}
 
 func mostlyCached(int, int64, int) bool { return false }
+
+// Evict does nothing here.
+func Evict(int) {}

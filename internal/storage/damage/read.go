@@ -9,12 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bulkhead/internal/base/direct"
 )
 
 // Pace is told of the bytes that have been read. It may wait, and its error ends the reading.
 type Pace func(bytes int) error
 
-// ReadFiles checks an open store's MANIFEST, its logs and every block of its SSTs, past Pebble's cache.
+// ReadFiles checks an open store's MANIFEST, its logs and every block of its SSTs, past Pebble's cache and the system's.
 // It reports the first damaged file to the store's listener, as a read that met it would, and returns that error.
 // dir and options are those that OpenPebble was given.
 func ReadFiles(db *pebble.DB, dir string, options *pebble.Options, pace Pace) error {
@@ -80,6 +82,7 @@ func readTable(path string, options *pebble.Options, pace Pace) error {
 	if err != nil {
 		return err
 	}
+	direct.Evict(int(file.Fd()))
 	readable, err := sstable.NewSimpleReadable(pacedFile{file, pace})
 	if err != nil {
 		return errors.Join(err, file.Close())

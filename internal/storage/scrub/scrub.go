@@ -9,12 +9,14 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
@@ -27,6 +29,8 @@ const (
 	defaultInterval = 7 * 24 * time.Hour
 	// settleTime is the least wait after a start, and after a pass that could not read everything.
 	settleTime = 15 * time.Minute
+	// mostWaiting is how long one pass gives way to jobs, which may never stop coming.
+	mostWaiting = 6 * time.Hour
 	// bytesPerSecond reads a terabyte of files in 17 hours.
 	bytesPerSecond = 16 << 20
 	// sliceBytes are compared at one snapshot, so none is held for long. A smaller slice is paced as leastSliceBytes, for its calls.
@@ -44,7 +48,7 @@ type Config struct {
 
 // Progress is how far a node's scrub has come.
 type Progress struct {
-	// Running says that a pass is under way, of which Done is the share from 0 to 1. It is Paused while a job runs.
+	// Running says that a pass is under way, of which Done is the share from 0 to 1. It is Paused while it gives way to a job.
 	Running bool    `json:"running"`
 	Paused  bool    `json:"paused,omitempty"`
 	Done    float64 `json:"done,omitempty"`
@@ -60,6 +64,8 @@ type Progress struct {
 type Scrubber struct {
 	Config
 	limiter *rate.Limiter
+	// waited is how long this pass has given way to jobs.
+	waited time.Duration
 
 	mu           sync.Mutex
 	progress     Progress
@@ -140,6 +146,7 @@ func (s *Scrubber) awaitDue(ctx context.Context, lastWhole time.Time) (whole boo
 // pass compares each table on the shards that the node has copied. A whole one first reads the files,
 // which counts as half of its progress, and takes the node's own shards too.
 func (s *Scrubber) pass(ctx context.Context, whole bool) (all Findings, _ error) {
+	s.waited = 0
 	var shards []int
 	if whole {
 		stored := float64(s.Store.Metrics().Total().TablesSize + 1)
@@ -153,7 +160,10 @@ func (s *Scrubber) pass(ctx context.Context, whole bool) (all Findings, _ error)
 		shards = s.ownShards()
 	}
 	copies, err := s.copies(ctx)
-	if err = cmp.Or(err, s.pace(ctx, 0)); err != nil { // what a job wrote before the copy is compared once it has ended
+	if jobs, _ := s.Catalog.Unsettled(); len(copies) > 0 && len(jobs) > 0 {
+		s.awaitJobs(ctx, jobs[len(jobs)-1].ID) // what a job wrote before the copy is compared once it has ended
+	}
+	if err = cmp.Or(err, s.pace(ctx, 0)); err != nil {
 		return all, err
 	}
 	tables, err := s.tables(ctx)
@@ -235,7 +245,7 @@ func (c *comparison) compareSlowly(ctx context.Context, id schema.TableID, shard
 	return Findings{}, nil
 }
 
-// pace waits until so many bytes are due, and for as long as a job runs.
+// pace waits until so many bytes are due, and while a job runs, unless the pass has waited long enough.
 func (s *Scrubber) pace(ctx context.Context, bytes int) error {
 	s.update(func(p *Progress) { p.Bytes += int64(bytes) })
 	for ; bytes > 0; bytes -= leastSliceBytes {
@@ -243,16 +253,30 @@ func (s *Scrubber) pace(ctx context.Context, bytes int) error {
 			return err
 		}
 	}
+	if s.impatient() {
+		return nil
+	}
+	patient, cancel := context.WithTimeout(ctx, mostWaiting-s.waited)
+	defer cancel()
+	began := time.Now()
+	s.awaitJobs(patient, math.MaxUint64)
+	s.waited += time.Since(began)
+	return ctx.Err()
+}
+
+func (s *Scrubber) impatient() bool { return s.waited >= mostWaiting || testhook.On("impatient-scrub") }
+
+// awaitJobs returns once no job up to the given one runs, or ctx ends.
+func (s *Scrubber) awaitJobs(ctx context.Context, last uint64) {
 	for {
 		jobs, changed := s.Catalog.Unsettled()
-		busy := slices.ContainsFunc(jobs, func(j catalog.Job) bool { return !j.Ended() })
+		busy := ctx.Err() == nil && slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID <= last && !j.Ended() })
 		if s.update(func(p *Progress) { p.Paused = busy }); !busy {
-			return nil
+			return
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 }
