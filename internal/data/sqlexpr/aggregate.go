@@ -36,6 +36,8 @@ type collection struct {
 	args  []sql.Expression
 	typ   sql.Type
 	start func() collector
+	// texts are those of the arguments that its text is made from.
+	texts []sql.Expression
 }
 
 func newCollection(name string, args []sql.Expression, typ sql.Type, start func() collector) *collection {
@@ -55,6 +57,14 @@ func collecting(name string, as takes, start func() collector) correction {
 
 func (c *collection) Type(*sql.Context) sql.Type   { return c.typ }
 func (c *collection) IsNullable(*sql.Context) bool { return true }
+
+func (c *collection) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	own, rank := c.typ.CollationCoercibility(ctx)
+	if !isText(c.typ) {
+		return own, rank
+	}
+	return madeFrom(ctx, own, false, c.texts)
+}
 
 func (c *collection) Children() []sql.Expression {
 	return slices.Concat(c.args, c.Aggregation.Children()[1:]) // those of the window
@@ -201,9 +211,11 @@ func groupConcat(ctx *sql.Context, args []sql.Expression) (sql.Expression, error
 	for i, key := range keys {
 		order[i] = key.Type(ctx)
 	}
-	return newCollection("group_concat", slices.Concat(args[:2], texts, keys), typ, func() collector {
+	c := newCollection("group_concat", slices.Concat(args[:2], texts, keys), typ, func() collector {
 		return &concatenation{typ: typ, count: count, equal: equal, order: order, directions: roles[1+count:], limit: integerOf(nil, limit), seen: map[string]bool{}}
-	}), err
+	})
+	c.texts = texts
+	return c, err
 }
 
 // ErrCutByGroupConcat is the number of the warning that a result was cut at group_concat_max_len.

@@ -36,6 +36,8 @@ type call struct {
 	marks bool
 	// rank, if set, is the coercibility of its type's collation, whatever the arguments have.
 	rank *byte
+	// written, if set, is what the call prints as.
+	written fmt.Stringer
 	// memo is where a body may keep what it has made of a constant argument.
 	memo *atomic.Value
 }
@@ -77,6 +79,8 @@ func (c *call) Resolved() bool {
 func (c *call) String() string {
 	if c.hidden {
 		return c.args[0].String()
+	} else if c.written != nil {
+		return c.written.String()
 	}
 	texts, operands := make([]string, len(c.args)), make([]any, len(c.args))
 	for i, arg := range c.args {
@@ -101,16 +105,24 @@ func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 		return c.typ.CollationCoercibility(ctx)
 	}
 	own, _ := c.typ.CollationCoercibility(ctx)
-	collation, rank := coercibility(ctx, c.args)
 	switch {
 	case c.rank != nil:
 		return own, *c.rank
-	case c.hidden && isText(c.args[0].Type(ctx)):
-		return sql.GetCoercibility(ctx, c.args[0])
 	case c.ownCollation || c.hidden && types.IsEnum(c.args[0].Type(ctx)):
 		return own, columnCoercibility
-	case collation == own && rank <= columnCoercibility:
-		return own, rank
+	}
+	return madeFrom(ctx, own, c.hidden && isText(c.args[0].Type(ctx)), c.args)
+}
+
+// madeFrom ranks text whose type has the collation own. With passed, it is the text of its one operand.
+func madeFrom(ctx *sql.Context, own sql.CollationID, passed bool, operands []sql.Expression) (sql.CollationID, byte) {
+	switch collation, rank := coercibility(ctx, operands); {
+	case rank <= columnCoercibility && (passed || collation == own):
+		return collation, rank
+	case passed:
+		return collation, constantCoercibility
+	case own == sql.Collation_Default:
+		return nearest(ctx.GetCollation()), constantCoercibility
 	default:
 		return own, constantCoercibility
 	}

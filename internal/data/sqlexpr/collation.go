@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,24 +32,71 @@ func collationOf(ctx *sql.Context, operands ...sql.Expression) string {
 	return collation.Name()
 }
 
-// coercibility finds the columns and COLLATE clauses that text comes from. Many of the engine's functions lose them.
+// coercibility merges the collations of texts, and returns the one that wins with its rank. All that are weaker than a column's rank alike.
+// Many of the engine's functions lose the columns and COLLATE clauses that their text comes from, so it looks into those.
 func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.CollationID, rank byte) {
-	collation, rank = sql.Collation_Default, columnCoercibility+1
+	collation, rank = sql.Collation_Unspecified, columnCoercibility+1
 	for _, e := range operands {
 		if !isText(e.Type(ctx)) {
 			continue
 		}
 		own, ownRank := sql.GetCoercibility(ctx, e)
-		if !isA[*call](e) && ownRank > 0 && len(e.Children()) > 0 {
+		if !isA[*call](e) && !isA[*collection](e) && ownRank > 0 && len(e.Children()) > 0 {
 			if inner, innerRank := coercibility(ctx, e.Children()); innerRank <= columnCoercibility {
 				own, ownRank = inner, innerRank
 			}
 		}
-		if ownRank <= columnCoercibility {
+		switch {
+		case ownRank <= columnCoercibility && ownRank < rank:
+			collation, rank = own, ownRank
+		case ownRank <= columnCoercibility:
 			collation, rank = sql.ResolveCoercibility(collation, rank, own, ownRank)
+		case rank > columnCoercibility && own != sql.Collation_Default && own != sql.Collation_binary:
+			if collation == sql.Collation_Unspecified || isBinary(own) && !isBinary(collation) {
+				collation = nearest(own)
+			}
 		}
 	}
+	if collation == sql.Collation_Unspecified { // text that a function or a number gives is typed with the default, and has the connection's
+		collation = nearest(ctx.GetCollation())
+	}
 	return collation, rank
+}
+
+func isBinary(collation sql.CollationID) bool { return strings.HasSuffix(collation.Name(), "_bin") }
+
+// nearest returns the collation of utf8mb4 that stands for a connection's. Text in any other character set is ASCII or UTF-8 too.
+func nearest(collation sql.CollationID) sql.CollationID {
+	switch {
+	case collation == sql.Collation_binary:
+		return sql.Collation_Default
+	case collation.CharacterSet() == sql.CharacterSet_utf8mb4:
+		return collation
+	case isBinary(collation):
+		return sql.Collation_utf8mb4_bin
+	case collation == sql.Collation_utf8mb3_unicode_ci:
+		return sql.Collation_utf8mb4_unicode_ci
+	case strings.HasSuffix(collation.Name(), "_ci"):
+		return sql.Collation_utf8mb4_general_ci
+	default:
+		return collation
+	}
+}
+
+// underOneCollation is for IN and BETWEEN, which compare all their strings under the collation that wins among them all.
+// It returns a first operand that carries that collation into each comparison.
+func underOneCollation(ctx *sql.Context, first sql.Expression, others []sql.Expression) sql.Expression {
+	all := nonNull(ctx, append([]sql.Expression{first}, others...))
+	if !types.IsText(first.Type(ctx)) || !allOfType(ctx, all, types.IsText) {
+		return first
+	}
+	common := stringType(ctx, all)
+	if !slices.ContainsFunc(all[1:], func(e sql.Expression) bool { return !stringType(ctx, []sql.Expression{first, e}).Equals(common) }) {
+		return first
+	}
+	carrier := wrap("carrier", first, common, func(ctx *sql.Context, value any) (any, error) { return valueAs(ctx, value, common) })
+	carrier.ownCollation = true
+	return ranked(carrier, 0)
 }
 
 // checkMix refuses to compare texts if nothing decides between their collations. A single binary one does.
@@ -61,8 +109,8 @@ func checkMix(ctx *sql.Context, left, right sql.Expression) error {
 	}
 	l, lRank := coercibility(ctx, []sql.Expression{left})
 	r, rRank := coercibility(ctx, []sql.Expression{right})
-	decided := lRank > 0 && strings.HasSuffix(l.Name(), "_bin") != strings.HasSuffix(r.Name(), "_bin")
-	if l == r || lRank != rRank || decided || l.CharacterSet() != r.CharacterSet() {
+	decided := lRank > 0 && isBinary(l) != isBinary(r)
+	if l == r || lRank != rRank || lRank > columnCoercibility || decided || l.CharacterSet() != r.CharacterSet() {
 		return nil
 	}
 	return fault.New(fault.BadInput, "Illegal mix of collations (%s) and (%s): add a COLLATE clause", l, r).WithCode(mysql.ERCantAggregate2Collations)

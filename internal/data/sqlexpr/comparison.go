@@ -175,7 +175,14 @@ func asString(ctx *sql.Context, e sql.Expression, typ sql.Type) sql.Expression {
 			return expression.NewLiteral(value, typ)
 		}
 	}
+	if isBytes(typ) {
+		return asBytes(ctx, e)
+	}
 	return wrap("string", e, typ, func(ctx *sql.Context, value any) (any, error) { return valueAs(ctx, value, typ) })
+}
+
+func asBytes(_ *sql.Context, e sql.Expression) sql.Expression {
+	return wrap("bytes", e, types.LongBlob, func(ctx *sql.Context, value any) (any, error) { return valueAs(ctx, value, types.LongBlob) })
 }
 
 // ErrWrongValue is the number of the error that a time was compared with a constant that is none.

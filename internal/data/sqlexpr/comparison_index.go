@@ -22,7 +22,9 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	list, isList := sides[1].(expression.Tuple)
 	switch e.(type) {
 	case *expression.Between:
-		if sides = allAlike(ctx, sides); sides == nil {
+		if allOfType(ctx, sides, types.IsText) {
+			return spellBetween(ctx, []sql.Expression{underOneCollation(ctx, sides[0], sides[1:]), sides[1], sides[2]})
+		} else if sides = allAlike(ctx, sides); sides == nil {
 			return spellBetween(ctx, typeSides(ctx, e.Children()))
 		}
 	case *expression.InTuple, *expression.HashInTuple:
@@ -31,9 +33,10 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		} else if len(list) == 1 && doublePlaces(ctx, sides[0], list[0]) > 0 { // MySQL reads it as =
 			return expression.NewEquals(withinPlaces(ctx, sides[0], list[0])), nil
 		}
-		all := allAlike(ctx, append([]sql.Expression{sides[0]}, list...))
+		left := underOneCollation(ctx, sides[0], list)
+		all := allAlike(ctx, append([]sql.Expression{left}, list...))
 		if all == nil {
-			return anyEqual(ctx, sides[0], list), nil
+			return anyEqual(ctx, left, list), nil
 		}
 		return expression.NewInTuple(all[0], expression.Tuple(all[1:])), nil
 	default:
@@ -47,10 +50,13 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	return e.WithChildren(ctx, sides...)
 }
 
-// spellBetween is for bounds that ask for different conversions. Among numbers and strings, MySQL compares all three as DOUBLEs.
+// spellBetween is for bounds that ask for different conversions. Among numbers and strings, MySQL compares all three as DOUBLEs,
+// and among dates and strings as dates.
 func spellBetween(ctx *sql.Context, sides []sql.Expression) (sql.Expression, error) {
 	if hasType(ctx, sides, isNumber) && hasType(ctx, sides, isString) && !hasType(ctx, sides, isTemporal) {
 		sides = mapped(ctx, sides, asDouble)
+	} else if isString(sides[0].Type(ctx)) && hasType(ctx, sides[1:], isString) && hasType(ctx, sides, types.IsTime) {
+		sides = mapped(ctx, sides, asComparedInstant)
 	}
 	return expression.NewAnd(before(ctx, sides[1], sides[0], true), before(ctx, sides[0], sides[2], true)), nil
 }

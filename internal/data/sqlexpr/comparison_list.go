@@ -16,7 +16,7 @@ func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression,
 		if !isList || len(list) == 0 {
 			return e, nil
 		}
-		if left = underListCollation(ctx, left, list); !listable(ctx, left, list) {
+		if !listable(ctx, left, list) {
 			return anyEqual(ctx, left, list), nil
 		}
 		right = list
@@ -36,20 +36,6 @@ func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression,
 		return expression.NewHashInTuple(ctx, left, right)
 	}
 	return e.WithChildren(ctx, left, right)
-}
-
-// underListCollation has IN compare all of its list under one collation, which the list's columns help to decide.
-func underListCollation(ctx *sql.Context, left sql.Expression, list expression.Tuple) sql.Expression {
-	if !slices.ContainsFunc(list, func(e sql.Expression) bool { return !isLiteral(e) }) {
-		return left
-	}
-	all := nonNull(ctx, append([]sql.Expression{left}, list...))
-	common := collationOf(ctx, all...)
-	if !isText(left.Type(ctx)) || !allOfType(ctx, all, isText) ||
-		!slices.ContainsFunc(all[1:], func(e sql.Expression) bool { return collationOf(ctx, left, e) != common }) {
-		return left
-	}
-	return ranked(retyped(left, stringType(ctx, all)), 0)
 }
 
 // operands returns operands that the engine compares as MySQL compares the given ones.
@@ -92,6 +78,9 @@ func listable(ctx *sql.Context, left sql.Expression, list expression.Tuple) bool
 	typ := left.Type(ctx)
 	if text, ok := typ.(sql.StringType); ok && isText(typ) && text.Collation() != sql.Collation_Default || collationOf(ctx, left) != "" {
 		return false
+	}
+	if isText(typ) && allOfType(ctx, list, isText) {
+		return ComparesBytes(stringType(ctx, append([]sql.Expression{left}, list...)))
 	}
 	for _, family := range []func(sql.Type) bool{types.IsSigned, types.IsUnsigned, isText} {
 		if family(typ) {

@@ -23,6 +23,14 @@ func converted(e sql.Expression, typ sql.Type) sql.Expression {
 	return wrap("converted", e, typ, func(ctx *sql.Context, value any) (any, error) { return convert(ctx, value, typ) })
 }
 
+// Constant is the literal of a value that has been worked out. Its bytes count as their text, and not as a hexadecimal constant's number.
+func Constant(value any, typ sql.Type) sql.Expression {
+	if typ == types.LongBlob {
+		typ = types.MediumBlob
+	}
+	return expression.NewLiteral(value, typ)
+}
+
 // asNumeric is for arithmetic. A date counts as YYYYMMDD, an ENUM by its place, a hexadecimal constant as an integer, and text as a DOUBLE.
 func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if literal, ok := e.(*expression.Literal); ok && literal.Typ == types.LongBlob {

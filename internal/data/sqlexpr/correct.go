@@ -62,8 +62,17 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 	}
 	switch e := e.(type) {
 	case *expression.Like:
-		return NewMatch(asText(ctx, e.LeftChild), asText(ctx, e.RightChild), e.Escape), nil
-	case expression.Comparer, *expression.Between:
+		sides := mapped(ctx, e.Children()[:2], asText)
+		return NewMatch(sides[0], sides[1], e.Escape, stringType(ctx, sides).(sql.StringType).Collation()), nil
+	case *expression.InTuple, *expression.Between:
+		return evaluatingOnce(ctx, e, e.Children()[0], func(operand sql.Expression) (sql.Expression, error) {
+			changed, err := e.WithChildren(ctx, append([]sql.Expression{operand}, e.Children()[1:]...)...)
+			if err != nil {
+				return nil, err
+			}
+			return convertSides(ctx, changed)
+		})
+	case expression.Comparer:
 		return convertSides(ctx, e)
 	}
 	return e, nil

@@ -29,6 +29,9 @@ func mapped(ctx *sql.Context, list []sql.Expression, change rewrite) []sql.Expre
 // rewriting adapts a correction to the engine's walks, which must be told whether it changed anything.
 func rewriting(change func(*sql.Context, sql.Expression) (sql.Expression, error)) transform.ExprFunc {
 	return func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if err := ctx.Err(); err != nil {
+			return nil, transform.SameTree, err
+		}
 		changed, err := change(ctx, e)
 		return changed, transform.TreeIdentity(err != nil || Same(changed, e)), err
 	}

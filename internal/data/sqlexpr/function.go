@@ -29,7 +29,7 @@ func Function(name string) (sql.Function, bool) {
 
 // Hidden returns, by FunctionName, the conversions that another node can make again. None reads anything of the session.
 func Hidden() map[string]func(*sql.Context, sql.Expression) sql.Expression {
-	known := map[string]rewrite{"text": asText, "numeric": asNumeric, "double": asDouble, "integer": asInteger, "padded": Padded}
+	known := map[string]rewrite{"text": asText, "numeric": asNumeric, "double": asDouble, "integer": asInteger, "padded": Padded, "bytes": asBytes}
 	for _, collation := range codec.Collations() {
 		known[collation] = func(_ *sql.Context, e sql.Expression) sql.Expression { return collated(e, collation) }
 	}
@@ -65,6 +65,9 @@ var functions = sync.OnceValue(func() map[string]constructor {
 		for names, body := range group {
 			define(names, body)
 		}
+	}
+	for name, printed := range clockFunctions {
+		replaced[name] = readingClock(printed)
 	}
 	replaced["timestamp"] = timestamp
 	change("json_value", jsonValue)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -80,14 +79,17 @@ func Case(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
 
 var null = expression.NewLiteral(nil, types.Null)
 
-// spellCase spells CASE x WHEN y with x = y, unless x may change from one evaluation to the next.
-func spellCase(ctx *sql.Context, c *expression.Case) (sql.Expression, error) {
-	if c.Expr != nil && transform.InspectExpr(ctx, c.Expr, func(_ *sql.Context, e sql.Expression) bool {
-		varying, ok := e.(sql.NonDeterministicExpression)
-		return ok && varying.IsNonDeterministic() && !isTemporal(e.Type(ctx))
-	}) {
-		return c, nil
+func correctCase(ctx *sql.Context, c *expression.Case) (sql.Expression, error) {
+	if c.Expr == nil {
+		return spellCase(ctx, c)
 	}
+	return evaluatingOnce(ctx, c, c.Expr, func(operand sql.Expression) (sql.Expression, error) {
+		return spellCase(ctx, expression.NewCase(operand, c.Branches, c.Else))
+	})
+}
+
+// spellCase spells CASE x WHEN y with x = y.
+func spellCase(ctx *sql.Context, c *expression.Case) (sql.Expression, error) {
 	var args []sql.Expression
 	for _, branch := range c.Branches {
 		if c.Expr != nil && types.IsJSON(c.Expr.Type(ctx)) && isText(branch.Cond.Type(ctx)) { // by its text, unlike =
@@ -107,7 +109,9 @@ func nullIf(engine constructor) constructor {
 		if len(args) != 2 {
 			return engine(ctx, args)
 		}
-		return Case(ctx, []sql.Expression{expression.NewEquals(args[0], args[1]), null, args[0]})
+		return evaluatingOnce(ctx, &call{name: "nullif", args: args}, args[0], func(operand sql.Expression) (sql.Expression, error) {
+			return Case(ctx, []sql.Expression{expression.NewEquals(operand, args[1]), null, operand})
+		})
 	}
 }
 

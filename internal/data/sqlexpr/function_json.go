@@ -25,9 +25,9 @@ func jsonFunctions() map[string]builtin {
 	}
 	return map[string]builtin{
 		"json_extract": {takes: takes{asGivenDocument, asText}, gives: aDocument, body: jsonExtract},
-		"json_unquote": {takes: takes{asUnquoted}, gives: always(types.CreateLongText(sql.Collation_utf8mb4_bin)), body: jsonUnquote},
-		"json_quote":   {takes: takes{asText}, gives: aText, body: func(a *arguments) any { return jsonText(a.ctx, a.text(0)) }},
-		"json_type": {takes: takes{asGivenDocument}, gives: aText, body: func(a *arguments) any {
+		"json_unquote": {takes: takes{asUnquoted}, gives: always(jsonTextType), body: jsonUnquote},
+		"json_quote":   {takes: takes{asText}, gives: always(jsonTextType), body: func(a *arguments) any { return jsonText(a.ctx, a.text(0)) }},
+		"json_type": {takes: takes{asGivenDocument}, gives: always(jsonTextType), body: func(a *arguments) any {
 			if cast, ok := a.call.args[0].(*call); ok && strings.HasPrefix(cast.format, "convert(") && castKind(a.ctx, cast) != "" {
 				return castKind(a.ctx, cast)
 			}
@@ -69,7 +69,7 @@ func jsonFunctions() map[string]builtin {
 			}
 			return truth(types.IsJSON(t) || isText(t) && json.Valid([]byte(a.text(0))))
 		}},
-		"json_pretty": {takes: takes{asGivenDocument}, gives: aText, body: func(a *arguments) any {
+		"json_pretty": {takes: takes{asGivenDocument}, gives: always(jsonTextType), body: func(a *arguments) any {
 			var pretty bytes.Buffer
 			text, err := printJSON(a.ctx, a.json(0))
 			if err != nil || !a.fits(depthOf(a.json(0)), bytes.Count(text, []byte(","))) || json.Indent(&pretty, text, "", "  ") != nil {
@@ -112,6 +112,9 @@ func jsonFunctions() map[string]builtin {
 		}),
 	}
 }
+
+// jsonTextType is that of text that comes from a document.
+var jsonTextType = types.CreateLongText(sql.Collation_utf8mb4_bin)
 
 var (
 	errNullKey  = fault.New(fault.BadInput, "JSON documents may not contain NULL member names.").WithCode(3158)
@@ -232,7 +235,7 @@ func jsonValue(engine constructor) constructor {
 		if len(args) != 2 {
 			return engine(ctx, args)
 		}
-		return operator("json_value(%s, %s)", types.LongText, func(a *arguments) any {
+		return operator("json_value(%s, %s)", jsonTextType, func(a *arguments) any {
 			return a.atPath(1, func(value any) any {
 				if value == nil {
 					return nil

@@ -309,20 +309,6 @@ func fromUnixTime(a *arguments) any {
 	return at
 }
 
-// clockFunctions are those to which the engine gives six digits of a second, whatever their argument.
-var clockFunctions = strings.Fields("now current_timestamp localtime localtimestamp sysdate utc_timestamp curtime current_time")
-
-func clockReading(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
-	_, argument, _ := strings.Cut(e.String(), "(") // only its text tells it
-	scale := min(atoi(strings.TrimSuffix(argument, ")")), microDigits)
-	if types.IsTimespan(e.Type(ctx)) {
-		return roundTime(e, scale), nil
-	}
-	return wrap("now", e, datetime(scale), func(_ *sql.Context, value any) (any, error) {
-		return value.(time.Time).Truncate(lastDigit(scale)), nil
-	}), nil
-}
-
 // extract is EXTRACT(unit FROM e). A unit of several fields gives their digits in a row.
 func extract(ctx *sql.Context, unit string, e sql.Expression) sql.Expression {
 	fields := intervalFields(unit)

@@ -108,13 +108,17 @@ func stringType(ctx *sql.Context, list []sql.Expression) sql.Type {
 	list = mapped(ctx, list, asText)
 	collation, rank := coercibility(ctx, list)
 	for _, e := range list {
-		if t := e.Type(ctx); isBytes(t) && (rank > columnCoercibility || rank > 0 && !isLiteral(e)) {
+		if isBytes(e.Type(ctx)) && (rank > columnCoercibility || rank > 0 && outranksColumn(e)) {
 			return types.LongBlob
-		} else if text, ok := t.(sql.StringType); ok && isText(t) && rank > columnCoercibility && collation == sql.Collation_Default {
-			collation = text.Collation()
 		}
 	}
 	return types.CreateLongText(collation)
+}
+
+// outranksColumn reports whether bytes win over a column's collation. Those of a cast or a variable do, and those of a plain constant do not.
+func outranksColumn(e sql.Expression) bool {
+	c, ok := e.(*call)
+	return !isLiteral(e) || ok && c.ownCollation || isA[*expression.UserVar](e) || slices.ContainsFunc(e.Children(), outranksColumn)
 }
 
 // isLiteral reports whether e is made of constants and user variables alone.

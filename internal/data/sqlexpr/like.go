@@ -8,16 +8,20 @@ import (
 )
 
 // Match is LIKE. The engine's own takes exponential time, ignores KILL, and reads binary strings as text.
-type Match struct{ *expression.Like }
+type Match struct {
+	*expression.Like
+	// Collation is the one that it goes by, which is binary for bytes.
+	Collation sql.CollationID
+}
 
 // NewMatch takes a nil escape for the backslash.
-func NewMatch(text, pattern, escape sql.Expression) *Match {
-	return &Match{expression.NewLike(text, pattern, escape).(*expression.Like)}
+func NewMatch(text, pattern, escape sql.Expression, collation sql.CollationID) *Match {
+	return &Match{expression.NewLike(text, pattern, escape).(*expression.Like), collation}
 }
 
 // WithChildren implements sql.Expression.
 func (m *Match) WithChildren(_ *sql.Context, sides ...sql.Expression) (sql.Expression, error) {
-	return NewMatch(sides[0], sides[1], m.Escape), nil
+	return NewMatch(sides[0], sides[1], m.Escape, m.Collation), nil
 }
 
 // Eval implements sql.Expression.
@@ -44,10 +48,10 @@ func (m *Match) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			p.escape = -1
 		}
 	}
-	if (isBytes(m.LeftChild.Type(ctx)) || isBytes(m.RightChild.Type(ctx))) && isBytes(stringType(ctx, m.Children())) {
+	if m.Collation == sql.Collation_binary {
 		p.next = func(s string) (rune, int) { return rune(s[0]), 1 }
-	} else if collation, _ := m.CollationCoercibility(ctx); collation != sql.Collation_Default && collation != sql.Collation_binary {
-		p.weight = collation.Sorter()
+	} else if m.Collation != sql.Collation_Default {
+		p.weight = m.Collation.Sorter()
 	}
 	return p.matches(ctx, texts[0])
 }

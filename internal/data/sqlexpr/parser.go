@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -30,9 +31,12 @@ func (p Parser) ParseSimple(text string) (sqlparser.Statement, error) {
 func (p Parser) ParseWithOptions(
 	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
 ) (stmt sqlparser.Statement, parsed, rest string, err error) {
-	text = castTypedLiterals(separateMinuses(keepEscapedWildcards(hideMariaDBComments(text))))
+	if text, err = Respell(text, options); err != nil {
+		return nil, "", "", err
+	}
+	text = castTypedLiterals(text)
 	if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options); err != nil {
-		stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, useOlderSyntax(splitAddedColumns(text)), delimiter, multi, options)
+		stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, useOlderSyntax(splitAddedColumns(encloseDefaults(text, options))), delimiter, multi, options)
 	}
 	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
 		for _, parts := range missingSyntax.FindAllStringSubmatch(text, -1) {
@@ -41,73 +45,47 @@ func (p Parser) ParseWithOptions(
 			}
 		}
 	}
+	if err == nil {
+		err = p.finish(ctx, stmt, parsed, options)
+	}
+	if err != nil {
+		stmt = nil
+	}
 	return stmt, parsed, rest, err
+}
+
+// finish refuses what the parser has dropped or nothing would heed, and restores what it has forgotten.
+func (p Parser) finish(ctx context.Context, stmt sqlparser.Statement, text string, options sqlparser.ParserOptions) error {
+	if err := cmp.Or(vet(stmt), vetHints(text, options)); err != nil {
+		return err
+	}
+	switch stmt.(type) {
+	case *sqlparser.DDL, *sqlparser.AlterTable:
+		if err := vetDefinition(text, options, func(other string) bool {
+			_, _, err := p.Parser.ParseOneWithOptions(ctx, other, options)
+			return err == nil
+		}); err != nil && isListed(stmt) {
+			return err
+		}
+	}
+	return markQuoted(stmt, text, options)
 }
 
 // ParseOneWithOptions implements sql.Parser.
 func (p Parser) ParseOneWithOptions(ctx context.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, int, error) {
-	return p.Parser.ParseOneWithOptions(ctx, useOlderSyntax(castTypedLiterals(separateMinuses(keepEscapedWildcards(hideMariaDBComments(text))))), options)
+	stmt, _, rest, err := p.ParseWithOptions(ctx, text, ';', true, options)
+	return stmt, len(text) - len(rest), err
 }
 
 // opaque matches strings, and the names and comments in which a quote starts none.
-const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)??\*/|(?:#|//)[^\n]*|--(?:\n|$|[\x00- ][^\n]*)`
+const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)??\*/|#[^\n]*|--(?:\n|$|[\x00- ][^\n]*)`
 
 var (
-	opaqueToken = regexp.MustCompile(`(?s)` + opaque)
-	wildcards   = strings.NewReplacer(`\\`, `\\`, `\%`, `\\%`, `\_`, `\\_`)
-
-	newerSyntax    = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))`)
-	missingSyntax  = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|:=|\b(?:year|day|hour|minute|second)_(?:month|hour|minute|(?:micro)?second)\b)|[<>=]\s*(any|all|some)\s*\(`)
-	columnList     = regexp.MustCompile(`(?is)` + opaque + `|\badd(?:\s+column)?\s*\(|[(),]`)
-	minus          = regexp.MustCompile(`(?s)` + opaque + `|-`)
-	mariaDBComment = regexp.MustCompile(`(?s)` + opaque + `|/\*!999999.*?\*/`)
-	barePrimary    = regexp.MustCompile(`(?i)([(,]\s*)primary(\s*[,)])`)
+	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))`)
+	missingSyntax = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|:=|\b(?:year|day|hour|minute|second)_(?:month|hour|minute|(?:micro)?second)\b)|[<>=]\s*(any|all|some)\s*\(`)
+	columnList    = regexp.MustCompile(`(?is)` + opaque + `|\badd(?:\s+column)?\s*\(|[(),]`)
+	barePrimary   = regexp.MustCompile(`(?i)([(,]\s*)primary(\s*[,)])`)
 )
-
-// keepEscapedWildcards keeps the backslash of \% and \_ in strings.
-// The engine's parser drops it, so that LIKE 'a\%' would match 'ab'.
-func keepEscapedWildcards(text string) string {
-	if !strings.Contains(text, `\%`) && !strings.Contains(text, `\_`) {
-		return text
-	}
-	return opaqueToken.ReplaceAllStringFunc(text, func(token string) string {
-		if token[0] != '\'' && token[0] != '"' {
-			return token
-		}
-		return wildcards.Replace(token)
-	})
-}
-
-// hideMariaDBComments makes plain comments of those that only MariaDB runs, or no server at all. Its dumps start with one.
-func hideMariaDBComments(text string) string {
-	if !strings.Contains(text, "/*M!") && !strings.Contains(text, "/*!999999") {
-		return text
-	}
-	return mariaDBComment.ReplaceAllStringFunc(text, func(token string) string {
-		if strings.HasPrefix(token, "/*M!") || strings.HasPrefix(token, "/*!") {
-			return "/* " + token[3:]
-		}
-		return token
-	})
-}
-
-// separateMinuses spells 1--2 as 1- -2. The engine's parser takes any -- for a comment, and would drop the rest of the line.
-func separateMinuses(text string) string {
-	if !strings.Contains(text, "--") {
-		return text
-	}
-	var separated strings.Builder
-	for {
-		token := minus.FindStringIndex(text)
-		if token == nil {
-			return separated.String() + text
-		}
-		separated.WriteString(text[:token[1]])
-		if text = text[token[1]:]; token[1]-token[0] == 1 && strings.HasPrefix(text, "-") {
-			separated.WriteByte(' ')
-		}
-	}
-}
 
 var (
 	typedLiteral = regexp.MustCompile(`(?is)` + opaque + `|\b(date|timestamp|time)\s*('[\d :.+T-]+')`)
@@ -171,4 +149,25 @@ func splitAddedColumns(text string) string {
 		}
 		return token
 	})
+}
+
+// encloseDefaults spells DEFAULT(a) as (DEFAULT(`a`)). The engine's grammar takes it neither as an operand nor of a keyword.
+func encloseDefaults(text string, options sqlparser.ParserOptions) string {
+	var enclosed strings.Builder
+	var last [4]token
+	copied := 0
+	for t := range statementTokens(text, options) {
+		if t.is("create") || t.is("alter") {
+			return text
+		}
+		last = [4]token{last[1], last[2], last[3], t}
+		if name := last[2]; last[0].is("default") && last[1].text == "(" && t.text == ")" {
+			if name.kind == wordToken {
+				name.text = "`" + name.text + "`"
+			}
+			enclosed.WriteString(text[copied:last[0].at] + "(DEFAULT(" + name.text + "))")
+			copied = t.at + 1
+		}
+	}
+	return enclosed.String() + text[copied:]
 }

@@ -148,7 +148,7 @@ func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if enum, ok := from.(sql.EnumType); ok {
 		to = types.CreateLongText(enum.Collation())
 	} else if types.IsJSON(from) {
-		return wrap("text", e, types.CreateLongText(sql.Collation_utf8mb4_bin), func(ctx *sql.Context, value any) (any, error) {
+		return wrap("text", e, jsonTextType, func(ctx *sql.Context, value any) (any, error) {
 			text, err := printJSON(ctx, jsonOf(value))
 			return string(text), err
 		})

@@ -19,7 +19,7 @@ import (
 func ColumnType(ctx *sql.Context, e sql.Expression) sql.Type {
 	typ := e.Type(ctx)
 	if text, ok := typ.(sql.TypeWithCollation); ok && isText(typ) {
-		if collation, rank := coercibility(ctx, []sql.Expression{e}); rank <= columnCoercibility && collation != text.Collation() {
+		if collation, _ := coercibility(ctx, []sql.Expression{e}); collation != text.Collation() {
 			return types.CreateLongText(collation)
 		}
 	}
@@ -56,6 +56,11 @@ func Like(ctx *sql.Context, holder, e sql.Expression) sql.Expression {
 		return holder
 	}
 	return ranked(retyped(holder, ColumnType(ctx, e)), rank)
+}
+
+// AsColumn gives a value, such as a column's default, the column's type, collation and digits of a second.
+func AsColumn(e sql.Expression, typ sql.Type, scale int) sql.Expression {
+	return WithScale(ranked(retyped(e, typ), columnCoercibility), scale)
 }
 
 func ranked(c *call, rank byte) *call {
@@ -101,7 +106,7 @@ func sortKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 func Collated(e sql.Expression) (_ sql.Expression, collation string) {
 	if c, ok := e.(*call); ok && c.hidden && codec.HasCollation(c.name) {
 		return c.args[0], c.name
-	} else if ok && c.name == "bytewise" {
+	} else if ok && c.hidden && (c.name == "bytewise" || c.name == "bytes") {
 		return c.args[0], ""
 	}
 	return e, ""

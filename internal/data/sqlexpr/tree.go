@@ -1,11 +1,12 @@
 package sqlexpr
 
 import (
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // CorrectTree is for a statement that is about to be planned. It may be repeated on a prepared one.
-func CorrectTree(stmt sqlparser.Statement) error { return sqlparser.Walk(correctSyntax, stmt) }
+func CorrectTree(stmt sqlparser.Statement) error { return Walk(correctSyntax, stmt) }
 
 // correctSyntax mends what the engine would lose when it reads a statement's tree.
 func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
@@ -17,22 +18,19 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		if derived, ok := n.Expr.(*sqlparser.Subquery); ok && materialized(derived.Select) {
 			dropSpareDigits(derived.Select)
 		}
-	case *sqlparser.Order:
-		if n != nil {
-			n.Expr = typedKey(n.Expr)
+	case *sqlparser.SetVarExpr:
+		if n.Scope == sqlparser.SetScope_User {
+			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return AsVariable(ctx, e), nil })
 		}
+	case *sqlparser.Order:
+		n.Expr = typedKey(n.Expr)
 	case sqlparser.GroupBy:
 		for i := range n {
 			n[i] = typedKey(n[i])
 		}
 	case *sqlparser.SetOp:
-		if n != nil {
-			dropSpareDigits(n.Left)
-			dropSpareDigits(n.Right)
-		}
-		if n != nil && n.With != nil { // which Walk passes over
-			return true, sqlparser.Walk(correctSyntax, n.With)
-		}
+		dropSpareDigits(n.Left)
+		dropSpareDigits(n.Right)
 	case *sqlparser.ComparisonExpr:
 		n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 	}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -67,9 +66,17 @@ func operandsOf(node sqlparser.SQLNode) (places []*sqlparser.Expr) {
 	case *sqlparser.XorExpr:
 		return append(places, &n.Left, &n.Right)
 	case *sqlparser.Where:
-		if n != nil {
-			return append(places, &n.Expr)
+		return append(places, &n.Expr)
+	case *sqlparser.ShowFilter:
+		return append(places, &n.Filter)
+	case *sqlparser.JSONTableExpr:
+		return computed(&n.Data)
+	case *sqlparser.WindowDef:
+		for i := range n.PartitionBy {
+			places = append(places, &n.PartitionBy[i])
 		}
+	case *sqlparser.Over:
+		return operandsOf((*sqlparser.WindowDef)(n))
 	case *sqlparser.JoinTableExpr:
 		return append(places, &n.Condition.On)
 	case *sqlparser.Set:
@@ -112,12 +119,8 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			return onceBuilt(e, correctOperator)
 		}
 	case *sqlparser.ColName:
-		if strings.HasPrefix(written.Name.String(), "@") && !strings.HasPrefix(written.Name.String(), "@@") {
+		if IsVariable(written) && !strings.HasPrefix(written.Name.String(), "@@") {
 			return onceBuilt(e, correctOperator)
-		}
-	case *sqlparser.FuncExpr:
-		if slices.Contains(clockFunctions, written.Name.Lowered()) {
-			return onceBuilt(e, clockReading)
 		}
 	case *sqlparser.ComparisonExpr:
 		if written.Operator == sqlparser.RegexpStr || written.Operator == sqlparser.NotRegexpStr {
@@ -164,7 +167,15 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			}
 			return elapsed(ctx, unit, operands[1], operands[2])
 		})
-	case *sqlparser.BinaryExpr, *sqlparser.UnaryExpr, *sqlparser.CaseExpr:
+	case *sqlparser.UnaryExpr:
+		if clause, ok := written.Expr.(*sqlparser.CollateExpr); ok && strings.HasPrefix(written.Operator, "_") { // the engine gives it no rank
+			return onceBuilt(e, func(_ *sql.Context, built sql.Expression) (sql.Expression, error) {
+				collation, err := sql.ParseCollation("", clause.Collation, false)
+				return expression.NewCollatedExpression(built, collation), err
+			})
+		}
+		return onceBuilt(e, correctOperator)
+	case *sqlparser.BinaryExpr, *sqlparser.CaseExpr:
 		return onceBuilt(e, correctOperator)
 	}
 	return e
@@ -181,10 +192,10 @@ func correctOperator(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 		}
 	case *expression.UserVar: // it has the engine's type for the value that was set
 		value, err := e.Eval(ctx, nil)
-		if at, ok := value.(time.Time); ok && at.Nanosecond() == 0 && Scale(ctx, e) == microDigits {
-			return retyped(e, datetime(0)), err
-		} else if t := e.Type(ctx); types.IsUnsigned(t) && t != types.Uint64 {
+		if t := e.Type(ctx); types.IsUnsigned(t) && t != types.Uint64 {
 			return converted(e, types.Int64), err
+		} else if text, ok := t.(sql.StringType); ok && isText(t) && text.CharacterSet() != sql.CharacterSet_utf8mb4 { // it yields to any column
+			return ranked(retyped(e, t), constantCoercibility), err
 		} else if number, ok := value.(*apd.Decimal); ok {
 			return retyped(e, Fixed(int(max(-number.Exponent, 0)))), err
 		}
@@ -198,7 +209,7 @@ func correctOperator(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 	case *expression.Binary:
 		return castToString(ctx, "BINARY(%s)", e.Child, true, -1), nil
 	case *expression.Case:
-		return spellCase(ctx, e)
+		return correctCase(ctx, e)
 	case *json.JSONExtract:
 		return functions()["json_extract"](ctx, e.Children())
 	case *json.JSONUnquote:
@@ -244,6 +255,9 @@ type pending struct {
 func (p *pending) String() string { return sqlparser.String(p.written) }
 
 func (p *pending) WithResolvedChildren(ctx context.Context, children []any) (any, error) {
+	if err := ctx.Err(); err != nil { // a long statement may be killed while it is planned
+		return nil, err
+	}
 	return p.change(ctx.(*sql.Context), children[0].(sql.Expression))
 }
 
@@ -253,13 +267,11 @@ func materialized(query sqlparser.SelectStatement) bool {
 	if !ok {
 		return false
 	}
-	found := len(selected.From) == 0 || len(selected.GroupBy) > 0 || selected.Limit != nil || selected.Having != nil || selected.QueryOpts.Distinct
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		call, ok := node.(*sqlparser.FuncExpr)
-		found = found || ok && (call.IsAggregate() || call.Over != nil)
-		return !found, nil
-	}, selected.SelectExprs)
-	return found
+	return len(selected.From) == 0 || len(selected.GroupBy) > 0 || selected.Limit != nil || selected.Having != nil || selected.QueryOpts.Distinct ||
+		Contains(selected.SelectExprs, func(node sqlparser.SQLNode) bool {
+			call, ok := node.(*sqlparser.FuncExpr)
+			return ok && (call.IsAggregate() || call.Over != nil)
+		})
 }
 
 // dropSpareDigits has a query's computed columns Rounded.
@@ -280,7 +292,7 @@ func dropSpareDigits(query sqlparser.SelectStatement) {
 
 // divides reports whether an expression that has not been wrapped yet has a quotient or an average.
 func divides(e sqlparser.Expr) (found bool) {
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+	_ = Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.BinaryExpr:
 			found = found || n.Operator == sqlparser.DivStr

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -69,7 +70,7 @@ func columnsIn(t *schema.Table, condition string) (positions []int, err error) {
 	if err != nil {
 		return nil, fault.New(fault.BadInput, "the condition %s cannot be read: %v", condition, err)
 	}
-	err = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+	err = sqlexpr.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.FuncExpr:
 			if n.IsAggregate() || n.Over != nil {

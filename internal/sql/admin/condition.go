@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -31,9 +32,11 @@ func conditionOf(ctx *sql.Context, e ast.Expr, placeholders map[string]ast.Expr)
 				return
 			}
 		case *ast.ColName:
-			if name, isVariable := strings.CutPrefix(n.Name.String(), "@"); !isVariable {
+			if name := n.Name.String(); !strings.HasPrefix(name, "@") {
 				out.Myprintf("%v", n.Name)
-			} else if failure := spellVariable(ctx, out, name); failure != nil {
+			} else if !sqlexpr.IsVariable(n) { // the parser would print no quotes
+				out.Myprintf("`%s`", strings.ReplaceAll(name, "`", "``"))
+			} else if failure := spellVariable(ctx, out, name[1:]); failure != nil {
 				err = failure
 			}
 			return

@@ -13,9 +13,6 @@ import (
 
 // readChange reads the clauses of one ALTER TABLE, CREATE INDEX or DROP INDEX on t.
 func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change schema.Change, err error) {
-	if len(stmt.PartitionSpecs) > 0 {
-		return change, fault.NotSupported("PARTITION")
-	}
 	for _, part := range stmt.Statements {
 		clauses, err := readClause(ctx, t, part)
 		if err != nil {
@@ -34,8 +31,6 @@ func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clau
 		return nil, fault.NotSupported("AUTO_INCREMENT = n beside other clauses")
 	case part.AlterCollationSpec != nil:
 		return nil, fault.NotSupported("changing a table's CHARACTER SET or COLLATE")
-	case part.PartitionSpec != nil:
-		return nil, fault.NotSupported("PARTITION")
 	case part.ConstraintAction != "":
 		return readConstraintClause(t, part)
 	case part.ColumnAction != "":

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -34,7 +35,7 @@ func isCurrentTime(e ast.Expr) bool {
 // inspect lists the columns that e names. It refuses what cannot be worked out
 // from one row, and the functions in refused.
 func inspect(e ast.Expr, where string, refused []string) (columns []string, err error) {
-	err = ast.Walk(func(node ast.SQLNode) (bool, error) {
+	err = sqlexpr.Walk(func(node ast.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *ast.Subquery:
 			return false, fault.NotSupported("a subquery in %s", where)

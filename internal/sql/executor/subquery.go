@@ -47,6 +47,7 @@ type Subquery struct {
 func (s *Subquery) Resolved() bool               { return true }
 func (s *Subquery) String() string               { return s.Text }
 func (s *Subquery) IsNullable(*sql.Context) bool { return !s.Exists }
+func (s *Subquery) IsNonDeterministic() bool     { return s.Volatile }
 func (s *Subquery) Children() []sql.Expression   { return s.Arguments }
 
 func (s *Subquery) Type(*sql.Context) sql.Type {

@@ -40,6 +40,9 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 		return nil, nil, err
 	}
 	stmt, _, err := g.Parse(ctx, text, false)
+	if errors.Is(err, sqlexpr.ErrTooDeep) {
+		return nil, nil, err
+	}
 	_, inserts := stmt.Parsed.(*sqlparser.Insert)
 	withZeros, count := fill(text, func(int) string { return "0" })
 	if p.Spelled = err != nil || !inserts && !planner.Plans(stmt.Parsed); !p.Spelled {

@@ -8,6 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
 )
 
@@ -75,7 +76,7 @@ func (b *binder) definition(t *commonTable) *query {
 }
 
 func (t *commonTable) isNamedIn(tree ast.SelectStatement) bool {
-	return contains(tree, func(node ast.SQLNode) bool {
+	return sqlexpr.Contains(tree, func(node ast.SQLNode) bool {
 		reference, _ := node.(*ast.AliasedTableExpr)
 		if reference == nil {
 			return false

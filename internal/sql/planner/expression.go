@@ -13,7 +13,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/statement"
@@ -35,7 +34,7 @@ func (b *binder) replacement(s *scope, tree ast.Expr) ast.Expr {
 	case *ast.SQLVal:
 		return e
 	case *ast.ColName:
-		if !isVariable(e) {
+		if !sqlexpr.IsVariable(e) {
 			return built(b.resolve(s, e))
 		}
 	case *ast.SubstrExpr:
@@ -43,10 +42,18 @@ func (b *binder) replacement(s *scope, tree ast.Expr) ast.Expr {
 			return built(b.raw(s, &ast.FuncExpr{Name: ast.NewColIdent("substring"), Exprs: arguments(e.Name, e.From, e.To)}))
 		}
 	case *ast.ValuesFuncExpr:
-		if s.inserted == nil {
-			return &ast.NullVal{}
+		for upsert := s; upsert != nil; upsert = upsert.parent {
+			if upsert.inserted != nil {
+				return built(b.resolve(&scope{names: names{columns: upsert.inserted}, block: s.block}, &ast.ColName{Name: e.Name.Name}))
+			} else if upsert.column(e.Name) != nil { // as in MySQL, a subquery's own column comes first, and nothing is inserted into that
+				break
+			}
 		}
-		return built(b.resolve(&scope{names: names{columns: s.inserted}, block: s.block}, &ast.ColName{Name: e.Name.Name}))
+		return &ast.NullVal{}
+	case *ast.Default:
+		if namesDefault(e) {
+			return built(b.defaultOf(s, defaultedColumn(e)))
+		}
 	case *ast.Subquery:
 		return built(b.scalarSubquery(s, e))
 	case *ast.ExistsExpr:
@@ -70,14 +77,8 @@ func (b *binder) replacement(s *scope, tree ast.Expr) ast.Expr {
 		case windowFunctions[name] != nil:
 			fail(sql.ErrSyntaxError.New(name + " needs an OVER clause"))
 		}
-	case *ast.MatchExpr:
-		fail(fault.NotSupported("MATCH"))
 	}
 	return nil
-}
-
-func isVariable(name *ast.ColName) bool {
-	return strings.HasPrefix(name.Name.String(), "@") || strings.HasPrefix(name.Qualifier.Name.String(), "@")
 }
 
 // arguments binds those of a function, raw.

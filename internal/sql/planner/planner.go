@@ -41,7 +41,7 @@ func Plans(stmt ast.Statement) bool {
 		return Plans(s.Statement)
 	case *ast.Insert:
 		_, selects := s.Rows.(ast.SelectStatement)
-		return selects || s.With != nil || hasSubquery(s)
+		return selects || s.With != nil || hasSubquery(s) || sqlexpr.Contains(s, namesDefault)
 	case *ast.Set:
 		return hasSubquery(s)
 	default:
@@ -127,9 +127,6 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 }
 
 func (b *binder) into(q *query, into *ast.Into) sql.Node {
-	if into.Outfile != "" || into.Dumpfile != "" {
-		fail(fault.NotSupported("INTO OUTFILE or DUMPFILE"))
-	}
 	var variables []sql.Expression
 	for _, name := range into.Variables {
 		variable, ok := strings.CutPrefix(name.String(), "@")
@@ -139,8 +136,8 @@ func (b *binder) into(q *query, into *ast.Into) sql.Node {
 		variables = append(variables, expression.NewUserVar(variable))
 	}
 	values := &executor.Project{Input: b.plan(q)}
-	for _, o := range q.outputs { // a variable would give a DATE a time of day
-		values.Values = append(values.Values, sqlexpr.Assignable(b.ctx, o.field, types.LongText))
+	for _, o := range q.outputs {
+		values.Values = append(values.Values, b.finish(nil, sqlexpr.AsVariable(b.ctx, o.field)))
 		values.Slots = append(values.Slots, b.computed(nil, o.value).slot)
 	}
 	return plan.NewInto(b.rows(&executor.Limit{Input: values, Count: 2}, values.Slots), variables, "", "")

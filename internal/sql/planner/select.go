@@ -203,7 +203,7 @@ func (b *binder) selectItem(s *scope, item ast.SelectExpr) {
 }
 
 func outputName(e *ast.AliasedExpr, raw sql.Expression) string {
-	if name, ok := bare(e.Expr).(*ast.ColName); ok && e.As.IsEmpty() && !isVariable(name) {
+	if name, ok := bare(e.Expr).(*ast.ColName); ok && e.As.IsEmpty() && !sqlexpr.IsVariable(name) {
 		return name.Name.String()
 	}
 	if named, ok := raw.(*expression.Alias); ok && e.As.IsEmpty() { // NAME_CONST

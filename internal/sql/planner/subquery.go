@@ -103,7 +103,13 @@ func (b *binder) in(s *scope, left sql.Expression, tree *ast.Subquery) sql.Expre
 	}
 	in := b.subquery(q, tree, executor.Slots(left)...)
 	in.Text = left.String() + " IN " + in.Text
-	in.Test, in.Volatile = b.finish(nil, expression.NewEquals(left, rowOrValue(row))), q.volatile || isVolatile(left)
+	in.Volatile = q.volatile || isVolatile(left)
+	if _, isRow := left.(expression.Tuple); !isRow && isVolatile(left) { // once, and not for each of the rows
+		value := b.finish(nil, left)
+		c := b.computed(nil, value)
+		left, in.Parameters, in.Arguments = b.field(c), append(in.Parameters, c.slot), append(in.Arguments, value)
+	}
+	in.Test = b.finish(nil, expression.NewEquals(left, rowOrValue(row)))
 	if !b.Naive && !in.Volatile {
 		in.Keys = b.equalities(expression.SplitConjunction(b.ctx, in.Test), func(slot int) bool { return slices.Contains(in.Columns, slot) })
 		in.Probing = b.probing(s, left, q, tree)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlexpr"
 )
 
 // substitute copies an expression's tree. Where replace returns something, that stands for the whole subtree.
@@ -96,17 +98,8 @@ func (h *scalarHolder) WithResolvedChildren(_ context.Context, children []any) (
 	return h, nil
 }
 
-// contains reports whether any node of a tree is one that is looked for.
-func contains(tree ast.SQLNode, is func(ast.SQLNode) bool) (found bool) {
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) { // the visitor returns no error
-		found = found || is(node)
-		return !found, nil
-	}, tree)
-	return found
-}
-
 func hasSubquery(tree ast.SQLNode) bool {
-	return contains(tree, func(node ast.SQLNode) bool { _, is := node.(*ast.Subquery); return is })
+	return sqlexpr.Contains(tree, func(node ast.SQLNode) bool { _, is := node.(*ast.Subquery); return is })
 }
 
 // bare strips parentheses.

@@ -135,7 +135,7 @@ func (b *binder) define(s *scope, w *window, definition ast.WindowDef) {
 		order = append(order, &ast.Order{Expr: tree})
 	}
 	w.Partitioned = len(order)
-	w.By = b.sortKeys(append(order, definition.OrderBy...), func(tree ast.Expr) sql.Expression { return b.expr(s, b.corrected(tree)) })
+	w.By = b.sortKeys(append(order, definition.OrderBy...), func(tree ast.Expr) sql.Expression { return b.expr(s, tree) })
 	w.reads = append(w.reads, valuesOf(w.By)...)
 	frame := definition.Frame
 	if frame == nil {
@@ -152,7 +152,7 @@ func (b *binder) define(s *scope, w *window, definition ast.WindowDef) {
 	w.Start, w.End = b.bound(s, w, frame.Unit, frame.Extent.Start), b.bound(s, w, frame.Unit, end)
 }
 
-// corrected is for the parts of a tree that sqlexpr.CorrectTree does not reach.
+// corrected is for a tree that is made after sqlexpr.CorrectTree has run.
 func (b *binder) corrected(tree ast.Expr) ast.Expr {
 	holder := &ast.Select{SelectExprs: arguments(substitute(tree, func(ast.Expr) ast.Expr { return nil }))}
 	fail(sqlexpr.CorrectTree(holder))

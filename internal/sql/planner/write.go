@@ -87,12 +87,14 @@ func (b *binder) standIn(rows *rowsNode, node sql.Node) sql.Node {
 	return rows
 }
 
-// assignments binds the values of a SET clause, but for DEFAULT.
+// assignments binds the values of a SET clause, but for the DEFAULT of a single table. Among several, the engine would take a namesake's.
 func (b *binder) assignments(s *scope, list ast.AssignmentExprs) []sql.Expression {
 	values := make([]sql.Expression, len(list))
 	for i, assignment := range list {
-		if _, isDefault := assignment.Expr.(*ast.Default); !isDefault {
+		if _, isDefault := assignment.Expr.(*ast.Default); !isDefault || namesDefault(assignment.Expr) {
 			values[i] = b.expr(s, assignment.Expr)
+		} else if len(s.tables) > 1 && s.inserted == nil {
+			values[i] = b.finish(s.block, b.defaultOf(s, assignment.Name))
 		}
 	}
 	return values
@@ -114,7 +116,7 @@ func (b *binder) update(e *ast.Update) sql.Node {
 	q, s := b.open(b.with(&scope{}, e.With), e.TableExprs, e.Where)
 	values := b.assignments(s, e.Exprs)
 	rows := b.found(q, s, values, e.OrderBy, e.Limit)
-	bare := &ast.Update{Ignore: e.Ignore, TableExprs: stored(q.from, ast.AuthType_UPDATE), Exprs: b.over(rows.slots, e.Exprs, values), Returning: e.Returning}
+	bare := &ast.Update{Ignore: e.Ignore, TableExprs: stored(q.from, ast.AuthType_UPDATE), Exprs: b.over(rows.slots, e.Exprs, values)}
 	for _, assignment := range bare.Exprs {
 		c := s.column(assignment.Name)
 		if c == nil {
@@ -146,7 +148,7 @@ func checkWritable(t *source, among *relation) {
 func (b *binder) delete(e *ast.Delete) sql.Node {
 	q, s := b.open(b.with(&scope{}, e.With), e.TableExprs, e.Where)
 	// Without a WHERE, the engine tries to make a TRUNCATE of it, and looks for the table in the current database.
-	bare := &ast.Delete{TableExprs: stored(q.from, ast.AuthType_DELETE), Where: ast.NewWhere(ast.WhereStr, ast.BoolVal(true)), Returning: e.Returning}
+	bare := &ast.Delete{TableExprs: stored(q.from, ast.AuthType_DELETE), Where: ast.NewWhere(ast.WhereStr, ast.BoolVal(true))}
 	for _, name := range e.Targets {
 		tables := s.table(name)
 		if len(tables) == 0 {
@@ -194,7 +196,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 		for i, row := range rows.Values {
 			rows.Values[i] = slices.Clone(row)
 			for n, value := range row {
-				rows.Values[i][n] = b.alone(outside, value)
+				rows.Values[i][n] = b.alone(outside, b.withDefaults(e, value))
 			}
 		}
 		bare.Rows, bare.OnDup = &rows, b.onDuplicate(outside, e, nil)
@@ -211,13 +213,17 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	return node.WithSource(must(node.Source.WithChildren(b.ctx, rows)))
 }
 
+func targetOf(e *ast.Insert) ast.TableExprs {
+	return ast.TableExprs{&ast.AliasedTableExpr{Auth: e.Auth, Expr: e.Table}}
+}
+
 // onDuplicate binds ON DUPLICATE KEY UPDATE, over the existing row followed by the new one and that of the SELECT, if there is one.
 // It adds the columns that it needs to the SELECT.
 func (b *binder) onDuplicate(outside *scope, e *ast.Insert, selected *query) ast.OnDup {
 	if len(e.OnDup) == 0 {
 		return nil
 	}
-	target := ast.TableExprs{&ast.AliasedTableExpr{Auth: e.Auth, Expr: e.Table}}
+	target := targetOf(e)
 	_, s := b.open(&scope{}, target, nil)
 	inserted := b.from(s, target).tables[0]
 	var slots []int

@@ -60,7 +60,6 @@ var operators = func() map[string]builder {
 		"GreaterThan":        binary(expression.NewGreaterThan),
 		"GreaterThanOrEqual": binary(expression.NewGreaterThanOrEqual),
 		"InTuple":            binary(expression.NewInTuple),
-		"Match":              binary(func(a, b sql.Expression) sql.Expression { return sqlexpr.NewMatch(a, b, nil) }),
 		"Between": func(_ *sql.Context, args []sql.Expression) (sql.Expression, error) {
 			return expression.NewBetween(args[0], args[1], args[2]), nil
 		},
@@ -83,6 +82,13 @@ var operators = func() map[string]builder {
 			}
 			known[f.FunctionName()+"()"] = f.NewInstance
 		}
+	}
+	for collations := sql.NewCollationsIterator(); ; {
+		collation, ok := collations.Next()
+		if !ok {
+			break
+		}
+		known["Match "+collation.Name] = binary(func(a, b sql.Expression) sql.Expression { return sqlexpr.NewMatch(a, b, nil, collation.ID) })
 	}
 	known["case()"] = sqlexpr.Case
 	for name, build := range sqlexpr.Hidden() {
@@ -149,7 +155,7 @@ func describe(ctx *sql.Context, e sql.Expression, resolve Resolver, depth int) (
 	case expression.ArithmeticOp:
 		described.Op = strings.ToLower(e.Operator())
 	case *sqlexpr.Match:
-		if e.Escape != nil {
+		if described.Op += " " + e.Collation.Name(); e.Escape != nil {
 			if escape, ok := e.Escape.(*expression.Literal); !ok || escape.Value() != `\` {
 				return Expr{}, false
 			}
@@ -189,7 +195,7 @@ func (e Expr) build(ctx *sql.Context, t *schema.Table) (sql.Expression, error) {
 	case e.Op == opLiteral && e.Type == nil:
 		return expression.NewLiteral(nil, types.Null), nil
 	case e.Op == opLiteral:
-		return expression.NewLiteral(sqltype.Decode(*e.Type, *e.Value), sqltype.ToEngine(*e.Type)), nil
+		return sqlexpr.Constant(sqltype.Decode(*e.Type, *e.Value), sqltype.ToEngine(*e.Type)), nil
 	case operators[e.Op] == nil:
 		return nil, fault.New(fault.Unsupported, "this node has no operator %s", e.Op)
 	}

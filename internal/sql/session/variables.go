@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/data/sqlexpr"
 )
 
 const (
@@ -30,6 +32,9 @@ func (s *Session) ForNextTransaction(names []string) { s.statement.forNext = nam
 
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, typ sql.Type) error {
+	if text, ok := value.(sqlexpr.VariableText); ok {
+		value, typ = text.Text, text.Type
+	}
 	if s.statement.kind != Sets {
 		return s.BaseSession.SetUserVariable(ctx, name, value, typ)
 	}

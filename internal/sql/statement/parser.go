@@ -7,6 +7,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlexpr"
 )
 
 // Parser wraps another parser. Either hook may be nil.
@@ -34,6 +35,9 @@ func (p Parser) ParseWithOptions(
 	ctx context.Context, query string, delimiter rune, multi bool, options ast.ParserOptions,
 ) (stmt ast.Statement, parsed, remainder string, err error) {
 	if p.Read != nil {
+		if query, err = sqlexpr.Respell(query, options); err != nil {
+			return nil, "", "", err
+		}
 		text := sql.RemoveSpaceAndDelimiter(query, delimiter)
 		if stmt, end := p.Read(text, options); stmt != nil {
 			if !multi && end < len(text) {
@@ -48,13 +52,8 @@ func (p Parser) ParseWithOptions(
 
 // ParseOneWithOptions implements sql.Parser.
 func (p Parser) ParseOneWithOptions(ctx context.Context, query string, options ast.ParserOptions) (ast.Statement, int, error) {
-	if p.Read != nil {
-		if stmt, end := p.Read(query, options); stmt != nil {
-			return stmt, end, nil
-		}
-	}
-	stmt, end, err := p.Inner.ParseOneWithOptions(ctx, query, options)
-	return p.replace(stmt), end, err
+	stmt, _, rest, err := p.ParseWithOptions(ctx, query, ';', true, options)
+	return stmt, len(query) - len(rest), err
 }
 
 func (p Parser) replace(stmt ast.Statement) ast.Statement {

@@ -7,9 +7,6 @@ import (
 )
 
 func (b Builder) delete(ctx *sql.Context, n *plan.DeleteFrom, outer sql.Row) (sql.RowIter, error) {
-	if len(n.Returning) > 0 {
-		return nil, errReturning
-	}
 	var targets []*target
 	for _, node := range n.GetDeleteTargets() {
 		_, name := tableNamed(node, "")

@@ -122,5 +122,3 @@ func written(ctx *sql.Context, result types.OkResult) sql.RowIter {
 func countsFoundRows(ctx *sql.Context) bool {
 	return ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0
 }
-
-var errReturning = fault.NotSupported("RETURNING")

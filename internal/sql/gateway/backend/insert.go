@@ -49,9 +49,6 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 	if err != nil || !ours {
 		return nil, err
 	}
-	if len(n.Returning) > 0 {
-		return nil, errReturning
-	}
 	source := n.Source.(*plan.Project)
 	i := &insertion{plan: n}
 	if i.editor, err = t.editor(ctx, n.Ignore); err != nil {

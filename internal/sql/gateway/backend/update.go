@@ -139,9 +139,6 @@ type updated struct {
 }
 
 func (b Builder) update(ctx *sql.Context, n *plan.Update, outer sql.Row) (sql.RowIter, error) {
-	if len(n.Returning) > 0 {
-		return nil, errReturning
-	}
 	source, ok := n.Child.(*plan.UpdateSource)
 	if !ok {
 		return nil, fault.NotSupported("this form of UPDATE")

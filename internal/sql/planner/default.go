@@ -1,0 +1,58 @@
+package planner
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlexpr"
+)
+
+// namesDefault tells DEFAULT(column), which the engine would take for the default of the column that it is assigned to.
+func namesDefault(node ast.SQLNode) bool {
+	named, ok := node.(*ast.Default)
+	return ok && named.ColName != ""
+}
+
+func defaultedColumn(e *ast.Default) *ast.ColName {
+	return &ast.ColName{Name: ast.NewColIdent(e.ColName)}
+}
+
+// defaultOf binds the default of the column that a name stands for.
+func (b *binder) defaultOf(s *scope, name *ast.ColName) sql.Expression {
+	var c *column
+	for ; s != nil && c == nil; s = s.parent {
+		c = s.column(name)
+	}
+	switch {
+	case c == nil:
+		refuse(mysql.ERBadFieldError, "Unknown column '%s'", name.Name)
+	case c.source == nil || c.source.table == nil:
+		fail(fault.NotSupported("the DEFAULT of '%s', which is no stored column,", c.Name))
+	case c.Default != nil:
+		resolved := b.builder.ResolveSchemaDefaults(c.DatabaseSource, c.Source, sql.Schema{c.Copy()})
+		return sqlexpr.AsColumn(resolved[0].Default, c.Type, c.scale)
+	case c.AutoIncrement:
+		return expression.NewLiteral(c.Type.Zero(), c.Type)
+	case !c.Nullable:
+		refuse(mysql.ERNoDefaultForField, "Field '%s' doesn't have a default value", c.Name)
+	}
+	return expression.NewLiteral(nil, types.Null)
+}
+
+// withDefaults binds each DEFAULT(column) in a value of an INSERT, which can name nothing else of its table.
+func (b *binder) withDefaults(e *ast.Insert, value ast.Expr) ast.Expr {
+	if !sqlexpr.Contains(value, namesDefault) {
+		return value
+	}
+	_, s := b.open(&scope{}, targetOf(e), nil)
+	return substitute(value, func(part ast.Expr) ast.Expr {
+		if namesDefault(part) {
+			return built(b.defaultOf(s, defaultedColumn(part.(*ast.Default))))
+		}
+		return nil
+	})
+}
