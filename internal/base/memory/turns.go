@@ -34,6 +34,18 @@ var steps, proposals turns
 // So the store's share of the memory is what statements and jobs leave. It is never refused, since a log must be applied.
 func TakeTurn(bytes int) (done func()) { return steps.take(bytes) }
 
+// TakeTurnToRead is for a client's read, which holds no lock. Reads wait one behind another, or on a
+// busy machine their waits would run out together. The log waits for none of those that queue here.
+func TakeTurnToRead(bytes int) (done func()) { return steps.takeInLine(reads, bytes) }
+
+var reads = make(chan struct{}, 1)
+
+func (t *turns) takeInLine(line chan struct{}, bytes int) (done func()) {
+	line <- struct{}{}
+	defer func() { <-line }()
+	return t.take(bytes)
+}
+
 // TakeTurnToPropose is for a command that is kept until Raft has applied it.
 func TakeTurnToPropose(bytes int) (done func()) { return proposals.take(bytes) }
 

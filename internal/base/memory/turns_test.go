@@ -2,10 +2,12 @@ package memory
 
 import (
 	"runtime/debug"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,5 +28,25 @@ func TestTurnsAreTakenOnlyWhenMemoryIsShort(t *testing.T) {
 		require.Equal(t, longestTurn, waited(limit/2), "the first may be waiting for it")
 		time.AfterFunc(longestTurn/2, done)
 		require.Equal(t, longestTurn/2, waited(limit/2))
+	})
+}
+
+func TestReadsThatOutwaitTheirTurnDoNotRunAllAtOnce(t *testing.T) {
+	const limit, readers = 1 << 30, 10
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	synctest.Test(t, func(t *testing.T) {
+		var all turns
+		var group sync.WaitGroup
+		line := make(chan struct{}, 1)
+		for range readers {
+			group.Go(func() {
+				defer all.takeInLine(line, limit/2)()
+				all.Lock()
+				assert.Equal(t, limit/2, all.taken)
+				all.Unlock()
+				time.Sleep(longestTurn / 2)
+			})
+		}
+		group.Wait()
 	})
 }

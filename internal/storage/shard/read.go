@@ -247,7 +247,7 @@ func (c *Cursor) Memory() int64 { return c.iter.Runs().ReadMemory(c.read.Spans[0
 func (c *Cursor) TakeTurn() (done func()) {
 	const ordinary = 8 << 20
 	if need := c.Memory(); need > ordinary {
-		return memory.TakeTurn(int(need))
+		return memory.TakeTurnToRead(int(need))
 	}
 	return func() {}
 }

@@ -64,10 +64,10 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 			if err != nil {
 				return err
 			}
-			memory.TakeTurn(answerCopies * len(items[i].Value))()
-			if err := memory.CheckRow(len(items[i].Value)); err != nil {
+			if err := memory.CheckRow(len(items[i].Value)); err != nil { // before any wait, which would keep the row
 				return err
 			}
+			memory.TakeTurn(answerCopies * len(items[i].Value))()
 		}
 		return nil
 	}
