@@ -22,7 +22,7 @@ const (
 	dataFiles = "store/data/*.sst"
 	logFiles  = "store/raft/log/*.sst"
 	// Opening a store reads only the ends of a load's files.
-	inTheFooter, inTheMiddle = 0.999999, 0.5
+	atStart, inTheMiddle, inTheFooter = 0.01, 0.5, 0.999999
 	// A run's filters follow its pages. A conflict check reads them all, but a page only if they say that it may have a key.
 	inTheFilters = 0.9
 )
@@ -199,7 +199,7 @@ func TestStoresThatDoNotOpenAreRebuiltAfterEveryNodeHasStopped(t *testing.T) {
 			c := loaded(t, 3)
 			c.Kill("node-1", "node-2", "node-3")
 			for _, node := range damaged {
-				c.flip(c.files(node, dataFiles), inTheFooter)
+				c.flip(c.glob(node, manifestFiles), atStart)
 			}
 			c.Launch("node-1", "node-2", "node-3")
 			c.awaitRebuilt(3, damaged...)
@@ -214,7 +214,7 @@ func TestStoresThatDoNotOpenAreRebuiltAfterEveryNodeHasStopped(t *testing.T) {
 func TestAStoreThatDoesNotOpenIsRebuiltWhenItsNodeStartsLast(t *testing.T) {
 	c := loaded(t, 3)
 	c.Kill("node-1", "node-2", "node-3")
-	c.flip(c.files(1, dataFiles), inTheFooter)
+	c.flip(c.glob(1, manifestFiles), atStart)
 	c.Launch("node-2", "node-3")
 	c.awaitProblem(2, "waits for [node-1]")
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)

@@ -117,6 +117,7 @@ func (it *Iter) enter(prefix []byte) {
 		return
 	}
 	for _, lane := range lanes {
+		it.err = cmp.Or(it.err, lane.Err())
 		p := newPlace(lane, it.records, it.only)
 		p.denied, it.places = it.denied, append(it.places, p)
 	}

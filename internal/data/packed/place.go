@@ -40,7 +40,7 @@ var places = sync.Pool{New: func() any { return new(place) }}
 
 func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 	p := places.Get().(*place)
-	p.lane, p.records, p.only, p.run, p.err = lane, records, only, -1, nil
+	p.lane, p.records, p.only, p.run, p.err = lane, records, only, -1, lane.Err()
 	return p
 }
 

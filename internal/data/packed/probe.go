@@ -271,6 +271,9 @@ func (p *place) mayHave(key []byte, hash uint64) bool {
 // filter returns the run's filter for key, or nil if it has none, and the last key that this covers. Both are valid until a seek.
 // An empty filter denies nothing.
 func (p *place) filter(r *Run, key []byte) (filter, bound []byte) {
+	if p.err != nil {
+		return nil, r.Last
+	}
 	if p.target = r.id.appendKey(p.target[:0], kindFilter, key); p.records.SeekGE(p.target) {
 		if bound, ok := r.id.keyOf(p.records.Key(), kindFilter); ok {
 			if filter, p.err = p.records.ValueAndErr(); filter == nil {

@@ -62,6 +62,8 @@ type Run struct {
 	id runID
 	// stamp, unless 0, is the version that it was given after it was written.
 	stamp mvcc.Timestamp
+	// unreadable is set for one that only stands in for others.
+	unreadable error
 	// First and Last bound its keys, which lack their prefix.
 	First []byte `cbor:"1,keyasint"`
 	Last  []byte `cbor:"2,keyasint"`

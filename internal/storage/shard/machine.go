@@ -218,18 +218,6 @@ func (m *Machine) load(s *state) error {
 	})
 }
 
-func (m *Machine) loadRuns(s *state) error {
-	records, err := m.db.NewIter(dataSpan(s.id).packed().options())
-	if err != nil {
-		return err
-	}
-	runs, err := packed.Find(records)
-	if err = errors.Join(err, records.Close()); err == nil {
-		s.runs = packed.Runs{}.With(runs...)
-	}
-	return err
-}
-
 func (m *Machine) shard(id int) *state {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+func (m *Machine) loadRuns(s *state) error {
+	runs, err := m.findRuns(dataSpan(s.id))
+	if pebble.IsCorruptionError(err) {
+		runs, err = m.findRunsByIndex(s.id)
+	}
+	if err == nil {
+		s.runs = packed.Runs{}.With(runs...)
+	}
+	return err
+}
+
+func (m *Machine) findRuns(span Span) ([]*packed.Run, error) {
+	records, err := m.db.NewIter(span.packed().options())
+	if err != nil {
+		return nil, err
+	}
+	runs, err := packed.Find(records)
+	return runs, errors.Join(err, records.Close())
+}
+
+// findRunsByIndex confines damage to the indexes that it hides, so that the other tables can be read. It knows
+// indexes by the ends of files, and fails if the damage may hide one that lies wholly inside a file.
+func (m *Machine) findRunsByIndex(shard int) (all []*packed.Run, _ error) {
+	rest := dataSpan(shard)
+	prefixes, err := m.indexesAtFileEnds(rest)
+	if err != nil {
+		return nil, err
+	}
+	for _, prefix := range prefixes {
+		index := indexOf(prefix).span(shard)
+		between, err := m.findRuns(Span{rest.Lo, index.Lo})
+		if err != nil {
+			return nil, err
+		}
+		runs, err := m.findRuns(index)
+		if pebble.IsCorruptionError(err) {
+			runs = []*packed.Run{packed.Unreadable(prefix, err)}
+		} else if err != nil {
+			return nil, err
+		}
+		all, rest.Lo = slices.Concat(all, between, runs), index.Hi
+	}
+	last, err := m.findRuns(rest)
+	return append(all, last...), err
+}
+
+func (m *Machine) indexesAtFileEnds(span Span) (prefixes [][]byte, _ error) {
+	bounds := span.packed().stored()
+	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(bounds.Start, bounds.End))
+	for _, table := range slices.Concat(levels...) {
+		for _, end := range [][]byte{table.Smallest.UserKey, table.Largest.UserKey} {
+			stored, _ := mvcc.Decode(end)
+			if key, ok := bytes.CutPrefix(stored, packed.Area(nil)); ok && len(key) > codec.PrefixLen && bytes.HasPrefix(key, span.Lo) {
+				prefixes = append(prefixes, key[:codec.PrefixLen])
+			}
+		}
+	}
+	slices.SortFunc(prefixes, bytes.Compare)
+	return slices.CompactFunc(prefixes, bytes.Equal), err
+}
