@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
+	"runtime/debug"
 	"strconv"
 	"strings"
 
@@ -71,16 +74,33 @@ func (g *Gateway) describe(ctx *sql.Context, stmt Statement) (_ []*query.Field, 
 	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
 		return nil, fault.New(fault.Unsupported, "This command is not supported in the prepared statement protocol yet").WithCode(erCannotPrepare)
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Explain, *sqlparser.Show:
-		if err = sqlexpr.CorrectTree(stmt.Parsed); err == nil && planner.Plans(stmt.Parsed) {
-			node, err = g.planner.Plan(ctx, stmt.Parsed, nil)
-		} else if err == nil {
-			node, _, err = planbuilder.New(ctx, g.engine.Analyzer.Catalog, nil).BindOnly(stmt.Parsed, stmt.Text, nil)
-		}
+		node, err = g.planUnbound(ctx, stmt)
 	}
 	if err != nil || node == nil || stmt.is(session.Writes) || types.IsOkResultSchema(node.Schema(ctx)) {
 		return nil, err
 	}
 	return fieldsOf(ctx, node.Schema(ctx)), nil
+}
+
+// planUnbound plans under grants no older than the snapshot. A panic of the engine's fails the prepare, and not the connection.
+func (g *Gateway) planUnbound(ctx *sql.Context, stmt Statement) (node sql.Node, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("prepare panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("internal error: %v", cause)
+		}
+	}()
+	view, err := session.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(g.admin.CatchUp(ctx, view), sqlexpr.CorrectTree(stmt.Parsed)); err != nil {
+		return nil, err
+	} else if planner.Plans(stmt.Parsed) {
+		return g.planner.Plan(ctx, stmt.Parsed, nil)
+	}
+	node, _, err = planbuilder.New(ctx, g.engine.Analyzer.Catalog, nil).BindOnly(stmt.Parsed, stmt.Text, nil)
+	return node, err
 }
 
 // countPlaceholders refuses those that the parser would misnumber: it starts again from 1 in each /*! comment.
