@@ -71,3 +71,18 @@ func TestEveryKindOfLockingReadIsChecked(t *testing.T) {
 		require.EqualValues(t, 1213, code, steps)
 	}
 }
+
+func TestLoserUnderReadCommittedGetsAConflict(t *testing.T) {
+	c := connect(t, numbers, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0), (2, 0)",
+		"SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED")
+	rival := c.on(2)
+	for take, code := range map[string]uint16{
+		"SELECT n FROM counter WHERE id = 1 FOR UPDATE": 1213, "UPDATE counter SET n = n + 1 WHERE id = 1": 1213,
+		"UPDATE counter SET n = n + 1 WHERE id = 2": 1062,
+	} {
+		c.do("DELETE FROM n", "BEGIN", take)
+		rival.do("BEGIN", "UPDATE counter SET n = n + 1 WHERE id = 1", "INSERT INTO n VALUES (1)", "COMMIT")
+		c.fails(code, "INSERT INTO n VALUES (1)")
+		c.do("COMMIT")
+	}
+}

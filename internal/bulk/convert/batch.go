@@ -157,3 +157,6 @@ func (c *Converter) findCheckedColumns() {
 	slices.Sort(c.checkedColumns)
 	c.checkedColumns = slices.Compact(c.checkedColumns)
 }
+
+// Judges reports whether CheckBatch reads a column.
+func (c *Converter) Judges(position int) bool { return slices.Contains(c.checkedColumns, position) }

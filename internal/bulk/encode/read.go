@@ -132,12 +132,7 @@ func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
 		}
 	}
 	fill(bad)
-	r.giveAutoIDs(bad)
-	r.giveRowIDs(len(bad))
-	r.converter.CheckBatch(r.vectors, bad)
-	if r.table.MayBeTooLarge(r.vectors) {
-		r.checkSizes(bad)
-	}
+	r.judge(bad)
 	var refused []int
 	for i, line := range lines {
 		if bad[i] == nil {
@@ -223,25 +218,6 @@ func (r *rows) giveRowIDs(n int) {
 	for i := range v.Ints {
 		v.Ints[i] = int64(uint64(r.assignment.ID)<<rowBits | (r.result.Rows.Count + uint64(len(r.places)+i)))
 	}
-}
-
-// giveAutoIDs takes the ids that rows leave open from the task's block, in order.
-func (r *rows) giveAutoIDs(bad []*convert.BadValue) {
-	if r.auto < 0 {
-		return
-	}
-	v, unsigned := &r.vectors[r.auto], r.recipe.Table.Columns[r.auto].Type.Unsigned
-	for i, id := range v.Ints {
-		switch {
-		case bad[i] != nil:
-		case v.IsNull(i):
-			v.Ints[i] = int64(r.assignment.FirstID + r.result.NeedIDs)
-			r.result.NeedIDs++
-		case id > 0 || unsigned:
-			r.result.MaxID = max(r.result.MaxID, uint64(id))
-		}
-	}
-	v.Nulls = v.Nulls[:0]
 }
 
 func (r *rows) BadRow(piece int, line int64, column, cause string) error {

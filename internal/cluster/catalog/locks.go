@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"context"
+	"time"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 )
@@ -10,20 +13,45 @@ import (
 // LockHolder is the connection that holds a named lock, or the zero value.
 type LockHolder = fence.LockHolder
 
-// TakeLock takes a named lock for one of this node's connections, if it is free. The token must be new.
-func (c *Catalog) TakeLock(ctx context.Context, name string, connection uint32, token string) (bool, error) {
-	me := LockHolder{Lease: c.lease(), Connection: connection, Token: token}
-	taken, err := result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.TakeLock(tx, name, me), nil })
-	if err != nil { // only the reply may have been lost
-		c.eventually(releaseLock(name, token))
+// LockRequest is one GET_LOCK.
+type LockRequest = fence.LockRequest
+
+// lockPoll is how often a connection that waits for a named lock asks for it.
+const lockPoll = 200 * time.Millisecond
+
+// TakeLock takes a named lock for one of this node's connections. It waits for some seconds, or for ever if they are negative.
+func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32, seconds float64) (bool, error) {
+	me := LockHolder{Lease: c.lease(), Connection: connection, Token: r.Token}
+	holding := r.Holding
+	r.Holding = nil // most requests never wait
+	withdraw := func(tx *kv.Tx) error {
+		fence.EndWait(tx, r)
+		return releaseLock(r.Name, r.Token)(tx) // after an error, only the reply may have been lost
 	}
-	return taken, err
+	for started := time.Now(); ; {
+		taken, err := result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.AwaitLock(tx, r, me) })
+		if err == nil && !taken && (seconds < 0 || time.Since(started).Seconds() < seconds) {
+			if r.Holding = holding; wait.Sleep(ctx, lockPoll) {
+				continue
+			}
+			err = ctx.Err()
+		}
+		if fault.Is(err, fault.Unavailable) {
+			c.eventually(withdraw)
+		} else if err != nil || !taken && len(r.Holding) > 0 {
+			c.soon(withdraw)
+		}
+		return taken, err
+	}
 }
 
-// ReleaseLock frees a named lock now or, if the metas are away, once they are back.
-func (c *Catalog) ReleaseLock(name, token string) {
-	if c.update(c.life, releaseLock(name, token)) != nil {
-		c.eventually(releaseLock(name, token))
+// ReleaseLock frees a named lock.
+func (c *Catalog) ReleaseLock(name, token string) { c.soon(releaseLock(name, token)) }
+
+// soon makes a transition now or, if the metas are away, once they are back.
+func (c *Catalog) soon(transition func(*kv.Tx) error) {
+	if c.update(c.life, transition) != nil {
+		c.eventually(transition)
 	}
 }
 

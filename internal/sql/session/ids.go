@@ -1,9 +1,11 @@
 package session
 
 import (
+	"context"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 )
 
@@ -20,12 +22,15 @@ type reservation struct {
 
 // ReserveIDs returns the first of the values. The try that follows a blind one gets
 // the same again, so an INSERT that meets a duplicate uses up no more than in MySQL.
-func ReserveIDs(ctx *sql.Context, request IDRequest, from *catalog.Catalog) (uint64, error) {
+func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 	s := Of(ctx)
 	if !s.statement.blind && len(s.ids) > 0 && s.ids[0].IDRequest == request {
 		first := s.ids[0].first
 		s.ids = s.ids[1:]
 		return first, nil
+	}
+	if s.statement.blind && request.Above > 0 {
+		return 0, fault.New(fault.Conflict, "a blind try cannot tell whether the row with the id %d is a duplicate", request.Above)
 	}
 	t, err := Txn(ctx)
 	if err == nil {
@@ -34,9 +39,27 @@ func ReserveIDs(ctx *sql.Context, request IDRequest, from *catalog.Catalog) (uin
 	if err != nil {
 		return 0, err
 	}
-	first, err := from.ReserveAutoIncrement(ctx, request.Table, request.Count, request.Above)
+	first, err := s.catalog.ReserveAutoIncrement(ctx, request.Table, request.Count, request.Above)
 	if err == nil && s.statement.blind {
 		s.ids = append(s.ids, reservation{request, first})
 	}
 	return first, err
+}
+
+// RaiseIDs has a table's later AUTO_INCREMENT values pass that of a row which the statement has accepted.
+// A blind try knows that only when it commits.
+func RaiseIDs(ctx *sql.Context, table *schema.Table, id uint64) error {
+	if id == 0 {
+		return nil
+	}
+	s := Of(ctx)
+	raise := func(ctx context.Context) error {
+		_, err := s.catalog.ReserveAutoIncrement(ctx, table, 0, id)
+		return err
+	}
+	if !s.statement.blind {
+		return raise(ctx)
+	}
+	s.txn.BeforeDecision(raise)
+	return nil
 }

@@ -5,21 +5,17 @@ import (
 	"crypto/rand"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/sqlexpr"
 )
 
 const (
-	// lockPoll is how often a connection that waits for a named lock asks for it.
-	lockPoll    = 200 * time.Millisecond
 	maxLockName = 64
 	erLockName  = 3057
 )
@@ -30,8 +26,8 @@ type namedLock struct {
 	times int
 }
 
-// LockFunctions returns GET_LOCK and its kin.
-func LockFunctions() []sql.Function {
+// Functions returns those that change the session: GET_LOCK and its kin, and LAST_INSERT_ID.
+func Functions() []sql.Function {
 	named := func(name string, arity int, run func(s *Session, ctx *sql.Context, name string, rest []any) (any, error)) sql.Function {
 		return sqlexpr.Command(name, arity, func(ctx *sql.Context, values []any) (any, error) {
 			lock, err := types.ConvertToString(ctx, values[0], types.LongText, nil)
@@ -48,6 +44,7 @@ func LockFunctions() []sql.Function {
 		})
 	}
 	return []sql.Function{
+		sql.FunctionN{Name: "last_insert_id", Fn: newLastInsertID},
 		named("get_lock", 2, (*Session).getLock),
 		named("release_lock", 1, (*Session).releaseLock),
 		holder("is_free_lock", func(h catalog.LockHolder) any { return bit(h.Token == "") }),
@@ -80,19 +77,15 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 	if err != nil {
 		return nil, err
 	}
-	seconds, token := converted.(float64), rand.Text()
-	for started := time.Now(); ; {
-		taken, err := s.catalog.TakeLock(ctx, name, s.ID(), token)
-		if taken {
-			s.locks[name], s.taken = &namedLock{token: token, times: 1}, append(s.taken, name)
-		}
-		if taken || err != nil || seconds >= 0 && time.Since(started).Seconds() >= seconds {
-			return bit(taken), err
-		}
-		if !wait.Sleep(ctx, lockPoll) {
-			return nil, ctx.Err()
-		}
+	request := catalog.LockRequest{Name: name, Token: rand.Text(), Holding: map[string]string{}}
+	for name, held := range s.locks {
+		request.Holding[name] = held.token
 	}
+	taken, err := s.catalog.TakeLock(ctx, request, s.ID(), converted.(float64))
+	if taken {
+		s.locks[name], s.taken = &namedLock{token: request.Token, times: 1}, append(s.taken, name)
+	}
+	return bit(taken), err
 }
 
 func (s *Session) releaseLock(ctx *sql.Context, name string, _ []any) (any, error) {

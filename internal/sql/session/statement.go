@@ -1,8 +1,6 @@
 package session
 
 import (
-	"cmp"
-
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
@@ -30,6 +28,8 @@ type statement struct {
 	locals  map[any]any
 	// insertID is the first AUTO_INCREMENT value that the statement made up and stored, or 0.
 	insertID uint64
+	// setInsertID is set by LAST_INSERT_ID(value).
+	setInsertID bool
 	// view stands for the snapshot of a statement that commits first, and may then wait for hours.
 	view *catalog.View
 	// assignments are a SET's, and forNext names those that are for the next transaction alone.
@@ -98,12 +98,6 @@ func (s *Session) NoteFirstRow(key []byte) { s.firstRow = key }
 // FirstRow is what NoteFirstRow was given, or nil. It outlasts the statement's end.
 func (s *Session) FirstRow() []byte { return s.firstRow }
 
-// NoteInsertID records that the statement has stored a row under a value that it made up.
-func (s *Session) NoteInsertID(id uint64) { s.statement.insertID = cmp.Or(s.statement.insertID, id) }
-
-// InsertID is the first value that NoteInsertID was given, or 0.
-func (s *Session) InsertID() uint64 { return s.statement.insertID }
-
 // Reader returns the transaction as it was when the statement began. A statement
 // reads through it, so that it never meets the rows that it writes.
 func Reader(ctx *sql.Context) (*txn.Txn, error) {
@@ -128,6 +122,12 @@ func FinishStatement(ctx *sql.Context, err error) error {
 	}
 	err, s.locked = sql.UnwrapError(err), s.locked || ended.locked
 
+	// Under READ COMMITTED, the row of a rival that has beaten this transaction shows as a duplicate.
+	if fault.Is(err, fault.Duplicate) && s.txn != nil && s.txn.Moving {
+		if lost := s.txn.CheckStanding(ctx); Conflicts(lost) {
+			err = lost
+		}
+	}
 	s.conclude(&ended, err)
 	switch {
 	case err != nil:

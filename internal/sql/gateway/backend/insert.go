@@ -28,10 +28,15 @@ type insertion struct {
 	onDuplicate assignments
 	selects     bool
 	batch       []newRow
+	// unread counts the rows of VALUES that have yet to join a batch.
+	unread int
+	ids    idSupply
+	// idAssigner refuses a generated value that its column cannot hold, even under IGNORE.
+	idAssigner assigner
 
 	affected int
-	// changed is set once a row has been added or changed, and met once ON DUPLICATE KEY UPDATE has run.
-	changed, met bool
+	// changed is set once a row has been added or changed.
+	changed bool
 	// lastID is in the AUTO_INCREMENT column of the last row that the statement dealt with.
 	lastID uint64
 }
@@ -40,7 +45,7 @@ type newRow struct {
 	values []codec.Value
 	// source is the row as a SELECT gave it, if ON DUPLICATE KEY UPDATE may read that.
 	source    sql.Row
-	generated bool // its AUTO_INCREMENT value was made up
+	generated bool // its AUTO_INCREMENT value is made up
 }
 
 func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sql.RowIter, error) {
@@ -61,14 +66,20 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		if auto, ok := e.(*expression.AutoIncrement); ok {
 			e = auto.Child
 		}
+		if t.schema.Schema[ordinal].AutoIncrement {
+			i.idAssigner = t.assigner(ordinal, false)
+		}
 		i.projections, i.assigners = append(i.projections, e), append(i.assigners, t.assigner(ordinal, n.Ignore))
 	}
 	if n.OnDupExprs.HasUpdates() {
 		for _, e := range n.OnDupExprs.ExplicitUpdateExprs() {
 			i.onDuplicate = append(i.onDuplicate, i.assignment(e.(*expression.SetField)))
 		}
-		_, listed := source.Child.(*plan.Values)
-		i.selects = !listed
+	}
+	if listed, ok := source.Child.(*plan.Values); ok {
+		i.unread = len(listed.ExpressionTuples)
+	} else {
+		i.selects = i.onDuplicate != nil
 	}
 	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) error { return i.take(ctx, row) }, func(bool) error { return i.flush(ctx) })
 	return written(ctx, types.OkResult{RowsAffected: uint64(i.affected), InsertID: i.insertID(ctx)}), err
@@ -76,16 +87,11 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 
 // insertID is what MySQL tells the client.
 func (i *insertion) insertID(ctx *sql.Context) uint64 {
-	switch generated := session.Of(ctx).InsertID(); {
-	case generated != 0:
-		return generated
-	case i.met && i.onDuplicate.setsInsertID(ctx):
-		return uint64(ctx.GetLastQueryInfo().LastInsertId.Load())
-	case i.changed:
+	id, ok := session.Of(ctx).InsertID()
+	if !ok && i.changed {
 		return i.lastID
-	default:
-		return 0
 	}
+	return id
 }
 
 func (i *insertion) take(ctx *sql.Context, source sql.Row) error {
@@ -110,9 +116,12 @@ func (i *insertion) take(ctx *sql.Context, source sql.Row) error {
 	if i.selects {
 		added.source = slices.Clone(source)
 	}
-	added.values, err = i.encodeRow(ctx, row)
-	i.batch = append(i.batch, added)
-	return err
+	if added.values, err = i.encodeRow(ctx, row); err != nil {
+		return err
+	}
+	added.generated = i.wantsID(ctx, added.values)
+	i.batch, i.unread = append(i.batch, added), max(i.unread-1, 0)
+	return nil
 }
 
 // implicitDefault is for a NOT NULL column without a default that the statement leaves out.
@@ -126,39 +135,48 @@ func (i *insertion) implicitDefault(ctx *sql.Context, position int) (any, error)
 }
 
 func (i *insertion) flush(ctx *sql.Context) error {
-	if err := i.number(ctx); err != nil {
-		return err
-	}
-	rows := make([][]codec.Value, len(i.batch))
-	for n, row := range i.batch {
-		if position, keyless := i.stored.RowIDColumn(); keyless {
+	if position, keyless := i.stored.RowIDColumn(); keyless {
+		for _, row := range i.batch {
 			row.values[position] = codec.RowID(uint64(i.writer.Txn.Snapshot(i.stored).At), i.provider.rowIDs.Add(1))
 		}
-		rows[n] = row.values
 	}
-	if err := i.writer.Expect(ctx, rows); err != nil {
-		return err
-	}
-	for _, row := range i.batch {
+	expected := 0 // how many rows' keys have been read ahead
+	for n, row := range i.batch {
+		if ok, err := i.check(ctx, row.values); err != nil {
+			return err
+		} else if !ok {
+			i.noteID(row.values)
+			continue
+		}
+		if row.generated {
+			if err := i.number(ctx, i.batch[n:]); err != nil {
+				return err
+			}
+		}
+		if n >= expected {
+			ahead := i.foresee(i.batch[n:])
+			if err := i.writer.Expect(ctx, ahead); err != nil {
+				return err
+			}
+			expected = n + len(ahead)
+		}
 		if err := i.add(ctx, row); err != nil {
 			return err
 		}
 	}
 	i.batch = nil
-	return nil
+	return session.RaiseIDs(ctx, i.stored, i.ids.above)
 }
 
 func (i *insertion) add(ctx *sql.Context, row newRow) error {
 	i.noteID(row.values)
-	if ok, err := i.check(ctx, row.values); !ok {
-		return err
-	}
 	for {
 		err := i.change(ctx, nil, row.values)
 		duplicate, taken := errors.AsType[*table.Duplicate](err)
 		switch {
 		case !taken:
-			if i.affected, i.changed = i.affected+1, true; row.generated {
+			i.noteStored(row.values)
+			if i.affected++; row.generated {
 				session.Of(ctx).NoteInsertID(i.lastID)
 			}
 			return err
@@ -191,59 +209,17 @@ func (i *insertion) updateInstead(ctx *sql.Context, existing []codec.Value, row 
 	if err != nil {
 		return err
 	}
-	i.met = true
 	i.noteID(existing)
 	after, err := i.assign(ctx, existing, i.onDuplicate, values)
 	if after != nil {
-		i.affected, i.changed = i.affected+2, true
+		i.affected += 2
+		if position, ok := i.stored.AutoIncrementColumn(); ok && after[position].Int != existing[position].Int {
+			i.noteStored(after)
+		}
+		i.changed = true
 		i.noteID(after)
 	} else if countsFoundRows(ctx) {
 		i.affected++
 	}
 	return err
-}
-
-// number fills in AUTO_INCREMENT values. Each passes all that come before it, given ones too.
-func (i *insertion) number(ctx *sql.Context) error {
-	position, ok := i.stored.AutoIncrementColumn()
-	if !ok {
-		return nil
-	}
-	column, keepZero := i.assigner(slices.Index(i.stored.Visible, position), false), sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero)
-	var above uint64
-	var waiting []*newRow
-	reserve := func() error {
-		first, err := i.reserveIDs(ctx, uint64(len(waiting)), above)
-		for n := 0; err == nil && n < len(waiting); n++ {
-			_, err = column.assign(ctx, first+uint64(n))
-			waiting[n].values[position], waiting[n].generated = codec.Value{Int: int64(first) + int64(n)}, true
-		}
-		above, waiting = 0, nil
-		return err
-	}
-	for n := range i.batch {
-		given := i.batch[n].values[position]
-		if given.Null || (given.Int == 0 && !keepZero) {
-			waiting = append(waiting, &i.batch[n])
-			continue
-		}
-		if len(waiting) > 0 {
-			if err := reserve(); err != nil {
-				return err
-			}
-		}
-		above = max(above, i.idOf(position, given))
-	}
-	if len(waiting) == 0 && above == 0 {
-		return nil
-	}
-	return reserve()
-}
-
-// idOf returns the AUTO_INCREMENT value that later ones must pass.
-func (t *Table) idOf(position int, v codec.Value) uint64 {
-	if v.Null || (v.Int < 0 && !t.stored.Columns[position].Type.Unsigned) {
-		return 0
-	}
-	return uint64(v.Int)
 }

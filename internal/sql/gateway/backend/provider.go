@@ -40,7 +40,7 @@ func NewProvider(c *catalog.Catalog, nodes pushdown.Client) *Provider {
 	functions["load_file"] = sql.FunctionN{Name: "load_file", Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 		return nil, fault.NotSupported("LOAD_FILE")
 	}}
-	for _, f := range session.LockFunctions() {
+	for _, f := range session.Functions() {
 		functions[f.FunctionName()] = f
 	}
 	return &Provider{catalog: c, pushdown: nodes, functions: functions, layouts: map[schema.TableID]*layout{}}

@@ -80,7 +80,7 @@ func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error
 
 // reserveIDs returns the first of count AUTO_INCREMENT values, all greater than above.
 func (t *Table) reserveIDs(ctx *sql.Context, count, above uint64) (uint64, error) {
-	return session.ReserveIDs(ctx, session.IDRequest{Table: t.stored, Count: count, Above: above}, t.provider.catalog)
+	return session.ReserveIDs(ctx, session.IDRequest{Table: t.stored, Count: count, Above: above})
 }
 
 // PeekNextAutoIncrementValue implements sql.AutoIncrementTable.

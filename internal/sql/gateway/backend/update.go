@@ -10,7 +10,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -55,16 +54,6 @@ func (all assignments) evaluate(ctx *sql.Context, row, columns sql.Row) (values 
 	return values, nil
 }
 
-// setsInsertID reports whether any calls LAST_INSERT_ID(value).
-func (all assignments) setsInsertID(ctx *sql.Context) bool {
-	return slices.ContainsFunc(all, func(a assignment) bool {
-		return transform.InspectExpr(ctx, a.value, func(_ *sql.Context, e sql.Expression) bool {
-			_, calls := e.(*function.LastInsertId)
-			return calls && len(e.Children()) > 0
-		})
-	})
-}
-
 // assign stores the values of assignments in a row, and returns the row if that changed it.
 func (e *editor) assign(ctx *sql.Context, before []codec.Value, all assignments, values sql.Row) (after []codec.Value, err error) {
 	after = slices.Clone(before)
@@ -100,7 +89,7 @@ func (e *editor) replace(ctx *sql.Context, before, after []codec.Value, all assi
 		return false, e.warnIfIgnored(ctx, duplicateEntry(duplicate))
 	}
 	if position, ok := e.stored.AutoIncrementColumn(); err == nil && ok && after[position].Int != before[position].Int {
-		_, err = e.reserveIDs(ctx, 0, e.idOf(position, after[position]))
+		err = session.RaiseIDs(ctx, e.stored, e.idOf(position, after[position]))
 	}
 	return err == nil, err
 }
@@ -170,10 +159,9 @@ func (b Builder) update(ctx *sql.Context, n *plan.Update, outer sql.Row) (sql.Ro
 func resultOf(ctx *sql.Context, targets []*updated) (result types.OkResult) {
 	var info plan.UpdateInfo
 	for _, u := range targets {
-		if info.Matched, info.Updated = info.Matched+u.found, info.Updated+u.changed; u.found > 0 && u.setsInsertID(ctx) {
-			result.InsertID = uint64(ctx.GetLastQueryInfo().LastInsertId.Load())
-		}
+		info.Matched, info.Updated = info.Matched+u.found, info.Updated+u.changed
 	}
+	result.InsertID, _ = session.Of(ctx).InsertID()
 	ctx.GetLastQueryInfo().FoundRows.Store(int64(info.Matched))
 	if result.Info, result.RowsAffected = info, uint64(info.Updated); countsFoundRows(ctx) {
 		result.RowsAffected = uint64(info.Matched)

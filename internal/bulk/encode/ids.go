@@ -1,0 +1,52 @@
+package encode
+
+import (
+	"slices"
+
+	"bulkhead/internal/bulk/convert"
+)
+
+// judge gives rows their ids, and finds those that break a rule. Only one that doesn't raises the table's counter.
+func (r *rows) judge(bad []*convert.BadValue) {
+	generated := r.giveAutoIDs(bad)
+	r.giveRowIDs(len(bad))
+	var unjudged []int
+	if r.assignment.FirstID == 0 && r.converter.Judges(r.auto) { // the task only counts these rows, and runs again with their ids
+		unjudged = generated
+	}
+	for _, i := range unjudged {
+		bad[i] = new(convert.BadValue)
+	}
+	r.converter.CheckBatch(r.vectors, bad)
+	for _, i := range unjudged {
+		bad[i] = nil
+	}
+	if r.table.MayBeTooLarge(r.vectors) {
+		r.checkSizes(bad)
+	}
+	if r.auto < 0 {
+		return
+	}
+	unsigned := r.recipe.Table.Columns[r.auto].Type.Unsigned
+	for i, id := range r.vectors[r.auto].Ints {
+		if _, made := slices.BinarySearch(generated, i); !made && bad[i] == nil && (id > 0 || unsigned) {
+			r.result.MaxID = max(r.result.MaxID, uint64(id))
+		}
+	}
+}
+
+// giveAutoIDs takes the ids that rows leave open from the task's block, in order, and lists those rows.
+func (r *rows) giveAutoIDs(bad []*convert.BadValue) (generated []int) {
+	if r.auto < 0 {
+		return nil
+	}
+	v := &r.vectors[r.auto]
+	for i := range v.Ints {
+		if bad[i] == nil && v.IsNull(i) {
+			v.Ints[i], generated = int64(r.assignment.FirstID+r.result.NeedIDs), append(generated, i)
+			r.result.NeedIDs++
+		}
+	}
+	v.Nulls = v.Nulls[:0]
+	return generated
+}
