@@ -3,6 +3,7 @@ package sql_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,14 +42,29 @@ func TestSkippedRowPassesItsIDOn(t *testing.T) {
 
 func TestLongInsertGetsConsecutiveIDs(t *testing.T) {
 	c := connect(t, numbered)
-	var rows strings.Builder
-	for n := range 3000 {
-		fmt.Fprintf(&rows, "(NULL, %d, 1), ", n)
+	rows := make([]string, 3000)
+	for n := range rows {
+		rows[n] = fmt.Sprintf("(%d)", n)
 	}
-	resume := c.heldAt("INSERT INTO t VALUES " + rows.String() + "(NULL, 3000, 1 + %s)")
-	c.on(2).do("INSERT INTO t (kg) VALUES (1)")
-	require.Zero(t, resume())
-	c.gives("3001", "SELECT COUNT(*) FROM t WHERE id = LAST_INSERT_ID() + u")
+	other, stop := c.on(2), make(chan struct{})
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer close(stop)
+	beside.Go(func() {
+		for {
+			select {
+			case <-stop:
+				return
+			default:
+				other.attempt("INSERT INTO t VALUES ()")
+			}
+		}
+	})
+	for range 5 {
+		c.do("BEGIN", "INSERT INTO t (u) VALUES "+strings.Join(rows, ","))
+		c.gives("3000", "SELECT COUNT(*) FROM t WHERE id = LAST_INSERT_ID() + u")
+		c.do("ROLLBACK")
+	}
 }
 
 func TestInsertIDByEveryName(t *testing.T) {
