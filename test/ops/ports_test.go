@@ -51,7 +51,7 @@ func answer(t *testing.T, addr string, config *tls.Config) string {
 	require.NoError(t, conn.SetDeadline(time.Now().Add(10*time.Second)))
 	if config != nil {
 		config = config.Clone()
-		config.NextProtos = []string{"bulkhead/3", "http/1.1"} // or a port would hang up for the protocol alone
+		config.NextProtos = []string{"bulkhead/4", "http/1.1"} // or a port would hang up for the protocol alone
 		conn = tls.Client(conn, config)
 	}
 	if _, err := io.WriteString(conn, "GET /version HTTP/1.0\r\n\r\n"); err != nil {

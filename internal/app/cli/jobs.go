@@ -35,7 +35,11 @@ func jobsCommand() *cobra.Command {
 		case *cancel:
 			return c.cancel(id, true)
 		case *badRows:
-			return c.query(c.db, fmt.Sprintf("SHOW IMPORT ERRORS %d", id))
+			result, err := sqlclient.Repeat(c.Context(), c.db, fmt.Sprintf("SHOW IMPORT ERRORS %d", id))
+			if err != nil {
+				return err
+			}
+			return c.printResult(result)
 		}
 		job, err := sqlclient.Show(c.Context(), c.db, id)
 		if err != nil {
@@ -52,7 +56,7 @@ func jobsCommand() *cobra.Command {
 }
 
 func (c client) listJobs() error {
-	jobs, err := sqlclient.Jobs(c.Context(), c.db, "SHOW IMPORT JOBS")
+	jobs, err := sqlclient.AllJobs(c.Context(), c.db)
 	if err != nil {
 		return err
 	}

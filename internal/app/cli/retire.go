@@ -36,7 +36,7 @@ func giveUpCommand() *cobra.Command {
 	}, "Its shards stop waiting for it, and it can never join again under its name. "+
 		"If another replica of those shards has lost its disk or gone back to an old copy, confirmed writes may be lost.")
 	return clientCommand(cmd, func(c client, args []string) error {
-		if err := sqlclient.Exec(c.Context(), c.db, "GIVE UP NODE ?", args[0]); err != nil {
+		if _, err := sqlclient.Repeat(c.Context(), c.db, "GIVE UP NODE ?", args[0]); err != nil {
 			return err
 		}
 		c.PrintErrf("%s is given up.\n", plain(args[0]))
@@ -89,7 +89,7 @@ func drainCommand() *cobra.Command {
 	}
 	wait := cmd.Flags().Duration("wait", 24*time.Hour, "how long to wait for the replicas to move; they go on moving afterwards")
 	return clientCommand(cmd, func(c client, args []string) error {
-		if err := sqlclient.Exec(c.Context(), c.db, "DRAIN NODE ?", args[0]); err != nil {
+		if _, err := sqlclient.Repeat(c.Context(), c.db, "DRAIN NODE ?", args[0]); err != nil {
 			return err
 		}
 		var node health.Node

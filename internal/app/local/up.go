@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,19 +41,22 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A member that was killed a moment ago may look alive on the first round.
-	for round := range 2 {
+	// A member that is stopping, or was killed a moment ago, looks alive at first.
+	var started []*Member
+	for awaited := false; ; {
 		if err := c.checkPorts(ctx); err != nil {
 			return c, err
 		}
-		started, err := c.Start(c.Members...)
+		fresh, err := c.Start(c.Members...)
 		if err != nil {
 			return c, err
+		} else if awaited && len(fresh) == 0 {
+			break
 		}
-		if round == 0 || len(started) > 0 {
-			if err := c.Await(ctx, started...); err != nil {
-				return c, err
-			}
+		started = append(started, fresh...)
+		err = c.await(ctx, started, c.Members)
+		if awaited = err == nil; !awaited && !errors.Is(err, errMemberLeft) {
+			return c, err
 		}
 	}
 	c.Founded = true
@@ -103,6 +107,14 @@ func lockFolder(ctx context.Context, dir string) (*flock.Flock, error) {
 // Await waits until SQL answers on each node among started, and on some node
 // in any case. It fails if one of started ends meanwhile.
 func (c *Cluster) Await(ctx context.Context, started ...*Member) error {
+	return c.await(ctx, started, nil)
+}
+
+var errMemberLeft = errors.New("a member has ended")
+
+// await also ends, with errMemberLeft, if one of the others that it is to watch is not running.
+func (c *Cluster) await(ctx context.Context, started, watched []*Member) error {
+	watched = slices.DeleteFunc(slices.Clone(watched), func(m *Member) bool { return m.Retired || slices.Contains(started, m) })
 	limit := 2*time.Minute + time.Duration(len(c.Members))*200*time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -113,6 +125,11 @@ func (c *Cluster) Await(ctx context.Context, started ...*Member) error {
 			for _, m := range started {
 				if m.hasExited() {
 					return false, fmt.Errorf("%s ended while starting; the end of %s:\n%s", m.Name, c.LogFile(m), c.LogTail(m, 5))
+				}
+			}
+			for _, m := range watched {
+				if pid, err := c.Running(m); err == nil && pid == 0 {
+					return false, errMemberLeft
 				}
 			}
 			last = c.ping(ctx, nodes[turn%len(nodes)])

@@ -10,6 +10,8 @@ import (
 	"bulkhead/internal/base/fault"
 )
 
+const erSpecificAccessDenied = 1227
+
 var kindOfCode = map[uint16]fault.Kind{
 	1062: fault.Duplicate,
 	1205: fault.LockWait,

@@ -21,7 +21,7 @@ func Status(ctx context.Context, db *sql.DB) (report health.Report, err error) {
 
 // Check runs CHECK TABLE. It returns the rows, and an error unless the last one says OK.
 func Check(ctx context.Context, db *sql.DB, table string) (Result, error) {
-	result, err := Query(ctx, db, "CHECK TABLE "+QuoteName(table))
+	result, err := Repeat(ctx, db, "CHECK TABLE "+QuoteName(table))
 	if rows := result.Rows; err == nil && (len(rows) == 0 || rows[len(rows)-1]["Msg_text"] != "OK") {
 		err = fault.New(fault.Corrupt, "%s failed its check", table)
 	}

@@ -21,6 +21,7 @@ const (
 	attemptLimit = 15 * time.Second
 	// outageLimit is how long a client waits for the cluster to come back.
 	outageLimit = 2 * time.Minute
+	retryPause  = 250 * time.Millisecond
 )
 
 // Job is a row of SHOW IMPORT JOBS.
@@ -98,7 +99,15 @@ func (j Job) Err() error {
 
 // Jobs runs a statement that returns jobs' rows.
 func Jobs(ctx context.Context, db *sql.DB, statement string, args ...any) ([]Job, error) {
-	result, err := Query(ctx, db, statement, args...)
+	return jobsOf(Query(ctx, db, statement, args...))
+}
+
+// AllJobs lists those that the user may see.
+func AllJobs(ctx context.Context, db *sql.DB) ([]Job, error) {
+	return jobsOf(Repeat(ctx, db, "SHOW IMPORT JOBS"))
+}
+
+func jobsOf(result Result, err error) ([]Job, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -146,10 +155,8 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 		statement.WriteString(", " + name + " = ?")
 		args = append(args, options[name])
 	}
-	reach, cancel := context.WithTimeout(ctx, 2*attemptLimit)
-	defer cancel()
-	if err := db.PingContext(reach); err != nil {
-		return Job{}, classify(err) // no cluster at all is not an outage to wait out
+	if err := reach(ctx, db); err != nil {
+		return Job{}, err
 	}
 	job, err := insist(ctx, db, statement.String(), args...)
 	if err == nil && request.Options["label"] == "" {
@@ -177,7 +184,9 @@ func Follow(ctx context.Context, db *sql.DB, job Job, report func(Job)) (Job, er
 		}
 		pause = min(pause*3/2, 200*time.Millisecond)
 		next, err := Show(ctx, db, job.ID)
-		if err != nil {
+		if job.Attached != 0 && err != nil && fault.From(err).Code == erSpecificAccessDenied {
+			return job, fault.New(fault.Unavailable, "job %d has the label and is still running, but it is another account's: %w", job.ID, err)
+		} else if err != nil {
 			return job, err
 		}
 		next.setAttached(job.Attached)
@@ -225,7 +234,7 @@ func persist(ctx context.Context, attempt func(context.Context) error) error {
 		if !fault.Is(err, fault.Unavailable) || time.Since(start) > outageLimit {
 			return err
 		}
-		if !wait.Sleep(ctx, 250*time.Millisecond) {
+		if !wait.Sleep(ctx, retryPause) {
 			return ctx.Err()
 		}
 	}

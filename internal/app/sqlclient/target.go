@@ -123,7 +123,7 @@ func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
 		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
 		conn, err = f.nodes[current].Connect(attempt)
 		cancel()
-		if _, refused := errors.AsType[*mysql.MySQLError](err); err == nil || refused {
+		if _, refused := errors.AsType[*mysql.MySQLError](err); err == nil || refused && !fault.Is(classify(err), fault.Unavailable) {
 			return conn, err
 		}
 		if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); !foreign {

@@ -46,6 +46,7 @@ func (d Dir) Create(hosts []string) error {
 
 // Renew replaces the members' certificate with a new one from the same
 // authority. Old and new work together, so members can restart one at a time.
+// Without hosts, it has those of the old one.
 func (d Dir) Renew(hosts []string) error {
 	authority, err := tls.LoadX509KeyPair(d.CAFile(), d.caKeyFile())
 	if err != nil {
@@ -55,6 +56,10 @@ func (d Dir) Renew(hosts []string) error {
 		Subject:     pkix.Name{CommonName: MemberName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if old, err := tls.LoadX509KeyPair(d.CertFile(), d.KeyFile()); err == nil && len(hosts) == 0 {
+		member.DNSNames, member.IPAddresses = old.Leaf.DNSNames, old.Leaf.IPAddresses
+		return issue(member, &authority, d.CertFile(), d.KeyFile())
 	}
 	for _, host := range append([]string{MemberName, "localhost", "127.0.0.1", "::1"}, hosts...) {
 		if ip := net.ParseIP(host); ip != nil {

@@ -43,7 +43,7 @@ type member struct {
 // NewClient makes a client that presents and checks certificates as config says.
 func NewClient(config *tls.Config) *Client {
 	config = config.Clone()
-	config.NextProtos = []string{protocol}
+	config.NextProtos = offered
 	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all members have one name
 	config.DynamicRecordSizingDisabled = true
 	cores := runtime.GOMAXPROCS(0)

@@ -48,7 +48,7 @@ type handler func(st *stream, request []byte) (response any, err error)
 func NewServer(config *tls.Config) *Server {
 	config = config.Clone()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.NextProtos = []string{protocol}
+	config.NextProtos = offered
 	config.SetSessionTicketKeys([][32]byte{ticketKey(config.Certificates[0])})
 	config.DynamicRecordSizingDisabled = true
 	s := &Server{tls: config, windows: newWindows(), roster: new(roster), serving: make(chan struct{}), held: map[any]func(){}}

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/liveness"
@@ -64,6 +67,17 @@ type session struct {
 	retired       bool
 }
 
+var otherVersions sync.Map
+
+// noteVersion logs such a member once a minute. Most callers just take it for one that is down.
+func noteVersion(addr string, dialled bool) {
+	if !dialled { // a caller's port says nothing
+		addr, _, _ = net.SplitHostPort(addr)
+	}
+	pace, _ := otherVersions.LoadOrStore(addr, &rate.Sometimes{Interval: time.Minute})
+	pace.(*rate.Sometimes).Do(func() { slog.Warn("a member runs another version", "address", addr) })
+}
+
 // handshake sets up a connection, which it closes on failure. The session reads nothing more until run.
 func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled bool, ours hello, windows *windows, roster *roster) (_ *session, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
@@ -87,6 +101,7 @@ func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled b
 		return nil, err
 	}
 	if s.tls.ConnectionState().NegotiatedProtocol != protocol {
+		noteVersion(conn.RemoteAddr().String(), dialled)
 		return nil, errVersion
 	}
 	s.socket.open = true

@@ -98,7 +98,7 @@ func (h *housekeeper) dropReceipts(before int64) error {
 }
 
 func (h *housekeeper) trimHistory() error {
-	jobs, err := result(h.term, func(tx *kv.Tx) []fence.Job { return fence.Surplus(tx, keptJobs) })
+	jobs, err := result(h.term, func(tx *kv.Tx) []fence.Job { return fence.WithoutLatest(tx, fence.Surplus(tx, keptJobs)) })
 	return cmp.Or(err, inBatches(h.term, jobs, func(tx *kv.Tx, job fence.Job) error {
 		fence.Forget(tx, job)
 		return nil

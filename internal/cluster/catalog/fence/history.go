@@ -196,6 +196,27 @@ func Surplus(tx *kv.Tx, keep int) []Job {
 	return jobs
 }
 
+// WithoutLatest takes out of jobs each table's latest of each kind and outcome, which alerts go by.
+func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
+	if len(jobs) == 0 {
+		return nil
+	}
+	type series struct {
+		Name
+		Kind
+		JobState
+	}
+	latest := map[series]Job{}
+	for _, job := range kv.List[Job](tx, historyPrefix) {
+		if key := (series{job.Name(), job.Kind, job.State}); !job.Finished.Before(latest[key].Finished) {
+			latest[key] = job
+		}
+	}
+	return slices.DeleteFunc(jobs, func(job Job) bool {
+		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && tx.Get(nameKey(job.Name()), nil)
+	})
+}
+
 // Forget drops a settled job from the history. Its label and its listing stay with the table.
 func Forget(tx *kv.Tx, job Job) {
 	tx.Delete(historyKey(job.ID))

@@ -204,3 +204,21 @@ func TestMembersAndShards(t *testing.T) {
 		{Target: []placement.NodeID{3, 4}, Replicas: []placement.NodeID{4}, Born: true, ConfIndex: 9},
 	}, w.state().Map.Shards)
 }
+
+func TestATablesLatestJobOfEachOutcomeIsNeverSurplus(t *testing.T) {
+	w := newWorld(t)
+	for range 3 {
+		job, _, err := w.trySubmit(Job{Kind: Import})
+		require.NoError(t, err)
+		require.NoError(t, w.abort(job.Hold()))
+	}
+	surplus := func() (ids []uint64) {
+		for _, job := range get(w, func(tx *kv.Tx) []Job { return WithoutLatest(tx, Surplus(tx, 0)) }) {
+			ids = append(ids, job.ID)
+		}
+		return ids
+	}
+	require.Equal(t, []uint64{1, 2}, surplus())
+	w.migrate("drop", DropTables([]Name{theName}, nil))
+	require.Equal(t, []uint64{1, 2, 3}, surplus())
+}

@@ -1,0 +1,65 @@
+package sqlclient
+
+import (
+	"context"
+	"database/sql"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+)
+
+// Repeat is Query for a statement that is safe to send again, however long it takes. It goes on
+// through another node if its own is lost or falls silent, for up to outageLimit after that.
+func Repeat(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
+	if err := reach(ctx, db); err != nil {
+		return Result{}, err
+	}
+	var failed time.Time
+	for {
+		began := time.Now()
+		result, err := queryWatched(ctx, db, statement, args...)
+		if failed.IsZero() || time.Since(began) > outageLimit {
+			failed = time.Now()
+		}
+		if !fault.Is(err, fault.Unavailable) || time.Since(failed) > outageLimit || !wait.Sleep(ctx, retryPause) {
+			return result, err
+		}
+	}
+}
+
+// reach fails if no node takes a login. No cluster at all is not an outage to wait out.
+func reach(ctx context.Context, db *sql.DB) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*attemptLimit)
+	defer cancel()
+	conn, err := db.Conn(ctx)
+	if err != nil {
+		return classify(err)
+	}
+	return conn.Close()
+}
+
+// queryWatched gives up once the node no longer answers a second connection.
+func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
+	watch, err := db.Conn(ctx)
+	if err != nil {
+		return Result{}, classify(err)
+	}
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		defer watch.Close()
+		for wait.Sleep(running, time.Second) {
+			limited, cancel := context.WithTimeout(ctx, attemptLimit)
+			if err := watch.PingContext(limited); err != nil {
+				stop(fault.New(fault.Unavailable, "the node does not answer: %w", err))
+			}
+			cancel()
+		}
+	}()
+	result, err := Query(running, db, statement, args...)
+	if err != nil && ctx.Err() == nil && running.Err() != nil {
+		err = context.Cause(running)
+	}
+	return result, err
+}
