@@ -14,5 +14,7 @@ The exception is 1180 from an implicit commit, which says that it is unknown.
 
 The last is enough because, in any cycle of such statements, the last to commit writes a row that an earlier one has announced. It then checks its own, and loses.
 
+The model test found one more: a SAVEPOINT that gave 1317 had taken effect. Savepoint statements and USE report what they did, KILL or not.
+
 MySQL 8.4 was asked about the corners: COMMIT, ROLLBACK, a schema change and SET SESSION TRANSACTION each use up SET TRANSACTION, and error 1792 does not.
 A READ ONLY transaction may run DDL, since that commits first, and a READ ONLY session may not.

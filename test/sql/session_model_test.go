@@ -204,7 +204,8 @@ func followModel(t *testing.T, seed uint64) {
 		}
 		running.Wait()
 		history = append(history, fmt.Sprint(step.text, ": ", code))
-		about, stored := strings.Join(history[max(len(history)-25, 0):], "\n"), other.query("SELECT id FROM t ORDER BY id")
+		// Reading both tables also waits out the locks of a killed commit, which could cost the next one a 1213.
+		about, stored := strings.Join(history[max(len(history)-25, 0):], "\n"), other.query("SELECT id FROM t UNION ALL SELECT n FROM hot WHERE n < 0 ORDER BY id")
 
 		switch {
 		case code == step.code:

@@ -149,3 +149,10 @@ func TestCatalogReadOutlivesADroppedCounter(t *testing.T) {
 	c.do("SHOW CREATE TABLE gone", "COMMIT")
 	c.gives("1", "SELECT * FROM n")
 }
+
+func TestAnalyzeTableTakesAnyTable(t *testing.T) {
+	c := connect(t, numbers, "CREATE TABLE b (k VARBINARY(9) PRIMARY KEY)", "INSERT INTO b VALUES ('a'), ('b')")
+	c.gives("n,analyze,status,OK b,analyze,status,OK", "ANALYZE TABLE n, b")
+	c.fails(1146, "ANALYZE TABLE absent")
+	c.fails(1235, "ANALYZE TABLE n UPDATE HISTOGRAM ON (id) USING DATA '{}'")
+}

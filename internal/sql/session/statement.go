@@ -154,8 +154,11 @@ func (s *Session) conclude(ended *statement, err error) {
 		s.dropSnapshot()
 	}
 	switch {
+	case ended.kind == Ends:
+		s.Rollback()
+		s.next = Characteristics{}
 	case err == nil:
-	case ended.alone || ended.kind == Ends:
+	case ended.alone:
 		s.Rollback()
 	case Conflicts(err):
 		s.Rollback()

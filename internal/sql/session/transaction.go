@@ -117,7 +117,7 @@ func (s *Session) Rollback() {
 
 // end also uses up what SET TRANSACTION chose, if the transaction has used a table.
 func (s *Session) end() {
-	if s.txn != nil || s.statement.kind == Ends {
+	if s.txn != nil {
 		s.next = Characteristics{}
 	}
 	s.transaction = transaction{}

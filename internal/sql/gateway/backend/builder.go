@@ -17,6 +17,10 @@ type Builder struct {
 
 // Build returns nil for a node that it leaves to the engine.
 func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	switch node.(type) {
+	case *plan.CreateSavepoint, *plan.RollbackSavepoint, *plan.ReleaseSavepoint, *plan.Use:
+		session.Of(ctx).Settle() // a failure would not undo these
+	}
 	switch n := node.(type) {
 	case *plan.InsertInto:
 		return b.insert(ctx, n, row)
@@ -35,10 +39,24 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.ReleaseSavepoint:
 		return sql.RowsToRowIter(), session.Of(ctx).Release(n.Name)
 
+	case *plan.AnalyzeTable:
+		return analyzed(n), nil
+	case *plan.UpdateHistogram, *plan.DropHistogram:
+		return nil, fault.NotSupported("a histogram")
+
 	case *plan.Into:
 		if n.Outfile != "" || n.Dumpfile != "" {
 			return nil, fault.NotSupported("INTO OUTFILE or DUMPFILE")
 		}
 	}
 	return nil, nil
+}
+
+// analyzed has no work to do, since the planner keeps no statistics. The engine would read each table whole, into a map that has no lock.
+func analyzed(n *plan.AnalyzeTable) sql.RowIter {
+	var rows []sql.Row
+	for _, t := range n.Tables {
+		rows = append(rows, sql.Row{t.Name(), "analyze", "status", "OK"})
+	}
+	return sql.RowsToRowIter(rows...)
 }
