@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 )
@@ -46,6 +47,9 @@ func alike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression) {
 		return both(asComparedInstant)
 	case hasType(ctx, sides, types.IsTimespan) && !hasType(ctx, sides, isNumber):
 		return both(asText)
+	}
+	if value, ok := constant(ctx, right); ok && types.IsTime(l) && isNumber(r) && IsColumn(left) && !isZero(value) { // fit found no date in it
+		right = warning(right, "Incorrect date value: '%v'")
 	}
 	left, right = both(asReadable)
 	switch l, r = left.Type(ctx), right.Type(ctx); {
@@ -119,7 +123,9 @@ func fit(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 const doubleDigits = 15
 
 func fitNumber(value any, to sql.Type, isColumn bool) sql.Expression {
-	if types.IsFloat(to) {
+	if text, ok := scalar(value).(string); ok && len(numericPrefix.FindString(text)) < len(text) {
+		return nil // each row is to raise the warning on which a write fails
+	} else if types.IsFloat(to) {
 		return expression.NewLiteral(doubleOf(nil, value), types.Float64)
 	}
 	number, _ := new(apd.Decimal).Reduce(decimalOf(nil, value))
@@ -151,6 +157,16 @@ func fitNumber(value any, to sql.Type, isColumn bool) sql.Expression {
 	default:
 		return expression.NewLiteral(number, Fixed(int(-number.Exponent)))
 	}
+}
+
+// warning has a constant's value, and warns of it each time, so that a write fails.
+func warning(e sql.Expression, format string) sql.Expression {
+	c := wrap("warning", e, types.Float64, func(ctx *sql.Context, value any) (any, error) {
+		ctx.Warn(mysql.ERTruncatedWrongValue, format, scalar(value))
+		return doubleOf(nil, value), nil
+	})
+	c.acts = true
+	return c
 }
 
 // asComparedInstant has what is no date come before all dates.

@@ -190,6 +190,8 @@ func asType(ctx *sql.Context, e sql.Expression, typ sql.Type) sql.Expression {
 		return asText(ctx, e)
 	case types.IsTime(typ):
 		return asInstant(ctx, e)
+	case types.IsTimespan(typ) && !types.IsTimespan(from):
+		return roundTime(asLabel(ctx, e), secondScale(ctx, e))
 	default:
 		return e
 	}

@@ -69,6 +69,8 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	for name, printed := range clockFunctions {
 		replaced[name] = readingClock(printed)
 	}
+	define("uuid_short", shortID)
+	change("json_search", onArgument(2, asSearched))
 	replaced["timestamp"] = timestamp
 	change("json_value", jsonValue)
 	change("mod", remainder)

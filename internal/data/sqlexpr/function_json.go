@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -165,13 +166,26 @@ func (a *arguments) path(i int) (jsonPath, error) {
 	if last, ok := a.call.memo.Load().(parsed); ok && last.text == a.text(i) {
 		return last.path, nil
 	}
-	path, err := parsePath(a.text(i))
-	if err == nil && strings.Count(a.text(i), "**") > 1 {
-		err = fault.NotSupported("more than one ** in a JSON path")
-	} else if err == nil {
+	path, err := parseBoundedPath(a.text(i))
+	if err == nil {
 		a.call.memo.Store(parsed{a.text(i), path})
 	}
 	return path, err
+}
+
+// parseBoundedPath refuses a path that could take exponential time.
+func parseBoundedPath(text string) (jsonPath, error) {
+	path, err := parsePath(text)
+	if err == nil && strings.Count(text, "**") > 1 {
+		err = fault.NotSupported("more than one ** in a JSON path")
+	}
+	return path, err
+}
+
+// asSearched is the pattern of JSON_SEARCH, which is compared with a document's text.
+func asSearched(ctx *sql.Context, e sql.Expression) sql.Expression {
+	e = asText(ctx, e)
+	return ranked(retyped(e, stringType(ctx, []sql.Expression{expression.NewLiteral("", jsonTextType), e})), 0)
 }
 
 func jsonExtract(a *arguments) any {
@@ -316,12 +330,13 @@ func contains(target, candidate any) bool {
 		}
 		return ok
 	case []any:
-		scalars := keySet(t)
+		scalars, composite := keySet(t), slices.DeleteFunc(slices.Clone(t), isScalar)
 		return !slices.ContainsFunc(asArray(candidate), func(wanted any) bool {
-			if isScalar(wanted) {
-				return !scalars[jsonOrder(wanted)]
-			}
-			return !slices.ContainsFunc(t, func(have any) bool { return jsonType(have) == jsonType(wanted) && contains(have, wanted) })
+			_, wantsArray := wanted.([]any)
+			return (!isScalar(wanted) || !scalars[jsonOrder(wanted)]) && !slices.ContainsFunc(composite, func(have any) bool {
+				_, isArray := have.([]any)
+				return (isArray || !wantsArray) && contains(have, wanted)
+			})
 		})
 	default:
 		return jsonOrder(target) == jsonOrder(candidate)

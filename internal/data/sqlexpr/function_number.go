@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dustin/go-humanize"
 
@@ -173,15 +173,36 @@ func toWhole(b builtin) builtin {
 	const integerDigits = 18
 	asDecimal := b.gives
 	b.gives = func(ctx *sql.Context, args []sql.Expression) sql.Type {
-		if !types.IsDecimal(args[0].Type(ctx)) || transform.InspectExpr(ctx, args[0], func(ctx *sql.Context, e sql.Expression) bool {
-			exact, ok := e.Type(ctx).(sql.DecimalType)
-			return len(e.Children()) == 0 && (ok && exact.Precision()-exact.Scale() > integerDigits || e.Type(ctx) == types.Uint64)
-		}) {
+		if !types.IsDecimal(args[0].Type(ctx)) || wholeDigits(ctx, args[0], false) > integerDigits {
 			return asDecimal(ctx, args)
 		}
 		return types.Int64
 	}
 	return b
+}
+
+// wholeDigits is about how many digits a number can have before its point. A computed DECIMAL's type does not tell.
+// A signed integer counts only as a factor.
+func wholeDigits(ctx *sql.Context, e sql.Expression, factor bool) (digits int) {
+	if a, ok := e.(*arithmetic); ok && a.Op == "*" {
+		return wholeDigits(ctx, a.LeftChild, true) + wholeDigits(ctx, a.RightChild, true)
+	} else if ok && a.Op == "/" {
+		return wholeDigits(ctx, a.LeftChild, true) + Scale(ctx, a.RightChild)
+	}
+	for _, child := range e.Children() {
+		digits = max(digits, wholeDigits(ctx, child, factor))
+	}
+	t := e.Type(ctx)
+	switch exact, isDecimal := t.(sql.DecimalType); {
+	case len(e.Children()) > 0 || !isExact(t) || types.IsSigned(t) && !factor:
+		return digits
+	case isA[*expression.Literal](e):
+		return len(strings.TrimLeft(strings.Split(e.String(), ".")[0], "-0"))
+	case isDecimal:
+		return int(exact.Precision() - exact.Scale())
+	default:
+		return int(t.MaxTextResponseByteLength(ctx)) - 1
+	}
 }
 
 // maxExponent is that of the largest DOUBLE.

@@ -15,15 +15,15 @@ import (
 func regexpFunctions() map[string]builtin {
 	return map[string]builtin{
 		"regexp_like": {takes: takes{asText}, gives: anInteger, body: func(a *arguments) any {
-			return a.search(2, a.text(0), 1, func(string, []int) any { return 1 }, 0)
+			return a.search(2, a.text(0), 0, 1, func(string, []int) any { return 1 }, 0)
 		}},
 		"regexp_instr": {takes: takes{asText, asText, asInteger, asInteger, asInteger, asText}, gives: anInteger, body: func(a *arguments) any {
-			return a.searchFrom(5, func(text string, match []int) any {
+			return a.searchFrom(5, true, func(text string, match []int) any {
 				return a.integerOr(2, 1) + a.unitsOf(0).count(text[:match[truth(a.integerOr(4, 0) != 0)]])
 			}, 0)
 		}},
 		"regexp_substr": {takes: takes{asText, asText, asInteger, asInteger, asText}, gives: stringOfArgs(0), body: func(a *arguments) any {
-			return a.searchFrom(4, func(text string, match []int) any { return text[match[0]:match[1]] }, nil)
+			return a.searchFrom(4, false, func(text string, match []int) any { return text[match[0]:match[1]] }, nil)
 		}},
 		"regexp_replace": {takes: takes{asText, asText, asText, asInteger, asInteger, asText}, gives: stringOfArgs(0), body: regexpReplace},
 	}
@@ -140,9 +140,13 @@ func (k killable) ReadRune() (rune, int, error) {
 	return k.Reader.ReadRune()
 }
 
-// each passes the matches in turn, as the offsets of the whole and of each group, until yield returns false.
-func (m *matcher) each(ctx context.Context, text string, yield func(match []int) bool) error {
-	for re, from := m.first, 0; ; re = m.next {
+// each passes the matches from an offset on in turn, as the offsets of the whole and of each group, until yield returns false.
+func (m *matcher) each(ctx context.Context, text string, from int, yield func(match []int) bool) error {
+	re := m.first
+	if _, size := utf8.DecodeLastRuneInString(text[:from]); size > 0 {
+		re, from = m.next, from-size
+	}
+	for ; ; re = m.next {
 		match := re.FindReaderSubmatchIndex(killable{strings.NewReader(text[from:]), ctx})
 		if match == nil || ctx.Err() != nil {
 			return ctx.Err()
@@ -164,10 +168,10 @@ func (m *matcher) each(ctx context.Context, text string, yield func(match []int)
 }
 
 // search returns what found makes of one of the matches, and missing if there are too few.
-func (a *arguments) search(flagsAt int, text string, occurrence int, found func(text string, match []int) any, missing any) any {
+func (a *arguments) search(flagsAt int, text string, from, occurrence int, found func(text string, match []int) any, missing any) any {
 	m, err := a.matcher(flagsAt)
 	if err == nil {
-		err = m.each(a.ctx, text, func(match []int) bool {
+		err = m.each(a.ctx, text, from, func(match []int) bool {
 			if occurrence--; occurrence <= 0 {
 				missing = found(text, match)
 			}
@@ -180,13 +184,17 @@ func (a *arguments) search(flagsAt int, text string, occurrence int, found func(
 	return missing
 }
 
-// searchFrom is search with the position and the occurrence that the third and fourth arguments give.
-func (a *arguments) searchFrom(flagsAt int, found func(string, []int) any, missing any) any {
-	text, err := a.searched(2)
+// searchFrom is search with the position and the occurrence that the third and fourth arguments give. With cuts, the text starts there, also to ^.
+func (a *arguments) searchFrom(flagsAt int, cuts bool, found func(string, []int) any, missing any) any {
+	rest, err := a.searched(2)
 	if err != nil {
 		return err
 	}
-	return a.search(flagsAt, text, a.integerOr(3, 1), found, missing)
+	text := a.text(0)
+	if cuts {
+		text = rest
+	}
+	return a.search(flagsAt, text, len(text)-len(rest), a.integerOr(3, 1), found, missing)
 }
 
 // searched returns the first argument from the position in another on.
@@ -201,15 +209,16 @@ func (a *arguments) searched(positionAt int) (string, error) {
 var groupReference = regexp.MustCompile(`(?s)\\.|\$\d?`)
 
 func regexpReplace(a *arguments) any {
-	text, err := a.searched(3)
+	rest, err := a.searched(3)
 	m, patternErr := a.matcher(5)
 	if err = cmp.Or(err, patternErr); err != nil {
 		return err
 	} else if a.text(0) == "" {
 		return ""
 	}
-	result, copied, count, only, fitting := []byte(strings.TrimSuffix(a.text(0), text)), 0, 0, a.integerOr(4, 0), true
-	interrupted := m.each(a.ctx, text, func(match []int) bool {
+	text, from := a.text(0), len(a.text(0))-len(rest)
+	result, copied, count, only, fitting := []byte(text[:from]), from, 0, a.integerOr(4, 0), true
+	interrupted := m.each(a.ctx, text, from, func(match []int) bool {
 		if count++; count < only {
 			return true
 		}

@@ -341,7 +341,7 @@ func locate(needle, haystack int) definition {
 			text = in.after(text, start-1)
 			at := strings.Index(text, a.text(needle))
 			if !ComparesBytes(typ) {
-				at = indexByKey(a.ctx, text, a.text(needle), key)
+				at = indexByKey(a.ctx, text, a.text(needle), key, !strings.Contains(typ.(sql.StringType).Collation().Name(), "general"))
 			}
 			if err := a.ctx.Err(); err != nil {
 				return err
@@ -353,12 +353,13 @@ func locate(needle, haystack int) definition {
 	}
 }
 
-// indexByKey is strings.Index under a collation. Like MySQL, it tries only parts of as many bytes as the needle has, so 'a' is not found in 'å'.
-func indexByKey(ctx *sql.Context, text, needle string, key func(string) string) int {
+// indexByKey is strings.Index under a collation. Like MySQL, it tries only parts of as many bytes as the needle has,
+// so 'a' is not found in 'å'. With cuts, a character that is cut off at the end counts for nothing.
+func indexByKey(ctx *sql.Context, text, needle string, key func(string) string, cuts bool) int {
 	const end = "|" // so that trailing spaces count
 	wanted := key(needle + end)
 	for at := 0; at+len(needle) <= len(text) && ctx.Err() == nil; at++ {
-		if part := text[at : at+len(needle)]; part == needle || utf8.ValidString(part) && key(part+end) == wanted {
+		if part := text[at : at+len(needle)]; part == needle || (cuts && utf8.RuneStart(text[at]) || utf8.ValidString(part)) && key(strings.ToValidUTF8(part, "")+end) == wanted {
 			return at
 		}
 	}

@@ -179,7 +179,7 @@ func instantOfArgs(ctx *sql.Context, args []sql.Expression) sql.Type {
 	scale := 0
 	for _, e := range args {
 		if isTemporal(e.Type(ctx)) {
-			scale = max(scale, Scale(ctx, e), knownScale(e))
+			scale = max(scale, Scale(ctx, e), TimeScale(ctx, e))
 		}
 	}
 	return datetime(scale)

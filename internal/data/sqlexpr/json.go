@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/go-json-experiment/json/jsontext"
@@ -143,6 +144,8 @@ func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 		e = asText(ctx, retyped(e, datetime(microDigits)))
 	case !isNumber(t):
 		e = asText(ctx, e)
+	case t == types.Boolean && isA[*expression.GetField](e): // only a condition itself is true or false
+		e = asInteger(ctx, e)
 	}
 	return wrap("json", e, types.JSON, func(_ *sql.Context, value any) (any, error) {
 		if _, isBool := value.(bool); !isBool {

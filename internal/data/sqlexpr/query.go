@@ -88,6 +88,10 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 				return toScale(decimalOf(ctx, value), int(exact.Scale()), apd.RoundHalfUp), nil
 			} else if places > 0 {
 				return roundDouble(doubleOf(ctx, value), places, math.RoundToEven), nil
+			} else if at, ok := value.(time.Time); ok && types.IsDateType(typ) { // a recursive query's later rows may have more than its type
+				return midnight(at), nil
+			} else if stamp, isStamp := typ.(sql.DatetimeType); ok && isStamp {
+				return at.Round(lastDigit(stamp.Precision())), nil
 			}
 			return valueAs(ctx, value, typ)
 		})

@@ -28,9 +28,6 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		for i := range n {
 			n[i] = typedKey(n[i])
 		}
-	case *sqlparser.SetOp:
-		dropSpareDigits(n.Left)
-		dropSpareDigits(n.Right)
 	case *sqlparser.ComparisonExpr:
 		n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 	}

@@ -20,22 +20,26 @@ var (
 	loaded sync.Map
 )
 
-// Load reads a zone: an offset such as +02:00, or a name such as Europe/Oslo. SYSTEM is UTC, so that all nodes agree.
+// Load reads a zone: an offset such as +02:00, or a name such as Europe/Oslo, in any case. SYSTEM is UTC, so that all nodes agree.
 func Load(name string) (*time.Location, error) {
-	if zone, ok := loaded.Load(name); ok {
+	if zone, ok := loaded.Load(strings.ToLower(name)); ok {
 		return zone.(*time.Location), nil
 	}
 	if name == "" || strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "Local") || strings.EqualFold(name, "UTC") {
 		return time.UTC, nil
 	}
 	zone, ok := Offset(name)
-	if !ok {
-		var err error
-		if zone, err = time.LoadLocation(name); err != nil {
-			return nil, fault.New(fault.BadInput, "Unknown or incorrect time zone: '%s'", name).WithCode(1298)
+	for _, spelled := range spellings(name) {
+		if !ok {
+			var err error
+			zone, err = time.LoadLocation(spelled)
+			ok = err == nil
 		}
 	}
-	loaded.Store(name, zone)
+	if !ok {
+		return nil, fault.New(fault.BadInput, "Unknown or incorrect time zone: '%s'", name).WithCode(1298)
+	}
+	loaded.Store(strings.ToLower(name), zone)
 	return zone, nil
 }
 

@@ -6,9 +6,11 @@ import (
 	"iter"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/data/sqlexpr"
 )
 
-// EngineTable reads what only the engine has, such as information_schema or a JSON_TABLE.
+// EngineTable reads what only the engine has, such as information_schema.
 type EngineTable struct {
 	Name    string
 	Node    sql.Node
@@ -32,15 +34,36 @@ func (t *EngineTable) Run(ctx *sql.Context, frame sql.Row, emit func() error) er
 		} else if err != nil {
 			return err
 		}
-		for i, slot := range t.Slots {
-			if slot >= 0 {
-				frame[slot] = row[i]
-			}
-		}
+		place(frame, t.Slots, row)
 		if err := emit(); err != nil {
 			return err
 		}
 	}
+}
+
+// place puts a row's values in their slots, but for those whose slot is -1.
+func place(frame sql.Row, slots []int, row sql.Row) {
+	for i, slot := range slots {
+		if slot >= 0 {
+			frame[slot] = row[i]
+		}
+	}
+}
+
+// JSONTable reads the rows of a document. Its Slots are as an EngineTable's.
+type JSONTable struct {
+	Name  string
+	Table *sqlexpr.JSONTable
+	Slots []int
+}
+
+func (t *JSONTable) Explain() (string, []Operator) { return "Read " + t.Name, nil }
+
+func (t *JSONTable) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
+	return t.Table.Each(ctx, frame, func(row sql.Row) error {
+		place(frame, t.Slots, row)
+		return emit()
+	})
 }
 
 // Rows runs a plan in a frame of the given width, and gives the engine some of its slots as rows.

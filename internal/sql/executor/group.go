@@ -33,6 +33,8 @@ type Group struct {
 	Slots []int
 	// Repeatable says that the input gives the same rows each time. Groups that don't fit in memory then take several passes.
 	Repeatable bool
+	// Strict says that a warning about a value fails the statement, so none may be lost.
+	Strict bool
 }
 
 func (g *Group) Explain() (string, []Operator) {

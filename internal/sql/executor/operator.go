@@ -121,8 +121,9 @@ func (p *Project) Run(ctx *sql.Context, frame sql.Row, emit func() error) error 
 type Limit struct {
 	Input         Operator
 	Offset, Count int64
-	// Found, if set, has all the rows read, and is told how many there were.
-	Found func(rows int64)
+	// Found, if set, is told how many rows it has read. With ReadsAll, that is all of the input's.
+	Found    func(rows int64)
+	ReadsAll bool
 }
 
 func (l *Limit) Explain() (string, []Operator) {
@@ -130,7 +131,7 @@ func (l *Limit) Explain() (string, []Operator) {
 }
 
 func (l *Limit) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
-	if l.Count == 0 && l.Found == nil {
+	if l.Count == 0 && !l.ReadsAll {
 		return nil
 	}
 	var seen int64
@@ -138,7 +139,7 @@ func (l *Limit) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 		if seen++; seen > l.Offset && seen-l.Offset <= l.Count {
 			err = emit()
 		}
-		return seen-l.Offset < l.Count || l.Found != nil, err
+		return seen-l.Offset < l.Count || l.ReadsAll, err
 	})
 	if l.Found != nil {
 		l.Found(seen)

@@ -64,6 +64,10 @@ func (r *runs) spill(dir string, s *sorter) error {
 
 func (r *runs) close(ctx *sql.Context) {
 	r.memory.release(ctx)
+	r.remove()
+}
+
+func (r *runs) remove() {
 	if err := sorting.Remove(r.files); err != nil {
 		slog.Warn("a sort's files stay until the node restarts", "error", err)
 	}

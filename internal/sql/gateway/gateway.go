@@ -80,6 +80,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(cmp.Or(config.Memory, math.MaxInt64))}
 
+	sqlexpr.SetNode(int64(config.Node))
 	pushdown.Serve(config.Server, config.Store, g.memory)
 
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}

@@ -63,6 +63,9 @@ func (b *binder) aggregate(s *scope, e *ast.FuncExpr) sql.Expression {
 		return b.field(b.columns[owner.aggregates[at].Slot])
 	}
 	if e.Distinct && name != "min" && name != "max" {
+		if name == "sum" || name == "avg" { // whose values are told apart as numbers
+			args[0] = sqlexpr.Addend(b.ctx, args[0])
+		}
 		added.Distinct = b.keys(b.finishAll(owner, args))
 		if args[0] = sqlexpr.Rounded(b.ctx, args[0]); name == "count" {
 			args = []sql.Expression{one}

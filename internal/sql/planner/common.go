@@ -17,8 +17,9 @@ type commonTable struct {
 	*ast.CommonTableExpr
 	outside   *scope
 	recursive bool
-	// uses counts the references to it. Each is planned and run by itself.
+	// uses counts the references to it. Each is planned by itself, and also run so unless they share kept.
 	uses int
+	kept executor.Kept
 	// previous is set inside its own recursive part. It is the one row that the name stands for there.
 	previous *recursion
 }
@@ -59,6 +60,8 @@ func (b *binder) commonQuery(t *commonTable) *query {
 	q := b.definition(t)
 	if t.uses++; t.uses > 1 && q.volatile {
 		fail(fault.NotSupported("a second use of '%s', which calls a function such as RAND or UUID,", t.As))
+	} else if q.arbitrary && len(q.outer) == 0 && t.namesIn(b.tree) > 1 {
+		q.kept = &t.kept
 	}
 	return q
 }
@@ -75,15 +78,18 @@ func (b *binder) definition(t *commonTable) *query {
 	return b.recursive(t, union)
 }
 
-func (t *commonTable) isNamedIn(tree ast.SelectStatement) bool {
-	return sqlexpr.Contains(tree, func(node ast.SQLNode) bool {
-		reference, _ := node.(*ast.AliasedTableExpr)
-		if reference == nil {
-			return false
+func (t *commonTable) isNamedIn(tree ast.SelectStatement) bool { return t.namesIn(tree) > 0 }
+
+func (t *commonTable) namesIn(tree ast.SQLNode) (count int) {
+	_ = sqlexpr.Walk(func(node ast.SQLNode) (bool, error) { // the visitor returns no error
+		if reference, ok := node.(*ast.AliasedTableExpr); ok {
+			if name, ok := reference.Expr.(ast.TableName); ok && name.DbQualifier.IsEmpty() && strings.EqualFold(name.Name.String(), t.As.String()) {
+				count++
+			}
 		}
-		name, ok := reference.Expr.(ast.TableName)
-		return ok && name.DbQualifier.IsEmpty() && strings.EqualFold(name.Name.String(), t.As.String())
-	})
+		return true, nil
+	}, tree)
+	return count
 }
 
 func (b *binder) recursive(t *commonTable, union *ast.SetOp) *query {

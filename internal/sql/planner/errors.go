@@ -12,6 +12,7 @@ const (
 	erWindowFrame        = 3586
 	erRangeFrameOrder    = 3587
 	erMisplacedWindow    = 3593
+	erWindowAlias        = 3594
 	erRecursiveShape     = 3575
 )
 

@@ -25,7 +25,7 @@ const (
 	mostSources = 10_000
 )
 
-// source is a table in a FROM clause. One of table, query and node is set.
+// source is a table in a FROM clause. One of table, query, json and node is set.
 type source struct {
 	name, database string
 	columns        []*column
@@ -34,6 +34,7 @@ type source struct {
 
 	table *backend.Table
 	query *query
+	json  *sqlexpr.JSONTable
 	node  sql.Node
 	// reference is set if it is a table of a database.
 	reference *ast.AliasedTableExpr
@@ -134,6 +135,7 @@ func (b *binder) tableExpr(s *scope, tree ast.TableExpr) *relation {
 	}
 	s.block.reads = append(s.block.reads, t.outer...)
 	s.block.volatile = s.block.volatile || t.query != nil && t.query.volatile
+	s.block.arbitrary = s.block.arbitrary || t.query != nil && t.query.arbitrary
 	return &relation{names: names{[]*source{t}, t.columns}, members: []member{{source: t}}}
 }
 
@@ -260,6 +262,7 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
 	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: checked(e.Auth, ast.AuthType_SELECT), Expr: name, AsOf: e.AsOf})
 	t.reference, t.database = e, cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
+	b.read = append(b.read, t)
 	if resolved, ok := t.node.(*plan.ResolvedTable); ok {
 		t.table, _ = resolved.UnderlyingTable().(*backend.Table)
 	}
@@ -274,7 +277,7 @@ func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
 func (b *binder) jsonTable(s *scope, e *ast.JSONTableExpr) *source {
 	document := b.expr(s, e.Data)
 	t := b.engineSource(e.Alias.String(), &ast.JSONTableExpr{Data: built(document), Spec: e.Spec, Alias: e.Alias})
-	t.node, t.outer = must(sqlexpr.CorrectJSONTable(b.ctx, t.node.(*plan.JSONTable))), executor.Slots(document)
+	t.json, t.outer = must(sqlexpr.NewJSONTable(b.ctx, t.node.(*plan.JSONTable))), executor.Slots(document)
 	for _, c := range t.columns {
 		c.Nullable = true
 	}

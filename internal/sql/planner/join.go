@@ -86,6 +86,8 @@ func (b *binder) planStep(s step, needs joinNeeds) (_ executor.Operator, sorted 
 	}
 	if t.query != nil {
 		probe.All = b.planDerived(t, probe.Fixed)
+	} else if t.json != nil {
+		probe.All = &executor.JSONTable{Name: t.name, Table: t.json, Slots: t.slots()}
 	} else {
 		probe.All = &executor.EngineTable{Name: t.name, Node: t.node, Builder: b.Engine.Analyzer.ExecBuilder, Slots: t.slots()}
 	}

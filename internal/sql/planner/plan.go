@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
 )
 
 func (q *query) isOneRow() bool {
@@ -46,12 +47,15 @@ func (b *binder) plan(q *query) executor.Operator {
 	if q.limit != nil {
 		q.limit.Input, op = op, q.limit
 	}
+	if q.kept != nil {
+		op = &executor.Common{Input: op, Slots: q.slots(), Kept: q.kept, Spilling: b.Spilling}
+	}
 	return op
 }
 
 // first is how many rows of a query are wanted, or 0 for all.
 func (q *query) first() int {
-	if q.limit == nil || q.limit.Found != nil {
+	if q.limit == nil || q.limit.ReadsAll {
 		return 0
 	}
 	return int(q.limit.Offset + q.limit.Count)
@@ -72,7 +76,7 @@ func (b *binder) planBlock(q *query) (op executor.Operator, sorted bool) {
 	distinctLeft := q.distinct
 	switch {
 	case q.isGrouped():
-		group := &executor.Group{Input: op, Keys: b.keys(q.groupBy), Slots: b.needed(q), Repeatable: !q.volatile}
+		group := &executor.Group{Input: op, Keys: b.keys(q.groupBy), Slots: b.needed(q), Repeatable: !q.volatile, Strict: b.isStrict()}
 		for _, a := range q.aggregates {
 			group.Aggregates = append(group.Aggregates, a.Aggregate)
 		}
@@ -82,23 +86,29 @@ func (b *binder) planBlock(q *query) (op executor.Operator, sorted bool) {
 	case scan == nil || sorted || !keepsRows || q.having != nil || q.volatile:
 	case q.distinct:
 		var values []sql.Expression
-		for _, o := range q.outputs {
+		for _, o := range q.selectedOutputs() {
 			values = append(values, o.value)
 		}
-		op, distinctLeft = scan.Grouped(&executor.Group{Input: op, Keys: b.keys(values), Slots: b.needed(q)}), false
+		op, distinctLeft = scan.Grouped(&executor.Group{Input: op, Keys: b.keys(values), Slots: b.needed(q), Strict: b.isStrict()}), false
 	case len(q.order) > 0 && needs.few:
 		scan.KeepFirst(q.order, q.first())
 	}
 	op = b.planOutputs(q, b.planWindows(q, filter(op, q.having)))
 	if distinctLeft {
 		var fields []sql.Expression
-		for _, o := range q.outputs {
+		for _, o := range q.selectedOutputs() {
 			fields = append(fields, o.field)
 		}
 		op = &executor.Group{Input: op, Keys: b.keys(fields)}
 	}
 	return op, sorted
 }
+
+func (k *block) selectedOutputs() []*output {
+	return slices.DeleteFunc(slices.Clone(k.outputs), func(o *output) bool { return o.carried })
+}
+
+func (b *binder) isStrict() bool { return session.Of(b.ctx).Writes() && !b.ignore }
 
 func (b *binder) planWindows(q *query, op executor.Operator) executor.Operator {
 	if len(q.windows) == 0 {
@@ -150,7 +160,7 @@ func (b *binder) planDerived(t *source, conditions []sql.Expression) executor.Op
 			project.Values, project.Slots = append(project.Values, q.outputs[i].field), append(project.Slots, c.slot)
 		}
 	}
-	if wanted := executor.Slots(slices.Concat(project.Values, valuesOf(q.order))...); !q.distinct {
+	if wanted := executor.Slots(slices.Concat(project.Values, valuesOf(q.order))...); !q.distinct && q.kept == nil {
 		q.outputs = slices.DeleteFunc(q.outputs, func(o *output) bool { return !slices.Contains(wanted, o.slot) })
 	}
 	project.Input = b.plan(q)
@@ -160,7 +170,7 @@ func (b *binder) planDerived(t *source, conditions []sql.Expression) executor.Op
 // passesThrough reports whether dropping a query's rows by a slot's value drops just those of its result that have that value.
 func (b *binder) passesThrough(q *query, slot int) bool {
 	c := b.columns[slot]
-	if q.combined != nil || q.limit != nil || len(q.windows) > 0 || c.source == nil {
+	if q.combined != nil || q.kept != nil || q.limit != nil || len(q.windows) > 0 || c.source == nil {
 		return false
 	}
 	isKey := slices.ContainsFunc(q.groupBy, func(key sql.Expression) bool { return b.columnOf(key) == c })

@@ -52,7 +52,7 @@ func Plans(stmt ast.Statement) bool {
 // Plan returns a node for the engine to run once. It leaves stmt as it is, which has been through sqlexpr.CorrectTree.
 // The parameters are the values of its placeholders. Without them, only the node's schema is of use.
 func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[string]sql.Expression) (node sql.Node, err error) {
-	b := &binder{Planner: p, ctx: ctx, width: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
+	b := &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
 	if len(parameters) > 0 {
 		b.builder.SetBindingsWithExpr(parameters)
 	}
@@ -73,10 +73,13 @@ type binder struct {
 	Planner
 	ctx     *sql.Context
 	builder *planbuilder.Builder
+	tree    ast.Statement
 	// columns has the owner of each slot, and width their number.
 	columns []*column
 	width   *int
 	sources int
+	// read are the sources that are tables of a database.
+	read []*source
 	// ignore is set for a write with IGNORE.
 	ignore bool
 	// root is the plan of the statement's own rows.
@@ -109,6 +112,10 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 	if isDefault, most := sql.HasDefaultValue(b.ctx, b.ctx.Session, "sql_select_limit"); !isDefault && q.limit == nil {
 		q.limit = &executor.Limit{Count: b.count(expression.NewLiteral(most, types.Uint64))}
 	}
+	counts := q.limit != nil && (countsRows(stmt) || q.limit.Offset > 0)
+	if counts {
+		q.limit.Found, q.limit.ReadsAll = b.ctx.GetLastQueryInfo().FoundRows.Store, countsRows(stmt)
+	}
 	rows := b.rows(b.plan(q), q.slots())
 	for _, o := range q.outputs {
 		described := &sql.Column{Name: o.name, Type: sqlexpr.ResultType(b.ctx, o.value), Nullable: o.value.IsNullable(b.ctx)}
@@ -119,11 +126,23 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 		}
 		rows.schema = append(rows.schema, described)
 	}
-	if s, ok := stmt.(*ast.Select); ok && s.QueryOpts.SQLCalcFoundRows && q.limit != nil {
+	if counts {
 		// The engine sets FOUND_ROWS() unless it sees such a node.
 		rows.shown = plan.NewLimit(expression.NewLiteral(q.limit.Count, types.Int64), plan.NothingImpl).WithCalcFoundRows(true)
 	}
 	return rows
+}
+
+// countsRows reports whether a query's first SELECT has SQL_CALC_FOUND_ROWS.
+func countsRows(stmt ast.SelectStatement) bool {
+	switch s := stmt.(type) {
+	case *ast.SetOp:
+		return countsRows(s.Left)
+	case *ast.ParenSelect:
+		return countsRows(s.Select)
+	}
+	s, ok := stmt.(*ast.Select)
+	return ok && s.QueryOpts.SQLCalcFoundRows
 }
 
 func (b *binder) into(q *query, into *ast.Into) sql.Node {

@@ -27,6 +27,8 @@ type query struct {
 	ignoresDuplicates bool
 	// outer are the slots that it reads from the queries around it.
 	outer []int
+	// kept, if set, has the rows that it shares with other uses of a common table.
+	kept *executor.Kept
 }
 
 // block is the clauses of one SELECT, in the order in which they apply.
@@ -43,6 +45,8 @@ type block struct {
 	// reads are the slots of all its expressions, and volatile is set if any of them is.
 	reads    []int
 	volatile bool
+	// arbitrary is set if it, or a table that it derives, has a LIMIT or a window, which settle ties in any way.
+	arbitrary bool
 }
 
 func (k *block) isGrouped() bool { return len(k.groupBy)+len(k.aggregates) > 0 }
@@ -51,6 +55,8 @@ func (k *block) isGrouped() bool { return len(k.groupBy)+len(k.aggregates) > 0 }
 type output struct {
 	name    string
 	aliased bool
+	// carried is set if it was added for a write. DISTINCT passes over it.
+	carried bool
 	// value is raw once corrected, and field reads it from its slot.
 	raw, value, field sql.Expression
 	slot              int
@@ -103,7 +109,7 @@ func (b *binder) close(q *query, s *scope, order ast.OrderBy, limit *ast.Limit) 
 			q.limit.Offset = b.count(b.expr(&scope{}, limit.Offset))
 		}
 	}
-	q.outer = b.foreign(q.block)
+	q.outer, q.arbitrary = b.foreign(q.block), q.arbitrary || limit != nil || len(q.windows) > 0
 }
 
 // foreign lists the slots that a block reads and does not fill.
@@ -122,11 +128,11 @@ func (b *binder) selection(outside *scope, e *ast.Select) *query {
 	}
 	if e.Having != nil {
 		q.having = []sql.Expression{b.expr(s.in(inHaving), e.Having.Expr)}
+		if b.readsWindow(q.block, q.having...) {
+			refuse(erWindowAlias, "You cannot use the alias of an expression containing a window function in this context.")
+		}
 	}
 	b.close(q, s, e.OrderBy, e.Limit)
-	if found := &b.ctx.GetLastQueryInfo().FoundRows; e.QueryOpts.SQLCalcFoundRows && q.limit != nil {
-		q.limit.Found = found.Store
-	}
 	if q.isOneRow() {
 		q.order = nil
 	}

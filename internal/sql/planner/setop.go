@@ -50,6 +50,7 @@ func (c combination) adopt(part, other *query) {
 		refuse(erWrongColumnCount, "The used SELECT statements have a different number of columns")
 	}
 	c.reads, c.volatile = append(c.reads, part.outer...), c.volatile || part.volatile
+	c.arbitrary = c.arbitrary || part.arbitrary
 }
 
 // plan gives a part's rows in the combination's slots.

@@ -100,13 +100,17 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 		w.Function, result = f.build(b, slices.Clone(w.reads))
 	}
 	b.define(s, &w, inherit(k.namedWindows, ast.WindowDef(*e.Over), 0))
-	if slices.ContainsFunc(executor.Slots(w.reads...), func(slot int) bool { return b.columns[slot].block == k && b.columns[slot].role == windowed }) {
+	if b.readsWindow(k, w.reads...) {
 		refuse(erMisplacedWindow, "You cannot use a window function inside '%s'", name)
 	}
 	c := b.computed(k, result)
 	c.role, c.Name, c.Nullable, w.Slot = windowed, name+"()", true, c.slot
 	k.windows = append(k.windows, w)
 	return sqlexpr.Rounded(b.ctx, b.field(c)) // MySQL keeps it in a temporary table
+}
+
+func (b *binder) readsWindow(k *block, expressions ...sql.Expression) bool {
+	return slices.ContainsFunc(executor.Slots(expressions...), func(slot int) bool { return b.columns[slot].block == k && b.columns[slot].role == windowed })
 }
 
 // inherit completes a definition from the named one that it refers to.

@@ -78,7 +78,7 @@ func (b *binder) found(q *query, s *scope, values []sql.Expression, order ast.Or
 func (b *binder) keep(q *query, c *column) {
 	b.field(c)
 	field := c.getField()
-	q.outputs = append(q.outputs, &output{raw: field, value: field, field: field, slot: c.slot})
+	q.outputs = append(q.outputs, &output{raw: field, value: field, field: field, slot: c.slot, carried: true})
 }
 
 // standIn has rows take the place of the engine's node.
@@ -115,6 +115,7 @@ func (b *binder) update(e *ast.Update) sql.Node {
 	b.ignore = e.Ignore != ""
 	q, s := b.open(b.with(&scope{}, e.With), e.TableExprs, e.Where)
 	values := b.assignments(s, e.Exprs)
+	b.checkAssigned(s, e.Exprs, values)
 	rows := b.found(q, s, values, e.OrderBy, e.Limit)
 	bare := &ast.Update{Ignore: e.Ignore, TableExprs: stored(q.from, ast.AuthType_UPDATE), Exprs: b.over(rows.slots, e.Exprs, values)}
 	for _, assignment := range bare.Exprs {
@@ -196,7 +197,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 		for i, row := range rows.Values {
 			rows.Values[i] = slices.Clone(row)
 			for n, value := range row {
-				rows.Values[i][n] = b.alone(outside, b.withDefaults(e, value))
+				rows.Values[i][n] = b.insertedValue(outside, e, i, value)
 			}
 		}
 		bare.Rows, bare.OnDup = &rows, b.onDuplicate(outside, e, nil)

@@ -46,6 +46,8 @@ func CountRows() Aggregate {
 
 // Query aggregates the records that a filter picks from spans of its index.
 type Query struct {
+	// Strict has it fail if a value raises a warning.
+	Strict   bool `cbor:",omitempty"`
 	Filter   Filter
 	Snapshot mvcc.Snapshot
 	Spans    []table.Span

@@ -68,14 +68,20 @@ type evaluator struct {
 }
 
 // quiet is a session that keeps no warnings, of which a scan could raise one for each row.
-type quiet struct{ sql.Session }
+type quiet struct {
+	sql.Session
+	warned bool
+}
 
-func (quiet) Warn(*sql.Warning) {}
+func (q *quiet) Warn(*sql.Warning) { q.warned = true }
+
+// warned reports whether any record has raised a warning.
+func (e *evaluator) warned() bool { return e.ctx.Session.(*quiet).warned }
 
 func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 	width := len(f.Table.Columns)
 	e := &evaluator{
-		ctx:    sql.NewContext(ctx, sql.WithSession(quiet{defaults()})),
+		ctx:    sql.NewContext(ctx, sql.WithSession(&quiet{Session: defaults()})),
 		codec:  codec.New(f.Table, f.Shards),
 		index:  f.Index,
 		want:   f.Want(),

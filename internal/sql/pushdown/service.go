@@ -65,6 +65,7 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query, roo
 	var a interface {
 		add(key, value []byte) error
 		result() []*Group
+		warned() bool
 	}
 	if q.Ranking != nil {
 		a, err = newRanker(ctx, q)
@@ -80,6 +81,9 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query, roo
 		if err := s.ScanLocal(ctx, store.LocalScan{Snapshot: q.Snapshot, Lo: lo, Hi: hi, Fields: stored.Fields(q.Filter.Index, q.Want())}, a.add); err != nil {
 			return nil, err
 		}
+	}
+	if q.Strict && a.warned() { // the gateway reads the rows itself, and meets the warning
+		return nil, fault.New(fault.Unsupported, "a row divides by zero, or has text that is no number")
 	}
 	return a.result(), nil
 }

@@ -66,7 +66,7 @@ type pushedAggregate struct {
 
 // run returns fault.Unsupported if the gateway has to read the rows.
 func (a *pushedAggregate) run(ctx *sql.Context, group *executor.Group, take func([]*pushdown.Group) error) error {
-	a.query.Spans = a.path(ctx, a.frame).Spans
+	a.query.Spans, a.query.Strict = a.path(ctx, a.frame).Spans, group.Strict
 	if len(a.query.Spans) == 0 || a.Table.access.Lock || !a.describeGroup(ctx, group) {
 		return errStaysHere
 	}
