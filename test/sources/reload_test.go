@@ -127,3 +127,26 @@ func TestUndoingAReloadLeavesTheFirstLoadRemembered(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyRemembersItsSourcesFiles(t *testing.T) {
+	c := connect(t, shared.Get(t), generatedKey)
+	all := c.url("*.csv")
+	c.load(c.write("a.csv", numbered(0, 2)), "")
+	c.load(c.url("a.csv"), "reload")
+	c.refused(importOf(c.write("b.csv", "id\nx\n"), ""), "b.csv")
+	c.load(c.write("c.csv", numbered(2, 3)), "")
+	c.write("b.csv", numbered(3, 4))
+	for i := range 2 {
+		c.lines("CREATE TABLE fresh (k BIGINT AUTO_INCREMENT PRIMARY KEY, id BIGINT, note TEXT)")
+		c.lines("IMPORT INTO fresh FROM TABLE t")
+		c.lines("RENAME TABLE t TO old%d, fresh TO t", i)
+		c.lines("DROP TABLE old%d", i)
+	}
+	c.refused(importOf(c.url("c.csv"), ""), "skip_loaded")
+	require.Equal(t, "1 files, 2 skipped, 0 ignored, 1 rows", fileCounts(c.load(all, "skip_loaded")))
+	c.requireCount(6)
+
+	c.lines("CREATE TABLE failed (k INT, id INT UNIQUE, note TEXT)")
+	c.refused("IMPORT INTO failed FROM TABLE t", "Duplicate")
+	require.Equal(t, "4", c.job("IMPORT INTO failed FROM '%s' WITH skip_loaded", all)["rows"])
+}

@@ -52,5 +52,5 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
 		return err
 	}
-	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Listing: p.Listing})
+	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Listing: c.listingOf(p)})
 }

@@ -55,6 +55,8 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (finish fun
 	saved := make(chan error, 1)
 	if p.Options.DryRun {
 		saved <- nil
+	} else if from := p.From; from != nil && from.Table.ID != p.Table.ID {
+		go func(job catalog.Job) { saved <- files.Inherit(ctx, job, from.Table) }(c.job)
 	} else {
 		go func(job catalog.Job) { saved <- files.Save(ctx, job, p.Listing, p.Objects(), hiddenKeys(p)) }(c.job)
 	}
@@ -72,6 +74,14 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (finish fun
 		}
 		return files.Save(ctx, c.job, p.Listing, p.Objects(), keysBetween(p, codec.Value{Int: int64(first)}, codec.Value{Int: int64(first + generatedIDs - 1)}))
 	}, nil
+}
+
+// listingOf names what a plan's publication makes count as loaded.
+func (c *coordinator) listingOf(p *plan.Plan) string {
+	if c.spec.From != nil {
+		return loaded.CopyListing(c.job)
+	}
+	return p.Listing
 }
 
 // hiddenKeys returns those that the plan gives its rows, or nil if the table has a key of its own.

@@ -55,6 +55,8 @@ type head struct {
 	Listing     string
 	First, Last []byte
 	Parts       int
+	// FirstPart tells apart the records that one copy has inherited.
+	FirstPart int `cbor:",omitempty"`
 	// Rows, if known, has the primary keys of the job's rows and of no others.
 	Rows *txn.Span `cbor:",omitempty"`
 	// Displaced is the job that had last published the same listing.
@@ -83,10 +85,14 @@ func (f Files) shard(offset uint64) int {
 
 func (f Files) headKey(h head) []byte {
 	key := slices.Concat(codec.AppendPrefix(nil, f.shard(0), f.Table, schema.LoadedFilesID), []byte{kindHead}, h.Last, []byte{0})
-	return binary.BigEndian.AppendUint64(key, uint64(h.Version))
+	if key = binary.BigEndian.AppendUint64(key, uint64(h.Version)); h.FirstPart > 0 {
+		key = binary.BigEndian.AppendUint32(key, uint32(h.FirstPart))
+	}
+	return key
 }
 
 func (f Files) partKey(h head, part int) []byte {
+	part += h.FirstPart
 	key := append(codec.AppendPrefix(nil, f.shard(h.Job+uint64(part)), f.Table, schema.LoadedFilesID), kindPart)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, uint64(h.Version)), uint32(part))
 }
@@ -225,9 +231,13 @@ func (f Files) Save(ctx context.Context, job catalog.Job, listing string, object
 	if len(objects) == 0 {
 		return nil
 	}
-	// An outage that the load outlasts must not fail it here. One that it doesn't ends ctx.
+	return persist(ctx, func() error { return f.save(ctx, job, listing, objects, rows) })
+}
+
+// persist keeps an outage that the load outlasts from failing it here. One that it doesn't ends ctx.
+func persist(ctx context.Context, attempt func() error) error {
 	for {
-		err := f.save(ctx, job, listing, objects, rows)
+		err := attempt()
 		if !errors.Is(err, txn.ErrUnknown) && !fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader) {
 			return err
 		}

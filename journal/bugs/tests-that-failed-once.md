@@ -1,0 +1,7 @@
+# Two tests that each failed once
+
+`TestSlowFollowerDeposesNobody` and `TestEveryReplicaMovesBetweenPrepareAndPublish` each failed once before `60131d5`, and no output was kept.
+
+On `618bdcd`, on 32 cores with a load of 60 to 115, they passed 80 of 80 and 25 of 25 runs. Neither test was changed, and no cause was found.
+The first pauses a meta for 1.5 s against a Raft timeout of 3 s, so a test process that is itself held up for 1.5 s would fail it rightly.
+The code that the second exercises has changed since: voters are swapped in one joint change.
