@@ -19,8 +19,8 @@ import (
 )
 
 // Format is the version of the folder's layout. Each only adds to the last, whose
-// binaries would miss what loads store (format 2) or delete (format 3).
-const Format = 3
+// binaries would miss what loads store (format 2) or delete (format 3), or the settings under which a job reads its conditions (format 4).
+const Format = 4
 
 const (
 	labelFile = "member.json"

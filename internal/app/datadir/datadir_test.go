@@ -23,9 +23,9 @@ func TestOpen(t *testing.T) {
 	require.NoError(t, err)
 	release()
 
-	require.NoError(t, os.WriteFile(filepath.Join(dir, labelFile), []byte(`{"format":4,"role":"node","name":"a"}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, labelFile), []byte(`{"format":5,"role":"node","name":"a"}`), 0o600))
 	_, err = Open(dir, "node", "a")
-	require.ErrorContains(t, err, "data format 4")
+	require.ErrorContains(t, err, "data format 5")
 }
 
 func TestDamagedLabelIsWrittenAgain(t *testing.T) {

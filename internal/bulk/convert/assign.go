@@ -1,14 +1,18 @@
 package convert
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	engine "github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -25,11 +29,15 @@ var (
 	sqlNumeral  = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*$`)
 	sqlTemporal = regexp.MustCompile(`^\s*-?\d[\d\s[:punct:]TZ]*$`)
 
-	errSpelling = errors.New("is not in SQL's spelling")
+	errSpelling     = errors.New("is not in SQL's spelling")
+	errTimeAsNumber = fault.NotSupported("storing a date or time as a number without a CAST")
+
+	// ErrJSONScalar has a code of its own in MySQL.
+	ErrJSONScalar = errors.New("is a JSON value of another kind")
 )
 
-// Assigner converts the engine's values to one type as MySQL's strict mode does. The engine's own
-// conversions clamp, wrap and truncate; an import's don't, so whatever has a text form goes through those.
+// Assigner converts the engine's values to one type as MySQL's strict mode does. The engine's own conversions
+// clamp, wrap and truncate; an import's don't, so every value goes through those, as the text that stands for it.
 type Assigner struct {
 	to   schema.Type
 	zone *time.Location
@@ -42,70 +50,143 @@ func NewAssigner(t schema.Type, zone *time.Location) Assigner {
 	return Assigner{t, zone, Parser(t, zone)}
 }
 
-// Assign returns the stored form of a value that is not NULL. If that has a text form, an error reads as a sentence about the text.
+// Assign returns the stored form of a value that is not NULL, from an expression that is sqlexpr.Assignable.
+// If it returns a text, an error reads as a sentence about that.
 func (a Assigner) Assign(ctx *sql.Context, value any) (stored codec.Value, text []byte, err error) {
-	kind := a.to.Kind
-	switch v := value.(type) {
-	case time.Time, engine.Timespan:
-		if kind == schema.Int || kind == schema.Decimal || kind == schema.Float {
-			return stored, nil, fault.NotSupported("storing a date or time as a number without a CAST")
-		}
-	case float64:
-		if kind == schema.Text || kind == schema.Binary {
-			printed, _ := sqlexpr.Printable(engine.Float64).SQL(ctx, nil, v) // any DOUBLE prints
-			value = printed.ToString()
-		}
-	}
-	field, hasText, err := textOf(kind, value)
-	if clock, ok := value.(time.Time); ok && kind == schema.Timestamp && timezone.Repeated(clock) {
-		field.Text = timezone.Instant(clock, a.zone).AppendFormat(nil, time.RFC3339Nano)
-	}
-	if !hasText {
-		if stored, err = sqltype.Convert(ctx, a.to, value); err == nil && kind == schema.Enum && stored.Int == 0 {
-			err = errors.New("is not one of the labels")
-		}
+	if document, ok := value.(sql.JSONWrapper); ok && a.to.Kind == schema.JSON {
+		stored, err = sqltype.Encode(ctx, a.to, document)
 		return stored, nil, err
 	}
-	if err == nil {
+	field, err := a.fieldOf(ctx, value)
+	if err == nil && a.to.Kind == schema.Enum && isNumber(value) {
+		stored.Int, err = a.place(field.Text)
+	} else if err == nil {
 		err = a.Parse(&stored, &field)
+	}
+	if number, ok := value.(float32); ok && errors.Is(err, ErrTooLong) { // MySQL keeps the digits that fit
+		return a.Assign(ctx, strconv.FormatFloat(float64(number), 'g', -1, 32))
 	}
 	return stored, field.Text, err
 }
 
-// textOf returns the text that stands for value in a column of the given kind, if there is one.
-func textOf(kind schema.Kind, value any) (field format.Field, ok bool, err error) {
-	var spelling *regexp.Regexp
-	switch kind {
-	case schema.Int, schema.Decimal, schema.Float, schema.Year:
-		spelling = sqlNumeral
-	case schema.Date, schema.DateTime, schema.Timestamp, schema.Time:
-		spelling = sqlTemporal
-	default:
+func isNumber(value any) bool {
+	switch value.(type) {
+	case string, []byte, sql.JSONWrapper, time.Time, engine.Timespan:
+		return false
 	}
+	return true
+}
+
+// place reads a number as that of an ENUM's label, whatever the labels are.
+func (a Assigner) place(numeral []byte) (int64, error) {
+	whole, _, _ := bytes.Cut(numeral, []byte("."))
+	place, err := strconv.ParseInt(string(whole), 10, 64)
+	if err != nil || place < 1 || place > int64(len(a.to.Labels)) {
+		return 0, errors.New("is not one of the labels")
+	}
+	return place, nil
+}
+
+// fieldOf is the table of pairs. What it lacks is refused.
+func (a Assigner) fieldOf(ctx *sql.Context, value any) (format.Field, error) {
+	kind := a.to.Kind
 	switch v := value.(type) {
 	case string:
-		if spelling != nil && !spelling.MatchString(v) {
-			err = errSpelling
-		}
-		return format.Field{Text: []byte(v), Typed: kind != schema.Year}, true, err
+		return stringField(kind, append([]byte{}, v...))
 	case []byte:
-		return format.Field{Text: v}, kind == schema.Text || kind == schema.Binary, nil
+		return stringField(kind, append([]byte{}, v...))
+	case sql.JSONWrapper:
+		return a.documentField(ctx, v)
 	case time.Time:
-		return format.Field{Text: v.AppendFormat(nil, time.DateTime+".999999"), Typed: true}, spelling == sqlTemporal && kind != schema.Time, nil
+		return a.instantField(v)
 	case engine.Timespan:
-		return format.Field{Text: v.Bytes()}, kind == schema.Text, nil
-	case *apd.Decimal:
-		return format.Field{Text: v.Append(nil, 'f'), Typed: true}, spelling != nil, nil
-	case float32:
-		return textOf(kind, float64(v))
-	case float64:
-		if kind == schema.Int {
-			v = math.RoundToEven(v)
+		if kind.HasDate() {
+			today := timezone.Clock(ctx.QueryTime(), a.zone).Truncate(24 * time.Hour).UTC()
+			return a.instantField(today.Add(v.AsTimeDuration()))
+		} else if isNumeric(kind) {
+			return format.Field{}, errTimeAsNumber
 		}
-		return format.Field{Text: fmt.Append(nil, v), Typed: true}, spelling == sqlNumeral, nil
-	case int, int8, int16, int32, int64, uint8, uint16, uint32, uint64:
-		return format.Field{Text: fmt.Append(nil, v), Typed: true}, spelling != nil, nil
+		return scalarField(kind, v.Bytes())
+	case bool:
+		return a.fieldOf(ctx, oneIf(v))
+	case float32:
+		return a.fieldOf(ctx, float64(v))
+	case float64:
+		return doubleField(ctx, kind, v)
+	case *apd.Decimal:
+		return scalarField(kind, v.Append(nil, 'f'))
+	case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64:
+		return scalarField(kind, fmt.Append(nil, v))
 	default:
-		return format.Field{}, false, nil
+		return format.Field{}, fault.NotSupported("storing such a value (%T) as %s", value, a.to)
 	}
+}
+
+func isNumeric(kind schema.Kind) bool {
+	return kind == schema.Int || kind == schema.Decimal || kind == schema.Float || kind == schema.Year
+}
+
+func stringField(kind schema.Kind, text []byte) (field format.Field, err error) {
+	if isNumeric(kind) && !sqlNumeral.Match(text) || (kind.HasDate() || kind == schema.Time) && !sqlTemporal.Match(text) {
+		err = errSpelling
+	}
+	return format.Field{Text: text, Typed: kind != schema.Year}, err
+}
+
+// scalarField is for a number or a time.
+func scalarField(kind schema.Kind, text []byte) (field format.Field, err error) {
+	if kind == schema.JSON {
+		err = errors.New("is not a JSON text, and may need a CAST")
+	}
+	return format.Field{Text: text, Typed: true}, err
+}
+
+func doubleField(ctx *sql.Context, kind schema.Kind, x float64) (format.Field, error) {
+	switch kind {
+	case schema.Int, schema.Year:
+		return scalarField(kind, fmt.Append(nil, math.RoundToEven(x)))
+	case schema.Decimal, schema.Float:
+		return scalarField(kind, fmt.Append(nil, x))
+	case schema.Text, schema.Binary:
+		printed, err := sqlexpr.Printable(engine.Float64).SQL(ctx, nil, x)
+		return format.Field{Text: printed.Raw(), Typed: true}, err
+	default:
+		return scalarField(kind, strconv.AppendFloat(nil, x, 'f', -1, 64))
+	}
+}
+
+func (a Assigner) instantField(clock time.Time) (format.Field, error) {
+	switch kind := a.to.Kind; {
+	case kind == schema.Year:
+		return scalarField(kind, clock.AppendFormat(nil, "2006"))
+	case isNumeric(kind):
+		return format.Field{}, errTimeAsNumber
+	case kind == schema.Time:
+		return scalarField(kind, clock.AppendFormat(nil, time.TimeOnly+".999999"))
+	case kind == schema.Timestamp && timezone.Repeated(clock):
+		return scalarField(kind, timezone.Instant(clock, a.zone).AppendFormat(nil, time.RFC3339Nano))
+	default:
+		return scalarField(kind, clock.AppendFormat(nil, time.DateTime+".999999"))
+	}
+}
+
+// documentField gives a column of strings the document's text, and any other the scalar that the document is.
+func (a Assigner) documentField(ctx *sql.Context, document sql.JSONWrapper) (format.Field, error) {
+	kind := a.to.Kind
+	text, err := sqlexpr.ExactText(ctx, expression.NewLiteral(document, engine.JSON), nil)
+	field := format.Field{Text: []byte(text)}
+	if err != nil || !isNumeric(kind) && !kind.HasDate() && kind != schema.Time {
+		return field, err
+	}
+	scalar, err := document.ToInterface(ctx)
+	switch scalar.(type) {
+	case nil, []any, map[string]any:
+	case string, time.Time, engine.Timespan:
+		return a.fieldOf(ctx, scalar)
+	default:
+		if isNumeric(kind) {
+			return a.fieldOf(ctx, scalar)
+		}
+	}
+	return field, cmp.Or(err, ErrJSONScalar)
 }

@@ -134,7 +134,7 @@ func refuse(bad []*BadValue, i int, refusal *BadValue) {
 
 // CheckBatch is Check for the rows that are not bad yet.
 func (c *Converter) CheckBatch(vectors []codec.Vector, bad []*BadValue) {
-	if len(c.table.Checks) == 0 {
+	if len(c.table.Checks) == 0 && c.expressions.required == nil {
 		return
 	}
 	row := columns.Resize(&c.checked, len(vectors))
@@ -153,6 +153,9 @@ func (c *Converter) CheckBatch(vectors []codec.Vector, bad []*BadValue) {
 func (c *Converter) findCheckedColumns() {
 	for _, check := range c.table.Checks {
 		c.checkedColumns = append(c.checkedColumns, check.Columns...)
+	}
+	if required := c.expressions.required; required != nil {
+		c.checkedColumns = append(c.checkedColumns, required.Columns()...)
 	}
 	slices.Sort(c.checkedColumns)
 	c.checkedColumns = slices.Compact(c.checkedColumns)

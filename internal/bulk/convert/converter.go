@@ -21,6 +21,10 @@ type Settings struct {
 	// TimeZone is the session's, and Now what defaults take for the current time.
 	TimeZone string
 	Now      time.Time
+	// Connection is the rest of the session's settings, or nil for the server's.
+	Connection *schema.Connection
+	// Required is a condition that every row must meet, or nil.
+	Required *schema.Condition
 	// DateFormat and DecimalSeparator are the options of those names, or empty.
 	DateFormat       string
 	DecimalSeparator string
@@ -79,7 +83,7 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 		return nil, err
 	}
 	c := &Converter{table: t, mapped: make([]*column, len(columns))}
-	if c.expressions, err = newExpressions(t, settings.Now, spelling.zone); err != nil {
+	if c.expressions, err = newExpressions(t, settings, spelling.zone); err != nil {
 		return nil, err
 	}
 	for _, position := range t.Visible {
@@ -156,15 +160,8 @@ func (c *column) fill(v *codec.Value) *BadValue {
 	return nil
 }
 
-// Check applies the table's CHECK constraints to a finished row.
-func (c *Converter) Check(row []codec.Value) *BadValue {
-	for i := range c.table.Checks {
-		if bad := c.expressions.check(i, row); bad != nil {
-			return bad
-		}
-	}
-	return nil
-}
+// Check applies the table's CHECK constraints, and the required condition, to a finished row.
+func (c *Converter) Check(row []codec.Value) *BadValue { return c.expressions.judge(row) }
 
 // quote shows the start of a value in a message, with what is unprintable escaped.
 func quote(text []byte) string {

@@ -1,26 +1,20 @@
 package convert
 
 import (
-	"fmt"
-	"time"
-
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
-	"bulkhead/internal/data/timezone"
 )
 
 // Copier makes a Converter's rows from another table's values, as INSERT ... SELECT does. It belongs to one goroutine.
 type Copier struct {
 	*Converter
-	session *sql.Context
-	copied  []copiedColumn
-	spare   codec.Vector
+	copied []copiedColumn
+	spare  codec.Vector
 }
 
 type copiedColumn struct {
@@ -32,18 +26,13 @@ type copiedColumn struct {
 }
 
 // NewCopier returns one for values of the given types, which stand in for the Converter's fields.
-func NewCopier(converter *Converter, from []schema.Type) (*Copier, error) {
-	c, e := &Copier{Converter: converter, session: sql.NewEmptyContext()}, converter.expressions
-	c.session.SetQueryTime(e.now)
+func NewCopier(converter *Converter, from []schema.Type) *Copier {
+	c, e := &Copier{Converter: converter}, converter.expressions
 	for i, col := range c.mapped {
-		var value sql.Expression = expression.NewGetField(0, sqltype.ToEngine(from[i]), col.Name, true)
-		if from[i].Kind == schema.Time {
-			value = sqlexpr.WithScale(value, from[i].Scale)
-		}
-		assignable := sqlexpr.Assignable(c.session, value, sqltype.ToEngine(col.Type))
+		assignable := sqlexpr.Assignable(e.session, sqltype.Field(0, schema.Column{Type: from[i]}), sqltype.ToEngine(col.Type))
 		c.copied = append(c.copied, copiedColumn{col, NewAssigner(col.Type, e.zone), from[i], assignable})
 	}
-	return c, c.session.SetSessionVariable(c.session, "time_zone", e.now.In(e.zone).Format("-07:00"))
+	return c
 }
 
 // Batch is Converter.Batch, for values that read puts in a vector, given their field's number.
@@ -64,7 +53,6 @@ func (c *Copier) Batch(vectors []codec.Vector, read func(field int, v *codec.Vec
 		c.convert(&c.unmapped[i], &vectors[c.unmapped[i].position], &absent, bad)
 	}
 	c.spare.Reset(0)
-	c.session.ClearWarnings()
 }
 
 func (c *Copier) assignAll(col *copiedColumn, to, from *codec.Vector, bad []*BadValue) {
@@ -73,7 +61,7 @@ func (c *Copier) assignAll(col *copiedColumn, to, from *codec.Vector, bad []*Bad
 		value := from.Value(i)
 		if !value.Null && !col.keeps(&value) {
 			var err error
-			if value, err = col.convert(c.session, value); err != nil {
+			if value, err = col.convert(c.expressions.session, value); err != nil {
 				refuse(bad, i, &BadValue{col.Name, err.Error()})
 				continue
 			}
@@ -96,19 +84,8 @@ func (c *copiedColumn) keeps(v *codec.Value) bool {
 }
 
 func (c *copiedColumn) convert(ctx *sql.Context, stored codec.Value) (codec.Value, error) {
-	value := sqltype.Decode(c.from, stored)
-	if c.from.Kind == schema.Timestamp {
-		value = timezone.Clock(time.UnixMicro(stored.Int), c.zone)
-	}
-	value, err := c.assignable.Eval(ctx, sql.Row{value})
-	if err != nil || value == nil {
-		return codec.Value{Null: true}, err
-	}
-	converted, text, err := c.Assign(ctx, value)
-	if err != nil && text != nil {
-		err = fmt.Errorf("%s %w", quote(text), err)
-	}
-	return converted, err
+	converted, err := c.evaluate(ctx, c.assignable, sql.Row{sqltype.DecodeIn(c.from, stored, c.zone)})
+	return converted, sqltype.Judge(ctx, err)
 }
 
 // checkNulls also leaves Null the ids that are to be generated.

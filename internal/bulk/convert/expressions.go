@@ -13,15 +13,14 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/google/uuid"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 )
 
-// expressions evaluates a table's defaults and CHECKs with the SQL engine, in a
-// session whose clock stands still and whose chance is seeded.
+// expressions evaluates a table's defaults and CHECKs as the statement's session would, but with a clock that stands still and seeded chance.
 type expressions struct {
-	sqltype.Expressions
 	table   *schema.Table
 	session *sql.Context
 	now     time.Time
@@ -29,27 +28,39 @@ type expressions struct {
 	// chances has a source for each function of chance, so that the order in which columns are filled means nothing.
 	chances []*rand.ChaCha8
 	row     sql.Row
-	// passes has for each CHECK a quick test, or nil. The engine judges the rows that it doesn't pass.
-	passes []sqltype.Test
+	checks  []check
+	// required is the condition of replace_where, or nil.
+	required *sqltype.Matcher
 }
 
-func newExpressions(t *schema.Table, now time.Time, zone *time.Location) (e *expressions, err error) {
-	e = &expressions{table: t, now: now, zone: zone, row: make(sql.Row, len(t.Columns))}
-	if e.Expressions, err = sqltype.Compile(t); err != nil {
+type check struct {
+	*schema.Check
+	condition sql.Expression
+	// passes is a quick test, or nil. The engine judges the rows that it doesn't pass.
+	passes sqltype.Test
+}
+
+func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e *expressions, err error) {
+	e = &expressions{table: t, now: settings.Now, zone: zone, row: make(sql.Row, len(t.Columns))}
+	if e.session, err = sqltype.NewSession(settings.TimeZone, settings.Now, settings.Connection); err != nil {
 		return nil, err
 	}
-	if len(t.Checks) == 0 && !slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Default != "" }) {
-		return e, nil
-	}
-	e.session = sql.NewEmptyContext()
-	e.session.SetQueryTime(now)
-	e.passes = make([]sqltype.Test, len(t.Checks))
-	for i, check := range t.Checks {
-		if !slices.ContainsFunc(check.Columns, func(c int) bool { return t.Columns[c].Type.Kind == schema.Timestamp && zone != time.UTC }) {
-			e.passes[i] = sqltype.StoredTest(e.session, t, e.Checks[i])
+	for i := range t.Checks {
+		c := check{Check: &t.Checks[i]}
+		c.condition, err = sqltype.Bind(e.session, t, c.Expression)
+		if err = sqltype.Judge(e.session, err); err != nil {
+			return nil, fault.New(fault.BadInput, "the CHECK constraint %s fails: %w", c.Name, err)
 		}
+		if !slices.ContainsFunc(c.Columns, func(c int) bool { return t.Columns[c].Type.Kind == schema.Timestamp && zone != time.UTC }) {
+			c.passes = sqltype.StoredTest(e.session, t, c.condition)
+		}
+		e.session.ClearWarnings() // those of the constants that were tried
+		e.checks = append(e.checks, c)
 	}
-	return e, e.session.SetSessionVariable(e.session, "time_zone", now.In(zone).Format("-07:00"))
+	if settings.Required != nil {
+		e.required, err = sqltype.NewMatcher(t, *settings.Required)
+	}
+	return e, err
 }
 
 func (e *expressions) seed(piece uint64) {
@@ -68,39 +79,30 @@ func (e *expressions) defaultOf(position int) (_ func() (codec.Value, error), ra
 	constant := func(v codec.Value, err error) (func() (codec.Value, error), bool) {
 		return func() (codec.Value, error) { return v, err }, false
 	}
-	column, expr := e.table.Columns[position], e.Defaults[position]
+	column := e.table.Columns[position]
 	switch {
-	case column.AutoIncrement || expr == nil && column.Nullable:
+	case column.AutoIncrement || column.Default == "" && column.Nullable:
 		return constant(codec.Value{Null: true}, nil)
-	case expr == nil && column.Type.Kind == schema.Enum:
+	case column.Default == "" && column.Type.Kind == schema.Enum:
 		return constant(codec.Value{Int: 1}, nil)
-	case expr == nil:
+	case column.Default == "":
 		return nil, false
-	case !sqltype.IsRandom(expr):
-		return constant(e.evaluate(expr, column.Type))
 	}
-	expr, _, err := transform.Expr(e.session, expr, e.repeatable)
-	if err != nil {
+	d, err := NewDefault(e.session, column, e.zone)
+	if err = sqltype.Judge(e.session, err); err != nil {
 		return constant(codec.Value{}, err)
 	}
-	return func() (codec.Value, error) { return e.evaluate(expr, column.Type) }, true
-}
-
-func (e *expressions) evaluate(expr sql.Expression, t schema.Type) (codec.Value, error) {
-	result, err := expr.Eval(e.session, nil)
-	if err != nil {
-		return codec.Value{}, err
+	value := func() (codec.Value, error) {
+		v, err := d.Value(e.session)
+		return v, sqltype.Judge(e.session, err)
 	}
-	v, err := sqltype.Convert(e.session, t, result)
-	if t.Kind != schema.Timestamp {
-		return v, err
+	if !d.IsRandom() {
+		return constant(value())
 	}
-	// The current time is one instant even in the hour that the zone's clocks repeat.
-	_, offset := e.now.In(e.zone).Zone()
-	if current := sqltype.ToUTC(v, time.FixedZone("", offset)); time.UnixMicro(current.Int).Sub(e.now).Abs() <= time.Second {
-		return current, err
+	if d.expression, _, err = transform.Expr(e.session, d.expression, e.repeatable); err != nil {
+		return constant(codec.Value{}, err)
 	}
-	return sqltype.ToUTC(v, e.zone), err
+	return value, true
 }
 
 // repeatable replaces a function of chance with one that draws from the seed.
@@ -133,34 +135,38 @@ type drawn struct {
 
 func (d *drawn) Eval(*sql.Context, sql.Row) (any, error) { return d.draw(), nil }
 
-func (e *expressions) check(i int, row []codec.Value) *BadValue {
-	if passes := e.passes[i]; passes != nil && passes(row) {
-		return nil
-	}
-	check := &e.table.Checks[i]
-	for _, position := range check.Columns {
-		t, v := e.table.Columns[position].Type, row[position]
-		if t.Kind == schema.Timestamp {
-			v = sqltype.FromUTC(v, e.zone)
+// judge applies the CHECKs and replace_where to a finished row.
+func (e *expressions) judge(row []codec.Value) *BadValue {
+	for i := range e.checks {
+		c := &e.checks[i]
+		if c.passes != nil && c.passes(row) {
+			continue
 		}
-		e.row[position] = sqltype.Decode(t, v)
+		for _, position := range c.Columns {
+			e.row[position] = sqltype.DecodeIn(e.table.Columns[position].Type, row[position], e.zone)
+		}
+		violated, err := sqltype.Violates(e.session, c.condition, e.row)
+		if err = sqltype.Judge(e.session, err); violated {
+			return e.bad(c.Columns, "the CHECK constraint %s is violated: %s", c.Name, c.Expression)
+		} else if err != nil {
+			return e.bad(c.Columns, "the CHECK constraint %s fails: %v", c.Name, err)
+		}
 	}
-	violated, err := sqltype.Violates(e.session, e.Checks[i], e.row)
-	if e.session.WarningCount() > 0 {
-		e.session.ClearWarnings() // they would pile up row by row
-	}
-	if err == nil && !violated {
+	if e.required == nil {
 		return nil
 	}
+	if matches, err := e.required.Matches(row); err != nil {
+		return e.bad(e.required.Columns(), "the condition of replace_where fails: %v", err)
+	} else if !matches {
+		return e.bad(e.required.Columns(), "the row does not meet the condition of replace_where")
+	}
+	return nil
+}
+
+func (e *expressions) bad(columns []int, cause string, args ...any) *BadValue {
 	var names []string
-	for _, position := range check.Columns {
+	for _, position := range columns {
 		names = append(names, e.table.Columns[position].Name)
 	}
-	bad := &BadValue{strings.Join(names, ", "), fmt.Sprintf("the CHECK constraint %s is violated: %s", check.Name, check.Expression)}
-	if check.Name == "" {
-		bad.Cause = "the row does not meet the condition of replace_where"
-	} else if err != nil {
-		bad.Cause = fmt.Sprintf("the CHECK constraint %s fails: %v", check.Name, err)
-	}
-	return bad
+	return &BadValue{strings.Join(names, ", "), fmt.Sprintf(cause, args...)}
 }

@@ -25,9 +25,7 @@ func Copy(scan Scan, recipe *plan.Recipe, table *codec.Table, a plan.Assignment,
 	if err != nil {
 		return plan.Result{}, err
 	}
-	if c.copier, err = recipe.From.Copier(c.converter); err != nil {
-		return plan.Result{}, err
-	}
+	c.copier = recipe.From.Copier(c.converter)
 	c.begin(0)
 	err = scan(c.addBatch)
 	result := c.result

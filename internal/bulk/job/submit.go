@@ -24,10 +24,11 @@ type Import struct {
 	// Options has lower-case names. A bare option's value is "true".
 	Options map[string]string
 	// Removes is the option replace_where, read in the statement's session.
-	Removes  *schema.Condition
-	Access   catalog.Access
-	TimeZone string
-	LockWait time.Duration
+	Removes    *schema.Condition
+	Access     catalog.Access
+	TimeZone   string
+	Connection *schema.Connection
+	LockWait   time.Duration
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 }
@@ -61,7 +62,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 		return catalog.Job{}, err
 	}
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = statement.TimeZone, statement.LockWait, statement.KeepZeroID
-	spec.Removes = statement.Removes
+	spec.Removes, spec.Connection = statement.Removes, statement.Connection
 	if err := statement.check(spec); err != nil {
 		return catalog.Job{}, err
 	}

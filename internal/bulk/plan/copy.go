@@ -74,7 +74,7 @@ func (r *Recipe) ReadFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) (e
 }
 
 // Copier turns the source's values into rows, with a Converter of the recipe's.
-func (s *SourceTable) Copier(converter *convert.Converter) (*convert.Copier, error) {
+func (s *SourceTable) Copier(converter *convert.Converter) *convert.Copier {
 	types := make([]schema.Type, len(s.Columns))
 	for i, position := range s.Columns {
 		types[i] = s.Table.Columns[position].Type

@@ -114,17 +114,3 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Skipped.Merge(o.Skipped)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 }
-
-// checked returns the table with replace_where as one more constraint, which has no name.
-func (r *Recipe) checked() (*schema.Table, error) {
-	if r.Removes == nil {
-		return r.Table, nil
-	}
-	matcher, err := sqltype.NewMatcher(r.Table, *r.Removes)
-	if err != nil {
-		return nil, err
-	}
-	t := r.Table.Clone()
-	t.Checks = append(t.Checks, schema.Check{Expression: "(" + r.Removes.Expression + ") is true", Columns: matcher.Columns()})
-	return t, nil
-}

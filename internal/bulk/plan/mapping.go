@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
 )
 
 // mapColumns returns the positions of the columns that an import fills: the named ones, or all.
@@ -51,7 +52,10 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 		return fault.New(fault.Conflict, "the columns of table %s changed their order while an import with no header was planned; submit it again, or list the columns", current.Name)
 	}
 	p.Table, p.Generation = current, current.Generation
-	_, err := p.checked()
+	if p.Removes == nil {
+		return nil
+	}
+	_, err := sqltype.NewMatcher(current, *p.Removes)
 	return err
 }
 

@@ -41,6 +41,7 @@ type Recipe struct {
 	Columns    []int
 	Options    Options
 	TimeZone   string
+	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool
 	Now        time.Time
 
@@ -55,7 +56,7 @@ type Recipe struct {
 
 // NewRecipe fits an import to its table. The caller adds the shard count and the origin.
 func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
-	r := Recipe{Table: t, Options: spec.Options, TimeZone: spec.TimeZone, KeepZeroID: spec.KeepZeroID, Now: now, Removes: spec.Removes}
+	r := Recipe{Table: t, Options: spec.Options, TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: spec.KeepZeroID, Now: now, Removes: spec.Removes}
 	if r.Removes != nil { // the input is held to the very condition that picks the stored rows
 		r.Now = time.UnixMicro(r.Removes.Now)
 	}
@@ -73,13 +74,9 @@ func (r *Recipe) FileBound() int {
 
 // Converter turns the fields of the recipe's columns into values.
 func (r *Recipe) Converter() (*convert.Converter, error) {
-	table, err := r.checked()
-	if err != nil {
-		return nil, err
-	}
-	return convert.New(table, r.filled(), convert.Settings{
+	return convert.New(r.Table, r.filled(), convert.Settings{
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
-		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat,
+		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.Removes,
 	})
 }
 

@@ -37,6 +37,8 @@ type Spec struct {
 	From     *catalog.Name `cbor:",omitempty"`
 	Columns  []string
 	TimeZone string
+	// Connection is the rest of the session's settings, or nil for the server's.
+	Connection *schema.Connection `cbor:",omitempty"`
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool `cbor:",omitempty"`
 	Options    Options

@@ -3,6 +3,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -88,6 +89,31 @@ type Condition struct {
 	TimeZone   string `json:"time_zone"`
 	// Now is the current time for it, in microseconds since 1970.
 	Now int64 `json:"now"`
+	// Connection is nil for the server's own settings.
+	Connection *Connection `json:"connection,omitempty"`
+	Variables  []Variable  `json:"variables,omitempty"`
+	// Shown is Expression with the values of its variables, if it has any. It is for people and labels.
+	Shown string `json:"shown,omitempty"`
+}
+
+// Text is the condition as people and labels know it.
+func (c Condition) Text() string { return cmp.Or(c.Shown, c.Expression) }
+
+// Connection is the settings of a session, beside its time zone, that change what an expression means.
+type Connection struct {
+	Collation string `json:"collation"`
+	// Mode is sql_mode.
+	Mode string `json:"mode"`
+}
+
+// Variable is a user variable that a condition names, with its value as a column of its type would store it.
+type Variable struct {
+	// Name is as the condition spells it.
+	Name string `json:"name"`
+	// Type has no Kind if the value is NULL.
+	Type  Type   `json:"type"`
+	Int   int64  `json:"int,omitempty"`
+	Bytes []byte `json:"bytes,omitempty"`
 }
 
 // Removal is the condition of a job.

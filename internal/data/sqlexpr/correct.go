@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
 )
@@ -76,17 +75,4 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 		return convertSides(ctx, e)
 	}
 	return e, nil
-}
-
-// Assignable has an ENUM go by its label, and a date or time as it prints, into a column of text or another ENUM.
-func Assignable(ctx *sql.Context, e sql.Expression, column sql.Type) sql.Expression {
-	if !types.IsText(column) && !types.IsEnum(column) {
-		return e
-	}
-	if t := e.Type(ctx); isTemporal(t) || types.IsEnum(t) || types.IsYear(t) && types.IsText(column) {
-		if text, ok := asText(ctx, e).(*call); ok {
-			return scaleText(ctx, text)
-		}
-	}
-	return e
 }

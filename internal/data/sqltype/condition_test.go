@@ -45,7 +45,7 @@ func TestStoredTestsAgreeWithTheEngine(t *testing.T) {
 		quick := 0
 		for i := range len(forms) * len(constants) {
 			check := schema.Check{Expression: fmt.Sprintf(forms[i%len(forms)], constants[i/len(forms)]), Columns: []int{0, 1}}
-			condition, err := compileCheck(table, check)
+			condition, err := Bind(ctx, table, check.Expression)
 			require.NoError(t, err, check.Expression)
 			test := StoredTest(ctx, table, condition)
 			if test == nil {

@@ -1,18 +1,17 @@
 package sqltype
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -30,21 +29,22 @@ type Matcher struct {
 
 // NewMatcher binds a condition to t's columns.
 func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
-	m := &Matcher{tester: tester{sql.NewEmptyContext(), t}, row: make(sql.Row, len(t.Columns))}
+	m := &Matcher{tester: tester{table: t}, row: make(sql.Row, len(t.Columns))}
 	if m.zone, err = timezone.Load(c.TimeZone); err != nil {
 		return nil, err
 	}
-	m.ctx.SetQueryTime(time.UnixMicro(c.Now))
-	if err := m.ctx.SetSessionVariable(m.ctx, "time_zone", c.TimeZone); err != nil {
+	if m.ctx, err = NewSession(c.TimeZone, time.UnixMicro(c.Now), c.Connection); err != nil {
 		return nil, err
 	}
-	named, err := columnsIn(t, c.Expression)
-	if err != nil {
-		return nil, err
+	for _, variable := range c.Variables {
+		if err := setVariable(m.ctx, variable); err != nil {
+			return nil, err
+		}
 	}
-	condition, err := compileCheck(t, schema.Check{Expression: c.Expression, Columns: named})
-	if err != nil {
-		return nil, fault.New(fault.BadInput, "the condition %s cannot be used on table %s: %w", c.Expression, t.Name, err)
+	condition, err := Bind(m.ctx, t, c.Expression, c.Variables...)
+	if err = Judge(m.ctx, err); err != nil {
+		failure := fault.From(err)
+		return nil, fault.New(failure.Kind, "the condition %s cannot be used on table %s: %v", c.Text(), t.Name, err).WithCode(failure.Code)
 	}
 	for _, part := range expression.SplitConjunction(m.ctx, condition) {
 		part = m.folded(part)
@@ -61,32 +61,8 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 		}
 	}
 	m.columns, m.boxed = slices.Compact(slices.Sorted(slices.Values(m.columns))), slices.Compact(slices.Sorted(slices.Values(m.boxed)))
+	m.ctx.ClearWarnings() // those of the constants that were tried
 	return m, nil
-}
-
-// columnsIn returns the positions of the columns that a condition names.
-func columnsIn(t *schema.Table, condition string) (positions []int, err error) {
-	stmt, err := sqlparser.Parse("select 1 where " + condition)
-	if err != nil {
-		return nil, fault.New(fault.BadInput, "the condition %s cannot be read: %v", condition, err)
-	}
-	err = sqlexpr.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		switch n := node.(type) {
-		case *sqlparser.FuncExpr:
-			if n.IsAggregate() || n.Over != nil {
-				return false, fault.New(fault.BadInput, "the condition %s must be on one row", condition).WithCode(1111)
-			}
-		case *sqlparser.ColName:
-			position, known := t.Column(n.Name.String())
-			if !known {
-				return false, fault.New(fault.BadInput, "Unknown column '%s' in the condition %s", n.Name, condition).WithCode(1054)
-			} else if !slices.Contains(positions, position) {
-				positions = append(positions, position)
-			}
-		}
-		return true, nil
-	}, stmt)
-	return positions, err
 }
 
 func (m *Matcher) isTimestamp(position int) bool {
@@ -113,8 +89,9 @@ func (m *Matcher) folded(e sql.Expression) sql.Expression {
 		if _, isList := side.(expression.Tuple); isList || len(side.Children()) == 0 && !isCall(side) || m.reads(side) != nil {
 			continue
 		}
+		m.ctx.ClearWarnings()
 		value, err := side.Eval(m.ctx, nil)
-		if err != nil || value == nil {
+		if Judge(m.ctx, err) != nil || value == nil {
 			return e
 		}
 		sides[i] = expression.NewLiteral(value, side.Type(m.ctx))
@@ -139,6 +116,7 @@ func isCall(e sql.Expression) bool {
 func (m *Matcher) Columns() []int { return m.columns }
 
 // Matches reports whether the condition is TRUE of a row, which is indexed like the table's Columns.
+// It fails where strict mode fails a statement, unless another part of the condition rules the row out, as an index would.
 func (m *Matcher) Matches(row []codec.Value) (bool, error) {
 	for _, test := range m.tests {
 		if !test(row) {
@@ -146,22 +124,17 @@ func (m *Matcher) Matches(row []codec.Value) (bool, error) {
 		}
 	}
 	for _, position := range m.boxed {
-		if v := row[position]; m.isTimestamp(position) && !v.Null {
-			m.row[position] = timezone.Clock(time.UnixMicro(v.Int), m.zone)
-		} else {
-			m.row[position] = Decode(m.table.Columns[position].Type, v)
-		}
+		m.row[position] = DecodeIn(m.table.Columns[position].Type, row[position], m.zone)
 	}
+	var failure error
 	for _, part := range m.rest {
 		result, err := sql.EvaluateCondition(m.ctx, part, m.row)
-		if m.ctx.WarningCount() > 0 {
-			m.ctx.ClearWarnings() // they would pile up row by row
+		if err = Judge(m.ctx, err); err == nil && !sql.IsTrue(result) {
+			return false, nil
 		}
-		if err != nil || !sql.IsTrue(result) {
-			return false, err
-		}
+		failure = cmp.Or(failure, err)
 	}
-	return true, nil
+	return failure == nil, failure
 }
 
 // Bounds returns values that a column of every matching row lies between, both included. Either may be nil.

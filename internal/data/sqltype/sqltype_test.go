@@ -99,25 +99,24 @@ func TestExpressionsReadRowsByPosition(t *testing.T) {
 		{Name: "high", Type: integer, Nullable: true},
 	}, nil)
 	require.NoError(t, err)
-	table.Checks = []schema.Check{{Expression: "high > low", Columns: []int{2, 1}}}
-	compiled, err := Compile(table)
-	require.NoError(t, err)
-
 	ctx := sql.NewEmptyContext()
-	low, err := compiled.Defaults[1].Eval(ctx, nil)
+	bind := func(text string) sql.Expression {
+		e, err := Bind(ctx, table, text)
+		require.NoError(t, err)
+		return e
+	}
+	low, err := bind(table.Columns[1].Default).Eval(ctx, nil)
 	require.NoError(t, err)
 	require.Equal(t, int64(8), low)
-	require.Nil(t, compiled.Defaults[2])
-	require.True(t, IsRandom(compiled.Defaults[0]))
-	require.False(t, IsRandom(compiled.Defaults[1]))
+	require.True(t, IsRandom(bind(table.Columns[0].Default)))
+	require.False(t, IsRandom(bind(table.Columns[1].Default)))
 	for high, want := range map[any]bool{int64(9): false, int64(8): true, nil: false} {
-		got, err := Violates(ctx, compiled.Checks[0], sql.Row{nil, low, high})
+		got, err := Violates(ctx, bind("high > low"), sql.Row{nil, low, high})
 		require.NoError(t, err)
 		require.Equal(t, want, got, high)
 	}
 
-	table.Checks[0].Expression = "no_such_function(high)"
-	_, err = Compile(table)
+	_, err = Bind(ctx, table, "no_such_function(high)")
 	require.True(t, fault.Is(err, fault.BadInput))
 }
 

@@ -4,11 +4,20 @@ import (
 	"time"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/timezone"
 )
 
 // Zone reads a session's time_zone.
 func Zone(name string) (*time.Location, error) { return timezone.Load(name) }
+
+// DecodeIn is Decode for a session in zone.
+func DecodeIn(t schema.Type, v codec.Value, zone *time.Location) any {
+	if t.Kind == schema.Timestamp && !v.Null {
+		return timezone.Clock(time.UnixMicro(v.Int), zone)
+	}
+	return Decode(t, v)
+}
 
 // ToUTC takes a TIMESTAMP as a session in zone wrote it, and returns the instant to store.
 // Of two instants that the zone's clocks show alike it takes the earlier, as MySQL does.

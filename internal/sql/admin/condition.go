@@ -1,15 +1,18 @@
 package admin
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dustin/go-humanize"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -17,52 +20,70 @@ import (
 // maxCondition is in bytes. The catalog keeps it in the table's record, and every writer applies it.
 const maxCondition = 64 << 10
 
-// conditionOf spells a condition on one table so that it needs no session: placeholders and variables become their values.
-func conditionOf(ctx *sql.Context, e ast.Expr, placeholders map[string]ast.Expr) (_ schema.Condition, err error) {
-	spell := func(out *ast.TrackedBuffer, node ast.SQLNode) {
+// conditionOf makes a condition on one table, by the name that the statement knows it, independent of the session.
+func conditionOf(ctx *sql.Context, table statement.Name, e ast.Expr, placeholders map[string]ast.Expr) (c schema.Condition, err error) {
+	c = schema.Condition{TimeZone: session.TimeZone(ctx), Now: ctx.QueryTime().UnixMicro(), Connection: sqltype.ConnectionOf(ctx)}
+	showing, size := false, 0
+	spell := func(out *ast.TrackedBuffer, node ast.SQLNode) bool {
 		switch n := node.(type) {
-		case ast.InjectedExpr: // a correction, which is made again when the text is read
-			if len(n.Children) == 1 {
-				out.Myprintf("%v", n.Children[0])
-				return
-			}
 		case *ast.SQLVal:
 			if value := placeholders[strings.TrimPrefix(string(n.Val), ":")]; n.Type == ast.ValArg && value != nil {
 				out.Myprintf("%v", value)
-				return
+				return true
 			}
 		case *ast.ColName:
-			if name := n.Name.String(); !strings.HasPrefix(name, "@") {
-				out.Myprintf("%v", n.Name)
-			} else if !sqlexpr.IsVariable(n) { // the parser would print no quotes
-				out.Myprintf("`%s`", strings.ReplaceAll(name, "`", "``"))
-			} else if failure := spellVariable(ctx, out, name[1:]); failure != nil {
-				err = failure
+			if !sqlexpr.IsVariable(n) {
+				err = cmp.Or(err, spellColumn(out, table, n))
+			} else if showing {
+				err = cmp.Or(err, showVariable(ctx, out, n))
+			} else {
+				v, failure := variableOf(ctx, n)
+				err, c.Variables, size = cmp.Or(err, failure), append(c.Variables, v), size+len(v.Bytes)
+				out.WriteString(v.Name)
 			}
-			return
+			return true
 		}
-		if refusal := statement.RefuseInJob(node); refusal != nil {
-			err = refusal
-		}
-		node.Format(out)
+		err = cmp.Or(err, statement.RefuseInJob(node))
+		return false
 	}
-	out := ast.NewTrackedBuffer(spell)
-	if out.Myprintf("%v", e); out.Len() > maxCondition {
-		err = fault.NotSupported("a job's condition of more than %s", humanize.IBytes(maxCondition))
+	if c.Expression = sqlexpr.Spell(e, spell); len(c.Expression)+size > maxCondition {
+		return c, fault.NotSupported("a job's condition of more than %s", humanize.IBytes(maxCondition))
 	}
-	return schema.Condition{Expression: out.String(), TimeZone: session.TimeZone(ctx), Now: ctx.QueryTime().UnixMicro()}, err
+	if showing = true; err == nil && c.Variables != nil {
+		c.Shown = sqlexpr.Spell(e, spell)
+	}
+	return c, err
 }
 
-func spellVariable(ctx *sql.Context, out *ast.TrackedBuffer, name string) error {
-	if strings.HasPrefix(name, "@") {
-		return fault.NotSupported("@%s in a job's condition", name)
+// spellColumn drops the table's name, which must be the right one.
+func spellColumn(out *ast.TrackedBuffer, table statement.Name, n *ast.ColName) error {
+	if name := n.Name.String(); strings.HasPrefix(name, "@") { // the parser would print no quotes
+		out.WriteString(sqlexpr.QuoteName(name))
+	} else {
+		out.Myprintf("%v", n.Name)
 	}
-	typ, value, err := ctx.GetUserVariable(ctx, name)
-	if err != nil || value == nil {
-		out.Myprintf("null")
+	is := func(written ast.TableIdent, name string) bool {
+		return written.IsEmpty() || strings.EqualFold(written.String(), name)
+	}
+	if !is(n.Qualifier.Name, table.Table) || !is(n.Qualifier.DbQualifier, table.Database) {
+		return fault.New(fault.BadInput, "Unknown column '%s' in 'where clause'", ast.String(n)).WithCode(mysql.ERBadFieldError)
+	}
+	return nil
+}
+
+func variableOf(ctx *sql.Context, n *ast.ColName) (schema.Variable, error) {
+	if name := ast.String(n); strings.HasPrefix(name, "@@") || !n.Qualifier.IsEmpty() {
+		return schema.Variable{}, fault.NotSupported("%s in a job's condition", name)
+	}
+	return sqltype.VariableOf(ctx, n.Name.String())
+}
+
+func showVariable(ctx *sql.Context, out *ast.TrackedBuffer, n *ast.ColName) error {
+	v, err := variableOf(ctx, n)
+	if err != nil {
 		return err
 	}
-	encoded, err := typ.SQL(ctx, nil, value)
+	encoded, err := sqltype.ToEngine(v.Type).SQL(ctx, nil, sqltype.ValueOf(v))
 	if err == nil {
 		encoded.EncodeSQL(out)
 	}
@@ -70,12 +91,12 @@ func spellVariable(ctx *sql.Context, out *ast.TrackedBuffer, name string) error 
 }
 
 // readCondition reads the text of replace_where.
-func (a *Admin) readCondition(ctx *sql.Context, text string) (*schema.Condition, error) {
+func (a *Admin) readCondition(ctx *sql.Context, table statement.Name, text string) (*schema.Condition, error) {
 	parsed, _, _, err := a.engine.Parser.ParseWithOptions(ctx, "DELETE FROM t WHERE "+text, ';', false, sql.LoadSqlMode(ctx).ParserOptions())
 	stmt, ok := parsed.(*ast.Delete)
 	if err != nil || !ok || stmt.OrderBy != nil || stmt.Limit != nil || stmt.Returning != nil {
 		return nil, statement.SyntaxError("the option replace_where takes a condition, such as 'night = ''2027-01-05''', not %q", text)
 	}
-	condition, err := conditionOf(ctx, stmt.Where.Expr, nil)
+	condition, err := conditionOf(ctx, table, stmt.Where.Expr, nil)
 	return &condition, err
 }

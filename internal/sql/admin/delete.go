@@ -37,7 +37,11 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 		where = stmt.Where.Expr
 	}
 	deletion := &DeleteJob{admin: a, table: statement.Name{Database: cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), Table: name.Name.String()}}
-	deletion.where, err = conditionOf(ctx, where, placeholders)
+	known := deletion.table
+	if !from.As.IsEmpty() {
+		known.Table = from.As.String()
+	}
+	deletion.where, err = conditionOf(ctx, known, where, placeholders)
 	return deletion, err
 }
 

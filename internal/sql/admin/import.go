@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -52,10 +53,10 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 	}
 	var removes *schema.Condition
 	if removing {
-		if removes, err = a.readCondition(call.Context, text); err != nil {
+		if removes, err = a.readCondition(call.Context, name, text); err != nil {
 			return submitted, err
 		}
-		options["replace_where"] = removes.Expression // a label stands for the values of its variables
+		options["replace_where"] = removes.Text() // a label stands for the values of its variables
 	}
 	t, err := call.Table(name)
 	if err != nil {
@@ -64,7 +65,7 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 	submitted, err = a.Bulk.Import(call, job.Import{
 		Table: t, Columns: request.columns, URL: request.url, From: from, Options: options, Removes: removes,
 		Access: call.Access(), TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
-		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero),
+		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	})
 	if err != nil || detached {
 		return submitted, err

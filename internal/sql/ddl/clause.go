@@ -38,7 +38,11 @@ func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clau
 	case part.IndexSpec != nil:
 		return readIndexClause(part)
 	case part.DefaultSpec != nil:
-		text, err := readDefault(part.DefaultSpec.Value)
+		var typ schema.Type
+		if position, ok := t.Column(part.DefaultSpec.Column.String()); ok {
+			typ = t.Columns[position].Type
+		}
+		text, err := readDefault(ctx, part.DefaultSpec.Value, typ)
 		return []schema.Clause{{Op: schema.SetDefault, Name: part.DefaultSpec.Column.String(), Text: text}}, err
 	case part.AlterCommentSpec != nil:
 		return []schema.Clause{{Op: schema.SetComment, Text: part.AlterCommentSpec.Comment}}, nil

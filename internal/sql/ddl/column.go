@@ -58,7 +58,7 @@ func readColumn(ctx *sql.Context, def *ast.ColumnDefinition, tableCollation stri
 		column.Comment = string(declared.Comment.Val)
 	}
 	if declared.OnUpdate != nil {
-		if !isCurrentTime(declared.OnUpdate) || column.Type.Kind != schema.DateTime && column.Type.Kind != schema.Timestamp {
+		if !sqlexpr.IsCurrentTime(declared.OnUpdate) || column.Type.Kind != schema.DateTime && column.Type.Kind != schema.Timestamp {
 			return column, fault.New(fault.BadInput, "Invalid ON UPDATE clause for '%s' column", column.Name).WithCode(1294)
 		}
 		column.OnUpdate = ast.String(declared.OnUpdate)
@@ -66,7 +66,7 @@ func readColumn(ctx *sql.Context, def *ast.ColumnDefinition, tableCollation stri
 	if _, null := declared.Default.(*ast.NullVal); null && !column.Nullable && !column.AutoIncrement {
 		return column, invalidDefault(column.Name, "the column is NOT NULL")
 	}
-	column.Default, err = readDefault(declared.Default)
+	column.Default, err = readDefault(ctx, declared.Default, column.Type)
 	return column, err
 }
 

@@ -115,7 +115,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 	if def.table, err = (schema.Change{Clauses: indexes}).Apply(t); err != nil {
 		return def, err
 	}
-	return def, checkExpressions(ctx, def.table)
+	return def, checkExpressions(ctx, &schema.Table{}, def.table)
 }
 
 func readAutoIncrement(text string) (uint64, error) {

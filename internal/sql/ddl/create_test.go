@@ -95,10 +95,10 @@ func TestChecksKeepTheirMeaning(t *testing.T) {
 	} {
 		table, err := define(t, "(`a b` VARCHAR(5), CHECK ("+condition+"))")
 		require.NoError(t, err, condition)
-		compiled, err := sqltype.Compile(table)
+		compiled, err := sqltype.Bind(sql.NewEmptyContext(), table, table.Checks[0].Expression)
 		require.NoError(t, err)
 		for value, want := range map[string]bool{"ab": false, "z": true} {
-			got, err := sqltype.Violates(sql.NewEmptyContext(), compiled.Checks[0], sql.Row{value})
+			got, err := sqltype.Violates(sql.NewEmptyContext(), compiled, sql.Row{value})
 			require.NoError(t, err)
 			require.Equal(t, want, got, "%s for %s", condition, value)
 		}

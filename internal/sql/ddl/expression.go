@@ -2,16 +2,18 @@ package ddl
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
@@ -20,17 +22,9 @@ import (
 	"bulkhead/internal/sql/statement"
 )
 
-var (
-	currentTime = []string{"now", "current_timestamp", "localtime", "localtimestamp"}
-	// changing functions may be defaults, but a CHECK must give one answer for one row.
-	changing = slices.Concat(strings.Fields(`curdate current_date curtime current_time unix_timestamp utc_date utc_time utc_timestamp`),
-		currentTime, statement.Random)
-)
-
-func isCurrentTime(e ast.Expr) bool {
-	call, ok := e.(*ast.FuncExpr)
-	return ok && slices.Contains(currentTime, call.Name.Lowered())
-}
+// changing functions may be defaults, but a CHECK must give one answer for one row.
+var changing = slices.Concat(strings.Fields(`curdate current_date curtime current_time unix_timestamp utc_date utc_time utc_timestamp`),
+	sqlexpr.CurrentTime, statement.Random)
 
 // inspect lists the columns that e names. It refuses what cannot be worked out
 // from one row, and the functions in refused.
@@ -54,8 +48,8 @@ func inspect(e ast.Expr, where string, refused []string) (columns []string, err 
 	return columns, err
 }
 
-// readDefault returns the text to store for a default, which may be nil.
-func readDefault(e ast.Expr) (string, error) {
+// readDefault returns the text to store for a default, which may be nil. A TIMESTAMP's constant is stored as an instant.
+func readDefault(ctx *sql.Context, e ast.Expr, t schema.Type) (string, error) {
 	if _, null := e.(*ast.NullVal); null || e == nil {
 		return "", nil
 	}
@@ -63,7 +57,13 @@ func readDefault(e ast.Expr) (string, error) {
 	if err == nil && len(columns) > 0 {
 		err = fault.NotSupported("a DEFAULT that names the column '%s'", columns[0])
 	}
-	return ast.String(e), err
+	text := sqlexpr.Spell(e, nil)
+	if err == nil && t.Kind == schema.Timestamp && sqlexpr.IsConstant(text) {
+		if v, _, err := evalDefault(ctx, schema.Column{Type: t, Default: text}); err == nil { // checkExpressions reports a failure
+			text = time.UnixMicro(v.Int).UTC().Format("'" + time.DateTime + ".999999-07:00'")
+		}
+	}
+	return text, err
 }
 
 func invalidDefault(column string, cause any) error {
@@ -75,41 +75,38 @@ func evalDefault(ctx *sql.Context, column schema.Column) (v codec.Value, random 
 	if column.AutoIncrement {
 		return v, false, invalidDefault(column.Name, "the column is AUTO_INCREMENT")
 	}
-	compiled, err := sqltype.Default(column)
+	zone, err := sqltype.Zone(session.TimeZone(ctx))
 	if err != nil {
-		return v, false, invalidDefault(column.Name, err)
+		return v, false, err
 	}
-	result, err := compiled.Eval(ctx, nil)
+	d, err := convert.NewDefault(ctx, column, zone)
 	if err == nil {
-		v, err = sqltype.Convert(ctx, column.Type, result)
+		v, err = d.Strict(ctx)
+	}
+	if err == nil && v.Null && !column.Nullable {
+		err = errors.New("the column is NOT NULL")
 	}
 	if err != nil {
 		return v, false, invalidDefault(column.Name, err)
 	}
-	if at, ok := result.(time.Time); ok && at.Equal(types.ZeroTime) {
-		return v, false, invalidDefault(column.Name, "strict mode allows no zero date")
-	}
-	if column.Type.Kind == schema.Timestamp {
-		zone, err := sqltype.Zone(session.TimeZone(ctx))
-		if err != nil {
-			return v, false, err
-		}
-		v = sqltype.ToUTC(v, zone)
-	}
-	return v, sqltype.IsRandom(compiled), nil
+	return v, d.IsRandom(), nil
 }
 
-// checkExpressions refuses a table whose defaults or CHECKs would fail on every row.
-func checkExpressions(ctx *sql.Context, t *schema.Table) error {
+// checkExpressions refuses a table whose defaults or CHECKs would fail on every row. What it keeps of the old table is no bar.
+func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 	for _, position := range t.Visible {
-		if column := t.Columns[position]; column.Default != "" {
-			if _, _, err := evalDefault(ctx, column); err != nil {
-				return err
-			}
+		column := t.Columns[position]
+		if column.Default == "" || position < len(old.Columns) && reflect.DeepEqual(old.Columns[position], column) {
+			continue
+		}
+		if _, _, err := evalDefault(ctx, column); err != nil {
+			return err
 		}
 	}
-	if _, err := sqltype.Compile(t); err != nil {
-		return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
+	for _, check := range t.Checks {
+		if _, err := sqltype.Bind(ctx, t, check.Expression); err != nil && old.Checks == nil {
+			return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
+		}
 	}
 	return nil
 }
@@ -121,8 +118,12 @@ func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
 	case column.AutoIncrement:
 		return nil, fault.NotSupported("ADD COLUMN with AUTO_INCREMENT")
 	case column.Default != "":
-		v, random, err := evalDefault(ctx, column)
-		if random {
+		own, err := sqltype.NewSession(session.TimeZone(ctx), ctx.QueryTime(), sqltype.ConnectionOf(ctx))
+		if err != nil {
+			return nil, err
+		}
+		v, random, err := evalDefault(own, column)
+		if err = sqltype.Judge(own, err); random {
 			err = fault.NotSupported("ADD COLUMN with a DEFAULT that differs from row to row")
 		}
 		return codec.Encode(column.Type, v), err
@@ -149,7 +150,7 @@ func addCheck(t *schema.Table, constraint *ast.ConstraintDefinition) error {
 	if !def.Enforced {
 		return fault.NotSupported("CHECK ... NOT ENFORCED")
 	}
-	check := schema.Check{Name: cmp.Or(constraint.Name, checkName(t)), Expression: ast.String(def.Expr)}
+	check := schema.Check{Name: cmp.Or(constraint.Name, checkName(t)), Expression: sqlexpr.Spell(def.Expr, nil)}
 	if slices.ContainsFunc(t.Checks, func(other schema.Check) bool { return strings.EqualFold(other.Name, check.Name) }) {
 		return fault.New(fault.Exists, "Duplicate check constraint name '%s'.", check.Name).WithCode(3822)
 	}

@@ -117,7 +117,7 @@ func checkedChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (cha
 		return change, false, err
 	}
 	_, needsBuild = schema.Building(t, final)
-	return change, needsBuild, checkExpressions(ctx, final)
+	return change, needsBuild, checkExpressions(ctx, t, final)
 }
 
 func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {

@@ -7,18 +7,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/sqlexpr"
 )
 
 // correctPlan corrects a statement that the engine has planned. It has no queries: those are package planner's.
 func correctPlan(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	switch n := node.(type) {
-	case *plan.ShowCreateTable:
-		shown, err := n.WithTargetSchema(shownColumns(ctx, n.Child, n.TargetSchema()))
-		return shown, transform.NewTree, err
-	case *plan.InsertInto: // its source is not its child
+	if n, ok := node.(*plan.InsertInto); ok { // its source is not its child
 		source, _, err := correctPlan(ctx, n.Source)
 		if projection, ok := source.(*plan.Project); ok {
 			source, err = correctInserted(ctx, projection)
@@ -68,6 +63,9 @@ func correctInserted(ctx *sql.Context, n *plan.Project) (sql.Node, error) {
 			continue
 		case *plan.Project:
 			typed = sqlexpr.WithScale(typed, sqlexpr.TimeScale(ctx, source.Projections[at]))
+			if constant, ok := unaliased(source.Projections[at]).(*expression.Literal); ok {
+				typed = constant
+			}
 		}
 		if converted := sqlexpr.Assignable(ctx, typed, field.Type(ctx)); !sqlexpr.Same(converted, typed) {
 			values[i] = converted
@@ -76,21 +74,9 @@ func correctInserted(ctx *sql.Context, n *plan.Project) (sql.Node, error) {
 	return n.WithExpressions(ctx, values...)
 }
 
-// shownColumns has SHOW CREATE TABLE print a TIME's digits, and an ENUM's default by its label and not its number.
-func shownColumns(ctx *sql.Context, node sql.Node, columns sql.Schema) sql.Schema {
-	var scales interface{ Scale(ordinal int) int }
-	if source, ok := node.(sql.TableNode); ok {
-		scales, _ = source.UnderlyingTable().(interface{ Scale(ordinal int) int })
+func unaliased(e sql.Expression) sql.Expression {
+	if alias, ok := e.(*expression.Alias); ok {
+		return alias.Child
 	}
-	columns = columns.Copy()
-	for i, column := range columns {
-		if scales != nil && types.IsTimespan(column.Type) {
-			column.Type = sqlexpr.ResultType(ctx, sqlexpr.WithScale(expression.NewLiteral(nil, types.Time), scales.Scale(i)))
-		} else if types.IsEnum(column.Type) && column.Default != nil && column.Default.IsLiteral() {
-			if label, err := sqlexpr.Assignable(ctx, column.Default, types.LongText).Eval(ctx, nil); err == nil && label != nil {
-				column.Default = &sql.ColumnDefaultValue{Expr: expression.NewLiteral(label, types.LongText), OutType: types.LongText, Literal: true}
-			}
-		}
-	}
-	return columns
+	return e
 }

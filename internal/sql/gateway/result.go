@@ -7,11 +7,11 @@ import (
 	"runtime/debug"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 )
 
@@ -62,7 +62,7 @@ func (r *result) finish(err error) error {
 		}
 	}
 	if err == nil && r.strict {
-		err = strictly(r.ctx.Warnings())
+		err = sqltype.Strictly(r.ctx.Warnings())
 	} else if r.strict && fault.From(err).Code == sqlexpr.ErrWrongValue { // strict mode has failed on the warning before it
 		err = fault.New(fault.BadInput, "%s", err.Error()).WithCode(mysql.ERTruncatedWrongValue)
 	}
@@ -79,16 +79,4 @@ func (r *result) recover(err *error) {
 		r.rows = nil
 		*err = r.finish(fmt.Errorf("internal error: %v", cause))
 	}
-}
-
-// strictly returns the error that strict mode makes of a write's warnings: a division by zero, text that is no number or date, or a result out of bounds.
-func strictly(warnings []*sql.Warning) error {
-	for _, w := range warnings {
-		switch w.Code {
-		case expression.ERDivisionByZero, mysql.ERTruncatedWrongValue, mysql.ErrWrongValueForType,
-			sqlexpr.ErrPacketOverflow, sqlexpr.ErrDatetimeOverflow, sqlexpr.ErrCutByGroupConcat:
-			return fault.New(fault.BadInput, "%s", w.Message).WithCode(w.Code)
-		}
-	}
-	return nil
 }

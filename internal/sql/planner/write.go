@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
@@ -26,9 +27,17 @@ func (b *binder) enginePlan(stmt ast.Statement) sql.Node {
 	return node
 }
 
-// hide makes an expression opaque, but for the digits of a TIME.
+// hide makes an expression opaque, but for the digits of a TIME. A constant stays in sight, since a column may read a hexadecimal one as a number.
 func (b *binder) hide(e sql.Expression) ast.Expr {
+	if isLiteral(e) {
+		return built(e)
+	}
 	return built(sqlexpr.WithScale(opaque{e}, sqlexpr.TimeScale(b.ctx, e)))
+}
+
+func isLiteral(e sql.Expression) bool {
+	_, is := e.(*expression.Literal)
+	return is
 }
 
 // reveal undoes opaque.
@@ -206,7 +215,11 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	q := b.query(outside, e.Rows.(ast.SelectStatement))
 	var typed ast.SelectExprs
 	for _, o := range q.outputs {
-		typed = append(typed, &ast.AliasedExpr{Expr: b.hide(o.field)})
+		value := sql.Expression(o.field)
+		if isLiteral(o.value) {
+			value = o.value
+		}
+		typed = append(typed, &ast.AliasedExpr{Expr: b.hide(value)})
 	}
 	bare.Rows, bare.OnDup = &ast.Select{SelectExprs: typed}, b.onDuplicate(outside, e, q)
 	node := b.enginePlan(&bare).(*plan.InsertInto)

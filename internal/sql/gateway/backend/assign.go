@@ -5,13 +5,14 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
 )
+
+const erInvalidJSONForCast = 3156
 
 // assigner converts values for one column as MySQL's strict mode does.
 type assigner struct {
@@ -51,10 +52,7 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 	if code == mysql.ERDataTooLong {
 		code = mysql.ERWarnDataTruncated
 	}
-	if ctx.Warn(code, "%s", err.Error()); text == nil {
-		printed, _ := types.ConvertToString(ctx, value, types.LongBlob, nil) // without one, the column gets its zero
-		text = []byte(printed)
-	}
+	ctx.Warn(code, "%s", err.Error())
 	if kind := column.Type.Kind; (kind.HasDate() || kind == schema.Time) && !hasNearestTime(kind, text) {
 		return nil, fault.NotSupported("IGNORE of the misspelt date or time %.64q", text)
 	}
@@ -77,6 +75,8 @@ func (a assigner) assignRequired(ctx *sql.Context, value any) (any, error) {
 
 func refusalCode(kind schema.Kind, err error) int {
 	switch {
+	case errors.Is(err, convert.ErrJSONScalar):
+		return erInvalidJSONForCast
 	case kind.HasDate() || kind == schema.Time:
 		return mysql.ERTruncatedWrongValue
 	case kind == schema.JSON:
@@ -85,7 +85,7 @@ func refusalCode(kind schema.Kind, err error) int {
 		return mysql.ERWarnDataTruncated
 	case errors.Is(err, convert.ErrOutOfRange):
 		return mysql.ERWarnDataOutOfRange
-	case errors.Is(err, convert.ErrTooLong) || types.ErrLengthBeyondLimit.Is(errors.Unwrap(err)):
+	case errors.Is(err, convert.ErrTooLong):
 		return mysql.ERDataTooLong
 	default:
 		return mysql.ERTruncatedWrongValueForField

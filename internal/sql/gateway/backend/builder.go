@@ -31,6 +31,8 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 
 	case *plan.ShowTableStatus, *plan.ShowColumns:
 		return b.show(ctx, n, row)
+	case *plan.ShowCreateTable:
+		return showCreate(ctx, n)
 
 	case *plan.CreateSavepoint:
 		return sql.RowsToRowIter(), session.SetSavepoint(ctx, n.Name)

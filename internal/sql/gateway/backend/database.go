@@ -45,11 +45,7 @@ func (d database) table(ctx *sql.Context, name string, how access) (sql.Table, b
 	if !ok {
 		return nil, false, nil
 	}
-	layout, err := d.provider.layout(stored)
-	if err != nil {
-		return nil, false, err
-	}
-	t, err := newTable(ctx, d.provider, layout, how)
+	t, err := newTable(ctx, d.provider, d.provider.layout(stored), how)
 	if err != nil {
 		return nil, false, err
 	}

@@ -8,10 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
 )
 
 // description is what MySQL tells of a column, by the names that SHOW FULL COLUMNS and information_schema give it.
@@ -32,11 +30,13 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 			key = "MUL"
 		}
 	}
-	printer, value := sqlexpr.Printable(column.Type), information_schema.GetColumnDefault(ctx, column.Default)
-	if value != nil && column.Default.IsLiteral() && (types.IsTime(column.Type) || types.IsDecimal(column.Type)) {
-		if converted, err := t.assigner(ordinal, false).assign(ctx, value); err == nil {
-			printed, _ := printer.SQL(ctx, nil, converted) // takes any value of its type
-			value = printed.ToString()
+	var value any
+	if column.Default != nil {
+		text, constant := t.defaultText(ctx, ordinal)
+		if value = text; constant && stored.Type.Kind == schema.Binary {
+			value = fmt.Sprintf("0x%X", text)
+		} else if !constant && text[0] == '(' {
+			value = text[1 : len(text)-1]
 		}
 	}
 	extra := []string{column.Extra}
@@ -44,7 +44,7 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 		extra = append(extra, "DEFAULT_GENERATED")
 	}
 	digits := strings.TrimSuffix(fmt.Sprintf("(%d)", stored.Type.Scale), "(0)")
-	if column.OnUpdate != nil {
+	if stored.OnUpdate != "" {
 		extra = append(extra, "on update CURRENT_TIMESTAMP"+digits)
 	}
 	d := description{"key": key, "default": value, "extra": strings.TrimSpace(strings.Join(extra, " "))}
@@ -58,7 +58,7 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 		if stored.Type.Large {
 			d["character_maximum_length"] = stored.Type.Length
 		}
-		d["type"], _, _ = strings.Cut(column.Type.String(), " COLLATE utf8mb4")
+		d["type"] = typeText(stored.Type)
 	default:
 	}
 	return d

@@ -1,17 +1,14 @@
 package backend
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 )
@@ -30,7 +27,7 @@ type editor struct {
 	*Table
 	// writer is shared by all of the statement's names for the table.
 	writer *table.Writer
-	checks sql.CheckConstraints
+	checks []sql.Expression // like those of the table
 	ignore bool
 }
 
@@ -48,26 +45,14 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 	return e, nil
 }
 
-// enforce takes the table's own checks from among those of the statement.
-func (e *editor) enforce(ctx *sql.Context, checks sql.CheckConstraints) error {
-	t := e.Table
-	for _, own := range t.stored.Checks {
-		at := slices.IndexFunc(checks, func(c *sql.CheckConstraint) bool { return c.Name == own.Name })
-		if at < 0 || slices.ContainsFunc(checks, func(c *sql.CheckConstraint) bool {
-			return c.Name == own.Name && c.Expr.String() != checks[at].Expr.String()
-		}) {
-			return fault.NotSupported("writing two tables that both have a check named '%s'", own.Name)
-		}
-		bound, _, err := transform.Expr(ctx, checks[at].Expr, func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if field, ok := e.(*expression.GetField); ok {
-				return field.WithIndex(t.schema.IndexOfColName(field.Name())), transform.NewTree, nil
-			}
-			return e, transform.SameTree, nil
-		})
+// enforce binds the table's CHECKs in the statement's session.
+func (e *editor) enforce(ctx *sql.Context) error {
+	for _, check := range e.stored.Checks {
+		bound, err := sqltype.Bind(ctx, e.stored, check.Expression)
 		if err != nil {
 			return err
 		}
-		e.checks = append(e.checks, &sql.CheckConstraint{Name: own.Name, Expr: bound})
+		e.checks = append(e.checks, bound)
 	}
 	return nil
 }
@@ -77,12 +62,14 @@ func (e *editor) check(ctx *sql.Context, stored []codec.Value) (ok bool, err err
 	if len(e.checks) == 0 {
 		return true, nil
 	}
-	row := e.decodeRow(stored, nil)
-	for _, check := range e.checks {
-		result, err := sql.EvaluateCondition(ctx, check.Expr, row)
-		if err != nil {
+	row := make(sql.Row, len(stored))
+	for i, check := range e.stored.Checks {
+		for _, position := range check.Columns {
+			row[position] = e.decode(position, stored[position])
+		}
+		if violated, err := sqltype.Violates(ctx, e.checks[i], row); err != nil {
 			return false, err
-		} else if sql.IsFalse(result) {
+		} else if violated {
 			return false, e.warnIfIgnored(ctx, fault.New(fault.BadInput, "Check constraint '%s' is violated.", check.Name).WithCode(erCheckViolated))
 		}
 	}

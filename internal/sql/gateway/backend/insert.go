@@ -59,7 +59,7 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 	if i.editor, err = t.editor(ctx, n.Ignore); err != nil {
 		return nil, err
 	}
-	if err := i.enforce(ctx, n.Checks()); err != nil {
+	if err := i.enforce(ctx); err != nil {
 		return nil, err
 	}
 	for ordinal, e := range source.Projections {

@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
-	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/pushdown"
 	"bulkhead/internal/sql/pushdown/exact"
 	"bulkhead/internal/sql/session"
@@ -92,20 +91,16 @@ type layout struct {
 	counted atomic.Pointer[rowCount]
 }
 
-func (p *Provider) layout(t *schema.Table) (*layout, error) {
+func (p *Provider) layout(t *schema.Table) *layout {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if known := p.layouts[t.ID]; known != nil && known.stored == t {
-		return known, nil
-	}
-	columns, err := sqltype.Schema(t)
-	if err != nil {
-		return nil, err
+		return known
 	}
 	if len(p.layouts) == maxLayouts {
 		clear(p.layouts)
 	}
 	placement, _ := p.catalog.Map()
-	p.layouts[t.ID] = &layout{stored: t, codec: codec.New(t, len(placement.Shards)), schema: columns}
-	return p.layouts[t.ID], nil
+	p.layouts[t.ID] = &layout{stored: t, codec: codec.New(t, len(placement.Shards)), schema: engineSchema(t)}
+	return p.layouts[t.ID]
 }

@@ -70,14 +70,6 @@ func (t *Table) RowCount(*sql.Context) (count uint64, exact bool, err error) {
 // DataLength is not known.
 func (t *Table) DataLength(*sql.Context) (uint64, error) { return 0, nil }
 
-// GetChecks returns the CHECK constraints, which the engine enforces on every write.
-func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error) {
-	for _, check := range t.stored.Checks {
-		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: t.quoteColumns(check.Expression), Enforced: true})
-	}
-	return checks, nil
-}
-
 // reserveIDs returns the first of count AUTO_INCREMENT values, all greater than above.
 func (t *Table) reserveIDs(ctx *sql.Context, count, above uint64) (uint64, error) {
 	return session.ReserveIDs(ctx, session.IDRequest{Table: t.stored, Count: count, Above: above})
@@ -117,10 +109,7 @@ func (t *Table) reader(ctx *sql.Context) (table.Table, error) {
 
 // decode returns the engine's form of a stored column.
 func (t *Table) decode(position int, value codec.Value) any {
-	if t.isTimestamp(position) && !value.Null {
-		return timezone.Clock(time.UnixMicro(value.Int), t.zone)
-	}
-	return sqltype.Decode(t.stored.Columns[position].Type, value)
+	return sqltype.DecodeIn(t.stored.Columns[position].Type, value, t.zone)
 }
 
 // encode returns the stored form of a value of the column's engine type.

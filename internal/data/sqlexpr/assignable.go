@@ -1,0 +1,31 @@
+package sqlexpr
+
+import (
+	"math/big"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// Assignable gives e the form in which a column reads it, where its value alone would not tell. In a column of numbers
+// a hexadecimal constant is an integer, and an ENUM its place. In any other an ENUM is its label, and in one of strings a time is what it prints.
+func Assignable(ctx *sql.Context, e sql.Expression, column sql.Type) sql.Expression {
+	t := e.Type(ctx)
+	switch {
+	case isNumber(column):
+		if literal, ok := e.(*expression.Literal); ok && t == types.LongBlob {
+			if bytes, ok := literal.Value().([]byte); ok {
+				return expression.NewLiteral(apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(new(big.Int).SetBytes(bytes)), 0), Fixed(0))
+			}
+		}
+	case types.IsEnum(t), isTemporal(t) && isString(column):
+		if text, ok := asText(ctx, e).(*call); ok {
+			return scaleText(ctx, text)
+		}
+	case types.IsYear(t) && types.IsText(column):
+		return asText(ctx, e)
+	}
+	return e
+}

@@ -1,0 +1,113 @@
+package sqltype
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
+)
+
+// functionsOnly is a catalog with no tables, in which an expression means what it does in a statement.
+var functionsOnly = sync.OnceValue(func() sql.Catalog {
+	return analyzer.NewCatalog(corrected{sql.NewDatabaseProvider()}, sql.EngineOverrides{})
+})
+
+type corrected struct{ sql.DatabaseProvider }
+
+func (corrected) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
+	return sqlexpr.Function(name)
+}
+
+// Bind compiles a stored expression, which is a CHECK, a default or a job's condition, as a statement of ctx's session would.
+// The result belongs to one goroutine and that session. It reads a row that is indexed like t.Columns.
+func Bind(ctx *sql.Context, t *schema.Table, text string, variables ...schema.Variable) (e sql.Expression, err error) {
+	defer func() {
+		if recover() != nil { // as the engine's binder does on what belongs in a query
+			e, err = nil, fault.New(fault.BadInput, "the expression is not valid here")
+		}
+	}()
+	tree, err := sqlexpr.Read(text)
+	if err != nil {
+		return nil, fault.New(fault.BadInput, "%w", err)
+	}
+	b := binder{table: t, variables: variables}
+	if tree = sqlexpr.Substitute(tree, b.replacement); b.err != nil {
+		return nil, b.err
+	}
+	if e, err = sqlexpr.Build(planbuilder.New(ctx, functionsOnly(), nil), tree); err == nil {
+		e, err = sqlexpr.CorrectExpression(ctx, e)
+	}
+	if err != nil && fault.From(err).Kind == fault.Internal {
+		err = fault.New(fault.BadInput, "%w", err)
+	}
+	return e, err
+}
+
+// binder finds the columns that an expression names.
+type binder struct {
+	table     *schema.Table
+	variables []schema.Variable
+	err       error
+}
+
+func (b *binder) replacement(tree ast.Expr) ast.Expr {
+	switch e := tree.(type) {
+	case *ast.FuncExpr:
+		if e.IsAggregate() || e.Over != nil {
+			b.err = fault.New(fault.BadInput, "%s is not worked out from one row", ast.String(e)).WithCode(mysql.ERInvalidGroupFuncUse)
+		}
+	case *ast.SubstrExpr:
+		if e.Name != nil { // where only a name can stand
+			call := &ast.FuncExpr{Name: ast.NewColIdent("substring")}
+			for _, argument := range []ast.Expr{e.Name, e.From, e.To} {
+				if argument != nil {
+					call.Exprs = append(call.Exprs, &ast.AliasedExpr{Expr: argument})
+				}
+			}
+			return sqlexpr.Substitute(call, b.replacement)
+		}
+	case *ast.ColName:
+		name := e.Name.String()
+		if slices.ContainsFunc(b.variables, func(v schema.Variable) bool { return v.Name == name }) {
+			return e
+		} else if position, ok := b.table.Column(name); ok {
+			return sqlexpr.Built(Field(position, b.table.Columns[position]))
+		}
+		b.err = fault.New(fault.BadInput, "Unknown column '%s'", name).WithCode(mysql.ERBadFieldError)
+	}
+	return nil
+}
+
+// Field reads a column's value from the given place in a row.
+func Field(at int, c schema.Column) sql.Expression {
+	field := expression.NewGetField(at, ToEngine(c.Type), c.Name, c.Nullable)
+	if c.Type.Kind == schema.Time {
+		return sqlexpr.WithScale(field, c.Type.Scale)
+	}
+	return field
+}
+
+// Violates reports whether a row fails a bound CHECK. An unknown result passes.
+func Violates(ctx *sql.Context, check sql.Expression, row sql.Row) (bool, error) {
+	result, err := sql.EvaluateCondition(ctx, check, row)
+	return err == nil && sql.IsFalse(result), err
+}
+
+// IsRandom reports whether e may give another value each time, even with the current time fixed.
+func IsRandom(e sql.Expression) bool {
+	return transform.InspectExpr(sql.NewEmptyContext(), e, func(_ *sql.Context, e sql.Expression) bool {
+		function, ok := e.(sql.FunctionExpression)
+		return ok && slices.Contains([]string{"uuid", "uuid_short", "rand", "random_bytes", "sysdate"}, strings.ToLower(function.FunctionName()))
+	})
+}

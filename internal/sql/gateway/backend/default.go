@@ -1,0 +1,102 @@
+package backend
+
+import (
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/session"
+)
+
+// engineSchema returns t's columns with their defaults. None is bound before a row needs it, so none can keep a table from being read.
+func engineSchema(t *schema.Table) sql.PrimaryKeySchema {
+	columns := sqltype.Schema(t)
+	for ordinal, column := range columns.Schema {
+		if stored := t.Columns[t.Visible[ordinal]]; stored.Default != "" {
+			d := &columnDefault{Expression: expression.NewLiteral(nil, column.Type), column: stored}
+			column.Default = &sql.ColumnDefaultValue{Expr: d, OutType: column.Type, Literal: sqlexpr.IsConstant(stored.Default), ReturnNil: true}
+			if column.Default.Literal && !stored.Type.Kind.HasDate() {
+				d.constant, _ = new(boundDefault).value(sql.NewEmptyContext(), stored, time.UTC) // Eval meets a failure again
+			}
+		}
+	}
+	return columns
+}
+
+// columnDefault is a leaf that gives a column's default, as a value of its type.
+type columnDefault struct {
+	sql.Expression
+	column   schema.Column
+	constant any // or nil
+}
+
+func (d *columnDefault) String() string { return d.column.Default }
+
+func (d *columnDefault) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return d, nil
+}
+
+func (d *columnDefault) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
+	if d.constant != nil {
+		return d.constant, nil
+	}
+	zone, err := session.Zone(ctx)
+	if err != nil {
+		return nil, err
+	}
+	kept := session.Local(ctx, d, func() *boundDefault { return new(boundDefault) })
+	return kept.value(ctx, d.column, zone)
+}
+
+// boundDefault binds a default at its first use.
+type boundDefault struct{ *convert.Default }
+
+func (b *boundDefault) value(ctx *sql.Context, c schema.Column, zone *time.Location) (_ any, err error) {
+	if b.Default == nil {
+		if b.Default, err = convert.NewDefault(ctx, c, zone); err != nil {
+			return nil, err
+		}
+	}
+	v, err := b.Value(ctx)
+	if err != nil && !fault.Is(err, fault.Unsupported) {
+		err = fault.New(fault.BadInput, "Incorrect default for column '%s': %w", c.Name, err).WithCode(refusalCode(c.Type.Kind, err))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sqltype.DecodeIn(c.Type, v, zone), nil
+}
+
+// defaultText returns a constant default as the session would read it from a row, and any other as SQL.
+func (t *Table) defaultText(ctx *sql.Context, ordinal int) (text string, constant bool) {
+	column, stored := t.schema.Schema[ordinal], t.stored.Columns[t.stored.Visible[ordinal]]
+	if column.Default.IsLiteral() {
+		if value, err := column.Default.Expr.Eval(ctx, nil); err == nil && value != nil {
+			if text, err := sqlexpr.ExactText(ctx, sqltype.Field(0, stored), sql.Row{value}); err == nil {
+				return text, true
+			}
+		}
+	}
+	tree, err := sqlexpr.Read(stored.Default)
+	if err != nil {
+		return stored.Default, false
+	}
+	if call := sqlexpr.Written(tree); sqlexpr.IsCurrentTime(call) {
+		return currentTimestamp(ast.String(call.(*ast.FuncExpr).Exprs)), false
+	}
+	return enclose(tree), false
+}
+
+func currentTimestamp(digits string) string {
+	if digits == "" || digits == "0" {
+		return "CURRENT_TIMESTAMP"
+	}
+	return "CURRENT_TIMESTAMP(" + digits + ")"
+}
