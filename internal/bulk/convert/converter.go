@@ -177,6 +177,8 @@ type spelling struct {
 	zone *time.Location
 	// order is that of a date's parts, such as "dmy", or empty if it is not known.
 	order string
+	// inSQL is set for the values of statements, which have no other order.
+	inSQL bool
 	// point is the decimal separator, or 0 if it is not known.
 	point  byte
 	binary format.BinaryFormat
@@ -230,13 +232,15 @@ func (s spelling) parser(t schema.Type) parser {
 // Parser returns what reads text as a value of type t, for INSERT to share. It
 // needs v to be zero, and its errors read as a sentence about the text.
 func Parser(t schema.Type, zone *time.Location) func(v *codec.Value, field *format.Field) error {
-	return spelling{zone: zone}.parser(t).parse
+	return spelling{zone: zone, order: "ymd", inSQL: true}.parser(t).parse
 }
 
-// Causes that MySQL gives codes of their own.
+// Causes that MySQL tells apart.
 var (
 	ErrOutOfRange = errors.New("is out of range")
 	ErrTooLong    = errors.New("is too long")
+	// ErrSkipped leaves the value at the moment at which the clocks skip.
+	ErrSkipped = errors.New("skip")
 )
 
 func outOfRange(t schema.Type) error { return fmt.Errorf("%w for %s", ErrOutOfRange, t) }

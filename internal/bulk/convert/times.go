@@ -68,7 +68,7 @@ func (t *instant) parse(v *codec.Value, field *format.Field) error {
 func (t *instant) finishTimestamp(v *codec.Value, absolute bool) error {
 	if wall := v.Int; !absolute && t.zone != time.UTC {
 		if *v = sqltype.ToUTC(*v, t.zone); sqltype.FromUTC(*v, t.zone).Int != wall {
-			return fmt.Errorf("is a time that the clocks of %s skip", t.zone)
+			return fmt.Errorf("is a time that the clocks of %s %w", t.zone, ErrSkipped)
 		}
 	}
 	if v.Int < second || v.Int > maxTimestamp {
@@ -106,13 +106,15 @@ func twoDigits(tens, ones byte) int {
 // readDateTime reads a date, and then perhaps a time of day and an offset from UTC.
 func (t *instant) readDateTime(field *format.Field) (micros int64, absolute bool, err error) {
 	b, order := bytes.TrimSpace(field.Text), t.order
-	if field.Typed {
+	if field.Typed && !t.inSQL {
 		order = ""
 	}
 	var days int64
 	if plain, ok := readPlainDateTime(b[:min(len(b), 10)]); ok && order != "ydm" && len(b) > 10 && !isDigit(b[10]) {
 		days, b = plain/day, b[10:]
-	} else if days, b, err = readDate(b, order); err != nil {
+	} else if days, b, err = readDate(b, order); err != nil && t.inSQL {
+		return 0, false, errNotDate
+	} else if err != nil {
 		return 0, false, err
 	}
 	if len(b) == 0 {

@@ -31,7 +31,7 @@ func ToUTC(v codec.Value, zone *time.Location) codec.Value {
 // FromUTC takes a stored TIMESTAMP, and returns it as a session in zone reads it.
 func FromUTC(v codec.Value, zone *time.Location) codec.Value {
 	if zone != time.UTC && !v.Null {
-		v.Int += offsetMicros(time.UnixMicro(v.Int).In(zone))
+		v.Int = timezone.Clock(time.UnixMicro(v.Int), zone).UnixMicro()
 	}
 	return v
 }

@@ -59,9 +59,17 @@ func Offset(text string) (*time.Location, bool) {
 // Such a reading compares, hashes and prints as the first does.
 var again = time.FixedZone("UTC", 0)
 
+// zero is 0000-00-00, which is the same in every zone.
+var zero = time.Date(0, 0, 0, 0, 0, 0, 0, time.UTC)
+
+// isZero is also true of a zero that an earlier release stored moved by a zone's offset.
+func isZero(t time.Time) bool { return t.Unix() < zero.Unix()+24*60*60 && t.Unix() > zero.Unix()-24*60*60 }
+
 // Clock returns what zone's clocks show at an instant. Instant is its inverse, also in an hour that is repeated.
 func Clock(instant time.Time, zone *time.Location) time.Time {
-	if zone == time.UTC {
+	if isZero(instant) {
+		return zero
+	} else if zone == time.UTC {
 		return instant.UTC()
 	}
 	clock := instant.UTC().Add(offsetOf(instant.In(zone)))
@@ -77,7 +85,7 @@ func Repeated(clock time.Time) bool { return clock.Location() == again }
 // Instant returns when zone's clocks show a reading. Of two such instants it takes the earlier, unless Clock made the reading
 // of the later. For a reading that the clocks skip, it takes the moment at which they do.
 func Instant(clock time.Time, zone *time.Location) time.Time {
-	if zone == time.UTC {
+	if zone == time.UTC || isZero(clock) {
 		return clock.UTC()
 	}
 	const day = 24 * time.Hour

@@ -29,6 +29,8 @@ var (
 
 const longestTime = types.Timespan((839*time.Hour - time.Second) / time.Microsecond)
 
+const lastTimestamp = math.MaxInt32 * int64(time.Second/time.Microsecond)
+
 // zeroOf is what MySQL stores in a column of type t for want of a better value.
 func zeroOf(t schema.Type) any {
 	switch t.Kind {
@@ -69,7 +71,7 @@ func (a assigner) nearest(text []byte) any {
 	err := a.Parse(&stored, &format.Field{Text: text, Typed: true})
 	negative := bytes.HasPrefix(bytes.TrimSpace(text), []byte("-"))
 	switch {
-	case err == nil:
+	case err == nil || errors.Is(err, convert.ErrSkipped) && stored.Int > 0 && stored.Int <= lastTimestamp:
 		return a.table.decode(a.position, stored)
 	case t.Kind == schema.Time && longTime.Match(text) && negative:
 		return -longestTime
