@@ -114,6 +114,9 @@ func (a Assigner) fieldOf(ctx *sql.Context, value any) (format.Field, error) {
 	case float64:
 		return doubleField(ctx, kind, v)
 	case *apd.Decimal:
+		if v.Sign() < 0 && (a.to.Unsigned || kind == schema.Year) { // even if it rounds to 0
+			return format.Field{Text: v.Append(nil, 'f')}, outOfRange(a.to)
+		}
 		return scalarField(kind, v.Append(nil, 'f'))
 	case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64:
 		return scalarField(kind, fmt.Append(nil, v))
@@ -181,7 +184,12 @@ func (a Assigner) documentField(ctx *sql.Context, document sql.JSONWrapper) (for
 	scalar, err := document.ToInterface(ctx)
 	switch scalar.(type) {
 	case nil, []any, map[string]any:
-	case string, time.Time, engine.Timespan:
+	case string:
+		fraction := (kind == schema.Int || kind == schema.Year) && bytes.ContainsAny(field.Text, ".eE")
+		if !fraction && (kind != schema.Time || bytes.Contains(field.Text, []byte(":"))) {
+			return a.fieldOf(ctx, scalar)
+		}
+	case time.Time, engine.Timespan:
 		return a.fieldOf(ctx, scalar)
 	default:
 		if isNumeric(kind) {

@@ -140,7 +140,7 @@ func TestCommonTypesDoNotAllocate(t *testing.T) {
 	require.Nil(t, c.Row(row, fields))
 	require.Zero(t, testing.AllocsPerRun(10, func() { c.Row(row, fields) }))
 	for name, text := range map[string]string{"double": "-12.625", "wide": "123456789012345678901.25", "micros": "2027-04-03T04:05:06.789Z", "date": "25/12/2027", "enum_ci": "SUD"} {
-		parse, field := Parser(types[name], time.UTC), &format.Field{Text: []byte(text)}
+		parse, field := spelling{zone: time.UTC}.parser(types[name]).parse, &format.Field{Text: []byte(text)}
 		require.NoError(t, parse(&row[0], field))
 		require.Zero(t, testing.AllocsPerRun(10, func() { _ = parse(&row[0], field) }), name)
 	}

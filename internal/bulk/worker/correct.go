@@ -102,7 +102,7 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		judged += int64(rows.Len)
 		if err := c.selection.Narrow(rows); err != nil {
-			return fault.New(fault.BadInput, "the condition fails on a stored row: %v", err)
+			return fault.New(fault.BadInput, "the condition fails on a stored row: %v", err).WithCode(fault.From(err).Code)
 		}
 		c.noteLongest(rows)
 		return c.remove(rows)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 )
 
 // builtin defines a function. The engine still counts its arguments.
@@ -166,6 +167,12 @@ func (a *arguments) exactly(number *apd.Decimal) any {
 // fits is to be asked before a string is built whose size the arguments' own do not bound.
 func (a *arguments) fits(count, each int) bool {
 	return fits(a.ctx, a.call.name, min(count, math.MaxInt32)*each)
+}
+
+// wrongValue gives NULL for a first argument that the function cannot read, with the warning that strict mode refuses.
+func (a *arguments) wrongValue() any {
+	a.ctx.Warn(mysql.ErrWrongValueForType, "Incorrect value: '%.128v' for function %s", scalar(a.values[0]), a.call.name)
+	return nil
 }
 
 // ErrPacketOverflow is the number of the warning that a result was longer than max_allowed_packet, and so is NULL.

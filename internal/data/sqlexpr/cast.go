@@ -133,7 +133,11 @@ func castToString(ctx *sql.Context, format string, e sql.Expression, binary bool
 		} else if length < 0 {
 			return text
 		} else if !binary || length <= len(text) {
-			return a.units().first(text, length)
+			kept := a.units().first(text, length)
+			if len(kept) < len(text) {
+				a.ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect CHAR(%d) value: '%.128s'", length, text)
+			}
+			return kept
 		} else if !a.fits(length, 1) {
 			return nil
 		}

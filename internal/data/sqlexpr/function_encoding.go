@@ -32,13 +32,18 @@ func encodingFunctions() map[string]builtin {
 			}
 			return nil
 		}),
-		"soundex":   ofText(aText, soundex),
-		"inet_aton": ofText(always(types.Uint64), addressNumber),
+		"soundex": ofText(aText, soundex),
+		"inet_aton": {takes: takes{asText}, gives: always(types.Uint64), body: func(a *arguments) any {
+			if number := addressNumber(a.text(0)); number != nil {
+				return number
+			}
+			return a.wrongValue()
+		}},
 		"inet_ntoa": {takes: takes{asInteger}, gives: aText, body: func(a *arguments) any {
 			if n := a.integer(0); n >= 0 && n <= math.MaxUint32 {
 				return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(n)))).String()
 			}
-			return nil
+			return a.wrongValue()
 		}},
 		"uncompress": {takes: takes{asText}, gives: someBytes, body: uncompress},
 	}

@@ -43,14 +43,14 @@ func numberFunctions() map[string]builtin {
 		"cot":          ofDouble(func(x float64) float64 { return 1 / tangent(x) }),
 		"degrees":      ofDouble(func(x float64) float64 { return x * (180 / math.Pi) }),
 		"radians":      ofDouble(func(x float64) float64 { return x * (math.Pi / 180) }),
-		"ln":           ofDouble(func(x float64) float64 { return logarithm(x, 0) }),
-		"log2":         ofDouble(func(x float64) float64 { return logarithm(x, 2) }),
-		"log10":        ofDouble(func(x float64) float64 { return logarithm(x, 10) }),
+		"ln":           logarithmTo(0),
+		"log2":         logarithmTo(2),
+		"log10":        logarithmTo(10),
 		"log": {takes: takes{asDouble}, gives: aDouble, body: func(a *arguments) any {
 			if !a.has(1) {
-				return logarithm(a.double(0), 0)
-			} else if a.double(0) == 1 {
-				return nil
+				return logarithmTo(0).body(a)
+			} else if a.double(0) == 1 || a.double(0) <= 0 || a.double(1) <= 0 {
+				return noLogarithm(a)
 			}
 			return logarithm(a.double(1), 0) / logarithm(a.double(0), 0)
 		}},
@@ -84,9 +84,6 @@ func allDigits(x float64) *apd.Decimal {
 // logarithm is NaN where there is none. A base of 0 stands for e.
 func logarithm(x, base float64) float64 {
 	var result, divisor apd.Decimal
-	if x <= 0 {
-		return math.NaN()
-	}
 	_, _ = precise.Ln(&result, allDigits(x)) // it fails only below 0
 	if base != 0 {
 		_, _ = precise.Ln(&divisor, allDigits(base))
@@ -282,4 +279,22 @@ func formatNumber(a *arguments) any {
 		return "-" + text
 	}
 	return text
+}
+
+// ErrNoLogarithm is the number of the warning that an argument has none.
+const ErrNoLogarithm = 3020
+
+func noLogarithm(a *arguments) any {
+	a.ctx.Warn(ErrNoLogarithm, "Invalid argument for logarithm")
+	return nil
+}
+
+// logarithmTo takes 0 for the base e.
+func logarithmTo(base float64) builtin {
+	return builtin{takes: takes{asDouble}, gives: aDouble, body: func(a *arguments) any {
+		if a.double(0) <= 0 {
+			return noLogarithm(a)
+		}
+		return logarithm(a.double(0), base)
+	}}
 }

@@ -84,7 +84,7 @@ func textFunctions() map[string]builtin {
 			if bytes, err := hex.DecodeString("0"[:len(a.text(0))%2] + a.text(0)); err == nil {
 				return bytes
 			}
-			return nil
+			return a.wrongValue()
 		}},
 	}
 }

@@ -59,7 +59,7 @@ func Parameter(value sqltypes.Value) sqlparser.Expr {
 		}
 		return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: sqlparser.NewStrVal(text), Type: to})
 	case typ == sqltypes.VarBinary:
-		return sqlparser.NewHexVal(hex.AppendEncode(nil, text))
+		return withOwnType(&sqlparser.UnaryExpr{Operator: sqlparser.UBinaryStr, Expr: sqlparser.NewHexVal(hex.AppendEncode(nil, text))})
 	default:
 		return sqlparser.NewStrVal(text)
 	}

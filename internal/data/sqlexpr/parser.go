@@ -81,7 +81,7 @@ func (p Parser) ParseOneWithOptions(ctx context.Context, text string, options sq
 const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)??\*/|#[^\n]*|--(?:\n|$|[\x00- ][^\n]*)`
 
 var (
-	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))`)
+	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))|\bblob\s*\(\s*(\d+)\s*\)`)
 	missingSyntax = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|:=|\b(?:year|day|hour|minute|second)_(?:month|hour|minute|(?:micro)?second)\b)|[<>=]\s*(any|all|some)\s*\(`)
 	columnList    = regexp.MustCompile(`(?is)` + opaque + `|\badd(?:\s+column)?\s*\(|[(),]`)
 	barePrimary   = regexp.MustCompile(`(?i)([(,]\s*)primary(\s*[,)])`)
@@ -116,7 +116,7 @@ func castTypedLiterals(text string) string {
 	})
 }
 
-// useOlderSyntax replaces FOR SHARE, FORCE KEY and FORCE INDEX (PRIMARY), which the engine's parser lacks.
+// useOlderSyntax replaces FOR SHARE, BLOB(n), FORCE KEY and FORCE INDEX (PRIMARY), which the engine's parser lacks.
 func useOlderSyntax(text string) string {
 	return newerSyntax.ReplaceAllStringFunc(text, func(token string) string {
 		switch parts := newerSyntax.FindStringSubmatch(token); {
@@ -124,10 +124,26 @@ func useOlderSyntax(text string) string {
 			return "LOCK IN SHARE MODE"
 		case parts[2] != "":
 			return parts[2] + " INDEX " + barePrimary.ReplaceAllString(parts[3], "$1`PRIMARY`$2")
+		case parts[4] != "":
+			return blobOf(parts[4])
 		default:
 			return token
 		}
 	})
+}
+
+// blobOf names the smallest type that holds so many bytes.
+func blobOf(digits string) string {
+	switch size, _ := strconv.ParseUint(digits, 10, 64); { // too many give the largest
+	case size > 1<<24-1:
+		return "LONGBLOB"
+	case size > 1<<16-1:
+		return "MEDIUMBLOB"
+	case size > 1<<8-1 || size == 0:
+		return "BLOB"
+	default:
+		return "TINYBLOB"
+	}
 }
 
 // splitAddedColumns spells ADD COLUMN (a, b) as ADD COLUMN a, ADD COLUMN b.

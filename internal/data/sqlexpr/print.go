@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
 
@@ -175,7 +176,7 @@ func printedAs(name string, e sql.Expression, printer, to sql.Type) sql.Expressi
 func validText(ctx *sql.Context, text string) bool {
 	valid := utf8.ValidString(text)
 	if !valid {
-		ctx.Warn(1300, "Invalid utf8mb4 character string: '%.16X'", text)
+		ctx.Warn(mysql.ERInvalidCharacterString, "Invalid utf8mb4 character string: '%.16X'", text)
 	}
 	return valid
 }

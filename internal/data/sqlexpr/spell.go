@@ -1,9 +1,11 @@
 package sqlexpr
 
 import (
+	"encoding/hex"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -14,6 +16,8 @@ func Spell(e ast.Expr, own func(out *ast.TrackedBuffer, node ast.SQLNode) bool) 
 	out := ast.NewTrackedBuffer(func(out *ast.TrackedBuffer, node ast.SQLNode) {
 		if n, ok := node.(ast.InjectedExpr); ok && len(n.Children) == 1 { // a correction, which is made again when the text is read
 			out.Myprintf("%v", n.Children[0])
+		} else if n, ok := node.(*ast.SQLVal); ok && n.Type == ast.StrVal && !utf8.Valid(n.Val) { // the catalog keeps only text
+			out.Myprintf("%v", ast.NewHexVal(hex.AppendEncode(nil, n.Val)))
 		} else if own == nil || !own(out, node) {
 			if out.Len() > 0 && strings.HasSuffix(out.String(), "-") && strings.HasPrefix(ast.String(node), "-") {
 				out.WriteByte(' ') // two would begin a comment

@@ -18,6 +18,8 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		if derived, ok := n.Expr.(*sqlparser.Subquery); ok && materialized(derived.Select) {
 			dropSpareDigits(derived.Select)
 		}
+	case *sqlparser.SQLVal:
+		spellBitsAsHex(n)
 	case *sqlparser.SetVarExpr:
 		if n.Scope == sqlparser.SetScope_User {
 			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return AsVariable(ctx, e), nil })

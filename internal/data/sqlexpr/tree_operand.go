@@ -173,6 +173,8 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 				collation, err := sql.ParseCollation("", clause.Collation, false)
 				return expression.NewCollatedExpression(built, collation), err
 			})
+		} else if written.Operator == sqlparser.UBinaryStr {
+			return replace(plainBytes)
 		}
 		return onceBuilt(e, correctOperator)
 	case *sqlparser.BinaryExpr, *sqlparser.CaseExpr:

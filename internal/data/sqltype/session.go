@@ -86,8 +86,8 @@ func variableName(spelt string) string {
 func Strictly(warnings []*sql.Warning) error {
 	for _, w := range warnings {
 		switch w.Code {
-		case expression.ERDivisionByZero, mysql.ERTruncatedWrongValue, mysql.ErrWrongValueForType,
-			sqlexpr.ErrPacketOverflow, sqlexpr.ErrDatetimeOverflow, sqlexpr.ErrCutByGroupConcat:
+		case expression.ERDivisionByZero, mysql.ERTruncatedWrongValue, mysql.ErrWrongValueForType, mysql.ERWarnDataOutOfRange, mysql.ERInvalidCharacterString,
+			sqlexpr.ErrPacketOverflow, sqlexpr.ErrDatetimeOverflow, sqlexpr.ErrCutByGroupConcat, sqlexpr.ErrNoLogarithm:
 			return fault.New(fault.BadInput, "%s", w.Message).WithCode(w.Code)
 		}
 	}

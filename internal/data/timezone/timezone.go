@@ -63,7 +63,9 @@ var again = time.FixedZone("UTC", 0)
 var zero = time.Date(0, 0, 0, 0, 0, 0, 0, time.UTC)
 
 // isZero is also true of a zero that an earlier release stored moved by a zone's offset.
-func isZero(t time.Time) bool { return t.Unix() < zero.Unix()+24*60*60 && t.Unix() > zero.Unix()-24*60*60 }
+func isZero(t time.Time) bool {
+	return t.Unix() < zero.Unix()+24*60*60 && t.Unix() > zero.Unix()-24*60*60
+}
 
 // Clock returns what zone's clocks show at an instant. Instant is its inverse, also in an hour that is repeated.
 func Clock(instant time.Time, zone *time.Location) time.Time {

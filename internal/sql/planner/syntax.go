@@ -9,8 +9,6 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 )
 
-var unchecked = ast.AuthInformation{AuthType: ast.AuthType_IGNORE}
-
 // checked restores a table's privilege check. The parser drops it if the table or its database shares a name with a common table.
 func checked(auth ast.AuthInformation, privilege string) ast.AuthInformation {
 	if auth.AuthType == ast.AuthType_IGNORE {

@@ -215,7 +215,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	q := b.query(outside, e.Rows.(ast.SelectStatement))
 	var typed ast.SelectExprs
 	for _, o := range q.outputs {
-		value := sql.Expression(o.field)
+		value := o.field
 		if isLiteral(o.value) {
 			value = o.value
 		}

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"context"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -21,13 +22,22 @@ func engineSchema(t *schema.Table) sql.PrimaryKeySchema {
 	for ordinal, column := range columns.Schema {
 		if stored := t.Columns[t.Visible[ordinal]]; stored.Default != "" {
 			d := &columnDefault{Expression: expression.NewLiteral(nil, column.Type), column: stored}
-			column.Default = &sql.ColumnDefaultValue{Expr: d, OutType: column.Type, Literal: sqlexpr.IsConstant(stored.Default), ReturnNil: true}
+			column.Default = &sql.ColumnDefaultValue{Expr: d, OutType: asAssigned{column.Type}, Literal: sqlexpr.IsConstant(stored.Default), ReturnNil: true}
 			if column.Default.Literal && !stored.Type.Kind.HasDate() {
 				d.constant, _ = new(boundDefault).value(sql.NewEmptyContext(), stored, time.UTC) // Eval meets a failure again
 			}
 		}
 	}
 	return columns
+}
+
+// asAssigned keeps the engine from converting a default a second time.
+type asAssigned struct{ engineType }
+
+type engineType = sql.Type
+
+func (asAssigned) Convert(_ context.Context, v any) (any, sql.ConvertInRange, error) {
+	return v, sql.InRange, nil
 }
 
 // columnDefault is a leaf that gives a column's default, as a value of its type.

@@ -140,6 +140,11 @@ func spellEnclosed(tree ast.Expr) string {
 		case *ast.ColName:
 			out.WriteString(sqlexpr.QuoteName(n.Name.String()))
 			return true
+		case *ast.FuncExpr:
+			lowered := *n
+			lowered.Name = ast.NewColIdent(n.Name.Lowered())
+			lowered.Format(out)
+			return true
 		case *ast.ParenExpr:
 			enclosed = sqlexpr.Written(n.Expr)
 		case *ast.AndExpr, *ast.OrExpr, *ast.XorExpr, *ast.NotExpr, *ast.ComparisonExpr, *ast.RangeCond, *ast.IsExpr, *ast.BinaryExpr:
