@@ -70,10 +70,12 @@ func Begin(ctx *sql.Context, chosen Characteristics, snapshot bool) error {
 	s := Of(ctx)
 	s.transaction, s.next = transaction{explicit: true, chosen: chosen.or(characteristics(ctx))}, Characteristics{}
 	if s.statement.alone = false; snapshot {
-		if _, err := Txn(ctx); err != nil {
+		t, err := Txn(ctx)
+		if err != nil {
 			s.Rollback()
 			return err
 		}
+		t.KeepWhileScanning()
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func (c *Client) BeginBlind(ctx context.Context) (*Txn, error) {
 		}
 	}
 	t := DrivenBlind(s.at, s.view)
-	t.client, t.stale, t.unpin = c, stale, c.pinLater(s.at)
+	t.client, t.stale, t.pin = c, stale, c.pinLater(s.at)
 	return t, nil
 }
 

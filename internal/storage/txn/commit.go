@@ -31,7 +31,7 @@ const (
 // rides out failovers. Every error means that nothing was written, except one
 // that holds ErrUnknown; after fault.Conflict or fault.TooOld it is worth running again.
 func (t *Txn) Commit(ctx context.Context) error {
-	defer t.unpin()
+	defer t.pin.release()
 	p, err := t.Finish()
 	c := t.client
 	if err != nil || p == nil && t.locked.none() {

@@ -19,6 +19,7 @@ type Iterator struct {
 	err        error
 	// locked is nil unless the transaction Records its reads.
 	locked *rangeRead
+	pin    *pin
 }
 
 // Scan reads a range, with the transaction's own writes as they are now: later
@@ -29,11 +30,12 @@ func (t *Txn) Scan(r Range) *Iterator {
 	locked := t.startReading(r)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return &Iterator{order: remote.Order{Reverse: r.Reverse}, own: t.writes.within(&r), stored: t.client.shards.Scan(r, snapshot), err: err, locked: locked}
+	return &Iterator{order: remote.Order{Reverse: r.Reverse}, own: t.writes.within(&r), stored: t.client.shards.Scan(r, snapshot), err: err, locked: locked, pin: t.pin}
 }
 
 // Next returns the next key and value, which stay valid and are read only, or io.EOF.
 func (it *Iterator) Next(ctx context.Context) (key, value []byte, err error) {
+	it.pin.noteScan()
 	key, value, err = it.next(ctx)
 	if it.locked != nil && err == nil {
 		it.locked.reached = append(it.locked.reached[:0], key...)

@@ -3,16 +3,13 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -20,14 +17,8 @@ import (
 	"bulkhead/internal/storage/store/remote"
 )
 
-const (
-	// soonestPin is the least age at which a transaction starts to hold back the safe point.
-	soonestPin = time.Second
-	// MaxAge is the age at which it stops, so that a forgotten one cannot fill the disks.
-	MaxAge = time.Hour
-	// longestKept bounds the value in Txn.last.
-	longestKept = 16 << 10
-)
+// longestKept bounds the value in Txn.last.
+const longestKept = 16 << 10
 
 // The vocabulary of reads.
 type (
@@ -63,7 +54,7 @@ type Txn struct {
 	// start names the transaction. It reads at readAt, as of which view is.
 	start, readAt mvcc.Timestamp
 	view          *catalog.View
-	unpin         func()
+	pin           *pin
 	// Moving must be set before the first write, if Refresh may follow.
 	Moving bool
 	// recording is where this handle's reads go: locked after Locking, watched after Watching, or nil.
@@ -94,7 +85,7 @@ func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 		return nil, err
 	}
 	t := Driven(start, view, c.shards)
-	t.client, t.unpin = c, c.pinLater(start)
+	t.client, t.pin = c, c.pinLater(start)
 	return t, nil
 }
 
@@ -128,28 +119,8 @@ type Getter interface {
 // does. It reads by key only, and ends with Finish in place of Commit.
 func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
 	return &Txn{
-		stored: stored, start: start, readAt: start, view: view, unpin: func() {}, locked: new(reads), watched: new(reads),
+		stored: stored, start: start, readAt: start, view: view, pin: noPin(), locked: new(reads), watched: new(reads),
 		last: new(atomic.Pointer[fetched]), progress: new(progress),
-	}
-}
-
-// pinLater spares the many short transactions a write to the catalog. It waits well into the retention
-// time: where a slow catalog is what holds statements up, their pins would keep it slow.
-func (c *Client) pinLater(start mvcc.Timestamp) (unpin func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	retention := cmp.Or(c.catalog.Settings().Retention, fence.DefaultRetention)
-	timer := time.AfterFunc(max(soonestPin, retention/8), func() {
-		ctx, cancel := context.WithTimeout(ctx, MaxAge)
-		defer cancel()
-		// Without the pin the transaction may get fault.TooOld, never a wrong answer.
-		if release, err := c.catalog.Pin(ctx, start); err == nil {
-			<-ctx.Done()
-			release()
-		}
-	})
-	return func() {
-		timer.Stop()
-		cancel()
 	}
 }
 
@@ -296,14 +267,14 @@ func (t *Txn) RollbackTo(s Savepoint) {
 // as of a savepoint. It needs no Rollback.
 func (t *Txn) At(s Savepoint) *Txn {
 	earlier := *t
-	earlier.unpin, earlier.progress = func() {}, &progress{writes: s.writes, ended: true}
+	earlier.pin, earlier.progress = noPin(), &progress{writes: s.writes, ended: true}
 	return &earlier
 }
 
 // Rollback ends the transaction, if it has not ended. No shard has heard of its writes.
 func (t *Txn) Rollback() {
 	t.end()
-	t.unpin()
+	t.pin.release()
 }
 
 func (t *Txn) end() (writes buffer, wasOpen bool) {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/bulk/convert"
@@ -23,6 +25,7 @@ var (
 	leadingNumeral  = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?`)
 	leadingTemporal = regexp.MustCompile(`^\s*-?\d([\d\s[:punct:]T]*\d)?`)
 	plainDate       = regexp.MustCompile(`^\s*(\d{4}-\d\d?-\d\d?([ T]\d\d?:\d\d?:\d\d?(\.\d*)?)?( ?[[:alpha:]]+)?|-?\d{1,2}|\d{8}|\d{14})\s*$`)
+	zeroDate        = regexp.MustCompile(`^0000-00-00( 00:00:00(\.0+)?)?$`)
 	plainTime       = regexp.MustCompile(`^\s*-?(\d+ )?\d+(:\d\d?){0,2}(\.\d*)?\s*$`)
 	longTime        = regexp.MustCompile(`^\s*-?(\d+ )?\d+(:?[0-5]\d){1,2}(\.\d*)?$`)
 )
@@ -45,6 +48,15 @@ func zeroOf(t schema.Type) any {
 	default:
 	}
 	return sqltype.ToEngine(t).Zero()
+}
+
+// isDumpedZero reports whether a refused text spells what IGNORE can store, under a sql_mode like a dump's, which lets MySQL take it back.
+func isDumpedZero(ctx *sql.Context, kind schema.Kind, text []byte) bool {
+	mode := sql.LoadSqlMode(ctx)
+	if slices.ContainsFunc([]string{"STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL", "NO_ZERO_DATE"}, mode.ModeEnabled) {
+		return false
+	}
+	return kind == schema.Enum && len(text) == 0 || kind.HasDate() && zeroDate.Match(text)
 }
 
 // hasNearestTime reports whether nearest knows what MySQL makes of a text. That reads '10:11:12 abc' as a day in 2010.

@@ -41,6 +41,9 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 	if err == nil {
 		return a.table.decode(a.position, stored), nil
 	}
+	if isDumpedZero(ctx, column.Type.Kind, text) {
+		return zeroOf(column.Type), nil
+	}
 	code := refusalCode(column.Type.Kind, err)
 	if text != nil {
 		err = fmt.Errorf("%.64q %w", text, err)

@@ -1,0 +1,32 @@
+package txn
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyADumpThatStillScansKeepsItsPin(t *testing.T) {
+	const scans = 5 * time.Hour
+	for dump, want := range map[bool]time.Duration{false: MaxAge, true: scans + MaxAge} {
+		synctest.Test(t, func(t *testing.T) {
+			tx, began, held := Driven(1, nil, nil), time.Now(), make(chan time.Duration, 1)
+			if dump {
+				tx.KeepWhileScanning()
+			}
+			go func() {
+				tx.pin.hold(t.Context())
+				held <- time.Since(began)
+			}()
+			for time.Since(began) < scans {
+				time.Sleep(10 * time.Minute)
+				rows := Iterator{pin: tx.pin, key: []byte("a row")}
+				_, _, err := rows.Next(t.Context())
+				require.NoError(t, err)
+			}
+			require.InDelta(t, want, <-held, float64(time.Minute))
+		})
+	}
+}
