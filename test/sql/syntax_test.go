@@ -24,6 +24,8 @@ func TestClausesThatWouldBeIgnoredAreRefused(t *testing.T) {
 		"ALTER TABLE w ADD hidden INT /*!80023 INVISIBLE */":    "INVISIBLE",
 		"CREATE TABLE v (n INT, hidden INT INVISIBLE)":          "INVISIBLE",
 		"SELECT /*+ SET_VAR(time_zone = '+02:00') */ NOW()":     "SET_VAR",
+		"SELECT JSON_STORAGE_SIZE('1')":                         "JSON_STORAGE_SIZE",
+		"SELECT CAST('é' AS CHAR CHARACTER SET latin1)":         "latin1",
 		"SELECT other.CONCAT(1)":                                "stored function",
 		"DELETE FROM w WHERE `@v` = @v":                         "both named",
 	} {

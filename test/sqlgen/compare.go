@@ -151,15 +151,16 @@ func (p pair) compare(ctx context.Context, s Statement) Finding {
 
 // answer spells each row, or for a write how many it changed.
 func answer(ctx context.Context, conn *sql.Conn, s Statement) (spelled []string, err error) {
+	text, values := withParameters(s.Text)
 	if s.Writes {
-		result, err := conn.ExecContext(ctx, s.Text)
+		result, err := conn.ExecContext(ctx, text, values...)
 		if err != nil {
 			return nil, err
 		}
 		count, err := result.RowsAffected()
 		return []string{fmt.Sprint(count, " rows")}, err
 	}
-	rows, err := conn.QueryContext(ctx, s.Text)
+	rows, err := conn.QueryContext(ctx, text, values...)
 	if err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ var constants = map[kind][]string{
 // constant is one to compare with a value of a kind. Now and then it is of another.
 func (g *Generator) constant(k kind) string {
 	switch {
+	case g.wide && g.chance(35):
+		return g.dressed(k)
 	case g.chance(3) && k != clock: // MySQL finds no TIME in a list after a NULL
 		return "NULL"
 	case k.isNumber() && g.chance(25):
@@ -73,7 +75,7 @@ func (g *Generator) operand(s scope, k kind) value {
 	if cast, ok := map[kind]string{date: "DATE", instant: "DATETIME", clock: "TIME"}[k]; ok {
 		spelled = fmt.Sprintf("CAST(%s AS %s)", spelled, cast)
 	}
-	return value{text: spelled, kind: k}
+	return value{text: spelled, kind: k, collated: g.wide && k == text}
 }
 
 // scalar is mostly a column.
@@ -162,6 +164,8 @@ func (g *Generator) condition(s scope, levels int) string {
 	}
 	constant := func(int) string { return g.constant(v.kind) }
 	switch n := g.random.IntN(20); {
+	case g.wide && (v.kind == text || v.kind == date || v.kind == instant) && g.chance(40):
+		return g.textCondition(v)
 	case n < 4 && s.depth > 0:
 		return g.subqueryCondition(s, v)
 	case n < 6:
@@ -214,14 +218,16 @@ func (g *Generator) scalarSubquery(s scope, kinds []kind) value {
 	if v = g.operand(inner, integer); kinds != nil {
 		v = g.operand(inner, kinds[0])
 	}
-	v = exactly(v)
+	v = g.exactly(v)
 	v.text = fmt.Sprintf("(SELECT %s FROM %s%s ORDER BY 1%s LIMIT 1)", v.text, from, g.where(inner), g.direction())
 	return v
 }
 
 // exactly makes text equal only to itself.
-func exactly(v value) value {
-	if v.collated {
+func (g *Generator) exactly(v value) value {
+	if g.wide && v.kind == text {
+		return value{text: "(CAST(" + v.text + " AS CHAR) COLLATE utf8mb4_0900_bin)", kind: text}
+	} else if v.collated {
 		return value{text: "CAST(" + v.text + " AS CHAR)", kind: text}
 	}
 	return v
@@ -244,7 +250,7 @@ func (g *Generator) aggregate(s scope, folded bool) value {
 		v.text = g.pick("MIN(", "MAX(") + v.text + ")"
 		return v
 	case n < 7 && v.kind != binary && v.kind != decimal:
-		v = exactly(v)
+		v = g.exactly(v)
 		return value{text: fmt.Sprintf("GROUP_CONCAT(%s%s ORDER BY %[2]s%s)", g.pick("", "DISTINCT "), v.text, g.direction()), kind: text}
 	}
 	return value{text: "COUNT(" + g.pick("*", v.text, "DISTINCT "+v.text) + ")"}

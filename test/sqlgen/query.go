@@ -144,7 +144,7 @@ func (g *Generator) combined(s scope, kinds []kind, top bool) query {
 			}
 		}
 		from, inner := g.from(s)
-		items := list(len(parts), func(i int) string { return fmt.Sprint(exactly(g.operand(inner, parts[i])).text, " AS v", i) })
+		items := list(len(parts), func(i int) string { return fmt.Sprint(g.exactly(g.operand(inner, parts[i])).text, " AS v", i) })
 		if n > 0 {
 			q.text += " " + g.pick("UNION", "UNION", "UNION ALL", "UNION ALL", "EXCEPT", "INTERSECT") + " "
 		}
@@ -165,7 +165,7 @@ func (g *Generator) selection(outside scope, kinds []kind, top bool) (q query) {
 		if q.folded = q.folded || top && v.collated; top {
 			return v
 		}
-		return exactly(v)
+		return g.exactly(v)
 	}
 	switch {
 	case kinds != nil:

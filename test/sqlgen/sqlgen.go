@@ -29,11 +29,12 @@ type Generator struct {
 	names  int
 	// collation is that of most texts that have one. MySQL refuses to compare two others.
 	collation string
+	wide      bool
 }
 
 // New returns the generator of a seed, and the statements that make and fill its tables.
 func New(seed uint64) (*Generator, []string) {
-	g := &Generator{random: rand.New(rand.NewPCG(seed, 0))}
+	g := &Generator{random: rand.New(rand.NewPCG(seed, 0)), wide: seed >= FirstWideSeed}
 	g.collation = g.pick(collations...)
 	var setup []string
 	for range 3 {
@@ -43,12 +44,17 @@ func New(seed uint64) (*Generator, []string) {
 			setup = append(setup, "INSERT IGNORE INTO "+t.name+" VALUES "+g.row(t))
 		}
 	}
+	for g.wide && !strings.HasPrefix(setup[len(setup)-1], "SET @") {
+		setup = append(setup, g.setting())
+	}
 	return g, setup
 }
 
 // Next returns a statement for the tables as they are now.
 func (g *Generator) Next() Statement {
 	switch n := g.random.IntN(100); {
+	case g.wide && g.chance(6):
+		return Statement{Text: g.setting()}
 	case n < 2:
 		return Statement{Text: "SET time_zone = " + g.pick("'+00:00'", "'+05:30'", "'-08:00'", "'Europe/Oslo'")}
 	case n < 4:

@@ -101,7 +101,9 @@ func (c *call) WithChildren(_ *sql.Context, args ...sql.Expression) (sql.Express
 
 // CollationCoercibility ranks text as the first of the arguments whose collation it has.
 func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	if !isText(c.typ) {
+	if isBytes(c.typ) && c.ownCollation {
+		return sql.Collation_binary, columnCoercibility
+	} else if !isText(c.typ) {
 		return c.typ.CollationCoercibility(ctx)
 	}
 	own, _ := c.typ.CollationCoercibility(ctx)
@@ -110,6 +112,8 @@ func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 		return own, *c.rank
 	case c.ownCollation || c.hidden && types.IsEnum(c.args[0].Type(ctx)):
 		return own, columnCoercibility
+	case makesOwnText(c):
+		return madeFrom(ctx, own, false, nil)
 	}
 	return madeFrom(ctx, own, c.hidden && isText(c.args[0].Type(ctx)), c.args)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"strings"
+	"unicode"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -57,6 +58,8 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 	case "char", "nchar", "binary":
 		if parameter := untypedLiteral(e, size(to.Length, -1)); parameter != nil && kind == "char" && to.Charset == "" {
 			return parameter, nil
+		} else if set := strings.ToLower(to.Charset); set != "" && set != "binary" && !strings.HasPrefix(set, "utf8") {
+			e = onlyASCII(asText(ctx, e), set)
 		}
 		return castToString(ctx, format, e, kind == "binary" || strings.EqualFold(to.Charset, "binary"), size(to.Length, -1)), nil
 	case "date":
@@ -80,6 +83,17 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 	default:
 		return nil, fault.NotSupported("CAST AS %s", strings.ToUpper(kind))
 	}
+}
+
+// onlyASCII refuses the text that a character set other than UTF-8 would change.
+func onlyASCII(e sql.Expression, set string) sql.Expression {
+	return wrap("only ascii", e, types.LongText, func(ctx *sql.Context, value any) (any, error) {
+		text, err := stringOf(ctx, value)
+		if strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
+			return nil, fault.NotSupported("CAST to %s of text that is not ASCII (use CONVERT … USING)", set)
+		}
+		return text, err
+	})
 }
 
 // castToInteger keeps the bits of an integer, or of text. A fraction that is too large becomes the largest integer.

@@ -41,7 +41,7 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 			continue
 		}
 		own, ownRank := sql.GetCoercibility(ctx, e)
-		if !isA[*call](e) && !isA[*collection](e) && ownRank > 0 && len(e.Children()) > 0 {
+		if !isA[*call](e) && !isA[*collection](e) && !makesOwnText(e) && ownRank > 0 && len(e.Children()) > 0 {
 			if inner, innerRank := coercibility(ctx, e.Children()); innerRank <= columnCoercibility {
 				own, ownRank = inner, innerRank
 			}
@@ -61,6 +61,15 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 		collation = nearest(ctx.GetCollation())
 	}
 	return collation, rank
+}
+
+// ownText are the functions whose text has nothing of its arguments' collations.
+var ownText = strings.Fields(`bin conv date_format dayname format from_unixtime hex inet_ntoa json_pretty json_quote json_type json_unquote
+	md5 monthname oct sha sha1 sha2 time_format to_base64`)
+
+func makesOwnText(e sql.Expression) bool {
+	f, ok := e.(sql.FunctionExpression)
+	return ok && slices.Contains(ownText, strings.ToLower(f.FunctionName()))
 }
 
 func isBinary(collation sql.CollationID) bool { return strings.HasSuffix(collation.Name(), "_bin") }
@@ -83,7 +92,7 @@ func nearest(collation sql.CollationID) sql.CollationID {
 	}
 }
 
-// underOneCollation is for IN and BETWEEN, which compare all their strings under the collation that wins among them all.
+// underOneCollation is for IN, BETWEEN and CASE, which compare all their strings under the collation that wins among them all.
 // It returns a first operand that carries that collation into each comparison.
 func underOneCollation(ctx *sql.Context, first sql.Expression, others []sql.Expression) sql.Expression {
 	all := nonNull(ctx, append([]sql.Expression{first}, others...))

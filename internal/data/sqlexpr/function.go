@@ -40,6 +40,17 @@ func Hidden() map[string]func(*sql.Context, sql.Expression) sql.Expression {
 const lacking = `addtime subtime makedate maketime period_add period_diff sec_to_time to_seconds aes_decrypt aes_encrypt
 	benchmark current_role extractvalue updatexml format_bytes format_pico_time grouping`
 
+// kept are the engine's functions that serve as they are, besides the spatial ones, st_…. Any other that is not corrected is refused.
+const kept = `bin_to_uuid charset coercibility collation connection_id current_user database found_rows get_format gtid_subtract inet6_ntoa
+	is_ipv4_compat is_ipv4_mapped isnull last_insert_id random_bytes row_count schema sleep uncompressed_length user uuid uuid_to_bin
+	validate_password_strength point linestring polygon multipoint multilinestring multipolygon geometrycollection geomcollection ` +
+	// The planner, the gateway or the tree's corrections take these over.
+	`any_value avg char count extract json_table load_file sum timestampdiff values
+	dense_rank first_value lag last_value lead ntile percent_rank rank row_number ` +
+	// MySQL 8.4 has none of these.
+	`datetime first last is_binary last_insert_uuid distance from_vector string_to_vector to_vector vector_to_string
+	vec_distance vec_distance_cosine vec_distance_euclidean vec_distance_l2_squared vec_fromtext vec_totext`
+
 // functions are those that differ from the engine's. A later correction of a name sees the arguments first.
 var functions = sync.OnceValue(func() map[string]constructor {
 	registry, replaced := function.NewRegistry(), map[string]constructor{}
@@ -70,7 +81,6 @@ var functions = sync.OnceValue(func() map[string]constructor {
 		replaced[name] = readingClock(printed)
 	}
 	define("uuid_short", shortID)
-	change("json_search", onArgument(2, asSearched))
 	replaced["timestamp"] = timestamp
 	change("json_value", jsonValue)
 	change("mod", remainder)
@@ -86,7 +96,13 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	change("json_arrayagg", collecting("json_arrayagg", takes{asJSON}, newJSONCollector))
 	change("json_objectagg", collecting("json_objectagg", takes{asText, asJSON}, newJSONCollector))
 	replaced["group_concat"] = groupConcat
-	for name := range strings.FieldsSeq(lacking) {
+	missing := strings.Fields(lacking)
+	for name := range registry {
+		if replaced[name] == nil && !strings.HasPrefix(name, "st_") && !slices.Contains(strings.Fields(kept), name) {
+			missing = append(missing, name)
+		}
+	}
+	for _, name := range missing {
 		replaced[name] = func(*sql.Context, []sql.Expression) (sql.Expression, error) {
 			return nil, fault.NotSupported("%s()", strings.ToUpper(name))
 		}

@@ -83,8 +83,12 @@ func correctCase(ctx *sql.Context, c *expression.Case) (sql.Expression, error) {
 	if c.Expr == nil {
 		return spellCase(ctx, c)
 	}
+	var alternatives []sql.Expression
+	for _, branch := range c.Branches {
+		alternatives = append(alternatives, branch.Cond)
+	}
 	return evaluatingOnce(ctx, c, c.Expr, func(operand sql.Expression) (sql.Expression, error) {
-		return spellCase(ctx, expression.NewCase(operand, c.Branches, c.Else))
+		return spellCase(ctx, expression.NewCase(underOneCollation(ctx, operand, alternatives), c.Branches, c.Else))
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -36,6 +35,7 @@ func jsonFunctions() map[string]builtin {
 		}},
 		"json_depth":         at(types.Int64, func(v any) any { return depthOf(v) }),
 		"json_contains_path": {takes: takes{asGivenDocument, asText}, gives: anInteger, body: jsonContainsPath},
+		"json_search":        {takes: takes{asGivenDocument, asText}, gives: aDocument, seesNull: true, body: jsonSearch},
 		"json_length": {takes: takes{asGivenDocument, asText}, gives: anInteger, body: func(a *arguments) any {
 			found := a.values[0]
 			if a.has(1) {
@@ -182,12 +182,6 @@ func parseBoundedPath(text string) (jsonPath, error) {
 	return path, err
 }
 
-// asSearched is the pattern of JSON_SEARCH, which is compared with a document's text.
-func asSearched(ctx *sql.Context, e sql.Expression) sql.Expression {
-	e = asText(ctx, e)
-	return ranked(retyped(e, stringType(ctx, []sql.Expression{expression.NewLiteral("", jsonTextType), e})), 0)
-}
-
 func jsonExtract(a *arguments) any {
 	found, many := []any{}, a.has(2)
 	for i := 1; a.has(i); i++ {
@@ -206,9 +200,9 @@ func jsonExtract(a *arguments) any {
 }
 
 func jsonContainsPath(a *arguments) any {
-	all := strings.EqualFold(a.text(1), "all")
-	if !all && !strings.EqualFold(a.text(1), "one") {
-		return fault.New(fault.BadInput, "The oneOrAll argument to json_contains_path may take these values: 'one' or 'all'.").WithCode(3154)
+	all, err := a.wantsAll()
+	if err != nil {
+		return err
 	}
 	for i := 2; a.has(i); i++ {
 		if path, err := a.path(i); err != nil {

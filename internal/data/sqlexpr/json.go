@@ -24,7 +24,21 @@ import (
 
 // ParseJSON reads a document as MySQL does. The engine's own parser reads every
 // number as a float, which changes integers above 2^53.
-func ParseJSON(text []byte) (document types.JSONDocument, err error) {
+func ParseJSON(text []byte) (types.JSONDocument, error) { return parseJSON(text, readNumber) }
+
+// ParseStoredJSON reads what was printed from a document. A number that no DOUBLE prints as was a DECIMAL, and keeps its digits.
+func ParseStoredJSON(text []byte) (types.JSONDocument, error) {
+	return parseJSON(text, func(number json.Number) (any, error) {
+		value, err := readNumber(number)
+		_, isWhole := value.(*apd.Decimal)
+		if f, ok := value.(float64); (isWhole || ok && strconv.FormatFloat(f, 'f', -1, 64) != number.String()) && !strings.ContainsAny(number.String(), "eE") {
+			value, _, err = apd.NewFromString(number.String())
+		}
+		return value, err
+	})
+}
+
+func parseJSON(text []byte, read func(json.Number) (any, error)) (document types.JSONDocument, err error) {
 	// Package json would replace half of a surrogate pair, and bytes that are not UTF-8.
 	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
 		return document, invalidJSON(cmp.Or(json.Unmarshal(text, new(any)), errors.New("a string is not valid Unicode")))
@@ -32,7 +46,7 @@ func ParseJSON(text []byte) (document types.JSONDocument, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	if err = decoder.Decode(&document.Val); err == nil {
-		document.Val, err = readNumbers(document.Val)
+		document.Val, err = readNumbers(document.Val, read)
 	}
 	if err != nil {
 		return document, invalidJSON(err)
@@ -44,31 +58,34 @@ func invalidJSON(cause error) error {
 	return fault.New(fault.BadInput, "Invalid JSON text: %w", cause).WithCode(mysql.ERInvalidJSONText)
 }
 
-// readNumbers makes each number a float64, which the engine's functions expect, unless that would change
-// an integer or print 1.0 as 1.
-func readNumbers(v any) (_ any, err error) {
+// readNumber makes a float64, which the engine's functions expect, unless that would change an integer or print 1.0 as 1.
+func readNumber(v json.Number) (any, error) {
+	if i, err := v.Int64(); err == nil && (i > exactFloats || i < -exactFloats) {
+		return i, nil
+	}
+	if u, err := strconv.ParseUint(v.String(), 10, 64); err == nil && u > exactFloats {
+		return u, nil
+	}
+	f, err := v.Float64()
+	if err == nil && strings.ContainsAny(v.String(), ".eE") {
+		return jsonDouble(f), nil
+	}
+	return f, err
+}
+
+func readNumbers(v any, read func(json.Number) (any, error)) (_ any, err error) {
 	switch v := v.(type) {
 	case json.Number:
-		if i, err := v.Int64(); err == nil && (i > exactFloats || i < -exactFloats) {
-			return i, nil
-		}
-		if u, err := strconv.ParseUint(v.String(), 10, 64); err == nil && u > exactFloats {
-			return u, nil
-		}
-		f, err := v.Float64()
-		if err == nil && strings.ContainsAny(v.String(), ".eE") {
-			return jsonDouble(f), nil
-		}
-		return f, err
+		return read(v)
 	case []any:
 		for i := range v {
-			if v[i], err = readNumbers(v[i]); err != nil {
+			if v[i], err = readNumbers(v[i], read); err != nil {
 				return nil, err
 			}
 		}
 	case map[string]any:
 		for key := range v {
-			if v[key], err = readNumbers(v[key]); err != nil {
+			if v[key], err = readNumbers(v[key], read); err != nil {
 				return nil, err
 			}
 		}
@@ -85,7 +102,7 @@ const (
 
 // jsonDouble makes a DECIMAL with one place of a whole DOUBLE, so that it prints as 1.0.
 func jsonDouble(f float64) any {
-	if f != math.Trunc(f) || math.Abs(f) >= 1e15 {
+	if f != math.Trunc(f) || math.Abs(f) > exactFloats {
 		return f
 	}
 	whole := apd.New(int64(f)*10, -1)
@@ -190,6 +207,13 @@ func jsonKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return wrap("json key", e, types.LongBlob, func(_ *sql.Context, value any) (any, error) {
 		return hex.EncodeToString(appendJSONOrder(nil, jsonOf(value))), nil // the engine hashes only valid text
 	})
+}
+
+// EqualDocuments reports whether two values are both JSON, and equal to =.
+func EqualDocuments(a, b any) bool {
+	_, first := a.(sql.JSONWrapper)
+	_, second := b.(sql.JSONWrapper)
+	return first && second && jsonOrder(jsonOf(a)) == jsonOrder(jsonOf(b))
 }
 
 func jsonOrder(value any) string { return string(appendJSONOrder(nil, value)) }

@@ -95,7 +95,7 @@ func printsAsWritten(number []byte) bool {
 }
 
 func (n *Normalizer) number(raw []byte) error {
-	value, err := readNumbers(json.Number(raw))
+	value, err := readNumber(json.Number(raw))
 	if err != nil {
 		return err
 	}

@@ -86,6 +86,10 @@ func withExponents(value any) any {
 		if size := math.Abs(v); size > exactFloats || size != 0 && size < 1e-15 {
 			return json.RawMessage(withExponent(v))
 		}
+	case *apd.Decimal: // see jsonDouble
+		if f := doubleOf(nil, v); v.Exponent == -1 && math.Abs(f) >= 1e15 && math.Abs(f) <= exactFloats && v.Cmp(decimalOf(nil, int64(f))) == 0 {
+			return json.RawMessage(withExponent(f))
+		}
 	case []any:
 		cells := make([]any, len(v))
 		for i, cell := range v {

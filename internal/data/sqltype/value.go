@@ -179,7 +179,7 @@ func decodeInt(t schema.Type, i int64) any {
 
 // decodeJSON leaves damaged text unparsed, so that it fails where it is used.
 func decodeJSON(text []byte) any {
-	document, err := sqlexpr.ParseJSON(text)
+	document, err := sqlexpr.ParseStoredJSON(text)
 	if err != nil {
 		return types.NewLazyJSONDocument(bytes.Clone(text))
 	}

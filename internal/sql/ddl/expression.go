@@ -26,6 +26,8 @@ import (
 var changing = slices.Concat(strings.Fields(`curdate current_date curtime current_time unix_timestamp utc_date utc_time utc_timestamp`),
 	sqlexpr.CurrentTime, statement.Random)
 
+var errGroupFunction = fault.New(fault.BadInput, "Invalid use of group function").WithCode(1111)
+
 // inspect lists the columns that e names. It refuses what cannot be worked out
 // from one row, and the functions in refused.
 func inspect(e ast.Expr, where string, refused []string) (columns []string, err error) {
@@ -36,7 +38,11 @@ func inspect(e ast.Expr, where string, refused []string) (columns []string, err 
 		case *ast.FuncExpr:
 			if name := node.Name.Lowered(); slices.Contains(statement.SessionBound, name) || slices.Contains(refused, name) {
 				return false, fault.NotSupported("%s() in %s", strings.ToUpper(name), where)
+			} else if node.IsAggregate() || node.Over != nil {
+				return false, errGroupFunction
 			}
+		case *ast.GroupConcatExpr:
+			return false, errGroupFunction
 		case *ast.ColName:
 			if strings.HasPrefix(node.Name.String(), "@") || !node.Qualifier.IsEmpty() {
 				return false, fault.NotSupported("%s in %s", ast.String(node), where)

@@ -27,7 +27,8 @@ func TestPlansAgreeWithNaiveOnes(t *testing.T) {
 	_, naive := serve(t, func(c *gateway.Config) { c.NaivePlans = true })
 	// One plan may meet a value that fails, such as a sum that overflows, in a row that the other has no need of.
 	_, subject := serve(t)
-	compareGenerated(t, subject, naive, sqlgen.Different, sqlgen.OtherScale)
+	compareGenerated(t, subject, naive, *firstSeed, sqlgen.Different, sqlgen.OtherScale)
+	compareGenerated(t, subject, naive, *firstSeed+sqlgen.FirstWideSeed, sqlgen.Different, sqlgen.OtherScale)
 }
 
 func TestAnswersAgreeWithMySQL(t *testing.T) {
@@ -40,7 +41,7 @@ func TestAnswersAgreeWithMySQL(t *testing.T) {
 	} else {
 		_, subject = serve(t)
 	}
-	compareGenerated(t, subject, openDSN(t, *mySQL), sqlgen.Different)
+	compareGenerated(t, subject, openDSN(t, *mySQL), *firstSeed, sqlgen.Different)
 }
 
 func openDSN(t *testing.T, dsn string) *sql.DB {
@@ -51,12 +52,12 @@ func openDSN(t *testing.T, dsn string) *sql.DB {
 }
 
 // compareGenerated fails on the wrong outcomes, and logs the other differences.
-func compareGenerated(t *testing.T, subject, reference *sql.DB, wrong ...sqlgen.Outcome) {
+func compareGenerated(t *testing.T, subject, reference *sql.DB, first uint64, wrong ...sqlgen.Outcome) {
 	var mu sync.Mutex
 	counts := map[sqlgen.Outcome]int{}
 	var all errgroup.Group
 	all.SetLimit(8)
-	for seed := *firstSeed; seed < *firstSeed+*cases; seed++ {
+	for seed := first; seed < first+*cases; seed++ {
 		all.Go(func() error {
 			findings, err := sqlgen.Compare(t.Context(), subject, reference, seed, *statements)
 			mu.Lock()

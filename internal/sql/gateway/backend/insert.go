@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 )
@@ -201,6 +203,24 @@ func (i *insertion) noteID(row []codec.Value) {
 	}
 }
 
+// keepEqualDocuments has an upsert leave a row alone if it would only respell the numbers of its documents, as MySQL's does.
+func (i *insertion) keepEqualDocuments(ctx *sql.Context, existing []codec.Value, values sql.Row) {
+	if !slices.ContainsFunc(values, func(value any) bool { _, is := value.(sql.JSONWrapper); return is }) {
+		return
+	}
+	old := make(sql.Row, len(values))
+	for n, a := range i.onDuplicate {
+		position := i.stored.Visible[a.ordinal]
+		old[n] = i.decode(position, existing[position])
+		stored, err := i.encode(ctx, position, values[n])
+		if !sqlexpr.EqualDocuments(old[n], values[n]) && (err != nil || stored.Null != existing[position].Null ||
+			!stored.Null && (stored.Int != existing[position].Int || !bytes.Equal(stored.Bytes, existing[position].Bytes))) {
+			return
+		}
+	}
+	copy(values, old)
+}
+
 // updateInstead runs ON DUPLICATE KEY UPDATE. Its expressions read the existing row followed by the new one,
 // and then by that of the SELECT, if there is one.
 func (i *insertion) updateInstead(ctx *sql.Context, existing []codec.Value, row newRow) error {
@@ -210,6 +230,7 @@ func (i *insertion) updateInstead(ctx *sql.Context, existing []codec.Value, row 
 		return err
 	}
 	i.noteID(existing)
+	i.keepEqualDocuments(ctx, existing, values)
 	after, err := i.assign(ctx, existing, i.onDuplicate, values)
 	if after != nil {
 		i.affected += 2

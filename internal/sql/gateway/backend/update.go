@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -189,9 +188,6 @@ func updatedBy(ctx *sql.Context, n *plan.Update, source *plan.UpdateSource) (tar
 			at, targets = len(targets), append(targets, &updated{target: t, place: field.TableId(), shared: n.IsJoin && t.occurrences(source.Child) > 1})
 		}
 		u := targets[at]
-		if n.IsJoin && !u.shared && u.readsAssigned(ctx, set.RightChild) { // MySQL gives the old value or the new, by its plan
-			return nil, fault.NotSupported("a joined UPDATE that reads a column after it has set it (set '%s' first)", field.Name())
-		}
 		u.assignments = append(u.assignments, u.assignment(set))
 	}
 	slices.SortStableFunc(targets, func(a, b *updated) int { return cmp.Compare(a.place, b.place) })
@@ -203,14 +199,6 @@ func updatedBy(ctx *sql.Context, n *plan.Update, source *plan.UpdateSource) (tar
 		}
 	}
 	return targets, nil
-}
-
-func (u *updated) readsAssigned(ctx *sql.Context, value sql.Expression) bool {
-	return transform.InspectExpr(ctx, value, func(_ *sql.Context, e sql.Expression) bool {
-		field, ok := e.(*expression.GetField)
-		return ok && strings.EqualFold(field.Table(), u.name) &&
-			slices.ContainsFunc(u.assignments, func(a assignment) bool { return strings.EqualFold(u.schema.Schema[a.ordinal].Name, field.Name()) })
-	})
 }
 
 // occurrences counts the table's names in a plan.

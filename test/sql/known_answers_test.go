@@ -1,0 +1,34 @@
+package sql_test
+
+import (
+	"fmt"
+	"testing"
+
+	"bulkhead/test/knownbug"
+)
+
+// differs is the error while a statement does not give what it should.
+func (c client) differs(want, statement string) func() error {
+	return func() error {
+		if got := c.query(statement); got != want {
+			return fmt.Errorf("%s gives %s, not %s", statement, got, want)
+		}
+		return nil
+	}
+}
+
+func TestUniqueKeyKeepsApartWhatMySQLDoes(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY)", "REPLACE INTO w VALUES ('\U0001f16c'), ('MR')")
+	knownbug.Open(t, "unique-key-merges-text-that-mysql-keeps-apart", c.differs("2", "SELECT COUNT(*) FROM w"))
+}
+
+func TestThaiVowelsSortAsInMySQL(t *testing.T) {
+	c := connect(t)
+	knownbug.Open(t, "small-silent-differences", c.differs("1", "SELECT '\u0e01\u0e33' COLLATE utf8mb4_unicode_ci < '\u0e01\u0e40'"))
+}
+
+func TestRepeatedHourHasOneOrder(t *testing.T) {
+	c := connect(t, "SET time_zone = 'Europe/Oslo'", "CREATE TABLE w (at TIMESTAMP NOT NULL UNIQUE)",
+		"INSERT INTO w VALUES ('2026-10-25 02:15:00+02:00'), ('2026-10-25 02:15:00+01:00')")
+	knownbug.Open(t, "repeated-hour-has-two-orders", c.differs("2", "SELECT COUNT(DISTINCT at) FROM w"))
+}
