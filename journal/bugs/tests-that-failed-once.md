@@ -5,3 +5,6 @@
 On `618bdcd`, on 32 cores with a load of 60 to 115, they passed 80 of 80 and 25 of 25 runs. Neither test was changed, and no cause was found.
 The first pauses a meta for 1.5 s against a Raft timeout of 3 s, so a test process that is itself held up for 1.5 s would fail it rightly.
 The code that the second exercises has changed since: voters are swapped in one joint change.
+
+`TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt` failed once at a load of 680: the job's checks all ran on the two sound replicas, so nothing met
+the damage. The scheduler is free to do that, so the test was wrong. Its three jobs are repeated until the damaged node has met it, and each must give its answer.

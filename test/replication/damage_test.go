@@ -91,6 +91,15 @@ func (c *cluster) awaitProblem(via int, text string) {
 	})
 }
 
+// untilMet repeats a job while it has not read node 1's damage, since the scheduler may give all shards to the other replicas.
+func untilMet(job func(c *cluster, try int)) func(*cluster) {
+	return func(c *cluster) {
+		for try := 0; try < 8 && !strings.Contains(c.Log("node-1"), "a file of the store is damaged"); try++ {
+			job(c, try)
+		}
+	}
+}
+
 // Each statement but the last goes through the damaged node itself, which must let it finish.
 func TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt(t *testing.T) {
 	t.Parallel()
@@ -106,13 +115,13 @@ func TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt(t *testing.T) {
 			require.Equal(c.t, firstImported+c.imported-1, id)
 		},
 		"CHECK TABLE":      func(c *cluster) { c.check(1) },
-		"a conflict check": func(c *cluster) { c.exec(1, c.source()) },
-		"a conflict check that finds duplicates": func(c *cluster) {
+		"a conflict check": untilMet(func(c *cluster, _ int) { c.exec(1, c.source()) }),
+		"a conflict check that finds duplicates": untilMet(func(c *cluster, _ int) {
 			c.imported = 0 // the same rows again, so that the filters send it to every page
 			_, err := c.DB(1).Exec(c.source() + " WITH label = 'again'")
 			require.Equal(c.t, 1062, testcluster.ErrorCode(err), "%v", err)
-		},
-		"an index build": func(c *cluster) { c.exec(1, "CREATE UNIQUE INDEX again ON t (code, id)") },
+		}),
+		"an index build": untilMet(func(c *cluster, try int) { c.exec(1, fmt.Sprintf("CREATE UNIQUE INDEX again%d ON t (code, id)", try)) }),
 		"applying the log": func(c *cluster) {
 			for from := 0; from < c.imported; from += 20_000 {
 				c.exec(2, "UPDATE t SET code = CONCAT(code, '+') WHERE id % 100 = 0 AND id - ? BETWEEN ? AND ?", firstImported, from, from+19_999)
