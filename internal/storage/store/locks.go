@@ -3,18 +3,20 @@ package store
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 	"bulkhead/internal/storage/store/resolver"
 )
 
-// abandoned is how long a primary hears nothing from a transaction that
-// others wait for before it rolls it back. Too short a time costs retries,
+// abandoned is how long a primary hears nothing from a transaction whose
+// locks are waited for before it rolls it back. Too short a time costs retries,
 // never a right answer: the first decision in the primary's log stands.
 const abandoned = 6 * remote.KeepAlive
 
@@ -78,6 +80,42 @@ func (s *Store) sweep(ctx context.Context, req remote.Sweep) (none struct{}, err
 		}
 	}
 	return none, nil
+}
+
+// lingerCheck is how often a shard's leader looks for locks that are still there.
+const lingerCheck = 2 * remote.KeepAlive
+
+// resolveLingering waits for all lasting locks of the shards that this node leads, side by side. A primary times
+// a silence from the first question, so a scan that met a lost node's commits in turn would wait for each anew.
+func (s *Store) resolveLingering() {
+	type shardOwner struct {
+		shard int
+		start mvcc.Timestamp
+	}
+	var waits sync.WaitGroup
+	defer waits.Wait()
+	var awaited sync.Map
+	for before := map[shardOwner]bool{}; wait.Sleep(s.life, lingerCheck); {
+		present := map[shardOwner]bool{}
+		for _, id := range s.host.Shards() {
+			if !s.host.Leads(id) {
+				continue
+			}
+			owners, _ := s.machine.LockOwners(id, math.MaxUint64) // a dropped shard has none
+			for _, owner := range owners {
+				key := shardOwner{id, owner.Start}
+				if present[key] = true; !before[key] {
+					continue
+				} else if _, is := awaited.LoadOrStore(key, true); !is {
+					waits.Go(func() {
+						defer awaited.Delete(key)
+						_ = s.replica(id).Resolve(s.life, owner) // the next look tries again
+					})
+				}
+			}
+		}
+		before = present
+	}
 }
 
 // idleTimes times the undecided transactions that this node has been asked about.

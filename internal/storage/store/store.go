@@ -119,6 +119,7 @@ func Open(c Config) (*Store, error) {
 	s.users.Go(s.upkeep)
 	s.users.Go(s.rewriteRuns)
 	s.users.Go(s.reclaim)
+	s.users.Go(s.resolveLingering)
 	return s, nil
 }
 

@@ -149,6 +149,11 @@ func (r Replica) Sweep(ctx context.Context, before mvcc.Timestamp) error {
 	return r.awaitLocks(ctx, 0, owners)
 }
 
+// Resolve returns once a transaction has no locks on this replica.
+func (r Replica) Resolve(ctx context.Context, owner shard.LockOwner) error {
+	return r.awaitLocks(ctx, 0, []shard.LockOwner{owner})
+}
+
 // Tables are the catalog's, as of the safe point.
 type Tables interface {
 	TableByID(schema.TableID) (*schema.Table, bool)
