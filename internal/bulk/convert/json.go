@@ -16,6 +16,9 @@ import (
 // doubleDigits is how many digits a double always keeps.
 const doubleDigits = 15
 
+// longestDouble is more than any double takes, written out in full.
+const longestDouble = 2048
+
 // document is JSON, which is stored in MySQL's normal form.
 type document struct {
 	sqlexpr.Normalizer
@@ -72,6 +75,9 @@ func (d *document) survey(json []byte) (deepest int) {
 // losesDigits reports whether a number is neither a 64-bit integer nor a double. Programs
 // that write text may spell a double with digits to spare, as in 0.10000000000000001.
 func losesDigits(number string, fromText bool) bool {
+	if len(number) > longestDouble { // parsing it would take time by the square of its length
+		return true
+	}
 	if _, err := strconv.ParseInt(number, 10, 64); err == nil {
 		return false
 	} else if _, err := strconv.ParseUint(number, 10, 64); err == nil {
