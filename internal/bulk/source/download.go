@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/minio/minio-go/v7"
 
@@ -21,6 +22,8 @@ type download struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	object Object
+	// mu is held while the rest is in use.
+	mu sync.Mutex
 	// offset is the next byte to return, and end is where the current or next request stops.
 	offset, end int64
 	body        io.ReadCloser
@@ -36,7 +39,11 @@ func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
 // sendAhead sends the first request now, and calls release once the reader arrives.
 func (d *download) sendAhead(release func()) {
 	sent := make(chan error, 1)
-	go func() { sent <- retry(d.ctx, d.object.URL, d.request) }()
+	go func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		sent <- retry(d.ctx, d.object.URL, d.request)
+	}()
 	d.await = func() error {
 		defer release()
 		d.await = nil
@@ -50,6 +57,8 @@ func (d *download) Read(p []byte) (n int, err error) {
 			return 0, err
 		}
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.object.Size == 0 && d.body == nil {
 		// An object that was listed empty may have been filled since.
 		if err := retry(d.ctx, d.object.URL, d.request); err != nil {
@@ -136,6 +145,7 @@ func (d *download) send(acceptGzip bool) error {
 		return err
 	}
 	d.body = body
+	d.store.reads.open.Store(d, nil)
 	// Not every server honours If-Match or Range, so the reply is checked too.
 	got, want := header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/%d", d.offset, d.end-1, o.Size)
 	switch {
@@ -154,6 +164,17 @@ func (d *download) dropBody() {
 	if d.body != nil {
 		_ = d.body.Close() // the bytes were counted, so closing has nothing to add
 		d.body = nil
+		d.store.reads.open.Delete(d)
+	}
+}
+
+// shed ends a request that nobody is reading: a store that serves only so many at once counts it, and its
+// reader may be waiting for another. The rest comes in short requests, whose replies fit the sockets.
+func (d *download) shed() {
+	if d.mu.TryLock() {
+		defer d.mu.Unlock()
+		d.dropBody()
+		d.end = d.offset
 	}
 }
 
@@ -162,6 +183,8 @@ func (d *download) Close() error {
 	if d.await != nil {
 		_ = d.await() // nothing was read, so nothing depends on it
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.dropBody()
 	return nil
 }

@@ -14,6 +14,9 @@ import (
 // While a store refuses, a node tries one request after each pause, which doubles from the least to the most.
 const leastPause, mostPause = 20 * time.Millisecond, 160 * time.Millisecond
 
+// shedAfter is how long a store may take none of a node's requests before the node suspects its own open ones.
+const shedAfter = 2 * time.Second
+
 // throttle queues a node's reads while the store asks it to slow down. Were each to back off by itself, a reader
 // would wait out the longest pause among its files while the store had room. The oldest request
 // goes first, since it is needed first, and each that is served lets two more go.
@@ -25,6 +28,8 @@ type throttle struct {
 	timer  *time.Timer
 	pause  time.Duration
 	served time.Time
+	// open has the downloads that hold a reply.
+	open sync.Map
 }
 
 type turn struct {
@@ -55,11 +60,15 @@ func (t *throttle) do(ctx context.Context, address string, request func() error)
 			return err
 		}
 		t.mu.Lock()
-		starved := min(time.Since(start), time.Since(t.served)) > retryFor
+		starved := min(time.Since(start), time.Since(t.served))
 		t.mu.Unlock()
-		if starved {
+		if starved > retryFor {
 			t.pass(false)
 			return describe(address, err)
+		} else if starved > shedAfter {
+			for d := range t.open.Range {
+				d.(*download).shed()
+			}
 		}
 	}
 }
