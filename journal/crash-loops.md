@@ -24,3 +24,14 @@ Only the chosen options were built, so the others have no figures.
 - **Queued jobs probe the shards themselves.** Failing the queue along with its holder would also fail it for the holder's own
   stall. Judging majorities by leases, on the elected meta, would miss nodes that reach the metas and not each other.
   The price is one call for each shard and waiting job every 10 s.
+
+## Counts that outlive their owners
+
+- **The stall and the outage are stored as lengths, not as times.** A stored time would compare two machines' clocks, and would blame
+  a job for the minutes in which no meta served. A new coordinator probes for at least 8 s, since the last may have been cut off.
+- **A job goes back to a node that has had it and has restarted.** A rolling restart then takes it over twice at most. A random successor
+  would still be hit about ln(nodes) times, and three hits in a minute abort a job whose redone work does not count. Choosing the node with the
+  most starts would choose one that keeps crashing. Neither was built.
+- **A handover is one write.** The first version reported the count of handovers and then named the successor. On a link of 1 Mbit/s such a
+  handover took 11 s, and a fault trial was late.
+- **Still open:** coordinators that each last over half the stall limit, and redo real work each time, can keep a job alive that would hang further on.

@@ -24,7 +24,7 @@ type shardWork struct {
 
 // build is steps 4 and 5, for the shards that are not yet staged. It returns
 // early, with no error, if tasks must run again first.
-func (l *load) build(ctx context.Context, round int) error {
+func (l *load) build(ctx context.Context) error {
 	l.progress.enter(phaseBuild)
 	sources := l.results.Sources()
 	var todo []shardWork
@@ -37,7 +37,8 @@ func (l *load) build(ctx context.Context, round int) error {
 	if err != nil {
 		return err
 	}
-	orders := &buildOrders{load: l, manifest: manifest, round: round}
+	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds}
+	l.rounds++
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -39,8 +39,13 @@ type coordinator struct {
 	keepers map[int]placement.NodeID
 	// busy has the nodes that have been given work.
 	busy sync.Map
-	// unreached is nudged when a worker could not be reached.
-	unreached chan struct{}
+	// rounds counts those of all its builds, since workers keep a manifest under that number.
+	rounds int
+	// resumed is set if workers may hold finished tasks of an earlier try.
+	resumed bool
+	// unreached has the addresses of the nodes that a call has missed, and missed is nudged at each.
+	unreached sync.Map
+	missed    chan struct{}
 }
 
 // coordinate runs the job until it ends or another node has it.
@@ -57,12 +62,22 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 
 	ctx, cancel := context.WithCancelCause(life)
 	defer cancel(nil)
-	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.stallLimit()), log: log, unreached: make(chan struct{}, 1)}
+	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, missed: make(chan struct{}, 1)}
 	c.fleet, c.meter = s.newFleet(), &taskMeter{progress: c.progress}
 	c.participants = s.participantsOf(c.fleet)
-	go func() { cancel(c.progress.report(ctx, s.Catalog, job.Hold())) }()
+	reporting, stopReports := context.WithCancel(ctx)
+	defer stopReports()
 	go func() {
-		if _, err := s.Catalog.Await(ctx, job.ID); err == nil {
+		if err := c.progress.report(reporting, s.Catalog, job.Hold()); reporting.Err() == nil {
+			cancel(err)
+		}
+	}()
+	go func() {
+		_, err := s.Catalog.Await(ctx, job.ID)
+		for fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
+			_, err = s.Catalog.Await(ctx, job.ID)
+		}
+		if err == nil {
 			cancel(fault.New(fault.Fenced, "job %d has ended", job.ID))
 		}
 	}()
@@ -73,6 +88,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	case ctx.Err() != nil || fault.Is(err, fault.Fenced):
 		log.Info("no longer coordinating", "cause", errors.Join(context.Cause(ctx), err))
 	case errors.Is(err, errCutOff):
+		stopReports() // each would make the handover's write begin again
 		c.handOver(ctx)
 	default:
 		layout, _ := s.Catalog.Map()
@@ -85,11 +101,14 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 func (c *coordinator) runWatched(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if c.job.Epoch <= lastHandOver {
-		defer c.Store.Host().Link().WhenSlow(func() { cancel(errCutOff) })()
-		go c.watchReach(ctx, func() { cancel(errCutOff) })
+	stepAside := func() {
+		if c.progress.now().HandOvers < maxHandOvers {
+			cancel(errCutOff)
+		}
 	}
-	go c.watchShards(ctx, func() { cancel(errOutage) })
+	defer c.Store.Host().Link().WhenSlow(stepAside)()
+	go c.watchReach(ctx, stepAside)
+	go c.watchShards(ctx, c.resumed, func() { cancel(errOutage) })
 	err := c.run(ctx)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -118,7 +137,9 @@ func (c *coordinator) run(ctx context.Context) error {
 func (c *coordinator) handOver(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
 	if successors := successorsOf(c.job, layout); len(successors) > 0 {
-		_, err := c.Catalog.Adopt(ctx, c.job.ID, c.job.Epoch, successors[0])
+		last := c.progress.now()
+		last.HandOvers++
+		err := c.Catalog.HandOver(ctx, c.hold, last, successors[0])
 		c.log.Warn("cut off from most nodes or from the source, or on a slow link; handing over", "to", layout.Nodes[successors[0]].Name, "error", err)
 	}
 }

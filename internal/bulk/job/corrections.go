@@ -81,7 +81,7 @@ func (l *load) keepsDraft(shard int) bool { return slices.Contains(l.totals.Corr
 // correctorOf says where a shard's task may run.
 func (c *coordinator) correctorOf(shard int) schedule.Unit {
 	if keeper, ok := c.keepers[shard]; ok {
-		return schedule.Unit{Hosts: []placement.NodeID{keeper}}
+		return schedule.Unit{Hosts: []placement.NodeID{keeper}, Sole: true}
 	}
 	unit := c.fleet.Hosted(shard)
 	if owner := c.participants.owners[shard]; slices.Contains(unit.Hosts, owner) { // its rows then need not travel

@@ -47,7 +47,8 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 		return err
 	}
 	l, err := c.runOnSnapshot(ctx, *p, table, now)
-	for tries := 1; fault.Is(err, fault.NotFound, fault.Unavailable) && len(c.keepers) > 0 && tries < 3; tries++ { // a draft went with its node
+	for tries := 1; fault.Is(err, fault.NotFound, fault.Unavailable) && len(c.keepers) > 0 && tries < 3+len(c.fleet.Restarted()); tries++ { // a draft went with its node
+		c.resumed = true
 		l, err = c.runOnSnapshot(ctx, *p, table, now)
 	}
 	if err != nil {

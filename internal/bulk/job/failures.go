@@ -3,12 +3,14 @@ package job
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/placement"
@@ -16,15 +18,14 @@ import (
 )
 
 const (
-	// cutOffAfter is how long most nodes must fail before the coordinator suspects itself.
+	// cutOffAfter is how long nodes must be out of reach before the coordinator suspects itself.
 	cutOffAfter = 5 * time.Second
-	// reachSample is how many of them it asks.
+	// reachSample is how many it asks, beside those that calls have missed.
 	reachSample = 32
-	// A handover takes two epochs, so a job gets two of them.
-	lastHandOver = 4
+	// maxHandOvers bounds those with no progress between them, when the fault is evidently not the coordinator's.
+	maxHandOvers = 2
 	// A listing that stands still for listingSilence is handed over, once.
-	listingSilence      = 10 * time.Second
-	lastListingHandOver = 2
+	listingSilence = 10 * time.Second
 )
 
 var errCutOff = errors.New("the coordinator is cut off from most nodes, or from the source")
@@ -42,41 +43,55 @@ func (c *coordinator) failed(node placement.NodeID, err error, began *placement.
 	if slowlink.Refused(err) {
 		c.fleet.Suspend(node, time.Now())
 	}
-	if errors.Is(err, wire.ErrUnreachable) {
-		wait.Nudge(c.unreached)
-	}
+	c.noteReach(layout.Nodes[node].Addr, err)
 	return nil
 }
 
-// watchReach calls giveUp if, after a failed call, most nodes stay out of reach. It asks them
+func (c *coordinator) noteReach(addr string, err error) {
+	if errors.Is(err, wire.ErrUnreachable) {
+		c.unreached.Store(addr, true)
+		wait.Nudge(c.missed)
+	}
+}
+
+// watchReach calls giveUp if, after a failed call, this node stays cut off. It asks the nodes
 // itself, since a small job's last unit goes to only a few, and waits for each in turn.
 func (c *coordinator) watchReach(ctx context.Context, giveUp func()) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.unreached:
+		case <-c.missed:
 		}
-		for since := time.Now(); c.missesMost(ctx) && wait.Sleep(ctx, reportEvery); {
+		for since := time.Now(); c.isCutOff(ctx) && wait.Sleep(ctx, reportEvery); {
 			if time.Since(since) > cutOffAfter {
 				giveUp()
-				return
 			}
 		}
 	}
 }
 
-func (c *coordinator) missesMost(ctx context.Context) bool {
+// isCutOff reports whether this node misses most of the live nodes, or most of those that hold some shard.
+func (c *coordinator) isCutOff(ctx context.Context) bool {
 	layout, _ := c.Catalog.Map()
-	asked := 0
-	sample := layout.Addrs(func(n placement.Node) bool {
+	sampled := 0
+	asked := layout.Addrs(func(n placement.Node) bool {
 		if !n.Live || n.ID == c.Node {
 			return false
 		}
-		asked++
-		return asked <= reachSample
+		sampled++
+		_, suspect := c.unreached.Load(n.Addr)
+		return sampled <= reachSample || suspect
 	})
-	return 2*len(wire.Survey(ctx, c.Client, worker.Space, sample, struct{}{})) < len(sample)
+	missed := maps.Clone(asked)
+	for node := range wire.Survey(ctx, c.Client, worker.Space, asked, struct{}{}) {
+		c.unreached.Delete(asked[node])
+		delete(missed, node)
+	}
+	return 2*len(missed) > len(asked) || slices.ContainsFunc(layout.Shards, func(shard placement.Shard) bool {
+		reached := slices.DeleteFunc(slices.Clone(shard.Holders()), func(id placement.NodeID) bool { return missed[id] != "" })
+		return 2*len(reached) < len(shard.Holders())
+	})
 }
 
 func sameReplicas(a, b placement.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }
@@ -101,7 +116,7 @@ func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints m
 	if !m.Gone && len(complaints[m.Node]) < 2 && layout.Nodes[m.Node].Live {
 		return nil
 	}
-	l.log.Warn("a worker's output is lost; its tasks run again", "node", layout.Nodes[m.Node].Name, "cause", m.Cause)
+	l.noteLoss(layout.Nodes[m.Node], m.Cause)
 	l.results.Forget(m.Node)
 	if !m.Gone || m.Slow {
 		l.fleet.Suspend(m.Node, time.Now())
@@ -109,14 +124,26 @@ func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints m
 	return schedule.Abandon
 }
 
-// forgetLostNodes gives up the outputs of all nodes without a lease. Builders would miss them one node
-// to a round, and a round that waits for a shard without a majority takes many seconds.
-func (l *load) forgetLostNodes() {
+// forgetLostNodes gives up the outputs of all nodes that have no lease or have restarted. Builders would miss
+// them one node to a round, and a round that waits for a shard without a majority takes many seconds.
+func (l *load) forgetLostNodes(ctx context.Context) {
 	layout, _ := l.Catalog.Map()
+	restarted := l.fleet.Restarted()
+	held := wire.Survey(ctx, l.Client, worker.Inventory, layout.Addrs(func(n placement.Node) bool { return n.Live && slices.Contains(restarted, n.ID) }), l.order)
 	for _, source := range l.results.Sources() {
-		if node := layout.Nodes[source.Producer.Node]; !node.Live {
-			l.log.Warn("a worker's output is lost; its tasks run again", "node", node.Name, "cause", "it has no lease")
-			l.results.Forget(source.Producer.Node)
+		node := layout.Nodes[source.Producer.Node]
+		results, answered := held[node.ID]
+		if !node.Live {
+			l.noteLoss(node, "it has no lease")
+			l.results.Forget(node.ID)
+		} else if answered && !slices.ContainsFunc(results, func(r plan.Result) bool { return r.Producer == source.Producer }) {
+			l.noteLoss(node, "it has restarted")
+			l.results.ForgetWhere(func(p plan.Producer) bool { return p == source.Producer })
 		}
 	}
+}
+
+func (l *load) noteLoss(node placement.Node, cause string) {
+	l.log.Warn("a worker's output is lost; its tasks run again", "node", node.Name, "cause", cause)
+	l.lost[node.ID] = true
 }

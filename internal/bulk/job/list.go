@@ -17,9 +17,8 @@ func (c *coordinator) list(ctx context.Context, found func(source.Batch)) ([]sou
 	defer cancel(nil)
 	job := c.job
 	watchdog := time.AfterFunc(listingSilence, func() {
-		if layout, _ := c.Catalog.Map(); job.Epoch <= lastListingHandOver && len(successorsOf(job, layout)) > 0 {
+		if layout, _ := c.Catalog.Map(); job.Progress.HandOvers == 0 && len(successorsOf(job, layout)) > 0 {
 			c.progress.beat() // or the successor's wait could pass for a stall, which would hide the cause
-			_ = c.Catalog.Report(ctx, job.Hold(), c.progress.now())
 			cancel(errCutOff)
 		}
 	})

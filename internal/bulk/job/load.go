@@ -8,10 +8,12 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
 
-// maxRounds bounds how often lost outputs and moved shards may send a load back to encoding.
+// maxRounds bounds how often lost outputs and moved shards may send a load back to encoding with no shard staged in between.
+// The first loss of each node does not count, so that all of a large cluster may restart in turn.
 const maxRounds = 20
 
 // load is the pipeline that imports, dry runs and index builds share.
@@ -26,6 +28,8 @@ type load struct {
 	firstID uint64 // of the generated ids, once they are known to be needed
 	staged  []bool // by shard
 	built   worker.Built
+	// lost has the nodes whose outputs were given up since a shard was last staged.
+	lost map[placement.NodeID]bool
 
 	duplicates duplicates
 }
@@ -34,7 +38,7 @@ type load struct {
 func (c *coordinator) startLoad(ctx context.Context, p *plan.Plan, version mvcc.Timestamp) *load {
 	c.progress.update(func(progress *catalog.Progress) { progress.FileBound = p.FileBound() })
 	c.meter.expect(p)
-	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Shards)}
+	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Shards), lost: map[placement.NodeID]bool{}}
 	go l.watchPulse(ctx)
 	return l
 }
@@ -56,7 +60,7 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.job.Epoch > 1 { // an earlier coordinator's finished tasks need not run again
+	if l.resumed {
 		for _, results := range askAll(ctx, l.Service, worker.Inventory, l.order) {
 			early = append(results, early...)
 		}
@@ -65,14 +69,20 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 		l.results.Accept(result)
 		l.meter.finish(result)
 	}
-	for round := range maxRounds {
+	for fruitless := 0; ; {
 		if err := l.encode(ctx); err != nil {
 			return err
 		}
-		if err := l.build(ctx, round); err != nil || !slices.Contains(l.staged, false) {
+		before := slices.Clone(l.staged)
+		if err := l.build(ctx); err != nil || !slices.Contains(l.staged, false) {
 			return err
 		}
-		l.forgetLostNodes()
+		if fruitless++; !slices.Equal(l.staged, before) {
+			fruitless = 0
+			clear(l.lost)
+		}
+		if l.forgetLostNodes(ctx); fruitless >= maxRounds+len(l.lost) {
+			return fault.New(fault.Unavailable, "workers were lost %d times during the build", fruitless)
+		}
 	}
-	return fault.New(fault.Unavailable, "workers were lost %d times during the build", maxRounds)
 }

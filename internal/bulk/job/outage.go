@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/store/remote"
 )
@@ -19,40 +17,56 @@ const (
 	probeEvery = 10 * time.Second
 	// outageLimit is how long a shard may be out of service before the jobs that wait give up.
 	outageLimit = 45 * time.Second
+	// leastProbe is what a new coordinator tries in any case, since the last may have been cut off.
+	leastProbe = 8 * time.Second
 )
 
 var errOutage = fault.New(fault.Unavailable, "a shard has had no leader for too long: see SHOW CLUSTER STATUS")
 
-// watchShards calls giveUp once some shard has been out of service for outageLimit. It probes while the job
-// stands still, in the queue too, so that the jobs of a queue wait out an outage together and not in turn.
-func (c *coordinator) watchShards(ctx context.Context, giveUp func()) {
+// watchShards calls giveUp once some shard has been out of service for outageLimit. It probes whatever the job
+// does: reading files needs no shard, and the jobs of a queue should wait out an outage together and not in turn.
+func (c *coordinator) watchShards(ctx context.Context, takenOver bool, giveUp func()) {
 	shards := remote.NewClient(c.Catalog, c.Client)
-	for mark := c.progress.now().Mark; wait.Sleep(ctx, probeEvery); mark = c.progress.now().Mark {
-		if c.progress.now().Mark == mark && !c.shardsServe(ctx, shards) {
+	for due := takenOver; due || wait.Sleep(ctx, probeEvery); due = false {
+		if !c.shardsServe(ctx, shards) {
 			giveUp()
 			return
 		}
 	}
 }
 
+// shardsServe keeps the outage's length with the job's progress, so that the next coordinator goes on counting.
 func (c *coordinator) shardsServe(ctx context.Context, shards *remote.Client) bool {
-	ctx, cancel := context.WithTimeout(ctx, outageLimit)
+	began := time.Now().Add(-min(c.progress.now().Outage, outageLimit-leastProbe))
+	ctx, cancel := context.WithDeadline(ctx, began.Add(outageLimit))
 	defer cancel()
 	probe := func(ctx context.Context, addr string, ids []int) (err error) {
 		for i := 0; i < len(ids) && err == nil; i++ {
 			_, err = remote.LeaderCall.Call(ctx, c.Client, addr, ids[i])
 		}
-		if errors.Is(err, wire.ErrUnreachable) {
-			wait.Nudge(c.unreached)
-		}
+		c.noteReach(addr, err)
 		return err
 	}
-	for shards.OnShards(ctx, nil, probe) != nil {
-		if !wait.Sleep(ctx, time.Second) {
+	served := make(chan struct{})
+	go func() {
+		for shards.OnShards(ctx, nil, probe) != nil {
+			if !wait.Sleep(ctx, time.Second) {
+				return
+			}
+		}
+		close(served)
+	}()
+	for {
+		select {
+		case <-served:
+			c.progress.noteOutage(0)
+			return true
+		case <-ctx.Done():
 			return false
+		case <-time.After(time.Second):
+			c.progress.noteOutage(time.Since(began))
 		}
 	}
-	return true
 }
 
 // explainOutage replaces the last refusal of some replica, which is only a symptom, with what an operator must repair.

@@ -35,7 +35,7 @@ const reportEvery = 250 * time.Millisecond
 //
 // After a takeover, work that gets no further than an earlier coordinator did leaves the mark
 // alone, or a row of takeovers would keep a stuck job alive. Once this coordinator has lasted
-// half the stall limit it counts again, since lost work may take long to redo.
+// its probation it counts again, since lost work may take long to redo.
 type progress struct {
 	mu      sync.Mutex
 	current catalog.Progress
@@ -46,12 +46,20 @@ type progress struct {
 	from, to   float64
 }
 
-func newProgress(job catalog.Job, stallLimit time.Duration) *progress {
-	p := &progress{current: job.Progress, entered: make(chan struct{}, 1), to: 1}
-	if job.Epoch > 1 {
-		p.redoCounts = time.Now().Add(stallLimit / 2)
+func newProgress(job catalog.Job, probation time.Duration) *progress {
+	return &progress{current: job.Progress, redoCounts: time.Now().Add(probation), entered: make(chan struct{}, 1), to: 1}
+}
+
+// probation is shorter for a node that gets the job back after its restart, so that
+// the two takeovers of a rolling restart together stay within the stall limit.
+func (s *Service) probation(job catalog.Job) time.Duration {
+	switch {
+	case job.Epoch == 1:
+		return 0
+	case returns(job, job.Lease()):
+		return s.stallLimit() / 4
 	}
-	return p
+	return s.stallLimit() / 2
 }
 
 func (s *Service) stallLimit() time.Duration {
@@ -64,10 +72,16 @@ func (p *progress) update(change func(*catalog.Progress)) {
 	defer p.mu.Unlock()
 	change(&p.current)
 	reached := p.current.Files + int64(p.units)
-	if reached > p.current.Furthest || time.Now().After(p.redoCounts) {
-		p.current.Mark++
+	if reached > p.current.Furthest || !time.Now().Before(p.redoCounts) {
+		p.current.Mark, p.current.HandOvers = p.current.Mark+1, 0
 	}
 	p.current.Furthest = max(p.current.Furthest, reached)
+}
+
+func (p *progress) noteOutage(length time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current.Outage = length
 }
 
 // finish records that so many of the tasks and shards are done.

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/txn"
 )
@@ -102,18 +103,29 @@ func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before
 	return orphanedAt
 }
 
-// successorsOf lists the live nodes that follow the job's coordinator.
+// successorsOf lists the live nodes that follow the job's coordinator. One that has had the job and has restarted
+// comes first: in a rolling restart it has had its turn, and the next node is about to.
 func successorsOf(job catalog.Job, layout *placement.Map) []placement.NodeID {
-	var after, before []placement.NodeID
+	var back, after, before []placement.NodeID
 	for _, node := range layout.SortedNodes() {
-		if node.Live && node.ID > job.Coordinator {
+		switch {
+		case !node.Live || node.ID == job.Coordinator:
+		case returns(job, fence.Lease{Node: node.ID, Incarnation: node.Incarnation}):
+			back = append(back, node.ID)
+		case node.ID > job.Coordinator:
 			after = append(after, node.ID)
-		} else if node.Live && node.ID < job.Coordinator {
+		default:
 			before = append(before, node.ID)
 		}
 	}
-	all := append(after, before...)
+	all := slices.Concat(back, after, before)
 	return all[:min(len(all), successors)]
+}
+
+// returns reports whether a process is the restart of a node that has lost the job once. One that has lost it twice may keep crashing.
+func returns(job catalog.Job, process fence.Lease) bool {
+	losses := slices.DeleteFunc(slices.Clone(job.Former), func(former fence.Lease) bool { return former.Node != process.Node })
+	return len(losses) == 1 && losses[0] != process
 }
 
 // drive takes a job as far as this node can, unless it is already at it.

@@ -116,8 +116,13 @@ func (l *Results) Position(id int) int { return l.position[id] }
 
 // Forget drops the results whose outputs were on a node.
 func (l *Results) Forget(node placement.NodeID) {
+	l.ForgetWhere(func(p Producer) bool { return p.Node == node })
+}
+
+// ForgetWhere drops the results of the producers that are lost.
+func (l *Results) ForgetWhere(lost func(Producer) bool) {
 	for task, r := range l.results {
-		if r != nil && r.Producer.Node == node {
+		if r != nil && lost(r.Producer) {
 			l.results[task] = nil
 		}
 	}

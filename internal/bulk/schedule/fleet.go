@@ -122,6 +122,16 @@ func (f *Fleet) Workers(slots func(cores int) int) []Worker {
 	return workers
 }
 
+// Restarted lists the nodes that have restarted during the job.
+func (f *Fleet) Restarted() (ids []placement.NodeID) {
+	for id, seen := range f.incarnations {
+		if len(seen) > 1 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Active lists the nodes that take any kind of unit.
 func (f *Fleet) Active() (ids []placement.NodeID) {
 	for _, m := range f.members {
@@ -175,7 +185,7 @@ func (f *Fleet) Owners() []placement.NodeID {
 
 // Hosted returns the unit of work that needs a shard's rows. An active holder owns it, if there is one.
 func (f *Fleet) Hosted(shard int) Unit {
-	u := Unit{Hosts: f.layout.Shards[shard].Holders()}
+	u := Unit{Hosts: f.layout.Shards[shard].Holders(), shard: &shard}
 	if i := slices.IndexFunc(u.Hosts, func(id placement.NodeID) bool { return f.active[id] }); i >= 0 {
 		u.Owner = u.Hosts[i]
 	}

@@ -18,6 +18,10 @@ type Unit struct {
 	// Hosts have its shard. They are asked before other nodes, which may take it only if it is Portable.
 	Hosts    []placement.NodeID
 	Portable bool
+	// Sole is for a unit that needs what only its one host has. The work fails as soon as that is lost.
+	Sole bool
+	// shard, if set, is the one whose holders the Hosts follow.
+	shard *int
 	// Owner, if set, runs it unless another node would be done sooner.
 	Owner placement.NodeID
 	// Size is its work beside that of a usual unit. It is 1 unless set, which it is only for units with no owner.
@@ -55,10 +59,9 @@ type unit struct {
 	done     bool
 	attempts []attempt
 
-	failures     int
-	firstFailure time.Time
-	lastFailure  time.Time
-	failedOn     placement.NodeID
+	setbacks
+	lastFailure time.Time
+	failedOn    placement.NodeID
 }
 
 type attempt struct {
@@ -142,6 +145,30 @@ func (s *Scheduler) Add(u Unit) {
 	*queue = append(*queue, id)
 }
 
+// Follow gives the units of shards that have moved their new hosts.
+func (s *Scheduler) Follow(shards []placement.Shard) {
+	for id := range s.units {
+		u := &s.units[id]
+		if u.done || u.shard == nil {
+			continue
+		}
+		hosts := shards[*u.shard].Holders()
+		for _, host := range hosts {
+			if !slices.Contains(u.Hosts, host) {
+				s.node(host).hosted = append(s.node(host).hosted, id)
+			}
+		}
+		if u.Hosts = hosts; u.Portable || slices.Contains(hosts, u.Owner) {
+			continue
+		}
+		from, to := s.node(u.Owner), s.node(hosts[0])
+		if i := slices.Index(from.owned, id); i >= 0 {
+			from.owned, to.owned = slices.Delete(from.owned, i, i+1), append(to.owned, id)
+		}
+		u.Owner = to.ID
+	}
+}
+
 // queueOf is for a unit that is about to wait there.
 func (s *Scheduler) queueOf(id int) *[]int {
 	u := &s.units[id]
@@ -219,7 +246,7 @@ func (s *Scheduler) startLight(now time.Time) (started []Attempt) {
 		u := &s.units[id]
 		for i := range u.Hosts {
 			n := s.node(u.Hosts[(slices.Index(u.Hosts, u.failedOn)+1+i)%len(u.Hosts)])
-			if n.Slots > 0 && s.may(n, id, now) && (!s.backoffs.Paused(n.ID, now) || u.failures > 0) {
+			if n.Slots > 0 && s.may(n, id, now) && (!s.backoffs.Paused(n.ID, now) || u.failedOn != 0) {
 				started = append(started, s.begin(id, n, now))
 				return true
 			}
@@ -401,18 +428,19 @@ func (s *Scheduler) Succeed(a Attempt, now time.Time) (rivals []Attempt) {
 	return rivals
 }
 
-// Fail puts the unit back, and returns how often and for how long it has been failing.
-func (s *Scheduler) Fail(a Attempt, now time.Time) (failures int, failing time.Duration) {
+// Fail puts the unit back, and reports whether it is worth another attempt.
+func (s *Scheduler) Fail(a Attempt, err error, now time.Time) (retry bool) {
+	ran := s.age(a.Unit, a.Node, now)
 	s.Drop(a)
 	s.backoffs.failed(a.Node, now)
 	u := &s.units[a.Unit]
-	if u.failures++; u.failures == 1 {
-		u.firstFailure = now
-	}
 	u.lastFailure, u.failedOn = now, a.Node
-	if len(u.attempts) == 0 {
+	var rival time.Time
+	if len(u.attempts) > 0 {
+		rival = u.attempts[0].since
+	} else {
 		queue := s.queueOf(a.Unit)
 		*queue = slices.Insert(*queue, 0, a.Unit)
 	}
-	return u.failures, now.Sub(u.firstFailure)
+	return u.bears(err, ran, rival, now)
 }

@@ -4,20 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 )
 
-const (
-	// tries bounds the attempts of a unit whose failure may or may not be its node's.
-	tries = 3
-	// patience is how long a unit waits for unreachable members. With a lease and
-	// a last attempt on top, it stays well inside the promised two minutes.
-	patience = 40 * time.Second
-	tick     = 50 * time.Millisecond
-)
+const tick = 50 * time.Millisecond
 
 // Drain, returned by Done or Failed, starts no more units and lets those that run on healthy nodes end.
 var Drain = errors.New("schedule: drain") //nolint:staticcheck // a signal, like fs.SkipDir
@@ -64,6 +59,7 @@ type run[T, R any] struct {
 	draining bool
 	stopped  map[Attempt]bool // by Abandon
 	source   sourceFailures
+	sole     []int // the units that are Sole
 }
 
 // Do runs the units until all are done, one fails for good, or the work is drained.
@@ -98,7 +94,8 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 		case <-ticker.C:
 			if r.startAll(); len(r.cancels) > 0 || r.Left() == 0 {
 				lastBusy = time.Now()
-			} else if time.Since(lastBusy) > patience {
+			}
+			if time.Since(lastBusy) > patience || slices.ContainsFunc(r.sole, r.stranded) {
 				return fault.New(fault.Unavailable, "no live node can do the rest of the work")
 			}
 		}
@@ -134,13 +131,23 @@ func (r *run[T, R]) add(items []T) {
 		return
 	}
 	for _, unit := range r.Place(items) {
+		if unit.Sole {
+			r.sole = append(r.sole, len(r.units))
+		}
 		r.Add(unit)
 	}
 	r.values = append(r.values, items...)
 }
 
+func (r *run[T, R]) stranded(unit int) bool {
+	return !r.Scheduler.Done(unit) && !r.layout.Nodes[r.units[unit].Hosts[0]].Live
+}
+
 func (r *run[T, R]) startAll() {
-	r.layout, _ = r.Map()
+	if layout, _ := r.Map(); layout != r.layout {
+		r.layout = layout
+		r.Follow(layout.Shards)
+	}
 	r.Fleet.Update(r.layout, time.Now())
 	if r.SetWorkers(r.Fleet.Workers(r.Slots)); !r.draining {
 		r.launch(r.Start(time.Now()))
@@ -188,27 +195,16 @@ func (r *run[T, R]) settle(e event[R]) error {
 		r.add(items)
 		return err
 	}
-	failures, failing := r.Fail(e.Attempt, now)
-	if !retry(e.err, failures, failing) || fault.Is(e.err, fault.SourceDown) && r.source.isDown(e.Attempt, len(r.Fleet.Active())) {
+	if r.units[e.Unit].Sole && errors.Is(e.err, wire.ErrUnreachable) {
+		return e.err
+	}
+	if !r.Fail(e.Attempt, e.err, now) || fault.Is(e.err, fault.SourceDown) && r.source.isDown(e.Attempt, len(r.Fleet.Active())) {
 		return e.err
 	}
 	if r.Failed != nil {
 		return r.Failed(e.Node, e.err)
 	}
 	return nil
-}
-
-func retry(err error, failures int, failing time.Duration) bool {
-	switch fault.From(err).Kind {
-	case fault.SourceDown:
-		return true
-	case fault.Unavailable, fault.NotLeader, fault.NoSpace:
-		return failures < tries || failing < patience
-	case fault.Internal, fault.Corrupt:
-		return failures < tries
-	default:
-		return false
-	}
 }
 
 // sourceFailures has the nodes that the source has failed since a unit last succeeded, and the last one for each unit.

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // defaultMemory stands in for a Config.Memory of 0.
@@ -29,6 +30,13 @@ func (l *Lease) Limit() int64 { return l.sources.sharedSize }
 // Ceiling is what the one reader that holds all of Limit may really use, if it cannot do with less.
 func (l *Lease) Ceiling() int64 { return l.Limit() * sharedPart }
 
+type waitsKey struct{}
+
+// CountingWaits returns a context whose readers count in waiting while they wait for their leases.
+func CountingWaits(ctx context.Context, waiting *atomic.Int64) context.Context {
+	return context.WithValue(ctx, waitsKey{}, waiting)
+}
+
 // Grow waits until the lease holds n more bytes, or all that there is.
 func (l *Lease) Grow(ctx context.Context, n int64) error {
 	l.mu.Lock()
@@ -39,6 +47,10 @@ func (l *Lease) Grow(ctx context.Context, n int64) error {
 		return nil
 	}
 	l.release() // two readers that waited while holding could wait for each other
+	if waiting, ok := ctx.Value(waitsKey{}).(*atomic.Int64); ok {
+		waiting.Add(1)
+		defer waiting.Add(-1)
+	}
 	if err := l.sources.shared.Acquire(ctx, want); err != nil {
 		return err
 	}

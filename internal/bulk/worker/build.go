@@ -160,7 +160,7 @@ func (b *builder) close(keepDraft bool) {
 
 // sortMemory is one shard's share. Being asked also shows a long sort to be alive.
 func (s *session) sortMemory() int64 {
-	s.work.Add(1)
+	s.advance(1)
 	node := s.Memory/2 - s.waves.Used()
 	if set := s.Catalog.Settings().SortMemory; set > 0 {
 		node = min(node, set)
@@ -169,7 +169,7 @@ func (s *session) sortMemory() int64 {
 }
 
 func (s *session) maxOpenRuns() int {
-	s.work.Add(1)
+	s.advance(1)
 	if set := s.Catalog.Settings().MaxOpenRuns; set > 0 {
 		return set
 	}

@@ -197,7 +197,7 @@ func (c *corrector) draft(ctx context.Context) (shard.Draft, error) {
 func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit func(key, payload []byte) error) error {
 	lo, hi := codec.IndexBounds(c.shard, c.table.Schema.ID, schema.PrimaryID)
 	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi), file.Path, func(key, payload []byte) error {
-		if c.work.Add(1); c.selection != nil {
+		if c.advance(1); c.selection != nil {
 			if removed, err := c.selection.Has(key, payload); removed || err != nil {
 				return err
 			}

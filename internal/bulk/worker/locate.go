@@ -64,7 +64,7 @@ func (s *session) locateIn(ctx context.Context, output plan.OutputID, drafted ma
 		return nil, err
 	}
 	defer release()
-	s.work.Add(1)
+	s.advance(1)
 	s.mu.Lock()
 	a := s.finished[output].assignment
 	s.mu.Unlock()
@@ -143,7 +143,7 @@ func (s *session) eachEntry(ctx context.Context, output plan.OutputID, keys map[
 		if deletes := e.Stream >= len(s.shuffled); deletes || !more || !indexes[s.recipe.Table.Indexes[index].ID] {
 			return nil
 		}
-		s.work.Add(1)
+		s.advance(1)
 		return segments.Read(ctx, s.planned.Layout(index), []segments.Part{e.Part}, func(entries *columns.Batch, _ []int) error {
 			more = more && visit(e, entries)
 			return nil

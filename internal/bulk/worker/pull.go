@@ -124,7 +124,7 @@ func (g *shardPull) from(ctx context.Context, source plan.Source) (err error) {
 	take := func(e exchange.Entries) error {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if g.work.Add(uint64(len(e.Data))); g.err == nil {
+		if g.advance(uint64(len(e.Data))); g.err == nil {
 			g.err = g.receive(e)
 		}
 		pool.SweepAfter(len(e.Data))

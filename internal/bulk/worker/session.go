@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 )
@@ -38,6 +39,9 @@ type session struct {
 	dir      string
 	outputs  *exchange.Outputs
 	work     atomic.Uint64
+	// waiting counts the calls that wait for memory, and allWorkSeen is the node's work at the last heartbeat.
+	waiting     atomic.Int64
+	allWorkSeen atomic.Uint64
 
 	lastMissing atomic.Pointer[failedPull]
 
@@ -75,7 +79,7 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ended, cancel)()
-		if resp, err = handle(s, w.yielding(ctx), req); err != nil && s.ended.Err() != nil {
+		if resp, err = handle(s, source.CountingWaits(w.yielding(ctx), &s.waiting), req); err != nil && s.ended.Err() != nil {
 			err = fault.New(fault.Fenced, "job %d has ended", s.job) // which its coordinator may not know yet
 		}
 		return resp, err

@@ -49,6 +49,8 @@ type Worker struct {
 	checking *semaphore.Weighted // shards
 	limiter  *rate.Limiter
 	link     *slowlink.Monitor
+	// allWork is that of all sessions.
+	allWork atomic.Uint64
 
 	mu       sync.Mutex
 	sessions map[sessionKey]*session
@@ -86,12 +88,14 @@ func New(config Config) (*Worker, error) {
 }
 
 // reserve waits for working memory. A need above all there is runs alone.
-func (w *Worker) reserve(ctx context.Context, bytes int64) (release func(), err error) {
-	bytes = min(bytes, w.Memory/2)
-	if err := w.working.Acquire(ctx, bytes); err != nil {
+func (s *session) reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	bytes = min(bytes, s.Memory/2)
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	if err := s.working.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}
-	return sync.OnceFunc(func() { w.working.Release(bytes) }), nil
+	return sync.OnceFunc(func() { s.working.Release(bytes) }), nil
 }
 
 // paceStep is small enough that a change of the limit is felt at once.
@@ -99,7 +103,7 @@ const paceStep = 32 << 10
 
 // pace counts bytes as progress of the job, and holds them to the node's rate limit.
 func (s *session) pace(ctx context.Context, bytes int) error {
-	s.work.Add(uint64(bytes))
+	s.advance(uint64(bytes))
 	for ; bytes > 0; bytes -= paceStep {
 		limit := s.Catalog.Settings().RateLimit
 		if limit <= 0 {
@@ -109,7 +113,7 @@ func (s *session) pace(ctx context.Context, bytes int) error {
 		if err := s.limiter.WaitN(ctx, min(bytes, paceStep)); err != nil {
 			return err
 		}
-		s.work.Add(1)
+		s.advance(1)
 	}
 	return ctx.Err()
 }
@@ -121,7 +125,18 @@ func (w *Worker) yielding(ctx context.Context) context.Context {
 	return w.Store.Gate().Enter(ctx)
 }
 
-func (s *session) heartbeat(context.Context, Order) (uint64, error) { return s.work.Load(), nil }
+func (s *session) advance(work uint64) {
+	s.work.Add(work)
+	s.allWork.Add(work)
+}
+
+// heartbeat also moves while the job waits for memory on a node whose other jobs move, since they will give it back.
+func (s *session) heartbeat(context.Context, Order) (uint64, error) {
+	if all := s.allWork.Load(); s.allWorkSeen.Swap(all) != all && s.waiting.Load() > 0 {
+		s.work.Add(1)
+	}
+	return s.work.Load(), nil
+}
 
 func (w *Worker) space(context.Context, struct{}) (Disk, error) {
 	var dir syscall.Stat_t

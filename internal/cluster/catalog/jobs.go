@@ -118,6 +118,17 @@ func (c *Catalog) Adopt(ctx context.Context, job, epoch uint64, me placement.Nod
 	return result(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.Adopt(tx, Hold{Job: job, Epoch: epoch}, me) })
 }
 
+// HandOver gives a job to another node, with its last report. It is one write, since the link may be slow.
+func (c *Catalog) HandOver(ctx context.Context, hold Hold, last Progress, to placement.NodeID) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		if err := fence.Report(tx, hold, last, time.Now()); err != nil {
+			return err
+		}
+		_, err := fence.Adopt(tx, hold, to)
+		return err
+	})
+}
+
 // Outcome says, linearizably, what became of a load.
 func (c *Catalog) Outcome(ctx context.Context, table schema.TableID, version mvcc.Timestamp) (Outcome, error) {
 	return result(ctx, c, func(tx *kv.Tx) (Outcome, error) { return fence.OutcomeOf(tx, table, version), nil })
@@ -152,22 +163,25 @@ func (c *Catalog) addWaitingFor(job *Job) {
 	}
 }
 
-// Await returns a job once it has ended, however long the metas are away meanwhile.
+// awaitPoll is how often Await asks the metas, since the copy of a node that is cut off from them never changes.
+const awaitPoll = 5 * time.Second
+
+// Await returns a job once it has ended. Like any call, it gives up if it cannot reach the metas.
 func (c *Catalog) Await(ctx context.Context, id uint64) (Job, error) {
-	for {
+	polls := time.NewTicker(awaitPoll)
+	defer polls.Stop()
+	for due := false; ; {
 		jobs, changed := c.Unsettled()
-		if !slices.ContainsFunc(jobs, func(j Job) bool { return j.ID == id && !j.Ended() }) {
-			var job Job
-			err := untilReached(ctx, func() (err error) {
-				job, err = c.Job(ctx, id)
-				return err
-			})
-			if err != nil || job.Ended() {
+		if due || !slices.ContainsFunc(jobs, func(j Job) bool { return j.ID == id && !j.Ended() }) {
+			if job, err := c.Job(ctx, id); err != nil || job.Ended() {
 				return job, err
 			}
 		}
 		select {
 		case <-changed:
+			due = false
+		case <-polls.C:
+			due = true
 		case <-ctx.Done():
 			return Job{}, context.Cause(ctx)
 		}

@@ -154,14 +154,21 @@ func (w *stallWatch) abortStalled(state *fence.State) error {
 	seen := map[uint64]lastProgress{}
 	for _, job := range jobs {
 		last, known := w.seen[job.ID]
-		if !known || last.mark != job.Progress.Mark || last.claimed != job.Claimed || state.Blocker(job.ID) != nil {
+		if !known {
+			last = lastProgress{job.Progress.Mark, job.Claimed, now - job.Stalled()}
+		}
+		if last.mark != job.Progress.Mark || last.claimed != job.Claimed || state.Blocker(job.ID) != nil {
 			last = lastProgress{job.Progress.Mark, job.Claimed, now}
 		}
 		seen[job.ID] = last
-		if !job.Ended() && now >= last.since+limit {
+		switch stalled := now - last.since; {
+		case job.Ended():
+		case stalled >= limit:
 			cause := fault.New(fault.Unavailable, "job %d was aborted: it made no progress for %s in phase %q", job.ID, limit, job.Progress.Phase)
 			slog.Warn("aborting a stalled job", "job", job.ID, "phase", job.Progress.Phase)
 			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.AbortStalled(tx, job, cause, time.Now()) }))
+		case stalled != job.Stalled():
+			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.NoteStall(tx, job, stalled) }))
 		}
 	}
 	w.looked, w.seen = now, seen

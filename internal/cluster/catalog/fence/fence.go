@@ -237,6 +237,9 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	}
 }
 
+// maxFormer bounds a job's record, however often it is taken over.
+const maxFormer = 32
+
 // Adopt gives a running job to another coordinator under the next epoch, and returns it with its progress.
 // The job keeps its claim, its version and its place in the queue; every call under the old hold is Fenced
 // from then on, so it is safe whether or not the old coordinator lives. Of several nodes that saw the same
@@ -249,7 +252,9 @@ func Adopt(tx *kv.Tx, seen Hold, by placement.NodeID) (Job, error) {
 	if err := job.check(seen); err != nil {
 		return Job{}, err
 	}
-	job.Epoch++
+	if job.Epoch++; by != job.Coordinator {
+		job.Former = append(job.Former[max(0, len(job.Former)+1-maxFormer):], job.Lease())
+	}
 	job.assign(tx, by)
 	tx.Put(activeKey(job.ID), job)
 	return job, nil

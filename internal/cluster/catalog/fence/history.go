@@ -95,6 +95,15 @@ type report struct {
 	Job      uint64
 	Progress Progress
 	Timeline []PhaseStart
+	Stall    Stall `cbor:",omitzero"`
+}
+
+func putReport(tx *kv.Tx, job Job) {
+	tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline, job.Stall})
+}
+
+func (r report) addTo(job *Job) {
+	job.Progress, job.Timeline, job.Stall = r.Progress, r.Timeline, r.Stall
 }
 
 // Report records a job's progress, under a key that wakes no watcher. The mark never falls,
@@ -107,9 +116,19 @@ func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
 	addReport(tx, &job)
 	before := job.Progress
 	if job.advance(p, now); job.Progress != before {
-		tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline})
+		putReport(tx, job)
 	}
 	return nil
+}
+
+// NoteStall records how long a job has stood at the point at which it was seen.
+func NoteStall(tx *kv.Tx, seen Job, length time.Duration) error {
+	job, err := FindJob(tx, seen.ID)
+	if err == nil && !job.Ended() {
+		job.Stall = Stall{seen.Progress.Mark, seen.Claimed, length}
+		putReport(tx, job)
+	}
+	return err
 }
 
 func (j *Job) advance(p Progress, now time.Time) {
@@ -123,7 +142,7 @@ func (j *Job) advance(p Progress, now time.Time) {
 func addReport(tx *kv.Tx, job *Job) {
 	var r report
 	if !job.Ended() && tx.Get(progressKey(job.ID), &r) {
-		job.Progress, job.Timeline = r.Progress, r.Timeline
+		r.addTo(job)
 	}
 }
 
@@ -166,7 +185,7 @@ func ActiveJobs(tx *kv.Tx) []Job {
 		tx.Decode(entry, job)
 		job.FillVersion(entry.Revision)
 		if r, found := reports[job.ID]; found {
-			job.Progress, job.Timeline = r.Progress, r.Timeline
+			r.addTo(job)
 		}
 	}
 	return jobs
@@ -180,7 +199,7 @@ func Jobs(tx *kv.Tx) []Job {
 }
 
 func archive(tx *kv.Tx, job Job) {
-	job.Spec, job.Access = nil, Access{}
+	job.Spec, job.Access, job.Former = nil, Access{}, nil
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)
 }

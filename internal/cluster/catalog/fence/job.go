@@ -51,6 +51,8 @@ type Job struct {
 	Coordinator placement.NodeID
 	// Incarnation is that of the Coordinator's process. A node that restarts has lost its jobs.
 	Incarnation uint64
+	// Former are the last processes from which the job has gone to another node.
+	Former []Lease `cbor:",omitempty"`
 	// Generation is the table's, as the job last saw it. Under the claim it is the one to publish on.
 	Generation uint64
 	Replans    int
@@ -65,9 +67,10 @@ type Job struct {
 	FirstID uint64
 	Error   *fault.Error
 
-	// While a job runs these two are kept apart from it, so that reports wake no watcher.
+	// While a job runs these three are kept apart from it, so that reports wake no watcher.
 	Progress Progress
 	Timeline []PhaseStart
+	Stall    Stall `cbor:",omitzero"`
 
 	Created, Finished time.Time
 	// WaitingFor is the job that holds the table for which this one queues. It is not stored.
@@ -93,6 +96,25 @@ type Progress struct {
 	SkippedFiles, IgnoredFiles int64
 	// Stored rows were replaced or deleted, and DuplicateRows of the input were left out.
 	ReplacedRows, DuplicateRows, DeletedRows int64
+	// Outage is how long the job's coordinators have found some shard out of service.
+	Outage time.Duration `cbor:",omitempty"`
+	// HandOvers counts those since the Mark last rose.
+	HandOvers int `cbor:",omitempty"`
+}
+
+// Stall is how long the metas have seen a job stand at one point. It is stored, so that an election does not start it again.
+type Stall struct {
+	Mark    uint64
+	Claimed bool
+	For     time.Duration
+}
+
+// Stalled is how long the job is known to have stood where it is.
+func (j Job) Stalled() time.Duration {
+	if j.Stall.Mark != j.Progress.Mark || j.Stall.Claimed != j.Claimed {
+		return 0
+	}
+	return j.Stall.For
 }
 
 // PhaseStart is when a job entered a phase.

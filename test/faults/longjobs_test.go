@@ -1,0 +1,251 @@
+//go:build linux
+
+package faults
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"database/sql"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/faults/netns"
+	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
+)
+
+const createParcels = "CREATE TABLE parcels (id INT PRIMARY KEY, code VARCHAR(60) UNIQUE)"
+
+func execAll(t *testing.T, db *sql.DB, statements ...string) {
+	for _, statement := range statements {
+		_, err := db.Exec(statement)
+		require.NoError(t, err, statement)
+	}
+}
+
+func briefly() { time.Sleep(200 * time.Millisecond) }
+
+// startNight has a node coordinate an import of files of 200 rows, and returns once so many rows are read.
+func startNight(t *testing.T, c *testcluster.Cluster, db *sql.DB, files, read int) (id string) {
+	for part := range files {
+		c.WriteFile(fmt.Sprint("part-", part, ".csv"), parcelsCSV(200*part, 200))
+	}
+	id = record(t, db, "IMPORT INTO parcels FROM 'file://part-*.csv' WITH detached")["job_id"]
+	for {
+		job := record(t, db, "SHOW IMPORT JOB "+id)
+		require.Equal(t, "running", job["state"], job["error"])
+		if rows, _ := strconv.Atoi(job["rows"]); rows >= read {
+			return id
+		}
+		briefly()
+	}
+}
+
+// asTheyJoined lists the nodes by their ids. The first three hold the same shards.
+func asTheyJoined(c *testcluster.Cluster) []string {
+	nodes, ids := names(c.Local.Nodes()), map[string]int{}
+	for _, name := range nodes {
+		ids[name], _ = strconv.Atoi(regexp.MustCompile(`"msg":"serving".*"id":(\d+)`).FindStringSubmatch(c.Log(name))[1])
+	}
+	slices.SortFunc(nodes, func(a, b string) int { return ids[a] - ids[b] })
+	return nodes
+}
+
+// whole waits until a new cluster has formed all its shards, and so can bear a fault.
+func whole(t *testing.T, started *testcluster.Cluster) *cluster {
+	c := &cluster{Cluster: started, dbs: pools(started)}
+	c.awaitHealth(t)
+	return c
+}
+
+func (c *cluster) dbOf(node string) *sql.DB {
+	return c.dbs[slices.Index(names(c.Local.Nodes()), node)]
+}
+
+func TestLongImportEndsOnceItsShardsHaveLostTheirMajority(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]func(*testcluster.Cluster){
+		"while it reads": func(*testcluster.Cluster) { briefly() },
+		"while its coordinator restarts": func(c *testcluster.Cluster) {
+			time.Sleep(35 * time.Second) // long enough for its work to count as progress
+			c.Restart("node-1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startParcels(t, "SET GLOBAL bulk_rate_limit = 40000")
+			id := startNight(t, c, c.DB(1), 1000, 1)
+			c.Kill("node-2", "node-3")
+			job := awaitEnd(t, c.DB(1), id, time.Now().Add(promised), func() { step(c) })
+			require.Contains(t, job["error"], "lost its majority")
+		})
+	}
+}
+
+func TestStatementOnANodeWithoutMetasStopsWaitingForItsJob(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Hooks: true})
+	db := c.DB(1)
+	execAll(t, db, createParcels)
+	held, answer := c.Hook("after-claim"), make(chan error, 1)
+	url := c.WriteFile("a.csv", parcelsCSV(0, 10))
+	ctx, cancel := context.WithTimeout(t.Context(), promised)
+	defer cancel()
+	go func() {
+		_, err := db.ExecContext(ctx, "IMPORT INTO parcels FROM '"+url+"'")
+		answer <- err
+	}()
+	held.Reached()
+	c.Pause("meta-1")
+	err := <-answer
+	require.Equal(t, 1180, testcluster.ErrorCode(err), err)
+
+	c.Resume("meta-1")
+	held.Release()
+	job := awaitEnd(t, db, record(t, db, "SHOW IMPORT JOBS")["job_id"], time.Now().Add(promised), briefly)
+	require.Equal(t, "succeeded", job["state"], job["error"])
+}
+
+func TestImportOutlivesARollingRestartOf24Nodes(t *testing.T) {
+	t.Parallel()
+	const nodes, files = 24, 2400
+	c := whole(t, testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: nodes, Memory: "200MiB", Env: []string{"GOMAXPROCS=1"}}))
+	order := asTheyJoined(c.Cluster)
+	db := c.dbOf(order[0])
+	execAll(t, db, createParcels, "SET GLOBAL bulk_rate_limit = 60000")
+	id := startNight(t, c.Cluster, db, files, 200*files/4) // each node then has some output
+	execAll(t, db, "SET GLOBAL bulk_rate_limit = 5000")
+	for _, name := range order {
+		c.awaitHealth(t)
+		c.Stop(name)
+		c.Restart(name)
+	}
+	require.NoError(t, c.set(t.Context(), "bulk_rate_limit", "DEFAULT"))
+	job := awaitEnd(t, db, id, time.Now().Add(promised), briefly)
+	require.Equal(t, "succeeded", job["state"], job["error"])
+	require.Equal(t, strconv.Itoa(200*files), record(t, db, "SELECT COUNT(*) AS n FROM parcels")["n"])
+}
+
+// cutAndFinish cuts a node off from others, and requires the job to succeed all the same.
+func (c *cluster) cutAndFinish(t *testing.T, id, node string, from []string) {
+	for _, other := range from {
+		for _, link := range [][2]string{{node, other}, {other, node}} {
+			_, err := netns.Drop(netns.All, c.hosts[link[0]], c.hosts[link[1]])
+			require.NoError(t, err)
+		}
+	}
+	db := c.dbOf(from[0])
+	execAll(t, db, "SET GLOBAL bulk_rate_limit = DEFAULT")
+	job := awaitEnd(t, db, id, time.Now().Add(promised), briefly)
+	require.Equal(t, "succeeded", job["state"], job["error"])
+}
+
+func TestJobLeavesACoordinatorThatIsCutOffFromItsGroup(t *testing.T) {
+	needNamespaces(t)
+	t.Parallel()
+	c := startCluster(t, 6)
+	order := asTheyJoined(c.Cluster)
+	execAll(t, c.dbs[0], createParcels, "SET GLOBAL bulk_rate_limit = 10000")
+	c.awaitHealth(t)
+	c.cutAndFinish(t, startNight(t, c.Cluster, c.dbOf(order[0]), 200, 1), order[0], order[1:3])
+}
+
+func TestJobIsHandedOverAfterManyTakeovers(t *testing.T) {
+	needNamespaces(t)
+	t.Parallel()
+	c := startCluster(t, 3)
+	nodes := names(c.Local.Nodes())
+	execAll(t, c.dbs[0], createParcels, "SET GLOBAL bulk_rate_limit = 10000", "SET GLOBAL bulk_stall_seconds = 600")
+	id := startNight(t, c.Cluster, c.dbs[0], 400, 1)
+	coordinates := regexp.MustCompile(`"msg":"coordinating".*"epoch":(\d+)`)
+	last, epoch := "", 0
+	takenOver := func() (newer bool) {
+		for _, node := range nodes {
+			for _, line := range coordinates.FindAllStringSubmatch(c.Log(node), -1) {
+				if logged, _ := strconv.Atoi(line[1]); logged > epoch {
+					last, epoch, newer = node, logged, true
+				}
+			}
+		}
+		return newer
+	}
+	for {
+		c.awaitHealth(t)
+		if require.Eventually(t, takenOver, promised, 100*time.Millisecond); epoch > 4 {
+			break
+		}
+		c.Restart(last)
+	}
+	c.cutAndFinish(t, id, last, slices.DeleteFunc(nodes, func(node string) bool { return node == last }))
+}
+
+func TestDryRunGoesOnAtOnceWithoutTheNodeThatKeptItsDraft(t *testing.T) {
+	t.Parallel()
+	c := whole(t, startParcels(t))
+	held, db := c.Hook("after-draft"), c.DB(1)
+	id := record(t, db, "IMPORT INTO parcels FROM '"+c.WriteFile("a.csv", parcelsCSV(0, 5000))+"' WITH detached, dry_run, on_duplicate = 'replace'")["job_id"]
+	held.Reached()
+	c.Kill("node-3")
+	held.Release()
+	job := awaitEnd(t, db, id, time.Now().Add(30*time.Second), briefly) // what one lost node may cost
+	require.Equal(t, "succeeded", job["state"], job["error"])
+	require.Equal(t, "5000", job["rows"])
+}
+
+func TestJobThatWaitsForAnotherJobsMemoryHasNotStalled(t *testing.T) {
+	t.Parallel()
+	const stallLimit = 10 * time.Second
+	// Each long row takes all of the readers' shared memory, and nine tasks take all of the worker's.
+	for name, hog := range map[string]struct{ files, firstRow int }{"a reader's": {1, 1_500_000}, "a task's": {9, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 48, Memory: "256MiB", Env: []string{"GOMAXPROCS=8"}})
+			db := c.DB(1)
+			execAll(t, db, "CREATE TABLE letters (body LONGTEXT)", "CREATE TABLE notes (body LONGTEXT)",
+				"SET GLOBAL bulk_rate_limit = 1000000", fmt.Sprint("SET GLOBAL bulk_stall_seconds = ", stallLimit.Seconds()))
+			var packed bytes.Buffer
+			w := gzip.NewWriter(&packed)
+			_, err := w.Write([]byte("body\n" + strings.Repeat("x", hog.firstRow) + strings.Repeat("\n"+strings.Repeat("y", 99), 600_000)))
+			require.NoError(t, err)
+			require.NoError(t, w.Close())
+			for file := range hog.files {
+				c.WriteFile(fmt.Sprint(file, ".csv.gz"), packed.Bytes())
+			}
+			long := record(t, db, "IMPORT INTO letters FROM 'file://*.csv.gz' WITH detached")["job_id"]
+			for slices.Contains([]string{"", "0"}, record(t, db, "SHOW IMPORT JOB "+long)["rows"]) {
+				briefly()
+			}
+
+			small := record(t, db, "IMPORT INTO notes FROM '"+c.WriteFile("a.csv", []byte("body\n"+strings.Repeat("x", hog.firstRow)))+"' WITH detached")["job_id"]
+			time.Sleep(2 * stallLimit)
+			job := record(t, db, "SHOW IMPORT JOB "+small)
+			require.Equal(t, "running", job["state"], job["error"])
+			execAll(t, db, "CANCEL IMPORT JOB "+long)
+			job = awaitEnd(t, db, small, time.Now().Add(promised), briefly)
+			require.Equal(t, "succeeded", job["state"], job["error"])
+		})
+	}
+}
+
+func TestOneMetaDownAndAnotherRestarted(t *testing.T) {
+	t.Parallel()
+	c := whole(t, testcluster.Start(t, testcluster.Options{Metas: 3}))
+	db := c.DB(1)
+	execAll(t, db, createParcels)
+	c.Kill("meta-1", "meta-2")
+	c.Launch("meta-2")
+	knownbug.Open(t, "one-meta-down-one-restarted-holds-job", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+		defer cancel()
+		_, err := db.ExecContext(ctx, "ALTER TABLE parcels COMMENT 'free'")
+		return err
+	})
+}
