@@ -127,9 +127,9 @@ func (c *coordinator) run(ctx context.Context) error {
 	case catalog.DryRun:
 		return c.runDryRun(ctx)
 	case catalog.Delete:
-		return c.runDelete(ctx)
+		return c.acrossUpgrade(ctx, c.runDelete)
 	default:
-		return c.runImport(ctx)
+		return c.acrossUpgrade(ctx, c.runImport)
 	}
 }
 

@@ -73,7 +73,7 @@ func (c *coordinator) draftedTasks(source plan.Source) map[plan.OutputID]plan.As
 // endDraft returns what the job must remember of it.
 func (l *load) endDraft() *plan.Drafted {
 	l.drafting = l.results
-	return &plan.Drafted{Rows: l.totals.Rows, Dropped: l.built.Report.Dropped, MaxID: l.totals.MaxID, NeedIDs: l.totals.NeedIDs}
+	return &plan.Drafted{Version: l.job.Version, Rows: l.totals.Rows, Dropped: l.built.Report.Dropped, MaxID: l.totals.MaxID, NeedIDs: l.totals.NeedIDs}
 }
 
 func (l *load) keepsDraft(shard int) bool { return slices.Contains(l.totals.Corrected.Keeping, shard) }

@@ -11,6 +11,8 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
 )
 
 // link is step 8. Readers and writers link a load themselves when they meet it,
@@ -21,6 +23,11 @@ func (s *Service) link(ctx context.Context, id uint64) {
 		return
 	}
 	testhook.Wait(ctx, "before-link")
+	s.logOutcome(ctx, job, job.Version, func() error { return s.Catalog.Settle(ctx, id) })
+}
+
+// logOutcome has every shard log that of one of a job's loads, and then finishes. It tries until all that is done, or reports that ctx has ended.
+func (s *Service) logOutcome(ctx context.Context, job catalog.Job, version mvcc.Timestamp, finish func() error) bool {
 	layout, _ := s.Catalog.Map()
 	linked := make([]bool, len(layout.Shards))
 	// The shards of one group of nodes go together, and so share their syncs.
@@ -41,18 +48,19 @@ func (s *Service) link(ctx context.Context, id uint64) {
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 				defer cancel()
-				err := s.Store.Link(ctx, shard, job.Table, job.Version)
+				err := s.Store.Link(ctx, shard, job.Table, version)
 				linked[shard] = err == nil
 				return err
 			})
 		}
-		if err = group.Wait(); !slices.Contains(linked, false) {
-			err = s.Catalog.Settle(ctx, id)
+		err := group.Wait()
+		if !slices.Contains(linked, false) {
+			err = finish()
 		}
 		if err == nil || ctx.Err() != nil {
-			return
+			return err == nil
 		}
-		slog.Warn("some shards have not logged a job's outcome; trying again", "job", id, "error", err)
+		slog.Warn("some shards have not logged a job's outcome; trying again", "job", job.ID, "error", err)
 		wait.Sleep(ctx, pause)
 	}
 }

@@ -100,6 +100,9 @@ func (c *coordinator) savedPlan(ctx context.Context) (*plan.Plan, error) {
 		return nil, err
 	}
 	p, err := plan.Decode(stored)
+	if err == nil && c.isAbandoned(p.Drafted) {
+		p.Drafted = nil
+	}
 	if err != nil || p.Origin != 0 {
 		return p, err
 	} else if !c.job.Claimed { // an earlier release's, which is as well made again

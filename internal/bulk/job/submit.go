@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"time"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
@@ -101,6 +102,9 @@ func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, e
 func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (_ catalog.Job, err error) {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
 	job.User, job.Coordinator = job.Access.User, s.Node
+	if !testhook.On("earlier-rules") {
+		spec.Rules = plan.Rules
+	}
 	if job.Spec, err = wire.Marshal(spec); err != nil {
 		return job, err
 	}

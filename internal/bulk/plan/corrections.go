@@ -27,6 +27,8 @@ const firstShardTask = 1 << 30
 
 // Drafted is what a job must remember of its DraftPass.
 type Drafted struct {
+	// Version is the job's at that time.
+	Version mvcc.Timestamp `cbor:",omitempty"`
 	// Rows digests the input, of which the draft lacks those Dropped.
 	Rows, Dropped  verify.Digest
 	MaxID, NeedIDs uint64

@@ -194,3 +194,9 @@ func (c *Catalog) Unsettled() (jobs []Job, changed <-chan struct{}) {
 	state, changed := c.mirror.watch(c.mirror.fence)
 	return state.Jobs, changed
 }
+
+// Restart is fence.Restart. The job's coordinator then finds it as it would one that is handed over.
+func (c *Catalog) Restart(ctx context.Context, hold Hold) error {
+	_, err := c.commit(ctx, func(tx *kv.Tx) error { return fence.Restart(tx, hold) })
+	return err
+}

@@ -63,6 +63,8 @@ type Job struct {
 	Version mvcc.Timestamp
 	// Draft is the version that the job had before Restamp.
 	Draft mvcc.Timestamp `cbor:",omitempty"`
+	// Abandoned are the versions that it had before Restart.
+	Abandoned []mvcc.Timestamp `cbor:",omitempty"`
 	// FirstID starts the job's block of AUTO_INCREMENT values.
 	FirstID uint64
 	Error   *fault.Error

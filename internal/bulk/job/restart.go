@@ -1,0 +1,34 @@
+package job
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/plan"
+)
+
+// acrossUpgrade runs a job that reads files or a condition. If an earlier release has staged part of it by other rules,
+// verification fails. The job then begins again, once, by this release's alone.
+func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Context) error) error {
+	for _, version := range c.job.Abandoned {
+		testhook.Wait(ctx, "after-restart")
+		if !c.logOutcome(ctx, c.job, version, func() error { return nil }) {
+			return ctx.Err()
+		}
+	}
+	err := run(ctx)
+	if !fault.Is(err, fault.Corrupt) || c.spec.Rules == plan.Rules || c.job.Abandoned != nil {
+		return err
+	}
+	if err := c.Catalog.Restart(ctx, c.hold); err != nil {
+		return err
+	}
+	return fault.New(fault.Fenced, "job %d began before an upgrade, and reads its input again: %v", c.job.ID, err)
+}
+
+// isAbandoned reports whether the job has begun again since it staged a draft.
+func (c *coordinator) isAbandoned(draft *plan.Drafted) bool {
+	return draft != nil && c.job.Abandoned != nil && draft.Version <= slices.Max(c.job.Abandoned)
+}
