@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The hook altered-entry stands for a release that stages other entries for the same input.
+// The hook damage-task stands for a release that stages other rows for the same input.
 func TestJobThatAnEarlierReleaseStagedOtherwiseBeginsAgain(t *testing.T) {
 	f, load := startMutant(t)
 	f.exec(addIndex)
 	f.Hook("earlier-rules")
 	f.Hook("delete-as-job")
 	for _, statement := range []string{load, "DELETE FROM t WHERE zone < 25", load + " WITH on_duplicate = 'replace', reload"} {
-		other, restarted, done := f.Hook("altered-entry"), f.Hook("after-restart"), make(chan error, 1)
+		other, restarted, done := f.Hook("damage-task"), f.Hook("after-restart"), make(chan error, 1)
 		go func() {
 			_, err := f.db.Exec(statement)
 			done <- err
@@ -26,7 +26,7 @@ func TestJobThatAnEarlierReleaseStagedOtherwiseBeginsAgain(t *testing.T) {
 	}
 	f.requireSorted("by_ref", "ref", byRef)
 
-	f.Hook("altered-entry")
+	f.Hook("damage-task")
 	_, err := f.db.Exec("DELETE FROM t WHERE zone < 25")
 	require.ErrorContains(t, err, refused, "a job begins again only once")
 }

@@ -33,6 +33,8 @@ type coordinator struct {
 	participants participants
 	meter        *taskMeter
 	ahead        *readAhead
+	// abandoned counts the versions that the job has given up, so that no task's output outlasts one.
+	abandoned uint64
 	// drafting is the results of the draft's tasks, if this coordinator has run them.
 	drafting *plan.Results
 	// keepers has, by shard, the node with the draft of a dry run.
@@ -146,7 +148,7 @@ func (c *coordinator) handOver(ctx context.Context) {
 
 // orderFor returns what goes with each of the job's calls. The version is 0 before the claim.
 func (c *coordinator) orderFor(recipe *plan.Recipe, version mvcc.Timestamp) worker.Order {
-	return worker.Order{Hold: c.hold, Version: version, Recipe: recipe, Encoding: recipe.Encoding()}
+	return worker.Order{Hold: c.hold, Version: version, Recipe: recipe, Encoding: recipe.Encoding() + c.abandoned}
 }
 
 // table reads the table that has the job's name now. Under the claim, that is the one claimed.

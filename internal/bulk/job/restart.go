@@ -18,6 +18,7 @@ func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Contex
 			return ctx.Err()
 		}
 	}
+	c.abandoned = uint64(len(c.job.Abandoned))
 	err := run(ctx)
 	if !fault.Is(err, fault.Corrupt) || c.spec.Rules == plan.Rules || c.job.Abandoned != nil {
 		return err
