@@ -24,7 +24,7 @@ var sensitiveConditions = []string{
 	"SUBSTRING(hub FROM 1 FOR 1) = 'o'", "n - 2 < 0", "code = 0", "COALESCE(10 / n, 5) > 4",
 }
 
-var variableConditions = []string{"rate <> @keep", "hub = @name", "kg <> @step * 3", "NOT id <=> @`id`", "tag = @bytes", "id > @unset OR id > @third * 9", "night = @day", "- -id > @yes"}
+var variableConditions = []string{"rate <> @keep", "hub = @name", "kg <> @step * 3", "NOT id <=> @`id`", "tag = @bytes", "id > @unset OR id > @third * 9", "night = @day", "- -id > @yes", "b'1'"}
 
 // session is one connection with random settings.
 type session struct {
@@ -137,4 +137,5 @@ func TestReplaceWhereJudgesItsInputInTheZoneOfEachRow(t *testing.T) {
 	for _, column := range []string{"staging.id", "elsewhere.t.id"} {
 		require.Equal(t, 1054, testcluster.ErrorCode(s.try(fmt.Sprintf("IMPORT INTO t FROM '%s' WITH replace_where = '%s > 0'", file, column))))
 	}
+	require.ErrorContains(t, s.try(fmt.Sprintf("IMPORT INTO t FROM '%s' WITH replace_where = '(id, id) > 0'", file)), "column")
 }

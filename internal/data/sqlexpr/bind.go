@@ -5,7 +5,9 @@ import (
 	"reflect"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -83,4 +85,39 @@ func (h *scalarHolder) WithResolvedChildren(_ context.Context, children []any) (
 		return nil, sql.ErrSyntaxError.New("DISTINCT outside an aggregate function")
 	}
 	return h, nil
+}
+
+// CheckOperands refuses a row of other than so many values, and rows anywhere inside it but in comparisons.
+func CheckOperands(ctx *sql.Context, e sql.Expression, width int) error {
+	widthOf := func(e sql.Expression) int {
+		if row, ok := e.(expression.Tuple); ok {
+			return len(row)
+		}
+		return 1
+	}
+	if widthOf(e) != width {
+		return sql.ErrInvalidOperandColumns.New(width, widthOf(e))
+	}
+	operands, width := e.Children(), 1
+	switch e.(type) {
+	case *expression.InTuple:
+		operands, width = append(operands[:1:1], operands[1].Children()...), widthOf(operands[0])
+	case expression.Comparer:
+		if err := types.ErrIfMismatchedColumns(operands[0].Type(ctx), operands[1].Type(ctx)); err != nil {
+			return err
+		}
+		width = widthOf(operands[0])
+	}
+	for _, operand := range operands {
+		if _, inRow := e.(expression.Tuple); inRow {
+			width = widthOf(operand)
+		}
+		if operand == nil {
+			continue
+		}
+		if err := CheckOperands(ctx, operand, width); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -31,11 +33,11 @@ func Spell(e ast.Expr, own func(out *ast.TrackedBuffer, node ast.SQLNode) bool) 
 
 // Read returns the tree of a stored expression, as CorrectTree leaves it.
 func Read(text string) (ast.Expr, error) {
-	stmt, err := Parser{Parser: sql.DefaultMySQLParser}.ParseSimple("select 1 where " + text)
+	stmt, err := Parser{Parser: sql.DefaultMySQLParser}.ParseSimple("select " + text)
 	if err != nil {
 		return nil, err
 	}
-	return stmt.(*ast.Select).Where.Expr, nil
+	return stmt.(*ast.Select).SelectExprs[0].(*ast.AliasedExpr).Expr, nil
 }
 
 // Written returns the node that a correction stands for, or else e.
@@ -83,14 +85,14 @@ func IsCurrentTime(e ast.Expr) bool {
 
 // ExactText returns the text of a column's value, from which the column would read the same value.
 func ExactText(ctx *sql.Context, column sql.Expression, row sql.Row) (string, error) {
-	text := asText(ctx, column)
-	if c, ok := text.(*call); ok {
-		text = scaleText(ctx, c)
-	}
 	if value, err := column.Eval(ctx, row); err != nil {
 		return "", err
 	} else if number, ok := value.(float32); ok { // which prints with six digits
-		return strconv.FormatFloat(float64(number), 'g', -1, 32), nil
+		column = expression.NewLiteral(doubleOf(nil, strconv.FormatFloat(float64(number), 'e', -1, 32)), types.Float64)
+	}
+	text := asText(ctx, column)
+	if c, ok := text.(*call); ok {
+		text = scaleText(ctx, c)
 	}
 	value, err := text.Eval(ctx, row)
 	if err != nil {

@@ -46,6 +46,9 @@ func Bind(ctx *sql.Context, t *schema.Table, text string, variables ...schema.Va
 		return nil, b.err
 	}
 	if e, err = sqlexpr.Build(planbuilder.New(ctx, functionsOnly(), nil), tree); err == nil {
+		err = sqlexpr.CheckOperands(ctx, e, 1)
+	}
+	if err == nil {
 		e, err = sqlexpr.CorrectExpression(ctx, e)
 	}
 	if err != nil && fault.From(err).Kind == fault.Internal {

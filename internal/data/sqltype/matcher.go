@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -40,6 +41,9 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 		if err := setVariable(m.ctx, variable); err != nil {
 			return nil, err
 		}
+	}
+	if sqlexpr.IsConstant(c.Expression) { // such as b'1'
+		c.Expression += " is true"
 	}
 	condition, err := Bind(m.ctx, t, c.Expression, c.Variables...)
 	if err = Judge(m.ctx, err); err != nil {

@@ -98,7 +98,7 @@ func (b *binder) finish(owner *block, raw sql.Expression) sql.Expression {
 	if _, alone := raw.(*expression.Interval); alone {
 		fail(sql.ErrSyntaxError.New("an INTERVAL must be added to a date"))
 	}
-	b.checkOperands(raw, 1)
+	fail(sqlexpr.CheckOperands(b.ctx, raw, 1))
 	e := must(sqlexpr.CorrectExpression(b.ctx, raw))
 	e, _, err := transform.Expr(b.ctx, e, hashLists)
 	fail(err)
@@ -118,35 +118,6 @@ func hashLists(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tr
 	}
 	hashed, err := expression.NewHashInTuple(ctx, in.Left(), in.Right())
 	return hashed, transform.NewTree, err
-}
-
-// checkOperands refuses a row of other than so many values, and rows anywhere inside it but in comparisons.
-func (b *binder) checkOperands(e sql.Expression, width int) {
-	widthOf := func(e sql.Expression) int {
-		if row, ok := e.(expression.Tuple); ok {
-			return len(row)
-		}
-		return 1
-	}
-	if widthOf(e) != width {
-		fail(sql.ErrInvalidOperandColumns.New(width, widthOf(e)))
-	}
-	operands, width := e.Children(), 1
-	switch e.(type) {
-	case *expression.InTuple:
-		operands, width = append(operands[:1:1], operands[1].Children()...), widthOf(operands[0])
-	case expression.Comparer:
-		fail(types.ErrIfMismatchedColumns(operands[0].Type(b.ctx), operands[1].Type(b.ctx)))
-		width = widthOf(operands[0])
-	}
-	for _, operand := range operands {
-		if _, inRow := e.(expression.Tuple); inRow {
-			width = widthOf(operand)
-		}
-		if operand != nil {
-			b.checkOperands(operand, width)
-		}
-	}
 }
 
 // volatileFunctions give another value, or have an effect, each time they are called.

@@ -33,7 +33,7 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 	var value any
 	if column.Default != nil {
 		text, constant := t.defaultText(ctx, ordinal)
-		if value = text; constant && stored.Type.Kind == schema.Binary {
+		if value = text; constant && stored.Type.Kind == schema.Binary && text != "" {
 			value = fmt.Sprintf("0x%X", text)
 		} else if !constant && text[0] == '(' {
 			value = text[1 : len(text)-1]
