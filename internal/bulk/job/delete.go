@@ -28,7 +28,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 		return catalog.Job{}, err
 	}
 	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text()}
-	return s.submit(ctx, job, d.Table, plan.Spec{Removes: &d.Where, LockWait: d.LockWait})
+	return s.submit(ctx, job, d.Table, plan.Spec{Removes: &d.Where, LockWait: d.LockWait, Rules: rules()})
 }
 
 // ExceedsTransaction reports whether the rows that meet a condition are clearly too many for a transaction

@@ -9,6 +9,14 @@ import (
 	"bulkhead/internal/bulk/plan"
 )
 
+// rules are those that a new job records.
+func rules() int {
+	if testhook.On("earlier-rules") {
+		return 0
+	}
+	return plan.Rules
+}
+
 // acrossUpgrade runs a job that reads files or a condition. If an earlier release has staged part of it by other rules,
 // verification fails. The job then begins again, once, by this release's alone.
 func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Context) error) error {

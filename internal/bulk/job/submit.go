@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"time"
 
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
@@ -63,7 +62,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 		return catalog.Job{}, err
 	}
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = statement.TimeZone, statement.LockWait, statement.KeepZeroID
-	spec.Removes, spec.Connection = statement.Removes, statement.Connection
+	spec.Removes, spec.Connection, spec.Rules = statement.Removes, statement.Connection, rules()
 	if err := statement.check(spec); err != nil {
 		return catalog.Job{}, err
 	}
@@ -102,9 +101,6 @@ func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, e
 func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (_ catalog.Job, err error) {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
 	job.User, job.Coordinator = job.Access.User, s.Node
-	if !testhook.On("earlier-rules") {
-		spec.Rules = plan.Rules
-	}
 	if job.Spec, err = wire.Marshal(spec); err != nil {
 		return job, err
 	}
