@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -55,16 +56,25 @@ func NewCover(db *pebble.DB, run *Run, deletions []*Run, pause func() error) (*C
 
 // Find reads only the pages that a deletion may fall in.
 func (c *Cover) Find() error {
-	for from, more := c.next(c.run.lane[0].First); more && c.run.open(0, c.run.records.SeekGE, from); {
+	_, err := c.FindFrom(c.run.lane[0].First, math.MaxInt)
+	return err
+}
+
+// FindFrom is Find from a key on, in at most so many pages. It returns the key to go on from, or nil.
+func (c *Cover) FindFrom(key []byte, most int) (next []byte, _ error) {
+	for from, more := c.next(key); more && c.run.open(0, c.run.records.SeekGE, from); most-- {
+		if most == 0 {
+			return slices.Clone(from), c.iter.Error()
+		}
 		whole := c.markPage()
 		if from = append(slices.Clone(c.run.bound), 0); !whole {
 			from, more = c.next(from)
 		}
 		if err := c.pause(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return c.iter.Error()
+	return nil, c.iter.Error()
 }
 
 // next returns the first deleted key from one on.

@@ -108,6 +108,9 @@ func (r *Run) Records() pebble.KeyRange {
 	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindStamp+1, nil)}
 }
 
+// PagesFrom returns the stored key at which its pages for a key, without its prefix, and all later ones begin.
+func (r *Run) PagesFrom(key []byte) []byte { return r.id.appendKey(nil, kindPage, key) }
+
 func (r *Run) head() (key, value []byte, err error) {
 	value, err = cbor.Marshal(r)
 	return r.id.appendKey(nil, kindHead, nil), value, err

@@ -100,7 +100,10 @@ func (p purge) run(ctx context.Context, runs []*packed.Run) error {
 		})
 		for done := run.Deletes() || len(covering) == 0; !done; {
 			var err error
-			if done, err = p.cleanRun(ctx, run, covering); err != nil {
+			if done, err = p.cleanRun(ctx, run, covering); err == nil && !done {
+				err = p.cleanPages(ctx, run, covering)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -131,14 +134,49 @@ type cleaning struct {
 	cover *packed.Cover
 }
 
-// cleanRun takes the covered entries out of a run. It must be repeated if collection has changed the run meanwhile.
-func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed.Run) (done bool, err error) {
-	c := cleaning{purge: p}
+func (p purge) newCleaning(ctx context.Context, run *packed.Run, covering []*packed.Run) (c cleaning, err error) {
+	c.purge = p
 	p.state.mu.RLock()
+	defer p.state.mu.RUnlock()
 	if c.run, err = p.current(run); err == nil {
 		c.cover, err = packed.NewCover(p.m.db, c.run, covering, func() error { return yield.Pause(ctx) })
 	}
-	if p.state.mu.RUnlock(); err != nil {
+	return c, err
+}
+
+// cleanPages erases the covered entries a few pages at a time. That costs more than a copy, but each step fits between two collections.
+func (p purge) cleanPages(ctx context.Context, run *packed.Run, covering []*packed.Run) error {
+	records := run.Records()
+	size, err := p.m.db.EstimateDiskUsage(records.Start, records.End)
+	for from := append([]byte{}, run.First...); from != nil && err == nil; {
+		var c cleaning
+		if c, err = p.newCleaning(ctx, run, covering); err == nil {
+			from, err = c.eraseFrom(from, size)
+			err = errors.Join(err, c.cover.Close())
+		}
+	}
+	return err
+}
+
+// eraseFrom takes one step in a run of so many bytes, and returns the key to go on from, or nil.
+func (c cleaning) eraseFrom(from []byte, size uint64) (next []byte, err error) {
+	next, err = c.cover.FindFrom(from, fewPages)
+	if err = cmp.Or(err, c.checkRoom(0)); err != nil || c.cover.Entries == 0 {
+		return next, err
+	}
+	if done, err := c.erase(); !done {
+		return from, err
+	}
+	c.state.mu.Lock()
+	defer c.state.mu.Unlock()
+	c.state.freed[indexOf(c.run.Prefix())] += size * uint64(c.cover.Entries) / uint64(c.run.Entries)
+	return next, nil
+}
+
+// cleanRun takes the covered entries out of a run. It is not done if collection has changed the run meanwhile.
+func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed.Run) (done bool, err error) {
+	c, err := p.newCleaning(ctx, run, covering)
+	if err != nil {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, c.cover.Close()) }()

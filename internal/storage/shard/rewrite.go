@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -32,8 +33,9 @@ type rewrite struct {
 	// left is what is still to copy, in slices of so many bytes.
 	left  Span
 	slice int
-	// made are the runs that it has stored.
-	made []*packed.Run
+	// made are the runs that it has stored, and copied counts the keys.
+	made   []*packed.Run
+	copied int64
 }
 
 func (o *overview) newRewrite(due []*packed.Run, into output) *rewrite {
@@ -43,7 +45,7 @@ func (o *overview) newRewrite(due []*packed.Run, into output) *rewrite {
 	}
 }
 
-// run begins only if the copy should fit. All replicas rewrite on the same night, and must not fill their disks.
+// run begins only if the copy may fit. All replicas rewrite on the same night, and must not fill their disks.
 func (r *rewrite) run(ctx context.Context) error {
 	var need uint64
 	for _, run := range r.due {
@@ -104,7 +106,10 @@ func (r *rewrite) step(ctx context.Context) (over bool, err error) {
 	}
 	files := scratchFiles{m: r.m}
 	defer func() { err = errors.Join(err, files.remove()) }()
-	made, next, err := r.copySlice(ctx, &files)
+	made, entries, next, err := r.copySlice(ctx, &files)
+	if err == nil && next != nil {
+		err = r.checkRoomForRest(files.paths[0], entries, next)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -113,27 +118,46 @@ func (r *rewrite) step(ctx context.Context) (over bool, err error) {
 		r.slice = min(r.slice, leastSlice)
 		return false, err
 	}
-	r.left.Lo, r.slice, r.made = next, min(2*r.slice, fullSlice), append(r.made, made...)
+	r.left.Lo, r.slice, r.made, r.copied = next, min(2*r.slice, fullSlice), append(r.made, made...), r.copied+entries
 	return false, errors.Join(err, listed())
 }
 
-// copySlice writes and checks a file, and returns the runs in it and the key that the next begins at, or nil.
-func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*packed.Run, next []byte, err error) {
+// checkRoomForRest goes by the file of a slice that is not yet stored, since entries that pack well grow far more
+// than others. The slice may be unlike the rest, so it takes the lower of two guesses: by keys, and by packed bytes.
+func (r *rewrite) checkRoomForRest(path string, keys int64, next []byte) error {
+	file, err := r.m.fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	keysLeft := max(entries(r.due)-r.copied-keys, 0)
+	var read, unread uint64
+	for _, run := range r.due {
+		from, to := run.PagesFrom(r.left.Lo[codec.PrefixLen:]), run.PagesFrom(next[codec.PrefixLen:])
+		before, beforeErr := r.m.db.EstimateDiskUsage(from, to)
+		after, afterErr := r.m.db.EstimateDiskUsage(to, run.Records().End)
+		read, unread, err = read+before, unread+after, errors.Join(err, beforeErr, afterErr)
+	}
+	times := min(float64(keysLeft)/float64(keys), float64(unread)/float64(max(read, 1)))
+	return cmp.Or(err, r.checkRoom(uint64(times*float64(file.Size()))))
+}
+
+// copySlice writes and checks a file, and returns the runs in it, how many keys it has, and the key that the next begins at, or nil.
+func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*packed.Run, entries int64, next []byte, err error) {
 	iter, err := packed.NewRunIter(r.m.db, packed.Runs{}.With(r.due...))
 	if err != nil {
-		return nil, nil, err
+		return nil, 0, nil, err
 	}
 	defer func() { err = errors.Join(err, iter.Close()) }()
 	if iter.Within(r.left.Lo, r.left.Hi); !iter.First() {
-		return nil, nil, nil
+		return nil, 0, nil, nil
 	}
 	file, err := r.into.create(iter, files)
 	if err != nil {
-		return nil, nil, err
+		return nil, 0, nil, err
 	}
-	for size, n := 0, 0; iter.Valid() && size < r.slice && err == nil; n++ {
+	for size := 0; iter.Valid() && size < r.slice && err == nil; entries++ {
 		size += iter.Size() - codec.PrefixLen
-		if err = file.copyKey(iter); err == nil && n%pauseEvery == 0 {
+		if err = file.copyKey(iter); err == nil && entries%pauseEvery == 0 {
 			err = yield.Pause(ctx)
 		}
 	}
@@ -146,7 +170,7 @@ func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*p
 	if err = errors.Join(err, closeErr); err == nil {
 		err = r.checkSlice(ctx, iter, files.paths[0], copied)
 	}
-	return made, next, err
+	return made, entries, next, err
 }
 
 // store ingests a copy, unless entries have been taken away since it began: it would bring them back.
