@@ -95,7 +95,7 @@ func (n *node) join(ctx context.Context) (err error) {
 
 	joined := n.explainStart(ctx, n.client, n.Metas)
 	defer joined()
-	if n.catalog, err = catalog.Connect(ctx, catalog.Config{Metas: n.Metas, Client: n.client, Dir: n.Dir}); err != nil {
+	if n.catalog, err = catalog.Connect(ctx, catalog.Config{Metas: n.Metas, Client: n.client, Dir: n.Dir, Name: n.Name}); err != nil {
 		return err
 	}
 	defer logClose("catalog", n.catalog.Close)

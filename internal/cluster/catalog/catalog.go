@@ -71,6 +71,8 @@ type Config struct {
 	Client *wire.Client
 	// Dir is where the node remembers which catalog it has seen, and how far.
 	Dir string
+	// Name is the node's, if the caller is one.
+	Name string
 }
 
 // Catalog is safe for concurrent use.
@@ -95,7 +97,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	newcomer := metas.witness.get() == fence.Witness{}
+	noted := metas.witness.get()
 	c := &Catalog{metas: metas, mirror: newMirror()}
 	c.stamps.Serve = c.fetchStamps
 	c.view.Store(&View{})
@@ -103,10 +105,14 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
 		return nil, err
 	}
-	if newcomer {
-		if err := untilReached(ctx, func() error { return c.consultNodes(ctx) }); err != nil {
-			return nil, err
+	err = untilReached(ctx, func() error {
+		if noted == (fence.Witness{}) {
+			return c.consultNodes(ctx)
 		}
+		return c.checkLoneFolder(ctx, config.Name, noted)
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := metas.witness.save(); err != nil {
 		return nil, err

@@ -25,8 +25,9 @@ const (
 // witness is the newest state of the catalog that this node has seen. Every call
 // carries it, and it is kept on disk for the node's next start.
 type witness struct {
-	path string
-	news chan struct{}
+	path   string
+	news   chan struct{}
+	saving sync.Mutex
 
 	mu   sync.Mutex
 	seen fence.Witness
@@ -75,4 +76,17 @@ func (w *witness) keepSaved(ctx context.Context, nodes func() int) {
 	}
 }
 
-func (w *witness) save() error { return jsonfile.Write(w.path, w.get()) }
+func (w *witness) save() error {
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	return jsonfile.Write(w.path, w.get())
+}
+
+// saveDurably also outlasts a power cut, after which save may leave the earlier note.
+func (w *witness) saveDurably() error {
+	dir, err := os.Open(filepath.Dir(w.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.save(), dir.Sync(), dir.Close())
+}

@@ -34,14 +34,14 @@ func CheckRedundant(ctx context.Context, c Config) error {
 
 // CheckRedundant is the same for a node that runs. What it finds may no longer be so: Retire has the last word.
 func (h *Host) CheckRedundant(ctx context.Context) error {
-	return inquiry{Config: h.config}.askTwice(ctx)
+	return inquiry{Config: h.config, host: h}.askTwice(ctx)
 }
 
 // Retire calls condemn if the replicas are still redundant, after which the process must end.
 // It stops answering others who ask before it asks them, so of two at once at most one goes.
 func (h *Host) Retire(ctx context.Context, condemn func() error) error {
 	h.retiring.Store(true)
-	err := inquiry{Config: h.config}.ask(ctx)
+	err := inquiry{Config: h.config, host: h}.ask(ctx)
 	if err == nil {
 		err = condemn()
 	}
@@ -54,6 +54,8 @@ type inquiry struct {
 	Config
 	// ends are those of the node's logs, if they have stopped growing.
 	ends map[int]membership.Position
+	// host is set if they have not.
+	host *Host
 	// read has the peers read their shards through.
 	read bool
 }
@@ -69,10 +71,16 @@ func (q inquiry) askTwice(ctx context.Context) error {
 
 func (q inquiry) ask(ctx context.Context) error {
 	layout, _ := q.Directory.Map()
+	reached := map[int]*membership.Position{}
+	if q.host != nil {
+		for _, g := range q.host.allGroups() {
+			reached[g.shard] = new(g.describe().Last)
+		}
+	}
 	questions := map[placement.NodeID][]int{}
 	for shard, place := range layout.Shards {
 		for _, node := range place.Replicas {
-			if node != q.Node && listed(place, q.Node) {
+			if node != q.Node && listed(place, q.Node) && !layout.Nodes[node].GivenUp {
 				questions[node] = append(questions[node], shard)
 			}
 		}
@@ -81,7 +89,7 @@ func (q inquiry) ask(ctx context.Context) error {
 		return askCopies.Call(ctx, q.Client, layout.Nodes[node].Addr, copiesRequest{node, shards, q.read})
 	})
 	for shard, place := range layout.Shards {
-		redundancy := membership.Redundancy{Self: q.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard]}
+		redundancy := membership.Redundancy{Self: q.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard], Reached: reached[shard]}
 		if end, known := q.ends[shard]; known {
 			redundancy.Stopped = &end
 		}

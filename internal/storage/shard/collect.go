@@ -124,18 +124,10 @@ func (c *change) collect(command *Collect) error {
 		return err
 	}
 	var eraser packed.Eraser
-	freed, pruned, entries := map[Index]uint64{}, map[string]bool{}, 0
-	err = walk(c.m.db, s.queue(h.Safe), func(stored, _ []byte) (bool, error) {
-		entry, _ := mvcc.Decode(stored)
-		c.delete(entry)
-		h.Collected = append(h.Collected[:0:0], entry...)
-		if key := entry[stateKeyLen+8:]; !pruned[string(key)] {
-			pruned[string(key)] = true
-			freed[indexOf(key)] += c.prune(iter, &eraser, key, h.Safe)
-		}
-		entries++
-		return entries < collectBatch, c.err
-	})
+	freed, last, err := c.pruneQueue(iter, &eraser, s.queue(h.Safe), h.Safe, dropped)
+	if last != nil {
+		h.Collected = last
+	}
 	erased, eraseErr := eraser.Write(c.batch)
 	c.setHeader(h)
 	c.mirror = append(c.mirror, func() {
@@ -148,6 +140,24 @@ func (c *change) collect(command *Collect) error {
 		c.drop(index)
 	}
 	return errors.Join(err, eraseErr, iter.Close())
+}
+
+// pruneQueue takes a batch off the garbage queue, and returns its last entry. It reads nothing of an index that is dropped, which may be damaged.
+func (c *change) pruneQueue(iter *packed.Iter, eraser *packed.Eraser, queue Span, safe mvcc.Timestamp, dropped []Index) (freed map[Index]uint64, last []byte, _ error) {
+	freed = map[Index]uint64{}
+	pruned, entries := map[string]bool{}, 0
+	err := walk(c.m.db, queue, func(stored, _ []byte) (bool, error) {
+		entry, _ := mvcc.Decode(stored)
+		c.delete(entry)
+		last = append(last[:0], entry...)
+		if key := entry[stateKeyLen+8:]; !pruned[string(key)] && !slices.Contains(dropped, indexOf(key)) {
+			pruned[string(key)] = true
+			freed[indexOf(key)] += c.prune(iter, eraser, key, safe)
+		}
+		entries++
+		return entries < collectBatch, c.err
+	})
+	return freed, last, err
 }
 
 func (c *change) drop(index Index) {

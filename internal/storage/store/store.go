@@ -198,6 +198,9 @@ func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Re
 	case command.End != nil:
 		return result, s.end(ctx, p.Shard, *command.End)
 	}
+	if err := s.rehearseIfAlone(p.Shard, p.Command); err != nil {
+		return result, err
+	}
 	encoded := p.Command.Encode()
 	err = s.replica(p.Shard).Retry(ctx, writer, func() error {
 		return s.unlessFull(ctx, p.Shard, func(ctx context.Context) error {

@@ -1,8 +1,10 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"bulkhead/internal/cluster/placement"
 )
@@ -27,6 +29,8 @@ type Redundancy struct {
 	Copies map[placement.NodeID]Copy // of the others that answered
 	// Stopped is where the node's own log ends, if that can be read and has stopped growing.
 	Stopped *Position
+	// Reached is where it ended before the others were asked, if it is still growing.
+	Reached *Position
 }
 
 // Check returns nil if no confirmed write would be lost, and a whole copy is there to rebuild from.
@@ -37,9 +41,12 @@ func (s Redundancy) Check() error {
 	var others []Copy
 	var doubt error
 	var base uint64
+	var givenUp string
 	for _, node := range s.Place.Replicas {
 		switch c, answered := s.Copies[node]; {
 		case node == s.Self:
+		case !answered && s.Nodes[node].GivenUp:
+			givenUp = s.Nodes[node].Name
 		case !answered:
 			doubt = fmt.Errorf("%s does not answer", s.Nodes[node].Name)
 		case c.Last.Index == 0 || c.Lagging || c.Version > s.Place.ConfIndex:
@@ -52,6 +59,11 @@ func (s Redundancy) Check() error {
 	}
 	if doubt != nil {
 		return doubt
+	}
+	// Nothing is confirmed with a node once it is given up, but an earlier write may be on this disk alone.
+	end := cmp.Or(s.Stopped, s.Reached)
+	if givenUp != "" && (end == nil || !slices.ContainsFunc(others, func(c Copy) bool { return c.Last.Compare(*end) >= 0 })) {
+		return fmt.Errorf("it may have writes that only %s had too", givenUp)
 	}
 	for _, c := range others {
 		if !c.Damaged && c.Commit >= base { // it can catch up from a log, and needs no damaged replica's snapshot

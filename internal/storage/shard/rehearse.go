@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"errors"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// Rehearse reads the data that applying a command would, and changes nothing. An entry that
+// meets damage can never be passed, and a shard with no other replica would stop there for good.
+func (m *Machine) Rehearse(shard int, command Command) (err error) {
+	if command.Prewrite == nil && command.Collect == nil {
+		return nil
+	}
+	c := change{m: m, state: m.shard(shard)}
+	iter, err := c.data()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iter.Close()) }()
+	if command.Collect != nil {
+		return c.rehearseCollect(iter, command.Collect)
+	}
+	for _, mutation := range command.Prewrite.Mutations {
+		if _, _, err := newestVersion(iter, mutation.Key, mvcc.Snapshot{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) rehearseCollect(iter *packed.Iter, command *Collect) error {
+	c.state.mu.RLock()
+	safe := c.state.reachable(command.Safe)
+	queue := c.state.queue(safe)
+	c.state.mu.RUnlock()
+	c.batch = c.m.db.NewBatch()
+	_, _, err := c.pruneQueue(iter, new(packed.Eraser), queue, safe, command.Drop)
+	return errors.Join(err, c.batch.Close())
+}

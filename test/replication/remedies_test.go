@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWriteThatMeetsDamageOnALoneNodeStopsNoShard(t *testing.T) {
+	c := loaded(t, 1)
+	c.exec(1, "SET GLOBAL version_retention_seconds = 1")
+	c.exec(1, "CREATE TABLE other (id INT PRIMARY KEY)")
+	c.Stop("node-1")
+	c.flip(c.files(1, dataFiles), inTheMiddle)
+	c.Restart("node-1")
+
+	var rows []string
+	for id := range 4096 { // whose codes lie on every page of the index
+		rows = append(rows, fmt.Sprintf("(%d, '%03x-')", id, id))
+	}
+	_, err := c.DB(1).Exec("INSERT INTO t VALUES " + strings.Join(rows, ","))
+	require.ErrorContains(t, err, "a file on node-1 is damaged")
+	c.exec(1, "INSERT INTO other VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9)")
+
+	c.exec(1, "DROP TABLE t")
+	c.awaitRest(1)
+}
+
+func TestDamagedNodeIsRebuiltThoughAnotherWasGivenUp(t *testing.T) {
+	c := loaded(t, 3)
+	c.Stop("node-1")
+	c.flip(c.files(1, dataFiles), inTheMiddle)
+	c.Restart("node-1")
+	c.awaitRest(3)
+	c.Kill("node-2")
+	c.exec(3, "SET GLOBAL scrub_interval_seconds = 1")
+	c.awaitProblem(3, "node-2 does not answer")
+	db := c.DB(3)
+	require.Eventually(t, func() bool {
+		_, err := db.Exec("GIVE UP NODE 'node-2'")
+		return err == nil
+	}, patience, time.Second)
+	c.awaitLog("node-1", "discarded the damaged store")
+	c.awaitRest(3)
+	c.verify(3)
+}
+
+func TestLoneNodeRefusesAFolderThatLacksAnIndex(t *testing.T) {
+	c := loaded(t, 1)
+	c.Stop("node-1")
+	old := filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.CopyFS(old, os.DirFS(c.Node(1).DataDir)))
+	c.Restart("node-1")
+	c.exec(1, "CREATE UNIQUE INDEX both_columns ON t (code, id)")
+	c.Restart("node-1") // a crash just after the build is no old copy
+	c.verify(1)
+
+	c.Wipe("node-1")
+	require.NoError(t, os.Rename(old, c.Node(1).DataDir))
+	c.Launch("node-1")
+	require.ErrorContains(t, c.Local.Await(t.Context(), c.Node(1)), "this node's folder is an old copy")
+}
