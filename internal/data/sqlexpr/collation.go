@@ -100,7 +100,10 @@ func underOneCollation(ctx *sql.Context, first sql.Expression, others []sql.Expr
 		return first
 	}
 	common := stringType(ctx, all)
-	if !slices.ContainsFunc(all[1:], func(e sql.Expression) bool { return !stringType(ctx, []sql.Expression{first, e}).Equals(common) }) {
+	_, rank := coercibility(ctx, all)
+	if !slices.ContainsFunc(all[1:], func(e sql.Expression) bool {
+		return !stringType(ctx, []sql.Expression{first, e}).Equals(common) || rank == 0 && checkMix(ctx, first, e) != nil
+	}) {
 		return first
 	}
 	carrier := wrap("carrier", first, common, func(ctx *sql.Context, value any) (any, error) { return valueAs(ctx, value, common) })

@@ -1,0 +1,24 @@
+# Where MySQL 8.4.2 contradicts itself
+
+Each was run on MySQL. Bulkhead gives the answer in the last column. The generator found the second group, in 20,000 plain statements (seeds 7000 to 7199)
+and 40,000 wide ones (1000200 to 1000399, and 1007000 to 1007199). It also found two faults of ours, both in CASE's and IN's collation, which are fixed.
+
+| Form | MySQL | But also |
+|---|---|---|
+| `3 NOT IN (SELECT * FROM (SELECT not_null UNION SELECT a_null) d)` | 1 | NULL without the derived table |
+| `(n, d) IN ((1.50, '2027-01-01'), …)` with n = 2 | 1 | 0 with `=` |
+| `NULLIF(datetime3, x) IN ('… 23:59:59', …)` | 0 | 1 as a CASE |
+| `SELECT a_float UNION ALL SELECT 16777216` from a BIGINT | 16777200 | 16777216 with `+ 0` |
+| `(NULL, NULL) <=> (SELECT 1, 4 … WHERE FALSE)` | 0 | 1 if it selects columns, or one value |
+| | | |
+| `EXISTS (SELECT DISTINCT a … LIMIT 1, 1)` over equal values | 1 | The subquery has no rows. |
+| `SELECT * FROM (SELECT -0.75 FROM t EXCEPT SELECT a_null) d` | No rows | -0.75 without the derived table |
+| `WHERE (e, e) = ('b', 'B')`, if the column ignores case and the connection does not | No rows | True in the select list |
+| `WHERE b BETWEEN 'e' AND 'é'`, the other way round | Only 'e' | 'new' too, in the select list |
+| `NULL IN (…)` of a correlated subquery over a derived table with a window, which has no rows | NULL | 0 for other subqueries without rows |
+| `(a INTERSECT empty INTERSECT b) d WHERE …`, as a derived table | A row | No rows by itself |
+
+The last two were confirmed on the generated tables, and not reduced further.
+
+The runs refused nothing. Besides the fixed ones, about one statement in 1,500 failed here alone, with 1292 or 1690 on a row that MySQL's plan did not read.
+About one wide statement in 120 fails in MySQL alone, mostly for a mix of collations that Bulkhead settles (1267, 1270, 1271).
