@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -109,4 +110,20 @@ func TestIgnoreStoresTheEndOfASkippedHour(t *testing.T) {
 func TestBytesOfAParameterAreNoNumber(t *testing.T) {
 	c := connect(t, "CREATE TABLE t (n INT, b VARBINARY(4))", "SET @n = UNHEX('3132'), @b = x'FF'", "PREPARE add_one FROM 'INSERT INTO t VALUES (?, ?)'", "EXECUTE add_one USING @n, @b")
 	c.gives("12,FF", "SELECT n, HEX(b) FROM t")
+}
+
+func TestWideningCannotBreakACheck(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (a DATETIME, b DATETIME, CHECK (LENGTH(a) = 19 AND DATE(b) > '2020-01-01'))")
+	c.fails(1235, "ALTER TABLE t MODIFY a DATETIME(3)")
+	c.do("ALTER TABLE t MODIFY b DATETIME(3)")
+}
+
+// A CHECK reads a TIMESTAMP in the writer's zone, as in MySQL, and a dump is restored in UTC.
+func TestRowUnderACheckOnATimestampCanBeRestored(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (at TIMESTAMP, CHECK (at >= '2027-01-01'))", "CREATE TABLE restored LIKE t",
+		"SET time_zone = '+02:00'", "INSERT IGNORE INTO t VALUES ('2027-01-01 00:30:00')", "SET time_zone = '+00:00'")
+	knownbug.Open(t, "dump-of-a-check-on-a-timestamp-does-not-restore", func() error {
+		_, err := c.ExecContext(t.Context(), "INSERT INTO restored SELECT * FROM t")
+		return err
+	})
 }

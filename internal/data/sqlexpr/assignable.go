@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
@@ -48,4 +49,15 @@ func spellBitsAsHex(constant *sqlparser.SQLVal) {
 		bits, _ := new(big.Int).SetString("0"+string(constant.Val), 2) // the tokenizer has checked them
 		constant.Type, constant.Val = sqlparser.HexVal, hex.AppendEncode(nil, bits.FillBytes(make([]byte, (len(constant.Val)+7)/8)))
 	}
+}
+
+// Prints reports whether e makes text of anything that comes from the given field.
+func Prints(ctx *sql.Context, e sql.Expression, field int) bool {
+	return transform.InspectExpr(ctx, e, func(_ *sql.Context, part sql.Expression) bool {
+		c, ok := part.(*call)
+		return ok && (c.name == "text" || c.name == "scaled text") && transform.InspectExpr(ctx, c, func(_ *sql.Context, leaf sql.Expression) bool {
+			read, ok := leaf.(*expression.GetField)
+			return ok && read.Index() == field
+		})
+	})
 }

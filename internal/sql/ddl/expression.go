@@ -110,11 +110,22 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 		}
 	}
 	for _, check := range t.Checks {
-		if _, err := sqltype.Bind(ctx, t, check.Expression); err != nil && old.Checks == nil {
+		bound, err := sqltype.Bind(ctx, t, check.Expression)
+		if err != nil && old.Checks == nil {
 			return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
+		}
+		for _, position := range check.Columns {
+			if column := t.Columns[position]; err == nil && old.Checks != nil && printsOtherwise(old.Columns[position].Type, column.Type) && sqlexpr.Prints(ctx, bound, position) {
+				return fault.NotSupported("giving more digits to '%s', which the CHECK constraint '%s' reads as text,", column.Name, check.Name)
+			}
 		}
 	}
 	return nil
+}
+
+// printsOtherwise reports whether a column's values have another text once it is widened. Stored rows are not judged again.
+func printsOtherwise(old, next schema.Type) bool {
+	return old.Scale != next.Scale || old.Kind == schema.Float && old.Bits != next.Bits
 }
 
 // backfill returns what the rows that exist will hold in a new column.
