@@ -61,7 +61,9 @@ func (p pairing) judge(c client, target, want, statement string, id int, err err
 	case err != nil:
 		assert.NotEqual(c.t, 1105, testcluster.ErrorCode(err), about)
 		assert.True(c.t, want == "" || want[0] == '!' || refused, about)
-	case !accepted && want != "!3144": // drivers send documents as bytes
+	case want == "!3144": // drivers send documents as bytes
+	case want == "!3140" && strings.HasPrefix(statement, "ALTER"): // a number may be a document's default
+	case !accepted:
 		assert.Equal(c.t, want, c.query(fmt.Sprintf("SELECT %s FROM b WHERE id = %d", p.reading(target), id)), about)
 	}
 }

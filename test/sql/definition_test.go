@@ -39,7 +39,7 @@ var sampleColumns = []sampleColumn{
 	{"TIME(2)", []string{"'-10:00:00.126'", "0"}, []string{"CONCAT($) <> '10:00:00.00'"}, []string{"'10:00'", "'11:00'"}},
 	{"YEAR", []string{"0", "'0'", "99"}, []string{"$ > 2000"}, []string{"1999", "2001"}},
 	{`ENUM('EU\\north','it''s','2','a,b')`, []string{"2", "'2'", `'EU\\north'`}, []string{"$ <> 'a,b'"}, []string{"1", "4"}},
-	{"JSON", []string{`('{"a": "\\""}')`, "(JSON_ARRAY(1))"}, []string{"$->>'$.a' <> 'x'", "JSON_TYPE($) = 'OBJECT'"}, []string{`'{"a": "x"}'`, `'{"a": 1}'`, "'[]'"}},
+	{"JSON", []string{`('{"a": "\\""}')`, "(JSON_ARRAY(1))", "(0)"}, []string{"$->>'$.a' <> 'x'", "JSON_TYPE($) = 'OBJECT'"}, []string{`'{"a": "x"}'`, `'{"a": 1}'`, "'[]'"}},
 }
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }

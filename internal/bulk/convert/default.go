@@ -31,14 +31,17 @@ func NewDefault(ctx *sql.Context, c schema.Column, zone *time.Location) (*Defaul
 // IsRandom reports whether the value may differ from row to row.
 func (d *Default) IsRandom() bool { return sqltype.IsRandom(d.expression) }
 
-// Strict works out the value, and refuses what INSERT would.
+// Strict works out the value, and refuses what INSERT would. But a JSON column takes a constant such as (0), which dumps may hold.
 func (d *Default) Strict(ctx *sql.Context) (codec.Value, error) {
+	if d.assigner.to.Kind == schema.JSON {
+		return d.Value(ctx)
+	}
 	return d.assigner.evaluate(ctx, d.expression, nil)
 }
 
 // Value is Strict, but a constant that an earlier release let into a definition keeps the value that it had there.
 func (d *Default) Value(ctx *sql.Context) (codec.Value, error) {
-	v, err := d.Strict(ctx)
+	v, err := d.assigner.evaluate(ctx, d.expression, nil)
 	if constant, ok := d.expression.(*expression.Literal); ok && err != nil && !d.assigner.to.Kind.HasDate() {
 		if lenient, err := sqltype.Convert(ctx, d.assigner.to, constant.Value()); err == nil {
 			return lenient, nil
