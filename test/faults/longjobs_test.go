@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/local"
 	"bulkhead/test/faults/netns"
 	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
@@ -117,13 +118,16 @@ func TestStatementOnANodeWithoutMetasStopsWaitingForItsJob(t *testing.T) {
 func TestImportOutlivesARollingRestartOf24Nodes(t *testing.T) {
 	t.Parallel()
 	const nodes, files = 24, 2400
-	c := whole(t, testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: nodes, Memory: "200MiB", Env: []string{"GOMAXPROCS=1"}}))
+	c := whole(t, testcluster.Start(t, testcluster.Options{
+		Nodes: nodes, Shards: nodes, Memory: "200MiB", Env: []string{"GOMAXPROCS=1"},
+		Arrange: func(m *local.Member) { m.Machine = m.Name }, // so that all work, however few processors there are
+	}))
 	order := asTheyJoined(c.Cluster)
 	db := c.dbOf(order[0])
 	execAll(t, db, createParcels, "SET GLOBAL bulk_rate_limit = 60000")
-	id := startNight(t, c.Cluster, db, files, 200*files/4) // each node then has some output
+	id := startNight(t, c.Cluster, db, files, 200*files/2) // each node then has some output
 	execAll(t, db, "SET GLOBAL bulk_rate_limit = 5000")
-	for _, name := range order {
+	for _, name := range order[1:] { // a takeover would learn of all losses at once
 		c.awaitHealth(t)
 		c.Stop(name)
 		c.Restart(name)
