@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -36,10 +37,18 @@ func (c *Cluster) Running(m *Member) (pid int, err error) {
 		return 0, err
 	}
 	defer file.Close()
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
-		return 0, err
-	}
-	if _, err := fmt.Fscan(file, &pid); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	err = poll(ctx, func() (bool, error) {
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return true, err
+		}
+		if _, err := fmt.Fscan(file, &pid); !errors.Is(err, io.EOF) {
+			return true, err
+		}
+		return false, nil // the pid is written just after the fork
+	})
+	if err != nil {
 		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
 	return pid, nil
@@ -190,30 +199,34 @@ const stopGrace = 10 * time.Second
 
 // Stop asks members to end, and kills those that don't.
 func (c *Cluster) Stop(members ...*Member) error {
-	if err := c.Signal(members, syscall.SIGTERM, syscall.SIGCONT); err != nil {
+	if err := c.end(members, stopGrace, syscall.SIGTERM, syscall.SIGCONT); !errors.Is(err, context.DeadlineExceeded) {
 		return err
-	}
-	if c.awaitExit(members, stopGrace) == nil {
-		return nil
 	}
 	return c.Kill(members...)
 }
 
 // Kill ends members as a crash would, and waits until they are gone.
 func (c *Cluster) Kill(members ...*Member) error {
-	if err := c.Signal(members, syscall.SIGKILL); err != nil {
-		return err
-	}
-	return c.awaitExit(members, time.Minute)
+	return c.end(members, time.Minute, syscall.SIGKILL)
 }
 
-func (c *Cluster) awaitExit(members []*Member, limit time.Duration) error {
+// end signals members, and waits for those processes to go. Another command may start new ones meanwhile.
+func (c *Cluster) end(members []*Member, limit time.Duration, signals ...syscall.Signal) (err error) {
+	signalled := map[*Member]int{}
+	for _, m := range members {
+		if signalled[m], err = c.Running(m); err != nil {
+			return err
+		}
+	}
+	if err := c.Signal(members, signals...); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	for _, m := range members {
 		err := poll(ctx, func() (bool, error) {
 			pid, err := c.Running(m)
-			return pid == 0 && (m.exited == nil || m.hasExited()), err
+			return (pid == 0 || pid != signalled[m]) && (m.exited == nil || m.hasExited()), err
 		})
 		if err != nil {
 			return fmt.Errorf("wait for %s to end: %w", m.Name, err)
