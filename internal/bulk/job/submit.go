@@ -100,7 +100,7 @@ func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, e
 
 func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (_ catalog.Job, err error) {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
-	job.User, job.Coordinator = job.Access.User, s.Node
+	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
 	if job.Spec, err = wire.Marshal(spec); err != nil {
 		return job, err
 	}

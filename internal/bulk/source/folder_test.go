@@ -154,6 +154,7 @@ func TestCredentialsInTheURLAreNotRepeated(t *testing.T) {
 	for _, url := range []string{
 		"s3://key:hunter2@bucket/a.csv", "s3://key:a/hunter2@bucket/a.csv", "s3://bucket/a.csv?secret-access-key=hunter2",
 		"s3://bucket/a?x=1&AWS_SESSION_TOKEN=hunter2", "https://host/a?s=hunter2",
+		"s3://bucket/a.csv;secret_key=hunter2", "s3://bucket/a.csv?AUTH=specified;AWS_SECRET_ACCESS_KEY=hunter2", "s3://bucket/a.csv#secret_key=hunter2",
 	} {
 		err := source.Check(url)
 		require.True(t, fault.Is(err, fault.BadInput), url)

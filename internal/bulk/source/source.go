@@ -76,7 +76,7 @@ func New(config Config) *Sources {
 	}
 }
 
-var credentialInURL = regexp.MustCompile(`(?i)^s3://([^/]*@|[^/]*:)|[?&][\w-]*(key|secret|token|signature|credential|password)[\w-]*=`)
+var credentialInURL = regexp.MustCompile(`(?i)^s3://([^/]*@|[^/]*:)|[?&;#][\w-]*(key|secret|token|signature|credential|password)[\w-]*=`)
 
 // Check refuses a pattern that can never be listed, or that holds a credential.
 // Call it before storing or logging a pattern: its errors don't repeat one.

@@ -19,6 +19,8 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/account"
+	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 	"bulkhead/internal/storage/health"
@@ -57,7 +59,8 @@ func (a *Admin) Parser(inner sql.Parser) sql.Parser {
 // Install gives the engine the cluster's settings and accounts, and keeps them current until ctx ends.
 func (a *Admin) Install(ctx context.Context, engine *sqle.Engine) error {
 	a.engine = engine
-	engine.Analyzer.Catalog.AuthHandler = authorizer{engine.Analyzer.Catalog.AuthHandler}
+	engine.Analyzer.Catalog.AuthHandler = authorizer{a}
+	engine.Analyzer.Catalog.DbProvider = visible{engine.Analyzer.Catalog.DbProvider.(*backend.Provider), authorizer{a}}
 	return errors.Join(a.installSettings(ctx), a.installAccounts(ctx))
 }
 
@@ -98,10 +101,10 @@ func (a *Admin) replace(stmt ast.Statement) ast.Statement {
 	if show, ok := stmt.(*ast.Show); ok && show.ShowIndexFilterOpt != nil {
 		return a.showIndexWhere(*show)
 	}
-	if insert, ok := stmt.(*ast.Insert); ok && len(insert.OnDup) > 0 {
-		insert.Auth.AuthType = upsert
+	if show, ok := stmt.(*ast.ShowGrants); ok {
+		return a.showGrants(show)
 	}
-	if changesAccounts(stmt) {
+	if account.IsChange(stmt) {
 		return statement.As(session.Defines, statement.Exec("account change", func(call *statement.Call) error { return a.changeAccounts(call, stmt) }))
 	}
 	return stmt

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -20,6 +21,8 @@ type DeleteJob struct {
 	admin *Admin
 	table statement.Name
 	where schema.Condition
+	// needs has DELETE, and SELECT if the condition reads a column.
+	needs []sql.PrivilegeType
 }
 
 // DeleteJob says why, if the statement cannot be a job. It does no I/O.
@@ -42,7 +45,16 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 		known.Table = from.As.String()
 	}
 	deletion.where, err = conditionOf(ctx, known, where, placeholders)
+	deletion.needs = []sql.PrivilegeType{sql.PrivilegeType_Delete}
+	if sqlexpr.Contains(where, isColumn) {
+		deletion.needs = append(deletion.needs, sql.PrivilegeType_Select)
+	}
 	return deletion, err
+}
+
+func isColumn(node ast.SQLNode) bool {
+	name, is := node.(*ast.ColName)
+	return is && name != nil && !sqlexpr.IsVariable(name)
 }
 
 // IsNeeded reports whether a sample shows far more rows than a transaction could delete. It uses no session.
@@ -54,7 +66,7 @@ func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
 // Statement runs the job, and gives its count.
 func (j *DeleteJob) Statement() ast.Statement {
 	return statement.Query("DELETE", types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
-		if err := call.Require(j.table, sql.PrivilegeType_Delete); err != nil {
+		if err := call.Require(j.table, j.needs...); err != nil {
 			return nil, err
 		}
 		t, err := call.Table(j.table)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -17,6 +18,8 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		stmt = statement.As(session.Defines, a.importInto(readImport(t)))
 	case t.take("SHOW"):
 		stmt = a.readShow(t)
+	case t.take("REVOKE"):
+		return a.readRevokeAll(t)
 	case t.take("CANCEL"):
 		t.need("IMPORT", "JOB")
 		stmt = a.cancelJob(t.number("a job id"))
@@ -46,6 +49,23 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		return statement.Fail(t.err), len(text)
 	}
 	return stmt, end
+}
+
+// readRevokeAll reads REVOKE ALL PRIVILEGES ON, which the engine's grammar has only without the word PRIVILEGES.
+func (a *Admin) readRevokeAll(t *tokens) (stmt ast.Statement, end int) {
+	start := "REVOKE ALL ON "
+	if t.take("IF") && t.take("EXISTS") {
+		start = "REVOKE IF EXISTS ALL ON "
+	}
+	if !t.take("ALL") || !t.take("PRIVILEGES") || t.kind != ast.ON {
+		return nil, 0
+	}
+	rest := t.source[t.position():]
+	stmt, end, err := ast.ParseOneWithOptions(context.Background(), start+rest, t.options)
+	if err != nil {
+		return statement.Fail(statement.SyntaxError("%v", err)), len(t.source)
+	}
+	return a.replace(stmt), min(t.position()+end-len(start), len(t.source))
 }
 
 func (a *Admin) readShow(t *tokens) ast.Statement {

@@ -73,7 +73,7 @@ func timeline(job catalog.Job) any {
 // job reads a job for its owner, or for a caller with the privilege over others' jobs.
 func (a *Admin) job(call *statement.Call, id uint64, overOthers sql.PrivilegeType) (catalog.Job, error) {
 	job, err := a.Catalog.Job(call, id)
-	if err == nil && job.User != call.User() {
+	if err == nil && !call.Caller().Owns(job) {
 		err = call.Require(cluster, overOthers)
 	}
 	return job, err
@@ -86,7 +86,7 @@ func (a *Admin) showJobs(wanted filter) ast.Statement {
 			return nil, err
 		}
 		if !call.Has(cluster, sql.PrivilegeType_Process) {
-			all = slices.DeleteFunc(all, func(job catalog.Job) bool { return job.User != call.User() })
+			all = slices.DeleteFunc(all, func(job catalog.Job) bool { return !call.Caller().Owns(job) })
 		}
 		return wanted.apply(call.Context, a.engine.Analyzer.Catalog, jobs.schema(), jobs.rows(all...))
 	})

@@ -2,55 +2,205 @@ package admin
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/account"
+	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
-// upsert is the privilege that INSERT ... ON DUPLICATE KEY UPDATE asks for. The parser asks only for INSERT.
-const upsert = "INSERT AND UPDATE"
+// cluster is what a global privilege is held on.
+var cluster statement.Name
 
-// authorizer closes the gaps in the engine's privilege checks.
-type authorizer struct{ sql.AuthorizationHandler }
+// caller is the session's account, as this node last read it.
+func (a *Admin) caller(ctx *sql.Context) *account.Caller {
+	client := ctx.Client()
+	return a.Accounts().Caller(account.Name{User: client.User, Host: client.Address}, session.Of(ctx).AccountID)
+}
 
-func (h authorizer) HandleAuth(ctx *sql.Context, state sql.AuthorizationQueryState, auth ast.AuthInformation) error {
-	if auth.AuthType == upsert {
-		auth.AuthType = ast.AuthType_UPDATE
-		if err := h.HandleAuth(ctx, state, auth); err != nil {
+// callerInView is caller, under grants no older than the statement's snapshot.
+func (a *Admin) callerInView(ctx *sql.Context) (*account.Caller, error) {
+	view, err := session.View(ctx)
+	if err == nil {
+		err = a.CatchUp(ctx, view)
+	}
+	caller := a.caller(ctx)
+	return caller, cmp.Or(err, caller.Error())
+}
+
+// authorizer answers the engine's questions about privileges. The engine's own answers match hosts as a login does.
+type authorizer struct{ *Admin }
+
+// asked has the privileges behind each of the parser's requests. Any other needs SUPER.
+var asked = map[string][]sql.PrivilegeType{
+	ast.AuthType_SHOW:               nil,
+	ast.AuthType_VISIBLE:            nil,
+	ast.AuthType_SELECT:             {sql.PrivilegeType_Select},
+	ast.AuthType_INSERT:             {sql.PrivilegeType_Insert},
+	ast.AuthType_UPDATE:             {sql.PrivilegeType_Update},
+	ast.AuthType_DELETE:             {sql.PrivilegeType_Delete},
+	ast.AuthType_REPLACE:            {sql.PrivilegeType_Insert, sql.PrivilegeType_Delete},
+	ast.AuthType_LOCK:               {sql.PrivilegeType_Select, sql.PrivilegeType_LockTables},
+	ast.AuthType_CALL:               nil, // there are no procedures
+	ast.AuthType_PROCESS:            {sql.PrivilegeType_Process},
+	ast.AuthType_RELOAD:             {sql.PrivilegeType_Reload},
+	ast.AuthType_REPLICATION_CLIENT: {sql.PrivilegeType_ReplicationClient},
+}
+
+func (h authorizer) NewQueryState(ctx *sql.Context) sql.AuthorizationQueryState {
+	caller := h.caller(ctx)
+	ctx.SetPrivilegeSet(caller.Privileges(), 1) // for information_schema
+	return caller
+}
+
+func (h authorizer) HandleAuth(ctx *sql.Context, _ sql.AuthorizationQueryState, auth ast.AuthInformation) error {
+	privileges, listed := asked[auth.AuthType]
+	switch {
+	case auth.AuthType == ast.AuthType_IGNORE:
+		return h.caller(ctx).Error()
+	case !listed:
+		return h.allowSuper(ctx)
+	case auth.TargetType == ast.AuthTargetType_Global:
+		return allow(h.caller(ctx), cluster, privileges...)
+	}
+	for _, on := range targets(auth) {
+		on.Database = cmp.Or(on.Database, ctx.GetCurrentDatabase())
+		if err := h.allowOn(ctx, on, privileges); err != nil {
 			return err
 		}
-		auth.AuthType = ast.AuthType_INSERT
 	}
-	if err := h.AuthorizationHandler.HandleAuth(ctx, state, auth); err != nil {
+	return h.caller(ctx).Error()
+}
+
+func targets(auth ast.AuthInformation) (all []statement.Name) {
+	switch names := auth.TargetNames; auth.TargetType {
+	case ast.AuthTargetType_DatabaseIdentifiers:
+		for _, name := range names {
+			all = append(all, statement.Name{Database: name})
+		}
+	case ast.AuthTargetType_SingleTableIdentifier, ast.AuthTargetType_MultipleTableIdentifiers, ast.AuthTargetType_TableColumn:
+		for ; len(names) >= 2; names = names[2:] {
+			all = append(all, statement.Name{Database: names[0], Table: names[1]})
+		}
+	}
+	return all
+}
+
+// allowSuper reads the accounts first, since KILL takes no snapshot.
+func (h authorizer) allowSuper(ctx *sql.Context) error {
+	if err := h.Refresh(ctx); err != nil {
 		return err
 	}
-	if auth.TargetType != ast.AuthTargetType_SingleTableIdentifier && auth.TargetType != ast.AuthTargetType_MultipleTableIdentifiers {
+	return allow(h.caller(ctx), cluster, sql.PrivilegeType_Super)
+}
+
+func (h authorizer) allowOn(ctx *sql.Context, on statement.Name, privileges []sql.PrivilegeType) error {
+	if on.Database == "" { // the lookup will say that none is selected
 		return nil
 	}
-	for names := auth.TargetNames; len(names) >= 2; names = names[2:] {
-		database := cmp.Or(names[0], ctx.GetCurrentDatabase())
-		switch {
-		case strings.EqualFold(database, "mysql") && isWrite(auth.AuthType):
-			// The engine would change only this node's copy.
-			return fault.New(fault.Denied, "Access denied: the tables of mysql are read-only; use ALTER USER, GRANT and the like").WithCode(1044)
-		case strings.EqualFold(database, "information_schema") && strings.EqualFold(names[1], "processlist"):
-			// It shows every session's statement, which may hold a password.
-			process := ast.AuthInformation{AuthType: ast.AuthType_PROCESS, TargetType: ast.AuthTargetType_Global}
-			if err := h.AuthorizationHandler.HandleAuth(ctx, state, process); err != nil {
-				return err
-			}
-		}
+	caller, err := h.callerInView(ctx)
+	switch {
+	case err != nil:
+		return err
+	case isSchema(on.Database) && strings.EqualFold(on.Table, "processlist"):
+		// It shows every session's statement, which may hold a password.
+		return allow(caller, cluster, sql.PrivilegeType_Process)
+	case isSchema(on.Database):
+		return nil
+	}
+	if err := cmp.Or(reveal(caller, on), allow(caller, on, privileges...)); err != nil {
+		return err
+	}
+	if isMySQL(on.Database) && slices.ContainsFunc(privileges, isWrite) {
+		return fault.New(fault.Denied, "Access denied: the tables of mysql are read-only; use ALTER USER, GRANT and the like").WithCode(1044)
 	}
 	return nil
 }
 
-func isWrite(authType string) bool {
-	return authType == ast.AuthType_INSERT || authType == ast.AuthType_UPDATE || authType == ast.AuthType_DELETE || authType == ast.AuthType_REPLACE
+func isSchema(database string) bool {
+	return strings.EqualFold(database, sql.InformationSchemaDatabaseName)
+}
+func isMySQL(database string) bool { return strings.EqualFold(database, "mysql") }
+
+func isWrite(privilege sql.PrivilegeType) bool {
+	return privilege == sql.PrivilegeType_Insert || privilege == sql.PrivilegeType_Update || privilege == sql.PrivilegeType_Delete
 }
 
-// cluster is what a global privilege is held on.
-var cluster statement.Name
+// allow is Require with the one number that the engine's statements give, 1142.
+func allow(caller *account.Caller, on statement.Name, privileges ...sql.PrivilegeType) error {
+	if err := caller.Require(on, privileges...); err != nil {
+		return cmp.Or[error](caller.Error(), fault.New(fault.Denied, "%v", err).WithCode(1142))
+	}
+	return nil
+}
+
+// reveal refuses a caller who may not know of a database or a table.
+func reveal(caller *account.Caller, on statement.Name) error {
+	switch {
+	case isSchema(on.Database):
+	case !caller.Sees(statement.Name{Database: on.Database}):
+		return sql.ErrDatabaseAccessDeniedForUser.New(caller.Name, on.Database)
+	case !caller.Sees(on):
+		return sql.ErrTableAccessDeniedForUser.New(caller.Name, on.Table)
+	}
+	return nil
+}
+
+func (h authorizer) HandleAuthNode(ctx *sql.Context, _ sql.AuthorizationQueryState, _ sql.AuthorizationCheckerNode) error {
+	return h.allowSuper(ctx)
+}
+
+func (h authorizer) CheckDatabase(ctx *sql.Context, _ sql.AuthorizationQueryState, database string) error {
+	return h.CheckTable(ctx, nil, database, "", "")
+}
+
+func (h authorizer) CheckSchema(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _ string) error {
+	return h.CheckTable(ctx, nil, database, "", "")
+}
+
+func (h authorizer) CheckTable(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _, table string) error {
+	return reveal(h.caller(ctx), statement.Name{Database: cmp.Or(database, ctx.GetCurrentDatabase()), Table: table})
+}
+
+// visible gives the engine the databases and tables that the caller sees, and mysql.
+type visible struct {
+	*backend.Provider
+	authorizer authorizer
+}
+
+func (v visible) Database(ctx *sql.Context, name string) (sql.Database, error) {
+	caller, err := v.authorizer.callerInView(ctx)
+	if err != nil {
+		return nil, err
+	} else if isMySQL(name) {
+		return v.authorizer.Accounts().Tables(), nil
+	} else if err := reveal(caller, statement.Name{Database: name}); err != nil {
+		return nil, err
+	}
+	database, err := v.Provider.Database(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return mysql_db.NewPrivilegedDatabase(nil, database, v.authorizer), nil
+}
+
+func (v visible) HasDatabase(ctx *sql.Context, name string) bool {
+	_, err := v.Database(ctx, name)
+	return err == nil
+}
+
+func (v visible) AllDatabases(ctx *sql.Context) (all []sql.Database) {
+	for _, database := range v.Provider.AllDatabases(ctx) {
+		if v.authorizer.CheckDatabase(ctx, nil, database.Name()) == nil {
+			all = append(all, mysql_db.NewPrivilegedDatabase(nil, database, v.authorizer))
+		}
+	}
+	return all
+}

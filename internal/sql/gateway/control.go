@@ -37,7 +37,7 @@ func kindOf(stmt Statement) (session.Kind, error) {
 		}
 		return session.Maintains, nil
 	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint, *sqlparser.UnlockTables,
-		*sqlparser.Explain, *sqlparser.ShowGrants, *sqlparser.ShowPrivileges, *sqlparser.Signal, *sqlparser.Call:
+		*sqlparser.Explain, *sqlparser.ShowPrivileges, *sqlparser.Signal, *sqlparser.Call:
 		return session.Joins, nil
 	case sqlparser.InjectedStatement:
 		return statement.KindOf(s), nil

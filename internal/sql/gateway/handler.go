@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/session"
 )
 
@@ -50,6 +51,7 @@ func (h *handler) startSession(c *mysql.Conn, database string) (*sql.Context, er
 	if err != nil {
 		return nil, err
 	}
+	session.Of(ctx).AccountID = account.ID(c.Conn.(*client).requested.account)
 	ctx.SetCurrentDatabase(database)
 	ctx.ProcessList.ConnectionReady(ctx.Session)
 	set := sql.CollationID(c.CharacterSet).CharacterSet()

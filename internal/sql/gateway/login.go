@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/account"
 )
 
 const (
@@ -53,10 +53,7 @@ func (g *Gateway) findAccount(peer *client, user string) *requestedAccount {
 	if err := g.admin.Refresh(ctx); err != nil {
 		return &requestedAccount{err: g.unlessStopping(toMySQL(err))}
 	}
-	accounts := g.engine.Analyzer.Catalog.MySQLDb
-	reader := accounts.Reader()
-	defer reader.Close()
-	return &requestedAccount{account: accounts.GetUser(reader, user, from.IP.String(), false)}
+	return &requestedAccount{account: g.admin.Accounts().Login(user, from.AddrPort().Addr())}
 }
 
 type loginMethod struct {
@@ -78,18 +75,18 @@ func (m loginMethod) HandleUser(c *mysql.Conn, user string) bool {
 		peer.awaitsChallenge = false
 		return false
 	}
-	account := peer.requested.account
-	return account == nil || admin.Credential(account.AuthString).CanChallenge(m.Name()) || m.Name() == mysql.CachingSha2Password && peer.encrypted
+	found := peer.requested.account
+	return found == nil || account.Credential(found.AuthString).CanChallenge(m.Name()) || m.Name() == mysql.CachingSha2Password && peer.encrypted
 }
 
 // authenticate admits a connection that has proved the password of the account that it asks for.
-func authenticate(c *mysql.Conn, user string, proves func(admin.Credential) bool) (mysql.Getter, error) {
+func authenticate(c *mysql.Conn, user string, proves func(account.Credential) bool) (mysql.Getter, error) {
 	a := c.Conn.(*client).requested
 	switch {
 	case a.err != nil:
 		return nil, a.err
 	case a.account == nil || a.account.Locked || a.account.SslType != "" && (a.account.SslType != "ANY" || !c.TLSEnabled()) ||
-		!proves(admin.Credential(a.account.AuthString)):
+		!proves(account.Credential(a.account.AuthString)):
 		return nil, mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%v'", user)
 	}
 	return sql.MysqlConnectionUser{User: a.account.User, Host: a.account.Host}, nil
@@ -97,19 +94,19 @@ func authenticate(c *mysql.Conn, user string, proves func(admin.Credential) bool
 
 // UserEntryWithHash is mysql_native_password.
 func (login) UserEntryWithHash(c *mysql.Conn, salt []byte, user string, answer []byte, _ net.Addr) (mysql.Getter, error) {
-	return authenticate(c, user, func(stored admin.Credential) bool { return stored.Answers(mysql.MysqlNativePassword, salt, answer) })
+	return authenticate(c, user, func(stored account.Credential) bool { return stored.Answers(mysql.MysqlNativePassword, salt, answer) })
 }
 
 // UserEntryWithCacheHash is the short exchange of caching_sha2_password.
 func (login) UserEntryWithCacheHash(c *mysql.Conn, salt []byte, user string, answer []byte, _ net.Addr) (mysql.Getter, mysql.CacheState, error) {
-	if a := c.Conn.(*client).requested.account; a != nil && !admin.Credential(a.AuthString).CanChallenge(mysql.CachingSha2Password) {
+	if a := c.Conn.(*client).requested.account; a != nil && !account.Credential(a.AuthString).CanChallenge(mysql.CachingSha2Password) {
 		return nil, mysql.AuthNeedMoreData, nil
 	}
-	admitted, err := authenticate(c, user, func(stored admin.Credential) bool { return stored.Answers(mysql.CachingSha2Password, salt, answer) })
+	admitted, err := authenticate(c, user, func(stored account.Credential) bool { return stored.Answers(mysql.CachingSha2Password, salt, answer) })
 	return admitted, mysql.AuthAccepted, err
 }
 
 // UserEntryWithPassword is its long one, over TLS.
 func (login) UserEntryWithPassword(c *mysql.Conn, user, password string, _ net.Addr) (mysql.Getter, error) {
-	return authenticate(c, user, func(stored admin.Credential) bool { return stored.Matches(password) })
+	return authenticate(c, user, func(stored account.Credential) bool { return stored.Matches(password) })
 }

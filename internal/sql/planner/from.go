@@ -38,6 +38,8 @@ type source struct {
 	node  sql.Node
 	// reference is set if it is a table of a database.
 	reference *ast.AliasedTableExpr
+	// isRead is set once an expression reads one of its columns.
+	isRead bool
 }
 
 // slots has one for each column, or -1 if nothing reads it.
@@ -260,7 +262,7 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 
 // table has the engine find a table, and check the user's privileges on it.
 func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
-	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: checked(e.Auth, ast.AuthType_SELECT), Expr: name, AsOf: e.AsOf})
+	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: b.toOpen(e, name), Expr: name, AsOf: e.AsOf})
 	t.reference, t.database = e, cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
 	b.read = append(b.read, t)
 	if resolved, ok := t.node.(*plan.ResolvedTable); ok {

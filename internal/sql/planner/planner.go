@@ -41,7 +41,7 @@ func Plans(stmt ast.Statement) bool {
 		return Plans(s.Statement)
 	case *ast.Insert:
 		_, selects := s.Rows.(ast.SelectStatement)
-		return selects || s.With != nil || hasSubquery(s) || sqlexpr.Contains(s, namesDefault)
+		return selects || s.With != nil || len(s.OnDup) > 0 || hasSubquery(s) || sqlexpr.Contains(s, namesDefault)
 	case *ast.Set:
 		return hasSubquery(s)
 	default:
@@ -82,6 +82,8 @@ type binder struct {
 	read []*source
 	// ignore is set for a write with IGNORE.
 	ignore bool
+	// changeable are the tables that an UPDATE or DELETE lists.
+	changeable []*ast.AliasedTableExpr
 	// root is the plan of the statement's own rows.
 	root executor.Operator
 }

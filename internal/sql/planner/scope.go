@@ -36,11 +36,18 @@ const (
 	windowed
 )
 
-// field returns the expression that reads a column, and gives the column a slot.
-func (b *binder) field(c *column) sql.Expression {
+func (b *binder) giveSlot(c *column) {
 	if c.slot < 0 {
 		c.slot, b.columns = len(b.columns), append(b.columns, c)
 		*b.width = len(b.columns)
+	}
+}
+
+// field returns the expression that reads a column, and gives the column a slot.
+func (b *binder) field(c *column) sql.Expression {
+	b.giveSlot(c)
+	if c.source != nil {
+		c.source.isRead = true
 	}
 	if c.origin != nil && (types.IsText(c.Type) || c.Type == types.Float64) {
 		return sqlexpr.Like(b.ctx, c.getField(), c.origin)

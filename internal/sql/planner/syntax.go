@@ -9,14 +9,6 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 )
 
-// checked restores a table's privilege check. The parser drops it if the table or its database shares a name with a common table.
-func checked(auth ast.AuthInformation, privilege string) ast.AuthInformation {
-	if auth.AuthType == ast.AuthType_IGNORE {
-		auth.AuthType = privilege
-	}
-	return auth
-}
-
 var substitute, built = sqlexpr.Substitute, sqlexpr.Built
 
 // scalar builds a tree that names no column.

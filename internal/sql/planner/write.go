@@ -49,11 +49,11 @@ func reveal(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIde
 }
 
 // stored lists the relation's tables that are in databases, without the joins between them.
-func stored(r *relation, privilege string) (tables ast.TableExprs) {
+func stored(r *relation) (tables ast.TableExprs) {
 	for _, t := range r.tables {
 		if t.reference != nil {
 			reference := *t.reference
-			reference.Auth = checked(reference.Auth, privilege)
+			reference.Auth = ast.AuthInformation{AuthType: ast.AuthType_IGNORE} // authorize checks it
 			tables = append(tables, &reference)
 		}
 	}
@@ -85,7 +85,7 @@ func (b *binder) found(q *query, s *scope, values []sql.Expression, order ast.Or
 
 // keep adds a column to a query's result, as it is.
 func (b *binder) keep(q *query, c *column) {
-	b.field(c)
+	b.giveSlot(c)
 	field := c.getField()
 	q.outputs = append(q.outputs, &output{raw: field, value: field, field: field, slot: c.slot, carried: true})
 }
@@ -122,19 +122,23 @@ func (b *binder) over(slots []int, list ast.AssignmentExprs, values []sql.Expres
 
 func (b *binder) update(e *ast.Update) sql.Node {
 	b.ignore = e.Ignore != ""
+	b.mayChange(e.TableExprs...)
 	q, s := b.open(b.with(&scope{}, e.With), e.TableExprs, e.Where)
 	values := b.assignments(s, e.Exprs)
 	b.checkAssigned(s, e.Exprs, values)
 	rows := b.found(q, s, values, e.OrderBy, e.Limit)
-	bare := &ast.Update{Ignore: e.Ignore, TableExprs: stored(q.from, ast.AuthType_UPDATE), Exprs: b.over(rows.slots, e.Exprs, values)}
+	bare := &ast.Update{Ignore: e.Ignore, TableExprs: stored(q.from), Exprs: b.over(rows.slots, e.Exprs, values)}
+	var changed []*source
 	for _, assignment := range bare.Exprs {
 		c := s.column(assignment.Name)
 		if c == nil {
 			refuse(mysql.ERBadFieldError, "Unknown column '%s' in 'field list'", assignment.Name.Name)
 		}
 		checkWritable(c.source, q.from)
+		changed = append(changed, c.source)
 		assignment.Name = &ast.ColName{Qualifier: ast.TableName{Name: ast.NewTableIdent(c.source.name)}, Name: assignment.Name.Name}
 	}
+	b.authorize(q.from.tables, changed, ast.AuthType_UPDATE)
 	node, _, err := transform.Node(b.ctx, b.enginePlan(bare), func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch n := node.(type) {
 		case *plan.UpdateSource:
@@ -156,23 +160,28 @@ func checkWritable(t *source, among *relation) {
 }
 
 func (b *binder) delete(e *ast.Delete) sql.Node {
+	b.mayChange(e.TableExprs...)
 	q, s := b.open(b.with(&scope{}, e.With), e.TableExprs, e.Where)
 	// Without a WHERE, the engine tries to make a TRUNCATE of it, and looks for the table in the current database.
-	bare := &ast.Delete{TableExprs: stored(q.from, ast.AuthType_DELETE), Where: ast.NewWhere(ast.WhereStr, ast.BoolVal(true))}
+	bare := &ast.Delete{TableExprs: stored(q.from), Where: ast.NewWhere(ast.WhereStr, ast.BoolVal(true))}
+	var changed []*source
 	for _, name := range e.Targets {
 		tables := s.table(name)
 		if len(tables) == 0 {
 			refuse(mysql.ERUnknownTable, "Unknown table '%s' in MULTI DELETE", name.Name)
 		}
 		checkWritable(tables[0], q.from)
+		changed = append(changed, tables...)
 		bare.Targets = append(bare.Targets, ast.TableName{Name: ast.NewTableIdent(strings.ToLower(tables[0].name))})
 	}
 	if len(e.Targets) == 0 && len(q.from.tables) > 1 || len(q.from.tables) == 0 {
 		fail(sql.ErrSyntaxError.New("a DELETE must name one table, or those of a join that it deletes from"))
 	} else if len(e.Targets) == 0 {
 		checkWritable(q.from.tables[0], q.from)
+		changed = q.from.tables
 	}
 	rows := b.found(q, s, nil, e.OrderBy, e.Limit)
+	b.authorize(q.from.tables, changed, ast.AuthType_DELETE)
 	node := b.enginePlan(bare)
 	return must(node.WithChildren(b.ctx, b.standIn(rows, node.Children()[0])))
 }
@@ -197,8 +206,8 @@ func (b *binder) set(e *ast.Set) sql.Node {
 func (b *binder) insert(e *ast.Insert) sql.Node {
 	b.ignore = e.Ignore != ""
 	bare, outside := *e, b.with(&scope{}, e.With)
-	if bare.With, bare.Auth = nil, checked(e.Auth, ast.AuthType_INSERT); e.Action == ast.ReplaceStr {
-		bare.Auth = checked(e.Auth, ast.AuthType_REPLACE)
+	if bare.With, bare.Auth = nil, asking(ast.AuthType_INSERT, e.Table); e.Action == ast.ReplaceStr {
+		bare.Auth = asking(ast.AuthType_REPLACE, e.Table)
 	}
 	if listed, ok := e.Rows.(*ast.AliasedValues); ok {
 		rows := *listed
@@ -228,7 +237,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 }
 
 func targetOf(e *ast.Insert) ast.TableExprs {
-	return ast.TableExprs{&ast.AliasedTableExpr{Auth: e.Auth, Expr: e.Table}}
+	return ast.TableExprs{&ast.AliasedTableExpr{Auth: asking(ast.AuthType_VISIBLE, e.Table), Expr: e.Table}}
 }
 
 // onDuplicate binds ON DUPLICATE KEY UPDATE, over the existing row followed by the new one and that of the SELECT, if there is one.
@@ -239,10 +248,10 @@ func (b *binder) onDuplicate(outside *scope, e *ast.Insert, selected *query) ast
 	}
 	target := targetOf(e)
 	_, s := b.open(&scope{}, target, nil)
-	inserted := b.from(s, target).tables[0]
+	existing, inserted := s.tables, b.from(s, target).tables[0]
 	var slots []int
 	for _, c := range slices.Concat(s.columns, inserted.columns) {
-		b.field(c)
+		b.giveSlot(c)
 		slots = append(slots, c.slot)
 	}
 	if listed, ok := e.Rows.(*ast.AliasedValues); ok && !listed.As.IsEmpty() {
@@ -252,6 +261,7 @@ func (b *binder) onDuplicate(outside *scope, e *ast.Insert, selected *query) ast
 	}
 	s.common, s.inserted = outside.common, inserted.columns
 	values := b.assignments(s, ast.AssignmentExprs(e.OnDup))
+	b.authorize(existing, existing, ast.AuthType_UPDATE)
 	if selected != nil {
 		for _, slot := range distinct(executor.Slots(values...)) {
 			if !slices.Contains(slots, slot) {

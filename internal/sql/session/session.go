@@ -24,6 +24,8 @@ import (
 // Session is the state of one connection.
 type Session struct {
 	*sql.BaseSession
+	// AccountID tells the account that logged in from a later one of its name.
+	AccountID string
 	// InsertFailed spares a run of duplicates its blind tries, each of which would waste two rounds of the log.
 	InsertFailed bool
 	Prepared     PreparedSet

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -18,20 +17,8 @@ import (
 // Call is one run of a statement.
 type Call struct {
 	*sql.Context
-	accounts *mysql_db.MySQLDb
+	accounts sql.AuthorizationHandler
 	required []catalog.Privilege
-}
-
-func newCall(ctx *sql.Context, databases sql.DatabaseProvider) (*Call, error) {
-	db, err := databases.Database(ctx, "mysql")
-	if err != nil {
-		return nil, err
-	}
-	accounts, ok := db.(*mysql_db.MySQLDb)
-	if !ok {
-		return nil, fault.New(fault.Denied, "the accounts cannot be read")
-	}
-	return &Call{Context: ctx, accounts: accounts}, nil
 }
 
 // Name is a table's full name. With no Table it is a database, and with neither the whole cluster.
@@ -45,9 +32,6 @@ func (c *Call) Qualify(name ast.TableName) (Name, error) {
 	}
 	return Name{Database: database, Table: name.Name.String()}, nil
 }
-
-// User is the name that the caller logged in with.
-func (c *Call) User() string { return c.Client().User }
 
 // Killed tells, once the statement has been interrupted, that the cause is not a client that has left.
 func (c *Call) Killed() bool { return !server.ErrConnectionWasClosed.Is(context.Cause(c)) }

@@ -16,6 +16,11 @@ import (
 // Query makes a statement that returns rows. A prepared one runs many times.
 // run must check the caller's privileges itself.
 func Query(name string, columns sql.Schema, run func(*Call) ([]sql.Row, error)) ast.Statement {
+	return HeadedQuery(name, func(*sql.Context) sql.Schema { return columns }, run)
+}
+
+// HeadedQuery is Query for a statement whose columns depend on the session.
+func HeadedQuery(name string, columns func(*sql.Context) sql.Schema, run func(*Call) ([]sql.Row, error)) ast.Statement {
 	return ast.InjectedStatement{
 		Auth:      ast.AuthInformation{AuthType: ast.AuthType_IGNORE},
 		Statement: node{name: name, columns: columns, run: run},
@@ -47,7 +52,7 @@ func Fail(err error) ast.Statement { return Exec("refusal", func(*Call) error { 
 type node struct {
 	name      string
 	kind      session.Kind
-	columns   sql.Schema
+	columns   func(*sql.Context) sql.Schema
 	run       func(*Call) ([]sql.Row, error)
 	databases sql.DatabaseProvider
 }
@@ -62,7 +67,7 @@ func (n node) WithResolvedChildren(context.Context, []any) (any, error) { return
 func (n *node) Resolved() bool                                           { return true }
 func (n *node) IsReadOnly() bool                                         { return false }
 func (n *node) String() string                                           { return n.name }
-func (n *node) Schema(*sql.Context) sql.Schema                           { return n.columns }
+func (n *node) Schema(ctx *sql.Context) sql.Schema                       { return n.columns(ctx) }
 func (n *node) Children() []sql.Node                                     { return nil }
 func (n *node) WithChildren(*sql.Context, ...sql.Node) (sql.Node, error) { return n, nil }
 func (n *node) DatabaseProvider() sql.DatabaseProvider                   { return n.databases }
@@ -74,11 +79,7 @@ func (n *node) WithDatabaseProvider(databases sql.DatabaseProvider) (sql.Node, e
 }
 
 func (n *node) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
-	call, err := newCall(ctx, n.databases)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := n.run(call)
+	rows, err := n.run(&Call{Context: ctx, accounts: n.databases.(sql.Catalog).AuthorizationHandler()})
 	if err != nil {
 		return nil, err
 	}

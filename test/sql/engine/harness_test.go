@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/enginetest/queries"
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,9 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/gateway"
+	"bulkhead/internal/sql/session"
 )
 
 // harness runs go-mysql-server's suites through a gateway.
@@ -28,6 +31,8 @@ type harness struct {
 	gateway *gateway.Gateway
 	scripts [][]setup.SetupScript
 	session sql.Session
+	// accountID is that of root@localhost, as whom the suites run.
+	accountID string
 }
 
 var (
@@ -38,7 +43,19 @@ var (
 
 func newHarness(t *testing.T) *harness {
 	g, _ := startNode(t)
-	return &harness{gateway: g, scripts: [][]setup.SetupScript{setup.MydbData}}
+	h := &harness{gateway: g, scripts: [][]setup.SetupScript{setup.MydbData}, session: g.NewSession(enginetest.NewBaseSession())}
+	h.session.SetClient(sql.Client{User: "root", Address: "%"})
+	var rows []sql.Row
+	for _, query := range []string{
+		"CREATE USER root@localhost", "GRANT ALL ON *.* TO root@localhost", "SELECT User_attributes FROM mysql.user WHERE host = 'localhost'",
+	} {
+		_, iter, _, err := engine{g.Engine(), g}.Query(h.NewContext(), query)
+		require.NoError(t, err)
+		rows, err = sql.RowIterToRows(h.NewContext(), iter)
+		require.NoError(t, err)
+	}
+	h.accountID = account.ID(&mysql_db.User{Attributes: new(rows[0][0].(string))})
+	return h
 }
 
 func (h *harness) Setup(scripts ...[]setup.SetupScript) { h.scripts = scripts }
@@ -53,6 +70,7 @@ func (h *harness) NewContext() *sql.Context {
 // Bulkhead refuses by name is passed over: the queries that use it are left out.
 func (h *harness) NewEngine(t *testing.T) (enginetest.QueryEngine, error) {
 	h.session = h.gateway.NewSession(enginetest.NewBaseSession())
+	h.session.(*session.Session).AccountID = h.accountID
 	e := engine{h.gateway.Engine(), h.gateway}
 	run := func(query string) ([]sql.Row, error) {
 		_, rows, _, err := e.Query(h.NewContext(), query)

@@ -38,6 +38,8 @@ type Job struct {
 	Database, TableName string
 	Table               schema.TableID
 	User, Label, Source string
+	// Host and AccountID tell the User from namesakes. A job of 0.4 or before has neither.
+	Host, AccountID string `cbor:",omitempty"`
 	// Access is checked again at the claim. It goes when the job is settled.
 	Access Access
 	// Fingerprint sums up the source and options. A label's later submissions must match it.

@@ -47,7 +47,8 @@ type Users struct {
 
 // Access is who sent a statement, and the privileges that it was found to need.
 type Access struct {
-	User, Address string
+	User, Address string // of the account, whose host may be a pattern
+	AccountID     string `cbor:",omitempty"`
 	Privileges    []Privilege
 }
 

@@ -1,15 +1,21 @@
-package admin
+package account
 
 import (
+	"cmp"
 	"crypto/sha1" //nolint:gosec // mysql_native_password is defined by it
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
 )
 
 // Credential is an account's authentication_string. It is one of:
@@ -76,22 +82,24 @@ func (c Credential) Matches(password string) bool {
 	return err == nil && subtle.ConstantTimeCompare(hash, []byte(c)) == 1
 }
 
-// useDefaultCredential hashes the passwords of a statement that names no plugin. The engine's default is one that MySQL 9's client lacks.
-func useDefaultCredential(stmt ast.Statement) {
-	hash := func(given *ast.Authentication) *ast.Authentication {
-		if given == nil {
-			given = new(ast.Authentication)
-		} else if given.Plugin != "" || given.Identity != "" || given.RandomPassword {
-			return given
-		}
-		return &ast.Authentication{Plugin: string(mysql.CachingSha2Password), Identity: string(newCredential(given.Password))}
+// setPassword gives an account the credential that a statement asks for. The default is not
+// the engine's, mysql_native_password, which MySQL 9's client lacks.
+func setPassword(user *mysql_db.User, given *ast.Authentication) (err error) {
+	given = cmp.Or(given, new(ast.Authentication))
+	user.Plugin, user.Identity, user.PasswordLastChanged = given.Plugin, given.Identity, time.Now().UTC()
+	switch method := mysql.AuthMethodDescription(given.Plugin); {
+	case given.RandomPassword:
+		return fault.NotSupported("RANDOM PASSWORD")
+	case method == "":
+		user.Plugin, user.AuthString = string(mysql.CachingSha2Password), string(newCredential(given.Password))
+	case method != mysql.MysqlNativePassword && method != mysql.CachingSha2Password:
+		return refusal(erPluginNotLoaded, "Plugin '%s' is not loaded", method)
+	case given.Password == "":
+		user.AuthString = given.Identity
+	case method == mysql.MysqlNativePassword:
+		user.AuthString = fmt.Sprintf("*%X", nativeHash(given.Password))
+	default:
+		user.AuthString, err = plan.NewCachingSha2PasswordAuthentication(given.Password).AuthString()
 	}
-	switch stmt := stmt.(type) {
-	case *ast.CreateUser:
-		for i := range stmt.Users {
-			stmt.Users[i].Auth1 = hash(stmt.Users[i].Auth1)
-		}
-	case *ast.DDL:
-		stmt.Authentication = hash(stmt.Authentication)
-	}
+	return err
 }

@@ -1,0 +1,56 @@
+package planner
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// The parser's marks on a statement's tables are not trusted: it asks for UPDATE on all that an UPDATE
+// names, derived tables' too, and for nothing on a table that shares a name with a common table.
+
+func asking(privilege string, table ast.TableName) ast.AuthInformation {
+	names := []string{table.DbQualifier.String(), table.Name.String()}
+	return ast.AuthInformation{AuthType: privilege, TargetType: ast.AuthTargetType_SingleTableIdentifier, TargetNames: names}
+}
+
+// toOpen is what it takes to bind a table: SELECT, unless a write may turn out only to change it.
+func (b *binder) toOpen(e *ast.AliasedTableExpr, name ast.TableName) ast.AuthInformation {
+	if e.Auth.AuthType == ast.AuthType_VISIBLE || slices.Contains(b.changeable, e) {
+		return asking(ast.AuthType_VISIBLE, name)
+	}
+	return asking(ast.AuthType_SELECT, name)
+}
+
+// mayChange notes the tables of an UPDATE or DELETE, whose privileges authorize must then check.
+func (b *binder) mayChange(tables ...ast.TableExpr) {
+	for _, table := range tables {
+		switch e := table.(type) {
+		case *ast.AliasedTableExpr:
+			b.changeable = append(b.changeable, e)
+		case *ast.ParenTableExpr:
+			b.mayChange(e.Exprs...)
+		case *ast.JoinTableExpr:
+			b.mayChange(e.LeftExpr, e.RightExpr)
+		}
+	}
+}
+
+// authorize requires a write's privilege on the tables that it changes, and SELECT on the others and on those whose columns it reads.
+func (b *binder) authorize(tables, changed []*source, privilege string) {
+	for _, t := range tables {
+		if t.reference == nil {
+			continue
+		}
+		require := func(privilege string) {
+			fail(b.Engine.Analyzer.Catalog.AuthHandler.HandleAuth(b.ctx, nil, asking(privilege, t.reference.Expr.(ast.TableName))))
+		}
+		isChanged := slices.Contains(changed, t)
+		if isChanged {
+			require(privilege)
+		}
+		if !isChanged || t.isRead {
+			require(ast.AuthType_SELECT)
+		}
+	}
+}
