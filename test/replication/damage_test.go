@@ -94,8 +94,15 @@ func (c *cluster) awaitProblem(via int, text string) {
 // untilMet repeats a job while it has not read node 1's damage, since the scheduler may give all shards to the other replicas.
 func untilMet(job func(c *cluster, try int)) func(*cluster) {
 	return func(c *cluster) {
-		for try := 0; try < 8 && !strings.Contains(c.Log("node-1"), "a file of the store is damaged"); try++ {
+		for try := range 8 {
 			job(c, try)
+			// A job that one shard has failed answers while others still read, and the node may restart after that.
+			for range 250 {
+				if strings.Contains(c.Log("node-1"), "a file of the store is damaged") {
+					return
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
 		}
 	}
 }
