@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/app/local"
 	"bulkhead/test/testcluster"
 )
 
@@ -45,12 +46,14 @@ type workload struct {
 	refused atomic.Int64
 }
 
-func start(t testing.TB, mebibytes int) *workload {
-	c := testcluster.Start(t, testcluster.Options{Nodes: *nodes, Shards: 48, Memory: fmt.Sprint(mebibytes, "MiB"), Binary: *binary})
+func start(t testing.TB, mebibytes int) *workload { return startWith(t, mebibytes, *nodes, 48) }
+
+func startWith(t testing.TB, mebibytes, nodes, shards int) *workload {
+	c := testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: shards, Memory: fmt.Sprint(mebibytes, "MiB"), Binary: *binary})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	w := &workload{TB: t, Cluster: c, ctx: ctx}
-	for node := range *nodes {
+	for node := range nodes {
 		w.dbs = append(w.dbs, c.DB(node+1))
 	}
 	w.do("CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL, s LONGBLOB, u LONGBLOB)")
@@ -60,13 +63,17 @@ func start(t testing.TB, mebibytes int) *workload {
 // peak is the most that any node has had resident, in MiB.
 func (w *workload) peak() (peak float64) {
 	for _, node := range w.Local.Nodes() {
-		process, err := procfs.NewProc(node.PID)
-		require.NoError(w, err)
-		status, err := process.NewStatus()
-		require.NoError(w, err)
-		peak = max(peak, float64(status.VmHWM)/mebibyte)
+		peak = max(peak, w.peakOf(node))
 	}
 	return peak
+}
+
+func (w *workload) peakOf(node *local.Member) float64 {
+	process, err := procfs.NewProc(node.PID)
+	require.NoError(w, err)
+	status, err := process.NewStatus()
+	require.NoError(w, err)
+	return float64(status.VmHWM) / mebibyte
 }
 
 func (w *workload) do(statement string, args ...any) {

@@ -146,6 +146,7 @@ func TestForUpdateProtectsWhatItRead(t *testing.T) {
 		{"SELECT * FROM a x JOIN a y ON y.id = x.id + 1 WHERE x.id = 2 FOR UPDATE", "UPDATE a SET u = 30 WHERE id = 3", true},
 		{"SELECT (SELECT v FROM a WHERE id = 3 FOR UPDATE)", "UPDATE a SET u = 31 WHERE id = 3", true},
 		{"WITH w AS (SELECT v FROM a WHERE id = 3 FOR UPDATE) SELECT * FROM w", "UPDATE a SET u = 32 WHERE id = 3", true},
+		{"WITH w AS (SELECT v FROM a WHERE id = 3 FOR UPDATE) SELECT * FROM w UNION ALL SELECT 1", "UPDATE a SET u = 39 WHERE id = 3", true},
 		{"SELECT * FROM a WHERE id = 8 FOR UPDATE", "INSERT INTO a VALUES (8, 8, 8)", true},
 		{"SELECT * FROM a WHERE u = 9 FOR UPDATE", "INSERT INTO a VALUES (9, 9, 9)", true},
 	} {

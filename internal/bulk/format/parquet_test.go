@@ -138,6 +138,18 @@ func TestParquetBoundsThePagesOfAllColumnsTogether(t *testing.T) {
 	require.EqualValues(t, 1<<10, rows.rows)
 }
 
+func TestParquetBoundsTheNestedValuesOfARowTogether(t *testing.T) {
+	type lists struct {
+		A []string `parquet:"a,dict"`
+		B []string `parquet:"b,dict"`
+	}
+	tenMegabytes := slices.Repeat([]string{strings.Repeat("x", 1000)}, 10_000)
+	in := input{name: "in.parquet", content: parquetFile(t, []lists{{tenMegabytes, tenMegabytes}}), columns: "a b"}
+	reader, pieces := in.open(t, t.TempDir())
+	_, err := reader.Read(t.Context(), pieces, new(counter))
+	require.ErrorContains(t, err, "the row takes more than 16 MiB as JSON")
+}
+
 func TestParquetChecksTheCountOfSuffixes(t *testing.T) {
 	type shared struct {
 		Note string `parquet:"note,delta"`

@@ -186,6 +186,24 @@ func TestLeasesTakeTurns(t *testing.T) {
 	require.NoError(t, <-done)
 }
 
+// Its pages stay in memory, so it must not make way for the next.
+func TestAFullLeaseIsKeptThoughOthersWait(t *testing.T) {
+	s := source.New(source.Config{Memory: 400})
+	first, second := s.NewLease(), s.NewLease()
+	require.NoError(t, first.Grow(t.Context(), 1000))
+	done := make(chan error, 1)
+	go func() { done <- second.Grow(t.Context(), 1) }()
+	for range 20 {
+		time.Sleep(5 * time.Millisecond)
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		require.NoError(t, first.Grow(brief, 10))
+		cancel()
+	}
+	require.Empty(t, done)
+	first.Release()
+	require.NoError(t, <-done)
+}
+
 func TestListingPastTheMemoryIsRefused(t *testing.T) {
 	root := t.TempDir()
 	for i := range 3000 {

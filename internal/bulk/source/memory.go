@@ -42,7 +42,7 @@ func (l *Lease) Grow(ctx context.Context, n int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	want := min(l.held+n, l.Limit())
-	if l.sources.shared.TryAcquire(want - l.held) {
+	if want == l.held || l.sources.shared.TryAcquire(want-l.held) { // which fails behind a waiter, even for nothing
 		l.held = want
 		return nil
 	}

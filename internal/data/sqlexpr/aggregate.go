@@ -27,7 +27,12 @@ func Addend(ctx *sql.Context, e sql.Expression) sql.Expression {
 type collector interface {
 	add(ctx *sql.Context, values []any) error
 	result(ctx *sql.Context) (any, error)
+	// Size is about how much memory it holds.
+	Size() int
 }
+
+// cellBytes is about what a kept value takes beside its text.
+const cellBytes = 48
 
 // collection is an aggregate whose result holds all the rows' values. The engine's function keeps its identity and window.
 type collection struct {
@@ -156,6 +161,8 @@ func (c *jsonCollector) add(ctx *sql.Context, values []any) error {
 	return err
 }
 
+func (c *jsonCollector) Size() int { return c.size + cellBytes*(len(c.cells)+len(c.members)) }
+
 func (c *jsonCollector) result(*sql.Context) (any, error) {
 	if c.cells != nil {
 		return types.JSONDocument{Val: c.cells}, nil
@@ -232,7 +239,9 @@ type concatenation struct {
 	separator string
 	seen      map[string]bool
 	parts     []part
-	size      int
+	size      int // of the parts' text, with separators
+	// partBytes and seenBytes are the memory that those take.
+	partBytes, seenBytes int
 }
 
 type part struct {
@@ -240,9 +249,23 @@ type part struct {
 	keys []any
 }
 
+func (c *concatenation) Size() int { return c.partBytes + c.seenBytes }
+
+func (c *concatenation) keep(p part) {
+	c.parts, c.size = append(c.parts, p), c.size+len(p.text)+len(c.separator)
+	c.partBytes += cellBytes + len(p.text)
+	for _, key := range p.keys {
+		bytes, _ := key.([]byte)
+		c.partBytes += cellBytes + sizeOf(key) + len(bytes)
+	}
+}
+
+// full reports whether a further part would be cut off whole.
+func (c *concatenation) full() bool { return c.size-len(c.separator) > c.limit }
+
 func (c *concatenation) add(ctx *sql.Context, values []any) error {
 	c.separator, values = fmt.Sprint(values[1]), values[2:]
-	if slices.ContainsFunc(values[:c.count], func(value any) bool { return value == nil }) || c.size > c.limit+len(c.separator) && len(c.order) == 0 {
+	if slices.ContainsFunc(values[:c.count], func(value any) bool { return value == nil }) || c.full() && len(c.order) == 0 {
 		return nil
 	}
 	var text, identity string
@@ -258,16 +281,20 @@ func (c *concatenation) add(ctx *sql.Context, values []any) error {
 		if c.seen[identity] {
 			return nil
 		}
-		c.seen[identity] = true
+		c.seen[identity], c.seenBytes = true, c.seenBytes+cellBytes+len(identity)
 	}
-	c.parts, c.size = append(c.parts, part{text, values[c.count:]}), c.size+len(text)+len(c.separator)
-	return nil
+	if c.keep(part{text, slices.Clone(values[c.count:])}); c.size/2 <= c.limit {
+		return nil
+	}
+	err := c.sort(ctx)
+	sorted := c.parts
+	for c.parts, c.size, c.partBytes = nil, 0, 0; len(sorted) > 0 && !c.full(); sorted = sorted[1:] {
+		c.keep(sorted[0])
+	}
+	return err
 }
 
-func (c *concatenation) result(ctx *sql.Context) (_ any, err error) {
-	if len(c.parts) == 0 {
-		return nil, nil
-	}
+func (c *concatenation) sort(ctx *sql.Context) (err error) {
 	slices.SortStableFunc(c.parts, func(a, b part) (side int) {
 		for i := 0; side == 0 && err == nil && i < len(c.order); i++ {
 			if a.keys[i] == nil || b.keys[i] == nil {
@@ -281,7 +308,14 @@ func (c *concatenation) result(ctx *sql.Context) (_ any, err error) {
 		}
 		return side
 	})
-	if err != nil || !fits(ctx, "group_concat", min(c.size, c.limit)) {
+	return err
+}
+
+func (c *concatenation) result(ctx *sql.Context) (any, error) {
+	if len(c.parts) == 0 {
+		return nil, nil
+	}
+	if err := c.sort(ctx); err != nil || !fits(ctx, "group_concat", min(c.size, c.limit)) {
 		return nil, err
 	}
 	text := []byte(c.parts[0].text)

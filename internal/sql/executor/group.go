@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // Function is an aggregate function.
@@ -45,6 +47,7 @@ func (g *Group) Explain() (string, []Operator) {
 type group struct {
 	hash    uint64
 	size    int
+	kept    int // the part of size that is the aggregates' values
 	first   sql.Row
 	buffers []sql.AggregationBuffer
 	seen    []keySet // for each aggregate, if any has DISTINCT
@@ -82,15 +85,19 @@ func (g *Group) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 // pass is one reading of the input. It collects the groups whose keys hash to [from, to], and narrows that when memory runs out.
 type pass struct {
 	*Group
-	seed     maphash.Seed
-	from, to uint64
-	memory   held
-	byKey    map[string]*group
-	groups   []*group
+	seed      maphash.Seed
+	from, to  uint64
+	memory    held
+	byKey     map[string]*group
+	groups    []*group
+	keepsText []bool // by aggregate
 }
 
 func (p *pass) run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 	defer p.memory.release(ctx)
+	for _, a := range p.Aggregates {
+		p.keepsText = append(p.keepsText, a.keepsText(ctx))
+	}
 	var key []byte
 	err := p.Input.Run(ctx, frame, func() (err error) {
 		if key, _, err = keyOf(ctx, key, p.Keys, frame); err != nil {
@@ -102,7 +109,10 @@ func (p *pass) run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 				return err
 			}
 		}
-		return p.update(ctx, into, frame)
+		if err := p.update(ctx, into, frame); err != nil {
+			return err
+		}
+		return p.count(ctx, into)
 	})
 	if err == nil && len(p.groups) == 0 && len(p.Keys) == 0 {
 		_, err = p.start(ctx, nil, make(sql.Row, len(frame)))
@@ -129,18 +139,20 @@ func (p *pass) start(ctx *sql.Context, key []byte, frame sql.Row) (_ *group, err
 	}
 	fresh.size = 2*entryBytes + len(key) + sizeOf(fresh.first) + len(p.Aggregates)*bufferBytes
 	if err := p.memory.grow(ctx, fresh.size); err != nil {
-		if !p.Repeatable || len(p.groups) < fewGroups || ctx.Err() != nil {
+		if !p.narrow(ctx) {
 			return nil, err
 		}
-		p.narrow(ctx)
 		return p.start(ctx, key, frame)
 	}
 	p.groups, p.byKey[string(key)] = append(p.groups, fresh), fresh
 	return fresh, nil
 }
 
-// narrow leaves a quarter of the pass's groups to a later one.
-func (p *pass) narrow(ctx *sql.Context) {
+// narrow leaves a quarter of the pass's groups to a later one, if it can.
+func (p *pass) narrow(ctx *sql.Context) bool {
+	if !p.Repeatable || len(p.groups) < fewGroups || ctx.Err() != nil {
+		return false
+	}
 	p.to -= (p.to - p.from) / 4
 	maps.DeleteFunc(p.byKey, func(_ string, g *group) bool { return g.hash > p.to })
 	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool {
@@ -149,6 +161,38 @@ func (p *pass) narrow(ctx *sql.Context) {
 		}
 		return g.hash > p.to
 	})
+	return true
+}
+
+// count charges a group for the values that its aggregates have come to keep.
+func (p *pass) count(ctx *sql.Context, g *group) error {
+	kept := 0
+	for i, buffer := range g.buffers {
+		if collecting, ok := buffer.(interface{ Size() int }); ok {
+			kept += collecting.Size()
+		} else if p.keepsText[i] {
+			value, _ := buffer.Eval(ctx) // which only returns it
+			kept += VariableBytes(sql.Row{value})
+		}
+	}
+	for kept > g.kept && g.hash <= p.to {
+		if err := p.memory.grow(ctx, kept-g.kept); err == nil {
+			g.size, g.kept = g.size+kept-g.kept, kept
+		} else if !p.narrow(ctx) {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepsText reports whether the aggregate's state is one of its arguments, which may be long.
+func (a Aggregate) keepsText(ctx *sql.Context) bool {
+	switch f := a.Function.(type) {
+	case *aggregation.Max, *aggregation.Min, *aggregation.AnyValue:
+		typ := f.(sql.Expression).Type(ctx)
+		return types.IsText(typ) || types.IsJSON(typ)
+	}
+	return false
 }
 
 func (p *pass) update(ctx *sql.Context, into *group, frame sql.Row) (err error) {

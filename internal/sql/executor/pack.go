@@ -3,18 +3,15 @@ package executor
 import (
 	"encoding/binary"
 	"math"
-	"reflect"
 	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"bulkhead/internal/data/sqlexpr"
 )
 
-// A packed value is a kind and a word. Some kinds go on with a second word, or with as many bytes as the word says.
+// A packed value is a kind and a word. Some kinds go on with a second word, or with as many bytes or values as the word says.
 const (
 	packedNull byte = iota
 	packedOther
@@ -36,6 +33,8 @@ const (
 	packedString
 	packedBytes
 	packedJSON
+	packedArray
+	packedObject
 
 	wordBytes = 8
 )
@@ -109,8 +108,8 @@ func (p *packer) append(ctx *sql.Context, dst []byte, value any) ([]byte, error)
 			return packText(dst, packedLongDecimal, v.Text('E')), nil
 		}
 	case types.JSONDocument:
-		if text := p.textOf(ctx, v); text != "" {
-			return packText(dst, packedJSON, text), nil
+		if p.spills {
+			return p.appendJSON(ctx, pack(dst, packedJSON, 0), v.Val)
 		}
 	}
 	p.others = append(p.others, value)
@@ -125,16 +124,25 @@ func (p *packer) appendRow(ctx *sql.Context, dst []byte, row sql.Row) (_ []byte,
 	return dst, err
 }
 
-// textOf gives none unless the text says all about the document. It does not tell a date from a string.
-func (p *packer) textOf(ctx *sql.Context, document types.JSONDocument) string {
-	if !p.spills {
-		return ""
+// appendJSON packs each scalar as itself, since the text of a document does not tell a date from a string.
+func (p *packer) appendJSON(ctx *sql.Context, dst []byte, value any) (_ []byte, err error) {
+	switch v := value.(type) {
+	case []any:
+		dst = pack(dst, packedArray, len(v))
+		for i := 0; err == nil && i < len(v); i++ {
+			dst, err = p.appendJSON(ctx, dst, v[i])
+		}
+		return dst, err
+	case map[string]any:
+		dst = pack(dst, packedObject, len(v))
+		for name, member := range v {
+			if dst, err = p.appendJSON(ctx, packText(dst, packedString, name), member); err != nil {
+				break
+			}
+		}
+		return dst, err
 	}
-	text, _ := types.JsonToMySqlString(ctx, document) // a failure gives no JSON
-	if parsed, err := sqlexpr.ParseJSON([]byte(text)); err != nil || !reflect.DeepEqual(parsed.Val, document.Val) {
-		return ""
-	}
-	return text
+	return p.append(ctx, dst, value)
 }
 
 // next unpacks the first value of data. That may point into data, which must never change.
@@ -180,7 +188,21 @@ func (p *packer) next(data []byte) (value any, rest []byte) {
 	case packedBytes:
 		value = rest[:word:word]
 	case packedJSON:
-		value, _ = sqlexpr.ParseJSON(rest[:word]) // which the engine printed
+		value, rest = p.next(rest)
+		return types.JSONDocument{Val: value}, rest
+	case packedArray:
+		elements := make([]any, word)
+		for i := range elements {
+			elements[i], rest = p.next(rest)
+		}
+		return elements, rest
+	case packedObject:
+		members := make(map[string]any, word)
+		for range word {
+			value, rest = p.next(rest)
+			members[value.(string)], rest = p.next(rest)
+		}
+		return members, rest
 	}
 	return value, rest[word:]
 }

@@ -40,7 +40,8 @@ type Session struct {
 	written  int64
 	locks    map[string]*namedLock
 	// taken names the lock of each GET_LOCK that has succeeded in the running statement.
-	taken []string
+	taken   []string
+	surplus surplus
 
 	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -17,6 +18,9 @@ import (
 // collectBatch bounds the keys and the records that one Collect handles, and so
 // the time for which it holds up the shard's writes.
 const collectBatch = 512
+
+// collectBytes is what a Collect may hold: a page for each key, as it was and as it will be.
+const collectBytes = collectBatch * 128 << 10
 
 // Garbage is what a shard could collect.
 type Garbage struct {
@@ -117,6 +121,10 @@ func (c *change) collect(command *Collect) error {
 	var dropped []Index
 	if h.Safe >= command.Safe {
 		dropped, h.Seen = command.Drop, h.seeing(command.Seen, command.Drop)
+	}
+	if len(s.runs) > 0 {
+		c.endTurn()
+		c.endTurn = memory.TakeTurn(collectBytes)
 	}
 	c.keepRewritesOut()
 	iter, err := c.data()

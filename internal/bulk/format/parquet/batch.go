@@ -74,9 +74,10 @@ func (r *Rows) takeNested(ctx context.Context, rows, bytes int) (n int, err erro
 		clear(columns.Resize(&v.json, columns.Slack))
 	}
 	for n < rows && bytes > 0 && err == nil {
+		before := bytes
 		for _, i := range r.nested {
 			v, cell := &r.values[i], columns.Cell{}
-			text, null, failure := r.nextNested(ctx, i)
+			text, null, failure := r.nextNested(ctx, i, before-bytes)
 			if err = failure; err != nil {
 				n--
 				break

@@ -41,7 +41,7 @@ type Config struct {
 	Object  source.Object
 	// Lease pays for the footer and the pages. The caller releases it after using the File.
 	Lease *source.Lease
-	// MaxColumns counts nested columns too. MaxValueSize bounds a nested value's JSON.
+	// MaxColumns counts nested columns too. MaxValueSize bounds the JSON of a row's nested values.
 	MaxColumns, MaxNesting, MaxValueSize int
 	MaxRows                              int64
 }

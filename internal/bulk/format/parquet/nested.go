@@ -10,12 +10,13 @@ import (
 
 // assembler writes one nested value as JSON, taking values from the leaves below it.
 type assembler struct {
-	out   []byte
-	limit int
+	out            []byte
+	earlier, limit int
 }
 
-func (r *Rows) nextNested(ctx context.Context, i int) (text []byte, null bool, err error) {
-	a := assembler{out: r.json[i][:0], limit: r.file.MaxValueSize}
+// nextNested is given how much the row's earlier nested values took.
+func (r *Rows) nextNested(ctx context.Context, i, earlier int) (text []byte, null bool, err error) {
+	a := assembler{out: r.json[i][:0], earlier: earlier, limit: r.file.MaxValueSize}
 	err = a.field(ctx, r.fields[i])
 	r.json[i] = a.out
 	return a.out, string(a.out) == "null", inColumn(r.fields[i], err)
@@ -35,8 +36,8 @@ func (a *assembler) field(ctx context.Context, n *node) error {
 
 // present reports whether n has a value here. If not, it takes the null that each leaf holds in its place.
 func (a *assembler) present(ctx context.Context, n *node) (bool, error) {
-	if len(a.out) > a.limit {
-		return false, refuse("the value takes more than %s as JSON", bytesText(int64(a.limit)))
+	if a.earlier+len(a.out) > a.limit {
+		return false, refuse("the row takes more than %s as JSON", bytesText(int64(a.limit)))
 	}
 	for _, c := range n.leaves {
 		if err := c.need(ctx); err != nil {
