@@ -21,9 +21,12 @@ import (
 func TestMemberThatIsNotWhoItSeems(t *testing.T) {
 	needNamespaces(t)
 	t.Parallel()
+	// The other cluster is made beforehand, since a job's time counts while its strike holds it.
+	other := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 3, Shards: 2})
+	other.Stop(names(other.Local.Members)...)
 	for _, s := range []scenario{
 		{1, kind{name: "a twin wakes", strike: (*trial).replaceAndWake}, 3, workload.RacedNight, prepared, leader, variant{}},
-		{2, kind{name: "a foreign disk", strike: (*trial).foreignDisk}, 3, workload.RacedNight, verified, electedMeta, variant{}},
+		{2, kind{name: "a foreign disk", strike: func(t *trial) { t.foreignDisk(other) }}, 3, workload.RacedNight, verified, electedMeta, variant{}},
 	} {
 		t.Run(s.kind.name, func(t *testing.T) {
 			t.Parallel()
@@ -56,9 +59,7 @@ func (t *trial) replaceAndWake() {
 }
 
 // foreignDisk restarts a meta on its namesake's disk from another cluster.
-func (t *trial) foreignDisk() {
-	other := testcluster.Start(t.t, testcluster.Options{Nodes: 1, Metas: 3, Shards: 2})
-	other.Stop(names(other.Local.Members)...)
+func (t *trial) foreignDisk(other *testcluster.Cluster) {
 	t.Wipe(t.victim)
 	require.NoError(t.t, os.CopyFS(t.Member(t.victim).DataDir, os.DirFS(other.Member(t.victim).DataDir)))
 	t.Launch(t.victim)
