@@ -2,11 +2,11 @@
 
 **Found by** a tester (a model), and by fault seed 33 on an overloaded machine. Script: `slow-coordinator-makes-job-late`.
 
-**Showed.** In seed 33 a job took 57 s. Its node judged its link slow after 7 s and handed over a waiting job 5 s later, but the running one only after 55 s.
+**Showed.** In seed 33 a job took 57 s, and once was aborted as stalled. Its node judged its link slow after 7 s, but its handover landed only a minute later.
 
-**Cause.** Inferred, not proved: the handover waited for the running step to end, and some catalog writes cannot be interrupted.
+**A wrong guess.** That the handover waited for the running step. Starting it at once (`a9eef88`) changed nothing, and was undone: all of that node's handovers landed only when the link healed.
 
-**Open.** The handover now starts at once, beside the step, which the epoch fences. No test fails without that every time, so the bug stays among the known issues.
-A coordinator that is starved of CPU still keeps its job.
+**Open.** The handover's own transaction does not get through. It reads several records, one after another, over the slow link, and begins again if its revision is compacted meanwhile,
+which that node's log shows for another read. It may have got worse since `60131d5`. Left to try: have the successor make the write, after one call.
 
-**Test.** Seed 33 in `TestFaultsThatOnceBrokeAPromise`, which shows it only now and then.
+**Test.** Seed 33 in `TestFaultsThatOnceBrokeAPromise` shows it now and then. Its promise of time is marked as expected to fail, and the other promises still count.

@@ -84,17 +84,14 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 		}
 	}()
 
-	handOver := sync.OnceFunc(func() {
-		stopReports() // each would make the handover's write begin again
-		c.handOver(ctx, job)
-	})
-	switch err := c.runWatched(ctx, handOver); {
+	switch err := c.runWatched(ctx); {
 	case err == nil:
 		log.Info("published")
 	case ctx.Err() != nil || fault.Is(err, fault.Fenced):
 		log.Info("no longer coordinating", "cause", errors.Join(context.Cause(ctx), err))
 	case errors.Is(err, errCutOff):
-		handOver()
+		stopReports() // each would make the handover's write begin again
+		c.handOver(ctx)
 	default:
 		layout, _ := s.Catalog.Map()
 		c.abort(ctx, explainOutage(layout, c.blameDisks(ctx, err)))
@@ -103,15 +100,12 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 
 // runWatched gives errCutOff once this node's link is slow or cut, since every step would
 // wait for it, and errOutage once a shard has been out of service for too long.
-func (c *coordinator) runWatched(ctx context.Context, handOver func()) error {
+func (c *coordinator) runWatched(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stepAside := func() {
 		if c.progress.now().HandOvers < maxHandOvers {
-			// The running step may be slow to end on such a link. The epoch fences it, so the handover need not wait.
-			if cancel(errCutOff); errors.Is(context.Cause(ctx), errCutOff) {
-				go handOver()
-			}
+			cancel(errCutOff)
 		}
 	}
 	defer c.Store.Host().Link().WhenSlow(stepAside)()
@@ -142,9 +136,9 @@ func (c *coordinator) run(ctx context.Context) error {
 }
 
 // handOver names another coordinator, for when this one reaches the catalog but not the nodes or the source.
-func (c *coordinator) handOver(ctx context.Context, job catalog.Job) {
+func (c *coordinator) handOver(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
-	if successors := successorsOf(job, layout); len(successors) > 0 {
+	if successors := successorsOf(c.job, layout); len(successors) > 0 {
 		last := c.progress.now()
 		last.HandOvers++
 		err := c.Catalog.HandOver(ctx, c.hold, last, successors[0])
