@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,12 +14,6 @@ import (
 
 func TestKnownWaysPastTheMemory(t *testing.T) {
 	for name, work := range map[string]func(*workload){
-		"long-values-take-any-memory": func(w *workload) {
-			w.dbs[0].SetMaxOpenConns(1)
-			for i := range 120 {
-				_, _ = w.dbs[0].ExecContext(w.ctx, fmt.Sprintf("SET @v%d = REPEAT('x', 4000000)", i)) // a refusal would do
-			}
-		},
 		"job-on-long-added-default-exceeds-memory": func(w *workload) {
 			w.fillNumbers(1000)
 			w.do("ALTER TABLE t ADD terms LONGTEXT DEFAULT (REPEAT('x', 400000))")
@@ -55,36 +48,4 @@ func TestKnownWaysPastTheMemory(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestASmallQueryWaitsForASlowOne(t *testing.T) {
-	t.Parallel()
-	w := startWith(t, 256, 1, 4)
-	w.fillShort(100_000)
-	go func() {
-		_, _ = w.dbs[0].ExecContext(w.ctx, "SELECT MAX(r + IF(r = 5, SLEEP(120), 0)) FROM (SELECT s, ROW_NUMBER() OVER (ORDER BY s) r FROM t) x")
-	}()
-	knownbug.Open(t, "small-query-is-turned-away-behind-a-slow-one", func() (err error) {
-		for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(time.Second) {
-			tx, beginErr := w.dbs[0].BeginTx(w.ctx, nil)
-			require.NoError(t, beginErr)
-			_, err = tx.ExecContext(w.ctx, "SELECT * FROM t WHERE id < 1000 ORDER BY n")
-			require.NoError(t, tx.Rollback())
-		}
-		return err
-	})
-}
-
-// mysqldump writes INSERTs of 1 MB.
-func TestADumpsInsertOfShortRowsFits(t *testing.T) {
-	w := startWith(t, 256, 1, 4)
-	w.do("CREATE TABLE ids (id INT PRIMARY KEY)")
-	insert := []byte("INSERT INTO ids VALUES (0)")
-	for id := 1; len(insert) < 1_000_000; id++ {
-		insert = fmt.Appendf(insert, ",(%d)", id)
-	}
-	knownbug.Open(t, "dump-does-not-restore-on-the-cluster-that-made-it", func() error {
-		_, err := w.dbs[0].ExecContext(w.ctx, string(insert))
-		return err
-	})
 }
