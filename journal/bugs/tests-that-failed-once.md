@@ -8,3 +8,7 @@ The code that the second exercises has changed since: voters are swapped in one 
 
 `TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt` failed once at a load of 680: the job's checks all ran on the two sound replicas, so nothing met
 the damage. The scheduler is free to do that, so the test was wrong. Its three jobs are repeated until the damaged node has met it, and each must give its answer.
+
+`TestJudgeCatchesASabotagedCluster/an_import_keeps_a_table_that_has_lost_its_name` failed once in a full run, and its output was lost. It passed 54 of 54 runs alone.
+It needs four statements to be queued in order, and sent each after at most 2 s, queued or not. With that wait cut to 2 ms it fails every time, so that is
+the likely cause. It now waits until each is queued. The fault trials keep their 2 s.

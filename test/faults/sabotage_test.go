@@ -88,7 +88,7 @@ func shareDuringBuild(t *testing.T, c *testcluster.Cluster, round *workload.Roun
 
 func swap(t *testing.T, c *testcluster.Cluster, round *workload.Round) {
 	held := c.Hook("after-claim")
-	wait := round.QueueSwap(t.Context())
+	wait := round.QueueSwap(t.Context(), time.Minute) // the sabotage shows only if all are queued
 	held.Release()
 	require.NoError(t, wait())
 	require.True(t, slices.ContainsFunc(round.History().Ops, func(op history.Op) bool { return op.Behind }), "the swap never showed in the queue")

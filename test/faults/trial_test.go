@@ -156,7 +156,7 @@ func (t *trial) begin() {
 func (t *trial) disturb() history.Fault {
 	t.reachPhase()
 	if t.variant.swap {
-		wait := t.round.QueueSwap(t.ctx)
+		wait := t.round.QueueSwap(t.ctx, workload.QueueWithin)
 		t.aside.Go(func() { t.check(wait()) })
 	}
 	fault := history.Fault{Kind: t.kind.name, Start: history.Now(), Job: t.jobID, Bearable: !t.kind.mayAbort && !t.kind.mayDelay, ShardsKept: t.kind.mayDelay}

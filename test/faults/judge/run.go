@@ -148,7 +148,7 @@ func (r *run) round(ctx context.Context) (*workload.Round, error) {
 		func() { _ = round.Correct(racing) },
 		func() {
 			if config.Swap {
-				asideErr = round.QueueSwap(racing)()
+				asideErr = round.QueueSwap(racing, workload.QueueWithin)()
 			} else if config.Corrections {
 				asideErr = round.Copy(racing)
 			}

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// queueWithin is how long a statement gets to show in the queue before the next is sent anyway.
-	queueWithin = 2 * time.Second
+	// QueueWithin is how long, beside faults, a statement gets to show in the queue before the next is sent anyway.
+	QueueWithin = 2 * time.Second
 	batchIndex  = "by_tag"
 )
 
@@ -31,9 +31,10 @@ func (r *Round) beginSwap(ctx context.Context) (err error) {
 }
 
 // QueueSwap sends an import into a small table, and behind it a swap of that table's name with another's, a second
-// import, an index build and a TRUNCATE of the other name. Each is sent once. They queue for as long as something
-// holds the first import back. wait returns when all have been answered and both tables have been read again.
-func (r *Round) QueueSwap(ctx context.Context) (wait func() error) {
+// import, an index build and a TRUNCATE of the other name. Each is sent once, when the one before it shows in
+// the queue or has had so long to. They queue for as long as something holds the first import back.
+// wait returns when all have been answered and both tables have been read again.
+func (r *Round) QueueSwap(ctx context.Context, queueWithin time.Duration) (wait func() error) {
 	readers, c := newCrowd(ctx), r.client(0, 1<<16)
 	for node := 1; node <= len(r.Nodes); node++ {
 		readers.loop(r.client(node, 1<<16|node), 40*time.Millisecond, client.peek)
@@ -63,7 +64,7 @@ func (r *Round) QueueSwap(ctx context.Context) (wait func() error) {
 				return err
 			})
 		})
-		if queue := r.awaitQueue(ctx, min(i, 3), answered); next.op.Kind == history.Swap {
+		if queue := r.awaitQueue(ctx, min(i, 3), queueWithin, answered); next.op.Kind == history.Swap {
 			behind = strings.Contains(queue, "RENAME")
 		}
 	}
@@ -83,9 +84,9 @@ func (r *Round) writeBatch(ctx context.Context, batch int) (source string, err e
 	return "'" + pattern + "'", err
 }
 
-// awaitQueue waits a little until the live table has a holder and so many waiters, and returns the waiters' rows.
-func (r *Round) awaitQueue(ctx context.Context, waiters int, answered <-chan struct{}) string {
-	ctx, cancel := context.WithTimeout(ctx, queueWithin)
+// awaitQueue waits until the live table has a holder and so many waiters, and returns the waiters' rows.
+func (r *Round) awaitQueue(ctx context.Context, waiters int, within time.Duration, answered <-chan struct{}) string {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	statement := "SHOW IMPORT QUEUE"
 	if waiters == 0 {
