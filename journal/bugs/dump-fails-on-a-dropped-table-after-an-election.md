@@ -8,4 +8,4 @@
 
 **Fix.** With no counter, it shows none (`7fd5fc6`).
 
-**Test.** Only the script. A Go test is still to be written.
+**Test.** `TestSnapshotShowsADroppedTableAfterAnElection` in test/transactions.
