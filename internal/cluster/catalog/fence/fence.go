@@ -229,6 +229,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	}
 	tx.Delete(ticketPrefix + jobTicket(job.ID))
 	tx.Delete(progressKey(job.ID))
+	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, PlanBlob}.prefix())
 	if job.Claimed {
 		tx.Put(activeKey(job.ID), job)

@@ -95,16 +95,9 @@ type report struct {
 	Job      uint64
 	Progress Progress
 	Timeline []PhaseStart
-	Stall    Stall `cbor:",omitzero"`
 }
 
-func putReport(tx *kv.Tx, job Job) {
-	tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline, job.Stall})
-}
-
-func (r report) addTo(job *Job) {
-	job.Progress, job.Timeline, job.Stall = r.Progress, r.Timeline, r.Stall
-}
+func (r report) addTo(job *Job) { job.Progress, job.Timeline = r.Progress, r.Timeline }
 
 // Report records a job's progress, under a key that wakes no watcher. The mark never falls,
 // so a late report cannot make a job look stalled. It is Fenced once the hold is over.
@@ -116,7 +109,7 @@ func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
 	addReport(tx, &job)
 	before := job.Progress
 	if job.advance(p, now); job.Progress != before {
-		putReport(tx, job)
+		tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline})
 	}
 	return nil
 }
@@ -125,8 +118,7 @@ func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
 func NoteStall(tx *kv.Tx, seen Job, length time.Duration) error {
 	job, err := FindJob(tx, seen.ID)
 	if err == nil && !job.Ended() {
-		job.Stall = Stall{seen.Progress.Mark, seen.Claimed, length}
-		putReport(tx, job)
+		tx.Put(stallKey(job.ID), Stall{job.ID, seen.Progress.Mark, seen.Claimed, length})
 	}
 	return err
 }
@@ -178,12 +170,17 @@ func ActiveJobs(tx *kv.Tx) []Job {
 	for _, r := range kv.List[report](tx, progressPrefix) {
 		reports[r.Job] = r
 	}
+	stalls := map[uint64]Stall{}
+	for _, s := range kv.List[Stall](tx, stallPrefix) {
+		stalls[s.Job] = s
+	}
 	entries := tx.Scan(activePrefix)
 	jobs := make([]Job, len(entries))
 	for i, entry := range entries {
 		job := &jobs[i]
 		tx.Decode(entry, job)
 		job.FillVersion(entry.Revision)
+		job.Stall = stalls[job.ID]
 		if r, found := reports[job.ID]; found {
 			r.addTo(job)
 		}

@@ -71,10 +71,11 @@ type Job struct {
 	FirstID uint64
 	Error   *fault.Error
 
-	// While a job runs these three are kept apart from it, so that reports wake no watcher.
+	// While a job runs these two are kept apart from it, so that reports wake no watcher.
 	Progress Progress
 	Timeline []PhaseStart
-	Stall    Stall `cbor:",omitzero"`
+	// Stall is set only by ActiveJobs.
+	Stall Stall `cbor:"-"`
 
 	Created, Finished time.Time
 	// WaitingFor is the job that holds the table for which this one queues. It is not stored.
@@ -107,7 +108,9 @@ type Progress struct {
 }
 
 // Stall is how long the metas have seen a job stand at one point. It is stored, so that an election does not start it again.
+// It has a key of its own, which no node reads: each new count would undo the write that a slow node has under way.
 type Stall struct {
+	Job     uint64
 	Mark    uint64
 	Claimed bool
 	For     time.Duration

@@ -44,6 +44,7 @@ const (
 	lastJobKey     = "last-job"
 	historyPrefix  = "job/"
 	progressPrefix = "progress/"
+	stallPrefix    = "stall/"
 	labelPrefix    = "label/"
 	listingPrefix  = "listing/"
 	pinPrefix      = "pin/"
@@ -76,4 +77,5 @@ func namedLockKey(name string) string { return "lock/" + name }
 func activeKey(job uint64) string                { return activePrefix + number(job) }
 func historyKey(job uint64) string               { return historyPrefix + number(job) }
 func progressKey(job uint64) string              { return progressPrefix + number(job) }
+func stallKey(job uint64) string                 { return stallPrefix + number(job) }
 func publishedKey(version mvcc.Timestamp) string { return "published/" + number(version) }

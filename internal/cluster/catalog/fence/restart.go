@@ -18,6 +18,7 @@ func Restart(tx *kv.Tx, hold Hold) error {
 	job.Epoch++
 	job.Version, job.Draft, job.FirstID, job.Progress = 0, 0, 0, Progress{}
 	tx.Delete(progressKey(job.ID))
+	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
 	tx.Put(activeKey(job.ID), job)
 	return nil
