@@ -26,9 +26,3 @@ func TestThaiVowelsSortAsInMySQL(t *testing.T) {
 	c := connect(t)
 	knownbug.Open(t, "small-silent-differences", c.differs("1", "SELECT '\u0e01\u0e33' COLLATE utf8mb4_unicode_ci < '\u0e01\u0e40'"))
 }
-
-func TestRepeatedHourHasOneOrder(t *testing.T) {
-	c := connect(t, "SET time_zone = 'Europe/Oslo'", "CREATE TABLE w (at TIMESTAMP NOT NULL UNIQUE)",
-		"INSERT INTO w VALUES ('2026-10-25 02:15:00+02:00'), ('2026-10-25 02:15:00+01:00')")
-	knownbug.Open(t, "repeated-hour-has-two-orders", c.differs("2", "SELECT COUNT(DISTINCT at) FROM w"))
-}

@@ -204,7 +204,7 @@ func groupConcat(ctx *sql.Context, args []sql.Expression) (sql.Expression, error
 		return nil, sql.ErrInvalidArgument.New("group_concat")
 	}
 	count := strings.Count(roles, roles[1:2])
-	values, keys := args[2:2+count], mapped(ctx, args[2+count:], Rounded)
+	values, keys := args[2:2+count], mapped(ctx, args[2+count:], Key)
 	typ, texts := stringType(ctx, values), mapped(ctx, mapped(ctx, values, Padded), asText)
 	limit, err := ctx.GetSessionVariable(ctx, "group_concat_max_len")
 	var equal []func(string) string
@@ -213,7 +213,6 @@ func groupConcat(ctx *sql.Context, args []sql.Expression) (sql.Expression, error
 			equal = append(equal, orderKey(stringType(ctx, texts[i:i+1])))
 		}
 	}
-	keys = mapped(ctx, keys, sortKey)
 	order := make([]sql.Type, len(keys))
 	for i, key := range keys {
 		order[i] = key.Type(ctx)

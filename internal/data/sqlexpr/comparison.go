@@ -43,6 +43,8 @@ func alike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression) {
 		return both(func(ctx *sql.Context, e sql.Expression) sql.Expression { return asString(ctx, e, typ) })
 	case types.IsTimespan(l) && types.IsTimespan(r):
 		return left, right
+	case isZoned(ctx, left) && isZoned(ctx, right) && !isLiteral(right):
+		return both(byInstant)
 	case hasType(ctx, sides, types.IsTime) && !hasType(ctx, sides, isNumber):
 		return both(asComparedInstant)
 	case hasType(ctx, sides, types.IsTimespan) && !hasType(ctx, sides, isNumber):

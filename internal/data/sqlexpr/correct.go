@@ -44,7 +44,7 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 			return expression.NewSetField(e.LeftChild, value), nil
 		}
 	case *aggregation.Min, *aggregation.Max:
-		if args := e.Children(); collationOf(ctx, args[0]) != "" {
+		if args := e.Children(); collationOf(ctx, args[0]) != "" || isZoned(ctx, args[0]) {
 			return e.WithChildren(ctx, slices.Concat([]sql.Expression{ordered(ctx, args[0])}, args[1:])...)
 		}
 	}

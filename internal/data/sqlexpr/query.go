@@ -26,23 +26,6 @@ func ColumnType(ctx *sql.Context, e sql.Expression) sql.Type {
 	return typ
 }
 
-// CopiedType is a type as MySQL reads it back from a temporary table. That takes a TIMESTAMP for its clock time,
-// so an hour that the session's zone repeats sorts as one. The values are unchanged, and a write still stores their instants.
-func CopiedType(ctx *sql.Context, t sql.Type) sql.Type {
-	if stamp, ok := t.(sql.DatetimeType); ok && types.IsTimestampType(t) && sessionZone(ctx) != time.UTC {
-		return datetime(stamp.Precision())
-	}
-	return t
-}
-
-// Copied gives an expression its CopiedType.
-func Copied(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if typ := CopiedType(ctx, e.Type(ctx)); types.IsTimestampType(e.Type(ctx)) && !types.IsTimestampType(typ) {
-		return retyped(e, typ)
-	}
-	return e
-}
-
 // Like has what holds an expression's values, such as a derived table's column, rank as that does among collations,
 // and show as many places if it is a DOUBLE or a TIME.
 func Like(ctx *sql.Context, holder, e sql.Expression) sql.Expression {
@@ -81,7 +64,7 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 		typ = typed[0].Type(ctx)
 	}
 	_, rank := coercibility(ctx, mapped(ctx, list, asLabel))
-	typ, places := CopiedType(ctx, typ), doublePlaces(ctx, list...)
+	places := doublePlaces(ctx, list...)
 	return func(e sql.Expression) sql.Expression {
 		converted := wrap(merged, asType(ctx, e, typ), typ, func(ctx *sql.Context, value any) (any, error) {
 			if exact, ok := typ.(sql.DecimalType); ok {
@@ -99,18 +82,21 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 	}
 }
 
-// Key returns what sorts as an expression does, and whose values are the same where its are equal.
-func Key(ctx *sql.Context, e sql.Expression) sql.Expression { return sortKey(ctx, Rounded(ctx, e)) }
+// SortKey returns what sorts as an expression does.
+func SortKey(ctx *sql.Context, e sql.Expression) sql.Expression { return sortKey(ctx, Rounded(ctx, e)) }
+
+// Key returns what has the same values where an expression's are equal.
+func Key(ctx *sql.Context, e sql.Expression) sql.Expression { return byInstant(ctx, SortKey(ctx, e)) }
 
 func sortKey(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return collated(jsonKey(ctx, e), collationOf(ctx, e))
 }
 
-// Collated returns the text behind a key or a side of a corrected comparison, with its collation.
+// Collated returns the text or TIMESTAMP behind a key or a side of a corrected comparison, with its collation.
 func Collated(e sql.Expression) (_ sql.Expression, collation string) {
 	if c, ok := e.(*call); ok && c.hidden && codec.HasCollation(c.name) {
 		return c.args[0], c.name
-	} else if ok && c.hidden && (c.name == "bytewise" || c.name == "bytes") {
+	} else if ok && c.hidden && (c.name == "bytewise" || c.name == "bytes" || c.name == instantCall) {
 		return c.args[0], ""
 	}
 	return e, ""
@@ -148,10 +134,13 @@ func Hashable(ctx *sql.Context, left, right sql.Expression) bool {
 		(all(types.IsFloat) || all(types.IsEnum)) && left.Type(ctx).Equals(right.Type(ctx))
 }
 
-// ordered keeps a text's value, and gives it a type that compares as collated does.
+// ordered keeps a value, and gives it a type that compares as its Key does.
 func ordered(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if isZoned(ctx, e) {
+		return retyped(e, orderedTimestamp{e.Type(ctx).(sql.DatetimeType), sessionZone(ctx)})
+	}
 	text, ok := e.Type(ctx).(types.StringType)
-	if !ok {
+	if !ok || collationOf(ctx, e) == "" {
 		return e
 	}
 	return retyped(e, orderedText{text, collationOf(ctx, e)})

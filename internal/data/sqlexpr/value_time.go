@@ -43,15 +43,6 @@ func sessionZone(ctx *sql.Context) *time.Location {
 	return time.UTC
 }
 
-// CompareTimes orders two values of a type. TIMESTAMPs go by their instants, also in an hour that the clocks repeat.
-func CompareTimes(ctx *sql.Context, typ sql.Type, x, y time.Time) int {
-	if timezone.Repeated(x) != timezone.Repeated(y) && types.IsTimestampType(typ) {
-		zone := sessionZone(ctx)
-		x, y = timezone.Instant(x, zone), timezone.Instant(y, zone)
-	}
-	return x.Compare(y)
-}
-
 // atoi reads digits, of which there may be none, or too many for any field of a time.
 func atoi(digits string) int {
 	n, _ := strconv.ParseInt(digits, 10, 32)

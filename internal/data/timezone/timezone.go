@@ -56,7 +56,7 @@ func Offset(text string) (*time.Location, bool) {
 }
 
 // again is UTC by another address. It marks a reading that the clocks show for the second time, after they were set back.
-// Such a reading compares, hashes and prints as the first does.
+// Such a reading prints as the first does, and equals it as a time.Time.
 var again = time.FixedZone("UTC", 0)
 
 // zero is 0000-00-00, which is the same in every zone.

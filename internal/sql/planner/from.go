@@ -246,9 +246,6 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 	t := &source{name: name, query: q, outer: q.outer}
 	for i, o := range q.outputs {
 		c := b.like(o.name, o.value)
-		if isCopied || q.distinct {
-			c.Type = sqlexpr.CopiedType(b.ctx, c.Type)
-		}
 		if len(renamed) > 0 {
 			c.Name = renamed[i].String()
 		}

@@ -68,7 +68,7 @@ func (b *binder) like(name string, e sql.Expression) *column {
 // computed makes a slot for an expression's values.
 func (b *binder) computed(owner *block, e sql.Expression) *column {
 	c := b.like(e.String(), e)
-	c.block, c.Type = owner, sqlexpr.CopiedType(b.ctx, c.Type)
+	c.block = owner
 	b.field(c)
 	return c
 }

@@ -139,39 +139,12 @@ func (b *binder) selection(outside *scope, e *ast.Select) *query {
 	if q.isGrouped() {
 		b.checkGrouping(q)
 	}
-	if q.distinct || len(q.aggregates)+len(q.windows) > 0 || len(q.groupBy) > 0 && !b.groupsByKey(q) {
-		b.sortAsCopied(q.order)
-	}
-	for i, w := range q.windows {
-		if i > 0 || q.isGrouped() {
-			b.sortAsCopied(w.By)
-		}
-	}
 	if q.distinct || len(q.groupBy)+len(q.windows) > 0 {
 		b.pad(q, func(o *output) bool {
 			return q.distinct || len(q.windows) > 0 || slices.ContainsFunc(q.groupBy, func(key sql.Expression) bool { return key.String() == o.value.String() })
 		})
 	}
 	return q
-}
-
-// groupsByKey reports whether GROUP BY has a unique key of the query's only table. Without aggregates, MySQL drops such a clause.
-func (b *binder) groupsByKey(q *query) bool {
-	if len(q.from.tables) != 1 || q.from.tables[0].table == nil {
-		return false
-	}
-	t := q.from.tables[0]
-	isLeftOut := func(ordinal int) bool {
-		return !slices.ContainsFunc(q.groupBy, func(key sql.Expression) bool { return b.columnOf(key) == t.columns[ordinal] })
-	}
-	return slices.ContainsFunc(t.table.UniqueKeys(), func(key []int) bool { return !slices.ContainsFunc(key, isLeftOut) })
-}
-
-// sortAsCopied is for the keys by which MySQL sorts a temporary table.
-func (b *binder) sortAsCopied(keys []executor.SortKey) {
-	for i, key := range keys {
-		keys[i].Value = sqlexpr.Copied(b.ctx, key.Value)
-	}
 }
 
 // pad is for the outputs that MySQL keeps in a temporary table.
@@ -275,7 +248,7 @@ func (b *binder) groupKey(s *scope, tree ast.Expr) {
 
 func (b *binder) sortKeys(order ast.OrderBy, bind func(ast.Expr) sql.Expression) (keys []executor.SortKey) {
 	for _, o := range order {
-		keys = append(keys, executor.SortKey{Value: sqlexpr.Key(b.ctx, bind(o.Expr)), Descending: isDescending(o)})
+		keys = append(keys, executor.SortKey{Value: sqlexpr.SortKey(b.ctx, bind(o.Expr)), Descending: isDescending(o)})
 	}
 	return keys
 }

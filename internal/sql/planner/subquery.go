@@ -36,7 +36,7 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 	var row expression.Tuple
 	for i, o := range q.outputs {
 		part := *whole
-		part.Column, part.Result = i, sqlexpr.CopiedType(b.ctx, o.field.Type(b.ctx))
+		part.Column, part.Result = i, o.field.Type(b.ctx)
 		row = append(row, sqlexpr.Like(b.ctx, &part, o.value))
 	}
 	return rowOrValue(row)
