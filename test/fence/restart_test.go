@@ -30,3 +30,20 @@ func TestJobThatAnEarlierReleaseStagedOtherwiseBeginsAgain(t *testing.T) {
 	_, err := f.db.Exec("DELETE FROM t WHERE zone < 25")
 	require.ErrorContains(t, err, refused, "a job begins again only once")
 }
+
+// A draft's files are never read again, so verification could not tell.
+func TestDraftOfAnEarlierReleaseIsNotPublished(t *testing.T) {
+	f, load := startMutant(t)
+	f.Hook("earlier-rules")
+	drafted, restarted := f.Hook("after-draft"), f.Hook("after-restart")
+	_, err := f.job(load + " WITH on_duplicate = 'replace', detached")
+	require.NoError(t, err)
+	drafted.Reached()
+	f.Kill("node-1", "node-2", "node-3")
+	drafted.Release()
+	f.Restart("node-1", "node-2", "node-3")
+	restarted.Reached()
+	restarted.Release()
+	f.exec(addIndex) // which waits for the job
+	f.requireSorted("by_ref", "ref", byRef)
+}

@@ -128,3 +128,13 @@ func TestJobsAreHiddenFromNamesakes(t *testing.T) {
 		namesake.refuses(1227, "SHOW IMPORT ERRORS "+job, "CANCEL IMPORT JOB "+job)
 	}
 }
+
+func TestGrantsOnNamesWithCapitalsAddUpAndAreRevoked(t *testing.T) {
+	root := connect(t, "CREATE TABLE Orders (id INT)")
+	root.runs("CREATE DATABASE Big$", "CREATE TABLE Big$.t (id INT)", "CREATE USER $u IDENTIFIED BY 'p'",
+		"GRANT SELECT ON Big$.* TO $u", "GRANT INSERT ON Big$.t TO $u", "GRANT SELECT ON $.Orders TO $u", "GRANT INSERT ON $.Orders TO $u")
+	user := root.as("$u")
+	user.runs("INSERT INTO Big$.t SELECT * FROM Big$.t", "INSERT INTO $.Orders SELECT * FROM $.Orders")
+	root.runs("REVOKE SELECT ON Big$.* FROM $u", "REVOKE SELECT ON $.Orders FROM $u")
+	user.refuses(1142, "SELECT * FROM Big$.t", "SELECT * FROM $.Orders")
+}

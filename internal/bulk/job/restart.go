@@ -28,13 +28,17 @@ func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Contex
 	}
 	c.abandoned = uint64(len(c.job.Abandoned))
 	err := run(ctx)
-	if !fault.Is(err, fault.Corrupt) || c.spec.Rules == plan.Rules || c.job.Abandoned != nil {
+	if !fault.Is(err, fault.Corrupt) || !c.mayBeginAgain() {
 		return err
 	}
 	if err := c.Catalog.Restart(ctx, c.hold); err != nil {
 		return err
 	}
 	return fault.New(fault.Fenced, "job %d began before an upgrade, and reads its input again: %v", c.job.ID, err)
+}
+
+func (c *coordinator) mayBeginAgain() bool {
+	return c.spec.Rules != plan.Rules && c.job.Abandoned == nil
 }
 
 // isAbandoned reports whether the job has begun again since it staged a draft.

@@ -32,7 +32,8 @@ type pageTransport struct {
 
 func (t *pageTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	reply, err := t.next.RoundTrip(req.WithContext(t.ctx))
-	if t.taken = nil; err != nil || reply.StatusCode != http.StatusOK {
+	isPage := req.URL.Query().Has("list-type") // the client also asks a role for its keys this way
+	if t.taken = nil; err != nil || reply.StatusCode != http.StatusOK || !isPage {
 		return reply, err
 	}
 	defer reply.Body.Close()

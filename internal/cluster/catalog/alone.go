@@ -23,7 +23,7 @@ func (r *router) noteIfAlone(c kv.Commit) {
 
 func (c *Catalog) checkLoneFolder(ctx context.Context, name string, noted fence.Witness) error {
 	m, _ := c.Map()
-	if len(m.Nodes) != 1 || m.Named(name).ID == 0 {
+	if len(m.Nodes) != 1 || m.Named(name).Starts == 0 { // up to 0.4, which counted no starts, the note could be a second late
 		return nil
 	}
 	view, err := fence.ReadView(ctx, c.metas, c.metas.witness.get().Revision, new(View))

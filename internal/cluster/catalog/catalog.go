@@ -114,7 +114,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := metas.witness.save(); err != nil {
+	if err := metas.witness.saveDurably(); err != nil {
 		return nil, err
 	}
 	c.life, c.stop = context.WithCancel(context.WithoutCancel(ctx))

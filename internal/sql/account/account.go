@@ -66,7 +66,10 @@ func Load(data []byte) (*Set, error) {
 	if err := s.tables.OverwriteUsersAndGrantData(nil, editor, data); err != nil {
 		return nil, err
 	}
-	editor.VisitUsers(func(user *mysql_db.User) { s.users[nameOf(user)] = user })
+	editor.VisitUsers(func(user *mysql_db.User) {
+		user.PrivilegeSet = user.PrivilegeSet.Copy() // the engine files what it loads by its spelling, and looks for it in lower case
+		s.users[nameOf(user)] = user
+	})
 	// The engine stores the admin option, but does not read it back.
 	record := serial.GetRootAsMySQLDb(data, 0)
 	for i := range record.RoleEdgesLength() {
