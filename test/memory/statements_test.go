@@ -3,6 +3,7 @@
 package memory
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -26,22 +27,28 @@ func TestLongValuesAreCounted(t *testing.T) {
 	})
 }
 
-func TestASmallQueryWaitsForASlowOne(t *testing.T) {
+func TestNoQueryIsTurnedAwayBehindASlowOne(t *testing.T) {
 	t.Parallel()
 	w := startWith(t, 256, 1, 4)
 	w.fillShort(100_000)
-	go func() {
-		_, _ = w.dbs[0].ExecContext(w.ctx, "SELECT MAX(r + IF(r = 5, SLEEP(120), 0)) FROM (SELECT s, ROW_NUMBER() OVER (ORDER BY s) r FROM t) x")
-	}()
-	knownbug.Open(t, "small-query-is-turned-away-behind-a-slow-one", func() (err error) {
-		for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(time.Second) {
-			tx, beginErr := w.dbs[0].BeginTx(w.ctx, nil)
-			require.NoError(t, beginErr)
-			_, err = tx.ExecContext(w.ctx, "SELECT * FROM t WHERE id < 1000 ORDER BY n")
-			require.NoError(t, tx.Rollback())
+	slow, large := make(chan error, 1), make(chan error, 1)
+	inTransaction := func(query string) error {
+		tx, err := w.dbs[0].BeginTx(w.ctx, nil)
+		if err != nil {
+			return err
 		}
-		return err
-	})
+		_, err = tx.ExecContext(w.ctx, query)
+		return errors.Join(err, tx.Rollback())
+	}
+	const numbered = " FROM (SELECT s, ROW_NUMBER() OVER (ORDER BY s) r FROM t) x"
+	go func() { slow <- inTransaction("SELECT MAX(IF(r = 5, GET_LOCK('asleep', 0) + SLEEP(20), 0))" + numbered) }()
+	for len(slow) == 0 && w.number("SELECT IS_FREE_LOCK('asleep')") == 1 {
+		time.Sleep(50 * time.Millisecond)
+	}
+	go func() { large <- inTransaction("SELECT MAX(r)" + numbered) }()
+	require.NoError(t, inTransaction("SELECT * FROM t WHERE id < 1000 ORDER BY n"))
+	require.NoError(t, <-large)
+	require.NoError(t, <-slow)
 }
 
 // mysqldump writes INSERTs of 1 MB.

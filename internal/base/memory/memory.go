@@ -2,11 +2,13 @@
 //
 // Each takes what it keeps from an Account. While the budget is more than half used, only the
 // oldest running account grows and the others wait, so that one of them always finishes.
+// A few small ones pass. Work that moves is waited for, however slow it is.
 package memory
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,13 +23,15 @@ const (
 	// step is how much an account takes from the budget at a time. It has its first step
 	// for nothing, so a full node still serves small statements.
 	step = 64 << 10
-	// patience is how long an account waits while nothing is given back.
+	// patience is how long an idle statement is waited for.
 	patience = 10 * time.Second
 	// longestIdle is how long an account keeps its turn while it waits for its client.
 	longestIdle = 100 * time.Millisecond
 	// longestPause is how long after its last statement an open transaction is still waited for.
 	longestPause = time.Second
 
+	// smallShare is the part of the limit that an account may take out of turn. Such accounts have twice that between them.
+	smallShare = 8
 	// commitShare is the part of the limit that commits in progress may take.
 	commitShare = 3
 
@@ -36,6 +40,9 @@ const (
 
 // ErrBusy is in the error of work that might have fitted, had other work not held the memory.
 var ErrBusy = errors.New("other statements and open transactions hold this node's --memory")
+
+// ErrEvicted is an ErrBusy of work that had to give its memory to older work. Next time it will be older itself.
+var ErrEvicted = fmt.Errorf("%w", ErrBusy)
 
 // Budget is safe for concurrent use.
 type Budget struct {
@@ -46,9 +53,8 @@ type Budget struct {
 	mu   sync.Mutex
 	used int64
 	// holders have taken memory or wait for it, oldest first.
-	holders   []*Account
-	changed   chan struct{}
-	changedAt time.Time
+	holders []*Account
+	changed chan struct{}
 }
 
 // NewBudget returns a budget of limit bytes.
@@ -59,6 +65,7 @@ func NewBudget(limit int64) *Budget {
 // Account is what one connection holds. It is safe for concurrent use.
 type Account struct {
 	budget *Budget
+	guest  bool
 
 	mu   sync.Mutex
 	kept int64
@@ -71,6 +78,9 @@ type Account struct {
 
 // NewAccount returns an empty account.
 func (b *Budget) NewAccount() *Account { return &Account{budget: b} }
+
+// NewGuest returns an account for work that another node has asked for. That never waits, and so takes no turn.
+func (b *Budget) NewGuest() *Account { return &Account{budget: b, guest: true, running: true} }
 
 // Grow adds n bytes, and may wait for them. If they cannot be had, it adds nothing and returns error 1038.
 func (a *Account) Grow(ctx context.Context, n int64) error {
@@ -130,6 +140,13 @@ func (a *Account) IsLarge() bool {
 	return a.taken > a.budget.limit/4
 }
 
+// Holds reports whether the account has any of the budget.
+func (a *Account) Holds() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.taken > 0
+}
+
 // Shrink gives back n bytes.
 func (a *Account) Shrink(n int64) {
 	a.mu.Lock()
@@ -152,17 +169,20 @@ func (a *Account) SetRunning(running bool) {
 	}
 }
 
-// SetIdle tells whether the statement is waiting for its client. If that lasts, the next oldest has its turn.
+// SetIdle tells whether the statement, if there is one, is waiting for its client, a lock or a job. If that lasts, the next oldest has its turn.
 func (a *Account) SetIdle(idle bool) {
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
+	if !a.running {
+		return
+	}
 	if a.idleSince = (time.Time{}); idle {
 		a.idleSince = time.Now()
 	}
 }
 
 func (a *Account) takesTurn() bool {
-	return a.idleSince.IsZero() || time.Since(a.idleSince) < longestIdle
+	return !a.guest && (a.idleSince.IsZero() || time.Since(a.idleSince) < longestIdle)
 }
 
 func (b *Budget) setTaken(a *Account, taken int64) {
@@ -175,7 +195,7 @@ func (b *Budget) setTaken(a *Account, taken int64) {
 
 func (b *Budget) wake() {
 	close(b.changed)
-	b.changed, b.changedAt = make(chan struct{}), time.Now()
+	b.changed = make(chan struct{})
 }
 
 func (b *Budget) take(ctx context.Context, a *Account, n int64) (err error) {
@@ -190,21 +210,18 @@ func (b *Budget) take(ctx context.Context, a *Account, n int64) (err error) {
 	}
 	began := time.Now()
 	for waited := false; err == nil; waited = true {
-		first := slices.IndexFunc(b.holders, func(h *Account) bool { return h == a || h.takesTurn() })
-		oldest := b.holders[first] == a
-		next := b.holders[slices.IndexFunc(b.holders, func(h *Account) bool { return h == a || h.waiting })] == a
-		if next && b.used+n <= b.limit/2 || oldest && b.used+n <= b.limit {
+		oldest := b.holders[slices.IndexFunc(b.holders, func(h *Account) bool { return h == a || h.takesTurn() })]
+		next := b.holders[slices.IndexFunc(b.holders, func(h *Account) bool { return h == a || h.waiting })]
+		if next == a && b.used+n <= b.limit/2 || b.used+n <= b.limit && (oldest == a || !oldest.waiting && b.staysSmall(a, n)) {
 			if b.used, a.taken = b.used+n, a.taken+n; waited {
 				b.wake() // for the next in line
 			}
 			return nil
 		}
-		if !waited && !oldest && a.taken > 0 && b.holders[first].waiting {
+		if !waited && a.taken > 0 && oldest.waiting {
 			b.wake() // the oldest may have found nobody to evict
 		}
-		if oldest && !b.makeRoom(a) {
-			err = ErrBusy
-		} else if min(time.Since(began), time.Since(b.changedAt)) >= patience {
+		if oldest == a && !b.makeRoom(a, n, began) {
 			err = ErrBusy
 		} else {
 			err = b.await(ctx, a)
@@ -217,22 +234,45 @@ func (b *Budget) take(ctx context.Context, a *Account, n int64) (err error) {
 	return err
 }
 
-// makeRoom reports whether a running account has memory to give back. If all of those wait for more, it evicts the youngest.
-func (b *Budget) makeRoom(oldest *Account) (hope bool) {
-	var youngest *Account
+// staysSmall reports whether an account may have n more bytes out of turn.
+func (b *Budget) staysSmall(a *Account, n int64) bool {
+	small, together := b.limit/smallShare, n
 	for _, h := range b.holders {
-		if h == oldest || h.taken == 0 || !h.running && time.Since(h.idleSince) >= longestPause {
-			continue
-		} else if !h.waiting || h.evicted {
-			return true
+		if h.taken <= small {
+			together += h.taken
 		}
-		youngest = h
 	}
-	if youngest != nil {
+	return a.taken+n <= small && together <= 2*small
+}
+
+// makeRoom reports whether n bytes will fit once the accounts that move have ended. If all of those wait for more, it evicts the youngest.
+func (b *Budget) makeRoom(oldest *Account, n int64, began time.Time) (hope bool) {
+	var youngest *Account
+	need, moves := oldest.taken+n, false
+	for _, h := range b.holders {
+		switch {
+		case h == oldest || h.taken == 0:
+		case h.waiting && !h.evicted:
+			youngest = h
+		case h.stalls(began):
+			need += h.taken
+		default:
+			moves = true
+		}
+	}
+	if need <= b.limit && !moves {
 		youngest.evicted = true
 		b.wake()
 	}
-	return youngest != nil
+	return need <= b.limit
+}
+
+// stalls reports whether an account is not worth waiting for any longer. What it waits for may be the waiter's own client.
+func (a *Account) stalls(waitBegan time.Time) bool {
+	if !a.running {
+		return time.Since(a.idleSince) >= longestPause
+	}
+	return !a.idleSince.IsZero() && min(time.Since(a.idleSince), time.Since(waitBegan)) >= patience
 }
 
 // await unlocks the budget until something may have changed.
@@ -249,7 +289,7 @@ func (b *Budget) await(ctx context.Context, a *Account) (err error) {
 		b.mu.Lock()
 	}
 	if a.evicted {
-		err = ErrBusy
+		err = ErrEvicted
 	}
 	a.waiting, a.evicted = false, false
 	return err

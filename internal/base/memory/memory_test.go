@@ -69,6 +69,42 @@ func TestRefusals(t *testing.T) {
 	})
 }
 
+func TestSlowWorkTurnsNobodyAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(16 * mib)
+		slow, guest, large, small := running(b), b.NewGuest(), running(b), running(b)
+		require.NoError(t, slow.Grow(t.Context(), 9*mib))
+		require.True(t, guest.TryGrow(2*mib))
+		time.AfterFunc(time.Hour, func() { slow.Shrink(9 * mib) })
+		time.AfterFunc(2*time.Hour, func() { guest.Shrink(2 * mib) })
+		started, waited := time.Now(), make(chan error)
+		go func() { waited <- large.Grow(t.Context(), 15*mib) }()
+		synctest.Wait()
+
+		require.NoError(t, small.Grow(t.Context(), mib))
+		require.Zero(t, time.Since(started), "a small one passes both")
+		small.Shrink(mib)
+		require.NoError(t, <-waited)
+	})
+}
+
+func TestIdleWorkKeepsNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10 * mib)
+		open, stalled, other := running(b), running(b), running(b)
+		require.NoError(t, open.Grow(t.Context(), mib))
+		open.SetRunning(false)
+		open.SetIdle(true) // while its answer is sent
+		open.SetIdle(false)
+		require.NoError(t, stalled.Grow(t.Context(), 6*mib))
+
+		stalled.SetIdle(true)
+		started := time.Now()
+		require.ErrorIs(t, other.Grow(t.Context(), 5*mib), ErrBusy)
+		require.Equal(t, patience, time.Since(started))
+	})
+}
+
 func TestLargeCommitsTakeTurns(t *testing.T) {
 	b := NewBudget(3 << 20)
 	done := func(context.Context) error { return nil }

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
@@ -52,8 +53,10 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	ctx = limitTime(ctx, stmt)
 	s := session.Of(ctx)
 	s.NewStatement()
-	if kind != session.Reads && kind != session.Writes || !session.Autocommit(ctx) {
+	if kind != session.Reads && kind != session.Writes {
 		return g.try(ctx, stmt, kind, false)
+	} else if !session.Autocommit(ctx) {
+		return g.tryInTurn(ctx, stmt, kind)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	if deletion, ok := target.(*sqlparser.Delete); ok {
@@ -77,7 +80,7 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 	var turn queuePlace
 	defer turn.leave()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		schema, rows, err := g.try(ctx, stmt, kind, false)
+		schema, rows, err := g.tryInTurn(ctx, stmt, kind)
 		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
 			return schema, rows, err
 		}
@@ -89,9 +92,21 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 		}
 		if row := session.Of(ctx).FirstRow(); turn.queue == nil && row != nil && fault.Is(err, fault.Conflict) {
 			limited, cancel := context.WithDeadline(ctx, deadline)
+			session.Of(ctx).Account().SetIdle(true)
 			turn.await(limited, g.retries, row)
+			session.Of(ctx).Account().SetIdle(false)
 			cancel()
 			pause = firstPause
+		}
+	}
+}
+
+// tryInTurn starts again whenever older statements need the memory, unless that would not free it.
+func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind) (sql.Schema, sql.RowIter, error) {
+	for {
+		schema, rows, err := g.try(ctx, stmt, kind, false)
+		if !errors.Is(err, memory.ErrEvicted) || session.Of(ctx).Account().Holds() {
+			return schema, rows, err
 		}
 	}
 }
@@ -107,6 +122,9 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 	ctx = ctx.WithContext(ctx.Context)
 	ctx.ProcessList = keepQueryListed{ctx.ProcessList}
 
+	if kind.CommitsFirst() { // it may wait for a job, for hours
+		session.Of(ctx).Account().SetIdle(true)
+	}
 	writing := kind == session.Writes
 	r := &result{ctx: ctx, strict: writing && !ignores(stmt.Parsed)}
 	defer r.recover(&err)

@@ -32,9 +32,7 @@ func Serve(server *wire.Server, s *store.Store, budget *memory.Budget) {
 	// All queries share these. One alone takes half, so that a long one leaves room for short ones.
 	scans := semaphore.NewWeighted(2 * int64(s.ScansAtOnce()))
 	aggregateShards.Handle(server, func(ctx context.Context, req request) ([]*Group, error) {
-		account := budget.NewAccount()
-		account.SetRunning(true)
-		account.SetIdle(true) // it takes no turn
+		account := budget.NewGuest()
 		all := newCollector(req.Query, &Room{Account: account})
 		defer all.room.Release()
 		workers, ctx := errgroup.WithContext(ctx)

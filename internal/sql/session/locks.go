@@ -81,7 +81,9 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 	for name, held := range s.locks {
 		request.Holding[name] = held.token
 	}
+	s.account.SetIdle(true)
 	taken, err := s.catalog.TakeLock(ctx, request, s.ID(), converted.(float64))
+	s.account.SetIdle(false)
 	if taken {
 		s.locks[name], s.taken = &namedLock{token: request.Token, times: 1}, append(s.taken, name)
 	}
