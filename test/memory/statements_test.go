@@ -5,26 +5,72 @@ package memory
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
 )
 
+// numbered fills a format with each number below n.
+func numbered(n int, format string) (all []string) {
+	for i := range n {
+		all = append(all, fmt.Sprintf(format, i))
+	}
+	return all
+}
+
+func listOf(n int, format string) string { return strings.Join(numbered(n, format), ",") }
+
 func TestLongValuesAreCounted(t *testing.T) {
+	const long = "REPEAT('x', 4000000 + %[1]d)"
+	for name, statements := range map[string][]string{
+		"variables":   numbered(120, "SET @v%[1]d = "+long),
+		"INTO":        numbered(120, "SELECT "+long+" INTO @v%[1]d"),
+		"one SET":     {"SET " + listOf(120, "@v%[1]d = "+long)},
+		"UPDATE":      {"UPDATE t SET s = '" + strings.Repeat("x", 1_000_000) + "'"},
+		"VALUES":      {"INSERT INTO t VALUES " + listOf(120, "(1000 + %[1]d, 0, "+long+", NULL)")},
+		"a list":      {"SELECT " + listOf(120, long)},
+		"arguments":   {"SET @v = REPEAT('x', 4000000)", "SELECT GREATEST(" + listOf(120, "UPPER(SUBSTR(@v, 1 + %d))") + ")"},
+		"sorted keys": {"SELECT id FROM t ORDER BY " + listOf(120, "REPEAT(id %% 2, 4000000 + %d)")},
+		"savepoints":  append([]string{"BEGIN"}, strings.Split(strings.Join(numbered(400, "UPDATE t SET s = REPEAT('x', 1000000 + %[1]d) WHERE id = 1;SAVEPOINT s%[1]d"), ";"), ";")...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startWith(t, 256, 1, 1)
+			w.fillNumbers(1000)
+			w.dbs[0].SetMaxOpenConns(1)
+			var err error
+			for i := 0; err == nil && i < len(statements); i++ {
+				_, err = w.dbs[0].ExecContext(w.ctx, statements[i])
+			}
+			require.Less(t, w.peak(), 256.0)
+			require.EqualValues(t, 1038, testcluster.ErrorCode(err), err)
+		})
+	}
+}
+
+func TestLongValuesAreCountedOnlyWhileTheyAreKept(t *testing.T) {
+	const long = "REPEAT('x', 1000000 + %[1]d)"
 	w := startWith(t, 256, 1, 1)
 	w.dbs[0].SetMaxOpenConns(1)
-	knownbug.Open(t, "long-values-take-any-memory", func() error {
-		for i := range 120 {
-			_, _ = w.dbs[0].ExecContext(w.ctx, fmt.Sprintf("SET @v%d = REPEAT('x', 4000000)", i)) // a refusal would do
-		}
-		if w.peak() > 256 {
-			return fmt.Errorf("a node took %.0f MiB", w.peak())
-		}
-		return nil
-	})
+	w.do("INSERT INTO t VALUES " + listOf(100, "(%[1]d, 0, LEFT("+long+", 1), NULL)"))
+	w.do("SELECT " + listOf(100, "LENGTH(UPPER("+long+"))"))
+	require.Equal(t, 100, w.number("SELECT COUNT(REPEAT(s, 1000000 + id)) FROM t"))
+	w.do("BEGIN")
+	w.do("SAVEPOINT early")
+	for _, value := range numbered(100, long) {
+		w.do("SET @v = " + value)
+		w.do("SAVEPOINT again")
+		w.do("UPDATE t SET s = @v WHERE id = 1")
+	}
+	w.do("COMMIT")
+	w.dbs[0].SetMaxIdleConns(0) // each statement has a session of its own
+	for range 10 {
+		w.do("SET " + listOf(10, "@v%[1]d = "+long))
+	}
 }
 
 func TestNoQueryIsTurnedAwayBehindASlowOne(t *testing.T) {

@@ -64,7 +64,11 @@ func operator(format string, typ sql.Type, run body, operands ...sql.Expression)
 	c, binary := &call{name: format, format: format, args: operands, typ: typ, memo: new(atomic.Value)}, isBytes(typ)
 	c.apply = func(ctx *sql.Context, values []any) (any, error) {
 		a := &arguments{ctx: ctx, call: c, values: values, binary: binary}
-		switch result := run(a).(type) {
+		result := run(a)
+		if a.refusal != nil {
+			return nil, a.refusal
+		}
+		switch result := result.(type) {
 		case error:
 			return nil, result
 		case int:
@@ -107,6 +111,8 @@ type arguments struct {
 	values []any
 	// binary is set if the result is bytes, so that positions in strings count bytes too.
 	binary bool
+	// refusal is why the node has no memory for the result.
+	refusal error
 }
 
 func (a *arguments) has(i int) bool             { return i < len(a.values) }
@@ -166,7 +172,12 @@ func (a *arguments) exactly(number *apd.Decimal) any {
 
 // fits is to be asked before a string is built whose size the arguments' own do not bound.
 func (a *arguments) fits(count, each int) bool {
-	return fits(a.ctx, a.call.name, min(count, math.MaxInt32)*each)
+	size := min(count, math.MaxInt32) * each
+	if a.refusal != nil || !fits(a.ctx, a.call.name, size) {
+		return false
+	}
+	a.refusal = a.call.announce(a.ctx, size)
+	return a.refusal == nil
 }
 
 // wrongValue gives NULL for a first argument that the function cannot read, with the warning that strict mode refuses.

@@ -147,7 +147,11 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	} else if err := ctx.Err(); err != nil { // each call is bounded, but one row may make many
 		return nil, err
 	}
-	return c.apply(ctx, values)
+	result, err := c.apply(ctx, values)
+	if err != nil {
+		return nil, err
+	}
+	return result, c.count(ctx, values, result)
 }
 
 // Command makes a function that returns an integer and has effects, so the planner may not work it out beforehand.

@@ -1,10 +1,9 @@
 package executor
 
 import (
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/session"
 )
 
@@ -52,35 +51,7 @@ func sizeOf(row sql.Row) int { return entryBytes + 32*len(row) + VariableBytes(r
 // VariableBytes is about what a row's strings, decimals and JSON take, which alone can make it large.
 func VariableBytes(row sql.Row) (size int) {
 	for _, value := range row {
-		switch v := value.(type) {
-		case string:
-			size += len(v)
-		case []byte:
-			size += len(v)
-		case *apd.Decimal:
-			size += 32
-		case *types.LazyJSONDocument:
-			size += len(v.Bytes)
-		case types.JSONDocument:
-			size += sizeOfJSON(v.Val)
-		}
-	}
-	return size
-}
-
-func sizeOfJSON(value any) int {
-	size := 32
-	switch v := value.(type) {
-	case string:
-		size += len(v)
-	case []any:
-		for _, element := range v {
-			size += sizeOfJSON(element)
-		}
-	case map[string]any:
-		for name, member := range v {
-			size += entryBytes + len(name) + sizeOfJSON(member)
-		}
+		size += sqlexpr.HeapSize(value)
 	}
 	return size
 }

@@ -1,11 +1,14 @@
 package session
 
 import (
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/data/sqlexpr"
 )
 
 // commitCopies is how many times over a node may hold a transaction's writes: in the buffer, and on their way into the log.
@@ -26,8 +29,9 @@ func Reserve(ctx *sql.Context, bytes int) error {
 }
 
 // Release gives back bytes that Reserve took.
-func Release(ctx *sql.Context, bytes int) {
-	s := Of(ctx)
+func Release(ctx *sql.Context, bytes int) { Of(ctx).release(bytes) }
+
+func (s *Session) release(bytes int) {
 	s.reserved.Add(-int64(bytes))
 	s.account.Shrink(int64(bytes))
 }
@@ -46,10 +50,87 @@ func Hold(ctx *sql.Context, key any, bytes int) error {
 	return nil
 }
 
+// values are the long ones that the running statement's expressions have made for its present row.
+type values struct {
+	sync.Mutex
+	byMaker map[any]int
+	// reserved is the most that they have taken at once, so that a statement need not wait its turn for each row.
+	bytes, reserved int
+}
+
+var _ sqlexpr.ValueCounter = (*Session)(nil)
+
+// CountValue implements sqlexpr.ValueCounter.
+func (s *Session) CountValue(ctx *sql.Context, maker any, bytes int) error {
+	v := &s.values
+	v.Lock()
+	defer v.Unlock()
+	total := v.bytes + bytes - v.byMaker[maker]
+	if total > v.reserved {
+		if err := Reserve(ctx, total-v.reserved); err != nil {
+			return err
+		}
+		v.reserved = total
+	}
+	if v.bytes = total; bytes == 0 {
+		delete(v.byMaker, maker)
+	} else {
+		v.byMaker[maker] = bytes
+	}
+	return nil
+}
+
+// ReleaseValues is for a caller that has done with a row's values, or counts them itself from now on.
+func (s *Session) ReleaseValues() {
+	v := &s.values
+	v.Lock()
+	defer v.Unlock()
+	if v.reserved > 0 {
+		s.release(v.reserved)
+		clear(v.byMaker)
+		v.bytes, v.reserved = 0, 0
+	}
+}
+
+// variableBytes is about what a variable takes beside its name and text.
+const variableBytes = 128
+
+// variableKey tells a user variable from a system one.
+type variableKey struct {
+	name string
+	user bool
+}
+
+// growth is by how much an assignment adds to what its variable holds.
+func (s *Session) growth(a assignment) (key variableKey, bytes int) {
+	key = variableKey{strings.ToLower(a.name), a.user}
+	return key, variableBytes + len(a.name) + sqlexpr.HeapSize(a.value) - s.variables[key]
+}
+
+// reserveVariable comes before keepVariable, in the same statement.
+func (s *Session) reserveVariable(ctx *sql.Context, a assignment) error {
+	_, bytes := s.growth(a)
+	return Reserve(ctx, max(bytes, 0))
+}
+
+// keepVariable has an assignment's memory outlast the statement.
+func (s *Session) keepVariable(a assignment) {
+	key, bytes := s.growth(a)
+	s.variables[key] += bytes
+	s.reserved.Add(-int64(bytes))
+}
+
+func (s *Session) releaseVariables() {
+	for _, bytes := range s.variables {
+		s.account.Shrink(int64(bytes))
+	}
+	clear(s.variables)
+}
+
 // ReserveWrites counts what the transaction has written so far, until it ends.
 func ReserveWrites(ctx *sql.Context) error {
 	s := Of(ctx)
-	if more := commitCopies*s.txn.Size() - s.written; more > 0 {
+	if more := s.transactionBytes() - s.written; more > 0 {
 		if err := s.account.Grow(ctx, more); err != nil {
 			return err
 		}
@@ -58,15 +139,35 @@ func ReserveWrites(ctx *sql.Context) error {
 	return nil
 }
 
-// releaseUnused follows a statement. Savepoints may keep writes that the transaction has since replaced or undone.
-func (s *Session) releaseUnused() {
-	unused := s.reserved.Swap(0)
-	if len(s.savepoints) == 0 {
-		var kept int64
-		if s.txn != nil {
-			kept = min(commitCopies*s.txn.Size(), s.written)
-		}
-		unused, s.written = unused+s.written-kept, kept
+// savepointBytes is about what a savepoint takes, with the part of the writes' tree that the next write copies.
+const savepointBytes = 1 << 10
+
+// transactionBytes counts the writes, and those that they have replaced and savepoints keep.
+func (s *Session) transactionBytes() int64 {
+	if s.txn == nil {
+		return 0
 	}
-	s.account.Shrink(unused)
+	bytes := commitCopies * s.txn.Size()
+	if last := len(s.savepoints) - 1; last >= 0 {
+		bytes += s.savepoints[last].earlier + s.savepoints[last].at.KeptBeside(s.txn.Replaced())
+	}
+	return bytes
+}
+
+// countSavepoints follows a change to those from a position on.
+func (s *Session) countSavepoints(from int) {
+	for i := from; i < len(s.savepoints); i++ {
+		p := &s.savepoints[i]
+		if p.earlier = savepointBytes + int64(len(p.name)); i > 0 {
+			p.earlier += s.savepoints[i-1].earlier + s.savepoints[i-1].at.KeptBeside(p.at.Replaced())
+		}
+	}
+}
+
+// releaseUnused follows a statement.
+func (s *Session) releaseUnused() {
+	s.ReleaseValues()
+	kept := min(s.transactionBytes(), s.written)
+	s.account.Shrink(s.reserved.Swap(0) + s.written - kept)
+	s.written = kept
 }

@@ -38,7 +38,10 @@ type Session struct {
 	// reserved is what the running statement has of the account, and written what the transaction has.
 	reserved atomic.Int64
 	written  int64
-	locks    map[string]*namedLock
+	values   values
+	// variables has the bytes that each holds of the account.
+	variables map[variableKey]int
+	locks     map[string]*namedLock
 	// taken names the lock of each GET_LOCK that has succeeded in the running statement.
 	taken   []string
 	surplus surplus
@@ -61,7 +64,10 @@ var _ sql.LifecycleAwareSession = (*Session)(nil)
 
 // New adds transactions to the engine's session.
 func New(base *sql.BaseSession, txns *txn.Client, c *catalog.Catalog, budget *memory.Budget) *Session {
-	return &Session{BaseSession: base, txns: txns, catalog: c, account: budget.NewAccount(), locks: map[string]*namedLock{}}
+	return &Session{
+		BaseSession: base, txns: txns, catalog: c, account: budget.NewAccount(), locks: map[string]*namedLock{},
+		values: values{byMaker: map[any]int{}}, variables: map[variableKey]int{},
+	}
 }
 
 // Of returns the session of a statement that the gateway runs.
@@ -77,6 +83,7 @@ func (s *Session) CommandEnd() {}
 func (s *Session) SessionEnd() {
 	s.Rollback()
 	s.releaseUnused()
+	s.releaseVariables()
 	s.releaseLocks()
 }
 

@@ -27,6 +27,8 @@ type transaction struct {
 type savepoint struct {
 	name string
 	at   txn.Savepoint
+	// earlier is the memory that the savepoints before it keep, with its own record.
+	earlier int64
 }
 
 // Txn returns the session's transaction, and starts one if there is none.
@@ -146,10 +148,15 @@ func SetSavepoint(ctx *sql.Context, name string) error {
 		return err
 	}
 	s := Of(ctx)
-	if i, err := s.findSavepoint(name); err == nil {
-		s.savepoints = slices.Delete(s.savepoints, i, i+1)
+	if err := ReserveWrites(ctx); err != nil { // for the savepoints so far
+		return err
 	}
-	s.savepoints = append(s.savepoints, savepoint{name, t.Savepoint()})
+	changed := len(s.savepoints)
+	if i, err := s.findSavepoint(name); err == nil {
+		changed, s.savepoints = i, slices.Delete(s.savepoints, i, i+1)
+	}
+	s.savepoints = append(s.savepoints, savepoint{name: name, at: t.Savepoint()})
+	s.countSavepoints(changed)
 	return nil
 }
 
@@ -160,7 +167,7 @@ func (s *Session) RollbackTo(name string) error {
 		return err
 	}
 	s.txn.RollbackTo(s.savepoints[i].at)
-	s.savepoints = s.savepoints[:i+1]
+	s.savepoints = slices.Delete(s.savepoints, i+1, len(s.savepoints))
 	return nil
 }
 
@@ -170,7 +177,7 @@ func (s *Session) Release(name string) error {
 	if err != nil {
 		return err
 	}
-	s.savepoints = s.savepoints[:i]
+	s.savepoints = slices.Delete(s.savepoints, i, len(s.savepoints))
 	return nil
 }
 

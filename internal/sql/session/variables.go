@@ -35,10 +35,14 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, typ 
 	if text, ok := value.(sqlexpr.VariableText); ok {
 		value, typ = text.Text, text.Type
 	}
-	if s.statement.kind != Sets {
+	a := assignment{name, value, true, typ}
+	if err := s.reserveVariable(ctx, a); err != nil {
+		return err
+	} else if s.statement.kind != Sets {
+		s.keepVariable(a)
 		return s.BaseSession.SetUserVariable(ctx, name, value, typ)
 	}
-	s.statement.assignments = append(s.statement.assignments, assignment{name, value, true, typ})
+	s.statement.assignments = append(s.statement.assignments, a)
 	return nil
 }
 
@@ -56,8 +60,9 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 	if slices.Contains(s.statement.forNext, name) && s.InTransaction() && !s.statement.began {
 		return errTransactionInProgress
 	}
-	s.statement.assignments = append(s.statement.assignments, assignment{name: name, value: checked.Val})
-	return nil
+	a := assignment{name: name, value: checked.Val}
+	s.statement.assignments = append(s.statement.assignments, a)
+	return s.reserveVariable(ctx, a)
 }
 
 // GetSessionVariable implements sql.Session.
@@ -95,7 +100,7 @@ func (st *statement) turnsAutocommitOn(ctx *sql.Context) bool {
 // assign follows a SET that has succeeded.
 func (s *Session) assign(ctx *sql.Context, ended *statement) (err error) {
 	for _, a := range ended.assignments {
-		switch {
+		switch s.keepVariable(a); {
 		case a.user:
 			err = s.BaseSession.SetUserVariable(ctx, a.name, a.value, a.typ)
 		case slices.Contains(InsertIDVariables, a.name):

@@ -45,6 +45,8 @@ type buffer struct {
 	size int
 	// longest is the size of the longest write.
 	longest int
+	// replaced is the memory of all the writes that later ones have taken the place of.
+	replaced int64
 }
 
 func byValue(a, b *write) bool { return bytes.Compare(a.Key[2:], b.Key[2:]) < 0 }
@@ -54,7 +56,7 @@ func (b *buffer) clone() buffer {
 	if b.tree == nil {
 		return buffer{}
 	}
-	return buffer{b.tree.Clone(), b.size, b.longest}
+	return buffer{b.tree.Clone(), b.size, b.longest, b.replaced}
 }
 
 func (b *buffer) get(key []byte) *write {
@@ -84,7 +86,9 @@ func (b *buffer) add(m write) error {
 		b.tree = btree.NewG(8, byValue)
 	}
 	m.Key, m.Value, m.Releases = bytes.Clone(m.Key), bytes.Clone(m.Value), bytes.Clone(m.Releases)
-	b.tree.ReplaceOrInsert(&m)
+	if earlier, ok := b.tree.ReplaceOrInsert(&m); ok {
+		b.replaced += int64(sizeOf(&earlier.Mutation) + heapOverhead)
+	}
 	b.size, b.longest = size, max(b.longest, sizeOf(&m.Mutation))
 	return nil
 }

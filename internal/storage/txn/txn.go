@@ -249,6 +249,21 @@ func (t *Txn) Size() int64 {
 // Savepoint is a transaction's writes at one moment.
 type Savepoint struct{ writes buffer }
 
+// Replaced counts the memory of the writes that others had taken the place of by then.
+func (s Savepoint) Replaced() int64 { return s.writes.replaced }
+
+// KeptBeside bounds the memory that a savepoint keeps beside a later moment, by that moment's Replaced.
+func (s Savepoint) KeptBeside(replaced int64) int64 {
+	return min(replaced-s.Replaced(), s.writes.memory())
+}
+
+// Replaced is that of a savepoint taken now.
+func (t *Txn) Replaced() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.writes.replaced
+}
+
 // Savepoint takes constant time.
 func (t *Txn) Savepoint() Savepoint {
 	t.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
 
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
@@ -19,8 +20,8 @@ const (
 	valueBytes = 48
 )
 
-// inBatches runs a plan. It gives each row to take, and calls flush after each batch of them.
-func (b Builder) inBatches(ctx *sql.Context, source sql.Node, outer sql.Row, take func(sql.Row) error, flush func(last bool) error) (err error) {
+// inBatches runs a plan. It gives each row to take, which returns the size of what it has made of it, and calls flush after each batch of them.
+func (b Builder) inBatches(ctx *sql.Context, source sql.Node, outer sql.Row, take func(sql.Row) (int, error), flush func(last bool) error) (err error) {
 	rows, err := b.Engine.Build(ctx, source, outer)
 	if err != nil {
 		return err
@@ -37,10 +38,12 @@ func (b Builder) inBatches(ctx *sql.Context, source sql.Node, outer sql.Row, tak
 		} else if err != nil {
 			return err
 		}
-		if err := take(row); err != nil {
+		made, err := take(row)
+		if err != nil {
 			return err
 		}
-		if count, size = count+1, size+sizeOf(row); batchCopies*size > reserved {
+		session.Of(ctx).ReleaseValues()
+		if count, size = count+1, size+max(sizeOf(row), made); batchCopies*size > reserved {
 			if err := session.Reserve(ctx, batchCopies*size-reserved); err != nil {
 				return err
 			}
@@ -53,5 +56,19 @@ func (b Builder) inBatches(ctx *sql.Context, source sql.Node, outer sql.Row, tak
 		}
 	}
 }
+
+// listedRows evaluates the rows of VALUES one by one, where the engine would hold them all.
+type listedRows struct{ tuples [][]sql.Expression }
+
+func (l *listedRows) Next(ctx *sql.Context) (sql.Row, error) {
+	if len(l.tuples) == 0 {
+		return nil, io.EOF
+	}
+	tuple := l.tuples[0]
+	l.tuples = l.tuples[1:]
+	return rowexec.ProjectRow(ctx, tuple, make(sql.Row, len(tuple)))
+}
+
+func (*listedRows) Close(*sql.Context) error { return nil }
 
 func sizeOf(row sql.Row) int { return executor.VariableBytes(row) + len(row)*valueBytes }

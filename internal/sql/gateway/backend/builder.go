@@ -28,6 +28,10 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		return b.update(ctx, n, row)
 	case *plan.DeleteFrom:
 		return b.delete(ctx, n, row)
+	case *plan.Values:
+		if len(row) == 0 {
+			return &listedRows{n.ExpressionTuples}, nil
+		}
 
 	case *plan.ShowTableStatus, *plan.ShowColumns:
 		return b.show(ctx, n, row)

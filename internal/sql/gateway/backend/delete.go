@@ -17,15 +17,15 @@ func (b Builder) delete(ctx *sql.Context, n *plan.DeleteFrom, outer sql.Row) (sq
 		targets = append(targets, t)
 	}
 	keys, deleted := make([][][]byte, len(targets)), 0
-	err := b.inBatches(ctx, n.Child, outer, func(row sql.Row) error {
+	err := b.inBatches(ctx, n.Child, outer, func(row sql.Row) (int, error) {
 		for i, t := range targets {
 			if key, err := t.keyOf(ctx, row); err != nil {
-				return err
+				return 0, err
 			} else if key != nil {
 				keys[i] = append(keys[i], key)
 			}
 		}
-		return nil
+		return 0, nil
 	}, func(bool) error {
 		for i, t := range targets {
 			count, err := t.deleteRows(ctx, keys[i])

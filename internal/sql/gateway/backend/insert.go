@@ -83,7 +83,7 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 	} else {
 		i.selects = i.onDuplicate != nil
 	}
-	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) error { return i.take(ctx, row) }, func(bool) error { return i.flush(ctx) })
+	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) (int, error) { return i.take(ctx, row) }, func(bool) error { return i.flush(ctx) })
 	return written(ctx, types.OkResult{RowsAffected: uint64(i.affected), InsertID: i.insertID(ctx)}), err
 }
 
@@ -96,10 +96,10 @@ func (i *insertion) insertID(ctx *sql.Context) uint64 {
 	return id
 }
 
-func (i *insertion) take(ctx *sql.Context, source sql.Row) error {
+func (i *insertion) take(ctx *sql.Context, source sql.Row) (size int, err error) {
 	row, err := rowexec.ProjectRow(ctx, i.projections, source)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for ordinal, column := range i.assigners {
 		switch {
@@ -111,7 +111,7 @@ func (i *insertion) take(ctx *sql.Context, source sql.Row) error {
 			row[ordinal], err = column.assignRequired(ctx, row[ordinal])
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
 	added := newRow{}
@@ -119,11 +119,11 @@ func (i *insertion) take(ctx *sql.Context, source sql.Row) error {
 		added.source = slices.Clone(source)
 	}
 	if added.values, err = i.encodeRow(ctx, row); err != nil {
-		return err
+		return 0, err
 	}
 	added.generated = i.wantsID(ctx, added.values)
 	i.batch, i.unread = append(i.batch, added), max(i.unread-1, 0)
-	return nil
+	return sizeOf(row), nil
 }
 
 // implicitDefault is for a NOT NULL column without a default that the statement leaves out.

@@ -135,13 +135,15 @@ func (b Builder) update(ctx *sql.Context, n *plan.Update, outer sql.Row) (sql.Ro
 	if targets == nil || err != nil {
 		return nil, err
 	}
-	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) error {
+	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) (size int, _ error) {
 		for _, u := range targets {
-			if err := u.take(ctx, row); err != nil {
-				return err
+			made, err := u.take(ctx, row)
+			if err != nil {
+				return 0, err
 			}
+			size += made
 		}
-		return nil
+		return size, nil
 	}, func(last bool) error {
 		for _, u := range targets {
 			if last || !u.shared {
@@ -214,10 +216,10 @@ func (t *Table) occurrences(node sql.Node) (count int) {
 	return count
 }
 
-func (u *updated) take(ctx *sql.Context, row sql.Row) error {
+func (u *updated) take(ctx *sql.Context, row sql.Row) (size int, err error) {
 	key, err := u.keyOf(ctx, row)
 	if key == nil || err != nil {
-		return err
+		return 0, err
 	}
 	var columns sql.Row
 	if !u.shared {
@@ -229,7 +231,7 @@ func (u *updated) take(ctx *sql.Context, row sql.Row) error {
 		err = session.Reserve(ctx, sizeOf(values))
 	}
 	u.keys, u.values = append(u.keys, key), append(u.values, values)
-	return err
+	return sizeOf(values), err
 }
 
 func (u *updated) flush(ctx *sql.Context) error {
