@@ -50,6 +50,8 @@ type Config struct {
 	TLS *tls.Config
 	// MaxStatement is the most bytes that a client may send for one statement.
 	MaxStatement int64
+	// MaxRestored takes its place while a dump is restored, if it is more.
+	MaxRestored int64
 	// Memory is the bytes that statements and open transactions share, or 0 for no limit.
 	Memory int64
 	// NaivePlans is for tests, which compare what such plans give with what the chosen ones do.
@@ -78,13 +80,14 @@ type Gateway struct {
 // New makes a gateway, and has config.Server answer other gateways' filters and aggregates.
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
-	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(cmp.Or(config.Memory, math.MaxInt64))}
+	shared := cmp.Or(config.Memory, math.MaxInt64)
+	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(shared)}
 
 	sqlexpr.SetNode(int64(config.Node))
 	pushdown.Serve(config.Server, config.Store, g.memory)
 
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
-	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client})
+	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client, Inbox: pushdown.NewInbox(shared)})
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
 	// The jobs' folder is emptied at each start.
 	spilling := executor.Spilling{Dir: filepath.Join(config.Bulk.Dir, "sorts"), Bytes: int(config.Memory / sortShare)}

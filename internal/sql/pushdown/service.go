@@ -2,6 +2,7 @@ package pushdown
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -24,14 +25,14 @@ type request struct {
 	Shards []int
 }
 
-var aggregateShards = wire.Method[request, []*Group]("pushdown.aggregate")
+var aggregateShards = wire.Download[request]("pushdown.aggregate")
 
 // Serve makes a node run filters and aggregates over the shards of its store.
 func Serve(server *wire.Server, s *store.Store, budget *memory.Budget) {
 	s.SetFilter(compileFilter)
 	// All queries share these. One alone takes half, so that a long one leaves room for short ones.
 	scans := semaphore.NewWeighted(2 * int64(s.ScansAtOnce()))
-	aggregateShards.Handle(server, func(ctx context.Context, req request) ([]*Group, error) {
+	aggregateShards.Handle(server, func(ctx context.Context, req request, to io.Writer) error {
 		account := budget.NewGuest()
 		all := newCollector(req.Query, &Room{Account: account})
 		defer all.room.Release()
@@ -49,8 +50,10 @@ func Serve(server *wire.Server, s *store.Store, budget *memory.Budget) {
 				return all.add(aggregateShard(ctx, s, shard, req.Query, room))
 			})
 		}
-		err := workers.Wait()
-		return all.list(), err
+		if err := workers.Wait(); err != nil {
+			return err
+		}
+		return sendAnswer(to, all.list())
 	})
 }
 
@@ -90,6 +93,8 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query, roo
 type Client struct {
 	Txns *txn.Client
 	Wire *wire.Client
+	// Inbox is shared by all of a node's queries.
+	Inbox *Inbox
 	// Room holds the groups that come back.
 	Room *Room
 }
@@ -189,7 +194,12 @@ func (c Client) countDistinct(ctx context.Context, q Query, at int) ([]*Group, e
 func (c Client) groups(ctx context.Context, q Query) ([]*Group, error) {
 	all := newCollector(q, c.Room)
 	err := c.Txns.OnShards(ctx, nil, func(ctx context.Context, addr string, shards []int) error {
-		return all.add(aggregateShards.Call(ctx, c.Wire, addr, request{Query: q, Shards: shards}))
+		answer, err := aggregateShards.Open(ctx, c.Wire, addr, request{Query: q, Shards: shards})
+		if err != nil {
+			return err
+		}
+		defer answer.Close()
+		return c.Inbox.receive(ctx, answer, all.add)
 	})
 	return all.list(), err
 }
