@@ -3,15 +3,16 @@
 package memory
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -87,7 +88,9 @@ func TestNoQueryIsTurnedAwayBehindASlowOne(t *testing.T) {
 		return errors.Join(err, tx.Rollback())
 	}
 	const numbered = " FROM (SELECT s, ROW_NUMBER() OVER (ORDER BY s) r FROM t) x"
-	go func() { slow <- inTransaction("SELECT MAX(IF(r = 5, GET_LOCK('asleep', 0) + SLEEP(20), 0))" + numbered) }()
+	go func() {
+		slow <- inTransaction("SELECT MAX(IF(r = 5, GET_LOCK('asleep', 0) + SLEEP(20), 0))" + numbered)
+	}()
 	for len(slow) == 0 && w.number("SELECT IS_FREE_LOCK('asleep')") == 1 {
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -97,16 +100,44 @@ func TestNoQueryIsTurnedAwayBehindASlowOne(t *testing.T) {
 	require.NoError(t, <-slow)
 }
 
-// mysqldump writes INSERTs of 1 MB.
-func TestADumpsInsertOfShortRowsFits(t *testing.T) {
-	w := startWith(t, 256, 1, 4)
-	w.do("CREATE TABLE ids (id INT PRIMARY KEY)")
-	insert := []byte("INSERT INTO ids VALUES (0)")
-	for id := 1; len(insert) < 1_000_000; id++ {
-		insert = fmt.Appendf(insert, ",(%d)", id)
-	}
-	knownbug.Open(t, "dump-does-not-restore-on-the-cluster-that-made-it", func() error {
-		_, err := w.dbs[0].ExecContext(w.ctx, string(insert))
+func TestLongStatementsWaitBeforeTheyAreRead(t *testing.T) {
+	w := startWith(t, 256, 1, 1)
+	long := strings.Repeat("x", 5_000_000)
+	query := "SELECT LENGTH('" + long + "')"
+	w.atOnce(100, func(client int, conn *sql.Conn) (err error) {
+		var length int
+		if client%2 == 0 {
+			err = conn.QueryRowContext(w.ctx, query).Scan(&length)
+		} else {
+			err = conn.QueryRowContext(w.ctx, "SELECT LENGTH(?)", long).Scan(&length)
+		}
+		assert.Equal(t, len(long), length, err)
 		return err
 	})
+	require.Less(t, w.peak(), 256.0)
+}
+
+func TestAStatementOfTooManyValuesIsRefusedUnparsed(t *testing.T) {
+	w := startWith(t, 256, 1, 1)
+	for _, statement := range []string{"INSERT INTO t VALUES " + listOf(300_000, "(%d,1,1,1)"), "SELECT * FROM t WHERE id IN (" + listOf(700_000, "%d") + ")"} {
+		_, err := w.dbs[0].ExecContext(w.ctx, statement)
+		require.Less(t, w.peak(), 256.0)
+		require.EqualValues(t, 1038, testcluster.ErrorCode(err), err)
+	}
+}
+
+// Every node finds every group, and the many sums make few rows enough.
+func TestTheNodesGroupsAreMergedAFewAtATime(t *testing.T) {
+	const nodes, groups, rowsEach = 30, 2000, 100
+	w := startWith(t, 256, nodes, 2*nodes)
+	csv := []byte("id,n,s,u\n")
+	for id := range groups * rowsEach {
+		csv = fmt.Appendf(csv, "%d,%d,,\n", id, id%groups)
+	}
+	w.do("IMPORT INTO t FROM '" + w.WriteFile("groups.csv", csv) + "'")
+	query := "SELECT COUNT(*) FROM (SELECT " + listOf(40, "SUM(n + %[1]d) s%[1]d") + " FROM t GROUP BY n) g WHERE s39 - s0 = " + fmt.Sprint(39*rowsEach)
+	for range 3 {
+		require.Equal(t, groups, w.number(query))
+	}
+	require.Less(t, w.peak(), 256.0)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -122,8 +121,9 @@ func TestWideningCannotBreakACheck(t *testing.T) {
 func TestRowUnderACheckOnATimestampCanBeRestored(t *testing.T) {
 	c := connect(t, "CREATE TABLE t (at TIMESTAMP, CHECK (at >= '2027-01-01'))", "CREATE TABLE restored LIKE t",
 		"SET time_zone = '+02:00'", "INSERT IGNORE INTO t VALUES ('2027-01-01 00:30:00')", "SET time_zone = '+00:00'")
-	knownbug.Open(t, "dump-of-a-check-on-a-timestamp-does-not-restore", func() error {
-		_, err := c.ExecContext(t.Context(), "INSERT INTO restored SELECT * FROM t")
-		return err
-	})
+	dumped := "INSERT INTO restored VALUES ('" + c.query("SELECT at FROM t") + "')"
+	c.fails(3819, dumped)
+	c.do("CREATE TABLE other (at DATETIME, CHECK (at >= '2027-01-01'))", "SET @OLD_TIME_ZONE = 'SYSTEM', unique_checks = 0", dumped)
+	c.gives("2026-12-31 22:30:00", "SELECT at FROM restored")
+	c.fails(3819, "INSERT INTO other SELECT at FROM t")
 }

@@ -24,6 +24,8 @@ const (
 	statementShare = 50
 	// longestStatement is MySQL's default.
 	longestStatement = 64 << 20
+	// rowText bounds what a row's numbers, dates and column names add to its length when they are printed.
+	rowText = 1 << 20
 )
 
 // Budget is a node's memory in bytes.
@@ -38,6 +40,8 @@ type Budget struct {
 	SQL int64
 	// Statement is the longest that a client may send.
 	Statement int64
+	// Restored is the longest that a dump may have: the longest row, with every byte escaped.
+	Restored int64
 }
 
 // Divide shares out total. What the parts leave of Runtime is the garbage collector's slack.
@@ -50,6 +54,7 @@ func Divide(total int64) (Budget, error) {
 	return Budget{
 		Total: total, Runtime: limit - min((total-Min)/4, codec.MaxRowSize), Store: limit / 5, Bulk: limit * 9 / 20, Connections: limit / 6,
 		SQL: limit / 3, Statement: min(total/statementShare, longestStatement),
+		Restored: 2*min(memory.LongestRow(total), codec.MaxRowSize) + rowText,
 	}, nil
 }
 

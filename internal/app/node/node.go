@@ -149,7 +149,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 func (n *node) serveSQL(ctx context.Context) error {
 	sql, err := gateway.New(ctx, gateway.Config{
 		Node: n.id, Catalog: n.catalog, Txns: txn.NewClient(n.catalog, n.client), Store: n.store, Bulk: n.bulk,
-		Server: n.server, Client: n.client, TLS: pki.Public(n.tls), MaxStatement: n.memory.Statement, Memory: n.memory.SQL,
+		Server: n.server, Client: n.client, TLS: pki.Public(n.tls), MaxStatement: n.memory.Statement, MaxRestored: n.memory.Restored, Memory: n.memory.SQL,
 		Observe: observeStatements(n.console.Registry),
 		Admin:   admin.Config{RootPassword: n.rootPassword, Survey: n.health.Survey, Scrubber: n.scrubber},
 	})

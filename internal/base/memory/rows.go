@@ -18,6 +18,9 @@ var total atomic.Int64
 // SetTotal gives CheckRow the node's memory.
 func SetTotal(bytes int64) { total.Store(bytes) }
 
+// LongestRow is the longest that CheckRow lets pass on a node with so much memory.
+func LongestRow(total int64) int64 { return total / rowShare }
+
 // CheckRow gives error 1038 for a row that is too long for a statement to fetch or write through this node.
 // Jobs and the shards' own aggregates make fewer copies, and take rows of any length.
 func CheckRow(bytes int) error {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -39,6 +40,8 @@ type connection struct {
 	// sentAhead is the bytes that they hold for their next executions.
 	sentAhead int
 	cursors   int
+	// command is the memory of the command at hand, and of what was sent ahead.
+	command commandRoom
 }
 
 func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
@@ -52,19 +55,25 @@ func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
 // serve returns when the connection is to end. What a client has sent ahead of leaving is not run, since the statement before it may have been cut short.
 func (c *connection) serve() {
 	defer c.closeHandles()
-	for overLimit := false; c.alive.Err() == nil && !session.Of(c.session).Released; {
-		command, err := c.readCommand(c.gateway.config.MaxStatement-int64(c.sentAhead), session.WaitTimeout(c.session))
+	defer c.command.release(0)
+	var unanswered error // the refusal of a command that has no reply
+	for c.alive.Err() == nil && !session.Of(c.session).Released {
+		command, err := c.readCommand(c.admitCommand, session.WaitTimeout(c.session))
 		if command == nil || command[0] == mysql.ComQuit {
 			return
 		}
-		c.patience, overLimit = writeTimeout(c.session), overLimit || err != nil
-		if !overLimit {
+		c.patience, err = writeTimeout(c.session), cmp.Or(unanswered, err)
+		switch {
+		case err == nil:
 			c.sendError(c.answer(command[0], command[1:]))
-		} else if command[0] != mysql.ComStmtSendLongData && command[0] != mysql.ComStmtClose { // which have no reply to refuse them in
-			c.sendError(mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
-				"%v, %d bytes on this node: split it, or use IMPORT INTO", errLongStatement, c.gateway.config.MaxStatement))
-			c.left(errLongStatement)
+		case command[0] == mysql.ComStmtSendLongData || command[0] == mysql.ComStmtClose:
+			unanswered = err
+		default:
+			if c.sendError(err); unanswered != nil || c.sentAhead > 0 || c.asMySQL(err).Num == mysql.ERNetPacketTooLarge {
+				c.left(err)
+			}
 		}
+		c.command.release(c.sentAhead)
 		if c.out.Flush() != nil {
 			return
 		}
@@ -113,18 +122,26 @@ var errUnknownCommand = mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnkno
 
 func (c *connection) query(text string) error {
 	for more := true; more && c.failed == nil && !session.Of(c.session).Released; more = text != "" {
-		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
-			var stmt Statement
-			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
-				return err
-			}
-			return c.execute(ctx, stmt, reply{more: text != ""})
-		})
+		rest, err := c.run(text, reply{})
 		if err != nil {
-			return err // MySQL runs nothing after a failed statement
+			return c.restoreInParts(text, err) // MySQL runs nothing after a failed statement
 		}
+		text = rest
 	}
 	return nil
+}
+
+// run answers a text's first statement, and returns the others.
+func (c *connection) run(text string, how reply) (rest string, err error) {
+	err = c.withRoom(text, func(ctx *sql.Context) (err error) {
+		var stmt Statement
+		if stmt, rest, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
+			return err
+		}
+		how.more = rest != ""
+		return c.execute(ctx, stmt, how)
+	})
+	return rest, err
 }
 
 // withRoom gives a statement its context, and the memory for its tree.
@@ -133,7 +150,8 @@ func (c *connection) withRoom(text string, run func(*sql.Context) error) error {
 	if err != nil {
 		return err
 	}
-	done, err := c.gateway.makeRoom(ctx, len(text))
+	c.command.arrived()
+	done, err := c.gateway.makeRoom(ctx, len(text), c.command.bytes)
 	if err == nil {
 		defer done()
 		err = run(ctx)
@@ -220,14 +238,17 @@ func (c *connection) status(flags uint16) protocol.Status {
 }
 
 func (c *connection) sendError(err error) {
-	if err == nil {
-		return
+	if err != nil {
+		c.send(protocol.Error(c.asMySQL(err)))
 	}
+}
+
+func (c *connection) asMySQL(err error) *mysql.SQLError {
 	sent, ok := errors.AsType[*mysql.SQLError](err)
 	if !ok {
 		sent, _ = errors.AsType[*mysql.SQLError](c.gateway.unlessStopping(toMySQL(err)))
 	}
-	c.send(protocol.Error(sent))
+	return sent
 }
 
 func (c *connection) endsWithOK() bool {

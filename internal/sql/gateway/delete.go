@@ -53,6 +53,11 @@ func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Del
 
 // tooLarge tells that a transaction has met its own limit, or that of its node's memory.
 func tooLarge(err error) bool {
-	code := fault.From(err).Code
+	var code int
+	if sent, ok := errors.AsType[*mysql.SQLError](err); ok {
+		code = sent.Num
+	} else if err != nil {
+		code = fault.From(err).Code
+	}
 	return code == txn.CodeTooLarge || code == mysql.EROutOfSortMemory
 }

@@ -3,11 +3,16 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/session"
 )
 
@@ -20,13 +25,104 @@ const sortShare = 4
 // shortStatement is never refused for its length: it may be the COMMIT or ROLLBACK that frees the memory.
 const shortStatement = 256
 
-// makeRoom reserves memory for a statement's tree, and marks the session as running until done is called.
-// A long statement is more likely to have long values, and must leave room for what it writes.
-func (g *Gateway) makeRoom(ctx *sql.Context, length int) (done func(), err error) {
-	account, size := session.Of(ctx).Account(), min(int64(length)*treeBytes, g.config.Memory/3)
+// longCommand is the length from which a command waits for its memory before it is read. Until then it is the client that holds it.
+const longCommand = 64 << 10
+
+// slowClient is how long a command keeps its turn at the memory while it is read.
+const slowClient = 10 * time.Second
+
+// largestTree is how many times the statements' memory one tree may take. The rest of it comes from the other parts' slack.
+const largestTree = 3
+
+// treeShare is what a statement reserves. A long one is more likely to have long values, and must leave room for what it writes.
+func (g *Gateway) treeShare(length int) int64 {
 	if length <= shortStatement {
-		size = 0
+		return 0
 	}
+	return min(int64(length)*treeBytes, g.config.Memory/3)
+}
+
+// checkTree refuses a statement of so many short values that parsing it would take the node past its memory.
+func (g *Gateway) checkTree(text string, options sqlparser.ParserOptions) error {
+	most := largestTree * g.config.Memory
+	if most == 0 || sqlexpr.MostTreeSize(text) <= most || sqlexpr.TreeSize(text, options) <= most {
+		return nil
+	}
+	return fault.New(fault.BadInput, "the statement has too many values for this node's --memory: split it, or use IMPORT INTO").WithCode(mysql.EROutOfSortMemory)
+}
+
+// commandRoom is what a long command has reserved.
+type commandRoom struct {
+	account *memory.Account
+	bytes   int64
+	// stopWaiting, if set, ends the wait for the rest of the command.
+	stopWaiting func()
+}
+
+// await has a slow client's command give up its turn, and all but the memory of its text.
+func (r *commandRoom) await(length int) {
+	done := make(chan struct{})
+	slow := time.AfterFunc(slowClient, func() {
+		defer close(done)
+		r.shrinkTo(length)
+		r.account.SetIdle(true)
+	})
+	r.stopWaiting = func() {
+		if !slow.Stop() {
+			<-done
+		}
+	}
+}
+
+func (r *commandRoom) arrived() {
+	if r.stopWaiting != nil {
+		r.stopWaiting()
+		r.stopWaiting = nil
+	}
+}
+
+func (r *commandRoom) shrinkTo(length int) {
+	kept := min(r.bytes, int64(length))
+	r.account.Shrink(r.bytes - kept)
+	r.bytes = kept
+}
+
+// release follows a command, and keeps the memory of so many bytes that were sent ahead.
+func (r *commandRoom) release(sentAhead int) {
+	if r.account == nil {
+		return
+	}
+	r.arrived()
+	r.shrinkTo(sentAhead)
+	if r.account.SetRunning(false); r.bytes == 0 {
+		r.account = nil
+	}
+}
+
+// admitCommand comes before a command is read up to a length.
+func (c *connection) admitCommand(length int) error {
+	config, r := &c.gateway.config, &c.command
+	if length += c.sentAhead; int64(length) > config.MaxStatement && (int64(length) > config.MaxRestored || !session.Restores(c.session)) {
+		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
+			"the statement is longer than max_allowed_packet, %d bytes on this node: split it, or use IMPORT INTO", config.MaxStatement)
+	} else if length < longCommand {
+		return nil
+	}
+	r.arrived()
+	account, more := session.Of(c.session).Account(), max(c.gateway.treeShare(length)-r.bytes, 0)
+	r.account = account
+	account.SetRunning(true)
+	if err := account.Grow(c.alive, more); err != nil {
+		return err
+	}
+	r.bytes += more
+	r.await(length)
+	return nil
+}
+
+// makeRoom reserves memory for a statement's tree, beyond what is reserved already, and marks the session as running until done is called.
+func (g *Gateway) makeRoom(ctx *sql.Context, length int, reserved int64) (done func(), err error) {
+	account, size := session.Of(ctx).Account(), max(g.treeShare(length)-reserved, 0)
 	account.SetRunning(true)
 	if err := account.Grow(ctx, size); err != nil {
 		account.SetRunning(false)

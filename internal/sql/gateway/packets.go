@@ -16,8 +16,6 @@ import (
 // watchAfter is how long a statement runs before its client is watched. Most are over by then.
 const watchAfter = 20 * time.Millisecond
 
-var errLongStatement = errors.New("the statement is longer than max_allowed_packet")
-
 // packets reads a client's commands and writes the replies. Deadlines can only fail to be set on a closed socket, which the next call reports.
 type packets struct {
 	peer     *client
@@ -36,8 +34,9 @@ func newPackets(peer *client, stalling func(bool)) *packets {
 	return p
 }
 
-// readCommand waits up to patience for each part of a command. Of one that is longer than limit, it gives the first byte and errLongStatement.
-func (p *packets) readCommand(limit int64, patience time.Duration) (command []byte, tooLong error) {
+// readCommand waits up to patience for each part of a command. It tells admit its length so far before it reads each packet.
+// Of one that is refused, it gives the first byte and the refusal.
+func (p *packets) readCommand(admit func(length int) error, patience time.Duration) (command []byte, refusal error) {
 	var header [headerLen]byte
 	p.sequence = 0
 	for size := mysql.MaxPacketSize; size == mysql.MaxPacketSize; p.sequence++ {
@@ -48,22 +47,25 @@ func (p *packets) readCommand(limit int64, patience time.Duration) (command []by
 		if size = protocol.BodyLen(header[:]); header[sequenceAt] != p.sequence || size+len(command) == 0 {
 			return nil, errors.New("the packet is no command")
 		}
-		if int64(len(command)+size) > limit {
-			tooLong = errLongStatement
+		if refusal == nil {
+			refusal = admit(len(command) + size)
+		}
+		if refusal == nil {
+			command = slices.Grow(command, size)
 		}
 		for left := size; left > 0; {
 			_ = p.peer.SetReadDeadline(time.Now().Add(patience))
-			part := min(left, 1<<20)
+			part := min(left, longCommand)
 			command, left = slices.Grow(command, part)[:len(command)+part], left-part
 			if _, err := io.ReadFull(p.peer.from, command[len(command)-part:]); err != nil {
 				return nil, err
 			}
-			if tooLong != nil {
+			if refusal != nil {
 				command = command[:1]
 			}
 		}
 	}
-	return command, tooLong
+	return command, refusal
 }
 
 // send adds one message to the reply.

@@ -25,6 +25,8 @@ type reply struct {
 	more bool
 	// cursorOf, if set, keeps the rows until they are fetched.
 	cursorOf *handle
+	// total, if set, takes the outcome of a part of a statement, and nothing is sent.
+	total *types.OkResult
 }
 
 // spool runs a statement and sends its result. An error may come after some of the rows.
@@ -42,7 +44,7 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) error {
 		flags = mysql.ServerMoreResultsExists
 	}
 	if len(schema) == 0 || types.IsOkResultSchema(schema) {
-		return c.sendOutcome(ctx, rows, flags)
+		return c.sendOutcome(ctx, rows, flags, how.total)
 	}
 	result := encoder{fields: fieldsOf(ctx, schema), printed: printable(schema, stmt, how.binary), binary: how.binary}
 	if how.cursorOf != nil {
@@ -59,7 +61,7 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) error {
 	return err
 }
 
-func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint16) error {
+func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint16, total *types.OkResult) error {
 	var outcome types.OkResult
 	err := eachRow(ctx, rows, func(row sql.Row) error {
 		if types.IsOkResult(row) {
@@ -67,7 +69,9 @@ func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint1
 		}
 		return nil
 	})
-	if err == nil {
+	if err == nil && total != nil {
+		total.RowsAffected, total.InsertID = total.RowsAffected+outcome.RowsAffected, outcome.InsertID
+	} else if err == nil {
 		ctx.GetLastQueryInfo().RowCount.Store(int64(outcome.RowsAffected)) // the engine takes a job for a query, and has stored -1
 		c.send(protocol.OK(outcome.RowsAffected, outcome.InsertID, c.status(flags)))
 	}

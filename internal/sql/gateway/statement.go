@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -180,10 +181,11 @@ func (keepQueryListed) EndQuery(*sql.Context) {}
 
 // Parse reads one statement, and with multi returns the text that follows it.
 func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Statement, rest string, err error) {
-	if err := checkEncoding(ctx, text); err != nil {
+	options := sql.LoadSqlMode(ctx).ParserOptions()
+	if err := cmp.Or(checkEncoding(ctx, text), g.checkTree(text, options)); err != nil {
 		return stmt, "", err
 	}
-	stmt.Parsed, stmt.Text, rest, err = g.engine.Parser.ParseWithOptions(ctx, text, ';', multi, sql.LoadSqlMode(ctx).ParserOptions())
+	stmt.Parsed, stmt.Text, rest, err = g.engine.Parser.ParseWithOptions(ctx, text, ';', multi, options)
 	if errors.Is(err, sqlparser.ErrEmpty) {
 		return Statement{Text: stmt.Text}, rest, nil
 	}

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
@@ -69,9 +71,15 @@ func (e *editor) check(ctx *sql.Context, stored []codec.Value) (ok bool, err err
 		}
 		if violated, err := sqltype.Violates(ctx, e.checks[i], row); err != nil {
 			return false, err
-		} else if violated {
-			return false, e.warnIfIgnored(ctx, fault.New(fault.BadInput, "Check constraint '%s' is violated.", check.Name).WithCode(erCheckViolated))
+		} else if !violated {
+			continue
 		}
+		violation := fault.New(fault.BadInput, "Check constraint '%s' is violated.", check.Name).WithCode(erCheckViolated)
+		// A dump does not say in which zone a row was written, and so judged.
+		if !slices.ContainsFunc(check.Columns, e.isTimestamp) || !session.Restores(ctx) {
+			return false, e.warnIfIgnored(ctx, violation)
+		}
+		ctx.Warn(erCheckViolated, "%s", violation.Error())
 	}
 	return true, nil
 }

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/gateway/protocol"
+	"bulkhead/internal/sql/session"
+)
+
+// restoreSplit is into how many parts a dump's INSERT is cut when it is too large.
+const restoreSplit = 8
+
+// restoreInParts follows a statement's refusal, and returns that unless it was of a dump's INSERT, for its size.
+//
+// mysqldump fills each INSERT to a megabyte, whatever its rows and their index entries need. Each commits by itself,
+// so the parts are the INSERTs of a dump with shorter lines.
+func (c *connection) restoreInParts(text string, refusal error) error {
+	if !tooLarge(refusal) || !session.Restores(c.session) || !session.Autocommit(c.session) {
+		return refusal
+	}
+	head, rows := sqlexpr.CutRows(text, sql.LoadSqlMode(c.session).ParserOptions())
+	if len(rows) < 2 {
+		return refusal
+	}
+	c.command.release(c.sentAhead)
+	var total types.OkResult
+	stored, err := c.insertInParts(head, rows, &total)
+	if err == nil {
+		c.session.GetLastQueryInfo().RowCount.Store(int64(total.RowsAffected))
+		c.send(protocol.OK(total.RowsAffected, total.InsertID, c.status(0)))
+		return nil
+	}
+	failure := *c.asMySQL(err)
+	failure.Message += fmt.Sprintf(" (the restore has stored the first %d rows of this INSERT)", stored)
+	return &failure
+}
+
+func (c *connection) insertInParts(head string, rows []string, total *types.OkResult) (stored int, err error) {
+	for part := range slices.Chunk(rows, (len(rows)+restoreSplit-1)/restoreSplit) {
+		done := len(part)
+		_, err := c.run(head+strings.Join(part, ","), reply{total: total})
+		if tooLarge(err) && len(part) > 1 {
+			done, err = c.insertInParts(head, part, total)
+		} else if err != nil {
+			done = 0
+		}
+		if stored += done; err != nil {
+			return stored, err
+		}
+	}
+	return stored, nil
+}

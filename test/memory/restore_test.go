@@ -1,0 +1,80 @@
+//go:build linux
+
+package memory
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// restoring starts one node, and sends it the first lines of a dump.
+func restoring(t *testing.T, mebibytes int) *workload {
+	w := startWith(t, mebibytes, 1, 4)
+	w.dbs[0].SetMaxOpenConns(1)
+	w.do("/*!40103 SET @OLD_TIME_ZONE=@@TIME_ZONE */")
+	w.do("/*!40014 SET @OLD_UNIQUE_CHECKS=@@UNIQUE_CHECKS, UNIQUE_CHECKS=0 */")
+	return w
+}
+
+// dumped is an INSERT of 1 MB, as mysqldump writes them.
+func dumped(table, row string) (insert string, rows int) {
+	text := []byte("INSERT INTO " + table + " VALUES ")
+	for ; len(text) < 1_000_000; rows++ {
+		text = fmt.Appendf(text, row+",", rows)
+	}
+	return string(text[:len(text)-1]), rows
+}
+
+func TestADumpsInsertOfShortRowsFits(t *testing.T) {
+	for name, c := range map[string]struct {
+		mebibytes    int
+		columns, row string
+	}{
+		"one column":           {256, "id INT PRIMARY KEY", "(%d)"},
+		"past any transaction": {1024, "id INT PRIMARY KEY, s VARCHAR(700) COLLATE utf8mb4_0900_ai_ci," + listOf(60, "KEY k%d (s)"), "(%d,'" + strings.Repeat("x", 700) + "')"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := restoring(t, c.mebibytes)
+			w.do("CREATE TABLE r (" + c.columns + ")")
+			insert, rows := dumped("r", c.row)
+			w.do(insert)
+			require.Equal(t, rows, w.number("SELECT ROW_COUNT()"))
+			require.Equal(t, rows, w.number("SELECT COUNT(*) FROM r"))
+			require.Equal(t, rows-1, w.number("SELECT MAX(id) FROM r"))
+			require.Less(t, w.peak(), float64(c.mebibytes))
+		})
+	}
+}
+
+func TestOnlyARestoresInsertIsStoredInParts(t *testing.T) {
+	w := restoring(t, 256)
+	w.do("CREATE TABLE r (id INT PRIMARY KEY)")
+	insert, rows := dumped("r", "(%d)")
+	for _, between := range [][2]string{{"BEGIN", "COMMIT"}, {"/*!40014 SET UNIQUE_CHECKS=@OLD_UNIQUE_CHECKS */", "SET unique_checks = 0"}} {
+		w.do(between[0])
+		_, err := w.dbs[0].ExecContext(w.ctx, insert)
+		require.EqualValues(t, 1038, testcluster.ErrorCode(err), err)
+		w.do(between[1])
+		require.Zero(t, w.number("SELECT COUNT(*) FROM r"))
+	}
+
+	w.do("INSERT INTO r VALUES (?)", rows-1)
+	_, err := w.dbs[0].ExecContext(w.ctx, insert)
+	require.EqualValues(t, 1062, testcluster.ErrorCode(err), err)
+	require.ErrorContains(t, err, fmt.Sprintf("has stored the first %d rows", w.number("SELECT COUNT(*) FROM r")-1))
+}
+
+func TestTheLongestRowRestoresWithEveryByteEscaped(t *testing.T) {
+	for _, mebibytes := range []int{256, 640} {
+		w := restoring(t, mebibytes)
+		length := mebibytes*mebibyte/40 - 100
+		w.do("INSERT INTO t VALUES (1,0,_binary '" + strings.Repeat(`\0`, length) + "',NULL)")
+		require.Equal(t, length, w.number("SELECT LENGTH(s) FROM t"))
+		require.Less(t, w.peak(), float64(mebibytes))
+	}
+}
