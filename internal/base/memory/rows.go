@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
@@ -12,23 +13,53 @@ import (
 // row passes through a dozen copies, while the node also serves the other nodes' statements.
 const rowShare = 40
 
+// dumpsAnyRow is the --memory from which a dump reads rows of any length.
+const dumpsAnyRow = 256 << 20
+
 // total is this process's --memory, or 0 if it has none.
 var total atomic.Int64
 
 // SetTotal gives CheckRow the node's memory.
 func SetTotal(bytes int64) { total.Store(bytes) }
 
-// LongestRow is the longest that CheckRow lets pass on a node with so much memory.
+// LongestRow is the longest that CheckRow lets any statement have on a node with so much memory.
 func LongestRow(total int64) int64 { return total / rowShare }
 
 // CheckRow gives error 1038 for a row that is too long for a statement to fetch or write through this node.
-// Jobs and the shards' own aggregates make fewer copies, and take rows of any length.
-func CheckRow(bytes int) error {
-	const mebibyte = 1 << 20
+// Jobs and the shards' own aggregates make fewer copies, and a dump reads one row at a time.
+func CheckRow(ctx context.Context, bytes int) error {
 	need := int64(bytes) * rowShare
-	if have := total.Load(); have == 0 || need <= have {
+	if fitsTotal(need) {
 		return nil
+	} else if IsDump(ctx) {
+		return CheckDumpedRow(bytes)
 	}
-	return fault.New(fault.BadInput, "a statement cannot read or write a row of %s unless the nodes have a --memory of %dMiB or more",
-		humanize.IBytes(uint64(bytes)), (need+mebibyte-1)/mebibyte).WithCode(erOutOfMemory)
+	return errLongRow("a statement cannot read or write", bytes, need)
 }
+
+// CheckDumpedRow gives error 1038 for a row that is too long even for a dump, and that an import must therefore not store.
+func CheckDumpedRow(bytes int) error {
+	if need := min(int64(bytes)*rowShare, dumpsAnyRow); !fitsTotal(need) {
+		return errLongRow("no table can hold", bytes, need)
+	}
+	return nil
+}
+
+func fitsTotal(need int64) bool {
+	have := total.Load()
+	return have == 0 || need <= have
+}
+
+func errLongRow(refusal string, bytes int, need int64) error {
+	const mebibyte = 1 << 20
+	return fault.New(fault.BadInput, "%s a row of %s unless the nodes have a --memory of %dMiB or more",
+		refusal, humanize.IBytes(uint64(bytes)), (need+mebibyte-1)/mebibyte).WithCode(erOutOfMemory)
+}
+
+type dumpKey struct{}
+
+// ForDump marks the reads of a dump.
+func ForDump(ctx context.Context) context.Context { return context.WithValue(ctx, dumpKey{}, true) }
+
+// IsDump reports whether ForDump has.
+func IsDump(ctx context.Context) bool { return ctx.Value(dumpKey{}) != nil }

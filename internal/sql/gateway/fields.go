@@ -13,15 +13,18 @@ import (
 // decimalsNotFixed tells a driver not to round a FLOAT or DOUBLE.
 const decimalsNotFixed = 31
 
+// dumps reports whether a statement has the mark that dump tools give their reads.
+func (s Statement) dumps() bool {
+	selected, ok := s.Parsed.(*sqlparser.Select)
+	return ok && selected.QueryOpts.SQLNoCache
+}
+
 // printable gives the types that print a result's values.
 func printable(schema sql.Schema, stmt Statement, binary bool) sql.Schema {
-	// Dump tools mark their reads with SQL_NO_CACHE. They need more of a FLOAT than the six digits that MySQL prints.
-	selected, ok := stmt.Parsed.(*sqlparser.Select)
-	dumps := ok && selected.QueryOpts.SQLNoCache
 	printed := make(sql.Schema, len(schema))
 	for i, column := range schema {
 		typ := column.Type
-		if typ == types.Float32 && (binary || dumps) {
+		if typ == types.Float32 && (binary || stmt.dumps()) { // which need more than the six digits that MySQL prints
 			typ = types.Float64
 		} else if binary {
 			typ = sqlexpr.AllDigits(typ)

@@ -99,15 +99,28 @@ func (r *commandRoom) release(sentAhead int) {
 	}
 }
 
-// admitCommand comes before a command is read up to a length.
-func (c *connection) admitCommand(length int) error {
-	config, r := &c.gateway.config, &c.command
-	if length += c.sentAhead; int64(length) > config.MaxStatement && (int64(length) > config.MaxRestored || !session.Restores(c.session)) {
+func (c *connection) checkLength(length int64) error {
+	switch config := &c.gateway.config; {
+	case length <= config.MaxStatement:
+		return nil
+	case !session.Restores(c.session):
 		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
 			"the statement is longer than max_allowed_packet, %d bytes on this node: split it, or use IMPORT INTO", config.MaxStatement)
-	} else if length < longCommand {
+	case length > config.MaxRestored:
+		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
+			"the dump has a statement of over %d bytes: restore it on nodes whose --memory is 40 times its longest row", config.MaxRestored)
+	default:
 		return nil
 	}
+}
+
+// admitCommand comes before a command is read up to a length.
+func (c *connection) admitCommand(length int) error {
+	length += c.sentAhead
+	if err := c.checkLength(int64(length)); err != nil || length < longCommand {
+		return err
+	}
+	r := &c.command
 	r.arrived()
 	account, more := session.Of(c.session).Account(), max(c.gateway.treeShare(length)-r.bytes, 0)
 	r.account = account

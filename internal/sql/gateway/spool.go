@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/memory"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
@@ -33,6 +35,9 @@ type reply struct {
 func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) error {
 	if err := limitResults(ctx); err != nil {
 		return err
+	}
+	if stmt.dumps() {
+		ctx = ctx.WithContext(memory.ForDump(ctx.Context))
 	}
 	schema, rows, err := c.gateway.Run(ctx, stmt)
 	if err != nil {
@@ -124,13 +129,21 @@ type encoder struct {
 func (e encoder) each(ctx *sql.Context, rows sql.RowIter, take func([]byte) error) error {
 	account, reserved := session.Of(ctx).Account(), int64(0)
 	defer func() { account.Shrink(reserved) }()
+	var counted int
+	if memory.IsDump(ctx) { // its scan holds as much for each row, and the longest take most of a small node's memory
+		counted = codec.MaxRowSize
+	}
 	var message []byte
 	return eachRow(ctx, rows, func(row sql.Row) error {
-		if more := spoolCopies*int64(executor.VariableBytes(row)) - reserved; more > 0 {
+		size := executor.VariableBytes(row)
+		if more := spoolCopies*int64(size-counted) - reserved; more > 0 {
 			if err := account.Grow(ctx, more); err != nil {
 				return err
 			}
 			reserved += more
+		}
+		if counted > 0 {
+			memory.TakeTurn(spoolCopies * size)()
 		}
 		values, err := server.RowToSQL(ctx, e.printed, row, nil, nil)
 		if sql.ErrCharSetFailedToEncode.Is(err) { // MySQL's ? in its place would be stored by a dump

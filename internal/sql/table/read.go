@@ -161,7 +161,7 @@ func (r *Rows) Next(ctx context.Context, row []codec.Value) error {
 		if err := r.fill(ctx); err != nil {
 			return err
 		}
-		if err := r.holdNextRound(); err != nil {
+		if err := r.holdNextRound(ctx); err != nil {
 			return err
 		}
 	}
@@ -177,12 +177,12 @@ func (r *Rows) Next(ctx context.Context, row []codec.Value) error {
 }
 
 // holdNextRound counts the next round of a scan as it is sent and as it is kept, beside the one before it.
-func (r *Rows) holdNextRound() error {
+func (r *Rows) holdNextRound(ctx context.Context) error {
 	size, longest := 0, 0
 	for _, record := range r.ready {
 		size, longest = size+len(record.Key)+len(record.Value), max(longest, len(record.Value))
 	}
-	if err := memory.CheckRow(longest); err != nil { // the node that sent it has more memory
+	if err := memory.CheckRow(ctx, longest); err != nil { // the node that sent it has more memory
 		return err
 	}
 	if r.source() == 0 && (size > 0 || longestOf(r.table.Codec.Schema) == presumedLongest) {

@@ -116,7 +116,7 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 		if index > 0 && old != nil && bytes.Equal(old[index].Key, record.Key) {
 			continue // 0.4's jobs stored some that are too long
 		}
-		if err := cmp.Or(w.Codec.CheckSize(record.Key, record.Value), memory.CheckRow(len(record.Value))); err != nil {
+		if err := cmp.Or(w.Codec.CheckSize(record.Key, record.Value), memory.CheckRow(ctx, len(record.Value))); err != nil {
 			return err
 		}
 	}

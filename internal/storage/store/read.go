@@ -64,7 +64,7 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 			if err != nil {
 				return err
 			}
-			if err := memory.CheckRow(len(items[i].Value)); err != nil { // before any wait, which would keep the row
+			if err := memory.CheckRow(ctx, len(items[i].Value)); err != nil { // before any wait, which would keep the row
 				return err
 			}
 			memory.TakeTurn(answerCopies * len(items[i].Value))()
@@ -77,6 +77,10 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 		others.Go(func() error { return read(from, min(from+share, len(keys))) })
 	}
 	return items, cmp.Or(read(0, min(share, len(keys))), others.Wait())
+}
+
+func (s *Store) getForDump(ctx context.Context, keys []remote.Key) ([]remote.Item, error) {
+	return s.get(memory.ForDump(ctx), keys)
 }
 
 // open returns a cursor on a replica that has caught up.
