@@ -123,7 +123,7 @@ func TestRowUnderACheckOnATimestampCanBeRestored(t *testing.T) {
 		"SET time_zone = '+02:00'", "INSERT IGNORE INTO t VALUES ('2027-01-01 00:30:00')", "SET time_zone = '+00:00'")
 	dumped := "INSERT INTO restored VALUES ('" + c.query("SELECT at FROM t") + "')"
 	c.fails(3819, dumped)
-	c.do("CREATE TABLE other (at DATETIME, CHECK (at >= '2027-01-01'))", "SET @OLD_TIME_ZONE = 'SYSTEM', unique_checks = 0", dumped)
+	c.do("CREATE TABLE other (at DATETIME, CHECK (at >= '2027-01-01'))", restoring, dumped)
 	c.gives("2026-12-31 22:30:00", "SELECT at FROM restored")
 	c.fails(3819, "INSERT INTO other SELECT at FROM t")
 }

@@ -16,3 +16,26 @@ func TestADumpsModeTakesBackWhatIgnoreStored(t *testing.T) {
 	c.do("SET sql_mode = 'NO_ZERO_DATE'")
 	c.fails(1292, "UPDATE restored SET d = '0000-00-00'")
 }
+
+// restoring are those of a dump's first lines that tell a restore.
+const restoring = "SET @OLD_TIME_ZONE = @@TIME_ZONE, @OLD_UNIQUE_CHECKS = @@UNIQUE_CHECKS, UNIQUE_CHECKS = 0"
+
+func TestARestoreTakesBackRowsOnWhichACheckWarns(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (total INT, qty INT, code VARCHAR(9), CHECK (total / qty < 1000), CHECK (CAST(code AS UNSIGNED) < 9000))")
+	const dumped = "INSERT INTO t VALUES (5,0,'1'),(5,1,'12A')"
+	c.fails(1365, dumped)
+	c.do(restoring, dumped)
+	c.gives("2", "SELECT COUNT(*) FROM t")
+	c.fails(3819, "INSERT INTO t VALUES (5000,1,'1')")
+	c.fails(1406, "INSERT INTO t VALUES (5,1,'0000000001')")
+	c.fails(1365, "UPDATE t SET qty = 0, code = '1'")
+}
+
+func TestARestoreKeepsTheDecimalsOfJSON(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (j JSON)", "CREATE TABLE restored (j JSON)",
+		"INSERT INTO t VALUES (JSON_OBJECT('a', JSON_ARRAY(12345678901234567890.123, 10.50, 1e0, 0.1e0, 1e300, 18446744073709551615, 'x')))")
+	dumped := c.query("SELECT SQL_NO_CACHE j FROM t")
+	c.do(restoring, "INSERT INTO restored VALUES ('"+dumped+"')")
+	c.gives(dumped, "SELECT j FROM restored")
+	c.fails(3140, "INSERT INTO restored VALUES ('[1.50')")
+}

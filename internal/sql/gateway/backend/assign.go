@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -10,6 +11,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/session"
 )
 
 const erInvalidJSONForCast = 3156
@@ -38,7 +41,9 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 	if fault.Is(err, fault.Unsupported) {
 		return nil, err
 	}
-	if err == nil {
+	if err == nil && column.Type.Kind == schema.JSON && text != nil && !bytes.Equal(text, stored.Bytes) && session.Restores(ctx) {
+		return sqlexpr.ParseStoredJSON(text) // which keeps the digits of its DECIMALs
+	} else if err == nil {
 		return a.table.decode(a.position, stored), nil
 	}
 	if isDumpedZero(ctx, column.Type.Kind, text) {
