@@ -91,3 +91,22 @@ func TestADumpReadsWhateverAnImportAccepts(t *testing.T) {
 	_, err := w.dbs[0].ExecContext(w.ctx, "IMPORT INTO t FROM '"+url+"' WITH max_bad_rows = 1")
 	require.ErrorContains(t, err, "--memory of 241MiB")
 }
+
+func TestALongDocumentIsDumpedAndRestored(t *testing.T) {
+	w := restoring(t, 256)
+	w.do("CREATE TABLE j (id INT PRIMARY KEY, v JSON)")
+	document := "[" + strings.Join(numbered(350_000, `{"a": %d}`), ", ") + "]"
+	w.do("IMPORT INTO j FROM '" + w.WriteFile("j.jsonl", []byte(`{"id": 1, "v": `+document+"}\n")) + "'")
+	w.do("INSERT INTO j VALUES (2,'" + document + "')")
+	rows, err := w.dbs[0].QueryContext(w.ctx, "SELECT /*!40001 SQL_NO_CACHE */ * FROM `j`")
+	require.NoError(t, err)
+	defer rows.Close()
+	id := 0
+	for dumped := ""; rows.Next(); {
+		require.NoError(t, rows.Scan(&id, &dumped))
+		require.Zero(t, strings.Compare(document, dumped))
+	}
+	require.NoError(t, rows.Err())
+	require.Equal(t, 2, id)
+	require.Less(t, w.peak(), 256.0)
+}

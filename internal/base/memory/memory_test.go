@@ -88,6 +88,23 @@ func TestSlowWorkTurnsNobodyAway(t *testing.T) {
 	})
 }
 
+func TestASlowClientTurnsNobodyAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10 * mib)
+		sending, other := running(b), running(b)
+		require.NoError(t, sending.Grow(t.Context(), 6*mib))
+		go func() {
+			for range 100 {
+				sending.SetIdle(true)
+				time.Sleep(patience / 2)
+				sending.SetIdle(false)
+			}
+			sending.Shrink(6 * mib)
+		}()
+		require.NoError(t, other.Grow(t.Context(), 6*mib))
+	})
+}
+
 func TestIdleWorkKeepsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget(10 * mib)

@@ -30,6 +30,25 @@ func onlyAdds(stmt sqlparser.Statement) bool {
 	return plain
 }
 
+// onlyPrints reports whether a query gives columns of a whole table as they are.
+func onlyPrints(s *sqlparser.Select) bool {
+	if len(s.From) != 1 || s.With != nil || s.Where != nil || s.Having != nil || s.Into != nil || s.QueryOpts.Distinct || len(s.GroupBy)+len(s.OrderBy) > 0 {
+		return false
+	}
+	for _, selected := range s.SelectExprs {
+		if e, ok := selected.(*sqlparser.AliasedExpr); ok {
+			if _, plain := e.Expr.(*sqlparser.ColName); !plain {
+				return false
+			}
+		}
+	}
+	from, ok := s.From[0].(*sqlparser.AliasedTableExpr)
+	if ok {
+		_, ok = from.Expr.(sqlparser.TableName)
+	}
+	return ok
+}
+
 // ignores reports whether a write has IGNORE.
 func ignores(stmt sqlparser.Statement) bool {
 	insert, isInsert := stmt.(*sqlparser.Insert)

@@ -8,11 +8,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/sql/executor"
+	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
 )
@@ -38,6 +40,9 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) error {
 	}
 	if stmt.dumps() {
 		ctx = ctx.WithContext(memory.ForDump(ctx.Context))
+		if onlyPrints(stmt.Parsed.(*sqlparser.Select)) {
+			ctx = ctx.WithContext(backend.OnlyPrinting(ctx.Context))
+		}
 	}
 	schema, rows, err := c.gateway.Run(ctx, stmt)
 	if err != nil {

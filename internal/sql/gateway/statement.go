@@ -82,6 +82,9 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 	defer turn.leave()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.tryInTurn(ctx, stmt, kind)
+		if pause == firstPause && turn.since.IsZero() && mayWait(stmt, err) { // the wait for its turn may have taken any time
+			deadline = time.Now().Add(session.RetryWait(ctx))
+		}
 		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
 			return schema, rows, err
 		}

@@ -84,7 +84,7 @@ func (s *Scan) decodeBatch(ctx context.Context, rows storedRows, tests []sqltype
 		}
 		if batch.read++; passes(tests, stored) {
 			for _, position := range positions {
-				batch.values, size = append(batch.values, s.Table.decode(position, stored[position])), size+valueBytes+len(stored[position].Bytes)
+				batch.values, size = append(batch.values, s.Table.scanned(ctx, position, stored[position])), size+valueBytes+len(stored[position].Bytes)
 			}
 			batch.kept++
 		}

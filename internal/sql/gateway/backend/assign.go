@@ -24,11 +24,13 @@ type assigner struct {
 	convert.Assigner
 	// ignore stores the nearest value in place of a refused one, with a warning.
 	ignore bool
+	// onlyStores is set if no expression reads the value. A long document then stays as its stored bytes.
+	onlyStores bool
 }
 
 func (t *Table) assigner(ordinal int, ignore bool) assigner {
 	position := t.stored.Visible[ordinal]
-	return assigner{t, position, convert.NewAssigner(t.stored.Columns[position].Type, t.zone), ignore}
+	return assigner{t, position, convert.NewAssigner(t.stored.Columns[position].Type, t.zone), ignore, false}
 }
 
 // assign returns value in the column's engine type.
@@ -43,6 +45,8 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 	}
 	if err == nil && column.Type.Kind == schema.JSON && text != nil && !bytes.Equal(text, stored.Bytes) && session.Restores(ctx) {
 		return sqlexpr.ParseStoredJSON(text) // which keeps the digits of its DECIMALs
+	} else if err == nil && a.onlyStores && isLongDocument(column.Type, stored) {
+		return bytes.Clone(stored.Bytes), nil
 	} else if err == nil {
 		return a.table.decode(a.position, stored), nil
 	}

@@ -72,6 +72,7 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 			i.idAssigner = t.assigner(ordinal, false)
 		}
 		i.projections, i.assigners = append(i.projections, e), append(i.assigners, t.assigner(ordinal, n.Ignore))
+		i.assigners[ordinal].onlyStores = true
 	}
 	if n.OnDupExprs.HasUpdates() {
 		for _, e := range n.OnDupExprs.ExplicitUpdateExprs() {

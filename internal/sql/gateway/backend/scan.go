@@ -155,7 +155,7 @@ func (s *Scan) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 		}
 		for ordinal, position := range t.stored.Visible {
 			if slot := s.Slots[ordinal]; slot >= 0 {
-				frame[slot] = t.decode(position, stored[position])
+				frame[slot] = t.scanned(ctx, position, stored[position])
 			}
 		}
 		ok, err := executor.Holds(ctx, conditions, frame)

@@ -116,6 +116,8 @@ func (t *Table) decode(position int, value codec.Value) any {
 func (t *Table) encode(ctx *sql.Context, position int, value any) (codec.Value, error) {
 	if clock, ok := value.(time.Time); ok && t.isTimestamp(position) {
 		value = timezone.Instant(clock, t.zone)
+	} else if text, ok := value.([]byte); ok && t.stored.Columns[position].Type.Kind == schema.JSON { // see assigner.onlyStores
+		return codec.Value{Bytes: text}, nil
 	}
 	return sqltype.Encode(ctx, t.stored.Columns[position].Type, value)
 }
