@@ -4,8 +4,11 @@
 
 **Showed.** A million groups on 100 nodes took the gateway to twice its memory.
 
-**Cause.** All nodes' answers are received and decoded side by side, outside the budget.
+**Cause.** All nodes' answers were received and decoded side by side, outside the budget.
 
-**Open.** No fix has been tried yet.
+**Fix.** An answer is a stream that starts with its size. The gateway reads on only while the answers that it is merging fit a quarter of the statements' memory,
+and the rest wait on their nodes, where they are counted. An answer is still merged whole or not at all, so a shard that is asked again counts once.
 
-**Test.** Only the script, which needs 100 nodes and 12 GB.
+**Cost.** Large answers are merged a few at a time. The call between nodes changed its form.
+
+**Test.** `TestTheNodesGroupsAreMergedAFewAtATime`: 30 nodes of 256 MiB, with a peak of 475 before and 155 after (one run each).

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -109,4 +110,12 @@ func TestALongDocumentIsDumpedAndRestored(t *testing.T) {
 	require.NoError(t, rows.Err())
 	require.Equal(t, 2, id)
 	require.Less(t, w.peak(), 256.0)
+}
+
+func TestARowThatOnlyAnImportTakesRestores(t *testing.T) {
+	w := restoring(t, 256)
+	knownbug.Open(t, "dump-does-not-restore-on-the-cluster-that-made-it", func() error {
+		_, err := w.dbs[0].ExecContext(w.ctx, "INSERT INTO t VALUES (1,0,'"+strings.Repeat("x", 8*mebibyte)+"',NULL)")
+		return err
+	})
 }

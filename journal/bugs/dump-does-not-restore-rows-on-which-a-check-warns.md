@@ -1,0 +1,13 @@
+# A dump does not restore rows on which a CHECK warns
+
+**Found by** a tester (a model), part "operator". Script: `dump-does-not-restore-rows-on-which-a-check-warns`.
+
+**Showed.** Under `CHECK (total / qty < 1000)`, IGNORE or an import of 0.4.0 stored a `qty` of 0. The restore stopped at it with 1365.
+
+**Cause.** Every write's warnings are errors, also those of a CHECK.
+
+**Fix.** Those of an INSERT in [a restore](../restoring.md) stay warnings. A value that its column cannot hold, and a CHECK that is false, are still refused.
+
+**Cost.** None known.
+
+**Test.** `TestARestoreTakesBackRowsOnWhichACheckWarns`.
