@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 
-	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
@@ -133,9 +132,7 @@ func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
 		}
 	}
 	fill(bad)
-	if err := r.judge(bad); err != nil {
-		return err
-	}
+	r.judge(bad)
 	var refused []int
 	for i, line := range lines {
 		if bad[i] == nil {
@@ -165,8 +162,7 @@ func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
 }
 
 // checkSizes makes the entries of rows, one of which may have a key or a value that is too long.
-// One that is too long only for this node's memory fails the job: skipping it would make the table's rows depend on that.
-func (r *rows) checkSizes(bad []*convert.BadValue) error {
+func (r *rows) checkSizes(bad []*convert.BadValue) {
 	row := make([]codec.Value, len(r.vectors))
 	var key, value []byte
 	for i := range bad {
@@ -185,11 +181,8 @@ func (r *rows) checkSizes(bad []*convert.BadValue) error {
 		}
 		if err != nil {
 			bad[i] = &convert.BadValue{Cause: err.Error()}
-		} else if err := memory.CheckDumpedRow(len(value)); err != nil {
-			return err
 		}
 	}
-	return nil
 }
 
 func (r *rows) flush() error {

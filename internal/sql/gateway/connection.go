@@ -89,7 +89,8 @@ func writeTimeout(ctx *sql.Context) time.Duration {
 func (c *connection) answer(kind byte, body []byte) (err error) {
 	switch kind {
 	case mysql.ComQuery:
-		return c.query(string(body))
+		text := string(body)
+		return c.restoreInParts(text, c.query(text))
 	case mysql.ComPrepare:
 		return c.prepare(string(body))
 	case mysql.ComStmtExecute, mysql.ComStmtFetch, mysql.ComStmtSendLongData, mysql.ComStmtReset, mysql.ComStmtClose:
@@ -122,26 +123,18 @@ var errUnknownCommand = mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnkno
 
 func (c *connection) query(text string) error {
 	for more := true; more && c.failed == nil && !session.Of(c.session).Released; more = text != "" {
-		rest, err := c.run(text, reply{})
+		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
+			var stmt Statement
+			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
+				return err
+			}
+			return c.execute(ctx, stmt, reply{more: text != ""})
+		})
 		if err != nil {
-			return c.restoreInParts(text, err) // MySQL runs nothing after a failed statement
+			return err // MySQL runs nothing after a failed statement
 		}
-		text = rest
 	}
 	return nil
-}
-
-// run answers a text's first statement, and returns the others.
-func (c *connection) run(text string, how reply) (rest string, err error) {
-	err = c.withRoom(text, func(ctx *sql.Context) (err error) {
-		var stmt Statement
-		if stmt, rest, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
-			return err
-		}
-		how.more = rest != ""
-		return c.execute(ctx, stmt, how)
-	})
-	return rest, err
 }
 
 // withRoom gives a statement its context, and the memory for its tree.

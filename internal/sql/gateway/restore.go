@@ -16,7 +16,7 @@ import (
 // restoreSplit is into how many parts a dump's INSERT is cut when it is too large.
 const restoreSplit = 8
 
-// restoreInParts follows a statement's refusal, and returns that unless it was of a dump's INSERT, for its size.
+// restoreInParts follows a query, and returns its error unless that refused a dump's INSERT for its size.
 //
 // mysqldump fills each INSERT to a megabyte, whatever its rows and their index entries need. Each commits by itself,
 // so the parts are the INSERTs of a dump with shorter lines.
@@ -44,7 +44,14 @@ func (c *connection) restoreInParts(text string, refusal error) error {
 func (c *connection) insertInParts(head string, rows []string, total *types.OkResult) (stored int, err error) {
 	for part := range slices.Chunk(rows, (len(rows)+restoreSplit-1)/restoreSplit) {
 		done := len(part)
-		_, err := c.run(head+strings.Join(part, ","), reply{total: total})
+		text := head + strings.Join(part, ",")
+		err := c.withRoom(text, func(ctx *sql.Context) error {
+			stmt, _, err := c.gateway.Parse(ctx, text, false)
+			if err != nil {
+				return err
+			}
+			return c.execute(ctx, stmt, reply{total: total})
+		})
 		if tooLarge(err) && len(part) > 1 {
 			done, err = c.insertInParts(head, part, total)
 		} else if err != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -18,7 +17,6 @@ const (
 	ProposeCall = wire.Method[Proposal, Led[shard.Result]]("shard.propose")
 	StatusCall  = wire.Method[Inquiry, Led[shard.Outcome]]("shard.status")
 	GetCall     = wire.Method[[]Key, []Item]("shard.get")
-	DumpCall    = wire.Method[[]Key, []Item]("shard.dump")
 	ScanCall    = wire.Method[PageRequest, Page]("shard.scan")
 	SweepCall   = wire.Method[Sweep, struct{}]("shard.sweep")
 )
@@ -74,10 +72,7 @@ func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
 		id := codec.ShardOf(k.Key)
 		positions[id] = append(positions[id], i)
 	}
-	items, call := make([]Item, len(keys)), GetCall
-	if memory.IsDump(ctx) {
-		call = DumpCall
-	}
+	items := make([]Item, len(keys))
 	return items, c.OnShards(ctx, slices.Collect(maps.Keys(positions)), func(ctx context.Context, addr string, shards []int) error {
 		var asked []int
 		var request []Key
@@ -86,7 +81,7 @@ func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
 				asked, request = append(asked, i), append(request, keys[i])
 			}
 		}
-		answers, err := call.Call(ctx, c.wire, addr, request)
+		answers, err := GetCall.Call(ctx, c.wire, addr, request)
 		for i, item := range answers {
 			items[asked[i]] = item
 		}

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/framing"
 	"bulkhead/internal/data/mvcc"
@@ -179,13 +181,27 @@ func (s *Scanner) Next(ctx context.Context) (key, payload []byte, err error) {
 	if key, payload = s.current.Key(), s.current.Payload(); len(payload) > 0 || !s.current.withheld[string(key)] {
 		return key, payload, nil
 	}
-	items, err := s.client.Get(ctx, []Key{{Key: key, Snapshot: s.snapshot}})
+	items, err := s.client.getWithheld(ctx, Key{Key: key, Snapshot: s.snapshot})
 	if err != nil {
 		return nil, nil, err
 	} else if !items[0].Found {
 		return nil, nil, fault.New(fault.Corrupt, "a scan met key %.64x, and a lookup did not: run CHECK TABLE", key)
 	}
 	return key, items[0].Value, nil
+}
+
+// DumpCall is GetCall for a dump, which may have longer rows.
+var DumpCall = wire.Method[[]Key, []Item]("shard.dump")
+
+func (c *Client) getWithheld(ctx context.Context, key Key) (items []Item, err error) {
+	if !memory.IsDump(ctx) {
+		return c.Get(ctx, []Key{key})
+	}
+	err = c.OnShards(ctx, []int{codec.ShardOf(key.Key)}, func(ctx context.Context, addr string, _ []int) (err error) {
+		items, err = DumpCall.Call(ctx, c.wire, addr, []Key{key})
+		return err
+	})
+	return items, err
 }
 
 // advance starts the next round. A long scan asks for the one after it too, so that the nodes work while its caller does.
