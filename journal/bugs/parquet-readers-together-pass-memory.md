@@ -4,8 +4,11 @@
 
 **Showed.** Sixteen files with large pages were all held at once.
 
-**Cause.** A reader that had the whole lease gave it up whenever another waited, even to grow by nothing, and its pages stayed.
+**Cause.** A reader that could not grow its lease at once gave it all up and queued, even to grow by nothing, and its pages stayed.
 
-**Fix.** A full lease is kept. A reader that is still short of the whole gives its part up while it waits, as before, so that much stays uncounted.
+**Fix.** A reader keeps its lease while it waits. So that two cannot wait for each other, one at a time may run into debt, and nobody
+else gets any until that is paid back. A first fix kept only a full lease, which left what the others held uncounted.
 
-**Test.** `TestAFullLeaseIsKeptThoughOthersWait`.
+**Cost.** On a node that is short of memory, fewer such files are read at once.
+
+**Test.** `TestAFullLeaseIsKeptThoughOthersWait` and `TestReadersThatWaitForMoreStillCountWhatTheyHold`.

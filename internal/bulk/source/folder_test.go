@@ -7,10 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
@@ -202,6 +205,40 @@ func TestAFullLeaseIsKeptThoughOthersWait(t *testing.T) {
 	require.Empty(t, done)
 	first.Release()
 	require.NoError(t, <-done)
+}
+
+// Twenty readers each want all there is, a tenth at a time, as for the pages of ten columns.
+func TestReadersThatWaitForMoreStillCountWhatTheyHold(t *testing.T) {
+	s := source.New(source.Config{Memory: 400})
+	var waiting, held atomic.Int64
+	var readers sync.WaitGroup
+	ctx, grown, end := source.CountingWaits(t.Context(), &waiting), make(chan struct{}, 20), make(chan struct{})
+	leases := make([]*source.Lease, 20)
+	for i := range leases {
+		if leases[i] = s.NewLease(); i < 10 {
+			require.NoError(t, leases[i].Grow(ctx, 10))
+			held.Add(10)
+		}
+	}
+	for i, lease := range leases {
+		readers.Go(func() {
+			for have := 10 - i/10*10; have < 100; have += 10 {
+				assert.NoError(t, lease.Grow(ctx, 10))
+				assert.LessOrEqual(t, held.Add(10), int64(200))
+				time.Sleep(time.Millisecond) // to let others in
+			}
+			grown <- struct{}{}
+			<-end
+			held.Add(-100)
+			lease.Release()
+		})
+	}
+	for left := len(leases) - 1; left >= 0; left-- {
+		<-grown
+		require.Eventually(t, func() bool { return waiting.Load() == int64(left) }, time.Minute, time.Millisecond)
+		end <- struct{}{}
+	}
+	readers.Wait()
 }
 
 func TestListingPastTheMemoryIsRefused(t *testing.T) {

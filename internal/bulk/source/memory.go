@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -16,16 +17,16 @@ const sharedPart = 4
 // unusually large needs: long rows, compression windows and Parquet pages.
 // Many readers that meet such files take turns, so the node's budget holds.
 type Lease struct {
-	sources *Sources
-	mu      sync.Mutex // a file may be decompressed ahead of its rows
-	held    int64
+	shared *sharedMemory
+	mu     sync.Mutex // a file may be decompressed ahead of its rows
+	held   int64      // guarded by shared.mu
 }
 
 // NewLease returns a lease that holds nothing.
-func (s *Sources) NewLease() *Lease { return &Lease{sources: s} }
+func (s *Sources) NewLease() *Lease { return &Lease{shared: s.shared} }
 
 // Limit is all the memory that there is to share.
-func (l *Lease) Limit() int64 { return l.sources.sharedSize }
+func (l *Lease) Limit() int64 { return l.shared.size }
 
 // Ceiling is what the one reader that holds all of Limit may really use, if it cannot do with less.
 func (l *Lease) Ceiling() int64 { return l.Limit() * sharedPart }
@@ -37,37 +38,104 @@ func CountingWaits(ctx context.Context, waiting *atomic.Int64) context.Context {
 	return context.WithValue(ctx, waitsKey{}, waiting)
 }
 
-// Grow waits until the lease holds n more bytes, or all that there is.
+// Grow waits until the lease holds n more bytes, or all that there is. It keeps what it has meanwhile.
 func (l *Lease) Grow(ctx context.Context, n int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	want := min(l.held+n, l.Limit())
-	if want == l.held || l.sources.shared.TryAcquire(want-l.held) { // which fails behind a waiter, even for nothing
-		l.held = want
+	r := l.shared.ask(l, n)
+	select {
+	case <-r.granted:
 		return nil
+	default:
 	}
-	l.release() // two readers that waited while holding could wait for each other
 	if waiting, ok := ctx.Value(waitsKey{}).(*atomic.Int64); ok {
 		waiting.Add(1)
 		defer waiting.Add(-1)
 	}
-	if err := l.sources.shared.Acquire(ctx, want); err != nil {
-		return err
+	select {
+	case <-r.granted:
+		return nil
+	case <-ctx.Done():
+		l.shared.withdraw(r)
+		return ctx.Err()
 	}
-	l.held = want
-	return nil
 }
 
 // Release gives back all that the lease holds.
 func (l *Lease) Release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.release()
+	m := l.shared
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.free, l.held = m.free+l.held, 0
+	if m.debtor == l {
+		m.debtor = nil
+	}
+	m.serve()
 }
 
-func (l *Lease) release() {
-	if l.held > 0 {
-		l.sources.shared.Release(l.held)
-		l.held = 0
+// sharedMemory is what the leases take from. Readers that wait while they hold some could wait for each
+// other, so one of them at a time may run into debt. Nobody else gets any until that is paid back.
+type sharedMemory struct {
+	size int64
+
+	mu     sync.Mutex
+	free   int64
+	debtor *Lease
+	// waiting has those that hold some ahead of those that hold none.
+	waiting []*request
+}
+
+type request struct {
+	lease   *Lease
+	more    int64
+	granted chan struct{}
+}
+
+func (m *sharedMemory) ask(l *Lease, n int64) *request {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := &request{l, min(n, m.size-l.held), make(chan struct{})}
+	if r.more == 0 || m.debtor == l {
+		m.grant(r)
+		return r
 	}
+	place := len(m.waiting)
+	for l.held > 0 && place > 0 && m.waiting[place-1].lease.held == 0 {
+		place--
+	}
+	m.waiting = slices.Insert(m.waiting, place, r)
+	m.serve()
+	return r
+}
+
+func (m *sharedMemory) withdraw(r *request) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting = slices.DeleteFunc(m.waiting, func(other *request) bool { return other == r })
+	m.serve()
+}
+
+// serve grants requests in their order, as far as it can.
+func (m *sharedMemory) serve() {
+	if m.free >= 0 {
+		m.debtor = nil
+	}
+	for len(m.waiting) > 0 {
+		r := m.waiting[0]
+		if r.more > m.free {
+			if r.lease.held == 0 || m.debtor != nil {
+				return
+			}
+			m.debtor = r.lease
+		}
+		m.waiting = slices.Delete(m.waiting, 0, 1)
+		m.grant(r)
+	}
+}
+
+func (m *sharedMemory) grant(r *request) {
+	m.free, r.lease.held = m.free-r.more, r.lease.held+r.more
+	close(r.granted)
 }

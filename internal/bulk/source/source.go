@@ -54,9 +54,8 @@ type Sources struct {
 	// leastAhead is the weight of the smallest, which bounds their number.
 	leastAhead int64
 
-	shared     *semaphore.Weighted
-	sharedSize int64
-	memory     int64
+	shared *sharedMemory
+	memory int64
 }
 
 // New touches neither the disk nor the network, so a node starts whatever
@@ -66,8 +65,7 @@ func New(config Config) *Sources {
 	shared, ahead := memory/sharedPart, max(memory/aheadPart, aheadSize)
 	return &Sources{
 		memory:     memory,
-		shared:     semaphore.NewWeighted(shared),
-		sharedSize: shared,
+		shared:     &sharedMemory{size: shared, free: shared},
 		folder:     func() (*folder, error) { return newFolder(config) },
 		store:      sync.OnceValues(newObjectStore),
 		isData:     config.IsData,
