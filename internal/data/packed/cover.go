@@ -154,16 +154,18 @@ func (c *Cover) Target() (Target, error) {
 }
 
 // eachLeft visits the pages that lose nothing, and the other entries that are not covered.
-func (c *Cover) eachLeft(whole func(*place) error, entry func(key, payload []byte) error) (err error) {
+func (c *Cover) eachLeft(whole func(p *place, encoded []byte) error, entry func(key, payload []byte) error) (err error) {
 	p := c.run
 	for more := p.open(0, p.records.SeekGE, nil); more && err == nil; more = p.open(0, p.records.SeekGE, append(p.bound, 0)) {
 		covered := c.pages[string(p.bound)]
 		if covered == nil {
-			err = whole(p)
+			if encoded := p.stored(); p.err == nil {
+				err = whole(p, encoded)
+			}
 		}
 		for i := 0; covered != nil && i < p.page.Len() && err == nil; i++ {
 			if !covered.has(i) {
-				payload, failure := p.page.Payload(i)
+				payload, failure := p.payload(i)
 				err = cmp.Or(failure, entry(p.page.Key(i), payload))
 			}
 		}
@@ -174,7 +176,7 @@ func (c *Cover) eachLeft(whole func(*place) error, entry func(key, payload []byt
 
 // Copy writes what is left of the run.
 func (c *Cover) Copy(w *Writer) error {
-	return c.eachLeft(func(p *place) error { return w.addPage(&p.page, p.encoded) }, w.Add)
+	return c.eachLeft(func(p *place, encoded []byte) error { return w.addPage(&p.page, encoded) }, w.Add)
 }
 
 // CheckCopy reads that file back, and closes it.
@@ -186,8 +188,8 @@ func (c *Cover) CheckCopy(file *Iter) (err error) {
 	}
 	copied := file.places[0]
 	valid := copied.seekGE(nil, nil)
-	err = c.eachLeft(func(p *place) error {
-		if !valid || copied.at > 0 || !bytes.Equal(copied.bound, p.page.Key(p.page.Len()-1)) || !bytes.Equal(copied.encoded, p.encoded) {
+	err = c.eachLeft(func(p *place, encoded []byte) error {
+		if !valid || copied.at > 0 || !bytes.Equal(copied.bound, p.page.Key(p.page.Len()-1)) || !bytes.Equal(copied.stored(), encoded) {
 			return faultyCopy("lacks the page under %.64x", p.bound)
 		}
 		copied.at = copied.page.Len() - 1
@@ -196,7 +198,7 @@ func (c *Cover) CheckCopy(file *Iter) (err error) {
 	}, func(key, payload []byte) error {
 		if !valid || !bytes.Equal(copied.key(), key) {
 			return faultyCopy("lacks key %.64x", key)
-		} else if value, err := copied.page.Payload(copied.at); err != nil || !bytes.Equal(value, payload) {
+		} else if value, err := copied.payload(copied.at); err != nil || !bytes.Equal(value, payload) {
 			return cmp.Or(err, faultyCopy("has another value for key %.64x", key))
 		}
 		valid = copied.next(nil)

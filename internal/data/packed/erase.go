@@ -2,6 +2,7 @@ package packed
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -16,6 +17,7 @@ import (
 type Eraser struct {
 	pages map[string]*erasure // by stored key
 	runs  map[runID]*Run
+	err   error
 }
 
 type erasure struct {
@@ -35,7 +37,8 @@ func (e *Eraser) eraseAt(p *place) {
 	key := string(run.id.appendKey(nil, kindPage, p.bound))
 	if e.pages[key] == nil {
 		if e.pages[key] = (&erasure{gone: map[int]bool{}}); p.page.Len() > 1 {
-			e.pages[key].encoded = bytes.Clone(p.encoded)
+			e.pages[key].encoded = bytes.Clone(p.stored())
+			e.err = cmp.Or(e.err, p.err)
 		}
 	}
 	if e.runs[run.id] == nil {
@@ -47,6 +50,9 @@ func (e *Eraser) eraseAt(p *place) {
 
 // Write adds the changes to a batch, and returns the runs as they will then be.
 func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
+	if e.err != nil {
+		return nil, e.err
+	}
 	page, rest := new(pages.Page), pages.NewBuilder(columns.Layout{})
 	for _, key := range slices.Sorted(maps.Keys(e.pages)) {
 		encoded, err := e.pages[key].rewrite(page, rest)

@@ -29,6 +29,7 @@ type Iter struct {
 	prefix, lo, hi []byte
 	reverse        bool
 	places         []*place
+	spare          sparePage
 	// sources are those with an entry left, in the order of their entries.
 	sources []source
 	key     []byte
@@ -119,7 +120,7 @@ func (it *Iter) enter(prefix []byte) {
 	for _, lane := range lanes {
 		it.err = cmp.Or(it.err, lane.Err())
 		p := newPlace(lane, it.records, it.only)
-		p.denied, it.places = it.denied, append(it.places, p)
+		p.denied, p.spare, it.places = it.denied, &it.spare, append(it.places, p)
 	}
 }
 
@@ -138,7 +139,7 @@ func (it *Iter) leave() {
 	for _, p := range it.places {
 		p.release()
 	}
-	it.places = it.places[:0]
+	it.places, it.spare.of = it.places[:0], nil
 }
 
 // First moves to the span's first entry, and sets the direction forwards.
@@ -308,7 +309,7 @@ func (it *Iter) Value() (tag byte, rest []byte, err error) {
 	if it.Deleted() {
 		return mvcc.Tombstone, nil, nil
 	} else if p := it.sources[0].place; p != nil {
-		rest, err = p.page.Payload(p.at)
+		rest, err = p.payload(p.at)
 		return mvcc.Live, rest, err
 	}
 	value, err := it.plain.ValueAndErr()

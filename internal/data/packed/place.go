@@ -23,8 +23,10 @@ type place struct {
 	encoded []byte
 	page    pages.Page
 	at      int
-	// oversized is set once its buffers have grown for a very long entry.
-	oversized bool
+	// long says that the page has only its keys, and that encoded is stale: see longPage.
+	long bool
+	// spare is shared with the reader's other places. It is nil for one that reads no payloads.
+	spare *sparePage
 
 	only   pages.Fields
 	target []byte
@@ -45,9 +47,8 @@ func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 }
 
 func (p *place) release() {
-	if p.lane, p.records, p.denied, p.asked, p.check.next = nil, nil, nil, nil, nil; !p.oversized {
-		places.Put(p)
-	}
+	p.lane, p.records, p.spare, p.denied, p.asked, p.check.next = nil, nil, nil, nil, nil, nil
+	places.Put(p)
 }
 
 func (p *place) key() []byte { return p.page.Key(p.at) }
@@ -68,12 +69,18 @@ func (p *place) open(run int, seek func([]byte) bool, key []byte) bool {
 	}
 	value, err := p.records.ValueAndErr()
 	pool.SweepAfter(len(value))
-	p.bound, p.encoded = append(p.bound[:0], bound...), append(p.encoded[:0], value...)
-	if p.err = err; err == nil {
+	p.bound, p.long = append(p.bound[:0], bound...), pages.SizeOf(value) > longPage
+	switch p.spare.forget(p); {
+	case err != nil:
+		p.err = err
+	case p.long:
+		p.err = p.page.OpenKeys(value)
+	default:
+		p.encoded = append(p.encoded[:0], value...)
 		p.err = p.page.Open(p.encoded)
 	}
 	if p.err == nil {
-		p.run, p.oversized = run, p.oversized || p.page.Size() > pages.Oversized
+		p.run = run
 		if p.page.Only(p.only); p.denied != nil {
 			p.askFilters()
 		}

@@ -29,8 +29,9 @@ type Keys struct {
 func (it *Iter) ReadKeys(k *Keys, size int) {
 	k.Bare, k.Hashes, k.text = k.Bare[:0], k.Hashes[:0], k.text[:0]
 	for valid := it.Valid(); valid && len(k.text) < size; valid = it.NextKey() {
-		if p := it.sources[0].place; it.TakePage() != nil {
+		if p := it.atWholePage(); p != nil {
 			k.addPage(it.prefix, &p.page)
+			it.toPageEnd()
 			continue
 		}
 		start := len(k.text)
@@ -229,6 +230,9 @@ func (l laneProber) appendShared(shared [][]byte, keys *Keys) [][]byte {
 		if entries > sparseKeys*int64(len(keys.Bare)) {
 			l.filters.stopReadingAhead()
 		}
+	}
+	if l.pages.run >= 0 && l.pages.long { // or each lane's iterator would keep its block
+		l.pages.stopReadingAhead()
 	}
 	return shared
 }

@@ -171,12 +171,14 @@ func (rs Runs) Read(key []byte) []Lane {
 }
 
 // ReadMemory is about what a reader of key's index holds at worst, for its longest entries.
-func (rs Runs) ReadMemory(key []byte) (total int64) {
+func (rs Runs) ReadMemory(key []byte) int64 {
 	const copies = 4 // Pebble's block, the page, its literals and the joined entry
+	var kept, longest int
 	for _, lane := range rs.Of(key) {
-		total += copies * int64(slices.MaxFunc(lane, func(a, b *Run) int { return cmp.Compare(a.Longest, b.Longest) }).Longest)
+		n := slices.MaxFunc(lane, func(a, b *Run) int { return cmp.Compare(a.Longest, b.Longest) }).Longest
+		kept, longest = kept+min(n, longPage), max(longest, n)
 	}
-	return total
+	return copies * int64(kept+longest)
 }
 
 // With adds runs, each in the place of any that has its id.

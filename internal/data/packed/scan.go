@@ -10,6 +10,18 @@ import (
 // TakePage, going forwards at the first entry of a page, returns that page and moves to its last entry.
 // If another entry lies among the page's, or the span ends within it, it returns nil and stays.
 func (it *Iter) TakePage() (encoded []byte) {
+	p := it.atWholePage()
+	if p == nil {
+		return nil
+	} else if encoded = p.stored(); p.err != nil { // Value will say so
+		return nil
+	}
+	it.toPageEnd()
+	return encoded
+}
+
+// atWholePage returns the place whose page TakePage would take, or nil.
+func (it *Iter) atWholePage() *place {
 	p := it.sources[0].place
 	if p == nil || p.at != 0 {
 		return nil
@@ -18,8 +30,13 @@ func (it *Iter) TakePage() (encoded []byte) {
 	if !below(last, it.hi) || len(it.sources) > 1 && bytes.Compare(last, it.sources[1].key) >= 0 {
 		return nil
 	}
-	p.at, it.sources[0].key = p.page.Len()-1, last
-	return p.encoded
+	return p
+}
+
+func (it *Iter) toPageEnd() {
+	s := &it.sources[0]
+	s.place.at = s.place.page.Len() - 1
+	s.key = s.place.key()
 }
 
 // stepAmongOthers is NextKey for several sources, while they stay on their pages and the heads of their keys decide. If not, it doesn't move.

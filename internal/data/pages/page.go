@@ -34,6 +34,19 @@ func (p *Page) Open(encoded []byte) error {
 	return nil
 }
 
+// OpenKeys is Open for a reader that will ask for no Payload. It does not keep referring to encoded.
+func (p *Page) OpenKeys(encoded []byte) error {
+	err := p.Open(encoded)
+	p.header, p.keys.reader, p.payloads.reader = header{entries: p.entries, size: p.size, layout: p.Layout()}, reader{}, reader{}
+	return err
+}
+
+// SizeOf is the Size of an encoded page, or 0 if it is damaged.
+func SizeOf(encoded []byte) int {
+	h, _ := parseHeader(encoded) // Open reports it
+	return h.size
+}
+
 // header is a page, taken apart but not decoded.
 type header struct {
 	entries, size              int
