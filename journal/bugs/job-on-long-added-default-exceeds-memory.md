@@ -4,8 +4,11 @@
 
 **Showed.** A `replace_where` on a column with a default of 300 KB took twice the memory.
 
-**Cause.** Batches are cut by their stored size, which lacks the default.
+**Cause.** Batches were cut by their size in the store or the file, which lacks the default that each row then gets a copy of.
 
-**Open.** No fix has been tried yet.
+**Fix.** Stored rows are completed in parts of 256 KiB. A batch from a file or from another table has as many rows as 64 KiB of defaults allow.
+A random default is measured by one draw, so one whose length varies widely can still make a batch larger.
 
-**Test.** `TestKnownWaysPastTheMemory`, expected to fail.
+**Cost.** Imports into a table with over 512 bytes of text defaults use shorter batches, even if the files have those columns.
+
+**Test.** `TestJobsOnLongDefaultsStayWithinTheMemory` (1,504 MiB before).

@@ -109,6 +109,23 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 // no other piece of the job has. Defaults such as UUID() are drawn from it.
 func (c *Converter) Begin(piece uint64) { c.expressions.seed(piece) }
 
+// DefaultBytes is about how long a row's defaults are together. It draws random ones, and so must come before Begin.
+func (c *Converter) DefaultBytes() (total int) {
+	add := func(col *column) {
+		var v codec.Value
+		if kind := col.Type.Kind; (kind == schema.Text || kind == schema.Binary || kind == schema.JSON) && col.Default != "" && col.fill(&v) == nil {
+			total += len(v.Bytes)
+		}
+	}
+	for _, col := range c.mapped {
+		add(col)
+	}
+	for i := range c.unmapped {
+		add(&c.unmapped[i])
+	}
+	return total
+}
+
 // Row fills the visible columns of row, which is indexed like Table.Columns.
 // An AUTO_INCREMENT value that must be generated is left Null. Bytes point into
 // the fields or the Converter, and are valid until the next call.

@@ -69,6 +69,7 @@ type enum struct {
 	positions map[string]int64
 	spelt     labelCache
 	key       []byte
+	refusal   error
 }
 
 func newEnum(t schema.Type) *enum {
@@ -97,7 +98,10 @@ func (e *enum) parse(v *codec.Value, field *format.Field) error {
 	// MySQL reads a number that is no label as a label's position.
 	position, err := strconv.ParseUint(string(bytes.TrimLeft(bytes.TrimRight(field.Text, " "), whiteSpace)), 10, 16)
 	if err != nil || position == 0 || position > uint64(len(e.Labels)) {
-		return fmt.Errorf("is not a value of %.300s", e.Type)
+		if e.refusal == nil { // spelling the type for each of a million bad rows would outrun the collector
+			e.refusal = fmt.Errorf("is not a value of %.300s", e.Type)
+		}
+		return e.refusal
 	}
 	v.Int = int64(position)
 	return nil

@@ -25,13 +25,15 @@ func Copy(scan Scan, recipe *plan.Recipe, table *codec.Table, a plan.Assignment,
 	if err != nil {
 		return plan.Result{}, err
 	}
-	c.copier = recipe.From.Copier(c.converter)
+	c.copier, c.batchLen = recipe.From.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
 	c.begin(0)
 	err = scan(c.addBatch)
 	result := c.result
-	if _, tooMany := errors.AsType[*format.Error](err); tooMany {
-		result.Failure, err = &result.BadRows[len(result.BadRows)-1], nil
-	} else if made := int64(result.Rows.Count) + int64(len(result.BadRows)); err == nil && made != c.before {
+	if last, tooMany := errors.AsType[*format.Error](err); tooMany {
+		if result.Failure, err = last, nil; result.Unlisted == 0 {
+			result.Failure = &result.BadRows[len(result.BadRows)-1] // which names its row
+		}
+	} else if made := int64(result.Rows.Count) + int64(result.BadRowCount()); err == nil && made != c.before {
 		err = fault.New(fault.Corrupt, "verification failed on shard %d: its scan gave %d rows, but %d were copied or skipped", a.ID, c.before, made)
 	}
 	return result, err
@@ -40,8 +42,9 @@ func Copy(scan Scan, recipe *plan.Recipe, table *codec.Table, a plan.Assignment,
 // copying feeds rows from another table's.
 type copying struct {
 	*rows
-	source *codec.Table
-	copier *convert.Copier
+	source   *codec.Table
+	copier   *convert.Copier
+	batchLen int
 	// batch is the scan's current one, and before the number of rows that came before it.
 	batch  *columns.Batch
 	before int64
@@ -52,8 +55,8 @@ type copying struct {
 func (c *copying) addBatch(batch *columns.Batch) (err error) {
 	c.batch = batch
 	known := len(c.result.BadRows)
-	for from := 0; from < batch.Len && err == nil; from += format.BatchLen {
-		batch.Slice(&c.part, from, min(from+format.BatchLen, batch.Len))
+	for from := 0; from < batch.Len && err == nil; from += c.batchLen {
+		batch.Slice(&c.part, from, min(from+c.batchLen, batch.Len))
 		lines := c.lines[:c.part.Len]
 		for i := range lines {
 			lines[i] = c.before + int64(from+i) + 1

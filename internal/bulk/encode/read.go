@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
@@ -47,6 +48,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 	}
 	target := recipe.Target()
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
+	target.DefaultBytes = r.converter.DefaultBytes()
 	r.reader = format.NewReader(sources, recipe.Options.Dialect, target)
 	extents, err := r.reader.Read(ctx, a.Pieces, r)
 	if err == nil {
@@ -227,9 +229,10 @@ func (r *rows) BadRow(piece int, line int64, column, cause string) error {
 		}
 	}
 	bad := format.Error{Piece: piece, Line: line, Column: column, Cause: cause}
-	r.result.BadRows = append(r.result.BadRows, bad)
-	if len(r.result.BadRows) > r.recipe.Options.Tolerance() {
+	if r.result.AddBadRow(&r.assignment, bad); r.result.BadRowCount() > r.recipe.Options.Tolerance() {
 		return &bad
+	} else if r.result.BadRowCount()%columns.BatchLen == 0 {
+		memory.MakeRoom(0) // every core that spells out causes would outrun the collector
 	}
 	return nil
 }

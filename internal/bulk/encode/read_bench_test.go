@@ -157,7 +157,7 @@ func taskOf(t testing.TB, dir string) (*source.Sources, plan.Assignment) {
 	sources := source.New(source.Config{FileRoot: dir})
 	objects, err := sources.List(t.Context(), "file://"+dir+"/*", nil)
 	require.NoError(t, err)
-	a := plan.Assignment{FirstID: 1}
+	a := plan.Assignment{FirstID: 1, MoreListed: plan.MaxBadRows}
 	for _, o := range objects {
 		a.Pieces = append(a.Pieces, format.Piece{Object: o, End: o.Size, Exact: true})
 	}

@@ -202,7 +202,12 @@ func requireRead(t *testing.T, dir string, recipe *plan.Recipe, want transcript)
 	})
 	require.NoError(t, err)
 	require.Nil(t, result.Failure)
-	require.Equal(t, want.bad, result.BadRows)
+	require.Zero(t, result.Unlisted)
+	var listed plan.Result // with the later causes shortened
+	for _, bad := range want.bad {
+		listed.AddBadRow(&task, bad)
+	}
+	require.Equal(t, listed.BadRows, result.BadRows)
 	require.Equal(t, want.rows, got.rows)
 }
 

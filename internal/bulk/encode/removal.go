@@ -3,6 +3,7 @@ package encode
 import (
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -62,9 +63,18 @@ func (s *Selection) Span(shard int) (lo, hi []byte) {
 	return lo, hi
 }
 
-// Narrow takes the other rows out of a batch.
-func (s *Selection) Narrow(rows *columns.Batch) error {
-	s.backfiller.Fill(rows)
+// Each visits the rows of a batch that meet the condition, in parts, and tells how many were judged for each.
+func (s *Selection) Each(rows *columns.Batch, visit func(matches *columns.Batch, judged int) error) error {
+	return s.backfiller.Each(rows, func(part *columns.Batch) error {
+		judged := part.Len
+		if err := s.narrow(part); err != nil {
+			return fault.New(fault.BadInput, "the condition fails on a stored row: %v", err).WithCode(fault.From(err).Code)
+		}
+		return visit(part, judged)
+	})
+}
+
+func (s *Selection) narrow(rows *columns.Batch) error {
 	s.others = s.others[:0]
 	for i := range rows.Len {
 		if matches, err := s.matcher.Matches(s.reader.Read(rows, i)); err != nil {

@@ -14,6 +14,11 @@ const (
 	batchBytes = 64 << 10
 )
 
+// BatchLenWith is the most rows in a batch, if each may get so many bytes of defaults.
+func BatchLenWith(defaultBytes int) int {
+	return min(max(batchBytes/max(defaultBytes, 1), 1), BatchLen)
+}
+
 // Batch is some rows of one piece, by column.
 type Batch struct {
 	// Piece is a position in the slice given to Read.
@@ -146,7 +151,7 @@ func (g *grid) setCell(column int, cell columns.Cell, traits Traits) {
 // addRow ends a row whose cells are set, and sends the batch if that fills it.
 func (r *Reader) addRow(line int64, size int) error {
 	g := &r.grid
-	if g.lines, g.size = append(g.lines, line), g.size+size; len(g.lines) < BatchLen && g.size < batchBytes {
+	if g.lines, g.size = append(g.lines, line), g.size+size; len(g.lines) < r.batchLen && g.size < batchBytes {
 		return nil
 	}
 	return r.flush()

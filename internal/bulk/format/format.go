@@ -66,6 +66,8 @@ type Target struct {
 	IsRow func(fields []Field) bool
 	// SkipsBadRows says that the sink will ask CheckSkip.
 	SkipsBadRows bool
+	// DefaultBytes is what the sink may add to each row, which so counts towards a batch's size.
+	DefaultBytes int
 }
 
 // Piece is a unit of reading: the rows of Object that begin in [Start, End).

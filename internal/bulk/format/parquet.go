@@ -69,7 +69,7 @@ func (r *Reader) readRowGroup(ctx context.Context, rows *parquet.Rows, group int
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		n, values, failure := rows.Next(ctx, int(min(count, BatchLen)), batchBytes)
+		n, values, failure := rows.Next(ctx, int(min(count, int64(r.batchLen))), batchBytes)
 		if n == 0 {
 			return failure
 		}

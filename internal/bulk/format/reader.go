@@ -16,11 +16,12 @@ const maxPrefetch = 64
 // Reader reads pieces of files into a sink. It keeps its buffers, under 1 MiB,
 // from call to call, and serves one goroutine at a time.
 type Reader struct {
-	sources *source.Sources
-	opener  *source.Opener
-	dialect Dialect
-	columns matcher
-	lease   *source.Lease
+	sources  *source.Sources
+	opener   *source.Opener
+	dialect  Dialect
+	columns  matcher
+	lease    *source.Lease
+	batchLen int
 
 	window     window
 	split      splitter
@@ -54,14 +55,15 @@ type Reader struct {
 // NewReader returns a reader of files in the given dialect.
 func NewReader(sources *source.Sources, dialect Dialect, target Target) *Reader {
 	r := &Reader{
-		sources: sources,
-		opener:  sources.NewOpener(),
-		dialect: dialect,
-		columns: newMatcher(target, dialect.IgnoreUnknownColumns),
-		lease:   sources.NewLease(),
-		row:     make([]Field, len(target.Columns)),
-		batch:   Batch{Columns: make([]Column, len(target.Columns))},
-		ahead:   map[Piece]io.ReadCloser{},
+		sources:  sources,
+		opener:   sources.NewOpener(),
+		dialect:  dialect,
+		columns:  newMatcher(target, dialect.IgnoreUnknownColumns),
+		lease:    sources.NewLease(),
+		batchLen: BatchLenWith(target.DefaultBytes),
+		row:      make([]Field, len(target.Columns)),
+		batch:    Batch{Columns: make([]Column, len(target.Columns))},
+		ahead:    map[Piece]io.ReadCloser{},
 	}
 	r.window.lease = r.lease
 	return r

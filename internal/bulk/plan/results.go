@@ -20,6 +20,8 @@ type Assignment struct {
 	Task
 	// FirstID begins the task's block of generated ids. With 0 a task that needs some only counts them.
 	FirstID uint64
+	// MoreListed is how many bad rows it may list beyond the usual.
+	MoreListed int `cbor:",omitempty"`
 }
 
 // Scatter orders assignments for an object store, which keeps neighbouring keys together: in key
@@ -67,8 +69,10 @@ type Result struct {
 	Extent  format.Extent
 	NeedIDs uint64
 	MaxID   uint64
+	BadRows BadRows
+	// Unlisted counts the bad rows after those.
+	Unlisted int `cbor:",omitempty"`
 	// Failure is what stopped the task: a broken file, or one bad row too many.
-	BadRows []format.Error
 	Failure *format.Error
 }
 
@@ -91,13 +95,15 @@ type Results struct {
 	tasks    []Task
 	results  []*Result
 	firstIDs []uint64
+	// moreListed has that of the tasks that have needed some, by their place, and of the first: it alone refuses an input that is bad throughout.
+	moreListed map[int]int
 	// position has each task's place in the others, by its ID.
 	position map[int]int
 }
 
 // NewResults starts with no task done.
 func NewResults(tasks []Task) *Results {
-	l := &Results{tasks: tasks, results: make([]*Result, len(tasks)), firstIDs: make([]uint64, len(tasks)), position: map[int]int{}}
+	l := &Results{tasks: tasks, results: make([]*Result, len(tasks)), firstIDs: make([]uint64, len(tasks)), moreListed: map[int]int{0: MaxBadRows}, position: map[int]int{}}
 	for i, task := range tasks {
 		l.position[task.ID] = i
 	}
@@ -148,13 +154,14 @@ func (l *Results) misaligned(task int) bool {
 }
 
 // Todo lists what must still run: tasks with no result, pieces whose guessed
-// start their neighbour refutes, and tasks that have since been given their ids.
+// start their neighbour refutes, tasks that have since been given their ids, and those with bad rows to list.
 func (l *Results) Todo() []Assignment {
 	var todo []Assignment
+	relist := l.toRelist()
 	for task, r := range l.results {
 		// A neighbour that is itself misaligned refutes nothing.
 		refuted := l.misaligned(task) && !l.misaligned(task-1)
-		if r != nil && !refuted && (r.NeedIDs == 0 || l.firstIDs[task] == 0 || r.FirstID == l.firstIDs[task]) {
+		if r != nil && !refuted && !relist[task] && (r.NeedIDs == 0 || l.firstIDs[task] == 0 || r.FirstID == l.firstIDs[task]) {
 			continue
 		}
 		todo = append(todo, l.Assignment(l.tasks[task].ID))
@@ -162,10 +169,21 @@ func (l *Results) Todo() []Assignment {
 	return todo
 }
 
+// confirmed yields the results whose start is known to be a record boundary, with their places.
+func (l *Results) confirmed(yield func(task int, r *Result) bool) {
+	confirmed := false
+	for task, r := range l.results {
+		confirmed = r != nil && (!l.continues(task) || confirmed && l.before(task) != nil && !l.misaligned(task))
+		if confirmed && !yield(task, r) {
+			return
+		}
+	}
+}
+
 // Assignment returns the way to run a task, as far as the results tell.
 func (l *Results) Assignment(id int) Assignment {
 	task := l.position[id]
-	a := Assignment{Task: l.tasks[task], FirstID: l.firstIDs[task]}
+	a := Assignment{Task: l.tasks[task], FirstID: l.firstIDs[task], MoreListed: l.moreListed[task]}
 	if before := l.before(task); before != nil {
 		a.Pieces = slices.Clone(a.Pieces)
 		a.Pieces[0].Start, a.Pieces[0].Exact = before.Extent.End, true
@@ -216,20 +234,18 @@ func (p Place) String() string {
 	return fmt.Sprintf("%s, column %s: %s", p.Where(), p.Column, p.Cause)
 }
 
-// Totals leaves out unconfirmed pieces, since a wrong guess makes up bad rows.
+// Totals leaves out unconfirmed pieces, since a wrong guess makes up bad rows. It has only
+// the bad rows that are listed, and no failure that comes after others: Todo has those tasks run again.
 func (l *Results) Totals() Totals {
 	var t Totals
-	confirmed, lines := false, int64(0)
-	for task, r := range l.results {
+	var lines int64
+	for task, r := range l.confirmed {
 		if !l.continues(task) {
-			confirmed, lines = r != nil, 0
-		} else {
-			confirmed = confirmed && r != nil && l.before(task) != nil && !l.misaligned(task)
+			lines = 0
 		}
-		if !confirmed {
-			continue
+		if r.Unlisted == 0 || r.Failure == nil {
+			t.Tasks++
 		}
-		t.Tasks++
 		t.Rows.Merge(r.Rows)
 		t.Scanned.Merge(verify.Report{Want: r.Want})
 		t.Corrected.Merge(r.Corrected)
@@ -238,10 +254,11 @@ func (l *Results) Totals() Totals {
 		t.SkippedLines += r.Extent.SkippedLines
 		t.NeedIDs += r.NeedIDs
 		t.MaxID = max(t.MaxID, r.MaxID)
+		t.BadRows = slices.Grow(t.BadRows, len(r.BadRows))
 		for _, bad := range r.BadRows {
 			t.BadRows = append(t.BadRows, l.place(task, lines, bad))
 		}
-		if r.Failure != nil {
+		if r.Failure != nil && r.Unlisted == 0 {
 			t.Failures = append(t.Failures, l.place(task, lines, *r.Failure))
 		}
 		lines += r.Extent.Lines

@@ -3,6 +3,7 @@ package plan
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,37 @@ func (m model) read(a Assignment) Result {
 		}
 	}
 	return r
+}
+
+func TestBadRowsAreListedWholeOrTheJobIsRefused(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		tolerance, counts, all := []int{0, 5000, MaxBadRows}[seed%3], make([]int, 1+random.IntN(12)), 0
+		tasks := make([]Task, len(counts))
+		for i := range tasks {
+			tasks[i] = Task{ID: i, Pieces: []format.Piece{{Object: source.Object{URL: strconv.Itoa(i)}}}}
+			counts[i] = random.IntN([]int{1, 1100, tolerance/4 + 1, 3*tolerance + 1}[random.IntN(2+int(seed/3%3))])
+			all += counts[i]
+		}
+		results := NewResults(tasks)
+		totals := results.Totals()
+		for todo := results.Todo(); len(todo) > 0 && len(totals.BadRows) <= tolerance; todo = results.Todo() {
+			for _, a := range todo {
+				r := Result{Task: a.ID}
+				for line := range min(counts[a.ID], tolerance+1) {
+					r.AddBadRow(&a, format.Error{Line: int64(line + 1)})
+				}
+				if r.BadRowCount() > tolerance {
+					r.Failure = &format.Error{}
+				}
+				results.Accept(r)
+			}
+			totals = results.Totals()
+			require.LessOrEqual(t, len(totals.BadRows), mostListed+len(tasks)*usuallyListed, "seed %d", seed)
+			require.True(t, len(totals.Failures) == 0 || len(totals.BadRows) > tolerance, "seed %d", seed)
+		}
+		require.Equal(t, min(all, tolerance+1), min(len(totals.BadRows), tolerance+1), "seed %d", seed)
+	}
 }
 
 func TestEveryRecordIsConsumedOnce(t *testing.T) {

@@ -100,12 +100,11 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 	}
 	scan, judged := c.scanOf(ctx, lo, hi), int64(0)
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
-		judged += int64(rows.Len)
-		if err := c.selection.Narrow(rows); err != nil {
-			return fault.New(fault.BadInput, "the condition fails on a stored row: %v", err).WithCode(fault.From(err).Code)
-		}
-		c.noteLongest(rows)
-		return c.remove(rows)
+		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
+			judged += int64(of)
+			c.noteLongest(matches)
+			return c.remove(matches)
+		})
 	})
 	if err != nil {
 		return err
@@ -340,12 +339,12 @@ func (w *Worker) sample(ctx context.Context, req SampleRequest) (enough bool, er
 		return false, nil
 	}
 	err = w.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
-		if err := selection.Narrow(rows); err != nil {
-			return err
-		} else if req.Enough -= rows.Len; req.Enough <= 0 {
-			return errEnough
-		}
-		return nil
+		return selection.Each(rows, func(matches *columns.Batch, _ int) error {
+			if req.Enough -= matches.Len; req.Enough <= 0 {
+				return errEnough
+			}
+			return nil
+		})
 	})
 	if errors.Is(err, errEnough) {
 		return true, nil

@@ -35,9 +35,10 @@ func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Time
 	scan.Lo, scan.Hi = codec.IndexBounds(shard, table.Schema.ID, schema.PrimaryID)
 	var scanned int64
 	err := s.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
-		backfiller.Fill(rows)
-		scanned += int64(rows.Len)
-		return visit(rows)
+		return backfiller.Each(rows, func(rows *columns.Batch) error {
+			scanned += int64(rows.Len)
+			return visit(rows)
+		})
 	})
 	if err != nil {
 		return err

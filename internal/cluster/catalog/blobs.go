@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -32,12 +34,29 @@ func (c *Catalog) Plan(ctx context.Context, job uint64) ([]byte, error) {
 // SaveBadRows replaces a running job's bad rows. They are kept as long as the job is,
 // unless later jobs need the room. It fails with NoSpace while the catalog is half full.
 func (c *Catalog) SaveBadRows(ctx context.Context, hold Hold, rows []BadRow) error {
-	value, err := wire.Marshal(rows)
+	// Each row spells out its file and its cause, so the list is packed a part at a time.
+	const beginList, endList = 0x9f, 0xff // in CBOR
+	blocks := [][]byte{pack([]byte{beginList})}
+	var encoded []byte
+	for part := range slices.Chunk(rows, 1000) {
+		encoded = encoded[:0]
+		for i := range part {
+			row, err := wire.Marshal(&part[i])
+			if err != nil {
+				return err
+			}
+			encoded = append(encoded, row...)
+		}
+		blocks = append(blocks, bytes.Clone(pack(encoded)))
+	}
+	packed, err := s2.ConcatBlocks(nil, append(blocks, pack([]byte{endList}))...)
 	if err != nil {
 		return err
 	}
-	return c.saveBlob(ctx, hold, fence.BadRowsBlob, value)
+	return c.savePacked(ctx, hold, fence.BadRowsBlob, packed)
 }
+
+func pack(value []byte) []byte { return s2.EncodeBetter(nil, value) }
 
 // BadRows returns a job's bad rows. It fails with NotFound if they were dropped.
 func (c *Catalog) BadRows(ctx context.Context, job uint64) (rows []BadRow, err error) {
@@ -49,7 +68,10 @@ func (c *Catalog) BadRows(ctx context.Context, job uint64) (rows []BadRow, err e
 }
 
 func (c *Catalog) saveBlob(ctx context.Context, hold Hold, name string, value []byte) error {
-	packed := s2.EncodeBetter(nil, value)
+	return c.savePacked(ctx, hold, name, pack(value))
+}
+
+func (c *Catalog) savePacked(ctx context.Context, hold Hold, name string, packed []byte) error {
 	if len(packed) > maxBlobSize {
 		return fault.New(fault.BadInput, "the %s record of job %d takes %d bytes, and the limit is %d", name, hold.Job, len(packed), maxBlobSize)
 	}

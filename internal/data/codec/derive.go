@@ -205,18 +205,43 @@ type Backfiller struct {
 	table *Table
 	want  []bool
 	made  []columns.Scratch
+	part  columns.Batch
 }
 
 // NewBackfiller returns one for the columns that want marks, or for all if it is nil.
 func (c *Table) NewBackfiller(want []bool) *Backfiller {
-	return &Backfiller{c, want, make([]columns.Scratch, len(c.stored))}
+	return &Backfiller{table: c, want: want, made: make([]columns.Scratch, len(c.stored))}
 }
 
-// Fill completes a batch, until the next call.
+// Each completes a batch in parts, since it was cut by its stored size, and each row gets a copy of defaults that may be long.
+func (b *Backfiller) Each(rows *columns.Batch, visit func(*columns.Batch) error) error {
+	const partBytes = 256 << 10
+	added := 0
+	for k := range b.table.stored {
+		if b.lacks(rows, k) {
+			added += len(b.table.stored[k].absent)
+		}
+	}
+	step := max(partBytes/max(added, 1), 1)
+	for from := 0; from < rows.Len; from += step {
+		rows.Slice(&b.part, from, min(from+step, rows.Len))
+		b.Fill(&b.part)
+		if err := visit(&b.part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Backfiller) lacks(rows *columns.Batch, stored int) bool {
+	return (b.want == nil || b.want[b.table.stored[stored].position]) && !rows.Payload()[stored].InAll()
+}
+
+// Fill completes a whole batch, until the next call. It is for short columns, such as an index has.
 func (b *Backfiller) Fill(rows *columns.Batch) {
 	for k := range b.table.stored {
 		f, c, made := &b.table.stored[k], &rows.Payload()[k], &b.made[k]
-		if b.want != nil && !b.want[f.position] || c.InAll() {
+		if !b.lacks(rows, k) {
 			continue
 		}
 		made.Reset()
