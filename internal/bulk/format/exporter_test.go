@@ -13,6 +13,7 @@ import (
 func TestTextOfOtherSystems(t *testing.T) {
 	mysql, postgres, postgresText := options{"dialect": "mysql"}, options{"dialect": "postgresql"}, options{"dialect": "postgresql_text"}
 	spark, hive, headless := options{"dialect": "spark"}, options{"dialect": "hive"}, options{"header": "false"}
+	skipOne := options{"header": "false", "skip_rows": "1"}
 	const sparkJSON = "part-00000-0d6c3f0e-5b1a-4c57-9d52-1c2b7a9e8f10-c000.json"
 	for name, c := range map[string]struct {
 		input
@@ -31,6 +32,15 @@ func TestTextOfOtherSystems(t *testing.T) {
 		"marker as spelt":      {input{content: "id,a,b\n" + `1,\\N,"\\N"`, options: options{"null": `\\N`, "escape": `\`}}, []string{`2: 1|<null>|\N`}},
 		"return in first row":  {input{content: "1,a\rb,c\n2,x,y\n", options: headless}, []string{"1: 1|a\rb|c", "2: 2|x|y"}},
 		"returns, no header":   {input{content: "1,\"a\nb\",c\r2,x,y\r", options: headless}, []string{"1: 1|a\nb|c", "2: 2|x|y"}},
+
+		"returns, inch mark":        {input{content: "id,a,b,12\"\r1,x,y,z\r", options: options{"ignore_unknown_columns": "true"}}, []string{"2: 1|x|y"}},
+		"returns, quote in a title": {input{content: "12\" pipes\rid,a,b\r1,x,y\r", options: options{"skip_rows": "1"}}, []string{"3: 1|x|y"}},
+		"returns, open title":       {input{content: "\"Night\r1,x,y\r", options: skipOne}, []string{"2: 1|x|y"}},
+		"returns, then a feed":      {input{content: "id,a,b\r1,x,y\r\n", options: skipOne}, []string{"1: fatal lines end in both CR and LF..."}},
+		"a feed, then returns":      {input{content: "Night\nid,a,b,c\r1,x,y,z\r", options: options{"ignore_unknown_columns": "true"}}, []string{"2: fatal lines end in both CR and LF..."}},
+		"a return, then feeds":      {input{content: "Night\rc,id,d\n1,2,3\n", options: options{"ignore_unknown_columns": "true"}}, []string{"2: fatal lines end in both CR and LF..."}},
+		"return in a title":         {input{content: "a\rb\n1,x,y\n", options: options{"header": "false", "skip_rows": "1", "line_end": "lf"}}, []string{"2: 1|x|y"}},
+		"quoted return in a title":  {input{content: "\"a\rb\"\r\n1,x,y\r\n", options: skipOne}, []string{"2: 1|x|y"}},
 
 		"returns in doubt":    {input{content: "1\tx\ty\r\n2\tx\t\r\n", options: mysql}, []string{"1: fatal column b: every line ends in CR LF..."}},
 		"returns are text":    {input{content: "1\tx\ty\r\n2\tx\t\r\n", options: options{"dialect": "mysql", "line_end": "lf"}}, []string{"1: 1|x|y\r", "2: 2|x|\r"}},

@@ -53,6 +53,11 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 			refusal.Line += skipped
 			return layout{}, refusal
 		}
+		for c := range search.lines(result.syntax, int(result.size)) {
+			if err := r.dialect.checkDropped(result.syntax, top[c.start:c.end], skipped+c.line+1); err != nil {
+				return layout{}, err
+			}
+		}
 		result.padded = r.dialect.Delimiter == 0 && isPadded(result, &r.split, top, final)
 		if header = &result.mapping; r.dialect.RepeatedHeader != loadRepeats {
 			result.copies = newHeaderCopies(result.names)
@@ -91,10 +96,12 @@ func (r *Reader) returnsMayBeText(l *layout, top []byte, final bool) bool {
 // skipRows applies skip_rows, and returns the number of lines that it took.
 func (r *Reader) skipRows(ctx context.Context, syntax syntax) (lines int64, err error) {
 	for range r.dialect.SkipRows {
-		if _, err := r.window.line(ctx, syntax.newline); errors.Is(err, io.EOF) {
+		if text, err := r.window.line(ctx, syntax.newline); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return 0, atLine(err, lines+1)
+		} else if err := r.dialect.checkDropped(syntax, text, lines+1); err != nil {
+			return 0, err
 		}
 		lines++
 	}

@@ -1,7 +1,6 @@
 package format
 
 import (
-	"bytes"
 	"strings"
 	"unicode"
 )
@@ -80,36 +79,6 @@ func (d Dialect) syntaxes(kind Kind, top []byte) []syntax {
 // leavesReturnsBare reports whether a value may end in a carriage return with nothing to show it, as MySQL's and Hive's do.
 func (d Dialect) leavesReturnsBare() bool {
 	return d.NoQuote && (d.Exporter != "" || d.Escape != 0) && d.Exporter != PostgreSQLText
-}
-
-// endsLinesInReturn knows the files of old Macintosh programs, which use line feeds only inside quotes.
-func (d Dialect) endsLinesInReturn(s syntax, top []byte) bool {
-	at := bytes.IndexByte(top, '\r')
-	if d.Exporter != "" || at < 0 {
-		return false
-	} else if d.NoHeader { // a row may hold a carriage return, where a header doesn't
-		return hasOnlyReturnsOutsideQuotes(s, top)
-	}
-	return !bytes.HasPrefix(bytes.TrimLeft(top[at:], "\r"), []byte("\n")) && bytes.IndexByte(top[:at], '\n') < 0 && bytes.Count(top[:at], []byte{s.quote})%2 == 0
-}
-
-// hasOnlyReturnsOutsideQuotes is true if there is one, and no line feed. Only a field's first quote opens it.
-func hasOnlyReturnsOutsideQuotes(s syntax, top []byte) (found bool) {
-	quoted, mayOpen := false, true
-	for i := 0; i < len(top); i++ {
-		switch c := top[i]; {
-		case c == s.escape && c != 0:
-			i, mayOpen = i+1, false
-		case c == s.quote && c != 0 && (quoted || mayOpen):
-			quoted, mayOpen = !quoted, true // a doubled one opens it again
-		case quoted:
-		case c == '\n':
-			return false
-		default:
-			found, mayOpen = found || c == '\r', c == '\r' || c == s.delimiter
-		}
-	}
-	return found
 }
 
 // endsLinesInCRLF reports whether top, which has no quotes, has lines and all of them end so. A header speaks for the rest.

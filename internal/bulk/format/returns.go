@@ -1,0 +1,66 @@
+package format
+
+import "bytes"
+
+// endsLinesInReturn knows the files of old Macintosh programs, which use line feeds only inside quotes.
+func (d Dialect) endsLinesInReturn(s syntax, top []byte) bool {
+	at := bytes.IndexByte(top, '\r')
+	if d.Exporter != "" || at < 0 {
+		return false
+	}
+	rest := top
+	for i := int64(0); i < d.SkipRows && len(rest) > 0; i++ { // their quotes mean nothing
+		_, rest, _ = bytes.Cut(rest, []byte{'\r'})
+	}
+	if s.hasOnlyReturns(top) || d.SkipRows > 0 && bytes.IndexByte(top[:len(top)-len(rest)], '\n') < 0 && s.hasOnlyReturns(rest) {
+		return true
+	}
+	// A row may hold a carriage return, where a header doesn't.
+	return !d.NoHeader && !bytes.HasPrefix(bytes.TrimLeft(top[at:], "\r"), []byte("\n")) && bytes.IndexByte(top[:at], '\n') < 0 && bytes.Count(top[:at], []byte{s.quote})%2 == 0
+}
+
+// hasOnlyReturns is true if there is one outside quotes, and no line feed.
+func (s syntax) hasOnlyReturns(text []byte) bool {
+	returns, feeds, _ := s.firstBreaks(text)
+	return returns >= 0 && feeds < 0
+}
+
+// firstBreaks finds the first of each kind outside quotes, or -1, and tells whether a quote is left open. Only a field's first quote opens it.
+func (s syntax) firstBreaks(text []byte) (returns, feeds int, quoted bool) {
+	returns, feeds = -1, -1
+	for i, mayOpen := 0, true; i < len(text) && (returns < 0 || feeds < 0); i++ {
+		switch c := text[i]; {
+		case c == s.escape && c != 0:
+			i, mayOpen = i+1, false
+		case c == s.quote && c != 0 && (quoted || mayOpen):
+			quoted, mayOpen = !quoted, true // a doubled one opens it again
+		case quoted:
+		case c == '\r' && returns < 0:
+			returns, mayOpen = i, true
+		case c == '\n' && feeds < 0:
+			feeds, mayOpen = i, true
+		default:
+			mayOpen = c == '\r' || c == '\n' || c == s.delimiter
+		}
+	}
+	return returns, feeds, quoted
+}
+
+// checkDropped refuses a header, a title or a skipped line in which text follows the other kind of line end, since that may be rows.
+func (d Dialect) checkDropped(s syntax, text []byte, line int64) error {
+	if d.Exporter != "" || d.LineEnd != "" {
+		return nil
+	}
+	text = bytes.Trim(text, " \t\r\n")
+	other, feeds, open := s.firstBreaks(text)
+	if open {
+		other, feeds = bytes.IndexByte(text, '\r'), bytes.IndexByte(text, '\n')
+	}
+	if s.newline == '\r' {
+		other = feeds
+	}
+	if other < 0 {
+		return nil
+	}
+	return fatal(line, "lines end in both CR and LF, so this one may hold rows: give all lines the same ending, or line_end = 'lf' if only LF ends a line")
+}
