@@ -1,0 +1,32 @@
+# What a file cannot tell
+
+Three imports give other rows than their writer meant, with no message. Two have no fix, and one is open.
+
+## The same bytes, with two meanings
+
+Into `(id INT, n INT DEFAULT 7, b VARBINARY(9))`, from a file named `a.jsonl`:
+
+| Line | One writer means | Another means | Stored with no option | The other reading |
+|---|---|---|---|---|
+| `{"id":1}` | Spark: `n` is NULL | A program that follows the manual: `n` gets its default | 7 | `missing_member = 'null'` |
+| `{"id":1,"b":"dead"}` | Base64 of `75 E6 9D` | The four letters | The letters | `binary_format = 'base64'` |
+| `{"id":1,"b":"3q2+7w"}` | Base64 of `DE AD BE EF`, with its padding left off | A token of six characters | The characters | The same |
+
+Each pair of files is equal in name and in every byte, so no reader gets both right. Spark writes no mark inside its JSON, and its `_SUCCESS` file is
+also Hadoop's and goes when the files are renamed or copied. Refusing both is the only other choice. That would stop every sparse file into a table with
+a default, and every word or token in a binary column, which 0.4.0 loads, the first by its manual. So the import asks only where there is a sign:
+Spark's file name or dialect, or whole groups of four characters with padding or mixed case ([exporters-text.md](exporters-text.md)).
+
+## A local file rewritten with the same size and time
+
+**Open.** `skip_loaded` leaves it out, and a running import does not notice the change. It takes a tool that sets the time, as `touch -r` does.
+An object store's ETag has no such gap. Here the bytes can tell, but nothing short of all of them.
+
+| Option | Result |
+|---|---|
+| The inode's change time as the version | Built. The rewritten file loads. But so does one whose permissions changed, a second time and silently: a `chmod -R` would double every night. Undone. |
+| The change time only to pin a running import | Not built. A `chmod` or a link would fail healthy imports, and `skip_loaded` would be as before. |
+| A hash of a file's ends, taken in the listing | Not built. It misses a correction in the middle, and opens every file on the coordinator. |
+| Tasks hash what they read, and a file whose change time has moved is read again | Not built. It would be exact, and needs a new kind of record of loaded files. |
+
+`TestAFileRewrittenWithItsSizeAndTimeIsNew` is expected to fail. `TestAFileWithOtherPermissionsIsStillLoaded` holds the next attempt to what the first broke.
