@@ -1,7 +1,7 @@
 # Telling a restore from other writes
 
 **Problem.** The only backup is mysqldump's text, and the server has no say in how that is cut. One INSERT of 1 MB can have 50,000 rows with seven entries each,
-or 80 MB of index keys. Replicas hold a transaction in memory, so no such INSERT can be one transaction on every node.
+or 70 MB of index keys. Replicas hold a transaction in memory, so no such INSERT can be one transaction on every node.
 
 | Option | Why not |
 |---|---|

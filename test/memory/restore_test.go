@@ -37,7 +37,7 @@ func TestADumpsInsertOfShortRowsFits(t *testing.T) {
 		columns, row string
 	}{
 		"one column":           {256, "id INT PRIMARY KEY", "(%d)"},
-		"past any transaction": {1024, "id INT PRIMARY KEY, s VARCHAR(700) COLLATE utf8mb4_0900_ai_ci," + listOf(60, "KEY k%d (s)"), "(%d,'" + strings.Repeat("x", 700) + "')"},
+		"past any transaction": {1024, "id INT PRIMARY KEY, s VARCHAR(500)," + listOf(64, "KEY k%d (s)"), "(%d,'" + strings.Repeat("x", 500) + "')"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := restoring(t, c.mebibytes)
