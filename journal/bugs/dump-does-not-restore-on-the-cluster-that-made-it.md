@@ -8,7 +8,7 @@
 The limits on a row and on a statement were set apart. And an import took rows, and JSON of a few MB, that no statement could read.
 
 **Fix** ([the options](../restoring.md)). A restore's INSERT that is refused for its size is stored in parts, and may be as long as the longest row with every byte escaped.
-A dump reads rows of any length on nodes of 256 MiB. Long JSON passes through both as text.
+A dump reads rows of any length on nodes of 256 MiB, and smaller nodes import none that they could not dump. Long JSON passes through both as text.
 
 **Cost.** Such an INSERT is tried whole first, and is not atomic. Its error says how many rows were stored.
 

@@ -86,6 +86,11 @@ func TestADumpReadsWhateverAnImportAccepts(t *testing.T) {
 	w.read(1, 3, "SELECT /*!40001 SQL_NO_CACHE */ id, s, u FROM t ORDER BY id")
 	require.Zero(t, w.refused.Load())
 	require.Less(t, w.peak(), 256.0)
+
+	w = startWith(t, 200, 1, 1)
+	url := w.WriteFile("long.csv", fmt.Appendf(nil, "id,n,s,u\n0,0,%x,\n", noise(3*mebibyte)))
+	_, err := w.dbs[0].ExecContext(w.ctx, "IMPORT INTO t FROM '"+url+"' WITH max_bad_rows = 1")
+	require.ErrorContains(t, err, "--memory of 241MiB")
 }
 
 func TestALongDocumentIsDumpedAndRestored(t *testing.T) {

@@ -3,11 +3,12 @@ package encode
 import (
 	"slices"
 
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/bulk/convert"
 )
 
 // judge gives rows their ids, and finds those that break a rule. Only one that doesn't raises the table's counter.
-func (r *rows) judge(bad []*convert.BadValue) {
+func (r *rows) judge(bad []*convert.BadValue) error {
 	generated := r.giveAutoIDs(bad)
 	r.giveRowIDs(len(bad))
 	var unjudged []int
@@ -21,11 +22,13 @@ func (r *rows) judge(bad []*convert.BadValue) {
 	for _, i := range unjudged {
 		bad[i] = nil
 	}
-	if r.table.MayBeTooLarge(r.vectors) {
-		r.checkSizes(bad)
+	if r.table.MayBeTooLarge(r.vectors) || memory.CheckDumpedRow(r.table.MostRowSize(r.vectors)) != nil {
+		if err := r.checkSizes(bad); err != nil {
+			return err
+		}
 	}
 	if r.auto < 0 {
-		return
+		return nil
 	}
 	unsigned := r.recipe.Table.Columns[r.auto].Type.Unsigned
 	for i, id := range r.vectors[r.auto].Ints {
@@ -33,6 +36,7 @@ func (r *rows) judge(bad []*convert.BadValue) {
 			r.result.MaxID = max(r.result.MaxID, uint64(id))
 		}
 	}
+	return nil
 }
 
 // giveAutoIDs takes the ids that rows leave open from the task's block, in order, and lists those rows.

@@ -134,7 +134,9 @@ func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
 		}
 	}
 	fill(bad)
-	r.judge(bad)
+	if err := r.judge(bad); err != nil {
+		return err
+	}
 	var refused []int
 	for i, line := range lines {
 		if bad[i] == nil {
@@ -164,7 +166,8 @@ func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
 }
 
 // checkSizes makes the entries of rows, one of which may have a key or a value that is too long.
-func (r *rows) checkSizes(bad []*convert.BadValue) {
+// One that is too long only for this node's memory fails the job: skipping it would make the table's rows depend on that.
+func (r *rows) checkSizes(bad []*convert.BadValue) error {
 	row := make([]codec.Value, len(r.vectors))
 	var key, value []byte
 	for i := range bad {
@@ -183,8 +186,11 @@ func (r *rows) checkSizes(bad []*convert.BadValue) {
 		}
 		if err != nil {
 			bad[i] = &convert.BadValue{Cause: err.Error()}
+		} else if err := memory.CheckDumpedRow(len(value)); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (r *rows) flush() error {
