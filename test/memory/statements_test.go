@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -140,4 +141,16 @@ func TestTheNodesGroupsAreMergedAFewAtATime(t *testing.T) {
 		require.Equal(t, groups, w.number(query))
 	}
 	require.Less(t, w.peak(), 256.0)
+}
+
+func TestAQueryOfALongDocumentStaysWithinMemory(t *testing.T) {
+	w := startWith(t, 256, 1, 1)
+	w.do("CREATE TABLE j (id INT PRIMARY KEY, v JSON)")
+	w.do("IMPORT INTO j FROM '" + w.WriteFile("j.jsonl", []byte(`{"id": 1, "v": [`+strings.Repeat(`{"": 0}, `, 700_000)+"0]}\n")) + "'")
+	knownbug.Open(t, "long-document-passes-memory", func() error {
+		if _, err := w.dbs[0].ExecContext(w.ctx, "SELECT v->'$[0]' FROM j"); w.peak() > 256 {
+			return errors.Join(err, fmt.Errorf("a node took %.0f MiB", w.peak()))
+		}
+		return nil
+	})
 }
