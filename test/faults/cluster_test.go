@@ -17,7 +17,6 @@ import (
 	"bulkhead/internal/app/local"
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/storage/health"
-	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/netns"
 	"bulkhead/test/faults/workload"
 	"bulkhead/test/testcluster"
@@ -30,9 +29,6 @@ const (
 
 // cluster has three metas, and gives every member its own network namespace and its own disk.
 type cluster struct {
-	// knownBroken are promises that a bug under "Known issues" in the README breaks now and then.
-	knownBroken []check.Promise
-
 	*testcluster.Cluster
 	hosts map[string]*netns.Host
 	dbs   []*sql.DB

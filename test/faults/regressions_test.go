@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/netns"
 	"bulkhead/test/faults/workload"
 	"bulkhead/test/testcluster"
@@ -70,11 +69,7 @@ func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
 			if t.Parallel(); !s.possible() {
 				t.Skip("this machine cannot cause it")
 			}
-			c := startCluster(t, s.nodes)
-			if name == "a coordinator on a slow link holds on" { // expected to fail: slow-coordinator-makes-job-late
-				c.knownBroken = []check.Promise{check.JobsEnd}
-			}
-			new(results).hit(t, c, s)
+			new(results).hit(t, startCluster(t, s.nodes), s)
 		})
 	}
 }

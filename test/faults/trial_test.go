@@ -88,9 +88,9 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 	require.NoError(t.t, t.round.AwaitCount(t.ctx))
 	stop()
 
-	h := judge(test, t.round, c.knownBroken...)
+	h := judge(test, t.round)
 	if c.previous != nil {
-		judge(test, c.previous, c.knownBroken...)
+		judge(test, c.previous)
 		require.NoError(test, c.previous.Drop(ctx))
 		require.NoError(test, os.RemoveAll(c.previous.Dir))
 	}
@@ -105,15 +105,11 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 	return nil
 }
 
-func judge(t *testing.T, round *workload.Round, knownBroken ...check.Promise) *history.History {
+func judge(t *testing.T, round *workload.Round) *history.History {
 	h, broken, err := round.Judge(t.Context())
 	require.NoError(t, err)
 	for _, violation := range broken {
-		if slices.Contains(knownBroken, violation.Promise) {
-			t.Logf("expected failure, %s: %v", round.Database, violation)
-		} else {
-			t.Errorf("%s: %v", round.Database, violation)
-		}
+		t.Errorf("%s: %v", round.Database, violation)
 	}
 	return h
 }

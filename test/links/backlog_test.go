@@ -19,11 +19,12 @@ func TestNodeJudgesItsLinkThoughItsConnectionsAreBackedUp(t *testing.T) {
 	c.importRows(t, rows)
 	_, err := c.DB(1).Exec("SET GLOBAL bulk_rate_limit = 10000") // a node looks at its link only during a job
 	require.NoError(t, err)
+	c.throttle(t, "1mbit")
 
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
-	keepRunning := func(statement string) {
-		db := c.DB(3)
+	keepRunning := func(node int, statement string) {
+		db := c.DB(node)
 		clients.Go(func() {
 			for t.Context().Err() == nil {
 				_, _ = db.ExecContext(t.Context(), statement) // only its traffic matters
@@ -31,14 +32,12 @@ func TestNodeJudgesItsLinkThoughItsConnectionsAreBackedUp(t *testing.T) {
 			}
 		})
 	}
-	keepRunning("CREATE INDEX by_note ON parcels (note)")
-	logged := func(text string) func() bool { return func() bool { return strings.Contains(c.Log("node-3"), text) } }
-	require.Eventually(t, logged("coordinating"), time.Minute, 10*time.Millisecond)
-	c.throttle(t, "1mbit")
 	for range readers {
-		keepRunning("SELECT note FROM parcels ORDER BY id LIMIT 1 OFFSET 1000")
+		keepRunning(3, "SELECT note FROM parcels ORDER BY id LIMIT 1 OFFSET 1000")
 	}
+	time.Sleep(3 * time.Second)
+	keepRunning(1, "CREATE INDEX by_note ON parcels (note)")
 	began := time.Now()
-	require.Eventually(t, logged("link is far slower"), 30*time.Second, 100*time.Millisecond)
+	require.Eventually(t, func() bool { return strings.Contains(c.Log("node-3"), "link is far slower") }, 30*time.Second, 100*time.Millisecond)
 	t.Log("judged after", time.Since(began))
 }

@@ -41,7 +41,7 @@ func start(t testing.TB) *cluster {
 	require.NoError(t, syscall.Mount("tmpfs", disk, "tmpfs", 0, ""))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Env: []string{"GOMAXPROCS=2"},
+		Env: []string{"GOMAXPROCS=2"}, Hooks: true,
 		Arrange: func(m *local.Member) {
 			host, err := netns.NewHost()
 			require.NoError(t, err)
@@ -87,14 +87,14 @@ func (c *cluster) throttle(t testing.TB, rate string) {
 	require.NoError(t, err)
 }
 
-// stutter lets node 3 run for a tenth of the time.
-func (c *cluster) stutter(t testing.TB) {
+// stutter lets node 3 run for 50 ms after each pause.
+func (c *cluster) stutter(t testing.TB, pause time.Duration) {
 	victim, done := []*local.Member{c.Node(3)}, make(chan struct{})
 	t.Cleanup(func() { <-done })
 	go func() {
 		defer close(done)
 		for t.Context().Err() == nil && c.Local.Signal(victim, syscall.SIGSTOP) == nil {
-			time.Sleep(450 * time.Millisecond)
+			time.Sleep(pause)
 			_ = c.Local.Signal(victim, syscall.SIGCONT) // or else the next one fails too
 			time.Sleep(50 * time.Millisecond)
 		}
@@ -126,7 +126,7 @@ func BenchmarkImport(b *testing.B) {
 				case "killed":
 					c.Kill("node-3")
 				case "stuttering":
-					c.stutter(b)
+					c.stutter(b, 450*time.Millisecond)
 				default:
 					c.throttle(b, fault)
 				}

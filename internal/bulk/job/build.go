@@ -37,7 +37,7 @@ func (l *load) build(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds}
+	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds, shunsSlow: len(l.slowRounds) < maxSlowRounds}
 	l.rounds++
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)
@@ -78,9 +78,10 @@ func (l *load) placeShards(todo []shardWork) (units []schedule.Unit) {
 // buildOrders sends one round's work. The manifest is large, so each node gets it once.
 type buildOrders struct {
 	*load
-	manifest []byte
-	round    int
-	briefed  sync.Map // the nodes that are known to have it
+	manifest  []byte
+	round     int
+	shunsSlow bool
+	briefed   sync.Map // the nodes that are known to have it
 }
 
 func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, release func()) (worker.Built, error) {
@@ -91,7 +92,7 @@ func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWo
 	}
 	req := worker.BuildRequest{
 		Order: o.order, Shard: work.shard, Owned: o.participants.owned[node.ID], Round: o.round,
-		Bytes: o.totals.Bytes, Longest: o.totals.Longest, Snapshot: o.snapshot, KeepsDraft: o.keepsDraft(work.shard),
+		Bytes: o.totals.Bytes, Longest: o.totals.Longest, Snapshot: o.snapshot, KeepsDraft: o.keepsDraft(work.shard), ShunsSlow: o.shunsSlow,
 	}
 	if _, has := o.briefed.Load(node.ID); !has {
 		req.Manifest = o.manifest

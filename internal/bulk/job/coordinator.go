@@ -43,6 +43,8 @@ type coordinator struct {
 	busy sync.Map
 	// rounds counts those of all its builds, since workers keep a manifest under that number.
 	rounds int
+	// slowRounds has those in which a slow node's outputs were given up.
+	slowRounds map[int]bool
 	// resumed is set if workers may hold finished tasks of an earlier try.
 	resumed bool
 	// unreached has the addresses of the nodes that a call has missed, and missed is nudged at each.
@@ -64,7 +66,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 
 	ctx, cancel := context.WithCancelCause(life)
 	defer cancel(nil)
-	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, missed: make(chan struct{}, 1)}
+	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, missed: make(chan struct{}, 1), slowRounds: map[int]bool{}}
 	c.fleet, c.meter = s.newFleet(), &taskMeter{progress: c.progress}
 	c.participants = s.participantsOf(c.fleet)
 	reporting, stopReports := context.WithCancel(ctx)

@@ -24,6 +24,8 @@ const (
 	reachSample = 32
 	// maxHandOvers bounds those with no progress between them, when the fault is evidently not the coordinator's.
 	maxHandOvers = 2
+	// maxSlowRounds bounds how often work is done again for a node's slowness, since serving it may be what slows each down.
+	maxSlowRounds = 2
 	// A listing that stands still for listingSilence is handed over, once.
 	listingSilence = 10 * time.Second
 )
@@ -118,6 +120,9 @@ func (l *load) missing(m *worker.Missing, builder placement.NodeID, complaints m
 	}
 	l.noteLoss(layout.Nodes[m.Node], m.Cause)
 	l.results.Forget(m.Node)
+	if m.Slow {
+		l.slowRounds[l.rounds] = true
+	}
 	if !m.Gone || m.Slow {
 		l.fleet.Suspend(m.Node, time.Now())
 	}

@@ -50,13 +50,13 @@ func (s *Service) participantsOf(fleet *schedule.Fleet) participants {
 	return c
 }
 
-// askAll calls every live node, and returns the answers that came soon. It is for what a job can do without.
+// askAll calls every prompt node, and returns the answers that came soon. It is for what a job can do without.
 func askAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
 	layout, _ := s.Catalog.Map()
-	return wire.Survey(ctx, s.Client, method, layout.Addrs(func(n placement.Node) bool { return n.Live }), req)
+	return wire.Survey(ctx, s.Client, method, layout.Addrs(placement.Node.Prompt), req)
 }
 
-// askBusy is askAll for the nodes that the job has given work.
+// askBusy is askAll for the live nodes that the job has given work.
 func askBusy[Req, Resp any](ctx context.Context, c *coordinator, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
 	layout, _ := c.Catalog.Map()
 	return wire.Survey(ctx, c.Client, method, layout.Addrs(func(n placement.Node) bool {

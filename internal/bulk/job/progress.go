@@ -31,19 +31,25 @@ const encodeShare, buildShare = 0.35, 0.64
 
 const reportEvery = 250 * time.Millisecond
 
+// maxRedoers lets one long task outlast two rolling restarts.
+const maxRedoers = 4
+
 // progress is a job's state as people see it, and the mark that keeps meta from aborting it.
 //
 // After a takeover, work that gets no further than an earlier coordinator did leaves the mark
 // alone, or a row of takeovers would keep a stuck job alive. Once this coordinator has lasted
-// its probation it counts again, since lost work may take long to redo.
+// its probation it counts again, since lost work may take long to redo. That holds for
+// maxRedoers coordinators in a row that get no further.
 type progress struct {
 	mu      sync.Mutex
 	current catalog.Progress
 	// units are the tasks and shards that are done.
 	units      int
 	redoCounts time.Time
-	entered    chan struct{}
-	from, to   float64
+	// redoer is set once this coordinator's redone work counts.
+	redoer   bool
+	entered  chan struct{}
+	from, to float64
 }
 
 func newProgress(job catalog.Job, probation time.Duration) *progress {
@@ -72,10 +78,16 @@ func (p *progress) update(change func(*catalog.Progress)) {
 	defer p.mu.Unlock()
 	change(&p.current)
 	reached := p.current.Files + int64(p.units)
-	if reached > p.current.Furthest || !time.Now().Before(p.redoCounts) {
-		p.current.Mark, p.current.HandOvers = p.current.Mark+1, 0
+	switch {
+	case reached > p.current.Furthest:
+		p.current.Furthest, p.current.Redoers = reached, 0
+	case p.redoer:
+	case time.Now().Before(p.redoCounts) || p.current.Redoers >= maxRedoers:
+		return
+	default:
+		p.redoer, p.current.Redoers = true, p.current.Redoers+1
 	}
-	p.current.Furthest = max(p.current.Furthest, reached)
+	p.current.Mark, p.current.HandOvers = p.current.Mark+1, 0
 }
 
 func (p *progress) noteOutage(length time.Duration) {

@@ -20,6 +20,8 @@ const (
 	// Of the nodes that see a job without a coordinator, only a few try to adopt it, one after another.
 	successors = 3
 	heirDelay  = 2 * time.Second
+	// maxSlowCoordinators bounds how often a job is taken from one, since the job may be what slows each down.
+	maxSlowCoordinators = 3
 )
 
 // Config is what bulk work needs of its node.
@@ -77,7 +79,7 @@ func (s *Service) Run(ctx context.Context) {
 // Stopping reports whether Run has returned.
 func (s *Service) Stopping() bool { return s.life.Err() != nil }
 
-// adoptOrphans returns since when each job has been without a live coordinator.
+// adoptOrphans returns since when each job has been without a coordinator that may keep it.
 // The lease only starts a takeover; the new epoch makes it safe. A coordinator that has
 // restarted is its own last successor, since it may well crash again.
 func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {
@@ -89,7 +91,7 @@ func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before
 				s.drive(job, true)
 				s.submitting.Unlock()
 			}
-		case job.Lease().Lapsed(layout):
+		case orphaned(job, layout):
 			since, seen := before[job.ID]
 			if !seen {
 				since = time.Now()
@@ -103,13 +105,20 @@ func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before
 	return orphanedAt
 }
 
+// orphaned does not wait for a slow coordinator to hand its job over, which would go at that node's pace.
+func orphaned(job catalog.Job, layout *placement.Map) bool {
+	return job.Lease().Lapsed(layout) || layout.Nodes[job.Coordinator].Slow && !job.Ended() && job.SlowCoordinators < maxSlowCoordinators
+}
+
 // successorsOf lists the live nodes that follow the job's coordinator. One that has had the job and has restarted
-// comes first: in a rolling restart it has had its turn, and the next node is about to.
+// comes first: in a rolling restart it has had its turn, and the next node is about to. A slow one comes last.
 func successorsOf(job catalog.Job, layout *placement.Map) []placement.NodeID {
-	var back, after, before []placement.NodeID
+	var back, after, before, slow []placement.NodeID
 	for _, node := range layout.SortedNodes() {
 		switch {
 		case !node.Live || node.ID == job.Coordinator:
+		case node.Slow:
+			slow = append(slow, node.ID)
 		case returns(job, fence.Lease{Node: node.ID, Incarnation: node.Incarnation}):
 			back = append(back, node.ID)
 		case node.ID > job.Coordinator:
@@ -118,7 +127,7 @@ func successorsOf(job catalog.Job, layout *placement.Map) []placement.NodeID {
 			before = append(before, node.ID)
 		}
 	}
-	all := slices.Concat(back, after, before)
+	all := slices.Concat(back, after, before, slow)
 	return all[:min(len(all), successors)]
 }
 

@@ -1,13 +1,18 @@
 package job
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
 )
 
 // restarts follows a job of node 1 through restarts of a cluster's nodes.
@@ -59,4 +64,47 @@ func TestAJobLeavesTwoNodesThatKeepCrashing(t *testing.T) {
 		r.restart(2)
 	}
 	require.EqualValues(t, 3, r.job.Coordinator)
+}
+
+func TestAJobThatSlowsEachCoordinatorDownComesToRest(t *testing.T) {
+	r, store := newRestarts(5), new(kv.Memory)
+	apply := func(transition func(*kv.Tx) error) {
+		_, err := kv.Update(t.Context(), store, transition)
+		require.NoError(t, err)
+	}
+	apply(func(tx *kv.Tx) (err error) {
+		var nodes []placement.Node
+		for id := range r.layout.Nodes {
+			nodes = append(nodes, placement.Node{Name: fmt.Sprint(id)})
+		}
+		fence.Join(tx, nodes)
+		require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
+		_, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		require.NoError(t, err)
+		r.job, _, err = fence.Submit(tx, "token", catalog.Job{Database: "db", TableName: "t", Coordinator: 1}, time.Now())
+		return err
+	})
+	require.False(t, orphaned(r.job, &r.layout))
+	for range 20 {
+		apply(func(tx *kv.Tx) error {
+			fence.ChangeNodes(tx, func(n *placement.Node) {
+				n.Slow = n.ID == r.job.Coordinator
+				r.layout.Nodes[n.ID] = *n
+			})
+			return nil
+		})
+		if orphaned(r.job, &r.layout) {
+			apply(func(tx *kv.Tx) (err error) {
+				r.job, err = fence.Adopt(tx, r.job.Hold(), successorsOf(r.job, &r.layout)[0])
+				return err
+			})
+		}
+	}
+	require.Len(t, r.job.Former, maxSlowCoordinators)
+}
+
+func TestASlowNodeIsTheLastSuccessor(t *testing.T) {
+	r := newRestarts(3)
+	r.layout.Nodes[2] = placement.Node{ID: 2, Live: true, Slow: true}
+	require.Equal(t, []placement.NodeID{3, 2}, successorsOf(r.job, &r.layout))
 }

@@ -57,7 +57,7 @@ func (f *Fleet) Update(layout *placement.Map, now time.Time) {
 		for i, n := range nodes {
 			active := i < working && !f.reserved(machines, nodes)
 			f.active[n.ID], covered[group[n.ID]] = active, covered[group[n.ID]] || active
-			f.members = append(f.members, member{Worker{ID: n.ID, Machine: machine, Active: active}, max(n.Cores/working, 1)})
+			f.members = append(f.members, member{Worker{ID: n.ID, Machine: machine, Active: active, Slow: n.Slow}, max(n.Cores/working, 1)})
 		}
 	}
 }
@@ -134,19 +134,26 @@ func (f *Fleet) Restarted() (ids []placement.NodeID) {
 
 // Active lists the nodes that take any kind of unit.
 func (f *Fleet) Active() (ids []placement.NodeID) {
-	for _, m := range f.members {
-		if m.Active {
-			ids = append(ids, m.ID)
-		}
+	for _, m := range f.working() {
+		ids = append(ids, m.ID)
 	}
 	return ids
+}
+
+// working are the active members, without the slow ones unless that is all.
+func (f *Fleet) working() []member {
+	active := slices.DeleteFunc(slices.Clone(f.members), func(m member) bool { return !m.Active })
+	if prompt := slices.DeleteFunc(slices.Clone(active), func(m member) bool { return m.Slow }); len(prompt) > 0 {
+		return prompt
+	}
+	return active
 }
 
 // Owners deals the shards to the active nodes by their cores: to one that holds the shard as
 // far as that goes, and the rest by groups of holders, so that a node sends its copies to few others.
 func (f *Fleet) Owners() []placement.NodeID {
 	owners, room, total := make([]placement.NodeID, len(f.layout.Shards)), map[placement.NodeID]int{}, 0
-	active := slices.DeleteFunc(slices.Clone(f.members), func(m member) bool { return !m.Active })
+	active := f.working()
 	for _, m := range active {
 		total += m.cores
 	}
@@ -186,7 +193,7 @@ func (f *Fleet) Owners() []placement.NodeID {
 // Hosted returns the unit of work that needs a shard's rows. An active holder owns it, if there is one.
 func (f *Fleet) Hosted(shard int) Unit {
 	u := Unit{Hosts: f.layout.Shards[shard].Holders(), shard: &shard}
-	if i := slices.IndexFunc(u.Hosts, func(id placement.NodeID) bool { return f.active[id] }); i >= 0 {
+	if i := slices.IndexFunc(u.Hosts, func(id placement.NodeID) bool { return f.active[id] && !f.layout.Nodes[id].Slow }); i >= 0 {
 		u.Owner = u.Hosts[i]
 	}
 	return u

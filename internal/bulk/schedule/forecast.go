@@ -38,7 +38,7 @@ func (s *Scheduler) foresee(now time.Time) forecast {
 	var slots, known, speed float64
 	left := s.unbegun
 	for _, n := range s.order {
-		if !n.Active || s.backoffs.Paused(n.ID, now) {
+		if !s.keepsUp(n, now) {
 			continue
 		}
 		if slots += float64(n.Slots); n.pace > 0 {
@@ -82,7 +82,7 @@ func (s *Scheduler) paceOf(n *node, now time.Time) pace {
 
 // finishes is how long from now the node is expected to take for all that it owns.
 func (s *Scheduler) finishes(n *node, now time.Time) time.Duration {
-	if n.Slots == 0 || s.backoffs.Paused(n.ID, now) || len(n.running) == 0 && s.free[n.Machine] <= 0 {
+	if n.Slots == 0 || n.Slow || s.backoffs.Paused(n.ID, now) || len(n.running) == 0 && s.free[n.Machine] <= 0 {
 		return math.MaxInt64
 	}
 	each, first := s.paceOf(n, now).of(1), time.Duration(0)

@@ -14,7 +14,7 @@ import (
 func TestTheLastUnitStartsHoweverSlowItsOwner(t *testing.T) {
 	for took := time.Second; took < 3*time.Second; took += 10 * time.Millisecond {
 		s := New(new(Backoffs))
-		s.SetWorkers([]Worker{{1, 1, 16, true}, {2, 2, 16, true}, {3, 3, 16, true}})
+		s.SetWorkers([]Worker{{1, 1, 16, true, false}, {2, 2, 16, true, false}, {3, 3, 16, true, false}})
 		s.node(1).pace, s.node(2).pace, s.node(3).pace = pace(took), pace(time.Second), pace(time.Second)
 		s.Add(Unit{Hosts: []placement.NodeID{1, 2}, Portable: true})
 		require.Len(t, s.Start(time.Now()), 1, "its owner takes %v", took)
@@ -24,7 +24,7 @@ func TestTheLastUnitStartsHoweverSlowItsOwner(t *testing.T) {
 func TestAnIdleFleetStartsWhateverTheForecast(t *testing.T) {
 	for seed := range uint64(2000) {
 		r, s, now := rand.New(rand.NewPCG(seed, 0)), New(new(Backoffs)), time.Now()
-		s.SetWorkers([]Worker{{1, 1, 2, true}, {2, 2, 2, true}, {3, 3, 2, true}})
+		s.SetWorkers([]Worker{{1, 1, 2, true, false}, {2, 2, 2, true, false}, {3, 3, 2, true, false}})
 		s.Add(Unit{Owner: placement.NodeID(r.IntN(4)), Portable: true})
 		s.units[0].failedOn, s.units[0].lastFailure = placement.NodeID(r.IntN(4)), now
 		for _, n := range s.order {

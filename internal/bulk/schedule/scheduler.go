@@ -37,6 +37,8 @@ type Worker struct {
 	Machine int
 	Slots   int
 	Active  bool
+	// A Slow node gets only the units that no other can take.
+	Slow bool
 }
 
 // Attempt is one run of a unit.
@@ -234,10 +236,22 @@ func (s *Scheduler) may(n *node, id int, now time.Time) bool {
 	switch {
 	case u.failedOn == n.ID && now.Sub(u.lastFailure) < avoidFor:
 		return false
-	case u.Hosts != nil && !u.Portable:
+	case n.Slow && slices.ContainsFunc(s.order, func(other *node) bool { return s.keepsUp(other, now) && u.suits(other) }):
+		return false
+	}
+	return u.suits(n)
+}
+
+func (u *Unit) suits(n *node) bool {
+	if u.Hosts != nil && !u.Portable {
 		return slices.Contains(u.Hosts, n.ID)
 	}
 	return n.Active
+}
+
+// keepsUp reports whether the node can be counted on for its share.
+func (s *Scheduler) keepsUp(n *node, now time.Time) bool {
+	return n.Active && !n.Slow && !s.backoffs.Paused(n.ID, now)
 }
 
 // startLight gives each light unit to the first of its hosts that may be well, beginning after one that failed it.
@@ -344,7 +358,7 @@ func (s *Scheduler) attempt(a Attempt) *attempt {
 	return &attempts[slices.IndexFunc(attempts, func(t attempt) bool { return t.node == a.Node })]
 }
 
-// overdue lists the units whose only attempt has run far longer than is usual, the oldest first.
+// overdue lists the units whose only attempt has run far longer than is usual or is on a slow node, the oldest first.
 func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	mean := assumedMean
 	if won := len(s.units) - s.left; won > 0 {
@@ -352,7 +366,7 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	}
 	due := now.Add(-max(mean*5/2, min(s.longest, 5*mean)) - overdueSlack)
 	for id := range s.running {
-		if u := &s.units[id]; !u.done && len(u.attempts) == 1 && u.attempts[0].since.Before(due) {
+		if u := &s.units[id]; !u.done && len(u.attempts) == 1 && (u.attempts[0].since.Before(due) || s.node(u.attempts[0].node).Slow) {
 			ids = append(ids, id)
 		}
 	}

@@ -113,13 +113,13 @@ func (r *run[T, R]) drain(abandon bool) {
 	}
 }
 
-// drained waits for no node that is suspended or has no lease: it could take minutes, and in a drain nothing runs twice.
+// drained waits for no node that is suspended, is slow or has no lease: it could take minutes, and in a drain nothing runs twice.
 func (r *run[T, R]) drained() bool {
 	if !r.draining {
 		return false
 	}
 	for a := range r.cancels {
-		if r.layout.Nodes[a.Node].Live && !r.Fleet.suspended(a.Node, time.Now()) {
+		if r.layout.Nodes[a.Node].Prompt() && !r.Fleet.suspended(a.Node, time.Now()) {
 			return false
 		}
 	}

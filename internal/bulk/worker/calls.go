@@ -83,6 +83,8 @@ type BuildRequest struct {
 	Snapshot mvcc.Snapshot
 	// KeepsDraft says that the shard's rows and local indexes are those of its draft.
 	KeepsDraft bool
+	// ShunsSlow has the builder give up the outputs of a node that the metas find slow.
+	ShunsSlow bool
 }
 
 // StageRequest names a shard, and for Stage the files that this node has built for it.
@@ -118,7 +120,7 @@ type Missing struct {
 	Node placement.NodeID
 	// Gone means that the worker itself said so. Otherwise the fault may be the builder's.
 	Gone bool
-	// Slow means that it has gone because the worker's link is slow.
+	// Slow means that it has gone because the worker or its link is slow.
 	Slow  bool
 	Cause string
 }

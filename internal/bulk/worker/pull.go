@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/exchange"
@@ -82,7 +83,9 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error {
-			err := g.from(ctx, sources[i])
+			pulling, stop := s.whilePrompt(ctx, req, sources[i].Producer.Node)
+			defer stop()
+			err := blameSlowness(pulling, g.from(pulling, sources[i]))
 			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
 			}
@@ -97,7 +100,7 @@ func (s *session) blame(node placement.NodeID, err error) *Missing {
 		return missing
 	}
 	missing := Missing{Node: node, Gone: fault.Is(err, fault.NotFound, fault.Corrupt), Cause: err.Error()}
-	if errors.Is(err, slowlink.ErrSlow) {
+	if isSlowness(err) {
 		missing.Gone, missing.Slow = true, true
 	}
 	if !missing.Gone || missing.Slow {
@@ -156,7 +159,7 @@ func (s *session) pull(ctx context.Context, from placement.NodeID, req pullReque
 	}
 	// The source cannot end the pull itself, since all its bytes may be in its socket already.
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer func() { err = blameLink(ctx, err); cancel(nil) }()
+	defer func() { err = blameSlowness(ctx, err); cancel(nil) }()
 	defer s.link.WhenPeerIsSlow(ctx, from, func() { cancel(slowlink.ErrSlow) })()
 	layout, _ := s.Catalog.Map()
 	req.Job, req.Encoding = s.job, s.encoding
@@ -172,7 +175,8 @@ func (s *session) pull(ctx context.Context, from placement.NodeID, req pullReque
 }
 
 // servePull needs no epoch. An output is the same for every coordinator, and only a build's prepare can make it count.
-func (w *Worker) servePull(_ context.Context, req pullRequest, out io.Writer) error {
+func (w *Worker) servePull(ctx context.Context, req pullRequest, out io.Writer) error {
+	testhook.Wait(ctx, "before-output")
 	w.mu.Lock()
 	s := w.sessions[sessionKey{req.Job, req.Encoding}]
 	if s == nil {

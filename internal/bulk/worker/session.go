@@ -198,7 +198,7 @@ func (s *session) drop() {
 
 // Run drops the sessions of jobs that have ended, until ctx does.
 func (w *Worker) Run(ctx context.Context) {
-	go w.link.Run(ctx, w.jobRuns)
+	go w.link.Run(ctx, w.jobMayRun)
 	for {
 		jobs, changed := w.Catalog.Unsettled()
 		w.mu.Lock()

@@ -4,10 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/slowlink"
 )
+
+// longPull is how long a build waits even for a slow node, since its tasks would take time to run again.
+const longPull = 500 * time.Millisecond
+
+var errSlowSource = fault.New(fault.Unavailable, "the node is far slower than its peers")
 
 // unlessSlow refuses or stops work that would hold the job to the pace of this node's link.
 func unlessSlow[Req, Resp any](handle func(*session, context.Context, Req) (Resp, error)) func(*session, context.Context, Req) (Resp, error) {
@@ -19,19 +27,43 @@ func unlessSlow[Req, Resp any](handle func(*session, context.Context, Req) (Resp
 		defer cancel(nil)
 		defer s.link.WhenSlow(func() { cancel(slowlink.ErrSlow) })()
 		resp, err = handle(s, ctx, req)
-		return resp, blameLink(ctx, err)
+		return resp, blameSlowness(ctx, err)
 	}
 }
 
-// blameLink names the real cause of a failure, if a slow link ended ctx.
-func blameLink(ctx context.Context, err error) error {
-	if err != nil && errors.Is(context.Cause(ctx), slowlink.ErrSlow) {
-		return slowlink.ErrSlow
+// whilePrompt ends a build's long pull from a node that the metas find slow. That node's own word may take a minute to get through.
+func (s *session) whilePrompt(ctx context.Context, req BuildRequest, source placement.NodeID) (_ context.Context, stop func()) {
+	if !req.ShunsSlow || source == s.Node {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	long := time.AfterFunc(longPull, func() {
+		for layout, changed := s.Catalog.Map(); !layout.Nodes[source].Slow; layout, changed = s.Catalog.Map() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		cancel(errSlowSource)
+	})
+	return ctx, func() { long.Stop(); cancel(nil) }
+}
+
+func isSlowness(err error) bool {
+	return errors.Is(err, slowlink.ErrSlow) || errors.Is(err, errSlowSource)
+}
+
+// blameSlowness names the real cause of a failure, if a slow link or node ended ctx.
+func blameSlowness(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && isSlowness(cause) {
+		return cause
 	}
 	return err
 }
 
-func (w *Worker) jobRuns() (bool, <-chan struct{}) {
+// jobMayRun allows for a link so full that the news of a job does not get through.
+func (w *Worker) jobMayRun() (bool, <-chan struct{}) {
 	jobs, changed := w.Catalog.Unsettled()
-	return slices.ContainsFunc(jobs, func(j catalog.Job) bool { return !j.Ended() }), changed
+	return w.Catalog.Behind() || slices.ContainsFunc(jobs, func(j catalog.Job) bool { return !j.Ended() }), changed
 }

@@ -30,6 +30,8 @@ type mirror struct {
 	layout, fence, settings, users *notify.Notifier
 
 	applying sync.Mutex
+	// behind is set from when a poll is overdue until one is on time.
+	behind atomic.Bool
 }
 
 func newMirror() *mirror {
@@ -97,6 +99,8 @@ func (c *Catalog) follow() {
 func (c *Catalog) pollCurrentMeta() error {
 	ctx, cancel := wait.Until(c.life, c.metas.moved.Receive())
 	defer cancel()
+	overdue := time.AfterFunc(metarpc.PollTime+hedgeAfter+2*metarpc.Leeway(c.mirror.nodes()), func() { c.mirror.behind.Store(true) })
+	defer func() { c.mirror.behind.Store(!overdue.Stop()) }()
 	if err := c.poll(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -109,6 +113,9 @@ func (c *Catalog) poll(ctx context.Context) error {
 	poll.Brief = slices.ContainsFunc(state.Jobs, func(job Job) bool { return !job.Ended() && job.Lease() == poll.Lease })
 	return c.fetchDelta(ctx, poll, poll.Hold()+hedgeAfter)
 }
+
+// Behind reports whether news of the catalog reaches this node late.
+func (c *Catalog) Behind() bool { return c.mirror.behind.Load() }
 
 // refresh makes the mirror show every write that has finished.
 func (c *Catalog) refresh(ctx context.Context) error {

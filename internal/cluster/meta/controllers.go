@@ -29,7 +29,7 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 			last = time.Now()
 			return nil
 		},
-		"leases":       t.expireLeases,
+		"leases":       t.judgeNodes,
 		"queue":        t.dropLapsedWaiters,
 		"placement":    (&placer{term: t}).place,
 		"stalled jobs": (&stallWatch{term: t}).abortStalled,
@@ -49,16 +49,19 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 	}
 }
 
-func (t *term) expireLeases(state *fence.State) error {
+// judgeNodes finds out which are live and which are slow. Only a job is reason enough to call one slow.
+func (t *term) judgeNodes(state *fence.State) error {
 	t.leases.nodes.Store(int64(max(t.ExpectNodes, len(state.Map.Nodes))))
+	slow, needed := t.lags.slow(state.Map.Nodes), slices.ContainsFunc(state.Jobs, func(job fence.Job) bool { return !job.Ended() })
 	judge := func(node *placement.Node) {
+		node.Slow = slow[node.ID] && (needed || node.Slow)
 		t.leases.judge(node, t.clock.now(), cmp.Or(state.Settings.RebuildAfter, fence.DefaultRebuildAfter))
 	}
 	changed := false
 	for _, old := range state.Map.Nodes {
 		node := old
 		if judge(&node); node != old {
-			slog.Info("a node's lease has changed", "node", node.Name, "live", node.Live, "away", node.Away)
+			slog.Info("a node's lease has changed", "node", node.Name, "live", node.Live, "away", node.Away, "slow", node.Slow)
 			changed = true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type term struct {
 	births batch.Batcher[[]int, struct{}]
 	clock  clock
 	leases leases
+	lags   lags
 	// horizon is the catalog's fence.Horizon, or more.
 	horizon atomic.Int64
 
@@ -133,12 +135,18 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 		return t.feed.since(poll.After), err
 	}
 	renewal := t.leases.renew(poll.Lease, t.clock.now(), poll.Hold())
-	held, cancel := context.WithTimeout(ctx, poll.Hold())
+	if t.lags.polled(poll.Lease, time.Now()) {
+		poll.Brief = true
+	}
+	// A fixed hold could keep step with a node that runs in bursts, and hide its lag.
+	held, cancel := context.WithTimeout(ctx, poll.Hold()-rand.N(poll.Hold()/4))
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
 	changes := t.feed.await(held, poll.After)
 	if errors.Is(context.Cause(ctx), wire.ErrDisconnected) {
 		t.leases.hungUp(poll.Lease, renewal, t.clock.now())
+	} else if ctx.Err() == nil {
+		t.lags.answered(poll.Lease, time.Now())
 	}
 	return changes, nil
 }

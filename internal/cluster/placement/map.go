@@ -31,12 +31,17 @@ type Node struct {
 	Starts uint64
 	// Live says that the node holds its lease. It is a hint, and never makes anything safe.
 	Live bool
+	// Slow says that it answers far later than the others, so they do what they can in its place. It is a hint too.
+	Slow bool `cbor:",omitempty"`
 	// Away marks a node that has had no lease for so long that its replicas are rebuilt elsewhere.
 	Away bool
 	// Draining and GivenUp are the operator's words. Nobody waits for a node that was given up.
 	Draining bool
 	GivenUp  bool
 }
+
+// Prompt reports whether the node is live and not slow.
+func (n Node) Prompt() bool { return n.Live && !n.Slow }
 
 // Shard is one Raft group's place.
 type Shard struct {

@@ -185,7 +185,7 @@ func (g *group) erase() error {
 	return nil
 }
 
-// peers lists a shard's other members, the live ones first.
+// peers lists a shard's other members, the prompt ones first.
 func (h *Host) peers(shard int) []placement.Node {
 	layout, g := h.layout.Load(), h.group(shard)
 	if shard >= len(layout.Shards) {
@@ -197,15 +197,15 @@ func (h *Host) peers(shard int) []placement.Node {
 		members = g.involved(layout.Shards[shard])
 		g.mu.Unlock()
 	}
-	var live, away []placement.Node
+	var prompt, others []placement.Node
 	for _, id := range members {
 		switch node := layout.Nodes[id]; {
 		case id == h.config.Node || node.GivenUp:
-		case node.Live:
-			live = append(live, node)
+		case node.Prompt():
+			prompt = append(prompt, node)
 		default:
-			away = append(away, node)
+			others = append(others, node)
 		}
 	}
-	return append(live, away...)
+	return append(prompt, others...)
 }

@@ -120,12 +120,13 @@ func (m *Monitor) WhenPeerIsSlow(ctx context.Context, peer placement.NodeID, f f
 	return func() { timer.Stop(); cancel() }
 }
 
-// Run measures while the link is needed or slow, until ctx ends. An idle node does nothing.
+// Run measures while the link is needed or slow, until ctx ends. An idle node sends nothing.
 func (m *Monitor) Run(ctx context.Context, needed func() (now bool, changed <-chan struct{})) {
 	for ctx.Err() == nil {
 		if now, changed := needed(); !now && !m.Slow() {
 			select {
 			case <-changed:
+			case <-time.After(checkEvery / 2):
 			case <-ctx.Done():
 			}
 			continue

@@ -255,6 +255,10 @@ func Adopt(tx *kv.Tx, seen Hold, by placement.NodeID) (Job, error) {
 	}
 	if job.Epoch++; by != job.Coordinator {
 		job.Former = append(job.Former[max(0, len(job.Former)+1-maxFormer):], job.Lease())
+		var old placement.Node
+		if tx.Get(nodeKey(job.Coordinator), &old); old.Slow {
+			job.SlowCoordinators++
+		}
 	}
 	job.assign(tx, by)
 	tx.Put(activeKey(job.ID), job)

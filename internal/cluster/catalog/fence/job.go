@@ -55,6 +55,8 @@ type Job struct {
 	Incarnation uint64
 	// Former are the last processes from which the job has gone to another node.
 	Former []Lease `cbor:",omitempty"`
+	// SlowCoordinators counts those of them that were slow.
+	SlowCoordinators int `cbor:",omitempty"`
 	// Generation is the table's, as the job last saw it. Under the claim it is the one to publish on.
 	Generation uint64
 	Replans    int
@@ -105,6 +107,8 @@ type Progress struct {
 	Outage time.Duration `cbor:",omitempty"`
 	// HandOvers counts those since the Mark last rose.
 	HandOvers int `cbor:",omitempty"`
+	// Redoers counts the coordinators that have raised the Mark by redone work since Furthest last rose.
+	Redoers int `cbor:",omitempty"`
 }
 
 // Stall is how long the metas have seen a job stand at one point. It is stored, so that an election does not start it again.

@@ -144,13 +144,13 @@ func (g Group) endSwap() Step {
 
 // handOver moves the leadership to the first target, or away from a leader that cannot keep it.
 func (g Group) handOver() Step {
-	leaving := !g.wanted(g.Leader) || !g.Fit(g.Leader) || !g.Nodes[g.Leader.Node()].Live
+	leaving := !g.wanted(g.Leader) || !g.Fit(g.Leader) || !g.Nodes[g.Leader.Node()].Prompt()
 	for i, node := range g.Target {
 		id := g.Config.On(node)
 		switch {
 		case !leaving && (i > 0 || id == g.Leader):
 			return Step{}
-		case id != g.Leader && slices.Contains(g.Config.Voters, id) && g.Fit(id) && g.Nodes[node].Live:
+		case id != g.Leader && slices.Contains(g.Config.Voters, id) && g.Fit(id) && g.Nodes[node].Prompt():
 			return Step{Action: HandOver, Member: id}
 		}
 	}

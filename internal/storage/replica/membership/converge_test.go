@@ -59,3 +59,14 @@ func TestLearnerIsNotPromotedBeforeItCatchesUp(t *testing.T) {
 	}
 	require.Equal(t, membership.None, g.Converge().Action)
 }
+
+func TestSlowNodeGivesUpLeadingAndDoesNotGetItBack(t *testing.T) {
+	g := membership.Group{
+		Leader: 1, Target: []nodeID{1, 2, 3}, Config: voters(0, 1, 2, 3),
+		Nodes: map[nodeID]placement.Node{1: {Live: true, Slow: true}, 2: {Live: true}, 3: {Live: true}},
+		Fit:   func(membership.ID) bool { return true },
+	}
+	require.Equal(t, membership.Step{Action: membership.HandOver, Member: 2}, g.Converge())
+	g.Leader = 2
+	require.Equal(t, membership.None, g.Converge().Action)
+}

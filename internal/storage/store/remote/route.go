@@ -130,11 +130,11 @@ func (s search) after(ctx context.Context, node placement.NodeID) (search, bool)
 func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID) map[placement.NodeID][]int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A paused node costs seconds a try, so one that lacks a lease or has just
+	// A paused node costs seconds a try, so one that is slow, lacks a lease or has just
 	// been silent is asked only when the others name it as their leader.
 	doubt := func(node placement.NodeID, leads bool) int {
 		o := c.outages[node]
-		suspect := !m.Nodes[node].Live || c.wire.Liveness(m.Nodes[node].Addr).Silent() || o != nil && (len(o.via) > 0 || time.Since(o.failedAt) < shunned)
+		suspect := !m.Nodes[node].Prompt() || c.wire.Liveness(m.Nodes[node].Addr).Silent() || o != nil && (len(o.via) > 0 || time.Since(o.failedAt) < shunned)
 		switch {
 		case slices.Contains(tried, node) && suspect:
 			return 5
