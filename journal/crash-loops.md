@@ -34,4 +34,4 @@ Only the chosen options were built, so the others have no figures.
   most starts would choose one that keeps crashing. Neither was built.
 - **A handover is one write.** The first version reported the count of handovers and then named the successor. On a link of 1 Mbit/s such a
   handover took 11 s, and a fault trial was late.
-- **Still open:** coordinators that each last over half the stall limit, and redo real work each time, can keep a job alive that would hang further on.
+- **Redone work counts for four coordinators in a row** that get no further. Without a bound they could keep a job alive that would hang further on.

@@ -1,12 +1,14 @@
-# A slow coordinator makes its job late
+# A slow coordinator made its job late
 
-**Found by** a tester (a model), and by fault seed 33 on an overloaded machine. Script: `slow-coordinator-makes-job-late`.
+**Found by** a tester (a model), and by fault seed 33. Script: `slow-coordinator-makes-job-late`. Known bugs 26, 27, 46, 47 and 60.
 
-**Showed.** In seed 33 a job took 57 s, and once was aborted as stalled. Its node judged its link slow after 7 s, but its handover landed only a minute later.
+**Showed.** A starved coordinator took 38 s for a job of 4. Seed 33 passed 30 s in 3 of 8 runs, and one of those was aborted as stalled.
 
-**A wrong guess.** That the handover waited for the running step. Starting it at once (`a9eef88`) changed nothing, and was undone: all of that node's handovers landed only when the link healed.
+**Cause.** Every remedy needed the slow node's own word, over its own link, and a starved node had none. Since `ea49d82` the meta also rewrote a standing job's
+progress record every 2 s, which undid any slower handover. Two guesses were wrong: that the handover waited for the running step, and that its revision was compacted.
 
-**Open.** The handover's own transaction does not get through. It reads several records, one after another, over the slow link, and begins again if its revision is compacted meanwhile,
-which that node's log shows for another read. It may have got worse since `60131d5`. Left to try: have the successor make the write, after one call.
+**Fix.** The stall has a key of its own, and [the elected meta finds slow nodes](../slow-nodes.md). A node whose news of the catalog is late measures its link without waiting to hear of a job.
 
-**Test.** Seed 33 in `TestFaultsThatOnceBrokeAPromise` shows it now and then. Its promise of time is marked as expected to fail, and the other promises still count.
+**Cost.** Polls are a seventh more frequent. A wrong verdict costs a job a takeover, three times at most, or one node's outputs, twice for each coordinator.
+
+**Test.** `TestCountingAStallUndoesNoWriteOfASlowNode`, `TestStarvedCoordinatorLosesItsJob`, `TestBuildsDoNotWaitForAStarvedWorkersOutput`, and seed 33.

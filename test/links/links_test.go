@@ -108,7 +108,8 @@ func TestNodeOnAModeratelySlowLinkStepsAside(t *testing.T) {
 	c.throttle(t, "10mbit")
 	c.importRows(t, rows)
 	const stepsAside = "link is far slower"
-	require.Contains(t, c.Log("node-3"), "this node's "+stepsAside)
+	// The job ends on the first verdict, which is the node's own or the meta's.
+	require.Regexp(t, "this node's "+stepsAside+`|"node":"node-3".*"slow":true`, c.Log("node-3")+c.Log("meta-1"))
 	require.NotContains(t, c.Log("node-1")+c.Log("node-2"), "this node's "+stepsAside)
 }
 

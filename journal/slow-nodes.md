@@ -1,0 +1,28 @@
+# Who finds a slow node
+
+The elected meta times the gap between its answer to a node's poll and the next poll. That needs no call, and covers both the link and the processor.
+A node is slow only beside all others, so a crowded machine has none. The job may be what slows a node, so each remedy that loses work has a bound.
+
+| Seed 33, 8 runs each, on a busy machine | Seconds |
+|---|---|
+| Before | 16 to 62 |
+| The stall under its own key | 11 to 28 |
+| And the meta's verdict | 7 to 10 |
+
+Of 90 slow-link and slow-processor trials three were then still late. In two, it seems, builders waited for a slow worker's output, since its own verdict was stuck behind that.
+Builders now go by the meta's too. The same 90 then passed (worst 28 s, a starved coordinator of a long build). No healthy node was called slow during any of those faults.
+
+**Open, with no test.** The third was seed 6, which throttles the elected meta (34 s, once in two runs). It stays elected while its heartbeats arrive. A follower could ask for the lead; that was not tried.
+
+## Inserts beside an index build (known bug 35)
+
+`BenchmarkOverload` with 48 connections, six runs each on a quiet machine:
+
+| Rests | Insert p99, s | Build, s |
+|---|---|---|
+| As they are | 1.6 to 7.9 | 5.3 to 9.2 |
+| Stopped for 5 s once they bring no relief | 1.2 to 7.4 | 4.8 to 9.5 |
+| None | 0.7 to 5.5 | 2.6 to 4.0 |
+
+Stopping them showed no gain, and was not kept. Inserts never stood still: each half second carried at least 54% of the offered rate. Those connections carry little more than that
+rate with no build, so the seconds are the client's queue. That is a matter of speed alone, and no test can show it without timing speed.
