@@ -22,6 +22,7 @@ var sensitiveConditions = []string{
 	"UNIX_TIMESTAMP(seen) = epoch", "HOUR(seen) < 12", "seen >= '2027-07-05'", "DATE(seen) = night", "HOUR(FROM_UNIXTIME(epoch)) > 8",
 	"HEX(tag) <> 'ab'", "DAYNAME(night) <> 'tuesday'", "MONTHNAME(night) LIKE 'j%Y'", "at NOT LIKE '%:00.00'", "CONCAT(at) <> '10:00:00.00'",
 	"SUBSTRING(hub FROM 1 FOR 1) = 'o'", "n - 2 < 0", "code = 0", "COALESCE(10 / n, 5) > 4",
+	"at > '9:00'", "at <> '10:00:00'", "at BETWEEN '8:00' AND '10:00'", "at IN ('10:00', 111111.11)", "night < 20270106", "seen > '2027-1-5 3:0'",
 }
 
 var variableConditions = []string{"rate <> @keep", "hub = @name", "kg <> @step * 3", "NOT id <=> @`id`", "tag = @bytes", "id > @unset OR id > @third * 9", "night = @day", "- -id > @yes", "b'1'"}

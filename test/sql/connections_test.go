@@ -107,3 +107,12 @@ func TestLoginsWithoutNativePasswords(t *testing.T) {
 		requireCode(t, 1045, login(""), user)
 	}
 }
+
+func TestKilledConnectionRunsNoMoreOfItsBatch(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (id INT PRIMARY KEY)")
+	victim := c.with(func(config *mysql.Config) { config.MultiStatements = true })
+	id := victim.query("SELECT CONNECTION_ID()")
+	_, _ = victim.ExecContext(t.Context(), "DO GET_LOCK('"+c.database+"', 0); KILL "+id+"; INSERT INTO t VALUES (1)") // its reply is lost
+	c.awaits("1", "SELECT IS_FREE_LOCK('"+c.database+"')")                                                            // the session has ended
+	c.gives("0", "SELECT COUNT(*) FROM t")
+}

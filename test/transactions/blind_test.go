@@ -69,3 +69,16 @@ func TestADuplicateUsesUpOneID(t *testing.T) {
 	f.exec("INSERT INTO t (code) VALUES ('b')")
 	f.gives("SELECT id FROM t ORDER BY id", "1", "3")
 }
+
+// Otherwise a REPLACE could both see the row and be given its id, and so remove it.
+func TestGivenIDRaisesTheCounterBeforeItsRowCanBeSeen(t *testing.T) {
+	f := on(t, shared.Get(t), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+	require.NoError(t, run(f.dbs[0], "INSERT INTO t VALUES (1)")) // so that the node knows the table, and its next try is blind
+	stamped, given := f.Hook("after-stamp", "node-1"), make(chan error, 1)
+	go func() { given <- run(f.dbs[0], "INSERT INTO t VALUES (1000)") }()
+	stamped.Reached()
+	f.exec("REPLACE INTO t VALUES (NULL)")
+	stamped.Release()
+	require.NoError(t, <-given)
+	f.gives("SELECT id FROM t ORDER BY id", "1", "1000", "1001")
+}

@@ -94,7 +94,8 @@ func (b *binder) replacement(tree ast.Expr) ast.Expr {
 
 // Field reads a column's value from the given place in a row.
 func Field(at int, c schema.Column) sql.Expression {
-	field := expression.NewGetField(at, ToEngine(c.Type), c.Name, c.Nullable)
+	const table = "row" // a field without one counts as a computed value, which MySQL compares otherwise
+	field := expression.NewGetFieldWithTable(at, 0, ToEngine(c.Type), "", table, c.Name, c.Nullable)
 	if c.Type.Kind == schema.Time {
 		return sqlexpr.WithScale(field, c.Type.Scale)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -49,7 +50,9 @@ func (l clients) Accept() (net.Conn, error) {
 		_ = conn.SetDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
 		select {
 		case l.places <- struct{}{}:
-			return &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, bufferBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}, nil
+			c := &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, bufferBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}
+			c.alive, c.left = context.WithCancelCause(context.Background())
+			return c, nil
 		default:
 			refusal := protocol.Error(mysql.NewSQLError(mysql.ERConCount, "08004", "Too many connections: this node's --memory allows %d", cap(l.places)))
 			_, _ = conn.Write(append(protocol.AppendHeader(nil, len(refusal), 0), refusal...)) // it is turned away in any case
@@ -66,6 +69,9 @@ type client struct {
 	from  *bufio.Reader
 	to    io.Writer
 	leave func()
+	// alive ends when the peer is seen to have left, or is killed.
+	alive context.Context
+	left  context.CancelCauseFunc
 	// serve is set once the peer has logged in. It returns when the connection is to end.
 	serve func()
 

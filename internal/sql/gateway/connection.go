@@ -31,7 +31,7 @@ type connection struct {
 	conn *mysql.Conn
 	// session is for what is asked between statements.
 	session *sql.Context
-	// alive ends when the client is seen to have left.
+	// alive and left are the client's.
 	alive context.Context
 	left  context.CancelCauseFunc
 	// handles are the statements of the binary protocol.
@@ -45,10 +45,10 @@ type connection struct {
 }
 
 func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
-	c := &connection{handler: h, conn: conn, session: ctx, handles: map[uint32]*handle{}}
-	c.alive, c.left = context.WithCancelCause(context.Background())
+	peer := conn.Conn.(*client)
+	c := &connection{handler: h, conn: conn, session: ctx, alive: peer.alive, left: peer.left, handles: map[uint32]*handle{}}
 	// Other statements have their turn at the memory while a slow client is waited for.
-	c.packets = newPackets(conn.Conn.(*client), func(waiting bool) { session.Of(c.session).Account().SetIdle(waiting) })
+	c.packets = newPackets(peer, func(waiting bool) { session.Of(c.session).Account().SetIdle(waiting) })
 	return c
 }
 
@@ -122,7 +122,7 @@ func (c *connection) answer(kind byte, body []byte) (err error) {
 var errUnknownCommand = mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown command")
 
 func (c *connection) query(text string) error {
-	for more := true; more && c.failed == nil && !session.Of(c.session).Released; more = text != "" {
+	for more := true; more && c.failed == nil && c.alive.Err() == nil && !session.Of(c.session).Released; more = text != "" {
 		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
 			var stmt Statement
 			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {

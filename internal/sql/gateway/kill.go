@@ -43,6 +43,7 @@ func (g *Gateway) killHere(_ context.Context, r killRequest) (bool, error) {
 	}
 	g.engine.ProcessList.Kill(r.Connection)
 	if r.Close {
+		conn.(*mysql.Conn).Conn.(*client).left(context.Canceled) // a closed socket would not stop what it has sent ahead
 		conn.(*mysql.Conn).Close()
 	}
 	return true, nil

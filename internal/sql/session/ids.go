@@ -47,7 +47,7 @@ func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 }
 
 // RaiseIDs has a table's later AUTO_INCREMENT values pass that of a row which the statement has accepted.
-// A blind try knows that only when it commits.
+// A blind try knows that only when it commits. No snapshot may see the row sooner, or a REPLACE could be given its id.
 func RaiseIDs(ctx *sql.Context, table *schema.Table, id uint64) error {
 	if id == 0 {
 		return nil
@@ -60,6 +60,6 @@ func RaiseIDs(ctx *sql.Context, table *schema.Table, id uint64) error {
 	if !s.statement.blind {
 		return raise(ctx)
 	}
-	s.txn.BeforeDecision(raise)
+	s.txn.BeforeStamp(raise)
 	return nil
 }

@@ -24,3 +24,11 @@ func TestAbandonedCommitsTimeOutTogether(t *testing.T) {
 	_, _, err := c.begin().Scan(txn.Range{Table: c.table.ID, Index: schema.PrimaryID}).Next(ctx)
 	require.ErrorIs(t, err, io.EOF)
 }
+
+func TestSilentCommitThatNobodyWaitsForIsNotRolledBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	slow := c.prewrite("slow", 1, 2, 3)
+	time.Sleep(8 * time.Second) // over twice the silence that a waiter bears
+	require.NoError(t, c.decide(slow))
+}

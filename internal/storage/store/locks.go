@@ -61,7 +61,7 @@ func (s *Store) status(ctx context.Context, q remote.Inquiry) (shard.Outcome, er
 		return shard.Outcome{}, fault.New(fault.NotLeader, "this node doesn't lead shard %d", id)
 	}
 	outcome, err := s.machine.Outcome(id, q.Txn.Start)
-	if err != nil || outcome.Decided || s.idleTimes.length(q.Txn.Start) < abandoned {
+	if err != nil || outcome.Decided || s.idleTimes.length(q.Txn.Start) < abandoned || q.Patient {
 		return outcome, err
 	}
 	rollBack := shard.Command{Decide: &shard.Decide{Start: q.Txn.Start}}
@@ -85,7 +85,7 @@ func (s *Store) sweep(ctx context.Context, req remote.Sweep) (none struct{}, err
 // lingerCheck is how often a shard's leader looks for locks that are still there.
 const lingerCheck = 2 * remote.KeepAlive
 
-// resolveLingering waits for all lasting locks of the shards that this node leads, side by side. A primary times
+// resolveLingering asks about all lasting locks of the shards that this node leads, side by side. A primary times
 // a silence from the first question, so a scan that met a lost node's commits in turn would wait for each anew.
 func (s *Store) resolveLingering() {
 	type shardOwner struct {
@@ -109,7 +109,7 @@ func (s *Store) resolveLingering() {
 				} else if _, is := awaited.LoadOrStore(key, true); !is {
 					waits.Go(func() {
 						defer awaited.Delete(key)
-						_ = s.replica(id).Resolve(s.life, owner) // the next look tries again
+						_ = s.replica(id).Inquire(s.life, owner) // the next look tries again
 					})
 				}
 			}

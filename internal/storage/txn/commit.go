@@ -61,6 +61,11 @@ func (t *Txn) Commit(ctx context.Context) error {
 	return p.Decided(c.shards.Propose(detached, decision))
 }
 
+// BeforeStamp adds a step that Commit takes once the writes are locked, and before any snapshot can see them. Its failure is the commit's.
+func (t *Txn) BeforeStamp(step func(context.Context) error) {
+	t.unstampedSteps = append(t.unstampedSteps, step)
+}
+
 // BeforeDecision adds a step that Commit takes once the writes are locked, checked and stamped. Its failure is the commit's.
 func (t *Txn) BeforeDecision(step func(context.Context) error) {
 	t.lastSteps = append(t.lastSteps, step)
@@ -68,7 +73,13 @@ func (t *Txn) BeforeDecision(step func(context.Context) error) {
 
 // decide returns the proposal that commits the prewrites, if they may be.
 func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal, err error) {
+	for _, step := range t.unstampedSteps {
+		if err := step(ctx); err != nil {
+			return decision, err
+		}
+	}
 	at, view, err := t.stamp(ctx, t.rowLocks(p))
+	testhook.Wait(ctx, "after-stamp")
 	if err == nil {
 		err = t.confirmBy(view)
 	}

@@ -74,8 +74,8 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
-	// lastSteps are what BeforeDecision was given.
-	lastSteps []func(context.Context) error
+	// unstampedSteps and lastSteps are what BeforeStamp and BeforeDecision were given.
+	unstampedSteps, lastSteps []func(context.Context) error
 }
 
 // Begin starts a transaction that sees everything committed or published before the call.

@@ -41,6 +41,8 @@ type Inquiry struct {
 	Txn shard.Txn
 	// Own is set by the transaction itself, to say that it is still committing.
 	Own bool
+	// Patient is set if nobody waits for its locks. Its silence is then timed, but it is not rolled back.
+	Patient bool
 }
 
 // Status returns a transaction's outcome. One that has been silent for too long is rolled back.

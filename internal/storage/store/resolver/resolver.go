@@ -83,7 +83,7 @@ func (r Replica) awaitLocks(ctx context.Context, writer mvcc.Timestamp, owners [
 			case err != nil:
 				return err
 			case outcome.Decided:
-				if err := r.log(ctx, shard.Command{Resolve: &shard.Resolve{Start: h.Start, Commit: outcome.Commit}}); err != nil {
+				if err := r.resolve(ctx, h, outcome); err != nil {
 					return err
 				}
 			case writer > h.Start:
@@ -149,9 +149,17 @@ func (r Replica) Sweep(ctx context.Context, before mvcc.Timestamp) error {
 	return r.awaitLocks(ctx, 0, owners)
 }
 
-// Resolve returns once a transaction has no locks on this replica.
-func (r Replica) Resolve(ctx context.Context, owner shard.LockOwner) error {
-	return r.awaitLocks(ctx, 0, []shard.LockOwner{owner})
+// Inquire resolves a transaction's locks if it is decided. Otherwise it only has its silence timed: it may just be slow, and nobody waits.
+func (r Replica) Inquire(ctx context.Context, owner shard.LockOwner) error {
+	outcome, err := r.Peers.Status(ctx, remote.Inquiry{Txn: owner.Txn, Patient: true})
+	if err != nil || !outcome.Decided {
+		return err
+	}
+	return r.resolve(ctx, owner, outcome)
+}
+
+func (r Replica) resolve(ctx context.Context, owner shard.LockOwner, outcome shard.Outcome) error {
+	return r.log(ctx, shard.Command{Resolve: &shard.Resolve{Start: owner.Start, Commit: outcome.Commit}})
 }
 
 // Tables are the catalog's, as of the safe point.
