@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,11 +109,24 @@ func TestLoginsWithoutNativePasswords(t *testing.T) {
 	}
 }
 
+// USE does not heed KILL, so most tries strike between two writes.
 func TestKilledConnectionRunsNoMoreOfItsBatch(t *testing.T) {
-	c := connect(t, "CREATE TABLE t (id INT PRIMARY KEY)")
-	victim := c.with(func(config *mysql.Config) { config.MultiStatements = true })
-	id := victim.query("SELECT CONNECTION_ID()")
-	_, _ = victim.ExecContext(t.Context(), "DO GET_LOCK('"+c.database+"', 0); KILL "+id+"; INSERT INTO t VALUES (1)") // its reply is lost
-	c.awaits("1", "SELECT IS_FREE_LOCK('"+c.database+"')")                                                            // the session has ended
-	c.gives("0", "SELECT COUNT(*) FROM t")
+	c := connect(t, "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+	batch := strings.Repeat("INSERT INTO t VALUES (NULL);"+strings.Repeat("USE "+c.database+";", 200), 50) + "SELECT 1"
+	for range 5 {
+		victim, sent := c.with(func(config *mysql.Config) { config.MultiStatements = true }), make(chan error)
+		id := victim.query("SELECT CONNECTION_ID()")
+		victim.gives("1", "SELECT GET_LOCK(?, 0)", c.database)
+		before := c.query("SELECT COUNT(*) FROM t")
+		go func() {
+			_, err := victim.ExecContext(t.Context(), batch)
+			sent <- err
+		}()
+		c.awaits("1", "SELECT COUNT(*) > "+before+" FROM t")
+		c.do("KILL " + id)
+		atKill := c.query("SELECT COUNT(*) FROM t")
+		<-sent
+		c.awaits("1", "SELECT IS_FREE_LOCK('"+c.database+"')") // its session has ended
+		c.gives("1", "SELECT COUNT(*) <= "+atKill+" + 1 FROM t")
+	}
 }
