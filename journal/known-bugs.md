@@ -1,0 +1,63 @@
+# What became of the bugs that were known at `60131d5`
+
+A model listed them from the journal, the manual and the tests' skip lists. The verdicts are model-labelled. *Open* means that no fix has been tried, unless it says so.
+*Limit* means that the manual states it and that no promise is broken.
+
+| | Bug | Verdict |
+|---|---|---|
+| 1-4, 11 | Five answers that differ from MySQL's | No bug: [MySQL contradicts itself](mysql-contradicts-itself.md). |
+| 5, 6 | Silent differences in every run of generated statements | [Those that were reduced](mysql-contradicts-itself.md) are fixed or MySQL's. The 325 of the sweep of functions were not gone through one by one. |
+| 7, 8 | Six listed differences; a repeated hour | [The hour](bugs/repeated-hour-has-two-orders.md) and [DECIMALs in JSON](bugs/decimal-stored-in-json-loses-digits.md) are fixed. The rest stay in the manual. |
+| 9, 10 | Last digits of DOUBLEs; whether a write fails on a row that it leaves alone | No bug: MySQL's depend on its plan and C library. |
+| 12 | Engine tests that are left out | Open: not compared with MySQL one by one. |
+| 13, 14 | A wrong replica and its copy | Open. [Nothing in the replicas tells which side is right](hidden-damage.md#copies-are-no-witnesses). |
+| 15 | The scrub's blind spots | [Fixed](bugs/scrub-starves-and-misses-cached-blocks.md) for jobs and cached blocks. Its comparison still misses locks, old versions and filters. |
+| 16, 20 | Two disks of three forget a write; damage with no good copy | No fix: no copy of the write is left. A [lone node's old folder](bugs/putting-back-a-nodes-folder-empties-a-unique-index.md) is now noticed. |
+| 17 | A catalog that is a moment old | Open: [two fixes were weighed](identity.md#still-open-a-catalog-that-is-a-moment-old). |
+| 18 | A given-up meta that still runs | [No fix behind a cut](identity.md#metas-that-were-given-up-and-still-run), but the two catalogs no longer share a shard. |
+| 19 | Holes in a meta's checksums | Open. |
+| 21 | Exports that load other values | No fix: [the bytes cannot tell](what-a-file-cannot-tell.md). |
+| 22 | A local file with the same size and time | Open: [one attempt failed](what-a-file-cannot-tell.md). |
+| 23 | A store that lists in no order | No such store is known. A listing now [ends only where the store says so](bugs/error-in-a-listing-page-drops-files.md). |
+| 24 | A copy leaves out later writes | Limit: it is of one snapshot. |
+| 25 | Torn blocks, ignored flushes | Untested. |
+| 26, 27, 46, 47, 59, 60 | Slow members make a job late | [Fixed](bugs/slow-coordinator-makes-job-late.md) for one slow node, and the strict test is back. See [what stays late](slow-nodes.md). |
+| 28, 48 | Late aborts after many nodes are lost | [The clock outlasts restarts](bugs/restarts-keep-stuck-job-alive.md). Not run again on over 12 lost nodes, or on separate machines. |
+| 29 | Coordinators that each last 30 s | Fixed in `88f9c21`, with a unit test only. |
+| 30, 31 | No majority of metas; one down and one restarted | [No fix that never trusts an old disk](bugs/one-meta-down-one-restarted-holds-job.md). |
+| 32 | Two damaged stores wait for each other | Open. [Waiting for a given-up node](bugs/damaged-node-waits-for-a-node-that-was-given-up.md) is fixed. |
+| 33, 34 | Memory outside the budget | The cases that were shown are fixed. There is still no proof of a bound, and Pebble's metadata and socket buffers are not counted. |
+| 35, 36, 38, 39 | Inserts beside a build; overload; slow syncs; the time of a rebuild | Matters of speed. [One attempt at 35 gained nothing](slow-nodes.md). |
+| 37 | A full disk needs outside help | [Fixed above 128 MiB](bugs/full-node-never-gets-a-dropped-tables-space-back.md). Below, a limit. |
+| 40-42, 44, 45 | One certificate, unsalted hashes, FILE, seeded defaults, one monitor password | Limits. |
+| 43 | Privileges were patched one at a time | Fixed: [one owner, and a model](accounts.md). |
+| 49 | Redone work and two slow replicas come on top of the 30 s | Open. |
+| 50 | Rows that no statement can read | [A dump reads them all](restoring.md). Restoring the longest on small nodes is open. |
+| 51-53, 56 | 1038 on small nodes; files for each MiB; 1213 at a publish; refused SQL | Limits, each with an error that changes nothing. |
+| 54 | DROP INDEX behind its CREATE gets 1091 | [Fixed](bugs/waiting-alter-loses-its-place.md). A momentary duplicate still fails a build. |
+| 55 | A dump must end within an hour | [Fixed](bugs/dump-loses-its-snapshot-after-an-hour.md). |
+| 57 | Space is not always given back | [Fixed for dropped tables](bugs/dropping-an-inserted-table-frees-no-space.md). A merge that was cut short still leaves its copy. |
+| 58, 74 | Figures from thin or unchecked runs | Open. |
+| 61-67, 69-73 | Tests that prove less than they seem to | Open. |
+| 68 | A test that stopped a node and did not kill it | Fixed before `60131d5`. |
+| 75, 76 | Two tests that failed once | [Not seen again in 105 runs](bugs/tests-that-failed-once.md). |
+| 77-85 | Single stalls and slow runs, most on separate machines | Unexplained. |
+
+## Statements of the manual that contradicted each other
+
+| | Verdict |
+|---|---|
+| A label never loads twice, but is forgotten | After TRUNCATE no row is left to double. Forgetting after 110,000 imports is open. |
+| An earlier transaction sees none of an import, but READ COMMITTED does | Misworded: it holds of a snapshot. |
+| Writes wait for a correction, but get 1213 | Open: only an autocommit statement waits, and for 50 s. |
+| None is turned away, but some get 1038 | [Fixed behind a working statement](bugs/small-query-is-turned-away-behind-a-slow-one.md). Behind a quiet transaction it is open. |
+| What INSERT refuses is a bad row, but `1,234.50` loads | No wrong row: the manual lists the further spellings that a file may use. |
+| 640MiB serves any row, but its dump may not restore | [Fixed](restoring.md). |
+| KILL gives 1317 or lets an import succeed, but also gives 1180 | No conflict: 1180 says that only the wait has ended. |
+| A store opens only if whole, but a power cut can lose the record's last seconds | Open: it takes a power cut and damage to that very tail. |
+| One down and one restarted waits, but five metas bear it | Both hold, of three members and of five. |
+| At most 30 s late, but redone work comes on top | Open, as 49. |
+| All resume once a table is dropped, but not below 128 MiB | As 37. |
+| `--memory` is the most, but socket buffers come on top | Open, as 34. |
+
+The manual's other caveats that excuse a loss, a wrong answer or a hang are those of 7, 13 to 20, 22, 24, 25, 30 to 32, 37, 49, 50 and 55.
