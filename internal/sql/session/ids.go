@@ -60,6 +60,7 @@ func RaiseIDs(ctx *sql.Context, table *schema.Table, id uint64) error {
 	if !s.statement.blind {
 		return raise(ctx)
 	}
+	s.txn.BeforeStamp(s.txn.ConfirmView) // the grant may be gone
 	s.txn.BeforeStamp(raise)
 	return nil
 }
