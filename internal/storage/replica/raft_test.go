@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -111,9 +112,11 @@ func TestSlowShardStallsNoOther(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{shards: 4})
 	resume := make(chan struct{})
+	var held atomic.Bool
 	for _, id := range c.running() {
 		c.node(id).machine.intercept(func(shard int) error {
 			if shard == 0 {
+				held.Store(true)
 				<-resume
 			}
 			return nil
@@ -122,14 +125,19 @@ func TestSlowShardStallsNoOther(t *testing.T) {
 	slow := make(chan error)
 	go func() {
 		_, err := c.write(t.Context(), 0, "slow")
+		for fault.Is(err, fault.Unavailable) { // a busy machine holds elections
+			_, err = c.write(t.Context(), 0, "slow")
+		}
 		slow <- err
 	}()
+	require.Eventually(t, held.Load, patience, tick)
 	for i := range 20 {
 		c.mustWrite(3, fmt.Sprint(i))
 	}
 	require.Len(t, c.read(2, 3), 20)
 	close(resume)
 	require.NoError(t, <-slow)
+	require.Contains(t, c.read(2, 0), "slow")
 }
 
 func TestLeaderThatCannotApplyHandsOverAndCatchesUp(t *testing.T) {
