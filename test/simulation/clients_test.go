@@ -291,7 +291,7 @@ func (a *actor) someMigration() {
 	} else if a.chance(0.15) {
 		migration = swap
 	}
-	a.expect(a.migrate(migration, a.now+a.pause()), fault.LockWait, fault.NotFound, fault.BadInput)
+	a.expect(a.migrate(migration, a.now+a.pause()), fault.LockWait, fault.Unavailable, fault.NotFound, fault.BadInput)
 }
 
 func alter(clause schema.Clause) fence.Migration {
@@ -312,6 +312,7 @@ func (a *actor) migrate(m fence.Migration, deadline int) (err error) {
 		if err != nil || blocker == nil {
 			break
 		}
+		ticket.Queued = true
 		if a.sleep(pollEvery); a.now > deadline {
 			err = fault.New(fault.LockWait, "waited too long for %s", blocker)
 			break

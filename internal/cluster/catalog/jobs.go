@@ -36,7 +36,7 @@ func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached boo
 // After fault.LockWait the caller aborts the job.
 func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *schema.Table, error) {
 	var got fence.Claimed
-	err := c.takeTurn(ctx, claim.Deadline, func() (*fence.Blocker, error) {
+	err := c.takeTurn(ctx, claim.Deadline, nil, func() (*fence.Blocker, error) {
 		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
 			got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 			return err
@@ -163,7 +163,7 @@ func (c *Catalog) addWaitingFor(job *Job) {
 	}
 }
 
-// awaitPoll is how often Await asks the metas, since the copy of a node that is cut off from them never changes.
+// awaitPoll is how often a waiting statement asks the metas, since the copy of a node that is cut off from them never changes.
 const awaitPoll = 5 * time.Second
 
 // Await returns a job once it has ended. Like any call, it gives up if it cannot reach the metas.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -36,10 +35,8 @@ func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32
 			}
 			err = ctx.Err()
 		}
-		if fault.Is(err, fault.Unavailable) {
-			c.eventually(withdraw)
-		} else if err != nil || !taken && len(r.Holding) > 0 {
-			c.soon(withdraw)
+		if err != nil || !taken && len(r.Holding) > 0 {
+			c.withdraw(err, withdraw)
 		}
 		return taken, err
 	}

@@ -46,7 +46,7 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.Permit, wait time.Duration) error {
 	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now()}
 	var tried int64 // the revision at which the last turn first sent the change, if it did
-	err := c.takeTurn(ctx, ticket.Since.Add(wait), func() (*fence.Blocker, error) {
+	err := c.queue(ctx, &ticket, wait, func() (*fence.Blocker, error) {
 		tried = 0
 		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
 			blocker, err := fence.Migrate(tx, ticket, m, permit)
@@ -65,6 +65,10 @@ func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.P
 		applied, forgotten = fence.Leave(tx, ticket.ID), tried != 0 && tried < fence.Horizon(tx)
 		return nil
 	}
+	if tried == 0 { // the change was never sent
+		c.withdraw(err, leave)
+		return err
+	}
 	if unknown := c.update(c.life, leave); unknown != nil {
 		c.eventually(leave)
 		return fault.Undecided(unknown)
@@ -78,8 +82,28 @@ func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.P
 	return err
 }
 
-// takeTurn tries until nothing blocks, again each time that the fence changes.
-func (c *Catalog) takeTurn(ctx context.Context, deadline time.Time, try func() (*fence.Blocker, error)) error {
+// withdraw undoes a request that ended with err. It does not wait a second time for metas that are out of reach.
+func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
+	if fault.Is(err, fault.Unavailable) {
+		c.eventually(transition)
+	} else {
+		c.soon(transition)
+	}
+}
+
+// queue is takeTurn for a statement. No other node takes that over, so it gives up if it cannot reach the metas.
+func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Duration, try func() (*fence.Blocker, error)) error {
+	polls := time.NewTicker(awaitPoll)
+	defer polls.Stop()
+	return c.takeTurn(ctx, ticket.Since.Add(wait), polls.C, func() (*fence.Blocker, error) {
+		blocker, err := try()
+		ticket.Queued = blocker != nil
+		return blocker, err
+	})
+}
+
+// takeTurn tries until nothing blocks, again each time that the fence changes, and at each poll.
+func (c *Catalog) takeTurn(ctx context.Context, deadline time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
 	var expired <-chan time.Time
 	if !deadline.IsZero() {
 		expired = time.After(time.Until(deadline))
@@ -92,6 +116,7 @@ func (c *Catalog) takeTurn(ctx context.Context, deadline time.Time, try func() (
 		}
 		select {
 		case <-changed:
+		case <-polls:
 		case <-expired:
 			return fault.New(fault.LockWait, "lock wait timeout exceeded: the table is held by %s; try again", blocker)
 		case <-ctx.Done():

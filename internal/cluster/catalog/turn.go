@@ -10,18 +10,15 @@ import (
 )
 
 // AtTurn waits for a name as Migrate does, and then keeps all later waiters back until use returns or has passed the turn on.
-func (c *Catalog) AtTurn(ctx context.Context, what string, name Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error) error {
+func (c *Catalog) AtTurn(ctx context.Context, what string, name Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error) (err error) {
 	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now(), What: what, Names: []Name{name}}
 	defer func() {
-		leave := func(tx *kv.Tx) error {
+		c.withdraw(err, func(tx *kv.Tx) error {
 			fence.Leave(tx, ticket.ID)
 			return nil
-		}
-		if c.update(c.life, leave) != nil {
-			c.eventually(leave)
-		}
+		})
 	}()
-	err := c.takeTurn(ctx, ticket.Since.Add(wait), func() (*fence.Blocker, error) {
+	err = c.queue(ctx, &ticket, wait, func() (*fence.Blocker, error) {
 		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.TakeTurn(tx, ticket, permit) })
 	})
 	if err != nil {

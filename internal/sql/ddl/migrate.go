@@ -43,7 +43,6 @@ func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
 	if err := call.Require(name, privilege); err != nil {
 		return err
 	}
-	// A statement loses its place only if this node is out of touch for long. It then queues again.
 	deadline := time.Now().Add(session.LockWait(call.Context))
 	for {
 		build, err := r.alterOnce(call, name, stmt, max(time.Until(deadline), time.Millisecond))

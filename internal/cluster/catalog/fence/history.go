@@ -53,6 +53,8 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 		ticket := job.ticket(held.Since)
 		ticket.Place = held.Place
 		ticket.wait(tx)
+	} else if job.Turn != "" {
+		return Job{}, false, errLostPlace
 	}
 	return job, false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
 )
@@ -23,6 +24,8 @@ type Ticket struct {
 	Names []Name
 	// Place is the revision that the waiter saw as it joined the queue. It is 0 before that.
 	Place int64
+	// Queued is set by a waiter that has been told of a blocker. It is not stored.
+	Queued bool `cbor:"-"`
 }
 
 // Lease ties a record to one run of a node's process. The zero Lease never lapses.
@@ -111,7 +114,11 @@ type Migration struct {
 	turn  Turn
 }
 
-func errLeft(what string) error { return fmt.Errorf("%s has left the queue", what) }
+// errLostPlace ends a waiter. If it queued again, it would act after statements that arrived later.
+var errLostPlace = fault.New(fault.Unavailable, "the statement lost its place in the queue while its node was out of touch, and has changed nothing: try again")
+
+// lost reports whether the ticket was in the queue and is no longer. Its receipt says so too, until that expires.
+func (t Ticket) lost(tx *kv.Tx) bool { return t.Queued && !tx.Get(ticketPrefix+t.ID, nil) }
 
 // Migrate applies m if it is the ticket's turn and the permit still holds. Before its turn it queues the
 // ticket, and returns what that waits for. The caller repeats it, with the same ticket ID, until there
@@ -119,13 +126,15 @@ func errLeft(what string) error { return fmt.Errorf("%s has left the queue", wha
 func Migrate(tx *kv.Tx, ticket Ticket, m Migration, permit Permit) (*Blocker, error) {
 	if applied, found := receipt(tx, ticket.ID); found {
 		if applied == 0 {
-			return nil, errLeft(m.what)
+			return nil, errLostPlace
 		}
 		return nil, nil
 	}
 	ticket.What, ticket.Names = m.what, m.names
 	if held, found := m.turn.pass(tx); found {
 		ticket.Place = held.Place
+	} else if ticket.Queued = ticket.Queued || m.turn != ""; ticket.lost(tx) {
+		return nil, errLostPlace
 	}
 	if blocker := ticket.blocker(tx); blocker != nil {
 		ticket.wait(tx)
@@ -153,5 +162,9 @@ func Leave(tx *kv.Tx, ticket string) (applied bool) {
 	return result != 0
 }
 
-// DropTicket takes a waiter whose lease has lapsed out of the queue. If it comes back, it queues again.
-func DropTicket(tx *kv.Tx, ticket string) { tx.Delete(ticketPrefix + ticket) }
+// DropTicket takes a waiter whose lease has lapsed out of the queue, for good: if it comes back, it is Unavailable.
+func DropTicket(tx *kv.Tx, ticket string) {
+	if tx.Get(ticketPrefix+ticket, nil) {
+		Leave(tx, ticket)
+	}
+}

@@ -3,13 +3,13 @@ package fence
 import "bulkhead/internal/cluster/catalog/kv"
 
 // Turn is the ID of a ticket that stays at the head of the queue while its statement reads the table and decides what to
-// do. A Migration or a Job takes the place over. The zero Turn, and one whose lease has lapsed, has no place.
+// do. A Migration or a Job takes the place over. They are refused if it has been dropped. The zero Turn has no place.
 type Turn string
 
 // TakeTurn queues the ticket, and returns what it waits for. The caller repeats it until there is no blocker, and later calls Leave.
 func TakeTurn(tx *kv.Tx, ticket Ticket, permit Permit) (*Blocker, error) {
-	if _, left := receipt(tx, ticket.ID); left {
-		return nil, errLeft(ticket.What)
+	if _, left := receipt(tx, ticket.ID); left || ticket.lost(tx) {
+		return nil, errLostPlace
 	}
 	blocker := ticket.blocker(tx)
 	if ticket.wait(tx); blocker != nil {

@@ -1,0 +1,138 @@
+package catalog_test
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/wire/wiretest"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/catalogtest"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/schema"
+)
+
+// waiters are the ways in which a statement waits for a table.
+var waiters = map[string]func(context.Context, *catalog.Catalog, *schema.Table) error{
+	"migration": func(ctx context.Context, c *catalog.Catalog, table *schema.Table) error {
+		return c.Migrate(ctx, fence.Truncate(fence.NameOf(table)), nil, time.Hour)
+	},
+	"turn": func(ctx context.Context, c *catalog.Catalog, table *schema.Table) error {
+		return c.AtTurn(ctx, "ALTER TABLE", fence.NameOf(table), nil, time.Hour, func(fence.Turn) error { return nil })
+	},
+}
+
+func direct(t *testing.T, meta *catalogtest.Meta) directStore {
+	store := directStore{wire.NewClient(meta.TLS), meta.Addr}
+	t.Cleanup(func() { store.client.Close() })
+	return store
+}
+
+// dropWaiters does what the elected meta does when a lease lapses. It may also let the receipts expire.
+func dropWaiters(t *testing.T, store directStore, forget bool) {
+	all, err := store.Read(t.Context(), kv.Query{Span: kv.Span{Key: fence.Watched, Prefix: true}})
+	require.NoError(t, err)
+	state, err := fence.NewState().Apply(kv.Delta{Revision: all.Revision, Full: true, Entries: all.Entries})
+	require.NoError(t, err)
+	require.Len(t, state.Queue, 1)
+	_, err = kv.Update(t.Context(), store, func(tx *kv.Tx) error {
+		fence.DropTicket(tx, state.Queue[0].ID)
+		return nil
+	})
+	require.NoError(t, err)
+	_, err = kv.Update(t.Context(), store, func(tx *kv.Tx) error {
+		for _, key := range fence.OldReceipts(tx, math.MaxInt64) {
+			if forget {
+				tx.Delete(key)
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func TestDroppedWaiterDoesNotQueueAgain(t *testing.T) {
+	t.Parallel()
+	for name, wait := range waiters {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meta := catalogtest.Start(t, catalogtest.Options{})
+			c, done := meta.Connect(t), make(chan error, 1)
+			table := createTable(t, c)
+			holder := claim(t, c, table)
+			go func() { done <- wait(t.Context(), c, table) }()
+			awaitWaiters(t, c, 1)
+			dropWaiters(t, direct(t, meta), false)
+			require.NoError(t, c.Cancel(t.Context(), holder.ID))
+			require.ErrorContains(t, <-done, "lost its place")
+		})
+	}
+}
+
+func TestDroppedTurnIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	meta := catalogtest.Start(t, catalogtest.Options{})
+	c := meta.Connect(t)
+	name := fence.NameOf(createTable(t, c))
+	require.NoError(t, c.AtTurn(t.Context(), "ALTER TABLE", name, nil, time.Hour, func(turn fence.Turn) error {
+		dropWaiters(t, direct(t, meta), true)
+		require.ErrorContains(t, c.Migrate(t.Context(), fence.Truncate(name).In(turn), nil, time.Hour), "lost its place")
+		_, _, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.IndexBuild, Database: name.Database, TableName: name.Table, Turn: turn})
+		require.ErrorContains(t, err, "lost its place")
+		return nil
+	}))
+}
+
+func TestWaiterThatIsCutOffGivesUp(t *testing.T) {
+	t.Parallel()
+	for name, wait := range waiters {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meta := catalogtest.Start(t, catalogtest.Options{})
+			c, store := meta.Connect(t), direct(t, meta)
+			table := createTable(t, c)
+			require.NoError(t, c.Set(t.Context(), func(s *catalog.Settings) { s.StallLimit = time.Hour }))
+			claim(t, c, table)
+
+			// The cut begins with the write that queues the waiter, so no news wakes it.
+			var cut atomic.Bool
+			relay, addr := wiretest.Serve(t, meta.TLS)
+			passOnUntil(&cut, relay, store, metarpc.Read)
+			passOnUntil(&cut, relay, store, metarpc.Sync)
+			metarpc.Commit.Handle(relay, func(ctx context.Context, req metarpc.Request[kv.Commit]) (metarpc.Reply[kv.Committed], error) {
+				cut.Store(true)
+				return metarpc.Commit.Call(ctx, store.client, store.addr, req)
+			})
+			node, err := catalog.Connect(t.Context(), catalog.Config{Metas: []string{addr}, Client: store.client, Dir: t.TempDir()})
+			require.NoError(t, err)
+			defer node.Close()
+
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			err = wait(ctx, node, table)
+			require.NoError(t, ctx.Err())
+			require.Equal(t, []any{fault.Unavailable, 0}, []any{fault.From(err).Kind, fault.From(err).Code}, err)
+
+			cut.Store(false)
+			awaitWaiters(t, c, 0)
+		})
+	}
+}
+
+func passOnUntil[Req, Resp any](cut *atomic.Bool, server *wire.Server, to directStore, method metarpc.Method[Req, Resp]) {
+	method.Handle(server, func(ctx context.Context, req metarpc.Request[Req]) (metarpc.Reply[Resp], error) {
+		reply, err := method.Call(ctx, to.client, to.addr, req)
+		if cut.Load() {
+			return metarpc.Reply[Resp]{}, fault.New(fault.Unavailable, "the link is cut")
+		}
+		return reply, err
+	})
+}
