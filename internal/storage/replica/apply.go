@@ -183,7 +183,7 @@ func (g *group) finishRun(entries []*pb.Entry, run []payload, commands []Entry, 
 }
 
 // changeMembers applies only the direct successor. The replica may already have
-// later members from a survey, a snapshot or its last run.
+// later members from a survey, a snapshot, the catalog or its last run.
 func (g *group) changeMembers(p payload) {
 	if g.closed || p.config.Version != g.log.Config.Version+1 {
 		return

@@ -131,6 +131,9 @@ func (g *group) tickFollower() {
 	if g.now-g.leadingAt > electionTicks {
 		g.failProposals()
 	}
+	if g.now-g.ledAt > electionTicks {
+		g.shareMembers()
+	}
 	if !g.trusted && g.now-g.ledAt > stallTicks && !g.log.Writing() {
 		g.withdraw() // the members that vouched for it may have restarted since
 		return

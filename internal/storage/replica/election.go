@@ -31,6 +31,18 @@ func (g *group) successor(layout *placement.Map, aside membership.ID) bool {
 	return false
 }
 
+// shareMembers passes a committed change of members on through the catalog, when its leader was lost before all
+// heard of it. A removed voter neither stands nor keeps its replica, so those who still count on it may elect nobody.
+func (g *group) shareMembers() {
+	place := g.host.layout.Load().Shards[g.shard]
+	g.record(place)
+	if step := g.log.Config.RecordedRemoval(place); step.Action != membership.None {
+		if change, err := encodeChange(step); err == nil {
+			g.changeMembers(payload{change: change, config: &step.Next})
+		}
+	}
+}
+
 // suspect starts an election at once if the node leads. A wrong guess costs little: a
 // member that still hears the leader refuses the pre-vote, and the next heartbeat undoes it.
 func (g *group) suspect(node placement.NodeID) {

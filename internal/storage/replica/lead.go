@@ -77,10 +77,7 @@ func (g *group) tickLeader() {
 // converge takes the next step towards the shard's target, and reports whether there was one.
 func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool) bool {
 	place, config := layout.Shards[g.shard], g.log.Config
-	unrecorded := place.ConfIndex < config.Version
-	if unrecorded && !g.recording {
-		g.record(config)
-	}
+	g.record(place)
 	if len(g.pendingConfigs()) > 0 {
 		return true
 	}
@@ -90,7 +87,7 @@ func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool) bool
 	}.Converge()
 	switch {
 	case step.Action == membership.None:
-		return unrecorded
+		return place.ConfIndex < config.Version
 	case step.Action == membership.HandOver:
 		// Proposals wait during a transfer, so one that fails is not repeated at once.
 		if g.now >= g.handOverAt && (g.couldElect() || g.mustLeave()) {
@@ -114,8 +111,12 @@ func (g *group) termApplied() bool {
 	return err == nil && term == g.log.Term
 }
 
-func (g *group) record(config membership.Config) {
-	h := g.host
+// record tells the catalog of the members, if it has older ones.
+func (g *group) record(place placement.Shard) {
+	h, config := g.host, g.log.Config
+	if g.recording || place.ConfIndex >= config.Version {
+		return
+	}
 	g.recording = true
 	h.spawn(func() {
 		ctx, cancel := context.WithTimeout(h.ctx, h.ticks(barrierTicks))

@@ -53,6 +53,18 @@ func (g Group) Converge() Step {
 	return Step{}
 }
 
+// RecordedRemoval returns the step after c, if the catalog shows that it was committed and removed a member.
+func (c Config) RecordedRemoval(place placement.Shard) Step {
+	gone := slices.DeleteFunc(c.Members(), func(id ID) bool { return slices.Contains(place.Replicas, id.Node()) })
+	switch {
+	case place.ConfIndex != c.Version+1 || len(gone) != 1:
+		return Step{}
+	case gone[0] == c.Leaving:
+		return Step{EndSwap, gone[0], c.without(gone[0])}
+	}
+	return Step{Remove, gone[0], c.without(gone[0])}
+}
+
 func (g Group) wanted(id ID) bool { return slices.Contains(g.Target, id.Node()) }
 
 func (g Group) shed() Step {

@@ -70,3 +70,15 @@ func TestSlowNodeGivesUpLeadingAndDoesNotGetItBack(t *testing.T) {
 	g.Leader = 2
 	require.Equal(t, membership.None, g.Converge().Action)
 }
+
+func TestOnlyTheNextRemovalIsTakenFromTheCatalog(t *testing.T) {
+	config := voters(5, 1, 2, 3, 4)
+	recorded := func(version uint64, replicas ...nodeID) membership.Step {
+		return config.RecordedRemoval(placement.Shard{ConfIndex: version, Replicas: replicas})
+	}
+	require.Equal(t, membership.Remove, recorded(6, 1, 2, 4).Action)
+	require.Equal(t, []nodeID{1, 2, 4}, membership.Nodes(recorded(6, 1, 2, 4).Next.Voters))
+	require.Zero(t, recorded(4, 1, 2, 4), "an earlier one")
+	require.Zero(t, recorded(7, 1, 2, 4), "the steps between are unknown")
+	require.Zero(t, recorded(6, 1, 2, 3, 4, 5), "a new learner")
+}
