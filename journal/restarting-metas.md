@@ -31,3 +31,13 @@ The first idea was that nodes refuse a catalog whose revision is below the highe
 a catalog from old disks goes on writing and passes that revision. So each founding records an era and the revision at
 which it began, and a node names the era along with the revision. `TestCatalogFromOldCopiesIsRefused` drives the old catalog past
 the nodes' revision, and it is still refused.
+
+## Metas that are lost while they rejoin
+
+Two of five that stay learners leave three voters, two of which could confirm a write. The leader then does not serve.
+
+- Serving anyway would put confirmed writes on two disks of five.
+- Waiting after each write until a third meta has it would be a second commit rule beside Raft's.
+- etcd refuses to promote a learner that is behind.
+- Chosen: remove the silent one and add it as a voter. Its new id has promised nothing, and the meta is admitted anew when it returns.
+  The group is then what it would be had that meta simply been killed. It is done only while the working voters are a majority of all metas, so it costs no quorum.

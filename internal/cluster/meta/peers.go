@@ -114,6 +114,48 @@ func (s *session) remove(ctx context.Context, name string, then func(context.Con
 	return then(ctx)
 }
 
+// seatAbsent ends a lack of voters that is due to metas which were lost while they rejoined. It makes one a voter
+// under a new id, as if it had been lost a moment later. A write then needs a majority of all the metas again.
+func (s *session) seatAbsent(ctx context.Context) {
+	var absent string
+	var since time.Time
+	for wait.Sleep(ctx, pollEvery) {
+		name := ""
+		if s.leads() && s.lacksVoters() {
+			name = absentNonVoter(s.survey(ctx), s.voters(), s.givenUp.list())
+		}
+		if name != absent {
+			absent, since = name, time.Now()
+		}
+		if absent == "" || time.Since(since) < raftTimeout {
+			continue
+		}
+		err := s.remove(ctx, absent, func(ctx context.Context) error {
+			_, err := s.store.MemberAdd(ctx, []string{s.raftURLs[absent]})
+			return classify(err)
+		})
+		slog.Warn("counting a meta that was lost while it rejoined as a voter", "name", absent, "error", err)
+		absent = ""
+	}
+}
+
+// absentNonVoter names a silent meta without a vote, if the voters that work are a majority of the metas.
+func absentNonVoter(metas []metarpc.Status, voters, givenUp []string) (name string) {
+	working := 0
+	for _, m := range metas {
+		switch votes := slices.Contains(voters, m.Name); {
+		case votes && m.Quorate:
+			working++
+		case !votes && !m.Live && !slices.Contains(givenUp, m.Name):
+			name = m.Name
+		}
+	}
+	if working < majority(len(metas)-len(givenUp)) {
+		return ""
+	}
+	return name
+}
+
 // reinstate counts again on the metas that were given up and have since been admitted.
 func (s *session) reinstate() error {
 	members := s.members()

@@ -88,6 +88,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 	tasks.Go(func() { session.feed.follow(ctx) })
 	tasks.Go(func() { session.defragment(ctx) })
 	tasks.Go(func() { session.watchStall(ctx) })
+	tasks.Go(func() { session.seatAbsent(ctx) })
 
 	s.session.Store(session)
 	defer session.changed.Notify()
@@ -179,10 +180,16 @@ func (s *session) lead(ctx context.Context) {
 // mayServe is false for a leader whose Raft group is still so small that
 // a write could be confirmed by less than a majority of the metas.
 func (s *session) mayServe() bool {
-	majority := func(n int) int { return n/2 + 1 }
-	return s.etcd.Leader() == s.etcd.MemberID() && !s.stalled.Load() &&
-		majority(len(s.voters())) >= majority(len(s.Peers)-len(s.givenUp.list()))
+	return s.leads() && !s.lacksVoters()
 }
+
+func (s *session) leads() bool { return s.etcd.Leader() == s.etcd.MemberID() && !s.stalled.Load() }
+
+func (s *session) lacksVoters() bool {
+	return majority(len(s.voters())) < majority(len(s.Peers)-len(s.givenUp.list()))
+}
+
+func majority(n int) int { return n/2 + 1 }
 
 const (
 	defragmentEvery = 10 * time.Minute
