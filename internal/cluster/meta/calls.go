@@ -20,6 +20,7 @@ const maxRelays = 64
 func (s *server) handle(calls *wire.Server) {
 	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
 	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) { return struct{}{}, s.giveUp(ctx, name) })
+	metarpc.TryLinks.Handle(calls, s.tryLinks)
 	admit.Handle(calls, func(ctx context.Context, who applicant) (admission, error) {
 		session, err := s.running()
 		if err != nil {

@@ -107,6 +107,9 @@ func (r *Report) assessMetas(metas []metarpc.Status) {
 		meta := Meta{Name: status.Name, Addr: status.Addr, Elected: status.Elected, Version: status.Version, State: Up}
 		switch {
 		case status.Quorate:
+			for _, other := range status.Unreached {
+				r.Problems = append(r.Problems, title("meta", meta.Name)+" cannot reach "+title("meta", other))
+			}
 		case status.Full:
 			meta.State = Down
 			r.Problems = append(r.Problems, "the disk of "+title("meta", meta.Name)+" is full")

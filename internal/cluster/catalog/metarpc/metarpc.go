@@ -52,6 +52,8 @@ var (
 var (
 	Describe = wire.Method[struct{}, Status]("meta.describe")
 	GiveUp   = wire.Method[string, struct{}]("meta.give-up")
+	// TryLinks returns those of the named metas that this one cannot reach.
+	TryLinks = wire.Method[[]string, []string]("meta.try-links")
 )
 
 // StampRequest asks for Count timestamps. Locks, unless it is empty, has an entry for each.
@@ -114,6 +116,8 @@ type Status struct {
 	Addr    string
 	Live    bool
 	Silence string
+	// Unreached names the voting metas that this one cannot reach. Only Survey fills it in.
+	Unreached []string `cbor:",omitempty"`
 
 	Phase Phase
 	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.

@@ -13,7 +13,11 @@ import (
 	"bulkhead/internal/base/wire"
 )
 
-const describeTimeout = time.Second
+const (
+	describeTimeout = time.Second
+	// LinkTimeout is how long TryLinks waits for a meta.
+	LinkTimeout = describeTimeout
+)
 
 // ForeignCopy says why a meta that is Foreign waits.
 const ForeignCopy = "holds another catalog than the other metas, and keeps it: stop them all, empty the wrong ones' folders, and start all"
@@ -76,7 +80,25 @@ func Survey(ctx context.Context, client *wire.Client, addrs []string) ([]Status,
 	if len(byName) == 0 {
 		return nil, fault.New(fault.Unavailable, "no meta answers at %s", strings.Join(addrs, ", "))
 	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b Status) int { return strings.Compare(a.Name, b.Name) }), nil
+	metas := slices.SortedFunc(maps.Values(byName), func(a, b Status) int { return strings.Compare(a.Name, b.Name) })
+	tryLinks(ctx, client, metas)
+	return metas, nil
+}
+
+// tryLinks has the voters try each other. Two followers use their link only in an election, and notice no cut before.
+func tryLinks(ctx context.Context, client *wire.Client, metas []Status) {
+	voters := map[string]string{}
+	for _, meta := range metas {
+		if meta.Quorate {
+			voters[meta.Name] = meta.Addr
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*LinkTimeout)
+	defer cancel()
+	unreached := wire.Survey(ctx, client, TryLinks, voters, slices.Sorted(maps.Keys(voters)))
+	for i, meta := range metas {
+		metas[i].Unreached = unreached[meta.Name]
+	}
 }
 
 // Abandon tells the metas that answer to stop counting on a lost one. If they
@@ -103,8 +125,8 @@ func Abandon(ctx context.Context, client *wire.Client, addrs []string, name stri
 }
 
 // Unsafe says why no meta should be restarted now, or is empty. Every meta that
-// has not been given up must be a voter that follows a leader. Once one is given
-// up, three must remain: of fewer, each is needed for a majority.
+// has not been given up must be a voter that follows a leader and reaches the others.
+// Once one is given up, three must remain: of fewer, each is needed for a majority.
 func Unsafe(metas []Status) string {
 	var givenUp []string
 	for _, meta := range metas {
@@ -118,6 +140,8 @@ func Unsafe(metas []Status) string {
 			return "the disk of " + meta.Name + " is full"
 		case meta.Live && !meta.Quorate:
 			return meta.Name + " has not caught up"
+		case len(meta.Unreached) > 0:
+			return meta.Name + " cannot reach " + meta.Unreached[0]
 		}
 	}
 	if down := slices.DeleteFunc(slices.Clone(metas), func(m Status) bool { return m.Live }); len(down) > 0 && len(metas)-len(down) < 3 {
