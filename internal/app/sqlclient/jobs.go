@@ -197,7 +197,7 @@ func Follow(ctx context.Context, db *sql.DB, job Job, report func(Job)) (Job, er
 
 // Cancel cancels a job, and returns it as it ended: it may have been published first.
 func Cancel(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
-	refusal := persist(ctx, func(ctx context.Context) error {
+	refusal := persist(ctx, db, func(ctx context.Context) error {
 		return Exec(ctx, db, "CANCEL IMPORT JOB "+strconv.FormatUint(id, 10))
 	})
 	if Retryable(refusal) {
@@ -212,7 +212,7 @@ func Cancel(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
 
 // insist runs a repeatable statement that returns one job.
 func insist(ctx context.Context, db *sql.DB, statement string, args ...any) (job Job, err error) {
-	err = persist(ctx, func(ctx context.Context) error {
+	err = persist(ctx, db, func(ctx context.Context) error {
 		jobs, err := Jobs(ctx, db, statement, args...)
 		if err == nil && len(jobs) != 1 {
 			return fault.New(fault.NotFound, "no such job")
@@ -226,7 +226,7 @@ func insist(ctx context.Context, db *sql.DB, statement string, args ...any) (job
 }
 
 // persist repeats attempt while the cluster is out of reach, up to outageLimit.
-func persist(ctx context.Context, attempt func(context.Context) error) error {
+func persist(ctx context.Context, db *sql.DB, attempt func(context.Context) error) error {
 	for start := time.Now(); ; {
 		limited, cancel := context.WithTimeout(ctx, attemptLimit)
 		err := attempt(limited)
@@ -237,5 +237,6 @@ func persist(ctx context.Context, attempt func(context.Context) error) error {
 		if !wait.Sleep(ctx, retryPause) {
 			return ctx.Err()
 		}
+		moveOn(db)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Repeat is Query for a statement that is safe to send again, however long it takes. It goes on
-// through another node if its own is lost or falls silent, for up to outageLimit after that.
+// through another node if its own is lost, cut off or silent, for up to outageLimit after that.
 func Repeat(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
 	if err := reach(ctx, db); err != nil {
 		return Result{}, err
@@ -25,6 +25,7 @@ func Repeat(ctx context.Context, db *sql.DB, statement string, args ...any) (Res
 		if !fault.Is(err, fault.Unavailable) || time.Since(failed) > outageLimit || !wait.Sleep(ctx, retryPause) {
 			return result, err
 		}
+		moveOn(db)
 	}
 }
 

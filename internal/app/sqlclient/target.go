@@ -3,28 +3,17 @@
 package sqlclient
 
 import (
-	"context"
-	"crypto/tls"
 	"database/sql"
-	"database/sql/driver"
-	"errors"
-	"fmt"
 	"math"
 	"net"
 	"regexp"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
-)
-
-const (
-	connectTimeout = 5 * time.Second
-	shownCauses    = 5
 )
 
 // Target says where and as whom to connect.
@@ -98,42 +87,4 @@ func (t Target) config(addr string) (*mysql.Config, error) {
 	}
 	config.TLS, err = pki.Client(t.CAFile)
 	return config, err
-}
-
-// failover connects to the node that last answered, or else to the next that does.
-type failover struct {
-	addrs   []string
-	check   func() error
-	nodes   []driver.Connector
-	current atomic.Int64
-}
-
-func (f *failover) Driver() driver.Driver { return f.nodes[0].Driver() }
-
-func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
-	if f.check != nil {
-		if err := f.check(); err != nil {
-			return nil, err
-		}
-	}
-	var causes []error
-	kind := fault.Denied // if every certificate is foreign, trying again won't help
-	for range f.nodes {
-		current := f.current.Load()
-		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
-		conn, err = f.nodes[current].Connect(attempt)
-		cancel()
-		if _, refused := errors.AsType[*mysql.MySQLError](err); err == nil || refused && !fault.Is(classify(err), fault.Unavailable) {
-			return conn, err
-		}
-		if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); !foreign {
-			kind = fault.Unavailable
-		}
-		if errors.Is(err, context.DeadlineExceeded) {
-			err = errors.New("no login in time: either it is out of reach, or the metas have no majority")
-		}
-		causes = append(causes, fmt.Errorf("%s: %w", f.addrs[current], err))
-		f.current.CompareAndSwap(current, (current+1)%int64(len(f.nodes)))
-	}
-	return nil, fault.New(kind, "cannot connect to any node:\n%w", errors.Join(causes[:min(len(causes), shownCauses)]...))
 }
