@@ -203,11 +203,15 @@ func requireRead(t *testing.T, dir string, recipe *plan.Recipe, want transcript)
 	require.NoError(t, err)
 	require.Nil(t, result.Failure)
 	require.Zero(t, result.Unlisted)
-	var listed plan.Result // with the later causes shortened
-	for _, bad := range want.bad {
-		listed.AddBadRow(&task, bad)
+	require.Len(t, result.BadRows, len(want.bad))
+	for i, bad := range want.bad {
+		if cause := result.BadRows[i].Cause; i > 1000 && len(bad.Cause) > 160 || len(bad.Cause) > 2000 { // its middle may be left out
+			require.Equal(t, bad.Cause[:70], cause[:70])
+			require.Equal(t, bad.Cause[len(bad.Cause)-70:], cause[len(cause)-70:])
+			bad.Cause = cause
+		}
+		require.Equal(t, bad, result.BadRows[i])
 	}
-	require.Equal(t, listed.BadRows, result.BadRows)
 	require.Equal(t, want.rows, got.rows)
 }
 

@@ -66,8 +66,10 @@ func (r *Reader) sendObjects(end int64) (err error) {
 		if len(text) == 0 {
 			r.extent.SkippedLines++
 		} else if r.undecodable(text) {
+			r.noteHeldObjects(text, r.extent.Lines)
 			err = r.badRow(r.extent.Lines, "", r.wrongEncoding(text))
 		} else if column, cause := r.json.parse(&r.columns, &r.grid, text); cause != nil {
+			r.noteHeldObjects(text, r.extent.Lines)
 			err = r.badRow(r.extent.Lines, column, cause.Error())
 		} else {
 			err = r.addRow(r.extent.Lines, len(text))

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -54,7 +55,7 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 			return layout{}, refusal
 		}
 		for c := range search.lines(result.syntax, int(result.size)) {
-			if err := r.dialect.checkDropped(result.syntax, top[c.start:c.end], skipped+c.line+1); err != nil {
+			if err := result.checkDropped(top[c.start:c.end], skipped+c.line+1); err != nil && !r.dialect.vouchesForDropped(top[result.size:]) {
 				return layout{}, err
 			}
 		}
@@ -100,8 +101,10 @@ func (r *Reader) skipRows(ctx context.Context, syntax syntax) (lines int64, err 
 			break
 		} else if err != nil {
 			return 0, atLine(err, lines+1)
-		} else if err := r.dialect.checkDropped(syntax, text, lines+1); err != nil {
-			return 0, err
+		} else if doubt := syntax.checkDropped(text, lines+1); doubt != nil {
+			if rest, _, err := r.window.peek(); err != nil || !r.dialect.vouchesForDropped(rest) {
+				return 0, cmp.Or(err, doubt)
+			}
 		}
 		lines++
 	}

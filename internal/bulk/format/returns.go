@@ -46,21 +46,26 @@ func (s syntax) firstBreaks(text []byte) (returns, feeds int, quoted bool) {
 	return returns, feeds, quoted
 }
 
-// checkDropped refuses a header, a title or a skipped line in which text follows the other kind of line end, since that may be rows.
-func (d Dialect) checkDropped(s syntax, text []byte, line int64) error {
-	if d.Exporter != "" || d.LineEnd != "" {
-		return nil
-	}
-	text = bytes.Trim(text, " \t\r\n")
-	other, feeds, open := s.firstBreaks(text)
+func (s syntax) otherNewline() byte { return '\r' + '\n' - s.newline }
+
+// hasOtherNewline reports whether text has the kind of line end that the file does not use, outside any quotes that close.
+func (s syntax) hasOtherNewline(text []byte) bool {
+	returns, feeds, open := s.firstBreaks(text)
 	if open {
-		other, feeds = bytes.IndexByte(text, '\r'), bytes.IndexByte(text, '\n')
+		return bytes.IndexByte(text, s.otherNewline()) >= 0
+	} else if s.newline == '\r' {
+		return feeds >= 0
 	}
-	if s.newline == '\r' {
-		other = feeds
-	}
-	if other < 0 {
+	return returns >= 0
+}
+
+// checkDropped refuses a header, a title or a skipped line in which text follows the other kind of line end, since that may be rows.
+func (s syntax) checkDropped(text []byte, line int64) error {
+	if !s.hasOtherNewline(bytes.Trim(text, " \t\r\n")) {
 		return nil
 	}
 	return fatal(line, "lines end in both CR and LF, so this one may hold rows: give all lines the same ending, or line_end = 'lf' if only LF ends a line")
 }
+
+// vouchesForDropped reports whether line_end settles what checkDropped doubts. It does not if nothing would be left of the file.
+func (d Dialect) vouchesForDropped(rest []byte) bool { return d.LineEnd != "" && len(rest) > 0 }

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 )
 
@@ -30,16 +31,35 @@ func (r *Reader) swallowsRows(l *layout) bool {
 
 // noteHeldRows remembers the record if one of its later lines reads as a row, with its quotes as quotes or as text.
 func (r *Reader) noteHeldRows(l *layout, line int64) {
-	if r.split.breaks > 0 && r.columns.SkipsBadRows && r.holdsRows(l) {
+	if r.columns.SkipsBadRows && r.holdsRows(l) {
+		r.holding = append(r.holding, line)
+	}
+}
+
+var (
+	// anyLineEnd also finds the kind that the file's first line does not have.
+	anyLineEnd = regexp.MustCompile(`\r\n?|\n`)
+	nextObject = regexp.MustCompile(`}\s*{\s*"`)
+)
+
+// noteHeldObjects is noteHeldRows for a line of JSON that is bad.
+func (r *Reader) noteHeldObjects(text []byte, line int64) {
+	if r.columns.SkipsBadRows && nextObject.Match(text) {
 		r.holding = append(r.holding, line)
 	}
 }
 
 func (r *Reader) holdsRows(l *layout) bool {
+	record := bytes.TrimRight(r.split.data[r.split.start:r.split.end], "\r\n")
+	if bytes.IndexByte(record, l.otherNewline()) >= 0 && l.hasOtherNewline(record) {
+		record = anyLineEnd.ReplaceAll(record, []byte{l.newline})
+	} else if r.split.breaks == 0 {
+		return false
+	}
 	var one splitter
 	unquoted := l.syntax
 	unquoted.quote = 0
-	lines := bytes.SplitAfter(bytes.TrimRight(r.split.data[r.split.start:r.split.end], "\r\n"), []byte{l.newline})
+	lines := bytes.SplitAfter(record, []byte{l.newline})
 	if one.reset(unquoted, lines[0], true); len(lines) > 1 && lines[0][0] == l.quote && (one.next() != gotRecord || !l.fits(&one)) {
 		lines = lines[:len(lines)-1] // as in swallowsRows
 	}
@@ -58,5 +78,5 @@ func (r *Reader) CheckSkip(line int64, column, cause string) error {
 	if !slices.Contains(r.holding, line) {
 		return nil
 	}
-	return &Error{Piece: r.piece, Line: line, Column: column, Cause: cause + "; it is not skipped, since it runs over lines that read as rows: look for a stray quote or escape"}
+	return &Error{Piece: r.piece, Line: line, Column: column, Cause: cause + "; it is not skipped, since it runs over lines that read as rows: look for a stray quote or escape, or another kind of line end"}
 }
