@@ -69,6 +69,7 @@ func TestAJobDeletesWhatATransactionWould(t *testing.T) {
 		"BINARY folded = 'ab'", "day < @day", "day < '2026-02-01' - INTERVAL 1 WEEK", "MONTH(day) = 2", "day < NOW() - INTERVAL 100 YEAR", "day < CURDATE()",
 		"seen < '2026-03-30 02:00:00'", "HOUR(seen) = 12", "UNIX_TIMESTAMP(seen) % 7 = 0", "state = 'held'", "state > 1", "doc->>'$.k' = '1'", "doc->'$.k' > 1",
 		"CASE WHEN n > 3 THEN 1 ELSE 0 END", "CAST(ratio AS SIGNED) = 2", "(id, n) < (10, 2)", "(n > 3) IS FALSE", "(n > 3) IS NOT TRUE", "SUBSTRING(name, -1) IN ('1', '2')",
+		"(b'1')", "IF(n > 3, b'1', b'0')", "doc->'$.k'", "TIME(seen)", "id < @'limit'",
 	}
 	run := func(statement string) (left []string) {
 		f.exec("DELETE FROM t LIMIT 1000")

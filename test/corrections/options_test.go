@@ -159,6 +159,7 @@ func TestOptionsThatMakeNoSenseAreRefused(t *testing.T) {
 		"replace_where = 'night = 1; DROP TABLE t'":                        "takes a condition",
 		"replace_where = 'day = 1'":                                        "Unknown column 'day'",
 		"replace_where = 'RAND() < 0.5'":                                   "RAND() in a job's condition",
+		"replace_where = 'night = DEFAULT(night)'":                         "DEFAULT() in a job's condition",
 		"replace_where = 'id IN (SELECT id FROM t)'":                       "a subquery in a job's condition",
 		"replace_where = 'night = 1', skip_loaded":                         "exclude each other",
 		"replace_where = 'id IN (" + strings.Repeat("1, ", 30_000) + "1)'": "more than 64 KiB",

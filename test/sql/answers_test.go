@@ -143,3 +143,10 @@ func TestOwnStatementsCanBePrepared(t *testing.T) {
 		c.fails(1064, "SELEKT ?", 1)
 	}
 }
+
+// MySQL refuses such a CHECK, but a table of an earlier release may have one.
+func TestCheckOfABitConstantIsTrue(t *testing.T) {
+	c := connect(t, "CREATE TABLE k (n INT, CHECK ((b'1')))", "INSERT INTO k VALUES (1)")
+	c.do("IMPORT INTO k FROM '" + c.cluster.WriteFile(c.database+"/k.csv", []byte("n\n2\n")) + "'")
+	c.gives("2", "SELECT COUNT(*) FROM k")
+}

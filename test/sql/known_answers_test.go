@@ -26,3 +26,8 @@ func TestThaiVowelsSortAsInMySQL(t *testing.T) {
 	c := connect(t)
 	knownbug.Open(t, "small-silent-differences", c.differs("1", "SELECT '\u0e01\u0e33' COLLATE utf8mb4_unicode_ci < '\u0e01\u0e40'"))
 }
+
+func TestLargeDecimalInJSONKeepsItsSpelling(t *testing.T) {
+	c := connect(t)
+	knownbug.Open(t, "json-decimal-prints-as-a-double", c.differs("[1000000000000000.0]", "SELECT JSON_ARRAY(1000000000000000.0)"))
+}

@@ -110,6 +110,10 @@ func (a Assigner) fieldOf(ctx *sql.Context, value any) (format.Field, error) {
 	case bool:
 		return a.fieldOf(ctx, oneIf(v))
 	case float32:
+		if a.to.Large { // MySQL gives TEXT and BLOB what a FLOAT prints as, and VARCHAR all digits
+			printed, err := sqlexpr.Printable(engine.Float32).SQL(ctx, nil, v)
+			return format.Field{Text: printed.Raw(), Typed: true}, err
+		}
 		return a.fieldOf(ctx, float64(v))
 	case float64:
 		return doubleField(ctx, kind, v)
@@ -160,6 +164,10 @@ func doubleField(ctx *sql.Context, kind schema.Kind, x float64) (format.Field, e
 
 func (a Assigner) instantField(clock time.Time) (format.Field, error) {
 	switch kind := a.to.Kind; {
+	case kind == schema.Year && clock.Equal(engine.ZeroTime):
+		return scalarField(kind, []byte("0000"))
+	case kind.HasDate() && clock.Equal(engine.ZeroTime):
+		return scalarField(kind, []byte("0000-00-00 00:00:00"))
 	case kind == schema.Year:
 		return scalarField(kind, clock.AppendFormat(nil, "2006"))
 	case isNumeric(kind):

@@ -47,7 +47,7 @@ func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e 
 	}
 	for i := range t.Checks {
 		c := check{Check: &t.Checks[i]}
-		c.condition, err = sqltype.Bind(e.session, t, c.Expression)
+		c.condition, err = sqltype.BindCondition(e.session, t, c.Expression)
 		if err = sqltype.Judge(e.session, err); err != nil {
 			return nil, fault.New(fault.BadInput, "the CHECK constraint %s fails: %w", c.Name, err)
 		}

@@ -1,15 +1,11 @@
 package sqlexpr
 
 import (
-	"encoding/hex"
-	"math/big"
-
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // Assignable gives e the form in which a column reads it, where its value alone would not tell. In a column of numbers
@@ -18,10 +14,8 @@ func Assignable(ctx *sql.Context, e sql.Expression, column sql.Type) sql.Express
 	t := e.Type(ctx)
 	switch {
 	case isNumber(column):
-		if literal, ok := e.(*expression.Literal); ok && t == types.LongBlob {
-			if bytes, ok := literal.Value().([]byte); ok {
-				return expression.NewLiteral(apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(new(big.Int).SetBytes(bytes)), 0), Fixed(0))
-			}
+		if number := hexNumber(e); number != nil {
+			return expression.NewLiteral(apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(number), 0), Fixed(0))
 		}
 	case types.IsEnum(t), isTemporal(t) && isString(column):
 		if text, ok := asText(ctx, e).(*call); ok {
@@ -31,24 +25,6 @@ func Assignable(ctx *sql.Context, e sql.Expression, column sql.Type) sql.Express
 		return asText(ctx, e)
 	}
 	return e
-}
-
-// plainBytes is for _binary X'31', which is no number. Only a hexadecimal constant holds a []byte.
-func plainBytes(_ *sql.Context, e sql.Expression) sql.Expression {
-	if literal, ok := e.(*expression.Literal); ok {
-		if bytes, ok := literal.Value().([]byte); ok {
-			return expression.NewLiteral(string(bytes), types.LongBlob)
-		}
-	}
-	return e
-}
-
-// spellBitsAsHex makes of b'1000001' the constant that it is in MySQL. The engine takes it for an integer wherever it stands.
-func spellBitsAsHex(constant *sqlparser.SQLVal) {
-	if constant.Type == sqlparser.BitVal {
-		bits, _ := new(big.Int).SetString("0"+string(constant.Val), 2) // the tokenizer has checked them
-		constant.Type, constant.Val = sqlparser.HexVal, hex.AppendEncode(nil, bits.FillBytes(make([]byte, (len(constant.Val)+7)/8)))
-	}
 }
 
 // Prints reports whether e makes text of anything that comes from the given field.

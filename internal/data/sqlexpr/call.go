@@ -123,7 +123,7 @@ func madeFrom(ctx *sql.Context, own sql.CollationID, passed bool, operands []sql
 	switch collation, rank := coercibility(ctx, operands); {
 	case rank <= columnCoercibility && (passed || collation == own):
 		return collation, rank
-	case passed:
+	case passed || collation == own:
 		return collation, constantCoercibility
 	case own == sql.Collation_Default:
 		return nearest(ctx.GetCollation()), constantCoercibility

@@ -41,8 +41,10 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 			continue
 		}
 		own, ownRank := sql.GetCoercibility(ctx, e)
-		if !isA[*call](e) && !isA[*collection](e) && !makesOwnText(e) && ownRank > 0 && len(e.Children()) > 0 {
-			if inner, innerRank := coercibility(ctx, e.Children()); innerRank <= columnCoercibility {
+		named := isA[*call](e) || isA[*collection](e) // the engine's expressions give its default in place of the connection's collation
+		if !named && !makesOwnText(e) && ownRank > 0 && len(e.Children()) > 0 {
+			inner, innerRank := coercibility(ctx, e.Children())
+			if named = inner == own; innerRank <= columnCoercibility {
 				own, ownRank = inner, innerRank
 			}
 		}
@@ -51,7 +53,7 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 			collation, rank = own, ownRank
 		case ownRank <= columnCoercibility:
 			collation, rank = sql.ResolveCoercibility(collation, rank, own, ownRank)
-		case rank > columnCoercibility && own != sql.Collation_Default && own != sql.Collation_binary:
+		case rank > columnCoercibility && own != sql.Collation_binary && (own != sql.Collation_Default || named && own != nearest(ctx.GetCollation())):
 			if collation == sql.Collation_Unspecified || isBinary(own) && !isBinary(collation) {
 				collation = nearest(own)
 			}

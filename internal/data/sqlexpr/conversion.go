@@ -2,7 +2,6 @@ package sqlexpr
 
 import (
 	"fmt"
-	"math/big"
 	"regexp"
 	"strings"
 	"time"
@@ -33,10 +32,10 @@ func Constant(value any, typ sql.Type) sql.Expression {
 
 // asNumeric is for arithmetic. A date counts as YYYYMMDD, an ENUM by its place, a hexadecimal constant as an integer, and text as a DOUBLE.
 func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if literal, ok := e.(*expression.Literal); ok && literal.Typ == types.LongBlob {
-		if bytes, ok := literal.Value().([]byte); ok {
-			return expression.NewLiteral(new(big.Int).SetBytes(bytes).Uint64(), types.Uint64)
-		}
+	if number := hexNumber(e); number != nil {
+		return expression.NewLiteral(number.Uint64(), types.Uint64)
+	} else if choosesHex(e) {
+		return choosingDoubles(ctx, e.(*call))
 	}
 	switch t := e.Type(ctx); {
 	case isNumber(t):
@@ -56,7 +55,7 @@ func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 
 // asReadable is for what reads its operand with doubleOf, decimalOf or bitsOf, to which most values tell all that they need.
 func asReadable(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if t := e.Type(ctx); types.IsDateType(t) || isBytes(t) && isA[*expression.Literal](e) {
+	if t := e.Type(ctx); types.IsDateType(t) || isBytes(t) && isA[*expression.Literal](e) || choosesHex(e) {
 		return asNumeric(ctx, e)
 	}
 	return e
@@ -84,11 +83,11 @@ func asBits(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return wrap("bits", e, types.Uint64, func(ctx *sql.Context, value any) (any, error) { return castToInteger(ctx, value, true), nil })
 }
 
-// asCondition is for what asks whether a value is true.
-func asCondition(ctx *sql.Context, e sql.Expression) sql.Expression {
+// AsCondition is for what asks whether a value is true.
+func AsCondition(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); types.IsJSON(t) { // all but the number 0 are
 		return wrap("truth", e, types.Boolean, func(_ *sql.Context, value any) (any, error) { return jsonOrder(jsonOf(value)) != jsonOrder(0), nil })
-	} else if !isTemporal(t) && !isBytes(t) {
+	} else if !isTemporal(t) && !isBytes(t) && !choosesHex(e) {
 		return e
 	}
 	return asDouble(ctx, e)

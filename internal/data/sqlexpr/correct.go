@@ -55,7 +55,7 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e.(type) {
 	case *expression.And, *expression.Or, *expression.Xor, *expression.Not, *expression.IsTrue:
-		if conditions := mapped(ctx, e.Children(), asCondition); !slices.EqualFunc(conditions, e.Children(), Same) {
+		if conditions := mapped(ctx, e.Children(), AsCondition); !slices.EqualFunc(conditions, e.Children(), Same) {
 			return e.WithChildren(ctx, conditions...)
 		}
 	}

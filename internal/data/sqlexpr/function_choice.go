@@ -47,7 +47,7 @@ func firstTrue(ctx *sql.Context, args []sql.Expression) *call {
 	typ, last := mergedType(ctx, resultsOf(args)...), len(args)-1
 	for i := range args {
 		if i%2 == 0 && i < last {
-			args[i] = asCondition(ctx, args[i])
+			args[i] = AsCondition(ctx, args[i])
 		} else {
 			args[i] = asType(ctx, args[i], typ)
 		}

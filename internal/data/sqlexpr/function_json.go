@@ -243,14 +243,14 @@ func jsonValue(engine constructor) constructor {
 		if len(args) != 2 {
 			return engine(ctx, args)
 		}
-		return operator("json_value(%s, %s)", jsonTextType, func(a *arguments) any {
+		return ranked(operator("json_value(%s, %s)", types.CreateLongText(sql.Collation_utf8mb4_0900_bin), func(a *arguments) any {
 			return a.atPath(1, func(value any) any {
 				if value == nil {
 					return nil
 				}
 				return unquoted(a.ctx, value)
 			})
-		}, asGivenDocument(ctx, args[0]), asText(ctx, args[1])), nil
+		}, asGivenDocument(ctx, args[0]), asText(ctx, args[1])), constantCoercibility), nil
 	}
 }
 

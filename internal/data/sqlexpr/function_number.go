@@ -64,10 +64,8 @@ func numberFunctions() map[string]builtin {
 		"bit_count": {takes: takes{asBits}, gives: anInteger, body: func(a *arguments) any { return bits.OnesCount64(a.values[0].(uint64)) }},
 		"bin":       {takes: takes{asNumeral}, gives: aText, body: func(a *arguments) any { return rebased(a.text(0), 10, 2) }},
 		"oct":       {takes: takes{asNumeral}, gives: aText, body: func(a *arguments) any { return rebased(a.text(0), 10, 8) }},
-		"conv": {takes: takes{asText, asInteger}, gives: aText, body: func(a *arguments) any {
-			return rebased(a.text(0), a.integer(1), a.integer(2))
-		}},
-		"format": {takes: takes{asNumeric, asInteger, asText}, gives: aText, body: formatNumber},
+		"conv":      {takes: takes{asText, asInteger}, gives: aText, body: conv},
+		"format":    {takes: takes{asNumeric, asInteger, asText}, gives: aText, body: formatNumber},
 	}
 }
 
@@ -224,6 +222,15 @@ func asNumeral(ctx *sql.Context, e sql.Expression) sql.Expression {
 		e = asReadable(ctx, e)
 	}
 	return asText(ctx, e)
+}
+
+// conv takes a hexadecimal constant as its number, whatever base it is told.
+func conv(a *arguments) any {
+	from := a.integer(1)
+	if number, base := hexNumber(a.call.args[0]), max(from, -from); number != nil && a.text(0) != "" && base >= 2 && base <= 36 {
+		return rebased(strconv.FormatUint(number.Uint64(), 10), 10, a.integer(2))
+	}
+	return rebased(a.text(0), from, a.integer(2))
 }
 
 // rebased is CONV. A negative base reads or prints a signed number.

@@ -3,12 +3,16 @@ package sqlexpr
 import (
 	"fmt"
 	"math"
-	"strconv"
+	"regexp"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 )
@@ -18,6 +22,7 @@ type JSONTable struct {
 	document sql.Expression
 	root     *jsonRows
 	width    int
+	scales   []int
 }
 
 // jsonRows are the rows at a path: the table's own, or those of a NESTED PATH.
@@ -33,14 +38,33 @@ type jsonColumn struct {
 	*plan.JSONTableColOpts
 	path  jsonPath
 	place int
+	scale int
 }
 
-// NewJSONTable takes what the engine has bound.
-func NewJSONTable(ctx *sql.Context, n *plan.JSONTable) (_ *JSONTable, err error) {
-	t := &JSONTable{document: asDocument(ctx, n.DataExpr)}
+// NewJSONTable takes what the engine has bound, and the columns as they were written.
+func NewJSONTable(ctx *sql.Context, n *plan.JSONTable, written *sqlparser.JSONTableSpec) (_ *JSONTable, err error) {
+	t := &JSONTable{document: asDocument(ctx, n.DataExpr), scales: timeScales(written)}
 	t.root, err = t.rowsAt(n.RootPath, n.Cols)
 	return t, err
 }
+
+// timeScales gives for each column the digits of a second in a TIME, which its type does not tell.
+func timeScales(written *sqlparser.JSONTableSpec) (scales []int) {
+	for _, c := range written.Columns {
+		switch {
+		case c.Spec != nil:
+			scales = append(scales, timeScales(c.Spec)...)
+		case strings.EqualFold(c.Type.Type, "time") && c.Type.Length != nil:
+			scales = append(scales, min(atoi(string(c.Type.Length.Val)), microDigits))
+		default:
+			scales = append(scales, 0)
+		}
+	}
+	return scales
+}
+
+// Scale returns the digits of a second in the TIME column at a place.
+func (t *JSONTable) Scale(place int) int { return t.scales[place] }
 
 func (t *JSONTable) rowsAt(path string, columns []plan.JSONTableCol) (_ *jsonRows, err error) {
 	rows := &jsonRows{first: t.width}
@@ -52,7 +76,7 @@ func (t *JSONTable) rowsAt(path string, columns []plan.JSONTableCol) (_ *jsonRow
 			rows.nested = append(rows.nested, nested)
 			continue
 		}
-		column := jsonColumn{JSONTableColOpts: columns[i].Opts, place: t.width}
+		column := jsonColumn{JSONTableColOpts: columns[i].Opts, place: t.width, scale: t.scales[t.width]}
 		if t.width++; !column.ForOrd {
 			column.path, err = parseBoundedPath(columns[i].Path)
 		}
@@ -143,17 +167,9 @@ func (c jsonColumn) convert(ctx *sql.Context, value any) (any, error) {
 	case !isScalar(value):
 		return nil, fault.New(fault.BadInput, "Can't store an array or an object in the scalar JSON_TABLE column '%s'", c.Name).WithCode(3666)
 	}
-	switch v := value.(type) {
-	case bool:
-		if isText(c.Type) {
-			value = strconv.FormatBool(v)
-		}
-	case float64:
-		if types.IsInteger(c.Type) {
-			value = math.RoundToEven(v)
-		} else if isText(c.Type) {
-			value = jsonText(ctx, v)
-		}
+	value, ok := c.read(ctx, value)
+	if !ok {
+		return nil, fault.New(fault.BadInput, "Invalid JSON value for CAST to %s from column %s", c.Type, c.Name).WithCode(3156)
 	}
 	converted, inRange, err := c.Type.Convert(ctx, value)
 	if err == nil && inRange != sql.InRange {
@@ -164,3 +180,53 @@ func (c jsonColumn) convert(ctx *sql.Context, value any) (any, error) {
 	}
 	return converted, err
 }
+
+var (
+	jsonInteger = regexp.MustCompile(`^\s*[+-]?\d+$`)
+	jsonNumeral = regexp.MustCompile(`^\s*[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
+)
+
+// read gives a scalar the form that the column's type converts as MySQL does, if it has one. The engine also reads "" and "0x10" as numbers.
+func (c jsonColumn) read(ctx *sql.Context, value any) (_ any, ok bool) {
+	text, isString := value.(string)
+	_, isBool := value.(bool)
+	switch t := c.Type; {
+	case types.IsTime(t):
+		at, _, ok := readInstant(withoutWarnings(ctx), value)
+		return at, ok
+	case types.IsTimespan(t):
+		d, ok := durationOf(withoutWarnings(ctx), value)
+		return timespan(d.Round(lastDigit(c.scale))), ok && !isBool
+	case isString && isWhole(t):
+		return strings.TrimSpace(text), jsonInteger.MatchString(text)
+	case isString && types.IsDecimal(t):
+		return strings.TrimSpace(text), jsonNumeral.MatchString(strings.TrimSpace(text))
+	case isString && types.IsFloat(t):
+		return text, text == "" || jsonNumeral.MatchString(text)
+	case isText(t) && !isString:
+		return jsonText(ctx, value), true
+	case t.Type() == sqltypes.Char && isString:
+		return strings.TrimRight(text, " "), true
+	case isText(t):
+		if most := int(t.(sql.StringType).Length()); len(text) > most && utf8.RuneCountInString(strings.TrimRight(text, " ")) <= most {
+			return string([]rune(text)[:min(most, utf8.RuneCountInString(text))]), true // spaces may be cut
+		}
+	case isBool && types.IsYear(t):
+		return scalar(value), true
+	}
+	if f, ok := value.(float64); ok && isWhole(c.Type) {
+		return math.RoundToEven(f), true
+	}
+	return value, true
+}
+
+// withoutWarnings is for a conversion whose failure ON ERROR answers. A warning would fail a write.
+func withoutWarnings(ctx *sql.Context) *sql.Context {
+	quiet := ctx.WithContext(ctx.Context)
+	quiet.Session = unwarned{ctx.Session}
+	return quiet
+}
+
+type unwarned struct{ sql.Session }
+
+func (unwarned) Warn(*sql.Warning) {}

@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// Normalizer gives JSON the text that the engine prints for ParseJSON's document. It builds
+// Normalizer gives JSON the text that StoredJSON prints for ParseJSON's document. It builds
 // no tree, which takes many times the time and memory. It belongs to one goroutine.
 type Normalizer struct {
 	in      bytes.Buffer
@@ -99,7 +99,7 @@ func (n *Normalizer) number(raw []byte) error {
 	if err != nil {
 		return err
 	}
-	printed, err := types.JsonToMySqlBytes(context.Background(), types.JSONDocument{Val: value})
+	printed, err := StoredJSON(context.Background(), types.JSONDocument{Val: value})
 	n.out = append(n.out, printed...)
 	return err
 }

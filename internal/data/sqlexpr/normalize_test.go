@@ -7,7 +7,6 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -64,7 +63,7 @@ func TestNormalizerAgreesWithTheEngine(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err, "%s", text)
-		want, err := types.JsonToMySqlBytes(t.Context(), document)
+		want, err := StoredJSON(t.Context(), document)
 		require.NoError(t, err)
 		require.Equal(t, string(want), string(got), "%s", text)
 	}

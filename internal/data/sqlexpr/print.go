@@ -2,6 +2,7 @@ package sqlexpr
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -76,34 +77,57 @@ func (d document) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value,
 }
 
 func printJSON(ctx *sql.Context, value any) ([]byte, error) {
-	return types.JsonToMySqlBytes(ctx, types.JSONDocument{Val: withExponents(value)})
+	return types.JsonToMySqlBytes(ctx, types.JSONDocument{Val: withScalars(value, shownNumber)})
 }
 
-// withExponents copies a JSON value, and spells its very large and very small numbers.
-func withExponents(value any) any {
+// StoredJSON is the text that ParseStoredJSON reads back.
+func StoredJSON(ctx context.Context, document sql.JSONWrapper) ([]byte, error) {
+	if parsed, ok := document.(types.JSONDocument); ok {
+		document = types.JSONDocument{Val: withScalars(parsed.Val, storedNumber)}
+	}
+	return types.JsonToMySqlBytes(ctx, document)
+}
+
+// storedNumber gives a large DOUBLE an exponent, without which it would be read back as an integer.
+func storedNumber(value any) any {
+	if f, ok := value.(float64); ok && math.Abs(f) > exactFloats {
+		return json.RawMessage(withExponent(f))
+	}
+	return value
+}
+
+// shownNumber spells very large and very small numbers as MySQL does.
+func shownNumber(value any) any {
 	switch v := value.(type) {
 	case float64:
-		if size := math.Abs(v); size > exactFloats || size != 0 && size < 1e-15 {
+		if v != 0 && math.Abs(v) < 1e-15 {
 			return json.RawMessage(withExponent(v))
 		}
 	case *apd.Decimal: // see jsonDouble
 		if f := doubleOf(nil, v); v.Exponent == -1 && math.Abs(f) >= 1e15 && math.Abs(f) <= exactFloats && v.Cmp(decimalOf(nil, int64(f))) == 0 {
 			return json.RawMessage(withExponent(f))
 		}
+	}
+	return storedNumber(value)
+}
+
+// withScalars copies a JSON value, and changes each of its scalars.
+func withScalars(value any, change func(any) any) any {
+	switch v := value.(type) {
 	case []any:
 		cells := make([]any, len(v))
 		for i, cell := range v {
-			cells[i] = withExponents(cell)
+			cells[i] = withScalars(cell, change)
 		}
 		return cells
 	case map[string]any:
 		members := make(map[string]any, len(v))
 		for name, member := range v {
-			members[name] = withExponents(member)
+			members[name] = withScalars(member, change)
 		}
 		return members
 	}
-	return value
+	return change(value)
 }
 
 func withExponent(number float64) string {

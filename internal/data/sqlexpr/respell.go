@@ -20,8 +20,20 @@ func Respell(text string, options sqlparser.ParserOptions) (string, error) {
 		respelled.WriteString(with)
 		copied = t.at + len(t.text)
 	}
+	var last token
+	var namesAccounts bool // in which @'host' is no variable
 	for t := range statementTokens(text, options) {
+		if t.kind != commentToken {
+			namesAccounts = namesAccounts || last.text == "" && t.isAny("create alter drop rename grant revoke show") || last.is("set") && t.isAny("password role default")
+		}
 		switch {
+		case last.is("@") && t.at == last.at+1 && (t.kind == stringToken || t.kind == nameToken) && !namesAccounts:
+			name, closed := strings.CutSuffix(t.text[1:], t.text[:1])
+			if strings.ContainsAny(name, "\\`"+t.text[:1]) {
+				return "", fault.NotSupported("a quote or a backslash in the name of a variable")
+			} else if closed {
+				replace(t, "`"+name+"`") // it would take @'a' for a variable without a name, and an alias
+			}
 		case t.kind == stringToken && (strings.Contains(t.text, `\%`) || strings.Contains(t.text, `\_`)):
 			replace(t, wildcards.Replace(t.text)) // it would drop the backslash, so that LIKE 'a\%' would match 'ab'
 		case t.kind == commentToken && (strings.HasPrefix(t.text, "/*!") || strings.HasPrefix(t.text, "/*M!")):
@@ -31,6 +43,9 @@ func Respell(text string, options sqlparser.ParserOptions) (string, error) {
 		}
 		if len(text) > longestChain && chains.add(t) > longestChain {
 			return "", ErrTooDeep
+		}
+		if t.kind != commentToken && t.text != ";" {
+			last = t
 		}
 	}
 	if copied == 0 {

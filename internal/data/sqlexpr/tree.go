@@ -18,10 +18,6 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		if derived, ok := n.Expr.(*sqlparser.Subquery); ok && materialized(derived.Select) {
 			dropSpareDigits(derived.Select)
 		}
-	case *sqlparser.Where:
-		if isConstant(n.Expr) { // such as b'1'
-			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return asCondition(ctx, e), nil })
-		}
 	case *sqlparser.SQLVal:
 		spellBitsAsHex(n)
 	case *sqlparser.SetVarExpr:

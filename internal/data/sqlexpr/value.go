@@ -27,7 +27,7 @@ var (
 // numeral returns the number with which a text starts. Without a context it does not warn.
 func numeral(ctx *sql.Context, text string, prefix *regexp.Regexp, kind string) string {
 	found := prefix.FindStringSubmatch(text)
-	if (len(found[0]) < len(text) || found[1] == "" && prefix == integerPrefix) && ctx != nil {
+	if (len(found[0]) < len(text) || found[1] == "" && kind != "DOUBLE") && ctx != nil {
 		ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect %s value: '%.128s'", kind, text)
 	}
 	if found[1] == "" {

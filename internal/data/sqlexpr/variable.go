@@ -18,9 +18,12 @@ func AsVariable(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); isCall && c.name == name || !isText(t) && !isTemporal(t) && !types.IsEnum(t) && !types.IsJSON(t) {
 		return e
 	}
+	isTime := isTemporal(e.Type(ctx))
 	e = asText(ctx, e)
 	collation, rank := coercibility(ctx, []sql.Expression{e})
-	if rank > columnCoercibility && collation == nearest(ctx.GetCollation()) {
+	if isTime {
+		collation = sql.Collation_latin1_swedish_ci // as in MySQL, so that it yields to any column's
+	} else if rank > columnCoercibility && collation == nearest(ctx.GetCollation()) {
 		collation = ctx.GetCollation() // which yields to a column's, if its character set is narrower
 	}
 	typ := types.CreateLongText(collation)

@@ -57,6 +57,15 @@ func Bind(ctx *sql.Context, t *schema.Table, text string, variables ...schema.Va
 	return e, err
 }
 
+// BindCondition is Bind, for an expression that is asked whether it is true.
+func BindCondition(ctx *sql.Context, t *schema.Table, text string, variables ...schema.Variable) (sql.Expression, error) {
+	e, err := Bind(ctx, t, text, variables...)
+	if err != nil {
+		return nil, err
+	}
+	return sqlexpr.AsCondition(ctx, e), nil
+}
+
 // binder finds the columns that an expression names.
 type binder struct {
 	table     *schema.Table

@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -42,10 +41,7 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 			return nil, err
 		}
 	}
-	if sqlexpr.IsConstant(c.Expression) { // such as b'1'
-		c.Expression += " is true"
-	}
-	condition, err := Bind(m.ctx, t, c.Expression, c.Variables...)
+	condition, err := BindCondition(m.ctx, t, c.Expression, c.Variables...)
 	if err = Judge(m.ctx, err); err != nil {
 		failure := fault.From(err)
 		return nil, fault.New(failure.Kind, "the condition %s cannot be used on table %s: %v", c.Text(), t.Name, err).WithCode(failure.Code)

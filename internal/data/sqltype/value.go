@@ -45,7 +45,7 @@ func Encode(ctx context.Context, t schema.Type, v any) (codec.Value, error) {
 		unit := time.Duration(math.Pow10(9 - t.Scale))
 		return codec.Value{Int: v.AsTimeDuration().Round(unit).Microseconds()}, expect(t, v, schema.Time)
 	case sql.JSONWrapper:
-		text, err := types.JsonToMySqlBytes(ctx, v)
+		text, err := sqlexpr.StoredJSON(ctx, v)
 		if err != nil {
 			return codec.Value{}, err
 		}

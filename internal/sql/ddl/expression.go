@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -54,7 +55,8 @@ func inspect(e ast.Expr, where string, refused []string) (columns []string, err 
 	return columns, err
 }
 
-// readDefault returns the text to store for a default, which may be nil. A TIMESTAMP's constant is stored as an instant.
+// readDefault returns the text to store for a default, which may be nil. A TIMESTAMP's constant is stored as an instant,
+// and another date with an offset as this session's clock reading, so that neither moves with a writer's zone.
 func readDefault(ctx *sql.Context, e ast.Expr, t schema.Type) (string, error) {
 	if _, null := e.(*ast.NullVal); null || e == nil {
 		return "", nil
@@ -64,13 +66,22 @@ func readDefault(ctx *sql.Context, e ast.Expr, t schema.Type) (string, error) {
 		err = fault.NotSupported("a DEFAULT that names the column '%s'", columns[0])
 	}
 	text := sqlexpr.Spell(e, nil)
-	if err == nil && t.Kind == schema.Timestamp && sqlexpr.IsConstant(text) {
-		if v, _, err := evalDefault(ctx, schema.Column{Type: t, Default: text}); err == nil { // checkExpressions reports a failure
-			text = time.UnixMicro(v.Int).UTC().Format("'" + time.DateTime + ".999999-07:00'")
+	if err != nil || !t.Kind.HasDate() || !sqlexpr.IsConstant(text) || t.Kind != schema.Timestamp && !endsInOffset.MatchString(text) {
+		return text, err
+	}
+	layout := time.DateTime + ".999999"
+	if t.Kind == schema.Timestamp {
+		layout += "-07:00"
+	}
+	if v, _, err := evalDefault(ctx, schema.Column{Type: t, Default: text}); err == nil { // checkExpressions reports a failure
+		if at, ok := sqltype.Decode(t, v).(time.Time); ok {
+			text = at.Format("'" + layout + "'")
 		}
 	}
-	return text, err
+	return text, nil
 }
+
+var endsInOffset = regexp.MustCompile(`(Z|[+-]\d\d:?\d\d)\s*'$`)
 
 func invalidDefault(column string, cause any) error {
 	return fault.New(fault.BadInput, "Invalid default value for '%s': %v", column, cause).WithCode(1067)

@@ -23,6 +23,11 @@ func (b *binder) expr(s *scope, tree ast.Expr) sql.Expression {
 	return b.finish(s.block, b.raw(s, tree))
 }
 
+// condition binds a WHERE, an ON or a HAVING.
+func (b *binder) condition(s *scope, tree ast.Expr) sql.Expression {
+	return b.finish(s.block, sqlexpr.AsCondition(b.ctx, b.raw(s, tree)))
+}
+
 // raw binds an expression that may still become part of another.
 func (b *binder) raw(s *scope, tree ast.Expr) sql.Expression {
 	return b.scalar(substitute(tree, func(e ast.Expr) ast.Expr { return b.replacement(s, e) }))

@@ -162,7 +162,7 @@ func (b *binder) join(s *scope, e *ast.JoinTableExpr) *relation {
 		joined.columns = slices.Concat(right.columns, left.columns)
 	}
 	if e.Condition.On != nil {
-		conditions = append(conditions, b.expr(s.with(joined.names), e.Condition.On))
+		conditions = append(conditions, b.condition(s.with(joined.names), e.Condition.On))
 	}
 	filtered := joined
 	if strings.Contains(kind, "left") || strings.Contains(kind, "right") {
@@ -243,9 +243,11 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 	}
 	isCopied := q.limit != nil || q.isGrouped() || len(q.windows) > 0 // by MySQL, to a temporary table
 	b.pad(q, func(*output) bool { return isCopied })
+	isMerged := !isCopied && q.combined == nil && !q.distinct && len(q.having) == 0 && len(q.from.tables) > 0
 	t := &source{name: name, query: q, outer: q.outer}
 	for i, o := range q.outputs {
 		c := b.like(o.name, o.value)
+		c.isHex = isMerged && sqlexpr.IsHex(o.value)
 		if len(renamed) > 0 {
 			c.Name = renamed[i].String()
 		}
@@ -276,9 +278,9 @@ func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
 func (b *binder) jsonTable(s *scope, e *ast.JSONTableExpr) *source {
 	document := b.expr(s, e.Data)
 	t := b.engineSource(e.Alias.String(), &ast.JSONTableExpr{Data: built(document), Spec: e.Spec, Alias: e.Alias})
-	t.json, t.outer = must(sqlexpr.NewJSONTable(b.ctx, t.node.(*plan.JSONTable))), executor.Slots(document)
-	for _, c := range t.columns {
-		c.Nullable = true
+	t.json, t.outer = must(sqlexpr.NewJSONTable(b.ctx, t.node.(*plan.JSONTable), e.Spec)), executor.Slots(document)
+	for place, c := range t.columns {
+		c.Nullable, c.scale = true, t.json.Scale(place)
 	}
 	return t
 }

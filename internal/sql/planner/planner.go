@@ -154,7 +154,7 @@ func (b *binder) into(q *query, into *ast.Into) sql.Node {
 		if !ok {
 			refuse(erUndeclaredVariable, "Undeclared variable: %s", name)
 		}
-		variables = append(variables, expression.NewUserVar(variable))
+		variables = append(variables, expression.NewUserVar(strings.Trim(variable, "`")))
 	}
 	values := &executor.Project{Input: b.plan(q)}
 	for _, o := range q.outputs {

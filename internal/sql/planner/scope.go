@@ -20,6 +20,8 @@ type column struct {
 	source *source // nil if it is computed
 	// origin, if set, is the expression whose values it holds.
 	origin sql.Expression
+	// isHex is set if origin is a hexadecimal constant that MySQL puts in the column's place, where it may count as a number.
+	isHex bool
 	// scale is the digits of a second in a TIME, which its type does not tell.
 	scale int
 	// slot is -1 until something reads the column.
@@ -48,6 +50,11 @@ func (b *binder) field(c *column) sql.Expression {
 	b.giveSlot(c)
 	if c.source != nil {
 		c.source.isRead = true
+	}
+	if c.isHex && c.Nullable { // by an outer join
+		return must(sqlexpr.Case(b.ctx, []sql.Expression{expression.NewIsNull(c.getField()), expression.NewLiteral(nil, types.Null), c.origin}))
+	} else if c.isHex {
+		return c.origin
 	}
 	if c.origin != nil && (types.IsText(c.Type) || c.Type == types.Float64) {
 		return sqlexpr.Like(b.ctx, c.getField(), c.origin)

@@ -90,7 +90,7 @@ func (b *binder) open(outside *scope, from ast.TableExprs, where *ast.Where) (*q
 	s := &scope{parent: outside.parent, common: outside.common, block: q.block}
 	q.from = b.from(s, from)
 	if s = s.with(q.from.names); where != nil {
-		b.where(q.from, b.expr(s, where.Expr))
+		b.where(q.from, b.condition(s, where.Expr))
 	}
 	return q, s
 }
@@ -127,7 +127,7 @@ func (b *binder) selection(outside *scope, e *ast.Select) *query {
 		b.groupKey(s.in(inGroupBy), tree)
 	}
 	if e.Having != nil {
-		q.having = []sql.Expression{b.expr(s.in(inHaving), e.Having.Expr)}
+		q.having = []sql.Expression{b.condition(s.in(inHaving), e.Having.Expr)}
 		if b.readsWindow(q.block, q.having...) {
 			refuse(erWindowAlias, "You cannot use the alias of an expression containing a window function in this context.")
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -32,6 +33,9 @@ func (b *binder) inner(s *scope, tree *ast.Subquery) *query {
 // scalarSubquery gives a row if the query has several columns.
 func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 	q := b.inner(s, tree)
+	if len(q.outputs) == 1 && isStringConstant(q.outputs[0].value) && b.isBare(q) {
+		return q.outputs[0].value
+	}
 	whole := b.subquery(q, tree)
 	var row expression.Tuple
 	for i, o := range q.outputs {
@@ -40,6 +44,32 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 		row = append(row, sqlexpr.Like(b.ctx, &part, o.value))
 	}
 	return rowOrValue(row)
+}
+
+// isStringConstant tells what is compared with a number in another way than a column of its value would be.
+func isStringConstant(e sql.Expression) bool {
+	literal, ok := e.(*expression.Literal)
+	return ok && types.IsText(literal.Typ)
+}
+
+// isBare reports whether a query is no more than its select list, which MySQL then puts in its place.
+func (b *binder) isBare(q *query) bool {
+	return q.combined == nil && len(q.from.tables)+len(q.having)+len(q.windows) == 0 && !q.isGrouped() &&
+		(q.limit == nil || q.limit.Count > 0 && q.limit.Offset == 0) &&
+		!slices.ContainsFunc(q.from.conditions, func(e sql.Expression) bool { return !b.alwaysHolds(e) })
+}
+
+// alwaysHolds reports whether a condition is made of constants, and true.
+func (b *binder) alwaysHolds(condition sql.Expression) bool {
+	varies := transform.InspectExpr(b.ctx, condition, func(_ *sql.Context, e sql.Expression) bool {
+		_, isSubquery := e.(*executor.Subquery)
+		return isSubquery || len(e.Children()) == 0 && !isLiteral(e)
+	})
+	if varies || isVolatile(condition) {
+		return false
+	}
+	holds, err := sql.EvaluateCondition(b.ctx, condition, nil)
+	return err == nil && sql.IsTrue(holds)
 }
 
 func rowOrValue(row expression.Tuple) sql.Expression {
@@ -99,7 +129,11 @@ func (b *binder) in(s *scope, left sql.Expression, tree *ast.Subquery) sql.Expre
 	q := b.inner(s, tree)
 	var row expression.Tuple
 	for _, o := range q.outputs {
-		row = append(row, o.field)
+		if isStringConstant(o.value) {
+			row = append(row, o.value)
+		} else {
+			row = append(row, o.field)
+		}
 	}
 	in := b.subquery(q, tree, executor.Slots(left)...)
 	in.Text = left.String() + " IN " + in.Text

@@ -24,6 +24,8 @@ func RefuseInJob(node ast.SQLNode) error {
 	switch n := node.(type) {
 	case *ast.Subquery:
 		return fault.NotSupported("a subquery in a job's condition")
+	case *ast.Default:
+		return fault.NotSupported("DEFAULT() in a job's condition")
 	case *ast.FuncExpr:
 		if name := n.Name.Lowered(); slices.Contains(SessionBound, name) || slices.Contains(Random, name) {
 			return fault.NotSupported("%s() in a job's condition", strings.ToUpper(name))

@@ -50,7 +50,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 // enforce binds the table's CHECKs in the statement's session.
 func (e *editor) enforce(ctx *sql.Context) error {
 	for _, check := range e.stored.Checks {
-		bound, err := sqltype.Bind(ctx, e.stored, check.Expression)
+		bound, err := sqltype.BindCondition(ctx, e.stored, check.Expression)
 		if err != nil {
 			return err
 		}
