@@ -74,6 +74,8 @@ type Account struct {
 	taken                     int64
 	running, waiting, evicted bool
 	idleSince                 time.Time
+	// lasting is the part of taken that no statement's end gives back.
+	lasting int64
 }
 
 // NewAccount returns an empty account.
@@ -160,6 +162,20 @@ func (a *Account) Shrink(n int64) {
 	b.setTaken(a, max(a.kept-step, 0))
 }
 
+// Settle says that all which the account still has will outlast its work. It goes to the back of the line, and nobody waits for those bytes.
+func (a *Account) Settle() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.taken == 0 {
+		return
+	}
+	b := a.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a.lasting, b.holders = a.taken, append(slices.DeleteFunc(b.holders, func(h *Account) bool { return h == a }), a)
+	b.wake()
+}
+
 // SetRunning tells whether the account's owner has a statement. Others wait only briefly for the memory of one that has none.
 func (a *Account) SetRunning(running bool) {
 	a.budget.mu.Lock()
@@ -186,7 +202,7 @@ func (a *Account) takesTurn() bool {
 }
 
 func (b *Budget) setTaken(a *Account, taken int64) {
-	b.used, a.taken = b.used+taken-a.taken, taken
+	b.used, a.taken, a.lasting = b.used+taken-a.taken, taken, min(a.lasting, taken)
 	if taken == 0 {
 		b.holders = slices.DeleteFunc(b.holders, func(h *Account) bool { return h == a })
 	}
@@ -253,11 +269,11 @@ func (b *Budget) makeRoom(oldest *Account, n int64, began time.Time) (hope bool)
 		switch {
 		case h == oldest || h.taken == 0:
 		case h.waiting && !h.evicted:
-			youngest = h
+			youngest, need = h, need+h.lasting
 		case h.stalls(began):
 			need += h.taken
 		default:
-			moves = true
+			moves, need = true, need+h.lasting
 		}
 	}
 	if need <= b.limit && !moves {

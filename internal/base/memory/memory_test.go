@@ -133,3 +133,22 @@ func TestLargeCommitsTakeTurns(t *testing.T) {
 	}))
 	require.NoError(t, b.NewAccount().Commit(t.Context(), 1<<20, done))
 }
+
+func TestBusyOwnerOfLastingBytesHoldsNobodyUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10 * mib)
+		owner, large := running(b), running(b)
+		require.NoError(t, owner.Grow(t.Context(), 2*mib))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
+				owner.Settle()
+			}
+		}()
+		require.NoError(t, large.Grow(ctx, 6*mib))
+		require.ErrorIs(t, large.Grow(ctx, 3*mib), ErrBusy)
+		cancel()
+		time.Sleep(time.Second)
+	})
+}

@@ -36,16 +36,26 @@ func (c *call) announce(ctx *sql.Context, bytes int) error {
 // count has a result take the place of the values that it was made of.
 func (c *call) count(ctx *sql.Context, values []any, result any) error {
 	counter, ok := ctx.Session.(ValueCounter)
-	if !ok || len(values) > 0 && isSameText(values[0], result) {
+	if !ok || len(values) > 0 && isSameText(values[0], result) || c.passesDocumentOn(values, result) {
 		return nil
 	}
 	err := c.announce(ctx, HeapSize(result))
 	for i := 0; err == nil && i < len(values); i++ {
-		if HeapSize(values[i]) >= longValue {
+		if _, isDocument := values[i].(types.JSONDocument); isA[*call](c.args[i]) && (isDocument || HeapSize(values[i]) >= longValue) {
 			err = forget(ctx, counter, c.args[i])
 		}
 	}
 	return err
+}
+
+// passesDocumentOn reports whether a result is an argument's document, or part of it. To measure that for each row would take a walk of it.
+func (c *call) passesDocumentOn(values []any, result any) bool {
+	_, isDocument := result.(types.JSONDocument)
+	if !isDocument || len(values) == 0 {
+		return false
+	}
+	_, fromDocument := values[0].(types.JSONDocument)
+	return fromDocument && (c.hidden || c.name == "json_extract")
 }
 
 // forget takes back all that an expression has made, since it may have passed an argument on.

@@ -169,5 +169,7 @@ func (s *Session) releaseUnused() {
 	s.ReleaseValues()
 	kept := min(s.transactionBytes(), s.written)
 	s.account.Shrink(s.reserved.Swap(0) + s.written - kept)
-	s.written = kept
+	if s.written = kept; kept == 0 { // only variables are left
+		s.account.Settle()
+	}
 }
