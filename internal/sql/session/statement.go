@@ -20,6 +20,8 @@ type statement struct {
 	locked bool
 	// fixed is set once the statement has used the snapshot for more than the names in it.
 	fixed bool
+	// committed is set once the statement has committed the transaction that was open before it.
+	committed bool
 	// settled marks a statement that commits by itself, which a failure afterwards would not undo.
 	settled bool
 	// failure is why no snapshot could be taken. Some of the engine's lookups
@@ -127,6 +129,10 @@ func FinishStatement(ctx *sql.Context, err error) error {
 		if lost := s.txn.CheckStanding(ctx); Conflicts(lost) {
 			err = lost
 		}
+	}
+	// A conflict would have the client run that transaction a second time.
+	if ended.committed && Conflicts(err) {
+		err = fault.New(fault.Unavailable, "the open transaction was committed, and then this statement failed: %v", err)
 	}
 	s.conclude(&ended, err)
 	switch {

@@ -105,7 +105,8 @@ func commitImplicitly(ctx *sql.Context) error {
 		return nil
 	}
 	err := Commit(ctx)
-	if s.undone = err != nil; err == nil || Conflicts(err) || errors.Is(err, txn.ErrUnknown) {
+	s.statement.committed, s.undone = err == nil, err != nil
+	if err == nil || Conflicts(err) || errors.Is(err, txn.ErrUnknown) {
 		return err
 	}
 	return fault.New(fault.Conflict, "the open transaction could not commit, and was rolled back: %v", err)
