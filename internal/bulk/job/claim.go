@@ -2,13 +2,13 @@ package job
 
 import (
 	"context"
-	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -17,7 +17,6 @@ import (
 func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*schema.Table) error) error {
 	testhook.Wait(ctx, "before-claim")
 	c.progress.enter(phaseClaim)
-	deadline := time.Now().Add(c.spec.LockWait)
 	for !c.job.Claimed {
 		if p.IndexBuild && p.Table.ID != c.job.Table && !c.spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.job.Name())
@@ -26,7 +25,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if err := c.savePlan(ctx, p); err != nil {
 			return err
 		}
-		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: c.permit, Deadline: deadline}
+		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
 		if p.IndexBuild {
 			claim.During = p.Table
 		}

@@ -36,7 +36,13 @@ func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached boo
 // After fault.LockWait the caller aborts the job.
 func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *schema.Table, error) {
 	var got fence.Claimed
-	err := c.takeTurn(ctx, claim.Deadline, nil, func() (*fence.Blocker, error) {
+	deadline := func() time.Time {
+		if claim.Wait == 0 {
+			return time.Time{}
+		}
+		return got.Since.Add(claim.Wait)
+	}
+	err := c.takeTurn(ctx, deadline, nil, func() (*fence.Blocker, error) {
 		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
 			got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 			return err

@@ -15,6 +15,9 @@ type LockHolder = fence.LockHolder
 // LockRequest is one GET_LOCK.
 type LockRequest = fence.LockRequest
 
+// HeldLocks are the named locks of one connection.
+type HeldLocks = fence.HeldLocks
+
 // lockPoll is how often a connection that waits for a named lock asks for it.
 const lockPoll = 200 * time.Millisecond
 
@@ -28,7 +31,7 @@ func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32
 		return releaseLock(r.Name, r.Token)(tx) // after an error, only the reply may have been lost
 	}
 	for started := time.Now(); ; {
-		taken, err := result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.AwaitLock(tx, r, me) })
+		taken, err := result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.AwaitLock(tx, r, me, time.Now()) })
 		if err == nil && !taken && (seconds < 0 || time.Since(started).Seconds() < seconds) {
 			if r.Holding = holding; wait.Sleep(ctx, lockPoll) {
 				continue
@@ -57,6 +60,11 @@ func releaseLock(name, token string) func(*kv.Tx) error {
 		fence.ReleaseLock(tx, name, token)
 		return nil
 	}
+}
+
+// CheckLocks is fault.Fenced if one of the locks has been lost.
+func (c *Catalog) CheckLocks(ctx context.Context, locks HeldLocks) error {
+	return c.update(ctx, locks.Check)
 }
 
 // HolderOf returns who holds a named lock.

@@ -136,3 +136,22 @@ func passOnUntil[Req, Resp any](cut *atomic.Bool, server *wire.Server, to direct
 		return reply, err
 	})
 }
+
+func TestTakeoverDoesNotRestartALockWait(t *testing.T) {
+	t.Parallel()
+	meta := catalogtest.Start(t, catalogtest.Options{})
+	c := meta.Connect(t)
+	table := createTable(t, c)
+	claim(t, c, table)
+	first, request := submit(t, c, table), catalog.Claim{Table: table.ID, Generation: table.Generation, Wait: time.Hour}
+	_, err := kv.Update(t.Context(), direct(t, meta), func(tx *kv.Tx) error {
+		_, err := fence.ClaimTable(tx, first, request, time.Now().Add(-request.Wait))
+		return err
+	})
+	require.NoError(t, err)
+
+	adopted, err := c.Adopt(t.Context(), first.Job, first.Epoch, 2)
+	require.NoError(t, err)
+	_, _, err = c.Claim(t.Context(), adopted.Hold(), request)
+	require.True(t, fault.Is(err, fault.LockWait), err)
+}

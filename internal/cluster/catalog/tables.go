@@ -95,7 +95,7 @@ func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
 func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Duration, try func() (*fence.Blocker, error)) error {
 	polls := time.NewTicker(awaitPoll)
 	defer polls.Stop()
-	return c.takeTurn(ctx, ticket.Since.Add(wait), polls.C, func() (*fence.Blocker, error) {
+	return c.takeTurn(ctx, func() time.Time { return ticket.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
 		blocker, err := try()
 		ticket.Queued = blocker != nil
 		return blocker, err
@@ -103,16 +103,17 @@ func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Dur
 }
 
 // takeTurn tries until nothing blocks, again each time that the fence changes, and at each poll.
-func (c *Catalog) takeTurn(ctx context.Context, deadline time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
+// The deadline is asked once a try has been blocked.
+func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
 	var expired <-chan time.Time
-	if !deadline.IsZero() {
-		expired = time.After(time.Until(deadline))
-	}
 	for {
 		changed := c.mirror.fence.Receive()
 		blocker, err := try()
 		if err != nil || blocker == nil {
 			return err
+		}
+		if expired == nil && !deadline().IsZero() {
+			expired = time.After(time.Until(deadline()))
 		}
 		select {
 		case <-changed:

@@ -62,9 +62,11 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 	if err != nil {
 		return submitted, err
 	}
+	access := call.Access()
+	access.Detached = detached
 	submitted, err = a.Bulk.Import(call, job.Import{
 		Table: t, Columns: request.columns, URL: request.url, From: from, Options: options, Removes: removes,
-		Access: call.Access(), TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	})
 	if err != nil || detached {

@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -19,11 +20,13 @@ import (
 
 // migrate makes a change at its turn at the fence.
 func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Duration) error {
+	testhook.Wait(call, "before-migration")
 	return r.Catalog.Migrate(call, m, permit(call), wait)
 }
 
 func permit(call *statement.Call) fence.Permit {
-	return func(users catalog.Users) error { return statement.Recheck(call.Access(), users) }
+	access := call.Access()
+	return fence.Granted(func(users catalog.Users) error { return statement.Recheck(access, users) }).Under(access.Locks)
 }
 
 func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {

@@ -77,10 +77,7 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 	if err != nil {
 		return nil, err
 	}
-	request := catalog.LockRequest{Name: name, Token: rand.Text(), Holding: map[string]string{}}
-	for name, held := range s.locks {
-		request.Holding[name] = held.token
-	}
+	request := catalog.LockRequest{Name: name, Token: rand.Text(), Holding: s.HeldLocks()}
 	s.account.SetIdle(true)
 	taken, err := s.catalog.TakeLock(ctx, request, s.ID(), converted.(float64))
 	s.account.SetIdle(false)
@@ -88,6 +85,15 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 		s.locks[name], s.taken = &namedLock{token: request.Token, times: 1}, append(s.taken, name)
 	}
 	return bit(taken), err
+}
+
+// HeldLocks are the named locks that the session has taken and not released.
+func (s *Session) HeldLocks() catalog.HeldLocks {
+	tokens := catalog.HeldLocks{}
+	for name, held := range s.locks {
+		tokens[name] = held.token
+	}
+	return tokens
 }
 
 func (s *Session) releaseLock(ctx *sql.Context, name string, _ []any) (any, error) {
@@ -130,12 +136,8 @@ func (s *Session) releaseLocks() (count int64) {
 // checkLocks fails if the session has lost a named lock, because its node was out of touch.
 // It goes on failing, as a connection to MySQL that lost its locks would be closed.
 func (s *Session) checkLocks(ctx context.Context) error {
-	for name, held := range s.locks {
-		if holder, err := s.catalog.HolderOf(ctx, name); err != nil {
-			return err
-		} else if holder.Token != held.token {
-			return fault.New(fault.Fenced, "this connection lost the lock '%s' while its node was out of touch: connect again", name)
-		}
+	if len(s.locks) == 0 {
+		return nil
 	}
-	return nil
+	return s.catalog.CheckLocks(ctx, s.HeldLocks())
 }

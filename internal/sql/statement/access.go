@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/sql/account"
+	"bulkhead/internal/sql/session"
 )
 
 // Caller is the session's account, as this node last read it.
@@ -24,10 +25,10 @@ func (c *Call) Require(on Name, privileges ...sql.PrivilegeType) error {
 	return nil
 }
 
-// Access is the caller, and all that the statement has required of it so far.
+// Access is the caller, its named locks, and all that the statement has required of it so far.
 func (c *Call) Access() catalog.Access {
 	caller := c.Caller()
-	return catalog.Access{User: caller.User, Address: caller.Host, AccountID: caller.ID, Privileges: c.required}
+	return catalog.Access{User: caller.User, Address: caller.Host, AccountID: caller.ID, Privileges: c.required, Locks: session.Of(c.Context).HeldLocks()}
 }
 
 // Recheck requires a statement's privileges again, of the accounts as the catalog stores them.

@@ -29,8 +29,8 @@ type Claim struct {
 	// Removes picks the rows that the job will remove. Writers keep off them until it ends.
 	Removes *schema.Condition
 	Permit  Permit
-	// Deadline ends the wait, unless it is zero.
-	Deadline time.Time
+	// Wait limits the time in the queue, under all the job's coordinators together, unless it is zero.
+	Wait time.Duration
 }
 
 // Claimed is the answer to a claim. The job has the table unless Blocker or Stale is set.
@@ -38,6 +38,8 @@ type Claimed struct {
 	Job     Job
 	Table   *schema.Table
 	Blocker *Blocker
+	// Since, with a Blocker, is when the job joined the queue.
+	Since time.Time
 	// Stale says that the table has changed, or another has its name. The job keeps its place while it plans again.
 	Stale bool
 }
@@ -61,8 +63,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	}
 	ticket := job.ticket(now)
 	if blocker := ticket.blocker(tx); blocker != nil {
-		ticket.wait(tx)
-		return Claimed{Job: job, Blocker: blocker}, nil
+		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, nil
 	}
 	if err := claim.Permit.check(tx); err != nil {
 		return Claimed{}, err

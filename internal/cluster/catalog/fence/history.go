@@ -16,7 +16,7 @@ const maxPhases = 100
 
 // Submit records a new running job at epoch 1, and returns it with its ID. The caller fills in the name, the
 // coordinator and what the job is. The job holds nothing and, without a Turn, has no place in the queue until ClaimTable.
-// A repeat has the same token. It is NotFound if no table has the name.
+// A repeat has the same token. It is NotFound if no table has the name, and Fenced if its connection has lost a named lock.
 //
 // If an import with the same label is running under that name, or has succeeded on its table, Submit returns
 // that job instead, or BadInput if their fingerprints differ. An attached job is not the caller's to
@@ -27,7 +27,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 		return job, job.Epoch > 1, err
 	}
 	table, err := tableNamed(tx, job.Name())
-	if err != nil {
+	if err := cmp.Or(job.Access.Locks.Check(tx), err); err != nil {
 		return Job{}, false, err
 	}
 	job.State, job.Epoch, job.Created = Running, 1, now

@@ -1,6 +1,10 @@
 package fence
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
@@ -22,17 +26,35 @@ type LockWait struct{ Name, Token string }
 // LockRequest asks for a named lock under a new token.
 type LockRequest struct {
 	Name, Token string
-	// Holding has the token of each lock that the connection keeps while it waits.
-	Holding map[string]string
+	// Holding is what the connection keeps while it waits.
+	Holding HeldLocks
+}
+
+// HeldLocks has the token of each named lock of a connection.
+type HeldLocks map[string]string
+
+// Check is Fenced if one of the locks has been lost.
+func (h HeldLocks) Check(tx *kv.Tx) error {
+	for _, name := range slices.Sorted(maps.Keys(h)) {
+		if HolderOf(tx, name).Token != h[name] {
+			return fault.New(fault.Fenced, "this connection lost the lock '%s' while its node was out of touch: connect again", name)
+		}
+	}
+	return nil
 }
 
 const codeLockDeadlock = 3058
 
 // AwaitLock is TakeLock for a request that will ask again. It refuses one whose wait could never end.
-func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder) (bool, error) {
+func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder, now time.Time) (bool, error) {
+	var last LockHolder
+	tx.Get(namedLockKey(r.Name), &last)
 	if TakeLock(tx, r.Name, me) {
 		EndWait(tx, r)
-		return true, nil
+		if last.Token == "" || last.Token == me.Token {
+			return true, nil
+		}
+		return true, abortJobsUnder(tx, r.Name, last, now)
 	}
 	if _, withdrawn := receipt(tx, r.Token); withdrawn || len(r.Holding) == 0 {
 		return false, nil
@@ -52,6 +74,25 @@ func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// abortJobsUnder ends the jobs that a connection awaits under a lock which is taken from it, so that none publishes
+// under the next holder. If its node has restarted, the connection has ended, and a job outlives that.
+func abortJobsUnder(tx *kv.Tx, name string, loser LockHolder, now time.Time) error {
+	var node placement.Node
+	if tx.Get(nodeKey(loser.Lease.Node), &node); node.Incarnation != loser.Lease.Incarnation {
+		return nil
+	}
+	for _, listed := range kv.List[Job](tx, activePrefix) {
+		if listed.Ended() || listed.Access.Detached || listed.Access.Locks[name] != loser.Token {
+			continue
+		}
+		cause := fault.New(fault.Unavailable, "the job's connection lost the lock '%s' while its node was out of touch", name)
+		if err := Abort(tx, listed.Hold(), cause, now); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EndWait undoes what AwaitLock recorded of a request.

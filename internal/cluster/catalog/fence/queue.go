@@ -94,15 +94,17 @@ func (t Ticket) Ahead(queue []Ticket) *Ticket {
 
 // wait joins the queue, or keeps the place. Places differ, since blocker scanned
 // the queue, and of two that join from one snapshot only one commits.
-func (t Ticket) wait(tx *kv.Tx) {
+func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
 	if !tx.Get(ticketPrefix+t.ID, &stored) {
 		t.Place = cmp.Or(t.Place, tx.Revision())
 		tx.Put(ticketPrefix+t.ID, t)
+		return t.Since
 	} else if stored.Names == nil { // queued by 0.3.0
 		stored.Names = t.Names
 		tx.Put(ticketPrefix+t.ID, stored)
 	}
+	return stored.Since
 }
 
 // Migration is a schema change that waits its turn at the fence. It knows tables only

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -50,6 +51,9 @@ type Access struct {
 	User, Address string // of the account, whose host may be a pattern
 	AccountID     string `cbor:",omitempty"`
 	Privileges    []Privilege
+	// Locks are the named locks that its connection held. A Detached job needs them only to be submitted.
+	Locks    HeldLocks `cbor:",omitempty"`
+	Detached bool      `cbor:",omitempty"`
 }
 
 // Privilege is one of the SQL layer's, on a table, a database or the cluster.
@@ -58,15 +62,25 @@ type Privilege struct {
 	Type int
 }
 
-// Permit refuses a statement that the accounts no longer allow. It is asked in the write that takes the
-// statement's turn, so no REVOKE can come between. It must do no I/O. A nil Permit allows everything.
-type Permit func(Users) error
+// Permit refuses a statement that may no longer act. It is asked in the write that takes the statement's
+// turn, so no REVOKE or GET_LOCK can come between. A nil Permit allows everything.
+type Permit func(*kv.Tx) error
+
+// Granted permits what the accounts allow. The check must do no I/O.
+func Granted(check func(Users) error) Permit {
+	return func(tx *kv.Tx) error { return check(ReadUsers(tx)) }
+}
+
+// Under returns a permit that also needs the locks.
+func (p Permit) Under(locks HeldLocks) Permit {
+	return func(tx *kv.Tx) error { return cmp.Or(locks.Check(tx), p.check(tx)) }
+}
 
 func (p Permit) check(tx *kv.Tx) error {
 	if p == nil {
 		return nil
 	}
-	return p(ReadUsers(tx))
+	return p(tx)
 }
 
 // ReadUsers reads the accounts.
