@@ -14,6 +14,7 @@ and 40,000 wide ones (1000200 to 1000399, and 1007000 to 1007199). It also found
 | `EXISTS (SELECT DISTINCT a … LIMIT 1, 1)` over equal values | 1 | The subquery has no rows. |
 | `SELECT * FROM (SELECT -0.75 FROM t EXCEPT SELECT a_null) d` | No rows | -0.75 without the derived table |
 | `SELECT * FROM (SELECT n FROM t INTERSECT SELECT 0.0 FROM t) d`, with n NULL and 2 (seed 1810023, statement 26) | 0.0 | No rows without the derived table, or without the NULL |
+| `c IN (SELECT w FROM (SELECT LEFT(s, 1) w, ROW_NUMBER() OVER () r FROM t) d)`, with c 'ab' under unicode_ci and s 'a' (seed 1820015, statement 49) | 1 | 0 without the derived table |
 | `WHERE (e, e) = ('b', 'B')`, if the column ignores case and the connection does not | No rows | True in the select list |
 | `WHERE b BETWEEN 'e' AND 'é'`, the other way round | Only 'e' | 'new' too, in the select list |
 | `NULL IN (…)` of a correlated subquery over a derived table with a window, which has no rows | NULL | 0 for other subqueries without rows |
