@@ -7,9 +7,11 @@ package schedule
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -64,6 +66,8 @@ type unit struct {
 	setbacks
 	lastFailure time.Time
 	failedOn    placement.NodeID
+	// tried has every node that has failed it.
+	tried []placement.NodeID
 }
 
 type attempt struct {
@@ -456,5 +460,25 @@ func (s *Scheduler) Fail(a Attempt, err error, now time.Time) (retry bool) {
 		queue := s.queueOf(a.Unit)
 		*queue = slices.Insert(*queue, 0, a.Unit)
 	}
+	if !slices.Contains(u.tried, a.Node) {
+		u.tried = append(u.tried, a.Node)
+	}
+	if s.awaitsBusyNode(u, err, now) {
+		u.misses = 0
+	}
 	return u.bears(err, ran, rival, now)
+}
+
+// awaitsBusyNode reports whether the unit's misses so far say nothing about it. An unwell node
+// always has free slots, so it gets the unit again and again while the others are at work.
+func (s *Scheduler) awaitsBusyNode(u *unit, err error, now time.Time) bool {
+	if len(u.tried) >= tries && !errors.Is(err, wire.ErrUnreachable) {
+		return false
+	}
+	return slices.ContainsFunc(s.order, func(n *node) bool {
+		if n.ID == u.failedOn || len(n.running) == 0 || !u.suits(n) {
+			return false
+		}
+		return !slices.Contains(u.tried, n.ID) || s.age(n.running[0], n.ID, now) > patience
+	})
 }

@@ -126,3 +126,30 @@ func TestWorkEndsAtOnceWithoutASoleHost(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitsThatAnUnwellNodeMissesWaitForABusyOne(t *testing.T) {
+	for _, miss := range []error{errHungUp, fault.New(fault.NotLeader, "it is catching up")} {
+		synctest.Test(t, func(t *testing.T) {
+			winners, err := simulate(t, make([][]placement.NodeID, 7), func(ctx context.Context, node placement.NodeID) error {
+				if node == 2 {
+					return miss
+				}
+				return after(ctx, 5*time.Minute, nil)
+			})
+			require.NoError(t, err)
+			require.Len(t, winners, 7)
+		})
+	}
+}
+
+func TestWorkEndsIfEveryBusyNodeMisses(t *testing.T) {
+	_, layout := fleetOf(100, 100)
+	synctest.Test(t, func(t *testing.T) {
+		began, miss := time.Now(), fault.New(fault.Unavailable, "a shard is out")
+		_, err := inLayout(t, layout, make([]Unit, 500), func(ctx context.Context, node placement.NodeID) error {
+			return after(ctx, time.Duration(node)*100*time.Millisecond, miss)
+		})
+		require.ErrorIs(t, err, miss)
+		require.Less(t, time.Since(began), 2*patience, "in virtual time")
+	})
+}
