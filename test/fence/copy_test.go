@@ -52,3 +52,32 @@ func TestACancelledCopyLeavesNothing(t *testing.T) {
 	hook.Release()
 	f.requireEmptyAndFree()
 }
+
+func TestACopyInheritsTheFilesThatItsSourceHadAtTheClaim(t *testing.T) {
+	for name, c := range map[string]struct{ options, step, change string }{
+		"dropped":                 {"", "after-claim", "DROP TABLE old"},
+		"truncated":               {"", "after-claim", "TRUNCATE TABLE old"},
+		"reloaded":                {"", "after-claim", "IMPORT INTO old FROM 'file://night/*.csv' WITH reload, on_duplicate = 'replace'"},
+		"dropped before a draft":  {", on_duplicate = 'replace'", "after-claim", "DROP TABLE old"},
+		"dropped after the draft": {", on_duplicate = 'replace'", "after-restamp", "DROP TABLE old"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startCopy(t)
+			hook := f.Hook(c.step, "node-1")
+			job, err := f.job("IMPORT INTO t FROM TABLE old WITH detached" + c.options)
+			require.NoError(t, err)
+			hook.Reached()
+			f.db = f.DB(2)
+			f.exec(c.change)
+			f.Kill("node-1")
+			f.exec("ALTER TABLE t COMMENT 'after the copy'")
+			job, err = f.job("SHOW IMPORT JOB " + job["job_id"])
+			require.NoError(t, err)
+			require.Equal(t, "succeeded", job["state"], job["error"])
+
+			again, err := f.job("IMPORT INTO t FROM '" + f.URL("night/*.csv") + "' WITH skip_loaded")
+			require.NoError(t, err)
+			require.Equal(t, "0", again["rows"])
+		})
+	}
+}

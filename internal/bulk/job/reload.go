@@ -53,10 +53,14 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (finish fun
 		}
 	}
 	saved := make(chan error, 1)
-	if p.Options.DryRun {
+	if p.Options.DryRun || p.From != nil && p.Drafted != nil {
 		saved <- nil
 	} else if from := p.From; from != nil && from.Table.ID != p.Table.ID {
-		go func(job catalog.Job) { saved <- files.Inherit(ctx, job, from.Table) }(c.job)
+		// It must be done before any draft is, since the job then lets go of the source's snapshot.
+		if err := files.Inherit(ctx, c.job, from.Table); err != nil {
+			return nil, err
+		}
+		saved <- nil
 	} else {
 		go func(job catalog.Job) { saved <- files.Save(ctx, job, p.Listing, p.Objects(), hiddenKeys(p)) }(c.job)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
@@ -23,14 +22,12 @@ const listingsAtOnce = 32
 func CopyListing(job catalog.Job) string { return fmt.Sprint("copy-", job.ID) }
 
 // Inherit gives the table, as a copy's own, the records of the files whose rows that copy takes from another.
-// The source is as the job reads it. It may be repeated.
+// It reads them at the job's version, like the rows, whatever has become of the source since. It may be repeated.
 func (f Files) Inherit(ctx context.Context, job catalog.Job, from *schema.Table) error {
 	origin := Files{f.Catalog, f.Txns, from.ID}
 	return persist(ctx, func() error {
-		tx, _, err := origin.begin(ctx)
-		if fault.Is(err, fault.NotFound) {
-			return nil // its records have gone with it
-		} else if err != nil {
+		tx, err := f.Txns.BeginAt(ctx, job.Version)
+		if err != nil {
 			return err
 		}
 		defer tx.Rollback()
@@ -38,7 +35,7 @@ func (f Files) Inherit(ctx context.Context, job catalog.Job, from *schema.Table)
 		if err != nil {
 			return err
 		}
-		// A later load's rows are not copied. Without those, each attempt also numbers the parts alike.
+		// The rows of a load that had not been published are not copied.
 		heads = slices.DeleteFunc(heads, func(h head) bool { return h.Version > from.LastLoad })
 		listings, firstParts, parts := map[string][]head{}, map[string]int{}, 0
 		for _, h := range heads {
@@ -49,7 +46,8 @@ func (f Files) Inherit(ctx context.Context, job catalog.Job, from *schema.Table)
 		group.SetLimit(listingsAtOnce)
 		for _, listing := range slices.Sorted(maps.Keys(listings)) {
 			group.Go(func() error {
-				jobs, err := origin.publishers(ctx, listing, listings[listing])
+				last, err := f.Catalog.LoadedAt(ctx, job.Version, from.ID, listing)
+				jobs := publishersUpTo(last, listing, listings[listing])
 				for _, h := range listings[listing] {
 					if err == nil && slices.Contains(jobs, h.Job) {
 						copied := head{Job: job.ID, Version: job.Version, Listing: CopyListing(job), First: h.First, Last: h.Last, Parts: h.Parts}

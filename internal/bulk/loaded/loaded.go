@@ -151,7 +151,9 @@ func (f Files) Find(ctx context.Context, listing string, objects []source.Object
 	publishers := map[string][]uint64{} // by listing
 	publishersOf := func(listing string) (_ []uint64, err error) {
 		if _, asked := publishers[listing]; !asked {
-			publishers[listing], err = f.publishers(ctx, listing, heads)
+			var last uint64
+			last, err = f.Catalog.Loaded(ctx, f.Table, listing)
+			publishers[listing] = publishersUpTo(last, listing, heads)
 		}
 		return publishers[listing], err
 	}
@@ -205,11 +207,10 @@ func (f Files) Find(ctx context.Context, listing string, objects []source.Object
 	return found, nil
 }
 
-// publishers returns the jobs that published a listing. The catalog has only the last.
-func (f Files) publishers(ctx context.Context, listing string, heads []head) (jobs []uint64, err error) {
-	last, err := f.Catalog.Loaded(ctx, f.Table, listing)
+// publishersUpTo returns the jobs that published a listing. The catalog has only the last.
+func publishersUpTo(last uint64, listing string, heads []head) (jobs []uint64) {
 	if last == 0 {
-		return nil, err
+		return nil
 	}
 	for _, h := range heads {
 		if h.Listing != listing {
@@ -222,7 +223,7 @@ func (f Files) publishers(ctx context.Context, listing string, heads []head) (jo
 			jobs = append(jobs, h.Job)
 		}
 	}
-	return append(jobs, last), nil
+	return append(jobs, last)
 }
 
 // Save writes the record of a job that holds the table, and that will publish with the listing.

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 type stamp struct {
@@ -82,6 +83,12 @@ func (c *Catalog) SafeView(ctx context.Context) (mvcc.Timestamp, *View, error) {
 // ViewAt returns the tables as of a timestamp that the safe point has not passed. It costs one call to meta.
 func (c *Catalog) ViewAt(ctx context.Context, at mvcc.Timestamp) (*View, error) {
 	return fence.ReadView(ctx, c.metas, at.Revision(), new(View))
+}
+
+// LoadedAt is Loaded as of an earlier timestamp, which the safe point has not passed.
+func (c *Catalog) LoadedAt(ctx context.Context, at mvcc.Timestamp, table schema.TableID, listing string) (job uint64, err error) {
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { job = fence.Loaded(tx, table, listing) })
+	return job, err
 }
 
 // Pin keeps the safe point from passing a timestamp until release is called, or this

@@ -84,9 +84,22 @@ func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.begin(start, view), nil
+}
+
+// BeginAt starts a transaction that only reads, at an earlier timestamp which the safe point has not passed.
+func (c *Client) BeginAt(ctx context.Context, at mvcc.Timestamp) (*Txn, error) {
+	view, err := c.catalog.ViewAt(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	return c.begin(at, view), nil
+}
+
+func (c *Client) begin(start mvcc.Timestamp, view *catalog.View) *Txn {
 	t := Driven(start, view, c.shards)
 	t.client, t.pin = c, c.pinLater(start)
-	return t, nil
+	return t
 }
 
 // Refresh moves the transaction to a new snapshot, with its writes. Each write still conflicts with

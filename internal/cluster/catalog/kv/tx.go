@@ -36,6 +36,13 @@ func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64
 	return 0, context.Cause(ctx)
 }
 
+// ReadAt runs a transition that only reads on the snapshot of an earlier revision.
+func ReadAt(ctx context.Context, store Store, revision int64, read func(*Tx)) error {
+	tx := &Tx{ctx: ctx, store: store, revision: revision, read: map[string]Entry{}}
+	read(tx)
+	return tx.err
+}
+
 // Tx is a snapshot and the writes to make on top of it. After a failed read it
 // looks empty, and Update returns that failure whatever the transition decided.
 type Tx struct {
