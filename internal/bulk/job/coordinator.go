@@ -127,7 +127,7 @@ func (c *coordinator) run(ctx context.Context) error {
 	}
 	switch c.job.Kind {
 	case catalog.IndexBuild:
-		return c.runIndexBuild(ctx)
+		return c.acrossUpgrade(ctx, c.runIndexBuild)
 	case catalog.DryRun:
 		return c.runDryRun(ctx)
 	case catalog.Delete:

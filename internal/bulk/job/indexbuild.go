@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
@@ -11,6 +12,9 @@ import (
 // runIndexBuild is an import whose source is the table. Its claim also adds the
 // indexes as write-only, so writers keep them from then on and the scan covers the rest.
 func (c *coordinator) runIndexBuild(ctx context.Context) error {
+	if c.job.Claimed && c.mayBeginAgain() { // only a new scan can tell
+		return fault.New(fault.Corrupt, "an earlier release's writers may have hidden a duplicate from it")
+	}
 	p, err := c.savedPlan(ctx)
 	if err != nil {
 		return err

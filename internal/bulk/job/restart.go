@@ -17,7 +17,7 @@ func rules() int {
 	return plan.Rules
 }
 
-// acrossUpgrade runs a job that reads files or a condition. If an earlier release has staged part of it by other rules,
+// acrossUpgrade runs a job that stages a load. If an earlier release has staged part of it by other rules,
 // verification fails. The job then begins again, once, by this release's alone.
 func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Context) error) error {
 	for _, version := range c.job.Abandoned {

@@ -95,7 +95,7 @@ func (i Import) check(spec plan.Spec) error {
 // BuildIndexes starts a job as Import does. The change is made when that publishes, and not at all if it fails.
 func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, error) {
 	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn}
-	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait})
+	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait, Rules: rules()})
 }
 
 func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (_ catalog.Job, err error) {

@@ -248,6 +248,9 @@ func (v *storeView) replay(load *Load, found *findings) (err error) {
 		var duplicate bool
 		// Going backwards meets a key's versions oldest first.
 		for valid := iter.Last(); valid && !found.full(); valid = iter.Next() {
+			if iter.Version() < load.Version { // the build began again, and its scan has seen this write
+				continue
+			}
 			if next := iter.Key(); !bytes.Equal(next, key) {
 				first, _, err := staged.find(load, next)
 				if err != nil {

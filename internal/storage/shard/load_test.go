@@ -312,6 +312,20 @@ func TestWritesDuringAnIndexBuild(t *testing.T) {
 	}
 }
 
+func TestBuildThatBeganAgainSupersedesEarlierEntries(t *testing.T) {
+	r := newRig(t)
+	r.write(put("x", "2"))
+	r.write(del("x", "2"))
+	build := r.claim(true)
+	r.stage(build, map[string]string{"x": "1"})
+	r.prepare(build)
+	require.Empty(t, r.conflicts(build))
+	require.NotNil(t, r.blocked(r.try(put("x", "3"))).Load)
+	r.publish(build)
+	r.end(build, true)
+	r.sees(r.snapshot(), "x=1")
+}
+
 func TestBuildWaitsOnlyForLocksOnStagedKeys(t *testing.T) {
 	r := newRig(t)
 	build := r.claim(true)

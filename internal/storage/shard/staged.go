@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 )
@@ -65,8 +66,8 @@ func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err e
 // refuses reports whether a prepared load stands in a mutation's way. An import
 // owns its keys. The entry of an index build is only the key's first version:
 // its own row may release it, and once it has a successor it no longer matters.
-func (s *staged) refuses(load *Load, m *Mutation, hasVersions bool) (bool, error) {
-	if m.Op == Lock || load.IndexBuild && hasVersions {
+func (s *staged) refuses(load *Load, m *Mutation, newest mvcc.Timestamp) (bool, error) {
+	if m.Op == Lock || load.IndexBuild && newest > load.Version {
 		return false, nil
 	}
 	owner, found, err := s.find(load, m.Key)

@@ -59,7 +59,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 			return Result{Err: fault.New(fault.Conflict, "a key that was taken for vacant is in use")}, nil
 		}
 		if load := s.header.preparedFor(table); load != nil {
-			if refused, err := staged.refuses(&load.Load, &m, newest != 0); refused || err != nil {
+			if refused, err := staged.refuses(&load.Load, &m, newest); refused || err != nil {
 				return Result{Err: &Blocked{Load: new(load.Load.ID())}}, err
 			}
 		}
