@@ -25,8 +25,9 @@ Only the last was built.
 
 ## Not covered
 
-- A running meta's scrub reads the records and their sums. etcd's membership records and the tree's inner pages are checked only at a start.
-- For about 0.1 s after etcd cuts its log, a crash leaves the last writes without a sum or a log to check them by. They are then only compared among the metas.
+- A running meta's scrub walks the tree's inner pages, but their keys are checked only at a start: etcd does not give out its bbolt transaction.
+  A wrong one can misdirect a search. Reads check each record that they return.
+- The last writes before a crash are only compared among the metas if the log cannot replay them: they came in a leader's snapshot, or a compaction has passed the last sum.
 
 ## The quota
 

@@ -27,11 +27,12 @@ func (s *server) etcdDir() string { return filepath.Join(s.Dir, "etcd") }
 // storedLog is a stopped etcd's log, read to its end.
 type storedLog struct {
 	*wal.WAL
+	dir            string
 	member, origin uint64
 	end            metarpc.LogPosition
 	// entries follow the index of the last snapshot. Those up to committed are known to be.
-	entries             []*raftpb.Entry
-	snapshot, committed uint64
+	entries                           []*raftpb.Entry
+	snapshot, snapshotTerm, committed uint64
 }
 
 // between returns the entries after one index, up to and including another.
@@ -58,15 +59,38 @@ func commitWholeLog(dir string, term uint64) error {
 	return cmp.Or(err, log.Close())
 }
 
-func openLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (log storedLog, err error) {
-	dir = datadir.ToWALDir(dir)
+// reachingBack returns the log from an index before its last snapshot on, if the files still hold that.
+// Otherwise, as when the snapshot came from a leader, it returns the log as it is.
+func (l storedLog) reachingBack(index uint64) storedLog {
+	if index >= l.snapshot {
+		return l
+	}
+	longer, err := openLogAt(l.dir, index, wal.OpenForRead)
+	if err != nil || longer.end != l.end || longer.snapshot > index ||
+		longer.between(l.snapshot-1, l.snapshot)[0].GetTerm() != l.snapshotTerm {
+		return l
+	}
+	return longer
+}
+
+type walOpener func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)
+
+func openLog(dir string, open walOpener) (storedLog, error) {
+	return openLogAt(dir, math.MaxUint64, open)
+}
+
+// openLogAt reads from the last snapshot that is not past an index.
+func openLogAt(dir string, index uint64, open walOpener) (log storedLog, err error) {
+	log.dir, dir = dir, datadir.ToWALDir(dir)
 	snapshots, err := wal.ValidSnapshotEntries(quiet, dir)
 	if err != nil {
 		return log, err
 	}
 	from := &walpb.Snapshot{}
-	if len(snapshots) > 0 {
-		from = snapshots[len(snapshots)-1]
+	for _, snapshot := range snapshots {
+		if snapshot.GetIndex() <= index {
+			from = snapshot
+		}
 	}
 	if log.WAL, err = open(quiet, dir, from); err != nil {
 		return log, err
@@ -79,7 +103,7 @@ func openLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.W
 	pbutil.MustUnmarshalMessage(&owner, header)
 	log.member, log.origin = owner.GetNodeID(), owner.GetClusterID()
 	log.end = metarpc.LogPosition{LastTerm: from.GetTerm(), LastIndex: from.GetIndex(), Term: state.GetTerm()}
-	log.entries, log.snapshot, log.committed = entries, from.GetIndex(), state.GetCommit()
+	log.entries, log.snapshot, log.snapshotTerm, log.committed = entries, from.GetIndex(), from.GetTerm(), state.GetCommit()
 	for _, entry := range entries {
 		// No checksum covers a record's type, and a hard state that is read as an entry has a member's id or 0 for its term.
 		if entry.GetTerm() < max(1, log.end.LastTerm) || entry.GetTerm() > math.MaxUint32 {

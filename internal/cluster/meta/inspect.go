@@ -142,6 +142,9 @@ func verifyDatabase(file *bolt.Tx, log storedLog) (map[int64]uint64, error) {
 		return nil, err
 	}
 	from := stored.checkpoint
+	if from.Index > 0 {
+		log = log.reachingBack(from.Index)
+	}
 	switch {
 	case from.Index > log.end.LastIndex:
 		return nil, fmt.Errorf("the log ends at %d, and there is a checksum of entry %d", log.end.LastIndex, from.Index)
@@ -210,8 +213,8 @@ func verifyMembership(tx backend.UnsafeReader) error {
 			return nil
 		}),
 		tx.UnsafeForEach(schema.MembersRemoved, func(key, _ []byte) error {
-			membership.MustParseMemberIDFromKey(quiet, string(key))
-			return nil
+			_, err := types.IDFromString(string(key))
+			return err
 		}),
 		tx.UnsafeForEach(schema.Cluster, func(key, value []byte) error {
 			if v := string(value); v != version.Cluster(version.Version)+".0" && v != version.MinClusterVersion {

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -143,6 +145,44 @@ func TestDamageToEtcdsOwnRecordsIsFound(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEmpty(t, own.Damage, "%q", change[1])
 	}
+}
+
+func TestWritesWithoutASumAreProvenAfterTheLogIsCut(t *testing.T) {
+	s := servers(t, "a")[0]
+	store, stop := run(t, s, start{found: true, members: []string{"a"}})
+	checkpointAt(t, store, write(t, store, []byte("summed"), "k1"))
+	write(t, store, []byte("only logged"), "k2")
+	store.verifier.etcd.ForceSnapshot()
+	require.Eventually(t, func() bool {
+		write(t, store, []byte("later"), "k3")
+		snapshots, err := wal.ValidSnapshotEntries(quiet, datadir.ToWALDir(s.etcdDir()))
+		return err == nil && snapshots[len(snapshots)-1].GetIndex() > 0
+	}, time.Minute, 10*time.Millisecond)
+	stop()
+	own, err := inspect(t.Context(), s.etcdDir())
+	require.NoError(t, err)
+	require.Empty(t, own.Damage)
+
+	path := datadir.ToBackendFileName(s.etcdDir())
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(whole, []byte("only logged"), []byte("only logger")), 0o600))
+	own, err = inspect(t.Context(), s.etcdDir())
+	require.NoError(t, err)
+	require.Contains(t, own.Damage, "not what the log wrote")
+}
+
+// A meta that is sent this database could not start on it.
+func TestScrubFindsADamagedRecordOfAMember(t *testing.T) {
+	store := newStore(t)
+	etcd := store.verifier.etcd
+	require.NoError(t, store.verifier.readAll(false))
+	tx := etcd.Backend().BatchTx()
+	tx.LockOutsideApply()
+	tx.UnsafePut(schema.Members, schema.BackendMemberKey(etcd.MemberID()), []byte(`{"ie":1}`))
+	tx.Unlock()
+	etcd.Backend().ForceCommit()
+	require.ErrorContains(t, store.verifier.readAll(false), "is recorded as")
 }
 
 func TestCopyWithoutChecksumsIsOutvoted(t *testing.T) {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -66,7 +67,7 @@ func (v *verifier) readAll(adopt bool) error {
 	tx := v.etcd.Backend().ConcurrentReadTx()
 	defer tx.RUnlock()
 	stored, err := readChecksums(tx)
-	if err != nil {
+	if err = errors.Join(err, verifyMembership(tx)); err != nil {
 		return err
 	}
 	for revision, sum := range stored.sums {
