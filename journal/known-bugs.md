@@ -15,7 +15,7 @@ A model listed them from the journal, the manual and the tests' skip lists. The 
 | 16, 20 | Two disks of three forget a write; damage with no good copy | No fix: no copy of the write is left. A [lone node's old folder](bugs/putting-back-a-nodes-folder-empties-a-unique-index.md) is now noticed. |
 | 17 | A catalog that is a moment old | Open: [two fixes were weighed](identity.md#still-open-a-catalog-that-is-a-moment-old). |
 | 18 | A given-up meta that still runs | [No fix behind a cut](identity.md#metas-that-were-given-up-and-still-run), but the two catalogs no longer share a shard. |
-| 19 | Holes in a meta's checksums | Open. |
+| 19 | Holes in a meta's checksums | [The cut log and the members' records are fixed](bugs/holes-in-a-metas-checksums.md). Inner pages are still checked only at a start. |
 | 21 | Exports that load other values | No fix: [the bytes cannot tell](what-a-file-cannot-tell.md). |
 | 22 | A local file with the same size and time | Open: [one attempt failed](what-a-file-cannot-tell.md). |
 | 23 | A store that lists in no order | No such store is known. A listing now [ends only where the store says so](bugs/error-in-a-listing-page-drops-files.md). |
@@ -25,7 +25,7 @@ A model listed them from the journal, the manual and the tests' skip lists. The 
 | 28, 48 | Late aborts after many nodes are lost | [The clock outlasts restarts](bugs/restarts-keep-stuck-job-alive.md). Not run again on over 12 lost nodes, or on separate machines. |
 | 29 | Coordinators that each last 30 s | Fixed in `88f9c21`, with a unit test only. |
 | 30, 31 | No majority of metas; one down and one restarted | [No fix that never trusts an old disk](bugs/one-meta-down-one-restarted-holds-job.md). |
-| 32 | Two damaged stores wait for each other | Open. [Waiting for a given-up node](bugs/damaged-node-waits-for-a-node-that-was-given-up.md) is fixed. |
+| 32 | Two damaged stores wait for each other | [Fixed where the logs can bring the third node up to date](bugs/two-damaged-stores-wait-for-each-other.md). Otherwise no fix is possible. [Waiting for a given-up node](bugs/damaged-node-waits-for-a-node-that-was-given-up.md) is fixed. |
 | 33, 34 | Memory outside the budget | The cases that were shown are fixed. There is still no proof of a bound, and Pebble's metadata and socket buffers are not counted. |
 | 35, 36, 38, 39 | Inserts beside a build; overload; slow syncs; the time of a rebuild | Matters of speed. [One attempt at 35 gained nothing](slow-nodes.md). |
 | 37 | A full disk needs outside help | [Fixed above 128 MiB](bugs/full-node-never-gets-a-dropped-tables-space-back.md). Below, a limit. |

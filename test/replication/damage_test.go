@@ -226,6 +226,22 @@ func TestStoresThatDoNotOpenAreRebuiltAfterEveryNodeHasStopped(t *testing.T) {
 	}
 }
 
+// Only the two damaged nodes' logs have the last rows and the last import.
+func TestStoresThatDoNotOpenPassTheirLogsToTheNodeThatLags(t *testing.T) {
+	c := loaded(t, 3)
+	c.Kill("node-3")
+	c.insertRows(1)
+	c.exec(1, c.source())
+	c.Kill("node-1", "node-2")
+	for node := 1; node <= 2; node++ {
+		c.flip(c.glob(node, manifestFiles), atStart)
+	}
+	c.Launch("node-1", "node-2", "node-3")
+	c.awaitRebuilt(3, 1, 2)
+	c.Kill("node-3")
+	c.verify(1)
+}
+
 // The others have long waited for it, and been asked to serve meanwhile. That is no sign of a stuck log.
 func TestAStoreThatDoesNotOpenIsRebuiltWhenItsNodeStartsLast(t *testing.T) {
 	c := loaded(t, 3)
