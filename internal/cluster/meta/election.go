@@ -4,6 +4,7 @@ import (
 	"context"
 	"expvar"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -34,6 +35,9 @@ func (s *server) silence() time.Duration {
 // watchLeader stands for election while there is no leader that works. The rests between
 // rounds grow, since a new one undoes one that is still waiting for the voters' disks.
 func (s *session) watchLeader(ctx context.Context) {
+	var slow sync.WaitGroup
+	defer slow.Wait()
+	slow.Go(func() { s.replaceSlowLeader(ctx) })
 	var rest time.Duration
 	var campaigned time.Time
 	for wait.Sleep(ctx, s.silence()/10+rand.N(s.silence()/5)) {

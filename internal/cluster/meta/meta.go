@@ -77,6 +77,8 @@ type server struct {
 	raftURLs map[string]string // by name
 	givenUp  *givenUp
 	session  atomic.Pointer[session]
+	// accused is the leader's address while this meta finds it slow.
+	accused atomic.Value
 
 	mu sync.Mutex
 	// self has the Phase, Wait and Log of this meta's status.
@@ -147,6 +149,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	}
 	calls := wire.NewServer(tls)
 	s.handle(calls)
+	echo.Handle(calls, s.answerEcho)
 	return s, calls, nil
 }
 
