@@ -12,7 +12,7 @@ A node is slow only beside all others, so a crowded machine has none. The job ma
 Of 90 slow-link and slow-processor trials three were then still late. In two, it seems, builders waited for a slow worker's output, since its own verdict was stuck behind that.
 Builders now go by the meta's too. The same 90 then passed (worst 28 s, a starved coordinator of a long build). No healthy node was called slow during any of those faults.
 
-**Open, with no test.** The third was seed 6, which throttles the elected meta (34 s, once in two runs). It stays elected while its heartbeats arrive. A follower could ask for the lead; that was not tried.
+The third was seed 6, which throttles [the elected meta](bugs/throttled-meta-stays-elected.md).
 
 ## Inserts beside an index build (known bug 35)
 
