@@ -21,6 +21,8 @@ func TestChangeDoesNotOutliveItsNamedLock(t *testing.T) {
 		statement func(*world) string
 	}{
 		"migration":     {"before-migration", func(*world) string { return "TRUNCATE parcels" }},
+		"new table":     {"before-catalog-write", func(*world) string { return "CREATE TABLE late (id INT PRIMARY KEY)" }},
+		"new account":   {"before-catalog-write", func(*world) string { return "CREATE USER late" }},
 		"submitted job": {"before-catalog-write", func(w *world) string { return w.night(5000) }},
 		"running job":   {"before-publish", func(w *world) string { return w.night(5000) }},
 	} {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,6 +18,23 @@ type LockRequest = fence.LockRequest
 
 // HeldLocks are the named locks of one connection.
 type HeldLocks = fence.HeldLocks
+
+type heldKey struct{}
+
+// Holding returns a context in which a database, a table, accounts and settings are written only while the locks are held.
+func Holding(ctx context.Context, locks HeldLocks) context.Context {
+	return context.WithValue(ctx, heldKey{}, locks)
+}
+
+func heldIn(ctx context.Context) HeldLocks {
+	locks, _ := ctx.Value(heldKey{}).(HeldLocks)
+	return locks
+}
+
+// onceHeld is once, if the locks that ctx is Holding are still held.
+func onceHeld(ctx context.Context, transition func(*kv.Tx) error) func(*kv.Tx) error {
+	return once(func(tx *kv.Tx) error { return cmp.Or(heldIn(ctx).Check(tx), transition(tx)) })
+}
 
 // lockPoll is how often a connection that waits for a named lock asks for it.
 const lockPoll = 200 * time.Millisecond

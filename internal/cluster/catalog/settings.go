@@ -15,7 +15,7 @@ func (c *Catalog) SettingsChanged() <-chan struct{} { return c.mirror.settings.R
 
 // Set edits the cluster's settings. Edit may be called more than once.
 func (c *Catalog) Set(ctx context.Context, edit func(*Settings)) error {
-	return c.change(ctx, once(func(tx *kv.Tx) error {
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error {
 		fence.ChangeSettings(tx, edit)
 		return nil
 	}))
@@ -32,5 +32,5 @@ func (c *Catalog) UsersChanged() <-chan struct{} { return c.mirror.users.Receive
 
 // SetUsers stores the accounts as version+1. It is fault.Conflict unless they are at version.
 func (c *Catalog) SetUsers(ctx context.Context, data []byte, version uint64) error {
-	return c.change(ctx, once(func(tx *kv.Tx) error { return fence.SaveUsers(tx, Users{Data: data, Version: version}) }))
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.SaveUsers(tx, Users{Data: data, Version: version}) }))
 }

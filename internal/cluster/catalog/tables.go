@@ -15,7 +15,7 @@ import (
 
 // CreateDatabase is fault.Exists if the name is taken.
 func (c *Catalog) CreateDatabase(ctx context.Context, db Database) error {
-	return c.change(ctx, once(func(tx *kv.Tx) error { return fence.CreateDatabase(tx, db) }))
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.CreateDatabase(tx, db) }))
 }
 
 // CreateTable returns t as stored, with its id. It is fault.Exists if the name is taken.
@@ -31,7 +31,7 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 		id, err = fence.Once(tx, token, func() (uint64, error) {
 			id, err := fence.CreateTable(tx, t)
 			fence.StartIDs(tx, id, firstID)
-			return uint64(id), err
+			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
 		})
 		return err
 	})

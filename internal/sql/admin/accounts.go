@@ -104,7 +104,7 @@ func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
 			data, err = account.Change(data, call.Caller(), call.GetCurrentDatabase(), stmt)
 		}
 		if err == nil {
-			err = a.Catalog.SetUsers(call, data, version)
+			err = a.Catalog.SetUsers(call.UnderLocks(), data, version)
 		}
 		if err == nil {
 			if err := a.Refresh(context.WithoutCancel(call)); err != nil {

@@ -131,7 +131,7 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 			return err
 		}
 	}
-	err := a.Catalog.Set(call, func(stored *catalog.Settings) {
+	err := a.Catalog.Set(call.UnderLocks(), func(stored *catalog.Settings) {
 		for name, n := range values {
 			settings[name].set(stored, n)
 		}

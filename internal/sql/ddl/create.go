@@ -39,7 +39,7 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 	if err := schema.CheckName(name.Table); err != nil {
 		return err
 	}
-	_, err = r.Catalog.CreateTableFrom(call, def.table, def.firstID)
+	_, err = r.Catalog.CreateTableFrom(call.UnderLocks(), def.table, def.firstID)
 	return noteIfAllowed(call, err, stmt.IfNotExists, fault.Exists)
 }
 

@@ -59,6 +59,6 @@ func (r *Runner) createDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	if err != nil {
 		return err
 	}
-	err = r.Catalog.CreateDatabase(call, catalog.Database{Name: stmt.DBName, Collation: collation})
+	err = r.Catalog.CreateDatabase(call.UnderLocks(), catalog.Database{Name: stmt.DBName, Collation: collation})
 	return noteIfAllowed(call, err, stmt.IfNotExists, fault.Exists)
 }

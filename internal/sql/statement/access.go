@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"context"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/cluster/catalog"
@@ -29,6 +31,11 @@ func (c *Call) Require(on Name, privileges ...sql.PrivilegeType) error {
 func (c *Call) Access() catalog.Access {
 	caller := c.Caller()
 	return catalog.Access{User: caller.User, Address: caller.Host, AccountID: caller.ID, Privileges: c.required, Locks: session.Of(c.Context).HeldLocks()}
+}
+
+// UnderLocks is the context for a write to the catalog that passes no fence, and so has no Access.
+func (c *Call) UnderLocks() context.Context {
+	return catalog.Holding(c, session.Of(c.Context).HeldLocks())
 }
 
 // Recheck requires a statement's privileges again, of the accounts as the catalog stores them.
