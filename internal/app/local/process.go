@@ -54,6 +54,17 @@ func (c *Cluster) Running(m *Member) (pid int, err error) {
 	return pid, nil
 }
 
+// runningOn is Running, but waits out a process that was killed. That keeps its lock and its ports until its memory is freed.
+func (c *Cluster) runningOn(m *Member) (pid int, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	err = poll(ctx, func() (bool, error) {
+		pid, err = c.Running(m)
+		return pid == 0 || !killed(pid), err
+	})
+	return pid, err
+}
+
 // CheckRunning is fault.Unavailable if no member runs. Whatever answers at the ports is then another cluster.
 func (c *Cluster) CheckRunning() error {
 	for _, m := range c.Members {
@@ -68,7 +79,7 @@ func (c *Cluster) CheckRunning() error {
 // It doesn't wait for them to answer.
 func (c *Cluster) Start(members ...*Member) (started []*Member, err error) {
 	for _, m := range members {
-		pid, err := c.Running(m)
+		pid, err := c.runningOn(m)
 		if err == nil && pid == 0 && !m.Retired {
 			started = append(started, m)
 			pid, err = c.spawn(m)

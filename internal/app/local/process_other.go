@@ -11,3 +11,5 @@ func processAttributes(tethered bool) *syscall.SysProcAttr {
 }
 
 func slackenTimers() {}
+
+func killed(int) bool { return false }
