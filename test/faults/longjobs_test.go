@@ -253,3 +253,41 @@ func TestOneMetaDownAndAnotherRestarted(t *testing.T) {
 		return err
 	})
 }
+
+func TestQueuedJobsEndTogetherOnceAGroupHasLostItsLeases(t *testing.T) {
+	needNamespaces(t)
+	t.Parallel()
+	c := startCluster(t, 6)
+	order := asTheyJoined(c.Cluster)
+	db := c.dbOf(order[5])
+	execAll(t, db, createParcels)
+	c.awaitHealth(t)
+	held := c.Hook("after-claim")
+	var ids []string
+	for night := range 5 {
+		url := c.WriteFile(fmt.Sprint(night, ".csv"), parcelsCSV(200*night, 200))
+		ids = append(ids, record(t, db, "IMPORT INTO parcels FROM '"+url+"' WITH detached")["job_id"])
+	}
+	held.Reached()
+	lapses := func(node string) int {
+		return strings.Count(c.Log("meta-1")+c.Log("meta-2")+c.Log("meta-3"), `"node":"`+node+`","live":false`)
+	}
+	earlier := map[string]int{}
+	for _, node := range order[:3] {
+		earlier[node] = lapses(node)
+		for _, meta := range []string{"meta-1", "meta-2", "meta-3"} {
+			_, err := netns.Drop(netns.All, c.hosts[node], c.hosts[meta])
+			require.NoError(t, err)
+		}
+	}
+	deadline := time.Now().Add(promised)
+	for node, count := range earlier {
+		require.Eventually(t, func() bool { return lapses(node) > count }, promised, 100*time.Millisecond)
+	}
+	held.Release()
+	var last map[string]string
+	for _, id := range ids {
+		last = awaitEnd(t, db, id, deadline, briefly)
+	}
+	require.Contains(t, last["error"], "lost its majority")
+}

@@ -49,7 +49,7 @@ func (c *coordinator) shardsServe(ctx context.Context, shards *remote.Client) bo
 	}
 	served := make(chan struct{})
 	go func() {
-		for shards.OnShards(ctx, nil, probe) != nil {
+		for c.lacksLeases() || shards.OnShards(ctx, nil, probe) != nil {
 			if !wait.Sleep(ctx, time.Second) {
 				return
 			}
@@ -69,19 +69,31 @@ func (c *coordinator) shardsServe(ctx context.Context, shards *remote.Client) bo
 	}
 }
 
+// lacksLeases reports whether most holders of some shard have no lease. They may well answer, but they get neither work nor files.
+func (c *coordinator) lacksLeases() bool {
+	layout, _ := c.Catalog.Map()
+	return slices.ContainsFunc(layout.Shards, func(shard placement.Shard) bool {
+		return 2*len(holdersDown(layout, shard)) > len(shard.Holders())
+	})
+}
+
+func holdersDown(layout *placement.Map, shard placement.Shard) (names []string) {
+	for _, holder := range shard.Holders() {
+		if node := layout.Nodes[holder]; !node.Live {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // explainOutage replaces the last refusal of some replica, which is only a symptom, with what an operator must repair.
 func explainOutage(layout *placement.Map, cause error) error {
 	if !fault.Is(cause, fault.Unavailable, fault.NotLeader) {
 		return cause
 	}
 	for id, shard := range layout.Shards {
-		var down []string
-		for _, holder := range shard.Holders() {
-			if node := layout.Nodes[holder]; !node.Live {
-				down = append(down, node.Name)
-			}
-		}
-		if slices.Sort(down); 2*len(down) >= len(shard.Holders()) {
+		if down := holdersDown(layout, shard); 2*len(down) >= len(shard.Holders()) {
 			return fault.New(fault.Unavailable, "shard %d has lost its majority: %s %s down",
 				id, english.WordSeries(down, "and"), english.PluralWord(len(down), "is", "are"))
 		}
