@@ -20,14 +20,11 @@ var (
 // dateOrder reads the option date_format, written as for STR_TO_DATE or as in
 // a spreadsheet (DD/MM/YYYY). Only the order of year, month and day matters.
 func dateOrder(dateFormat string) (string, error) {
-	var letters string
-	if specifiers := strings.Split(dateFormat, "%"); len(specifiers) == 1 {
-		letters = spreadsheetOrder(strings.ToLower(dateFormat))
-	} else {
-		for _, s := range specifiers[1:] {
-			letters += map[string]string{
-				"Y": "y", "y": "y", "m": "m", "c": "m", "b": "m", "B": "m", "M": "m", "d": "d", "e": "d", "D": "d", "F": "ymd",
-			}[s[:min(len(s), 1)]]
+	letters := specifierOrder(dateFormat)
+	if !strings.Contains(dateFormat, "%") {
+		lower := strings.ToLower(dateFormat)
+		if letters = spreadsheetOrder(quotedText.ReplaceAllString(lower, " ")); len(letters) < 3 {
+			letters = spreadsheetOrder(lower)
 		}
 	}
 	order := ""
@@ -42,12 +39,35 @@ func dateOrder(dateFormat string) (string, error) {
 	return order, nil
 }
 
-var dateToken = regexp.MustCompile(`\b(?:month|mon|year|day|dy|do)\b|d+|m+|y+|e+|[a-z]`)
+var (
+	specifier = regexp.MustCompile(`%[-_0#^]?(.)`)
+	// In strftime, %M is the minutes.
+	minutesAfterHours = regexp.MustCompile(`%[-_0#^]?[HIkl][:.h]?%M`)
+	otherMonth        = regexp.MustCompile(`%[-_0#^]?[mcbBF]`)
+
+	quotedText = regexp.MustCompile(`"[^"]*"|'[^']*'`)
+	// filler is a locale or a colour in brackets, PostgreSQL's FM, or a word between the parts.
+	filler    = regexp.MustCompile(`\[[^]]*]|fm|\b(?:of|de)\b`)
+	dateToken = regexp.MustCompile(`month|mon|year|day|\b(?:dy|do)\b|d+(?:th)?|m+|y+|e+|[a-z]`)
+)
+
+// specifierOrder returns the letters of the parts that a format with % has.
+func specifierOrder(format string) (letters string) {
+	if format = minutesAfterHours.ReplaceAllString(format, ""); otherMonth.MatchString(format) {
+		format = strings.ReplaceAll(format, "%M", "")
+	}
+	for _, found := range specifier.FindAllStringSubmatch(format, -1) {
+		letters += map[string]string{
+			"Y": "y", "y": "y", "m": "m", "c": "m", "b": "m", "B": "m", "M": "m", "d": "d", "e": "d", "D": "d", "F": "ymd",
+		}[found[1]]
+	}
+	return letters
+}
 
 // spreadsheetOrder returns the letters of a format's parts up to the third, or fewer if it meets a word that is none.
 func spreadsheetOrder(format string) (order string) {
-	tokens := dateToken.FindAllString(format, -1)
-	hasDay := slices.ContainsFunc(tokens, func(token string) bool { return token == "d" || token == "dd" || token == "do" })
+	tokens := dateToken.FindAllString(filler.ReplaceAllString(format, " "), -1)
+	hasDay := slices.ContainsFunc(tokens, func(token string) bool { return slices.Contains([]string{"d", "dd", "do", "dth", "ddth"}, token) })
 	for _, token := range tokens {
 		switch weekday := token[0] == 'e' || token == "dy" || strings.HasPrefix(token, "ddd") || token == "day" && hasDay; {
 		case weekday:
@@ -179,9 +199,11 @@ func splitCompactDate(b []byte, n int, order string) (parts [3]datePart, rest []
 		return parts, rest, orders
 	}
 	// A year in front needs no order. The other reading of such a date, if it has one, is before 1232.
-	front, _ := leadingDigits(0, b[:4])
+	yearFirst, _, _ := split("ymd")
 	_, valid := arrange(parts, order)
-	if year := parts[strings.IndexByte(order, 'y')].value; front >= 1900 && year < 1300 && (front < 2200 || !valid) {
+	_, validYearFirst := arrange(yearFirst, "ymd")
+	front, year := yearFirst[0].value, parts[strings.IndexByte(order, 'y')].value
+	if year < 1300 && (front >= 1900 || front >= 1300 && validYearFirst) && (front < 2200 || !valid) {
 		return split("ymd")
 	}
 	return parts, rest, orders

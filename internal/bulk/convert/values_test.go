@@ -192,6 +192,28 @@ func TestSpreadsheetDates(t *testing.T) {
 	readings{"date": {"2027-04-03": "2027-04-03"}}.check(t, Settings{DateFormat: "YYYY-DD-MM"}, format.Field{Typed: true})
 }
 
+func TestSpellingsOfDateFormat(t *testing.T) {
+	for _, dateFormat := range []string{
+		"%H:%M %d/%m/%Y", "%M:%S %d/%m/%Y", "%d/%M/%Y %H:%M", "%-d/%-m/%Y %H:%M", "DDMONYYYY", "DDMonYY", "DDth Month YYYY", "[$-en-GB]dd/mm/yyyy",
+		"FMDD FMMonth YYYY", `dd" de "mmmm" de "yyyy`, "d 'de' MMMM 'de' yyyy", `"dd/mm/yyyy"`, "Do of MMMM YYYY", "DayMonthYear", "Day, DD Mon YYYY",
+	} {
+		t.Run(dateFormat, func(t *testing.T) {
+			readings{"date": {"05/01/2027": "2027-01-05"}}.check(t, Settings{DateFormat: dateFormat}, format.Field{})
+		})
+	}
+	for _, dateFormat := range []string{"%H:%M %d/%Y", "hh:mm dd/mm/yyyy"} {
+		if order, err := dateOrder(dateFormat); err == nil {
+			t.Errorf("%s is read as %s", dateFormat, order)
+		}
+	}
+}
+
+func TestCompactDateWithAnEarlyYearInFront(t *testing.T) {
+	readings{"date": {
+		"18101205": "1810-12-05", "18101905": "1905-10-18", "18101250": "1250-10-18", "01010001": "0001-01-01",
+	}}.check(t, Settings{DateFormat: "%d/%m/%Y"}, format.Field{})
+}
+
 func TestStringsAsInStrictMode(t *testing.T) {
 	readings{
 		"char":    {"ab ": "ab", "abc    ": "abc", " ab": " ab", "abcd": "!too long"},
