@@ -67,7 +67,8 @@ func Load(data []byte) (*Set, error) {
 		return nil, err
 	}
 	editor.VisitUsers(func(user *mysql_db.User) {
-		user.PrivilegeSet = user.PrivilegeSet.Copy() // the engine files what it loads by its spelling, and looks for it in lower case
+		// The engine files what it loads by its spelling, and looks for it in lower case. A copy mends that.
+		user.PrivilegeSet = respelled(user.PrivilegeSet, unescaped)
 		s.users[nameOf(user)] = user
 	})
 	// The engine stores the admin option, but does not read it back.
@@ -107,7 +108,9 @@ func (s *Set) encode() ([]byte, error) {
 	editor := db.Editor()
 	defer editor.Close()
 	for name, user := range s.users {
-		editor.PutUser(user)
+		stored := *user
+		stored.PrivilegeSet = respelled(user.PrivilegeSet, escaped)
+		editor.PutUser(&stored)
 		for role, admin := range s.roles[name] {
 			editor.PutRoleEdge(&mysql_db.RoleEdge{FromUser: role.User, FromHost: role.Host, ToUser: name.User, ToHost: name.Host, WithAdminOption: admin})
 		}

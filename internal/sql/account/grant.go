@@ -103,8 +103,23 @@ func (d draft) level(kind ast.GrantObjectType, level ast.PrivilegeLevel) (on cat
 // In a grant on a whole database, tools escape the characters that MySQL takes for wildcards.
 var (
 	unescaped     = strings.NewReplacer(`\_`, "_", `\%`, "%", `\\`, `\`)
+	escaped       = strings.NewReplacer(`\`, `\\`)
 	withoutEscape = strings.NewReplacer(`\%`, "", `\\`, "")
 )
+
+// respelled copies privileges, with other names for the databases that are granted whole. As in MySQL, those are stored with their escapes.
+func respelled(held mysql_db.PrivilegeSet, names *strings.Replacer) mysql_db.PrivilegeSet {
+	held = held.Copy()
+	copied := held.Copy()
+	changed := slices.DeleteFunc(held.GetDatabases(), func(d sql.PrivilegeSetDatabase) bool { return d.Count() == 0 || names.Replace(d.Name()) == d.Name() })
+	for _, database := range changed {
+		removeAt(copied, catalog.Name{Database: database.Name()}, database.ToSlice())
+	}
+	for _, database := range changed {
+		addAt(copied, catalog.Name{Database: names.Replace(database.Name())}, database.ToSlice())
+	}
+	return copied
+}
 
 func literally(on catalog.Name) catalog.Name {
 	if on.Table == "" {
@@ -177,8 +192,9 @@ func (d draft) revoke(stmt *ast.RevokePrivilege) error {
 	if on == cluster && isAll(stmt.Privileges) {
 		return d.revokeEverything(stmt)
 	}
+	on = literally(on)
 	privileges, err := listed(stmt.Privileges, on)
-	if err := cmp.Or(err, d.mayPass(literally(on), privileges)); err != nil {
+	if err := cmp.Or(err, d.mayPass(on, privileges)); err != nil {
 		return err
 	}
 	if isAll(stmt.Privileges) {
@@ -186,11 +202,9 @@ func (d draft) revoke(stmt *ast.RevokePrivilege) error {
 	}
 	grantees, err := d.existing(stmt.From, stmt.IgnoreUnknownUser, erNoSuchGrant)
 	for _, from := range grantees {
-		held, found := d.users[from].PrivilegeSet, on == cluster || stmt.IfExists
-		for _, stored := range []catalog.Name{on, literally(on)} { // 0.4 stored a name with its escapes
-			found = found || len(heldAt(held, stored)) > 0
-			removeAt(held, stored, privileges)
-		}
+		held := d.users[from].PrivilegeSet
+		found := on == cluster || stmt.IfExists || len(heldAt(held, on)) > 0
+		removeAt(held, on, privileges)
 		if code := erNoSuchGrant; !found {
 			if on.Table != "" {
 				code = erNoSuchTableGrant

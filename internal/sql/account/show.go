@@ -59,7 +59,7 @@ func privilegeLines(held mysql_db.PrivilegeSet, to Name) (lines []string) {
 	quoted := func(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
 	add("*.*", held.ToSlice())
 	for _, database := range held.GetDatabases() {
-		add(quoted(database.Name())+".*", database.ToSlice())
+		add(quoted(escaped.Replace(database.Name()))+".*", database.ToSlice())
 		for _, table := range database.GetTables() {
 			add(quoted(database.Name())+"."+quoted(table.Name()), table.ToSlice())
 		}
