@@ -138,3 +138,17 @@ func TestGrantsOnNamesWithCapitalsAddUpAndAreRevoked(t *testing.T) {
 	root.runs("REVOKE SELECT ON Big$.* FROM $u", "REVOKE SELECT ON $.Orders FROM $u")
 	user.refuses(1142, "SELECT * FROM Big$.t", "SELECT * FROM $.Orders")
 }
+
+func TestQuotedNameInAGrantIsNoWildcard(t *testing.T) {
+	root := connect(t, "CREATE TABLE t (id INT)")
+	root.runs("CREATE USER $u IDENTIFIED BY 'p'", "GRANT INSERT ON $.* TO $u")
+	for _, on := range []string{"`*`.*", "`*`.`*`", "$.`*`", "`*`", "to.`*`", "/*!50000 TABLE `*` */.*", "``.*", "$.``", "``"} {
+		for _, statement := range []string{"GRANT SELECT ON " + on + " TO $u", "REVOKE INSERT ON " + on + " FROM $u"} {
+			_, err := root.ExecContext(t.Context(), root.own(statement))
+			require.Error(t, err, statement)
+		}
+	}
+	root.runs("SET sql_mode = 'ANSI_QUOTES'")
+	root.refuses(1235, `GRANT SELECT ON "*".* TO $u`, "PREPARE s FROM 'GRANT SELECT ON `*`.* TO $u'")
+	root.as("$u").gives(root.own("GRANT USAGE ON *.* TO `$u`@`%` GRANT INSERT ON `$`.* TO `$u`@`%`"), "SHOW GRANTS")
+}

@@ -122,19 +122,40 @@ func TestLargeSortSpills(t *testing.T) {
 	require.Empty(t, left)
 }
 
+// fillTransaction begins one, and inserts into b until it has all the memory that it may.
+func (c client) fillTransaction() {
+	c.do("BEGIN")
+	for _, size := range []int{60000, 1000, 1} {
+		for err := error(nil); err == nil; {
+			if _, err = c.ExecContext(c.t.Context(), fmt.Sprintf("INSERT INTO b (b) VALUES (REPEAT('x', %d))", size)); err != nil {
+				requireCode(c.t, 1038, err, "only memory is short")
+			}
+		}
+	}
+}
+
 func TestFullTransactionCanEnd(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Memory: "200MiB"})
 	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)
-	c.do("CREATE TABLE b (id INT AUTO_INCREMENT PRIMARY KEY, b VARBINARY(60000))", "BEGIN")
-	for _, size := range []int{60000, 1000, 1} {
-		for err := error(nil); err == nil; {
-			if _, err = c.ExecContext(t.Context(), fmt.Sprintf("INSERT INTO b (b) VALUES (REPEAT('x', %d))", size)); err != nil {
-				requireCode(t, 1038, err, "only memory is short")
-			}
-		}
-	}
+	c.do("CREATE TABLE b (id INT AUTO_INCREMENT PRIMARY KEY, b VARBINARY(60000))")
+	c.fillTransaction()
 	c.do("/* a client may say why it gives up, and at some length, as frameworks that trace their statements do */ ROLLBACK")
+}
+
+// A transaction that stayed open would be committed by the next BEGIN.
+func TestLongRollbackEndsAFullTransaction(t *testing.T) {
+	t.Parallel()
+	root := onSmallNode(t)
+	root.do("CREATE TABLE b (id INT AUTO_INCREMENT PRIMARY KEY, b VARBINARY(60000))")
+	for _, length := range []int{60_000, 1 << 20} {
+		c := root.on(1)
+		c.fillTransaction()
+		_, err := c.ExecContext(t.Context(), "/* "+strings.Repeat("x", length)+" */ ROLLBACK")
+		require.True(t, err == nil || length > 64<<10, "only a command that is not read may be refused: %v", err)
+		_, _ = c.ExecContext(t.Context(), "BEGIN") // its refusal has ended the connection
+		root.gives("0", "SELECT COUNT(*) FROM b")
+	}
 }
 
 func TestUpdateOfLongRowsByKeyMeetsEachOnce(t *testing.T) {

@@ -254,6 +254,31 @@ func TestLoginsThatNeedCare(t *testing.T) {
 	w.is("é", w.query("SELECT * FROM names WHERE name = 'é'"))
 }
 
+func TestEveryKindOfTextIsSentInTheClientsCharacterSet(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (id INT, e ENUM('é', 'я'), v TEXT, j JSON, b BLOB)",
+		`INSERT INTO t VALUES (1, 'é', 'é', '["é"]', 'é'), (2, 'я', 'sixteen bytes я', '["я"]', 'я')`)
+	for column, want := range map[string]string{"e": "\xe9", "v": "\xe9", "j": "[\"\xe9\"]"} {
+		t.Run(column, func(t *testing.T) {
+			w := client{t: t, cluster: c.cluster, database: c.database}.wire()
+			w.do("SET NAMES latin1")
+			w.is(want+",é", w.query("SELECT "+column+", b FROM t WHERE id = 1"))
+			w.is("error 1235", w.query("SELECT "+column+" FROM t WHERE id = 2"))
+			w.is("1", w.query("SELECT 1"))
+		})
+	}
+}
+
+func TestBlobParameterHasNoCharacterSet(t *testing.T) {
+	w := connect(t, "CREATE TABLE t (b BLOB)").wire()
+	w.do("SET NAMES latin1")
+	insert, blob := w.prepare("INSERT INTO t VALUES (?)"), parameter{kind: blobType, bytes: counted("\xff\x80")}
+	require.Zero(t, w.execute(insert, blob).code)
+	w.send(vitess.ComStmtSendLongData, insert, []byte{0, 0, 0xfe})
+	require.Zero(t, w.execute(insert, parameter{kind: blobType}).code)
+	w.is("FE FF80", w.query("SELECT HEX(b) FROM t ORDER BY 1"))
+	w.is("FF80", w.execute(w.prepare("SELECT HEX(b) FROM t WHERE b = ?"), blob))
+}
+
 func TestConnectionsAreLimitedByMemory(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Memory: "200MiB"})

@@ -156,3 +156,11 @@ func TestAnalyzeTableTakesAnyTable(t *testing.T) {
 	c.fails(1146, "ANALYZE TABLE absent")
 	c.fails(1235, "ANALYZE TABLE n UPDATE HISTOGRAM ON (id) USING DATA '{}'")
 }
+
+func TestCommentInAnotherEncodingDoesNotKeepATransactionOpen(t *testing.T) {
+	w := connect(t, "CREATE TABLE t (id INT)").wire()
+	w.do("SET NAMES latin1", "BEGIN", "INSERT INTO t VALUES (1)", "/* annul\xe9 */ ROLLBACK", "BEGIN", "INSERT INTO t VALUES (2)")
+	w.is("error 1235", w.query("ROLLBACK TO \xe9"))
+	w.do("COMMIT -- valid\xe9", "ROLLBACK")
+	w.is("2", w.query("SELECT * FROM t"))
+}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/server"
@@ -17,6 +18,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
@@ -69,7 +71,7 @@ func (c *connection) serve() {
 		case command[0] == mysql.ComStmtSendLongData || command[0] == mysql.ComStmtClose:
 			unanswered = err
 		default:
-			if c.sendError(err); unanswered != nil || c.sentAhead > 0 || c.asMySQL(err).Num == mysql.ERNetPacketTooLarge {
+			if c.sendError(err); unanswered != nil || c.sentAhead > 0 || mayEndTransaction(command) || c.asMySQL(err).Num == mysql.ERNetPacketTooLarge {
 				c.left(err)
 			}
 		}
@@ -78,6 +80,11 @@ func (c *connection) serve() {
 			return
 		}
 	}
+}
+
+// mayEndTransaction takes the start of a command that was refused unread. Such a COMMIT or ROLLBACK must not leave its transaction open.
+func mayEndTransaction(start []byte) bool {
+	return start[0] == mysql.ComQuery && slices.Contains([]string{"", "commit", "rollback"}, sqlexpr.FirstWord(string(start[1:])))
 }
 
 func writeTimeout(ctx *sql.Context) time.Duration {
@@ -144,7 +151,7 @@ func (c *connection) withRoom(text string, run func(*sql.Context) error) error {
 		return err
 	}
 	c.command.arrived()
-	done, err := c.gateway.makeRoom(ctx, len(text), c.command.bytes)
+	done, err := c.gateway.makeRoom(ctx, text, c.command.bytes)
 	if err == nil {
 		defer done()
 		err = run(ctx)

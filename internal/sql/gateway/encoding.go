@@ -5,7 +5,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"bulkhead/internal/base/fault"
 )
@@ -30,4 +32,31 @@ func limitResults(ctx *sql.Context) error {
 		return nil
 	}
 	return ctx.SetSessionVariable(ctx, "character_set_results", sql.CharacterSet_ascii.Name())
+}
+
+// resultsInUTF8 keeps the engine from converting text: it leaves out JSON, and may panic on what it cannot spell.
+type resultsInUTF8 struct{ sql.Session }
+
+func (resultsInUTF8) GetCharacterSetResults() sql.CharacterSetID { return sql.CharacterSet_utf8mb4 }
+
+// printRow spells a row's values in the character set of the session's results.
+func printRow(ctx *sql.Context, schema sql.Schema, row sql.Row) ([]sqltypes.Value, error) {
+	set := ctx.GetCharacterSetResults()
+	if set == sql.CharacterSet_utf8mb4 || set == sql.CharacterSet_Unspecified || set == sql.CharacterSet_binary {
+		return server.RowToSQL(ctx, schema, row, nil, nil)
+	}
+	inUTF8 := *ctx
+	inUTF8.Session = resultsInUTF8{ctx.Session}
+	values, err := server.RowToSQL(&inUTF8, schema, row, nil, nil)
+	for i, value := range values {
+		if typ := value.Type(); value.IsText() || typ == sqltypes.Enum || typ == sqltypes.Set || typ == sqltypes.TypeJSON && !readsAsUTF8(set.Name()) {
+			// The encoder looks past the end of a character that it lacks.
+			text, ok := set.Encoder().Encode(append(make([]byte, 0, value.Len()+utf8.UTFMax), value.Raw()...))
+			if !ok { // MySQL's ? in its place would be stored by a dump
+				return nil, fault.NotSupported("a result that %s cannot spell (connect with utf8mb4)", set.Name())
+			}
+			values[i] = sqltypes.MakeTrusted(typ, text)
+		}
+	}
+	return values, err
 }

@@ -88,7 +88,9 @@ func (c *connection) executeHandle(h *handle, body []byte) error {
 	}
 	return c.withRoom(h.statement.Text, func(ctx *sql.Context) error {
 		for _, value := range values {
-			if err := checkEncoding(ctx, string(value.Raw())); err != nil {
+			if value.Type() == sqltypes.Blob {
+				continue
+			} else if err := checkEncoding(ctx, string(value.Raw())); err != nil {
 				return err
 			}
 		}

@@ -22,7 +22,7 @@ const treeBytes = 50
 // sortShare is the part of the statements' memory past which a sort spills.
 const sortShare = 4
 
-// shortStatement is never refused for its length: it may be the COMMIT or ROLLBACK that frees the memory.
+// shortStatement is never refused for its length: it may be the KILL or ROLLBACK TO that frees the memory.
 const shortStatement = 256
 
 // longCommand is the length from which a command waits for its memory before it is read. Until then it is the client that holds it.
@@ -134,8 +134,11 @@ func (c *connection) admitCommand(length int) error {
 }
 
 // makeRoom reserves memory for a statement's tree, beyond what is reserved already, and marks the session as running until done is called.
-func (g *Gateway) makeRoom(ctx *sql.Context, length int, reserved int64) (done func(), err error) {
-	account, size := session.Of(ctx).Account(), max(g.treeShare(length)-reserved, 0)
+func (g *Gateway) makeRoom(ctx *sql.Context, text string, reserved int64) (done func(), err error) {
+	account, size := session.Of(ctx).Account(), max(g.treeShare(len(text))-reserved, 0)
+	if size > 0 && sqlexpr.EndsTransaction(text) { // if it were refused, the next BEGIN would commit
+		size = 0
+	}
 	account.SetRunning(true)
 	if err := account.Grow(ctx, size); err != nil {
 		account.SetRunning(false)

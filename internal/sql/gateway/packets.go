@@ -35,7 +35,7 @@ func newPackets(peer *client, stalling func(bool)) *packets {
 }
 
 // readCommand waits up to patience for each part of a command. It tells admit its length so far before it reads each packet.
-// Of one that is refused, it gives the first byte and the refusal.
+// Of one that is refused, it gives the start and the refusal.
 func (p *packets) readCommand(admit func(length int) error, patience time.Duration) (command []byte, refusal error) {
 	var header [headerLen]byte
 	p.sequence = 0
@@ -61,7 +61,7 @@ func (p *packets) readCommand(admit func(length int) error, patience time.Durati
 				return nil, err
 			}
 			if refusal != nil {
-				command = command[:1]
+				command = command[:min(len(command), longCommand)]
 			}
 		}
 	}

@@ -210,7 +210,7 @@ func (g *Gateway) prepareNamed(ctx *sql.Context, stmt *sqlparser.Prepare) error 
 			text = "NULL"
 		}
 	}
-	done, err := g.makeRoom(ctx, len(text), 0)
+	done, err := g.makeRoom(ctx, text, 0)
 	if err != nil {
 		return err
 	}

@@ -3,14 +3,12 @@ package gateway
 import (
 	"io"
 
-	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/sql/executor"
@@ -150,10 +148,8 @@ func (e encoder) each(ctx *sql.Context, rows sql.RowIter, take func([]byte) erro
 		if counted > 0 {
 			memory.TakeTurn(spoolCopies * size)()
 		}
-		values, err := server.RowToSQL(ctx, e.printed, row, nil, nil)
-		if sql.ErrCharSetFailedToEncode.Is(err) { // MySQL's ? in its place would be stored by a dump
-			return fault.NotSupported("a result that %s cannot spell (connect with utf8mb4)", ctx.GetCharacterSetResults().Name())
-		} else if err != nil {
+		values, err := printRow(ctx, e.printed, row)
+		if err != nil {
 			return err
 		}
 		if !e.binary {

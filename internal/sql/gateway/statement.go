@@ -187,7 +187,7 @@ func (keepQueryListed) EndQuery(*sql.Context) {}
 // Parse reads one statement, and with multi returns the text that follows it.
 func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Statement, rest string, err error) {
 	options := sql.LoadSqlMode(ctx).ParserOptions()
-	if err := cmp.Or(checkEncoding(ctx, text), g.checkTree(text, options)); err != nil {
+	if err := cmp.Or(checkEncoding(ctx, text), g.checkTree(text, options)); err != nil && !sqlexpr.EndsTransaction(text) {
 		return stmt, "", err
 	}
 	stmt.Parsed, stmt.Text, rest, err = g.engine.Parser.ParseWithOptions(ctx, text, ';', multi, options)
@@ -196,6 +196,9 @@ func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Stateme
 	}
 	if _, classified := errors.AsType[*fault.Error](err); err != nil && !classified {
 		err = sql.ErrSyntaxError.New(err.Error())
+	}
+	if err == nil && sqlexpr.QuotesWildcard(text, options) {
+		return Statement{}, "", fault.NotSupported("a privilege on a database or table whose name is * or empty")
 	}
 	return stmt, rest, err
 }

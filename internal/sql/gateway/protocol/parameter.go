@@ -58,19 +58,27 @@ func (p *Parameters) Read(body []byte) (values []sqltypes.Value, wantsCursor boo
 	}
 	for i := 0; i < p.Count && !r.failed; i++ {
 		if text, ok := p.ahead[i]; ok {
-			values = append(values, sqltypes.MakeTrusted(sqltypes.VarChar, text))
+			values = append(values, sqltypes.MakeTrusted(p.stringType(i), text))
 		} else if nulls[i/8]&(1<<(i%8)) != 0 {
 			values = append(values, sqltypes.NULL)
 		} else if r.failed = p.types == nil; !r.failed {
 			typ, err := sqltypes.MySQLToType(int64(p.types[2*i]), 0)
 			r.failed = err != nil
-			values = append(values, r.value(typ, p.types[2*i+1]&unsignedFlag != 0))
+			values = append(values, r.value(typ, p.stringType(i), p.types[2*i+1]&unsignedFlag != 0))
 		}
 	}
 	if r.failed {
 		return nil, false, ErrWrongArguments
 	}
 	return values, wantsCursor, nil
+}
+
+// stringType tells the BLOBs, whose bytes are in no character set, from text.
+func (p *Parameters) stringType(i int) query.Type {
+	if p.types != nil && p.types[2*i] >= mysql.TypeTinyBlob && p.types[2*i] <= mysql.TypeBlob {
+		return sqltypes.Blob
+	}
+	return sqltypes.VarChar
 }
 
 // reader gives zeros once it has failed.
@@ -112,7 +120,7 @@ func (r *reader) timeFields(lengths ...int) *reader {
 	return &reader{rest: given}
 }
 
-func (r *reader) value(typ query.Type, unsigned bool) sqltypes.Value {
+func (r *reader) value(typ, asString query.Type, unsigned bool) sqltypes.Value {
 	switch size := integerBytes[typ]; {
 	case typ == sqltypes.Null:
 		return sqltypes.NULL
@@ -142,7 +150,7 @@ func (r *reader) value(typ query.Type, unsigned bool) sqltypes.Value {
 		}
 		return sqltypes.MakeTrusted(sqltypes.Datetime, f.appendClock(append(day, ' '), 0))
 	default:
-		return sqltypes.MakeTrusted(sqltypes.VarChar, r.text())
+		return sqltypes.MakeTrusted(asString, r.text())
 	}
 }
 

@@ -1,0 +1,49 @@
+package sqlexpr
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// FirstWord returns a text's first token that is no comment, in lower case, or "" if it has none. It does not copy a long text.
+func FirstWord(text string) string {
+	const longestKeyword = 32
+	for t := range tokensOf(text, sqlparser.ParserOptions{}) {
+		if t.kind != commentToken && t.text != ";" {
+			return strings.ToLower(t.text[:min(len(t.text), longestKeyword)])
+		}
+	}
+	return ""
+}
+
+// EndsTransaction reports whether a text's first statement is a COMMIT or ROLLBACK with keywords and comments alone.
+func EndsTransaction(text string) bool {
+	const mostWords = 7 // COMMIT WORK AND NO CHAIN NO RELEASE
+	words := 0
+	for t := range statementTokens(text, sqlparser.ParserOptions{}) {
+		switch {
+		case t.kind == commentToken || t.text == ";" && words > 0:
+		case words == 0 && t.isAny("commit rollback") || words > 0 && words < mostWords && t.isAny("work and no chain release"):
+			words++
+		default:
+			return false
+		}
+	}
+	return words > 0
+}
+
+// QuotesWildcard reports whether a GRANT or REVOKE has a quoted * or an empty name after its ON. The engine's tree has a wildcard for either.
+func QuotesWildcard(text string, options sqlparser.ParserOptions) bool {
+	if word := FirstWord(text); word != "grant" && word != "revoke" {
+		return false
+	}
+	var inLevel bool
+	for t := range statementTokens(text, options) {
+		if inLevel = t.is("on") || inLevel && !t.isAny("to from"); inLevel && t.kind == nameToken && slices.Contains([]string{"", "*"}, strings.Trim(t.text, t.text[:1])) {
+			return true
+		}
+	}
+	return false
+}
