@@ -8,6 +8,6 @@
 
 **Fix.** Text that could be a number or a time is marked by its type. Arithmetic, comparisons and the functions that choose convert it, through nested ones too. The mark is spelled as a CAST, so a DELETE job's condition keeps it.
 
-**Cost.** None. Text that is no number stays text, where MySQL reads 0. A placeholder inside another function, such as `ABS(?)`, or in a UNION, stays text too.
+**Cost.** None. Text that is no number stays text, where MySQL reads 0. For functions and UNION, see [the later fix](text-parameter-in-a-function-counts-as-a-double.md).
 
 **Tests.** `TestTextParameterTakesTheTypeBesideIt`, with answers from MySQL 8.4, and `TestTextParameterFindsItsRowByAnIndex`.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	vitess "github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -171,6 +172,11 @@ func TestTextParameterTakesTheTypeBesideIt(t *testing.T) {
 		{"p + ? * ?", "0.001", "98765432109.123457"},
 		{"p + CASE n WHEN 3 THEN ? WHEN 4 THEN ? END", "0.000001", "98765432109.123457"},
 		{"p + IF(n, ?, ?) + COALESCE(?, NULL)", "0.000001", "98765432109.123458"},
+		{"p + ABS(?), p - ABS(-?)", "-0.000001", "98765432109.123457,98765432109.123455"},
+		{"p + ROUND(?, 6), p + TRUNCATE(?, 6)", "0.0000015", "98765432109.123458,98765432109.123457"},
+		{"p + GREATEST(?, ?), p + LEAST(?, ?), p + NULLIF(?, 0)", "0.000001", "98765432109.123457,98765432109.123457,98765432109.123457"},
+		{"id - FLOOR(?), id - CEIL(?), id = ABS(?)", "9007199254740992", "1,1,0"},
+		{"ROUND(?, 1), ROUND(?), ABS(?)", "0.25", "0.3,0,0.25"},
 		{"ROUND(20.50 * ?, 2)", "1.21", "24.81"},
 		{"id + ?", "1e1", "9007199254741003"},
 		{"? + ? + ?", "0.1", "0.30000000000000004"},
@@ -187,6 +193,22 @@ func TestTextParameterTakesTheTypeBesideIt(t *testing.T) {
 		c.gives(test.want, "EXECUTE s USING @v"+strings.Repeat(", @v", count-1))
 	}
 	w.is("9007199254740992", w.query("SELECT CAST(id + '0' AS SIGNED) FROM t")) // text in a statement stays a DOUBLE
+}
+
+// JDBC's setTimestamp sends a time of day so. The answers are MySQL 8.4's.
+func TestDatetimeParameterBesideATimeIsItsTimeOfDay(t *testing.T) {
+	w := connect(t, "CREATE TABLE t (id INT PRIMARY KEY, tm TIME, KEY (tm))", "INSERT INTO t VALUES (1, '01:00:00'), (2, '01:02:03'), (3, '25:02:03')").wire()
+	at := parameter{kind: datetimeType, bytes: counted("\xb2\x07\x01\x01\x01\x02\x03")} // 1970-01-01 01:02:03
+	for condition, want := range map[string]string{
+		"tm = ?": "2", "? = tm": "2", "tm <=> ?": "2", "tm < ?": "1", "tm > ?": "3", "tm BETWEEN ? AND ?": "2", "COALESCE(tm) = ?": "2",
+		"tm < NOW() + INTERVAL 9 DAY": "1 2 3", "tm IN (?, ?)": "", "tm IN (?)": "2", "CASE tm WHEN ? THEN 1 END": "2",
+		"tm = TIMESTAMP '1970-01-01 01:02:03'": "2", "tm < CAST('1970-01-01 01:02:03' AS DATETIME)": "1", "COALESCE(tm) = TIMESTAMP '1970-01-01 01:02:03'": "",
+	} {
+		values := slices.Repeat([]parameter{at}, strings.Count(condition, "?"))
+		assert.Equal(t, want, w.execute(w.prepare("SELECT id FROM t WHERE "+condition+" ORDER BY id"), values...).String(), condition)
+	}
+	require.Zero(t, w.execute(w.prepare("DELETE FROM t WHERE tm > ?"), at).code)
+	w.is("1 2", w.query("SELECT id FROM t ORDER BY id"))
 }
 
 func TestTextParameterFindsItsRowByAnIndex(t *testing.T) {

@@ -57,7 +57,11 @@ func Parameter(value sqltypes.Value) sqlparser.Expr {
 		if afterPoint.Match(text) {
 			to.Length = sqlparser.NewIntVal([]byte(strconv.Itoa(microDigits)))
 		}
-		return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: sqlparser.NewStrVal(text), Type: to})
+		var operand sqlparser.Expr = sqlparser.NewStrVal(text)
+		if typ == sqltypes.Datetime {
+			operand = marked(operand, instantLength)
+		}
+		return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: operand, Type: to})
 	case typ == sqltypes.VarBinary:
 		return withOwnType(&sqlparser.UnaryExpr{Operator: sqlparser.UBinaryStr, Expr: sqlparser.NewHexVal(hex.AppendEncode(nil, text))})
 	default:

@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,6 +19,9 @@ import (
 // It is spelled as a CAST to that length, so that it means the same in a job's condition.
 const untypedLength = 16383
 
+// instantLength marks the text of a DATETIME parameter in the same way, since beside a TIME that stands for its time of day.
+const instantLength = untypedLength - 1
+
 var mayBeNumberOrTime = regexp.MustCompile(`^[-+\d\s.:/TeE]{1,100}$`)
 
 // Untyped lets a Parameter that is text take its type from its place in an expression.
@@ -25,7 +29,11 @@ func Untyped(parameter sqlparser.Expr) sqlparser.Expr {
 	if text, ok := parameter.(*sqlparser.SQLVal); !ok || text.Type != sqlparser.StrVal || !mayBeNumberOrTime.Match(text.Val) {
 		return parameter
 	}
-	to := &sqlparser.ConvertType{Type: "char", Length: sqlparser.NewIntVal([]byte(strconv.Itoa(untypedLength)))}
+	return marked(parameter, untypedLength)
+}
+
+func marked(parameter sqlparser.Expr, length int) sqlparser.Expr {
+	to := &sqlparser.ConvertType{Type: "char", Length: sqlparser.NewIntVal([]byte(strconv.Itoa(length)))}
 	return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: parameter, Type: to})
 }
 
@@ -82,6 +90,12 @@ func withResults(args, results []sql.Expression) []sql.Expression {
 
 // typeSides is typeParameters for a comparison. A column of times needs none, since it converts any constant.
 func typeSides(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
+	if list, ok := sides[1].(expression.Tuple); !ok {
+		sides = timesOfDay(ctx, sides)
+	} else if len(list) == 1 { // MySQL reads it as =
+		both := timesOfDay(ctx, []sql.Expression{sides[0], list[0]})
+		sides = []sql.Expression{both[0], expression.Tuple(both[1:])}
+	}
 	if IsColumn(sides[0]) && !isNumber(sides[0].Type(ctx)) {
 		return sides
 	} else if list, ok := sides[1].(expression.Tuple); ok && !isA[expression.Tuple](sides[0]) {
@@ -89,6 +103,52 @@ func typeSides(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
 		return []sql.Expression{all[0], expression.Tuple(all[1:])}
 	}
 	return typeParameters(ctx, sides...)
+}
+
+var instantFormat = fmt.Sprintf("convert(%%s, char(%d))", instantLength)
+
+// spelledInstant reports whether e is a DATETIME that is written out or sent, and not one such as NOW(), and whether it is a parameter.
+func spelledInstant(ctx *sql.Context, e sql.Expression) (spelled, parameter bool) {
+	cast, ok := e.(*call)
+	if !ok || !types.IsDatetimeType(cast.typ) || !strings.HasPrefix(cast.format, "convert(") || !isLiteral(cast) {
+		return false, false
+	}
+	operand := cast.args[0]
+	c, ok := operand.(*call)
+	for ; ok && c.hidden; c, ok = operand.(*call) {
+		operand = c.args[0]
+	}
+	return isText(operand.Type(ctx)), ok && c.format == instantFormat
+}
+
+// timesOfDay drops the date of a DATETIME parameter among TIMEs, and that of a constant beside a TIME column. Any other meets a TIME as today's.
+func timesOfDay(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
+	besideColumn := slices.ContainsFunc(sides, func(e sql.Expression) bool {
+		field, ok := Unmarked(e).(*expression.GetField)
+		return ok && field.Table() != ""
+	})
+	dropsDate := func(e sql.Expression) bool {
+		spelled, parameter := spelledInstant(ctx, e)
+		return parameter || spelled && besideColumn
+	}
+	if !slices.ContainsFunc(sides, dropsDate) {
+		return sides
+	}
+	others := slices.DeleteFunc(nonNull(ctx, sides), func(e sql.Expression) bool { return dropsDate(e) || isUntyped(e) })
+	if len(others) == 0 || !allOfType(ctx, others, types.IsTimespan) {
+		return sides
+	}
+	return each(sides, func(e sql.Expression) sql.Expression {
+		if !dropsDate(e) {
+			return e
+		}
+		return roundTime(e, microDigits)
+	})
+}
+
+// asExactParameter is for ROUND and TRUNCATE, which take a parameter for a DECIMAL wherever they stand.
+func asExactParameter(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return withParameters(ctx, e, numberLiteral)
 }
 
 // typeSources returns the operands from which an expression has its type, and what makes it anew from others.
@@ -108,6 +168,14 @@ func typeSources(e sql.Expression) ([]sql.Expression, func(*sql.Context, []sql.E
 		return c.args, func(ctx *sql.Context, operands []sql.Expression) sql.Expression { return negate(ctx, operands[0]) }
 	case c.name == "coalesce" || c.name == "ifnull":
 		return c.args, func(ctx *sql.Context, args []sql.Expression) sql.Expression { return namedAs(c, coalesce(ctx, args)) }
+	case c.name == "greatest" || c.name == "least":
+		return c.args, func(ctx *sql.Context, args []sql.Expression) sql.Expression {
+			return namedAs(c, choiceFunctions()[c.name](ctx, args))
+		}
+	case keepsKind[c.name] != "":
+		return c.args, func(ctx *sql.Context, args []sql.Expression) sql.Expression {
+			return namedAs(c, numberFunctions()[keepsKind[c.name]].build(ctx, args))
+		}
 	case c.name == "if" || c.name == "case":
 		return resultsOf(c.args), func(ctx *sql.Context, results []sql.Expression) sql.Expression {
 			return namedAs(c, firstTrue(ctx, withResults(c.args, results)))
@@ -115,6 +183,9 @@ func typeSources(e sql.Expression) ([]sql.Expression, func(*sql.Context, []sql.E
 	}
 	return nil, nil
 }
+
+// keepsKind has the numberFunctions whose result is of their argument's kind.
+var keepsKind = map[string]string{"abs": "abs", "floor": "floor", "ceil": "ceil ceiling", "ceiling": "ceil ceiling"}
 
 func namedAs(old, c *call) *call {
 	c.name, c.format = old.name, old.format
