@@ -84,7 +84,7 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	replaced["timestamp"] = timestamp
 	change("json_value", jsonValue)
 	change("mod", remainder)
-	change("round truncate", onArgument(0, asExactParameter))
+	change("round truncate format", onArgument(0, asExactParameter))
 	change("rand", seeded)
 	change("nullif", nullIf)
 	change("date_add adddate", shifting(false))

@@ -146,7 +146,7 @@ func timesOfDay(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
 	})
 }
 
-// asExactParameter is for ROUND and TRUNCATE, which take a parameter for a DECIMAL wherever they stand.
+// asExactParameter is for ROUND, TRUNCATE and FORMAT, which take a parameter for a DECIMAL wherever they stand.
 func asExactParameter(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return withParameters(ctx, e, numberLiteral)
 }
