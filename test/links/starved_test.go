@@ -50,3 +50,23 @@ func (c *cluster) awaitRows(t *testing.T, rows int) {
 		return db.QueryRow("SELECT COUNT(*) FROM parcels").Scan(&count) == nil && count == rows
 	}, 2*time.Minute, 100*time.Millisecond)
 }
+
+// Only the node that has a dry run's draft can do its tasks again.
+func TestDryRunKeepsTheOutputOfAStarvedNodeThatHasItsDraft(t *testing.T) {
+	c := start(t)
+	c.writeRows(60_000)
+	db := c.DB(1)
+	_, err := db.Exec(fmt.Sprintf("IMPORT INTO parcels FROM '%s'", c.URL("part-*.csv")))
+	require.NoError(t, err)
+	drafted, ended := c.Hook("after-draft"), make(chan error, 1)
+	go func() {
+		_, err := db.Exec(fmt.Sprintf("IMPORT INTO parcels FROM '%s' WITH dry_run, reload, on_duplicate = 'replace'", c.URL("part-*.csv")))
+		ended <- err
+	}()
+	drafted.Reached()
+	c.stutter(t, starved)
+	require.Eventually(t, func() bool { return strings.Contains(c.Log("meta-1"), `"slow":true`) }, 2*time.Minute, 100*time.Millisecond)
+	drafted.Release()
+	require.NoError(t, <-ended)
+	require.NotContains(t, c.Log("node-1"), "a worker's output is lost; its tasks run again")
+}

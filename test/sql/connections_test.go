@@ -114,13 +114,13 @@ func TestKilledConnectionRunsNoMoreOfItsBatch(t *testing.T) {
 	c := connect(t, "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
 	batch := strings.Repeat("INSERT INTO t VALUES (NULL);"+strings.Repeat("USE "+c.database+";", 200), 50) + "SELECT 1"
 	for range 5 {
-		victim, sent := c.with(func(config *mysql.Config) { config.MultiStatements = true }), make(chan error)
+		victim, sent := c.with(func(config *mysql.Config) { config.MultiStatements = true }), make(chan struct{})
 		id := victim.query("SELECT CONNECTION_ID()")
 		victim.gives("1", "SELECT GET_LOCK(?, 0)", c.database)
 		before := c.query("SELECT COUNT(*) FROM t")
 		go func() {
-			_, err := victim.ExecContext(t.Context(), batch)
-			sent <- err
+			defer close(sent)
+			_, _ = victim.ExecContext(t.Context(), batch) // it fails, unless the KILL comes too late
 		}()
 		c.awaits("1", "SELECT COUNT(*) > "+before+" FROM t")
 		c.do("KILL " + id)

@@ -74,7 +74,7 @@ type Account struct {
 	taken                     int64
 	running, waiting, evicted bool
 	idleSince                 time.Time
-	// lasting is the part of taken that no statement's end gives back.
+	// lasting is the part of taken that is not worth waiting for.
 	lasting int64
 }
 
@@ -160,6 +160,14 @@ func (a *Account) Shrink(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.setTaken(a, max(a.kept-step, 0))
+}
+
+// Persist says that the account keeps all that it has while it tries again, so nobody waits for those bytes.
+func (a *Account) Persist() {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.lasting = a.taken
+	a.budget.wake()
 }
 
 // Settle says that all which the account still has will outlast its work. It goes to the back of the line, and nobody waits for those bytes.

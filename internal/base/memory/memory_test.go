@@ -152,3 +152,25 @@ func TestBusyOwnerOfLastingBytesHoldsNobodyUp(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestNobodyWaitsForWhatAnEvictedStatementKeeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10 * mib)
+		oldest, evicted := running(b), running(b)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.NoError(t, oldest.Grow(ctx, 8*mib))
+		require.NoError(t, evicted.Grow(ctx, mib))
+		var tries sync.WaitGroup
+		tries.Go(func() {
+			for errors.Is(evicted.Grow(ctx, mib), ErrBusy) {
+				evicted.Persist()
+				time.Sleep(time.Second)
+			}
+		})
+		require.ErrorIs(t, oldest.Grow(ctx, 3*mib/2), ErrBusy)
+		oldest.Shrink(8 * mib)
+		tries.Wait()
+		require.NoError(t, ctx.Err())
+	})
+}

@@ -37,7 +37,8 @@ func (l *load) build(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds, shunsSlow: len(l.slowRounds) < maxSlowRounds}
+	isTiedToKeepers := l.plan.Drafted != nil && len(l.keepers) > 0 // nobody else could run those tasks again
+	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds, shunsSlow: len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers}
 	l.rounds++
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"bulkhead/internal/data/codec"
 )
@@ -62,6 +63,9 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 	differs := func(e sql.Expression) bool { return !ColumnType(ctx, e).Equals(typed[0].Type(ctx)) }
 	if len(typed) > 1 && !types.IsEnum(typed[0].Type(ctx)) && !slices.ContainsFunc(typed, differs) {
 		typ = typed[0].Type(ctx)
+	}
+	if len(typed) > 0 && allOfType(ctx, typed, types.IsTimestampType) { // so that they still go by their instants
+		typ = types.MustCreateDatetimeType(sqltypes.Timestamp, typ.(sql.DatetimeType).Precision())
 	}
 	_, rank := coercibility(ctx, mapped(ctx, list, asLabel))
 	places := doublePlaces(ctx, list...)

@@ -88,6 +88,9 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
 			return schema, rows, err
 		}
+		if mayWait(stmt, err) {
+			session.Of(ctx).Account().Persist() // its tree's share
+		}
 		if time.Since(turn.since) > longestTurn { // it may wait for an import, and must not hold up others
 			turn.leave()
 		}
