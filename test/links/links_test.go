@@ -104,12 +104,12 @@ func (c *cluster) stutter(t testing.TB, pause time.Duration) {
 func TestNodeOnAModeratelySlowLinkStepsAside(t *testing.T) {
 	const rows = 600_000
 	c := start(t)
+	c.Hook("no-slow-verdict") // the meta's could end the job before the node has its own
 	c.writeRows(rows)
 	c.throttle(t, "10mbit")
 	c.importRows(t, rows)
 	const stepsAside = "link is far slower"
-	// The job ends on the first verdict, which is the node's own or the meta's.
-	require.Regexp(t, "this node's "+stepsAside+`|"node":"node-3".*"slow":true`, c.Log("node-3")+c.Log("meta-1"))
+	require.Contains(t, c.Log("node-3"), "this node's "+stepsAside)
 	require.NotContains(t, c.Log("node-1")+c.Log("node-2"), "this node's "+stepsAside)
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -54,7 +55,7 @@ func (t *term) judgeNodes(state *fence.State) error {
 	t.leases.nodes.Store(int64(max(t.ExpectNodes, len(state.Map.Nodes))))
 	slow, needed := t.lags.slow(state.Map.Nodes), slices.ContainsFunc(state.Jobs, func(job fence.Job) bool { return !job.Ended() })
 	judge := func(node *placement.Node) {
-		node.Slow = slow[node.ID] && (needed || node.Slow)
+		node.Slow = slow[node.ID] && (needed || node.Slow) && !testhook.On("no-slow-verdict")
 		t.leases.judge(node, t.clock.now(), cmp.Or(state.Settings.RebuildAfter, fence.DefaultRebuildAfter))
 	}
 	changed := false
