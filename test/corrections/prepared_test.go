@@ -27,3 +27,24 @@ func TestDeleteOfTheBinaryProtocolRunsAsAJob(t *testing.T) {
 	require.Equal(t, []string{"4"}, f.lines("SELECT id FROM t"))
 	require.Len(t, f.deleteJobs(), 3)
 }
+
+func TestDeleteJobTakesADatetimeSentAsTextForItsTimeOfDay(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Hooks: true, Nodes: 1, Shards: 2}), "id INT PRIMARY KEY, tm TIME")
+	f.exec("INSERT INTO t VALUES (1, '01:00'), (2, '02:00'), (3, '03:00'), (4, '04:00')")
+	defer f.Hook("delete-as-job").Release()
+	conn, err := f.db.Conn(t.Context())
+	require.NoError(t, err)
+	defer conn.Close()
+	for _, statement := range []string{
+		"SET @early = '1970-01-01 01:30:00', @late = '1970-01-01 03:30:00'",
+		"PREPARE s FROM 'DELETE FROM t WHERE tm < ? OR COALESCE(tm) > ?'", "EXECUTE s USING @early, @late",
+	} {
+		_, err := conn.ExecContext(t.Context(), statement)
+		require.NoError(t, err, statement)
+	}
+	var left string
+	require.NoError(t, conn.QueryRowContext(t.Context(), "SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), '') FROM t").Scan(&left))
+	require.Equal(t, "2,3", left)
+	require.Len(t, f.deleteJobs(), 1)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -251,6 +252,9 @@ func instantLiteral(ctx *sql.Context, text string) sql.Expression {
 }
 
 func durationLiteral(ctx *sql.Context, text string) sql.Expression {
+	if _, err := time.Parse(time.DateTime, text); err == nil { // it stands for its time of day
+		_, text, _ = strings.Cut(text, " ")
+	}
 	if !isTime(sqltypes.Time, strings.TrimSpace(text)) {
 		return nil
 	}
