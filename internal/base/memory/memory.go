@@ -75,7 +75,8 @@ type Account struct {
 	running, waiting, evicted bool
 	idleSince                 time.Time
 	// lasting is the part of taken that is not worth waiting for.
-	lasting int64
+	lasting  int64
+	retained int64
 }
 
 // NewAccount returns an empty account.
@@ -170,26 +171,25 @@ func (a *Account) Persist() {
 	a.budget.wake()
 }
 
-// Settle says that all which the account still has will outlast its work. It goes to the back of the line, and nobody waits for those bytes.
-func (a *Account) Settle() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.taken == 0 {
-		return
-	}
-	b := a.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	a.lasting, b.holders = a.taken, append(slices.DeleteFunc(b.holders, func(h *Account) bool { return h == a }), a)
-	b.wake()
+// Retain says that n more of the account's bytes outlast its statements and transactions.
+func (a *Account) Retain(n int64) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.retained += n
 }
 
 // SetRunning tells whether the account's owner has a statement. Others wait only briefly for the memory of one that has none.
+// One that is left with only what it retains goes to the back of the line.
 func (a *Account) SetRunning(running bool) {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	if a.running, a.idleSince = running, (time.Time{}); !running {
-		a.idleSince = time.Now()
+	b := a.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a.running, a.idleSince = running, (time.Time{}); running {
+		return
+	}
+	if a.idleSince = time.Now(); a.taken > 0 && a.retained > 0 && a.taken <= a.retained+step {
+		a.lasting, b.holders = a.taken, append(slices.DeleteFunc(b.holders, func(h *Account) bool { return h == a }), a)
+		b.wake()
 	}
 }
 

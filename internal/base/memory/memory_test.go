@@ -139,11 +139,13 @@ func TestBusyOwnerOfLastingBytesHoldsNobodyUp(t *testing.T) {
 		b := NewBudget(10 * mib)
 		owner, large := running(b), running(b)
 		require.NoError(t, owner.Grow(t.Context(), 2*mib))
+		owner.Retain(2 * mib)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		go func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Second) {
-				owner.Settle()
+				owner.SetRunning(false)
+				owner.SetRunning(true)
 			}
 		}()
 		require.NoError(t, large.Grow(ctx, 6*mib))

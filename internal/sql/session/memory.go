@@ -118,11 +118,13 @@ func (s *Session) keepVariable(a assignment) {
 	key, bytes := s.growth(a)
 	s.variables[key] += bytes
 	s.reserved.Add(-int64(bytes))
+	s.account.Retain(int64(bytes))
 }
 
 func (s *Session) releaseVariables() {
 	for _, bytes := range s.variables {
 		s.account.Shrink(int64(bytes))
+		s.account.Retain(-int64(bytes))
 	}
 	clear(s.variables)
 }
@@ -169,7 +171,5 @@ func (s *Session) releaseUnused() {
 	s.ReleaseValues()
 	kept := min(s.transactionBytes(), s.written)
 	s.account.Shrink(s.reserved.Swap(0) + s.written - kept)
-	if s.written = kept; kept == 0 { // only variables are left
-		s.account.Settle()
-	}
+	s.written = kept
 }
