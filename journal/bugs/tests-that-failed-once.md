@@ -15,3 +15,10 @@ the likely cause. It now waits until each is queued. The fault trials keep their
 
 `TestSlowShardStallsNoOther` failed once at a load of 400, at which its four shards held 4 to 7 elections each against a timeout of 120 ms. It demanded that its slow write
 meet none. It now repeats that write after an unknown outcome, as its other writes do, and also requires that the slow shard is held, and has the write in the end.
+
+`TestOthersJobsNeedPrivileges` failed once at a load of 400. The meta rightly found node 1 slow, and another node took the job that a hook held there. Clusters with hooks
+now find no slow nodes, as at `60131d5`, except those of the fault trials and of the tests of links and disks.
+
+In the same run, beside other clusters under faults, three more failed and were left as they are. `TestNodesThatEachHaveAnUnreadableRunRebuildOneAnother` was seconds from the end
+of its third rebuild when its minute ran out. `TestPlansAgreeWithNaiveOnes` got 1180 from a meta in its own starved process. Seed 2 of `TestRandomFaultsLoseNothing` ended
+whole, in term 100, but led by another node than the preferred one. Its cause was not found.

@@ -41,7 +41,7 @@ func start(t testing.TB) *cluster {
 	require.NoError(t, syscall.Mount("tmpfs", disk, "tmpfs", 0, ""))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Env: []string{"GOMAXPROCS=2"}, Hooks: true,
+		Env: []string{"GOMAXPROCS=2"}, Hooks: true, FindsSlowNodes: true,
 		Arrange: func(m *local.Member) {
 			host, err := netns.NewHost()
 			require.NoError(t, err)

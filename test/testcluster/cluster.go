@@ -36,9 +36,11 @@ type Options struct {
 	Env      []string
 	Hooks    bool // run the build with the testhooks tag
 	Mutable  bool // as Hooks, and the rows of package mutation are hooks too
-	Arrange  func(*local.Member)
-	Binary   string           // default: a build of this checkout
-	Fill     func(dir string) // puts data or credentials into the cluster's folder before it starts
+	// FindsSlowNodes is for a cluster with hooks. Without it, a busy machine takes no job from the node that holds it at one.
+	FindsSlowNodes bool
+	Arrange        func(*local.Member)
+	Binary         string           // default: a build of this checkout
+	Fill           func(dir string) // puts data or credentials into the cluster's folder before it starts
 }
 
 // Cluster is a running cluster. Its methods fail the test that it is bound to.
@@ -91,6 +93,11 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 	})
 	if err != nil {
 		return cluster, err
+	}
+	if (options.Hooks || options.Mutable) && !options.FindsSlowNodes {
+		if err := setForGood(cluster, "no-slow-verdict"); err != nil {
+			return cluster, err
+		}
 	}
 	db, err := cluster.Target(cluster.Nodes()[0]).Open()
 	if err != nil {

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,16 @@ type Hook struct {
 
 func hookDir(clusterDir string, m *local.Member) string {
 	return filepath.Join(clusterDir, "hooks", m.Name)
+}
+
+func setForGood(cluster *local.Cluster, name string) error {
+	for _, m := range cluster.Members {
+		dir := hookDir(cluster.Dir(), m)
+		if err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, name), nil, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Hook sets a hook on the named members, or on all, until Release or the end of the test.
