@@ -77,7 +77,11 @@ func RunNode(ctx context.Context, c Config) (err error) {
 			return err
 		}
 		n.process = p
-		return n.join(ctx)
+		err := n.join(ctx)
+		if errors.Is(err, store.ErrDamaged) {
+			return n.repairUnopened(ctx, err)
+		}
+		return err
 	})
 }
 
@@ -115,13 +119,11 @@ func (n *node) join(ctx context.Context) (err error) {
 func (n *node) storeDir() string { return filepath.Join(n.Dir, "store") }
 
 func (n *node) openStore(ctx context.Context) (err error) {
-	config := store.Config{
+	n.store, err = store.Open(store.Config{
 		Node: n.id, Dir: n.storeDir(), Memory: n.memory.Store, Restart: restart,
 		Catalog: n.catalog, Server: n.server, Client: n.client,
-	}
-	if n.store, err = store.Open(config); errors.Is(err, store.ErrDamaged) {
-		return n.repairUnopened(ctx, config, err)
-	} else if err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	defer logClose("store", n.store.Close)

@@ -6,7 +6,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -105,11 +104,14 @@ func Open(c Config) (*Store, error) {
 		},
 	})
 	if err != nil {
-		return nil, unopened(fmt.Errorf("%w: %w", errInData, err))
+		return nil, unopened(err)
 	}
-	host := hostConfig(c, watch)
-	host.Machine = s.machine
-	if s.host, err = replica.Open(host); err != nil {
+	s.host, err = replica.Open(replica.Config{
+		Node: c.Node, Dir: raftDir(c.Dir), Machine: s.machine, Directory: c.Catalog,
+		Server: c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
+		Quarantined: watch.Record().Quarantined, Urgent: shard.OfTransaction,
+	})
+	if err != nil {
 		return nil, errors.Join(unopened(err), s.machine.Close())
 	}
 	close(opened)
@@ -119,14 +121,6 @@ func Open(c Config) (*Store, error) {
 	s.users.Go(s.reclaim)
 	s.users.Go(s.resolveLingering)
 	return s, nil
-}
-
-func hostConfig(c Config, watch *damage.Watch) replica.Config {
-	return replica.Config{
-		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog,
-		Server: c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
-		Quarantined: watch.Record().Quarantined, Urgent: shard.OfTransaction,
-	}
 }
 
 // Close ends the calls in progress and closes the store.
