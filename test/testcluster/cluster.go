@@ -11,9 +11,11 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -31,6 +33,7 @@ const Database = "test"
 type Options struct {
 	Nodes    int
 	Metas    int
+	Zones    int
 	Shards   int    // default 12, which keeps small tests quick
 	Memory   string // per node, default "1GiB"
 	FileRoot string // default: a new folder, see Cluster.WriteFile
@@ -84,7 +87,7 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 	var unset error
 	cluster, err := local.Up(context.Background(), local.Config{
 		Dir: dir, Nodes: options.Nodes, Metas: cmp.Or(options.Metas, 1), Shards: cmp.Or(options.Shards, 12),
-		Port: local.FreePorts, FileRoot: fileRoot, Memory: int64(memory),
+		Zones: options.Zones, Port: local.FreePorts, FileRoot: fileRoot, Memory: int64(memory),
 		Binary: cmp.Or(options.Binary, binary), Env: slices.Concat(isolatedAWS, options.Env), Tethered: true,
 		Arrange: func(m *local.Member) {
 			if options.Hooks || options.Mutable {
@@ -94,6 +97,7 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 			if options.Arrange != nil {
 				options.Arrange(m)
 			}
+			addressByMachine(m)
 		},
 	})
 	if err := errors.Join(err, unset); err != nil {
@@ -243,4 +247,13 @@ func (c *Cluster) Restart(names ...string) {
 	c.Kill(names...)
 	c.Launch(names...)
 	require.NoError(c.t, c.Local.Await(context.Background(), c.members(names)...))
+}
+
+// addressByMachine gives each named machine a loopback address of its own, so that its nodes count as a separate computer.
+func addressByMachine(m *local.Member) {
+	if m.Role == local.RoleNode && m.Machine != "" && m.Advertise == m.Listen {
+		hash := crc32.ChecksumIEEE([]byte(m.Machine))
+		m.Listen = strings.Replace(m.Listen, "127.0.0.1", fmt.Sprintf("127.1.%d.%d", byte(hash>>8), byte(hash)), 1)
+		m.Advertise = m.Listen
+	}
 }

@@ -80,7 +80,7 @@ func (c client) printStatus(r health.Report) error {
 		if node.Version == "" { // it did not answer
 			free = ""
 		}
-		out.row(node.Name, "node", node.State, node.SQLAddr, node.Machine, node.Replicas, node.Leads, free, node.Version)
+		out.row(node.Name, "node", node.State, node.SQLAddr, node.Place(), node.Replicas, node.Leads, free, node.Version)
 	}
 	if hidden > 0 {
 		out.row(fmt.Sprintf("%d more", hidden), "node", health.Up)

@@ -39,6 +39,7 @@ type Config struct {
 	Nodes    int
 	Metas    int
 	Shards   int
+	Zones    int
 	Port     int    // the first node's SQL port, or FreePorts
 	FileRoot string // default: the current folder
 	Memory   int64  // per node
@@ -59,6 +60,7 @@ type Cluster struct {
 	MonitorPassword string    `json:"monitor_password"`
 	Port            int       `json:"port"`
 	Shards          int       `json:"shards,omitempty"`
+	Zones           int       `json:"zones,omitempty"`
 	FirstNodes      int       `json:"first_nodes"`
 	Founded         bool      `json:"founded"` // SQL has answered once
 	FileRoot        string    `json:"file_root"`
@@ -79,6 +81,7 @@ type Member struct {
 	// Listen is for other members. A meta also takes the next port.
 	Listen    string   `json:"listen"`
 	Advertise string   `json:"advertise"`
+	Zone      string   `json:"zone,omitempty"`
 	Machine   string   `json:"machine,omitempty"`
 	Prefix    []string `json:"prefix,omitempty"` // a command that must exec the rest
 	Env       []string `json:"env,omitempty"`

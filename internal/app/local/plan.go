@@ -26,6 +26,8 @@ func plan(config Config) (*Cluster, error) {
 		return nil, fault.New(fault.BadInput, "this cluster has %d nodes, and `up` only adds nodes", nodes)
 	case cmp.Or(config.Shards, c.Shards) != c.Shards:
 		return nil, fault.New(fault.BadInput, "the number of shards is fixed when a cluster is made")
+	case cmp.Or(config.Zones, c.Zones) != c.Zones:
+		return nil, fault.New(fault.BadInput, "the number of zones is fixed when `up` makes a cluster")
 	case config.Port > 0 && config.Port != c.Port && (nodes == 0 || c.Nodes()[0].SQLAddr != loopback(config.Port)):
 		return nil, fault.New(fault.BadInput, "this cluster keeps the SQL ports that it was made with")
 	}
@@ -41,7 +43,7 @@ func create(config *Config) (*Cluster, error) {
 	config.Nodes, config.Metas = cmp.Or(config.Nodes, 3), cmp.Or(config.Metas, 3)
 	c := &Cluster{
 		Format: stateFormat, User: "root", config: *config,
-		Port: cmp.Or(config.Port, 4000), Shards: config.Shards, FirstNodes: config.Nodes,
+		Port: cmp.Or(config.Port, 4000), Shards: config.Shards, Zones: config.Zones, FirstNodes: config.Nodes,
 	}
 	err := c.Certs().Create(nil)
 	if err != nil && !fault.Is(err, fault.Exists) {
@@ -68,14 +70,22 @@ func (config Config) validate() error {
 	return nil
 }
 
+// zoneOf deals the members of one role out to the zones, in turn.
+func (c *Cluster) zoneOf(index int) string {
+	if c.Zones < 1 {
+		return ""
+	}
+	return fmt.Sprintf("zone-%d", index%c.Zones+1)
+}
+
 // grow adds members, with their ports, up to the given numbers.
 func (c *Cluster) grow(metas, nodes int) error {
 	var added []*Member
 	for i := len(c.Metas()); i < metas; i++ {
-		added = append(added, &Member{Name: fmt.Sprintf("meta-%d", i+1), Role: RoleMeta})
+		added = append(added, &Member{Name: fmt.Sprintf("meta-%d", i+1), Role: RoleMeta, Zone: c.zoneOf(i)})
 	}
 	for i := len(c.Nodes()); i < nodes; i++ {
-		m := &Member{Name: fmt.Sprintf("node-%d", i+1), Role: RoleNode}
+		m := &Member{Name: fmt.Sprintf("node-%d", i+1), Role: RoleNode, Zone: c.zoneOf(i)}
 		if c.Port != FreePorts {
 			m.SQLAddr = loopback(c.Port + i)
 			if !portsFree(c.Port+i, 1) {

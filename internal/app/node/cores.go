@@ -1,20 +1,6 @@
 package node
 
-import (
-	"runtime"
-
-	"github.com/prometheus/procfs"
-)
-
-// processors counts the whole machine's, since each of its nodes may be pinned to different ones. It is 0 without /proc.
-func processors() int {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	stat, _ := proc.Stat()
-	return len(stat.CPU)
-}
+import "runtime"
 
 // addThreads lets Go run more threads than the node has cores, of which own are not shared with other nodes.
 //

@@ -33,6 +33,7 @@ type Config struct {
 	Advertise string
 	Metas     []string
 	SQL       string
+	Zone      string
 	Machine   string
 	Memory    int64
 	// FileRoot is what file:// may read, except for Forbidden and the node's own folders.
@@ -96,8 +97,8 @@ func (n *node) join(ctx context.Context) (err error) {
 	}
 	defer logClose("catalog", n.catalog.Close)
 	n.id, err = n.catalog.Join(ctx, placement.Node{
-		Name: n.Name, Addr: n.Advertise, SQLAddr: Reachable(n.SQL, n.host), Machine: n.Machine,
-		Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: processors(),
+		Name: n.Name, Addr: n.Advertise, SQLAddr: Reachable(n.SQL, n.host), Zone: n.Zone, Machine: n.Machine,
+		BootID: bootID(), Affinity: affinity(), Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: processors(),
 	})
 	if err != nil {
 		return err
@@ -164,7 +165,7 @@ func (n *node) serveSQL(ctx context.Context) error {
 	}
 
 	layout, _ := n.catalog.Map()
-	addThreads(layout.OwnCores()(layout.Nodes[n.id])) // last, since the parts size themselves by the cores
+	addThreads(layout.OwnCores(n.id)) // last, since the parts size themselves by the cores
 
 	defer n.server.Close()
 	n.serve(ctx, func() error { return n.server.Serve(n.memberPort) })
@@ -174,7 +175,7 @@ func (n *node) serveSQL(ctx context.Context) error {
 	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.health})
 	n.console.ShowCluster(n.health.Survey, n.catalog.Jobs)
 	n.console.Started(n.health.Ready)
-	slog.Info("serving", "id", n.id, "sql", n.SQL, "machine", n.Machine, "memory", n.Memory)
+	slog.Info("serving", "id", n.id, "sql", n.SQL, "zone", n.Zone, "machine", n.Machine, "memory", n.Memory)
 	n.bulk.Run(ctx)
 	return ctx.Err()
 }

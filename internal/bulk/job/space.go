@@ -49,12 +49,16 @@ func (s *Service) checkRoom(ctx context.Context, layout *placement.Map, size uin
 	if size < worthAsking {
 		return nil
 	}
+	return refuseWithoutRoom(layout, askAll(ctx, s, worker.Space, struct{}{}), size)
+}
+
+// refuseWithoutRoom adds up what the load puts on each disk, which several nodes of one computer may share.
+func refuseWithoutRoom(layout *placement.Map, disks map[placement.NodeID]worker.Disk, size uint64) error {
 	type device struct {
-		machine string
-		id      uint64
+		host placement.Host
+		id   uint64
 	}
-	disks := askAll(ctx, s, worker.Space, struct{}{})
-	deviceOf := func(id placement.NodeID) device { return device{layout.Nodes[id].Machine, disks[id].Device} }
+	deviceOf := func(id placement.NodeID) device { return device{layout.Nodes[id].Host(), disks[id].Device} }
 	need := map[device]uint64{}
 	for _, shard := range layout.Shards {
 		for _, id := range shard.Target {

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"net"
 	"slices"
 	"time"
 
@@ -69,12 +68,12 @@ func (f *Fleet) Update(layout *placement.Map, now time.Time) {
 	}
 }
 
-// machines lists the live nodes by computer. It goes by address too, since one Machine may stand for a whole rack.
+// machines lists the live nodes by the processors that they share.
 func (f *Fleet) machines(now time.Time) (machines [][]placement.Node) {
 	if f.incarnations == nil {
 		f.incarnations = map[placement.NodeID][]uint64{}
 	}
-	found := map[[2]string]int{}
+	found := map[placement.CPUSet]int{}
 	for _, n := range f.layout.SortedNodes() {
 		if seen := f.incarnations[n.ID]; !slices.Contains(seen, n.Incarnation) {
 			if f.incarnations[n.ID] = append(seen, n.Incarnation); len(seen) >= 2 { // each restart loses all of its outputs
@@ -84,11 +83,10 @@ func (f *Fleet) machines(now time.Time) (machines [][]placement.Node) {
 		if !n.Live {
 			continue
 		}
-		host, _, _ := net.SplitHostPort(n.Addr)
-		i, ok := found[[2]string{n.Machine, host}]
+		i, ok := found[n.CPUSet()]
 		if !ok {
 			i, machines = len(machines), append(machines, nil)
-			found[[2]string{n.Machine, host}] = i
+			found[n.CPUSet()] = i
 		}
 		machines[i] = append(machines[i], n)
 	}

@@ -149,7 +149,7 @@ func fleetOf(nodes, machines int) (*Fleet, *placement.Map) {
 	layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{}}
 	for i := range nodes {
 		id := placement.NodeID(i + 1)
-		layout.Nodes[id] = placement.Node{ID: id, Live: true, Cores: 1, Processors: 1, Machine: strconv.Itoa(i % machines)}
+		layout.Nodes[id] = placement.Node{ID: id, Live: true, Cores: 1, Processors: 1, BootID: strconv.Itoa(i % machines)}
 	}
 	for _, target := range placement.First(layout.Nodes, 4*nodes) {
 		layout.Shards = append(layout.Shards, placement.Shard{Target: target})

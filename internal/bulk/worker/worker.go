@@ -132,7 +132,7 @@ func (w *Worker) throttle(ctx context.Context, bytes int, moved func()) error {
 // yielding returns the context of work that gives way to statements.
 func (w *Worker) yielding(ctx context.Context) context.Context {
 	layout, _ := w.Catalog.Map()
-	w.Store.Gate().SetCores(layout.OwnCores()(layout.Nodes[w.Node]), runtime.GOMAXPROCS(0))
+	w.Store.Gate().SetCores(layout.OwnCores(w.Node), runtime.GOMAXPROCS(0))
 	return w.Store.Gate().Enter(ctx)
 }
 

@@ -19,10 +19,15 @@ type Node struct {
 	Name    string
 	Addr    string // for other members
 	SQLAddr string
-	Machine string // nodes with the same value fail together
-	Cores   int
-	Memory  int64
-	// Processors are its whole machine's, of which it uses Cores. It is 0 if unknown, as before 0.3.0.
+	// Zone and Machine are the operator's labels for what fails together. Zone may be empty.
+	Zone    string `cbor:",omitempty"`
+	Machine string
+	// BootID and Affinity say which kernel and which of its processors the node runs on: see Host and CPUSet.
+	BootID   string `cbor:",omitempty"`
+	Affinity string `cbor:",omitempty"`
+	Cores    int
+	Memory   int64
+	// Processors are its whole computer's, of which it uses Cores. It is 0 if unknown, as before 0.3.0.
 	Processors int
 
 	// Incarnation is drawn anew each time that the node's process starts.
@@ -98,19 +103,6 @@ func (m *Map) Addrs(test func(Node) bool) map[NodeID]string {
 func (s Shard) Moving() bool {
 	return len(s.Replicas) != len(s.Target) ||
 		slices.ContainsFunc(s.Target, func(id NodeID) bool { return !slices.Contains(s.Replicas, id) })
-}
-
-// DefaultShards is the shard count for a cluster of these nodes: 8 for each core, but 2 to 8 for each node, and at least 48.
-// A core builds one shard at a time, so with fewer it would idle longer for the last. More cost a load files and syncs.
-func DefaultShards(nodes []Node) (shards int) {
-	sharing := map[string]int{}
-	for _, node := range nodes {
-		sharing[node.Machine]++
-	}
-	for _, node := range nodes {
-		shards += min(max(8*max(node.Processors, node.Cores)/sharing[node.Machine], 2), 8)
-	}
-	return max(48, shards)
 }
 
 // Holders lists the nodes that have the shard, with the one that should lead it first.

@@ -16,7 +16,7 @@ const movesPerPlan = 256
 // The result has a target for each shard, with its leader first. It depends only
 // on the arguments, and Plan finds nothing to change in it.
 func First(nodes map[NodeID]Node, shards int) [][]NodeID {
-	p := newPlan(nodes)
+	p := newPlan(nodes, nil)
 	groups := p.groups()
 	m := &Map{Nodes: nodes, Shards: make([]Shard, shards)}
 	for i := range m.Shards {
@@ -38,16 +38,12 @@ func First(nodes map[NodeID]Node, shards int) [][]NodeID {
 // Plan returns new targets, by shard, for those that should change. It reads only the
 // map's nodes and targets, changes nothing, and gives the same answer for the same map.
 //
-// It first brings every shard to Copies replicas on different machines, as far as
+// It first brings every shard to Copies replicas in different zones and machines, as far as
 // Eligible nodes allow. A leaving node that nothing can replace keeps its place, unless it
 // was given up. It then balances replicas, by at most movesPerPlan moves, and leaders.
 // So the caller stores the targets and calls it again, until the result is empty.
 func Plan(m *Map) map[int][]NodeID {
-	p := newPlan(m.Nodes)
-	p.targets = make([][]NodeID, len(m.Shards))
-	for i, shard := range m.Shards {
-		p.set(i, shard.Target)
-	}
+	p := newPlan(m.Nodes, m.Shards)
 	for i := range p.targets {
 		p.repair(i)
 	}
@@ -81,35 +77,34 @@ type plan struct {
 	nodes map[NodeID]Node
 	// eligible are the nodes that can take a replica now, by id.
 	eligible []NodeID
-	// machines counts those with a node that is to stay. One that is down still
-	// counts: two copies on one machine would be a majority that fails together.
-	machines int
+	topology
 
 	targets      [][]NodeID
 	holds, leads map[NodeID]int
 	shardsOf     map[group]int
 }
 
-func newPlan(nodes map[NodeID]Node) *plan {
-	p := &plan{nodes: nodes, holds: map[NodeID]int{}, leads: map[NodeID]int{}, shardsOf: map[group]int{}}
-	machines := map[string]bool{}
+func newPlan(nodes map[NodeID]Node, shards []Shard) *plan {
+	p := &plan{
+		nodes: nodes, targets: make([][]NodeID, len(shards)),
+		holds: map[NodeID]int{}, leads: map[NodeID]int{}, shardsOf: map[group]int{},
+	}
+	for i, shard := range shards {
+		p.set(i, shard.Target)
+	}
+	p.topology = newTopology(nodes, p.holds)
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
-		node := nodes[id]
-		if !node.Draining && !node.GivenUp {
-			machines[node.Machine] = true
-		}
-		if node.Eligible() {
+		if nodes[id].Eligible() && p.has(id) {
 			p.eligible = append(p.eligible, id)
 		}
 	}
-	p.machines = len(machines)
 	return p
 }
 
 // Eligible reports whether the node can be given replicas.
 func (n Node) Eligible() bool { return n.Live && !n.leaving() }
 
-func (n Node) leaving() bool { return n.Away || n.Draining || n.GivenUp }
+func (n Node) leaving() bool { return n.Away || !n.stays() }
 
 func (p *plan) set(shard int, target []NodeID) {
 	p.count(p.targets[shard], -1)
@@ -128,31 +123,22 @@ func (p *plan) count(target []NodeID, n int) {
 	p.shardsOf[groupOf(target)] += n
 }
 
-// spread reports whether the nodes differ, and are on as many machines as they can be.
-func (p *plan) spread(target []NodeID) bool { return p.apart(target) >= min(len(target), p.machines) }
-
-// apart counts the machines that the nodes are on. It is -1 if a node is there twice.
-func (p *plan) apart(target []NodeID) (machines int) {
-	for i, id := range target {
-		if slices.Contains(target[:i], id) {
-			return -1
-		}
-		if !slices.ContainsFunc(target[:i], func(other NodeID) bool { return p.nodes[other].Machine == p.nodes[id].Machine }) {
-			machines++
-		}
-	}
-	return machines
-}
-
-// groups forms each group from the machines that have the most nodes left.
+// groups forms each group from the zones and machines that have the most nodes left.
 func (p *plan) groups() (groups [][]NodeID) {
 	free := slices.Clone(p.eligible)
-	left := map[string]int{}
+	inZone, onMachine := map[string]int{}, map[failureDomain]int{}
+	tally := func(id NodeID, n int) {
+		inZone[p.domains[id].zone] += n
+		onMachine[p.domains[id]] += n
+	}
 	for _, id := range free {
-		left[p.nodes[id].Machine]++
+		tally(id, 1)
 	}
 	for len(free) > 0 {
-		slices.SortStableFunc(free, func(a, b NodeID) int { return left[p.nodes[b].Machine] - left[p.nodes[a].Machine] })
+		slices.SortStableFunc(free, func(a, b NodeID) int {
+			x, y := p.domains[a], p.domains[b]
+			return cmp.Or(inZone[y.zone]-inZone[x.zone], onMachine[y]-onMachine[x])
+		})
 		var members []NodeID
 		for len(members) < Copies {
 			i := slices.IndexFunc(free, func(id NodeID) bool { return p.spread(append(members, id)) })
@@ -160,7 +146,7 @@ func (p *plan) groups() (groups [][]NodeID) {
 				break
 			}
 			members = append(members, free[i])
-			left[p.nodes[free[i]].Machine]--
+			tally(free[i], -1)
 			free = slices.Delete(free, i, i+1)
 		}
 		if len(members) < Copies && len(groups) > 0 {
@@ -176,21 +162,22 @@ func (p *plan) groups() (groups [][]NodeID) {
 func (p *plan) repair(shard int) {
 	for _, id := range p.targets[shard] {
 		rest := slices.DeleteFunc(slices.Clone(p.targets[shard]), func(other NodeID) bool { return other == id })
-		// One change gains one machine at most. For a leaving node it is enough to lose none.
-		machines := min(p.apart(p.targets[shard]), p.machines)
+		// A node that stays is replaced only for a gain. For one that leaves, it is enough to lose nothing.
+		least := min(p.diversity(p.targets[shard]), p.greatestDiversity(len(p.targets[shard])))
 		if !p.nodes[id].leaving() {
-			if machines++; p.spread(p.targets[shard]) {
+			if p.spread(p.targets[shard]) {
 				continue
 			}
+			least++
 		}
-		if target := p.addLeastLoaded(rest, machines); target != nil {
+		if target := p.addLeastLoaded(rest, least); target != nil {
 			p.set(shard, target)
 		} else if p.nodes[id].GivenUp && len(rest) > 0 {
 			p.set(shard, rest)
 		}
 	}
 	for len(p.targets[shard]) < Copies {
-		target := p.addLeastLoaded(p.targets[shard], min(len(p.targets[shard])+1, p.machines))
+		target := p.addLeastLoaded(p.targets[shard], p.greatestDiversity(len(p.targets[shard])+1))
 		if target == nil {
 			return
 		}
@@ -198,15 +185,18 @@ func (p *plan) repair(shard int) {
 	}
 }
 
-// addLeastLoaded adds the least loaded node that fits, so that a lost node's shards are
-// rebuilt on many nodes at once. It returns nil if none brings them to so many machines.
-func (p *plan) addLeastLoaded(rest []NodeID, machines int) (best []NodeID) {
+// addLeastLoaded adds the least loaded of the nodes that are furthest from the rest, so that a lost node's shards
+// are rebuilt on many nodes at once. It returns nil if no node gives the least diversity that is asked for.
+func (p *plan) addLeastLoaded(rest []NodeID, least diversity) (best []NodeID) {
+	greatest := p.greatestDiversity(len(rest) + 1)
 	for _, id := range p.eligible {
-		if best != nil && p.holds[id] >= p.holds[best[len(rest)]] {
+		lighter := best == nil || p.holds[id] < p.holds[best[len(rest)]]
+		if !lighter && least == greatest {
 			continue
 		}
-		if target := append(slices.Clone(rest), id); p.apart(target) >= machines {
-			best = target
+		target := append(slices.Clone(rest), id)
+		if got := min(p.diversity(target), greatest); got > least || got == least && lighter {
+			best, least = target, got
 		}
 	}
 	return best
@@ -223,8 +213,8 @@ func (p *plan) balanceReplicas() {
 		if p.moveOneTo(receiver) {
 			moves++
 		} else {
-			// What stopped it was its machine, which the others there share.
-			receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return p.nodes[id].Machine == p.nodes[receiver].Machine })
+			// What stopped it was its zone or machine, which the others there share.
+			receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return p.interchangeable(id, receiver) })
 		}
 	}
 }

@@ -210,13 +210,3 @@ func BenchmarkPlanAtRest(b *testing.B) {
 		Plan(m)
 	}
 }
-
-func TestDefaultShardsFollowTheCores(t *testing.T) {
-	for _, c := range []struct{ machines, each, cores, want int }{{3, 1, 1, 48}, {1, 3, 32, 48}, {400, 1, 1, 3200}, {400, 1, 32, 3200}, {100, 4, 1, 800}, {100, 4, 2, 1600}, {100, 10, 1, 2000}} {
-		var nodes []Node
-		for i := range c.machines * c.each {
-			nodes = append(nodes, Node{Machine: fmt.Sprint(i / c.each), Cores: c.cores})
-		}
-		require.Equal(t, c.want, DefaultShards(nodes), c)
-	}
-}

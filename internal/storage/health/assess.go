@@ -31,10 +31,13 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 // assessNodes returns the problem of the first store, processor, link or replica that a restart could not rely on, if there is one.
 func (r *Report) assessNodes(m *placement.Map, metas []metarpc.Status, answers map[placement.NodeID]Answer, expected, counting map[placement.NodeID]int) (stalled string) {
 	var details []string
+	if names := placement.WithoutZone(m.Nodes); len(names) > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d of the nodes, such as %s, have no --zone though others do", len(names), names[0]))
+	}
 	for _, member := range m.SortedNodes() {
 		answer, answered := answers[member.ID]
 		node := Node{
-			Name: member.Name, Machine: member.Machine, SQLAddr: member.SQLAddr,
+			Name: member.Name, Zone: member.Zone, Machine: member.Machine, SQLAddr: member.SQLAddr,
 			Replicas: expected[member.ID], DiskFree: answer.DiskFree, Version: answer.Version, RebuiltAt: answer.RebuiltAt,
 			Scrub: answer.Scrub, Draining: member.Draining,
 		}

@@ -48,6 +48,7 @@ const (
 // Node is one node.
 type Node struct {
 	Name     string      `json:"name"`
+	Zone     string      `json:"zone,omitempty"`
 	Machine  string      `json:"machine"`
 	SQLAddr  string      `json:"sql_addr"`
 	State    MemberState `json:"state"`
@@ -60,6 +61,14 @@ type Node struct {
 	// RebuiltAt is when it last emptied its store because of damage.
 	RebuiltAt time.Time      `json:"rebuilt_at,omitzero"`
 	Scrub     scrub.Progress `json:"scrub"`
+}
+
+// Place is the node's machine, after its zone if it has one.
+func (n Node) Place() string {
+	if n.Zone == "" {
+		return n.Machine
+	}
+	return n.Zone + "/" + n.Machine
 }
 
 // ShardState is a word for how a shard is.

@@ -2,7 +2,6 @@ package slowlink
 
 import (
 	"context"
-	"net"
 	"slices"
 
 	"bulkhead/internal/cluster/placement"
@@ -11,11 +10,10 @@ import (
 // prober is the node that watches the link of self's machine. Were each of many to send
 // its own echoes, they would fill the link and the processor that the job needs.
 func prober(layout *placement.Map, self placement.NodeID) placement.NodeID {
-	host := func(n placement.Node) string { name, _, _ := net.SplitHostPort(n.Addr); return name }
-	own := layout.Nodes[self]
+	own := layout.Nodes[self].Host()
 	var earlier []placement.NodeID
 	for id, n := range layout.Nodes {
-		if id < self && n.Live && n.Machine == own.Machine && host(n) == host(own) { // a Machine may be a whole rack
+		if id < self && n.Live && n.Host() == own {
 			earlier = append(earlier, id)
 		}
 	}

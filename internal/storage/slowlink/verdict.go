@@ -20,7 +20,7 @@ func standIns(layout *placement.Map, self placement.NodeID) (pairs []pair) {
 		others := slices.DeleteFunc(slices.Sorted(slices.Values(shard.Replicas)), func(id placement.NodeID) bool {
 			return id == self || !layout.Nodes[id].Live
 		})
-		if len(others) < 2 || slices.ContainsFunc(others, func(id placement.NodeID) bool { return layout.Nodes[id].Machine == layout.Nodes[self].Machine }) {
+		if len(others) < 2 || slices.ContainsFunc(others, func(id placement.NodeID) bool { return layout.Nodes[id].Host() == layout.Nodes[self].Host() }) {
 			return nil
 		}
 		if p := pair(others); !slices.Contains(pairs, p) {

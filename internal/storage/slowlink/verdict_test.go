@@ -37,7 +37,7 @@ func TestALinkThatIsOnlyLessFullStaysAsideForTheJob(t *testing.T) {
 func TestANodeThatAShardNeedsHasNoStandIns(t *testing.T) {
 	type ids = []placement.NodeID
 	layout := &placement.Map{
-		Nodes:  map[placement.NodeID]placement.Node{1: {Live: true, Machine: "a"}, 2: {Live: true}, 3: {Live: true}, 4: {Live: true}},
+		Nodes:  map[placement.NodeID]placement.Node{1: {Live: true, Addr: "a:1"}, 2: {Live: true}, 3: {Live: true}, 4: {Live: true}},
 		Shards: []placement.Shard{{Replicas: ids{1, 2, 3}}, {Replicas: ids{3, 2, 1}}, {Replicas: ids{4, 1, 2}}, {Replicas: ids{2, 3, 4}}},
 	}
 	require.Equal(t, []pair{{2, 3}, {2, 4}}, standIns(layout, 1))

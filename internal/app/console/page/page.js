@@ -48,9 +48,10 @@ function card(member, ...details) {
 }
 
 function showMembers(cluster) {
+  const place = (node) => (node.zone ? `${node.zone}/${node.machine}` : node.machine);
   const details = (node) => [
     `${node.replicas} replicas, leads ${node.leads}`,
-    node.disk_free_bytes ? `${node.machine}, ${bytes(node.disk_free_bytes)} free` : node.machine,
+    node.disk_free_bytes ? `${place(node)}, ${bytes(node.disk_free_bytes)} free` : place(node),
   ];
   showCounts("node-counts", cluster.nodes.map((node) => node.state));
   if (cluster.nodes.length > CARD_LIMIT) {

@@ -114,7 +114,7 @@ func (g Group) grow() Step {
 }
 
 // replacedBy picks the voter that makes way for a new one, or 0 if the shard needs all. It
-// prefers one whose machine would have two, then one that is not fit, then one that does not lead.
+// prefers one whose machine or zone would have two, then one that is not fit, then one that does not lead.
 func (g Group) replacedBy(joining ID) (leaving ID) {
 	if len(g.Config.Voters) < len(g.Target) {
 		return 0
@@ -122,7 +122,8 @@ func (g Group) replacedBy(joining ID) (leaving ID) {
 	best := -1
 	for _, id := range g.Config.Voters {
 		score := 0
-		for _, reason := range []bool{g.sharesMachine(id, joining), !g.Fit(id), id != g.Leader} {
+		machine, zone := g.shares(id, joining, placement.Node.SameMachine), g.shares(id, joining, placement.Node.SameZone)
+		for _, reason := range []bool{machine, zone, !g.Fit(id), id != g.Leader} {
 			if score *= 2; reason {
 				score++
 			}
@@ -134,9 +135,10 @@ func (g Group) replacedBy(joining ID) (leaving ID) {
 	return leaving
 }
 
-func (g Group) sharesMachine(id, joining ID) bool {
+// shares reports whether a voter fails together with another, or with the one that joins.
+func (g Group) shares(id, joining ID, together func(a, b placement.Node) bool) bool {
 	return slices.ContainsFunc(append(except(g.Config.Voters, id), joining), func(other ID) bool {
-		return g.Nodes[other.Node()].Machine == g.Nodes[id.Node()].Machine
+		return together(g.Nodes[other.Node()], g.Nodes[id.Node()])
 	})
 }
 

@@ -12,11 +12,22 @@ import (
 )
 
 func TestAnyOneMachineMayGoAtEveryStepOfAMove(t *testing.T) {
+	anyOneMayGo(t, func(_ nodeID, machine string) placement.Node { return placement.Node{Live: true, Machine: machine} })
+}
+
+func TestAnyOneZoneMayGoAtEveryStepOfAMove(t *testing.T) {
+	anyOneMayGo(t, func(id nodeID, zone string) placement.Node {
+		return placement.Node{Live: true, Zone: zone, Machine: fmt.Sprint(id)}
+	})
+}
+
+// anyOneMayGo moves a shard among ten nodes, of which each two fail together.
+func anyOneMayGo(t *testing.T, node func(id nodeID, domain string) placement.Node) {
 	const machines = 5
 	rapid.Check(t, func(t *rapid.T) {
 		g := membership.Group{Leader: 1, Config: voters(0, 1, 2, 3), Nodes: map[nodeID]placement.Node{}}
 		for id := range nodeID(2 * machines) {
-			g.Nodes[id+1] = placement.Node{Live: true, Machine: fmt.Sprint(id % machines)}
+			g.Nodes[id+1] = node(id, fmt.Sprint(id%machines))
 		}
 		for range 3 { // the target may change halfway
 			g.Target = nil
@@ -33,9 +44,9 @@ func TestAnyOneMachineMayGoAtEveryStepOfAMove(t *testing.T) {
 				default:
 					g.Config = step.Next
 				}
-				for _, lost := range g.Nodes {
-					survives := func(id membership.ID) bool { return g.Nodes[id.Node()].Machine != lost.Machine }
-					require.True(t, g.Config.Majority(survives), "%+v without machine %s", g.Config, lost.Machine)
+				for lost := range nodeID(machines) {
+					survives := func(id membership.ID) bool { return (id.Node()-1)%machines != lost }
+					require.True(t, g.Config.Majority(survives), "%+v without domain %d", g.Config, lost)
 				}
 			}
 		}
