@@ -29,50 +29,73 @@ const (
 // housekeeper raises the safe point, and keeps the catalog from growing.
 type housekeeper struct {
 	*term
-	// samples say which revision the catalog had reached by when, oldest first.
-	samples         []sample
+	// ticks is the stored clock, and began is its Elapsed time at the start of this term. The first round reads them.
+	ticks fence.Clock
+	began time.Duration
+	// labelsTrimmedAt is an Elapsed time.
 	labelsTrimmedAt time.Duration
 }
 
-type sample struct {
-	at       time.Duration
-	revision int64
-}
+func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
 
 func (h *housekeeper) collectGarbage(state *fence.State) error {
-	now, retention := h.clock.now(), cmp.Or(state.Settings.Retention, fence.DefaultRetention)
-	if n := len(h.samples); n > 0 && now < h.samples[n-1].at+min(collectEvery, retention/4) {
+	retention := cmp.Or(state.Settings.Retention, fence.DefaultRetention)
+	interval := min(collectEvery, retention/4)
+	if n := len(h.ticks); n > 0 && h.elapsed() < h.ticks[n-1].Elapsed+interval {
 		return nil
+	}
+	if err := h.tick(interval, max(retention, receiptAge)); err != nil {
+		return err
+	}
+	now := h.elapsed()
+	safePoint, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp {
+		return fence.AdvanceSafePoint(tx, mvcc.At(h.ticks.RevisionAt(now-retention), 0), state.Map)
+	})
+	if err != nil {
+		return err
+	}
+	// Nodes read the tables as of the safe point that they know, which may be the one before.
+	return errors.Join(h.compact(min(min(safePoint, state.SafePoint).Revision(), h.ticks.RevisionAt(now-min(retention, historyAge)))),
+		h.dropReceipts(h.ticks.RevisionAt(now-receiptAge)), h.trimHistory(), h.trimBadRows(), h.trimLabels(now))
+}
+
+// resumeClock goes on from where the previous term left the clock.
+func (h *housekeeper) resumeClock(interval time.Duration) error {
+	ticks, err := result(h.term, fence.ReadClock)
+	if err != nil || len(ticks) == 0 {
+		return err
+	}
+	h.ticks, h.began = ticks, ticks.Resume(time.Now(), interval)-h.clock.now()
+	h.labelsTrimmedAt = ticks[len(ticks)-1].Elapsed
+	return nil
+}
+
+// tick adds the present to the stored clock, and drops what lies further back than reach.
+func (h *housekeeper) tick(interval, reach time.Duration) error {
+	if len(h.ticks) == 0 {
+		if err := h.resumeClock(interval); err != nil {
+			return err
+		}
 	}
 	// The write gives an idle catalog a new revision, so that the safe point can pass the last one's timestamps.
 	revision, err := h.store.touch(h.ctx, "heartbeat")
 	if err != nil {
 		return err
 	}
-	h.samples = append(h.samples, sample{h.clock.now(), revision})
-	for len(h.samples) > 1 && h.samples[1].at < now-max(retention, receiptAge) {
-		h.samples = h.samples[1:]
-	}
-
-	safePoint, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp {
-		return fence.AdvanceSafePoint(tx, mvcc.At(h.revisionAt(now-retention), 0), state.Map)
+	tick := fence.Tick{Elapsed: h.elapsed(), Time: time.Now().UnixMilli(), Revision: revision}
+	err = h.update(func(tx *kv.Tx) error {
+		fence.AddTick(tx, tick)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	// Nodes read the tables as of the safe point that they know, which may be the one before.
-	return errors.Join(h.compact(min(min(safePoint, state.SafePoint).Revision(), h.revisionAt(now-min(retention, historyAge)))),
-		h.dropReceipts(h.revisionAt(now-receiptAge)), h.trimHistory(), h.trimBadRows(), h.trimLabels(now))
-}
-
-// revisionAt is a revision that the catalog had reached by then, or 0.
-func (h *housekeeper) revisionAt(then time.Duration) (revision int64) {
-	for _, s := range h.samples {
-		if s.at <= then {
-			revision = s.revision
-		}
-	}
-	return revision
+	var dropped []fence.Tick
+	h.ticks, dropped = append(h.ticks, tick).Trim(tick.Elapsed - reach)
+	return inBatches(h.term, dropped, func(tx *kv.Tx, old fence.Tick) error {
+		fence.DropTick(tx, old)
+		return nil
+	})
 }
 
 func (h *housekeeper) compact(revision int64) error {
@@ -115,7 +138,7 @@ func (h *housekeeper) trimBadRows() error {
 }
 
 func (h *housekeeper) trimLabels(now time.Duration) error {
-	if now < h.labelsTrimmedAt+trimLabelsEvery {
+	if now/trimLabelsEvery == h.labelsTrimmedAt/trimLabelsEvery {
 		return nil
 	}
 	h.labelsTrimmedAt = now

@@ -1,0 +1,40 @@
+package meta
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+func TestElectionsDoNotRestartTheRetention(t *testing.T) {
+	t.Parallel()
+	const retention = time.Second
+	for name, serve := range map[string]func(*housekeeper){
+		"terms of half the retention": func(h *housekeeper) { h.clock.advance(retention / 2) },
+		"terms too short for a tick":  func(*housekeeper) { time.Sleep(retention / 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newStore(t)
+			early := write(t, store, []byte{1}, "key")
+			for range 10 {
+				watched, err := store.Read(t.Context(), kv.Query{Span: kv.Span{Key: fence.Watched, Prefix: true}})
+				require.NoError(t, err)
+				state, err := fence.NewState().Apply(kv.Delta{Revision: watched.Revision, Entries: watched.Entries})
+				require.NoError(t, err)
+				state.Settings.Retention = retention
+
+				h := &housekeeper{term: &term{session: &session{etcd: store.verifier.etcd, store: store}, ctx: t.Context()}}
+				require.NoError(t, h.collectGarbage(state))
+				serve(h)
+				require.NoError(t, h.collectGarbage(state))
+			}
+			_, err := store.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}, Revision: early})
+			require.True(t, fault.Is(err, fault.TooOld), "nothing was collected: %v", err)
+		})
+	}
+}
