@@ -18,14 +18,15 @@ import (
 	"bulkhead/internal/base/fault"
 )
 
-// Credential is an account's authentication_string. It is one of:
+// Credential is what a password is checked against. It is one of:
 //
 //	empty              no password
 //	*NATIVE            mysql_native_password's hash
 //	*NATIVE*SHA2       that, and the digest that caching_sha2_password's short exchange checks
-//	$A$…               caching_sha2_password's salted hash, which only a password sent over TLS can be checked against
+//	$A$…               caching_sha2_password's salted hash, which only the password itself can be checked against
+//	$B$…               a salted hash, and one of the forms with a star in encrypted form
 //
-// The third is the default, since every client can answer it, with or without TLS.
+// The forms with a star have no salt, so they are never stored: see Keyring.
 type Credential string
 
 func newCredential(password string) Credential {
@@ -68,18 +69,24 @@ func (c Credential) Answers(method mysql.AuthMethodDescription, salt, answer []b
 	}
 }
 
+// IsSealed reports whether the credential's digests are still encrypted.
+func (c Credential) IsSealed() bool { return strings.HasPrefix(string(c), sealedPrefix) }
+
 // Matches reports whether password is the account's.
 func (c Credential) Matches(password string) bool {
+	hash := nativeHash(password)
+	if stored, ok := parseSealed(string(c)); ok {
+		return stored.matches(hash[:])
+	}
 	if stored := c.digest(1); stored != nil {
-		hash := nativeHash(password)
 		return subtle.ConstantTimeCompare(hash[:], stored) == 1
 	}
 	_, rounds, salt, _, err := mysql.DeserializeCachingSha2PasswordAuthString([]byte(c))
 	if err != nil {
 		return false
 	}
-	hash, err := mysql.SerializeCachingSha2PasswordAuthString(password, salt, rounds)
-	return err == nil && subtle.ConstantTimeCompare(hash, []byte(c)) == 1
+	salted, err := mysql.SerializeCachingSha2PasswordAuthString(password, salt, rounds)
+	return err == nil && subtle.ConstantTimeCompare(salted, []byte(c)) == 1
 }
 
 // setPassword gives an account the credential that a statement asks for. The default is not

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -34,17 +36,20 @@ const rootTurn = 20 * time.Millisecond
 func (a *Admin) installAccounts(ctx context.Context) error {
 	err := patiently(ctx, func(ctx context.Context) error {
 		created := a.Catalog.UsersChanged()
-		if _, version, err := a.Catalog.Users(ctx); err != nil || version != 0 {
+		_, version, err := a.Catalog.Users(ctx)
+		if err != nil {
 			return err
 		}
-		// A new cluster's nodes all get here at once, and one is enough.
-		layout, _ := a.Catalog.Map()
-		select {
-		case <-created:
-			return nil
-		case <-time.After(rand.N(time.Duration(len(layout.Nodes)+1) * rootTurn)):
-			return a.createRoot(ctx)
+		if version == 0 { // A new cluster's nodes all get here at once, and one is enough.
+			layout, _ := a.Catalog.Map()
+			select {
+			case <-created:
+				return nil
+			case <-time.After(rand.N(time.Duration(len(layout.Nodes)+1) * rootTurn)):
+			}
 		}
+		// Like any update, this also salts what an earlier release stored, and follows a renewed member key.
+		return a.updateAccounts(ctx, a.orFirstAccounts)
 	})
 	if err != nil {
 		return err
@@ -53,18 +58,15 @@ func (a *Admin) installAccounts(ctx context.Context) error {
 	return follow(ctx, "accounts", a.Catalog.UsersChanged, a.Refresh)
 }
 
-func (a *Admin) createRoot(ctx context.Context) error {
+// orFirstAccounts gives a cluster that has no accounts its root.
+func (a *Admin) orFirstAccounts(stored []byte) ([]byte, error) {
+	if len(stored) > 0 {
+		return stored, nil
+	}
 	if a.RootPassword == "" {
-		return fault.New(fault.BadInput, "the cluster has no users yet, so this node needs a root password")
+		return nil, fault.New(fault.BadInput, "the cluster has no users yet, so this node needs a root password")
 	}
-	data, err := account.First(a.RootPassword)
-	if err != nil {
-		return err
-	}
-	if err := a.Catalog.SetUsers(ctx, data, 0); !fault.Is(err, fault.Conflict) {
-		return err
-	}
-	return nil // another node was first
+	return account.First(a.RootPassword)
 }
 
 // CatchUp is Refresh, unless this node already has the accounts that view knows of. Then it costs nothing.
@@ -95,27 +97,46 @@ func (a *Admin) Refresh(ctx context.Context) error {
 	return nil
 }
 
-// changeAccounts runs stmt on a copy of the stored accounts, and stores that unless they have changed meanwhile.
-// So a statement that fails halfway changes nothing, and two nodes lose neither's change.
-func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
+// updateAccounts changes a copy of the stored accounts, and stores that unless they have changed meanwhile.
+// So a change that fails halfway changes nothing, and two nodes lose neither's change.
+func (a *Admin) updateAccounts(ctx context.Context, change func(stored []byte) ([]byte, error)) error {
 	for {
-		data, version, err := a.Catalog.Users(call)
-		if err == nil {
-			data, err = account.Change(data, call.Caller(), call.GetCurrentDatabase(), stmt)
+		stored, version, err := a.Catalog.Users(ctx)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			err = a.Catalog.SetUsers(call.UnderLocks(), data, version)
+		data, err := change(stored)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			if err := a.Refresh(context.WithoutCancel(call)); err != nil {
-				return fault.Undecided(err) // the change is made, so no error may deny it
-			}
-			return nil
+		data, err = a.Keyring.Seal(data)
+		if err != nil || bytes.Equal(data, stored) {
+			return err
 		}
-		if !fault.Is(err, fault.Conflict) {
+		if err := a.Catalog.SetUsers(ctx, data, version); !fault.Is(err, fault.Conflict) {
 			return err
 		}
 	}
+}
+
+func (a *Admin) changeAccounts(call *statement.Call, stmt ast.Statement) error {
+	err := a.updateAccounts(call.UnderLocks(), func(stored []byte) ([]byte, error) {
+		return account.Change(stored, call.Caller(), call.GetCurrentDatabase(), stmt)
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.Refresh(context.WithoutCancel(call)); err != nil {
+		return fault.Undecided(err) // the change is made, so no error may deny it
+	}
+	return nil
+}
+
+// RestoreDigests lets an account log in by a challenge again, after the cluster has got new credentials.
+func (a *Admin) RestoreDigests(ctx context.Context, user *mysql_db.User, password string) error {
+	return a.updateAccounts(ctx, func(stored []byte) ([]byte, error) {
+		return account.RestoreDigests(stored, user, password)
+	})
 }
 
 func (a *Admin) showGrants(stmt *ast.ShowGrants) ast.Statement {

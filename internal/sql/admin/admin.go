@@ -33,6 +33,8 @@ type Config struct {
 	Bulk    *job.Service
 	// RootPassword is root's, if this node is the first to start in its cluster.
 	RootPassword string
+	// Keyring protects the passwords in the catalog.
+	Keyring account.Keyring
 	// Survey gives the report that SHOW CLUSTER STATUS returns as JSON.
 	Survey func(context.Context) (*health.Report, error)
 	// Scrubber compares the replicas for CHECK TABLE.

@@ -76,9 +76,11 @@ type client struct {
 	// serve is set once the peer has logged in. It returns when the connection is to end.
 	serve func()
 
-	greeted bool
-	// encrypted also tells that the login's packets are numbered one higher than the library's.
-	encrypted bool
+	greeted, encrypted bool
+	// unseen counts the login's packets that the library has not seen. Its numbers are lower by so many.
+	unseen byte
+	// sequence is the number of the last packet that the peer has sent in its login.
+	sequence byte
 	// flags are the capabilities that the peer claims.
 	flags uint32
 	// awaitsChallenge is set if the peer has named mysql_native_password and sent no answer.
@@ -124,9 +126,8 @@ func (c *client) nextPacket() error {
 	if packet, err = c.from.Peek(min(c.reading, bufferBytes)); err != nil {
 		return err
 	}
-	if c.encrypted {
-		packet[sequenceAt]--
-	}
+	c.sequence = packet[sequenceAt]
+	packet[sequenceAt] -= c.unseen
 	if first && len(packet) > loginUserAt {
 		c.flags = binary.LittleEndian.Uint32(packet[headerLen:])
 		_, answer, _ := bytes.Cut(packet[loginUserAt:], []byte{0})
@@ -153,17 +154,34 @@ func (c *client) secure() error {
 	if err != nil {
 		return err
 	}
-	c.encrypted = true
+	c.encrypted, c.unseen = true, 1
 	binary.LittleEndian.PutUint32(login[headerLen:], binary.LittleEndian.Uint32(login[headerLen:])&^mysql.CapabilityClientSSL)
 	return nil
 }
 
+// exchange sends more data of a login and returns the peer's answer. The library sees neither.
+func (c *client) exchange(data []byte) ([]byte, error) {
+	request := append(protocol.AppendHeader(nil, 1+len(data), c.sequence+1), mysql.AuthMoreDataPacket)
+	if _, err := c.to.Write(append(request, data...)); err != nil {
+		return nil, err
+	}
+	if err := c.nextPacket(); err != nil {
+		return nil, err
+	}
+	c.unseen += 2
+	answer := make([]byte, c.reading)
+	if _, err := io.ReadFull(c, answer); err != nil {
+		return nil, err
+	}
+	return answer[headerLen:], nil
+}
+
 // Write counts on the library to start a write with each header, as it does during a login.
 func (c *client) Write(p []byte) (int, error) {
-	if c.encrypted {
+	if c.unseen > 0 {
 		if c.writing == 0 {
 			c.writing, p = packetLen(p), bytes.Clone(p)
-			p[sequenceAt]++
+			p[sequenceAt] += c.unseen
 		}
 		c.writing -= len(p)
 	}

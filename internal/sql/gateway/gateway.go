@@ -44,7 +44,7 @@ type Config struct {
 	Bulk    *job.Service
 	Server  *wire.Server
 	Client  *wire.Client
-	// Admin's Catalog and Bulk are filled in from the above.
+	// Admin's Catalog, Bulk and Keyring are filled in by New.
 	Admin admin.Config
 	// TLS is offered to all clients, and required of those that are not on loopback.
 	TLS *tls.Config
@@ -79,7 +79,11 @@ type Gateway struct {
 
 // New makes a gateway, and has config.Server answer other gateways' filters and aggregates.
 func New(ctx context.Context, config Config) (*Gateway, error) {
-	config.Admin.Catalog, config.Admin.Bulk = config.Catalog, config.Bulk
+	keyring, err := newKeyring(config.TLS.Certificates[0], config.Admin.RootPassword)
+	if err != nil {
+		return nil, err
+	}
+	config.Admin.Catalog, config.Admin.Bulk, config.Admin.Keyring = config.Catalog, config.Bulk, keyring
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(shared)}
 

@@ -1,7 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
 	"net"
 	"time"
 
@@ -22,6 +26,16 @@ const (
 
 var errNoAccounts = fault.New(fault.Unavailable, "the accounts are out of reach: no majority of the metas answers")
 
+// newKeyring derives the keys for stored passwords from the two secrets that every node has.
+// The name of the certificate's authority is random, so it salts them.
+func newKeyring(member tls.Certificate, firstRootPassword string) (account.Keyring, error) {
+	memberKey, err := x509.MarshalPKCS8PrivateKey(member.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return account.NewKeyring(member.Leaf.RawIssuer, string(memberKey), firstRootPassword)
+}
+
 // login checks passwords by whichever method the client starts with, if the account's credential allows, and else by the other.
 type login struct{ gateway *Gateway }
 
@@ -38,8 +52,9 @@ func (l login) AuthMethods() []mysql.AuthMethod {
 
 // requestedAccount is the account that a connection asks for, as of its login.
 type requestedAccount struct {
-	account *mysql_db.User // or nil
-	err     error
+	account    *mysql_db.User // or nil
+	credential account.Credential
+	err        error
 }
 
 // findAccount refuses plain connections from other machines, and brings the accounts up to date.
@@ -53,7 +68,11 @@ func (g *Gateway) findAccount(peer *client, user string) *requestedAccount {
 	if err := g.admin.Refresh(ctx); err != nil {
 		return &requestedAccount{err: g.unlessStopping(toMySQL(err))}
 	}
-	return &requestedAccount{account: g.admin.Accounts().Login(user, from.AddrPort().Addr())}
+	found := g.admin.Accounts().Login(user, from.AddrPort().Addr())
+	if found == nil {
+		return &requestedAccount{}
+	}
+	return &requestedAccount{account: found, credential: g.admin.Keyring.Open(found)}
 }
 
 type loginMethod struct {
@@ -75,8 +94,28 @@ func (m loginMethod) HandleUser(c *mysql.Conn, user string) bool {
 		peer.awaitsChallenge = false
 		return false
 	}
-	found := peer.requested.account
-	return found == nil || account.Credential(found.AuthString).CanChallenge(m.Name()) || m.Name() == mysql.CachingSha2Password && peer.encrypted
+	return m.Name() == mysql.CachingSha2Password || peer.requested.credential.CanChallenge(m.Name())
+}
+
+// HandleAuthPluginData leaves all to the library, unless the password itself is needed and there is no TLS.
+func (m loginMethod) HandleAuthPluginData(c *mysql.Conn, user string, challenge, answer []byte, from net.Addr) (mysql.Getter, error) {
+	peer := c.Conn.(*client)
+	switch {
+	case peer.requested.credential.CanChallenge(m.Name()):
+	case len(answer) <= 1: // the client has no password, and expects no further question
+		return nil, accessDenied(user)
+	case !peer.encrypted:
+		password, err := peer.askPassword(bytes.TrimSuffix(challenge, []byte{0}))
+		if err != nil {
+			return nil, accessDenied(user)
+		}
+		return login{m.gateway}.UserEntryWithPassword(c, user, password, from)
+	}
+	return m.AuthMethod.HandleAuthPluginData(c, user, challenge, answer, from)
+}
+
+func accessDenied(user string) error {
+	return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%v'", user)
 }
 
 // authenticate admits a connection that has proved the password of the account that it asks for.
@@ -86,8 +125,8 @@ func authenticate(c *mysql.Conn, user string, proves func(account.Credential) bo
 	case a.err != nil:
 		return nil, a.err
 	case a.account == nil || a.account.Locked || a.account.SslType != "" && (a.account.SslType != "ANY" || !c.TLSEnabled()) ||
-		!proves(account.Credential(a.account.AuthString)):
-		return nil, mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%v'", user)
+		!proves(a.credential):
+		return nil, accessDenied(user)
 	}
 	return sql.MysqlConnectionUser{User: a.account.User, Host: a.account.Host}, nil
 }
@@ -99,14 +138,22 @@ func (login) UserEntryWithHash(c *mysql.Conn, salt []byte, user string, answer [
 
 // UserEntryWithCacheHash is the short exchange of caching_sha2_password.
 func (login) UserEntryWithCacheHash(c *mysql.Conn, salt []byte, user string, answer []byte, _ net.Addr) (mysql.Getter, mysql.CacheState, error) {
-	if a := c.Conn.(*client).requested.account; a != nil && !account.Credential(a.AuthString).CanChallenge(mysql.CachingSha2Password) {
+	if !c.Conn.(*client).requested.credential.CanChallenge(mysql.CachingSha2Password) {
 		return nil, mysql.AuthNeedMoreData, nil
 	}
 	admitted, err := authenticate(c, user, func(stored account.Credential) bool { return stored.Answers(mysql.CachingSha2Password, salt, answer) })
 	return admitted, mysql.AuthAccepted, err
 }
 
-// UserEntryWithPassword is its long one, over TLS.
-func (login) UserEntryWithPassword(c *mysql.Conn, user, password string, _ net.Addr) (mysql.Getter, error) {
-	return authenticate(c, user, func(stored account.Credential) bool { return stored.Matches(password) })
+// UserEntryWithPassword is its long one, in which the client sends the password itself.
+func (l login) UserEntryWithPassword(c *mysql.Conn, user, password string, _ net.Addr) (mysql.Getter, error) {
+	admitted, err := authenticate(c, user, func(stored account.Credential) bool { return stored.Matches(password) })
+	if requested := c.Conn.(*client).requested; err == nil && requested.credential.IsSealed() {
+		ctx, cancel := context.WithTimeout(l.gateway.life, refreshTimeout)
+		defer cancel()
+		if err := l.gateway.admin.RestoreDigests(ctx, requested.account, password); err != nil {
+			slog.Warn("cannot store a password under the new credentials yet", "user", user, "error", err)
+		}
+	}
+	return admitted, err
 }
