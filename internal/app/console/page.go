@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/sql/account"
 	"bulkhead/internal/storage/health"
 )
 
@@ -66,7 +67,7 @@ func latestJobs(all []catalog.Job) []pageJob {
 			Fraction: job.Progress.Fraction, Files: job.Progress.Files, Bytes: job.Progress.Bytes, Rows: job.Progress.Rows,
 		}
 		if job.Error != nil {
-			shown.Error = job.Error.Message
+			shown.Error = account.Nobody().RedactJob(job).Error.Message
 		}
 		for _, start := range job.Timeline {
 			if start.Phase != "done" {

@@ -90,7 +90,7 @@ func (c *Caller) Require(on catalog.Name, privileges ...sql.PrivilegeType) error
 
 // Owns reports whether the caller submitted a job. Of a job of 0.4 or before only the user's name is known.
 func (c *Caller) Owns(job catalog.Job) bool {
-	return job.User == c.User && job.AccountID == c.ID && (job.Host == c.Host || job.Host == "")
+	return !c.gone && job.User == c.User && job.AccountID == c.ID && (job.Host == c.Host || job.Host == "")
 }
 
 // cluster is what a global privilege is held on.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -76,7 +75,7 @@ func (a *Admin) job(call *statement.Call, id uint64, overOthers sql.PrivilegeTyp
 	if err == nil && !call.Caller().Owns(job) {
 		err = call.Require(cluster, overOthers)
 	}
-	return job, err
+	return call.Caller().RedactJob(job), err
 }
 
 func (a *Admin) showJobs(wanted filter) ast.Statement {
@@ -87,6 +86,10 @@ func (a *Admin) showJobs(wanted filter) ast.Statement {
 		}
 		if !call.Has(cluster, sql.PrivilegeType_Process) {
 			all = slices.DeleteFunc(all, func(job catalog.Job) bool { return !call.Caller().Owns(job) })
+		}
+		caller := call.Caller()
+		for i, job := range all { // before the filter, which could otherwise probe the message
+			all[i] = caller.RedactJob(job)
 		}
 		return wanted.apply(call.Context, a.engine.Analyzer.Catalog, jobs.schema(), jobs.rows(all...))
 	})
@@ -122,10 +125,9 @@ func (a *Admin) showErrors(id uint64) ast.Statement {
 			return nil, err
 		}
 		rows, err := a.Catalog.BadRows(call, id)
-		if !call.Has(job.Name(), sql.PrivilegeType_Select) {
-			for i, row := range rows {
-				rows[i].Cause = cmp.Or(row.Redacted, row.Cause)
-			}
+		caller := call.Caller()
+		for i, row := range rows {
+			rows[i] = caller.RedactRow(job, row)
 		}
 		return rows, err
 	})

@@ -7,12 +7,12 @@ import (
 	"bulkhead/internal/cluster/catalog"
 )
 
-// Await returns a job that has succeeded, or else why not. If ctx ends first,
+// Await returns a job that has succeeded, or else why not. If the call ends first,
 // the job is left to run, unless it is to be cancelled then.
-func Await(ctx context.Context, jobs *catalog.Catalog, id uint64, cancels func() bool) (catalog.Job, error) {
-	job, err := jobs.Await(ctx, id)
-	if err != nil && ctx.Err() != nil {
-		lasting := context.WithoutCancel(ctx)
+func Await(call *Call, jobs *catalog.Catalog, id uint64, cancels func() bool) (catalog.Job, error) {
+	job, err := jobs.Await(call, id)
+	if err != nil && call.Err() != nil {
+		lasting := context.WithoutCancel(call)
 		if cancels() {
 			_ = jobs.Cancel(lasting, id) // it may have been published first; its record tells
 		}
@@ -26,6 +26,7 @@ func Await(ctx context.Context, jobs *catalog.Catalog, id uint64, cancels func()
 	case job.State == catalog.Cancelled || job.Error == nil:
 		return job, fault.New(fault.Cancelled, "job %d was %s", id, job.State)
 	default:
+		job = call.Caller().RedactJob(job)
 		return job, fault.New(job.Error.Kind, "%s (job %d)", job.Error.Message, id).WithCode(job.Error.Code)
 	}
 }

@@ -1,0 +1,91 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+)
+
+// This file decides who sees the stored values that a job's errors quote. It goes by what the job reads and by the
+// kind of its error, so it also covers the records of earlier releases, and messages that are yet to be written.
+
+// An import of files quotes its files, except in the messages that have these words.
+const (
+	quotesStoredRow = "fails on a stored row"
+	quotesStoredKey = "which the table already has"
+)
+
+// summaries stand in for the messages of the kinds that may quote a value.
+var summaries = map[fault.Kind]string{
+	fault.Duplicate: "the job found a duplicate key",
+	fault.BadInput:  "the job refused a row or a definition",
+	fault.Internal:  "the job met an internal error",
+}
+
+// Nobody is a caller who has no account, such as a reader of the status page.
+func Nobody() *Caller { return &Caller{held: mysql_db.NewPrivilegeSet(), gone: true} }
+
+// RedactJob returns a job whose error quotes no stored value that the caller may not read.
+func (c *Caller) RedactJob(job catalog.Job) catalog.Job {
+	if job.Error == nil || c.seesError(job) {
+		return job
+	}
+	kind := job.Error.Kind
+	job.Error = fault.New(kind, "%s; SHOW IMPORT JOB %d has the details for users with the SELECT privilege on its tables",
+		summaries[kind], job.ID).WithCode(job.Error.Code)
+	return job
+}
+
+func (c *Caller) seesError(job catalog.Job) bool {
+	switch {
+	case summaries[job.Error.Kind] == "":
+		return true
+	case !c.readsSource(job):
+		return false
+	case c.Has(job.Name(), sql.PrivilegeType_Select):
+		return true
+	case job.Kind != catalog.Import && job.Kind != catalog.DryRun:
+		return false
+	case job.Error.Kind == fault.Duplicate: // the owner has sent that key, and an INSERT would tell as much
+		return c.Owns(job)
+	default:
+		return !strings.Contains(job.Error.Message, quotesStoredRow)
+	}
+}
+
+// RedactRow is RedactJob for one of a job's bad rows.
+func (c *Caller) RedactRow(job catalog.Job, row catalog.BadRow) catalog.BadRow {
+	const withheld = "the cause needs the SELECT privilege to be shown"
+	switch {
+	case !c.readsSource(job):
+		return catalog.BadRow{File: job.Source, Column: row.Column, Cause: withheld}
+	case c.Has(job.Name(), sql.PrivilegeType_Select):
+	case !c.Owns(job) && strings.Contains(row.Cause, quotesStoredKey):
+		row.Cause = withheld
+	default:
+		row.Cause = cmp.Or(row.Redacted, row.Cause)
+	}
+	return row
+}
+
+// readsSource reports whether the caller may read the table that a job copies, if it copies one.
+// The record does not quote that name, so one with several dots must be readable wherever it is split.
+func (c *Caller) readsSource(job catalog.Job) bool {
+	name, copies := strings.CutPrefix(job.Source, "TABLE ")
+	if !copies {
+		return true
+	}
+	var tables []catalog.Name
+	for i, char := range name {
+		if char == '.' {
+			tables = append(tables, catalog.Name{Database: name[:i], Table: name[i+1:]})
+		}
+	}
+	return !slices.ContainsFunc(tables, func(table catalog.Name) bool { return !c.Has(table, sql.PrivilegeType_Select) })
+}
