@@ -165,8 +165,15 @@ func (w *wire) reply(binaryRows bool) answer {
 	case vitess.ErrPacket:
 		return refusal(first)
 	case vitess.OKPacket:
-		w.status = little.Uint16(first[len(first)-4:])
-		return answer{}
+		b := bytes.NewBuffer(first[1:])
+		for range 2 { // the affected rows and the id
+			b.Next(map[byte]int{0xFC: 2, 0xFD: 3, 0xFE: 8}[b.Next(1)[0]])
+		}
+		w.status = little.Uint16(b.Next(4))
+		if b.Len() == 0 {
+			return answer{}
+		}
+		return answer{message: takeText(b)}
 	}
 	var columns []column
 	described, _ := w.untilEnd()

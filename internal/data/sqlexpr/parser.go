@@ -77,6 +77,8 @@ func (p Parser) finish(ctx context.Context, stmt sqlparser.Statement, text strin
 		return err
 	}
 	switch stmt.(type) {
+	case *sqlparser.DBDDL:
+		return vetProtection(text, options)
 	case *sqlparser.DDL, *sqlparser.AlterTable:
 		if err := vetDefinition(text, options, func(other string) bool {
 			_, _, err := p.Parser.ParseOneWithOptions(ctx, other, options)

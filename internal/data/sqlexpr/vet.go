@@ -133,7 +133,7 @@ func vetDefinition(text string, options sqlparser.ParserOptions, parses func(str
 	if quoted != text && !parses(quoted) { // as it would if the word were a name
 		return fault.NotSupported("an INVISIBLE column or index")
 	}
-	return nil
+	return vetProtection(text, options)
 }
 
 // quotedMark is the schema, which MySQL's names lack, of a name that only its quotes tell from a variable's.

@@ -91,14 +91,8 @@ func readType(declared ast.ColumnType, tableCollation string) (schema.Type, erro
 	if strings.EqualFold(declared.Type, "time") {
 		return readTime(declared.Length) // the engine knows only TIME(6)
 	}
-	switch {
-	case declared.Collate != "" || declared.BinaryCollate:
-	case declared.Charset == "":
-		if !types.IsBinary(declared.SQLType()) {
-			declared.Collate = sqltype.Collation(tableCollation).Name()
-		}
-	case strings.EqualFold(declared.Charset, sql.Collation_Default.CharacterSet().Name()):
-		declared.Collate = sql.Collation_Default.Name()
+	if inheritsCollation(declared.Charset, declared.Collate) && !declared.BinaryCollate && !types.IsBinary(declared.SQLType()) {
+		declared.Collate = sqltype.Collation(tableCollation).Name()
 	}
 	if declared.BinaryCollate {
 		declared.Charset = cmp.Or(declared.Charset, sql.Collation_Default.CharacterSet().Name())
@@ -135,13 +129,16 @@ func readTime(digits *ast.SQLVal) (t schema.Type, err error) {
 	return t, nil
 }
 
+// inheritsCollation is also true of a bare CHARSET utf8mb4. In MySQL that means a collation which ignores case,
+// so it must not override such a one, declared further out, with the binary default.
+func inheritsCollation(charset, collate string) bool {
+	return collate == "" && (charset == "" || strings.EqualFold(charset, sql.Collation_Default.CharacterSet().Name()))
+}
+
 // readCollation reads the default of a table or a database, which inherits one if it names none.
 func readCollation(charset, collate, inherited string) (string, error) {
-	if charset == "" && collate == "" {
+	if inheritsCollation(charset, collate) {
 		return inherited, nil
-	}
-	if collate == "" && strings.EqualFold(charset, sql.Collation_Default.CharacterSet().Name()) {
-		return "", nil
 	}
 	id, err := sql.ParseCollation(charset, collate, false)
 	if err != nil {

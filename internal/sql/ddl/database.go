@@ -56,8 +56,8 @@ func (r *Runner) createDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 			collate = option.Value
 		}
 	}
-	if charset == "" && collate == "" {
-		server, _ := call.GetSessionVariable(call.Context, "collation_server") // the engine defines it
+	server, _ := call.GetSessionVariable(call.Context, "collation_server") // the engine defines it
+	if inheritsCollation(charset, collate) && strings.HasPrefix(fmt.Sprint(server), strings.ToLower(charset)) {
 		collate = fmt.Sprint(server)
 	}
 	collation, err := readCollation(charset, collate, "")

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -33,7 +34,11 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 	case *ast.DBDDL:
 		return exec(stmt, r.changeDatabase)
 	case *ast.AlterTable:
-		return exec(stmt, r.alterTable)
+		return statement.As(session.Defines, statement.Query("schema change", types.OkResultSchema,
+			func(call *statement.Call) ([]sql.Row, error) {
+				// As after MySQL's online changes, the reply says that no row was copied.
+				return []sql.Row{{types.OkResult{Info: session.RecordsInfo{}}}}, r.alterTable(call, stmt)
+			}))
 	case *ast.DDL:
 		if stmt.Temporary { // which commits nothing in MySQL
 			return statement.As(session.Joins, exec(stmt, r.changeTables))

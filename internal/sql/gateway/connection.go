@@ -24,8 +24,6 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-const comChangeUser = 0x11
-
 // connection answers a client's commands, one after the other. Nothing else uses its session.
 type connection struct {
 	*packets
@@ -115,9 +113,19 @@ func (c *connection) answer(kind byte, body []byte) (err error) {
 		if c.gateway.stopping() {
 			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "Server shutdown in progress")
 		}
-	case comChangeUser:
-		err = fault.NotSupported("COM_CHANGE_USER (reset the connection, or open another)")
+	case comStatistics:
+		c.send(c.gateway.statistics())
+		return nil
+	case comProcessInfo:
+		return c.query("SHOW PROCESSLIST")
+	case comProcessKill:
+		return c.killProcess(body)
+	case comRefresh: // no log or cache needs flushing, but the privilege is asked for
+		return c.query("FLUSH PRIVILEGES")
 	default:
+		if name, ok := refusedCommands[kind]; ok {
+			return fault.NotSupported("%s", name)
+		}
 		err = errUnknownCommand
 	}
 	if err == nil {

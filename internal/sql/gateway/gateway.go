@@ -64,6 +64,7 @@ type Config struct {
 type Gateway struct {
 	life    context.Context
 	config  Config
+	started time.Time
 	engine  *sqle.Engine
 	planner planner.Planner
 	admin   *admin.Admin
@@ -86,6 +87,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Admin.Catalog, config.Admin.Bulk, config.Admin.Keyring = config.Catalog, config.Bulk, keyring
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(shared)}
+	g.started = time.Now()
 
 	sqlexpr.SetNode(int64(config.Node))
 	pushdown.Serve(config.Server, config.Store, g.memory)

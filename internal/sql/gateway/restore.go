@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/sqlexpr"
-	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
 )
 
@@ -33,7 +32,7 @@ func (c *connection) restoreInParts(text string, refusal error) error {
 	stored, err := c.insertInParts(head, rows, &total)
 	if err == nil {
 		c.session.GetLastQueryInfo().RowCount.Store(int64(total.RowsAffected))
-		c.send(protocol.OK(total.RowsAffected, total.InsertID, c.status(0)))
+		c.sendOK(total, 0)
 		return nil
 	}
 	failure := *c.asMySQL(err)
@@ -62,4 +61,13 @@ func (c *connection) insertInParts(head string, rows []string, total *types.OkRe
 		}
 	}
 	return stored, nil
+}
+
+// addPart counts one part's outcome in that of the whole INSERT.
+func addPart(total *types.OkResult, part types.OkResult) {
+	sum, _ := total.Info.(session.RecordsInfo) // the first part finds none
+	info, _ := part.Info.(session.RecordsInfo) // a part of one row has none
+	sum.Records += max(info.Records, 1)
+	sum.Duplicates += info.Duplicates
+	*total = types.OkResult{RowsAffected: total.RowsAffected + part.RowsAffected, InsertID: part.InsertID, Info: sum}
 }

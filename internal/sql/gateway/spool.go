@@ -79,10 +79,10 @@ func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint1
 		return nil
 	})
 	if err == nil && total != nil {
-		total.RowsAffected, total.InsertID = total.RowsAffected+outcome.RowsAffected, outcome.InsertID
+		addPart(total, outcome)
 	} else if err == nil {
 		ctx.GetLastQueryInfo().RowCount.Store(int64(outcome.RowsAffected)) // the engine takes a job for a query, and has stored -1
-		c.send(protocol.OK(outcome.RowsAffected, outcome.InsertID, c.status(flags)))
+		c.sendOK(outcome, flags)
 	}
 	return err
 }

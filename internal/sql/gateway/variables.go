@@ -16,7 +16,7 @@ import (
 // unheeded variables are those that the engine takes and pays no heed.
 const unheeded = `sql_safe_updates auto_increment_increment auto_increment_offset insert_id timestamp
 	div_precision_increment default_week_format lc_time_names sql_auto_is_null rand_seed1 completion_type
-	explicit_defaults_for_timestamp default_collation_for_utf8mb4 sql_require_primary_key sql_quote_show_create`
+	explicit_defaults_for_timestamp default_table_encryption sql_require_primary_key sql_quote_show_create`
 
 // unheededModes are the like in sql_mode.
 var unheededModes = []string{"NO_BACKSLASH_ESCAPES", "ALLOW_INVALID_DATES", "HIGH_NOT_PRECEDENCE", "PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL"}
@@ -28,6 +28,7 @@ const defaultMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_Z
 func defineVariables() {
 	variables := []sql.SystemVariable{
 		modes(),
+		unchangeable(defaultCollation()),
 		withDefault("cte_max_recursion_depth", int64(10_001)),
 		withDefault("lower_case_table_names", int64(2)), // names keep their case, and match whatever it is
 		seconds("lock_wait_timeout", 24*60*60),
@@ -42,7 +43,7 @@ func defineVariables() {
 		},
 	}
 	for name := range strings.FieldsSeq(unheeded) {
-		variables = append(variables, unchangeable(name))
+		variables = append(variables, unchangeable(engineVariable(name)))
 	}
 	for _, name := range session.InsertIDVariables {
 		variables = append(variables, &sql.MysqlSystemVariable{
@@ -87,12 +88,18 @@ func withDefault(name string, standard any) *sql.MysqlSystemVariable {
 	return variable
 }
 
+// defaultCollation is the one that a column of utf8mb4 gets if it inherits no other.
+func defaultCollation() *sql.MysqlSystemVariable {
+	variable := withDefault("default_collation_for_utf8mb4", sql.Collation_Default.Name())
+	variable.Type = types.NewSystemStringType(variable.Name) // the engine's takes only MySQL's two choices
+	return variable
+}
+
 // unchangeable may be set, but only to its default.
-func unchangeable(name string) sql.SystemVariable {
-	variable := engineVariable(name)
+func unchangeable(variable *sql.MysqlSystemVariable) sql.SystemVariable {
 	variable.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, value sql.SystemVarValue) error {
 		if fmt.Sprint(value.Val) != fmt.Sprint(variable.Default) {
-			return fault.NotSupported("changing %s", name)
+			return fault.NotSupported("changing %s", variable.Name)
 		}
 		return nil
 	}

@@ -33,7 +33,7 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			return &listedRows{n.ExpressionTuples}, nil
 		}
 
-	case *plan.ShowTableStatus, *plan.ShowColumns:
+	case *plan.ShowTableStatus, *plan.ShowCharset, *plan.ShowColumns:
 		return b.show(ctx, n, row)
 	case *plan.ShowCreateTable:
 		return showCreate(ctx, n)

@@ -89,12 +89,26 @@ func amend(ctx *sql.Context, listed sql.RowIter, columns sql.Schema, describe fu
 	return sql.RowsToRowIter(rows...), nil
 }
 
+func amendTable(t *information_schema.InformationSchemaTable, describe func(*sql.Context, sql.Row) (description, error)) {
+	list := t.Reader
+	t.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
+		listed, err := list(ctx, catalog)
+		if err != nil {
+			return nil, err
+		}
+		return amend(ctx, listed, t.TableSchema, describe)
+	}
+}
+
 // amending marks the context in which the engine builds a SHOW that Builder is about to amend.
 type amending struct{}
 
-// show amends SHOW TABLE STATUS and SHOW COLUMNS.
+// show amends SHOW TABLE STATUS, SHOW CHARACTER SET and SHOW COLUMNS.
 func (b Builder) show(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	describe := unknownSizes
+	if _, ok := node.(*plan.ShowCharset); ok {
+		describe = describeCharacterSet
+	}
 	if columns, ok := node.(*plan.ShowColumns); ok {
 		found, _ := tableNamed(columns.Child, "")
 		t, ours := found.(*Table)
@@ -124,14 +138,7 @@ func AmendInformationSchema() {
 	tables, columns := information_schema.NewTablesTable, information_schema.NewColumnsTable
 	information_schema.NewTablesTable = func() *information_schema.InformationSchemaTable {
 		t := tables()
-		list := t.Reader
-		t.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
-			listed, err := list(ctx, catalog)
-			if err != nil {
-				return nil, err
-			}
-			return amend(ctx, listed, t.TableSchema, unknownSizes)
-		}
+		amendTable(t, unknownSizes)
 		return t
 	}
 	information_schema.NewColumnsTable = func() *information_schema.ColumnsTable {

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -35,6 +36,10 @@ type insertion struct {
 	idAssigner assigner
 
 	affected int
+	// Of the records that the source gave, some were added. Others matched a row, and may have updated it.
+	records, added, matched, updated int
+	// deleted counts the rows that REPLACE has removed.
+	deleted int
 	// changed is set once a row has been added or changed.
 	changed bool
 	// lastID is in the AUTO_INCREMENT column of the last row that the statement dealt with.
@@ -87,7 +92,21 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.selects, i.copies = i.onDuplicate != nil, true
 	}
 	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) (int, error) { return i.take(ctx, row) }, func(bool) error { return i.flush(ctx) })
-	return written(ctx, types.OkResult{RowsAffected: uint64(i.affected), InsertID: i.insertID(ctx)}), err
+	return written(ctx, types.OkResult{RowsAffected: uint64(i.affected), InsertID: i.insertID(ctx), Info: i.info(ctx)}), err
+}
+
+// info counts duplicates as MySQL does. An INSERT of one listed row has no such text.
+func (i *insertion) info(ctx *sql.Context) fmt.Stringer {
+	switch listed := !i.copies; {
+	case listed && i.records == 1:
+		return nil
+	case i.plan.Ignore:
+		return session.RecordsInfo{Records: i.records, Duplicates: i.records - i.added - i.updated}
+	case listed && countsFoundRows(ctx):
+		return session.RecordsInfo{Records: i.records, Duplicates: i.deleted + i.matched}
+	default:
+		return session.RecordsInfo{Records: i.records, Duplicates: i.deleted + i.updated}
+	}
 }
 
 // insertID is what MySQL tells the client.
@@ -162,13 +181,16 @@ func (i *insertion) flush(ctx *sql.Context) error {
 
 func (i *insertion) add(ctx *sql.Context, row newRow) error {
 	i.noteID(row.values)
+	i.records++
 	for {
 		err := i.change(ctx, nil, row.values)
 		duplicate, taken := errors.AsType[*table.Duplicate](err)
 		switch {
 		case !taken:
 			i.noteStored(row.values)
-			if i.affected++; row.generated {
+			i.added++
+			i.affected++
+			if row.generated {
 				session.Of(ctx).NoteInsertID(i.lastID)
 			}
 			return err
@@ -182,6 +204,7 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		}
 		// MySQL updates the row that the last unique key finds, and doesn't count it if that changes nothing.
 		if !duplicate.Last || !i.writer.Same(duplicate.Existing, row.values) {
+			i.deleted++
 			i.affected++
 		}
 	}
@@ -227,7 +250,9 @@ func (i *insertion) updateInstead(ctx *sql.Context, existing []codec.Value, row 
 	i.noteID(existing)
 	i.keepEqualDocuments(ctx, existing, values)
 	after, err := i.assign(ctx, existing, i.onDuplicate, values)
+	i.matched++
 	if after != nil {
+		i.updated++
 		i.affected += 2
 		if position, ok := i.stored.AutoIncrementColumn(); ok && after[position].Int != existing[position].Int {
 			i.noteStored(after)

@@ -49,6 +49,9 @@ func OK(affected, insertID uint64, s Status) []byte {
 	return little.AppendUint16(little.AppendUint16(AppendInt(AppendInt([]byte{mysql.OKPacket}, affected), insertID), s.Flags), s.Warnings)
 }
 
+// WithInfo adds to an OK the text that sums up what its statement did.
+func WithInfo(ok []byte, info string) []byte { return appendText(ok, info) }
+
 // End follows the last row. Clients that have CLIENT_DEPRECATE_EOF take it in the form of an OK.
 func End(s Status, asOK bool) []byte {
 	if asOK {
