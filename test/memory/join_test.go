@@ -3,14 +3,16 @@
 package memory
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 // isTooLarge requires a refusal that blames nobody else, of a statement that is alone on its node.
-func (w *workload) isTooLarge(statement string) {
-	_, err := w.dbs[0].ExecContext(w.ctx, statement)
+func (w *workload) isTooLarge(ctx context.Context, statement string) {
+	_, err := w.dbs[0].ExecContext(ctx, statement)
 	require.ErrorContains(w, err, "Error 1038")
 	require.NotContains(w, err.Error(), "try again")
 	w.Logf("%v", err)
@@ -21,5 +23,7 @@ func TestAJoinOnTooManyGroupsDoesNotWaitForItsOwnTable(t *testing.T) {
 	w.fillShort(200_000)
 	w.do("CREATE TABLE keyed (id INT PRIMARY KEY, s VARCHAR(200))")
 	w.do("IMPORT INTO keyed FROM TABLE t WITH ignore_unknown_columns")
-	w.isTooLarge("SELECT COUNT(*) FROM keyed a LEFT JOIN (SELECT s FROM keyed GROUP BY s) g ON a.s = g.s")
+	ctx, cancel := context.WithTimeout(w.ctx, 15*time.Second) // the grouping alone takes about one
+	defer cancel()
+	w.isTooLarge(ctx, "SELECT COUNT(*) FROM keyed a LEFT JOIN (SELECT s FROM keyed GROUP BY s) g ON a.s = g.s")
 }
