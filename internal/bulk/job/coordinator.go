@@ -94,7 +94,8 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	case err == nil:
 		log.Info("published")
 	case ctx.Err() != nil || fault.Is(err, fault.Fenced):
-		log.Info("no longer coordinating", "cause", errors.Join(context.Cause(ctx), err))
+		// The message of err may quote the user's data.
+		log.Info("no longer coordinating", "cause", context.Cause(ctx), "error", fault.From(err).Kind)
 	case errors.Is(err, errCutOff):
 		stopReports() // each would make the handover's write begin again
 		c.handOver(ctx)

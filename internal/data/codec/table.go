@@ -183,8 +183,10 @@ func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
 	return nil
 }
 
+// damaged leaves out the values in the key, since the error reaches logs and the status page.
 func (c *Table) damaged(key []byte) error {
-	return fault.New(fault.Corrupt, "table %s: the record with key %.64x cannot be decoded", c.Schema.Name, key)
+	prefix := key[:min(len(key), PrefixLen)]
+	return fault.New(fault.Corrupt, "table %s: a record under the key prefix %x cannot be decoded", c.Schema.Name, prefix)
 }
 
 // CheckSize refuses a row or an entry that is past the limits.

@@ -175,7 +175,7 @@ type batcher struct {
 func (b *batcher) add(key, payload []byte) error {
 	switch order := bytes.Compare(key, b.last); {
 	case order < 0:
-		return fault.New(fault.Internal, "a sort gave key %x after %x", key, b.last)
+		return fault.New(fault.Internal, "a sort gave keys out of order")
 	case order == 0 && b.last != nil:
 		b.repeats = append(b.repeats, b.cutter.Len())
 	}

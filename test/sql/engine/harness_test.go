@@ -185,5 +185,23 @@ func (e engine) QueryWithBindings(
 		return nil, nil, nil, err
 	}
 	schema, rows, err := e.gateway.Run(ctx, stmt)
-	return schema, rows, nil, err
+	if err != nil {
+		return schema, rows, nil, err
+	}
+	return schema, withoutRecordsInfo{rows}, nil, nil
+}
+
+// withoutRecordsInfo drops a text that MySQL sends and the engine lacks, so that its suites expect none.
+type withoutRecordsInfo struct{ sql.RowIter }
+
+func (w withoutRecordsInfo) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := w.RowIter.Next(ctx)
+	if types.IsOkResult(row) {
+		outcome := types.GetOkResult(row)
+		if _, ok := outcome.Info.(session.RecordsInfo); ok {
+			outcome.Info = nil
+			row = sql.Row{outcome}
+		}
+	}
+	return row, err
 }
