@@ -24,6 +24,8 @@ var leftOut = regexp.MustCompile(`(?is)` + strings.Join([]string{
 	`create table .* set\(`, `default \((2 \* a|a\+1)\)`,
 	`insert\.\.\.returning`,
 	`full (outer )?join`, `^select (weekofyear|date_add)\('0000-01-01`,
+	// These name MySQL's default collation, and Bulkhead has another.
+	`^show collation where .(default. = 'yes' and|collation. in .*0900_ai_ci)`,
 	// MySQL takes a fraction here, and Bulkhead gives 1064.
 	`auto_increment = 19\.9`,
 	// That day is a Sunday in MySQL, as the engine's own comments say.
