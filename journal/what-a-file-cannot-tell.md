@@ -1,6 +1,6 @@
 # What a file cannot tell
 
-Some imports gave other rows than their writer meant, with no message. Only the last here has a fix.
+Some imports gave other rows than their writer meant, with no message.
 
 ## The same bytes, with two meanings
 
@@ -29,8 +29,7 @@ Into `(name TEXT, note TEXT)`:
 | `name,note`, `Ann,a`, `2027,name`, `b,Bob` | Two joined files, the second with a column `2027` | Three rows, one with the note `name` |
 | `{"name":"a","legs":[`, `{"name":"b"}`, under `max_bad_rows` | One document, cut off after its first child | A row torn by a crash, and the whole row that the restarted writer added |
 
-Again the files of each pair are equal in every byte. The second meanings are ordinary, and load. To refuse them would stop every row
-with one value that spells a column, and the very case that `max_bad_rows` is for. `TestLinesThatAreNoRowFailTheImport` has both, as expected failures.
+Again the files of each pair are equal in every byte. No reader gets both right, so [both are refused](bugs/files-load-other-rows-than-their-writer-meant.md), as narrowly as the bytes allow.
 
 ## A local file rewritten with the same size and time
 

@@ -367,7 +367,7 @@ func TestASecondHeaderWithOtherColumnsIsNoRow(t *testing.T) {
 		{"both have one that is ignored", table, "a.csv", "code,origin,clerk\n1,OSL,ann\n" + strings.Repeat("1,OSL,ann\n", 200) + "code,via,clerk\n2,TRD,bob\n", "ignore_unknown_columns", nil, other},
 
 		{"told so", table, "a.csv", first + "code,via,origin\n", "repeated_header = 'load'", []string{"1|OSL|BGO|<null>", "code|via|origin|<null>"}, ""},
-		{"a value is no name", table, "a.csv", first + "code,via,x\n", "", []string{"1|OSL|BGO|<null>", "code|via|x|<null>"}, ""},
+		{"a value is no name", table, "a.csv", first + "code,via,x!\n", "", []string{"1|OSL|BGO|<null>", "code|via|x!|<null>"}, ""},
 		{"a name is there twice", table, "a.csv", first + "code,via,via\n", "", []string{"1|OSL|BGO|<null>", "code|via|via|<null>"}, ""},
 		{"one column", table, "a.csv", "code\nvia\n", "", []string{"via|<null>|<null>|<null>"}, ""},
 	})
@@ -521,10 +521,12 @@ func TestAPartOfAPrettyPrintedDocumentIsNoRow(t *testing.T) {
 		{"a member that is cut off", table, "a.json", "{\n  \"legs\": [\n    " + row, skip, nil, pretty},
 		{"a list that is cut off", table, "a.json", "{\"legs\": [\n{\"id\": 1},\n" + row, skip, nil, pretty},
 		{"a long child", table, "a.json", "{\"legs\": [\n{\"id\": 1" + strings.Repeat(" ", 2<<20) + "}\n]}", skip, nil, pretty},
+		{"cut off after its first child", table, "a.json", `{"id": 1, "legs": [` + "\n" + row, skip, nil, pretty},
+		{"the same, and joined to other rows", table, "a.json", `{"id": 1, "legs": [` + "\n" + row + row, skip, nil, pretty},
 
-		{"a torn row before a long one", table, "a.json", "{\"legs\": [\n{\"id\": 1" + strings.Repeat(" ", 2<<20) + "}\n" + row, skip, []string{"1", "3"}, ""},
+		{"a torn row before a long one", table, "a.json", "{\"legs\":\n{\"id\": 1" + strings.Repeat(" ", 2<<20) + "}\n" + row, skip, []string{"1", "3"}, ""},
 		{"two torn rows", table, "a.json", "{\"id\": 1,\n{\"id\": 2, \"by\": {},\n{\"id\"\n" + row, skip, []string{"3"}, ""},
-		{"a torn row", table, "a.json", `{"id": 1, "legs": [` + "\n" + row + row, skip, []string{"3", "3"}, ""},
+		{"a torn row", table, "a.json", `{"id": 1, "legs": "[` + "\n" + row + row, skip, []string{"3", "3"}, ""},
 		{"a stray comma", table, "a.json", `{"id": 1},` + "\n" + row, skip, []string{"3"}, ""},
 		{"one row on three lines", table, "a.json", "{\n\"id\": 1\n}\n" + row, skip, []string{"3"}, ""},
 	})

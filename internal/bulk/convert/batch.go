@@ -79,6 +79,7 @@ func oneIf(b bool) uint64 {
 // Batch is Row for each of a batch's rows. It fills the visible columns' vectors, which are indexed like Table.Columns
 // and valid as long as the batch, and sets bad[i] for each row i that cannot be stored.
 func (c *Converter) Batch(vectors []codec.Vector, batch *format.Batch, bad []*BadValue) {
+	c.batch = batch
 	for i, col := range c.mapped {
 		c.convert(col, &vectors[col.position], &batch.Columns[i], bad)
 	}
@@ -107,6 +108,9 @@ func (c *Converter) convert(col *column, v *codec.Vector, from *format.Column, b
 		takeNumbers(col.taker, v.Ints, from, left)
 	case from.Numbers == nil && from.Same == nil && col.scanner != nil:
 		col.scanner.scan(v, from, left)
+		if col.clues != nil {
+			c.sightScanned(col, from)
+		}
 	default:
 		left.addAll(len(bad))
 	}
@@ -116,10 +120,16 @@ func (c *Converter) convert(col *column, v *codec.Vector, from *format.Column, b
 	for _, row := range left.rows[:left.n] {
 		i := int(row)
 		from.Field(&c.field, i)
+		if col.clues != nil {
+			col.clues.shown = 0
+		}
 		if refusal := col.read(&c.value, &c.field); refusal != nil {
 			refuse(bad, i, refusal)
-		} else {
-			v.Set(i, &c.value)
+			continue
+		}
+		v.Set(i, &c.value)
+		if col.clues != nil && col.clues.shown != 0 && !c.field.Typed {
+			c.sight(col, col.clues.shown, from, i)
 		}
 	}
 	c.field.Text, c.value.Bytes = nil, nil // they may be in memory that is leased

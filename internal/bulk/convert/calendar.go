@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
 )
 
 var (
@@ -118,25 +119,35 @@ type datePart struct {
 
 // readDate reads the date at the start of b. If order is empty, the text must
 // have one reading. A year of four digits in front needs no order.
-func readDate(b []byte, order string) (days int64, rest []byte, err error) {
+// If the text could have had any order, and is valid in only one, shown is that one.
+func readDate(b []byte, order string) (days int64, rest []byte, shown format.Convention, err error) {
 	parts, rest, orders := splitDate(b, order)
 	found := false
-	for _, o := range orders {
-		if d, ok := arrange(parts, o); ok && found && d != days {
-			return 0, nil, errTwoDates
-		} else if ok {
-			days, found = d, true
+	for i, o := range orders {
+		switch d, ok := arrange(parts, o); {
+		case !ok:
+		case found && d != days:
+			return 0, nil, 0, errTwoDates
+		case found || orders != anyOrder:
+			days, found, shown = d, true, 0
+		default:
+			days, found, shown = d, true, orderConventions[i]
 		}
 	}
 	switch {
 	case found:
-		return days, rest, nil
+		return days, rest, shown, nil
 	case order != "":
-		return 0, nil, errOtherDate
+		return 0, nil, 0, errOtherDate
 	default:
-		return 0, nil, errNotDate
+		return 0, nil, 0, errNotDate
 	}
 }
+
+var (
+	anyOrder         = [3]string{"ymd", "dmy", "mdy"}
+	orderConventions = [3]format.Convention{format.YearFirst, format.DayFirst, format.MonthFirst}
+)
 
 // splitDate returns a date's three parts, and the orders that they may be in.
 func splitDate(b []byte, order string) (parts [3]datePart, rest []byte, orders [3]string) {
@@ -172,7 +183,7 @@ func splitDate(b []byte, order string) (parts [3]datePart, rest []byte, orders [
 	case order != "":
 		orders[0] = order
 	default:
-		orders = [3]string{"ymd", "dmy", "mdy"}
+		orders = anyOrder
 	}
 	return parts, b, orders
 }

@@ -44,6 +44,9 @@ type Converter struct {
 	expressions *expressions
 	// checkedColumns are those that CHECKs read.
 	checkedColumns []int
+	// batch is the one being converted.
+	batch     *format.Batch
+	sightings []format.Sighting
 
 	// Scratch space.
 	checked []codec.Value
@@ -63,9 +66,12 @@ func (f parserFunc) parse(v *codec.Value, field *format.Field) error { return f(
 
 // column is where a field goes.
 type column struct {
-	parser   parser
-	scanner  scanner // or nil
-	taker    taker   // or nil
+	parser  parser
+	scanner scanner // or nil
+	taker   taker   // or nil
+	clues   *clues  // or nil
+	// sighted has a bit for each convention that the piece being read has shown.
+	sighted  uint16
 	position int
 	schema.Column
 	// zeroIsNull is set where a 0 asks for a generated id.
@@ -92,6 +98,7 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 		if field := slices.Index(columns, position); field >= 0 {
 			col.parser, col.zeroIsNull = spelling.parser(col.Type), col.AutoIncrement && !settings.KeepZeroID
 			col.scanner = spelling.scannerOf(&col)
+			col.clues = spelling.cluesOf(col.parser)
 			col.taker, _ = col.parser.(taker)
 			c.mapped[field] = &col
 		} else {
@@ -107,7 +114,12 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 
 // Begin must precede the rows of each piece of the input, with a number that
 // no other piece of the job has. Defaults such as UUID() are drawn from it.
-func (c *Converter) Begin(piece uint64) { c.expressions.seed(piece) }
+func (c *Converter) Begin(piece uint64) {
+	c.expressions.seed(piece)
+	for _, col := range c.mapped {
+		col.sighted = 0
+	}
+}
 
 // DefaultBytes is about how long a row's defaults are together. It draws random ones, and so must come before Begin.
 func (c *Converter) DefaultBytes() (total int) {

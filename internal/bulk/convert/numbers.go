@@ -125,6 +125,9 @@ func (t *decimal) parse(v *codec.Value, field *format.Field) error {
 	}
 	if end == len(b) && whole > 0 && decimals <= t.Scale && whole+t.Scale <= min(t.Precision, int64Digits) {
 		v.Int = signed(scaled*powersOfTen[t.Scale-decimals], negative)
+		if decimals > 0 {
+			t.shown = conventionOfPoint(b[:whole], decimals)
+		}
 		return nil
 	}
 	return t.parseAny(v, field)
@@ -197,8 +200,10 @@ func (t *float) isPlain(b []byte) bool {
 	b, _ = cutMinus(b)
 	_, n := leadingDigits(0, b)
 	if n > 0 && n < len(b) && b[n] == '.' && t.point != ',' {
+		whole := b[:n]
 		b = b[n+1:]
 		_, n = leadingDigits(0, b)
+		t.shown = conventionOfPoint(whole, n)
 	}
 	return n > 0 && n == len(b)
 }

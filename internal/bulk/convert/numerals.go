@@ -31,6 +31,7 @@ type number struct {
 type numerals struct {
 	schema.Type
 	point byte // the option decimal_separator, or 0
+	clues
 	// Scratch space.
 	digits []byte
 	marks  []mark
@@ -146,10 +147,15 @@ func (n *numerals) wholeDigits(field *format.Field, hasExponent bool) (int, erro
 		// Where the comma is decimal, spreadsheets separate fields with semicolons.
 		return 0, errComma
 	case !pointFits:
+		n.shown = format.DecimalComma
 		return byComma, nil
-	case !commaFits || byPoint == byComma:
+	case !commaFits || lone == '.' && hasExponent:
+		n.shown = format.DecimalPoint
 		return byPoint, nil
-	case lone == '.' && (hasExponent || !n.mayMeanThousands(field)):
+	case byPoint == byComma:
+		return byPoint, nil
+	case lone == '.' && !n.mayMeanThousands(field):
+		n.shown = format.PointOrThousands
 		return byPoint, nil
 	}
 	return 0, errTwoNumbers

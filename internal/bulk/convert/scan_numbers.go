@@ -154,13 +154,14 @@ func (t *decimal) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	for i, value := range ints {
 		n = left.addUnless(value >= 0, n, i)
 	}
-	left.n = 0
+	left.n, t.decimals = 0, uint32(oneIf(n < len(ints)))<<scale
 	for _, i := range left.rows[:n] {
 		ok := format.HasText(column.Cells[i])
 		if ok {
 			magnitude, minus, whole, decimals, plain := scanDecimal(text, column.Cells[i])
 			if ok = plain && decimals <= scale && int(whole) <= mostWhole; ok {
 				ints[i] = withSign(magnitude*powersOfTen[scale-decimals], minus)
+				t.decimals |= 1 << (decimals & 15)
 			}
 		}
 		left.n = left.addUnless(ok, left.n, int(i))
@@ -183,6 +184,7 @@ func scanShortDecimals(ints []int64, text []byte, cells []columns.Cell, scale, m
 // scan divides two numbers that a double holds exactly, so the quotient is rounded as the numeral would be.
 func (t *float) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	text, ints, n := column.Text, v.Ints[:len(column.Cells)], 0
+	t.decimals = 0
 	for i, cell := range column.Cells {
 		magnitude, minus, _, decimals, ok := scanDecimal(text, cell)
 		f := float64(int64(magnitude)) / float64(int64(powersOfTen[decimals&15]))
@@ -190,6 +192,7 @@ func (t *float) scan(v *codec.Vector, column *format.Column, left *rowList) {
 			f = float64(float32(f))
 		}
 		ints[i] = int64(math.Float64bits(f) | minus<<63)
+		t.decimals |= uint32(oneIf(ok)) << (decimals & 15)
 		n = left.addUnless(ok, n, i)
 	}
 	left.n = n

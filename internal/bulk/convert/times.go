@@ -32,6 +32,7 @@ var errNotTime = errors.New("is not a valid time")
 type instant struct {
 	schema.Type
 	spelling
+	clues
 	unit int64 // that values are rounded to
 }
 
@@ -112,7 +113,7 @@ func (t *instant) readDateTime(field *format.Field) (micros int64, absolute bool
 	var days int64
 	if plain, ok := readPlainDateTime(b[:min(len(b), 10)]); ok && order != "ydm" && len(b) > 10 && !isDigit(b[10]) {
 		days, b = plain/day, b[10:]
-	} else if days, b, err = readDate(b, order); err != nil && t.inSQL {
+	} else if days, b, t.shown, err = readDate(b, order); err != nil && t.inSQL {
 		return 0, false, errNotDate
 	} else if err != nil {
 		return 0, false, err

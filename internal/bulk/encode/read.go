@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"bulkhead/internal/base/memory"
@@ -56,6 +57,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 		err = r.flush()
 	}
 	result := r.result
+	result.Sightings = slices.Concat(r.reader.Sightings(), r.converter.Sightings())
 	for _, extent := range extents {
 		extent.Lines += result.Extent.Lines
 		extent.SkippedLines += result.Extent.SkippedLines

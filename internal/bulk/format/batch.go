@@ -190,6 +190,14 @@ func (r *Reader) startBatch() {
 }
 
 func (r *Reader) send(lines []int64) error {
+	if r.emptyRow > 0 && lines[len(lines)-1] > r.emptyRow {
+		return r.emptyRowInDoubt()
+	}
+	for _, slot := range r.columns.mayBeNull {
+		if r.batch.Columns[slot].Same != nil {
+			return &Error{Column: r.columns.Columns[slot].Name, Cause: r.columns.folderInDoubt(slot)}
+		}
+	}
 	r.batch.Piece, r.batch.Lines = r.piece, lines
 	if err := r.sink.Rows(&r.batch); err != nil {
 		return sinkError{err}

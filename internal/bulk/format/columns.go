@@ -17,13 +17,21 @@ const (
 type matcher struct {
 	Target
 	ignoreUnknown bool
+	nullFolder    string
 	slots         map[string]int
+	// url names the file being read.
+	url string
 	// lacking has what each column gets if the file being read lacks it.
 	lacking []Field
+	// mayBeNull lists the columns whose folder may stand for NULL or for text.
+	mayBeNull []int
 }
 
-func newMatcher(target Target, ignoreUnknown bool) matcher {
-	m := matcher{Target: target, ignoreUnknown: ignoreUnknown, slots: map[string]int{}, lacking: make([]Field, len(target.Columns))}
+func newMatcher(target Target, dialect Dialect) matcher {
+	m := matcher{
+		Target: target, ignoreUnknown: dialect.IgnoreUnknownColumns, nullFolder: dialect.NullFolder,
+		slots: map[string]int{}, lacking: make([]Field, len(target.Columns)),
+	}
 	for _, name := range target.Known {
 		m.slots[foldName(name)] = dropped
 	}

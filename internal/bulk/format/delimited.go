@@ -15,6 +15,7 @@ import (
 // readDelimited sends the sink the records that start before end.
 func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error {
 	w, s, cutter := &r.window, &r.split, newCutter(l.syntax)
+	var last byte // of the records so far
 	for {
 		data := w.data
 		if w.final {
@@ -28,12 +29,18 @@ func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error 
 		if result == noMoreRecords {
 			s.end = len(w.data)
 		}
+		if s.end > 0 {
+			last = w.data[s.end-1]
+		}
 		w.consume(s.end)
 		line := r.extent.Lines + 1
 		switch {
 		case err != nil:
 			return err
 		case result == gotRecord, result == noMoreRecords:
+			if r.top.whole || w.offset == r.top.object.Size {
+				r.sightEnd(l, last)
+			}
 			return nil
 		case result == unclosedQuote:
 			return r.quoteError(l, "the quote that opens here is never closed")
@@ -114,7 +121,7 @@ func (r *Reader) isUsual(l *layout) bool {
 			return false
 		}
 	}
-	if l.copies.mayBeHalfNames(g) || l.endsInNULs(s) || r.dialect.NullInDoubt && r.hasDoubtfulNull(l) {
+	if l.copies.mayHaveNewNames(g) || l.endsInNULs(s) || r.dialect.NullInDoubt && r.hasDoubtfulNull(l) {
 		return false
 	}
 	if s.breaks > 0 && r.swallowsRows(l) || s.mayHideBytes() || r.mayEndLines(l) || l.bareFeeds && s.endsInBareFeed() {
@@ -140,16 +147,14 @@ func (r *Reader) unnamedAreEmpty(l *layout) bool {
 // isRow reports false for a record that is to be skipped, and refuses one that leaves the rest of the file in doubt.
 func (r *Reader) isRow(l *layout, line int64) (bool, *Error) {
 	s := &r.split
-	// Spreadsheets leave rows of delimiters, but an exporter means them.
-	// A blank line of Hive's is the rest of a value.
-	if len(l.slots) > 1 && s.isEmptyRow() && (r.dialect.Exporter == "" || len(s.fields) == 1 && r.dialect.Exporter != Hive) {
+	if len(l.slots) > 1 && s.isEmptyRow() && r.skipsEmptyRow(l, line) {
 		return false, nil
 	}
 	if likeness := l.copies.match(s.fields, s.quote, r.top.charset); likeness == sameHeader && r.mayBeValue(l) {
 		return false, fatal(line, "this line repeats the header, but may be a value of the file's one column: give repeated_header = 'skip' or 'load'")
 	} else if likeness == sameHeader {
 		return false, nil
-	} else if likeness == otherHeader || likeness == headerUnlessRow && !r.columns.readsAsRow(&l.mapping, s) {
+	} else if likeness == otherHeader || likeness == headerUnlessRow && !r.columns.readsAsRow(&l.mapping, s) || r.mayBeNewHeader(l) {
 		return false, fatal(line, "this line repeats the header with its columns in another order, or with others: "+
 			"import the joined files one by one, or give repeated_header = 'load' if it is a row")
 	}

@@ -58,14 +58,19 @@ type Dialect struct {
 	RepeatedHeader    string `cbor:",omitempty"`
 	MissingMember     string `cbor:",omitempty"`
 	TrailingDelimiter string `cbor:",omitempty"`
+	EmptyRows         string `cbor:",omitempty"`
+	NullFolder        string `cbor:",omitempty"`
+	// ColumnsAdded is set if the table has gained columns since the statement, so that an extra field may be for them.
+	ColumnsAdded bool `cbor:",omitempty"`
 }
 
-// The values of line_end, repeated_header, missing_member and trailing_delimiter.
+// The values of line_end, repeated_header and empty_rows, missing_member, trailing_delimiter and null_folder.
 const (
 	lineFeed, returnAndFeed       = "lf", "crlf"
-	skipRepeats, loadRepeats      = "skip", "load"
+	skipLines, loadLines          = "skip", "load"
 	missingIsNull, missingDefault = "null", "default"
 	spareDelimiter, beforeField   = "spare", "field"
+	folderIsNull, folderIsText    = "null", "text"
 )
 
 // ParseDialect takes the options that it knows out of options.
@@ -89,9 +94,11 @@ func ParseDialect(options map[string]string) (Dialect, error) {
 		{"binary_format", "hex, base64 or raw", oneOf(&d.BinaryFormat, Hex, Base64, Raw)},
 		{"compression", "gzip, zstd or none", oneOf(&d.Compression, gzipCompression, zstdCompression, noCompression)},
 		{"line_end", "lf or crlf", oneOf(&d.LineEnd, lineFeed, returnAndFeed)},
-		{"repeated_header", "skip or load", oneOf(&d.RepeatedHeader, skipRepeats, loadRepeats)},
+		{"repeated_header", "skip or load", oneOf(&d.RepeatedHeader, skipLines, loadLines)},
 		{"missing_member", "null or default", oneOf(&d.MissingMember, missingIsNull, missingDefault)},
 		{"trailing_delimiter", "spare or field", oneOf(&d.TrailingDelimiter, spareDelimiter, beforeField)},
+		{"empty_rows", "skip or load", oneOf(&d.EmptyRows, skipLines, loadLines)},
+		{"null_folder", "null or text", oneOf(&d.NullFolder, folderIsNull, folderIsText)},
 		{"skip_rows", "a number, 0 or more", d.setSkipRows},
 		{"encoding", "a name such as utf-8, utf-16le, windows-1252 or shift_jis", d.setEncoding},
 	} {

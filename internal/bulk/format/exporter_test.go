@@ -63,7 +63,7 @@ func TestTextOfOtherSystems(t *testing.T) {
 		"missing is NULL":    {input{name: sparkJSON, content: `{}`, columns: "id a b!", options: options{"missing_member": "null"}}, []string{"1: <default>|<null>|<null>"}},
 		"missing is default": {input{name: sparkJSON, content: `{"id":1}`, options: options{"missing_member": "default"}}, []string{"1: 1|<default>|<default>"}},
 
-		"repeated header":  {input{content: "id,a,b\n1,x,y\nid,a,b\r\n\uFEFF\"id\",\"a\",\"b\"\nID,A,B\nid,x,c\nid,a,c\n"}, []string{"2: 1|x|y", "6: id|x|c", "7: fatal this line repeats the header with its columns in another order, or with others..."}},
+		"repeated header":  {input{content: "id,a,b\n1,x,y\nid,a,b\r\n\uFEFF\"id\",\"a\",\"b\"\nID,A,B\nid,x!,c\nid,a,c\n"}, []string{"2: 1|x|y", "6: id|x!|c", "7: fatal this line repeats the header with its columns in another order, or with others..."}},
 		"reordered header": {input{content: "id,a,b\n1,x,y\nb,a,id\ny,x,2\n"}, []string{"2: 1|x|y", "3: fatal this line repeats the header with its columns in another order..."}},
 
 		"trailing delimiter": {input{content: "1,x,y,\n2,x,,\r\n3,x,\n4,x,y,z\n5,x,y,", options: headless}, []string{"1: 1|x|y", "2: 2|x|<null>", "3: bad ...", "4: bad ...", "5: 5|x|y"}},

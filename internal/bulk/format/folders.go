@@ -6,11 +6,16 @@ import (
 	"strings"
 )
 
-// nullFolder is the value that Hive and Spark give the folder of a NULL.
-const nullFolder = "__HIVE_DEFAULT_PARTITION__"
+var (
+	// nullFolders are the values that Hive and Spark, and Flink, give the folder of a NULL.
+	nullFolders = []string{"__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__"}
+	// nullWords are how DuckDB, Java, Python and pandas print a NULL in a folder's name. They print text the same way.
+	nullWords = []string{"NULL", "null", "None", "nan", "NaN", "NaT", "<NA>", `\N`}
+)
 
 // startFile notes the values that folders named column=value give to a file. The innermost wins.
 func (m *matcher) startFile(fileURL string) {
+	m.url, m.mayBeNull = fileURL, m.mayBeNull[:0]
 	for i := range m.lacking {
 		m.lacking[i] = Field{Absent: true}
 	}
@@ -21,9 +26,22 @@ func (m *matcher) startFile(fileURL string) {
 		}
 		name = foldName(unescapeFolder(name))
 		if slot := slices.IndexFunc(m.Columns, func(c TargetColumn) bool { return foldName(c.Name) == name }); slot >= 0 {
-			m.lacking[slot] = Field{Text: []byte(unescapeFolder(value)), Null: value == nullFolder}
+			m.lacking[slot] = Field{Text: []byte(unescapeFolder(value)), Null: slices.Contains(nullFolders, value)}
 		}
 	}
+	for slot := range m.lacking {
+		if field := &m.lacking[slot]; slices.Contains(nullWords, string(field.Text)) {
+			field.Null = m.nullFolder == folderIsNull
+			if m.nullFolder == "" {
+				m.mayBeNull = append(m.mayBeNull, slot)
+			}
+		}
+	}
+}
+
+// folderInDoubt is the cause for a column of mayBeNull that the file does not fill itself.
+func (m *matcher) folderInDoubt(slot int) string {
+	return "its folder has the value " + excerpt(m.lacking[slot].Text) + ", which may stand for NULL: give null_folder = 'null' or 'text'"
 }
 
 // unescapeFolder undoes the writers' percent-encoding. A name that is not so encoded stands as it is.

@@ -52,6 +52,8 @@ type TargetColumn struct {
 	Binary bool
 	// Kind decides how Parquet's floats and durations are spelt.
 	Kind schema.Kind
+	// Length is that of a string type. It decides how Parquet's UUIDs are spelt.
+	Length int64
 }
 
 // Target is what the files' columns are matched to.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"bulkhead/internal/data/schema"
 )
@@ -23,6 +24,8 @@ type jsonRows struct {
 	filledIn []int64
 	// missing is what a member that an object lacks means, or empty if that is in doubt.
 	missing string
+	// pieces counts those that were begun.
+	pieces int
 }
 
 type jsonKey struct {
@@ -35,6 +38,8 @@ type jsonKey struct {
 	// next came after it last time, as it most likely will again, and gap was the text between their values.
 	next *jsonKey
 	gap  jsonGap
+	// dropped describes the longest nested value that it has had in a piece, if it has no column.
+	dropped struct{ piece, length, columns int }
 }
 
 func (r *Reader) readJSONLines(ctx context.Context, end int64) error {
@@ -45,6 +50,7 @@ func (r *Reader) readJSONLines(ctx context.Context, end int64) error {
 	if r.json.missing = r.dialect.MissingMember; r.json.missing == "" && r.dialect.Exporter != Spark && !sparkPart.MatchString(r.top.object.URL) {
 		r.json.missing = missingDefault
 	}
+	r.json.pieces++
 	if err := r.noteWholeDocument(ctx); err != nil {
 		return err
 	}
@@ -98,6 +104,7 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 	}
 	s, key, filled := &j.scan, &j.first, 0
 	lists, dropsNested := 0, false // a page may keep its rows under a column's name
+	namedInside := 0               // the most columns that a dropped value names
 	if s.reset(text); !s.take('{') {
 		return "", fmt.Errorf("each line must be one JSON object, not %s", excerpt(text))
 	}
@@ -125,12 +132,15 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 		}
 		key = key.next
 		opens := s.peek()
+		start := s.at
 		value, traits, null, err := s.value(key.asWritten || key.labelled && (opens == 't' || opens == 'f'))
 		switch {
 		case err != nil:
 			return key.name, err
 		case key.slot < 0:
-			dropsNested = dropsNested || opens == '[' || opens == '{'
+			if opens == '[' || opens == '{' {
+				dropsNested, namedInside = true, max(namedInside, j.columnsNamedIn(m, key, text[start:s.at]))
+			}
 		case j.filledIn[key.slot] == j.object:
 			return key.name, errors.New("the object has this member twice")
 		default:
@@ -147,6 +157,10 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 	if filled == lists && dropsNested && m.outline(text).isPage() {
 		return "", errors.New("the object has a plain value for none of the table's columns, but wraps rows: write each row as an object on a line of its own")
 	}
+	if namedInside > filled && m.outline(text).outnamed {
+		return "", errors.New("the object wraps rows that have more of the table's columns than it has itself: " +
+			"write each row as an object on a line of its own, or list the columns to import if the object is the row")
+	}
 	for i := 0; filled < len(m.Columns); i++ {
 		if j.filledIn[i] == j.object {
 			continue
@@ -159,9 +173,25 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 	return "", nil
 }
 
+// columnsNamedIn estimates how many columns a dropped value names. It reads only a value that is longer than the
+// member's earlier ones, so that a file of ordinary rows with dropped lists is not parsed twice.
+func (j *jsonRows) columnsNamedIn(m *matcher, key *jsonKey, value []byte) int {
+	if d := &key.dropped; d.piece != j.pieces || len(value) > d.length {
+		named := m.namesIn(value)
+		if d.piece != j.pieces {
+			d.columns = 0
+		}
+		d.piece, d.length, d.columns = j.pieces, len(value), max(d.columns, len(named.members), len(named.texts))
+	}
+	return key.dropped.columns
+}
+
 // fillMissing sets a column that the object lacks.
 func (j *jsonRows) fillMissing(m *matcher, g *grid, i int) error {
 	field := &m.lacking[i]
+	if slices.Contains(m.mayBeNull, i) {
+		return errors.New(m.folderInDoubt(i))
+	}
 	if column := &m.Columns[i]; field.Absent && !column.FolderOnly {
 		switch {
 		case column.Nullable && j.missing == missingIsNull:

@@ -47,7 +47,7 @@ func TestJSONLines(t *testing.T) {
 
 // A reader that has seen a line takes shortcuts through the next, which must change nothing.
 func TestJSONLineReadsAsIfItCameFirst(t *testing.T) {
-	matcher := newMatcher(target("id a b a_name_that_is_longer_than_three_words doc{}"), true)
+	matcher := newMatcher(target("id a b a_name_that_is_longer_than_three_words doc{}"), Dialect{IgnoreUnknownColumns: true})
 	matcher.startFile("")
 	w := window{text: newText(windowSize)}
 	read := func(j *jsonRows, line string) string {
@@ -80,7 +80,7 @@ func TestJSONLineReadsAsIfItCameFirst(t *testing.T) {
 // FuzzJSONLine holds the scanner to encoding/json.
 func FuzzJSONLine(f *testing.F) {
 	f.Add(`{"a":"x\u00e9\\","b":[1,{"c":null}],"c":-0.5e-3,"d":true}`)
-	matcher := newMatcher(target("a"), true)
+	matcher := newMatcher(target("a"), Dialect{IgnoreUnknownColumns: true})
 	matcher.startFile("")
 	f.Fuzz(func(t *testing.T, line string) {
 		if line = strings.Trim(line, " \t\r"); !utf8.ValidString(line) || strings.Contains(line, "\n") {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"regexp"
+	"strings"
 
 	"bulkhead/internal/data/schema"
 )
@@ -35,7 +37,7 @@ func (m *matcher) holdsObjects(text []byte) bool {
 		return true
 	} else if text[0] != '{' { // a log line, or the end of a torn row, may have objects too
 		object := text[max(bytes.IndexByte(text, '{'), 0):]
-		return laterObject.Match(text) && m.namesIn(text).twice || m.outline(object).wrapsRows()
+		return laterObject.Match(text) && len(m.namesIn(text).repeated) > 0 || m.outline(object).wrapsRows()
 	}
 	var first jsonScanner
 	first.reset(text)
@@ -49,7 +51,8 @@ func (r *Reader) checkOpenDocument(ctx context.Context, text []byte) error {
 	if !r.columns.SkipsBadRows || !bytes.ContainsAny(text[len(text)-1:], "[,:") {
 		return nil
 	}
-	isOpening := bareOpening.Match(text)
+	isOpening, ending := bareOpening.Match(text), text[len(text)-1]
+	takesObject := takesObjectNext(text)
 	next, below, err := r.window.peekLine(ctx)
 	r.grid.start(&r.window, r.grid.slots, 0)
 	if errors.Is(err, errRecordTooLong) {
@@ -63,7 +66,18 @@ func (r *Reader) checkOpenDocument(ctx context.Context, text []byte) error {
 	if isObject && (isOpening || isListed || isEnclosed) {
 		return fatal(r.extent.Lines, "a JSON document goes on past this line, as if pretty-printed: write each row as an object on a line of its own")
 	}
+	// Pretty-printers break lines in lists, but hardly after a member's name.
+	if isObject && takesObject && (ending != ':' || len(below) == 0) {
+		return fatal(r.extent.Lines, "this line is unfinished, and the object on the next may be a part of it, as if pretty-printed: "+
+			"remove this line if it is a torn row, or write each row as an object on a line of its own")
+	}
 	return nil
+}
+
+// takesObjectNext reports whether text is the start of a JSON document that may go on with an object.
+func takesObjectNext(text []byte) bool {
+	err := json.NewDecoder(io.MultiReader(bytes.NewReader(text), strings.NewReader("\n{}"))).Decode(new(json.RawMessage))
+	return errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // peekLine returns the next line that is not blank, and the start of the text below it, both trimmed.
@@ -116,6 +130,8 @@ type outline struct {
 	heading bool
 	// objects counts the members that are objects with a column, and numbered those of them whose name has a digit.
 	objects, numbered int
+	// outnamed is set if a member with no column holds rows that name more of the columns to import than the object does.
+	outnamed bool
 }
 
 // keyed knows rows under their keys, {"7": {...}, "8": {...}}, from the two parts of one event, such as "before" and "after".
@@ -123,7 +139,7 @@ func (o outline) keyed() bool { return o.numbered > 1 || o.objects > 2 }
 
 // wrapsRows knows a page such as {"next": 2, "rows": [...]} or {"columns": [...], "data": [[...]]}, wherever it stands.
 func (o outline) wrapsRows() bool {
-	return !o.filled && (o.rows || o.fits || o.keyed()) || !o.plain && o.grid && o.heading
+	return o.outnamed || !o.filled && (o.rows || o.fits || o.keyed()) || !o.plain && o.grid && o.heading
 }
 
 // isPage also knows those that may be skipped: they have one row or an event's two, or none that the table could take.
@@ -134,6 +150,7 @@ func (m *matcher) outline(text []byte) (o outline) {
 	var s jsonScanner
 	s.reset(text)
 	columns, mentioned := map[string]bool{}, map[string]bool{}
+	inRows := 0 // the most columns that the rows of one member name
 	for more := s.take('{'); more; {
 		name, err := s.text()
 		if err != nil || !s.take(':') {
@@ -153,15 +170,16 @@ func (m *matcher) outline(text []byte) (o outline) {
 			o.plain = o.plain || known
 		} else {
 			named := m.namesIn(value)
-			if named.member && first == '{' {
+			if len(named.members) > 0 && first == '{' {
 				if o.objects++; bytes.ContainsAny(name, "0123456789") {
 					o.numbered++
 				}
 			}
 			width, grid := firstInnerArray(value)
-			o.rows, o.named = o.rows || named.twice, o.named || named.member
+			o.rows, o.named = o.rows || len(named.repeated) > 0, o.named || len(named.members) > 0
 			if o.grid, o.fits = o.grid || grid, o.fits || width == len(m.Columns); !known {
 				maps.Copy(mentioned, named.texts)
+				inRows = max(inRows, m.countImported(named.ofRows(first == '[')))
 			}
 			o.lists = o.lists || !known && grid || known && slot >= 0 && !m.Columns[slot].JSON && m.Columns[slot].Kind != schema.Text
 		}
@@ -170,7 +188,21 @@ func (m *matcher) outline(text []byte) (o outline) {
 	for name := range mentioned {
 		o.heading = o.heading || !columns[name] && len(columns) <= 1
 	}
+	if o.grid { // its heading names the columns
+		inRows = max(inRows, m.countImported(mentioned))
+	}
+	o.outnamed = o.filled && inRows > m.countImported(columns)
 	return o
+}
+
+// countImported counts the names that are of columns to import.
+func (m *matcher) countImported(names map[string]bool) (count int) {
+	for name := range names {
+		if m.slots[name] >= 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // firstInnerArray counts the values of the first array that begins another.
@@ -195,16 +227,20 @@ func firstInnerArray(value []byte) (width int, found bool) {
 	return 0, false
 }
 
-// naming has the columns that a value names as text, and says whether it does so as a member's name, and one of them twice as that.
-type naming struct {
-	texts         map[string]bool
-	member, twice bool
+// naming has the columns that a value names: as text, as a member's name, and more than once as that.
+type naming struct{ texts, members, repeated map[string]bool }
+
+// ofRows returns the columns of the rows that the value holds. An object holds rows only if their names repeat.
+func (n naming) ofRows(isList bool) map[string]bool {
+	if isList {
+		return n.members
+	}
+	return n.repeated
 }
 
-func (m *matcher) namesIn(value []byte) (n naming) {
+func (m *matcher) namesIn(value []byte) naming {
 	var s jsonScanner
-	seen := map[string]bool{}
-	n.texts = map[string]bool{}
+	n := naming{map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for s.reset(value); ; s.unescaped = s.unescaped[:0] {
 		quote := bytes.IndexByte(value[s.at:], '"')
 		if quote < 0 {
@@ -222,8 +258,10 @@ func (m *matcher) namesIn(value []byte) (n naming) {
 				n.texts[folded] = true
 			}
 			s.at = end - 1 // in a torn line, the quote that seems to close may open
+		} else if n.members[folded] {
+			n.repeated[folded] = true
 		} else if known {
-			n.member, n.twice, seen[folded] = true, n.twice || seen[folded], true
+			n.members[folded] = true
 		}
 	}
 }

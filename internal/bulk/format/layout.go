@@ -20,6 +20,8 @@ type layout struct {
 	padding    padding
 	// bareFeeds is set if lines end in CRLF, and an LF alone may be text.
 	bareFeeds bool
+	// hasRows is set if the top has one, and mayHaveRowOfNulls if a line of only delimiters may be one.
+	hasRows, mayHaveRowOfNulls bool
 	// size, lines and skipped describe what comes before the first row.
 	size           int64
 	lines, skipped int64
@@ -65,7 +67,7 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 			}
 		}
 		result.padded = r.dialect.Delimiter == 0 && isPadded(result, &r.split, top, final)
-		if header = &result.mapping; r.dialect.RepeatedHeader != loadRepeats {
+		if header = &result.mapping; r.dialect.RepeatedHeader != loadLines {
 			result.copies = newHeaderCopies(&result.mapping, r.columns.Known)
 		}
 	}
@@ -76,6 +78,13 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	if result.mapping, ambiguous = r.shapeOf(header, result.syntax, top[result.size:], final); ambiguous {
 		return layout{}, fatal(skipped+1, "the rows end in a delimiter, and may or may not have the column that the folder names: "+
 			"give trailing_delimiter = 'field' if an empty last field follows it, or trailing_delimiter = 'spare'")
+	}
+	if refusal := r.checkSpareDelimiter(&result, top, final); refusal != nil {
+		refusal.Line += skipped
+		return layout{}, refusal
+	}
+	if refusal := r.checkShellEncoding(&result, top[result.size:], final); refusal != nil {
+		return layout{}, refusal
 	}
 	if r.returnsMayBeText(&result, top, final) {
 		return layout{}, &Error{Line: skipped + 1, Column: result.name(len(result.slots) - 1), Cause: "every line ends in CR LF, and the CR may be this column's: " +
@@ -88,11 +97,24 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 			}
 		}
 	}
+	result.hasRows = r.findFirstRow(&result, top[result.size:], final)
+	result.mayHaveRowOfNulls = r.mayHaveRowOfNulls(&result)
 	result.padding = r.paddingOf(&result, top)
 	result.innerMarks, result.innerEnds = r.innerMarks(&result, top), r.innerEnds(&result, top, final)
 	w.consume(int(result.size))
 	result.size, result.lines, result.skipped = w.offset, result.lines+skipped, result.skipped+skipped
 	return result, nil
+}
+
+// findFirstRow leaves the first of rows that is not empty in the splitter, and reports whether there is one.
+func (r *Reader) findFirstRow(l *layout, rows []byte, final bool) bool {
+	for r.split.reset(l.syntax, rows, final); r.split.next() == gotRecord; {
+		if !r.split.isEmptyRow() {
+			return true
+		}
+	}
+	r.split.fields = r.split.fields[:0]
+	return false
 }
 
 // returnsMayBeText reports whether the lines of top seem to end in CRLF only because each row's last value ends in CR.

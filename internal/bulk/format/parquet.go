@@ -44,16 +44,17 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 		return refusal
 	}
 	var positions, slots []int
-	var kinds []schema.Kind
+	var types []schema.Type
 	for position, slot := range mapping.slots[:len(stored)] {
 		if slot == unnamed {
 			return fatal(0, "%s", unknownColumn(""))
 		} else if slot >= 0 {
 			positions, slots = append(positions, position), append(slots, slot)
-			kinds = append(kinds, r.columns.Columns[slot].Kind)
+			column := &r.columns.Columns[slot]
+			types = append(types, schema.Type{Kind: column.Kind, Length: column.Length})
 		}
 	}
-	rows, err := file.Select(positions, kinds)
+	rows, err := file.Select(positions, types)
 	if err != nil {
 		return parquetError(err, 0)
 	}

@@ -39,7 +39,8 @@ type Reader struct {
 		whole   bool
 	}
 	// ahead holds the requests that were sent for pieces not yet begun.
-	ahead map[Piece]io.ReadCloser
+	ahead     map[Piece]io.ReadCloser
+	sightings []Sighting
 
 	// The piece being read.
 	sink   Sink
@@ -47,6 +48,8 @@ type Reader struct {
 	extent Extent
 	// holding has the lines of the records that hold other rows, until the sink has had them.
 	holding []int64
+	// emptyRow is the line of the first skipped one that may be a row of NULLs, or 0. No row may follow it.
+	emptyRow int64
 	// before and size are the bytes of the earlier pieces and of this one, and position says how many of those are read.
 	before, size int64
 	position     func() int64
@@ -58,7 +61,7 @@ func NewReader(sources *source.Sources, dialect Dialect, target Target) *Reader 
 		sources:  sources,
 		opener:   sources.NewOpener(),
 		dialect:  dialect,
-		columns:  newMatcher(target, dialect.IgnoreUnknownColumns),
+		columns:  newMatcher(target, dialect),
 		lease:    sources.NewLease(),
 		batchLen: BatchLenWith(target.DefaultBytes),
 		row:      make([]Field, len(target.Columns)),
@@ -80,7 +83,7 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 	defer r.dropPrefetched()
 	defer r.opener.Close()
 	extents := make([]Extent, 0, len(pieces))
-	r.sink, r.before, r.size = sink, 0, 0
+	r.sink, r.before, r.size, r.sightings = sink, 0, 0, nil
 	asked := 0
 	for i, piece := range pieces {
 		for asked = max(asked, i); asked < min(i+maxPrefetch, len(pieces)) && r.prefetch(ctx, pieces[asked]); {
@@ -108,6 +111,7 @@ func (r *Reader) Consumed() int64 { return r.before + min(max(r.position(), 0), 
 
 func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 	r.columns.startFile(piece.Object.URL)
+	r.emptyRow = 0
 	kind, _, err := r.dialect.fileType(piece.Object.URL)
 	switch {
 	case err != nil:

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -12,10 +13,12 @@ import (
 type headerCopies struct {
 	// names are the header's, folded, and known those and the table's.
 	names, known []string
-	// lengths has, for each first byte of a name, a bit for that name's length.
-	lengths [256]uint16
+	// lengths has, for each first byte of a name, a bit for that name's length. Endings has the same for each last byte.
+	lengths, endings [256]uint16
 	// telling is how many names make a header of a line that has unknown ones too.
 	telling int
+	// namesAreValues is set once the file is seen to have names among its values.
+	namesAreValues bool
 }
 
 func newHeaderCopies(header *mapping, table []string) *headerCopies {
@@ -27,6 +30,7 @@ func newHeaderCopies(header *mapping, table []string) *headerCopies {
 		for _, spelling := range []string{name, folded, strings.ToUpper(folded)} {
 			if spelling != "" {
 				h.lengths[spelling[0]] |= 1 << (len(spelling) % 16)
+				h.endings[spelling[len(spelling)-1]] |= 1 << (len(spelling) % 16)
 			}
 		}
 	}
@@ -39,28 +43,37 @@ func (h *headerCopies) mayStart(first []byte) bool {
 	return h != nil && (len(first) == 0 || first[0] >= utf8.RuneSelf || h.hasLengthOf(first))
 }
 
-// mayBeHalfNames is the quick test for a header with unknown names, of the grid's next row.
-func (h *headerCopies) mayBeHalfNames(g *grid) bool {
+// mayHaveNewNames is the quick test for a header with unknown names, of the grid's next row.
+func (h *headerCopies) mayHaveNewNames(g *grid) bool {
 	if h == nil {
 		return false
 	}
-	names := 0
+	named, row := false, len(g.lines)
 	for i := range g.cells {
-		var text []byte
-		if cell := g.cells[i][len(g.lines)]; HasText(cell) {
-			text = bytes.TrimSpace(cell.In(g.text))
+		cell := g.cells[i][row]
+		if !HasText(cell) {
+			continue
+		}
+		text := cell.In(g.text)
+		if len(text) > 0 && (int8(text[0]) <= ' ' || int8(text[len(text)-1]) <= ' ') {
+			text = bytes.TrimSpace(text)
 		}
 		if len(text) > 0 && h.hasLengthOf(text) || i == 0 && marksLen(text) > 0 {
-			names++
-		} else if beginsWithDigit(text) || 2*(i+1-names) > len(g.cells) {
+			named = true
+		} else if beginsWithDigit(text) && !isYear(text) {
 			return false
 		}
 	}
-	return names > 1
+	return named && len(g.cells) > 1
 }
 
 func (h *headerCopies) hasLengthOf(text []byte) bool {
-	return h.lengths[text[0]]>>(len(text)%16)&1 != 0
+	return (h.lengths[text[0]]&h.endings[text[len(text)-1]])>>(len(text)%16)&1 != 0
+}
+
+// isYear knows the only numbers that are common as the names of columns.
+func isYear(text []byte) bool {
+	return len(text) == 4 && string(text) >= "1900" && string(text) <= "2099" && beginsWithDigit(text[2:]) && beginsWithDigit(text[3:])
 }
 
 func beginsWithDigit(text []byte) bool { return len(text) > 0 && '0' <= text[0] && text[0] <= '9' }
@@ -112,4 +125,47 @@ func (h *headerCopies) match(fields []Field, quote byte, charset charset) likene
 		return otherHeader
 	}
 	return headerUnlessRow
+}
+
+// plainName matches what headers usually call a column.
+var plainName = regexp.MustCompile(`^[\pL_][\pL\d_ ]*$`)
+
+// mayBeNewHeader reports whether the splitter's record may be a header with mostly new names. Its fields must be
+// distinct plain names or years. It must also begin as a file does, or have a known name in another column's place.
+func (r *Reader) mayBeNewHeader(l *layout) bool {
+	h, fields := l.copies, r.split.fields
+	if h == nil || h.namesAreValues || len(fields) < 2 {
+		return false
+	}
+	var names []string
+	hasSign := false
+	for i, field := range fields {
+		text := r.top.charset.decode(field.Text)
+		if i == 0 && marksLen(text) > 0 {
+			text, hasSign = bytes.Trim(text[marksLen(text):], string(rune(l.quote))), r.dialect.Exporter == "" && r.split.data[r.split.start] != l.quote
+		}
+		name, at := foldName(string(text)), h.index(text)
+		if name == "" && i == len(fields)-1 && l.slots[len(l.slots)-1] == unnamed {
+			break
+		} else if name == "" || slices.Contains(names, name) || at < 0 && !isYear([]byte(name)) && !plainName.MatchString(name) {
+			return false
+		}
+		names, hasSign = append(names, name), hasSign || at == 0 || at > 0 && at != i
+	}
+	h.namesAreValues = hasSign && r.otherRowsHaveNames(l)
+	return hasSign && !h.namesAreValues
+}
+
+// otherRowsHaveNames reports whether a row near the splitter's record, and unlike it, has a column's name for a value.
+func (r *Reader) otherRowsHaveNames(l *layout) bool {
+	var other splitter
+	s, h := &r.split, l.copies
+	isName := func(field Field) bool { return len(field.Text) > 0 && h.index(field.Text) >= 0 }
+	for other.reset(l.syntax, s.data, r.window.final); other.next() == gotRecord; {
+		if slices.ContainsFunc(other.fields, isName) && !bytes.Equal(s.data[s.start:s.end], s.data[other.start:other.end]) &&
+			h.match(other.fields, l.quote, r.top.charset) < otherHeader && r.columns.readsAsRow(&l.mapping, &other) {
+			return true
+		}
+	}
+	return false
 }

@@ -60,7 +60,11 @@ func commonest(shapes []mapping, s *splitter) (tied []mapping) {
 func (r *Reader) shapeOf(header *mapping, syntax syntax, top []byte, final bool) (shape mapping, ambiguous bool) {
 	s := &r.split
 	s.reset(syntax, top, final)
-	tied := commonest(r.columns.shapes(header), s)
+	shapes := r.columns.shapes(header)
+	if header == nil && r.dialect.TrailingDelimiter == beforeField {
+		shapes = slices.DeleteFunc(shapes, func(shape mapping) bool { return shape.trailing })
+	}
+	tied := commonest(shapes, s)
 	if len(tied) < 2 || !tied[0].trailing || len(tied[0].slots) != len(tied[1].slots) {
 		return tied[0], false
 	}
@@ -77,14 +81,44 @@ func (r *Reader) shapeOf(header *mapping, syntax syntax, top []byte, final bool)
 	switch last := r.columns.lacking[field.slots[len(field.slots)-1]]; {
 	case r.dialect.TrailingDelimiter == spareDelimiter:
 		return spare, false
-	case r.dialect.TrailingDelimiter == beforeField:
-		return field, false
 	case !last.Absent: // the folder has the last column's value, so that is not empty
 		return spare, false
 	case r.dialect.Exporter != "" && readsAs(&field), !readsAs(&spare) && readsAs(&field):
 		return field, false
 	}
 	return spare, readsAs(&field)
+}
+
+// checkSpareDelimiter refuses to drop the empty last field of a file with no header, where there is a sign that
+// the file has one column more than the statement fills.
+func (r *Reader) checkSpareDelimiter(l *layout, top []byte, final bool) *Error {
+	var sign string
+	switch d := &r.dialect; {
+	case !l.trailing || !d.NoHeader || d.TrailingDelimiter != "":
+		return nil
+	case d.ColumnsAdded:
+		sign = "the table has gained a column since the import was submitted"
+	case d.Exporter != "":
+		sign = "this dialect ends no row in a delimiter"
+	case r.beginsWithOperations(l, top, final):
+		sign = "the first is I, U or D, as in a file of changes"
+	default:
+		return nil
+	}
+	return fatal(1, "the rows have one field more than the %d columns to fill; the last is empty, but %s: "+
+		"list a column for each field, or give trailing_delimiter = 'spare'", len(l.slots)-1, sign)
+}
+
+// beginsWithOperations reports whether the first rows all begin with the field that AWS DMS puts before a change.
+func (r *Reader) beginsWithOperations(l *layout, top []byte, final bool) bool {
+	s := &r.split
+	s.reset(l.syntax, top, final)
+	for row := 0; row < sampledRows && s.next() == gotRecord; row++ {
+		if !s.isEmptyRow() && !slices.Contains([]string{"I", "U", "D"}, string(s.fields[0].Text)) {
+			return false
+		}
+	}
+	return true
 }
 
 // isPadded reports whether the header and the first rows have a space after each delimiter, as typed files do.

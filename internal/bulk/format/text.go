@@ -133,6 +133,7 @@ func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) err
 		return err
 	}
 	r.extent.Lines, r.extent.SkippedLines = r.top.lines, r.top.skipped
+	r.sightShape(&r.top.layout)
 	if !r.top.whole {
 		return r.readRows(ctx, kind, piece.End)
 	}
@@ -198,5 +199,8 @@ func (r *Reader) readRows(ctx context.Context, kind Kind, end int64) (err error)
 		err = r.readDelimited(ctx, &r.top.layout, end)
 	}
 	r.extent.End = r.window.offset
-	return err
+	if err != nil {
+		return err
+	}
+	return r.checkEmptyRowIsLast(ctx, &r.top.layout)
 }

@@ -75,6 +75,7 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 	if byHeader {
 		p.Columns = current.Visible
 	}
+	p.Options.Dialect.ColumnsAdded = len(spec.Order) > 0 && len(current.Visible) > len(p.Columns)
 	p.Table, p.Generation = current, current.Generation
 	if p.Removes == nil {
 		return nil
@@ -106,7 +107,7 @@ func (r *Recipe) Target() format.Target {
 		target.Columns = append(target.Columns, format.TargetColumn{
 			Name: column.Name, Required: listed && keyed && !column.AutoIncrement, FolderOnly: !listed,
 			Nullable: column.Nullable, HasDefault: column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
-			JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind,
+			JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind, Length: column.Type.Length,
 		})
 	}
 	return target

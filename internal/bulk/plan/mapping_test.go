@@ -79,6 +79,19 @@ func TestReplanOfAFileWithNoHeaderNeedsTheSameOrder(t *testing.T) {
 	}
 }
 
+func TestAnAddedColumnPutsASpareDelimiterInDoubt(t *testing.T) {
+	var spec Spec
+	spec.Options.Dialect.NoHeader = true
+	spec.NoteOrder(table(t))
+	recipe, err := NewRecipe(spec, table(t), time.Time{})
+	require.NoError(t, err)
+	p := &Plan{Recipe: recipe}
+	require.NoError(t, p.Replan(spec, table(t, unique("a"))))
+	require.False(t, p.Options.Dialect.ColumnsAdded)
+	require.NoError(t, p.Replan(spec, table(t, schema.Clause{Op: schema.AddColumn, Column: &schema.Column{Name: "c", Type: number, Nullable: true}})))
+	require.True(t, p.Options.Dialect.ColumnsAdded)
+}
+
 func TestWhichKeysNoticeARepeat(t *testing.T) {
 	for _, c := range []struct {
 		table     *schema.Table

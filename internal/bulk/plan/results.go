@@ -74,6 +74,8 @@ type Result struct {
 	Unlisted int `cbor:",omitempty"`
 	// Unskippable is the first bad row of a dry run that would fail the import whatever max_bad_rows allows.
 	Unskippable *format.Error `cbor:",omitempty"`
+	// Sightings are the writers' conventions that the task met.
+	Sightings []format.Sighting `cbor:",omitempty"`
 	// Failure is what stopped the task: a broken file, or one bad row too many.
 	Failure *format.Error
 }
@@ -242,6 +244,7 @@ func (p Place) String() string {
 func (l *Results) Totals() Totals {
 	var t Totals
 	var lines int64
+	var seen conventions
 	for task, r := range l.confirmed {
 		if !l.continues(task) {
 			lines = 0
@@ -267,7 +270,13 @@ func (l *Results) Totals() Totals {
 		if r.Unskippable != nil {
 			t.Unskippable = append(t.Unskippable, l.place(task, lines, *r.Unskippable))
 		}
+		for _, s := range r.Sightings {
+			seen.add(s, l.place(task, lines, format.Error{Piece: s.Piece, Line: s.Line, Column: s.Column}))
+		}
 		lines += r.Extent.Lines
+	}
+	if t.Tasks == len(l.tasks) { // the last task may still remove a doubt
+		t.Failures = append(t.Failures, seen.conflicts()...)
 	}
 	return t
 }

@@ -3,6 +3,7 @@ package parquet
 import (
 	"context"
 	"errors"
+	"slices"
 
 	meta "github.com/parquet-go/parquet-go/format"
 
@@ -25,18 +26,22 @@ type Rows struct {
 	values []Values
 }
 
-// Select prepares to read the top-level columns at the given positions, each for a SQL column of a kind. Only they are fetched.
-func (f *File) Select(positions []int, kinds []schema.Kind) (*Rows, error) {
+// Select prepares to read the top-level columns at the given positions, each for a SQL column of a type. Only they are fetched.
+func (f *File) Select(positions []int, types []schema.Type) (*Rows, error) {
 	r := &Rows{file: f, json: make([][]byte, len(positions)), values: make([]Values, len(positions))}
-	shared := new(scratch)
+	shared, periods := new(scratch), f.writer.periodColumns()
 	for i, position := range positions {
 		field := f.fields[position]
 		if _, variant := field.logicalType().(*meta.VariantType); variant {
 			return nil, &Error{Column: field.Name, Cause: "the Parquet type VARIANT can't be read: write it as JSON"}
 		}
+		if slices.Contains(periods, field.Name) {
+			return nil, &Error{Column: field.Name, Cause: "it holds pandas periods, which the file has only as counts since 1970: " +
+				"write them with to_timestamp() or astype(str)"}
+		}
 		for _, leaf := range field.leaves {
 			var err error
-			if leaf.spelling, err = f.spelling(leaf.node, field, kinds[i]); err != nil {
+			if leaf.spelling, err = f.spelling(leaf.node, field, types[i]); err != nil {
 				return nil, &Error{Column: field.Name, Cause: err.Error()}
 			}
 			leaf.scratch = shared

@@ -40,8 +40,9 @@ func number(integer func([]byte, int64) []byte, bytes func(dst, v []byte) []byte
 	return spelling{integer: integer, bytes: bytes, typed: true, bare: true}
 }
 
-// spelling is for a leaf of field, which fills a SQL column of the given kind.
-func (f *File) spelling(n, field *node, kind schema.Kind) (spelling, error) {
+// spelling is for a leaf of field, which fills a SQL column of the given type.
+func (f *File) spelling(n, field *node, to schema.Type) (spelling, error) {
+	kind := to.Kind
 	if !field.isFlat() {
 		kind = schema.JSON
 	}
@@ -60,6 +61,7 @@ func (f *File) spelling(n, field *node, kind schema.Kind) (spelling, error) {
 		}
 		rebase = fromJulianInstant(zone)
 	}
+	_, isUUID := n.logicalType().(*meta.UUIDType)
 	switch _, isDate := n.logicalType().(*meta.DateType); {
 	case int96:
 		instant, err := f.writer.int96IsInstant(field.Name)
@@ -74,6 +76,8 @@ func (f *File) spelling(n, field *node, kind schema.Kind) (spelling, error) {
 		}
 	case isDate && f.writer.usesJulian(false):
 		s.integer = func(dst []byte, day int64) []byte { return appendDay(dst, fromJulianDay(day)) }
+	case isUUID && kind == schema.Binary && to.Length < uuidLength:
+		s.bytes = nil
 	case kind == schema.Enum && n.Type.V == meta.Boolean: // 1 would be a position
 		s.integer = func(dst []byte, v int64) []byte { return strconv.AppendBool(dst, v != 0) }
 	case kind == schema.Time && n.Type.V == meta.Int64 && (isInteger || n.logicalType() == nil):
@@ -86,7 +90,7 @@ func (f *File) spelling(n, field *node, kind schema.Kind) (spelling, error) {
 	}
 	f.keepNumbers(&s, n, kind)
 	_, isJSON := n.logicalType().(*meta.JsonType)
-	document := isJSON && kind == schema.JSON // its numbers are judged as those of JSON Lines are
+	document := kind == schema.JSON && (isJSON || field.isFlat() && n.Type.V == meta.ByteArray) // its numbers are judged as those of JSON Lines are
 	s.typed, s.forText = s.typed || document, kind == schema.Text || document
 	return s, nil
 }
@@ -156,6 +160,9 @@ func appendFloat(dst []byte, v float64, bits int, exact bool) []byte {
 	}
 	return strconv.AppendFloat(dst, v, 'f', -1, bits)
 }
+
+// uuidLength is that of a UUID's text. A binary column that is too short for it gets the 16 bytes.
+const uuidLength = 36
 
 func appendUUID(dst, v []byte) []byte {
 	for _, length := range [...]int{4, 2, 2, 2} {

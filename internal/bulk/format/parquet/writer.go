@@ -2,13 +2,10 @@ package parquet
 
 import (
 	"cmp"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
-
-	flatbuffers "github.com/dolthub/flatbuffers/v23/go"
 
 	"bulkhead/internal/data/sqltype"
 )
@@ -92,47 +89,4 @@ func (w writer) durationTicks(field string) (int64, error) {
 		}
 	}
 	return 0, nil
-}
-
-type arrowType struct {
-	durationTicks int64
-	zoned         bool
-}
-
-// arrowType finds a top-level column in Arrow's schema, a message of its Message.fbs and Schema.fbs.
-func (w writer) arrowType(field string) (t arrowType, err error) {
-	defer catch(&err)
-	message, err := base64.StdEncoding.DecodeString(w.properties[arrowSchema])
-	if err != nil {
-		return t, err
-	}
-	message = []byte(strings.TrimPrefix(string(message), "\xff\xff\xff\xff"))[4:] // a mark, and the length
-	const (
-		messageHeader, schemaFields     = 8, 6
-		fieldName, fieldKind, fieldType = 4, 8, 10
-		typeUnit, timestampZone         = 4, 6
-		timestampKind, durationKind     = 10, 18
-		milliseconds                    = 1
-	)
-	at := func(table flatbuffers.Table, slot flatbuffers.VOffsetT) flatbuffers.UOffsetT {
-		return flatbuffers.UOffsetT(table.Offset(slot))
-	}
-	root := flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}
-	var schema, details flatbuffers.Table
-	root.Union(&schema, at(root, messageHeader))
-	fields := at(schema, schemaFields)
-	for i := range flatbuffers.UOffsetT(schema.VectorLen(fields)) {
-		f := flatbuffers.Table{Bytes: message, Pos: schema.Indirect(schema.Vector(fields) + i*flatbuffers.SizeUOffsetT)}
-		if at(f, fieldName) == 0 || f.String(f.Pos+at(f, fieldName)) != field {
-			continue
-		}
-		switch f.Union(&details, at(f, fieldType)); f.GetByteSlot(fieldKind, 0) {
-		case timestampKind:
-			t.zoned = at(details, timestampZone) != 0 && details.VectorLen(at(details, timestampZone)) > 0
-		case durationKind:
-			t.durationTicks = []int64{1, 1e3, 1e6, 1e9}[details.GetInt16Slot(typeUnit, milliseconds)]
-		}
-		break
-	}
-	return t, nil
 }

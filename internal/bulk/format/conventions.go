@@ -1,0 +1,86 @@
+package format
+
+import "slices"
+
+// Convention is one way in which writers differ. A field or a file that has two readings gets the likelier one, but
+// another part of the import may show that its writer meant the other. So tasks report the conventions that they
+// meet, and package plan compares them. The values are sent between nodes.
+type Convention uint8
+
+const (
+	// DecimalComma and DecimalPoint are shown by numbers with no other reading, such as 12,5 and 12.5.
+	DecimalComma Convention = iota + 1
+	DecimalPoint
+	// PointOrThousands is a number such as 1.250, which was read with a decimal point.
+	PointOrThousands
+
+	// DayFirst, MonthFirst and YearFirst are shown by dates that are valid in only that order.
+	DayFirst
+	MonthFirst
+	YearFirst
+
+	// SpareDelimiter is a file with no header whose empty last field was dropped, and NoSpareDelimiter any other.
+	SpareDelimiter
+	NoSpareDelimiter
+
+	// LastLineEnded is a file that ends in a line break, and LastLineOpen one that ends in an unquoted field.
+	LastLineEnded
+	LastLineOpen
+)
+
+// IsDateOrder reports whether c is DayFirst, MonthFirst or YearFirst.
+func (c Convention) IsDateOrder() bool { return c == DayFirst || c == MonthFirst || c == YearFirst }
+
+// Usage is a convention of one column, or of whole files, among the files that have one delimiter.
+type Usage struct {
+	Convention Convention
+	Delimiter  byte
+	Column     string
+}
+
+// Sighting is the first place at which a task met a usage.
+type Sighting struct {
+	Usage
+	// Piece and Line are as in a Batch.
+	Piece int
+	Line  int64
+	// Text is the field, quoted.
+	Text string
+	// Files counts the files that show it, for a convention of whole files.
+	Files int
+}
+
+// Sightings returns the conventions of whole files that the last Read met.
+func (r *Reader) Sightings() []Sighting { return r.sightings }
+
+// sight notes a convention of the file being read.
+func (r *Reader) sight(convention Convention, l *layout, line int64) {
+	usage := Usage{Convention: convention, Delimiter: l.delimiter}
+	if at := slices.IndexFunc(r.sightings, func(s Sighting) bool { return s.Usage == usage }); at >= 0 {
+		r.sightings[at].Files++
+		return
+	}
+	r.sightings = append(r.sightings, Sighting{Usage: usage, Piece: r.piece, Line: line, Files: 1})
+}
+
+// sightShape notes whether a file's rows were taken to end in a spare delimiter, if only their width says so.
+func (r *Reader) sightShape(l *layout) {
+	switch {
+	case !r.dialect.NoHeader || r.dialect.TrailingDelimiter != "" || !l.hasRows:
+	case l.trailing:
+		r.sight(SpareDelimiter, l, l.lines+1)
+	default:
+		r.sight(NoSpareDelimiter, l, l.lines+1)
+	}
+}
+
+// sightEnd notes how a file with rows ends. A closing quote or Ctrl-Z shows that the last value is whole.
+func (r *Reader) sightEnd(l *layout, last byte) {
+	switch last {
+	case '\n', '\r':
+		r.sight(LastLineEnded, l, r.extent.Lines)
+	case 0, l.quote, ctrlZ[0]:
+	default:
+		r.sight(LastLineOpen, l, r.extent.Lines)
+	}
+}
