@@ -18,4 +18,6 @@ A dump reads rows of any length on nodes of 256 MiB, and smaller nodes import no
 A profile showed about 29 copies of the value before its commit, 14 of them from the engine printing the constant. Sparing those would need a second path for a restore's INSERT, past the parser and the engine, and replication alone would still leave a busy node 20 MiB.
 A higher limit would only move the failure, and trade a clear error for a killed node. Neither was built.
 
-**Test.** `test/memory/restore_test.go`. `TestADumpsInsertOfShortRowsFits` now sends a dump's first lines: its bare INSERT is still refused. `TestARowThatOnlyAnImportTakesRestores` is expected to fail.
+**Test.** `test/memory/restore_test.go`. `TestADumpsInsertOfShortRowsFits` now sends a dump's first lines: its bare INSERT is still refused.
+
+**Closed in 0.6.0.** An import refuses such a row too: `TestAnImportTakesNoRowThatWouldNotRestore`.

@@ -104,8 +104,21 @@ func (w *workload) shortRows(rows int) string {
 
 func (w *workload) fillShort(rows int) { w.do("IMPORT INTO t FROM '" + w.shortRows(rows) + "'") }
 
-// fillLongest imports rows that are longer than a statement may be.
+// resize restarts the nodes with another --memory.
+func (w *workload) resize(bytes int64) {
+	var names []string
+	for _, node := range w.Local.Nodes() {
+		names = append(names, node.Name)
+	}
+	w.Stop(names...)
+	w.Local.Memory = bytes
+	w.Restart(names...)
+}
+
+// fillLongest leaves rows that are longer than a statement may be. Only larger nodes import them.
 func (w *workload) fillLongest(rows int) {
+	defer w.resize(w.Local.Memory)
+	w.resize(640 * mebibyte)
 	for id := range rows {
 		w.WriteFile(fmt.Sprint(id, ".csv"), fmt.Appendf(nil, "id,n,s,u\n%d,0,%x,\n", id, noise(15*mebibyte/2)))
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -80,17 +79,12 @@ func TestTheLongestRowRestoresWithEveryByteEscaped(t *testing.T) {
 	}
 }
 
-func TestADumpReadsWhateverAnImportAccepts(t *testing.T) {
+func TestADumpReadsWhatLargerNodesImported(t *testing.T) {
 	w := start(t, 256)
 	w.fillLongest(3)
 	w.read(1, 3, "SELECT /*!40001 SQL_NO_CACHE */ id, s, u FROM t ORDER BY id")
 	require.Zero(t, w.refused.Load())
 	require.Less(t, w.peak(), 256.0)
-
-	w = startWith(t, 200, 1, 1)
-	url := w.WriteFile("long.csv", fmt.Appendf(nil, "id,n,s,u\n0,0,%x,\n", noise(3*mebibyte)))
-	_, err := w.dbs[0].ExecContext(w.ctx, "IMPORT INTO t FROM '"+url+"' WITH max_bad_rows = 1")
-	require.ErrorContains(t, err, "--memory of 241MiB")
 }
 
 func TestALongDocumentIsDumpedAndRestored(t *testing.T) {
@@ -112,10 +106,15 @@ func TestALongDocumentIsDumpedAndRestored(t *testing.T) {
 	require.Less(t, w.peak(), 256.0)
 }
 
-func TestARowThatOnlyAnImportTakesRestores(t *testing.T) {
+func TestAnImportTakesNoRowThatWouldNotRestore(t *testing.T) {
 	w := restoring(t, 256)
-	knownbug.Open(t, "dump-does-not-restore-on-the-cluster-that-made-it", func() error {
-		_, err := w.dbs[0].ExecContext(w.ctx, "INSERT INTO t VALUES (1,0,'"+strings.Repeat("x", 8*mebibyte)+"',NULL)")
+	load := func(length int) error {
+		url := w.WriteFile("long.csv", []byte("id,n,s,u\n0,0,"+strings.Repeat("x", length)+",\n"))
+		_, err := w.dbs[0].ExecContext(w.ctx, "IMPORT INTO t FROM '"+url+"' WITH max_bad_rows = 1")
 		return err
-	})
+	}
+	require.ErrorContains(t, load(8*mebibyte), "--memory of 321MiB")
+	longest := 256*mebibyte/40 - 100
+	require.NoError(t, load(longest))
+	w.do("INSERT INTO t VALUES (1,0,'" + strings.Repeat("x", longest) + "',NULL)")
 }

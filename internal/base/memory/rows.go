@@ -32,15 +32,23 @@ func CheckRow(ctx context.Context, bytes int) error {
 	if fitsTotal(need) {
 		return nil
 	} else if IsDump(ctx) {
-		return CheckDumpedRow(bytes)
+		return checkDumpedRow(bytes)
 	}
 	return errLongRow("a statement cannot read or write", bytes, need)
 }
 
-// CheckDumpedRow gives error 1038 for a row that is too long even for a dump, and that an import must therefore not store.
-func CheckDumpedRow(bytes int) error {
+// CheckImportedRow gives error 1038 for a row that this node could not restore from a dump, where it is an INSERT.
+func CheckImportedRow(bytes int) error {
+	if need := int64(bytes) * rowShare; !fitsTotal(need) {
+		return errLongRow("no dump could restore, and so no import can store,", bytes, need)
+	}
+	return nil
+}
+
+// checkDumpedRow gives error 1038 for a row that is too long even for a dump. Larger nodes or an earlier release may have stored it.
+func checkDumpedRow(bytes int) error {
 	if need := min(int64(bytes)*rowShare, dumpsAnyRow); !fitsTotal(need) {
-		return errLongRow("no table can hold", bytes, need)
+		return errLongRow("a dump cannot read", bytes, need)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func (r *rows) judge(bad []*convert.BadValue) error {
 	for _, i := range unjudged {
 		bad[i] = nil
 	}
-	if r.table.MayBeTooLarge(r.vectors) || memory.CheckDumpedRow(r.table.MostRowSize(r.vectors)) != nil {
+	if r.table.MayBeTooLarge(r.vectors) || memory.CheckImportedRow(r.table.MostRowSize(r.vectors)) != nil {
 		if err := r.checkSizes(bad); err != nil {
 			return err
 		}

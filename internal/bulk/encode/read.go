@@ -189,7 +189,7 @@ func (r *rows) checkSizes(bad []*convert.BadValue) error {
 		}
 		if err != nil {
 			bad[i] = &convert.BadValue{Cause: err.Error()}
-		} else if err := memory.CheckDumpedRow(len(value)); err != nil {
+		} else if err := memory.CheckImportedRow(len(value)); err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,7 @@ const MaxBadRows = 100_000
 const MaxDuplicates = 1000
 
 // Rules rises with each release that makes other rows of the same files, defaults or condition.
-const Rules = 2
+const Rules = 3
 
 // Spec is a statement as it was submitted: all that a coordinator needs to plan it.
 type Spec struct {
