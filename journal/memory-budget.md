@@ -6,6 +6,12 @@ binary is large, with a SQL engine and etcd in it, and the pages that a node tou
 **Choice.** Go's limit is the flag less 5% and less a fixed amount for the program. The store gets 20% of that and bulk
 work 45%; the rest is for statements and the collector. The shares are a first guess that was not varied.
 
+**The shares came to add up to 115%.** Statements were later given a third, and unread streams a sixth, with nothing taken from the
+others. A model found that by reading. The manual's limits on rows, files and statements follow from the shares of bulk work and of
+statements, so cutting those would have refused work that 0.5.0 takes. The store went from 20% to 15% instead, and streams from 17% to
+5%, which gives 98%. That leaves a 3,000 MiB node 350 KB for each of 400 streams, where it had 1.2 MB. Its effect on a fleet has not been
+measured. File readers may still borrow a quarter of the bulk share beside another job's sorts, which one tree of reservations would end.
+
 **What was measured.** The largest node's peak over `bulkhead bench run --rows 4000000 --files 1600`, on three nodes and a
 busy 32-core machine, one run each:
 

@@ -44,7 +44,8 @@ type Budget struct {
 	Restored int64
 }
 
-// Divide shares out total. What the parts leave of Runtime is the garbage collector's slack.
+// Divide shares out total. The four shares are ceilings, and together stay below the heap's limit.
+// The manual's limits on rows, files and statements follow from Bulk and SQL, so those two cannot shrink.
 func Divide(total int64) (Budget, error) {
 	if total < Min {
 		return Budget{}, fault.New(fault.BadInput, "a node needs at least %s of memory", humanize.IBytes(Min))
@@ -52,9 +53,10 @@ func Divide(total int64) (Budget, error) {
 	limit := total - total/20 - program
 	// What long rows allocate during one collection goes past Go's limit. The smallest node has nothing to spare for that.
 	return Budget{
-		Total: total, Runtime: limit - min((total-Min)/4, codec.MaxRowSize), Store: limit / 5, Bulk: limit * 9 / 20, Connections: limit / 6,
-		SQL: limit / 3, Statement: min(total/statementShare, longestStatement),
-		Restored: 2*min(memory.LongestRow(total), codec.MaxRowSize) + rowText,
+		Total: total, Runtime: limit - min((total-Min)/4, codec.MaxRowSize),
+		Store: limit * 3 / 20, Bulk: limit * 9 / 20, Connections: limit / 20, SQL: limit / 3,
+		Statement: min(total/statementShare, longestStatement),
+		Restored:  2*min(memory.LongestRow(total), codec.MaxRowSize) + rowText,
 	}, nil
 }
 
