@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/local"
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wire"
 )
 
 // listening asks the kernel which ports a member has, so that none is forgotten.
@@ -51,7 +53,7 @@ func answer(t *testing.T, addr string, config *tls.Config) string {
 	require.NoError(t, conn.SetDeadline(time.Now().Add(10*time.Second)))
 	if config != nil {
 		config = config.Clone()
-		config.NextProtos = []string{"bulkhead/4", "http/1.1"} // or a port would hang up for the protocol alone
+		config.NextProtos = []string{wire.Protocol(compat.Newest), "http/1.1"} // or a port would hang up for the protocol alone
 		conn = tls.Client(conn, config)
 	}
 	if _, err := io.WriteString(conn, "GET /version HTTP/1.0\r\n\r\n"); err != nil {

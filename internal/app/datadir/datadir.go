@@ -14,13 +14,10 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/durable"
 	"bulkhead/internal/base/fault"
 )
-
-// Format is the version of the folder's layout. Each only adds to the last, whose
-// binaries would miss what loads store (format 2) or delete (format 3), or the settings under which a job reads its conditions (format 4).
-const Format = 4
 
 const (
 	labelFile = "member.json"
@@ -28,9 +25,9 @@ const (
 )
 
 type label struct {
-	Format int    `json:"format"`
-	Role   string `json:"role"`
-	Name   string `json:"name"`
+	Format compat.Version `json:"format"`
+	Role   string         `json:"role"`
+	Name   string         `json:"name"`
 }
 
 // storedLabel tells a damaged label from another member's. Those written before 0.4 have no checksum.
@@ -59,7 +56,7 @@ func Open(dir, role, name string) (release func(), err error) {
 		return nil, fault.New(fault.Exists, "%s is in use by another process", dir)
 	}
 	release = func() { _ = lock.Close() } // the process is ending, which unlocks too
-	if err := checkLabel(dir, label{Format, role, name}); err != nil {
+	if err := checkLabel(dir, label{compat.Oldest, role, name}); err != nil {
 		release()
 		return nil, err
 	}
@@ -81,9 +78,10 @@ func checkLabel(dir string, want label) error {
 		return writeLabel(path, want)
 	}
 	have := stored.label
-	if have.Format < 1 || have.Format > want.Format {
-		return fault.New(fault.Unsupported, "%s has data format %d, and this binary knows only up to %d", dir, have.Format, want.Format)
+	if err := have.Format.Check(dir); err != nil {
+		return err
 	}
+	want.Format = have.Format.Opened()
 	if have.Role != want.Role || have.Name != want.Name {
 		return fault.New(fault.BadInput, "%s belongs to %s %q, not to %s %q", dir, have.Role, have.Name, want.Role, want.Name)
 	}

@@ -1,12 +1,15 @@
 package datadir
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/compat"
 )
 
 func TestOpen(t *testing.T) {
@@ -23,13 +26,13 @@ func TestOpen(t *testing.T) {
 	require.NoError(t, err)
 	release()
 
-	require.NoError(t, os.WriteFile(filepath.Join(dir, labelFile), []byte(`{"format":5,"role":"node","name":"a"}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, labelFile), fmt.Appendf(nil, `{"format":%d,"role":"node","name":"a"}`, compat.Newest+1), 0o600))
 	_, err = Open(dir, "node", "a")
-	require.ErrorContains(t, err, "data format 5")
+	require.ErrorContains(t, err, fmt.Sprint("data format ", compat.Newest+1))
 }
 
 func TestDamagedLabelIsWrittenAgain(t *testing.T) {
-	path, own := filepath.Join(t.TempDir(), labelFile), label{Format, "meta", "meta-1"}
+	path, own := filepath.Join(t.TempDir(), labelFile), label{compat.Oldest, "meta", "meta-1"}
 	require.NoError(t, checkLabel(filepath.Dir(path), own))
 	whole, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -39,7 +42,7 @@ func TestDamagedLabelIsWrittenAgain(t *testing.T) {
 		for _, damaged := range [][]byte{flipped, whole[:at]} {
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
 			require.NoError(t, checkLabel(filepath.Dir(path), own), "%s", damaged)
-			require.ErrorContains(t, checkLabel(filepath.Dir(path), label{Format, "meta", "meta-0"}), "belongs to")
+			require.ErrorContains(t, checkLabel(filepath.Dir(path), label{compat.Oldest, "meta", "meta-0"}), "belongs to")
 		}
 	}
 }

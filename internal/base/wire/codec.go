@@ -15,15 +15,21 @@ import (
 )
 
 var (
-	encoding = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.UserBufferEncMode())
-	// Messages come from members, and may quote a user's bytes in a string.
-	decoding = must(cbor.DecOptions{
-		UTF8:             cbor.UTF8DecodeInvalid,
-		MaxArrayElements: math.MaxInt32,
-		MaxMapPairs:      math.MaxInt32,
-		MaxNestedLevels:  1024,
-	}.DecMode())
+	encoding       = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.UserBufferEncMode())
+	decoding       = decodingMode(cbor.ExtraDecErrorNone)
+	strictDecoding = decodingMode(cbor.ExtraDecErrorUnknownField)
 )
+
+// decodingMode has wide limits, since messages come from members. They may quote a user's bytes in a string.
+func decodingMode(refused cbor.ExtraDecErrorCond) cbor.DecMode {
+	return must(cbor.DecOptions{
+		UTF8:              cbor.UTF8DecodeInvalid,
+		MaxArrayElements:  math.MaxInt32,
+		MaxMapPairs:       math.MaxInt32,
+		MaxNestedLevels:   1024,
+		ExtraReturnErrors: refused,
+	}.DecMode())
+}
 
 // Marshal encodes v as deterministic CBOR.
 func Marshal(v any) ([]byte, error) { return Encode(encoding, nil, v) }
@@ -45,6 +51,10 @@ func Encode(mode cbor.UserBufferEncMode, head []byte, v any) ([]byte, error) {
 
 // Unmarshal decodes b into v. The result shares no memory with b.
 func Unmarshal(b []byte, v any) error { return decoding.Unmarshal(b, v) }
+
+// UnmarshalStrict is Unmarshal that refuses a field which v lacks. It is for log commands and catalog records.
+// A member that skipped a field would apply a command differently from the others, or erase the field from a record.
+func UnmarshalStrict(b []byte, v any) error { return strictDecoding.Unmarshal(b, v) }
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -5,12 +5,6 @@ import (
 	"io"
 )
 
-// protocol is agreed in the TLS handshake. It changes when members of two versions would misread each other.
-const protocol = "bulkhead/4"
-
-// offered has the previous one too, so that such a member gets through TLS and can be named in the log.
-var offered = []string{protocol, "bulkhead/3"}
-
 const (
 	maxFrame = 256 << 10
 	// A message of up to smallFrame bytes goes ahead of bulk.

@@ -100,7 +100,7 @@ func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled b
 	if err := s.tls.Handshake(); err != nil { //nolint:noctx // ctx closes the connection
 		return nil, err
 	}
-	if s.tls.ConnectionState().NegotiatedProtocol != protocol {
+	if !slices.Contains(spoken, s.tls.ConnectionState().NegotiatedProtocol) {
 		noteVersion(conn.RemoteAddr().String(), dialled)
 		return nil, errVersion
 	}

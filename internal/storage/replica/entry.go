@@ -75,7 +75,7 @@ func decode(entry *pb.Entry) (p payload) {
 	case isBareCommand(entry):
 		p.Command, p.isCommand = data[1:], true
 	default:
-		err = wire.Unmarshal(data[1:], &p)
+		err = wire.UnmarshalStrict(data[1:], &p)
 		p.isCommand = true
 	}
 	if err != nil {
@@ -89,7 +89,7 @@ func (p *payload) decodeChange(data []byte, into pb.ConfChangeI) error {
 		return err
 	}
 	p.change = into
-	return wire.Unmarshal(into.AsV2().GetContext(), &p.config)
+	return wire.UnmarshalStrict(into.AsV2().GetContext(), &p.config)
 }
 
 // notableEntry remembers an entry that matters for as long as it is in the log.

@@ -67,7 +67,7 @@ func (c *change) run(encoded []byte) (Result, error) {
 		return Result{}, nil
 	}
 	var command Command
-	if err := wire.Unmarshal(encoded, &command); err != nil {
+	if err := wire.UnmarshalStrict(encoded, &command); err != nil {
 		return Result{}, fault.New(fault.Corrupt, "unreadable command: %w", err)
 	}
 	switch {

@@ -1,17 +1,16 @@
 package fence
 
 import (
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-// Format is the version of the records in this package.
-const Format = 1
-
 // Cluster identifies a catalog and its line of descent.
 type Cluster struct {
-	Format int
-	ID     string
+	// Version is the active cluster version. Releases before 0.6.0 left it at 1.
+	Version compat.Version `cbor:"Format"`
+	ID      string
 	// Eras has an entry for each time that the catalog was started from one meta's disk.
 	Eras []Era
 }
@@ -30,30 +29,25 @@ type Witness struct {
 }
 
 // BeginEra records that the catalog carries on from what this store holds. An empty store becomes a new cluster.
+// All metas have restarted, so this is where an upgrade by a full stop raises the version.
 func BeginEra(tx *kv.Tx, id string) error {
-	c := Cluster{Format: Format, ID: id}
+	c := Cluster{Version: compat.Newest, ID: id}
 	tx.Get(clusterKey, &c)
-	if err := c.checkFormat(); err != nil {
+	if err := c.Version.Check("the catalog"); err != nil {
 		return err
 	}
 	if len(c.Eras) == 0 || c.Eras[len(c.Eras)-1].ID != id {
+		c.Version = c.Version.Opened()
 		c.Eras = append(c.Eras, Era{ID: id, From: tx.Revision()})
 		tx.Put(clusterKey, c)
 	}
 	return nil
 }
 
-// ReadCluster reads the catalog's identity, and refuses an unknown format.
+// ReadCluster reads the catalog's identity, and refuses a version that this binary does not know.
 func ReadCluster(tx *kv.Tx) (c Cluster, err error) {
 	tx.Get(clusterKey, &c)
-	return c, c.checkFormat()
-}
-
-func (c Cluster) checkFormat() error {
-	if c.Format != Format {
-		return fault.New(fault.Unsupported, "the catalog has format %d, and this binary knows only %d", c.Format, Format)
-	}
-	return nil
+	return c, c.Version.Check("the catalog")
 }
 
 // Witness is what a node has seen once this catalog has answered it at a revision.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
@@ -218,7 +219,7 @@ func TestCatalogFromAnOldDiskIsRefusedForGood(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	w := newWorld(t)
-	w.must(func(tx *kv.Tx) error { tx.Put(clusterKey, Cluster{Format: Format + 1}); return nil })
+	w.must(func(tx *kv.Tx) error { tx.Put(clusterKey, Cluster{Version: compat.Newest + 1}); return nil })
 	w.refused(w.apply(func(tx *kv.Tx) error { return BeginEra(tx, "era") }), fault.Unsupported)
 }
 

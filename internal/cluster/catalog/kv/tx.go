@@ -146,7 +146,7 @@ func (tx *Tx) commit() Commit {
 
 // Decode decodes an entry's value.
 func Decode(entry Entry, v any) error {
-	if err := wire.Unmarshal(entry.Value, v); err != nil {
+	if err := wire.UnmarshalStrict(entry.Value, v); err != nil {
 		return fault.New(fault.Corrupt, "catalog record %q: %w", entry.Key, err)
 	}
 	return nil
