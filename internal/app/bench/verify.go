@@ -55,12 +55,11 @@ func (r *run) verify(ctx context.Context) error {
 
 // TableSums sums the shipments table, which must have rows.
 func TableSums(ctx context.Context, db *sql.DB) (sums shipments.Sums, err error) {
-	var charge string
-	if err := db.QueryRowContext(ctx, shipments.SelectSums).Scan(&sums.Rows, &charge, &sums.Customers, &sums.TrackingCRC); err != nil {
+	var charge, customers, trackingCRC string
+	if err := db.QueryRowContext(ctx, shipments.SelectSums).Scan(&sums.Rows, &charge, &customers, &trackingCRC); err != nil {
 		return sums, err
 	}
-	sums.ChargeCents, err = shipments.ParseCents(charge)
-	return sums, err
+	return shipments.ParseSums(sums.Rows, charge, customers, trackingCRC)
 }
 
 // insert is a whole row but for its three unique keys.

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
+	"math/big"
 	"os"
 	"runtime"
 	"slices"
@@ -27,7 +29,8 @@ const (
 	SelectSums = "SELECT COUNT(*), SUM(charge), SUM(customer_id), SUM(CRC32(tracking_number)) FROM shipments"
 )
 
-// Sums identifies a set of rows. The sums of disjoint sets add up.
+// Sums identifies a set of rows. The sums of disjoint sets add up, modulo 2^64.
+// TrackingCRC first wraps around at about 8.6 billion rows.
 type Sums struct {
 	Rows        int64  `json:"rows"`
 	ChargeCents int64  `json:"charge_cents"`
@@ -49,6 +52,22 @@ func (s *Sums) Remove(o Sums) { s.Add(Sums{-o.Rows, -o.ChargeCents, -o.Customers
 // SumsOf is the sums of one row.
 func SumsOf(tracking []byte, customer, chargeCents int64) Sums {
 	return Sums{1, chargeCents, customer, uint64(crc32.ChecksumIEEE(tracking))}
+}
+
+// ParseSums reads the answer to SelectSums. SQL's sums are exact, so they are wrapped around as Add wraps them.
+func ParseSums(rows int64, charge, customers, trackingCRC string) (Sums, error) {
+	cents, centsErr := ParseCents(charge)
+	ids, idsErr := parseWrapped(customers)
+	crc, crcErr := parseWrapped(trackingCRC)
+	return Sums{rows, cents, int64(ids), crc}, errors.Join(centsErr, idsErr, crcErr)
+}
+
+func parseWrapped(sum string) (uint64, error) {
+	exact, ok := new(big.Int).SetString(sum, 10)
+	if !ok {
+		return 0, fmt.Errorf("%q is not a whole number", sum)
+	}
+	return exact.And(exact, new(big.Int).SetUint64(math.MaxUint64)).Uint64(), nil
 }
 
 // ParseCents reads an amount with two decimals.
