@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -40,8 +39,6 @@ type Options struct {
 	Env      []string
 	Hooks    bool // run the build with the testhooks tag
 	Mutable  bool // as Hooks, and the rows of package mutation are hooks too
-	// Preset are hooks that are set before the members start, and for good.
-	Preset []string
 	// FindsSlowNodes is for a cluster with hooks. Without it, a busy machine takes no job from the node that holds it at one.
 	FindsSlowNodes bool
 	Arrange        func(*local.Member)
@@ -84,7 +81,6 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 	if options.Fill != nil {
 		options.Fill(dir)
 	}
-	var unset error
 	cluster, err := local.Up(context.Background(), local.Config{
 		Dir: dir, Nodes: options.Nodes, Metas: cmp.Or(options.Metas, 1), Shards: cmp.Or(options.Shards, 12),
 		Zones: options.Zones, Port: local.FreePorts, FileRoot: fileRoot, Memory: int64(memory),
@@ -92,7 +88,6 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 		Arrange: func(m *local.Member) {
 			if options.Hooks || options.Mutable {
 				m.Env = append(m.Env, "BULKHEAD_HOOKS="+hookDir(dir, m))
-				unset = errors.Join(unset, setIn(hookDir(dir, m), options.Preset...))
 			}
 			if options.Arrange != nil {
 				options.Arrange(m)
@@ -100,7 +95,7 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 			addressByMachine(m)
 		},
 	})
-	if err := errors.Join(err, unset); err != nil {
+	if err != nil {
 		return cluster, err
 	}
 	if (options.Hooks || options.Mutable) && !options.FindsSlowNodes {

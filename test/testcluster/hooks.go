@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,11 @@ type Hook struct {
 
 func hookDir(clusterDir string, m *local.Member) string {
 	return filepath.Join(clusterDir, "hooks", m.Name)
+}
+
+// PresetHook sets a member's hook, with a value, before the cluster in dir starts.
+func PresetHook(t testing.TB, dir, member, name, value string) {
+	writeFile(t, filepath.Join(hookDir(dir, &local.Member{Name: member}), name), []byte(value))
 }
 
 func setForGood(cluster *local.Cluster, name string) error {

@@ -4,10 +4,16 @@
 // that the tests can fail. Without the testhooks tag it compiles to nothing.
 package testhook
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // On reports whether a test has set the named hook.
 func On(string) bool { return false }
+
+// Duration is the time that a test has written into the named hook, or 0.
+func Duration(string) time.Duration { return 0 }
 
 // Wait blocks while the named hook is set.
 func Wait(context.Context, string) {}

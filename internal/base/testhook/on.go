@@ -28,6 +28,13 @@ func On(name string) bool {
 	return err == nil
 }
 
+// Duration is the time that a test has written into the named hook's file, or 0.
+func Duration(name string) time.Duration {
+	text, _ := os.ReadFile(filepath.Join(dir, name))
+	duration, _ := time.ParseDuration(string(text))
+	return duration
+}
+
 // Wait blocks while the named hook is set, and tells the test so by a file NAME.reached.
 func Wait(ctx context.Context, name string) {
 	for ctx.Err() == nil && On(name) {
