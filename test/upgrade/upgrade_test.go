@@ -17,6 +17,9 @@ import (
 	"bulkhead/test/testcluster"
 )
 
+// withOldWeights are the releases before 0.5.0, whose collated columns weigh 16 characters differently from MySQL.
+var withOldWeights = []string{"bd53d07", "7d99ddc", "35c4354", "60131d5"}
+
 // Every member also starts at a new address, as after a move to other machines.
 func TestEarlierReleasesOpenWhole(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.tar.zst")
@@ -37,7 +40,9 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			workGoesOn(t, db)
 			oldRowsCanBeCorrected(t, db)
 			oldRowsCanBeDeletedByAJob(t, c)
-			oldColumnsKeepTheirWeights(t, c)
+			if slices.Contains(withOldWeights, strings.TrimSuffix(filepath.Base(archive), ".tar.zst")) {
+				oldColumnsKeepTheirWeights(t, c)
+			}
 
 			// A replica that is rebuilt from a snapshot carries old and new data alike.
 			before := answers(t, db, questions)
