@@ -19,3 +19,4 @@ A tester, which is a model, found these in 0.5.0. Decimal marks, date orders, an
 
 **Tests whose expectation changed.** Two took `id,x,c` and `code,via,x` for rows, which is the second header's bug; they now use `x!`.
 Two took a line that ends in `[` for a torn row; their lines now break off elsewhere, and the old file is among the refusals.
+Those that imported rows of 12 to 15 MiB on 256 MiB nodes now import the longest that their nodes take, or import on larger nodes and restart smaller.

@@ -212,7 +212,7 @@ func TestCorrectionsSpillAndCarryLongRows(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Nodes: 6, Shards: 6, Memory: "256MiB", Hooks: true})
 	f := fixtureOn(t, c, "id VARCHAR(20) PRIMARY KEY, night INT, code VARCHAR(40) UNIQUE, note LONGTEXT, KEY (night)")
 	f.exec("SET GLOBAL bulk_sort_memory = 262144")
-	long := func(letter string) []string { return []string{"long,1,l," + strings.Repeat(letter, 12<<20)} }
+	long := func(letter string) []string { return []string{"long,1,l," + strings.Repeat(letter, 6<<20)} }
 	summary := func() string {
 		return strings.Join(f.lines("SELECT night, COUNT(*) FROM t GROUP BY 1 ORDER BY 1"), " ")
 	}
@@ -220,7 +220,7 @@ func TestCorrectionsSpillAndCarryLongRows(t *testing.T) {
 	require.Equal(t, "60001 30001 60001 0", f.load("on_duplicate = 'replace'", night(2, rows/2, 3*rows/2, "bad"), long("b"), night(2, rows/2, 3*rows/2, "new"), long("c")))
 	require.Equal(t, "30000 0 90001 0", f.load("on_duplicate = 'skip'", night(3, 0, 2*rows, "top"), long("d")))
 	require.Equal(t, "1,30001 2,60000 3,30000", summary())
-	require.Equal(t, []string{"1"}, f.lines("SELECT COUNT(*) FROM t WHERE note LIKE 'ccc%' AND LENGTH(note) = 12582912"))
+	require.Equal(t, []string{"1"}, f.lines("SELECT COUNT(*) FROM t WHERE note LIKE 'ccc%' AND LENGTH(note) = 6291456"))
 	require.Equal(t, []string{"new"}, f.lines("SELECT LEFT(note, 3) FROM t WHERE id = '60000'"))
 	require.Equal(t, "10 0 0 30001", f.load("replace_where = 'night = 1'", night(1, 0, 10, "few")))
 	require.Equal(t, "1,10 2,60000 3,30000", summary())

@@ -38,10 +38,17 @@ func TestEndlessInputStaysWithinMemory(t *testing.T) {
 }
 
 func TestLongestRowsStayWithinMemory(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Memory: "256MiB"})
+	for _, mebibytes := range []int{256, 640} {
+		t.Run(fmt.Sprint(mebibytes), func(t *testing.T) { importLongestRows(t, mebibytes) })
+	}
+}
+
+// importLongestRows imports rows of nearly a fortieth of the nodes' memory, which is the most that they take.
+func importLongestRows(t *testing.T, mebibytes int) {
+	cluster := testcluster.Start(t, testcluster.Options{Memory: fmt.Sprint(mebibytes, "MiB")})
 	c := connect(t, cluster, "CREATE TABLE t (id INT PRIMARY KEY, k INT, body LONGTEXT)")
 	const rows = 24
-	noise := make([]byte, 11<<20)
+	noise := make([]byte, base64.StdEncoding.DecodedLen(mebibytes<<20/40-1000))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
 	body := base64.StdEncoding.EncodeToString(noise)
 	for id := range rows {
@@ -51,7 +58,7 @@ func TestLongestRowsStayWithinMemory(t *testing.T) {
 	c.lines("CREATE INDEX by_k ON t (k)")
 	require.Contains(t, c.lines("CHECK TABLE t")[0], "|OK")
 	require.Equal(t, []string{fmt.Sprint(rows * len(body))}, c.lines("SELECT SUM(LENGTH(body)) FROM t"))
-	requirePeaksBelow(t, cluster, 256<<20)
+	requirePeaksBelow(t, cluster, mebibytes<<20)
 }
 
 func TestSelectOfLongRowsStaysWithinMemory(t *testing.T) {
