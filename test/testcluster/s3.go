@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/local"
@@ -21,7 +23,9 @@ var isolatedAWS = []string{
 	"AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1",
 	"AWS_ACCESS_KEY_ID=" + S3AccessKey, "AWS_SECRET_ACCESS_KEY=" + S3SecretKey, "AWS_SESSION_TOKEN=",
 	"AWS_ENDPOINT_URL=http://127.0.0.1:0", "AWS_ENDPOINT_URL_S3=",
-	"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull, "AWS_PROFILE=", "AWS_DEFAULT_PROFILE=",
+	"AWS_ENDPOINT_URL_STS=http://127.0.0.1:0", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=", "AWS_WEB_IDENTITY_TOKEN_FILE=",
+	"AWS_CONTAINER_CREDENTIALS_FULL_URI=", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI=",
 }
 
 // The credentials of every S3Server.
@@ -72,7 +76,15 @@ func S3(t testing.TB) *S3Server {
 
 // S3Env is Options.Env for a cluster that reads from endpoint, such as a proxy in front of an S3Server.
 func S3Env(endpoint string) []string {
-	return append(slices.Clone(isolatedAWS), "AWS_ENDPOINT_URL="+endpoint)
+	return append(slices.Clone(isolatedAWS), "AWS_ENDPOINT_URL="+endpoint, "AWS_ENDPOINT_URL_STS="+endpoint)
+}
+
+// S3Client is a client of the test's own server at addr.
+func S3Client(addr string) *s3.Client {
+	return s3.New(s3.Options{
+		Region: "us-east-1", BaseEndpoint: new("http://" + addr), UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(S3AccessKey, S3SecretKey, ""),
+	})
 }
 
 // WriteFile puts "bucket/key" straight on the server's disk, and returns its s3:// URL.

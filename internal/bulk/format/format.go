@@ -79,6 +79,8 @@ type Piece struct {
 	// Exact says that Start is a confirmed record boundary. Otherwise the reader
 	// guesses the first one, and the previous piece's Extent must confirm it.
 	Exact bool
+	// Moved is how far that has put Start past where the file was cut.
+	Moved int64 `cbor:",omitempty"`
 }
 
 // Extent is what reading a piece consumed. The pieces of a file were read
@@ -90,6 +92,8 @@ type Extent struct {
 	Lines int64
 	// SkippedLines counts titles and empty rows.
 	SkippedLines int64
+	// Share is the piece's part in checking a file that was cut against its store's checksum.
+	Share source.Share `cbor:",omitzero"`
 }
 
 // Sink receives rows in file order. An error from it ends the read, and is returned as it is.

@@ -46,6 +46,7 @@ type Reader struct {
 	sink   Sink
 	piece  int
 	extent Extent
+	share  func(context.Context) (source.Share, error)
 	// holding has the lines of the records that hold other rows, until the sink has had them.
 	holding []int64
 	// emptyRow is the line of the first skipped one that may be a row of NULLs, or 0. No row may follow it.
@@ -119,9 +120,15 @@ func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 	case kind == Parquet:
 		return r.readParquet(ctx, piece)
 	case piece.Start == 0:
-		return r.readFirstPiece(ctx, piece, kind)
+		err = r.readFirstPiece(ctx, piece, kind)
+	default:
+		r.share = nil
+		err = r.readLaterPiece(ctx, piece, kind)
 	}
-	return r.readLaterPiece(ctx, piece, kind)
+	if err != nil {
+		return err
+	}
+	return r.addShare(ctx, piece)
 }
 
 // releaseMemory drops whatever grew for an unusual file.

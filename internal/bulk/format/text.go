@@ -124,7 +124,7 @@ func (r *Reader) readTop(ctx context.Context, o source.Object, file io.Reader) e
 }
 
 func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) error {
-	file, err := r.open(ctx, piece)
+	file, err := r.openText(ctx, piece)
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) err
 	if r.extent.Start, r.extent.End = piece.Start, piece.Start; piece.Start >= piece.End {
 		return nil
 	}
-	file, err := r.open(ctx, piece)
+	file, err := r.openText(ctx, piece)
 	if err != nil {
 		return err
 	}

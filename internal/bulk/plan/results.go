@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -190,6 +191,7 @@ func (l *Results) Assignment(id int) Assignment {
 	a := Assignment{Task: l.tasks[task], FirstID: l.firstIDs[task], MoreListed: l.moreListed[task]}
 	if before := l.before(task); before != nil {
 		a.Pieces = slices.Clone(a.Pieces)
+		a.Pieces[0].Moved = before.Extent.End - a.Pieces[0].Start
 		a.Pieces[0].Start, a.Pieces[0].Exact = before.Extent.End, true
 	}
 	return a
@@ -245,9 +247,17 @@ func (l *Results) Totals() Totals {
 	var t Totals
 	var lines int64
 	var seen conventions
+	var summed source.Share
 	for task, r := range l.confirmed {
 		if !l.continues(task) {
-			lines = 0
+			lines, summed = 0, source.Share{}
+		}
+		summed.Add(r.Extent.Share)
+		if l.continues(task) {
+			file := l.tasks[task].Pieces[0].Object
+			if cause := summed.Mismatch(file); cause != "" {
+				t.Failures = append(t.Failures, Place{File: file.URL, Cause: cause})
+			}
 		}
 		if r.Unlisted == 0 || r.Failure == nil {
 			t.Tasks++

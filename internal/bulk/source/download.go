@@ -2,13 +2,14 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"bulkhead/internal/base/fault"
 )
@@ -18,7 +19,7 @@ const overrun = 1 << 20
 
 // download reads one version of an object, resuming where a connection was cut.
 type download struct {
-	store  *objectStore
+	caller
 	ctx    context.Context
 	cancel context.CancelFunc
 	object Object
@@ -29,11 +30,19 @@ type download struct {
 	body        io.ReadCloser
 	// await, if set, waits for a request that was sent ahead.
 	await func() error
+	// whole sums an object that is read from end to end, and part the span of ShareOf.
+	whole, part summing
+	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
+	byRange bool
 }
 
 func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
 	ctx, cancel := context.WithCancel(ctx)
-	return &download{store: s, ctx: ctx, cancel: cancel, object: o, offset: span.Start, end: min(span.End, o.Size)}
+	bucket, _ := splitURL(o.URL)
+	return &download{
+		caller: caller{store: s, bucket: bucket},
+		ctx:    ctx, cancel: cancel, object: o, offset: span.Start, end: min(span.End, o.Size),
+	}
 }
 
 // sendAhead sends the first request now, and calls release once the reader arrives.
@@ -66,12 +75,17 @@ func (d *download) Read(p []byte) (n int, err error) {
 		}
 	}
 	if d.offset >= d.object.Size {
-		return 0, io.EOF
+		err = io.EOF
+	} else {
+		err = retry(d.ctx, d.object.URL, func() error {
+			n, err = d.readOnce(p)
+			return err
+		})
 	}
-	err = retry(d.ctx, d.object.URL, func() error {
-		n, err = d.readOnce(p)
-		return err
-	})
+	if d.whole.fails() {
+		// The last bytes are held back, so no reader can miss this. Another node may get them whole.
+		return 0, fault.New(fault.SourceDown, "%s: %s", d.object.URL, mismatch(d.whole.name))
+	}
 	return n, err
 }
 
@@ -83,6 +97,9 @@ func (d *download) readOnce(p []byte) (int, error) {
 		}
 	}
 	n, err := d.body.Read(p[:min(int64(len(p)), d.end-d.offset)])
+	d.whole.add(d.offset, p[:n])
+	d.part.add(d.offset, p[:n])
+	d.noteFailure(err)
 	d.offset += int64(n)
 	if err != nil || d.offset == d.end {
 		d.dropBody()
@@ -115,47 +132,69 @@ func (d *download) send(acceptGzip bool) error {
 	if d.end <= d.offset {
 		d.end = min(d.offset+overrun, o.Size)
 	}
-	var options minio.GetObjectOptions
-	if o.Size > 0 {
-		options.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
+	_, key := splitURL(o.URL)
+	request := &s3.GetObjectInput{Bucket: &d.bucket, Key: &key, IfMatch: ifMatch(o)}
+	extras := []func(*s3.Options){withSender(func(s *sender) { s.acceptGzip = acceptGzip })}
+	whole := d.offset == 0 && d.end == o.Size
+	if whole {
+		extras = append(extras, askForChecksum) // a store gives none for a range
 	}
-	if strings.HasPrefix(o.Version, `"`) {
-		options.Set("If-Match", o.Version)
+	if !whole || d.byRange {
+		request.Range = aws.String(fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
 	}
-	if acceptGzip {
-		options.Set("Accept-Encoding", "gzip")
-	}
-	bucket, key := splitURL(o.URL)
-	var body io.ReadCloser
-	var info minio.ObjectInfo
-	var header http.Header
+	var reply *s3.GetObjectOutput
 	err := d.store.reads.do(d.ctx, o.URL, func() error {
-		return d.store.call(bucket, func(client regionClient) (err error) {
-			body, info, header, err = client.GetObject(d.ctx, bucket, key, options)
+		return d.call(d.ctx, func(client *s3.Client, options func(*s3.Options)) (err error) {
+			reply, err = client.GetObject(d.ctx, request, append([]func(*s3.Options){options}, extras...)...)
 			return err
 		})
 	})
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusNotFound:
-		return changed(o, "deleted")
-	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
-		return changed(o, "changed")
-	}
 	if err != nil {
-		return err
+		return pinned(o, err)
 	}
-	d.body = body
+	d.body = reply.Body
 	d.store.reads.open.Store(d, nil)
+	if whole {
+		d.whole = summing{checksum: checksumIn(headerOf(reply.ResultMetadata)), left: Span{End: o.Size}}
+		if d.whole.value != nil {
+			d.whole.hash = d.whole.new()
+		}
+	}
 	// Not every server honours If-Match or Range, so the reply is checked too.
-	got, want := header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/%d", d.offset, d.end-1, o.Size)
+	got, want := aws.ToString(reply.ContentRange), fmt.Sprintf("bytes %d-%d/%d", d.offset, d.end-1, o.Size)
 	switch {
-	case objectVersion(info.ETag, info.LastModified) != o.Version, got != "" && got != want, got == "" && info.Size != o.Size:
+	case reply.ETag == nil && reply.LastModified == nil:
+		err = errors.New("the reply is not the object, but may be a proxy's error page")
+	case whole && reply.ContentLength == nil && !d.byRange && o.Size > 0:
+		d.dropBody()
+		d.byRange = true
+		return d.send(acceptGzip)
+	case objectVersion(reply.ETag, reply.LastModified) != o.Version, got != "" && got != want,
+		got == "" && (reply.ContentLength == nil || *reply.ContentLength != o.Size):
 		err = changed(o, "changed")
 	case got == "" && d.offset > 0:
 		err = fault.New(fault.BadInput, "cannot read %s: the object store ignores byte ranges", o.URL)
 	}
 	if err != nil {
 		d.dropBody()
+	}
+	return err
+}
+
+func ifMatch(o Object) *string {
+	if !isETag(o.Version) {
+		return nil
+	}
+	return &o.Version
+}
+
+// pinned explains the refusals which mean that the listed version is gone.
+func pinned(o Object, err error) error {
+	switch refusalIn(err).status {
+	case http.StatusNotFound:
+		return changed(o, "deleted")
+	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
+		return changed(o, "changed")
 	}
 	return err
 }

@@ -23,15 +23,16 @@ import (
 // root may be a mount or a link that comes, goes and is replaced while the node runs.
 type folder struct {
 	// given and real are the root's absolute path before and after following links.
-	given, real string
-	forbidden   []string
+	given, real  string
+	forbidden    []string
+	forbidHidden bool
 }
 
 func newFolder(config Config) (*folder, error) {
 	if config.FileRoot == "" {
 		return nil, fault.New(fault.Denied, "file:// is turned off: start the nodes with --file-root")
 	}
-	f := &folder{}
+	f := &folder{forbidHidden: config.ForbidHidden}
 	var err error
 	if f.given, err = filepath.Abs(config.FileRoot); err != nil {
 		return nil, unreadable(config.FileRoot, err)
@@ -71,7 +72,11 @@ func within(dir, path string) bool {
 }
 
 func (f *folder) isForbidden(resolved string) bool {
-	return slices.ContainsFunc(f.forbidden, func(dir string) bool { return within(dir, resolved) })
+	return f.isHidden(resolved) || slices.ContainsFunc(f.forbidden, func(dir string) bool { return within(dir, resolved) })
+}
+
+func (f *folder) isHidden(resolved string) bool {
+	return f.forbidHidden && strings.Contains("/"+strings.TrimPrefix(resolved, f.real), "/.")
 }
 
 // resolve follows the links of a clean, absolute path, and refuses it if it may
@@ -89,6 +94,9 @@ func (f *folder) resolve(path string) (string, error) {
 		return "", unreadable(path, err)
 	case !within(f.real, resolved):
 		return "", outside()
+	case f.isHidden(resolved):
+		return "", fault.New(fault.Denied, "%s%s has a name that begins with a dot. Those may hold secrets, "+
+			"and are read only if `bulkhead up` is given --file-root", fileScheme, path)
 	case f.isForbidden(resolved):
 		return "", fault.New(fault.Denied, "%s%s is inside the cluster's own folders", fileScheme, path)
 	}

@@ -254,3 +254,19 @@ func TestListingPastTheMemoryIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, objects, 3000)
 }
+
+func TestHiddenNamesCanBeForbidden(t *testing.T) {
+	root := filepath.Join(t.TempDir(), ".home")
+	write(t, root, ".aws/credentials", ".env", "a.csv")
+	require.NoError(t, os.Symlink(".aws", root+"/link"))
+	s := source.New(source.Config{FileRoot: root, ForbidHidden: true})
+	for _, pattern := range []string{".aws/credentials", ".aws/*", ".env", ".e*", "link/credentials"} {
+		_, err := s.List(t.Context(), "file://"+pattern, nil)
+		require.ErrorContains(t, err, "--file-root", pattern)
+	}
+	_, err := s.List(t.Context(), "file://.a*/*", nil)
+	require.ErrorContains(t, err, "no file matches")
+	objects, err := s.List(t.Context(), "file://**.csv", nil)
+	require.NoError(t, err)
+	require.Len(t, objects, 1)
+}

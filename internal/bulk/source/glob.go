@@ -59,9 +59,12 @@ func (g glob) match(path string) verdict {
 	if !g.MatchString(path) {
 		return unmatched
 	}
+	if strings.HasSuffix(path, folderMarker) && path != g.prefix {
+		return passedOver
+	}
 	parts, marked := strings.Split(path, "/"), false
 	for i, part := range parts {
-		if hiddenFolder(part) && (i < len(parts)-1 || part[0] == '.' || g.isData == nil || !g.isData(part)) {
+		if last := i == len(parts)-1; !last && hiddenFolder(part) || last && g.hiddenFile(part) {
 			parts[i], marked = hidden+part, true
 		}
 	}
@@ -71,6 +74,14 @@ func (g glob) match(path string) verdict {
 	return matched
 }
 
+// folderMarker ends the name of the empty object that EMR and Hadoop put beside each folder.
+const folderMarker = "_$folder$"
+
+// hiddenFolder is false for a partition such as _day=5, as it is in Spark.
 func hiddenFolder(name string) bool {
-	return strings.HasPrefix(name, "_") || strings.HasPrefix(name, ".")
+	return strings.HasPrefix(name, "_") && !strings.Contains(name, "=") || strings.HasPrefix(name, ".")
+}
+
+func (g glob) hiddenFile(name string) bool {
+	return strings.HasPrefix(name, "_") && (g.isData == nil || !g.isData(name)) || strings.HasPrefix(name, ".")
 }

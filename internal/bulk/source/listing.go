@@ -44,7 +44,23 @@ func (s *Sources) List(ctx context.Context, pattern string, found func(Batch)) (
 		return nil, fault.New(fault.FilesMissing, "no file matches %s", pattern)
 	}
 	slices.SortFunc(l.objects, func(a, b Object) int { return strings.Compare(a.URL, b.URL) })
+	if strings.ContainsAny(pattern, "*?") {
+		if err := s.refuseStrayFiles(ctx, pattern, l); err != nil {
+			return nil, err
+		}
+	}
 	return l.objects, nil
+}
+
+// refuseStrayFiles fails if a wildcard has matched a file that its writer does not count as data.
+func (s *Sources) refuseStrayFiles(ctx context.Context, pattern string, l *listing) error {
+	if err := l.refuseTables(); err != nil {
+		return err
+	}
+	if err := l.refuseHalfCopied(pattern); err != nil {
+		return err
+	}
+	return s.refuseUncommitted(ctx, l)
 }
 
 func (s *Sources) list(ctx context.Context, pattern string, found *listing) error {
@@ -66,6 +82,8 @@ func (s *Sources) list(ctx context.Context, pattern string, found *listing) erro
 type listing struct {
 	isData func(name string) bool
 	found  func(Batch)
+	// tables has the tableFormat of each folder that is known to be a table's, and markers the Object of each commit marker, by URL.
+	tables, markers sync.Map
 
 	mu      sync.Mutex
 	seen    map[string]bool
@@ -73,6 +91,16 @@ type listing struct {
 	bytes   int64
 	// room is the memory that is left for more.
 	room int64
+	// The objects from announced on have been in no batch yet. They stay out of them while holding is set.
+	announced int
+	holding   bool
+}
+
+// hold keeps objects out of the batches, or ends that. Reading ahead pays only if a batch's files are neighbours by name.
+func (l *listing) hold(holding bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holding = holding
 }
 
 func (l *listing) add(objects []Object, ignored []string) error {
@@ -82,7 +110,7 @@ func (l *listing) add(objects []Object, ignored []string) error {
 	for _, o := range objects {
 		if !l.seen[o.URL] {
 			l.seen[o.URL] = true
-			batch.Objects = append(batch.Objects, o)
+			l.objects = append(l.objects, o)
 			batch.Bytes += o.Size
 			l.room -= int64(objectBytes + nameCopies*(len(o.URL)+len(o.Version)))
 		}
@@ -93,7 +121,7 @@ func (l *listing) add(objects []Object, ignored []string) error {
 			l.room -= int64(seenBytes + len(name))
 		}
 	}
-	if l.objects = append(l.objects, batch.Objects...); len(l.objects) > MaxObjects {
+	if len(l.objects) > MaxObjects {
 		return fault.New(fault.BadInput, "more than %d files match: import them in several jobs", MaxObjects)
 	} else if l.room < 0 {
 		return fault.New(fault.BadInput, "too many files for this node's --memory, which has room for about %d of them: "+
@@ -101,6 +129,9 @@ func (l *listing) add(objects []Object, ignored []string) error {
 	}
 	batch.Files, batch.Ignored = len(l.objects), len(l.seen)-len(l.objects)
 	l.bytes = batch.Bytes
+	if !l.holding {
+		batch.Objects, l.announced = slices.Clone(l.objects[l.announced:]), len(l.objects)
+	}
 	if l.found != nil {
 		l.found(batch)
 	}

@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cenkalti/backoff/v5"
-	"github.com/minio/minio-go/v7"
 
 	"bulkhead/internal/base/fault"
 )
@@ -40,26 +43,61 @@ func retry(ctx context.Context, address string, attempt func() error) error {
 	return describe(address, err)
 }
 
-// clockSkew gets past storeClock only if a clock has just jumped, or the store sends no date.
+// clockSkew is worth another try, since the SDK then dates its signatures by the store's clock.
 const clockSkew = "RequestTimeTooSkewed"
 
+// refusal is a store's answer to a request that it did not serve. The zero value stands for no answer.
+type refusal struct {
+	status                int
+	code, message, region string
+}
+
+// Error leaves out the message, which may quote the access key.
+func (r refusal) Error() string { return fmt.Sprintf("%d %s", r.status, r.code) }
+
+func refusalIn(err error) refusal {
+	r, _ := errors.AsType[refusal](err)
+	if reply, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && reply.HTTPStatusCode() >= http.StatusMultipleChoices {
+		r.status, r.region = reply.HTTPStatusCode(), reply.Response.Header.Get(regionHeader)
+		if named, ok := errors.AsType[smithy.APIError](err); ok {
+			r.code, r.message = named.ErrorCode(), named.ErrorMessage()
+		}
+	}
+	return r
+}
+
 // expired reports whether the store wants newer credentials.
-func expired(reply minio.ErrorResponse) bool {
-	return slices.Contains([]string{"ExpiredToken", "TokenRefreshRequired"}, reply.Code)
+func (r refusal) expired() bool { return r.code == "ExpiredToken" || r.code == "TokenRefreshRequired" }
+
+func (r refusal) wantsBucketInHost() bool {
+	return slices.Contains([]string{"PathStyleDomainForbidden", "SecondLevelDomainForbidden", "VirtualHostDomainRequired", "InvalidPathAccess"}, r.code)
+}
+
+func (r refusal) slowDown() bool {
+	_, throttles := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(r.code, "KMS.")]
+	return throttles || r.status == http.StatusServiceUnavailable || r.status == http.StatusTooManyRequests
+}
+
+func (r refusal) transient() bool {
+	_, timedOut := awsretry.DefaultRetryableErrorCodes[r.code]
+	return r.status >= http.StatusInternalServerError && r.status != http.StatusNotImplemented ||
+		timedOut || r.status == http.StatusRequestTimeout || r.slowDown() || r.expired() || r.code == clockSkew
 }
 
 func transient(err error) bool {
-	if reply, ok := errors.AsType[minio.ErrorResponse](err); ok {
-		return reply.StatusCode >= http.StatusInternalServerError && reply.StatusCode != http.StatusNotImplemented ||
-			reply.StatusCode == http.StatusTooManyRequests || reply.StatusCode == http.StatusRequestTimeout || expired(reply) ||
-			slices.Contains([]string{"RequestTimeout", clockSkew, "KMS.ThrottlingException", "ThrottlingException"}, reply.Code)
+	if reply := refusalIn(err); reply.status != 0 {
+		return reply.transient()
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, known := errors.AsType[*fault.Error](err)
-	return !untrusted && !known
+	_, ofSDK := errors.AsType[*smithy.OperationError](err)
+	_, sent := errors.AsType[*smithyhttp.ResponseError](err)
+	_, unsent := errors.AsType[*smithyhttp.RequestSendError](err)
+	malformed := ofSDK && !sent && !unsent // such as a bucket's name that the SDK cannot address
+	return !untrusted && !known && !malformed
 }
 
-// describe keeps only the code of a server's reply, since its text may quote the access key.
+// describe gives a failure its kind, and names its likely cause.
 func describe(address string, err error) error {
 	if known, ok := errors.AsType[*fault.Error](err); ok {
 		return known
@@ -68,23 +106,32 @@ func describe(address string, err error) error {
 	if transient(err) {
 		kind = fault.SourceDown
 	}
-	reply, ok := errors.AsType[minio.ErrorResponse](err)
-	if !ok || reply.StatusCode == 0 { // the client's own complaint
+	reply := refusalIn(err)
+	if reply.status == 0 {
+		if unsent, ok := errors.AsType[*smithyhttp.RequestSendError](err); ok {
+			err = unsent.Err
+		}
 		return fault.New(kind, "cannot read %s: %v", address, err)
 	}
-	advice := ""
+	advice, message := "", strings.ToLower(reply.message)
 	switch {
-	case reply.Code == clockSkew:
+	case reply.code == clockSkew:
 		advice = ": check the node's clock"
-	case expired(reply):
+	case reply.expired():
 		advice = ": the nodes' AWS credentials have expired, and were not renewed"
 	case kind == fault.SourceDown:
-	case reply.Code == "InvalidObjectState":
+	case reply.code == "InvalidObjectState":
 		advice = ": the object is archived, and must be restored first"
-	case strings.HasPrefix(reply.Code, "KMS.") || strings.Contains(strings.ToLower(reply.Message), "kms"):
+	case strings.HasPrefix(reply.code, "KMS.") || strings.Contains(message, "kms"):
 		kind, advice = fault.Denied, ": the object is encrypted with a KMS key, which must be enabled, and on which the nodes need kms:Decrypt"
-	case reply.StatusCode == http.StatusForbidden:
+	case reply.status == http.StatusBadRequest && strings.Contains(message, "encryption"):
+		advice = ": the object is encrypted with a customer's key (SSE-C), which is not supported. Copy it under the store's own key or a KMS key"
+	case reply.wantsBucketInHost():
+		advice = ": the store takes the bucket only in the host name, so the endpoint must be a domain and the bucket's name must fit in one"
+	case reply.code == "AccessDenied":
+		kind, advice = fault.Denied, ": check the nodes' AWS credentials. A requester-pays bucket also needs AWS_REQUEST_PAYER=requester"
+	case reply.status == http.StatusForbidden:
 		kind, advice = fault.Denied, ": check the nodes' AWS credentials"
 	}
-	return fault.New(kind, "cannot read %s: the object store answered %d %s%s", address, reply.StatusCode, reply.Code, advice)
+	return fault.New(kind, "cannot read %s: the object store answered %v%s", address, reply, advice)
 }

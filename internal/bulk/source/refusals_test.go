@@ -122,6 +122,8 @@ func TestArchiveAndKeyRefusalsAreToldApart(t *testing.T) {
 		{http.StatusForbidden, "InvalidObjectState", "", "archived", fault.BadInput},
 		{http.StatusForbidden, "AccessDenied", "the user is not authorized to perform: kms:Decrypt", "kms:Decrypt", fault.Denied},
 		{http.StatusBadRequest, "KMS.DisabledException", "", "KMS key", fault.Denied},
+		{http.StatusBadRequest, "InvalidRequest", "stored using a form of Server Side Encryption", "SSE-C", fault.BadInput},
+		{http.StatusForbidden, "PathStyleDomainForbidden", "", "host name", fault.BadInput},
 	} {
 		s := mockStore(t, func(w http.ResponseWriter, _ *http.Request) bool { return refuse(w, c.status, c.code, c.message) })
 		_, err := read(t, s, storedObject, source.Span{})
@@ -129,4 +131,32 @@ func TestArchiveAndKeyRefusalsAreToldApart(t *testing.T) {
 		require.NotContains(t, err.Error(), "credentials")
 		require.True(t, fault.Is(err, c.kind), err)
 	}
+}
+
+func TestPassingFailuresAreTriedAgain(t *testing.T) {
+	var requests atomic.Int64
+	requireStored(t, mockStore(t, func(w http.ResponseWriter, r *http.Request) bool {
+		switch requests.Add(1) {
+		case 1:
+			return refuse(w, http.StatusBadRequest, "Throttling", "")
+		case 2:
+			return refuse(w, http.StatusBadRequest, "RequestLimitExceeded", "")
+		case 3:
+			clear(w.Header())
+			return refuse(w, http.StatusOK, "InternalError", "")
+		}
+		w.Header().Set("ETag", "W/"+storedObject.Version) // as a proxy spells it, behind which If-Match has held
+		r.Header.Del("If-Match")
+		return false
+	}))
+}
+
+func TestRequesterPaysOnlyIfAsked(t *testing.T) {
+	s := mockStore(t, func(w http.ResponseWriter, r *http.Request) bool {
+		return r.Header.Get("X-Amz-Request-Payer") != "requester" && refuse(w, http.StatusForbidden, "AccessDenied", "")
+	})
+	_, err := read(t, s, storedObject, source.Span{})
+	require.ErrorContains(t, err, "AWS_REQUEST_PAYER=requester")
+	t.Setenv("AWS_REQUEST_PAYER", "requester")
+	requireStored(t, source.New(source.Config{}))
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
@@ -18,10 +17,10 @@ func TestOutageIsWorthAnotherImportAndARefusalIsNot(t *testing.T) {
 		want    fault.Kind
 	}{
 		{syscall.ECONNREFUSED, fault.SourceDown},
-		{minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}, fault.SourceDown},
-		{minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "RequestTimeTooSkewed"}, fault.SourceDown},
-		{minio.ErrorResponse{StatusCode: http.StatusNotFound, Code: "NoSuchBucket"}, fault.BadInput},
-		{minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "AccessDenied"}, fault.Denied},
+		{refusal{status: http.StatusServiceUnavailable, code: "SlowDown"}, fault.SourceDown},
+		{refusal{status: http.StatusForbidden, code: "RequestTimeTooSkewed"}, fault.SourceDown},
+		{refusal{status: http.StatusNotFound, code: "NoSuchBucket"}, fault.BadInput},
+		{refusal{status: http.StatusForbidden, code: "AccessDenied"}, fault.Denied},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			err := retry(t.Context(), "s3://bucket/a.csv", func() error { return c.failure })

@@ -1,10 +1,8 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -14,8 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"bulkhead/internal/base/fault"
 )
@@ -26,122 +27,143 @@ const (
 	maxAhead = 512
 	// aheadSize is how much of each a socket is asked to hold, and one in aheadPart of the node's memory bounds their sum.
 	aheadSize, aheadPart = 3 << 20, 8
-	// stallTimeout is how long a connection may be silent before it counts as cut.
-	stallTimeout = 15 * time.Second
 )
 
 // objectStore is S3, or a server that speaks its protocol.
 type objectStore struct {
-	host    string
-	options minio.Options
-	keys    *lastingKeys
-	// byRole is set if credentials may come from a service, which can fail for a moment.
-	byRole bool
+	client *s3.Client
+	keys   *keyring
+	// mayHaveRole is set if a node with no keys may only have missed its machine's role for a moment.
+	mayHaveRole    bool
+	quick, patient *http.Transport
 
-	usual     regionClient
-	elsewhere sync.Map // the regionClient of each bucket that is in another region
+	usual  route
+	routes sync.Map // the route of each bucket that has refused the usual one
 	// acceptGzip says how the last object was read. See download.request.
 	acceptGzip atomic.Bool
 	reads      throttle
 }
 
-type regionClient struct {
-	*minio.Core
-	region string
+// route says how a bucket is addressed.
+type route struct {
+	region    string
+	pathStyle bool
 }
 
 func newObjectStore() (*objectStore, error) {
-	custom := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
-	endpoint, err := url.Parse(cmp.Or(custom, "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fault.New(fault.BadInput, "AWS_ENDPOINT_URL must look like https://host or http://host:port")
+	settings, err := loadSettings()
+	if err != nil {
+		return nil, err
 	}
-	s := &objectStore{host: endpoint.Host, byRole: custom == "" && !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true")}
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if s.byRole {
-		providers = append(providers, &credentials.IAM{})
+	s := &objectStore{
+		keys:  &keyring{provider: settings.Credentials},
+		usual: route{region: settings.Region},
+		quick: newTransport(settings, firstSilence), patient: newTransport(settings, retryFor),
 	}
-	s.keys = &lastingKeys{Provider: &credentials.Chain{Providers: providers}}
-	keys := credentials.New(s.keys)
-	s.options = minio.Options{
-		Secure: endpoint.Scheme == "https", Creds: keys, Transport: withoutExpires{&storeClock{next: newTransport(), keys: keys}},
-		MaxRetries: 1, // retry covers cut bodies too, so it is the only loop
+	s.client = s3.NewFromConfig(settings, configureClient)
+	custom := s.client.Options().BaseEndpoint
+	if custom == nil {
+		s.mayHaveRole = !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true")
+		return s, nil
 	}
-	if s.usual, err = s.clientIn(cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1"), s.options.Transport); err != nil {
-		return nil, fault.New(fault.BadInput, "AWS_ENDPOINT_URL: %w", err)
+	endpoint, err := url.Parse(*custom)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil {
+		return nil, fault.New(fault.BadInput, "AWS_ENDPOINT_URL, or the profile's endpoint_url, must look like https://host or http://host:port")
 	}
+	// Few other stores have a host name for each bucket.
+	s.usual.pathStyle = !strings.Contains(endpoint.Hostname(), ".amazonaws.com")
 	return s, nil
 }
 
-func (s *objectStore) clientIn(region string, transport http.RoundTripper) (regionClient, error) {
-	options := s.options
-	options.Region, options.Transport = region, transport
-	core, err := minio.NewCore(s.host, &options)
-	return regionClient{core, region}, err
+func configureClient(o *s3.Options) {
+	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0 // retry covers cut bodies too, so it is the only loop
+	// A download checks its own sum, since it may span several requests. Many stores refuse the SDK's sums of uploads.
+	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	if o.BaseEndpoint != nil && o.DisableS3ExpressSessionAuth == nil {
+		o.DisableS3ExpressSessionAuth = aws.Bool(true)
+	}
+	// Google Cloud Storage rewrites Accept-Encoding, so that header must not be signed.
+	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
+		_, _ = stack.Finalize.Remove("DisableAcceptEncodingGzip") // not every call has it
+		return nil
+	})
+	if payer := os.Getenv("AWS_REQUEST_PAYER"); payer != "" {
+		o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Request-Payer", payer))
+	}
 }
 
-// call makes one request of a bucket, and a second if the refusal names another region.
-func (s *objectStore) call(bucket string, request func(regionClient) error) error {
-	client := s.usual
-	if known, ok := s.elsewhere.Load(bucket); ok {
-		client = known.(regionClient)
+// caller makes the requests of one listing, download or upload.
+type caller struct {
+	store  *objectStore
+	bucket string
+	// slow is set once a request has met firstSilence. The later ones wait longer.
+	slow atomic.Bool
+}
+
+// call makes a request, and makes it again if its refusal shows a better route or leads to newer keys.
+func (c *caller) call(ctx context.Context, request func(*s3.Client, func(*s3.Options)) error) error {
+	s, way := c.store, c.store.usual
+	if known, ok := s.routes.Load(c.bucket); ok {
+		way = known.(route)
 	}
-	err := request(client)
-	reply := minio.ToErrorResponse(err)
-	if reply.Region != "" && reply.Region != client.region {
-		if client, err = s.clientIn(reply.Region, s.options.Transport); err != nil {
-			return err
+	keys, err := s.keys.get(ctx)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	err = request(s.client, c.options(way, keys))
+	if better := way.after(refusalIn(err)); better != way {
+		way = better
+		s.routes.Store(c.bucket, way)
+		err = request(s.client, c.options(way, keys))
+	}
+	// Keys that name no expiry may have been replaced in their file.
+	if reply := refusalIn(err); reply.expired() || reply.status == http.StatusForbidden && !keys.CanExpire {
+		s.keys.reload(began)
+		switch newer, failure := s.keys.get(ctx); {
+		case failure != nil:
+			return failure
+		case !newer.HasKeys() && s.mayHaveRole:
+			return errNotPublic
+		case !newer.HasKeys():
+			return fault.New(fault.Denied, "cannot use %s%s: %w", s3Scheme, c.bucket, errNotPublic)
+		case newer != keys:
+			err = request(s.client, c.options(way, newer))
 		}
-		s.elsewhere.Store(bucket, client)
-		err = request(client)
-		reply = minio.ToErrorResponse(err)
 	}
-	if expired(reply) {
-		s.options.Creds.Expire()
-	} else if reply.StatusCode == http.StatusForbidden && s.byRole && !s.keys.found.Load() {
-		return errors.New("the bucket is not public, and the node has no AWS credentials from its settings or from a role")
-	}
+	c.noteFailure(err)
 	return err
 }
 
-// withoutExpires drops a header that the client insists is a date, and that often is 0.
-type withoutExpires struct{ next http.RoundTripper }
+var errNotPublic = errors.New("the bucket is not public, and the node has no AWS credentials from its settings or from a role")
 
-func (t withoutExpires) RoundTrip(req *http.Request) (*http.Response, error) {
-	reply, err := t.next.RoundTrip(req)
-	if err == nil {
-		reply.Header.Del("Expires")
-	}
-	return reply, err
-}
-
-func newTransport() *http.Transport {
-	dialer := &net.Dialer{Timeout: stallTimeout}
-	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment,
-		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := dialer.DialContext(ctx, network, addr)
-			if err != nil {
-				return nil, err
-			}
-			widenWindow(conn.(*net.TCPConn))
-			return watchedConn{conn}, nil
-		},
-		MaxIdleConnsPerHost: maxAhead,
-		IdleConnTimeout:     stallTimeout / 2,
-		// An object stored with Content-Encoding: gzip must arrive as it was listed.
-		DisableCompression: true,
+func (c *caller) noteFailure(err error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.slow.Store(true)
 	}
 }
 
-// watchedConn fails a read that has waited for stallTimeout.
-type watchedConn struct{ net.Conn }
-
-func (c watchedConn) Read(p []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
+func (c *caller) options(way route, keys aws.Credentials) func(*s3.Options) {
+	return func(o *s3.Options) {
+		o.Region, o.UsePathStyle = way.region, way.pathStyle
+		o.Credentials, o.HTTPClient = nil, sender{transport: c.store.quick}
+		if keys.HasKeys() {
+			o.Credentials = credentials.StaticCredentialsProvider{Value: keys}
+		}
+		if c.slow.Load() {
+			o.HTTPClient = sender{transport: c.store.patient}
+		}
 	}
-	return c.Conn.Read(p)
+}
+
+// after returns the route that a refusal asks for.
+func (r route) after(reply refusal) route {
+	if reply.region != "" {
+		r.region = reply.region
+	}
+	r.pathStyle = r.pathStyle && !reply.wantsBucketInHost()
+	return r
 }
 
 func splitURL(address string) (bucket, key string) {
@@ -149,11 +171,13 @@ func splitURL(address string) (bucket, key string) {
 	return bucket, key
 }
 
-// objectVersion is the ETag. Gateways over a plain folder have none for files
-// that were not uploaded through them, and then the time has to do.
-func objectVersion(etag string, modified time.Time) string {
-	if tag := strings.Trim(etag, `"`); tag != "" {
+// objectVersion is the ETag, which a proxy may have marked as weak. Gateways over a plain folder have none
+// for files that were not uploaded through them, and then the time has to do.
+func objectVersion(etag *string, modified *time.Time) string {
+	if tag := strings.Trim(strings.TrimPrefix(aws.ToString(etag), "W/"), `"`); tag != "" {
 		return `"` + tag + `"`
 	}
-	return strconv.FormatInt(modified.Unix(), 10)
+	return strconv.FormatInt(aws.ToTime(modified).Unix(), 10)
 }
+
+func isETag(version string) bool { return strings.HasPrefix(version, `"`) }

@@ -14,8 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
@@ -101,11 +100,10 @@ func TestReadsResumeWhereTheyWereCut(t *testing.T) {
 
 func TestObjectIsPinned(t *testing.T) {
 	server, _, s := startS3(t)
-	client, err := minio.New(server.Addr, &minio.Options{Creds: credentials.NewStaticV4(testcluster.S3AccessKey, testcluster.S3SecretKey, "")})
-	require.NoError(t, err)
-	require.NoError(t, client.MakeBucket(t.Context(), "bucket", minio.MakeBucketOptions{}))
+	client := testcluster.S3Client(server.Addr)
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
 	put := func(content string) {
-		_, err := client.PutObject(t.Context(), "bucket", "a", strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("bucket"), Key: new("a"), Body: strings.NewReader(content)})
 		require.NoError(t, err)
 	}
 	put("")
@@ -130,7 +128,7 @@ func TestObjectIsPinned(t *testing.T) {
 	_, err = io.ReadAll(in)
 	require.EqualError(t, err, "s3://bucket/a was changed after it was listed")
 
-	require.NoError(t, client.RemoveObject(t.Context(), "bucket", "a", minio.RemoveObjectOptions{}))
+	require.NoError(t, os.Remove(server.Dir+"/bucket/a"))
 	_, err = read(t, s, objects[0], source.Span{})
 	require.EqualError(t, err, "s3://bucket/a was deleted after it was listed")
 }

@@ -3,13 +3,13 @@ package source
 import (
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
@@ -31,13 +31,14 @@ var errUnordered = errors.New("the object store does not list in byte order")
 // met the next one's first key: a bad guess costs a request, never a key.
 // At the first sign of another order, it reads page after page instead.
 type lister struct {
-	store   *objectStore
+	caller
 	pattern string
-	bucket  string
 	keys    glob
 	found   *listing
 	running atomic.Int32
 	folders sync.Map // of the guesses, each with its func() (bool, error) for hasLookalike
+	// lookAround starts, once, the requests for what says which of the files count.
+	lookAround func()
 }
 
 // segment is the keys that follow a guess.
@@ -51,28 +52,56 @@ type segment struct {
 
 func (s *objectStore) list(ctx context.Context, pattern string, found *listing) error {
 	bucket, keyPattern := splitURL(pattern)
-	if strings.ContainsAny(bucket, "*?") || keyPattern == "" || strings.HasSuffix(keyPattern, "/") {
+	if bucket == "" || strings.ContainsAny(bucket, "*?") || keyPattern == "" || strings.HasSuffix(keyPattern, "/") {
 		return fault.New(fault.BadInput, "%s must name one bucket and files in it, as in s3://bucket/night/*.csv", pattern)
 	}
 	keys, err := compileGlob(keyPattern, found.isData)
 	if err != nil {
 		return err
 	}
-	l := &lister{store: s, pattern: pattern, bucket: bucket, keys: keys, found: found}
-	named := keys.prefix == keyPattern
-	if !named {
-		group, ctx := errgroup.WithContext(ctx)
-		l.start(ctx, group, &segment{})
-		if err := group.Wait(); !errors.Is(err, errUnordered) {
-			return err
-		}
+	l := &lister{caller: caller{store: s, bucket: bucket}, pattern: pattern, keys: keys, found: found, lookAround: func() {}}
+	// A directory bucket (S3 Express) lists only whole folders, and in no order.
+	byFolder := strings.HasSuffix(bucket, "--x-s3") || strings.HasSuffix(bucket, "--xa-s3")
+	if byFolder {
+		l.keys.prefix, _ = path.Split(keys.prefix)
 	}
+	if keys.prefix == keyPattern {
+		return l.readInTurn(ctx, keyPattern)
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	l.lookAround = sync.OnceFunc(func() {
+		l.findTablesAbove(ctx, all)
+		all.Go(func() error { return l.findCommitMarkers(ctx) })
+	})
+	all.Go(func() error {
+		if !byFolder {
+			segments, ctx := errgroup.WithContext(ctx)
+			l.start(ctx, segments, &segment{})
+			if err := segments.Wait(); !errors.Is(err, errUnordered) {
+				return err
+			}
+		}
+		return l.readInTurn(ctx, "")
+	})
+	return all.Wait()
+}
+
+// readInTurn reads page after page, to the end or until it meets the named key.
+func (l *lister) readInTurn(ctx context.Context, named string) error {
 	for token := ""; ; {
 		p, err := l.readPage(ctx, "", token)
-		if err == nil {
-			err = l.add(ctx, p)
+		if err != nil {
+			return err
 		}
-		if token = p.token; err != nil || token == "" || named && slices.Contains(p.keys, keyPattern) {
+		if !slices.IsSorted(p.keys) {
+			l.found.hold(true)
+		}
+		token = p.token
+		last := token == "" || slices.Contains(p.keys, named)
+		if last {
+			l.found.hold(false)
+		}
+		if err := l.add(ctx, p); err != nil || last {
 			return err
 		}
 	}
@@ -177,52 +206,53 @@ func (l *lister) open(ctx context.Context, s *segment) (p page, err error) {
 
 // hasLookalike reports whether a name may be the folder's, followed by a character below the slash.
 func (l *lister) hasLookalike(ctx context.Context, folder string) (bool, error) {
-	reply, files, err := l.request(ctx, folder, "/", "", "")
+	p, err := l.request(ctx, pageQuery{prefix: folder, delimiter: "/", size: pageSize})
 	like := func(name string) bool { return name > folder && name < folder+"/" }
-	return reply.IsTruncated ||
-		slices.ContainsFunc(files, func(f file) bool { return like(f.key) }) ||
-		slices.ContainsFunc(reply.CommonPrefixes, func(p minio.CommonPrefix) bool { return like(p.Prefix) }), err
+	return p.truncated || slices.ContainsFunc(p.folders, like) ||
+		slices.ContainsFunc(p.files, func(f file) bool { return like(f.key) }), err
 }
 
-type page struct {
-	files []file
-	keys  []string // of the files
-	token string   // of the next page, if there is one
-}
-
-func (l *lister) readPage(ctx context.Context, after, token string) (p page, err error) {
-	delimiter := "/"
-	if l.keys.deep {
-		delimiter = ""
+func (l *lister) readPage(ctx context.Context, after, token string) (page, error) {
+	query := pageQuery{prefix: l.keys.prefix, after: after, token: token, size: pageSize}
+	if !l.keys.deep {
+		query.delimiter = "/"
 	}
-	reply, files, err := l.request(ctx, l.keys.prefix, delimiter, after, token)
-	if reply.IsTruncated {
-		if p.token = reply.NextContinuationToken; err == nil && p.token == token {
-			err = fault.New(fault.BadInput, "cannot list %s: the object store gives the same page again and again", l.pattern)
-		}
+	p, err := l.request(ctx, query)
+	if err != nil {
+		return page{}, err
 	}
-	p.files = slices.DeleteFunc(files, func(f file) bool { return strings.HasSuffix(f.key, "/") })
+	if p.truncated && (p.token == token || p.token == "") {
+		return page{}, fault.New(fault.BadInput, "cannot list %s: the object store gives the same page again and again", l.pattern)
+	}
+	l.lookAround() // only now is it known that the bucket answers, and by which route
+	l.note(p)
+	p.files = slices.DeleteFunc(p.files, func(f file) bool { return strings.HasSuffix(f.key, "/") })
 	for _, file := range p.files {
 		p.keys = append(p.keys, file.key)
 	}
+	return p, nil
+}
+
+func (l *lister) request(ctx context.Context, query pageQuery) (p page, err error) {
+	err = retry(ctx, l.pattern, func() error {
+		p, err = l.requestPage(ctx, query)
+		return err
+	})
 	return p, err
 }
 
-func (l *lister) request(ctx context.Context, prefix, delimiter, after, token string) (reply minio.ListBucketV2Result, files []file, err error) {
-	err = retry(ctx, l.pattern, func() error {
-		return l.store.call(l.bucket, func(client regionClient) error {
-			transport := &pageTransport{ctx: ctx, next: l.store.options.Transport}
-			client, err := l.store.clientIn(client.region, transport)
-			if err == nil {
-				reply, err = client.ListObjectsV2(l.bucket, prefix, after, token, delimiter, pageSize)
-			}
-			if err == nil {
-				files, err = transport.files(reply)
-			}
-			return err
-		})
-	})
-	return reply, files, err
+// note passes on the names that say which files count.
+func (l *lister) note(p page) {
+	for _, folder := range p.folders {
+		l.found.note(s3Scheme + l.bucket + "/" + folder)
+	}
+	for _, file := range p.files {
+		o := file.object(l.bucket)
+		l.found.note(o.URL)
+		if isCommitMarker(path.Base(file.key)) {
+			l.found.markers.Store(o.URL, o)
+		}
+	}
 }
 
 // add holds back a file whose version is the current second, or a rewrite after its reading could keep that.
@@ -235,7 +265,7 @@ func (l *lister) add(ctx context.Context, p page) error {
 			if !file.settles.IsZero() && !wait.Sleep(ctx, time.Until(file.settles)) {
 				return ctx.Err()
 			}
-			objects = append(objects, Object{URL: s3Scheme + l.bucket + "/" + file.key, Size: file.size, Version: file.version})
+			objects = append(objects, file.object(l.bucket))
 		case passedOver:
 			ignored = append(ignored, file.key)
 		}

@@ -178,3 +178,22 @@ func TestAListingEndsOnlyWhereTheStoreSaysSo(t *testing.T) {
 		require.True(t, failed.Load())
 	}
 }
+
+func TestDirectoryBucketIsListedByFolderAndAnnouncedAtOnce(t *testing.T) {
+	keys := []string{"n/part-3.csv", "n/part-1.csv", "n/part-4.csv", "n/part-2.csv"}
+	store := &pagedStore{keys: keys, pageSize: 2}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Query().Get("prefix"), "/") {
+			store.ServeHTTP(w, r)
+		} else {
+			refuse(w, http.StatusBadRequest, "InvalidRequest", "")
+		}
+	}))
+	defer server.Close()
+	const bucket = "s3://exports--use1-az4--x-s3/"
+	s := sourcesAt(t, server.URL)
+	requireListed(t, s, bucket, "n/part-4.csv", keys[2:3])
+	requireListed(t, s, bucket, "n/part-*.csv", keys)
+	_, err := s.List(t.Context(), bucket+"n/*", func(b source.Batch) { require.Contains(t, []int{0, len(keys)}, len(b.Objects)) })
+	require.NoError(t, err)
+}

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +22,7 @@ import (
 )
 
 // startSeaweedFS runs a store that lists by folders, on loopback. It skips the test without the program.
-func startSeaweedFS(t *testing.T) (*minio.Client, *source.Sources) {
+func startSeaweedFS(t *testing.T) (*s3.Client, *source.Sources) {
 	binary, err := exec.LookPath("weed")
 	if err != nil {
 		unmet.Skip(t, "SeaweedFS is not installed")
@@ -47,10 +47,9 @@ func startSeaweedFS(t *testing.T) (*minio.Client, *source.Sources) {
 		require.NoError(t, cmd.Process.Kill())
 		<-exited
 	})
-	client, err := minio.New(addr, &minio.Options{Region: "us-east-1", Creds: credentials.NewStaticV4(testcluster.S3AccessKey, testcluster.S3SecretKey, "")})
-	require.NoError(t, err)
+	client := testcluster.S3Client(addr)
 	require.Eventually(t, func() bool {
-		_, err := client.ListBuckets(t.Context())
+		_, err := client.ListBuckets(t.Context(), nil)
 		return err == nil
 	}, time.Minute, 100*time.Millisecond, "SeaweedFS doesn't answer")
 	return client, sourcesAt(t, "http://"+addr)
@@ -69,9 +68,13 @@ func TestSeaweedFS(t *testing.T) {
 		"flat/*.csv":  numbered("flat/part-%05d.csv", 2500),
 	}
 	for _, bucket := range []string{"plain", "versioned"} {
-		require.NoError(t, client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
+		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket})
+		require.NoError(t, err)
 		if bucket == "versioned" {
-			require.NoError(t, client.EnableVersioning(t.Context(), bucket))
+			_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+				Bucket: &bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+			})
+			require.NoError(t, err)
 		}
 		for pattern, keys := range layouts {
 			t.Run(bucket+" "+pattern, func(t *testing.T) {
@@ -79,7 +82,7 @@ func TestSeaweedFS(t *testing.T) {
 				uploads.SetLimit(16)
 				for _, key := range keys {
 					uploads.Go(func() error {
-						_, err := client.PutObject(t.Context(), bucket, key, strings.NewReader(key), int64(len(key)), minio.PutObjectOptions{})
+						_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader(key)})
 						return err
 					})
 				}

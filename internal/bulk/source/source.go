@@ -28,6 +28,8 @@ type Config struct {
 	FileRoot string
 	// Forbidden folders are never read, even below FileRoot.
 	Forbidden []string
+	// ForbidHidden also forbids every name below FileRoot that begins with a dot, such as .aws or .ssh.
+	ForbidHidden bool
 	// Memory is the node's budget in bytes. A quarter of it backs the leases, and it bounds a listing.
 	Memory int64
 	// IsData reports whether a file's name has a format's ending. Others that begin with _ are markers.
@@ -43,6 +45,10 @@ type Object struct {
 	Stamp int64 `cbor:",omitempty"`
 	// Sum, once it is known, stands for a local file's bytes.
 	Sum uint64 `cbor:",omitempty"`
+	// Modified is when the file was last written, in Unix nanoseconds, or 0 if the store does not say.
+	Modified int64 `cbor:",omitempty"`
+	// Checksum names the algorithm by which the store has summed all of a remote object, if its listing says so.
+	Checksum string `cbor:",omitempty"`
 }
 
 // Remote reports whether reads of o cross the network.
@@ -51,7 +57,6 @@ func (o Object) Remote() bool { return strings.HasPrefix(o.URL, s3Scheme) }
 // Sources is a node's access to input files. It is safe for concurrent use.
 type Sources struct {
 	folder func() (*folder, error)
-	store  func() (*objectStore, error)
 	isData func(name string) bool
 	// ahead is held by the requests that were sent before their readers need them, each for the bytes that it may leave in its socket.
 	ahead *semaphore.Weighted
@@ -60,6 +65,9 @@ type Sources struct {
 
 	shared *sharedMemory
 	memory int64
+
+	connecting sync.Mutex
+	connected  *objectStore
 }
 
 // New touches neither the disk nor the network, so a node starts whatever
@@ -71,11 +79,20 @@ func New(config Config) *Sources {
 		memory:     memory,
 		shared:     &sharedMemory{size: shared, free: shared},
 		folder:     func() (*folder, error) { return newFolder(config) },
-		store:      sync.OnceValues(newObjectStore),
 		isData:     config.IsData,
 		ahead:      semaphore.NewWeighted(ahead),
 		leastAhead: ahead / maxAhead,
 	}
+}
+
+// store reads the AWS settings at its first call, and again until they can be used.
+func (s *Sources) store() (_ *objectStore, err error) {
+	s.connecting.Lock()
+	defer s.connecting.Unlock()
+	if s.connected == nil {
+		s.connected, err = newObjectStore()
+	}
+	return s.connected, err
 }
 
 var credentialInURL = regexp.MustCompile(`(?i)^s3://([^/]*@|[^/]*:)|[?&;#][\w-]*(key|secret|token|signature|credential|password)[\w-]*=`)

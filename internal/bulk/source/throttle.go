@@ -3,12 +3,9 @@ package source
 import (
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/minio/minio-go/v7"
 )
 
 // While a store refuses, a node tries one request after each pause, which doubles from the least to the most.
@@ -37,11 +34,6 @@ type turn struct {
 	come   chan struct{}
 }
 
-func slowDown(err error) bool {
-	status := minio.ToErrorResponse(err).StatusCode
-	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
-}
-
 // do sends a request until the store takes it, or has taken none of the node's for retryFor.
 func (t *throttle) do(ctx context.Context, address string, request func() error) error {
 	t.mu.Lock()
@@ -55,7 +47,7 @@ func (t *throttle) do(ctx context.Context, address string, request func() error)
 			}
 		}
 		err := request()
-		if !slowDown(err) {
+		if !refusalIn(err).slowDown() {
 			t.pass(err == nil)
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -16,7 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 )
 
-var errSlowDown = minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+var errSlowDown = refusal{status: http.StatusServiceUnavailable, code: "SlowDown"}
 
 // The clock is simulated. Each task asks for all of its files, and the next begins once it has them.
 func TestAThrottledStoreIsKeptAtItsLimit(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,8 @@ type walk struct {
 	files glob
 	found *listing
 	group *errgroup.Group
+	// formats has the result of formatOf for each folder so far.
+	formats sync.Map
 }
 
 // list takes a relative pattern to start at the root.
@@ -77,7 +80,7 @@ func (w *walk) visit(ctx context.Context, dir, resolved string, depth int) error
 	}
 	entries, err := w.readDir(ctx, resolved, func(batch []fs.DirEntry) {
 		if depth >= len(w.levels) {
-			w.group.Go(func() error { return w.addFiles(ctx, dir, batch) })
+			w.group.Go(func() error { return w.addFiles(ctx, dir, resolved, batch) })
 		}
 	})
 	if ctx.Err() != nil {
@@ -142,16 +145,22 @@ func (w *walk) readDir(ctx context.Context, resolved string, take func([]fs.DirE
 	return nil, ctx.Err()
 }
 
-func (w *walk) addFiles(ctx context.Context, dir string, entries []fs.DirEntry) error {
+func (w *walk) addFiles(ctx context.Context, dir, resolved string, entries []fs.DirEntry) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	w.findTables(ctx, dir, resolved)
 	objects := make([]Object, 0, len(entries))
 	var ignored []string
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		if entry.IsDir() {
 			continue
+		}
+		if isCommitMarker(entry.Name()) {
+			if info, err := entry.Info(); err == nil { // or else it has just been removed
+				w.found.markers.Store(fileScheme+path, fileObject(path, info))
+			}
 		}
 		switch w.files.match(path) {
 		case unmatched:
@@ -160,7 +169,7 @@ func (w *walk) addFiles(ctx context.Context, dir string, entries []fs.DirEntry) 
 			ignored = append(ignored, path)
 			continue
 		}
-		if !entry.Type().IsRegular() {
+		if !entry.Type().IsRegular() || w.forbidHidden && entry.Name()[0] == '.' {
 			if err := w.addFile(path); err != nil {
 				return err
 			}
@@ -199,5 +208,5 @@ func (w *walk) addFile(path string) error {
 }
 
 func fileObject(path string, info fs.FileInfo) Object {
-	return Object{URL: fileScheme + path, Size: info.Size(), Version: fileVersion(info), Stamp: stampOf(path)}
+	return Object{URL: fileScheme + path, Size: info.Size(), Version: fileVersion(info), Stamp: stampOf(path), Modified: info.ModTime().UnixNano()}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"database/sql"
 	"errors"
@@ -14,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/spf13/cobra"
 
 	"bulkhead/internal/app/sqlclient"
@@ -205,19 +206,23 @@ func uploader(ctx context.Context, endpoint string) (func(context.Context, strin
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.New(address.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: address.Scheme == "https", Region: "us-east-1"})
-	if err != nil {
-		return nil, err
-	}
-	exists, err := client.BucketExists(ctx, bucket)
-	if err == nil && !exists {
-		err = client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})
+	client := s3.New(s3.Options{
+		Region: "us-east-1", BaseEndpoint: new(address.String()), UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(
+			os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")),
+	})
+	if _, err = client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: new(bucket)}); err != nil {
+		_, err = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
 	}
 	return func(ctx context.Context, dir string) (string, error) {
 		prefix := filepath.Base(filepath.Dir(dir)) + "/" + filepath.Base(dir)
 		files, err := os.ReadDir(dir)
 		for _, file := range files {
-			_, failed := client.FPutObject(ctx, bucket, prefix+"/"+file.Name(), filepath.Join(dir, file.Name()), minio.PutObjectOptions{})
+			content, failed := os.ReadFile(filepath.Join(dir, file.Name()))
+			if failed == nil {
+				upload := &s3.PutObjectInput{Bucket: new(bucket), Key: new(prefix + "/" + file.Name()), Body: bytes.NewReader(content)}
+				_, failed = client.PutObject(ctx, upload)
+			}
 			err = errors.Join(err, failed)
 		}
 		return "s3://" + bucket + "/" + prefix, err

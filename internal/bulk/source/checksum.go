@@ -1,0 +1,204 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha1" //nolint:gosec // the uploader chose it, to notice accidents
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/base64"
+	"hash"
+	"hash/crc32"
+	"io"
+	"math/bits"
+	"net/http"
+	"strings"
+
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/minio/crc64nvme"
+)
+
+// algorithm is a kind of checksum that stores keep.
+type algorithm struct {
+	name string
+	new  func() hash.Hash
+	// polynomial is that of a CRC, with its bits reversed, or else 0.
+	polynomial uint64
+}
+
+// algorithms has the cheapest first.
+var algorithms = []algorithm{
+	{"CRC32C", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
+	{"CRC32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
+	{"CRC64NVME", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
+	{"SHA256", sha256.New, 0},
+	{"SHA1", sha1.New, 0},
+	{"SHA512", sha512.New, 0},
+}
+
+// checksum is what a store says of a whole object's bytes. The zero value says nothing.
+type checksum struct {
+	algorithm
+	value []byte
+}
+
+func askForChecksum(o *s3.Options) {
+	o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Checksum-Mode", "ENABLED"))
+}
+
+func headerOf(reply middleware.Metadata) http.Header {
+	return awsmiddleware.GetRawResponse(reply).(*smithyhttp.Response).Header
+}
+
+// checksumIn passes over a sum of an upload's parts' sums, since the reply does not say where the parts end.
+func checksumIn(header http.Header) checksum {
+	if header.Get("X-Amz-Checksum-Type") == "COMPOSITE" {
+		return checksum{}
+	}
+	for _, a := range algorithms {
+		text := header.Get("X-Amz-Checksum-" + a.name)
+		if text == "" && a.name == "CRC32C" {
+			_, text, _ = strings.Cut(strings.Join(header.Values("X-Goog-Hash"), ","), "crc32c=")
+			text, _, _ = strings.Cut(text, ",")
+		}
+		if value, err := base64.StdEncoding.DecodeString(text); err == nil && len(value) > 0 {
+			return checksum{a, value}
+		}
+	}
+	return checksum{}
+}
+
+func mismatch(algorithm string) string {
+	return "its bytes do not match the store's " + algorithm + " checksum, so they were damaged in the store or on the way"
+}
+
+// summing hashes the bytes of one span of a download as they pass.
+type summing struct {
+	checksum
+	hash hash.Hash
+	// left is the part of the span that has not passed yet.
+	left Span
+}
+
+func (s *summing) add(offset int64, p []byte) {
+	from, to := s.left.Start-offset, min(s.left.End-offset, int64(len(p)))
+	if s.hash != nil && 0 <= from && from < to {
+		s.hash.Write(p[from:to])
+		s.left.Start += to - from
+	}
+}
+
+// fails reports whether a whole object has passed, and differs from its checksum.
+func (s *summing) fails() bool {
+	return s.hash != nil && s.left.Start == s.left.End && !bytes.Equal(s.hash.Sum(nil), s.value)
+}
+
+// Share is one span's part in checking an object that several tasks read. A CRC is linear, so the
+// CRCs of the spans, each moved to its place, add up to the object's without any task reading it all.
+type Share struct {
+	Bytes int64
+	// CRC includes the store's own value if the span is the first, so that the shares of a sound object cancel out.
+	CRC uint64
+}
+
+// ShareOf prepares to sum a span of a reader from Open or Prefetch, which must not have been read yet. The function
+// that it returns gives the span's share once it has been read, or an empty one if the store has no CRC of the object.
+func ShareOf(reader io.Reader, span Span) func(context.Context) (Share, error) {
+	d, ok := reader.(*download)
+	if !ok || !d.object.NeedsShares(span) {
+		return func(context.Context) (Share, error) { return Share{}, nil }
+	}
+	crc := crcNamed(d.object.Checksum)
+	d.part = summing{checksum: checksum{algorithm: crc}, hash: crc.new(), left: span}
+	return func(ctx context.Context) (Share, error) { return d.share(ctx, span) }
+}
+
+// NeedsShares reports whether a reader of this span should sum it. A download checks a whole object by itself.
+func (o Object) NeedsShares(span Span) bool {
+	return span.End-span.Start < o.Size && crcNamed(o.Checksum).polynomial != 0
+}
+
+func crcNamed(name string) algorithm {
+	for _, a := range algorithms {
+		if a.name == name {
+			return a
+		}
+	}
+	return algorithm{}
+}
+
+func (d *download) share(ctx context.Context, span Span) (Share, error) {
+	part := d.part
+	if part.left.Start != part.left.End {
+		return Share{}, nil
+	}
+	share := Share{Bytes: span.End - span.Start, CRC: part.shift(number(part.hash.Sum(nil)), d.object.Size-span.End)}
+	if span.Start > 0 {
+		return share, nil
+	}
+	stored, err := d.storedChecksum(ctx)
+	if err != nil || stored.name != part.name {
+		return Share{}, err
+	}
+	share.CRC ^= number(stored.value)
+	return share, nil
+}
+
+// storedChecksum takes a request of its own, since the reply for a range has no checksum.
+func (d *download) storedChecksum(ctx context.Context) (stored checksum, err error) {
+	_, key := splitURL(d.object.URL)
+	err = retry(ctx, d.object.URL, func() error {
+		return pinned(d.object, d.call(ctx, func(client *s3.Client, options func(*s3.Options)) error {
+			request := &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key, IfMatch: ifMatch(d.object)}
+			reply, err := client.HeadObject(ctx, request, options, askForChecksum)
+			if err == nil {
+				stored = checksumIn(headerOf(reply.ResultMetadata))
+			}
+			return err
+		}))
+	})
+	return stored, err
+}
+
+// Add takes in the share of a span that does not overlap those so far.
+func (s *Share) Add(other Share) {
+	s.Bytes, s.CRC = s.Bytes+other.Bytes, s.CRC^other.CRC
+}
+
+// Mismatch is the cause to report if the shares that were added cover the object and differ from its checksum. Otherwise it is empty.
+func (s Share) Mismatch(o Object) string {
+	if s.Bytes != o.Size || s.CRC == 0 {
+		return ""
+	}
+	return mismatch(o.Checksum)
+}
+
+func number(bigEndian []byte) (n uint64) {
+	for _, b := range bigEndian {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}
+
+// shift returns what a CRC contributes to that of a text which goes on for n more bytes: the CRC times x^(8n).
+func (a algorithm) shift(crc uint64, n int64) uint64 {
+	one := uint64(1) << (bits.Len64(a.polynomial) - 1)
+	times := func(p, q uint64) (product uint64) {
+		for bit := one; bit != 0; bit >>= 1 {
+			if p&bit != 0 {
+				product ^= q
+			}
+			q = q>>1 ^ q&1*a.polynomial
+		}
+		return product
+	}
+	for power := one >> 8; n > 0; n, power = n>>1, times(power, power) {
+		if n&1 != 0 {
+			crc = times(crc, power)
+		}
+	}
+	return crc
+}

@@ -1,0 +1,73 @@
+package source_test
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/source/flaky"
+	"bulkhead/test/testcluster"
+)
+
+// readInPieces reads a little past each piece, as tasks do, and returns the verdict on their shares.
+func readInPieces(t *testing.T, s *source.Sources, o source.Object, ends ...int64) string {
+	var all source.Share
+	start := int64(0)
+	for _, end := range append(ends, o.Size) {
+		in, err := s.Open(t.Context(), o, source.Span{Start: max(start-1, 0), End: end + 9})
+		require.NoError(t, err)
+		summed := source.ShareOf(in, source.Span{Start: start, End: end})
+		_, err = io.Copy(io.Discard, io.LimitReader(in, end-start+9))
+		require.NoError(t, err)
+		share, err := summed(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, in.Close())
+		all.Add(share)
+		start = end
+	}
+	return all.Mismatch(o)
+}
+
+func TestDownloadsAreCheckedAgainstTheStoresChecksum(t *testing.T) {
+	server, proxy, s := startS3(t)
+	client := testcluster.S3Client(server.Addr)
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
+	content := make([]byte, 300_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for algorithm, addsUp := range map[string]bool{"CRC32": true, "CRC32C": true, "CRC64NVME": true, "SHA1": false, "SHA256": false} {
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: aws.String("bucket"), Key: &algorithm, Body: bytes.NewReader(content), ChecksumAlgorithm: types.ChecksumAlgorithm(algorithm),
+		})
+		require.NoError(t, err)
+		objects, err := s.List(t.Context(), "s3://bucket/"+algorithm, nil)
+		require.NoError(t, err)
+		o := objects[0]
+		proxy.Set(flaky.Faults{CutEvery: 2})
+		for range 2 { // the second is cut, and resumed
+			_, err = read(t, s, o, source.Span{End: o.Size})
+			require.NoError(t, err)
+		}
+		require.Empty(t, readInPieces(t, s, o, 77, 123_456))
+
+		file, err := os.OpenFile(server.Dir+"/bucket/"+algorithm, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{content[100_000] ^ 8}, 100_000)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		for range 2 {
+			_, err = read(t, s, o, source.Span{End: o.Size})
+			require.ErrorContains(t, err, algorithm+" checksum")
+		}
+		if addsUp {
+			require.Contains(t, readInPieces(t, s, o, 77, 123_456), algorithm+" checksum")
+		}
+	}
+}

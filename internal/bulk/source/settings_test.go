@@ -1,0 +1,69 @@
+package source
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/stretchr/testify/require"
+)
+
+// onlyProfile makes this text the default profile, and takes away all other AWS settings.
+func onlyProfile(t *testing.T, text string) {
+	for _, setting := range os.Environ() {
+		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	file := filepath.Join(t.TempDir(), "config")
+	require.NoError(t, os.WriteFile(file, []byte("[default]\n"+text), 0o600))
+	t.Setenv("AWS_CONFIG_FILE", file)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+}
+
+const someKeys = "aws_access_key_id = id\naws_secret_access_key = secret\n"
+
+// hostRecorder refuses every request, and opens no connection.
+type hostRecorder struct{ hosts []string }
+
+func (h *hostRecorder) Do(r *http.Request) (*http.Response, error) {
+	h.hosts = append(h.hosts, r.URL.Host)
+	return &http.Response{StatusCode: http.StatusForbidden, Header: http.Header{}, Body: http.NoBody}, nil
+}
+
+func TestRolesAreAskedForAtTheGeneralEndpoint(t *testing.T) {
+	for _, identity := range []string{"source_profile = base\n[profile base]\n" + someKeys, "web_identity_token_file = " + os.DevNull} {
+		onlyProfile(t, "endpoint_url = http://127.0.0.1:0\nrole_arn = arn:aws:iam::111122223333:role/reader\n"+identity)
+		var asked hostRecorder
+		settings, err := loadSettings(config.WithHTTPClient(&asked))
+		require.NoError(t, err)
+		_, err = settings.Credentials.Retrieve(t.Context())
+		require.Error(t, err)
+		require.Equal(t, []string{"127.0.0.1:0"}, asked.hosts)
+	}
+}
+
+func TestAProviderThatHangsIsGivenUp(t *testing.T) {
+	onlyProfile(t, someKeys)
+	synctest.Test(t, func(t *testing.T) {
+		keys := keyring{provider: aws.NewCredentialsCache(aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			<-t.Context().Done()
+			return aws.Credentials{}, context.Canceled
+		}))}
+		began := time.Now()
+		require.NoError(t, retry(t.Context(), "s3://bucket/a.csv", func() error {
+			_, err := keys.get(t.Context())
+			return err
+		}))
+		require.Less(t, time.Since(began), retryFor)
+		require.Equal(t, "id", keys.last.AccessKeyID)
+	})
+}

@@ -1,0 +1,151 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+)
+
+// tableFormat keeps deleted, superseded or uncommitted files among its current ones. Only a log in the
+// table's root folder says which count, so a wildcard would load rows that the table does not have.
+type tableFormat struct {
+	name string
+	// log is the name of the log's folder.
+	log string
+	// entry, if set, must match a file in that folder, because other folders have the same name.
+	entry *regexp.Regexp
+}
+
+var tableFormats = []tableFormat{
+	{name: "a Delta table", log: "_delta_log"},
+	{name: "a Hudi table", log: ".hoodie"},
+	{name: "a Spark streaming sink", log: "_spark_metadata"},
+	{name: "an Iceberg table", log: "metadata", entry: regexp.MustCompile(
+		`^((v\d+|\d+-[^/]+)(\.gz)?\.metadata\.json(\.gz)?|version-hint\.text|snap-\d+-[^/]+\.avro|[-\da-f]{36}-m\d+\.avro)$`)},
+}
+
+// note takes the URL of every file that a listing meets, matched or not, and of every folder, with its last slash.
+func (l *listing) note(url string) {
+	for _, format := range tableFormats {
+		if !strings.Contains(url, format.log) {
+			continue
+		}
+		for root := range foldersOf(url) {
+			entry, inLog := strings.CutPrefix(url[len(root):], format.log+"/")
+			if inLog && (format.entry == nil || format.entry.MatchString(entry)) {
+				l.tables.Store(root, format)
+			}
+		}
+	}
+}
+
+// foldersOf yields the folders that hold a file, from the nearest up. Each ends in a slash.
+func foldersOf(url string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for at := strings.LastIndex(url, "/"); at >= 0 && yield(url[:at+1]); {
+			at = strings.LastIndex(url[:at], "/")
+		}
+	}
+}
+
+// refuseTables fails if a matched file lies in a table's folder, other than in its log.
+func (l *listing) refuseTables() error {
+	tables := map[string]tableFormat{}
+	for root, format := range l.tables.Range {
+		tables[root.(string)] = format.(tableFormat)
+	}
+	for i := 0; i < len(l.objects) && len(tables) > 0; i++ {
+		url := l.objects[i].URL
+		for root := range foldersOf(url) {
+			if format, ok := tables[root]; ok && !strings.HasPrefix(url, root+format.log+"/") {
+				return fault.New(fault.BadInput, "%s belongs to %s, and only its %s folder says which files count. A wildcard would "+
+					"also load deleted, replaced and uncommitted rows: export the current rows to another folder, and import that",
+					url, format.name, format.log)
+			}
+		}
+	}
+	return nil
+}
+
+// findTablesAbove looks for a log in each folder that the listing starts below or sees only a part of.
+func (l *lister) findTablesAbove(ctx context.Context, group *errgroup.Group) {
+	for folder := range foldersOf("/" + l.keys.prefix) {
+		for _, format := range tableFormats {
+			query := pageQuery{prefix: folder[1:] + format.log + "/", size: 1}
+			if strings.HasPrefix(query.prefix, l.keys.prefix) && (l.keys.deep || format.entry == nil) {
+				continue // the listing itself shows it
+			}
+			if format.entry != nil {
+				query.delimiter, query.size = "/", pageSize
+			}
+			group.Go(func() error {
+				_, err := l.look(ctx, query)
+				return err
+			})
+		}
+	}
+}
+
+// look notes what a query lists. The credentials may be good for the pattern's own prefix alone, so a refusal is no error.
+func (l *lister) look(ctx context.Context, query pageQuery) (p page, err error) {
+	err = retry(ctx, l.pattern, func() error {
+		p, err = l.requestPage(ctx, query)
+		if err != nil && transient(err) && !errors.Is(err, errNotPublic) {
+			return err
+		}
+		return nil
+	})
+	l.note(p)
+	return p, err
+}
+
+// findTables looks for a log in a folder, and in each above it, up to the root. It does so both
+// along the path as given and along the real one, since a link may lead into a table or out of one.
+func (w *walk) findTables(ctx context.Context, dir, resolved string) {
+	for _, path := range []string{dir, resolved} {
+		for folder := range foldersOf(path + "/") {
+			if !within(w.given, folder) && !within(w.real, folder) {
+				break
+			}
+			format, known := w.formats.Load(folder)
+			if !known {
+				format = w.formatOf(ctx, folder)
+				w.formats.Store(folder, format)
+			}
+			if format := format.(*tableFormat); format != nil && !within(folder+format.log, path) {
+				w.found.tables.Store(fileScheme+strings.TrimSuffix(dir, "/")+"/", *format)
+			}
+		}
+	}
+}
+
+// formatOf returns nil unless the folder is a table's root.
+func (w *walk) formatOf(ctx context.Context, folder string) (found *tableFormat) {
+	for i, format := range tableFormats {
+		if info, err := os.Stat(folder + format.log); err != nil || !info.IsDir() {
+			continue
+		}
+		if format.entry == nil {
+			return &tableFormats[i]
+		}
+		if log, err := w.resolve(filepath.Join(folder, format.log)); err == nil {
+			_, _ = w.readDir(ctx, log, func(entries []fs.DirEntry) { // a folder that cannot be read is somebody else's
+				for _, entry := range entries {
+					if format.entry.MatchString(entry.Name()) {
+						found = &tableFormats[i]
+					}
+				}
+			})
+		}
+	}
+	return found
+}

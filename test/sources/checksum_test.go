@@ -1,0 +1,42 @@
+package sources_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// Each value holds lines that read as rows, so most pieces guess their start wrongly and are read again from a later one.
+func TestDamageInAFileThatIsReadInPiecesFailsTheImport(t *testing.T) {
+	t.Parallel()
+	server := testcluster.S3(t)
+	db := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Env: testcluster.S3Env("http://" + server.Addr)}).DB(1)
+	content := []byte("id,note\n")
+	for id := range 40 {
+		content = fmt.Appendf(content, "%d,\"%s\"\n", id, strings.Repeat("7,seven\n", 12_345))
+	}
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
+	_, err := testcluster.S3Client(server.Addr).PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: new("bucket"), Key: new("a.csv"), Body: bytes.NewReader(content), ChecksumAlgorithm: types.ChecksumAlgorithmCrc64nvme,
+	})
+	require.NoError(t, err)
+	load := func(table string) error {
+		_, err := db.Exec("CREATE TABLE " + table + " (id INT PRIMARY KEY, note MEDIUMTEXT)")
+		require.NoError(t, err)
+		_, err = db.Exec("IMPORT INTO " + table + " FROM 's3://bucket/a.csv'")
+		return err
+	}
+	require.NoError(t, load("sound"))
+
+	content[len(content)/2+bytes.IndexByte(content[len(content)/2:], 'v')] = 'w'
+	server.WriteFile("bucket/a.csv", content)
+	require.ErrorContains(t, load("damaged"), "CRC64NVME checksum")
+}
