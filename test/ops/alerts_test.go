@@ -1,0 +1,40 @@
+package ops
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/unmet"
+)
+
+func TestAlertsFireOnRecordedSeries(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		unmet.Skip(t, "the alert rules need promtool")
+	}
+	out, err := exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+}
+
+func TestAlertsUseMetricsThatExist(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("import", "t", s.file(1, 10)).exits(0)
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	require.NoError(t, err)
+	names := regexp.MustCompile(`bulkhead_\w+`).FindAllString(string(rules), -1)
+	require.NotEmpty(t, names)
+	// A node reuses its view of the cluster for a moment, so the job may not be in the first one.
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, own := get(t, s.Node(1), "/metrics", s.Local.MonitorPassword)
+		_, cluster := get(t, s.Node(1), "/metrics/cluster", s.Local.MonitorPassword)
+		for _, name := range names {
+			require.Contains(collect, own+cluster, "# TYPE "+name+" ")
+		}
+	}, time.Minute, 100*time.Millisecond)
+}
