@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -187,7 +185,7 @@ func oldRowsCanBeDeletedByAJob(t *testing.T, c *testcluster.Cluster) {
 	query(t, db, "INSERT INTO indexing (id, tracking) VALUES (0, 'TR-500')") // its unique entry went with the row
 }
 
-// An old column takes the sign U+1F16C for MR. MySQL keeps them apart, and sorts the sign last.
+// An old column's keys take the sign U+1F16C for MR, so it sorts there, and not last as in MySQL. Yet it does not equal MR.
 func oldColumnsKeepTheirWeights(t *testing.T, c *testcluster.Cluster) {
 	const sign = "'\U0001f16c'"
 	db := c.DB(1)
@@ -200,17 +198,20 @@ func oldColumnsKeepTheirWeights(t *testing.T, c *testcluster.Cluster) {
 		query(t, db, statement)
 	}
 	for question, want := range map[string]string{
-		"SELECT id FROM collated # WHERE tracking = 'mr' ORDER BY id":                                                                "-2 -1",
+		"SELECT id FROM collated # WHERE tracking = 'mr' ORDER BY id":                                                                "-2",
 		"SELECT id FROM collated # WHERE tracking < 'O' ORDER BY tracking, id":                                                       "-2 -1 -3",
 		"SELECT id FROM collated # WHERE id < 0 ORDER BY tracking DESC LIMIT 1":                                                      "-3",
-		"SELECT MAX(tracking), COUNT(DISTINCT tracking) FROM collated # WHERE id < 0":                                                "N|2",
+		"SELECT MAX(tracking), COUNT(DISTINCT tracking) FROM collated # WHERE id < 0":                                                "N|3",
 		"SELECT id FROM collated # WHERE id < 0 ORDER BY tracking COLLATE utf8mb4_0900_ai_ci":                                        "-2 -3 -1",
-		"WITH x AS (SELECT * FROM collated #) SELECT id FROM x WHERE tracking = 'mr' ORDER BY id":                                    "-2 -1",
+		"WITH x AS (SELECT * FROM collated #) SELECT id FROM x WHERE tracking = 'mr' ORDER BY id":                                    "-2",
 		"SELECT COUNT(*) FROM collated o # JOIN (SELECT DISTINCT tracking FROM collated WHERE id < 0) d USING (tracking)":            "3",
-		"SELECT id FROM collated # WHERE tracking = (SELECT MIN(tracking) FROM collated WHERE id < 0) ORDER BY id":                   "-2 -1",
-		"SELECT id FROM collated # WHERE id < 0 AND COALESCE(CONCAT(tracking, ''), 'x') = 'mr' ORDER BY id":                          "-2 -1",
-		"SELECT SUM(NULLIF(tracking, 'mr') IS NULL) FROM collated # WHERE id < 0":                                                    "2",
-		"SELECT COUNT(*) FROM (SELECT tracking FROM collated # WHERE id < 0 UNION SELECT 'n') u":                                     "2",
+		"SELECT COUNT(*) FROM collated # WHERE tracking = (SELECT MIN(tracking) FROM collated WHERE id < 0)":                         "1",
+		"SELECT id FROM collated # WHERE tracking = " + sign:                                                                         "-1",
+		"SELECT id FROM collated # WHERE tracking IN ('mr', 'x')":                                                                    "-2",
+		"SELECT COUNT(*) FROM collated # WHERE id < 0 GROUP BY tracking":                                                             "1 1 1",
+		"SELECT id FROM collated # WHERE id < 0 AND COALESCE(CONCAT(tracking, ''), 'x') = 'mr' ORDER BY id":                          "-2",
+		"SELECT SUM(NULLIF(tracking, 'mr') IS NULL) FROM collated # WHERE id < 0":                                                    "1",
+		"SELECT COUNT(*) FROM (SELECT tracking FROM collated # WHERE id < 0 UNION SELECT 'n') u":                                     "3",
 		"SELECT COUNT(*) FROM (SELECT tracking FROM collated # WHERE id < 0 UNION SELECT tracking FROM rebuilt WHERE id < 0) u":      "3",
 		"SELECT id FROM collated o # WHERE id < 0 AND (SELECT tracking FROM rebuilt WHERE id = -1 AND o.tracking > '') = o.tracking": "-1",
 		"SELECT id FROM rebuilt # WHERE tracking = 'mr'":                                                                             "-2",
@@ -224,20 +225,20 @@ func oldColumnsKeepTheirWeights(t *testing.T, c *testcluster.Cluster) {
 			assert.Equal(t, want, strings.Join(query(t, db, statement).Lines("|", "NULL"), " "), statement)
 		}
 	}
-	t.Run("an old column keeps the sign apart", func(t *testing.T) {
-		found := query(t, db, "SELECT id FROM collated WHERE tracking = "+sign+" ORDER BY id").Lines("|", "NULL")
-		knownbug.Open(t, "unique-key-merges-text-that-mysql-keeps-apart", func() error {
-			if !slices.Equal(found, []string{"-1"}) {
-				return fmt.Errorf("the sign equals the rows %v", found)
-			}
-			return nil
-		})
-	})
 	defer c.Hook("delete-as-job").Release()
 	query(t, db, "DELETE FROM collated WHERE tracking = 'MR'")
 	query(t, db, "DELETE FROM rebuilt WHERE tracking = 'MR'")
-	expect(t, db, "SELECT id FROM collated WHERE id < 0", -3)
+	expect(t, db, "SELECT SUM(id) FROM collated WHERE id < 0", -4)
 	expect(t, db, "SELECT SUM(id) FROM rebuilt WHERE id < 0", -4)
+	for _, statement := range []string{
+		"REPLACE INTO collated (tracking, id) VALUES ('MR', -1)",
+		"INSERT IGNORE INTO collated (tracking, id) VALUES ('MR', -1)",
+		"INSERT INTO collated (tracking, id) VALUES ('MR', -1) ON DUPLICATE KEY UPDATE id = -9",
+	} {
+		_, err := db.ExecContext(t.Context(), statement)
+		assert.ErrorContains(t, err, "Error 1235", statement)
+	}
+	expect(t, db, "SELECT id FROM collated WHERE tracking = "+sign, -1)
 }
 
 func workGoesOn(t *testing.T, db *sql.DB) {

@@ -120,7 +120,7 @@ func latin1Key(e sql.Expression) sql.Expression {
 	if !ok || c.name != foreignText || c.charset != sql.CharacterSet_latin1 {
 		return nil
 	}
-	return collated(decoded(e), sql.Collation_latin1_swedish_ci.Name())
+	return collationKey(decoded(e), sql.Collation_latin1_swedish_ci.Name())
 }
 
 // foreignBytes undoes encodedIn, for what reads only bytes.

@@ -154,10 +154,19 @@ func checkMix(ctx *sql.Context, left, right sql.Expression) error {
 
 // collated turns text into bytes that are equal where an index's keys are, so that scans and lookups agree.
 // The engine's own comparisons know nothing of trailing spaces, or of ß being ss.
-func collated(e sql.Expression, collation string) sql.Expression {
+//
+// A column's old weights decide only its order. Its index finds all that is equal under MySQL's, and a scan drops the rest.
+func collated(ctx *sql.Context, e sql.Expression, collation string, use purpose) sql.Expression {
 	if collation == "" {
 		return e
 	}
+	if use == forEquality && ctx.Value(oldEqualityKey{}) == nil {
+		collation = strings.TrimSuffix(collation, schema.OldWeights)
+	}
+	return collationKey(refusingGaps(ctx, e, collation, use), collation)
+}
+
+func collationKey(e sql.Expression, collation string) sql.Expression {
 	return wrap(collation, e, types.LongBlob, func(ctx *sql.Context, value any) (any, error) {
 		text, err := stringOf(ctx, value)
 		return string(codec.OrderKey(collation, []byte(text))), err

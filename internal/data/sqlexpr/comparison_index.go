@@ -3,11 +3,14 @@ package sqlexpr
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/base/fault"
 )
 
 // convertSides gives the sides the form in which an index holds them.
@@ -43,6 +46,9 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 			return expression.NewEquals(withinPlaces(ctx, sides[0], list[0])), nil
 		}
 		left := underOneCollation(ctx, sides[0], list)
+		if isText(left.Type(ctx)) && hasType(ctx, list, types.IsTime) && hasType(ctx, list, isText) {
+			left, list = refusingOddDate(ctx, left), mapped(ctx, list, refusingOddDate)
+		}
 		all := allAlike(ctx, append([]sql.Expression{left}, list...))
 		if all == nil {
 			return anyEqual(ctx, left, list), nil
@@ -59,9 +65,28 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	return e.WithChildren(ctx, sides...)
 }
 
+// refusingOddDate is for the texts of an IN that has dates too. MySQL may compare those texts with each other as dates,
+// which gives another answer if a date has an unusual spelling.
+func refusingOddDate(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if !isText(e.Type(ctx)) {
+		return e
+	}
+	return wrap("plain date", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
+		text, err := stringOf(ctx, value)
+		written, isDate := readClock(strings.TrimSpace(text))
+		if isDate && text != strings.TrimSuffix(written.at.Format(time.DateTime), " 00:00:00") {
+			return nil, fault.NotSupported("the spelling '%.64s' in an IN of dates and text (use CAST)", text)
+		}
+		return value, err
+	})
+}
+
 // spellBetween is for bounds that ask for different conversions. Among numbers and strings, MySQL compares all three as DOUBLEs,
 // and among dates and strings as dates.
 func spellBetween(ctx *sql.Context, sides []sql.Expression) (sql.Expression, error) {
+	if types.IsTimespan(sides[0].Type(ctx)) && hasType(ctx, sides, types.IsTime) && hasType(ctx, sides, isString) {
+		return refused(ctx, retyped(sides[0], types.Boolean), "a TIME BETWEEN a date and text"), nil
+	}
 	if hasType(ctx, sides, isNumber) && hasType(ctx, sides, isString) && !hasType(ctx, sides, isTemporal) {
 		sides = mapped(ctx, sides, asDouble)
 	} else if isString(sides[0].Type(ctx)) && hasType(ctx, sides[1:], isString) && hasType(ctx, sides, types.IsTime) {

@@ -27,7 +27,11 @@ func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression,
 		if spelled := compareRows(ctx, e); spelled != nil {
 			return spelled, nil
 		}
-		left, right = operands(ctx, left, right)
+		use := forOrder
+		if isA[*expression.Equals](e) || isA[*expression.NullSafeEquals](e) {
+			use = forEquality
+		}
+		left, right = operands(ctx, left, right, use)
 	}
 	if Same(left, e.Left()) && Same(right, e.Right()) {
 		return e, nil
@@ -39,12 +43,12 @@ func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression,
 }
 
 // operands returns operands that the engine compares as MySQL compares the given ones.
-func operands(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression) {
+func operands(ctx *sql.Context, left, right sql.Expression, use purpose) (_, _ sql.Expression) {
 	lefts, _ := left.(expression.Tuple)
 	if rights, _ := right.(expression.Tuple); len(lefts) > 0 && len(lefts) == len(rights) {
 		lefts, rights = slices.Clone(lefts), slices.Clone(rights)
 		for i := range lefts {
-			lefts[i], rights[i] = operands(ctx, lefts[i], rights[i])
+			lefts[i], rights[i] = operands(ctx, lefts[i], rights[i], use)
 		}
 		return lefts, rights
 	}
@@ -53,7 +57,7 @@ func operands(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression
 	if collation == "" && isText(left.Type(ctx)) && isText(right.Type(ctx)) {
 		return bytewise(ctx, left), bytewise(ctx, right)
 	}
-	return collated(left, collation), collated(right, collation)
+	return collated(ctx, left, collation, use), collated(ctx, right, collation, use)
 }
 
 // bytewise takes from a text the collation that has lost to the default one, so that it cannot win once the other side is a constant.

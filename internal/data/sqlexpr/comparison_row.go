@@ -17,7 +17,12 @@ func rows(left, right sql.Expression) (lefts, rights expression.Tuple, ok bool) 
 
 // equal is = as MySQL has it, for values or for rows.
 func equal(ctx *sql.Context, left, right sql.Expression) sql.Expression {
-	return byParts(left, right, func(l, r sql.Expression) sql.Expression { return expression.NewEquals(operands(ctx, l, r)) })
+	return tied(ctx, left, right, forEquality)
+}
+
+// tied holds if a comparison for the given purpose cannot tell two values or rows apart.
+func tied(ctx *sql.Context, left, right sql.Expression, use purpose) sql.Expression {
+	return byParts(left, right, func(l, r sql.Expression) sql.Expression { return expression.NewEquals(operands(ctx, l, r, use)) })
 }
 
 // byParts holds if compare does for two values, or for all the parts of two rows.
@@ -45,7 +50,9 @@ func compareRows(ctx *sql.Context, e expression.Comparer) sql.Expression {
 	case *expression.Equals:
 		return equal(ctx, lefts, rights)
 	case *expression.NullSafeEquals:
-		return byParts(lefts, rights, func(l, r sql.Expression) sql.Expression { return expression.NewNullSafeEquals(operands(ctx, l, r)) })
+		return byParts(lefts, rights, func(l, r sql.Expression) sql.Expression {
+			return expression.NewNullSafeEquals(operands(ctx, l, r, forEquality))
+		})
 	case *expression.LessThan:
 	case *expression.LessThanOrEqual:
 		orEqual = true
@@ -77,7 +84,7 @@ func before(ctx *sql.Context, left, right sql.Expression, orEqual bool) sql.Expr
 		last := len(lefts) - 1
 		spelled := before(ctx, lefts[last], rights[last], orEqual)
 		for i := last - 1; i >= 0; i-- {
-			spelled = expression.NewOr(before(ctx, lefts[i], rights[i], false), expression.NewAnd(equal(ctx, lefts[i], rights[i]), spelled))
+			spelled = expression.NewOr(before(ctx, lefts[i], rights[i], false), expression.NewAnd(tied(ctx, lefts[i], rights[i], forOrder), spelled))
 		}
 		return spelled
 	}
@@ -85,9 +92,9 @@ func before(ctx *sql.Context, left, right sql.Expression, orEqual bool) sql.Expr
 		left, right = asText(ctx, left), asText(ctx, right)
 	}
 	if orEqual {
-		return expression.NewLessThanOrEqual(operands(ctx, left, right))
+		return expression.NewLessThanOrEqual(operands(ctx, left, right, forOrder))
 	}
-	return expression.NewLessThan(operands(ctx, left, right))
+	return expression.NewLessThan(operands(ctx, left, right, forOrder))
 }
 
 // listableRows is listable for a row. The engine would also take a NULL part for a mismatch.

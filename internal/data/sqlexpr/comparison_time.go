@@ -54,3 +54,8 @@ func readsSession(e sql.Expression) bool {
 func isDateBeside(ctx *sql.Context, date, other sql.Expression) bool {
 	return types.IsTime(date.Type(ctx)) && types.IsTimespan(other.Type(ctx)) && !isInstantParameter(date)
 }
+
+// IsConstantDate reports whether e is a date that is made of constants alone.
+func IsConstantDate(ctx *sql.Context, e sql.Expression) bool {
+	return types.IsTime(e.Type(ctx)) && isLiteral(e)
+}

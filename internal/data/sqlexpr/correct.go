@@ -35,7 +35,7 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 			return expression.NewAnd(before(ctx, e.Lower, e.Val, true), before(ctx, e.Val, e.Upper, true)), nil
 		}
 		if collation := collationOf(ctx, e.Children()...); collation != "" {
-			return e.WithChildren(ctx, each(e.Children(), func(e sql.Expression) sql.Expression { return collated(e, collation) })...)
+			return e.WithChildren(ctx, each(e.Children(), func(e sql.Expression) sql.Expression { return collated(ctx, e, collation, forOrder) })...)
 		}
 	case *expression.Arithmetic:
 		return correctArithmetic(ctx, e)

@@ -31,7 +31,7 @@ func Function(name string) (sql.Function, bool) {
 func Hidden() map[string]func(*sql.Context, sql.Expression) sql.Expression {
 	known := map[string]rewrite{"text": asText, "numeric": asNumeric, "double": asDouble, "integer": asInteger, "padded": Padded, "bytes": asBytes}
 	for _, collation := range codec.Collations() {
-		known[collation] = func(_ *sql.Context, e sql.Expression) sql.Expression { return collated(e, collation) }
+		known[collation] = func(_ *sql.Context, e sql.Expression) sql.Expression { return collationKey(e, collation) }
 	}
 	return known
 }

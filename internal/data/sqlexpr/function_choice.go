@@ -161,8 +161,11 @@ func extreme(sign int) definition {
 		case !isNumber(typ):
 			typ = stringType(ctx, args)
 			key := orderKey(typ)
-			as, order = asText, func(a *arguments, i, j int) int { return strings.Compare(key(a.text(i)), key(a.text(j))) }
+			as, order = asComparedText(typ, forOrder), func(a *arguments, i, j int) int { return strings.Compare(key(a.text(i)), key(a.text(j))) }
 			result = func(a *arguments, i int) (any, error) { return a.text(i), nil }
+			if hasType(ctx, given, types.IsTimespan) && hasOddTime(ctx, given) {
+				result = func(*arguments, int) (any, error) { return nil, fault.NotSupported(oddParameter) }
+			}
 		}
 		return operator("", typ, func(a *arguments) any {
 			best := 0

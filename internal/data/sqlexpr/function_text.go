@@ -283,11 +283,13 @@ func searchFunctions() map[string]definition {
 		"locate": locate(0, 1),
 		"instr":  locate(1, 0),
 		"strcmp": func(ctx *sql.Context, args []sql.Expression) *call {
-			key := orderKey(stringType(ctx, args))
-			return operator("", types.Int64, func(a *arguments) any { return strings.Compare(key(a.text(0)), key(a.text(1))) }, mapped(ctx, args, asText)...)
+			typ := stringType(ctx, args)
+			key, texts := orderKey(typ), mapped(ctx, args, asComparedText(typ, forOrder))
+			return operator("", types.Int64, func(a *arguments) any { return strings.Compare(key(a.text(0)), key(a.text(1))) }, texts...)
 		},
 		"find_in_set": func(ctx *sql.Context, args []sql.Expression) *call {
-			key := orderKey(stringType(ctx, args))
+			typ := stringType(ctx, args)
+			key := orderKey(typ)
 			return operator("", types.Int64, func(a *arguments) any {
 				wanted, place := key(a.text(0)), 0
 				for element := range strings.SplitSeq(a.text(1), ",") {
@@ -296,7 +298,7 @@ func searchFunctions() map[string]definition {
 					}
 				}
 				return 0
-			}, mapped(ctx, args, asText)...)
+			}, mapped(ctx, args, asComparedText(typ, forEquality))...)
 		},
 		"field": field,
 	}
@@ -371,8 +373,9 @@ func field(ctx *sql.Context, args []sql.Expression) *call {
 	given := nonNull(ctx, args)
 	as, equal := asDouble, func(a *arguments, i int) bool { return a.double(0) == a.double(i) }
 	if !hasType(ctx, given, isNumber) {
-		key := orderKey(stringType(ctx, args[:1]))
-		as, equal = asText, func(a *arguments, i int) bool { return key(a.text(0)) == key(a.text(i)) }
+		typ := stringType(ctx, args[:1])
+		key := orderKey(typ)
+		as, equal = asComparedText(typ, forEquality), func(a *arguments, i int) bool { return key(a.text(0)) == key(a.text(i)) }
 	} else if allOfType(ctx, given, isExact) {
 		as, equal = asItIs, func(a *arguments, i int) bool { return a.decimal(0).Cmp(a.decimal(i)) == 0 }
 	}

@@ -74,7 +74,7 @@ func parametersAs(ctx *sql.Context, e sql.Expression, to sql.Type) sql.Expressio
 	if isA[*expression.Literal](e) { // its text is converted
 		return e
 	}
-	return warnOfWords(ctx, typedAs(ctx, e, to), to)
+	return checkExtremes(ctx, typedAs(ctx, e, to), to)
 }
 
 // typedAs is parametersAs, also for a bare parameter.
@@ -111,7 +111,7 @@ func ParametersFor(e sqlparser.Expr, to sql.Type, compared bool) sqlparser.Expr 
 		case !compared:
 			return parametersAs(ctx, built, to), nil
 		case types.IsYear(to) && isA[*expression.Literal](built):
-			return withParameters(ctx, built, yearLiteral), nil
+			return yearParameter(ctx, built.(*expression.Literal)), nil
 		default:
 			return typedAs(ctx, built, to), nil
 		}
@@ -189,7 +189,7 @@ func timesOfDay(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
 
 // asExactParameter is for ROUND, TRUNCATE and FORMAT, which take a parameter for a DECIMAL wherever they stand.
 func asExactParameter(ctx *sql.Context, e sql.Expression) sql.Expression {
-	return withParameters(ctx, e, numberLiteral)
+	return checkExtremes(ctx, withParameters(ctx, e, numberLiteral), Fixed(0))
 }
 
 // typeSources returns the operands from which an expression has its type, and what makes it anew from others.
@@ -293,6 +293,29 @@ func numberLiteral(_ *sql.Context, text string) sql.Expression {
 	return expression.NewLiteral(number, Fixed(int(-number.Exponent)))
 }
 
+// shortYear names the hidden call around a parameter under 100 that has been read as a YEAR.
+// In a UNION with other types, MySQL takes it as it was written.
+const shortYear = "short year"
+
+func yearParameter(ctx *sql.Context, parameter *expression.Literal) sql.Expression {
+	text := fmt.Sprint(parameter.Value())
+	year := yearLiteral(ctx, text)
+	switch {
+	case year == nil || text == "0" && !isUntyped(parameter): // the number 0 is the year 0000
+		return parameter
+	case len(text) == len("0000"):
+		return year
+	}
+	marked := retyped(year, types.Year)
+	marked.name = shortYear
+	return marked
+}
+
+func hasShortYear(e sql.Expression) bool {
+	c, ok := e.(*call)
+	return ok && c.name == shortYear || slices.ContainsFunc(e.Children(), hasShortYear)
+}
+
 // yearLiteral reads a text as a YEAR column does.
 func yearLiteral(_ *sql.Context, text string) sql.Expression {
 	year, err := strconv.Atoi(text)
@@ -328,6 +351,7 @@ func durationLiteral(ctx *sql.Context, text string) sql.Expression {
 	if _, err := time.Parse(time.DateTime, text); err == nil { // it stands for its time of day
 		_, text, _ = strings.Cut(text, " ")
 	}
+	text = strings.TrimPrefix(text, "0000-00-00 ")
 	if !isTime(sqltypes.Time, strings.TrimSpace(text)) {
 		return nil
 	}

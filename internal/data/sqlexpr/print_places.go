@@ -122,6 +122,30 @@ func numberPrinter(ctx *sql.Context, e sql.Expression) sql.Type {
 	return nil
 }
 
+// choosesFloatOrBigint reports whether a DOUBLE is chosen from those two types. MySQL prints it as a FLOAT.
+func choosesFloatOrBigint(ctx *sql.Context, e sql.Expression) bool {
+	c, ok := e.(*call)
+	if !ok || c.typ != types.Float64 || c.choose == nil && !isExtreme(c.name) {
+		return false
+	}
+	choices, _ := typeSources(c)
+	kinds := []sql.Type{types.Float32, types.Int8, types.Int16, types.Int64, types.Uint64, types.Null}
+	return len(choices) > 0 && !slices.ContainsFunc(choices, func(choice sql.Expression) bool {
+		t := choice.Type(ctx)
+		return !slices.ContainsFunc(kinds, t.Equals) && (!isWhole(t) || !isLiteral(choice)) // a whole constant is a BIGINT
+	})
+}
+
+// asFloat32 prints a DOUBLE that has a fraction as a FLOAT.
+type asFloat32 struct{ engineType }
+
+func (f asFloat32) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value, error) {
+	if number, ok := value.(float64); ok && number != math.Trunc(number) {
+		return Printable(types.Float32).SQL(ctx, dest, float32(number))
+	}
+	return Printable(f.engineType).SQL(ctx, dest, value)
+}
+
 // toPlaces prints a number with so many places.
 type toPlaces struct {
 	engineType
@@ -138,8 +162,12 @@ func (p toPlaces) SQL(_ *sql.Context, _ []byte, value any) (sqltypes.Value, erro
 
 // AllDigits undoes the rounding that ResultType has chosen for a DOUBLE.
 func AllDigits(t sql.Type) sql.Type {
-	if rounded, ok := t.(toPlaces); ok {
+	switch rounded := t.(type) {
+	case toPlaces:
 		return rounded.engineType
+	case asFloat32:
+		return rounded.engineType
+	default:
+		return t
 	}
-	return t
 }

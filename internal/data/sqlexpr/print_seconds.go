@@ -56,6 +56,8 @@ func TimeScale(ctx *sql.Context, e sql.Expression) (scale int) {
 func ResultType(ctx *sql.Context, e sql.Expression) sql.Type {
 	if printer := numberPrinter(ctx, e); printer != nil {
 		return printer
+	} else if choosesFloatOrBigint(ctx, e) {
+		return asFloat32{types.Float64}
 	} else if t := e.Type(ctx); !types.IsTimespan(t) {
 		return t
 	}

@@ -73,8 +73,11 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 		typ = types.MustCreateDatetimeType(sqltypes.Timestamp, typ.(sql.DatetimeType).Precision())
 	}
 	_, rank := coercibility(ctx, mapped(ctx, list, asLabel))
-	places := doublePlaces(ctx, list...)
+	places, shortYear := doublePlaces(ctx, list...), !types.IsYear(typ) && slices.ContainsFunc(typed, hasShortYear)
 	return func(e sql.Expression) sql.Expression {
+		if shortYear {
+			e = refused(ctx, e, "a UNION of other types with a parameter under 100 for a YEAR (send four digits)")
+		}
 		converted := wrap(merged, asType(ctx, e, typ), typ, func(ctx *sql.Context, value any) (any, error) {
 			if exact, ok := typ.(sql.DecimalType); ok {
 				return toScale(decimalOf(ctx, value), int(exact.Scale()), apd.RoundHalfUp), nil
@@ -99,16 +102,20 @@ func MayBeNull(ctx *sql.Context, e sql.Expression) bool {
 }
 
 // SortKey returns what sorts as an expression does.
-func SortKey(ctx *sql.Context, e sql.Expression) sql.Expression { return sortKey(ctx, Rounded(ctx, e)) }
+func SortKey(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return keyFor(ctx, Rounded(ctx, e), forOrder)
+}
 
 // Key returns what has the same values where an expression's are equal.
-func Key(ctx *sql.Context, e sql.Expression) sql.Expression { return byInstant(ctx, SortKey(ctx, e)) }
+func Key(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return byInstant(ctx, keyFor(ctx, Rounded(ctx, e), forEquality))
+}
 
-func sortKey(ctx *sql.Context, e sql.Expression) sql.Expression {
+func keyFor(ctx *sql.Context, e sql.Expression, use purpose) sql.Expression {
 	if key := latin1Key(e); key != nil {
 		return key
 	}
-	return collated(jsonKey(ctx, e), collationOf(ctx, e))
+	return collated(ctx, jsonKey(ctx, e), collationOf(ctx, e), use)
 }
 
 // Collated returns the text or TIMESTAMP behind a key or a side of a corrected comparison, with its collation.
@@ -162,7 +169,8 @@ func ordered(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if !ok || collationOf(ctx, e) == "" {
 		return e
 	}
-	return retyped(e, orderedText{text, collationOf(ctx, e)})
+	collation := collationOf(ctx, e)
+	return retyped(refusingGaps(ctx, e, collation, forOrder), orderedText{text, collation})
 }
 
 // Picked returns the expression behind the argument of MIN or MAX.

@@ -10,6 +10,9 @@ func CorrectTree(stmt sqlparser.Statement) error { return Walk(correctSyntax, st
 
 // correctSyntax mends what the engine would lose when it reads a statement's tree.
 func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
+	if n, ok := node.(*sqlparser.ComparisonExpr); ok {
+		n.Left, n.Right = yieldToConstant(n.Left, n.Right), yieldToConstant(n.Right, n.Left)
+	}
 	for _, operand := range operandsOf(node) {
 		*operand = withOwnType(*operand)
 	}
@@ -38,6 +41,25 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 	}
 	return true, nil
+}
+
+// yieldToConstant takes the character set off N'a' beside a plain constant, whose collation wins in MySQL.
+// A parameter's does not, and only the tree tells the two apart.
+func yieldToConstant(e, other sqlparser.Expr) sqlparser.Expr {
+	national, ok := e.(*sqlparser.UnaryExpr)
+	if !ok || national.Operator != sqlparser.Utf8mb3Str || !isConstant(national.Expr) {
+		return e
+	}
+	others, isList := other.(sqlparser.ValTuple)
+	if !isList {
+		others = sqlparser.ValTuple{other}
+	}
+	for _, one := range others {
+		if text, ok := one.(*sqlparser.SQLVal); ok && text.Type == sqlparser.StrVal {
+			return national.Expr
+		}
+	}
+	return e
 }
 
 // unchecked marks a node that needs no privilege of its own. The tables inside it are still checked.

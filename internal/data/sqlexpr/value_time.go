@@ -31,6 +31,8 @@ var (
 	compactDigits   = regexp.MustCompile(`^(\d+T?\d*)(?:\.\d*)?(?:[+-]\d\d:\d\d)?$`)
 	durationText    = regexp.MustCompile(`(?s)^(-)?(?:(\d+) +)?(\d+)(?::(\d+)(?::(\d+))?)?(?:\.(\d*))?(.*)`)
 	lacksFirstDigit = regexp.MustCompile(`^(-?)([.:]\d)`)
+	loneDigitLast   = regexp.MustCompile(`^(-?\d+) +\d$`)
+	compactTime     = regexp.MustCompile(`^(\d\d?)(\d\d?)?(\d\d?)?`)
 	exponentFirst   = regexp.MustCompile(`^[eE][+-]?\d`)
 	dateAlone       = regexp.MustCompile(`^(\d+-\d+-\d+|\d{8})$`)
 	dateAndTime     = regexp.MustCompile(`^(\d+[[:punct:]]\d+[[:punct:]]\d+[ T]+\d|\d{12})`)
@@ -88,6 +90,10 @@ func readClock(text string) (_ writtenClock, ok bool) {
 	if fields == nil {
 		return writtenClock{}, false
 	}
+	if fields[4] == "" && fields[7] != "" { // the point follows the day, so MySQL reads a time of day
+		copy(fields[4:], compactTime.FindStringSubmatch(fields[7])[1:])
+		fields[7] = ""
+	}
 	year := atoi(fields[1])
 	if len(fields[1]) == 2 {
 		year = fullYear(year)
@@ -120,6 +126,9 @@ func instantNumeral(number *apd.Decimal) string {
 	whole, fraction, _ := strings.Cut(number.Text('f'), ".")
 	for _, width := range []int{6, 8, 12, 14} {
 		if len(whole) <= width && !number.Negative {
+			if width <= len("YYYYMMDD") { // a day has no fraction
+				fraction = ""
+			}
 			return strings.Repeat("0", width-len(whole)) + whole + "." + fraction
 		}
 	}
@@ -186,6 +195,10 @@ func durationOf(ctx *sql.Context, value any) (time.Duration, bool) {
 
 // parseDuration reads D HH:MM:SS.ffffff or HHMMSS.ffffff, and reports whether that was the whole text.
 func parseDuration(text string) (d time.Duration, clean, ok bool) {
+	if seconds := loneDigitLast.FindStringSubmatch(text); seconds != nil { // MySQL reads no days and hours here
+		d, _, ok = parseDuration(seconds[1])
+		return d, false, ok
+	}
 	fields := durationText.FindStringSubmatch(lacksFirstDigit.ReplaceAllString(text, "${1}0$2"))
 	if fields == nil || exponentFirst.MatchString(fields[7]) {
 		return 0, false, false

@@ -1,6 +1,8 @@
 package sqlexpr
 
 import (
+	"context"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
@@ -16,6 +18,13 @@ const (
 	mysqlWeights
 )
 
+type oldEqualityKey struct{}
+
+// WithOldEquality binds expressions as releases before 0.6.0 did, where a column's old weights also decided what is equal.
+func WithOldEquality(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, oldEqualityKey{}, true))
+}
+
 // oldColumn marks a field in place of its table's id, which only the engine's own fields have. A type has no room for a mark.
 const oldColumn = 1
 
@@ -25,7 +34,7 @@ func WithOldWeights(f *expression.GetField) *expression.GetField {
 }
 
 // HasOldWeights reports whether only such columns, what is computed from them, and constants give the operands their collation.
-// They then compare as the columns' indexes have them. The plan has no say in it.
+// They then sort as the columns' indexes have them. The plan has no say in it.
 func HasOldWeights(ctx *sql.Context, operands ...sql.Expression) bool {
 	return weightsOf(ctx, operands) == oldWeights
 }

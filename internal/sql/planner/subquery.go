@@ -33,8 +33,9 @@ func (b *binder) inner(s *scope, tree *ast.Subquery) *query {
 // scalarSubquery gives a row if the query has several columns.
 func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 	q := b.inner(s, tree)
-	if len(q.outputs) == 1 && isStringConstant(q.outputs[0].value) && b.isBare(q) {
-		return q.outputs[0].value
+	first := q.outputs[0].value
+	if len(q.outputs) == 1 && (isStringConstant(first) || sqlexpr.IsConstantDate(b.ctx, first)) && b.isBare(q) {
+		return first
 	}
 	whole := b.subquery(q, tree)
 	var row expression.Tuple

@@ -102,6 +102,11 @@ func (q Query) collate(found []*Group) (collated []*Group) {
 		return found
 	}
 	compare := q.order()
+	if slices.ContainsFunc(q.GroupBy, func(position int) bool { return q.Filter.Table.Columns[position].Type.HasOldWeights() }) {
+		// Old weights decide the order, and MySQL's what is equal.
+		byOld, byRevised := compare, q.orderAs(schema.Type.Revise)
+		compare = func(a, b *Group) int { return cmp.Or(byOld(a, b), byRevised(a, b)) }
+	}
 	// Of texts that are equal, the same one stands for them each time.
 	slices.SortFunc(found, func(a, b *Group) int { return cmp.Or(compare(a, b), bytes.Compare(a.Identity, b.Identity)) })
 	for _, g := range found {
@@ -116,9 +121,13 @@ func (q Query) collate(found []*Group) (collated []*Group) {
 
 // order compares groups by their keys, as ORDER BY does.
 func (q Query) order() func(a, b *Group) int {
+	return q.orderAs(func(t schema.Type) schema.Type { return t })
+}
+
+func (q Query) orderAs(change func(schema.Type) schema.Type) func(a, b *Group) int {
 	orders := make([]func(a, b *codec.Value) int, len(q.GroupBy))
 	for i, position := range q.GroupBy {
-		orders[i] = orderOf(q.Filter.Table.Columns[position].Type)
+		orders[i] = orderOf(change(q.Filter.Table.Columns[position].Type))
 	}
 	return func(a, b *Group) (order int) {
 		for i := 0; i < len(orders) && order == 0; i++ {

@@ -230,5 +230,10 @@ func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []
 	if err := w.Codec.DecodeRow(d.Existing, holder.Key, holder.Value, nil); err != nil {
 		return err
 	}
+	for _, position := range s.Indexes[index].Columns {
+		if err := codec.CheckOldMatch(s.Columns[position], d.Existing[position].Bytes, row[position].Bytes); err != nil {
+			return err
+		}
+	}
 	return d
 }

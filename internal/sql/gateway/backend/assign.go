@@ -117,7 +117,11 @@ func (a assigner) assignRequired(ctx *sql.Context, value any) (any, error) {
 	if !a.ignore {
 		return nil, refusal
 	}
-	if ctx.Warn(refusal.Code, "%s", refusal.Error()); column.Nullable {
+	if column.Nullable && !a.onlyStores { // MySQL keeps a NULL, and stores zero over any other value
+		return nil, fault.NotSupported("IGNORE of an update of '%s' to a default that was dropped", column.Name)
+	}
+	ctx.Warn(refusal.Code, "%s", refusal.Error())
+	if column.Nullable {
 		return nil, nil
 	}
 	return zeroOf(column.Type), nil

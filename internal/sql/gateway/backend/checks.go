@@ -44,11 +44,11 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 		c := check{Check: stored, restores: restores}
 		if c.condition, err = sqltype.BindCondition(ctx, e.stored, stored.Expression); err == nil && restores {
 			if c.dependsOnZone, err = e.dependsOnZone(stored.Expression); err == nil {
-				c.byOldWeights, err = sqltype.BindCondition(ctx, e.stored.WithOldWeights(), stored.Expression)
+				c.byOldWeights, err = sqltype.BindCondition(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression)
 			}
 		}
 		if err == nil && made {
-			c.withoutBinary, _ = sqltype.BindWithoutBinary(ctx, e.stored.WithOldWeights(), stored.Expression) // one that needs its BINARY excuses nothing
+			c.withoutBinary, _ = sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression) // one that needs its BINARY excuses nothing
 		}
 		if err != nil {
 			return err
