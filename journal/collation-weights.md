@@ -16,6 +16,11 @@ Texts that are equal under the new weights are equal under the old, so an old in
 
 These were weighed from the code, and not built.
 
+**From 0.6.0 the old weights decide only the order.** Equality, grouping and DISTINCT go by MySQL's. That needs no other plan, since the old index finds a superset and every scan
+checks its conditions again. Grouping had to move with equality, or a join of a table with its own groups would lose rows. A write that only the old weights make a duplicate gets 1235.
+An import with `on_duplicate` matches rows by stored keys and never has both texts at hand, so it refuses any input row or matched row with one of the characters in its primary key.
+What remains is that two spellings tie in order without being equal, so page by `(a, b) > (x, y)` and not by `a > x OR a = x AND b > y`.
+
 **Wrong guess.** An [earlier comparison](row-encoding.md#wrong-guesses) reported no difference below U+20000, though all 24 lie there.
 
 **Checked once by hand:** folders of `60131d5` and `0c8911c` with 1,500 words made of these characters gave the same 1,224 answers after the upgrade, and a clean CHECK TABLE. Their copies gave MySQL's.

@@ -8,6 +8,6 @@
 
 **Fix.** The warning for a word among numbers, on which a write fails, is also given for text that is no time among TIMEs.
 
-**Cost.** That refusal. A date and time that is spelled unusually is still compared as text, as in 60131d5. For a DATE column, a word that loses still goes unseen, as it did there. And `GREATEST(?, ?)` of `'11:00:00'` and a date is refused, where MySQL and 60131d5 store the date.
+**Cost.** That refusal. A date and time that is spelled unusually, or a word for a DATE column, [gets 1235](rare-answers-differ-from-mysql.md). And `GREATEST(?, ?)` of `'11:00:00'` and a date is refused, where MySQL and 60131d5 store the date.
 
-**Tests.** `TestTextThatIsNoTimeAmongTheTimesOfLeastFailsAWrite`, and `odd-instant-among-times` in `TestRareAnswersAreMySQLs`, expected to fail.
+**Tests.** `TestTextThatIsNoTimeAmongTheTimesOfLeastFailsAWrite`.

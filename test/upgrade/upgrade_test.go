@@ -230,7 +230,14 @@ func oldColumnsKeepTheirWeights(t *testing.T, c *testcluster.Cluster) {
 	query(t, db, "DELETE FROM rebuilt WHERE tracking = 'MR'")
 	expect(t, db, "SELECT SUM(id) FROM collated WHERE id < 0", -4)
 	expect(t, db, "SELECT SUM(id) FROM rebuilt WHERE id < 0", -4)
+	query(t, db, "CREATE TABLE fixes LIKE rebuilt")
+	query(t, db, "INSERT INTO fixes (tracking, id) VALUES ('MR', -1)")
+	query(t, db, "CREATE TABLE twins LIKE rebuilt")
+	query(t, db, "INSERT INTO twins (tracking, id) VALUES ('MR', -5), ("+sign+", -5)")
 	for _, statement := range []string{
+		"IMPORT INTO collated FROM TABLE fixes WITH on_duplicate = 'replace'",
+		"IMPORT INTO collated FROM TABLE fixes WITH on_duplicate = 'skip'",
+		"IMPORT INTO collated FROM TABLE twins WITH on_duplicate = 'replace'",
 		"REPLACE INTO collated (tracking, id) VALUES ('MR', -1)",
 		"INSERT IGNORE INTO collated (tracking, id) VALUES ('MR', -1)",
 		"INSERT INTO collated (tracking, id) VALUES ('MR', -1) ON DUPLICATE KEY UPDATE id = -9",
@@ -239,6 +246,9 @@ func oldColumnsKeepTheirWeights(t *testing.T, c *testcluster.Cluster) {
 		assert.ErrorContains(t, err, "Error 1235", statement)
 	}
 	expect(t, db, "SELECT id FROM collated WHERE tracking = "+sign, -1)
+	query(t, db, "UPDATE fixes SET tracking = 'n', id = -3, kg = 7")
+	query(t, db, "IMPORT INTO collated FROM TABLE fixes WITH on_duplicate = 'replace'")
+	expect(t, db, "SELECT kg FROM collated WHERE id = -3", 7)
 }
 
 func workGoesOn(t *testing.T, db *sql.DB) {

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
@@ -22,11 +23,31 @@ type ranking struct {
 	dropped   verify.Digest
 }
 
-// first returns those rows, without their rank.
-func (r *ranking) first(ranked *columns.Batch) *columns.Batch {
+func (r *ranking) withoutRank(ranked *columns.Batch) *columns.Batch {
 	rows := &r.rows
 	rows.Len, rows.Keys = ranked.Len, ranked.Keys-encode.RankFields
 	rows.Columns = append(append(rows.Columns[:0], ranked.Columns[:rows.Keys]...), ranked.Payload()...)
+	return rows
+}
+
+// checkOldKeys refuses rows that could be taken for others with a different key.
+func checkOldKeys(table *codec.Table, prefix []byte, rows *columns.Batch) error {
+	if !table.HasOldKey() {
+		return nil
+	}
+	var key, payload []byte
+	for i := range rows.Len {
+		key = columns.AppendEntry(append(key[:0], prefix...), rows.Key(), i)
+		payload = columns.AppendEntry(payload[:0], rows.Payload(), i)
+		if err := table.CheckOldKey(key, payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// first removes all rows but the first of each key.
+func (r *ranking) first(rows *columns.Batch) *columns.Batch {
 	keys, last := r.joiner.Join(nil, rows.Key(), nil, rows.Len), r.last
 	r.others = r.others[:0]
 	for i, cell := range keys.Cells {

@@ -138,7 +138,11 @@ func (s *Shard) buildIndex(ctx context.Context, index int) error {
 			s.noteDuplicate(columns.AppendEntry(slices.Clone(files.target.Prefix), batch.Key(), i))
 		}
 		if batch.Remove(repeats); s.config.Draft && index == 0 {
-			batch = s.ranking.first(batch)
+			rows := s.ranking.withoutRank(batch)
+			if err := checkOldKeys(s.config.Codec, files.target.Prefix, rows); err != nil {
+				return err
+			}
+			batch = s.ranking.first(rows)
 			if err := s.aside.take(batch); err != nil || batch.Len == 0 {
 				return err
 			}

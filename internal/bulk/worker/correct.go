@@ -207,6 +207,9 @@ func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit 
 		if err := c.refuseGenerated(key); err != nil {
 			return err
 		}
+		if err := c.table.CheckOldKey(key, payload); err != nil {
+			return err
+		}
 		return visit(key[codec.PrefixLen:], payload)
 	})
 }
@@ -293,7 +296,7 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 		return nil
 	})
 	if err == nil && more {
-		return fault.New(fault.Internal, "the draft lacks key %.64x, which was found in it", stored)
+		return fault.New(fault.Internal, "the draft lacks a key that was found in it")
 	}
 	return errors.Join(err, scanErr)
 }

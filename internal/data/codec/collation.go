@@ -22,8 +22,8 @@ import (
 // collations are those that keys honour, besides the default. The others
 // compare on several levels or by a language's rules, and CREATE refuses them.
 var collations = map[string]func() *collation{
-	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, tibetanVowels+"\u32ff\U0001f16c"),
-	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci, tibetanVowels+"\u0e33\u0eb3\u2150\u2151\u2152\u2189\u32ff\ufdfa"),
+	"utf8mb4_0900_ai_ci": lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, revisedCharacters["utf8mb4_0900_ai_ci"]),
+	"utf8mb4_unicode_ci": lazyCollation(sql.Collation_utf8mb4_unicode_ci, revisedCharacters["utf8mb4_unicode_ci"]),
 	"utf8mb4_general_ci": lazyCollation(sql.Collation_utf8mb4_general_ci, ""),
 	"utf8mb4_bin":        lazyCollation(sql.Collation_utf8mb4_bin, ""),
 
@@ -31,8 +31,6 @@ var collations = map[string]func() *collation{
 	"utf8mb4_0900_ai_ci" + schema.OldWeights: lazyCollation(sql.Collation_utf8mb4_0900_ai_ci, ""),
 	"utf8mb4_unicode_ci" + schema.OldWeights: lazyCollation(sql.Collation_utf8mb4_unicode_ci, ""),
 }
-
-const tibetanVowels = "\u0f73\u0f75\u0f76\u0f77\u0f78\u0f79\u0f81"
 
 // HasCollation reports whether keys honour the named collation. The default's name is empty.
 func HasCollation(name string) bool { return name == "" || collations[name] != nil }
