@@ -239,7 +239,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 		bare.Rows, bare.OnDup = &rows, b.onDuplicate(outside, e, nil)
 		return b.enginePlan(&bare)
 	}
-	q := b.query(outside, b.selectedFor(e, e.Rows.(ast.SelectStatement), false))
+	q := b.query(outside, b.selectedFor(e, e.Rows.(ast.SelectStatement), nil))
 	var typed ast.SelectExprs
 	for _, o := range q.outputs {
 		value := o.field
@@ -255,14 +255,18 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 }
 
 // selectedFor returns an INSERT's query, in which an item of parameters alone has the kind of its column.
-func (b *binder) selectedFor(e *ast.Insert, query ast.SelectStatement, inSetOp bool) ast.SelectStatement {
+// arms are the SELECTs of the set operation that the query is part of, if any.
+func (b *binder) selectedFor(e *ast.Insert, query ast.SelectStatement, arms []ast.SelectStatement) ast.SelectStatement {
 	switch q := query.(type) {
 	case *ast.SetOp:
+		if arms == nil {
+			arms = operands(q, true)
+		}
 		typed := *q
-		typed.Left, typed.Right = b.selectedFor(e, q.Left, true), b.selectedFor(e, q.Right, true)
+		typed.Left, typed.Right = b.selectedFor(e, q.Left, arms), b.selectedFor(e, q.Right, arms)
 		return &typed
 	case *ast.ParenSelect:
-		return &ast.ParenSelect{Select: b.selectedFor(e, q.Select, inSetOp)}
+		return &ast.ParenSelect{Select: b.selectedFor(e, q.Select, arms)}
 	}
 	written, ok := query.(*ast.Select)
 	if !ok || !sqlexpr.Contains(written.SelectExprs, isPlaceholder) {
@@ -285,12 +289,31 @@ func (b *binder) selectedFor(e *ast.Insert, query ast.SelectStatement, inSetOp b
 		}
 		value, ok := item.(*ast.AliasedExpr)
 		if ok && at >= 0 && at < len(targets) && targets[at] != nil && sqlexpr.Contains(item, isPlaceholder) && !needsQuery(item) {
+			if types.IsYear(targets[at].Type) && selectsText(arms, i) { // the parameter stays as it was written
+				continue
+			}
 			changed := *value
-			changed.Expr = sqlexpr.ParametersFor(value.Expr, targets[at].Type, inSetOp)
+			changed.Expr = sqlexpr.ParametersFor(value.Expr, targets[at].Type, arms != nil)
 			typed.SelectExprs[i] = &changed
 		}
 	}
 	return &typed
+}
+
+// selectsText reports whether one of the queries has a text constant at a place in its list.
+func selectsText(queries []ast.SelectStatement, place int) bool {
+	return slices.ContainsFunc(queries, func(query ast.SelectStatement) bool {
+		written, ok := query.(*ast.Select)
+		if !ok || place >= len(written.SelectExprs) {
+			return false
+		}
+		item, ok := written.SelectExprs[place].(*ast.AliasedExpr)
+		if !ok {
+			return false
+		}
+		value, ok := item.Expr.(*ast.SQLVal)
+		return ok && value.Type == ast.StrVal
+	})
 }
 
 func isPlaceholder(node ast.SQLNode) bool {
