@@ -18,7 +18,7 @@ var fence = []Mutation{
 	{"no-queue-order", fenceDir + "queue.go", "ahead != nil", "ahead != nil && !MUTATED"},
 	{"no-receipts", fenceDir + "receipt.go", "return result, found", "return result, found && !MUTATED"},
 	{"no-load-holds-safe-point", fenceDir + "safepoint.go", "job.Claimed", "job.Claimed && !MUTATED"},
-	{"no-pin-holds-safe-point", fenceDir + "safepoint.go", "limit = min(limit, pin.At)", "if !MUTATED { limit = min(limit, pin.At) }"},
+	{"no-pin-holds-safe-point", fenceDir + "safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
 }
 
 const fenceDir = "cluster/catalog/fence/"

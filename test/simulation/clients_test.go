@@ -227,7 +227,7 @@ func (a *actor) proposeAll(proposals []remote.Proposal) error {
 func (a *actor) read(pinned bool) {
 	at, view := a.timestamp("begin to read")
 	if pinned {
-		pin := fence.Pin{ID: a.token(), At: at}
+		pin := fence.Pin{ID: a.token(), At: at, Tables: []schema.TableID{tableIn(view).ID}}
 		if _, err := a.update("pin", func(tx *kv.Tx) error { return fence.AddPin(tx, pin) }); err != nil {
 			a.expect(err, fault.TooOld)
 		} else {

@@ -28,7 +28,7 @@ type fenceState struct {
 	jobs      map[uint64]fence.Job
 	unsettled []fence.Job
 	queue     []fence.Ticket
-	safePoint mvcc.Timestamp
+	safePoint fence.SafePoints
 }
 
 func tableIn(view *fence.View) *schema.Table {
@@ -41,7 +41,7 @@ func (a *actor) readFence(revision int64) fenceState {
 	a.must(err)
 	state, err := fence.NewState().Apply(kv.Delta{Revision: revision, Full: true, Entries: watched.Entries})
 	a.must(err)
-	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoint}
+	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoints}
 	f.view, err = fence.ReadView(a.ctx, a.catalog, revision, a.fence.view)
 	a.must(err)
 	_, err = kv.Update(a.ctx, a.catalog, func(tx *kv.Tx) error {

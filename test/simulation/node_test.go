@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
@@ -143,7 +144,7 @@ func (a *actor) rewriteRuns(n *node, oneIn uint64) {
 // their version, and count once: a crash may have left both. All else is as stored. Each key's newest value is listed
 // once more, since replicas with the same entries could still rank them differently.
 func (a *actor) contentOf(n *node, id int) (content []string) {
-	garbage, err := n.machine.Garbage(id, 0)
+	garbage, err := n.machine.Garbage(id, fence.SafePoints{})
 	a.must(err)
 	rest := a.snapshotOf(n, id)[1:]
 	field := func() []byte {
@@ -156,7 +157,7 @@ func (a *actor) contentOf(n *node, id int) (content []string) {
 	for len(rest) > 0 {
 		if stored := field(); len(stored) > 0 {
 			key, version := mvcc.Decode(stored)
-			if version != 0 && version < garbage.Safe && a.merged[indexVersion{string(key[:codec.PrefixLen]), version}] {
+			if version != 0 && version < garbage.Reachable[codec.TableOf(key)] && a.merged[indexVersion{string(key[:codec.PrefixLen]), version}] {
 				stored = mvcc.Bare(key)
 			}
 			value := field()

@@ -242,13 +242,9 @@ func (s server) upkeep(id int) error {
 			return err
 		}
 	}
-	safe := s.fence.safePoint
-	if safe == 0 {
-		return nil
-	}
-	view, err := fence.ReadView(s.ctx, s.catalog, safe.Revision(), new(fence.View))
+	safe, err := resolver.SafeViews{}.Advance(s.ctx, s.fence.safePoint, s.readView)
 	s.must(err)
-	if _, err := s.replica(id).Collect(s.ctx, safe, view); err != nil {
+	if _, err := s.replica(id).Collect(s.ctx, safe); err != nil {
 		return err
 	}
 	return s.machine.Reclaim(s.ctx)

@@ -142,6 +142,7 @@ func (a *actor) storm() {
 	every(w.nodeFaults, (*actor).breakNode)
 	every(rewriteEvery, func(a *actor) { a.rewriteRuns(pick(a.rand, a.nodes...), 6) })
 	every(w.safePoints, func(a *actor) { a.keepHouse(pick[int64](a.rand, 0, 0, 6)) })
+	every(stormLasts/4, (*actor).holdAnotherTable)
 	every(w.upkeeps, func(a *actor) {
 		a.expect(a.onAnyNode().upkeep(a.rand.IntN(shards)), fault.Conflict, fault.Unavailable, fault.NotLeader)
 	})

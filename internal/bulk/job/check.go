@@ -90,7 +90,7 @@ func (s *Service) beginCheck(ctx context.Context, id schema.TableID) (req worker
 			req.Indexes = append(req.Indexes, position)
 		}
 	}
-	release, err = s.Catalog.Pin(ctx, now)
+	release, err = s.Catalog.Pin(ctx, now, id)
 	return req, release, err
 }
 

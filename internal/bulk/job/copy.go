@@ -4,13 +4,25 @@ import (
 	"context"
 
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
+
+// sourceIn returns the table that a FROM TABLE reads in a view, if any.
+func (c *coordinator) sourceIn(view *catalog.View) []schema.TableID {
+	if c.spec.From != nil {
+		if source, found := view.Table(c.spec.From.Database, c.spec.From.Table); found {
+			return []schema.TableID{source.ID}
+		}
+	}
+	return nil
+}
 
 // readSourceAt has the plan of a FROM TABLE read the table that has the name at a timestamp, as it was then.
 //
-// An import gives its version. The safe point stays below that until the job ends, and
-// every coordinator has the same, so the snapshot needs neither a pin nor a record of its own.
+// An import gives its version. Every coordinator has the same, and the safe points of all tables stay below it until
+// the catalog has been told which is the source.
 func (c *coordinator) readSourceAt(ctx context.Context, p *plan.Plan, at mvcc.Timestamp) error {
 	if c.spec.From == nil || p.Drafted != nil { // a draft has read it, at an earlier version
 		return nil
@@ -22,6 +34,11 @@ func (c *coordinator) readSourceAt(ctx context.Context, p *plan.Plan, at mvcc.Ti
 	source, err := view.Find(*c.spec.From)
 	if err != nil {
 		return err
+	}
+	if !p.Options.DryRun {
+		if err := c.Catalog.PinSource(ctx, c.job.ID, at, source.ID); err != nil {
+			return err
+		}
 	}
 	// After a takeover, part of the copy may already take up its room.
 	if err := p.ReadFrom(c.spec, source, at); err != nil || p.Options.DryRun || c.job.Epoch > 1 {

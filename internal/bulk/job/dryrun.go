@@ -33,7 +33,7 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 	if err := c.replan(ctx, p, table); err != nil {
 		return err
 	}
-	release, err := c.Catalog.Pin(ctx, now)
+	release, err := c.Catalog.Pin(ctx, now, append(c.sourceIn(view), table.ID)...)
 	if err != nil {
 		return err
 	}

@@ -110,7 +110,7 @@ func (i Import) input() (url string, from *catalog.Name, err error) {
 		return i.URL, nil, source.Check(i.URL)
 	}
 	from = &catalog.Name{Database: i.From.Database, Table: i.From.Name}
-	return "TABLE " + from.String(), from, plan.CheckCopyOptions(i.Options)
+	return fence.CopySource + from.String(), from, plan.CheckCopyOptions(i.Options)
 }
 
 // check refuses a mistake in the statement itself before it becomes a job.

@@ -82,8 +82,8 @@ type Catalog struct {
 	mirror *mirror
 	keeper keeper
 	stamps batch.Batcher[RowLocks, stamp]
-	// view is the newest that Now has read; safeView is the one at the safe point.
-	view, safeView atomic.Pointer[View]
+	// view is the newest that Now has read.
+	view atomic.Pointer[View]
 	// member is this process, once it has joined.
 	member       atomic.Pointer[placement.Node]
 	leaseDropped atomic.Bool
@@ -107,7 +107,6 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	c.stamps.Serve = c.fetchStamps
 	c.startKeeper()
 	c.view.Store(&View{})
-	c.safeView.Store(&View{})
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
 		return nil, err
 	}

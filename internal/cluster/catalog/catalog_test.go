@@ -193,11 +193,12 @@ func TestDroppedTableDiesOnceNoPinHoldsIt(t *testing.T) {
 	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]fence.Name{fence.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(t.Context(), func(s *catalog.Settings) { s.Retention = time.Second }))
 	dead := func() bool {
-		_, view, err := c.SafeView(t.Context())
-		return err == nil && view.Dead(table.ID, schema.PrimaryID)
+		safe := c.SafePoints().Of(table.ID)
+		view, err := c.ViewAt(t.Context(), safe)
+		return err == nil && safe > 0 && view.Dead(table.ID, schema.PrimaryID)
 	}
 
-	require.Eventually(t, func() bool { return c.SafePoint() == at }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return c.SafePoints().Of(table.ID) == at }, patience, 10*time.Millisecond)
 	require.False(t, dead())
 	release()
 	require.Eventually(t, dead, patience, 10*time.Millisecond)

@@ -2,9 +2,7 @@ package catalog
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
-	"sync"
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -65,48 +63,8 @@ func (c *Catalog) fetchStamps(requests []RowLocks) ([]stamp, error) {
 	return stamps, nil
 }
 
-// SafePoint is the timestamp below which old versions may be collected, and reads are refused.
-func (c *Catalog) SafePoint() mvcc.Timestamp { return c.mirror.state.Load().SafePoint }
-
-// SafeView returns the safe point and the tables as of then. Nobody can read what
-// is Dead in that view. It costs one call to meta.
-func (c *Catalog) SafeView(ctx context.Context) (mvcc.Timestamp, *View, error) {
-	known := c.safeView.Load()
-	safePoint := c.SafePoint()
-	if safePoint.Revision() == 0 {
-		return safePoint, known, nil
-	}
-	view, err := fence.ReadView(ctx, c.metas, safePoint.Revision(), known)
-	if err == nil {
-		c.safeView.Store(view)
-	}
-	return safePoint, view, err
-}
-
-// ViewAt returns the tables as of a timestamp that the safe point has not passed. It costs one call to meta.
-func (c *Catalog) ViewAt(ctx context.Context, at mvcc.Timestamp) (*View, error) {
-	return fence.ReadView(ctx, c.metas, at.Revision(), new(View))
-}
-
 // ListingsAt is Loaded for all of a table's listings, as of a timestamp that the safe point has not passed.
 func (c *Catalog) ListingsAt(ctx context.Context, at mvcc.Timestamp, table schema.TableID) (jobs map[string]uint64, err error) {
 	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { jobs = fence.Listings(tx, table) })
 	return jobs, err
-}
-
-// Pin keeps the safe point from passing a timestamp until release is called, or this
-// node is away. It is fault.TooOld if that has happened. Release does not block.
-func (c *Catalog) Pin(ctx context.Context, at mvcc.Timestamp) (release func(), err error) {
-	pin := fence.Pin{ID: rand.Text(), At: at, Lease: c.lease()}
-	release = sync.OnceFunc(func() {
-		c.eventually(func(tx *kv.Tx) error {
-			fence.RemovePin(tx, pin.ID)
-			return nil
-		})
-	})
-	if err := c.update(ctx, func(tx *kv.Tx) error { return fence.AddPin(tx, pin) }); err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
 }

@@ -55,7 +55,7 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 		return err
 	}
 	// Nodes read the tables as of the safe point that they know, which may be the one before.
-	return errors.Join(h.compact(min(min(safePoint, state.SafePoint).Revision(), h.ticks.RevisionAt(now-min(retention, historyAge)))),
+	return errors.Join(h.compact(min(min(safePoint, state.SafePoints.Floor).Revision(), h.ticks.RevisionAt(now-min(retention, historyAge)))),
 		h.dropReceipts(h.ticks.RevisionAt(now-receiptAge)), h.trimHistory(), h.trimBadRows(), h.trimLabels(now))
 }
 

@@ -221,7 +221,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	for range receiptAge/collectEvery + 2 {
 		require.NoError(t, h.collectGarbage(state))
 		h.clock.elapsed.Add(int64(collectEvery))
-		state.SafePoint, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, 0, state.Map) })
+		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, 0, state.Map) })
 		require.NoError(t, err)
 	}
 
@@ -233,7 +233,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	_, err = store.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}, Revision: early})
 	require.True(t, fault.Is(err, fault.TooOld), err)
 	require.NotContains(t, err.Error(), "etcd")
-	_, err = fence.ReadView(t.Context(), store, state.SafePoint.Revision(), &fence.View{})
+	_, err = fence.ReadView(t.Context(), store, state.SafePoints.Floor.Revision(), &fence.View{})
 	require.NoError(t, err)
 }
 

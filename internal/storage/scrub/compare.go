@@ -77,7 +77,7 @@ func (c *comparison) judgeAtOnce(ctx context.Context, id schema.TableID, ids []i
 	if !ok {
 		return all, fault.New(fault.NotFound, "the table was dropped")
 	}
-	release, err := c.Catalog.Pin(ctx, now)
+	release, err := c.Catalog.Pin(ctx, now, id)
 	if err != nil {
 		return all, err
 	}

@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 )
 
 // collectBatch bounds the keys and the records that one Collect handles, and so
@@ -24,12 +27,14 @@ const collectBytes = collectBatch * 128 << 10
 
 // Garbage is what a shard could collect.
 type Garbage struct {
-	// Safe is as far as its safe point can rise.
-	Safe mvcc.Timestamp
-	// Versions is set if there are old versions.
-	Versions bool
-	// Loads is set if the safe point would pass a load's runs, which lets earlier ones be merged.
-	Loads bool
+	// Floor is as far as the shard can follow the cluster's floor, and Reachable how far each table of Indexes can
+	// follow its safe point. HeldBack is set if one of them falls short.
+	Floor     mvcc.Timestamp
+	Reachable map[schema.TableID]mvcc.Timestamp
+	HeldBack  bool
+	// Due has the tables that have old versions, or runs that the safe point would pass so that they can be merged.
+	// It gives each the safe point that it needs for that.
+	Due map[schema.TableID]mvcc.Timestamp
 	// Deletions are the loads that have deleted entries, and that some reader may not yet see.
 	Deletions []LoadID
 	// Records are some of the outcomes of old transactions.
@@ -38,53 +43,62 @@ type Garbage struct {
 	Indexes []Index
 }
 
-// reachable returns how far the shard's safe point can follow the cluster's:
-// a lock may yet commit, and a load be linked, below anything newer than itself.
-func (s *state) reachable(safe mvcc.Timestamp) mvcc.Timestamp {
-	for start := range s.locks.owners {
-		safe = min(safe, start)
-	}
-	for _, p := range s.header.Prepared {
-		safe = min(safe, p.Load.Version)
-	}
-	return max(safe, s.header.Safe)
-}
-
-// queue is the garbage below safe that is not yet collected. Commits add to the
-// queue, so collecting never looks at a key that was written only once.
-func (s *state) queue(safe mvcc.Timestamp) Span {
-	span := Span{s.header.Collected, stateKey(s.id, kindGarbage, uint64(safe))}
-	if span.Lo == nil {
-		span.Lo = stateKey(s.id, kindGarbage)
-	}
-	return span
-}
-
-// Garbage looks for work for a Collect at the given safe point.
-func (m *Machine) Garbage(shard int, safe mvcc.Timestamp) (g Garbage, err error) {
+// Garbage looks for work for a Collect at the given safe points.
+func (m *Machine) Garbage(shard int, points fence.SafePoints) (g Garbage, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
-	g.Safe = s.reachable(safe)
-	queue, runs, was := s.queue(g.Safe), s.runs, s.header.Safe
+	runs := s.runs
+	s.mu.RUnlock()
+	g.Indexes, err = m.indexes(shard, runs)
+
+	s.mu.RLock()
+	g.Floor, g.Reachable = s.reachableFloor(points.Floor), map[schema.TableID]mvcc.Timestamp{}
+	g.HeldBack = g.Floor < points.Floor
+	reach := func(table schema.TableID) mvcc.Timestamp {
+		g.Reachable[table] = s.reachable(table, points.Of(table))
+		g.HeldBack = g.HeldBack || g.Reachable[table] < points.Of(table)
+		return g.Reachable[table]
+	}
+	for _, index := range g.Indexes {
+		reach(index.Table)
+	}
+	heads, current := s.dueHeads(reach), s.safe
 	g.Deletions = s.header.unseen(runs)
 	s.mu.RUnlock()
 
-	for _, lanes := range runs {
-		g.Loads = g.Loads || slices.ContainsFunc(slices.Concat(lanes...), func(run *packed.Run) bool { return was <= run.Version() && run.Version() < g.Safe })
+	g.Due = map[schema.TableID]mvcc.Timestamp{}
+	for _, head := range heads {
+		last, failure := m.lastCommit(shard, head, g.Reachable[head.table()])
+		g.Due[head.table()], err = last+1, errors.Join(err, failure)
 	}
-	versionsErr := walk(m.db, queue, func(_, _ []byte) (bool, error) {
-		g.Versions = true
-		return false, nil
-	})
-	records := Span{stateKey(shard, kindRecord), stateKey(shard, kindRecord, uint64(g.Safe))}
+	for prefix, lanes := range runs {
+		table := codec.TableOf([]byte(prefix))
+		for _, run := range slices.Concat(lanes...) {
+			if v := run.Version(); current.of(table) <= v && v < g.Reachable[table] {
+				g.Due[table] = max(g.Due[table], v+1)
+			}
+		}
+	}
+	records := Span{stateKey(shard, kindRecord), stateKey(shard, kindRecord, uint64(g.Floor))}
 	recordsErr := walk(m.db, records, func(_, value []byte) (bool, error) {
 		var record Decide
 		err := wire.Unmarshal(value, &record)
 		g.Records = append(g.Records, record)
 		return len(g.Records) < collectBatch, err
 	})
-	g.Indexes, err = m.indexes(shard, runs)
-	return g, errors.Join(versionsErr, recordsErr, err)
+	return g, errors.Join(err, recordsErr)
+}
+
+// lastCommit returns the newest commit below safe in the queue that begins with head.
+func (m *Machine) lastCommit(shard int, head queueEntry, safe mvcc.Timestamp) (mvcc.Timestamp, error) {
+	iter, err := m.db.NewIter(Span{head, queueFrom(shard, head.table(), safe).Lo}.options())
+	if err != nil {
+		return 0, err
+	}
+	if iter.Last() {
+		head = queueEntryOf(iter.Key())
+	}
+	return head.commit(), iter.Close()
 }
 
 func (m *Machine) indexes(shard int, runs packed.Runs) ([]Index, error) {
@@ -125,16 +139,20 @@ func (i Index) span(shard int) Span { return IndexSpan(shard, i.Table, i.Index) 
 
 func (c *change) collect(command *Collect) error {
 	s, h := c.state, c.state.header
-	h.Safe = s.reachable(command.Safe)
+	safe := c.raiseSafePoints(&h, command)
 	h.Ended = slices.DeleteFunc(slices.Clone(h.Ended), func(id LoadID) bool { return id.Version < h.Safe })
 	for _, start := range command.Forget {
 		if start < h.Safe { // otherwise a late prewrite could bring it back to life
 			c.delete(stateKey(s.id, kindRecord, uint64(start)))
 		}
 	}
-	var dropped []Index
-	if h.Safe >= command.Safe {
-		dropped, h.Seen = command.Drop, h.seeing(command.Seen, command.Drop)
+	behind := func(table schema.TableID) bool { return safe.of(table) < command.safeFor(table) }
+	dropped := slices.DeleteFunc(slices.Clone(command.Drop), func(index Index) bool { return behind(index.Table) })
+	seen := slices.DeleteFunc(slices.Clone(command.Seen), func(load LoadID) bool { return behind(load.Table) })
+	h.Seen = h.seeing(seen, dropped)
+	due, err := c.m.readQueues(s.id, s.dueHeads(safe.of), safe.of)
+	if err != nil {
+		return err
 	}
 	if len(s.runs) > 0 {
 		c.endTurn()
@@ -146,14 +164,13 @@ func (c *change) collect(command *Collect) error {
 		return err
 	}
 	var eraser packed.Eraser
-	freed, last, err := c.pruneQueue(iter, &eraser, s.queue(h.Safe), h.Safe, command.Drop)
-	if last != nil {
-		h.Collected = last
-	}
+	freed := c.pruneAll(iter, &eraser, due.entries, safe, command.Drop)
 	erased, eraseErr := eraser.Write(c.batch)
 	c.setHeader(h)
 	c.mirror = append(c.mirror, func() {
 		s.runs = s.runs.With(erased...)
+		maps.Copy(s.queueHeads, due.heads)
+		maps.DeleteFunc(s.queueHeads, func(_ schema.TableID, head queueEntry) bool { return head == nil })
 		for index, size := range freed {
 			s.freed[index] += size
 		}
@@ -161,25 +178,21 @@ func (c *change) collect(command *Collect) error {
 	for _, index := range dropped { // last, so that no rewritten page outlives its run
 		c.drop(index)
 	}
-	return errors.Join(err, eraseErr, iter.Close())
+	return errors.Join(eraseErr, iter.Close())
 }
 
-// pruneQueue takes a batch off the garbage queue, and returns its last entry. It reads nothing of a dead index, which may be damaged.
-func (c *change) pruneQueue(iter *packed.Iter, eraser *packed.Eraser, queue Span, safe mvcc.Timestamp, dead []Index) (freed map[Index]uint64, last []byte, _ error) {
+// pruneAll takes entries off their queues, and prunes their keys. It reads nothing of a dead index, which may be damaged.
+func (c *change) pruneAll(iter *packed.Iter, eraser *packed.Eraser, entries []queueEntry, safe safePoints, dead []Index) (freed map[Index]uint64) {
 	freed = map[Index]uint64{}
-	pruned, entries := map[string]bool{}, 0
-	err := walk(c.m.db, queue, func(stored, _ []byte) (bool, error) {
-		entry, _ := mvcc.Decode(stored)
+	pruned := map[string]bool{}
+	for _, entry := range entries {
 		c.delete(entry)
-		last = append(last[:0], entry...)
-		if key := entry[stateKeyLen+8:]; !pruned[string(key)] && !slices.Contains(dead, indexOf(key)) {
+		if key := entry.key(); c.err == nil && !pruned[string(key)] && !slices.Contains(dead, indexOf(key)) {
 			pruned[string(key)] = true
-			freed[indexOf(key)] += c.prune(iter, eraser, key, safe)
+			freed[indexOf(key)] += c.prune(iter, eraser, key, safe.of(entry.table()))
 		}
-		entries++
-		return entries < collectBatch, c.err
-	})
-	return freed, last, err
+	}
+	return freed
 }
 
 func (c *change) drop(index Index) {

@@ -9,20 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 )
 
 func (r *rig) collectAll(safe mvcc.Timestamp) {
 	for {
-		garbage, err := r.Garbage(testShard, safe)
+		garbage, err := r.Garbage(testShard, fence.SafePoints{Floor: safe})
 		require.NoError(r.t, err)
 		command := &Collect{Safe: safe}
 		for _, load := range garbage.Deletions {
-			if slices.ContainsFunc(r.published, func(s mvcc.Snapshot) bool { return s.At <= garbage.Safe && s.LastLoad == load.Version }) {
+			if slices.ContainsFunc(r.published, func(s mvcc.Snapshot) bool { return s.At <= garbage.Floor && s.LastLoad == load.Version }) {
 				command.Seen = append(command.Seen, load)
 			}
 		}
-		if !garbage.Versions && !garbage.Loads && len(garbage.Records)+len(command.Seen) == 0 {
+		if len(garbage.Due)+len(garbage.Records)+len(command.Seen) == 0 {
 			return
 		}
 		for _, record := range garbage.Records {
@@ -91,9 +92,9 @@ func TestSpaceComesBack(t *testing.T) {
 	const rows = 20000
 	for name, remove := range map[string]func(*rig){
 		"dropped index": func(r *rig) {
-			garbage, err := r.Garbage(testShard, r.now())
+			garbage, err := r.Garbage(testShard, fence.SafePoints{Floor: r.now()})
 			require.NoError(t, err)
-			require.False(t, garbage.Versions, "imported rows are no work for the collector")
+			require.Zero(t, r.count(kindSpan(testShard, kindGarbage)), "imported rows are no work for the collector")
 			require.Equal(t, []Index{{testTable, unique}}, garbage.Indexes)
 			r.do(Command{Collect: &Collect{Safe: r.now(), Drop: garbage.Indexes}})
 		},

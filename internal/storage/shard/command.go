@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -171,14 +172,25 @@ type End struct {
 	Published bool
 }
 
-// Collect raises the shard's safe point and removes some of what lies below it.
+// Collect raises the shard's safe points and removes some of what lies below them.
 type Collect struct {
+	// Safe is the cluster's floor. It is also safe for every table, unless Kept has a lower timestamp that is.
 	Safe mvcc.Timestamp
+	Kept mvcc.Timestamp `cbor:",omitempty"`
+	// Tables has the safe points of those that have something to collect.
+	Tables map[schema.TableID]mvcc.Timestamp `cbor:",omitempty"`
 	// Forget lists transactions that have no lock left on any shard.
 	Forget []mvcc.Timestamp
 	Drop   []Index
-	// Seen are loads that were published before Safe.
+	// Seen are loads that were published before their tables' safe points.
 	Seen []LoadID `cbor:",omitempty"`
+}
+
+func (c *Collect) lowest() mvcc.Timestamp { return cmp.Or(c.Kept, c.Safe) }
+
+// safeFor is the safe point that a table must reach before the command's Drop and Seen apply to it.
+func (c *Collect) safeFor(table schema.TableID) mvcc.Timestamp {
+	return cmp.Or(c.Tables[table], c.Safe)
 }
 
 // Index names an index of a table.

@@ -61,14 +61,10 @@ func (m *Machine) compactRuns(ctx context.Context, s *state, size uint64) error 
 		return err
 	}
 	s.mu.RLock()
-	queue, collecting := s.queue(s.header.Safe), false
+	collecting := len(s.dueHeads(s.safe.of)) > 0
 	s.mu.RUnlock()
-	err := walk(m.db, queue, func(_, _ []byte) (bool, error) {
-		collecting = true
-		return false, nil
-	})
-	if err != nil || collecting {
-		return err
+	if collecting {
+		return nil
 	}
 	return m.compact(ctx, dataSpan(s.id).packed())
 }

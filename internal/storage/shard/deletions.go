@@ -7,7 +7,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
 
@@ -71,10 +70,8 @@ func (d deletedKeys) close() (err error) {
 
 // checkUntouched does not take the job's word that nobody wrote what it deletes. The garbage queue has each key that was overwritten since.
 func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
-	since := Span{stateKey(v.state.id, kindGarbage, uint64(load.Version)), stateKey(v.state.id, kindGarbage+1)}
-	return walk(v.m.db, since, func(stored, _ []byte) (bool, error) {
-		entry, _ := mvcc.Decode(stored)
-		if key := entry[stateKeyLen+8:]; !deleted.of(key).has(key) {
+	return walk(v.m.db, queueFrom(v.state.id, load.Table, load.Version), func(stored, _ []byte) (bool, error) {
+		if key := queueEntryOf(stored).key(); !deleted.of(key).has(key) {
 			return true, nil
 		}
 		v.state.mu.RLock()

@@ -17,12 +17,17 @@ import (
 // never overlaps an ingested file, and a read never steps over a deleted lock.
 const (
 	kindApplied = 'a' // the index of the last applied entry
-	kindGarbage = 'g' // + commit timestamp + user key: that version made older ones garbage
 	kindHeader  = 'h' // the header
 	kindLocks   = 'l' // + start timestamp + entry index: the locks of one prewrite
 	kindLinked  = 'm' // + load version: the load's files are in the store
+	kindGarbage = 'q' // + table + commit timestamp + user key: that version made older ones garbage
 	kindRecord  = 'r' // + start timestamp: the outcome of a transaction whose primary this is
 	kindOrigin  = 's' // the nodes of this replica's Origin, which alone is not replicated. It must be the last kind.
+)
+
+const (
+	kindSafePoint     = 'p' // + table: its safe point, if that is above the header's
+	kindSharedGarbage = 'g' // kindGarbage without the table, as releases before 0.6 stored it
 )
 
 // formatKey follows the state of all shards.
@@ -57,6 +62,8 @@ func keySpan(key []byte) Span { return Span{key, append(slices.Clip(key), 0)} }
 func dataSpan(shard int) Span { return Span{appendShard(nil, shard), appendShard(nil, shard+1)} }
 
 func stateSpan(shard int) Span { return Span{stateKey(shard, 0), stateKey(shard+1, 0)} }
+
+func kindSpan(shard int, kind byte) Span { return Span{stateKey(shard, kind), stateKey(shard, kind+1)} }
 
 func allState() Span { return Span{stateKey(0, 0), []byte(formatKey)} }
 

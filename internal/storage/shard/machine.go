@@ -24,6 +24,7 @@ import (
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
 )
@@ -71,9 +72,11 @@ type Machine struct {
 
 // header is the part of a shard's state that seldom changes. It is replaced, never modified.
 type header struct {
-	// Safe is the oldest timestamp that may still read or prewrite.
+	// Safe is the oldest start of a transaction that may still prewrite, and the oldest version of a load that may
+	// still be prepared. It is also the base of the tables' safe points, unless Kept has a lower one.
 	Safe mvcc.Timestamp
-	// Collected is the key at which the garbage queue goes on.
+	Kept mvcc.Timestamp `cbor:",omitempty"`
+	// Collected was used by releases before 0.6.
 	Collected []byte
 	// Prepared has at most one load for each table, and Ended each table's last.
 	Prepared []prepared
@@ -92,6 +95,9 @@ type state struct {
 	dropped bool
 	header  header
 	locks   *lockTable
+	safe    safePoints
+	// queueHeads has the first entry of each garbage queue that is not empty.
+	queueHeads map[schema.TableID]queueEntry
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
 	// erasing is held, before mu, by whoever takes entries away, stores copies of them or links a load.
@@ -219,7 +225,10 @@ func (m *Machine) load(s *state) error {
 			return err
 		}
 	}
-	return walk(m.db, Span{stateKey(s.id, kindLocks), stateKey(s.id, kindLocks+1)}, func(_, value []byte) (bool, error) {
+	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s)); err != nil {
+		return err
+	}
+	return walk(m.db, kindSpan(s.id, kindLocks), func(_, value []byte) (bool, error) {
 		var set lockSet
 		if err := wire.Unmarshal(value, &set); err != nil {
 			return false, err
@@ -234,7 +243,7 @@ func (m *Machine) shard(id int) *state {
 	defer m.mu.Unlock()
 	s := m.shards[id]
 	if s == nil {
-		s = &state{id: id, locks: newLockTable(), freed: map[Index]uint64{}}
+		s = &state{id: id, locks: newLockTable(), freed: map[Index]uint64{}, queueHeads: map[schema.TableID]queueEntry{}}
 		m.shards[id] = s
 	}
 	return s

@@ -2,11 +2,11 @@ package shard
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
 
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
@@ -35,13 +35,8 @@ type Rewrites struct{ Merge, Unpack []*packed.Run }
 func (m *Machine) RewriteRuns(ctx context.Context, choose func(Stack) Rewrites) (err error) {
 	for _, s := range m.held() {
 		err = errors.Join(err, m.purge(ctx, s))
-		o, failure := m.survey(s)
-		if failure != nil {
-			err = errors.Join(err, failure)
-			continue
-		}
-		for _, prefix := range slices.Sorted(maps.Keys(o.runs)) {
-			for _, r := range o.plan(prefix, choose) {
+		for _, o := range m.survey(s) {
+			for _, r := range o.plan(choose) {
 				if ctx.Err() == nil {
 					err = errors.Join(err, r.run(ctx))
 				}
@@ -51,33 +46,29 @@ func (m *Machine) RewriteRuns(ctx context.Context, choose func(Stack) Rewrites) 
 	return err
 }
 
-// overview is a shard's runs at one moment.
+// overview is an index's runs at one moment.
 type overview struct {
 	m        *Machine
 	state    *state
 	installs int
-	runs     packed.Runs
+	runs     []*packed.Run
 	// clean is the safe point or, if older, the first commit whose garbage is still there.
 	clean  mvcc.Timestamp
 	header header
 }
 
-func (m *Machine) survey(s *state) (overview, error) {
+func (m *Machine) survey(s *state) (indexes []overview) {
 	s.mu.RLock()
-	o, queue := overview{m, s, s.installs, s.runs, s.header.Safe, s.header}, s.queue(s.header.Safe)
-	s.mu.RUnlock()
-	if len(o.runs) == 0 {
-		return o, nil
+	defer s.mu.RUnlock()
+	for _, prefix := range slices.Sorted(maps.Keys(s.runs)) {
+		clean := s.clean(codec.TableOf([]byte(prefix)))
+		indexes = append(indexes, overview{m, s, s.installs, slices.Concat(s.runs[prefix]...), clean, s.header})
 	}
-	err := walk(m.db, queue, func(stored, _ []byte) (bool, error) {
-		o.clean = mvcc.Timestamp(binary.BigEndian.Uint64(stored[stateKeyLen:]))
-		return false, nil
-	})
-	return o, err
+	return indexes
 }
 
-func (o overview) plan(prefix string, choose func(Stack) Rewrites) (rewrites []*rewrite) {
-	runs := slices.Concat(o.runs[prefix]...)
+func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
+	runs := o.runs
 	var corrections [][]*packed.Run
 	var others []*packed.Run
 	for _, load := range bySize(runs) {

@@ -24,9 +24,11 @@ func (r *rig) lanes() []packed.Lane { return r.shard(testShard).runs.Of(key(""))
 
 // rewrites returns what RewriteRuns would run.
 func (r *rig) rewrites(choose func(Stack) Rewrites) []*rewrite {
-	o, err := r.survey(r.shard(testShard))
-	require.NoError(r.t, err)
-	return o.plan(string(key("")), choose)
+	var all []*rewrite
+	for _, o := range r.survey(r.shard(testShard)) {
+		all = append(all, o.plan(choose)...)
+	}
+	return all
 }
 
 func unpackEvery(s Stack) Rewrites { return Rewrites{Unpack: slices.Concat(s.Settled, s.Recent)} }

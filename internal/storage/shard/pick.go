@@ -19,8 +19,10 @@ const (
 	maxSettledLanes, maxRecentLanes = 24, 16
 	// maxSmallCorrections bounds those of the small loads that have deletions.
 	maxSmallCorrections = 4
-	// maxTinyRuns bounds an index's recent runs of under tinyRun entries.
-	maxTinyRuns, tinyRun = 64, 4096
+	// leastKeptPacked is the entries from which a load stays packed while it waits to settle. It fills two pages.
+	leastKeptPacked = 1024
+	// maxTinyRuns bounds an index's recent runs that have fewer.
+	maxTinyRuns = 64
 )
 
 // PickRewrites picks the runs that cost more to keep than to rewrite.
@@ -64,26 +66,24 @@ func alike(loads []packed.Lane) []*packed.Run {
 	return slices.Concat(loads[:n]...)
 }
 
-// tooMany is for loads that come faster than they settle.
+// tooMany is for loads that come faster than they settle. Large ones stay packed however many they are: unpacked,
+// they would take three times the room for good, whereas reads are slower only until they have been merged.
 func tooMany(recent []*packed.Run) []*packed.Run {
-	if depth(recent) > maxRecentLanes {
-		loads := bySize(recent)
-		return slices.Concat(loads[:len(loads)-1]...)
+	small := slices.DeleteFunc(bySize(recent), func(load packed.Lane) bool { return entries(load) >= leastKeptPacked })
+	if runs := slices.Concat(small...); depth(runs) > maxRecentLanes {
+		return runs
 	}
-	if tiny := slices.DeleteFunc(recent, func(run *packed.Run) bool { return run.Entries >= tinyRun }); len(tiny) > maxTinyRuns {
+	if tiny := slices.DeleteFunc(recent, func(run *packed.Run) bool { return run.Entries >= leastKeptPacked }); len(tiny) > maxTinyRuns {
 		return tiny
 	}
 	return nil
 }
 
-// tooManyCorrections is for loads with deletions that come faster than they are purged. The smallest come first.
+// tooManyCorrections is for loads with deletions that come faster than they are purged.
 func tooManyCorrections(loads [][]*packed.Run) []*packed.Run {
 	small := slices.DeleteFunc(slices.Clone(loads), func(load []*packed.Run) bool { return entries(load) >= smallLoad })
-	switch {
-	case depth(slices.Concat(small...)) > maxSmallCorrections:
-		return slices.Concat(small...)
-	case depth(slices.Concat(loads...)) > 2*maxRecentLanes:
-		return slices.Concat(loads[:len(loads)/2]...)
+	if runs := slices.Concat(small...); depth(runs) > maxSmallCorrections {
+		return runs
 	}
 	return nil
 }

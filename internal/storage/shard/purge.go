@@ -57,19 +57,15 @@ func (o *overview) seenByAll(run *packed.Run) bool {
 }
 
 // purge removes the deletions that every reader sees, with all that they cover.
-func (m *Machine) purge(ctx context.Context, s *state) error {
+func (m *Machine) purge(ctx context.Context, s *state) (err error) {
 	s.mu.RLock()
 	none := len(s.header.Seen) == 0
 	s.mu.RUnlock()
 	if none {
 		return nil
 	}
-	o, err := m.survey(s)
-	if err != nil {
-		return err
-	}
-	for _, prefix := range slices.Sorted(maps.Keys(o.runs)) {
-		runs := slices.Concat(o.runs[prefix]...)
+	for _, o := range m.survey(s) {
+		runs := o.runs
 		due := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return !run.Deletes() || !o.seenByAll(run) })
 		if len(due) == 0 || worthWaiting(due, runs) {
 			continue

@@ -83,8 +83,8 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	if err := s.present(); err != nil {
 		return nil, err
 	}
-	if oldest < s.header.Safe {
-		return nil, tooOld(oldest, s.header.Safe)
+	if err := s.safe.checkAge(codec.TableOf(first.Lo), oldest); err != nil {
+		return nil, err
 	}
 	if blocked := s.header.unlinked(codec.TableOf(first.Lo), read.Snapshot); blocked != nil {
 		return nil, blocked

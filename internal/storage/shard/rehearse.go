@@ -36,11 +36,15 @@ func (m *Machine) Rehearse(shard int, command Command) (err error) {
 
 func (c *change) rehearseCollect(iter *packed.Iter, command *Collect) error {
 	c.state.mu.RLock()
-	safe := max(command.Safe, c.state.header.Safe) // a lock that holds it back may be gone by then
-	queue := c.state.queue(safe)
+	safe := c.state.safe.raised(command.lowest(), command.Tables) // a lock that holds them back may be gone by then
+	heads := c.state.dueHeads(safe.of)
 	c.state.mu.RUnlock()
+	due, err := c.m.readQueues(c.state.id, heads, safe.of)
+	if err != nil {
+		return err
+	}
 	defer memory.TakeTurn(collectBytes)()
 	c.batch = c.m.db.NewBatch()
-	_, _, err := c.pruneQueue(iter, new(packed.Eraser), queue, safe, command.Drop)
-	return errors.Join(err, c.batch.Close())
+	c.pruneAll(iter, new(packed.Eraser), due.entries, safe, command.Drop)
+	return errors.Join(c.err, c.batch.Close())
 }

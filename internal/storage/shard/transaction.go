@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
@@ -45,6 +44,9 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		}
 		table := codec.TableOf(m.Key)
 		snapshot := mvcc.Snapshot{At: max(p.Txn.Start, p.ReadAt), LastLoad: p.LastLoad[table]}
+		if refusal := s.safe.checkAge(table, snapshot.At); refusal != nil {
+			return Result{Err: refusal}, nil
+		}
 		if blocked := s.header.unlinked(table, snapshot); blocked != nil {
 			return Result{Err: blocked}, nil
 		}
@@ -129,7 +131,7 @@ func (c *change) resolve(r Resolve) {
 			value = m.version().appendTo(value[:0])
 			c.note(c.batch.Set(key, value, nil))
 			if set.Replaces[i] || m.Op == Delete || len(m.Releases) > 0 {
-				c.set(slices.Concat(stateKey(s.id, kindGarbage, uint64(r.Commit)), m.Key), nil)
+				c.enqueue(r.Commit, m.Key)
 			}
 		}
 	}

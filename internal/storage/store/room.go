@@ -9,7 +9,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/storage/shard"
 )
 
 // roomPatience is how long a command waits before full disks are suspected.
@@ -39,14 +38,14 @@ func (s *collector) expectDrops(ctx context.Context) error {
 		s.host.ExpectDrops(nil)
 		return nil
 	}
-	if err := s.refresh(ctx); err != nil || s.view == nil {
+	if err := s.refresh(ctx); err != nil || s.safe.Highest() == 0 {
 		return err
 	}
 	var dropping []int
 	var failures error
 	for _, id := range s.host.Shards() {
-		garbage, err := s.machine.Garbage(id, s.safe)
-		if slices.ContainsFunc(garbage.Indexes, func(i shard.Index) bool { return s.view.Dead(i.Table, i.Index) }) {
+		garbage, err := s.machine.Garbage(id, s.safe.SafePoints)
+		if slices.ContainsFunc(garbage.Indexes, s.safe.Dead) {
 			dropping = append(dropping, id)
 		}
 		failures = errors.Join(failures, err)

@@ -11,7 +11,6 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -23,7 +22,7 @@ const upkeepEvery = 3 * time.Second
 func (s *Store) upkeep() {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
-	gc := collector{Store: s, done: map[int]mvcc.Timestamp{}}
+	gc := collector{Store: s, done: map[int]bool{}}
 	for ctx := s.life; ; {
 		select {
 		case <-ticker.C:
@@ -76,34 +75,4 @@ func (s *Store) linkEnded(ctx context.Context, id int) error {
 		}
 	}
 	return nil
-}
-
-// collector follows the cluster's safe point.
-type collector struct {
-	*Store
-	safe mvcc.Timestamp
-	view *catalog.View
-	// done is the safe point at which each shard was last found clean.
-	done map[int]mvcc.Timestamp
-}
-
-func (s *collector) refresh(ctx context.Context) error {
-	if s.safe < s.catalog.SafePoint() {
-		safe, view, err := s.catalog.SafeView(ctx)
-		if err != nil {
-			return err
-		}
-		s.safe, s.view = safe, view
-	}
-	return nil
-}
-
-// collect removes all that a shard holds below the safe point.
-func (s *collector) collect(ctx context.Context, id int) error {
-	if err := s.refresh(ctx); err != nil || s.done[id] >= s.safe {
-		return err
-	}
-	clean, err := s.replica(id).Collect(ctx, s.safe, s.view)
-	s.done[id] = clean
-	return err
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/schema"
 )
 
 func TestOnlyADumpThatStillScansKeepsItsPin(t *testing.T) {
@@ -33,15 +35,21 @@ func TestOnlyADumpThatStillScansKeepsItsPin(t *testing.T) {
 	}
 }
 
-func TestAPinIsTakenOnceTheMetasAreBack(t *testing.T) {
+func TestAPinIsTakenOnceTheMetasAreBackAndFollowsItsTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		back, released := time.Now().Add(time.Minute), false
-		new(pin).keep(t.Context(), func() (func(), error) {
+		back, tx := time.Now().Add(time.Minute), Driven(1, nil, nil)
+		tx.Snapshot(&schema.Table{ID: 7})
+		time.AfterFunc(2*time.Minute, func() { tx.At(tx.Savepoint()).Snapshot(&schema.Table{ID: 8}) })
+		time.AfterFunc(3*time.Minute, func() { tx.Snapshot(&schema.Table{ID: 7}) })
+		time.AfterFunc(4*time.Minute, tx.KeepWhileScanning)
+		var taken [][]schema.TableID
+		tx.pin.keep(t.Context(), func(_ context.Context, tables []schema.TableID) error {
 			if time.Now().Before(back) {
-				return nil, fault.New(fault.Unavailable, "no metas")
+				return fault.New(fault.Unavailable, "no metas")
 			}
-			return func() { released = true }, nil
+			taken = append(taken, tables)
+			return nil
 		})
-		require.True(t, released)
+		require.Equal(t, [][]schema.TableID{{7}, {7, 8}, nil}, taken)
 	})
 }

@@ -141,7 +141,11 @@ func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
 func (t *Txn) View() *catalog.View { return t.view }
 
 // Snapshot returns what the transaction sees of a table from its View, apart from its own writes.
-func (t *Txn) Snapshot(table *schema.Table) mvcc.Snapshot { return table.Snapshot(t.readAt) }
+// The transaction holds that table's safe point from then on.
+func (t *Txn) Snapshot(table *schema.Table) mvcc.Snapshot {
+	t.pin.use(table.ID)
+	return table.Snapshot(t.readAt)
+}
 
 func (t *Txn) snapshotOf(id schema.TableID) (mvcc.Snapshot, error) {
 	table := TablesOf(t.view)(id)
@@ -233,6 +237,7 @@ func (t *Txn) mutate(m shard.Mutation) error {
 	if t.ended {
 		return errEnded
 	}
+	t.pin.use(codec.TableOf(m.Key))
 	return t.writes.add(write{m, t.readAt})
 }
 
@@ -295,7 +300,7 @@ func (t *Txn) RollbackTo(s Savepoint) {
 // as of a savepoint. It needs no Rollback.
 func (t *Txn) At(s Savepoint) *Txn {
 	earlier := *t
-	earlier.pin, earlier.progress = noPin(), &progress{writes: s.writes, ended: true}
+	earlier.pin, earlier.progress = t.pin.borrow(), &progress{writes: s.writes, ended: true}
 	return &earlier
 }
 

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 func TestLabelAndListingOutliveTheHistory(t *testing.T) {
@@ -130,7 +131,9 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	require.Equal(t, version-1, advance())
 
 	pin := func(id string, at mvcc.Timestamp) error {
-		return w.apply(func(tx *kv.Tx) error { return AddPin(tx, Pin{id, at, Lease{1, 5}}) })
+		return w.apply(func(tx *kv.Tx) error {
+			return AddPin(tx, Pin{ID: id, At: at, Lease: Lease{1, 5}, Tables: []schema.TableID{w.id}})
+		})
 	}
 	w.refused(pin("late", version-2), fault.TooOld)
 	require.NoError(t, pin("a", version+1))
@@ -150,7 +153,7 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	far++
 	members.Nodes[1] = placement.Node{Live: true, Incarnation: 6}
 	require.Equal(t, far, advance(), "the pin's process has gone")
-	require.Equal(t, far, w.state().SafePoint)
+	require.Equal(t, far, w.state().SafePoints.Floor)
 }
 
 func (w *world) take(block *IDBlock, r IDRequest) (uint64, error) {

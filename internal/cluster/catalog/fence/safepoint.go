@@ -1,72 +1,154 @@
 package fence
 
 import (
-	"bulkhead/internal/base/fault"
+	"maps"
+	"slices"
+	"strings"
+
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
-// Pin holds the safe point at or below a snapshot, while its process may still read.
-type Pin struct {
-	ID    string
-	At    mvcc.Timestamp
-	Lease Lease
+const tableSafePointsKey = "w/table-safe-points"
+
+// CopySource begins the Source of a job that reads another table.
+const CopySource = "TABLE "
+
+// SafePoints says how far old data may be collected. Reads below a table's safe point may be refused. No safe point
+// ever falls.
+type SafePoints struct {
+	// Floor is below every open transaction and unsettled job, whichever tables they use. The catalog's history and
+	// the outcomes of transactions are kept from there on. It is stored under a key of its own.
+	Floor mvcc.Timestamp `cbor:"-"`
+	// Default is the safe point of every table that is not in Held.
+	Default mvcc.Timestamp
+	// Held has the tables that a job or a pin keeps further back. Only a durable pin can keep one below the Floor.
+	Held map[schema.TableID]mvcc.Timestamp `cbor:",omitempty"`
 }
 
-// abandoned reports whether the process has restarted or is not waited for. One that is out of touch for a moment reads on.
-func (p Pin) abandoned(members *placement.Map) bool {
-	node := members.Nodes[p.Lease.Node]
-	return p.Lease.lapsedFor(node) && (node.Incarnation != p.Lease.Incarnation || node.Away || node.GivenUp)
-}
-
-// AddPin keeps a snapshot readable until RemovePin, or until the pin is abandoned. It is
-// TooOld if the safe point has passed the snapshot, and does nothing if the pin was already removed.
-func AddPin(tx *kv.Tx, pin Pin) error {
-	if _, removed := receipt(tx, pin.ID); removed {
-		return nil
+// Of returns a table's safe point.
+func (p SafePoints) Of(table schema.TableID) mvcc.Timestamp {
+	if at, held := p.Held[table]; held {
+		return at
 	}
-	if pin.At < safePoint(tx) {
-		return fault.New(fault.TooOld, "the snapshot is older than the versions that are kept")
+	return p.Highest()
+}
+
+// Highest returns the safe point of the tables that nothing holds. Before 0.6 the catalog stored only the Floor.
+func (p SafePoints) Highest() mvcc.Timestamp { return max(p.Default, p.Floor) }
+
+// Lowest returns the timestamp below which nothing is needed.
+func (p SafePoints) Lowest() mvcc.Timestamp {
+	lowest := p.Floor
+	for _, at := range p.Held {
+		lowest = min(lowest, at)
 	}
-	tx.Put(pinPrefix+pin.ID, pin)
-	return nil
+	return lowest
 }
 
-// RemovePin lets the safe point pass a snapshot. It also stops an AddPin that is still on its way.
-func RemovePin(tx *kv.Tx, id string) {
-	tx.Delete(pinPrefix + id)
-	tx.Put(receiptPrefix+id, 0)
+// Equal reports whether no safe point differs.
+func (p SafePoints) Equal(other SafePoints) bool {
+	return p.Floor == other.Floor && p.Highest() == other.Highest() && maps.Equal(p.Held, other.Held)
 }
 
-// AdvanceSafePoint raises the safe point towards a limit, and returns it. It stays
-// below the version of every claimed or unsettled load, and passes no live pin.
+// allow reports whether a snapshot of some tables, or of all if none is named, is still whole.
+func (p SafePoints) allow(at mvcc.Timestamp, tables []schema.TableID) bool {
+	if len(tables) == 0 {
+		return at >= p.Highest()
+	}
+	return at >= p.Floor && !slices.ContainsFunc(tables, func(table schema.TableID) bool { return at < p.Of(table) })
+}
+
+// hold lowers the safe points of some tables, or of all if none is named.
+func (p *SafePoints) hold(at mvcc.Timestamp, tables ...schema.TableID) {
+	if len(tables) == 0 {
+		p.Default = min(p.Default, at)
+	}
+	for _, table := range tables {
+		if earlier, held := p.Held[table]; !held || at < earlier {
+			p.Held[table] = at
+		}
+	}
+}
+
+// raise returns the safe points that are wanted, except where that would lower one of p.
+func (p SafePoints) raise(wanted SafePoints) SafePoints {
+	next := SafePoints{
+		Floor: max(p.Floor, wanted.Floor), Default: max(p.Highest(), wanted.Default),
+		Held: map[schema.TableID]mvcc.Timestamp{},
+	}
+	for table := range p.Held {
+		wanted.hold(wanted.Default, table)
+	}
+	for table, at := range wanted.Held {
+		at = max(p.Of(table), min(at, wanted.Default))
+		if at < next.Default {
+			next.Held[table] = at
+		}
+	}
+	return next
+}
+
+// AdvanceSafePoint raises the safe points towards a limit, and returns the Floor. A table's stays below the version
+// of each of its claimed or unsettled loads, and passes no live pin on it.
 func AdvanceSafePoint(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map) mvcc.Timestamp {
-	current := safePoint(tx)
+	current := safePoints(tx)
+	wanted := SafePoints{Floor: limit, Default: limit, Held: map[schema.TableID]mvcc.Timestamp{}}
+	jobs := jobsWithVersions(tx)
+	pins := livePins(tx, limit, members, jobs)
+	for _, job := range jobs {
+		wanted.Floor = min(wanted.Floor, job.Version-1)
+		wanted.hold(job.Version-1, job.Table)
+		sourceKnown := slices.ContainsFunc(pins, func(pin Pin) bool { return pin.isSourceOf(job) })
+		if strings.HasPrefix(job.Source, CopySource) && !sourceKnown {
+			wanted.hold(job.Version - 1)
+		}
+	}
+	for _, pin := range pins {
+		wanted.hold(pin.At, pin.Tables...)
+		if !pin.Saved {
+			wanted.Floor = min(wanted.Floor, pin.At)
+		}
+	}
+	next := current.raise(wanted)
+	if !next.Equal(current) {
+		tx.Put(safePointKey, next.Floor)
+		tx.Put(tableSafePointsKey, next)
+	}
+	return next.Floor
+}
+
+func jobsWithVersions(tx *kv.Tx) (jobs []Job) {
 	for _, entry := range tx.Scan(activePrefix) {
 		var job Job
 		tx.Decode(entry, &job)
-		if job.FillVersion(entry.Revision); job.Claimed {
-			limit = min(limit, job.Version-1)
+		job.FillVersion(entry.Revision)
+		if job.Claimed {
+			jobs = append(jobs, job)
 		}
 	}
+	return jobs
+}
+
+// livePins deletes the pins that are abandoned, and returns the others.
+func livePins(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map, jobs []Job) (pins []Pin) {
 	for _, entry := range tx.Scan(pinPrefix) {
 		var pin Pin
 		tx.Decode(entry, &pin)
 		// A map from before the pin may not know the process that made it.
-		if entry.Revision < limit.Revision() && pin.abandoned(members) {
+		if entry.Revision < limit.Revision() && pin.abandoned(members, jobs) {
 			tx.Delete(entry.Key)
 		} else {
-			limit = min(limit, pin.At)
+			pins = append(pins, pin)
 		}
 	}
-	if limit > current {
-		tx.Put(safePointKey, limit)
-	}
-	return max(limit, current)
+	return pins
 }
 
-func safePoint(tx *kv.Tx) (ts mvcc.Timestamp) {
-	tx.Get(safePointKey, &ts)
-	return ts
+func safePoints(tx *kv.Tx) (p SafePoints) {
+	tx.Get(tableSafePointsKey, &p)
+	tx.Get(safePointKey, &p.Floor)
+	return p
 }

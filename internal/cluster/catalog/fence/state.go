@@ -9,7 +9,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/data/mvcc"
 )
 
 // State is a member's copy of the Watched keys. It is never modified.
@@ -23,7 +22,7 @@ type State struct {
 	FenceRevision int64
 	Settings      Settings
 	Users         Users
-	SafePoint     mvcc.Timestamp
+	SafePoints    SafePoints
 }
 
 // NewState is the state before the first delta.
@@ -72,7 +71,10 @@ func (s *State) apply(entry kv.Entry) error {
 		s.Users = Users{}
 		return kv.Decode(entry, &s.Users)
 	case entry.Key == safePointKey:
-		return kv.Decode(entry, &s.SafePoint)
+		return kv.Decode(entry, &s.SafePoints.Floor)
+	case entry.Key == tableSafePointsKey:
+		s.SafePoints = SafePoints{Floor: s.SafePoints.Floor}
+		return kv.Decode(entry, &s.SafePoints)
 	}
 	return nil
 }

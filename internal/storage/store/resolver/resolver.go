@@ -6,21 +6,16 @@ package resolver
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 )
 
 // grace is how long a lock is left to its owner before the primary is asked.
 const grace = 25 * time.Millisecond
-
-// mostListed bounds the indexes and the loads that one Collect names. The next takes the rest.
-const mostListed = 4096
 
 // Peers is the rest of the cluster, as one node reaches it.
 type Peers interface {
@@ -160,48 +155,4 @@ func (r Replica) Inquire(ctx context.Context, owner shard.LockOwner) error {
 
 func (r Replica) resolve(ctx context.Context, owner shard.LockOwner, outcome shard.Outcome) error {
 	return r.log(ctx, shard.Command{Resolve: &shard.Resolve{Start: owner.Start, Commit: outcome.Commit}})
-}
-
-// Tables are the catalog's, as of the safe point.
-type Tables interface {
-	TableByID(schema.TableID) (*schema.Table, bool)
-	Dead(schema.TableID, schema.IndexID) bool
-}
-
-// Collect removes what the shard holds below the safe point, and the indexes that
-// were dead by then. It returns the timestamp up to which it found nothing more.
-func (r Replica) Collect(ctx context.Context, safe mvcc.Timestamp, tables Tables) (clean mvcc.Timestamp, err error) {
-	for {
-		if err := r.Sweep(ctx, safe); err != nil {
-			return 0, err
-		}
-		garbage, err := r.Machine.Garbage(r.Shard, safe)
-		if err != nil {
-			return 0, err
-		}
-		command := shard.Collect{Safe: garbage.Safe}
-		if garbage.Safe >= safe {
-			command.Drop = slices.DeleteFunc(garbage.Indexes, func(i shard.Index) bool { return !tables.Dead(i.Table, i.Index) })
-			command.Seen = slices.DeleteFunc(garbage.Deletions, func(load shard.LoadID) bool {
-				table, found := tables.TableByID(load.Table)
-				return !found || table.LastLoad < load.Version
-			})
-			command.Drop, command.Seen = command.Drop[:min(len(command.Drop), mostListed)], command.Seen[:min(len(command.Seen), mostListed)]
-		}
-		var secondaries []int
-		for _, record := range garbage.Records {
-			command.Forget, secondaries = append(command.Forget, record.Start), append(secondaries, record.Secondaries...)
-		}
-		if !garbage.Versions && !garbage.Loads && len(command.Forget)+len(command.Drop)+len(command.Seen) == 0 {
-			return garbage.Safe, nil
-		}
-		// A lock whose primary has forgotten its commit would be rolled back.
-		slices.Sort(secondaries)
-		if err := r.Peers.Sweep(ctx, remote.Sweep{Shards: slices.Compact(secondaries), Before: garbage.Safe}); err != nil {
-			return 0, err
-		}
-		if err := r.log(ctx, shard.Command{Collect: &command}); err != nil {
-			return 0, err
-		}
-	}
 }

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// SafePoints says how far old data may be collected.
+type SafePoints = fence.SafePoints
+
+// SafePoints returns this node's copy of them.
+func (c *Catalog) SafePoints() SafePoints { return c.mirror.state.Load().SafePoints }
+
+// ViewAt returns the tables as of a timestamp that a job or a pin holds, or that is recent. If only durable pins
+// hold it, the view may have just their tables.
+func (c *Catalog) ViewAt(ctx context.Context, at mvcc.Timestamp) (*View, error) {
+	return c.ViewSince(ctx, at, new(View))
+}
+
+// ViewSince is ViewAt, but fetches only the tables that have changed since an earlier view.
+func (c *Catalog) ViewSince(ctx context.Context, at mvcc.Timestamp, known *View) (*View, error) {
+	view, err := fence.ReadView(ctx, c.metas, at.Revision(), known)
+	if fault.Is(err, fault.TooOld) {
+		_, err = kv.Update(ctx, c.metas, func(tx *kv.Tx) (err error) {
+			view, err = fence.PinnedView(tx, at)
+			return err
+		})
+	}
+	return view, err
+}
+
+// Pin keeps a snapshot of some tables, or of all if none is named, until release is called or this node is away.
+// It is fault.TooOld if part of the snapshot may be gone. Release does not block.
+func (c *Catalog) Pin(ctx context.Context, at mvcc.Timestamp, tables ...schema.TableID) (release func(), err error) {
+	pin, release := c.newPin(at)
+	pin.Tables = tables
+	if err := c.addPin(ctx, pin); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+func (c *Catalog) addPin(ctx context.Context, pin fence.Pin) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return fence.AddPin(tx, pin) })
+}
+
+func (c *Catalog) newPin(at mvcc.Timestamp) (pin fence.Pin, release func()) {
+	pin = fence.Pin{ID: rand.Text(), At: at, Lease: c.lease()}
+	return pin, sync.OnceFunc(func() { c.eventually(removePin(pin.ID)) })
+}
+
+func removePin(id string) func(*kv.Tx) error {
+	return func(tx *kv.Tx) error {
+		fence.RemovePin(tx, id)
+		return nil
+	}
+}
+
+// TransactionPin returns a pin that holds nothing yet. Each call of hold names all the tables that it should hold
+// by then, or none for every table: see fence.PutTransactionPin.
+func (c *Catalog) TransactionPin(at mvcc.Timestamp) (hold func(context.Context, []schema.TableID) error, release func()) {
+	pin, release := c.newPin(at)
+	return func(ctx context.Context, tables []schema.TableID) error {
+		wider := pin
+		wider.Tables = tables
+		return c.update(ctx, func(tx *kv.Tx) error { return fence.PutTransactionPin(tx, wider) })
+	}, release
+}
+
+// PinSource tells the catalog which table a copy reads at its version, so that the copy stops holding the others.
+func (c *Catalog) PinSource(ctx context.Context, job uint64, version mvcc.Timestamp, source schema.TableID) error {
+	return c.addPin(ctx, fence.SourcePin(job, version, source))
+}
+
+// PinDurably keeps a snapshot of some tables and their definitions until Unpin, through any restart. It is
+// fault.TooOld if part of the snapshot may be gone. It is safe to repeat. An id must not be used again after Unpin.
+func (c *Catalog) PinDurably(ctx context.Context, id string, at mvcc.Timestamp, tables []schema.TableID) error {
+	const definitionsPerWrite = 8
+	if len(tables) == 0 {
+		return nil
+	}
+	view, err := c.ViewAt(ctx, at)
+	if err != nil {
+		return err
+	}
+	var definitions []*schema.Table
+	for _, table := range tables {
+		definition, found := view.TableByID(table)
+		if !found {
+			return fault.New(fault.NotFound, "the snapshot has no table %d", table)
+		}
+		definitions = append(definitions, definition)
+	}
+	err = c.addPin(ctx, fence.Pin{ID: id, At: at, Tables: tables, Durable: true})
+	for len(definitions) > 0 && err == nil {
+		n := min(len(definitions), definitionsPerWrite)
+		err = c.update(ctx, func(tx *kv.Tx) error {
+			fence.SaveDefinitions(tx, id, definitions[:n], n == len(definitions))
+			return nil
+		})
+		definitions = definitions[n:]
+	}
+	return err
+}
+
+// Unpin ends a durable pin. It is safe to repeat.
+func (c *Catalog) Unpin(ctx context.Context, id string) error { return c.update(ctx, removePin(id)) }

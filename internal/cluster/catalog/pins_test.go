@@ -1,0 +1,43 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/catalogtest"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+)
+
+func TestADurablePinOutlivesTheCatalogsHistory(t *testing.T) {
+	t.Parallel()
+	c, ctx := catalogtest.New(t), t.Context()
+	table := createTable(t, c)
+	at, _, err := c.Now(ctx)
+	require.NoError(t, err)
+	require.NoError(t, c.PinDurably(ctx, "backup", at, []schema.TableID{table.ID}))
+	require.NoError(t, c.Migrate(ctx, fence.DropTables([]fence.Name{fence.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
+	require.NoError(t, c.Set(ctx, func(s *catalog.Settings) { s.Retention = time.Second }))
+
+	compacted := func() bool { // a view from a pin's records has no databases
+		view, err := c.ViewAt(ctx, at)
+		return err == nil && len(view.Databases()) == 0
+	}
+	require.Eventually(t, compacted, patience, 10*time.Millisecond)
+	require.NoError(t, c.PinDurably(ctx, "backup", at, []schema.TableID{table.ID}), "a repeat")
+	require.Equal(t, at, c.SafePoints().Of(table.ID))
+	view, err := c.ViewAt(ctx, at)
+	require.NoError(t, err)
+	saved, err := view.Find(fence.NameOf(table))
+	require.NoError(t, err)
+	require.Equal(t, table, saved)
+
+	require.NoError(t, c.Unpin(ctx, "backup"))
+	require.Eventually(t, func() bool { return c.SafePoints().Of(table.ID) > at }, patience, 10*time.Millisecond)
+	_, err = c.ViewAt(ctx, at)
+	require.True(t, fault.Is(err, fault.TooOld), err)
+}
