@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/health"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -131,13 +129,14 @@ func TestACopyFromBeforeOriginsThatLacksADeleteOutvotesNobody(t *testing.T) {
 	c.loseLastWrite(1)
 	c.loseLastWrite(2)
 	c.forgetOrigins()
-	found := c.checkTable(3)
-	knownbug.Open(t, "old-copy-that-lacks-a-delete-outvotes-the-right-replica", func() error {
-		if strings.Contains(found, "node-3 differed") {
-			return errors.New(found)
-		}
-		return nil
-	})
+	require.NotContains(t, c.checkTable(3), "node-3 differed")
+	c.requireDisputed()
+
+	c.Wipe("node-1", "node-2") // the operator knows which is right
+	c.Restart("node-1", "node-2")
+	c.awaitRest(3)
+	c.acceptLoss(3)
+	require.Equal(t, c.imported-1, c.count(1))
 }
 
 // A quarantine empties the whole node, and so would take the rows of t with it.
@@ -176,26 +175,50 @@ func TestACopyFromBeforeOriginsOutvotesNobodyAfterTheNextRelease(t *testing.T) {
 	c.loseRun(1, 0)
 	c.loseRun(2, 0)
 	found := c.checkTable(3)
-	knownbug.Open(t, "right-replica-is-erased-after-the-upgrade", func() error {
-		if strings.Contains(found, "node-3 differed") {
-			return errors.New("the only replica with the rows is outvoted")
-		}
-		return nil
-	})
+	require.NotContains(t, found, "node-3 differed")
+	require.Contains(t, found, checkedOK)
+	c.awaitRebuilt(3, 1, 2)
+	c.Kill("node-3")
+	c.verify(1)
 }
 
-func TestAWrongReplicaAndItsCopyAreRepairedWithoutAnIndex(t *testing.T) {
+// disputeWithoutAnIndex leaves the rows on node 3 alone, with nothing to show that it is right.
+func disputeWithoutAnIndex(t *testing.T) *cluster {
 	c, _, _ := oneShard(t)
 	c.exec(1, "ALTER TABLE t DROP INDEX code")
 	c.lostBeforeOrigins(1, 2)
-	found := c.checkTable(3)
+	require.Contains(t, c.checkTable(3), "error Corrupt")
+	return c
+}
+
+func TestAWrongReplicaAndItsCopyAnswerNothingWithoutAnIndex(t *testing.T) {
+	c := disputeWithoutAnIndex(t)
+	c.Restart(threeNodes...)
+	c.awaitRest(3)
+	c.requireDisputed()
+
+	c.acceptLoss(3)
+	require.Equal(t, c.imported, c.count(3))
+	c.awaitRebuilt(3, 1, 2)
 	require.NotContains(t, c.Log("node-3"), "no longer serves")
-	knownbug.Open(t, "wrong-replica-and-its-copy-stay-without-an-index", func() error {
-		if !strings.Contains(found, checkedOK) {
-			return errors.New(found)
-		}
-		return nil
-	})
+	require.Len(t, c.setAside(1), 1)
+	c.Kill("node-3")
+	c.verify(1)
+}
+
+func TestADisputeEndsByItselfOnceTheWrongReplicasAreReplaced(t *testing.T) {
+	c := disputeWithoutAnIndex(t)
+	c.Wipe("node-1", "node-2")
+	c.Restart("node-1", "node-2")
+	c.awaitStatus(3, func(t *assert.CollectT, r health.Report) { require.Empty(t, r.Problems) })
+	c.verify(1)
+}
+
+func TestADisputeOutlastsTheLossOfTheFullestReplica(t *testing.T) {
+	c := disputeWithoutAnIndex(t)
+	c.replaceDisk(3)
+	require.Contains(t, c.checkTable(3), "error Corrupt")
+	c.requireDisputed()
 }
 
 func TestACopyThatWasFoundRightVotesAgain(t *testing.T) {

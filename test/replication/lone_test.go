@@ -32,9 +32,8 @@ func TestLoneNodeKeepsDataThatIsOlderThanItsLog(t *testing.T) {
 	require.NoError(t, os.Rename(old, data))
 
 	c.Launch("node-1")
-	c.awaitLog("node-1", "lacks writes that were confirmed")
-	c.Stop("node-1")
-	require.NoError(t, os.Remove(filepath.Join(c.Node(1).DataDir, "catalog.json")))
+	c.requireLost()
+	c.acceptLoss(1)
 	for range 2 {
 		c.Restart("node-1")
 		c.verify(1)

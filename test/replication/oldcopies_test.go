@@ -84,7 +84,11 @@ func TestOldCopiesOfAllOfAShardsNodesAreRefused(t *testing.T) {
 			for _, name := range names {
 				require.NoError(t, os.Remove(filepath.Join(c.Member(name).DataDir, "catalog.json")))
 			}
-			c.Restart(names...)
+			c.Launch(names...)
+			_, lost = c.countOrLoss()
+			require.Error(t, lost, "a missing note has accepted the loss")
+
+			c.acceptLoss(1)
 			c.awaitRecords(names...)
 			c.Restart(names...)
 			rows, lost = c.countOrLoss()
@@ -108,11 +112,7 @@ func TestOldCopiesFromBeforeAMoveCanBeAccepted(t *testing.T) {
 	require.Error(t, lost)
 
 	all := []string{"node-1", "node-2", "node-3", "node-4"}
-	c.Kill(all...)
-	for _, name := range all {
-		require.NoError(t, os.RemoveAll(filepath.Join(c.Member(name).DataDir, "catalog.json")))
-	}
-	c.Restart(all...)
+	c.acceptLoss(1)
 	c.awaitRest(1)
 	c.insertRows(4)
 	c.Restart(all...)
@@ -215,21 +215,13 @@ func TestAcceptedOldCopiesStayAcceptedOnceTheyHaveServed(t *testing.T) {
 			require.Error(t, lost)
 
 			c.Hook("before-recording-logs", names...)
-			c.acceptLoss(names...)
+			c.acceptLoss(1)
 			c.inserted = copied
 			c.insertRows(1)
 			c.Restart(names...)
 			c.verify(1)
 		})
 	}
-}
-
-func (c *cluster) acceptLoss(names ...string) {
-	c.Kill(names...)
-	for _, name := range names {
-		require.NoError(c.t, os.RemoveAll(filepath.Join(c.Member(name).DataDir, "catalog.json")))
-	}
-	c.Restart(names...)
 }
 
 func TestADiskThatReturnsAfterItsLossWasAcceptedCatchesUp(t *testing.T) {
@@ -244,12 +236,15 @@ func TestADiskThatReturnsAfterItsLossWasAcceptedCatchesUp(t *testing.T) {
 	c.awaitRest(1)
 	c.awaitRecords(threeNodes...)
 	putOldBack()
-	c.acceptLoss(threeNodes...)
+	c.requireLost()
+	c.acceptLoss(1)
 	c.inserted = copied
 	c.insertRows(2)
 
 	putOwnBack()
 	c.awaitRest(2)
+	require.Len(t, c.setAside(1), 1)
+	require.Empty(t, c.setAside(2))
 	c.Kill("node-3")
 	c.insertRows(2)
 	c.Wipe("node-2")
@@ -278,7 +273,7 @@ func TestTwoEmptyDisksDoNotExcuseAThirdThatLagged(t *testing.T) {
 	_, lost = c.countOrLoss()
 	require.Error(t, lost, "a damaged note has accepted the loss")
 
-	c.acceptLoss(threeNodes...)
+	c.acceptLoss(1)
 	c.inserted = lagging
 	c.verify(1)
 }

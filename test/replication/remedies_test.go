@@ -68,7 +68,9 @@ func TestLoneNodeRefusesAFolderThatLacksAnIndex(t *testing.T) {
 	c.Wipe("node-1")
 	require.NoError(t, os.Rename(old, c.Node(1).DataDir))
 	c.Launch("node-1")
-	require.ErrorContains(t, c.Local.Await(t.Context(), c.Node(1)), "this node's folder is an old copy")
+	c.requireLost()
+	c.acceptLoss(1)
+	c.verify(1)
 }
 
 func TestWriteThatMeetsDamageOnEveryReplicaStopsNoShard(t *testing.T) {

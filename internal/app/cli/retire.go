@@ -33,17 +33,34 @@ func giveUpCommand() *cobra.Command {
 		Use:   "give-up NODE",
 		Short: "Declare a node lost for good",
 		Args:  cobra.ExactArgs(1),
-	}, "Its shards stop waiting for it, and it can never join again under its name. "+
-		"If another replica of those shards has lost its disk or gone back to an old copy, confirmed writes may be lost.")
+	}, "Its shards stop waiting for it, and once they have all gone on it can never join again under its name. "+
+		"If another replica of those shards is lost too, so may be the writes that were confirmed in its last seconds.")
+	undo := cmd.Flags().Bool("undo", false, "let a node that was given up join again, if a shard still needs its disk")
+	needsYes := cmd.PreRunE
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		if *undo {
+			return nil
+		}
+		return needsYes(cmd, args)
+	}
 	return clientCommand(cmd, func(c client, args []string) error {
-		if _, err := sqlclient.Repeat(c.Context(), c.db, "GIVE UP NODE ?", args[0]); err != nil {
+		statement, outcome := "GIVE UP NODE ?", "is given up"
+		if *undo {
+			statement, outcome = "TAKE BACK NODE ?", "may be started again"
+		}
+		if _, err := sqlclient.Repeat(c.Context(), c.db, statement, args[0]); err != nil {
 			return err
 		}
-		c.PrintErrf("%s is given up.\n", plain(args[0]))
+		c.PrintErrf("%s %s.\n", plain(args[0]), outcome)
 		if c.cluster != nil {
-			return local.Retire(c.Context(), c.cluster.Dir(), args[0])
+			if err := local.SetRetired(c.Context(), c.cluster.Dir(), args[0], !*undo); err != nil {
+				return err
+			}
 		}
-		return nil
+		if *undo {
+			return nil
+		}
+		return c.warnOfLosses(args[0])
 	})
 }
 

@@ -109,6 +109,12 @@ func (c client) printStatus(r health.Report) error {
 		if time.Since(node.RebuiltAt) < rebuildShown {
 			out.row(fmt.Sprintf("%s found damage, and began to rebuild its store at %s. Check its disk.", node.Name, node.RebuiltAt.Format(time.RFC3339)))
 		}
+		for _, folder := range node.SetAside {
+			out.row(fmt.Sprintf("%s has set a store aside in %s. Delete it once you are sure that no data is missing.", node.Name, folder))
+		}
+	}
+	for _, table := range r.StoppedTables {
+		out.row(table + " fails its statements until CHECK TABLE or bulkhead accept-loss has mended it.")
 	}
 	for _, problem := range r.Problems {
 		out.row("Problem: " + problem + ".")

@@ -92,11 +92,13 @@ func Down(ctx context.Context, dir string) error {
 	})
 }
 
-// Retire keeps Up from starting a node that the cluster would turn away.
-func Retire(ctx context.Context, dir, name string) error {
+// SetRetired keeps Up from starting a node that the cluster would turn away.
+func SetRetired(ctx context.Context, dir, name string, retired bool) error {
 	return withCluster(ctx, dir, func(c *Cluster) error {
 		for _, m := range c.Nodes() {
-			m.Retired = m.Retired || m.Name == name
+			if m.Name == name {
+				m.Retired = retired
+			}
 		}
 		return c.save()
 	})

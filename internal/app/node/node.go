@@ -120,6 +120,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		Node: n.id, Dir: n.storeDir(), Memory: n.memory.Store, Restart: restart,
 		Catalog: n.catalog, Server: n.server, Client: n.client,
 	}
+	config.PeersIndependent = scrub.Config{Node: n.id, Catalog: n.catalog, Client: n.client}.PeersIndependent
 	if config.Reached, err = n.catalog.Reached(ctx); err != nil {
 		return err
 	}
@@ -131,7 +132,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	defer logClose("store", n.store.Close)
 	n.scrubber = scrub.New(scrub.Config{Node: n.id, Catalog: n.catalog, Store: n.store, Server: n.server, Client: n.client})
 	n.health = health.New(health.Config{
-		Node: n.id, Dir: n.Dir, Version: n.Version,
+		Node: n.id, Dir: n.Dir, Version: n.Version, SetAside: n.store.AsideFolders,
 		Catalog: n.catalog, Host: n.store.Host(), Damage: n.store.Damage, Scrub: n.scrubber.Progress, Server: n.server, Client: n.client,
 	})
 	sources := source.New(source.Config{
@@ -153,7 +154,7 @@ func (n *node) serveSQL(ctx context.Context) error {
 		Node: n.id, Catalog: n.catalog, Txns: txn.NewClient(n.catalog, n.client), Store: n.store, Bulk: n.bulk,
 		Server: n.server, Client: n.client, TLS: pki.Public(n.tls), MaxStatement: n.memory.Statement, MaxRestored: n.memory.Restored, Memory: n.memory.SQL,
 		Observe: observeStatements(n.console.Registry),
-		Admin:   admin.Config{RootPassword: n.rootPassword, Survey: n.health.Survey, Scrubber: n.scrubber},
+		Admin:   admin.Config{RootPassword: n.rootPassword, Survey: n.health.Survey, Losses: n.health.Losses, Scrubber: n.scrubber},
 	})
 	if err != nil {
 		return err
@@ -171,7 +172,8 @@ func (n *node) serveSQL(ctx context.Context) error {
 	n.serve(ctx, func() error { return n.server.Serve(n.memberPort) })
 	n.serve(ctx, func() error { return sql.Serve(sqlPort) })
 	n.serve(ctx, func() error { return n.repair(ctx, sql) })
-	n.serve(ctx, func() error { return n.scrubber.Run(ctx) })
+	n.serve(ctx, func() error { return n.scrubber.Run(ctx, n.bulk.CheckReplicas) })
+	n.serve(ctx, func() error { return n.scrubber.WatchDisputes(ctx, n.bulk.CheckReplicas) })
 	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.health})
 	n.console.ShowCluster(n.health.Survey, n.catalog.Jobs)
 	n.console.Started(n.health.Ready)

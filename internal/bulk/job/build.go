@@ -115,6 +115,9 @@ var errDuplicate = errors.New("there are too many duplicates to count")
 
 func (l *load) accept(shard int, built worker.Built) error {
 	l.staged[shard] = true
+	if built.Files > 0 {
+		l.withFiles.Add(shard)
+	}
 	staged := 0
 	for _, is := range l.staged {
 		if is {

@@ -40,6 +40,20 @@ func (s *Service) Check(ctx context.Context, id schema.TableID) (problems []stri
 	return problems, nil
 }
 
+// DifferingIndexes is Check for a caller that needs to know only which indexes do not match the rows.
+func (s *Service) DifferingIndexes(ctx context.Context, id schema.TableID) (indexes []schema.IndexID, _ error) {
+	req, release, err := s.beginCheck(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	all, err := s.checkShards(ctx, req)
+	for _, position := range all.Report.Differing(req.Table, req.Indexes) {
+		indexes = append(indexes, req.Table.Indexes[position].ID)
+	}
+	return indexes, err
+}
+
 // CheckReplicas is a scrub.Witness.
 func (s *Service) CheckReplicas(ctx context.Context, id schema.TableID, shards []int) (sound map[placement.NodeID]bool, _ error) {
 	req, release, err := s.beginCheck(ctx, id)

@@ -40,6 +40,8 @@ type coordinator struct {
 	drafting *plan.Results
 	// keepers has, by shard, the node with the draft of a dry run.
 	keepers map[int]placement.NodeID
+	// withFiles are the shards on which its latest load has staged any.
+	withFiles placement.ShardSet
 	// busy has the nodes that have been given work.
 	busy sync.Map
 	// rounds counts those of all its builds, since workers keep a manifest under that number.

@@ -38,6 +38,7 @@ type load struct {
 func (c *coordinator) startLoad(ctx context.Context, p *plan.Plan, version mvcc.Timestamp) *load {
 	c.progress.update(func(progress *catalog.Progress) { progress.FileBound = p.FileBound() })
 	c.meter.expect(p)
+	c.withFiles = nil
 	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Shards), lost: map[placement.NodeID]bool{}}
 	go watchPulse(ctx, l.coordinator, worker.Heartbeat, l.order)
 	return l

@@ -12,7 +12,7 @@ import (
 func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error {
 	c.progress.enter(phasePublish)
 	testhook.Wait(ctx, "before-publish")
-	p.Progress = c.progress.now()
+	p.Progress, p.Staged = c.progress.now(), c.withFiles
 	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
 	return c.Catalog.Publish(ctx, c.job.Hold(), p)
 }

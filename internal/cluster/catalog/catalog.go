@@ -110,14 +110,10 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
 		return nil, err
 	}
-	err = untilReached(ctx, func() error {
-		if noted == (fence.Witness{}) {
-			return c.consultNodes(ctx)
+	if noted == (fence.Witness{}) {
+		if err := untilReached(ctx, func() error { return c.consultNodes(ctx) }); err != nil {
+			return nil, err
 		}
-		return c.checkLoneFolder(ctx, config.Name, noted)
-	})
-	if err != nil {
-		return nil, err
 	}
 	if err := metas.witness.saveDurably(); err != nil {
 		return nil, err

@@ -34,8 +34,10 @@ func (c *Catalog) Reached(ctx context.Context) (positions map[int]placement.Posi
 	return positions, err
 }
 
-// AcceptsLoss reports whether the folder had no note, which is how an operator says to go on with less than was Reached.
-func (c *Catalog) AcceptsLoss() bool { return c.metas.witness.fresh }
+// Evidence returns what else the shards are known to have held, with the positions of nodes that were given up.
+func (c *Catalog) Evidence(ctx context.Context, givenUp []placement.NodeID) (placement.Evidence, error) {
+	return result(ctx, c, func(tx *kv.Tx) (placement.Evidence, error) { return fence.ReadEvidence(tx, givenUp), nil })
+}
 
 // RecordReached keeps the catalog's record current until ctx ends, and once more then.
 func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]placement.Position) {

@@ -62,7 +62,6 @@ func (r *router) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 // Commit may send a commit several times. Its guards let one copy through, and
 // the transition finds its own effect when it runs again.
 func (r *router) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
-	r.noteIfAlone(c)
 	return call(ctx, r, metarpc.Commit, c, hedgeAfter)
 }
 

@@ -30,8 +30,6 @@ type witness struct {
 	path   string
 	news   chan struct{}
 	saving sync.Mutex
-	// fresh says that the folder had no note.
-	fresh bool
 
 	mu   sync.Mutex
 	seen fence.Witness
@@ -42,7 +40,7 @@ func loadWitness(dir string) (*witness, error) {
 	var err error
 	switch w.seen, err = jsonfile.Read[fence.Witness](w.path); {
 	case errors.Is(err, fs.ErrNotExist):
-		w.fresh, err = true, os.MkdirAll(dir, 0o700)
+		err = os.MkdirAll(dir, 0o700)
 	case fault.Is(err, fault.Corrupt): // the other nodes have seen as much
 		slog.Warn("this node has forgotten which catalog it has seen", "error", err)
 		err = nil

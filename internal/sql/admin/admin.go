@@ -37,6 +37,8 @@ type Config struct {
 	Keyring account.Keyring
 	// Survey gives the report that SHOW CLUSTER STATUS returns as JSON.
 	Survey func(context.Context) (*health.Report, error)
+	// Losses says what the loss of some shards costs each table.
+	Losses func(ctx context.Context, shards []int) ([]health.Loss, error)
 	// Scrubber compares the replicas for CHECK TABLE.
 	Scrubber *scrub.Scrubber
 }

@@ -34,6 +34,12 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 	case t.take("UNDRAIN"):
 		t.need("NODE")
 		stmt = changeMember(t.literal("the node's name"), a.Catalog.Undrain)
+	case t.take("ACCEPT"):
+		t.need("LOSS")
+		stmt = statement.As(session.Maintains, a.acceptLoss())
+	case t.take("TAKE"):
+		t.need("BACK", "NODE")
+		stmt = changeMember(t.literal("the node's name"), a.Catalog.TakeBack)
 	case t.take("GIVE"):
 		t.need("UP")
 		giveUp := a.Catalog.GiveUpMeta
@@ -74,6 +80,8 @@ func (a *Admin) readShow(t *tokens) ast.Statement {
 	case t.take("CLUSTER"):
 		t.need("STATUS")
 		return a.showStatus()
+	case t.take("LOSSES"):
+		return a.showLosses()
 	case !t.take("IMPORT"):
 		return nil
 	case t.take("JOB"):

@@ -69,6 +69,9 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	})
+	if err == nil && submitted.Attached && submitted.Ended() {
+		err = a.checkNotLost(call, submitted)
+	}
 	if err != nil || detached {
 		return submitted, err
 	}

@@ -34,6 +34,8 @@ type Record struct {
 	Kept string `json:"-"`
 	// Condemned says that other nodes have all that it holds.
 	Condemned bool `json:"condemned,omitempty"`
+	// Aside names the folder to which a condemned store is moved, if it is not to be deleted.
+	Aside string `json:"aside,omitempty"`
 	// Discards counts the times that it was emptied, last at DiscardedAt.
 	Discards    int       `json:"discards,omitempty"`
 	DiscardedAt time.Time `json:"discarded_at,omitzero"`
@@ -86,13 +88,7 @@ func Open(dir string) (*Watch, error) {
 
 // discard ends with the record, so that after a crash it begins again.
 func (w *Watch) discard() error {
-	entries, err := os.ReadDir(w.dir)
-	for _, entry := range entries {
-		if entry.Name() != recordFile {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(w.dir, entry.Name())))
-		}
-	}
-	if err = errors.Join(err, durable.SyncDir(w.dir)); err != nil {
+	if err := w.empty(); err != nil {
 		return err
 	}
 	slog.Warn("discarded the damaged store, and will copy its shards from the other nodes")
@@ -192,11 +188,15 @@ func (w *Watch) Keep(reason error) {
 	}
 }
 
-// Condemn has the next Open empty the folder.
-func (w *Watch) Condemn() error {
+// Condemn has the next Open empty the folder. The store is deleted only if it was never outvoted, and replicas
+// that are independent of each other hold each of its shards. Otherwise it is set aside.
+func (w *Watch) Condemn(othersIndependent bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.record.Condemned = true
+	w.record.Condemned, w.record.Aside = true, ""
+	if len(w.record.Quarantined) > 0 || !othersIndependent {
+		w.record.Aside = w.newAsideName()
+	}
 	err := w.save()
 	if err != nil {
 		w.record.Condemned = false

@@ -199,7 +199,7 @@ func (fs watermarkFS) Remove(path string) error {
 
 func (fs watermarkFS) track(path string, file vfs.File) vfs.File {
 	name := fs.PathBase(path)
-	if file == nil || kindOf(name) == "" {
+	if file == nil || kindOf(name) == "" || path != fs.marks.path(name) { // a checkpoint copies them to another folder
 		return file
 	}
 	fs.marks.forget(path)

@@ -15,6 +15,7 @@ const maxProblems = 20
 // Assess compares what the shard map expects with what the nodes answered.
 func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.NodeID]Answer) Report {
 	r := Report{Metas: []Meta{}, Problems: []string{}, Fences: []Fence{}}
+	r.assessLosses(m, answers)
 	r.assessMetas(metas)
 	expected, counting := r.assessShards(m, answers)
 	stalled := r.assessNodes(m, metas, answers, expected, counting)
@@ -39,12 +40,7 @@ func (r *Report) assessNodes(m *placement.Map, metas []metarpc.Status, answers m
 		node := Node{
 			Name: member.Name, Zone: member.Zone, Machine: member.Machine, SQLAddr: member.SQLAddr,
 			Replicas: expected[member.ID], DiskFree: answer.DiskFree, Version: answer.Version, RebuiltAt: answer.RebuiltAt,
-			Scrub: answer.Scrub, Draining: member.Draining,
-		}
-		for _, dispute := range answer.Scrub.Disputed {
-			if !slices.Contains(r.Problems, dispute) { // several of a shard's nodes may have found it
-				r.Problems = append(r.Problems, dispute)
-			}
+			Scrub: answer.Scrub, Draining: member.Draining, SetAside: answer.SetAside,
 		}
 		if answer.Damage != "" {
 			problem := title("node", node.Name) + " has " + answer.Damage
@@ -73,7 +69,7 @@ func (r *Report) assessNodes(m *placement.Map, metas []metarpc.Status, answers m
 			if replica.Leads {
 				node.Leads++
 			}
-			if replica.Problem != "" {
+			if replica.Problem != "" && !replica.Lost {
 				detail := fmt.Sprintf("%s, shard %d: %s", node.Name, replica.Shard, replica.Problem)
 				if details = append(details, detail); replica.Stalled || replica.Counts {
 					stalled = cmp.Or(stalled, detail)

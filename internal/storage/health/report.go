@@ -22,6 +22,10 @@ type Report struct {
 	Nodes         []Node       `json:"nodes"`
 	Shards        []ShardState `json:"shards"` // by shard number
 	Fences        []Fence      `json:"fences"`
+	// LostShards are the unavailable shards of which no replica has all that they confirmed.
+	LostShards []int `json:"lost_shards,omitempty"`
+	// StoppedTables fail their statements, since their replicas are in dispute or their indexes await a check.
+	StoppedTables []string `json:"stopped_tables,omitempty"`
 }
 
 // Meta is one member of the catalog.
@@ -61,6 +65,8 @@ type Node struct {
 	// RebuiltAt is when it last emptied its store because of damage.
 	RebuiltAt time.Time      `json:"rebuilt_at,omitzero"`
 	Scrub     scrub.Progress `json:"scrub"`
+	// SetAside are folders with earlier states of its store, which may hold the only copy of some data.
+	SetAside []string `json:"set_aside,omitempty"`
 }
 
 // Place is the node's machine, after its zone if it has one.
@@ -120,6 +126,7 @@ type Answer struct {
 	Damage    string
 	RebuiltAt time.Time
 	Scrub     scrub.Progress
+	SetAside  []string
 }
 
 // Replica is a node's copy of a shard.
@@ -132,6 +139,8 @@ type Replica struct {
 	// Stalled says that it takes no new writes, for the reason in Problem.
 	Stalled bool
 	Problem string
+	// Lost says that it has found its shard lost.
+	Lost bool
 	// Behind are the voters that do not keep up with it, if it leads.
 	Behind []placement.NodeID
 }

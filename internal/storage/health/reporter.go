@@ -37,6 +37,7 @@ type Config struct {
 	Catalog      *catalog.Catalog
 	Host         *replica.Host
 	Damage       func() damage.Record
+	SetAside     func() []string
 	Scrub        func() scrub.Progress
 	Server       *wire.Server
 	Client       *wire.Client
@@ -60,6 +61,7 @@ func New(config Config) *Reporter {
 		answer.Unreached, answer.ReachedMetas, answer.MissesMetas, answer.Starved = unreached, metas, !all, !steady
 		return answer, nil
 	})
+	askLoads.Handle(config.Server, r.answerLoads)
 	greet.Handle(config.Server, func(context.Context, struct{}) (placement.NodeID, error) { return config.Node, nil })
 	return r
 }
@@ -85,6 +87,7 @@ func (r *Reporter) unreached(ctx context.Context) (nodes []placement.NodeID) {
 func (r *Reporter) Self() Answer {
 	record := r.config.Damage()
 	answer := Answer{Node: r.config.Node, Version: r.config.Version, RebuiltAt: record.DiscardedAt, Scrub: r.config.Scrub()}
+	answer.SetAside = r.config.SetAside()
 	if record.Damaged() {
 		what := "the damaged file " + record.File
 		if record.File == "" {
@@ -95,7 +98,7 @@ func (r *Reporter) Self() Answer {
 	answer.DiskFree, _, _ = headroom.ForLog().Room(r.config.Dir) // a disk that cannot be asked shows as full
 	for _, shard := range r.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{
-			Shard: shard.Shard, Leads: shard.Leader == r.config.Node, Problem: shard.Problem, Stalled: shard.Stalled, Behind: shard.Behind,
+			Shard: shard.Shard, Leads: shard.Leader == r.config.Node, Problem: shard.Problem, Stalled: shard.Stalled, Lost: shard.Lost, Behind: shard.Behind,
 			Counts: shard.Trusted && slices.Contains(shard.Voters, r.config.Node), Voters: len(shard.Voters),
 		})
 	}
@@ -132,14 +135,23 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 		metas  []catalog.MetaStatus
 		fences []Fence
 		blind  error
+		view   *catalog.View
 	)
 	asking.Go(func() { metas, _ = r.config.Catalog.Metas(ctx) }) // if none answers, fences fails too
 	asking.Go(func() { fences, blind = r.fences(ctx) })
+	asking.Go(func() {
+		brief, cancel := context.WithTimeout(ctx, answerLimit)
+		defer cancel()
+		_, view, _ = r.config.Catalog.Now(brief) // if this fails, fences does too
+	})
 	answers := wire.Survey(ctx, r.config.Client, ask, layout.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
 	maps.DeleteFunc(answers, func(id placement.NodeID, answer Answer) bool { return answer.Node != id })
 	asking.Wait()
 	report := Assess(layout, metas, answers)
-	if blind != nil {
+	if view != nil {
+		report.assessTables(view)
+	}
+	if blind != nil || view == nil {
 		report.Unsafe = "the catalog does not answer, so no statement can run"
 		report.Problems = slices.Insert(report.Problems, 0, report.Unsafe)
 		report.Serving, report.Healthy, report.SafeToRestart = false, false, false

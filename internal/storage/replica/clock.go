@@ -134,8 +134,8 @@ func (g *group) tickFollower() {
 	}
 	if g.now-g.ledAt > electionTicks {
 		// The map's last change may have come before this replica, which a late message can start again.
-		if g.removed(g.host.layout.Load().Shards[g.shard]) {
-			g.destroy()
+		if place := g.host.layout.Load().Shards[g.shard]; g.removed(place) {
+			g.dropRemoved(place)
 			return
 		}
 		g.shareMembers()

@@ -380,3 +380,11 @@ func (c cuttableConn) Close() error {
 	c.closed()
 	return c.Conn.Close()
 }
+
+func (d directory) Evidence(_ context.Context, givenUp []nodeID) (placement.Evidence, error) {
+	e := placement.Evidence{GivenUp: map[nodeID]map[int]placement.Position{}}
+	for _, id := range givenUp {
+		e.GivenUp[id] = nil
+	}
+	return e, nil
+}

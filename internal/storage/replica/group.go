@@ -35,17 +35,19 @@ type group struct {
 	changed chan struct{} // closed at the next tick or change of leader; nil if nobody waits
 
 	// Standing. raft is nil until a survey lets the replica take part.
-	raft        *raft.RawNode
-	verdict     membership.Verdict
-	earlier     membership.Verdict  // the last on which it was adrift
-	consulted   []placement.NodeID  // asked too, because a report named them
-	joining     bool                // the verdict's term is being stored
-	trusted     bool                // caught up since then
-	reached     membership.Position // from Config.Reached, until it has caught up
-	found       membership.Found    // until it has caught up
-	acceptsLoss bool                // from Config.AcceptsLoss, for a log that was loaded, until it has caught up
-	leader      membership.ID
-	role        raft.StateType
+	raft       *raft.RawNode
+	verdict    membership.Verdict
+	earlier    membership.Verdict  // the last on which it was adrift
+	consulted  []placement.NodeID  // asked too, because a report named them
+	joining    bool                // the verdict's term is being stored
+	trusted    bool                // caught up since then
+	reached    membership.Position // from Config.Reached, until it has caught up
+	found      membership.Found    // until it has caught up
+	gap        bool                // the Machine's data ends before the log begins
+	foundLost  bool                // a survey has weighed this log, and found the shard lost even so
+	superseded bool                // the shard has gone on without what this replica may hold
+	leader     membership.ID
+	role       raft.StateType
 
 	// Times, in ticks while awake.
 	awake      bool
@@ -356,7 +358,7 @@ func (g *group) append(m *pb.Message) {
 		}
 		// An entry of a term that began after the survey proves that the log holds all that was committed before.
 		if !g.trusted && g.log.Durable().Term >= g.verdict.Term {
-			g.trusted, g.reached, g.found, g.acceptsLoss = true, membership.Position{}, membership.Found{}, false
+			g.trusted, g.reached, g.found = true, membership.Position{}, membership.Found{}
 			g.announce()
 		}
 		g.respond(m.GetResponses())

@@ -40,6 +40,8 @@ type Directory interface {
 	MarkBorn(ctx context.Context, shards ...int) error
 	// RecordReplicas stores a shard's members, unless a later version is stored.
 	RecordReplicas(ctx context.Context, shard int, replicas []placement.NodeID, version uint64) error
+	// Evidence returns what the shards are known to have held, with the positions of the given nodes.
+	Evidence(ctx context.Context, givenUp []placement.NodeID) (placement.Evidence, error)
 }
 
 // Config sets up a Host.
@@ -59,8 +61,10 @@ type Config struct {
 	Quarantined []int
 	// Reached is what Host.Reached gave in an earlier run. A shard whose every log ends before that is lost.
 	Reached map[int]placement.Position
-	// AcceptsLoss keeps this run from holding Reached against a shard. A later run does, unless the shard has gone on.
-	AcceptsLoss bool
+	// MissingLoads, if set, returns the loads that are neither in the Machine nor among a shard's unapplied commands.
+	MissingLoads func(shard int, loads []placement.Load, unapplied [][]byte) []placement.Load
+	// SetAside, if set, keeps a copy of the node's store. It must copy Dir with checkpoint first, and then the Machine.
+	SetAside func(checkpoint func(dir string) error) error
 	// Urgent, if set, picks the commands for whose appends staged files make room at the disk. Otherwise all without files are.
 	Urgent func(command []byte) bool
 	// Tick is the unit of every timeout here. The default is 100 ms.
@@ -95,6 +99,9 @@ type Host struct {
 	layout           atomic.Pointer[placement.Map]
 	beforeCopy       atomic.Pointer[CopyCheck]
 	retiring         atomic.Bool // it may be about to discard its replicas
+
+	settingAside sync.Mutex                 // taken before a group's mu
+	setAsideAt   map[int]placement.Position // where the logs ended in the last copy that was set aside
 
 	ctx   context.Context
 	stop  context.CancelFunc

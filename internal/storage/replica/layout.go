@@ -7,13 +7,12 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
 )
 
-// loadGroups reads the stored logs. Those whose state machine is from an earlier time are useless, and dropped.
+// loadGroups reads the stored logs. Those whose state machine is from an earlier time are dropped, unless they have no peers.
 func (h *Host) loadGroups() error {
 	shards, err := h.logs.Shards()
 	if err != nil {
@@ -27,18 +26,8 @@ func (h *Host) loadGroups() error {
 		if g.machineAt, err = h.config.Machine.Applied(shard); err != nil {
 			return err
 		}
-		if voters := g.log.Config.Voters; g.machineAt < g.log.Needs && len(voters) == 1 && voters[0].Node() == h.config.Node {
-			if err := g.acceptOlderData(); err != nil {
-				return err
-			}
-		} else if g.machineAt < g.log.Needs {
-			slog.Warn("dropping a replica whose data is older than its log", "shard", shard)
-			if err := g.erase(); err != nil {
-				return err
-			}
-			continue
-		}
-		g.applied, g.openedAt, g.acceptsLoss = g.log.Base.Index, g.machineAt, h.config.AcceptsLoss
+		g.gap = g.machineAt < g.log.Needs
+		g.applied, g.openedAt = g.log.Base.Index, g.machineAt
 		term, _ := g.log.Storage().Term(g.log.Commit) // or 0, which claims nothing
 		g.found.Committed = membership.Position{Term: term, Index: g.log.Commit}
 		g.found.Applied = membership.Position{Term: g.log.Last.Term, Index: g.log.Commit}
@@ -48,19 +37,17 @@ func (h *Host) loadGroups() error {
 		g.quarantined = g.quarantined || slices.Contains(h.config.Quarantined, shard)
 		h.groups[shard] = g
 	}
-	return nil
-}
-
-// acceptOlderData keeps a shard's only copy, which its log cannot continue. It goes on without the log if the operator has accepted a loss.
-func (g *group) acceptOlderData() error {
-	if !g.host.config.AcceptsLoss {
-		return fault.New(fault.Corrupt, "the only copy of shard %d lacks writes that were confirmed", g.shard)
+	for _, g := range h.allGroups() {
+		alone := slices.Equal(membership.Nodes(g.log.Config.Voters), []placement.NodeID{h.config.Node})
+		if g.gap && !alone {
+			slog.Warn("dropping a replica whose data is older than its log", "shard", g.shard)
+			g.superseded = true // nothing is known yet of the other replicas
+			if err := g.erase(); err != nil {
+				return err
+			}
+			delete(h.groups, g.shard)
+		}
 	}
-	slog.Warn("going on without the writes that the only copy of a shard has lost", "shard", g.shard)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.notable = nil
-	g.log.Skip(g.machineAt)
 	return nil
 }
 
@@ -113,8 +100,10 @@ func (h *Host) place(layout *placement.Map) (unborn []int) {
 		g.mu.Lock()
 		switch {
 		case g.shard >= len(layout.Shards):
-		case layout.Nodes[self].GivenUp || g.removed(layout.Shards[g.shard]):
-			g.destroy()
+		case layout.Nodes[self].GivenUp: // its disk stays as it is, since it may have the only current copy
+			g.withdraw()
+		case g.removed(layout.Shards[g.shard]):
+			g.dropRemoved(layout.Shards[g.shard])
 		case g.raft != nil && g.log.Config.Stranded(layout.Nodes):
 			g.withdraw()
 		case g.shard >= len(before.Shards) || g.affected(before, layout):
@@ -198,6 +187,11 @@ func (g *group) destroy() {
 
 // erase drops the data before the log, so that a crash leaves no data that nothing would clean up.
 func (g *group) erase() error {
+	if g.superseded {
+		if err := g.host.setAside(g.shard, g.log.Last); err != nil {
+			return err
+		}
+	}
 	machine := g.host.config.Machine
 	if err := machine.Drop(g.shard); err != nil {
 		return err

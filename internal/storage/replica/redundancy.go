@@ -93,9 +93,7 @@ func (q inquiry) ask(ctx context.Context) error {
 		redundancy := membership.Redundancy{
 			Self: q.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard],
 			Reached: reached[shard], LogOnly: q.host != nil && q.host.logsOnly(), LogRuns: q.host != nil || q.logsRun,
-		}
-		if !q.AcceptsLoss {
-			redundancy.Recorded = q.Reached[shard]
+			Recorded: q.Reached[shard],
 		}
 		if end, known := q.ends[shard]; known {
 			redundancy.Stopped = &end

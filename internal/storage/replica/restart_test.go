@@ -196,8 +196,12 @@ func TestLastSurvivorContinuesOnceTheRestAreGivenUp(t *testing.T) {
 
 	// The two that were given up are a majority of the old group, and must not revive it.
 	c.start(1, 2)
-	c.converge()
-	require.Empty(t, c.node(1).machine.state(0).Commands)
+	for _, id := range []nodeID{1, 2} {
+		_, err := c.node(id).Propose(t.Context(), 0, []byte("revived"), nil)
+		require.True(t, fault.Is(err, fault.NotLeader), err)
+		require.Error(t, c.node(id).ReadBarrier(t.Context(), 0))
+		require.NotZero(t, c.node(id).Status()[0].Commit, "a node that was given up has erased its log")
+	}
 	c.expect([]string{"a", "b"}, 3, 4, 5)
 }
 

@@ -20,6 +20,8 @@ type ShardStatus struct {
 	// Stalled says that it cannot take new entries, so that the shard depends on the others.
 	Stalled bool
 	Asleep  bool
+	// Lost says that no replica has all that the shard has confirmed.
+	Lost bool
 	// Behind are the voters that have not kept up with this replica for a while, if it leads.
 	Behind []placement.NodeID
 	// Problem says what is wrong with the replica, or is empty.
@@ -34,7 +36,7 @@ func (h *Host) Status() []ShardStatus {
 		all = append(all, ShardStatus{
 			Shard: g.shard, Leader: g.leader.Node(),
 			Voters: membership.Nodes(g.log.Config.Voters), Learners: membership.Nodes(g.log.Config.Learners),
-			Term: g.log.Term, Commit: g.log.Commit, Applied: g.applied,
+			Term: g.log.Term, Commit: g.log.Commit, Applied: g.applied, Lost: g.verdict.Outcome == membership.Lost,
 			Trusted: g.trusted, Stalled: g.stuck() || h.rowRoom.Full(), Asleep: !g.awake, Problem: g.problem(), Behind: g.behind(),
 		})
 		g.mu.Unlock()
@@ -73,7 +75,7 @@ func (g *group) problem() string {
 	case g.closed:
 		return "it is being removed"
 	case g.verdict.Outcome == membership.Lost:
-		return "every replica's disk is empty, or older than the catalog"
+		return "no replica has all that it confirmed: bring back a current disk, or run bulkhead accept-loss"
 	case g.verdict.Outcome == membership.Outside:
 		return "it waits to be made a member"
 	case g.raft == nil && len(g.verdict.Missing) > 0:

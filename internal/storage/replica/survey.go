@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
@@ -21,15 +19,18 @@ const askPeer = wire.Method[surveyRequest, map[int]membership.Report]("replica.s
 type surveyRequest struct {
 	From, To placement.NodeID
 	Shards   []int
+	// Loads are those that each shard must have.
+	Loads map[int][]placement.Load
 }
 
 // survey asks the peers of every replica that is not taking part, or is adrift, until membership lets it.
 func (h *Host) survey() {
 	testhook.Wait(h.ctx, "before-survey")
 	backoff := h.config.Tick / 4
+	var evidence knownEvidence
 	for {
 		var again <-chan time.Time
-		if h.surveyOnce() {
+		if h.surveyOnce(&evidence) {
 			again = time.After(backoff)
 			backoff = min(2*backoff, h.ticks(idleTicks))
 		} else {
@@ -48,8 +49,11 @@ func (h *Host) survey() {
 }
 
 // surveyOnce makes one call to each peer, and reports whether any replica still waits.
-func (h *Host) surveyOnce() (waiting bool) {
+func (h *Host) surveyOnce(evidence *knownEvidence) (waiting bool) {
 	layout := h.layout.Load()
+	if layout.Nodes[h.config.Node].GivenUp {
+		return false
+	}
 	var groups []*group
 	questions := map[placement.NodeID][]int{}
 	for _, g := range h.allGroups() {
@@ -64,17 +68,30 @@ func (h *Host) surveyOnce() (waiting bool) {
 		}
 		g.mu.Unlock()
 	}
+	if len(groups) == 0 || !evidence.refresh(h, layout) {
+		return len(groups) > 0
+	}
+	loads := map[int][]placement.Load{}
+	for _, g := range groups {
+		loads[g.shard] = evidence.LoadsOn(g.shard)
+	}
 
 	// A peer that doesn't answer is missing from the survey, and the verdict says so.
 	answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Report, error) {
 		ctx, cancel := context.WithTimeout(h.ctx, h.ticks(2*electionTicks))
 		defer cancel()
-		return askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards})
+		return askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards, loads})
 	})
 	for _, g := range groups {
 		survey := membership.Survey{
 			Self: h.config.Node, Place: layout.Shards[g.shard], Nodes: layout.Nodes,
 			Reports: map[placement.NodeID]membership.Report{},
+			Loads:   loads[g.shard], Accepted: evidence.Accepted[g.shard],
+		}
+		for _, node := range survey.Place.Replicas {
+			if layout.Nodes[node].GivenUp {
+				survey.GivenUp = append(survey.GivenUp, evidence.GivenUp[node][g.shard])
+			}
 		}
 		maps.Copy(survey.Reports, answers[g.shard])
 		waiting = g.decide(survey) || waiting
@@ -91,15 +108,24 @@ func (g *group) adrift() bool {
 
 // decide acts on a survey, and reports whether the replica still waits.
 func (g *group) decide(survey membership.Survey) bool {
+	missingLoads := g.host.MissingLoads(g.shard, survey.Loads)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.surveying() {
 		return false
 	}
+	now := g.host.layout.Load().Nodes
+	if slices.ContainsFunc(g.involved(survey.Place), func(id placement.NodeID) bool { return survey.Nodes[id].GivenUp != now[id].GivenUp }) {
+		return true // a node that was taken back may already count on this replica's answer
+	}
 	if g.raft != nil {
 		g.earlier = g.verdict
 	}
-	survey.Reports[survey.Self], survey.Earlier = g.report(), g.earlier
+	survey.Reports[survey.Self], survey.Earlier = g.report(missingLoads), g.earlier
+	if !g.foundLost && survey.Superseded() {
+		g.dropSuperseded()
+		return true
+	}
 	was, verdict := g.verdict.Outcome, survey.Decide()
 	if g.raft != nil {
 		if verdict.Continues(g.verdict) { // a pause would drop the messages of a slow candidate
@@ -120,17 +146,18 @@ func (g *group) decide(survey membership.Survey) bool {
 	case membership.Wait:
 		return true
 	case membership.Lost:
+		g.foundLost = true
 		if was != membership.Lost {
 			slog.Error("a shard is lost", "shard", g.shard, "cause", g.problem())
 		}
 		return true
 	case membership.Outside:
 		if len(g.verdict.Missing) == 0 && !listed(survey.Place, survey.Self) {
-			g.destroy()
+			g.dropRemoved(survey.Place)
 		}
 		return true
 	case membership.Salvage:
-		slog.Warn("continuing a shard alone, since a majority was given up or old copies were accepted", "shard", g.shard)
+		slog.Warn("continuing a shard alone, since a majority was given up or a loss was accepted", "shard", g.shard)
 	}
 	g.join()
 	return false
@@ -139,6 +166,15 @@ func (g *group) decide(survey membership.Survey) bool {
 // join stores the new term, which also waits out the writes of an earlier run, and then starts Raft.
 func (g *group) join() {
 	g.joining, g.consulted = true, nil
+	switch { // both happen only once a loss is accepted
+	case g.gap:
+		g.notable, g.gap = nil, false
+		g.log.Skip(g.machineAt)
+		g.applied = g.log.Base.Index
+	case g.verdict.Outcome == membership.Salvage && g.log.Last.Index == 0:
+		g.log.Seed()
+		g.applied = g.log.Base.Index
+	}
 	if g.verdict.Term > g.log.Term {
 		g.log.Term, g.log.Vote = g.verdict.Term, 0
 	}
@@ -150,51 +186,42 @@ func (g *group) join() {
 	})
 }
 
-func (g *group) report() membership.Report {
+func (g *group) report(missingLoads []placement.Load) membership.Report {
+	if g.log.Last.Index == 0 {
+		missingLoads = nil // it goes without saying
+	}
 	return membership.Report{
 		ID: g.verdict.ID, Trusted: g.trusted,
 		Term: g.log.Term, Last: g.log.Last, Config: g.log.Config, Pending: g.pendingConfigs(),
-		Reached: g.reached, Fresh: g.host.config.AcceptsLoss, AcceptsLoss: g.acceptsLoss,
+		Reached: g.reached, MissingLoads: missingLoads, Gap: g.gap,
 	}
-}
-
-// dropIfForked erases a replica that has committed what the operator has since accepted as lost. It rejoins empty.
-// at and the entries after it are of the log of that term's leader. A deposed one's may differ.
-func (g *group) dropIfForked(term uint64, at membership.Position, entries ...*pb.Entry) bool {
-	if term < g.log.Term {
-		return false
-	}
-	forked := g.found.Forked(at) || slices.ContainsFunc(entries, func(entry *pb.Entry) bool {
-		return g.found.Forked(membership.Position{Term: entry.GetTerm(), Index: entry.GetIndex()})
-	})
-	if forked {
-		slog.Warn("dropping a replica that its shard went on without", "shard", g.shard)
-		g.destroy()
-	}
-	return forked
 }
 
 func (h *Host) answerSurvey(_ context.Context, req surveyRequest) (map[int]membership.Report, error) {
 	if err := h.checkAddressee(req.To); err != nil {
 		return nil, err
 	}
+	// A node that was taken back waits until this one knows, since a replica here might otherwise go on alone.
+	if h.layout.Load().Nodes[req.From].GivenUp {
+		return nil, fault.New(fault.Unavailable, "node %d was given up", req.From)
+	}
 	reports := make(map[int]membership.Report, len(req.Shards))
 	for _, shard := range req.Shards {
 		reports[shard] = membership.Report{}
 		if g := h.group(shard); g != nil {
-			reports[shard] = g.answerSurvey(req.From)
+			reports[shard] = g.answerSurvey(req.From, h.MissingLoads(shard, req.Loads[shard]))
 		}
 	}
 	return reports, h.checkOpen() // a closed group would pass for an empty disk
 }
 
-func (g *group) answerSurvey(from placement.NodeID) membership.Report {
+func (g *group) answerSurvey(from placement.NodeID, missingLoads []placement.Load) membership.Report {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return membership.Report{}
 	}
-	report := g.report()
+	report := g.report(missingLoads)
 	g.suspect(from) // only a replica that has stopped asks
 	return report
 }

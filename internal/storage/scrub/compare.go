@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ import (
 type Findings struct {
 	// Outvoted are replicas that differ from their shard's majority. They no longer serve, and their nodes will be rebuilt.
 	Outvoted []string
-	// Disputed are shards whose replicas differ, with no majority of independent ones for any. Nothing is done to them.
+	// Disputed are shards whose replicas differ, with no majority of independent ones for any. Their tables are out of service.
 	Disputed []string
 	// Unread are replicas that gave no digest.
 	Unread []string
@@ -32,6 +33,10 @@ type Findings struct {
 }
 
 func (f *Findings) all() []string { return slices.Concat(f.Outvoted, f.Disputed, f.Unread) }
+
+func (f *Findings) dispute(table *schema.Table, shard int) {
+	f.Disputed, f.disputedShards = append(f.Disputed, DisputeText(table, shard)), append(f.disputedShards, shard)
+}
 
 func (f *Findings) merge(other Findings) {
 	f.Outvoted, f.Disputed, f.Unread = append(f.Outvoted, other.Outvoted...), append(f.Disputed, other.Disputed...), append(f.Unread, other.Unread...)
@@ -42,33 +47,41 @@ func (f *Findings) merge(other Findings) {
 // digests. It quarantines a replica that is outvoted. One that is away is listed in the findings, and is no error.
 // Where no majority decides, it asks the witness.
 func (s *Scrubber) CompareTable(ctx context.Context, id schema.TableID, witness Witness) (Findings, error) {
-	c := s.newComparison()
+	c := s.newComparison(witness)
+	c.arbitrates = true
 	shards := make([]int, len(c.layout.Shards))
 	for i := range shards {
 		shards[i] = i
 	}
 	found, err := c.compareAtOnce(ctx, id, shards)
-	if err != nil || len(found.disputedShards) == 0 {
+	if err != nil {
 		return found, err
 	}
-	if c.sound, err = witness(ctx, id, found.disputedShards); err != nil {
-		return found, err
-	}
-	again, err := c.compareAtOnce(ctx, id, found.disputedShards)
-	if len(again.Outvoted) > 0 {
-		found.Outvoted, found.Disputed = append(found.Outvoted, again.Outvoted...), again.Disputed
-	}
-	return found, err
+	return c.settle(ctx, id, shards, found)
 }
 
 func (c *comparison) compareAtOnce(ctx context.Context, id schema.TableID, ids []int) (Findings, error) {
-	return c.judgeAtOnce(ctx, id, ids, func(ctx context.Context, table *schema.Table, e extent) Findings {
-		return c.compare(ctx, table, e, map[placement.NodeID]digest{})
-	})
+	return c.judgeAtOnce(ctx, id, ids, c.unlessAlike(func(ctx context.Context, table *schema.Table, e extent) (Findings, error) {
+		return c.compare(ctx, table, e, map[placement.NodeID]digest{}, nil), nil
+	}))
 }
 
-// judgeAtOnce gives judge each shard's part of a table, less the indexes that all replicas store alike.
-func (c *comparison) judgeAtOnce(ctx context.Context, id schema.TableID, ids []int, judge func(context.Context, *schema.Table, extent) Findings) (all Findings, _ error) {
+// judge looks at one shard's part of a table.
+type judge func(context.Context, *schema.Table, extent) (Findings, error)
+
+// unlessAlike spares a judge the indexes that all replicas store alike.
+func (c *comparison) unlessAlike(next judge) judge {
+	return func(ctx context.Context, table *schema.Table, e extent) (Findings, error) {
+		e.Spans = slices.DeleteFunc(e.Spans, func(index shard.Span) bool { return c.storedAlike(ctx, e.Snapshot, index) })
+		if len(e.Spans) == 0 {
+			return Findings{}, nil
+		}
+		return next(ctx, table, e)
+	}
+}
+
+// judgeAtOnce gives judge each shard's part of a table, at one snapshot.
+func (c *comparison) judgeAtOnce(ctx context.Context, id schema.TableID, ids []int, judge judge) (all Findings, _ error) {
 	now, view, err := c.Catalog.Now(ctx)
 	if err != nil {
 		return all, err
@@ -98,12 +111,9 @@ func (c *comparison) judgeAtOnce(ctx context.Context, id schema.TableID, ids []i
 				}
 				defer turns[node].Release(1)
 			}
-			e := wholeShard(table, id, now)
-			e.Spans = slices.DeleteFunc(e.Spans, func(index shard.Span) bool { return c.storedAlike(ctx, e.Snapshot, index) })
-			if len(e.Spans) > 0 {
-				found[i] = judge(ctx, table, e)
-			}
-			return ctx.Err()
+			var err error
+			found[i], err = judge(ctx, table, wholeShard(table, id, now))
+			return cmp.Or(err, ctx.Err())
 		})
 	}
 	err = shards.Wait()
@@ -124,13 +134,14 @@ type comparison struct {
 	silent sync.Map
 	// dispensable has the verdict of checkDispensable on each node.
 	dispensable sync.Map
-	// sound is what a Witness has said, if one was asked.
-	sound map[placement.NodeID]bool
+	// witness, if set, is asked about disputes. It may confirm a majority, and overrule one only if arbitrates is set.
+	witness    Witness
+	arbitrates bool
 }
 
-func (s *Scrubber) newComparison() *comparison {
+func (s *Scrubber) newComparison(witness Witness) *comparison {
 	layout, _ := s.Catalog.Map()
-	return &comparison{Scrubber: s, layout: layout}
+	return &comparison{Scrubber: s, layout: layout, witness: witness}
 }
 
 // storedAlike reports whether all replicas hold an index in the same bytes, which saves decoding it.
@@ -140,32 +151,50 @@ func (c *comparison) storedAlike(ctx context.Context, snapshot mvcc.Snapshot, in
 	return len(failures) == 0 && len(slices.Compact(slices.Collect(maps.Values(hashes)))) == 1
 }
 
-// compare completes the digests that are known of an extent, and judges them.
-func (c *comparison) compare(ctx context.Context, table *schema.Table, e extent, digests map[placement.NodeID]digest) (f Findings) {
-	replicas, name := c.layout.Shards[e.shard()].Replicas, table.Database+"."+table.Name
+// compare completes the digests that are known of an extent, and judges them. sound is nil until a witness has been asked.
+func (c *comparison) compare(ctx context.Context, table *schema.Table, e extent, digests map[placement.NodeID]digest, sound soundness) Findings {
+	replicas := c.layout.Shards[e.shard()].Replicas
 	failures := c.gather(ctx, e, replicas, digests)
 	majority, outvoted, disputed := vote(digests, len(replicas))
-	if len(outvoted) > 0 {
-		agreeing := slices.DeleteFunc(slices.Sorted(maps.Keys(digests)), func(node placement.NodeID) bool { return digests[node] != majority })
-		prevail := func(inDoubt bool) bool {
-			witnesses, _ := c.witnesses(ctx, e.shard(), agreeing, inDoubt) // without an answer it is 0
-			return witnesses > len(replicas)-len(agreeing)
-		}
-		// Damage mostly takes entries away. To doubt every old majority would leave a lone damaged replica in service.
-		hasMore := func(node placement.NodeID) bool {
-			return digests[node].Entries > majority.Entries || c.checkDispensable(ctx, node) != nil
-		}
-		if !prevail(true) && (!prevail(false) || slices.ContainsFunc(outvoted, hasMore)) {
-			outvoted, disputed = nil, true
-		}
+	if len(outvoted) > 0 && !c.prevails(ctx, e.shard(), majority, digests, sound) {
+		outvoted, disputed = nil, true
 	}
-	if right, wrong := arbitrate(digests, c.sound); disputed && len(wrong) > 0 {
+	if right, wrong := arbitrate(digests, sound); c.arbitrates && disputed && len(wrong) > 0 {
 		majority, outvoted, disputed = right, wrong, false
 	}
+	f := c.outvote(ctx, table, e, majority, outvoted, failures)
 	if disputed {
-		f.disputedShards = []int{e.shard()}
-		f.Disputed = append(f.Disputed, fmt.Sprintf("the replicas of shard %d differ in %s, and none has a majority", e.shard(), name))
+		f.dispute(table, e.shard())
 	}
+	return f
+}
+
+// prevails reports whether a majority may have the other replicas rebuilt. Damage mostly takes entries away, so
+// numbers alone decide only if its replicas are independent of each other, and no other replica has more.
+func (c *comparison) prevails(ctx context.Context, id int, majority digest, digests map[placement.NodeID]digest, sound soundness) bool {
+	others := differingFrom(majority, digests)
+	agreeing := slices.DeleteFunc(slices.Sorted(maps.Keys(digests)), func(node placement.NodeID) bool { return digests[node] != majority })
+	outnumber := func(inDoubt bool) bool {
+		witnesses, _ := c.witnesses(ctx, id, agreeing, inDoubt) // without an answer it is 0
+		return witnesses > len(c.layout.Shards[id].Replicas)-len(agreeing)
+	}
+	hasMore := func(node placement.NodeID) bool { return digests[node].Entries > majority.Entries }
+	if outnumber(true) {
+		return !slices.ContainsFunc(others, hasMore) || sound[agreeing[0]]
+	}
+	// Replicas from before release 0.4 may be copies of each other, so the indexes must speak against the others too.
+	mayBeRight := func(node placement.NodeID) bool {
+		isSound, judged := sound[node]
+		return isSound || !judged || hasMore(node) || c.checkDispensable(ctx, node) != nil
+	}
+	return sound[agreeing[0]] && outnumber(false) && !slices.ContainsFunc(others, mayBeRight)
+}
+
+// outvote quarantines the replicas that still differ from the right digest. failures are of those that gave none.
+func (c *comparison) outvote(ctx context.Context, table *schema.Table, e extent, majority digest,
+	outvoted []placement.NodeID, failures map[placement.NodeID]error,
+) (f Findings) {
+	name := table.Database + "." + table.Name
 	for _, node := range outvoted {
 		if again, err := c.ask(ctx, digestRequest{node, e, &majority}); err != nil {
 			failures[node] = err
@@ -189,11 +218,14 @@ func vote(digests map[placement.NodeID]digest, replicas int) (majority digest, o
 	}
 	for majority, n := range votes {
 		if 2*n > replicas {
-			nodes := slices.Sorted(maps.Keys(digests))
-			return majority, slices.DeleteFunc(nodes, func(node placement.NodeID) bool { return digests[node] == majority }), false
+			return majority, differingFrom(majority, digests), false
 		}
 	}
 	return digest{}, nil, len(votes) > 1
+}
+
+func differingFrom(d digest, digests map[placement.NodeID]digest) []placement.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(digests)), func(node placement.NodeID) bool { return digests[node] == d })
 }
 
 // gather adds the digests of the replicas that have none yet, and returns why some gave none.

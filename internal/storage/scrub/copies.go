@@ -3,7 +3,6 @@ package scrub
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -69,68 +68,62 @@ func (s *Scrubber) copies(ctx context.Context) (map[int]shard.Origin, error) {
 	return copies, nil
 }
 
-// sourceCheck is the last comparison of a shard that this node was about to copy.
-type sourceCheck struct {
-	expires  time.Time
-	disputed []string
-}
-
-// recheckDispute is how long a disputed shard stays in place before it is compared again.
-const recheckDispute = 10 * time.Second
-
 // checkSource runs before this node's replica is copied to another node. If it is outvoted, its quarantine stops the copy.
-// A shard that is short of replicas has no majority to ask, and needs the copy at once.
 func (s *Scrubber) checkSource(ctx context.Context, id int, holders []placement.NodeID) error {
-	c := s.newComparison()
+	c := s.newComparison(nil)
 	layout := *c.layout
+	moves := layout.Shards[id].Moving() && !slices.ContainsFunc(layout.Shards[id].Replicas, func(node placement.NodeID) bool {
+		return layout.Nodes[node].GivenUp
+	})
 	holders = slices.DeleteFunc(holders, func(node placement.NodeID) bool { return !layout.Nodes[node].Live })
-	if len(holders) < placement.Copies {
-		return nil
-	}
-	layout.Shards = slices.Clone(layout.Shards)
-	layout.Shards[id].Replicas, c.layout = holders, &layout // the map lists the receivers too
 	s.mu.Lock()
-	check := s.sourceChecks[id]
+	due := time.Since(s.sourceComparedAt[id]) > settleTime
 	s.mu.Unlock()
-	if time.Now().After(check.expires) {
-		found, err := c.compareShard(ctx, id)
-		if err != nil {
+	// A shard that is short of replicas has no majority to ask, and needs the copy at once.
+	if due && len(holders) >= placement.Copies {
+		layout.Shards = slices.Clone(layout.Shards)
+		layout.Shards[id].Replicas, c.layout = holders, &layout // the map lists the receivers too
+		if err := c.compareShard(ctx, id); err != nil {
 			return err
 		}
-		if check = (sourceCheck{time.Now().Add(settleTime), found.Disputed}); len(found.Disputed) > 0 {
-			check.expires = time.Now().Add(recheckDispute)
-		}
 		s.mu.Lock()
-		s.sourceChecks[id] = check
+		s.sourceComparedAt[id] = time.Now()
 		s.mu.Unlock()
 	}
-	if len(check.disputed) > 0 {
-		return errors.New(check.disputed[0]) // a move would delete the replica that may be right
+	if !moves {
+		return nil
+	}
+	return s.checkUndisputed(ctx, id)
+}
+
+// checkUndisputed keeps a shard in place, since a move would delete a replica that may be the right one.
+func (s *Scrubber) checkUndisputed(ctx context.Context, shard int) error {
+	_, view, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	for id := range view.Losses.Tables {
+		if table, found := view.TableByID(id); found && slices.Contains(view.Losses.Disputed(id), shard) {
+			return errors.New(DisputeText(table, shard))
+		}
 	}
 	return nil
 }
 
-// heldBack lists the disputes that keep shards from moving. It needs s.mu.
-func (s *Scrubber) heldBack() (disputed []string) {
-	for check := range maps.Values(s.sourceChecks) {
-		if time.Since(check.expires) < recheckDispute {
-			disputed = append(disputed, check.disputed...)
-		}
-	}
-	return disputed
-}
-
 // compareShard compares a shard's part of every table, at full speed.
-func (c *comparison) compareShard(ctx context.Context, id int) (all Findings, _ error) {
+func (c *comparison) compareShard(ctx context.Context, id int) error {
 	tables, err := c.tables(ctx)
 	if err != nil {
-		return all, err
+		return err
 	}
 	for _, table := range tables {
 		found, err := c.compareAtOnce(ctx, table.ID, []int{id})
-		if all.merge(found); err != nil && !fault.Is(err, fault.NotFound) {
-			return all, err
+		if err == nil && len(found.Disputed) > 0 {
+			_, err = c.settle(ctx, table.ID, []int{id}, found)
+		}
+		if err != nil && !fault.Is(err, fault.NotFound) {
+			return err
 		}
 	}
-	return all, nil
+	return nil
 }

@@ -57,25 +57,30 @@ type Progress struct {
 	FinishedAt time.Time `json:"finished_at,omitzero"`
 	// Bytes counts what all passes have read since the process started.
 	Bytes int64 `json:"bytes"`
-	// Disputed is as in Findings, from the last pass and from the shards that wait to move.
+	// Disputed is as in Findings, for the disputes that this node is watching.
 	Disputed []string `json:"disputed,omitempty"`
 }
 
 // Scrubber scrubs one node's files, and the shards that the node is meant to lead.
 type Scrubber struct {
 	Config
-	limiter *rate.Limiter
+	limiter      *rate.Limiter
+	disputeFound chan struct{}
 	// waited is how long this pass has given way to jobs.
 	waited time.Duration
 
-	mu           sync.Mutex
-	progress     Progress
-	sourceChecks map[int]sourceCheck
+	mu       sync.Mutex
+	progress Progress
+	// sourceComparedAt is when each shard was last compared because this node was about to copy it.
+	sourceComparedAt map[int]time.Time
 }
 
 // New answers other nodes' requests for digests from then on, and checks replicas before they are copied. Passes begin with Run.
 func New(config Config) *Scrubber {
-	s := &Scrubber{Config: config, limiter: rate.NewLimiter(bytesPerSecond, leastSliceBytes), sourceChecks: map[int]sourceCheck{}}
+	s := &Scrubber{
+		Config: config, limiter: rate.NewLimiter(bytesPerSecond, leastSliceBytes),
+		disputeFound: make(chan struct{}, 1), sourceComparedAt: map[int]time.Time{},
+	}
 	digestCall.Handle(config.Server, s.answer)
 	originCall.Handle(config.Server, s.answerOrigin)
 	config.Store.Host().BeforeCopy(s.checkSource)
@@ -88,7 +93,6 @@ func (s *Scrubber) Progress() Progress {
 	defer s.mu.Unlock()
 	progress := s.progress
 	progress.FinishedAt = s.Store.Damage().ScrubbedAt
-	progress.Disputed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(progress.Disputed, s.heldBack()))))
 	return progress
 }
 
@@ -100,7 +104,7 @@ func (s *Scrubber) update(change func(*Progress)) {
 
 // Run makes passes until ctx ends. A pass that a restart cuts short begins again.
 // Between whole passes it compares only the replicas that this node has copied.
-func (s *Scrubber) Run(ctx context.Context) error {
+func (s *Scrubber) Run(ctx context.Context, witness Witness) error {
 	for lastWhole := time.Now(); ; {
 		whole, err := s.awaitDue(ctx, lastWhole)
 		if err != nil {
@@ -108,7 +112,7 @@ func (s *Scrubber) Run(ctx context.Context) error {
 		}
 		s.update(func(p *Progress) { p.Running, p.Done = true, 0 })
 		damaged := s.Store.Damage().Files()
-		found, err := s.pass(ctx, whole)
+		found, err := s.pass(ctx, whole, witness)
 		if problems := found.all(); err == nil && len(problems) > 0 {
 			err = errors.New(problems[0])
 		}
@@ -120,7 +124,7 @@ func (s *Scrubber) Run(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("the scrub did not find everything whole, and will be repeated", "cause", err)
 		}
-		s.update(func(p *Progress) { p.Running, p.Done, p.Disputed = false, 0, found.Disputed })
+		s.update(func(p *Progress) { p.Running, p.Done = false, 0 })
 	}
 }
 
@@ -152,7 +156,7 @@ func wholeDue(record damage.Record, lastWhole time.Time, interval time.Duration)
 
 // pass compares each table on the shards that the node has copied. A whole one first reads the files,
 // which counts as half of its progress, and takes the node's own shards too.
-func (s *Scrubber) pass(ctx context.Context, whole bool) (all Findings, _ error) {
+func (s *Scrubber) pass(ctx context.Context, whole bool, witness Witness) (all Findings, _ error) {
 	s.waited = 0
 	var shards []int
 	if whole {
@@ -179,7 +183,7 @@ func (s *Scrubber) pass(ctx context.Context, whole bool) (all Findings, _ error)
 	}
 	shards = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(shards, maps.Keys(copies)))))
 	for i, id := range shards {
-		c := s.newComparison()
+		c := s.newComparison(witness)
 		alike := slices.Contains(c.layout.Shards[id].Replicas, s.Node)
 		for j, table := range tables {
 			found, failure := c.compareSlowly(ctx, table.ID, id)
@@ -201,10 +205,7 @@ func (s *Scrubber) tables(ctx context.Context) (tables []*schema.Table, _ error)
 	if err != nil {
 		return nil, err
 	}
-	for _, database := range view.Databases() {
-		tables = append(tables, view.Tables(database.Name)...)
-	}
-	return tables, nil
+	return view.AllTables(), nil
 }
 
 // ownShards go by the shard map and not by elections, so that a change of leader makes no shard miss a pass.
@@ -244,7 +245,10 @@ func (c *comparison) compareSlowly(ctx context.Context, id schema.TableID, shard
 		if slices.Contains(c.layout.Shards[shard].Replicas, c.Node) {
 			digests[c.Node] = own
 		}
-		found := c.compare(ctx, table, slice, digests)
+		found := c.compare(ctx, table, slice, digests, nil)
+		if len(found.Disputed) > 0 {
+			return c.settle(ctx, id, []int{shard}, found)
+		}
 		if err := c.pace(ctx, max(int(own.Bytes), leastSliceBytes)); err != nil || len(found.all()) > 0 {
 			return found, err
 		}

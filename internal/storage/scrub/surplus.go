@@ -21,7 +21,14 @@ var errSurplus = errors.New("it has more entries than the other replicas, which 
 
 // CheckDispensable returns an error if this node may have the only right replica of a shard.
 func (s *Scrubber) CheckDispensable(ctx context.Context) error {
-	return s.newComparison().checkDispensable(ctx, s.Node)
+	return s.newComparison(nil).checkDispensable(ctx, s.Node)
+}
+
+// PeersIndependent reports whether each of the node's shards has two other replicas that are no copies of each other.
+// It needs no Store or Server, so a node whose store does not open can ask too.
+func (c Config) PeersIndependent(ctx context.Context) bool {
+	doubted, err := (&Scrubber{Config: c}).newComparison(nil).doubtedBeside(ctx, c.Node)
+	return err == nil && len(doubted) == 0
 }
 
 // checkDispensable reads each node's replicas once in a comparison.
@@ -48,7 +55,7 @@ func (c *comparison) surplus(ctx context.Context, node placement.NodeID) (int64,
 		return 0, err
 	}
 	var sum atomic.Int64
-	count := func(ctx context.Context, _ *schema.Table, e extent) (f Findings) {
+	count := func(ctx context.Context, _ *schema.Table, e extent) (f Findings, _ error) {
 		digests := map[placement.NodeID]digest{}
 		c.gather(ctx, e, c.layout.Shards[e.shard()].Replicas, digests)
 		own, read := digests[node]
@@ -61,10 +68,10 @@ func (c *comparison) surplus(ctx context.Context, node placement.NodeID) (int64,
 			}
 			sum.Add(own.Entries - most)
 		}
-		return f
+		return f, nil
 	}
 	for _, table := range tables {
-		if found, err := c.judgeAtOnce(ctx, table.ID, shards, count); err != nil && !fault.Is(err, fault.NotFound) {
+		if found, err := c.judgeAtOnce(ctx, table.ID, shards, c.unlessAlike(count)); err != nil && !fault.Is(err, fault.NotFound) {
 			return 0, err
 		} else if len(found.Unread) > 0 {
 			return 0, errors.New(found.Unread[0])

@@ -13,9 +13,12 @@ import (
 // match its rows, if those shards are read there. It leaves out a node that it could not read.
 type Witness func(ctx context.Context, table schema.TableID, shards []int) (sound map[placement.NodeID]bool, _ error)
 
+// soundness is what a Witness has said.
+type soundness = map[placement.NodeID]bool
+
 // arbitrate returns the digest of the sound replicas, and the others that gave another. It finds none wrong
 // unless each is unsound and has fewer entries: a replica that has lost rows together with their entries is sound too.
-func arbitrate(digests map[placement.NodeID]digest, sound map[placement.NodeID]bool) (right digest, wrong []placement.NodeID) {
+func arbitrate(digests map[placement.NodeID]digest, sound soundness) (right digest, wrong []placement.NodeID) {
 	nodes := slices.Sorted(maps.Keys(digests))
 	first := slices.IndexFunc(nodes, func(node placement.NodeID) bool { return sound[node] })
 	if first < 0 {

@@ -43,11 +43,12 @@ func Condemn(ctx context.Context, c Config, cause error, serve func(), waiting f
 		return err
 	}
 	peers, logsRun := hostConfig(c, watch), errors.Is(cause, errInData)
+	condemn := func() error { return watch.Condemn(c.PeersIndependent(ctx)) }
 	try := func() error {
 		if err := replica.CheckRedundant(ctx, peers, logsRun); err != nil {
 			return err
 		}
-		return watch.Condemn()
+		return condemn()
 	}
 	if err = try(); err != nil && logsRun {
 		host, err := replica.OpenLogs(peers)
@@ -57,7 +58,7 @@ func Condemn(ctx context.Context, c Config, cause error, serve func(), waiting f
 				if err := host.CheckRedundant(ctx); err != nil {
 					return err
 				}
-				return host.Retire(ctx, watch.Condemn)
+				return host.Retire(ctx, condemn)
 			}
 			defer func() {
 				if ctx.Err() != nil {
@@ -100,7 +101,7 @@ func (s *Store) AwaitRepair(ctx context.Context, dispensable func(context.Contex
 		}
 		if err == nil {
 			windDown(ctx)
-			err = s.host.Retire(ctx, s.damage.Condemn)
+			err = s.host.Retire(ctx, func() error { return s.damage.Condemn(s.peersIndependent(ctx)) })
 		}
 		if err == nil {
 			return nil
@@ -120,6 +121,19 @@ func keep(ctx context.Context, watch *damage.Watch, reason error) bool {
 
 // Damage returns what is known of the store's damage.
 func (s *Store) Damage() damage.Record { return s.damage.Record() }
+
+// setAside is replica.Config.SetAside.
+func (s *Store) setAside(checkpointHost func(dir string) error) error {
+	return s.damage.SetAside(func(dir string) error {
+		if err := checkpointHost(raftDir(dir)); err != nil {
+			return err
+		}
+		return s.machine.Checkpoint(dir)
+	})
+}
+
+// AsideFolders lists the earlier states of the store that were kept for the operator.
+func (s *Store) AsideFolders() []string { return s.damage.AsideFolders() }
 
 // Quarantine stops the use of a replica that differs from the others, and has the store repaired.
 func (s *Store) Quarantine(id int) {

@@ -44,6 +44,8 @@ type Config struct {
 	Restart func(cause error)
 	// Reached is what Catalog.Reached gave at the node's start.
 	Reached map[int]placement.Position
+	// PeersIndependent is as damage.Watch.Condemn needs it. Only a repair calls it.
+	PeersIndependent func(context.Context) bool
 }
 
 // Store serves the replicas on one node.
@@ -64,6 +66,8 @@ type Store struct {
 	// cursors bounds the open ones of all statements' scans. None waits for anything while it is open.
 	cursors *semaphore.Weighted
 
+	peersIndependent func(context.Context) bool
+
 	outcomes  loadOutcomes
 	idleTimes idleTimes
 
@@ -82,7 +86,7 @@ func Open(c Config) (*Store, error) {
 	}
 	s := &Store{
 		node: c.Node, dir: c.Dir, damage: watch, catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client),
-		gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0),
+		gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0), peersIndependent: c.PeersIndependent,
 	}
 	s.longRows, s.cursors = semaphore.NewWeighted(c.Memory), semaphore.NewWeighted(max(c.Memory/codec.MaxRowSize, 2))
 	s.life, s.stop = context.WithCancel(context.Background())
@@ -111,7 +115,7 @@ func Open(c Config) (*Store, error) {
 		return nil, unopened(fmt.Errorf("%w: %w", errInData, err))
 	}
 	host := hostConfig(c, watch)
-	host.Machine = s.machine
+	host.Machine, host.MissingLoads, host.SetAside = s.machine, s.machine.MissingLoads, s.setAside
 	if s.host, err = replica.Open(host); err != nil {
 		return nil, errors.Join(unopened(err), s.machine.Close())
 	}
@@ -129,7 +133,7 @@ func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	return replica.Config{
 		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog,
 		Server: c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
-		Quarantined: watch.Record().Quarantined, Reached: c.Reached, AcceptsLoss: c.Catalog.AcceptsLoss(), Urgent: shard.OfTransaction,
+		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Urgent: shard.OfTransaction,
 	}
 }
 

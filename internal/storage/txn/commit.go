@@ -83,6 +83,11 @@ func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal
 	if err == nil {
 		err = t.confirmBy(view)
 	}
+	for _, table := range p.began {
+		if err == nil {
+			err = view.Losses.CheckWrite(table, t.view.Losses)
+		}
+	}
 	if err == nil {
 		decision, err = p.Decision(at, TablesOf(view))
 	}

@@ -152,7 +152,7 @@ func (t *Txn) snapshotOf(id schema.TableID) (mvcc.Snapshot, error) {
 	if table == nil {
 		return mvcc.Snapshot{}, fault.New(fault.Conflict, "table %d did not exist when the transaction began", id)
 	}
-	return t.Snapshot(table), nil
+	return t.Snapshot(table), t.view.Losses.Check(table)
 }
 
 // TablesOf finds tables in a view.

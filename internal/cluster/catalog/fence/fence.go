@@ -72,6 +72,9 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	if err != nil {
 		return Claimed{}, err
 	}
+	if err := checkJob(tx, job, table); err != nil {
+		return Claimed{}, err
+	}
 	if earlier, found := loadedUnderLabel(tx, job, table.ID); found {
 		return Claimed{}, fault.New(fault.BadInput, "another table has taken the name %s, and job %d has already loaded label '%s' into it", job.Name(), earlier.ID, job.Label)
 	}
@@ -116,6 +119,8 @@ func Restamp(tx *kv.Tx, hold Hold) (Job, error) {
 type Publication struct {
 	// Final, for an index build, is the table with the new indexes readable.
 	Final *schema.Table
+	// Staged are shards that have logged files under the job's version. One that later lacks them counts as lost.
+	Staged placement.ShardSet
 	// MaxID is the highest AUTO_INCREMENT value among the rows.
 	MaxID uint64
 	// Listing names the input, for Loaded. It may be empty.
@@ -160,6 +165,10 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 		return fault.New(fault.SchemaChanged, "job %d cannot publish: table %s is at generation %d, not %d",
 			job.ID, table.Name, table.Generation, job.Generation)
 	}
+	if err := checkJob(tx, *job, table); err != nil {
+		return err
+	}
+	noteStaged(tx, *job, p.Staged)
 	table.LastLoad = job.Version
 	if p.Final == nil {
 		putTable(tx, table)

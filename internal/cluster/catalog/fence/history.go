@@ -60,10 +60,16 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 	if err != nil {
 		return Job{}, false, err
 	}
+	if err := checkJob(tx, job, table); err != nil {
+		return Job{}, false, err
+	}
 	earlier, found := sameLabel(tx, job, table.ID)
 	switch {
 	case !found:
 		return Job{}, false, nil
+	case ReadLosses(tx).LostJob(table.ID, earlier.ID):
+		return Job{}, false, fault.New(fault.BadInput, "job %d loaded label '%s', but its rows may have been lost since: "+
+			"load its files under another label, with reload or replace_where", earlier.ID, job.Label)
 	case earlier.State == "":
 		return Job{}, false, fault.New(fault.BadInput, "job %d has already loaded label '%s', and is too old to attach to", earlier.ID, job.Label)
 	case earlier.Fingerprint != job.Fingerprint && earlier.Fingerprint != cmp.Or(job.FormerFingerprint, job.Fingerprint):

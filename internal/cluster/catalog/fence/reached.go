@@ -1,8 +1,11 @@
 package fence
 
 import (
+	"strings"
+
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
 )
 
 // Reached returns, by shard, how far a node last said that it held the committed log. The first records had no terms.
@@ -29,4 +32,50 @@ func RecordReached(tx *kv.Tx, lease Lease, positions map[int]placement.Position)
 	}
 	tx.Put(reachedKey(lease.Node), indexes)
 	tx.Put(reachedTermsKey(lease.Node), terms)
+}
+
+// furthestReached returns, by shard, a position that covers all that any node has recorded.
+func furthestReached(tx *kv.Tx) map[int]placement.Position {
+	furthest := map[int]placement.Position{}
+	// The commit does not depend on these keys, or the other shards' records would keep it from ever succeeding.
+	for _, entry := range tx.Peek(reachedPrefix) {
+		var numbers map[int]uint64
+		tx.Decode(entry, &numbers)
+		for shard, n := range numbers {
+			position := furthest[shard]
+			if strings.HasSuffix(entry.Key, "/terms") {
+				position.Term = max(position.Term, n)
+			} else {
+				position.Index = max(position.Index, n)
+			}
+			furthest[shard] = position
+		}
+	}
+	return furthest
+}
+
+// stagedPrefix has each table's last published load, with the shards that have it. The positions above
+// trail the logs by seconds, and these do not.
+const stagedPrefix = "staged/"
+
+func stagedKey(id schema.TableID) string { return stagedPrefix + number(id) }
+
+// noteStaged is part of a publication.
+func noteStaged(tx *kv.Tx, job Job, shards placement.ShardSet) {
+	if len(shards) > 0 {
+		load := placement.Load{Table: job.Table, Version: job.Version}
+		tx.Put(stagedKey(job.Table), placement.StagedLoad{Load: load, Shards: shards})
+	}
+}
+
+// ReadEvidence returns the evidence, with the positions of the given nodes.
+func ReadEvidence(tx *kv.Tx, givenUp []placement.NodeID) placement.Evidence {
+	e := placement.Evidence{
+		Published: kv.List[placement.StagedLoad](tx, stagedPrefix), Accepted: ReadLosses(tx).Shards,
+		GivenUp: map[placement.NodeID]map[int]placement.Position{},
+	}
+	for _, node := range givenUp {
+		e.GivenUp[node] = Reached(tx, node)
+	}
+	return e
 }

@@ -19,6 +19,7 @@ type View struct {
 	Stamp int64
 	// UsersVersion is the Version of the Users.
 	UsersVersion uint64
+	Losses       Losses
 
 	databases map[string]Database
 	tables    map[string]*schema.Table // by key
@@ -48,6 +49,8 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 			v.lastTable, err = changed(entry, known.lastTable)
 		case entry.Key == usersVersionKey:
 			v.UsersVersion, err = changed(entry, known.UsersVersion)
+		case entry.Key == lossesKey:
+			v.Losses, err = changed(entry, known.Losses)
 		case strings.HasPrefix(entry.Key, databasePrefix):
 			v.databases[entry.Key], err = changed(entry, known.databases[entry.Key])
 		default:
@@ -123,6 +126,14 @@ func (v *View) Tables(database string) (tables []*schema.Table) {
 		}
 	}
 	slices.SortFunc(tables, func(a, b *schema.Table) int { return cmp.Compare(a.Name, b.Name) })
+	return tables
+}
+
+// AllTables lists the tables by database and name.
+func (v *View) AllTables() (tables []*schema.Table) {
+	for _, database := range v.Databases() {
+		tables = append(tables, v.Tables(database.Name)...)
+	}
 	return tables
 }
 

@@ -94,6 +94,9 @@ func (tx *Tx) Scan(prefix string) []Entry {
 	return entries
 }
 
+// Peek is Scan for entries whose later changes need not fail the commit.
+func (tx *Tx) Peek(prefix string) []Entry { return tx.query(Span{Key: prefix, Prefix: true}) }
+
 // List is Scan, decoded.
 func List[T any](tx *Tx, prefix string) []T {
 	entries := tx.Scan(prefix)

@@ -92,6 +92,9 @@ func (s *Scan) sendable(ctx *sql.Context, stored table.Table, q *pushdown.Query)
 	if stored.Txn.Wrote(s.Table.stored.ID) { // the nodes don't have the transaction's own writes
 		return false, nil
 	}
+	if err := stored.Txn.View().Losses.Check(s.Table.stored); err != nil {
+		return false, err
+	}
 	q.Snapshot = stored.Txn.Snapshot(s.Table.stored)
 	if table.Covers(stored.Codec, s.index.position, q.Want()) {
 		return true, cover(stored, q)

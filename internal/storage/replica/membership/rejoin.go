@@ -17,10 +17,10 @@ type Report struct {
 	Pending []Config // in the log, and perhaps committed
 	// Reached is how far the catalog says that this node once held the committed log.
 	Reached Position
-	// Fresh says that the process found no note of the catalog: its disk was empty, or the operator deleted the note.
-	Fresh bool
-	// AcceptsLoss says that a Fresh process found a log, with which the operator wants to go on however old it is.
-	AcceptsLoss bool
+	// MissingLoads are those of the Survey's loads that the replica has never logged.
+	MissingLoads []placement.Load `cbor:",omitempty"`
+	// Gap says that the replica's data ends before its log begins.
+	Gap bool `cbor:",omitempty"`
 }
 
 // Survey is what a replica has learnt since it started. Place was read before the reports.
@@ -31,6 +31,11 @@ type Survey struct {
 	Reports map[placement.NodeID]Report // those who answered, Self among them
 	// Earlier is the verdict on which this process has already taken part without catching up, if there is one.
 	Earlier Verdict
+
+	// The rest is this shard's part of the catalog's placement.Evidence, which was read before the reports.
+	Loads    []placement.Load
+	GivenUp  []Position
+	Accepted placement.Acceptance
 }
 
 // Outcome says whether and how a replica may take part.
@@ -45,9 +50,9 @@ const (
 	Follow
 	// Recover with all the other voters, and vote only for a log that reaches Floor.
 	Recover
-	// Salvage the shard alone, since the operator gave up a majority, or accepts copies from before a move.
+	// Salvage the shard alone, since the operator gave up a majority, or accepted a loss.
 	Salvage
-	// Lost means that no remaining disk holds the shard.
+	// Lost means that no remaining disk holds all that the shard has confirmed.
 	Lost
 )
 
@@ -80,11 +85,11 @@ func (v Verdict) Continues(earlier Verdict) bool {
 		v.ID == earlier.ID && v.Term == earlier.Term && v.Config.Version == earlier.Config.Version
 }
 
-// salvageLeap puts a salvaged group's version and term past any that the lost members had reached.
-const salvageLeap = 1 << 10
-
 // Decide never relies on the replica's own disk to be current: that may be empty, or an old copy.
 func (s Survey) Decide() Verdict {
+	if s.Place.Abandoned(s.Nodes) {
+		return Verdict{Outcome: Lost}
+	}
 	configs := s.configs()
 	current := configs[0]
 	if verdict, behind := s.behindCatalog(configs); behind {
@@ -118,37 +123,30 @@ func (s Survey) Decide() Verdict {
 	}
 	best := s.mostAdvanced(current.Voters)
 	v.Outcome, v.Floor, v.First = Recover, s.Reports[best.Node()].Last, best == v.ID
-	if v.Floor.Index == 0 || !s.covers(s.Reports[best.Node()]) && !s.lossAccepted() {
+	if v.Floor.Index == 0 {
+		return s.refound()
+	}
+	if !s.whole(s.Reports[best.Node()]) && !s.lossAccepted() {
 		return Verdict{Outcome: Lost}
 	}
 	return v
 }
 
-// nextTerm is above all that the reports know. Unless a majority vouches for the log, it also leaps past
+// nextTerm is above all that is known of. Unless a majority vouches for the log, it also leaps past
 // the terms that a missing disk may have seen, so that a group that goes on without that disk outranks it.
 func (s Survey) nextTerm(vouched bool) uint64 {
-	term, step := uint64(0), uint64(1)
-	for _, report := range s.Reports {
-		term = max(term, report.Term, report.Reached.Term)
-		if !vouched && (report.Last.Index == 0 || report.AcceptsLoss || !report.Last.Covers(report.Reached)) {
-			step = salvageLeap
-		}
+	term, diskMissing := s.Accepted.Reached.Term, len(s.GivenUp) > 0 || s.lossAccepted()
+	for _, reached := range s.recorded() {
+		term = max(term, reached.Term)
 	}
-	return term + step
-}
-
-// covers reports whether the best log can have all that is known to have been committed, and that the operator has not waived.
-func (s Survey) covers(best Report) bool {
 	for _, report := range s.Reports {
-		if waived := best.AcceptsLoss && report.Fresh; !waived && !best.Last.Covers(report.Reached) {
-			return false
-		}
+		term = max(term, report.Term)
+		diskMissing = diskMissing || report.Last.Index == 0 || !report.Last.Covers(report.Reached)
 	}
-	return true
-}
-
-func (s Survey) lossAccepted() bool {
-	return slices.ContainsFunc(s.Place.Replicas, func(node placement.NodeID) bool { return s.Nodes[node].GivenUp })
+	if diskMissing && !vouched {
+		return term + salvageLeap
+	}
+	return term + 1
 }
 
 // configs returns the newest committed membership, then the pending ones after it.
@@ -184,33 +182,10 @@ func (s Survey) behindCatalog(configs []Config) (Verdict, bool) {
 	if missing := s.missing(s.Place.Replicas); len(missing) > 0 {
 		return Verdict{Missing: missing}, true
 	}
-	if known && s.lossAccepted() {
+	if known && slices.ContainsFunc(s.Place.Replicas, s.givenUp) && !s.lossAccepted() {
 		return Verdict{}, false
 	}
-	return s.salvageOldCopies(), true
-}
-
-// salvageOldCopies starts the group afresh from the most advanced log, if the operator accepts every one that is left.
-// The members in those logs may have left since, and the catalog would ignore their versions.
-func (s Survey) salvageOldCopies() Verdict {
-	version := s.Place.ConfIndex + salvageLeap
-	nodes := slices.Concat(s.Place.Replicas, s.Place.Target)
-	var candidates []ID
-	for _, node := range nodes {
-		if report := s.Reports[node]; report.Reached.Index > 0 && !report.Fresh || report.Last.Index > 0 && !report.AcceptsLoss {
-			return Verdict{Outcome: Lost}
-		}
-		candidates = append(candidates, NewID(node, version))
-	}
-	best := s.mostAdvanced(candidates)
-	floor := s.Reports[best.Node()].Last
-	switch missing := s.missing(nodes); {
-	case floor.Index == 0:
-		return Verdict{Outcome: Lost}
-	case len(missing) > 0 || best.Node() != s.Self:
-		return Verdict{Missing: missing}
-	}
-	return Verdict{Outcome: Salvage, ID: best, Config: Config{Version: version, Voters: []ID{best}}, Term: s.nextTerm(false), Floor: floor, First: true}
+	return s.refound(), true
 }
 
 func (s Survey) vouches(id ID) bool {
@@ -238,30 +213,6 @@ func (s Survey) mostAdvanced(members []ID) ID {
 		}
 	}
 	return best
-}
-
-// salvage makes the most advanced survivor the only voter. The others rejoin as new members.
-func (s Survey) salvage(v Verdict) Verdict {
-	members := v.Config.Members()
-	if missing := s.missing(Nodes(members)); len(missing) > 0 {
-		return Verdict{Missing: missing}
-	}
-	for _, id := range members {
-		if s.vouches(id) {
-			return Verdict{} // it has yet to stop, so its log may still grow
-		}
-	}
-	best := s.mostAdvanced(members)
-	v.Floor = s.Reports[best.Node()].Last
-	switch {
-	case v.Floor.Index == 0:
-		return Verdict{Outcome: Lost}
-	case best != v.ID:
-		return Verdict{}
-	}
-	v.Outcome, v.First = Salvage, true
-	v.Config = Config{Version: max(v.Config.Version, s.Place.ConfIndex) + salvageLeap, Voters: []ID{v.ID}}
-	return v
 }
 
 // Found is what a process has found to be committed on its disk.

@@ -39,9 +39,15 @@ func reached(term, index uint64) membership.Report {
 	return membership.Report{Reached: membership.Position{Term: term, Index: index}}
 }
 
-func accepted(report membership.Report) membership.Report {
-	report.AcceptsLoss = true
-	return fresh(report)
+var night = placement.Load{Table: 1, Version: 50}
+
+func lacking(report membership.Report) membership.Report {
+	report.MissingLoads = []placement.Load{night}
+	return report
+}
+
+func acceptedUpTo(term, index, confIndex uint64) placement.Acceptance {
+	return placement.Acceptance{At: night.Version + 1, Reached: membership.Position{Term: term, Index: index}, ConfIndex: confIndex}
 }
 
 func TestDecide(t *testing.T) {
@@ -50,7 +56,9 @@ func TestDecide(t *testing.T) {
 	for name, test := range map[string]struct {
 		reports  reports
 		recorded membership.Config
-		givenUp  []nodeID
+		givenUp  []nodeID // each had recorded entry 8 of term 5
+		loads    bool
+		accepted placement.Acceptance
 		want     membership.Outcome
 		missing  []nodeID
 		first    bool
@@ -76,10 +84,11 @@ func TestDecide(t *testing.T) {
 			reports: reports{1: restarted(1, 5, 12), 2: restarted(2, 5, 9), 3: reached(6, 10)}, want: membership.Lost,
 		},
 		"an empty disk does not excuse a log that lagged": {
-			reports: reports{1: restarted(1, 5, 9), 2: fresh(reached(5, 10)), 3: fresh(reached(5, 10))}, want: membership.Lost,
+			reports: reports{1: restarted(1, 5, 9), 2: reached(5, 10), 3: reached(5, 10)}, want: membership.Lost,
 		},
 		"the operator accepts the log that lagged": {
-			reports: reports{1: accepted(restarted(1, 5, 9)), 2: fresh(reached(5, 10)), 3: fresh(reached(5, 10))}, want: membership.Recover, first: true,
+			reports: reports{1: restarted(1, 5, 9), 2: reached(5, 10), 3: reached(5, 10)}, accepted: acceptedUpTo(5, 10, 0),
+			want: membership.Recover, first: true,
 		},
 		"a shorter log has gone on since its loss was accepted": {
 			reports: reports{1: restarted(1, 7, 9), 2: restarted(2, 7, 9), 3: reached(6, 20)}, want: membership.Recover, first: true,
@@ -88,27 +97,51 @@ func TestDecide(t *testing.T) {
 			reports: reports{1: restarted(1, 7, 9), 2: restarted(2, 7, 9), 3: reached(0, 20)}, want: membership.Lost,
 		},
 		"old copies from before a move are accepted": {
-			reports: reports{1: accepted(restarted(1, 5, 9)), 2: accepted(restarted(2, 5, 8)), 4: empty}, recorded: voters(3, 1, 2, 4),
-			want: membership.Salvage, first: true,
+			reports: reports{1: restarted(1, 5, 9), 2: restarted(2, 5, 8), 4: reached(6, 20)}, recorded: voters(3, 1, 2, 4),
+			accepted: acceptedUpTo(6, 20, 3), want: membership.Salvage, first: true,
 		},
 		"another accepted copy has more": {
-			reports: reports{1: accepted(restarted(1, 5, 8)), 2: accepted(restarted(2, 5, 9)), 4: empty}, recorded: voters(3, 1, 2, 4),
+			reports: reports{1: restarted(1, 5, 8), 2: restarted(2, 5, 9), 4: empty}, recorded: voters(3, 1, 2, 4), accepted: acceptedUpTo(6, 20, 3),
 		},
-		"one old copy is not accepted": {
-			reports: reports{1: accepted(restarted(1, 5, 9)), 2: restarted(2, 5, 8), 4: empty}, recorded: voters(3, 1, 2, 4), want: membership.Lost,
+		"the shard has moved since a loss was accepted": {
+			reports: reports{1: restarted(1, 5, 9), 2: restarted(2, 5, 8), 4: empty}, recorded: voters(3, 1, 2, 4),
+			accepted: acceptedUpTo(6, 20, 0), want: membership.Lost,
 		},
-		"the node that the shard moved to does not accept them": {
-			reports: reports{1: accepted(restarted(1, 5, 9)), 2: accepted(restarted(2, 5, 8)), 4: reached(6, 20)}, recorded: voters(3, 1, 2, 4),
-			want: membership.Lost,
+		"the shard has committed more since a loss was accepted": {
+			reports: reports{1: restarted(1, 5, 9), 2: restarted(2, 5, 8), 4: reached(7, 12)}, recorded: voters(3, 1, 2, 4),
+			accepted: acceptedUpTo(6, 20, 3), want: membership.Lost,
 		},
 		"the node that the shard moved to may have a current disk": {
-			reports: reports{1: accepted(restarted(1, 5, 9)), 2: accepted(restarted(2, 5, 8))}, recorded: voters(3, 1, 2, 4), missing: []nodeID{4},
+			reports: reports{1: restarted(1, 5, 9), 2: restarted(2, 5, 8)}, recorded: voters(3, 1, 2, 4),
+			accepted: acceptedUpTo(6, 20, 3), missing: []nodeID{4},
 		},
+		"empty disks are accepted": {
+			reports: reports{1: reached(5, 9), 2: reached(5, 9), 3: empty}, accepted: acceptedUpTo(5, 9, 0), want: membership.Salvage, first: true,
+		},
+		"no log has a published load": {
+			reports: reports{1: lacking(restarted(1, 5, 9)), 2: lacking(restarted(2, 5, 9)), 3: empty}, loads: true, want: membership.Lost,
+		},
+		"one log has a published load": {
+			reports: reports{1: lacking(restarted(1, 5, 9)), 2: restarted(2, 5, 10), 3: empty}, loads: true, want: membership.Recover,
+		},
+		"the loss of a load is accepted": {
+			reports: reports{1: lacking(restarted(1, 5, 9)), 2: empty, 3: empty}, loads: true, accepted: acceptedUpTo(5, 9, 0),
+			want: membership.Recover, first: true,
+		},
+		"a load was published since a loss was accepted": {
+			reports: reports{1: lacking(restarted(1, 5, 9)), 2: empty, 3: empty}, loads: true,
+			accepted: placement.Acceptance{At: night.Version - 1}, want: membership.Lost,
+		},
+		"a node that was given up had more than the other two": {
+			reports: reports{1: restarted(1, 5, 7), 3: empty}, givenUp: []nodeID{2}, want: membership.Lost,
+		},
+		"the majority that was given up had more": {reports: reports{1: restarted(1, 5, 7)}, givenUp: []nodeID{2, 3}, want: membership.Lost},
+		"all were given up":                       {reports: reports{1: empty}, recorded: moved, givenUp: []nodeID{2, 3, 4}, want: membership.Lost},
 		"one log has what another had reached": {
 			reports: reports{1: restarted(1, 5, 9), 2: restarted(2, 5, 10), 3: reached(5, 10)}, want: membership.Recover,
 		},
-		"giving up accepts that loss": {
-			reports: reports{1: restarted(1, 5, 9), 3: reached(5, 10)}, givenUp: []nodeID{2}, want: membership.Recover, first: true,
+		"giving up does not accept a known loss": {
+			reports: reports{1: restarted(1, 5, 9), 3: reached(5, 10)}, givenUp: []nodeID{2}, want: membership.Lost,
 		},
 		"removed while away": {
 			reports:  reports{1: restarted(1, 5, 9), 2: with(running(2, 6, 20), moved), 3: with(running(3, 6, 20), moved)},
@@ -129,11 +162,15 @@ func TestDecide(t *testing.T) {
 				test.recorded = voters(0, 1, 2, 3)
 			}
 			survey := membership.Survey{
-				Self: 1, Reports: test.reports, Nodes: map[nodeID]placement.Node{},
+				Self: 1, Reports: test.reports, Accepted: test.accepted, Nodes: map[nodeID]placement.Node{},
 				Place: placement.Shard{Born: true, Replicas: membership.Nodes(test.recorded.Voters), ConfIndex: test.recorded.Version},
 			}
 			for _, id := range test.givenUp {
 				survey.Nodes[id] = placement.Node{GivenUp: true}
+				survey.GivenUp = append(survey.GivenUp, membership.Position{Term: 5, Index: 8})
+			}
+			if test.loads {
+				survey.Loads = []placement.Load{night}
 			}
 			verdict := survey.Decide()
 			require.Equal(t, test.want, verdict.Outcome)
@@ -182,18 +219,14 @@ func TestNoVerdictElectsALogWithoutAConfirmedWrite(t *testing.T) {
 	})
 }
 
-func fresh(report membership.Report) membership.Report {
-	report.Fresh = true
-	return report
-}
-
 func TestAGroupThatGoesOnWithoutADiskOutranksIt(t *testing.T) {
 	old := restarted(1, 5, 9)
-	for name, reports := range map[string]reports{
-		"beside empty disks":           {1: old, 2: {}, 3: {}},
-		"from copies, with no records": {1: accepted(old), 2: accepted(restarted(2, 5, 9)), 3: accepted(restarted(3, 5, 9))},
+	for name, survey := range map[string]membership.Survey{
+		"beside empty disks":           {Reports: reports{1: old, 2: {}, 3: {}}},
+		"from copies, with no records": {Reports: reports{1: old, 2: restarted(2, 5, 9), 3: restarted(3, 5, 9)}, Accepted: acceptedUpTo(0, 0, 0)},
 	} {
-		verdict := membership.Survey{Self: 1, Place: placement.Shard{Replicas: []nodeID{1, 2, 3}}, Reports: reports}.Decide()
+		survey.Self, survey.Place = 1, placement.Shard{Replicas: []nodeID{1, 2, 3}}
+		verdict := survey.Decide()
 		require.Equal(t, membership.Recover, verdict.Outcome, name)
 		end := membership.Position{Term: 7, Index: 12} // two elections that neither the others nor the catalog saw
 		require.True(t, membership.Found{Committed: end, Applied: end}.Forked(membership.Position{Term: verdict.Term, Index: 10}), name)

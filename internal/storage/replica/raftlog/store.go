@@ -211,3 +211,6 @@ func (s *Store) commit(writes []write) error {
 	}
 	return batch.Commit(&options)
 }
+
+// Checkpoint makes dir a copy of the store, mostly of hard links.
+func (s *Store) Checkpoint(dir string) error { return s.db.Checkpoint(dir, pebble.WithFlushedWAL()) }

@@ -1,0 +1,262 @@
+package fence
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// lossesKey is part of every View, so a statement learns of a dispute with the timestamp that it takes anyway.
+const lossesKey = Schemas + "losses"
+
+// Losses is what is known of data that is lost or in dispute. It is empty in a cluster that has had neither.
+type Losses struct {
+	Shards map[int]placement.Acceptance `cbor:",omitempty"`
+	Tables map[schema.TableID]TableLoss `cbor:",omitempty"`
+}
+
+// TableLoss is one table's part of the Losses.
+type TableLoss struct {
+	// Disputes has the shards whose replicas differ, each with the number of entries on its fullest replica.
+	Disputes map[int]int64 `cbor:",omitempty"`
+	// AcceptedAt is when the operator last accepted that the table had lost data.
+	AcceptedAt time.Time
+	// Unchecked are the indexes that have yet to be compared with the remaining rows. A unique index's entries lie on
+	// other shards than their rows, so a lost shard leaves rows whose values could be stored a second time.
+	Unchecked []schema.IndexID `cbor:",omitempty"`
+	// Jobs are those that succeeded, and may have lost rows since.
+	Jobs LostJobs
+	// JobsLostAt is the last AcceptedAt that added any.
+	JobsLostAt time.Time
+}
+
+// LostJobs is the jobs that are listed, and all of the table's up to an id.
+type LostJobs struct {
+	Through uint64   `cbor:",omitempty"`
+	Listed  []uint64 `cbor:",omitempty"`
+}
+
+// Has reports whether a job is among them.
+func (j LostJobs) Has(job uint64) bool { return job <= j.Through || slices.Contains(j.Listed, job) }
+
+// LostJob reports whether a job that succeeded on a table may have lost rows since.
+func (l Losses) LostJob(table schema.TableID, job uint64) bool {
+	return l.Tables[table].Jobs.Has(job)
+}
+
+// RecordsLostAt is when a table last lost loads, or zero. The records of their files may have gone with them.
+func (l Losses) RecordsLostAt(table schema.TableID) time.Time { return l.Tables[table].JobsLostAt }
+
+// ReadLosses returns the record, which the caller may modify.
+func ReadLosses(tx *kv.Tx) Losses {
+	l := Losses{Shards: map[int]placement.Acceptance{}, Tables: map[schema.TableID]TableLoss{}}
+	tx.Get(lossesKey, &l)
+	return l
+}
+
+// store leaves out the tables that have been dropped.
+func (l Losses) store(tx *kv.Tx) {
+	exists := map[string]bool{}
+	for _, entry := range tx.Scan(tablePrefix) {
+		exists[entry.Key] = true
+	}
+	maps.DeleteFunc(l.Tables, func(id schema.TableID, _ TableLoss) bool { return !exists[tableKey(id)] })
+	tx.Put(lossesKey, l)
+	stampSchema(tx)
+}
+
+// Check refuses to read or write a table whose answers cannot be trusted.
+func (l Losses) Check(t *schema.Table) error {
+	if err := l.checkUndisputed(t); err != nil {
+		return err
+	}
+	if unchecked := l.UncheckedIndexes(t); len(unchecked) > 0 {
+		return fault.New(fault.Corrupt, "table %s has lost data, and its index %s may not match its rows: "+
+			"run bulkhead accept-loss, or drop the index", NameOf(t), unchecked[0].Name)
+	}
+	return nil
+}
+
+func (l Losses) checkUndisputed(t *schema.Table) error {
+	if len(l.Tables[t.ID].Disputes) == 0 {
+		return nil
+	}
+	return fault.New(fault.Corrupt, "table %s is in dispute, since the replicas of shard %d differ: "+
+		"run CHECK TABLE, and if that does not settle it, bulkhead accept-loss", NameOf(t), l.Disputed(t.ID)[0])
+}
+
+// CheckWrite is Check for a commit. It also refuses one that may have read rows which have been lost since.
+func (l Losses) CheckWrite(t *schema.Table, atStart Losses) error {
+	if !l.Tables[t.ID].AcceptedAt.Equal(atStart.Tables[t.ID].AcceptedAt) {
+		return fault.New(fault.Conflict, "table %s lost data during the transaction", NameOf(t))
+	}
+	return l.Check(t)
+}
+
+// checkJob is Check for a job. It lets an index build past the unchecked indexes, which that may be replacing.
+func checkJob(tx *kv.Tx, job Job, t *schema.Table) error {
+	if job.Kind == IndexBuild {
+		return ReadLosses(tx).checkUndisputed(t)
+	}
+	return ReadLosses(tx).Check(t)
+}
+
+// Disputed lists the shards on which a table is in dispute.
+func (l Losses) Disputed(table schema.TableID) []int {
+	return slices.Sorted(maps.Keys(l.Tables[table].Disputes))
+}
+
+// UncheckedIndexes returns those of the Unchecked that the table still has.
+func (l Losses) UncheckedIndexes(t *schema.Table) (indexes []schema.Index) {
+	for _, id := range l.Tables[t.ID].Unchecked {
+		if position, found := t.Index(id); found {
+			indexes = append(indexes, t.Indexes[position])
+		}
+	}
+	return indexes
+}
+
+// NoteDispute stops a table's statements and jobs, since the replicas of one of its shards differ.
+func NoteDispute(tx *kv.Tx, table schema.TableID, shard int, mostEntries int64) {
+	l := ReadLosses(tx)
+	loss := l.Tables[table]
+	if known, disputed := loss.Disputes[shard]; disputed && known >= mostEntries {
+		return
+	}
+	if loss.Disputes == nil {
+		loss.Disputes = map[int]int64{}
+	}
+	loss.Disputes[shard] = mostEntries
+	l.Tables[table] = loss
+	l.store(tx)
+}
+
+// EndDispute records that all the replicas that still serve hold the same, which is so many entries. If one had
+// more, they agree only because that one is gone, and the dispute stands.
+func EndDispute(tx *kv.Tx, table schema.TableID, shard int, entries int64) (ended bool) {
+	l := ReadLosses(tx)
+	most, disputed := l.Tables[table].Disputes[shard]
+	if disputed && entries >= most {
+		delete(l.Tables[table].Disputes, shard)
+		l.store(tx)
+	}
+	return entries >= most
+}
+
+// NoteChecked records that some of a table's indexes were found to match its rows.
+func NoteChecked(tx *kv.Tx, table schema.TableID, indexes []schema.IndexID) {
+	l := ReadLosses(tx)
+	loss := l.Tables[table]
+	before := len(loss.Unchecked)
+	loss.Unchecked = slices.DeleteFunc(loss.Unchecked, func(id schema.IndexID) bool { return slices.Contains(indexes, id) })
+	if len(loss.Unchecked) < before {
+		l.Tables[table] = loss
+		l.store(tx)
+	}
+}
+
+// AcceptLoss lets lost shards go on with what is left, and records what that costs the tables. Run it under Once.
+func AcceptLoss(tx *kv.Tx, shards []int, tables map[schema.TableID]LostJobs, now time.Time) error {
+	l := ReadLosses(tx)
+	reached := furthestReached(tx)
+	for _, shard := range shards {
+		place, err := findHeir(tx, shard)
+		if err != nil {
+			return err
+		}
+		l.Shards[shard] = placement.Acceptance{At: mvcc.At(tx.Revision()+1, 0), Reached: reached[shard], ConfIndex: place.ConfIndex}
+	}
+	// A running job may have staged files on a lost disk, and would publish without them.
+	for _, job := range kv.List[Job](tx, activePrefix) {
+		if !job.Ended() {
+			cause := fault.New(fault.Unavailable, "a loss of data was accepted while the job ran")
+			if err := Abort(tx, job.Hold(), cause, now); err != nil {
+				return err
+			}
+		}
+	}
+	for _, t := range kv.List[schema.Table](tx, tablePrefix) {
+		if jobs, affected := tables[t.ID]; affected {
+			l.Tables[t.ID] = l.Tables[t.ID].accept(&t, jobs, now, func(index schema.Index) bool { return index.Unique })
+		}
+	}
+	l.store(tx)
+	return nil
+}
+
+// AcceptDispute ends a table's dispute on shards of which one replica has been chosen. Run it under Once.
+func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs LostJobs, now time.Time) {
+	t, found := getTable(tx, table)
+	if !found {
+		return
+	}
+	l := ReadLosses(tx)
+	l.Tables[table] = l.Tables[table].accept(t, jobs, now, func(schema.Index) bool { return true })
+	for _, shard := range shards {
+		delete(l.Tables[table].Disputes, shard)
+	}
+	l.store(tx)
+}
+
+func (loss TableLoss) accept(t *schema.Table, jobs LostJobs, now time.Time, inDoubt func(schema.Index) bool) TableLoss {
+	listed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(loss.Jobs.Listed, jobs.Listed))))
+	loss.AcceptedAt, loss.Jobs = now, LostJobs{max(loss.Jobs.Through, jobs.Through), listed}
+	if jobs.Through > 0 || len(jobs.Listed) > 0 {
+		loss.JobsLostAt = now
+	}
+	for _, index := range t.Indexes[1:] {
+		if inDoubt(index) && !index.WriteOnly && !slices.Contains(loss.Unchecked, index.ID) {
+			loss.Unchecked = append(loss.Unchecked, index.ID)
+		}
+	}
+	return loss
+}
+
+// findHeir gives a shard whose replicas were all given up to one other node, which will start it empty.
+func findHeir(tx *kv.Tx, shard int) (place placement.Shard, err error) {
+	remains := func(id placement.NodeID) bool {
+		var node placement.Node
+		return tx.Get(nodeKey(id), &node) && !node.GivenUp
+	}
+	err = changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+		place = *s
+		if slices.ContainsFunc(s.Replicas, remains) {
+			return false, nil
+		}
+		heir := slices.IndexFunc(s.Target, remains)
+		if heir < 0 {
+			return false, fault.New(fault.Conflict, "shard %d has not been given to a running node yet: try again", shard)
+		}
+		s.Replicas = []placement.NodeID{s.Target[heir]}
+		return true, nil
+	})
+	return place, err
+}
+
+// TakeBack undoes a give-up, so that a node which has the only current copy of a shard can join again. It is
+// refused once every shard has gone on without the node.
+func TakeBack(tx *kv.Tx, name string) error {
+	nodes := kv.List[placement.Node](tx, nodePrefix)
+	i := slices.IndexFunc(nodes, func(n placement.Node) bool { return n.Name == name })
+	if i < 0 {
+		return fault.New(fault.NotFound, "there is no node named '%s'", name)
+	}
+	node := nodes[i]
+	if !node.GivenUp {
+		return nil
+	}
+	lists := func(s placement.Shard) bool { return slices.Contains(s.Replicas, node.ID) }
+	if !slices.ContainsFunc(kv.List[placement.Shard](tx, shardPrefix), lists) {
+		return fault.New(fault.BadInput, "every shard has gone on without '%s': start a node under a new name", name)
+	}
+	// A process that still runs ends when its incarnation does, so the node's disk is compared with the others' first.
+	node.GivenUp, node.Incarnation = false, 0
+	tx.Put(nodeKey(node.ID), node)
+	return nil
+}

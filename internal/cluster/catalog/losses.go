@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// NoteDispute stops a table's statements and jobs: see fence.NoteDispute.
+func (c *Catalog) NoteDispute(ctx context.Context, table schema.TableID, shard int, mostEntries int64) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		fence.NoteDispute(tx, table, shard, mostEntries)
+		return nil
+	})
+}
+
+// EndDispute lets them run again: see fence.EndDispute.
+func (c *Catalog) EndDispute(ctx context.Context, table schema.TableID, shard int, entries int64) (ended bool, _ error) {
+	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.EndDispute(tx, table, shard, entries), nil })
+}
+
+// NoteChecked records that indexes match their table's rows after a loss.
+func (c *Catalog) NoteChecked(ctx context.Context, table schema.TableID, indexes []schema.IndexID) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		fence.NoteChecked(tx, table, indexes)
+		return nil
+	})
+}
+
+// AcceptLoss has the cluster go on without data that it had confirmed: see fence.AcceptLoss.
+func (c *Catalog) AcceptLoss(ctx context.Context, shards []int, tables map[schema.TableID]fence.LostJobs) error {
+	return c.change(ctx, once(func(tx *kv.Tx) error { return fence.AcceptLoss(tx, shards, tables, time.Now()) }))
+}
+
+// AcceptDispute ends a dispute that the operator has had decided: see fence.AcceptDispute.
+func (c *Catalog) AcceptDispute(ctx context.Context, table schema.TableID, shards []int, jobs fence.LostJobs) error {
+	return c.change(ctx, once(func(tx *kv.Tx) error {
+		fence.AcceptDispute(tx, table, shards, jobs, time.Now())
+		return nil
+	}))
+}
+
+// TakeBack undoes GiveUp, as long as some shard has not gone on without the node.
+func (c *Catalog) TakeBack(ctx context.Context, name string) error {
+	return c.change(ctx, func(tx *kv.Tx) error { return fence.TakeBack(tx, name) })
+}

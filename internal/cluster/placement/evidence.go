@@ -1,0 +1,71 @@
+package placement
+
+import (
+	"slices"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Evidence is what the catalog knows that the shards once held. Replicas that restart together compare their disks
+// with it, since nothing else can tell them that all of those are old.
+type Evidence struct {
+	// Published has each table's last load that brought files.
+	Published []StagedLoad
+	// GivenUp says, for each node that was given up, how far it had held each shard's committed log.
+	GivenUp map[NodeID]map[int]Position
+	// Accepted has the last loss that the operator accepted on each shard.
+	Accepted map[int]Acceptance
+}
+
+// Load names an import or an index build, as the shards know it.
+type Load struct {
+	Table   schema.TableID
+	Version mvcc.Timestamp
+}
+
+// StagedLoad is a load, and the shards that had logged files of it before it was published.
+type StagedLoad struct {
+	Load   Load
+	Shards ShardSet
+}
+
+// LoadsOn lists the published loads that a shard must have.
+func (e Evidence) LoadsOn(shard int) (loads []Load) {
+	for _, staged := range e.Published {
+		if staged.Shards.Has(shard) {
+			loads = append(loads, staged.Load)
+		}
+	}
+	return loads
+}
+
+// ShardSet has a bit for each shard.
+type ShardSet []byte
+
+// Add puts a shard into the set.
+func (s *ShardSet) Add(shard int) {
+	for len(*s) <= shard/8 {
+		*s = append(*s, 0)
+	}
+	(*s)[shard/8] |= 1 << (shard % 8)
+}
+
+// Has reports whether a shard is in the set.
+func (s ShardSet) Has(shard int) bool { return shard/8 < len(s) && s[shard/8]&(1<<(shard%8)) != 0 }
+
+// Acceptance lets a shard go on without data that it had confirmed. It describes the shard at that moment,
+// so that it excuses no later loss. The zero Acceptance excuses nothing.
+type Acceptance struct {
+	// At is later than the version of every load that had been published.
+	At mvcc.Timestamp
+	// Reached is at or past every position that a node had recorded.
+	Reached Position
+	// ConfIndex is that of the shard's members.
+	ConfIndex uint64
+}
+
+// Abandoned reports whether all of the shard's replicas were given up.
+func (s Shard) Abandoned(nodes map[NodeID]Node) bool {
+	return len(s.Replicas) > 0 && !slices.ContainsFunc(s.Replicas, func(id NodeID) bool { return !nodes[id].GivenUp })
+}

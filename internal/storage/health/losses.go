@@ -1,0 +1,187 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/scrub"
+)
+
+// lostShards lists the shards of which no replica has all that they confirmed.
+func lostShards(m *placement.Map, answers map[placement.NodeID]Answer) []int {
+	lost := map[int]bool{}
+	for id, shard := range m.Shards {
+		if shard.Abandoned(m.Nodes) {
+			lost[id] = true
+		}
+	}
+	for _, answer := range answers {
+		for _, replica := range answer.Replicas {
+			if replica.Lost {
+				lost[replica.Shard] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(lost))
+}
+
+// assessLosses says which shards are lost, and what the operator can do about it.
+func (r *Report) assessLosses(m *placement.Map, answers map[placement.NodeID]Answer) {
+	r.LostShards = lostShards(m, answers)
+	if len(r.LostShards) == 0 {
+		return
+	}
+	var givenUp []string
+	for _, shard := range r.LostShards {
+		for _, id := range m.Shards[shard].Replicas {
+			if node := m.Nodes[id]; node.GivenUp && !slices.Contains(givenUp, node.Name) {
+				givenUp = append(givenUp, node.Name)
+			}
+		}
+	}
+	slices.Sort(givenUp)
+	remedy := "Bring back a current disk"
+	if len(givenUp) > 0 {
+		remedy = fmt.Sprintf("If %s still has its disk, undo its give-up and start it", strings.Join(givenUp, " or "))
+	}
+	r.Problems = append(r.Problems, fmt.Sprintf("%d shards have lost confirmed data, and every statement or job that needs one fails. "+
+		"%s. Otherwise, bulkhead accept-loss lists the tables and jobs, and can go on without the data", len(r.LostShards), remedy))
+}
+
+// assessTables adds the tables whose statements fail, ahead of the other problems.
+func (r *Report) assessTables(view *catalog.View) {
+	var problems []string
+	for _, id := range slices.Sorted(maps.Keys(view.Losses.Tables)) {
+		table, found := view.TableByID(id)
+		if !found || view.Losses.Check(table) == nil {
+			continue
+		}
+		r.StoppedTables = append(r.StoppedTables, fence.NameOf(table).String())
+		if shards := view.Losses.Disputed(id); len(shards) > 0 {
+			problems = append(problems, scrub.DisputeText(table, shards[0]))
+		} else {
+			problems = append(problems, view.Losses.Check(table).Error())
+		}
+	}
+	r.Problems = slices.Insert(r.Problems, 0, problems[:min(len(problems), maxProblems)]...)
+	r.Healthy = len(r.Problems) == 0
+}
+
+// Loss is what one table has lost, or may have.
+type Loss struct {
+	Table *schema.Table
+	// Lost and Disputed are shards. A lost shard may lack statements' writes to any table, so it counts for all.
+	Lost, Disputed []int
+	// Unchecked are the indexes that an earlier acceptance did not get to check.
+	Unchecked []schema.Index
+	Jobs      fence.LostJobs
+}
+
+// Losses describes what accepting the loss of some shards, and deciding every dispute, would cost each table.
+func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ error) {
+	_, view, err := r.config.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	jobs, err := r.config.Catalog.Jobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var lastJob uint64
+	var loads []placement.Load
+	published := map[schema.TableID][]catalog.Job{}
+	for _, job := range jobs {
+		lastJob = job.ID
+		if job.State == catalog.Succeeded && job.Claimed && job.Kind != catalog.IndexBuild {
+			published[job.Table] = append(published[job.Table], job)
+			loads = append(loads, loadOf(job))
+		}
+	}
+	tables := view.AllTables()
+	for _, table := range tables {
+		loads = append(loads, lastLoadOf(table))
+	}
+	missing := r.missingLoads(ctx, lost, loads)
+	for _, table := range tables {
+		loss := Loss{Table: table, Lost: lost, Disputed: view.Losses.Disputed(table.ID), Unchecked: view.Losses.UncheckedIndexes(table)}
+		if len(loss.Lost)+len(loss.Disputed)+len(loss.Unchecked) == 0 {
+			continue
+		}
+		// Nothing says which load the entries in dispute came from.
+		isMissing := func(load placement.Load) bool { return missing[load] || len(loss.Disputed) > 0 }
+		if table.LastLoad != 0 && isMissing(lastLoadOf(table)) {
+			loss.Jobs = lostJobs(published[table.ID], isMissing, lastJob)
+		}
+		losses = append(losses, loss)
+	}
+	return losses, ctx.Err()
+}
+
+func loadOf(job catalog.Job) placement.Load {
+	return placement.Load{Table: job.Table, Version: job.Version}
+}
+
+func lastLoadOf(t *schema.Table) placement.Load {
+	return placement.Load{Table: t.ID, Version: t.LastLoad}
+}
+
+// lostJobs picks among the jobs that the history still has of a table. If none of them is whole, the ones that the
+// history has forgotten may be lost too.
+func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, lastJob uint64) (lost fence.LostJobs) {
+	for _, job := range published {
+		if isMissing(loadOf(job)) {
+			lost.Listed = append(lost.Listed, job.ID)
+		}
+	}
+	if len(lost.Listed) == len(published) {
+		lost.Through = lastJob
+	}
+	return lost
+}
+
+const askLoads = wire.Method[loadsRequest, map[int][]placement.Load]("health.missing-loads")
+
+type loadsRequest struct {
+	Shards []int
+	Loads  []placement.Load
+}
+
+func (r *Reporter) answerLoads(_ context.Context, req loadsRequest) (map[int][]placement.Load, error) {
+	missing := map[int][]placement.Load{}
+	for _, shard := range r.config.Host.Shards() {
+		if slices.Contains(req.Shards, shard) {
+			missing[shard] = r.config.Host.MissingLoads(shard, req.Loads)
+		}
+	}
+	return missing, nil
+}
+
+// missingLoads finds the loads that, on one of the shards, no remaining replica has.
+func (r *Reporter) missingLoads(ctx context.Context, shards []int, loads []placement.Load) map[placement.Load]bool {
+	layout, _ := r.config.Catalog.Map()
+	holders := layout.Addrs(func(n placement.Node) bool {
+		return !n.GivenUp && slices.ContainsFunc(shards, func(id int) bool { return slices.Contains(layout.Shards[id].Replicas, n.ID) })
+	})
+	answers := wire.Survey(ctx, r.config.Client, askLoads, holders, loadsRequest{shards, loads})
+	missing := map[placement.Load]bool{}
+	for _, shard := range shards {
+		fewest := loads // the logs are prefixes of one, so the best of them lacks only what all lack
+		for _, node := range layout.Shards[shard].Replicas {
+			if lacked, answered := answers[node][shard]; answered && len(lacked) < len(fewest) {
+				fewest = lacked
+			}
+		}
+		for _, load := range fewest {
+			missing[load] = true
+		}
+	}
+	return missing
+}

@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
+)
+
+// MissingLoads returns the published loads that a shard has not prepared, and that none of the commands prepares.
+func (m *Machine) MissingLoads(shard int, published []placement.Load, unapplied [][]byte) (missing []placement.Load) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	h := s.header
+	s.mu.RUnlock()
+	var logged []LoadID
+	for _, p := range h.Prepared {
+		logged = append(logged, p.Load.ID())
+	}
+	for _, encoded := range unapplied {
+		var command Command
+		if !OfTransaction(encoded) && wire.Unmarshal(encoded, &command) == nil && command.Prepare != nil {
+			logged = append(logged, command.Prepare.ID())
+		}
+	}
+	for _, load := range published {
+		if id := (LoadID{Table: load.Table, Version: load.Version}); !h.hasEnded(id) && !slices.Contains(logged, id) {
+			missing = append(missing, load)
+		}
+	}
+	return missing
+}
+
+// Checkpoint gives dir a copy of the store, mostly of hard links, which Open takes as its Config.Dir.
+func (m *Machine) Checkpoint(dir string) error {
+	return m.db.Checkpoint(m.fs.PathJoin(dir, m.fs.PathBase(m.dataDir)), pebble.WithFlushedWAL())
+}
