@@ -60,6 +60,7 @@ func Open(dir, role, name string) (release func(), err error) {
 		release()
 		return nil, err
 	}
+	durable.RemoveDrafts(dir)
 	return release, nil
 }
 

@@ -11,9 +11,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/google/renameio/v2"
-
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/durable"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
 )
@@ -122,7 +121,7 @@ func (c *Cluster) save() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(c.Dir(), stateFile), append(text, '\n'), 0o600, renameio.IgnoreUmask(), renameio.WithStaticPermissions(0o600))
+	return durable.Replace(filepath.Join(c.Dir(), stateFile), append(text, '\n'), 0o600)
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -8,8 +8,7 @@ import (
 	"hash/crc32"
 	"os"
 
-	"github.com/google/renameio/v2"
-
+	"bulkhead/internal/base/durable"
 	"bulkhead/internal/base/fault"
 )
 
@@ -24,7 +23,7 @@ func Write(path string, value any) error {
 	if text = text[:len(text)-1]; len(text) > 1 {
 		text = append(text, ',')
 	}
-	return renameio.WriteFile(path, withChecksum(text), 0o600)
+	return durable.Replace(path, withChecksum(text), 0o600)
 }
 
 func withChecksum(members []byte) []byte {

@@ -14,8 +14,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"bulkhead/internal/base/durable"
 	"bulkhead/internal/base/fault"
 )
 
@@ -37,8 +36,8 @@ func (d Dir) Create(hosts []string) error {
 		BasicConstraintsValid: true,
 	}
 	return errors.Join(
-		renameio.WriteFile(d.rootPasswordFile(), []byte(rand.Text()+"\n"), 0o600),
-		renameio.WriteFile(d.monitorPasswordFile(), []byte(rand.Text()+"\n"), 0o600),
+		durable.Replace(d.rootPasswordFile(), []byte(rand.Text()+"\n"), 0o600),
+		durable.Replace(d.monitorPasswordFile(), []byte(rand.Text()+"\n"), 0o600),
 		issue(authority, nil, d.CAFile(), d.caKeyFile()),
 		d.Renew(hosts),
 	)
@@ -92,7 +91,7 @@ func issue(template *x509.Certificate, signer *tls.Certificate, certFile, keyFil
 		return err
 	}
 	return errors.Join(
-		renameio.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
-		renameio.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644),
+		durable.Replace(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
+		durable.Replace(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644),
 	)
 }
