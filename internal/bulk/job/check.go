@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"bulkhead/internal/bulk/schedule"
@@ -12,20 +13,26 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Check runs the verifier on a snapshot of the live table, on the nodes that hold
-// it. It returns the rows and entries that disagree: none if all is well.
-func (s *Service) Check(ctx context.Context, id schema.TableID) (problems []string, err error) {
+// Verdict is what a check has found. It is empty if all is well.
+type Verdict struct {
+	// Problems are the rows and entries that disagree. Warnings are about rows that are whole, but break a CHECK.
+	Problems, Warnings []string
+}
+
+// Check runs the verifier on a snapshot of the live table, on the nodes that hold it.
+func (s *Service) Check(ctx context.Context, id schema.TableID) (verdict Verdict, err error) {
 	req, release, err := s.beginCheck(ctx, id)
 	if err != nil {
-		return nil, err
+		return verdict, err
 	}
 	defer release()
 	table := req.Table
+	req.Constraints = true
 	all, err := s.checkShards(ctx, req)
 	if err != nil {
-		return nil, err
+		return verdict, err
 	}
-	problems = all.Problems
+	verdict = Verdict{Problems: all.Problems, Warnings: constraintWarnings(table, all)}
 	for _, index := range all.Report.Differing(table, req.Indexes) {
 		found, err := verify.Explain(codec.New(table, req.Shards), index, func(probe verify.Probe) (verify.Findings, error) {
 			req.Probe = &probe
@@ -33,11 +40,25 @@ func (s *Service) Check(ctx context.Context, id schema.TableID) (problems []stri
 			return closer.Findings, err
 		})
 		if err != nil {
-			return nil, err
+			return verdict, err
 		}
-		problems = append(append(problems, found...), all.Report.Compare(table, []int{index}).Error())
+		verdict.Problems = append(append(verdict.Problems, found...), all.Report.Compare(table, []int{index}).Error())
 	}
-	return problems, nil
+	return verdict, nil
+}
+
+func constraintWarnings(table *schema.Table, all worker.Checked) (warnings []string) {
+	for _, check := range table.Checks {
+		finding := fmt.Sprintf("is broken by %d rows", all.Violations[check.Name])
+		if slices.Contains(all.Unjudged, check.Name) {
+			finding = "gives an error for some rows"
+		} else if all.Violations[check.Name] == 0 {
+			continue
+		}
+		warnings = append(warnings, fmt.Sprintf("the CHECK constraint %s %s, which may stop the restore of a dump: "+
+			"find them with WHERE NOT (%s)", check.Name, finding, check.Expression))
+	}
+	return warnings
 }
 
 // DifferingIndexes is Check for a caller that needs to know only which indexes do not match the rows.
@@ -115,6 +136,7 @@ func (s *Service) checkShards(ctx context.Context, req worker.CheckRequest, exce
 			shards = append(shards, shard)
 		}
 	}
+	all.Violations = map[string]int64{}
 	fleet := s.newFleet()
 	err = schedule.Work[int, worker.Checked]{
 		Fleet: fleet, Map: s.Catalog.Map, Slots: s.workers, Items: shards,
@@ -133,6 +155,10 @@ func (s *Service) checkShards(ctx context.Context, req worker.CheckRequest, exce
 			all.Report.Merge(checked.Report)
 			all.Findings.Merge(checked.Findings)
 			all.Problems = append(all.Problems, checked.Problems...)
+			all.Unjudged = append(all.Unjudged, checked.Unjudged...)
+			for name, rows := range checked.Violations {
+				all.Violations[name] += rows
+			}
 			return nil, nil
 		},
 	}.Do(ctx)

@@ -168,6 +168,8 @@ type CheckRequest struct {
 	Shard, Shards int
 	Indexes       []int
 	Probe         *verify.Probe
+	// Constraints has the rows held against the CHECKs too.
+	Constraints bool
 }
 
 // SampleRequest goes to a replica of the shard.
@@ -184,6 +186,9 @@ type Checked struct {
 	Report   verify.Report
 	Findings verify.Findings
 	Problems []string // that the digests don't show
+	// Violations counts the rows that break each CHECK. Unjudged are the CHECKs that gave an error.
+	Violations map[string]int64
+	Unjudged   []string
 }
 
 // pullRequest asks a worker for some shards' entries: in the given outputs or, with none, in all after the first so many.

@@ -29,6 +29,9 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 			err = w.Store.CheckUnions(c.ctx, c.whole(index.ID))
 		}
 	}
+	if req.Constraints && err == nil {
+		err = c.countViolations()
+	}
 	return c.Checked, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/statement"
 	"bulkhead/internal/storage/scrub"
@@ -35,18 +36,18 @@ func (a *Admin) checkTables(tables []ast.TableName) ast.Statement {
 			if err != nil {
 				return nil, err
 			}
-			replicas, problems, err := a.checkNamed(call, name)
+			replicas, rows, err := a.checkNamed(call, name)
 			if err != nil {
 				return nil, err
 			}
 			for _, unread := range replicas.Unread {
 				call.Warn(1105, "%s", unread)
 			}
-			for _, outvoted := range replicas.Outvoted {
-				messages = append(messages, checkMessage{name, "warning", outvoted})
+			for _, warning := range append(replicas.Outvoted, rows.Warnings...) {
+				messages = append(messages, checkMessage{name, "warning", warning})
 			}
 			verdict := checkMessage{name, "status", "OK"}
-			for _, problem := range append(replicas.Disputed, problems...) {
+			for _, problem := range append(replicas.Disputed, rows.Problems...) {
 				messages = append(messages, checkMessage{name, "error", problem})
 				verdict = checkMessage{name, "error", "Corrupt"}
 			}
@@ -57,35 +58,35 @@ func (a *Admin) checkTables(tables []ast.TableName) ast.Statement {
 }
 
 // checkNamed begins again if another table takes the name meanwhile, as in a TRUNCATE.
-func (a *Admin) checkNamed(call *statement.Call, name statement.Name) (replicas scrub.Findings, problems []string, err error) {
+func (a *Admin) checkNamed(call *statement.Call, name statement.Name) (replicas scrub.Findings, rows job.Verdict, err error) {
 	for tried := schema.TableID(0); ; {
 		t, missing := call.Table(name)
 		if missing != nil || t.ID == tried {
-			return replicas, problems, cmp.Or(missing, err)
+			return replicas, rows, cmp.Or(missing, err)
 		}
 		tried = t.ID
-		if replicas, problems, err = a.checkTable(call, t.ID); !fault.Is(err, fault.NotFound) {
-			return replicas, problems, err
+		if replicas, rows, err = a.checkTable(call, t.ID); !fault.Is(err, fault.NotFound) {
+			return replicas, rows, err
 		}
 	}
 }
 
 // checkTable compares the replicas, which mostly waits for disks, while it checks the indexes, which mostly computes.
-func (a *Admin) checkTable(ctx context.Context, id schema.TableID) (replicas scrub.Findings, problems []string, err error) {
+func (a *Admin) checkTable(ctx context.Context, id schema.TableID) (replicas scrub.Findings, rows job.Verdict, err error) {
 	early, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var indexes errgroup.Group
 	indexes.Go(func() (err error) {
-		problems, err = a.Bulk.Check(early, id)
+		rows, err = a.Bulk.Check(early, id)
 		return err
 	})
 	if replicas, err = a.Scrubber.CompareTable(ctx, id, a.Bulk.CheckReplicas); err == nil && len(replicas.Outvoted) == 0 {
 		err = indexes.Wait()
-		return replicas, problems, err
+		return replicas, rows, err
 	}
 	cancel()
 	if _ = indexes.Wait(); err == nil { // it may have read a replica that no longer serves
-		problems, err = a.Bulk.Check(ctx, id)
+		rows, err = a.Bulk.Check(ctx, id)
 	}
-	return replicas, problems, err
+	return replicas, rows, err
 }
