@@ -75,3 +75,29 @@ func TestAGiveUpOutlastsTheReturnOfAMajority(t *testing.T) {
 	c.Resume("meta-2")
 	c.awaitGivenUp("meta-3", 0, 1)
 }
+
+func TestAGiveUpThatIsPassedOnLateSparesTheReplacement(t *testing.T) {
+	t.Parallel()
+	c := start(t, 5)
+	others := []string{"meta-2", "meta-3", "meta-4"}
+	c.Stop("node-1")
+	c.Wipe("meta-5")
+	c.Pause(others...)
+	c.await("there is no leader", func(metas []catalog.MetaStatus) bool { return metas[0].Live && !metas[0].Quorate })
+	giveUp := func() bool { return c.catalog.GiveUpMeta(t.Context(), "meta-5") == nil }
+	require.Eventually(t, giveUp, patience, 50*time.Millisecond)
+	c.Pause("meta-1")
+	c.Resume(others...)
+	c.await("one is elected", func(metas []catalog.MetaStatus) bool { return slices.ContainsFunc(metas, isElected) })
+	require.Eventually(t, giveUp, patience, 50*time.Millisecond)
+	isGivenUp := func(m catalog.MetaStatus) bool { return len(m.GivenUp) > 0 }
+	c.Launch("meta-5")
+	c.await("the replacement counts", func(metas []catalog.MetaStatus) bool {
+		return metas[4].Quorate && !slices.ContainsFunc(metas, isGivenUp)
+	})
+	c.Kill("meta-5")
+	c.Resume("meta-1")
+	c.await("meta-1 follows a leader", func(metas []catalog.MetaStatus) bool { return metas[0].Quorate })
+	time.Sleep(3 * time.Second) // for it to pass the give-up on
+	c.await("nobody is given up", func(metas []catalog.MetaStatus) bool { return !slices.ContainsFunc(metas, isGivenUp) })
+}

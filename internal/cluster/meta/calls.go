@@ -20,7 +20,12 @@ const maxRelays = 64
 
 func (s *server) handle(calls *wire.Server) {
 	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
-	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) { return struct{}{}, s.giveUp(ctx, name) })
+	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, s.giveUp(ctx, name, func() bool { return false })
+	})
+	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
+		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
+	})
 	metarpc.TryLinks.Handle(calls, s.tryLinks)
 	metarpc.RunsSteadily.Handle(calls, runsSteadily)
 	atLeader(s, calls, admit, (*session).admit)

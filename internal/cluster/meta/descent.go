@@ -1,11 +1,15 @@
 package meta
 
 import (
+	"encoding/json"
+
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"bulkhead/internal/base/wire"
@@ -53,6 +57,7 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 	found.Seen = lastWrite(found.Cluster, revision)
 
 	applied, _ := schema.UnsafeReadConsistentIndex(tx)
+	found.Members = readMembers(tx, log.between(applied, log.end.LastIndex))
 	for _, entry := range log.between(applied, log.end.LastIndex) {
 		if !isRequest(entry) {
 			continue
@@ -68,6 +73,26 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 		}
 	}
 	return nil
+}
+
+// readMembers returns the last member that each URL has had. It leaves out a record that it cannot read.
+func readMembers(tx backend.UnsafeReader, unapplied []*raftpb.Entry) map[string]uint64 {
+	ids := map[string]uint64{}
+	note := func(_, record []byte) error {
+		var member membership.Member
+		if json.Unmarshal(record, &member) == nil && len(member.PeerURLs) > 0 {
+			ids[member.PeerURLs[0]] = uint64(member.ID)
+		}
+		return nil
+	}
+	_ = tx.UnsafeForEach(schema.Members, note) // it fails only if note does
+	for _, entry := range unapplied {
+		var change raftpb.ConfChange
+		if entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, &change) == nil {
+			_ = note(nil, change.GetContext())
+		}
+	}
+	return ids
 }
 
 // lastWrite leaves out the foundings after which nothing was written, of which the other metas may never have heard.

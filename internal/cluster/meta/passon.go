@@ -6,16 +6,44 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
 // A give-up that finds no leader has reached only the metas that ran, and etcd still counts the lost one.
 // The process that was told passes it on. A list that was only found on a disk is never passed on, since the disk may be old.
 
+const passOnGiveUp = wire.Method[lostMeta, struct{}]("meta.pass-on-give-up")
+
+// lostMeta is the meta that an operator meant. A replacement has the same name, but is another member of etcd.
+type lostMeta struct {
+	Name string
+	// Member is 0 if the meta that was told knew of none.
+	Member uint64
+}
+
+// memberID is the id that a meta has in etcd as far as this one knows, or 0.
+func (s *server) memberID(name string) uint64 {
+	session := s.session.Load()
+	if session == nil {
+		return s.status().Members[s.raftURLs[name]]
+	}
+	if member := session.members()[name]; member != nil {
+		return uint64(member.ID)
+	}
+	return 0
+}
+
+// replaced reports whether the lost meta's name belongs to another member now.
+func (s *server) replaced(lost lostMeta) bool {
+	member := s.memberID(lost.Name)
+	return member != 0 && member != lost.Member
+}
+
 func (s *server) passOnGiveUps(ctx context.Context) {
 	for wait.Sleep(ctx, retryEvery) {
 		s.unsettled.Range(func(name, told any) bool {
-			if s.passOn(ctx, name.(string)) {
+			if s.passOn(ctx, *told.(*lostMeta)) {
 				s.unsettled.CompareAndDelete(name, told)
 			}
 			return true
@@ -24,7 +52,8 @@ func (s *server) passOnGiveUps(ctx context.Context) {
 }
 
 // passOn reports whether the give-up is settled: all the others have heard of it under a leader, or the name is in use again.
-func (s *server) passOn(ctx context.Context, name string) (settled bool) {
+func (s *server) passOn(ctx context.Context, lost lostMeta) (settled bool) {
+	name := lost.Name
 	metas, givenUp := s.survey(ctx), s.givenUp.list()
 	if slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Name == name && m.Live }) {
 		return true
@@ -35,7 +64,7 @@ func (s *server) passOn(ctx context.Context, name string) (settled bool) {
 	for _, m := range metas {
 		if led || m.Live && !slices.Contains(m.GivenUp, name) {
 			brief, cancel := context.WithTimeout(ctx, reconfigureTimeout)
-			_, refusal := metarpc.GiveUp.Call(brief, s.client, m.Addr, name)
+			_, refusal := passOnGiveUp.Call(brief, s.client, m.Addr, lost)
 			cancel()
 			err = errors.Join(err, refusal)
 		}

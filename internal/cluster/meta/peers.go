@@ -76,7 +76,10 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 	if err := s.reconfigure(ctx, func(ctx context.Context) error { return s.coverFor(ctx, name) }); err != nil {
 		return admission{}, err
 	}
-	err := s.remove(ctx, name, func(ctx context.Context) error {
+	err := s.reconfigure(ctx, func(ctx context.Context) error {
+		if err := s.removeMember(ctx, name); err != nil {
+			return err
+		}
 		// After a founding one meta copies at a time, so that the catalog is soon on two disks.
 		if len(s.voters()) == 1 && len(s.members()) > 1 {
 			return fault.New(fault.Conflict, "another meta is still copying the catalog")
@@ -102,16 +105,7 @@ func (s *session) promote(ctx context.Context, id uint64) (none struct{}, _ erro
 	})
 }
 
-// remove takes a meta out of etcd if it is a member, and then does more before any other change.
-func (s *session) remove(ctx context.Context, name string, then func(context.Context) error) error {
-	return s.reconfigure(ctx, func(ctx context.Context) error {
-		if err := s.removeMember(ctx, name); err != nil {
-			return err
-		}
-		return then(ctx)
-	})
-}
-
+// removeMember takes a meta out of etcd if it is a member.
 func (s *session) removeMember(ctx context.Context, name string) (err error) {
 	if member := s.members()[name]; member != nil {
 		_, err = s.store.MemberRemove(ctx, uint64(member.ID))
@@ -143,20 +137,38 @@ func (s *session) reinstate() error {
 }
 
 // giveUp stops this meta from waiting for a lost one. With a majority it is also removed from etcd.
-func (s *server) giveUp(ctx context.Context, name string) error {
+// It does nothing if outdated says so, which it asks at the last moment.
+func (s *server) giveUp(ctx context.Context, name string, outdated func() bool) error {
 	if _, known := s.Peers[name]; !known || name == s.Name {
 		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
 	}
-	slog.Warn("giving up a meta", "name", name)
-	note := func(context.Context) error { return s.givenUp.replace(append(s.givenUp.list(), name)) }
+	note := func() error {
+		slog.Warn("giving up a meta", "name", name)
+		return s.givenUp.replace(append(s.givenUp.list(), name))
+	}
 	// A leader that has just lost its majority takes two of Raft's timeouts to find out.
 	for began := time.Now(); ; wait.Sleep(ctx, pollEvery) {
 		session := s.session.Load()
-		if session == nil || session.etcd.Lead() == 0 {
-			s.unsettled.Store(name, began)
-			return note(ctx)
+		if session == nil && s.status().Phase == metarpc.Starting && time.Since(began) < raftTimeout {
+			continue // it will know the member's id in a moment
 		}
-		if err := session.remove(ctx, name, note); !fault.Is(err, fault.Unavailable) || ctx.Err() != nil || time.Since(began) > 3*raftTimeout {
+		if session == nil || session.etcd.Lead() == 0 {
+			if outdated() {
+				return nil
+			}
+			s.unsettled.Store(name, &lostMeta{name, s.memberID(name)})
+			return note()
+		}
+		err := session.reconfigure(ctx, func(ctx context.Context) error {
+			if outdated() {
+				return nil
+			}
+			if err := session.removeMember(ctx, name); err != nil {
+				return err
+			}
+			return note()
+		})
+		if !fault.Is(err, fault.Unavailable) || ctx.Err() != nil || time.Since(began) > 3*raftTimeout {
 			return err
 		}
 	}

@@ -140,7 +140,7 @@ func (r *Report) assessMetas(metas []metarpc.Status) {
 		case status.Live:
 			meta.State = CatchingUp
 			r.Problems = append(r.Problems, title("meta", meta.Name)+" is waiting for the other metas, or catching up with them")
-		case slices.ContainsFunc(metas, func(other metarpc.Status) bool { return slices.Contains(other.GivenUp, meta.Name) }):
+		case slices.Contains(metarpc.GivenUp(metas), meta.Name):
 			meta.State = GivenUp
 		default:
 			meta.State = Down

@@ -152,6 +152,8 @@ type Copy struct {
 
 	// Origin is etcd's id of the cluster, which every copy and founding keeps. It is 0 if no log can be read.
 	Origin uint64
+	// Members has the id of each of etcd's members, by its URL.
+	Members map[string]uint64 `cbor:",omitempty"`
 	// Unused says that no node has joined this catalog, as when metas have started without their disks.
 	Unused bool
 	// Cluster is the line of descent at the log's end. Seen is the state that the database has applied.

@@ -131,14 +131,22 @@ func Abandon(ctx context.Context, client *wire.Client, addrs []string, name stri
 	return err
 }
 
+// GivenUp names the metas that nobody waits for. The elected one knows best, since another may have been away.
+func GivenUp(metas []Status) (names []string) {
+	for _, meta := range metas {
+		if meta.Elected {
+			return meta.GivenUp
+		}
+		names = append(names, meta.GivenUp...)
+	}
+	return names
+}
+
 // Unsafe says why no meta should be restarted now, or is empty. Every meta that
 // has not been given up must be a voter that runs steadily, follows a leader and reaches the others.
 // Once one is given up, three must remain: of fewer, each is needed for a majority.
 func Unsafe(metas []Status) string {
-	var givenUp []string
-	for _, meta := range metas {
-		givenUp = append(givenUp, meta.GivenUp...)
-	}
+	givenUp := GivenUp(metas)
 	for _, meta := range metas {
 		switch {
 		case !meta.Live && !slices.Contains(givenUp, meta.Name):
