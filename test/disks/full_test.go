@@ -231,3 +231,30 @@ func TestCompactionLeavesRoomForAMeta(t *testing.T) {
 	require.True(t, fault.Is(err, fault.NoSpace), err)
 	require.NoError(t, headroom.ForMember().Check(disk.Dir))
 }
+
+// A read may have to log a vote or the outcome of another's write, so the log's reserve must not stop those.
+func TestReadsGoOnBelowTheReserveOfTheLog(t *testing.T) {
+	for _, spare := range []int64{30 << 20, 0} {
+		t.Run(fmt.Sprint(spare>>20, " MiB"), func(t *testing.T) {
+			needDisks(t)
+			c := startCluster(t)
+			c.exec(t, "CREATE TABLE parcels (id INT PRIMARY KEY, code INT UNIQUE)")
+			c.exec(t, "INSERT INTO parcels VALUES (1, 1), (2, 2), (3, 3)")
+			c.awaitHealth(t)
+			locked := c.Hook("after-prewrite", "node-3")
+			go func() { _, _ = c.dbs[2].Exec("UPDATE parcels SET code = -code") }()
+			locked.Reached()
+			for _, node := range nodes {
+				require.NoError(t, c.disks[node].Fill(spare))
+			}
+			c.Kill("node-3")
+
+			var code, count int
+			require.NoError(t, c.dbs[0].QueryRow("SELECT code FROM parcels WHERE id = 2").Scan(&code))
+			require.NoError(t, c.dbs[1].QueryRow("SELECT COUNT(*) FROM parcels").Scan(&count))
+			require.Equal(t, []int{2, 3}, []int{code, count})
+			_, err := c.dbs[0].Exec("INSERT INTO parcels VALUES (4, 4)")
+			require.Equal(t, 1021, testcluster.ErrorCode(err), err)
+		})
+	}
+}

@@ -46,7 +46,7 @@ func (g *group) couldElect() bool {
 // mustLeave reports whether this leader holds up a move or cannot log one, and most disks can still record a vote. Moves are a way out of full disks.
 func (g *group) mustLeave() bool {
 	return (g.log.Config.Leaving == g.verdict.ID || g.awaitsRoom()) && g.log.Config.Majority(func(id membership.ID) bool {
-		return g.followers[id].logs || id == g.verdict.ID && !g.host.logRoom.Full()
+		return g.followers[id].logs || id == g.verdict.ID && !g.host.logs.Full()
 	})
 }
 
@@ -95,7 +95,7 @@ func (g *group) tickDisk() {
 }
 
 // awaitsRoom reports whether this replica's writes are held up by a full disk.
-func (g *group) awaitsRoom() bool { return (g.applying || g.log.Writing()) && g.host.logRoom.Full() }
+func (g *group) awaitsRoom() bool { return (g.applying || g.log.Writing()) && g.host.logs.Full() }
 
 // ExpectDrops names the shards whose logs will drop data that their replicas here still hold.
 func (h *Host) ExpectDrops(shards []int) { h.dropping.Store(&shards) }

@@ -389,7 +389,7 @@ func (g *group) send(m *pb.Message, flags byte) {
 	if g.host.rowRoom.Full() {
 		flags |= flagFull
 	}
-	if g.host.logRoom.Full() {
+	if g.host.logs.Full() {
 		flags |= flagLogFull
 	}
 	if !g.awake {

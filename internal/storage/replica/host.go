@@ -87,18 +87,18 @@ const (
 
 // Host holds a node's replicas.
 type Host struct {
-	config           Config
-	logs             *raftlog.Store
-	files            *staging.Store
-	transport        *transport
-	link             *slowlink.Monitor
-	rowRoom, logRoom headroom.Gauge
-	fullPeers        sync.Map // when each last said that its disk is full
-	dropping         atomic.Pointer[[]int]
-	logStuckAt       atomic.Pointer[time.Time]
-	layout           atomic.Pointer[placement.Map]
-	beforeCopy       atomic.Pointer[CopyCheck]
-	retiring         atomic.Bool // it may be about to discard its replicas
+	config     Config
+	logs       *raftlog.Store
+	files      *staging.Store
+	transport  *transport
+	link       *slowlink.Monitor
+	rowRoom    headroom.Gauge
+	fullPeers  sync.Map // when each last said that its disk is full
+	dropping   atomic.Pointer[[]int]
+	logStuckAt atomic.Pointer[time.Time]
+	layout     atomic.Pointer[placement.Map]
+	beforeCopy atomic.Pointer[CopyCheck]
+	retiring   atomic.Bool // it may be about to discard its replicas
 
 	settingAside sync.Mutex                 // taken before a group's mu
 	setAsideAt   map[int]placement.Position // where the logs ended in the last copy that was set aside
@@ -131,7 +131,7 @@ func Open(config Config) (*Host, error) {
 		config: config, logs: logs, groups: map[int]*group{}, awake: map[*group]struct{}{},
 		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
 		snapshotOut: make(chan struct{}, parallelSnapshots),
-		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir}, logRoom: headroom.Gauge{Reserve: headroom.ForLog(), Dir: config.Dir},
+		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.transport = newTransport(h)

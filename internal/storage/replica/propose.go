@@ -214,7 +214,7 @@ func (g *group) await(ctx context.Context, try func() (done bool, err error)) er
 }
 
 func (g *group) cannotServe() error {
-	if full := g.checkRoom(); full != nil && g.leader == 0 {
+	if full := g.checkRoom(); full != nil && (g.leader == 0 || g.leads()) && g.host.logs.Full() {
 		return full
 	}
 	return fault.New(fault.NotLeader, "shard %d cannot serve on node %d: %s", g.shard, g.host.config.Node, g.problem())

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,6 +50,8 @@ type Store struct {
 	stop    context.CancelFunc
 	stopped chan struct{}
 	pending chan struct{}
+	// overdrawn counts the bytes that were offered since the disk came down to the reserve.
+	overdrawn atomic.Int64
 
 	mu    sync.Mutex
 	queue []write
@@ -206,11 +209,21 @@ func (s *Store) commit(writes []write) error {
 		}
 		options.Sync = options.Sync || w.sync
 	}
-	if err := headroom.ForLog().Check(s.dir); err != nil {
+	switch err := headroom.ForLog().Check(s.dir); {
+	case err == nil:
+		s.overdrawn.Store(0)
+	case !fault.Is(err, fault.NoSpace) || s.overdrawn.Add(int64(batch.Len())) > overdraft:
 		return err
 	}
 	return batch.Commit(&options)
 }
+
+// overdraft is how much the logs may still write once the disk is down to their reserve. New rows have stopped by
+// then, but a read may need an election, or the outcome of a write that was under way.
+const overdraft = 1 << 20
+
+// Full reports whether writes wait for room on the disk.
+func (s *Store) Full() bool { return s.overdrawn.Load() > overdraft }
 
 // Checkpoint makes dir a copy of the store, mostly of hard links.
 func (s *Store) Checkpoint(dir string) error { return s.db.Checkpoint(dir, pebble.WithFlushedWAL()) }
