@@ -5,8 +5,10 @@ package disks
 import (
 	"bytes"
 	"database/sql"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -83,6 +85,28 @@ func addNodeToFullDisks(t *testing.T, freeOnSecond int64) *cluster {
 
 // Rows stop at 51 MiB of this disk, and a restart must not close the way out.
 func TestRestartedMetasStartWhereADropStillFreesTheDisk(t *testing.T) {
+	restartMetasOnAFilledDisk(t, func(*cluster, string) {})
+}
+
+// Another program fills the disk for a while, and keeps the room that the metas give back as they stop.
+func TestMetasThatStoppedForAFullDiskStartWhereADropStillFreesIt(t *testing.T) {
+	restartMetasOnAFilledDisk(t, func(c *cluster, dir string) {
+		hog, err := os.Create(filepath.Join(dir, "hog"))
+		require.NoError(t, err)
+		defer hog.Close()
+		for until := time.Now().Add(5 * time.Second); time.Now().Before(until); {
+			if _, err := hog.Write(make([]byte, 256<<10)); err != nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		require.Contains(t, c.Log(metas[0]), "until its disk has room")
+		taken, err := hog.Stat()
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(hog.Truncate(taken.Size()-50<<20), hog.Sync()))
+	})
+}
+
+func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, dir string)) {
 	needDisks(t)
 	disk := newDisk(t)
 	c := &cluster{Cluster: testcluster.Start(t, testcluster.Options{
@@ -92,8 +116,9 @@ func TestRestartedMetasStartWhereADropStillFreesTheDisk(t *testing.T) {
 	c.dbs = []*sql.DB{c.DB(1)}
 	c.exec(t, "SET GLOBAL version_retention_seconds = 2")
 	c.loadNoise(t, "old", 150_000)
-	c.Kill(metas...) // first, since Fill passes through a full disk, and would take the room that a running meta then gives back
 	require.NoError(t, disk.Fill(50<<20))
+	meanwhile(c, disk.Dir)
+	c.Kill(metas...)
 	c.Launch(metas...)
 
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -62,7 +62,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 	beginWaiting()
 	warned := time.Now()
 	for pause := retrySoon; ctx.Err() == nil; pause = min(2*pause, retryEvery) {
-		if err := s.roomToStart().Await(ctx, s.Dir); err != nil {
+		if err := s.awaitRoom(ctx); err != nil {
 			return start{}, err
 		}
 		metas := s.survey(ctx)

@@ -27,13 +27,52 @@ const (
 	leastRoom, mostRoom = 64 << 20, 192 << 20
 )
 
-// roomToStart adds a copy of the catalog, which may arrive both as a log and as a database.
-func (s *server) roomToStart() headroom.Reserve {
-	room := uint64(leastRoom)
-	if file, err := os.Stat(datadir.ToBackendFileName(s.etcdDir())); err == nil {
-		room += 2 * uint64(file.Size())
+// neededToStart adds a copy of the catalog, which may arrive both as a log and as a database.
+func (s *server) neededToStart() uint64 {
+	return min(leastRoom+2*sizeOf(datadir.ToBackendFileName(s.etcdDir())), mostRoom)
+}
+
+// sizeOf is 0 for a file that is missing.
+func sizeOf(path string) uint64 {
+	if file, err := os.Stat(path); err == nil {
+		return uint64(file.Size())
 	}
-	return headroom.Fixed(min(room, mostRoom))
+	return 0
+}
+
+// What etcd gives back as it stops may be taken by whoever has filled the disk. So a meta keeps a ballast file,
+// with which this much free space is enough for a start. A node on the same disk still drops tables at that level.
+const roomBesideBallast = 48 << 20
+
+func (s *server) ballastPath() string { return filepath.Join(s.Dir, "ballast") }
+
+// roomToStart counts the ballast as room.
+func (s *server) roomToStart() headroom.Reserve {
+	needed := s.neededToStart()
+	return headroom.Fixed(needed - min(needed, sizeOf(s.ballastPath())))
+}
+
+// takeBallast makes or grows the file if the disk has room to spare. A meta can do without it.
+func (s *server) takeBallast() {
+	size := s.neededToStart() - roomBesideBallast
+	if sizeOf(s.ballastPath()) >= size || headroom.Fixed(mostRoom+size).Check(s.Dir) != nil {
+		return
+	}
+	if file, err := os.OpenFile(s.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_ = cmp.Or(fileutil.Preallocate(file, int64(size), true), file.Close())
+	}
+}
+
+// awaitRoom returns once etcd has room to start. It deletes the ballast only when that is both needed and enough.
+func (s *server) awaitRoom(ctx context.Context) error {
+	err := s.roomToStart().Await(ctx, s.Dir)
+	if err == nil && headroom.Fixed(s.neededToStart()).Check(s.Dir) != nil {
+		err = os.RemoveAll(s.ballastPath())
+	}
+	if err != nil {
+		return err
+	}
+	return s.roomToStart().Await(ctx, s.Dir)
 }
 
 // releaseRoom gives back the unwritten blocks that a stopped etcd holds, which the next takes again. If it fails they only stay.
@@ -58,6 +97,7 @@ func (s *session) watchRoom(ctx context.Context) {
 	path := datadir.ToBackendFileName(s.etcdDir())
 	var held os.FileInfo
 	for {
+		s.takeBallast()
 		err := headroom.ForMember().Check(s.Dir)
 		// A snapshot or a defragmentation replaces the file.
 		if file, missing := os.Stat(path); err == nil && missing == nil && (!os.SameFile(file, held) || file.Size() != held.Size()) {
