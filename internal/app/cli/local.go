@@ -69,7 +69,7 @@ func upCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "", "the cluster's folder")
 	flags.IntVar(&config.Port, "port", 0, "the first node's SQL port; 0 picks free ports (default 4000)")
-	flags.StringVar(&config.FileRoot, "file-root", "", "the folder that file:// may read (default: the current one)")
+	flags.StringVar(&config.FileRoot, "file-root", "", "the folder that file:// may read (default: the current one, without names that begin with a dot)")
 	shapeFlags(flags, &config)
 	require(cmd, "dir")
 	return cmd

@@ -83,6 +83,7 @@ func nodeCommand() *cobra.Command {
 	flags.Var((*size)(&config.Memory), "memory", "the most memory that it uses (default 60% of the machine's)")
 	flags.StringVar(&config.FileRoot, "file-root", "", "the folder that file:// may read, the same on every node (default none)")
 	flags.StringArrayVar(&config.Forbidden, "forbid", nil, "a folder that file:// never reads, besides --dir and --certs; may be repeated")
+	flags.BoolVar(&config.ForbidHidden, "forbid-hidden", false, "keep file:// from every name below --file-root that begins with a dot")
 	require(cmd, "metas")
 	return memberCommand(cmd, &config.Member, ":4200", ":4201", func(cmd *cobra.Command) error {
 		config.Advertise = cmp.Or(config.Advertise, node.Reachable(config.Listen, host))

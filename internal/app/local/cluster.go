@@ -53,18 +53,20 @@ type Config struct {
 
 // Cluster is the content of cluster.json.
 type Cluster struct {
-	Format          int       `json:"format"`
-	User            string    `json:"user"`
-	Password        string    `json:"password"`
-	MonitorPassword string    `json:"monitor_password"`
-	Port            int       `json:"port"`
-	Shards          int       `json:"shards,omitempty"`
-	Zones           int       `json:"zones,omitempty"`
-	FirstNodes      int       `json:"first_nodes"`
-	Founded         bool      `json:"founded"` // SQL has answered once
-	FileRoot        string    `json:"file_root"`
-	Memory          int64     `json:"memory,omitempty"`
-	Members         []*Member `json:"processes"`
+	Format          int    `json:"format"`
+	User            string `json:"user"`
+	Password        string `json:"password"`
+	MonitorPassword string `json:"monitor_password"`
+	Port            int    `json:"port"`
+	Shards          int    `json:"shards,omitempty"`
+	Zones           int    `json:"zones,omitempty"`
+	FirstNodes      int    `json:"first_nodes"`
+	Founded         bool   `json:"founded"` // SQL has answered once
+	FileRoot        string `json:"file_root"`
+	// DefaultRoot is set if nobody chose the FileRoot. It may well be a home folder, so its hidden names are not read.
+	DefaultRoot bool      `json:"default_root,omitempty"`
+	Memory      int64     `json:"memory,omitempty"`
+	Members     []*Member `json:"processes"`
 
 	config Config
 }

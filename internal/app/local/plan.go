@@ -31,6 +31,7 @@ func plan(config Config) (*Cluster, error) {
 	case config.Port > 0 && config.Port != c.Port && (nodes == 0 || c.Nodes()[0].SQLAddr != loopback(config.Port)):
 		return nil, fault.New(fault.BadInput, "this cluster keeps the SQL ports that it was made with")
 	}
+	c.DefaultRoot = config.FileRoot == "" && (c.FileRoot == "" || c.DefaultRoot)
 	c.FileRoot = cmp.Or(config.FileRoot, c.FileRoot)
 	c.Memory = cmp.Or(config.Memory, c.Memory)
 	if c.FileRoot, err = filepath.Abs(c.FileRoot); err != nil {

@@ -174,6 +174,9 @@ func (c *Cluster) command(m *Member) (*exec.Cmd, error) {
 		args = append(args, "--metas", strings.Join(c.MetaAddrs(), ","), "--advertise", m.Advertise,
 			"--sql", m.SQLAddr, "--machine", cmp.Or(m.Machine, "localhost"),
 			"--memory", strconv.FormatInt(memory, 10), "--file-root", c.FileRoot, "--forbid", c.Dir())
+		if c.DefaultRoot {
+			args = append(args, "--forbid-hidden")
+		}
 		if m.Zone != "" {
 			args = append(args, "--zone", m.Zone)
 		}

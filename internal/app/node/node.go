@@ -37,8 +37,9 @@ type Config struct {
 	Machine   string
 	Memory    int64
 	// FileRoot is what file:// may read, except for Forbidden and the node's own folders.
-	FileRoot  string
-	Forbidden []string
+	FileRoot     string
+	Forbidden    []string
+	ForbidHidden bool
 }
 
 // node is a running node's parts. Each of its steps starts some, calls the next, and then closes its own.
@@ -136,7 +137,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		Catalog: n.catalog, Host: n.store.Host(), Damage: n.store.Damage, Scrub: n.scrubber.Progress, Server: n.server, Client: n.client,
 	})
 	sources := source.New(source.Config{
-		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), Memory: n.memory.Bulk, IsData: format.HasEnding,
+		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), ForbidHidden: n.ForbidHidden,
+		Memory: n.memory.Bulk, IsData: format.HasEnding,
 	})
 	n.bulk, err = job.New(job.Config{
 		Node: n.id, Dir: filepath.Join(n.Dir, "bulk"), Memory: n.memory.Bulk,

@@ -2,7 +2,9 @@ package source
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -66,4 +68,30 @@ func TestAProviderThatHangsIsGivenUp(t *testing.T) {
 		require.Less(t, time.Since(began), retryFor)
 		require.Equal(t, "id", keys.last.AccessKeyID)
 	})
+}
+
+func TestASecondTryWaitsLongerForASlowStore(t *testing.T) {
+	const first = 20 * time.Millisecond
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(5 * first)
+		w.Header().Set("ETag", "1")
+		if r.URL.Query().Has("list-type") {
+			_, _ = io.WriteString(w, "<ListBucketResult><Contents><Key>a</Key><ETag>1</ETag></Contents></ListBucketResult>")
+		}
+	}))
+	defer server.Close()
+	onlyProfile(t, someKeys+"endpoint_url = "+server.URL)
+	s := New(Config{})
+	store, err := s.store()
+	require.NoError(t, err)
+	require.Equal(t, &server.URL, store.client.Options().BaseEndpoint, "the profile names the endpoint")
+	store.quick = newTransport(aws.Config{}, first)
+
+	objects, err := s.List(t.Context(), "s3://bucket/a", nil)
+	require.NoError(t, err)
+	in, err := s.Open(t.Context(), objects[0], Span{})
+	require.NoError(t, err)
+	defer in.Close()
+	_, err = io.ReadAll(in)
+	require.NoError(t, err)
 }
