@@ -55,5 +55,9 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
 		return err
 	}
-	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Listing: c.listingOf(p)})
+	publication := catalog.Publication{MaxID: l.totals.MaxID, Listing: c.listingOf(p)}
+	if publication.Copied, err = l.copied(ctx); err != nil {
+		return err
+	}
+	return c.publish(ctx, publication)
 }

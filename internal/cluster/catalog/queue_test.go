@@ -26,7 +26,7 @@ var waiters = map[string]func(context.Context, *catalog.Catalog, *schema.Table) 
 		return c.Migrate(ctx, fence.Truncate(fence.NameOf(table)), nil, time.Hour)
 	},
 	"turn": func(ctx context.Context, c *catalog.Catalog, table *schema.Table) error {
-		return c.AtTurn(ctx, "ALTER TABLE", fence.NameOf(table), nil, time.Hour, func(fence.Turn) error { return nil })
+		return c.AtTurn(ctx, "ALTER TABLE", []fence.Name{fence.NameOf(table)}, nil, time.Hour, func(fence.Turn) error { return nil })
 	},
 }
 
@@ -82,7 +82,7 @@ func TestDroppedTurnIsNotPassedOn(t *testing.T) {
 	meta := catalogtest.Start(t, catalogtest.Options{})
 	c := meta.Connect(t)
 	name := fence.NameOf(createTable(t, c))
-	require.NoError(t, c.AtTurn(t.Context(), "ALTER TABLE", name, nil, time.Hour, func(turn fence.Turn) error {
+	require.NoError(t, c.AtTurn(t.Context(), "ALTER TABLE", []fence.Name{name}, nil, time.Hour, func(turn fence.Turn) error {
 		dropWaiters(t, direct(t, meta), true)
 		require.ErrorContains(t, c.Migrate(t.Context(), fence.Truncate(name).In(turn), nil, time.Hour), "lost its place")
 		_, _, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.IndexBuild, Database: name.Database, TableName: name.Table, Turn: turn})

@@ -9,9 +9,9 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-// AtTurn waits for a name as Migrate does, and then keeps all later waiters back until use returns or has passed the turn on.
-func (c *Catalog) AtTurn(ctx context.Context, what string, name Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error) (err error) {
-	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now(), What: what, Names: []Name{name}}
+// AtTurn waits for some names as Migrate does, and then keeps all later waiters back until use returns or has passed the turn on.
+func (c *Catalog) AtTurn(ctx context.Context, what string, names []Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error) (err error) {
+	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now(), What: what, Names: names}
 	defer func() {
 		c.withdraw(err, func(tx *kv.Tx) error {
 			fence.Leave(tx, ticket.ID)

@@ -33,6 +33,9 @@ type Table struct {
 	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
 	Removing *Removal `json:"removing,omitempty"`
+	// FrozenBy names a RENAME that is about to put a copy in the table's place. Nothing may commit to it meanwhile.
+	FrozenBy string  `json:"frozen_by,omitempty"`
+	Lineage  Lineage `json:"lineage,omitzero"`
 
 	// Columns is in storage order and only grows, so a position names a column
 	// for good. Dropped columns stay, since old rows still hold them.

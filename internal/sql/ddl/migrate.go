@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -75,7 +74,7 @@ func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.
 			return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
 		}
 	}
-	err = r.Catalog.AtTurn(call, "ALTER TABLE", name, permit(call), wait, func(turn fence.Turn) (err error) {
+	err = r.Catalog.AtTurn(call, "ALTER TABLE", []statement.Name{name}, permit(call), wait, func(turn fence.Turn) (err error) {
 		build, err = r.alterInTurn(call, name, stmt, turn, wait)
 		return err
 	})
@@ -93,7 +92,10 @@ func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt *as
 	}
 	if setsAutoIncrement(stmt) {
 		first, err := readAutoIncrement(ast.String(stmt.Statements[0].AutoIncSpec.Value))
-		return build, errors.Join(err, r.Catalog.RaiseAutoIncrement(call, t, first))
+		if err != nil {
+			return build, err
+		}
+		return build, r.Catalog.RaiseAutoIncrement(call, t, first)
 	}
 	change, needsBuild, err := checkedChange(call.Context, t, stmt)
 	if err != nil {
@@ -145,23 +147,4 @@ func (r *Runner) dropTables(call *statement.Call, stmt *ast.DDL) (err error) {
 		noted[absent] = stmt.IfExists
 		return noteIfAllowed(call, fault.New(fault.NotFound, "Unknown table '%s'", absent).WithCode(1051), stmt.IfExists, fault.NotFound)
 	}), session.LockWait(call.Context))
-}
-
-func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
-	moves := make([]fence.Move, len(stmt.FromTables))
-	for i := range moves {
-		from, err := call.Authorize(stmt.FromTables[i], sql.PrivilegeType_Alter, sql.PrivilegeType_Drop)
-		if err != nil {
-			return err
-		}
-		to, err := call.Authorize(stmt.ToTables[i], sql.PrivilegeType_Create, sql.PrivilegeType_Insert)
-		if err != nil {
-			return err
-		}
-		if err := schema.CheckName(to.Table); err != nil {
-			return err
-		}
-		moves[i] = fence.Move{From: from, To: to}
-	}
-	return r.migrate(call, fence.Rename(moves), session.LockWait(call.Context))
 }

@@ -202,6 +202,7 @@ func (c *change) drop(index Index) {
 	for _, r := range ranges {
 		c.note(c.batch.DeleteRange(r.Start, r.End, nil))
 	}
+	c.dropLastCommit(index)
 	c.mirror = append(c.mirror, func() {
 		s.runs = s.runs.Without(slices.Concat(s.runs.Of(span.Lo)...)...)
 		s.dead = append(s.dead, ranges...)

@@ -17,6 +17,7 @@ import (
 // never overlaps an ingested file, and a read never steps over a deleted lock.
 const (
 	kindApplied = 'a' // the index of the last applied entry
+	kindCommit  = 'c' // + table: the timestamp of the last commit that changed its rows
 	kindHeader  = 'h' // the header
 	kindLocks   = 'l' // + start timestamp + entry index: the locks of one prewrite
 	kindLinked  = 'm' // + load version: the load's files are in the store

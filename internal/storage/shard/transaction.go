@@ -120,6 +120,9 @@ func (c *change) resolve(r Resolve) {
 	if h == nil {
 		return
 	}
+	if r.Commit != 0 {
+		c.noteCommit(h, r.Commit)
+	}
 	var key, value []byte
 	for _, set := range h.sets {
 		c.delete(stateKey(s.id, kindLocks, uint64(r.Start), set.Entry))

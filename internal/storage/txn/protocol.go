@@ -120,6 +120,8 @@ func unchanged(was, is *schema.Table) error {
 	switch {
 	case is == nil || is.Generation != was.Generation:
 		return schemaChanged(was)
+	case is.FrozenBy != "":
+		return fault.New(fault.Conflict, "a RENAME is putting a copy in the place of table %q", was.Name)
 	case is.LastLoad != was.LastLoad:
 		return fault.New(fault.Conflict, "an import into table %q was published during the transaction", was.Name)
 	case is.Removing != nil && (was.Removing == nil || was.Removing.Job != is.Removing.Job):

@@ -125,6 +125,7 @@ type Publication struct {
 	MaxID uint64
 	// Listing names the input, for Loaded. It may be empty.
 	Listing  string
+	Copied   Copied
 	Progress Progress
 }
 
@@ -170,6 +171,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 	}
 	noteStaged(tx, *job, p.Staged)
 	table.LastLoad = job.Version
+	p.Copied.addTo(table)
 	if p.Final == nil {
 		putTable(tx, table)
 	} else {

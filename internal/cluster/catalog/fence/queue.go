@@ -156,6 +156,7 @@ func Migrate(tx *kv.Tx, ticket Ticket, m Migration, permit Permit) (*Blocker, er
 // Leave gives up a migration's place, and reports whether it had been applied after all. If not, it
 // never will be: the receipt stops a Migrate that is still on its way. A repeat gives the same answer.
 func Leave(tx *kv.Tx, ticket string) (applied bool) {
+	thaw(tx, Turn(ticket))
 	result, found := receipt(tx, ticket)
 	if !found {
 		tx.Delete(ticketPrefix + ticket)

@@ -54,6 +54,7 @@ func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
 	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
+	t.FrozenBy, t.Lineage = "", schema.Lineage{}
 	return t
 }
 
@@ -77,32 +78,6 @@ func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration
 			return fault.New(fault.SchemaChanged, "this change to table %s needs an index build", old.Name)
 		}
 		nextGeneration(tx, old, final)
-		return nil
-	}}
-}
-
-// Move gives a table a new name.
-type Move struct{ From, To Name }
-
-// Rename makes all of the moves, in order, or none. A move sees the names that the earlier ones left.
-func Rename(moves []Move) Migration {
-	var names []Name
-	for _, move := range moves {
-		names = append(names, move.From, move.To)
-	}
-	return Migration{what: "RENAME TABLE", names: names, apply: func(tx *kv.Tx) error {
-		for _, move := range moves {
-			old, err := tableNamed(tx, move.From)
-			if err != nil {
-				return err
-			}
-			final := old.Clone()
-			final.Database, final.Name = move.To.Database, move.To.Table
-			tx.Delete(nameKey(move.From))
-			if err := takeName(tx, nextGeneration(tx, old, final)); err != nil {
-				return err
-			}
-		}
 		return nil
 	}}
 }
@@ -167,6 +142,7 @@ func stampSchema(tx *kv.Tx) { tx.Put(SchemaStamp, true) }
 func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next = next.Clone()
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
+	next.FrozenBy, next.Lineage = old.FrozenBy, old.Lineage
 	putTable(tx, next)
 	return next
 }

@@ -1,0 +1,188 @@
+package fence
+
+import (
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// A RENAME that gives a copy the name of its source would undo whatever was written to the source since the copy.
+// So the statement takes its Turn, finds such Swaps, has Freeze stop the sources' commits, and asks their shards for
+// the last one. Only if the copy has seen that does it Rename. The freeze ends with the turn, however that ends.
+
+const frozenPrefix = "frozen/" // + a turn: the tables that it has frozen
+
+// Move gives a table a new name.
+type Move struct{ From, To Name }
+
+// NamesOf lists the names that the moves must wait for.
+func NamesOf(moves []Move) (names []Name) {
+	for _, move := range moves {
+		names = append(names, move.From, move.To)
+	}
+	return names
+}
+
+// Swap is a copy that takes the name of one of its sources.
+type Swap struct {
+	Copy   *schema.Table
+	Name   Name
+	Source schema.Source
+	// Displaced is set if a table that is no source has had the name since the copy, as after TRUNCATE.
+	Displaced bool
+}
+
+// Stale is the refusal of a swap whose source has changed.
+func (s Swap) Stale() error {
+	return fault.New(fault.BadInput, "table %[1]s has changed since it was copied to %[2]s, and RENAME would lose those changes: "+
+		"stop its writers, TRUNCATE %[2]s and copy it again, or SET allow_stale_copy = ON to go on without them", s.Name.Table, s.Copy.Name)
+}
+
+// Swaps returns those that the moves would make. Only the name that a table has after all of them counts.
+// It returns none for moves that Rename will refuse.
+func (v *View) Swaps(moves []Move) (swaps []Swap) {
+	moved := map[string]*schema.Table{} // nil for a name that has been given up
+	holder := func(name Name) *schema.Table {
+		if table, found := moved[name.full()]; found {
+			return table
+		}
+		table, _ := v.Table(name.Database, name.Table)
+		return table
+	}
+	for _, move := range moves {
+		table := holder(move.From)
+		moved[move.From.full()] = nil
+		if table == nil || holder(move.To) != nil {
+			return nil
+		}
+		moved[move.To.full()] = table
+	}
+	for _, move := range moves {
+		if table := holder(move.To); table != nil && !NameOf(table).overlaps(move.To) {
+			swaps = append(swaps, v.swapsOf(table, move.To)...)
+		}
+	}
+	return swaps
+}
+
+func (n Name) full() string { return schema.FullName(n.Database, n.Table) }
+
+// swapsOf returns a swap for each of the table's sources that has had the name since it was copied.
+func (v *View) swapsOf(table *schema.Table, name Name) (swaps []Swap) {
+	sources := table.Lineage.Sources
+	for _, source := range sources {
+		swap := Swap{Copy: table, Name: name, Source: source}
+		hadName := source.Name == name.full()
+		for _, other := range v.byID {
+			if other == table || !NameOf(other).overlaps(name) && !other.Lineage.GaveUp(name.full(), source.Snapshot.At) {
+				continue
+			}
+			if other.ID == source.ID {
+				// The name to which a source was retired is not the one that its writers use.
+				hadName = hadName || !source.Replaced
+			} else if !slices.ContainsFunc(sources, func(s schema.Source) bool { return s.ID == other.ID }) {
+				swap.Displaced = true
+			}
+		}
+		if hadName {
+			swaps = append(swaps, swap)
+		}
+	}
+	return swaps
+}
+
+// Freeze refuses every commit to the sources of the swaps, from its revision until the turn ends.
+func Freeze(tx *kv.Tx, turn Turn, swaps []Swap) error {
+	if !tx.Get(ticketPrefix+string(turn), nil) {
+		return errLostPlace
+	}
+	if tx.Get(frozenPrefix+string(turn), nil) {
+		return nil
+	}
+	var frozen []schema.TableID
+	for _, swap := range swaps {
+		if table, found := getTable(tx, swap.Source.ID); found {
+			table.FrozenBy = string(turn)
+			putTable(tx, table)
+			frozen = append(frozen, table.ID)
+		}
+	}
+	tx.Put(frozenPrefix+string(turn), frozen)
+	return nil
+}
+
+// thaw undoes the turn's Freeze, if it made one.
+func thaw(tx *kv.Tx, turn Turn) {
+	var frozen []schema.TableID
+	if !tx.Get(frozenPrefix+string(turn), &frozen) {
+		return
+	}
+	tx.Delete(frozenPrefix + string(turn))
+	for _, id := range frozen {
+		if table, found := getTable(tx, id); found && table.FrozenBy == string(turn) {
+			table.FrozenBy = ""
+			putTable(tx, table)
+		}
+	}
+}
+
+// Rename makes all of the moves, in order, or none. A move sees the names that the earlier ones left.
+func Rename(moves []Move) Migration {
+	return Migration{what: "RENAME TABLE", names: NamesOf(moves), apply: func(tx *kv.Tx) error {
+		for _, move := range moves {
+			old, err := tableNamed(tx, move.From)
+			if err != nil {
+				return err
+			}
+			final := old.Clone()
+			final.Database, final.Name = move.To.Database, move.To.Table
+			old.Lineage = old.Lineage.Leaving(move.From.full(), tx.Revision())
+			tx.Delete(nameKey(move.From))
+			if err := takeName(tx, nextGeneration(tx, old, final)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
+// Swapping returns a Rename that makes the swaps in the place of a turn. If they were checked under Freeze,
+// it is refused unless each source has stayed frozen and has published no load since its copy.
+func (m Migration) Swapping(turn Turn, swaps []Swap, checked bool) Migration {
+	rename := m.apply
+	m.apply = func(tx *kv.Tx) error {
+		for _, swap := range swaps {
+			source, found := getTable(tx, swap.Source.ID)
+			if checked && found && (source.FrozenBy != string(turn) || source.LastLoad != swap.Source.Snapshot.LastLoad) {
+				return swap.Stale()
+			}
+			swap.markReplaced(tx)
+		}
+		thaw(tx, turn)
+		return rename(tx)
+	}
+	return m.In(turn)
+}
+
+func (s Swap) markReplaced(tx *kv.Tx) {
+	table, _ := getTable(tx, s.Copy.ID)
+	if i := slices.Index(table.Lineage.Sources, s.Source); i >= 0 {
+		table.Lineage.Sources[i].Name, table.Lineage.Sources[i].Replaced = s.Name.full(), true
+		putTable(tx, table)
+	}
+}
+
+// Copied is what a job has read of other tables.
+type Copied struct {
+	Sources []schema.Source
+	// KeepsRows is as in schema.Lineage.Copying.
+	KeepsRows bool
+}
+
+// addTo records the sources in the lineage of the table that has received their rows.
+func (c Copied) addTo(table *schema.Table) {
+	others := slices.DeleteFunc(slices.Clone(c.Sources), func(s schema.Source) bool { return s.ID == table.ID })
+	table.Lineage = table.Lineage.Copying(others, c.KeepsRows)
+}

@@ -1,0 +1,84 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"bulkhead/internal/data/mvcc"
+)
+
+// A table remembers its latest sources and names, up to these numbers. Its record travels with every task.
+const (
+	maxSources     = 64
+	maxFormerNames = 8
+)
+
+// Lineage is what RENAME needs in order to notice that a copy would replace a table which has changed since.
+type Lineage struct {
+	// Sources are the tables that were copied into this one, directly or by way of other copies.
+	Sources []Source `json:"sources,omitempty"`
+	// FormerNames are the names that the table has given up, oldest first.
+	FormerNames []FormerName `json:"former_names,omitempty"`
+}
+
+// Source is a table as a copy read it.
+type Source struct {
+	ID TableID `json:"id"`
+	// Name is the FullName that it had then, or the one that the copy has taken from it.
+	Name string `json:"name"`
+	// Snapshot is what the copy saw of it.
+	Snapshot mvcc.Snapshot `json:"snapshot"`
+	// Replaced is set once the copy has taken its name.
+	Replaced bool `json:"replaced,omitempty"`
+}
+
+// FormerName is a FullName that a table had until a revision of the catalog.
+type FormerName struct {
+	Name  string `json:"name"`
+	Until int64  `json:"until"`
+}
+
+// FullName spells a table's name so that equal names are equal strings.
+func FullName(database, table string) string { return strings.ToLower(database + "\x00" + table) }
+
+// GaveUp reports whether the table has given up the name since a timestamp.
+func (l Lineage) GaveUp(name string, since mvcc.Timestamp) bool {
+	return slices.ContainsFunc(l.FormerNames, func(f FormerName) bool { return f.Name == name && f.Until >= since.Revision() })
+}
+
+// Leaving returns the lineage of a table that gives up a name at a revision.
+func (l Lineage) Leaving(name string, revision int64) Lineage {
+	others := slices.DeleteFunc(slices.Clone(l.FormerNames), func(f FormerName) bool { return f.Name == name })
+	l.FormerNames = slices.Concat(others[max(0, len(others)+1-maxFormerNames):], []FormerName{{name, revision}})
+	return l
+}
+
+// AsSource returns the sources that a copy of t at a timestamp has: those that t has yet to replace, and then t.
+func (t *Table) AsSource(at mvcc.Timestamp) []Source {
+	sources := slices.DeleteFunc(slices.Clone(t.Lineage.Sources), func(s Source) bool { return s.Replaced })
+	return append(sources, Source{ID: t.ID, Name: FullName(t.Database, t.Name), Snapshot: t.Snapshot(at)})
+}
+
+// HasCopyOf reports whether the table holds rows of one of the sources, and has not replaced that source.
+func (l Lineage) HasCopyOf(sources ...Source) bool {
+	return slices.ContainsFunc(l.Sources, func(own Source) bool {
+		return !own.Replaced && slices.ContainsFunc(sources, func(s Source) bool { return s.ID == own.ID })
+	})
+}
+
+// Copying returns the lineage after a copy. If the table keeps rows from before, they may be rows that a source
+// has deleted or changed since an earlier copy, so the table is only as fresh as that one.
+func (l Lineage) Copying(sources []Source, keepsRows bool) Lineage {
+	next := slices.Clone(l.Sources)
+	for _, source := range sources {
+		if keepsRows && l.HasCopyOf(source) {
+			continue
+		}
+		superseded := func(s Source) bool {
+			return s.ID == source.ID || s.Name == source.Name && !slices.Contains(sources, s)
+		}
+		next = append(slices.DeleteFunc(next, superseded), source)
+	}
+	l.Sources = next[max(0, len(next)-maxSources):]
+	return l
+}

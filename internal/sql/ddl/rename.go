@@ -1,0 +1,102 @@
+package ddl
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
+)
+
+// allowStaleCopy lets a session put a copy in the place of a source that has changed since. It is off because that
+// loses confirmed writes. Turn it on to go back to a saved copy on purpose. See journal/copy-and-rename.md.
+const allowStaleCopy = "allow_stale_copy"
+
+func init() {
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
+		Name: allowStaleCopy, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true,
+		Type: types.NewSystemBoolType(allowStaleCopy), Default: int8(0),
+	}})
+}
+
+func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
+	moves, err := readMoves(call, stmt)
+	if err != nil {
+		return err
+	}
+	allowsStale, err := call.GetSessionVariable(call.Context, allowStaleCopy)
+	if err != nil {
+		return err
+	}
+	wait := session.LockWait(call.Context)
+	testhook.Wait(call, "before-migration")
+	return r.Catalog.AtTurn(call, "RENAME TABLE", fence.NamesOf(moves), permit(call), wait, func(turn fence.Turn) error {
+		_, view, err := r.Catalog.Now(call)
+		if err != nil {
+			return err
+		}
+		swaps := view.Swaps(moves)
+		checks := len(swaps) > 0 && allowsStale == int8(0)
+		if checks {
+			if err := r.freezeUnchanged(call, turn, swaps); err != nil {
+				return err
+			}
+		}
+		return r.Catalog.Migrate(call, fence.Rename(moves).Swapping(turn, swaps, checks), permit(call), wait)
+	})
+}
+
+func readMoves(call *statement.Call, stmt *ast.DDL) ([]fence.Move, error) {
+	moves := make([]fence.Move, len(stmt.FromTables))
+	for i := range moves {
+		from, err := call.Authorize(stmt.FromTables[i], sql.PrivilegeType_Alter, sql.PrivilegeType_Drop)
+		if err != nil {
+			return nil, err
+		}
+		to, err := call.Authorize(stmt.ToTables[i], sql.PrivilegeType_Create, sql.PrivilegeType_Insert)
+		if err != nil {
+			return nil, err
+		}
+		if err := schema.CheckName(to.Table); err != nil {
+			return nil, err
+		}
+		moves[i] = fence.Move{From: from, To: to}
+	}
+	return moves, nil
+}
+
+// freezeUnchanged stops the commits to the sources of the swaps, and fails unless their copies have seen the last one.
+func (r *Runner) freezeUnchanged(ctx context.Context, turn fence.Turn, swaps []fence.Swap) error {
+	// Asking first keeps a swap that is bound to fail from disturbing any writer.
+	if err := r.refuseStale(ctx, swaps); err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "before-freeze")
+	if err := r.Catalog.Freeze(ctx, turn, swaps); err != nil {
+		return err
+	}
+	if err := r.refuseStale(ctx, swaps); err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "before-swap")
+	return nil
+}
+
+func (r *Runner) refuseStale(ctx context.Context, swaps []fence.Swap) error {
+	for _, swap := range swaps {
+		changed, err := r.Bulk.ChangedSinceCopy(ctx, swap.Source)
+		if err != nil {
+			return err
+		}
+		if changed || swap.Displaced {
+			return swap.Stale()
+		}
+	}
+	return nil
+}
