@@ -8,9 +8,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/loaded"
-	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/data/codec"
-	"bulkhead/internal/storage/txn"
 	"bulkhead/test/testcluster"
 )
 
@@ -30,16 +27,8 @@ func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	metas, txns := c.asMember()
 	job, err := metas.Job(ctx, id)
 	require.NoError(t, err)
-	stored, err := metas.Plan(ctx, id)
-	require.NoError(t, err)
-	p, err := plan.Decode(stored)
-	require.NoError(t, err)
-	key := func(id uint64) []byte {
-		return codec.New(p.Table, p.Shards).AppendValues(nil, 0, []codec.Value{{Int: int64(id)}})
-	}
 	save := func() error {
-		files := loaded.Files{Catalog: metas, Txns: txns, Table: p.Table.ID}
-		return files.Save(ctx, job, p.Listing, p.Objects(), &txn.Span{Lo: key(job.FirstID), Hi: key(job.FirstID + 2)})
+		return loaded.History{Catalog: metas, Txns: txns, Table: job.Table}.Seal(ctx, job, loaded.Outcome{})
 	}
 	require.NoError(t, save())
 	_, err = metas.Adopt(ctx, id, job.Epoch, job.Coordinator%3+1)

@@ -159,20 +159,22 @@ func (c *client) recordBytes(name string) (size int) {
 }
 
 func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
-	const files, rounds, bytesEach = 4200, 5, 32 // more than one part of a record holds
+	const files, rounds = 4200, 5 // more than one transaction takes
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE aside LIKE t")
 	for i := range files {
 		c.write(fmt.Sprintf("%d.csv", i), numbered(i, i+1))
 	}
 	c.load(c.url("*.csv"), "")
+	once := c.recordBytes("t")
+	require.Less(t, once, 64*files)
 	for round := range rounds {
 		c.lines("IMPORT INTO aside FROM TABLE t WITH replace_where = 'id >= 0'")
-		c.load(c.write(fmt.Sprintf("late-%d.csv", round), numbered(0, 1)), "")
+		c.load(c.write(fmt.Sprintf("late-%d.csv", round), numbered(files+round, files+round+1)), "")
 		c.lines("IMPORT INTO aside FROM TABLE t WITH replace_where = 'id >= 0'")
 		c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	}
-	require.InEpsilon(t, files*bytesEach, c.recordBytes("aside"), 0.1)
-	require.InEpsilon(t, 2*files*bytesEach, c.recordBytes("t"), 0.1, "the import's own record, and one that outlasts its keys")
+	require.Less(t, c.recordBytes("aside"), 2*once)
+	require.Less(t, c.recordBytes("t"), 2*once, "the import's own record, and one that outlasts its keys")
 	for _, table := range []string{"t", "aside"} {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}

@@ -550,7 +550,7 @@ func TestALabelIsBoundToWhatEarlierReleasesDerived(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Hooks: true})
 	c := connect(t, cluster, "CREATE TABLE t (id INT, note TEXT)")
 	for i, escape := range []string{"", "|"} {
-		url, options := c.write(fmt.Sprint(i, ".txt"), "1\tx\n"), fmt.Sprintf("label = 'n%d', dialect = 'mysql', escape = '%s'", i, escape)
+		url, options := c.write(fmt.Sprint(i, ".txt"), fmt.Sprint(i, "\tx\n")), fmt.Sprintf("label = 'n%d', dialect = 'mysql', escape = '%s'", i, escape)
 		earlier := cluster.Hook("earlier-rules")
 		first := c.load(url, options+`, null = '\\N'`)
 		earlier.Release()
@@ -562,7 +562,7 @@ func TestALabelIsBoundToWhatEarlierReleasesDerived(t *testing.T) {
 func TestALabelTellsMySQLsNULLsApart(t *testing.T) {
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT)")
 	for i, nulls := range [][2]string{{`, null = '\\N'`, ""}, {"", `, null = '\\N'`}} {
-		url, options := c.write(fmt.Sprint(i, ".txt"), "1\t\\N\n"), fmt.Sprintf("label = 'n%d', dialect = 'mysql', escape = '|'", i)
+		url, options := c.write(fmt.Sprint(i, ".txt"), fmt.Sprint(i, "\t\\N\n")), fmt.Sprintf("label = 'n%d', dialect = 'mysql', escape = '|'", i)
 		first := c.load(url, options+nulls[0])
 		require.Equal(t, first["job_id"], c.load(url, options+nulls[0])["job_id"])
 		c.refused(importOf(url, options+nulls[1]), "other options")

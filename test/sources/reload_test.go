@@ -63,7 +63,7 @@ func TestRacingJobsSkipEachOthersFiles(t *testing.T) {
 	var group sync.WaitGroup
 	for i := range 6 {
 		for j := range 10 {
-			c.write(fmt.Sprintf("%d-%d.tmp.csv", i, j), numbered(0, 3))
+			c.write(fmt.Sprintf("%d-%d.tmp.csv", i, j), numbered(10*i+j, 10*i+j+3))
 		}
 	}
 	for i, pattern := range []string{"0-*", "*", "?-1*", "*", "1-*", "?-?.tmp.csv"} {

@@ -92,6 +92,8 @@ func TestASwapThatLosesNothingSucceeds(t *testing.T) {
 	const anew = copyToFresh + " WITH replace_where = 'id > 0'"
 	for name, statements := range map[string][]string{
 		"reads":               {"BEGIN", "SELECT * FROM t FOR UPDATE", "COMMIT", "CHECK TABLE t"},
+		"an index":            {"CREATE UNIQUE INDEX i ON t (note)"},
+		"a load of no row":    {"CREATE TABLE vacant LIKE t", "IMPORT INTO t FROM TABLE vacant"},
 		"a rollback":          {"BEGIN", insert, "ROLLBACK"},
 		"a write of no row":   {"DELETE FROM t WHERE id = 7", "UPDATE t SET note = note"},
 		"a write to the copy": {"UPDATE fresh SET note = 'mended'", "CREATE INDEX i ON fresh (note)"},
@@ -200,7 +202,7 @@ func TestEachStepOfASwap(t *testing.T) {
 		metas, _ := c.asMember()
 		deleted, _, err := metas.Now(t.Context())
 		require.NoError(t, err)
-		require.Eventually(t, func() bool { return metas.SafePoint() > deleted }, time.Minute, 100*time.Millisecond)
+		require.Eventually(t, func() bool { return metas.SafePoints().Lowest() > deleted }, time.Minute, 100*time.Millisecond)
 		c.cluster.Wipe("node-1")
 		c.cluster.Restart("node-1")
 		c.on(1).refused(swapInFresh, staleCopy)

@@ -42,7 +42,7 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 	if err := c.readSourceAt(ctx, p, now); err != nil {
 		return err
 	}
-	finishGuard, err := c.guardReload(ctx, p)
+	guard, err := c.guardReload(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 	case l.duplicates.total > 0:
 		return fault.New(fault.Duplicate, "%s; %s", listSome(l.duplicates.listed), summary)
 	}
-	if err := finishGuard(l); err != nil {
+	if err := guard.finish(ctx, l); err != nil {
 		return err
 	}
 	return c.publish(ctx, catalog.Publication{})

@@ -34,7 +34,7 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err := c.readSourceAt(ctx, p, c.job.Version); err != nil {
 		return err
 	}
-	finishGuard, err := c.guardReload(ctx, p)
+	guard, err := c.guardReload(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -49,15 +49,16 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err := c.checkSums(ctx, p); err != nil {
 		return err
 	}
-	if err := finishGuard(l); err != nil {
+	if err := guard.finish(ctx, l); err != nil {
 		return err
 	}
 	if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
 		return err
 	}
-	publication := catalog.Publication{MaxID: l.totals.MaxID, Listing: c.listingOf(p)}
-	if publication.Copied, err = l.copied(ctx); err != nil {
+	provenance, err := l.provenance(ctx)
+	if err != nil {
 		return err
 	}
-	return c.publish(ctx, publication)
+	provenance.Sealed = guard.records()
+	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: provenance})
 }

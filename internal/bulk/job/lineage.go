@@ -12,22 +12,24 @@ func (s *Service) ChangedSinceCopy(ctx context.Context, source schema.Source) (b
 	return s.txns.ChangedSince(ctx, source.ID, source.Snapshot)
 }
 
-// copied returns what the load adds to its table's lineage, which is nothing if it read files.
-func (l *load) copied(ctx context.Context) (fence.Copied, error) {
-	from, table := l.plan.From, l.plan.Table
+// provenance returns what the load adds to its table's lineage.
+func (l *load) provenance(ctx context.Context) (p fence.Provenance, err error) {
+	removed := l.totals.Corrected.Removed.Have[schema.PrimaryID].Count
+	p.NoChange = l.totals.Rows.Count == 0 && removed == 0 && !l.plan.Options.MarkLoaded
+	from := l.plan.From
 	if from == nil {
-		return fence.Copied{}, nil
+		return p, nil
 	}
+	p.Sources = from.Table.AsSource(from.At)
 	view, err := l.Catalog.ViewAt(ctx, l.job.Version)
 	if err != nil {
-		return fence.Copied{}, err
+		return p, err
 	}
-	table, _ = view.TableByID(table.ID) // the plan's may be from before the last load
-	copied := fence.Copied{Sources: from.Table.AsSource(from.At)}
-	if !table.Lineage.HasCopyOf(copied.Sources...) {
-		return copied, nil
+	table, err := view.Find(l.job.Name()) // the plan's may be from before the last load
+	if err != nil || !table.Lineage.HasCopyOf(p.Sources...) {
+		return p, err
 	}
 	stored, err := l.txns.CountRows(ctx, table.ID, table.Snapshot(l.job.Version))
-	copied.KeepsRows = uint64(stored) > l.totals.Corrected.Removed.Have[schema.PrimaryID].Count
-	return copied, err
+	p.KeepsRows = uint64(stored) > removed
+	return p, err
 }

@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bulkhead/internal/bulk/plan"
@@ -58,8 +59,8 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 		}
 	}
 	listed, err := c.list(ctx, func(page source.Batch) {
-		// A folder is listed in no order, and in no time.
-		if len(page.Objects) == 0 || !page.Objects[0].Remote() {
+		// A task names its files with their sums, which come only after the listing.
+		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() {
 			return
 		}
 		if held = append(held, page.Objects...); page.Files < readAheadPerTask*c.participants.workers {
@@ -75,7 +76,7 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 		return nil, err
 	}
 	objects, err := c.withoutLoaded(ctx, table.ID, listed)
-	if err == nil && !source.IsRemote(c.spec.URL) {
+	if err == nil && slices.ContainsFunc(objects, source.Object.NeedsSum) {
 		if objects, err = c.withSums(ctx, objects); err == nil {
 			objects, err = c.withoutLoaded(ctx, table.ID, objects) // those that were only touched
 		}
@@ -92,6 +93,9 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	p := plan.Import(recipe, tasks)
 	p.SkippedFiles, p.IgnoredFiles = len(listed)-len(objects), int(c.progress.now().IgnoredFiles)
 	c.progress.measure(p)
+	if p.Options.MarkLoaded { // it stores no rows
+		return p, nil
+	}
 	return p, c.checkSpace(ctx, layout, p)
 }
 

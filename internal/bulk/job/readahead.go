@@ -51,7 +51,8 @@ type reading struct {
 // startReadAhead returns nil behind another import into the table, which would have to share the nodes with it.
 func (c *coordinator) startReadAhead(ctx context.Context, recipe plan.Recipe) *readAhead {
 	jobs, _ := c.Catalog.Unsettled()
-	if c.spec.Options.SkipLoaded || c.spec.Options.OnDuplicate != "" || slices.ContainsFunc(jobs, func(j catalog.Job) bool {
+	options := c.spec.Options
+	if options.SkipLoaded || options.MarkLoaded || options.OnDuplicate != "" || slices.ContainsFunc(jobs, func(j catalog.Job) bool {
 		return j.ID < c.job.ID && j.Kind == catalog.Import && !j.Ended() && j.Name() == c.job.Name()
 	}) {
 		return nil

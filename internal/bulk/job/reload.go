@@ -1,24 +1,26 @@
 package job
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"math"
+	"errors"
 	"slices"
 
-	"bulkhead/internal/base/fault"
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
-	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
 
-func (s *Service) loadedFiles(table schema.TableID) loaded.Files {
-	return loaded.Files{Catalog: s.Catalog, Txns: s.txns, Table: table}
+// Package loaded decides whether an input is already in a table. This file only asks it at the right moments.
+
+func (c *coordinator) historyOf(table schema.TableID) loaded.History {
+	return loaded.History{Catalog: c.Catalog, Txns: c.txns, Table: table, Progress: c.progress.beat}
 }
 
 // withoutLoaded applies skip_loaded to a listing, so that the plan is sized for what is left.
@@ -26,102 +28,142 @@ func (c *coordinator) withoutLoaded(ctx context.Context, table schema.TableID, o
 	if !c.spec.Options.SkipLoaded {
 		return objects, nil
 	}
-	earlier, err := c.loadedFiles(table).Find(ctx, "", objects)
-	return slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return len(earlier[o.URL]) > 0 }), err
+	skipped, err := c.historyOf(table).Loaded(ctx, loaded.Input{Files: objects})
+	return slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return skipped[o.URL] }), err
 }
 
-// guardReload keeps a file from being loaded twice. Call it with the table held: it refuses
-// the plan or, for skip_loaded, takes out the files that other jobs have loaded since the listing.
-// It then starts to record the rest, until that is done or ctx ends.
-//
-// Call finish before the publish. It waits for the record, and judges a table whose keys
-// would have noticed a row the second time unless it had a NULL or a generated id, or has been renumbered since.
-func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (finish func(*load) error, err error) {
-	files := c.loadedFiles(p.Table.ID)
-	var earlier loaded.Loads
-	var refusal error
-	if p.Options.SkipLoaded || !p.Options.Reload && p.Removes == nil && p.Repeats(true) != plan.RepeatsCollide {
-		if earlier, err = files.Find(ctx, p.Listing, p.Objects()); err != nil {
+// reloadGuard is one job's use of its table's history.
+type reloadGuard struct {
+	*coordinator
+	plan    *plan.Plan
+	history loaded.History
+	input   loaded.Input
+	// background finds the input's earlier loads, and saves the job's marks.
+	background errgroup.Group
+	found      loaded.Found
+}
+
+// guardReload keeps an input from being loaded twice. Call it with the table held, and finish before the publish.
+// For skip_loaded it takes out of the plan the files that other jobs have loaded since the listing.
+func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadGuard, err error) {
+	g = &reloadGuard{coordinator: c, plan: p, history: c.historyOf(p.Table.ID)}
+	if p.Options.Label != "" && !p.Options.DryRun {
+		if err := g.history.CheckLabel(ctx, p.Options.Label); err != nil {
 			return nil, err
-		}
-		if p.Options.SkipLoaded {
-			p.Skip(func(o source.Object) bool { return len(earlier[o.URL]) > 0 })
-			c.progress.measure(p)
-		} else if err := files.ForgetDeleted(ctx, p.Objects(), earlier); err != nil {
-			return nil, err
-		} else if refusal = reloadRefusal(p, earlier); refusal != nil && p.Repeats(true) == plan.RepeatsLoad {
-			return nil, refusal
 		}
 	}
-	saved := make(chan error, 1)
-	if p.Options.DryRun || p.From != nil && p.Drafted != nil {
-		saved <- nil
-	} else if from := p.From; from != nil {
-		copying := loaded.Copy{Job: c.job, From: from.Table.ID, Rewrites: from.Table.ID == p.Table.ID || p.Removes != nil}
-		// It must be done before any draft is, since the job then lets go of the source's snapshot.
-		if err := files.Inherit(ctx, copying, c.progress.beat); err != nil {
+	if err := g.settleInput(ctx); err != nil {
+		return nil, err
+	}
+	find := func() (err error) {
+		if !p.Options.Reload && !p.Options.MarkLoaded && p.Removes == nil {
+			g.found, err = g.history.Find(ctx, g.input)
+		}
+		return err
+	}
+	// Where no key can notice a row, the verdict need not wait for the rows.
+	if p.Repeats(true) != plan.RepeatsLoad {
+		g.background.Go(find)
+	} else if err := find(); err != nil {
+		return nil, err
+	} else if err := g.judge(ctx, false); err != nil {
+		return nil, err
+	}
+	if p.Options.DryRun {
+		return g, nil
+	}
+	// A copy must inherit before any draft is done, since the job then lets go of the source's snapshot.
+	if from := g.input.From; from != nil && from.ID != p.Table.ID && p.Drafted == nil {
+		if err := g.history.Inherit(ctx, c.job, from.ID); err != nil {
 			return nil, err
 		}
-		saved <- nil
-	} else {
-		go func(job catalog.Job) { saved <- files.Save(ctx, job, p.Listing, p.Objects(), hiddenKeys(p)) }(c.job)
 	}
-	return func(l *load) error {
-		generatedIDs := l.totals.NeedIDs
-		if refusal != nil && p.Repeats(generatedIDs > 0) != plan.RepeatsCollide {
-			return refusal
-		} else if adds := int64(l.totals.Rows.Count) > l.totals.Corrected.Replaced; refusal != nil && adds {
-			renumbered, err := files.Renumbered(ctx, p.Objects(), earlier)
-			if err := cmp.Or(err, reloadRefusal(p, renumbered)); err != nil {
-				return err
-			}
-		}
-		if p.From != nil && generatedIDs > 0 && !p.Options.DryRun {
-			return files.NoteCopy(ctx, c.job)
-		}
-		auto, _ := p.Table.AutoIncrementColumn()
-		if err := <-saved; err != nil || generatedIDs == 0 || p.Options.DryRun || p.Table.Indexes[0].Columns[0] != auto {
-			return err
-		}
-		first, err := c.Catalog.ReserveIDs(ctx, c.hold, generatedIDs, 0) // which only repeats its answer
+	job := c.job.ID
+	g.background.Go(func() error { return g.history.Save(ctx, job, g.input) })
+	return g, nil
+}
+
+// settleInput applies skip_loaded and mark_loaded to the plan, and notes what the job will record.
+func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
+	p := g.plan
+	if p.Options.SkipLoaded {
+		skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing})
 		if err != nil {
 			return err
 		}
-		return files.Save(ctx, c.job, p.Listing, p.Objects(), keysBetween(p, codec.Value{Int: int64(first)}, codec.Value{Int: int64(first + generatedIDs - 1)}))
-	}, nil
-}
-
-// listingOf names what a plan's publication makes count as loaded.
-func (c *coordinator) listingOf(p *plan.Plan) string {
-	if c.spec.From != nil {
-		return loaded.CopyListing(c.job)
+		p.Skip(func(o source.Object) bool { return skipped[o.URL] })
+		g.progress.measure(p)
 	}
-	return p.Listing
-}
-
-// hiddenKeys returns those that the plan gives its rows, or nil if the table has a key of its own.
-func hiddenKeys(p *plan.Plan) *txn.Span {
-	if _, hidden := p.Table.RowIDColumn(); !hidden {
+	g.input = loaded.Input{Files: p.Objects(), Listing: p.Listing, FolderValues: p.Target().FolderValues}
+	if p.From != nil {
+		g.input.From = p.From.Table
+	}
+	if p.Options.MarkLoaded { // nothing is known of how the files were read
+		p.Skip(func(source.Object) bool { return true })
+		g.progress.measure(p)
 		return nil
 	}
-	return keysBetween(p, codec.RowID(uint64(p.Origin), 0), codec.RowID(uint64(p.Origin), math.MaxInt64))
+	g.input.Reading, err = p.Reading(p.From != nil || slices.ContainsFunc(g.input.Files, p.Options.Dialect.IsTyped))
+	return err
 }
 
-func keysBetween(p *plan.Plan, first, last codec.Value) *txn.Span {
-	table := codec.New(p.Table, p.Shards)
-	return &txn.Span{Lo: table.AppendValues(nil, 0, []codec.Value{first}), Hi: codec.After(table.AppendValues(nil, 0, []codec.Value{last}))}
+func (g *reloadGuard) judge(ctx context.Context, keysNotice bool) error {
+	return g.history.Judge(ctx, g.found, loaded.Attempt{
+		KeysNotice: keysNotice, SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.hasRows,
+	})
 }
 
-func reloadRefusal(p *plan.Plan, earlier loaded.Loads) error {
-	again := slices.DeleteFunc(p.Objects(), func(o source.Object) bool { return len(earlier[o.URL]) == 0 || o.Size == 0 })
-	if len(again) == 0 {
+// finish judges a load that adds rows, and completes the job's record.
+func (g *reloadGuard) finish(ctx context.Context, l *load) error {
+	if err := g.background.Wait(); err != nil {
+		return err
+	}
+	p, generatedIDs := g.plan, l.totals.NeedIDs > 0
+	addsRows := int64(l.totals.Rows.Count) > l.totals.Corrected.Replaced
+	if addsRows || p.Options.SkipLoaded {
+		if err := g.judge(ctx, p.Repeats(generatedIDs) == plan.RepeatsCollide); err != nil {
+			return err
+		}
+	}
+	if !g.records() {
 		return nil
 	}
-	others := ""
-	if len(again) > 1 {
-		others = fmt.Sprintf(" (%d of the %d files were loaded before)", len(again), p.Files)
+	outcome := g.outcomeOf(l)
+	outcome.ChangedKeys = p.From != nil && (generatedIDs || !p.CopiesKeys(p.From))
+	return g.history.Seal(ctx, g.job, outcome)
+}
+
+// records reports whether the job leaves a record in its table's history.
+func (g *reloadGuard) records() bool { return !g.plan.Options.DryRun && !g.input.IsEmpty() }
+
+func (g *reloadGuard) outcomeOf(l *load) loaded.Outcome {
+	rows, keys := l.totals.Rows.Count, l.built.Report.Keys
+	switch {
+	case g.plan.Options.MarkLoaded || l.totals.Corrected.Skipped.Count > 0: // the table has rows of the input that the job did not stage
+		return loaded.Outcome{}
+	case rows == 0:
+		return loaded.Outcome{NoRows: true}
+	case keys.Rows != rows: // an earlier release has staged some
+		return loaded.Outcome{}
 	}
-	return fault.New(fault.BadInput, "job %d already loaded %s into %s%s, and no key of the table would notice the rows a second time: "+
-		"add the option skip_loaded to leave such files out, or reload if their rows were deleted or are wanted twice",
-		slices.Max(earlier[again[0].URL]), again[0].URL, p.Table.Name, others)
+	return loaded.Outcome{Keys: &txn.Span{Lo: keys.First, Hi: codec.After(keys.Last)}}
+}
+
+// hasRows reads a file as far as its first batch. One with a bad row has rows too.
+func (g *reloadGuard) hasRows(ctx context.Context, file source.Object) (bool, error) {
+	recipe := g.plan.Recipe
+	pieces, err := format.Cut(file, recipe.Options.Dialect, format.Weight(file, recipe.Options.Dialect))
+	if err != nil {
+		return false, err
+	}
+	errFound := errors.New("the file has a row")
+	return askSource(ctx, g.coordinator, func(ctx context.Context, step func(func())) (bool, error) {
+		defer step(g.progress.beat)
+		whole, table := plan.Assignment{Task: plan.Task{Pieces: pieces}}, codec.New(recipe.Table, recipe.Shards)
+		result, err := encode.Read(ctx, g.Sources, &recipe, table, whole, func(encode.Rows) error { return errFound })
+		if errors.Is(err, errFound) {
+			return true, nil
+		}
+		return result.Failure != nil || len(result.BadRows) > 0, err
+	})
 }

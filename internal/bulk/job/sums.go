@@ -21,7 +21,7 @@ const unpacedBytes = 4 * source.SumBlock
 func hashRequests(job uint64, objects []source.Object) (calls []worker.HashRequest) {
 	var room, total int64
 	for _, o := range objects {
-		for b := (source.Block{Object: o}); b.Start < o.Size; b.Start += source.SumBlock {
+		for b := (source.Block{Object: o}); o.NeedsSum() && b.Start < o.Size; b.Start += source.SumBlock {
 			if b.Size() > room || len(calls[len(calls)-1].Blocks) == blocksAtOnce {
 				calls, room = append(calls, worker.HashRequest{Job: job}), source.SumBlock
 			}
@@ -33,7 +33,7 @@ func hashRequests(job uint64, objects []source.Object) (calls []worker.HashReque
 	return calls
 }
 
-// withSums has the nodes read local files, whose size and time say too little of their bytes.
+// withSums has the nodes read the files that have no ETag, whose size and time say too little of their bytes.
 func (c *coordinator) withSums(ctx context.Context, objects []source.Object) ([]source.Object, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -20,7 +20,7 @@ type SourceTable struct {
 }
 
 // copyOptions are those that do not speak of files.
-var copyOptions = []string{"detached", "dry_run", "ignore_unknown_columns", "label", "max_bad_rows", "on_duplicate", "replace_where"}
+var copyOptions = []string{"detached", "dry_run", "ignore_unknown_columns", "label", "max_bad_rows", "on_duplicate", "reload", "replace_where"}
 
 // CheckCopyOptions refuses those that mean nothing for a table.
 func CheckCopyOptions(given map[string]string) error {
@@ -34,7 +34,7 @@ func CheckCopyOptions(given map[string]string) error {
 
 // Copy plans the reading of the named table. ReadFrom must follow, once the snapshot is known.
 func Copy(recipe Recipe, name string) *Plan {
-	recipe.MaxFiles, recipe.Options.Reload = unknownSizeFiles, true // there are no files to remember
+	recipe.MaxFiles = unknownSizeFiles
 	return &Plan{Format: formatVersion, Recipe: recipe, Tasks: shardTasks(name, recipe.Shards), Generation: recipe.Table.Generation}
 }
 

@@ -93,7 +93,7 @@ type Plan struct {
 	Bytes int64
 	// SkippedFiles and IgnoredFiles are as in catalog.Progress.
 	SkippedFiles, IgnoredFiles int
-	// Listing names the exact set of object versions, for the guard that reload lifts.
+	// Listing names the exact set of object versions, as releases before 0.4 recorded it.
 	Listing string
 	// Final is the table that an index build publishes, and Generation the one that it starts from.
 	Final      *schema.Table

@@ -62,6 +62,7 @@ type Options struct {
 	MaxBadRows  int
 	ExpectFiles int  // 0 if any number will do
 	SkipLoaded  bool `cbor:",omitempty"`
+	MarkLoaded  bool `cbor:",omitempty"`
 
 	OnDuplicate  OnDuplicate `cbor:",omitempty"`
 	ReplaceWhere string      `cbor:",omitempty"`
@@ -112,6 +113,9 @@ func ParseOptions(given map[string]string) (Options, error) {
 	if o.Reload && o.SkipLoaded {
 		return Options{}, fault.New(fault.BadInput, "the options reload and skip_loaded exclude each other")
 	}
+	if o.MarkLoaded && (o.Reload || o.ReplaceWhere != "" || o.OnDuplicate != "") {
+		return Options{}, fault.New(fault.BadInput, "the option mark_loaded changes no row, so it excludes reload, on_duplicate and replace_where")
+	}
 	if o.ReplaceWhere != "" && o.SkipLoaded {
 		return Options{}, fault.New(fault.BadInput, "the options replace_where and skip_loaded exclude each other: the rows of the skipped files would be removed")
 	}
@@ -137,6 +141,8 @@ func (o *Options) set(name, value string) (err error) {
 		o.Reload, err = format.ParseSwitch(value)
 	case "skip_loaded":
 		o.SkipLoaded, err = format.ParseSwitch(value)
+	case "mark_loaded":
+		o.MarkLoaded, err = format.ParseSwitch(value)
 	case "on_duplicate":
 		if o.OnDuplicate = OnDuplicate(strings.ToLower(value)); o.OnDuplicate == "fail" {
 			o.OnDuplicate = ""

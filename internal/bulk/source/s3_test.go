@@ -2,7 +2,6 @@ package source_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -20,7 +19,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/source/flaky"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -174,22 +172,4 @@ func TestAFileRewrittenJustAfterItsListingHasAnotherVersion(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, first[0].Version, second[0].Version)
 	}
-}
-
-func TestAnObjectRewrittenWithItsSizeAndTimeIsNew(t *testing.T) {
-	server, _, s := startS3(t)
-	var listings [][]source.Object
-	for _, content := range []string{"a", "b"} {
-		url := server.WriteFile("bucket/a.csv", []byte(content))
-		require.NoError(t, os.Chtimes(server.Dir+"/bucket/a.csv", time.Time{}, time.Unix(1e9, 0)))
-		listed, err := s.List(t.Context(), url, func(source.Batch) {})
-		require.NoError(t, err)
-		listings = append(listings, listed)
-	}
-	knownbug.Open(t, "skip-loaded-drops-a-rewritten-object", func() error {
-		if slices.Equal(listings[0], listings[1]) {
-			return errors.New("both have the same version")
-		}
-		return nil
-	})
 }

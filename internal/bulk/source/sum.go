@@ -17,7 +17,13 @@ import (
 // SumBlock is the length of the blocks whose hashes add up to a file's Sum. Stored sums depend on it.
 const SumBlock = 4 << 20
 
-// Block is the part of a local file from Start, which is a multiple of SumBlock.
+// NeedsSum reports whether only reading a file can tell its bytes: it is local, or its store gives no ETag.
+func (o Object) NeedsSum() bool { return !strings.HasPrefix(o.Version, `"`) }
+
+// IsSummed reports whether Sum is known.
+func (o Object) IsSummed() bool { return o.Sum != 0 || o.Size == 0 }
+
+// Block is the part of a file from Start, which is a multiple of SumBlock.
 type Block struct {
 	Object Object
 	Start  int64
@@ -61,13 +67,13 @@ func stampOf(path string) int64 {
 	return int64(xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, stat.Ino), uint64(stat.Ctim.Nano())))
 }
 
-// Touched returns the summed files that have a new Stamp under their old size and Version, so that only their bytes can tell.
+// Touched returns the summed local files that have a new Stamp under their old size and Version, so that only their bytes can tell.
 func Touched(ctx context.Context, objects []Object, checked func()) ([]Object, error) {
 	touched := make([]bool, len(objects))
 	var group errgroup.Group
 	group.SetLimit(statWorkers)
 	for i, o := range objects {
-		if o.Sum != 0 && ctx.Err() == nil {
+		if o.Sum != 0 && !o.Remote() && ctx.Err() == nil {
 			group.Go(func() error {
 				defer checked()
 				path := strings.TrimPrefix(o.URL, fileScheme)

@@ -52,6 +52,8 @@ type Report struct {
 	Deleted *Report `cbor:",omitempty"`
 	// Dropped digests the rows of the input that a draft has left out.
 	Dropped Digest `cbor:",omitzero"`
+	// Keys bounds the rows of a load's files.
+	Keys KeyRange `cbor:",omitzero"`
 }
 
 // Merge adds another shard's report.
@@ -62,7 +64,9 @@ func (r *Report) Merge(o Report) {
 	for id, d := range o.Have {
 		mergeInto(&r.Have, id, d)
 	}
-	if r.Dropped.Merge(o.Dropped); o.Deleted != nil {
+	r.Dropped.Merge(o.Dropped)
+	r.Keys.Merge(o.Keys)
+	if o.Deleted != nil {
 		r.Deleted = cmp.Or(r.Deleted, new(Report))
 		r.Deleted.Merge(*o.Deleted)
 	}

@@ -121,16 +121,6 @@ func (c *Catalog) ReserveIDs(ctx context.Context, hold Hold, count, above uint64
 	return job.FirstID, err
 }
 
-// Loaded returns the last job that published the listing into the table, or 0.
-func (c *Catalog) Loaded(ctx context.Context, table schema.TableID, listing string) (job uint64, err error) {
-	return result(ctx, c, func(tx *kv.Tx) (uint64, error) { return fence.Loaded(tx, table, listing), nil })
-}
-
-// Displaces is Loaded for the job that will publish the listing next.
-func (c *Catalog) Displaces(ctx context.Context, hold Hold, table schema.TableID, listing string) (job uint64, err error) {
-	return result(ctx, c, func(tx *kv.Tx) (uint64, error) { return fence.Displaces(tx, hold, table, listing) })
-}
-
 // Publish is the commit point. A dry run just succeeds.
 func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
 	err := c.update(ctx, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })

@@ -19,6 +19,8 @@ type Lineage struct {
 	Sources []Source `json:"sources,omitempty"`
 	// FormerNames are the names that the table has given up, oldest first.
 	FormerNames []FormerName `json:"former_names,omitempty"`
+	// LastChange is the version of the newest load that a copy must not miss. One that stored nothing is not such a load.
+	LastChange mvcc.Timestamp `json:"last_change,omitempty"`
 }
 
 // Source is a table as a copy read it.

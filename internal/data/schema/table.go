@@ -31,6 +31,10 @@ type Table struct {
 	Generation uint64 `json:"generation"`
 	// LastLoad is the version of the newest published import or index build.
 	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
+	// LastImport is the newest published job that has a record in the table's history of loaded files.
+	LastImport uint64 `json:"last_import,omitempty"`
+	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
+	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
 	Removing *Removal `json:"removing,omitempty"`
 	// FrozenBy names a RENAME that is about to put a copy in the table's place. Nothing may commit to it meanwhile.

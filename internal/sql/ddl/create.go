@@ -3,6 +3,7 @@ package ddl
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -40,6 +41,9 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 	if err := schema.CheckName(name.Table); err != nil {
 		return err
 	}
+	if session.Restores(call.Context) {
+		def.table.RestoredAt = time.Now().UnixNano()
+	}
 	created, err := r.Catalog.CreateTableFrom(call.UnderLocks(), def.table, def.firstID)
 	if err == nil && session.Restores(call.Context) {
 		session.Of(call.Context).Restored = created.ID
@@ -58,7 +62,7 @@ func copyDefinition(call *statement.Call, view *catalog.View, like ast.TableName
 		return nil, err
 	}
 	t := schema.Abandon(original)
-	t.LastLoad = 0
+	t.LastLoad, t.RestoredAt = 0, 0
 	for i, column := range t.Columns {
 		t.Columns[i].Type = column.Type.Revise()
 	}

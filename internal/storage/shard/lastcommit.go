@@ -16,7 +16,7 @@ func lastCommitKey(shard int, table schema.TableID) []byte {
 	return stateKey(shard, kindCommit, uint64(table))
 }
 
-func (m *Machine) lastCommit(shard int, table schema.TableID) (mvcc.Timestamp, error) {
+func (m *Machine) lastCommitTo(shard int, table schema.TableID) (mvcc.Timestamp, error) {
 	stored, err := m.get(lastCommitKey(shard, table))
 	if stored == nil || err != nil {
 		return 0, err
@@ -34,7 +34,7 @@ func (c *change) noteCommit(owner *lockOwner, commit mvcc.Timestamp) {
 				continue
 			}
 			noted = append(noted, table)
-			last, err := c.m.lastCommit(c.state.id, table)
+			last, err := c.m.lastCommitTo(c.state.id, table)
 			c.note(err)
 			if commit > last {
 				c.set(lastCommitKey(c.state.id, table), binary.BigEndian.AppendUint64(nil, uint64(commit)))
@@ -58,5 +58,5 @@ func (c *Cursor) LastCommit() (mvcc.Timestamp, error) {
 	if err := c.state.present(); err != nil {
 		return 0, err
 	}
-	return c.m.lastCommit(c.state.id, codec.TableOf(c.read.Spans[0].Lo))
+	return c.m.lastCommitTo(c.state.id, codec.TableOf(c.read.Spans[0].Lo))
 }

@@ -16,7 +16,7 @@ func (c *Client) ChangedSince(ctx context.Context, id schema.TableID, snapshot m
 		return false, err
 	}
 	table, found := view.TableByID(id)
-	if !found || table.LastLoad != snapshot.LastLoad {
+	if !found || table.Lineage.LastChange > snapshot.LastLoad {
 		return found, nil
 	}
 	stat, err := c.shards.Stat(ctx, remote.StatRequest{Table: id, Snapshot: table.Snapshot(now)})

@@ -122,11 +122,9 @@ type Publication struct {
 	// Staged are shards that have logged files under the job's version. One that later lacks them counts as lost.
 	Staged placement.ShardSet
 	// MaxID is the highest AUTO_INCREMENT value among the rows.
-	MaxID uint64
-	// Listing names the input, for Loaded. It may be empty.
-	Listing  string
-	Copied   Copied
-	Progress Progress
+	MaxID      uint64
+	Provenance Provenance
+	Progress   Progress
 }
 
 // Publish is the commit point: readers at or after its revision see the load. The same write ends the job
@@ -171,16 +169,13 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 	}
 	noteStaged(tx, *job, p.Staged)
 	table.LastLoad = job.Version
-	p.Copied.addTo(table)
+	p.Provenance.addTo(table, job)
 	if p.Final == nil {
 		putTable(tx, table)
 	} else {
 		job.Generation = nextGeneration(tx, table, p.Final).Generation
 	}
 	tx.Put(publishedKey(job.Version), job.ID)
-	if p.Listing != "" {
-		tx.Put(listingsOf(job.Table)+p.Listing, job.ID)
-	}
 	raiseIDs(tx, job.Table, p.MaxID)
 	return nil
 }

@@ -43,34 +43,36 @@ func loadedUnderLabel(tx *kv.Tx, job Job, table schema.TableID) (earlier Job, fo
 	return Job{ID: id}, id != 0
 }
 
-// Loaded returns the last job that published the listing into the table, or 0.
-func Loaded(tx *kv.Tx, table schema.TableID, listing string) (job uint64) {
-	if tx.Get(listingsOf(table)+listing, &job) {
-		return job
-	}
-	return archived(tx, listingsOf(table), listing)
-}
+// Labels returns the jobs that have succeeded on a table, by their labels.
+func Labels(tx *kv.Tx, table schema.TableID) map[string]uint64 { return allMarks(tx, labelsOf(table)) }
 
-// Displaces is Loaded for the job that will publish the listing next.
-func Displaces(tx *kv.Tx, hold Hold, table schema.TableID, listing string) (job uint64, err error) {
-	if _, err := held(tx, hold); err != nil {
-		return 0, err
-	}
-	return Loaded(tx, table, listing), nil
-}
-
-// Listings is Loaded for all that the table has.
+// Listings returns the last job that published each listing into a table. Only releases before 0.6 recorded them.
 func Listings(tx *kv.Tx, table schema.TableID) map[string]uint64 {
+	return allMarks(tx, listingsOf(table))
+}
+
+func allMarks(tx *kv.Tx, marks string) map[string]uint64 {
 	jobs := map[string]uint64{}
-	for _, older := range kv.List[bucket](tx, archivePrefix+listingsOf(table)) {
+	for _, older := range kv.List[bucket](tx, archivePrefix+marks) {
 		maps.Copy(jobs, older)
 	}
-	for _, entry := range tx.Scan(listingsOf(table)) {
-		var job uint64
-		tx.Decode(entry, &job)
-		jobs[strings.TrimPrefix(entry.Key, listingsOf(table))] = job
+	for _, entry := range tx.Scan(marks) {
+		if job := jobOf(tx, entry); job != 0 {
+			jobs[strings.TrimPrefix(entry.Key, marks)] = job
+		}
 	}
 	return jobs
+}
+
+// jobOf returns the job that has published a mark, or 0.
+func jobOf(tx *kv.Tx, mark kv.Entry) uint64 {
+	var job Job
+	if strings.HasPrefix(mark.Key, listingPrefix) {
+		tx.Decode(mark, &job.ID)
+	} else if tx.Decode(mark, &job); job.State != Succeeded {
+		return 0
+	}
+	return job.ID
 }
 
 func dropMarks(tx *kv.Tx, table schema.TableID) {
@@ -106,15 +108,13 @@ func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
 		return
 	}
 	tx.Delete(mark.Key)
-	var job Job
-	if strings.HasPrefix(mark.Key, listingPrefix) {
-		tx.Decode(mark, &job.ID)
-	} else if tx.Decode(mark, &job); job.State != Succeeded {
+	job := jobOf(tx, mark)
+	if job == 0 {
 		return
 	}
 	marks, name := splitMark(mark.Key)
 	jobs := bucket{}
 	tx.Get(bucketKey(marks, name), &jobs)
-	jobs[name] = job.ID
+	jobs[name] = job
 	tx.Put(bucketKey(marks, name), jobs)
 }

@@ -31,7 +31,7 @@ func TestLabelAndListingOutliveTheHistory(t *testing.T) {
 	hold := submit(night, false).Hold()
 	require.Equal(t, hold.Job, submit(night, true).ID)
 	w.claim(hold)
-	require.NoError(t, w.publish(hold, Publication{Listing: "files", Progress: Progress{Rows: 7}}))
+	require.NoError(t, w.publish(hold, Publication{Provenance: Provenance{Sealed: true}, Progress: Progress{Rows: 7}}))
 	require.Len(t, get(w, func(tx *kv.Tx) []Job { return Surplus(tx, 0) }), 2, "an unsettled job is never surplus")
 	w.settle(hold)
 	for _, job := range get(w, func(tx *kv.Tx) []Job { return Surplus(tx, 0) }) {
@@ -41,7 +41,7 @@ func TestLabelAndListingOutliveTheHistory(t *testing.T) {
 
 	again := submit(night, true)
 	require.Equal(t, []any{hold.Job, Succeeded, int64(7)}, []any{again.ID, again.State, again.Progress.Rows})
-	require.Equal(t, hold.Job, get(w, func(tx *kv.Tx) uint64 { return Loaded(tx, w.id, "files") }))
+	require.Equal(t, hold.Job, w.table().LastImport)
 	_, _, err := w.trySubmit(Job{Kind: Import, Label: "night", Fingerprint: "b"})
 	w.refused(err, fault.BadInput)
 
@@ -85,7 +85,8 @@ func TestArchivedMarksStillCount(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, attached)
 		w.claim(job.Hold())
-		require.NoError(t, w.publish(job.Hold(), Publication{Listing: listing}))
+		require.NoError(t, w.publish(job.Hold(), Publication{}))
+		w.must(func(tx *kv.Tx) error { tx.Put(listingsOf(w.id)+listing, job.ID); return nil }) // as 0.5.0 did
 		w.settle(job.Hold())
 		return job.ID
 	}
@@ -106,7 +107,8 @@ func TestArchivedMarksStillCount(t *testing.T) {
 	listings := func(tx *kv.Tx) map[string]uint64 { return Listings(tx, w.id) }
 	require.Equal(t, jobs, get(w, listings))
 	for name, job := range jobs {
-		require.Equal(t, job, get(w, func(tx *kv.Tx) uint64 { return Loaded(tx, w.id, name) }))
+		require.Equal(t, job, get(w, func(tx *kv.Tx) uint64 { return Listings(tx, w.id)[name] }))
+		require.NotZero(t, get(w, func(tx *kv.Tx) uint64 { return Labels(tx, w.id)[name] }))
 		_, _, err := w.trySubmit(Job{Kind: Import, Label: name})
 		w.refused(err, fault.BadInput)
 	}

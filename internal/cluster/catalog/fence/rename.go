@@ -155,7 +155,7 @@ func (m Migration) Swapping(turn Turn, swaps []Swap, checked bool) Migration {
 	m.apply = func(tx *kv.Tx) error {
 		for _, swap := range swaps {
 			source, found := getTable(tx, swap.Source.ID)
-			if checked && found && (source.FrozenBy != string(turn) || source.LastLoad != swap.Source.Snapshot.LastLoad) {
+			if checked && found && (source.FrozenBy != string(turn) || source.Lineage.LastChange > swap.Source.Snapshot.LastLoad) {
 				return swap.Stale()
 			}
 			swap.markReplaced(tx)
@@ -174,15 +174,24 @@ func (s Swap) markReplaced(tx *kv.Tx) {
 	}
 }
 
-// Copied is what a job has read of other tables.
-type Copied struct {
-	Sources []schema.Source
-	// KeepsRows is as in schema.Lineage.Copying.
+// Provenance is what a load tells its table of where its rows came from.
+type Provenance struct {
+	// Sealed says that the table's history of loaded files has the job's record. The job then becomes its LastImport.
+	Sealed bool
+	// NoChange says that the load leaves the table as it was, as when skip_loaded finds no new file.
+	NoChange bool
+	// Sources and KeepsRows describe a copy, as in schema.Lineage.Copying.
+	Sources   []schema.Source
 	KeepsRows bool
 }
 
-// addTo records the sources in the lineage of the table that has received their rows.
-func (c Copied) addTo(table *schema.Table) {
-	others := slices.DeleteFunc(slices.Clone(c.Sources), func(s schema.Source) bool { return s.ID == table.ID })
-	table.Lineage = table.Lineage.Copying(others, c.KeepsRows)
+func (p Provenance) addTo(table *schema.Table, job *Job) {
+	if p.Sealed {
+		table.LastImport = job.ID
+	}
+	if !p.NoChange && job.Kind != IndexBuild {
+		table.Lineage.LastChange = job.Version
+	}
+	others := slices.DeleteFunc(slices.Clone(p.Sources), func(s schema.Source) bool { return s.ID == table.ID })
+	table.Lineage = table.Lineage.Copying(others, p.KeepsRows)
 }

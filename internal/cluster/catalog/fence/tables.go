@@ -54,7 +54,7 @@ func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
 	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
-	t.FrozenBy, t.Lineage = "", schema.Lineage{}
+	t.LastImport, t.FrozenBy, t.Lineage = 0, "", schema.Lineage{}
 	return t
 }
 
@@ -90,6 +90,7 @@ func Truncate(name Name) Migration {
 			return err
 		}
 		removeTable(tx, old)
+		old.RestoredAt = 0
 		_, err = CreateTable(tx, old)
 		return err
 	}}
@@ -142,7 +143,7 @@ func stampSchema(tx *kv.Tx) { tx.Put(SchemaStamp, true) }
 func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next = next.Clone()
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
-	next.FrozenBy, next.Lineage = old.FrozenBy, old.Lineage
+	next.LastImport, next.FrozenBy, next.Lineage = old.LastImport, old.FrozenBy, old.Lineage
 	putTable(tx, next)
 	return next
 }

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
@@ -31,8 +33,10 @@ type editor struct {
 	// checksOwn, if set, is the session in which they are bound.
 	checksOwn *sql.Context
 	ignore    bool
-	// copies is set if the new rows come from a query, and noted once the table's record of loaded files knows that rows may have moved.
-	copies, noted bool
+	// copies is set if the new rows come from a query.
+	copies bool
+	// noted has what the statement has told the table's history of loaded files.
+	noted []loaded.Note
 }
 
 func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
@@ -69,25 +73,24 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	if err := e.writer.Change(ctx, before, after); err != nil {
 		return err
 	}
-	if err := e.noteRenumbering(ctx, before, after); err != nil {
+	if err := e.noteNewKeys(ctx, before, after); err != nil {
 		return err
 	}
 	return session.ReserveWrites(ctx)
 }
 
-// noteRenumbering keeps a file from loading again because its rows have left their keys.
-func (e *editor) noteRenumbering(ctx *sql.Context, before, after []codec.Value) error {
-	if e.noted || after == nil || before == nil && !e.copies {
-		return nil
-	} else if auto, ok := e.stored.AutoIncrementColumn(); before != nil && (!ok || before[auto].Int == after[auto].Int) {
+// noteNewKeys keeps a file from loading again because its rows have left their keys.
+func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) error {
+	note := loaded.NoteFor(e.stored, before, after, e.copies)
+	if note == loaded.Unchanged || slices.Contains(e.noted, note) {
 		return nil
 	}
 	tx, err := session.Txn(ctx) // the writer's may lock what it reads
 	if err != nil {
 		return err
 	}
-	e.noted = true
-	return loaded.NoteStatement(ctx, tx, e.stored.ID, e.codec.Shards)
+	e.noted = append(e.noted, note)
+	return note.Add(ctx, tx, e.stored.ID, e.codec.Shards)
 }
 
 // written is the one row that a write gives.

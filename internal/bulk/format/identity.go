@@ -1,0 +1,32 @@
+package format
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/bulk/source"
+)
+
+// IsTyped reports whether a file's values have types of their own, and are not only text.
+func (d Dialect) IsTyped(o source.Object) bool {
+	kind, _, _ := d.fileType(o.URL) // Cut refuses an unknown type
+	return kind == Parquet
+}
+
+// FolderValues spells the values that a file's folders give to the target's columns. Tables store its hash.
+func (t Target) FolderValues(fileURL string) string {
+	if !strings.Contains(fileURL, "=") {
+		return ""
+	}
+	m := matcher{Target: t, lacking: make([]Field, len(t.Columns))}
+	m.startFile(fileURL)
+	var values []string
+	for slot, field := range m.lacking {
+		if !field.Absent {
+			values = append(values, fmt.Sprintf("%s=%q", foldName(t.Columns[slot].Name), field.Text))
+		}
+	}
+	slices.Sort(values)
+	return strings.Join(values, "/")
+}

@@ -1,0 +1,108 @@
+package loaded
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+)
+
+// Found is an input, with the published jobs that have read it before.
+type Found struct {
+	Input
+	// marks has those of each file, or of the table that is copied.
+	marks [][]mark
+}
+
+// Find looks up an input's bytes, under any name.
+func (h History) Find(ctx context.Context, in Input) (Found, error) {
+	converted, err := h.convertFormer(ctx)
+	if err != nil {
+		return Found{}, err
+	}
+	if in.From != nil {
+		marks, err := h.lookUp(ctx, 1, func(int) []Digest { return in.digests() })
+		return Found{in, marks}, err
+	}
+	marks, err := h.lookUp(ctx, len(in.Files), func(i int) []Digest {
+		file := in.Files[i]
+		digests := []Digest{in.byBytes(file)}
+		if strings.Contains(file.URL, "=") { // a migration may have changed which folders fill a column
+			digests = append(digests, byName(file)...)
+		}
+		if converted {
+			digests = append(digests, formerDigests(file, in.Listing)...)
+		}
+		return digests
+	})
+	return Found{in, marks}, err
+}
+
+// Loaded returns the URLs of the files that skip_loaded leaves out: those that were loaded with the same name and
+// bytes. It does not ask where their rows are, so that deleted rows never come back by themselves.
+func (h History) Loaded(ctx context.Context, in Input) (map[string]bool, error) {
+	converted, err := h.convertFormer(ctx)
+	var marks [][]mark
+	if err == nil {
+		marks, err = h.lookUp(ctx, len(in.Files), func(i int) []Digest {
+			if converted {
+				return append(formerDigests(in.Files[i], in.Listing), byName(in.Files[i])...)
+			}
+			return byName(in.Files[i])
+		})
+	}
+	if errors.Is(err, errTableIsGone) { // it was truncated during the listing
+		return map[string]bool{}, nil
+	}
+	urls := map[string]bool{}
+	for i := range marks {
+		if len(marks[i]) > 0 {
+			urls[in.Files[i].URL] = true
+		}
+	}
+	return urls, err
+}
+
+// CheckLabel refuses a label whose rows have come into the table by a copy. The catalog knows the table's own labels.
+func (h History) CheckLabel(ctx context.Context, label string) error {
+	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{byLabel(label)} })
+	if err != nil || len(marks[0]) == 0 {
+		return err
+	}
+	return fault.New(fault.BadInput, "job %d has already loaded label '%s', into a table that job %d copied into this one",
+		marks[0][0].Origin, label, marks[0][0].Job)
+}
+
+// lookUp returns, for each of so many things, the marks that count under any of its digests.
+func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []Digest) ([][]mark, error) {
+	found := make([][]mark, count)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchesAtOnce)
+	for next := 0; next < count && ctx.Err() == nil; {
+		var digests []Digest
+		var owners []int
+		for ; next < count && len(digests) < digestsAtOnce; next++ {
+			for _, d := range digestsOf(next) {
+				digests, owners = append(digests, d), append(owners, next)
+			}
+		}
+		group.Go(func() error {
+			defer h.progressed()
+			return h.view(ctx, func(r *reader) error {
+				marks, err := r.marks(ctx, digests)
+				if err != nil {
+					return err
+				}
+				for i, owner := range owners {
+					found[owner] = append(found[owner], r.counting(marks[i])...)
+				}
+				return nil
+			})
+		})
+	}
+	group.Go(ctx.Err) // a loop that was cut short has not found everything
+	return found, group.Wait()
+}

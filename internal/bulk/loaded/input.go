@@ -1,0 +1,85 @@
+package loaded
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
+)
+
+// Input is what a job reads: files, or the rows of a table.
+type Input struct {
+	Files []source.Object
+	// FolderValues spells the values that a file's folders give to its rows.
+	FolderValues func(url string) string
+	// Listing names the exact set of Files, which is all that a release before 0.4 recorded.
+	Listing string
+	From    *schema.Table
+	// Reading stands for all else that decides the rows' unique keys. The same input under the same
+	// Reading gives the same keys. Zero equals no Reading.
+	Reading uint64
+}
+
+// Digest stands for one way to recognize an input. With fewer bytes, a false match could skip a file.
+type Digest = [16]byte
+
+func digestOf(text string, size int64) Digest {
+	return xxh3.Hash128(binary.BigEndian.AppendUint64([]byte(text), uint64(size))).Bytes()
+}
+
+// content is the sum of a file's bytes, or an object's ETag.
+func content(o source.Object) string {
+	switch {
+	case !o.NeedsSum():
+		return o.Version
+	case o.IsSummed():
+		return strconv.FormatUint(o.Sum, 16)
+	}
+	return o.URL + "\x00" + o.Version // an earlier release made the plan
+}
+
+// byBytes recognizes a file's bytes under any name and time. In another partition's folder they are other rows.
+func (in Input) byBytes(o source.Object) Digest {
+	return digestOf("bytes "+content(o)+" "+in.FolderValues(o.URL), o.Size)
+}
+
+// byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
+func byTable(id schema.TableID) Digest { return digestOf("table", int64(id)) }
+func byLabel(label string) Digest      { return digestOf("label "+label, 0) }
+
+func byVersion(o source.Object, detail string) Digest {
+	return digestOf(o.URL+"\x00"+o.Version+detail, o.Size)
+}
+
+// byName returns the digests that recognize a file's bytes under its own name. For a local
+// file that has not been summed there is only its stamp, which lasts until the file is touched.
+func byName(o source.Object) (digests []Digest) {
+	if !o.NeedsSum() {
+		return []Digest{byVersion(o, "")}
+	}
+	if o.Stamp != 0 {
+		digests = append(digests, byVersion(o, fmt.Sprint(" stamp ", o.Stamp)))
+	}
+	if o.IsSummed() {
+		digests = append(digests, digestOf(o.URL+"\x00bytes "+content(o), o.Size))
+	}
+	return digests
+}
+
+// digests returns all that a job marks.
+func (in Input) digests() (digests []Digest) {
+	if in.From != nil {
+		return []Digest{byTable(in.From.ID)}
+	}
+	for _, o := range in.Files {
+		digests = append(append(digests, in.byBytes(o)), byName(o)...)
+	}
+	return digests
+}
+
+// IsEmpty reports whether there is nothing to remember.
+func (in Input) IsEmpty() bool { return in.From == nil && len(in.Files) == 0 }

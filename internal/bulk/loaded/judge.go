@@ -1,0 +1,222 @@
+package loaded
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+)
+
+// Attempt is what Judge must know of the job that wants to load an input.
+type Attempt struct {
+	// KeysNotice is set if some unique key takes all of its values from the input, so that a row collides with itself.
+	KeysNotice bool
+	// SkipsLoaded is the option skip_loaded, and ResolvesDuplicates the option on_duplicate.
+	SkipsLoaded, ResolvesDuplicates bool
+	// HasRows reads the start of a file. Files without rows are often alike, and do no harm.
+	HasRows func(context.Context, source.Object) (bool, error)
+}
+
+// Judge refuses an input that could add rows which the table has from an earlier load. An input that was
+// loaded before passes only on proof, for each of those loads, that no row can be stored twice:
+//
+//   - the table is empty; or
+//   - the load's rows kept their primary keys, and the range of those keys is now empty; or
+//   - the load's rows kept their unique keys, and get the same ones again, so any that remain will collide.
+//
+// A file that is older than the table's history has no such proof, unless the keys would notice it.
+func (h History) Judge(ctx context.Context, found Found, attempt Attempt) error {
+	if found.IsEmpty() {
+		return nil
+	}
+	return h.view(ctx, func(r *reader) error {
+		j := &judge{reader: r, Found: found, Attempt: attempt, verdicts: map[mark]bool{}, rowless: map[Digest]bool{}}
+		if found.From != nil {
+			return j.judgeCopy(ctx)
+		}
+		return j.judgeFiles(ctx)
+	})
+}
+
+type judge struct {
+	*reader
+	Found
+	Attempt
+	// verdicts has what isHarmless has said, and rowless the bytes in which HasRows found no row.
+	verdicts map[mark]bool
+	rowless  map[Digest]bool
+	// occupied is nil until the table has been asked for a row.
+	occupied *bool
+}
+
+func (j *judge) judgeCopy(ctx context.Context) error {
+	job, err := j.firstAtRisk(ctx, j.Found.marks[0])
+	if err != nil || job == 0 {
+		return err
+	}
+	return fault.New(fault.BadInput, "job %d already copied table %s into %s, and %s: "+
+		"add the option reload if its rows were deleted or are wanted twice", job, j.From.Name, j.table.Name, j.risk())
+}
+
+func (j *judge) judgeFiles(ctx context.Context) error {
+	last, err := j.lastRecord(ctx)
+	if err != nil {
+		return err
+	}
+	// Two names of one file have the same stamp and bytes.
+	names := map[source.Object]string{}
+	for i, file := range j.Files {
+		if file.Size == 0 {
+			continue
+		}
+		var refusal func(context.Context) error
+		job, err := j.firstAtRisk(ctx, j.Found.marks[i])
+		if err != nil {
+			return err
+		}
+		unknown, err := j.isUnknown(ctx, file, last.UnknownUntil)
+		if err != nil {
+			return err
+		}
+		inode := source.Object{Stamp: file.Stamp, Sum: file.Sum}
+		switch {
+		case job != 0:
+			refusal = func(ctx context.Context) error { return j.loadedBefore(ctx, file, job) }
+		case unknown:
+			refusal = func(context.Context) error { return j.predatesHistory(file, last.UnknownUntil) }
+		case names[inode] != "":
+			refusal = func(context.Context) error { return j.listedTwice(names[inode], file.URL) }
+		default:
+			if file.Stamp != 0 && !j.KeysNotice {
+				names[inode] = file.URL
+			}
+			continue
+		}
+		if hasRows, err := j.fileHasRows(ctx, file); err != nil {
+			return err
+		} else if hasRows {
+			return refusal(ctx)
+		}
+	}
+	return nil
+}
+
+// firstAtRisk returns a job among the marks whose rows could be stored twice, or 0.
+func (j *judge) firstAtRisk(ctx context.Context, marks []mark) (job uint64, err error) {
+	for _, m := range marks {
+		harmless, known := j.verdicts[m]
+		if !known {
+			harmless, err = j.isHarmless(ctx, m)
+			j.verdicts[m] = harmless
+		}
+		if err != nil || !harmless {
+			return cmp.Or(m.Origin, m.Job), err
+		}
+	}
+	return 0, nil
+}
+
+// isHarmless looks for one of the proofs that Judge lists, the cheapest first.
+func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
+	if err := j.readRecords(ctx, []mark{m}); err != nil {
+		return false, err
+	}
+	load := j.records[m.Job]
+	if m.Origin == 0 && load.NoRows {
+		return true, nil
+	}
+	if j.SkipsLoaded { // it must neither bring deleted rows back nor undo later writes
+		return false, nil
+	}
+	moved, rekeyed, err := j.notesSince(ctx, load.Version)
+	switch {
+	case err != nil:
+		return false, err
+	case j.KeysNotice && !rekeyed && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading:
+		return true, nil
+	case !moved && m.Origin == 0 && load.Keys != nil:
+		remain, err := j.hasRows(ctx, *load.Keys)
+		return !remain, err
+	}
+	occupied, err := j.isOccupied(ctx)
+	return !occupied, err
+}
+
+// isUnknown reports whether a file may be in the table although the history cannot say so.
+func (j *judge) isUnknown(ctx context.Context, file source.Object, until int64) (bool, error) {
+	// Under on_duplicate the keys refuse nothing, and an old file would undo the writes since.
+	if until == 0 || j.KeysNotice && (!j.SkipsLoaded || !j.ResolvesDuplicates) {
+		return false, nil
+	}
+	// Files are often restored together with the table, and get new times. So their times count for
+	// skip_loaded, whose pattern is expected to match old files, only once some import has been accepted.
+	if file.Modified > until && (!j.SkipsLoaded || j.table.LastImport != 0) {
+		return false, nil
+	}
+	return j.isOccupied(ctx)
+}
+
+func (j *judge) isOccupied(ctx context.Context) (bool, error) {
+	if j.occupied == nil {
+		occupied, err := j.hasRows(ctx)
+		if err != nil {
+			return false, err
+		}
+		j.occupied = &occupied
+	}
+	return *j.occupied, nil
+}
+
+func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, error) {
+	if j.rowless[j.byBytes(file)] {
+		return false, nil
+	}
+	hasRows, err := j.HasRows(ctx, file)
+	j.rowless[j.byBytes(file)] = !hasRows
+	return hasRows, err
+}
+
+func (j *judge) risk() string {
+	if j.KeysNotice {
+		return "the rows may get other keys than those that are stored"
+	}
+	return "no key of the table would notice the rows a second time"
+}
+
+func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64) error {
+	named, err := j.reader.marks(ctx, append(formerDigests(file, j.Listing), byName(file)...))
+	if err != nil {
+		return err
+	}
+	again, others := 0, ""
+	for _, marks := range j.Found.marks {
+		again += min(len(marks), 1)
+	}
+	if again > 1 {
+		others = fmt.Sprintf(" (%d of the %d files were loaded before)", again, len(j.Files))
+	}
+	for _, marks := range named {
+		if len(j.counting(marks)) > 0 {
+			return fault.New(fault.BadInput, "job %d already loaded %s into %s%s, and %s: add the option skip_loaded "+
+				"to leave such files out, or reload if their rows were deleted or are wanted twice",
+				job, file.URL, j.table.Name, others, j.risk())
+		}
+	}
+	return fault.New(fault.BadInput, "job %d already loaded the bytes of %s into %s under another name%s, and %s: %s",
+		job, file.URL, j.table.Name, others, j.risk(), remedies)
+}
+
+const remedies = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+
+func (j *judge) predatesHistory(file source.Object, until int64) error {
+	return fault.New(fault.BadInput, "table %s does not know which files it loaded before %s UTC, as after a restore, "+
+		"and may already hold %s: %s", j.table.Name, time.Unix(0, until).UTC().Format(time.DateTime), file.URL, remedies)
+}
+
+func (j *judge) listedTwice(first, second string) error {
+	return fault.New(fault.BadInput, "%s and %s are the same file, and %s: "+
+		"leave one out of the pattern, or add the option reload if its rows are wanted twice", first, second, j.risk())
+}

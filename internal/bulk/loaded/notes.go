@@ -1,0 +1,92 @@
+package loaded
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
+)
+
+// A row that gets another key is no longer where its file put it, and nothing says which file that was.
+// So whoever may do that leaves a note, which covers all of the table's loads up to a version.
+
+// Note says what may have happened to loaded rows.
+type Note byte
+
+const (
+	// Unchanged rows have the keys that their files gave them.
+	Unchanged Note = 0
+	// Moved rows have another primary key.
+	Moved Note = kindMoved
+	// Rekeyed rows have another value in some other unique key.
+	Rekeyed Note = kindRekeyed
+)
+
+// NoteFor returns the note that a statement's change of one row calls for. Before is nil for a new row, and after for
+// a deleted one. FromQuery says that a new row comes from a query, and so may be a loaded row under a new number.
+func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note {
+	changes := func(index schema.Index) bool {
+		return index.Unique && slices.ContainsFunc(index.Columns, func(position int) bool {
+			a, b := before[position], after[position]
+			return a.Null != b.Null || a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes)
+		})
+	}
+	switch {
+	case t.LastLoad == 0 || after == nil:
+		return Unchanged
+	case before == nil && fromQuery && mayGenerateKey(t), before != nil && changes(t.Indexes[0]):
+		return Moved
+	case before != nil && mayGenerateKey(t) && slices.ContainsFunc(t.Indexes[1:], changes):
+		return Rekeyed
+	}
+	return Unchanged
+}
+
+// mayGenerateKey reports whether a file's rows may get primary keys that are not in it. Other unique keys matter only then.
+func mayGenerateKey(t *schema.Table) bool {
+	_, hidden := t.RowIDColumn()
+	return hidden || slices.ContainsFunc(t.Indexes[0].Columns, func(position int) bool {
+		return t.Columns[position].AutoIncrement || t.Columns[position].Default != ""
+	})
+}
+
+// Add leaves the note in a transaction that writes the table. It cannot commit after a later load.
+// Its reads must not be locking ones.
+func (n Note) Add(ctx context.Context, tx *txn.Txn, id schema.TableID, shards int) error {
+	r, err := newReader(tx, id, shards)
+	if err != nil {
+		return err
+	}
+	return r.addNote(ctx, n, r.table.LastLoad)
+}
+
+func appendVersion(key []byte, version mvcc.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(key, uint64(version))
+}
+
+// addNote writes a key of the transaction's own, so that two which both miss the note don't conflict.
+func (r *reader) addNote(ctx context.Context, n Note, upTo mvcc.Timestamp) error {
+	if covered, err := r.hasNote(ctx, n, upTo); covered || err != nil {
+		return err
+	}
+	return r.tx.Put(appendVersion(appendVersion(r.key(0, byte(n)), upTo), r.tx.Snapshot(r.table).At), []byte{})
+}
+
+func (r *reader) hasNote(ctx context.Context, n Note, load mvcc.Timestamp) (bool, error) {
+	return r.hasKey(ctx, r.rangeOf(0, byte(n), appendVersion(nil, load)))
+}
+
+// notesSince reports whether a load's rows may have other primary keys by now, and other unique keys of any kind.
+func (r *reader) notesSince(ctx context.Context, load mvcc.Timestamp) (moved, rekeyed bool, err error) {
+	moved, err = r.hasNote(ctx, Moved, load)
+	if moved || err != nil {
+		return moved, moved, err
+	}
+	rekeyed, err = r.hasNote(ctx, Rekeyed, load)
+	return false, rekeyed, err
+}

@@ -1,0 +1,149 @@
+package loaded
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
+)
+
+var errTableIsGone = fault.New(fault.NotFound, "the table was dropped or truncated meanwhile").WithCode(1146)
+
+// reader is a table's history as one transaction sees it.
+type reader struct {
+	keyspace
+	tx    *txn.Txn
+	table *schema.Table
+	// records has those that have been read, by job. A job that has none has the zero record.
+	records map[uint64]record
+}
+
+func (h History) reader(tx *txn.Txn) (*reader, error) { return newReader(tx, h.Table, h.Txns.Shards()) }
+
+func newReader(tx *txn.Txn, id schema.TableID, shards int) (*reader, error) {
+	table, found := tx.View().TableByID(id)
+	if !found {
+		return nil, errTableIsGone
+	}
+	return &reader{keyspace: keyspace{id, shards}, tx: tx, table: table, records: map[uint64]record{}}, nil
+}
+
+// get decodes the values of some keys. A key that has none gives the zero value.
+func get[T any](ctx context.Context, r *reader, keys [][]byte) ([]T, error) {
+	items, err := r.tx.BatchGet(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]T, len(keys))
+	for i, item := range items {
+		if !item.Found {
+			continue
+		}
+		if err := wire.Unmarshal(item.Value, &values[i]); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// marks returns those of each digest, whether or not they count, and reads their jobs' records.
+func (r *reader) marks(ctx context.Context, digests []Digest) ([][]mark, error) {
+	keys := make([][]byte, len(digests))
+	for i, d := range digests {
+		keys[i] = r.digestKey(d)
+	}
+	marks, err := get[[]mark](ctx, r, keys)
+	if err != nil {
+		return nil, err
+	}
+	return marks, r.readRecords(ctx, slices.Concat(marks...))
+}
+
+func (r *reader) readRecords(ctx context.Context, marks []mark) error {
+	var jobs []uint64
+	var keys [][]byte
+	for _, m := range marks {
+		if _, known := r.records[m.Job]; !known {
+			r.records[m.Job] = record{}
+			jobs, keys = append(jobs, m.Job), append(keys, r.jobKey(m.Job))
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	records, err := get[record](ctx, r, keys)
+	for i, record := range records {
+		r.records[jobs[i]] = record
+	}
+	return err
+}
+
+// counts reports whether the mark's job has been published. Its record must have been read.
+func (r *reader) counts(m mark) bool {
+	return m.Job == r.table.LastImport || r.records[m.Job].Published
+}
+
+func (r *reader) counting(marks []mark) []mark {
+	return slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return !r.counts(m) })
+}
+
+// readingOf returns the Reading that gives the keys which a mark's rows were stored under, or 0.
+func (r *reader) readingOf(m mark) uint64 {
+	if m.Origin != 0 && r.records[m.Job].ChangedKeys {
+		return 0
+	}
+	return m.Reading
+}
+
+// lastRecord returns that of the table's last import. Before the first, only its UnknownUntil is set.
+func (r *reader) lastRecord(ctx context.Context) (record, error) {
+	if r.table.LastImport == 0 {
+		return record{UnknownUntil: r.table.RestoredAt}, nil
+	}
+	err := r.readRecords(ctx, []mark{{Job: r.table.LastImport}})
+	return r.records[r.table.LastImport], err
+}
+
+// hasRows reports whether the table has a row in the spans of primary keys, or anywhere if there are none.
+func (r *reader) hasRows(ctx context.Context, spans ...txn.Span) (bool, error) {
+	return r.hasKey(ctx, txn.Range{Table: r.id, Index: schema.PrimaryID, Spans: spans})
+}
+
+func (r *reader) hasKey(ctx context.Context, in txn.Range) (bool, error) {
+	_, _, err := r.tx.Scan(in).Next(ctx)
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// rangeOf returns a shard's keys of one kind, from those that go on with from.
+func (k keyspace) rangeOf(offset int, kind byte, from []byte) txn.Range {
+	span := txn.Span{Lo: append([]byte{kind}, from...), Hi: []byte{kind + 1}}
+	return txn.Range{Table: k.id, Index: schema.LoadedFilesID, Shards: []int{k.shard(offset)}, Spans: []txn.Span{span}}
+}
+
+// scan visits the decoded values of a range, each with what follows the kind in its key.
+func scan[T any](ctx context.Context, r *reader, in txn.Range, visit func(suffix []byte, value T) error) error {
+	for entries := r.tx.Scan(in); ; {
+		key, encoded, err := entries.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var value T
+		if err := wire.Unmarshal(encoded, &value); err != nil {
+			return err
+		}
+		if err := visit(key[codec.PrefixLen+1:], value); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package loaded
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/storage/txn"
+)
+
+// maxMarks bounds the marks that count under one digest, however often the same bytes are loaded.
+const maxMarks = 8
+
+// Save marks the input with a job. It may be repeated.
+func (h History) Save(ctx context.Context, job uint64, in Input) error {
+	digests := in.digests()
+	// In their order, each transaction commits to few shards.
+	slices.SortFunc(digests, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
+	return h.write(ctx, job, func(add func(Digest, mark) error) error {
+		for _, d := range slices.Compact(digests) {
+			if err := add(d, mark{Job: job, Reading: in.Reading}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// write stores, in batches, the marks that produce passes to add. The job is the one that writes, or 0.
+func (h History) write(ctx context.Context, job uint64, produce func(add func(Digest, mark) error) error) error {
+	hasEnded := h.endedBefore(job)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchesAtOnce)
+	var digests []Digest
+	var marks []mark
+	flush := func() {
+		batch, added := digests, marks
+		digests, marks = nil, nil
+		group.Go(func() error {
+			defer h.progressed()
+			return h.update(ctx, func(r *reader) error { return r.addMarks(ctx, batch, added, hasEnded) })
+		})
+	}
+	err := produce(func(d Digest, m mark) error {
+		digests, marks = append(digests, d), append(marks, m)
+		if len(digests) == digestsAtOnce {
+			flush()
+		}
+		return ctx.Err()
+	})
+	if err == nil && len(digests) > 0 {
+		flush()
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+// endedBefore tells the jobs that had ended before the call. One that a later snapshot does not count has failed.
+func (h History) endedBefore(job uint64) func(other uint64) bool {
+	unsettled, _ := h.Catalog.Unsettled()
+	running := map[uint64]bool{}
+	for _, other := range unsettled {
+		running[other.ID] = !other.Ended()
+	}
+	// This node's list may lag. If it has the job, it has seen all that were submitted earlier.
+	return func(other uint64) bool { return running[job] && other < job && !running[other] }
+}
+
+// addMarks gives each digest its mark, and takes away the marks that failed jobs have left there.
+func (r *reader) addMarks(ctx context.Context, digests []Digest, added []mark, hasEnded func(job uint64) bool) error {
+	stored, err := r.marks(ctx, digests)
+	if err != nil {
+		return err
+	}
+	changed := map[Digest][]mark{}
+	for i, d := range digests {
+		marks, again := changed[d]
+		if !again {
+			marks = slices.DeleteFunc(stored[i], func(m mark) bool { return hasEnded(m.Job) && !r.counts(m) })
+		}
+		if !r.repeats(marks, added[i]) {
+			changed[d] = append(r.compact(marks), added[i])
+		}
+	}
+	for d, marks := range changed {
+		if err := r.put(r.digestKey(d), marks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeats reports whether a mark would say nothing new, as when a table is copied to and fro.
+func (r *reader) repeats(marks []mark, added mark) bool {
+	return slices.ContainsFunc(marks, func(m mark) bool {
+		if added.Origin != 0 && r.counts(m) {
+			m.Job = added.Job
+		}
+		return m == added
+	})
+}
+
+// compact makes room for a mark. It folds the two oldest that count into one, which proves only what both did.
+func (r *reader) compact(marks []mark) []mark {
+	counting := r.counting(marks)
+	if len(counting) < maxMarks {
+		return marks
+	}
+	slices.SortStableFunc(counting, func(a, b mark) int { return cmp.Compare(r.records[a.Job].Version, r.records[b.Job].Version) })
+	folded := counting[0]
+	folded.Origin = cmp.Or(folded.Origin, folded.Job)
+	if counting[1].Reading != folded.Reading {
+		folded.Reading = 0
+	}
+	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
+}
+
+// Outcome is what a job knows of its rows once it has staged them.
+type Outcome struct {
+	// Keys spans the primary keys of the input's rows, or is nil if that is not known.
+	Keys   *txn.Span
+	NoRows bool
+	// ChangedKeys is set for a copy that may give rows other keys than its source has.
+	ChangedKeys bool
+}
+
+// Seal writes the record of a job that is about to publish. No other job may publish into the table between the two.
+// It may be repeated, and is fault.Fenced once the job's epoch is over.
+func (h History) Seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
+	// The first import of this release ends the search for earlier releases' records.
+	if _, err := h.convertFormer(ctx); err != nil {
+		return err
+	}
+	return h.update(ctx, func(r *reader) error {
+		// The snapshot is older than this check, so a later coordinator's record conflicts with this one or replaces it.
+		current, err := h.Catalog.Job(ctx, job.ID)
+		if err != nil {
+			return err
+		}
+		if current.Ended() || current.Epoch != job.Epoch {
+			return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
+		}
+		return r.seal(ctx, job, outcome)
+	})
+}
+
+func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
+	if err := r.readRecords(ctx, []mark{{Job: job.ID}, {Job: r.table.LastImport}}); err != nil {
+		return err
+	}
+	last, err := r.lastRecord(ctx)
+	if err != nil {
+		return err
+	}
+	if r.table.LastImport != 0 && !last.Published {
+		last.Published = true
+		if err := r.put(r.jobKey(r.table.LastImport), last); err != nil {
+			return err
+		}
+	}
+	own := r.records[job.ID] // Adopt may have begun it
+	own.Version, own.Keys, own.NoRows, own.ChangedKeys = job.Version, outcome.Keys, outcome.NoRows, outcome.ChangedKeys
+	// The source's rows may have come from this very table.
+	if outcome.ChangedKeys && r.table.LastLoad != 0 {
+		if err := r.addNote(ctx, Moved, r.table.LastLoad); err != nil {
+			return err
+		}
+	}
+	if last.UnknownUntil > own.UnknownUntil {
+		occupied, err := r.hasRows(ctx)
+		if err != nil {
+			return err
+		}
+		if occupied { // an empty table holds no unknown file
+			own.UnknownUntil = last.UnknownUntil
+		}
+	}
+	return r.put(r.jobKey(job.ID), own)
+}

@@ -1,0 +1,64 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/schema"
+)
+
+// uniqueColumns lists the positions of the columns that are in some unique key.
+func uniqueColumns(t *schema.Table) (positions []int) {
+	for _, index := range t.Indexes {
+		if index.Unique {
+			positions = append(positions, index.Columns...)
+		}
+	}
+	return positions
+}
+
+// Reading stands for all that decides which unique keys the rows of a given input get. Tables store it.
+// A typed input has instants, which a text column spells in the session's zone.
+func (r *Recipe) Reading(typed bool) (uint64, error) {
+	dialect := r.Options.Dialect
+	dialect.IgnoreUnknownColumns = false
+	settings := map[string]any{"rules": Rules, "dialect": dialect, "zero id": r.KeepZeroID}
+	// A column that is added at the end changes no key. A list of columns may, and so may columns that have moved.
+	if !slices.Equal(r.Columns, r.Table.Visible) || !slices.IsSorted(r.Columns) {
+		settings["columns"] = r.Columns
+	}
+	for _, position := range uniqueColumns(r.Table) {
+		kind := r.Table.Columns[position].Type.Kind
+		if kind.HasDate() || kind == schema.Text && typed {
+			settings["zone"], settings["dates"] = r.TimeZone, r.Options.DateFormat
+		} else if kind != schema.Text {
+			settings["decimals"] = r.Options.DecimalSeparator
+		}
+	}
+	var ordered []any
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		ordered = append(ordered, name, settings[name])
+	}
+	encoded, err := wire.Marshal(ordered)
+	return xxh3.Hash(encoded), err
+}
+
+// CopiesKeys reports whether a copy fills every unique key with the very values that its source has.
+func (r *Recipe) CopiesKeys(from *SourceTable) bool {
+	for _, position := range uniqueColumns(r.Table) {
+		i := slices.Index(r.Columns, position)
+		if i < 0 {
+			return false
+		}
+		was, is := from.Table.Columns[from.Columns[i]].Type, r.Table.Columns[position].Type
+		// An integer or a text is copied whole or refused. Other values may be rounded.
+		exact := was.Kind == is.Kind && (is.Kind == schema.Int || is.Kind == schema.Text)
+		if !exact && was.String() != is.String() {
+			return false
+		}
+	}
+	return true
+}
