@@ -112,7 +112,9 @@ func TestALostNightIsNamedAndNoLongerVouchedFor(t *testing.T) {
 	require.Equal(t, 1000, c.count(1))
 	c.exec(1, first+" WITH label = 'first'")
 	c.fails(1, second+" WITH label = 'second'", "its rows may have been lost")
+	c.fails(1, second+" WITH skip_loaded, on_duplicate = 'replace'", "reload")
 	c.exec(1, second+" WITH label = 'again', reload")
+	c.exec(1, second+" WITH skip_loaded")
 	c.Restart("node-1")
 	c.verify(1)
 }

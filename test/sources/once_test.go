@@ -3,12 +3,14 @@ package sources_test
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/test/testcluster"
 )
 
@@ -211,4 +213,28 @@ func TestObjectsWithoutAnETagAreKnownByTheirBytes(t *testing.T) {
 	c.load(put(2, 1e9), "skip_loaded")
 	c.load(put(2, 1e9+60), "skip_loaded")
 	require.Equal(t, []string{"1", "2"}, c.lines("SELECT id FROM t ORDER BY id"))
+}
+
+// The test tells the catalog what accept-loss would, so that the history itself stays whole.
+func TestALostNightIsNotSkipped(t *testing.T) {
+	c := connect(t, shared.Get(t), generatedKey)
+	whole, lost := c.write("1.csv", numbered(0, 2)), c.write("2.csv", numbered(2, 4))
+	c.load(whole, "")
+	job, err := strconv.ParseUint(c.load(lost, "")["job_id"], 10, 64)
+	require.NoError(t, err)
+	c.run("DELETE FROM t WHERE id = 3")
+	metas, _ := c.asMember()
+	record, err := metas.Job(t.Context(), job)
+	require.NoError(t, err)
+	require.NoError(t, metas.AcceptDispute(t.Context(), record.Table, nil, fence.LostJobs{Listed: []uint64{job}}))
+
+	for range 2 {
+		require.Equal(t, "1", c.load(whole, "skip_loaded")["skipped_files"])
+		c.refused(importOf(lost, "skip_loaded"), "may have been lost", "reload")
+		c.refused(importOf(lost, ""), "may have been lost")
+		c.run("CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh, "DROP TABLE old")
+	}
+	c.load(lost, "replace_where = 'id >= 2'")
+	require.Equal(t, "2", c.load(c.url("*.csv"), "skip_loaded")["skipped_files"])
+	c.requireCount(4)
 }

@@ -3,6 +3,7 @@ package loaded
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -59,7 +60,7 @@ func (h History) Loaded(ctx context.Context, in Input) (map[string]bool, error) 
 	}
 	urls := map[string]bool{}
 	for i := range marks {
-		if len(marks[i]) > 0 {
+		if slices.ContainsFunc(marks[i], func(m mark) bool { return !m.Lost }) {
 			urls[in.Files[i].URL] = true
 		}
 	}
@@ -97,7 +98,10 @@ func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []
 					return err
 				}
 				for i, owner := range owners {
-					found[owner] = append(found[owner], r.counting(marks[i])...)
+					for _, m := range r.counting(marks[i]) {
+						m.Lost = r.isLost(m)
+						found[owner] = append(found[owner], m)
+					}
 				}
 				return nil
 			})

@@ -17,6 +17,8 @@ type Entry struct {
 	Job uint64
 	// Reading is as in Input.
 	Reading uint64 `cbor:",omitempty"`
+	// Lost is set if the table may have lost some of the rows.
+	Lost bool `cbor:",omitempty"`
 }
 
 // Summary is what a history knows beside its entries.
@@ -81,11 +83,11 @@ func (h History) Export(ctx context.Context, at mvcc.Timestamp, visit func(Entry
 	if err != nil {
 		return summary, err
 	}
-	last, err := r.lastRecord(ctx)
+	unknownUntil, err := r.unknownUntil(ctx)
 	if err != nil {
 		return summary, err
 	}
-	return Summary{UnknownUntil: last.UnknownUntil, Converted: converted || len(former) > 0}, r.eachEntry(ctx, visit)
+	return Summary{UnknownUntil: unknownUntil, Converted: converted || len(former) > 0}, r.eachEntry(ctx, visit)
 }
 
 func (r *reader) eachEntry(ctx context.Context, visit func(Entry) error) error {
@@ -105,7 +107,7 @@ func (r *reader) eachEntry(ctx context.Context, visit func(Entry) error) error {
 			if rekeyed[m.Job] {
 				m.Reading = 0
 			}
-			if err := visit(Entry{Digest(digest), cmp.Or(m.Origin, m.Job), r.readingOf(m)}); err != nil {
+			if err := visit(Entry{Digest(digest), cmp.Or(m.Origin, m.Job), r.readingOf(m), r.isLost(m)}); err != nil {
 				return err
 			}
 		}
@@ -124,7 +126,9 @@ func (r *reader) eachEntry(ctx context.Context, visit func(Entry) error) error {
 func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Entry) error) (Summary, error)) error {
 	var summary Summary
 	err := h.write(ctx, job, func(add func(Digest, mark) error) (err error) {
-		summary, err = export(func(e Entry) error { return add(e.Digest, mark{Job: job, Reading: e.Reading, Origin: e.Job}) })
+		summary, err = export(func(e Entry) error {
+			return add(e.Digest, mark{Job: job, Reading: e.Reading, Origin: e.Job, Lost: e.Lost})
+		})
 		return err
 	})
 	if err != nil || summary == (Summary{}) {

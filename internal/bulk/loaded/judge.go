@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -62,7 +63,7 @@ func (j *judge) judgeCopy(ctx context.Context) error {
 }
 
 func (j *judge) judgeFiles(ctx context.Context) error {
-	last, err := j.lastRecord(ctx)
+	unknownUntil, err := j.unknownUntil(ctx)
 	if err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func (j *judge) judgeFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		unknown, err := j.isUnknown(ctx, file, last.UnknownUntil)
+		unknown, err := j.isUnknown(ctx, file, unknownUntil)
 		if err != nil {
 			return err
 		}
@@ -86,7 +87,7 @@ func (j *judge) judgeFiles(ctx context.Context) error {
 		case job != 0:
 			refusal = func(ctx context.Context) error { return j.loadedBefore(ctx, file, job) }
 		case unknown:
-			refusal = func(context.Context) error { return j.predatesHistory(file, last.UnknownUntil) }
+			refusal = func(context.Context) error { return j.predatesHistory(file, unknownUntil) }
 		case names[inode] != "":
 			refusal = func(context.Context) error { return j.listedTwice(names[inode], file.URL) }
 		default:
@@ -198,12 +199,14 @@ func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64
 	if again > 1 {
 		others = fmt.Sprintf(" (%d of the %d files were loaded before)", again, len(j.Files))
 	}
-	for _, marks := range named {
-		if len(j.counting(marks)) > 0 {
-			return fault.New(fault.BadInput, "job %d already loaded %s into %s%s, and %s: add the option skip_loaded "+
-				"to leave such files out, or reload if their rows were deleted or are wanted twice",
-				job, file.URL, j.table.Name, others, j.risk())
-		}
+	switch sameName := j.counting(slices.Concat(named...)); {
+	case slices.ContainsFunc(sameName, j.isLost):
+		return fault.New(fault.BadInput, "job %d loaded %s into %s%s, but some of its rows may have been lost since: "+
+			"load it again with replace_where, or delete the rows that are left and add the option reload", job, file.URL, j.table.Name, others)
+	case len(sameName) > 0:
+		return fault.New(fault.BadInput, "job %d already loaded %s into %s%s, and %s: add the option skip_loaded "+
+			"to leave such files out, or reload if their rows were deleted or are wanted twice",
+			job, file.URL, j.table.Name, others, j.risk())
 	}
 	return fault.New(fault.BadInput, "job %d already loaded the bytes of %s into %s under another name%s, and %s: %s",
 		job, file.URL, j.table.Name, others, j.risk(), remedies)

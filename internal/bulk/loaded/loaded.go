@@ -68,6 +68,8 @@ type mark struct {
 	// Origin is the job that read the input, if its rows have come by a copy or the mark stands for several jobs.
 	// Job's record then does not say where those rows are.
 	Origin uint64 `cbor:"3,keyasint,omitempty"`
+	// Lost is set if Origin's rows may have been lost before they were copied.
+	Lost bool `cbor:"5,keyasint,omitempty"`
 }
 
 // record is what the history knows of a job.
@@ -81,6 +83,8 @@ type record struct {
 	ChangedKeys bool `cbor:",omitempty"`
 	// UnknownUntil is a time, in nanoseconds since 1970. The table may hold older files of which it has no mark.
 	UnknownUntil int64 `cbor:",omitempty"`
+	// LossSeen is the time of the table's last accepted loss before the job. UnknownUntil allows for it.
+	LossSeen int64 `cbor:",omitempty"`
 }
 
 // keyspace is where a table's history lies.

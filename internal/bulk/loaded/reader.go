@@ -84,9 +84,20 @@ func (r *reader) readRecords(ctx context.Context, marks []mark) error {
 	return err
 }
 
-// counts reports whether the mark's job has been published. Its record must have been read.
+// counts reports whether the mark's job has been published, or may have been. Its record must have been read.
 func (r *reader) counts(m mark) bool {
-	return m.Job == r.table.LastImport || r.records[m.Job].Published
+	return m.Job == r.table.LastImport || r.records[m.Job].Published || r.tx.View().Losses.LostJob(r.id, m.Job)
+}
+
+// isLost reports whether only some of the mark's rows may be left, after a loss that the operator has accepted.
+func (r *reader) isLost(m mark) bool { return m.Lost || r.tx.View().Losses.LostJob(r.id, m.Job) }
+
+// lossAt is when the table last lost data, which may include a part of its history, or 0.
+func (r *reader) lossAt() int64 {
+	if at := r.tx.View().Losses.RecordsLostAt(r.id); !at.IsZero() {
+		return at.UnixNano()
+	}
+	return 0
 }
 
 func (r *reader) counting(marks []mark) []mark {
@@ -101,13 +112,19 @@ func (r *reader) readingOf(m mark) uint64 {
 	return m.Reading
 }
 
-// lastRecord returns that of the table's last import. Before the first, only its UnknownUntil is set.
-func (r *reader) lastRecord(ctx context.Context) (record, error) {
+// unknownUntil is as in record, for the table as it is now.
+func (r *reader) unknownUntil(ctx context.Context) (int64, error) {
 	if r.table.LastImport == 0 {
-		return record{UnknownUntil: r.table.RestoredAt}, nil
+		return max(r.table.RestoredAt, r.lossAt()), nil
 	}
-	err := r.readRecords(ctx, []mark{{Job: r.table.LastImport}})
-	return r.records[r.table.LastImport], err
+	if err := r.readRecords(ctx, []mark{{Job: r.table.LastImport}}); err != nil {
+		return 0, err
+	}
+	last := r.records[r.table.LastImport]
+	if last.LossSeen != r.lossAt() {
+		return max(last.UnknownUntil, r.lossAt()), nil
+	}
+	return last.UnknownUntil, nil
 }
 
 // hasRows reports whether the table has a row in the spans of primary keys, or anywhere if there are none.

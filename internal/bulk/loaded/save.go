@@ -152,10 +152,11 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	if err := r.readRecords(ctx, []mark{{Job: job.ID}, {Job: r.table.LastImport}}); err != nil {
 		return err
 	}
-	last, err := r.lastRecord(ctx)
+	unknownUntil, err := r.unknownUntil(ctx)
 	if err != nil {
 		return err
 	}
+	last := r.records[r.table.LastImport]
 	if r.table.LastImport != 0 && !last.Published {
 		last.Published = true
 		if err := r.put(r.jobKey(r.table.LastImport), last); err != nil {
@@ -170,13 +171,14 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 			return err
 		}
 	}
-	if last.UnknownUntil > own.UnknownUntil {
+	own.LossSeen = r.lossAt()
+	if unknownUntil > own.UnknownUntil {
 		occupied, err := r.hasRows(ctx)
 		if err != nil {
 			return err
 		}
 		if occupied { // an empty table holds no unknown file
-			own.UnknownUntil = last.UnknownUntil
+			own.UnknownUntil = unknownUntil
 		}
 	}
 	return r.put(r.jobKey(job.ID), own)

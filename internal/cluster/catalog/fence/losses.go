@@ -32,8 +32,6 @@ type TableLoss struct {
 	Unchecked []schema.IndexID `cbor:",omitempty"`
 	// Jobs are those that succeeded, and may have lost rows since.
 	Jobs LostJobs
-	// JobsLostAt is the last AcceptedAt that added any.
-	JobsLostAt time.Time
 }
 
 // LostJobs is the jobs that are listed, and all of the table's up to an id.
@@ -50,8 +48,8 @@ func (l Losses) LostJob(table schema.TableID, job uint64) bool {
 	return l.Tables[table].Jobs.Has(job)
 }
 
-// RecordsLostAt is when a table last lost loads, or zero. The records of their files may have gone with them.
-func (l Losses) RecordsLostAt(table schema.TableID) time.Time { return l.Tables[table].JobsLostAt }
+// RecordsLostAt is when a table last lost data, or zero. Records of its loaded files may have gone with that.
+func (l Losses) RecordsLostAt(table schema.TableID) time.Time { return l.Tables[table].AcceptedAt }
 
 // ReadLosses returns the record, which the caller may modify.
 func ReadLosses(tx *kv.Tx) Losses {
@@ -207,9 +205,6 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs LostJobs,
 func (loss TableLoss) accept(t *schema.Table, jobs LostJobs, now time.Time, inDoubt func(schema.Index) bool) TableLoss {
 	listed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(loss.Jobs.Listed, jobs.Listed))))
 	loss.AcceptedAt, loss.Jobs = now, LostJobs{max(loss.Jobs.Through, jobs.Through), listed}
-	if jobs.Through > 0 || len(jobs.Listed) > 0 {
-		loss.JobsLostAt = now
-	}
 	for _, index := range t.Indexes[1:] {
 		if inDoubt(index) && !index.WriteOnly && !slices.Contains(loss.Unchecked, index.ID) {
 			loss.Unchecked = append(loss.Unchecked, index.ID)
