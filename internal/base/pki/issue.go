@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -35,12 +34,16 @@ func (d Dir) Create(hosts []string) error {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 	}
-	return errors.Join(
-		durable.Replace(d.rootPasswordFile(), []byte(rand.Text()+"\n"), 0o600),
-		durable.Replace(d.monitorPasswordFile(), []byte(rand.Text()+"\n"), 0o600),
-		issue(authority, nil, d.CAFile(), d.caKeyFile()),
-		d.Renew(hosts),
-	)
+	// The authority comes after the passwords, since a folder that has one is taken to be complete.
+	for _, file := range []string{d.rootPasswordFile(), d.monitorPasswordFile()} {
+		if err := durable.Replace(file, []byte(rand.Text()+"\n"), 0o600); err != nil {
+			return err
+		}
+	}
+	if err := issue(authority, nil, d.CAFile(), d.caKeyFile()); err != nil {
+		return err
+	}
+	return d.Renew(hosts)
 }
 
 // Renew replaces the members' certificate with a new one from the same
@@ -90,8 +93,8 @@ func issue(template *x509.Certificate, signer *tls.Certificate, certFile, keyFil
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		durable.Replace(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
-		durable.Replace(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644),
-	)
+	if err := durable.Replace(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+		return err
+	}
+	return durable.Replace(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644)
 }

@@ -41,9 +41,13 @@ func (c *coordinator) stageDraft(ctx context.Context, p *plan.Plan) (err error) 
 		}
 		// A coordinator that takes over will not read the files again.
 		p.Drafted = l.endDraft()
-		if err := cmp.Or(l.saveBadRows(ctx, l.totals.BadRows), c.Catalog.Report(ctx, c.hold, c.progress.now())); err != nil {
+		if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
 			return err
-		} else if err := c.savePlan(ctx, p); err != nil {
+		}
+		if err := c.Catalog.Report(ctx, c.hold, c.progress.now()); err != nil {
+			return err
+		}
+		if err := c.savePlan(ctx, p); err != nil {
 			return err
 		}
 	}

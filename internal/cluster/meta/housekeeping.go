@@ -122,10 +122,13 @@ func (h *housekeeper) dropReceipts(before int64) error {
 
 func (h *housekeeper) trimHistory() error {
 	jobs, err := result(h.term, func(tx *kv.Tx) []fence.Job { return fence.WithoutLatest(tx, fence.Surplus(tx, keptJobs)) })
-	return cmp.Or(err, inBatches(h.term, jobs, func(tx *kv.Tx, job fence.Job) error {
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, jobs, func(tx *kv.Tx, job fence.Job) error {
 		fence.Forget(tx, job)
 		return nil
-	}))
+	})
 }
 
 // trimBadRows drops the bad rows of the oldest jobs while all together take more than their share of the quota.
@@ -143,8 +146,11 @@ func (h *housekeeper) trimLabels(now time.Duration) error {
 	}
 	h.labelsTrimmedAt = now
 	marks, err := result(h.term, func(tx *kv.Tx) []kv.Entry { return fence.SurplusMarks(tx, keptLabels) })
-	return cmp.Or(err, inBatches(h.term, marks, func(tx *kv.Tx, mark kv.Entry) error {
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, marks, func(tx *kv.Tx, mark kv.Entry) error {
 		fence.ArchiveMark(tx, mark)
 		return nil
-	}))
+	})
 }

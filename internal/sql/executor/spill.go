@@ -54,12 +54,13 @@ func (r *runs) spill(dir string, s *sorter) error {
 				return err
 			}
 			length = appendWord(length[:0], len(saved))
-			err = emit(keys, length)
-			for piece := range slices.Chunk(saved, pieceBytes) {
-				err = cmp.Or(err, emit(nil, piece))
-			}
-			if err != nil {
+			if err := emit(keys, length); err != nil {
 				return err
+			}
+			for piece := range slices.Chunk(saved, pieceBytes) {
+				if err := emit(nil, piece); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

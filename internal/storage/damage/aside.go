@@ -30,7 +30,13 @@ func (w *Watch) SetAside(checkpoint func(dir string) error) error {
 		return errors.Join(err, os.RemoveAll(draft))
 	}
 	slog.Warn("setting a copy of the store aside", "folder", aside)
-	return errors.Join(durable.SyncDir(draft), os.Rename(draft, aside), durable.SyncDir(filepath.Dir(aside)))
+	if err := durable.SyncDir(draft); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, aside); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(aside))
 }
 
 // AsideFolders lists the stores that have been set aside.

@@ -184,7 +184,10 @@ func readPairs(r *bufio.Reader, add func(key, value []byte) error) (err error) {
 
 func (in *incoming) add(key, value []byte) error {
 	if in.written >= snapshotFileSize {
-		if err := errors.Join(in.finishFile(bytes.Clone(key)), in.nextFile()); err != nil {
+		if err := in.finishFile(bytes.Clone(key)); err != nil {
+			return err
+		}
+		if err := in.nextFile(); err != nil {
 			return err
 		}
 	}
