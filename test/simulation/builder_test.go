@@ -70,14 +70,14 @@ func (c *coordinator) encode() (e encoded, err error) {
 			c.count("draft kept")
 		}
 	}
-	if c.plan.IndexBuild {
+	if !c.plan.WritesRows() {
 		err = c.parallel(shards, func(a *actor, id int) error {
 			table, err := c.table(a) // the plan's copy may be from before an import
 			if err != nil {
 				return err
 			}
 			stored, err := onNode(a, "scan for a build", func(s server) ([]entry, error) { return s.scan(id, table, c.job.Version, 0) })
-			tally := verify.NewLoadTally(codec.New(table, shards), id, plan.Built(table, true))
+			tally := verify.NewLoadTally(codec.New(table, shards), id, c.plan.Fills(table))
 			for _, row := range stored {
 				a.must(tally.Want(add(a, row.key, row.value, id)))
 			}
@@ -95,7 +95,7 @@ type built struct {
 
 // build takes the steps of bulk's worker for one shard: sort, read back, prepare, look for conflicts.
 func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
-	load := shard.Load{Job: c.job.ID, Epoch: c.job.Epoch, Table: c.job.Table, Version: c.job.Version, IndexBuild: c.plan.IndexBuild}
+	load := shard.Load{Job: c.job.ID, Epoch: c.job.Epoch, Table: c.job.Table, Version: c.job.Version, IndexBuild: !c.plan.WritesRows()}
 	load.Draft, load.KeepsDraft = c.plan.Pass == plan.DraftPass, e.keeps[id]
 	winner, err := s.prepared(id, load.ID())
 	if err != nil {
@@ -182,7 +182,7 @@ type sst struct {
 func (*sst) Close() error { return nil }
 
 func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (files []*sst, duplicates int) {
-	indexes := plan.Built(c.plan.Table, c.plan.IndexBuild)
+	indexes := c.plan.Fills(c.plan.Table)
 	if c.plan.Pass == plan.DraftPass {
 		indexes = c.plan.DraftIndexes()
 	}

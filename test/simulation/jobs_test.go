@@ -169,7 +169,7 @@ func (c *coordinator) stageAndVerify() error {
 	if deleted.Have[schema.PrimaryID] != encoded.removed.Have[schema.PrimaryID] {
 		return fault.New(fault.Corrupt, "the deletions differ from the rows that were found")
 	}
-	return cmp.Or(all.report.Compare(table, plan.Built(table, c.plan.IndexBuild)), deleted.Compare(table, nil))
+	return cmp.Or(all.report.Compare(table, c.plan.Fills(table)), deleted.Compare(table, nil))
 }
 
 func (c *coordinator) table(a *actor) (*schema.Table, error) {
@@ -178,7 +178,7 @@ func (c *coordinator) table(a *actor) (*schema.Table, error) {
 }
 
 func (c *coordinator) planOn(t *schema.Table) (err error) {
-	c.plan = &plan.Plan{Recipe: plan.Recipe{Table: t, Removes: c.statement.removes.condition()}, Generation: t.Generation}
+	c.plan = &plan.Plan{Recipe: plan.Recipe{Table: t, Input: plan.AnyKind{Kind: plan.ReadFiles{}}, Removes: c.statement.removes.condition()}, Generation: t.Generation}
 	c.plan.Options.OnDuplicate = c.statement.onDuplicate
 	if change := c.statement.change; change != nil {
 		c.plan, err = plan.IndexBuild(t, *change, shards, 0)
@@ -199,7 +199,7 @@ func (c *coordinator) claim() error {
 	}
 	for err == nil && !c.job.Claimed {
 		claim := fence.Claim{Table: c.plan.Table.ID, Generation: c.plan.Generation, Removes: c.plan.Removes}
-		if c.plan.IndexBuild {
+		if !c.plan.WritesRows() {
 			claim.During = c.plan.Table
 		}
 		var got fence.Claimed

@@ -15,8 +15,8 @@ import (
 type Scan func(visit func(*columns.Batch) error) error
 
 // Copy is Read for a task of FROM TABLE. A place's line is the number of its row in the scan.
-func Copy(scan Scan, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
-	c := &copying{source: codec.New(recipe.From.Table, recipe.Shards)}
+func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
+	c := &copying{from: from, source: codec.New(from.Table, recipe.Shards)}
 	var err error
 	c.rows, err = newRows(recipe, table, a, func(rows Rows) error {
 		rows.SourceKey = c.sourceKey
@@ -25,7 +25,7 @@ func Copy(scan Scan, recipe *plan.Recipe, table *codec.Table, a plan.Assignment,
 	if err != nil {
 		return plan.Result{}, err
 	}
-	c.copier, c.batchLen = recipe.From.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
+	c.copier, c.batchLen = from.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
 	c.begin(0)
 	err = scan(c.addBatch)
 	result := c.result
@@ -42,6 +42,7 @@ func Copy(scan Scan, recipe *plan.Recipe, table *codec.Table, a plan.Assignment,
 // copying feeds rows from another table's.
 type copying struct {
 	*rows
+	from     plan.CopyRows
 	source   *codec.Table
 	copier   *convert.Copier
 	batchLen int
@@ -77,7 +78,7 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 }
 
 func (c *copying) readVector(field int, v *codec.Vector) {
-	c.source.ReadVector(v, &c.part, c.recipe.From.Columns[field])
+	c.source.ReadVector(v, &c.part, c.from.Columns[field])
 }
 
 func (c *copying) sourceKey(line int64) string {

@@ -18,7 +18,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 	testhook.Wait(ctx, "before-claim")
 	c.progress.enter(phaseClaim)
 	for !c.job.Claimed {
-		if p.IndexBuild && p.Table.ID != c.job.Table && !c.spec.Change.OnlyIndexes() {
+		if !p.WritesRows() && p.Table.ID != c.job.Table && !c.spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.job.Name())
 		}
 		// The plan is saved first, so that a claimed job always has the one that it claimed with.
@@ -26,7 +26,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			return err
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
-		if p.IndexBuild {
+		if !p.WritesRows() {
 			claim.During = p.Table
 		}
 		job, table, err := c.Catalog.Claim(ctx, c.job.Hold(), claim)

@@ -271,7 +271,7 @@ func (l *load) findStoredRows(ctx context.Context, table *codec.Table) error {
 		if d.stored && codec.IndexOf(d.key) != table.Schema.Indexes[0].ID {
 			stored, keys = append(stored, d), append(keys, d.key)
 		}
-		d.stored = d.stored && !l.plan.IndexBuild
+		d.stored = d.stored && l.plan.WritesRows()
 	}
 	if len(keys) == 0 {
 		return nil

@@ -87,10 +87,10 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 			for _, a := range todo {
 				unit := schedule.Unit{Short: a.Short, Size: a.Size()}
 				c.meter.begin(a.Task)
-				if shard, ok := a.Shard(); ok {
+				if shard, hosted := order.Recipe.KindOf(a.Task).Host(a.Task); a.IsCorrection() {
 					unit = c.correctorOf(shard)
-				} else if len(a.Pieces) == 0 {
-					unit = c.fleet.Hosted(a.ID)
+				} else if hosted {
+					unit = c.fleet.Hosted(shard)
 				}
 				units = append(units, unit)
 			}
@@ -99,7 +99,7 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 		Run: func(ctx context.Context, node placement.Node, a plan.Assignment, _ func()) (plan.Result, error) {
 			c.busy.Store(node.ID, true)
 			req := worker.EncodeRequest{Order: order, Assignment: a, Owned: c.participants.owned[node.ID], Peers: c.participants.active}
-			if shard, ok := a.Shard(); ok {
+			if shard, hosted := order.Recipe.KindOf(a.Task).Host(a.Task); hosted {
 				req.Keeper = keepers[shard]
 			}
 			return worker.Encode.Call(ctx, c.Client, node.Addr, req)

@@ -16,7 +16,7 @@ func (s *Service) ChangedSinceCopy(ctx context.Context, source schema.Source) (b
 func (l *load) provenance(ctx context.Context) (p fence.Provenance, err error) {
 	removed := l.totals.Corrected.Removed.Have[schema.PrimaryID].Count
 	p.NoChange = l.totals.Rows.Count == 0 && removed == 0 && !l.plan.Options.MarkLoaded
-	from := l.plan.From
+	from := l.plan.Source()
 	if from == nil {
 		return p, nil
 	}

@@ -95,15 +95,15 @@ func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 		g.progress.measure(p)
 	}
 	g.input = loaded.Input{Files: p.Objects(), Listing: p.Listing, FolderValues: p.Target().FolderValues}
-	if p.From != nil {
-		g.input.From = p.From.Table
+	if p.Source() != nil {
+		g.input.From = p.Source().Table
 	}
 	if p.Options.MarkLoaded { // nothing is known of how the files were read
 		p.Skip(func(source.Object) bool { return true })
 		g.progress.measure(p)
 		return nil
 	}
-	g.input.Reading, err = p.Reading(p.From != nil || slices.ContainsFunc(g.input.Files, p.Options.Dialect.IsTyped))
+	g.input.Reading, err = p.Reading(p.Source() != nil || slices.ContainsFunc(g.input.Files, p.Options.Dialect.IsTyped))
 	return err
 }
 
@@ -129,7 +129,7 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 		return nil
 	}
 	outcome := g.outcomeOf(l)
-	outcome.ChangedKeys = p.From != nil && (generatedIDs || !p.CopiesKeys(p.From))
+	outcome.ChangedKeys = p.Source() != nil && (generatedIDs || !p.CopiesKeys(p.Source()))
 	return g.history.Seal(ctx, g.job, outcome)
 }
 

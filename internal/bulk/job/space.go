@@ -29,7 +29,7 @@ func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err err
 	for _, packed := range []bool{false, true} {
 		least := uint64(math.MaxUint64)
 		for shard, place := range layout.Shards[:min(len(layout.Shards), 2)] {
-			req := worker.WeighRequest{Source: p.From, Shard: shard, Shards: p.Shards, Packed: packed}
+			req := worker.WeighRequest{Source: p.Source(), Shard: shard, Shards: p.Shards, Packed: packed}
 			size, err := worker.Weigh.Call(ctx, c.Client, layout.Nodes[cmp.Or(c.fleet.Hosted(shard).Owner, place.Target[0])].Addr, req)
 			if err != nil { // which is no reason to refuse
 				return nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/schema"
 )
 
@@ -20,9 +19,9 @@ func (l *load) verify(ctx context.Context) error {
 	report := &l.built.Report
 	// An index build writes no rows. Its tasks have said what those in the store call for.
 	report.Merge(l.totals.Scanned)
-	if stored := report.Have[schema.PrimaryID]; !l.plan.IndexBuild && stored != l.totals.Rows {
+	if stored := report.Have[schema.PrimaryID]; l.plan.WritesRows() && stored != l.totals.Rows {
 		err = errors.New(rowsDiffer(stored.Count, l.totals.Rows.Count))
-	} else if err = report.Compare(table, plan.Built(table, l.plan.IndexBuild)); err == nil {
+	} else if err = report.Compare(table, l.plan.Fills(table)); err == nil {
 		err = l.verifyCorrections(table)
 	}
 	if err != nil {

@@ -10,8 +10,10 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// SourceTable is the input of IMPORT INTO ... FROM TABLE.
-type SourceTable struct {
+// CopyRows is the task of IMPORT INTO ... FROM TABLE. It converts the rows of one shard of the source.
+type CopyRows struct {
+	wholeRows
+	perShard
 	// Table is as it was at the snapshot At.
 	Table *schema.Table
 	At    mvcc.Timestamp
@@ -35,6 +37,7 @@ func CheckCopyOptions(given map[string]string) error {
 // Copy plans the reading of the named table. ReadFrom must follow, once the snapshot is known.
 func Copy(recipe Recipe, name string) *Plan {
 	recipe.MaxFiles = unknownSizeFiles
+	recipe.Input.Kind = CopyRows{}
 	return &Plan{Format: formatVersion, Recipe: recipe, Tasks: shardTasks(name, recipe.Shards), Generation: recipe.Table.Generation}
 }
 
@@ -54,7 +57,7 @@ func (r *Recipe) ReadFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) (e
 				r.Table.Name, name, source.Name).WithCode(1054)
 		}
 	}
-	from := &SourceTable{Table: source, At: at}
+	from := CopyRows{Table: source, At: at}
 	var filled []int
 	for i, column := range r.Target().Columns {
 		if position, ok := source.Column(column.Name); ok {
@@ -69,12 +72,20 @@ func (r *Recipe) ReadFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) (e
 	if len(filled) == 0 {
 		return fault.New(fault.BadInput, "tables %s and %s have no column in common", r.Table.Name, source.Name)
 	}
-	r.Columns, r.From = filled, from
+	r.Columns, r.Input.Kind = filled, from
+	return nil
+}
+
+// Source returns the table that a copy reads, or nil for any other job.
+func (r *Recipe) Source() *CopyRows {
+	if source, ok := r.Input.Kind.(CopyRows); ok {
+		return &source
+	}
 	return nil
 }
 
 // Copier turns the source's values into rows, with a Converter of the recipe's.
-func (s *SourceTable) Copier(converter *convert.Converter) *convert.Copier {
+func (s CopyRows) Copier(converter *convert.Converter) *convert.Copier {
 	types := make([]schema.Type, len(s.Columns))
 	for i, position := range s.Columns {
 		types[i] = s.Table.Columns[position].Type
@@ -83,17 +94,10 @@ func (s *SourceTable) Copier(converter *convert.Converter) *convert.Copier {
 }
 
 // Needed marks the columns that are read: those to copy, and the primary key, which names a row in messages.
-func (s *SourceTable) Needed() []bool {
+func (s CopyRows) Needed() []bool {
 	needed := make([]bool, len(s.Table.Columns))
 	for _, position := range slices.Concat(s.Columns, s.Table.Indexes[0].Columns) {
 		needed[position] = true
 	}
 	return needed
-}
-
-func (s *SourceTable) snapshot() mvcc.Timestamp {
-	if s == nil {
-		return 0
-	}
-	return s.At
 }

@@ -22,8 +22,8 @@ const (
 	FinalPass
 )
 
-// firstShardTask is above the ID of any task that reads files.
-const firstShardTask = 1 << 30
+// firstCorrection is above the ID of any task that reads files.
+const firstCorrection = 1 << 30
 
 // Drafted is what a job must remember of its DraftPass.
 type Drafted struct {
@@ -34,13 +34,14 @@ type Drafted struct {
 	MaxID, NeedIDs uint64
 }
 
-// Shard returns the shard whose stored rows a task corrects, if it is such a task.
-func (t Task) Shard() (shard int, ok bool) { return t.ID - firstShardTask, t.ID >= firstShardTask }
+// IsCorrection reports whether the task is of the kind in Recipe.Correction.
+func (t Task) IsCorrection() bool { return t.ID >= firstCorrection }
 
 // Deletion plans a DELETE.
 func Deletion(t *schema.Table, where *schema.Condition, shards int, origin mvcc.Timestamp) (*Plan, error) {
 	_, err := sqltype.NewMatcher(t, *where)
-	return &Plan{Format: formatVersion, Recipe: Recipe{Table: t, Shards: shards, Origin: origin, Removes: where}, Generation: t.Generation}, err
+	recipe := Recipe{Table: t, Shards: shards, Origin: origin, Removes: where, Correction: AnyKind{RemoveRows{}}}
+	return &Plan{Format: formatVersion, Recipe: recipe, Generation: t.Generation}, err
 }
 
 // NeedsDraft reports whether rows that share a primary key are to be resolved. No two share a hidden one.
@@ -51,7 +52,7 @@ func (r *Recipe) NeedsDraft() bool {
 
 // DraftIndexes are the positions that the DraftPass builds: all that lie with their rows. A dry run's files are never kept.
 func (r *Recipe) DraftIndexes() []int {
-	return slices.DeleteFunc(Built(r.Table, false), func(i int) bool { return i > 0 && (r.Table.Indexes[i].Unique || r.Options.DryRun) })
+	return slices.DeleteFunc(r.Fills(r.Table), func(i int) bool { return i > 0 && (r.Table.Indexes[i].Unique || r.Options.DryRun) })
 }
 
 // SetsAside reports whether a build asks its shard which keys are stored, and so needs a replica.
@@ -83,16 +84,21 @@ func (p *Plan) Draft() *Plan {
 // Correcting returns the plan of the load that is published: with the tasks of the shards, if it needs them.
 func (p *Plan) Correcting() *Plan {
 	final := *p
-	if p.NeedsDraft() {
-		if final.Pass, final.Tasks = FinalPass, nil; p.Drafted != nil && p.Drafted.NeedIDs > 0 {
-			final.GeneratedFrom = p.Drafted.MaxID - p.Drafted.NeedIDs + 1
+	switch {
+	case p.NeedsDraft():
+		var apply ApplyDraft
+		if p.Drafted != nil && p.Drafted.NeedIDs > 0 {
+			apply.GeneratedFrom = p.Drafted.MaxID - p.Drafted.NeedIDs + 1
 		}
-	} else if p.Removes == nil {
+		final.Pass, final.Correction.Kind, final.Tasks = FinalPass, apply, nil
+	case p.Removes != nil:
+		final.Correction.Kind = RemoveRows{}
+	default:
 		return p
 	}
 	final.Tasks = slices.Clone(final.Tasks)
 	for shard := range p.Shards {
-		final.Tasks = append(final.Tasks, Task{ID: firstShardTask + shard})
+		final.Tasks = append(final.Tasks, Task{ID: firstCorrection + shard})
 	}
 	return &final
 }

@@ -141,30 +141,3 @@ func (r *Recipe) Repeats(generatesIDs bool) Repeats {
 	}
 	return best
 }
-
-// Shuffled lists the positions of the indexes whose entries travel from workers
-// to builders. An import's builders derive the local indexes from the rows.
-func (r *Recipe) Shuffled() []int {
-	if r.Pass == DraftPass {
-		return []int{0}
-	}
-	var positions []int
-	for _, position := range Built(r.Table, r.IndexBuild) {
-		if r.IndexBuild || r.Table.Indexes[position].Unique {
-			positions = append(positions, position)
-		}
-	}
-	return positions
-}
-
-// Built lists the positions of the indexes that a load must fill: all of them
-// for an import, and the write-only ones for an index build.
-func Built(t *schema.Table, indexBuild bool) []int {
-	var positions []int
-	for position, index := range t.Indexes {
-		if !indexBuild || index.WriteOnly {
-			positions = append(positions, position)
-		}
-	}
-	return positions
-}

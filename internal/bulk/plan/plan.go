@@ -6,17 +6,13 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
-	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
 const (
-	formatVersion = 2
-
 	// FileSize is where a builder starts a new SST, while the plan's bound allows one.
 	FileSize = 128 << 20
 
@@ -27,17 +23,19 @@ const (
 // Recipe is the part of a plan that workers need. With it a task gives the same
 // output on any node, at any time.
 type Recipe struct {
-	Table      *schema.Table
-	Shards     int
-	IndexBuild bool
+	Table  *schema.Table
+	Shards int
 	// Origin is a timestamp that no other plan or transaction has. Hidden keys begin with it.
 	Origin mvcc.Timestamp
 	// MaxFiles bounds the output files of one index on one shard.
 	MaxFiles int
 
-	// From is nil unless the rows come from another table.
-	From *SourceTable `cbor:",omitempty"`
+	// Input is the kind of the tasks that bring what the load adds. A DELETE has none.
+	Input AnyKind
+	// Correction is the kind of the tasks that find the stored rows which go, if the load has such tasks.
+	Correction AnyKind
 
+	// These say how the input's values become rows.
 	Columns    []int
 	Options    Options
 	TimeZone   string
@@ -48,8 +46,6 @@ type Recipe struct {
 	// Removes picks the stored rows that go.
 	Removes *schema.Condition `cbor:",omitempty"`
 	Pass    Pass              `cbor:",omitempty"`
-	// GeneratedFrom, unless 0, is the first AUTO_INCREMENT value that the DraftPass made up. All of the input's own are lower.
-	GeneratedFrom uint64 `cbor:",omitempty"`
 	// Snapshot is what a dry run that corrects rows takes for the table.
 	Snapshot mvcc.Snapshot
 }
@@ -57,6 +53,7 @@ type Recipe struct {
 // NewRecipe fits an import to its table. The caller adds the shard count and the origin.
 func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	r := Recipe{Table: t, Options: spec.Options, TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: spec.KeepZeroID, Now: now, Removes: spec.Removes}
+	r.Input.Kind = ReadFiles{}
 	if r.Removes != nil { // the input is held to the very condition that picks the stored rows
 		r.Now = time.UnixMicro(r.Removes.Now)
 	}
@@ -72,7 +69,7 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 
 // FileBound is the most files that the load may stage, however it is run.
 func (r *Recipe) FileBound() int {
-	return r.Shards * len(Built(r.Table, r.IndexBuild)) * (r.MaxFiles + r.DeletionFiles())
+	return r.Shards * len(r.Fills(r.Table)) * (r.MaxFiles + r.DeletionFiles())
 }
 
 // Converter turns the fields of the recipe's columns into values.
@@ -110,7 +107,8 @@ func (r *Recipe) Encoding() uint64 {
 	for _, position := range r.Shuffled() {
 		shuffled = append(shuffled, schema.Index{ID: t.Indexes[position].ID, Columns: t.Indexes[position].Columns})
 	}
-	return xxh3.HashString(fmt.Sprintf("%#v", []any{r.Origin, t.ID, t.Columns, t.Visible, t.Checks, shuffled, r.Columns, r.Pass, r.Snapshot, r.From.snapshot()}))
+	input, _ := wire.Marshal(r.Input) // a recipe that cannot be encoded reaches no worker
+	return xxh3.HashString(fmt.Sprintf("%#v", []any{r.Origin, t.ID, t.Columns, t.Visible, t.Checks, shuffled, r.Columns, r.Pass, r.Snapshot, input}))
 }
 
 // Import plans the given tasks, which are in file order.
@@ -131,7 +129,7 @@ func IndexBuild(t *schema.Table, change schema.Change, shards int, origin mvcc.T
 	during, _ := schema.Building(t, final)
 	return &Plan{
 		Format: formatVersion,
-		Recipe: Recipe{Table: during, Shards: shards, Origin: origin, IndexBuild: true, MaxFiles: unknownSizeFiles},
+		Recipe: Recipe{Table: during, Shards: shards, Origin: origin, Input: AnyKind{ScanIndexed{}}, MaxFiles: unknownSizeFiles},
 		Tasks:  shardTasks(t.Database+"."+t.Name, shards),
 		Final:  final, Generation: t.Generation,
 	}, nil
@@ -139,28 +137,3 @@ func IndexBuild(t *schema.Table, change schema.Change, shards int, origin mvcc.T
 
 // LeastStored is a low guess at the bytes of one copy of the load: packed pages take just over a third of plain CSV.
 func (p *Plan) LeastStored() uint64 { return uint64(p.Bytes) / 3 }
-
-// Decode reads a plan that the catalog kept. One from before format 2 has no Origin: its hidden keys begin with the job's version.
-func Decode(encoded []byte) (*Plan, error) {
-	var head struct{ Format int }
-	if err := wire.Unmarshal(encoded, &head); err != nil {
-		return nil, err
-	}
-	switch head.Format {
-	case formatVersion:
-		p := new(Plan)
-		return p, wire.Unmarshal(encoded, p)
-	case 1:
-		var old struct {
-			Plan
-			Tasks [][]format.Piece
-		}
-		err := wire.Unmarshal(encoded, &old)
-		for id, pieces := range old.Tasks {
-			old.Plan.Tasks = append(old.Plan.Tasks, Task{ID: id, Pieces: pieces})
-		}
-		old.Format = formatVersion
-		return &old.Plan, err
-	}
-	return nil, fault.New(fault.Unsupported, "the job's plan has format %d, and this release reads up to %d", head.Format, formatVersion)
-}

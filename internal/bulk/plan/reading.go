@@ -47,7 +47,7 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 }
 
 // CopiesKeys reports whether a copy fills every unique key with the very values that its source has.
-func (r *Recipe) CopiesKeys(from *SourceTable) bool {
+func (r *Recipe) CopiesKeys(from *CopyRows) bool {
 	for _, position := range uniqueColumns(r.Table) {
 		i := slices.Index(r.Columns, position)
 		if i < 0 {

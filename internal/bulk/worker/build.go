@@ -91,7 +91,7 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 	recipe := req.Recipe
 	config := build.Config{
 		Codec: codec.New(recipe.Table, recipe.Shards), Shard: req.Shard, Version: req.Version,
-		Indexes:       plan.Built(recipe.Table, recipe.IndexBuild),
+		Indexes:       recipe.Fills(recipe.Table),
 		Sort:          sorting.Config{Dir: b.dir, Memory: s.sortMemory, MaxOpen: s.maxOpenRuns},
 		FileSize:      plan.FileSize,
 		MaxFiles:      recipe.MaxFiles,

@@ -35,6 +35,8 @@ type corrector struct {
 	// selection is nil unless the job has a condition.
 	selection *encode.Selection
 	removal   *encode.Removal
+	// generatedFrom is as in plan.ApplyDraft.
+	generatedFrom uint64
 
 	add, remove func(*columns.Batch) error
 	result      plan.Result
@@ -50,7 +52,21 @@ func (d laterStreams) Add(stream int, segment *segments.Segment) error {
 	return d.Output.Add(d.first+stream, segment)
 }
 
-func (s *session) correctShard(ctx context.Context, req EncodeRequest, shard int, added *encode.Partitioner, out encode.Output) (_ plan.Result, err error) {
+func (t *task) removeRows(ctx context.Context) (plan.Result, error) {
+	return t.correct(ctx, func(*corrector) error { return nil })
+}
+
+func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Result, error) {
+	return t.correct(ctx, func(c *corrector) error {
+		c.generatedFrom = kind.GeneratedFrom
+		return c.applyDraft(ctx, t.req.Keeper, t.out)
+	})
+}
+
+// correct removes the rows that meet the job's condition, if it has one, and then does the rest of the task.
+func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan.Result, err error) {
+	s, req, added, out := t.session, t.req, t.partitioner, t.out
+	shard, _ := req.Recipe.Correction.Host(req.Assignment.Task)
 	c := &corrector{session: s, shard: shard, table: codec.New(req.Recipe.Table, req.Recipe.Shards), snapshot: req.Recipe.Snapshot}
 	if !req.Recipe.Options.DryRun {
 		if c.table, err = s.claimedTable(ctx); err != nil {
@@ -75,8 +91,8 @@ func (s *session) correctShard(ctx context.Context, req EncodeRequest, shard int
 			err = c.removeSelected(ctx)
 		}
 	}
-	if err == nil && req.Recipe.Pass == plan.FinalPass {
-		err = c.applyDraft(ctx, req.Keeper, out)
+	if err == nil {
+		err = rest(c)
 	}
 	if err == nil {
 		err = removed.Flush(deletions)
@@ -216,7 +232,7 @@ func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit 
 
 // refuseGenerated fails if a writer has used an id that the job made up. The two rows have nothing to do with each other.
 func (c *corrector) refuseGenerated(key []byte) error {
-	if c.recipe.GeneratedFrom == 0 {
+	if c.generatedFrom == 0 {
 		return nil
 	}
 	t := c.table.Schema
@@ -228,7 +244,7 @@ func (c *corrector) refuseGenerated(key []byte) error {
 	want[position] = true
 	if err := c.table.DecodeRow(row, key, nil, want); err != nil {
 		return err
-	} else if id := row[position].Int; uint64(id) < c.recipe.GeneratedFrom || id < 0 && !t.Columns[position].Type.Unsigned {
+	} else if id := row[position].Int; uint64(id) < c.generatedFrom || id < 0 && !t.Columns[position].Type.Unsigned {
 		return nil
 	}
 	return fault.New(fault.Duplicate, "Duplicate entry '%s' for key '%s.PRIMARY': a writer has used an AUTO_INCREMENT value that the job had generated", c.table.Describe(0, key), t.Name)

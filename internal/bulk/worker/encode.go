@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
@@ -25,8 +26,33 @@ func (s *session) segmentMemory() int {
 	return size
 }
 
-// encode is step 3 of an import, for one task.
-func (s *session) encode(ctx context.Context, req EncodeRequest) (result plan.Result, err error) {
+// runTask is step 3 of an import, for one task. Each kind of task has its case here.
+func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, error) {
+	switch kind := req.Recipe.KindOf(req.Assignment.Task).(type) {
+	case plan.ReadFiles, plan.CopyRows:
+		return s.shuffle(ctx, req, (*task).addRows)
+	case plan.ScanIndexed:
+		return s.shuffle(ctx, req, (*task).scanIndexed)
+	case plan.RemoveRows:
+		return s.shuffle(ctx, req, (*task).removeRows)
+	case plan.ApplyDraft:
+		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.applyDraft(ctx, kind) })
+	default:
+		return plan.Result{}, fault.New(fault.Internal, "no worker runs a task of the kind %T", kind)
+	}
+}
+
+// task is one attempt at a task that makes entries for the shards' builders.
+type task struct {
+	*session
+	req         EncodeRequest
+	partitioner *encode.Partitioner
+	out         encode.Output
+	meter       *meter
+}
+
+// shuffle runs a task whose entries go to the builders, and keeps its output until the job ends.
+func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task, context.Context) (plan.Result, error)) (result plan.Result, err error) {
 	release, err := s.reserve(ctx, int64(2*s.segmentMemory()+readerMemory))
 	if err != nil {
 		return result, err
@@ -39,23 +65,8 @@ func (s *session) encode(ctx context.Context, req EncodeRequest) (result plan.Re
 	defer out.Close()
 	defer s.putPartitioner(partitioner)
 
-	if shard, ok := a.Shard(); ok {
-		result, err = s.correctShard(ctx, req, shard, partitioner, out)
-	} else if partitioner.Begin(a.ID); s.recipe.IndexBuild {
-		result, err = s.scanShard(ctx, req, meter, func(rows *columns.Batch) error { return partitioner.Add(rows, a.ID, out) })
-	} else {
-		var count uint64
-		result, err = s.readTask(ctx, a, func(rows encode.Rows) error {
-			count += uint64(len(rows.Places))
-			meter.note(count, rows.Consumed)
-			if err := s.pace(ctx, rows.Size); err != nil {
-				return err
-			} else if err := yield.Pause(ctx); err != nil || rows.Len == 0 {
-				return err
-			}
-			return partitioner.Add(rows.Batch, encode.AnyShard, out)
-		})
-	}
+	partitioner.Begin(a.ID)
+	result, err = run(&task{s, req, partitioner, out, meter}, ctx)
 	result.Task, result.FirstID, result.Producer = a.ID, a.FirstID, s.producer
 	if err != nil || result.Failure != nil || result.NeedIDs > 0 && a.FirstID == 0 {
 		return result, err
@@ -80,7 +91,7 @@ func (s *session) takePartitioner() (p *encode.Partitioner) {
 	} else {
 		p = encode.NewPartitioner(s.planned, s.shuffled)
 	}
-	p.Memory, p.CheckKeys = s.segmentMemory(), s.recipe.IndexBuild
+	p.Memory, p.CheckKeys = s.segmentMemory(), !s.recipe.WritesRows()
 	return p
 }
 
@@ -91,23 +102,38 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 	s.idle = append(s.idle, p)
 }
 
-// scanShard is an index build's task. It visits the rows that were committed before the claim, with the indexed
-// columns, and finds what entries they call for.
-func (s *session) scanShard(ctx context.Context, req EncodeRequest, meter *meter, visit func(*columns.Batch) error) (result plan.Result, err error) {
-	table, err := s.claimedTable(ctx)
+// addRows partitions the rows of the job's input.
+func (t *task) addRows(ctx context.Context) (plan.Result, error) {
+	var count uint64
+	return t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
+		count += uint64(len(rows.Places))
+		t.meter.note(count, rows.Consumed)
+		if err := t.pace(ctx, rows.Size); err != nil {
+			return err
+		} else if err := yield.Pause(ctx); err != nil || rows.Len == 0 {
+			return err
+		}
+		return t.partitioner.Add(rows.Batch, encode.AnyShard, t.out)
+	})
+}
+
+// scanIndexed is an index build's task. It reads the indexed columns of the rows that were committed before the
+// claim, partitions their entries, and finds by other means what entries they call for.
+func (t *task) scanIndexed(ctx context.Context) (result plan.Result, err error) {
+	table, err := t.claimedTable(ctx)
 	if err != nil {
 		return result, err
 	}
 	testhook.Wait(ctx, "before-index-scan")
-	shard := req.Assignment.ID
-	tally := verify.NewLoadTally(table, shard, plan.Built(table.Schema, true))
-	err = s.scanRows(ctx, table, req.Version, shard, tally.Columns(), func(rows *columns.Batch) error {
+	shard := t.req.Assignment.ID
+	tally := verify.NewLoadTally(table, shard, t.recipe.Fills(table.Schema))
+	err = t.scanRows(ctx, table, t.req.Version, shard, tally.Columns(), func(rows *columns.Batch) error {
 		result.Rows.Count += uint64(rows.Len)
-		meter.note(result.Rows.Count, 0)
+		t.meter.note(result.Rows.Count, 0)
 		if err := tally.Want(rows); err != nil {
 			return fmt.Errorf("verification failed on shard %d: %w", shard, err)
 		}
-		return visit(rows)
+		return t.partitioner.Add(rows, shard, t.out)
 	})
 	result.Want = tally.Report().Want
 	return result, err

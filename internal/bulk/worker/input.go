@@ -15,13 +15,17 @@ import (
 
 // readTask visits the rows that an import's task makes, from files or from a shard of another table.
 func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(encode.Rows) error) (plan.Result, error) {
-	from := s.recipe.From
-	if from == nil {
+	switch kind := s.recipe.Input.Kind.(type) {
+	case plan.ReadFiles:
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
+	case plan.CopyRows:
+		scan := func(visit func(*columns.Batch) error) error {
+			return s.scanRows(ctx, codec.New(kind.Table, s.recipe.Shards), kind.At, a.ID, kind.Needed(), visit)
+		}
+		return encode.Copy(scan, kind, s.recipe, s.planned, a, visit)
+	default:
+		return plan.Result{}, fault.New(fault.Internal, "a task of the kind %T reads no rows", kind)
 	}
-	return encode.Copy(func(visit func(*columns.Batch) error) error {
-		return s.scanRows(ctx, codec.New(from.Table, s.recipe.Shards), from.At, a.ID, from.Needed(), visit)
-	}, s.recipe, s.planned, a, visit)
 }
 
 // scanRows visits a shard's rows at a timestamp, with the columns that want marks.

@@ -69,6 +69,7 @@ func (s *session) locateIn(ctx context.Context, output plan.OutputID, tasks map[
 	a := s.finished[output].assignment
 	s.mu.Unlock()
 
+	namesRows := !s.recipe.WritesRows()
 	var key []byte
 	found := map[int]int{}
 	match := func(shard, stream int, entries *columns.Batch, row int) (i int, ok bool) {
@@ -80,15 +81,15 @@ func (s *session) locateIn(ctx context.Context, output plan.OutputID, tasks map[
 	}
 	search := func(e exchange.Entries, entries *columns.Batch) (more bool) {
 		for row := range entries.Len {
-			if i, ok := match(e.Shard, e.Stream, entries, row); ok && s.recipe.IndexBuild {
+			if i, ok := match(e.Shard, e.Stream, entries, row); ok && namesRows {
 				copies = append(copies, Copy{Key: i, Task: a.ID, Primary: s.planned.DescribePrimary(columns.AppendEntry(nil, entries.Payload(), row))})
 			}
 		}
-		return s.recipe.IndexBuild || len(found) == 0
+		return namesRows || len(found) == 0
 	}
 	if tasks != nil {
 		a = tasks[output]
-	} else if err = s.eachEntry(ctx, output, wanted, search); err != nil || s.recipe.IndexBuild || len(found) == 0 {
+	} else if err = s.eachEntry(ctx, output, wanted, search); err != nil || namesRows || len(found) == 0 {
 		return copies, err
 	}
 

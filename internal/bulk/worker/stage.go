@@ -105,7 +105,7 @@ func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err
 		return built, fault.New(fault.Unavailable, "this node no longer has the files that it built")
 	}
 	defer d.drop()
-	load := store.Load{Job: s.job, Epoch: req.Hold.Epoch, Table: req.Recipe.Table.ID, Version: req.Version, IndexBuild: req.Recipe.IndexBuild}
+	load := store.Load{Job: s.job, Epoch: req.Hold.Epoch, Table: req.Recipe.Table.ID, Version: req.Version, IndexBuild: !req.Recipe.WritesRows()}
 	load.Draft, load.KeepsDraft = req.Recipe.Pass == plan.DraftPass, d.keeps
 	if load.Report, err = wire.Marshal(d.report); err != nil {
 		return built, err

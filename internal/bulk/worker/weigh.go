@@ -17,7 +17,7 @@ var Weigh = wire.Method[WeighRequest, uint64]("bulk.weigh")
 
 // WeighRequest goes to a replica of the shard.
 type WeighRequest struct {
-	Source        *plan.SourceTable
+	Source        *plan.CopyRows
 	Shard, Shards int
 	// Packed has it read the rows, and pack the columns that are copied. Otherwise
 	// it answers at once with their room in the store, which includes old versions.

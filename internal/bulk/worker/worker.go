@@ -74,7 +74,7 @@ func New(config Config) (*Worker, error) {
 		link:     config.Store.Host().Link(),
 		sessions: map[sessionKey]*session{},
 	}
-	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).encode)))
+	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).runTask)))
 	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
 	Stage.Handle(w.Server, inSession(w, unlessSlow((*session).stage)))
 	CheckKeys.Handle(w.Server, inSession(w, (*session).checkKeys))
