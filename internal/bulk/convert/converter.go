@@ -21,6 +21,8 @@ type Settings struct {
 	// TimeZone is the session's, and Now what defaults take for the current time.
 	TimeZone string
 	Now      time.Time
+	// Secret goes into the seed of UUID() and RAND(), whose other parts can be guessed.
+	Secret string
 	// Connection is the rest of the session's settings, or nil for the server's.
 	Connection *schema.Connection
 	// Required is a condition that every row must meet, or nil.

@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -24,6 +25,7 @@ type expressions struct {
 	table   *schema.Table
 	session *sql.Context
 	now     time.Time
+	secret  string
 	zone    *time.Location
 	// chances has a source for each function of chance, so that the order in which columns are filled means nothing.
 	chances []*rand.ChaCha8
@@ -41,7 +43,7 @@ type check struct {
 }
 
 func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e *expressions, err error) {
-	e = &expressions{table: t, now: settings.Now, zone: zone, row: make(sql.Row, len(t.Columns))}
+	e = &expressions{table: t, now: settings.Now, secret: settings.Secret, zone: zone, row: make(sql.Row, len(t.Columns))}
 	if e.session, err = sqltype.NewSession(settings.TimeZone, settings.Now, settings.Connection); err != nil {
 		return nil, err
 	}
@@ -70,7 +72,9 @@ func (e *expressions) seed(piece uint64) {
 	binary.BigEndian.PutUint64(seed[16:], piece)
 	for i, chance := range e.chances {
 		binary.BigEndian.PutUint64(seed[24:], uint64(i))
-		chance.Seed(seed)
+		hidden := seed
+		subtle.XORBytes(hidden[:], seed[:], []byte(e.secret))
+		chance.Seed(hidden)
 	}
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -42,6 +43,8 @@ type Recipe struct {
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool
 	Now        time.Time
+	// Secret keeps others from working out what UUID() and RAND() give. A plan from before 0.6.0 has none.
+	Secret string `cbor:",omitempty"`
 
 	// Removes picks the stored rows that go.
 	Removes *schema.Condition `cbor:",omitempty"`
@@ -54,6 +57,7 @@ type Recipe struct {
 func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	r := Recipe{Table: t, Options: spec.Options, TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: spec.KeepZeroID, Now: now, Removes: spec.Removes}
 	r.Input.Kind = ReadFiles{}
+	r.Secret = rand.Text()
 	if r.Removes != nil { // the input is held to the very condition that picks the stored rows
 		r.Now = time.UnixMicro(r.Removes.Now)
 	}
@@ -77,6 +81,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 	return convert.New(r.Table, r.filled(), convert.Settings{
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.Removes,
+		Secret: r.Secret,
 	})
 }
 
