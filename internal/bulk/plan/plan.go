@@ -2,13 +2,13 @@ package plan
 
 import (
 	"crypto/rand"
-	"fmt"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -104,16 +104,25 @@ type Plan struct {
 	Drafted *Drafted `cbor:",omitempty"`
 }
 
-// Encoding stands for all that the outputs of a plan's tasks depend on. It stays
-// through a migration that only adds or drops a non-unique index, or that publishes a unique one.
+// Encoding stands for all that the outputs of a plan's tasks depend on. Outputs that were made under another
+// encoding, as before a migration, are never used.
+//
+// It covers the whole recipe except what is named here, so a new field counts without anyone thinking of it.
+// Every index counts, even one whose entries no task makes, because tasks refuse rows whose keys would be too long.
 func (r *Recipe) Encoding() uint64 {
-	t := r.Table
-	var shuffled []schema.Index
-	for _, position := range r.Shuffled() {
-		shuffled = append(shuffled, schema.Index{ID: t.Indexes[position].ID, Columns: t.Indexes[position].Columns})
+	read := *r
+	// The listing decides MaxFiles, which only builders use. The tasks that correct rows are added after the claim.
+	read.MaxFiles = 0
+	if r.Input.Kind != nil && r.Pass != FinalPass {
+		read.Correction.Kind = nil
 	}
-	input, _ := wire.Marshal(r.Input) // a recipe that cannot be encoded reaches no worker
-	return xxh3.HashString(fmt.Sprintf("%#v", []any{r.Origin, t.ID, t.Columns, t.Visible, t.Checks, shuffled, r.Columns, r.Pass, r.Snapshot, input}))
+	// What has happened to the table does not matter, and an import fills an index whether or not it is readable yet.
+	read.Table = fence.FirstGeneration(r.Table, r.Table.ID)
+	for i := range read.Table.Indexes {
+		read.Table.Indexes[i].WriteOnly = false
+	}
+	encoded, _ := wire.Marshal([]any{read, r.Fills(r.Table)}) // a recipe that cannot be encoded reaches no worker
+	return xxh3.Hash(encoded)
 }
 
 // Import plans the given tasks, which are in file order.
