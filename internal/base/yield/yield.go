@@ -86,9 +86,20 @@ func Fork(ctx context.Context) context.Context {
 	return ctx
 }
 
-// Pause is for long loops, about once a millisecond. It waits if ctx is bulk
-// work that has had its share, and returns the cause if ctx has ended.
+type progressKey struct{}
+
+// WithProgress returns a context whose every Pause calls moved, from any goroutine.
+func WithProgress(ctx context.Context, moved func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, moved)
+}
+
+// Pause is the one call that a long loop owes, after about each millisecond of work. It counts that work as progress
+// of the job that ctx belongs to, waits if ctx is bulk work that has had its share, and returns the cause if ctx has
+// ended. A loop that only waits or retries must not call it, or it would keep a stuck job alive.
 func Pause(ctx context.Context) error {
+	if moved, ok := ctx.Value(progressKey{}).(func()); ok {
+		moved()
+	}
 	if t, ok := ctx.Value(turnKey{}).(*turn); ok {
 		t.pay(ctx)
 	}

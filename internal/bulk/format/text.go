@@ -28,15 +28,23 @@ const (
 
 // yielding is a reader that gives way to statements.
 type yielding struct {
-	ctx context.Context
-	in  io.Reader
+	ctx      context.Context
+	in       io.Reader
+	unpaused int
 }
 
-func (y yielding) Read(p []byte) (int, error) {
-	if err := yield.Pause(y.ctx); err != nil {
-		return 0, err
+func (y *yielding) Read(p []byte) (int, error) {
+	// A pause counts as progress, which a source that sends next to nothing must not earn.
+	const pauseEvery = 32 << 10
+	if y.unpaused >= pauseEvery || y.ctx.Err() != nil {
+		y.unpaused = 0
+		if err := yield.Pause(y.ctx); err != nil {
+			return 0, err
+		}
 	}
-	return y.in.Read(p)
+	n, err := y.in.Read(p)
+	y.unpaused += n
+	return n, err
 }
 
 // startText points the window at the text of file, as UTF-8. It reports whether
@@ -138,7 +146,7 @@ func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) err
 		return r.readRows(ctx, kind, piece.End)
 	}
 	if piece.Object.Size >= leastReadAhead {
-		ahead, err := readahead.NewReaderSize(yielding{yield.Fork(ctx), r.window.in}, readAheadWindows, windowSize)
+		ahead, err := readahead.NewReaderSize(&yielding{ctx: yield.Fork(ctx), in: r.window.in}, readAheadWindows, windowSize)
 		if err != nil {
 			return err
 		}

@@ -86,7 +86,6 @@ type buildOrders struct {
 }
 
 func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, release func()) (worker.Built, error) {
-	o.busy.Store(node.ID, true)
 	stage := worker.StageRequest{Order: o.order, Shard: work.shard}
 	if work.prepared {
 		return worker.CheckKeys.Call(ctx, o.Client, node.Addr, stage)

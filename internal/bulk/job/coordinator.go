@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
@@ -42,8 +43,6 @@ type coordinator struct {
 	keepers map[int]placement.NodeID
 	// withFiles are the shards on which its latest load has staged any.
 	withFiles placement.ShardSet
-	// busy has the nodes that have been given work.
-	busy sync.Map
 	// rounds counts those of all its builds, since workers keep a manifest under that number.
 	rounds int
 	// slowRounds has those in which a slow node's outputs were given up.
@@ -120,7 +119,8 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 	defer c.Store.Host().Link().WhenSlow(stepAside)()
 	go c.watchReach(ctx, stepAside)
 	go c.watchShards(ctx, c.resumed, func() { cancel(errOutage) })
-	err := c.run(ctx)
+	go c.watchPulse(ctx)
+	err := c.run(yield.WithProgress(ctx, c.progress.beat))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -35,7 +35,7 @@ func (c *coordinator) stageDraft(ctx context.Context, p *plan.Plan) (err error) 
 		return fault.New(fault.Corrupt, "an earlier release may have made its draft")
 	} else if p.Drafted == nil {
 		c.progress.within(0, draftShare)
-		l := c.startLoad(ctx, p.Draft(), c.job.Version)
+		l := c.startLoad(p.Draft(), c.job.Version)
 		if err := l.encodeBuildAndStage(ctx); err != nil {
 			return err
 		}

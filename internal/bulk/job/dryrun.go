@@ -76,7 +76,7 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 // runOnSnapshot runs the job's one or two loads against a snapshot.
 func (c *coordinator) runOnSnapshot(ctx context.Context, p plan.Plan, table *schema.Table, now mvcc.Timestamp) (*load, error) {
 	run := func(p *plan.Plan) (*load, error) {
-		l := c.startLoad(ctx, p, mvcc.At(now.Revision(), 0))
+		l := c.startLoad(p, mvcc.At(now.Revision(), 0))
 		l.snapshot = table.Snapshot(now)
 		return l, l.encodeBuildAndStage(ctx)
 	}

@@ -250,7 +250,6 @@ func (l *load) rereadCopies(ctx context.Context, keys [][]byte, lost []plan.Outp
 		Fleet: l.fleet, Map: l.Catalog.Map, Slots: l.workers, Items: requests,
 		Place: func(requests []worker.LocateRequest) []schedule.Unit { return make([]schedule.Unit, len(requests)) },
 		Run: func(ctx context.Context, node placement.Node, req worker.LocateRequest, _ func()) ([]worker.Copy, error) {
-			l.busy.Store(node.ID, true)
 			return worker.Locate.Call(ctx, l.Client, node.Addr, req)
 		},
 		Failed: l.failedOffShards(layout),

@@ -97,7 +97,6 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 			return units
 		},
 		Run: func(ctx context.Context, node placement.Node, a plan.Assignment, _ func()) (plan.Result, error) {
-			c.busy.Store(node.ID, true)
 			req := worker.EncodeRequest{Order: order, Assignment: a, Owned: c.participants.owned[node.ID], Peers: c.participants.active}
 			if shard, hosted := order.Recipe.KindOf(a.Task).Host(a.Task); hosted {
 				req.Keeper = keepers[shard]

@@ -34,19 +34,17 @@ type load struct {
 	duplicates duplicates
 }
 
-// startLoad also watches the workers' heartbeats, until ctx ends.
-func (c *coordinator) startLoad(ctx context.Context, p *plan.Plan, version mvcc.Timestamp) *load {
+func (c *coordinator) startLoad(p *plan.Plan, version mvcc.Timestamp) *load {
 	c.progress.update(func(progress *catalog.Progress) { progress.FileBound = p.FileBound() })
 	c.meter.expect(p)
 	c.withFiles = nil
 	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Shards), lost: map[placement.NodeID]bool{}}
-	go watchPulse(ctx, l.coordinator, worker.Heartbeat, l.order)
 	return l
 }
 
 // stageAndVerify is steps 3 to 6, for a job that has claimed its table.
 func (c *coordinator) stageAndVerify(ctx context.Context, p *plan.Plan) (*load, error) {
-	l := c.startLoad(ctx, p, c.job.Version)
+	l := c.startLoad(p, c.job.Version)
 	if err := l.encodeBuildAndStage(ctx); err != nil {
 		return nil, err
 	}

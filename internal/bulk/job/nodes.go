@@ -60,7 +60,6 @@ func askAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[R
 func askBusy[Req, Resp any](ctx context.Context, c *coordinator, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
 	layout, _ := c.Catalog.Map()
 	return wire.Survey(ctx, c.Client, method, layout.Addrs(func(n placement.Node) bool {
-		_, busy := c.busy.Load(n.ID)
-		return busy && n.Live
+		return n.Live && c.fleet.HasUsed(n.ID)
 	}), req)
 }

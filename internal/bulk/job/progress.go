@@ -8,7 +8,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
@@ -168,13 +167,14 @@ func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 	}
 }
 
-// watchPulse keeps a job from being taken for stalled while its workers are deep in long tasks.
-func watchPulse[Req any](ctx context.Context, c *coordinator, heartbeat wire.Method[Req, uint64], req Req) {
+// watchPulse keeps a job from being taken for stalled while any of its nodes is deep in a long step.
+// It runs for as long as the coordinator does, so no step has to start it.
+func (c *coordinator) watchPulse(ctx context.Context) {
 	quiet := func() time.Duration { return min(5*time.Second, c.stallLimit()/6) }
 	last, mark := map[placement.NodeID]uint64{}, c.progress.now().Mark
 	for wait.Sleep(ctx, quiet()) {
 		if c.progress.now().Mark == mark {
-			for node, pulse := range askBusy(ctx, c, heartbeat, req) {
+			for node, pulse := range askBusy(ctx, c, worker.Heartbeat, c.hold.Job) {
 				if pulse != last[node] {
 					last[node] = pulse
 					c.progress.beat()
@@ -189,7 +189,7 @@ func watchPulse[Req any](ctx context.Context, c *coordinator, heartbeat wire.Met
 // tend to finish together. It takes one node's share of the bytes, sorted and written, for everyone's.
 func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64) {
 	pulse := func() (uint64, error) {
-		return worker.Heartbeat.Call(ctx, l.Client, layout.Nodes[l.participants.owners[0]].Addr, l.order)
+		return worker.Heartbeat.Call(ctx, l.Client, layout.Nodes[l.participants.owners[0]].Addr, l.hold.Job)
 	}
 	first, err := pulse()
 	for err == nil && wait.Sleep(ctx, reportEvery) {

@@ -35,16 +35,12 @@ func hashRequests(job uint64, objects []source.Object) (calls []worker.HashReque
 
 // withSums has the nodes read the files that have no ETag, whose size and time say too little of their bytes.
 func (c *coordinator) withSums(ctx context.Context, objects []source.Object) ([]source.Object, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go watchPulse(ctx, c, worker.HashHeartbeat, c.job.ID)
 	sums := make(map[string]uint64, len(objects))
 	layout, _ := c.Catalog.Map()
 	err := schedule.Work[worker.HashRequest, []uint64]{
 		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: hashRequests(c.job.ID, objects),
 		Place: func(calls []worker.HashRequest) []schedule.Unit { return make([]schedule.Unit, len(calls)) },
 		Run: func(ctx context.Context, node placement.Node, req worker.HashRequest, _ func()) ([]uint64, error) {
-			c.busy.Store(node.ID, true)
 			return worker.Hash.Call(ctx, c.Client, node.Addr, req)
 		},
 		Failed: c.failedOffShards(layout),

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"bulkhead/internal/cluster/placement"
@@ -23,6 +24,14 @@ type Fleet struct {
 	incarnations map[placement.NodeID][]uint64
 	// barred have kept an input that no other host could fetch, so they count as no shard's host any more.
 	barred []placement.NodeID
+	// used has the nodes that have been given a unit.
+	used sync.Map
+}
+
+// HasUsed reports whether the node has been given a unit. Any goroutine may call it.
+func (f *Fleet) HasUsed(node placement.NodeID) bool {
+	_, used := f.used.Load(node)
+	return used
 }
 
 func (f *Fleet) bar(node placement.NodeID, now time.Time) {

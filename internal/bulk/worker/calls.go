@@ -26,14 +26,12 @@ const (
 	Locate = wire.Method[LocateRequest, []Copy]("bulk.locate")
 	// Inventory returns the results whose outputs the node still holds, to a coordinator that took over.
 	Inventory = wire.Method[Order, []plan.Result]("bulk.inventory")
-	// Heartbeat returns a count that rises while the node works on the job.
-	Heartbeat = wire.Method[Order, uint64]("bulk.heartbeat")
+	// Heartbeat returns a count that rises while the node works on the job with the given id.
+	Heartbeat = wire.Method[uint64, uint64]("bulk.heartbeat")
 	// Underway says how far the node's running tasks have got.
 	Underway = wire.Method[Order, []Advance]("bulk.underway")
 	// Hash reads blocks of local files.
 	Hash = wire.Method[HashRequest, []uint64]("bulk.hash")
-	// HashHeartbeat is Heartbeat for a job whose Hash calls the rate limit holds back.
-	HashHeartbeat = wire.Method[uint64, uint64]("bulk.hash_heartbeat")
 	// Space tells of the node's disk.
 	Space = wire.Method[struct{}, Disk]("bulk.space")
 	// Check runs the verifier on a snapshot of one live shard.

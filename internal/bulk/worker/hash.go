@@ -16,25 +16,18 @@ type HashRequest struct {
 }
 
 func (w *Worker) hash(ctx context.Context, req HashRequest) (hashes []uint64, err error) {
-	ctx, hashes = w.yielding(ctx), make([]uint64, len(req.Blocks))
-	defer w.hashing.Delete(req.Job) // another call's next step puts it back
+	pulse := w.pulses.of(req.Job)
+	ctx, hashes = w.workingFor(ctx, pulse), make([]uint64, len(req.Blocks))
 	pace := func(bytes int) error {
 		if !req.Paced {
 			return nil
 		}
-		return w.throttle(ctx, bytes, func() { w.hashing.Store(req.Job, w.hashSteps.Add(1)) })
+		return w.throttle(ctx, bytes, func() { pulse.advance(1) })
 	}
 	for i := 0; i < len(req.Blocks) && err == nil; i++ {
-		if err = yield.Pause(ctx); err == nil {
-			hashes[i], err = w.Sources.Hash(ctx, req.Blocks[i], pace)
+		if hashes[i], err = w.Sources.Hash(ctx, req.Blocks[i], pace); err == nil {
+			err = yield.Pause(ctx)
 		}
 	}
 	return hashes, err
-}
-
-func (w *Worker) hashHeartbeat(_ context.Context, job uint64) (uint64, error) {
-	if pulse, ok := w.hashing.Load(job); ok {
-		return pulse.(uint64), nil
-	}
-	return 0, nil
 }

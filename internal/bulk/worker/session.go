@@ -18,7 +18,6 @@ import (
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 )
@@ -38,10 +37,7 @@ type session struct {
 	producer plan.Producer
 	dir      string
 	outputs  *exchange.Outputs
-	work     atomic.Uint64
-	// waiting counts the calls that wait for memory, and allWorkSeen is the node's work at the last heartbeat.
-	waiting     atomic.Int64
-	allWorkSeen atomic.Uint64
+	*pulse
 
 	lastMissing atomic.Pointer[failedPull]
 
@@ -79,7 +75,7 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ended, cancel)()
-		if resp, err = handle(s, source.CountingWaits(w.yielding(ctx), &s.waiting), req); err != nil && s.ended.Err() != nil {
+		if resp, err = handle(s, w.workingFor(ctx, s.pulse), req); err != nil && s.ended.Err() != nil {
 			err = fault.New(fault.Fenced, "job %d has ended", s.job) // which its coordinator may not know yet
 		}
 		return resp, err
@@ -92,7 +88,7 @@ func (w *Worker) enter(order Order) *session {
 	key := sessionKey{order.Hold.Job, order.Encoding}
 	if w.sessions[key] == nil {
 		s := &session{
-			Worker: w, sessionKey: key, recipe: order.Recipe,
+			Worker: w, sessionKey: key, recipe: order.Recipe, pulse: w.pulses.of(key.job),
 			producer:  plan.Producer{Node: w.Node, Session: rand.Uint64()},
 			planned:   codec.New(order.Recipe.Table, order.Recipe.Shards),
 			shuffled:  order.Recipe.Shuffled(),
@@ -204,20 +200,17 @@ func (w *Worker) Run(ctx context.Context) {
 	go w.link.Run(ctx, w.jobMayRun)
 	for {
 		jobs, changed := w.Catalog.Unsettled()
-		w.mu.Lock()
-		sessions := slices.Collect(maps.Values(w.sessions))
-		w.mu.Unlock()
 		var again <-chan time.Time
-		for _, s := range sessions {
+		for _, id := range w.pulses.jobs() {
 			var job catalog.Job
 			var err error
-			if i := slices.IndexFunc(jobs, func(j catalog.Job) bool { return j.ID == s.job }); i >= 0 {
+			if i := slices.IndexFunc(jobs, func(j catalog.Job) bool { return j.ID == id }); i >= 0 {
 				job = jobs[i]
 			} else {
-				job, err = w.Catalog.Job(ctx, s.job) // the list may lag behind a job that has only just begun
+				job, err = w.Catalog.Job(ctx, id) // the list may lag behind a job that has only just begun
 			}
 			if fault.Is(err, fault.NotFound) || err == nil && job.Ended() {
-				s.drop()
+				w.forget(id)
 			} else if err != nil {
 				again = time.After(time.Second)
 			}
@@ -227,6 +220,19 @@ func (w *Worker) Run(ctx context.Context) {
 			return
 		case <-changed:
 		case <-again:
+		}
+	}
+}
+
+// forget frees all that the node kept for a job.
+func (w *Worker) forget(job uint64) {
+	w.pulses.forget(job)
+	w.mu.Lock()
+	sessions := slices.Collect(maps.Values(w.sessions))
+	w.mu.Unlock()
+	for _, s := range sessions {
+		if s.job == job {
+			s.drop()
 		}
 	}
 }

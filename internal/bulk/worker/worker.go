@@ -49,11 +49,7 @@ type Worker struct {
 	checking *semaphore.Weighted // shards
 	limiter  *rate.Limiter
 	link     *slowlink.Monitor
-	// allWork is that of all sessions.
-	allWork atomic.Uint64
-	// hashing has the pulse of each job whose blocks are being read, drawn from hashSteps.
-	hashing   sync.Map
-	hashSteps atomic.Uint64
+	pulses   pulses
 
 	mu       sync.Mutex
 	sessions map[sessionKey]*session
@@ -80,10 +76,9 @@ func New(config Config) (*Worker, error) {
 	CheckKeys.Handle(w.Server, inSession(w, (*session).checkKeys))
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
 	Inventory.Handle(w.Server, inSession(w, unlessSlow((*session).inventory)))
-	Heartbeat.Handle(w.Server, inSession(w, (*session).heartbeat))
+	Heartbeat.Handle(w.Server, w.pulses.heartbeat)
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	Hash.Handle(w.Server, w.hash)
-	HashHeartbeat.Handle(w.Server, w.hashHeartbeat)
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
 	Sample.Handle(w.Server, w.sample)
@@ -134,19 +129,6 @@ func (w *Worker) yielding(ctx context.Context) context.Context {
 	layout, _ := w.Catalog.Map()
 	w.Store.Gate().SetCores(layout.OwnCores(w.Node), runtime.GOMAXPROCS(0))
 	return w.Store.Gate().Enter(ctx)
-}
-
-func (s *session) advance(work uint64) {
-	s.work.Add(work)
-	s.allWork.Add(work)
-}
-
-// heartbeat also moves while the job waits for memory on a node whose other jobs move, since they will give it back.
-func (s *session) heartbeat(context.Context, Order) (uint64, error) {
-	if all := s.allWork.Load(); s.allWorkSeen.Swap(all) != all && s.waiting.Load() > 0 {
-		s.work.Add(1)
-	}
-	return s.work.Load(), nil
 }
 
 func (w *Worker) space(context.Context, struct{}) (Disk, error) {

@@ -15,6 +15,8 @@ type order struct {
 	counts []uint32 // of each digit that is being sorted by
 	low    uint
 	pause  func() error
+	// unpaused counts the items that have been sorted since the last pause.
+	unpaused int
 	// window gives items that are tied so far the next bits of their keys, and reports whether more follow.
 	window func(items []uint64, round uint) (more bool)
 }
@@ -55,10 +57,17 @@ const (
 	// More are first cut by one digit, into no more places than the cache can keep open.
 	largeDigit = 8
 	fewItems   = 24
+
+	itemsPerPause = 32 << 10
 )
 
 // radixSort sorts by the windows, and those that are equal by the next round's, unless that is 0.
 func (o *order) radixSort(items []uint64, next uint) {
+	o.unpaused += len(items)
+	if o.unpaused >= itemsPerPause {
+		o.unpaused = 0
+		_ = o.pause() // the caller finds the end of its context afterwards
+	}
 	if len(items) <= fewItems {
 		insertionSort(items)
 		o.settle(items, o.low, next)
@@ -79,7 +88,6 @@ func (o *order) radixSort(items []uint64, next uint) {
 		countOne(counts, items, top)
 		scatter(spare, items, counts, top)
 		copy(items, spare)
-		_ = o.pause() // the caller finds the end of its context afterwards
 	default:
 		counts := columns.Resize(&o.counts, 2<<width)
 		lower, upper := counts[:1<<width], counts[1<<width:]

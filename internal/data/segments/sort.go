@@ -97,7 +97,7 @@ func (p *pile) rankWords(sources []*source, pause func() error) {
 func (p *pile) rankLiterals(pause func() error) {
 	for k, l := range p.lanes[:p.keyLanes] {
 		if l.literals > 0 {
-			p.renumber(&p.frame.fields[k], p.rank(l, pause))
+			p.renumber(&p.frame.fields[k], p.rank(l, pause), pause)
 		}
 	}
 }
@@ -138,7 +138,7 @@ func (p *pile) rank(l *pileLane, pause func() error) (ranks []int64) {
 }
 
 // renumber changes one lane of every record. They must be in one bucket.
-func (p *pile) renumber(x *field, codes []int64) {
+func (p *pile) renumber(x *field, codes []int64, pause func() error) {
 	defer integers.Put(codes)
 	stride, values := len(p.words), p.values[0][:]
 	first, last := int(x.at/64), int((x.at+x.width-1)/64)
@@ -161,6 +161,7 @@ func (p *pile) renumber(x *field, codes []int64) {
 			}
 		}
 		rest = rest[n*stride:]
+		_ = pause() // the caller finds the end of its context afterwards
 	}
 }
 

@@ -143,6 +143,10 @@ func (s *Sorter) Sorted(ctx context.Context, emit segments.Emit) (err error) {
 		if err = s.mergeAll(ctx, out.add); err == nil {
 			err = out.flush()
 		}
+		// Removing gigabytes takes seconds, so it is done here, where it counts as the caller's progress, and not by Close.
+		for ; err == nil && len(s.spills) > 0; s.spills = s.spills[1:] {
+			err = errors.Join(Remove(s.spills[:1]), yield.Pause(ctx))
+		}
 	}
 	if err == nil && count != s.total {
 		err = fault.New(fault.Internal, "%d entries went into a sort and %d came out", s.total, count)

@@ -39,7 +39,7 @@ type stream struct {
 	cancel context.CancelFunc
 
 	draft   *os.File
-	sent    int64
+	sent    atomic.Int64
 	written atomic.Int64
 	whole   atomic.Pointer[File] // once all is written
 	grown   chan struct{}
@@ -113,9 +113,10 @@ func (st *stream) complete(f File) {
 func (st *stream) Read(p []byte) (int, error) {
 	for {
 		whole := st.whole.Load() != nil
-		if ready := st.written.Load() - st.sent; ready > 0 {
-			n, err := st.draft.ReadAt(p[:min(int64(len(p)), ready)], st.sent)
-			if st.sent += int64(n); err != nil {
+		if ready := st.written.Load() - st.sent.Load(); ready > 0 {
+			n, err := st.draft.ReadAt(p[:min(int64(len(p)), ready)], st.sent.Load())
+			st.sent.Add(int64(n))
+			if err != nil {
 				return n, fault.New(fault.Corrupt, "cannot read a staged file back: %v", err)
 			}
 			return n, nil

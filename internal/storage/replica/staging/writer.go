@@ -5,11 +5,13 @@ import (
 	"context"
 	"os"
 	"sync"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/yield"
 )
 
 // Writer makes one file on any node, and streams it to the shard's replicas meanwhile.
@@ -204,13 +206,37 @@ func (w *Writer) Path() string { return w.path }
 
 // Durable waits, after Close, until most of the shard's replicas have synced the file. The rest go on taking it.
 func (w *Writer) Durable(ctx context.Context) error {
-	select {
-	case <-w.durable:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := w.awaitDurable(ctx); err != nil {
+		return err
 	}
 	if w.draft != nil && w.keepsDraft() {
 		w.draft.discard()
 	}
 	return w.failure
+}
+
+// awaitDurable counts the sending as the caller's progress. A builder never waits for its
+// peers, so most of a large file may still be on its way when the build ends.
+func (w *Writer) awaitDurable(ctx context.Context) error {
+	const lookEvery = 250 * time.Millisecond
+	for {
+		before := w.sent()
+		select {
+		case <-w.durable:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lookEvery):
+		}
+		if w.sent() > before {
+			_ = yield.Pause(ctx) // the next turn finds the end of ctx
+		}
+	}
+}
+
+func (w *Writer) sent() (bytes int64) {
+	for _, st := range w.streams {
+		bytes += st.sent.Load()
+	}
+	return bytes
 }

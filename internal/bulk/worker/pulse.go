@@ -1,0 +1,80 @@
+package worker
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/source"
+)
+
+// pulse counts the work that a node does for one job. While it rises, the job is not taken for stalled.
+type pulse struct {
+	work atomic.Uint64
+	// waiting counts the job's calls that wait for memory.
+	waiting atomic.Int64
+	// allWork is that of all the node's jobs, and allWorkSeen its value at this job's last heartbeat.
+	allWork     *atomic.Uint64
+	allWorkSeen atomic.Uint64
+}
+
+func (p *pulse) advance(work uint64) {
+	p.work.Add(work)
+	p.allWork.Add(work)
+}
+
+// workingFor returns the context for a call of a job. Each yield.Pause under it counts as progress,
+// in whatever package, so a step that gives way to statements need do nothing more to be seen alive.
+func (w *Worker) workingFor(ctx context.Context, p *pulse) context.Context {
+	slowdown := testhook.Duration("slow-work")
+	ctx = yield.WithProgress(w.yielding(ctx), func() {
+		time.Sleep(slowdown)
+		p.advance(1)
+	})
+	return source.CountingWaits(ctx, &p.waiting)
+}
+
+// pulses has the pulse of each job that the node has worked for, until the job ends.
+type pulses struct {
+	mu      sync.Mutex
+	byJob   map[uint64]*pulse
+	allWork atomic.Uint64
+}
+
+func (ps *pulses) of(job uint64) *pulse {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.byJob == nil {
+		ps.byJob = map[uint64]*pulse{}
+	}
+	if ps.byJob[job] == nil {
+		ps.byJob[job] = &pulse{allWork: &ps.allWork}
+	}
+	return ps.byJob[job]
+}
+
+func (ps *pulses) jobs() []uint64 {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Collect(maps.Keys(ps.byJob))
+}
+
+func (ps *pulses) forget(job uint64) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	delete(ps.byJob, job)
+}
+
+// heartbeat also moves while the job waits for memory on a node whose other jobs move, since they will give it back.
+func (ps *pulses) heartbeat(_ context.Context, job uint64) (uint64, error) {
+	p, all := ps.of(job), ps.allWork.Load()
+	if p.allWorkSeen.Swap(all) != all && p.waiting.Load() > 0 {
+		p.work.Add(1)
+	}
+	return p.work.Load(), nil
+}
