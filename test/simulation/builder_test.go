@@ -34,7 +34,7 @@ type encoded struct {
 
 // encode takes the steps of a worker's tasks.
 func (c *coordinator) encode() (e encoded, err error) {
-	planned, shuffled := codec.New(c.plan.Table, shards), c.plan.Shuffled()
+	planned, shuffled := codec.New(c.plan.Table), c.plan.Shuffled()
 	cut := func(key, value []byte) *columns.Batch {
 		var cutter columns.Cutter
 		cutter.Add(key[codec.PrefixLen:], value)
@@ -77,7 +77,7 @@ func (c *coordinator) encode() (e encoded, err error) {
 				return err
 			}
 			stored, err := onNode(a, "scan for a build", func(s server) ([]entry, error) { return s.scan(id, table, c.job.Version, 0) })
-			tally := verify.NewLoadTally(codec.New(table, shards), id, c.plan.Fills(table))
+			tally := verify.NewLoadTally(codec.New(table), id, c.plan.Fills(table))
 			for _, row := range stored {
 				a.must(tally.Want(add(a, row.key, row.value, id)))
 			}
@@ -160,7 +160,7 @@ func (c *coordinator) stage(s server, id int, entries, deletions []entry, load *
 		staged = append(staged, shard.LoadFile{Index: f.index, Unique: c.plan.Table.Indexes[position].Unique, Deletes: f.deletes, File: file})
 		written = append(written, verify.File{Path: path, Hash: file.Hash, Deletes: f.deletes})
 	}
-	claimed := codec.New(table, shards)
+	claimed := codec.New(table)
 	b.report, err = verify.Files(s.ctx, claimed, id, load.Version, written)
 	for _, f := range written {
 		s.must(os.Remove(f.Path))
@@ -187,7 +187,7 @@ func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (fil
 		indexes = c.plan.DraftIndexes()
 	}
 	sorter := build.NewShard(build.Config{
-		Codec: codec.New(c.plan.Table, shards), Shard: id, Version: c.job.Version,
+		Codec: codec.New(c.plan.Table), Shard: id, Version: c.job.Version,
 		Indexes: indexes, Deletes: deletes,
 		Sort:     sorting.Config{Memory: func() int64 { return 1 << 20 }, MaxOpen: func() int { return 2 }},
 		FileSize: a.fileSize, MaxFiles: 2,
@@ -198,7 +198,7 @@ func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (fil
 	})
 	for _, e := range entries {
 		var cutter columns.Cutter
-		layout := codec.New(c.plan.Table, shards).Layout(e.index)
+		layout := codec.New(c.plan.Table).Layout(e.index)
 		cutter.Add(e.key[codec.PrefixLen:], e.value)
 		w := segments.NewWriter(layout, 1)
 		w.Add(cutter.Cut(layout), []uint16{0})

@@ -48,7 +48,7 @@ func (a *actor) transact(change func(table.Table, *transaction) error) {
 		rows.Txn, change, blind = txn.DrivenBlind(start, view), a.add, true
 	}
 	rows.Txn.Moving = !blind && a.chance(0.2) // READ COMMITTED
-	rows.Codec = codec.New(tableIn(view), shards)
+	rows.Codec = codec.New(tableIn(view))
 	t := &transaction{table: rows.Codec.Schema, before: map[int64]*row{}, after: map[int64]*row{}}
 	a.transactions[start] = t
 	var err error
@@ -60,7 +60,7 @@ func (a *actor) transact(change func(table.Table, *transaction) error) {
 			continue
 		}
 		if at, view := a.timestamp("next statement"); tableIn(view).ID == t.table.ID {
-			readAt, t.table, rows.Codec, err = at, tableIn(view), codec.New(tableIn(view), shards), rows.Txn.MoveTo(at, view)
+			readAt, t.table, rows.Codec, err = at, tableIn(view), codec.New(tableIn(view)), rows.Txn.MoveTo(at, view)
 		}
 	}
 	if err == nil {
@@ -240,7 +240,7 @@ func (a *actor) read(pinned bool) {
 }
 
 func (a *actor) readAt(at mvcc.Timestamp, t *schema.Table) error {
-	c, seen := codec.New(t, shards), reading{at: at, table: t, indexes: make([][]row, len(t.Indexes))}
+	c, seen := codec.New(t), reading{at: at, table: t, indexes: make([][]row, len(t.Indexes))}
 	var readable []int
 	for position, index := range t.Indexes {
 		if !index.WriteOnly {

@@ -124,7 +124,7 @@ func (c *coordinator) correct(keeps *[shards]bool, remove func(a *actor, table *
 		if err != nil {
 			return err
 		}
-		table := codec.New(claimed, shards)
+		table := codec.New(claimed)
 		keeps[id] = c.plan.NeedsDraft()
 		stored, err := onNode(a, "scan for a correction", func(s server) ([]entry, error) { return s.scan(id, claimed, c.job.Version, 0) })
 		for _, e := range stored {

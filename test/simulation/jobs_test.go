@@ -181,7 +181,7 @@ func (c *coordinator) planOn(t *schema.Table) (err error) {
 	c.plan = &plan.Plan{Recipe: plan.Recipe{Table: t, Input: plan.AnyKind{Kind: plan.ReadFiles{}}, Removes: c.statement.removes.condition()}, Generation: t.Generation}
 	c.plan.Options.OnDuplicate = c.statement.onDuplicate
 	if change := c.statement.change; change != nil {
-		c.plan, err = plan.IndexBuild(t, *change, shards, 0)
+		c.plan, err = plan.IndexBuild(t, *change, 0)
 	}
 	c.author = &author{hold: c.job.Hold(), plan: c.plan}
 	return err

@@ -58,7 +58,7 @@ func BenchmarkNode(b *testing.B) {
 	var partitioning, building, verifying time.Duration
 	for b.Loop() {
 		start, parts := time.Now(), new(allParts)
-		p := encode.NewPartitioner(codec.New(one.Schema, shards), []int{rows, byTracking})
+		p := encode.NewPartitioner(codec.New(one.Schema.WithShards(shards)), []int{rows, byTracking})
 		p.Memory = segmentMemory
 		for _, batch := range batches {
 			require.NoError(b, p.Add(batch, encode.AnyShard, parts))

@@ -22,7 +22,7 @@ func newFiles(config *Config, position int) *files {
 	index := t.Indexes[position]
 	f := &files{config: config, index: index, target: packed.Target{
 		Prefix: codec.AppendPrefix(nil, config.Shard, t.ID, index.ID), Version: config.Version,
-		Layout: config.Codec.Layout(position), Filtered: index.Unique, Shards: config.Codec.Shards,
+		Layout: config.Codec.Layout(position), Filtered: index.Unique, Shards: config.Codec.Schema.Shards,
 	}}
 	if config.Deletes {
 		f.target.File = packed.Deletions

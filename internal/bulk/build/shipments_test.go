@@ -47,7 +47,7 @@ func shipments(t testing.TB) *codec.Table {
 	}}.Apply(table)
 	require.NoError(t, err)
 	table.ID = 7
-	return codec.New(table, 1)
+	return codec.New(table.WithShards(1))
 }
 
 // input is what the shuffle brings to a shard: frames of entries, by index position.

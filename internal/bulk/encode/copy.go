@@ -16,7 +16,7 @@ type Scan func(visit func(*columns.Batch) error) error
 
 // Copy is Read for a task of FROM TABLE. A place's line is the number of its row in the scan.
 func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
-	c := &copying{from: from, source: codec.New(from.Table, recipe.Shards)}
+	c := &copying{from: from, source: codec.New(from.Table)}
 	var err error
 	c.rows, err = newRows(recipe, table, a, func(rows Rows) error {
 		rows.SourceKey = c.sourceKey

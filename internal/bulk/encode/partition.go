@@ -74,7 +74,7 @@ type Partitioner struct {
 func NewPartitioner(table *codec.Table, indexes []int) *Partitioner {
 	p := &Partitioner{streams: NewStreams(table, indexes)}
 	for _, index := range indexes {
-		p.writers = append(p.writers, segments.NewWriter(table.Layout(index), table.Shards))
+		p.writers = append(p.writers, segments.NewWriter(table.Layout(index), table.Schema.Shards))
 	}
 	return p
 }

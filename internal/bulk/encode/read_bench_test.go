@@ -215,7 +215,7 @@ func timeRead(b *testing.B, dir string, table *schema.Table) {
 	least := math.Inf(1)
 	for b.Loop() {
 		start := used()
-		result, err := Read(b.Context(), sources, &recipe, codec.New(table, 8), task, func(Rows) error { return nil })
+		result, err := Read(b.Context(), sources, &recipe, codec.New(table.WithShards(8)), task, func(Rows) error { return nil })
 		require.NoError(b, err)
 		require.Nil(b, result.Failure)
 		least = min(least, float64(used()-start)/float64(result.Rows.Count))

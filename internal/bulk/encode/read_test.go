@@ -174,7 +174,7 @@ func requireNumbers(t *testing.T, column *columns.Column, n int) {
 func rowWise(t *testing.T, recipe *plan.Recipe, into *transcript) func(Place, []format.Field) {
 	converter, err := recipe.Converter()
 	require.NoError(t, err)
-	table, row := codec.New(recipe.Table, 8), make([]codec.Value, len(recipe.Table.Columns))
+	table, row := codec.New(recipe.Table.WithShards(8)), make([]codec.Value, len(recipe.Table.Columns))
 	return func(place Place, fields []format.Field) {
 		if bad := converter.Row(row, fields); bad != nil {
 			into.bad = append(into.bad, format.Error{Piece: place.Piece, Line: place.Line, Column: bad.Column, Cause: bad.Cause})
@@ -191,7 +191,7 @@ func rowWise(t *testing.T, recipe *plan.Recipe, into *transcript) func(Place, []
 func requireRead(t *testing.T, dir string, recipe *plan.Recipe, want transcript) {
 	sources, task := taskOf(t, dir)
 	var got transcript
-	result, err := Read(t.Context(), sources, recipe, codec.New(recipe.Table, 8), task, func(rows Rows) error {
+	result, err := Read(t.Context(), sources, recipe, codec.New(recipe.Table.WithShards(8)), task, func(rows Rows) error {
 		require.LessOrEqual(t, rows.Len, columns.BatchLen)
 		for i, place := range rows.Places {
 			got.add(place, columns.AppendEntry(nil, rows.Key(), i), columns.AppendEntry(nil, rows.Payload(), i))
@@ -226,7 +226,7 @@ func failsAlone(t *testing.T, dir string, recipe *plan.Recipe, record string, ba
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "alone.csv"), []byte(strings.Join(names, ",")+"\n"+record), 0o600))
 	sources, task := taskOf(t, dir)
-	result, err := Read(t.Context(), sources, recipe, codec.New(recipe.Table, 8), task, func(Rows) error { return errors.New("a bad row was stored") })
+	result, err := Read(t.Context(), sources, recipe, codec.New(recipe.Table.WithShards(8)), task, func(Rows) error { return errors.New("a bad row was stored") })
 	require.NoError(t, err)
 	if result.Failure != nil {
 		require.Contains(t, result.Failure.Cause, bad.Cause+"; it is not skipped", "%q", record)

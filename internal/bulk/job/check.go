@@ -34,7 +34,7 @@ func (s *Service) Check(ctx context.Context, id schema.TableID) (verdict Verdict
 	}
 	verdict = Verdict{Problems: all.Problems, Warnings: constraintWarnings(table, all)}
 	for _, index := range all.Report.Differing(table, req.Indexes) {
-		found, err := verify.Explain(codec.New(table, req.Shards), index, func(probe verify.Probe) (verify.Findings, error) {
+		found, err := verify.Explain(codec.New(table), index, func(probe verify.Probe) (verify.Findings, error) {
 			req.Probe = &probe
 			closer, err := s.checkShards(ctx, req)
 			return closer.Findings, err
@@ -118,8 +118,7 @@ func (s *Service) beginCheck(ctx context.Context, id schema.TableID) (req worker
 	if err != nil {
 		return req, nil, err
 	}
-	layout, _ := s.Catalog.Map()
-	req = worker.CheckRequest{Table: table, At: now, Shards: len(layout.Shards)}
+	req = worker.CheckRequest{Table: table, At: now}
 	for position, index := range table.Indexes {
 		if !index.WriteOnly {
 			req.Indexes = append(req.Indexes, position)
@@ -131,7 +130,7 @@ func (s *Service) beginCheck(ctx context.Context, id schema.TableID) (req worker
 
 func (s *Service) checkShards(ctx context.Context, req worker.CheckRequest, except ...int) (all worker.Checked, err error) {
 	var shards []int
-	for shard := range req.Shards {
+	for shard := range req.Table.Shards {
 		if !slices.Contains(except, shard) {
 			shards = append(shards, shard)
 		}

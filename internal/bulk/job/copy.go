@@ -44,7 +44,7 @@ func (c *coordinator) readSourceAt(ctx context.Context, p *plan.Plan, at mvcc.Ti
 		return err
 	}
 	// After a takeover, part of the copy may already take up its room.
-	if err := p.ReadFrom(c.spec, source, at); err != nil || p.Options.DryRun || c.job.Epoch > 1 {
+	if err := p.CopyFrom(c.spec, source, at); err != nil || p.Options.DryRun || c.job.Epoch > 1 {
 		return err
 	}
 	return c.checkCopySpace(ctx, p)

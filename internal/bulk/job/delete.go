@@ -48,10 +48,10 @@ func (s *Service) ExceedsTransaction(ctx context.Context, name catalog.Name, whe
 		return false, err
 	}
 	layout, _ := s.Catalog.Map()
-	req := worker.SampleRequest{Table: table, At: now, Shards: len(layout.Shards), Where: where}
-	req.Enough = max(int(margin*float64(txn.MaxSize/leastPerEntry/len(table.Indexes)/req.Shards)), leastSample)
+	req := worker.SampleRequest{Table: table, At: now, Where: where}
+	req.Enough = max(int(margin*float64(txn.MaxSize/leastPerEntry/len(table.Indexes)/req.Table.Shards)), leastSample)
 	node := s.Node
-	if req.Shard = slices.IndexFunc(layout.Shards, func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }); req.Shard < 0 {
+	if req.Shard = slices.IndexFunc(layout.Shards[:table.Shards], func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }); req.Shard < 0 {
 		req.Shard, node = 0, layout.Shards[0].Holders()[0]
 	}
 	return worker.Sample.Call(ctx, s.Client, layout.Nodes[node].Addr, req)
@@ -68,8 +68,7 @@ func (c *coordinator) runDelete(ctx context.Context) error {
 		return err
 	}
 	replan := func(t *schema.Table) error {
-		layout, _ := c.Catalog.Map()
-		fresh, err := plan.Deletion(t, c.spec.Removes, len(layout.Shards), origin)
+		fresh, err := plan.Deletion(t, c.spec.Removes, origin)
 		*p = *fresh
 		return err
 	}

@@ -51,7 +51,7 @@ func (all *duplicates) add(p *plan.Plan, built worker.Built) {
 	if len(built.Repeated)+len(built.Taken) == 0 {
 		return
 	}
-	table, found := codec.New(p.Table, p.Shards), map[string]*duplicate{}
+	table, found := codec.New(p.Table), map[string]*duplicate{}
 	for i, key := range slices.Concat(built.Repeated, built.Taken) {
 		key = table.Contested(key)
 		found[string(key)] = &duplicate{key: key, stored: i >= len(built.Repeated)}
@@ -173,7 +173,7 @@ func (l *load) locate(ctx context.Context) {
 	if len(listed) == 0 {
 		return
 	}
-	table, keys := codec.New(l.plan.Table, l.plan.Shards), make([][]byte, len(listed))
+	table, keys := codec.New(l.plan.Table), make([][]byte, len(listed))
 	for i, d := range listed {
 		index, _ := l.plan.Table.Index(codec.IndexOf(d.key))
 		keys[i], d.value, d.index = d.key, table.Describe(index, d.key), l.plan.Table.Name+"."+l.plan.Table.Indexes[index].Name

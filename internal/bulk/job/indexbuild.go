@@ -24,7 +24,7 @@ func (c *coordinator) runIndexBuild(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fresh, err := plan.IndexBuild(t, *c.spec.Change, len(c.participants.owners), origin)
+		fresh, err := plan.IndexBuild(t, *c.spec.Change, origin)
 		if err == nil {
 			*p = *fresh
 		}

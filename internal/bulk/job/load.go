@@ -38,7 +38,7 @@ func (c *coordinator) startLoad(p *plan.Plan, version mvcc.Timestamp) *load {
 	c.progress.update(func(progress *catalog.Progress) { progress.FileBound = p.FileBound() })
 	c.meter.expect(p)
 	c.withFiles = nil
-	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Shards), lost: map[placement.NodeID]bool{}}
+	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
 	return l
 }
 

@@ -46,9 +46,8 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	if recipe.Origin, _, err = c.Catalog.Now(ctx); err != nil {
 		return nil, err
 	}
-	layout, _ := c.Catalog.Map()
-	if recipe.Shards = len(layout.Shards); c.spec.From != nil {
-		return plan.Copy(recipe, c.spec.From.String()), nil
+	if c.spec.From != nil {
+		return plan.Copy(recipe), nil
 	}
 	cutter := &plan.Cutter{Dialect: c.spec.Options.Dialect, Workers: c.participants.workers}
 	asked := false
@@ -96,7 +95,7 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	if p.Options.MarkLoaded { // it stores no rows
 		return p, nil
 	}
-	return p, c.checkSpace(ctx, layout, p)
+	return p, c.checkSpace(ctx, p)
 }
 
 // savedPlan returns the plan of an earlier coordinator, or nil.

@@ -159,7 +159,7 @@ func (g *reloadGuard) hasRows(ctx context.Context, file source.Object) (bool, er
 	errFound := errors.New("the file has a row")
 	return askSource(ctx, g.coordinator, func(ctx context.Context, step func(func())) (bool, error) {
 		defer step(g.progress.beat)
-		whole, table := plan.Assignment{Task: plan.Task{Pieces: pieces}}, codec.New(recipe.Table, recipe.Shards)
+		whole, table := plan.Assignment{Task: plan.Task{Pieces: pieces}}, codec.New(recipe.Table)
 		result, err := encode.Read(ctx, g.Sources, &recipe, table, whole, func(encode.Rows) error { return errFound })
 		if errors.Is(err, errFound) {
 			return true, nil

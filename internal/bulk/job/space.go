@@ -15,11 +15,11 @@ import (
 )
 
 // checkSpace refuses an import for which some shard lacks room on a majority of its replicas.
-func (s *Service) checkSpace(ctx context.Context, layout *placement.Map, p *plan.Plan) error {
+func (s *Service) checkSpace(ctx context.Context, p *plan.Plan) error {
 	if p.Options.DryRun {
 		return nil
 	}
-	return s.checkRoom(ctx, layout, p.LeastStored())
+	return s.checkRoom(ctx, p.Table.Shards, p.LeastStored())
 }
 
 // checkCopySpace is checkSpace for FROM TABLE. Rows are placed by hash, so it goes by the lighter of two
@@ -28,28 +28,30 @@ func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err err
 	layout, _ := c.Catalog.Map()
 	for _, packed := range []bool{false, true} {
 		least := uint64(math.MaxUint64)
-		for shard, place := range layout.Shards[:min(len(layout.Shards), 2)] {
-			req := worker.WeighRequest{Source: p.Source(), Shard: shard, Shards: p.Shards, Packed: packed}
+		for shard, place := range layout.Shards[:min(p.Source().Table.Shards, 2)] {
+			req := worker.WeighRequest{Source: p.Source(), Shard: shard, Packed: packed}
 			size, err := worker.Weigh.Call(ctx, c.Client, layout.Nodes[cmp.Or(c.fleet.Hosted(shard).Owner, place.Target[0])].Addr, req)
 			if err != nil { // which is no reason to refuse
 				return nil
 			}
 			least = min(least, size)
 		}
-		if err = c.checkRoom(ctx, layout, least*uint64(p.Shards)); err == nil {
+		if err = c.checkRoom(ctx, p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
 			break
 		}
 	}
 	return err
 }
 
-// checkRoom is for one copy of a load that takes so many bytes.
-func (s *Service) checkRoom(ctx context.Context, layout *placement.Map, size uint64) error {
+// checkRoom is for one copy of a load that takes so many bytes on the first so many shards.
+func (s *Service) checkRoom(ctx context.Context, shards int, size uint64) error {
 	const worthAsking = 256 << 10
 	if size < worthAsking {
 		return nil
 	}
-	return refuseWithoutRoom(layout, askAll(ctx, s, worker.Space, struct{}{}), size)
+	layout, _ := s.Catalog.Map()
+	used := &placement.Map{Nodes: layout.Nodes, Shards: layout.Shards[:shards]}
+	return refuseWithoutRoom(used, askAll(ctx, s, worker.Space, struct{}{}), size)
 }
 
 // refuseWithoutRoom adds up what the load puts on each disk, which several nodes of one computer may share.

@@ -57,8 +57,8 @@ func mayGenerateKey(t *schema.Table) bool {
 
 // Add leaves the note in a transaction that writes the table. It cannot commit after a later load.
 // Its reads must not be locking ones.
-func (n Note) Add(ctx context.Context, tx *txn.Txn, id schema.TableID, shards int) error {
-	r, err := newReader(tx, id, shards)
+func (n Note) Add(ctx context.Context, tx *txn.Txn, id schema.TableID) error {
+	r, err := newReader(tx, id)
 	if err != nil {
 		return err
 	}

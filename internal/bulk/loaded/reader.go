@@ -24,14 +24,14 @@ type reader struct {
 	records map[uint64]record
 }
 
-func (h History) reader(tx *txn.Txn) (*reader, error) { return newReader(tx, h.Table, h.Txns.Shards()) }
+func (h History) reader(tx *txn.Txn) (*reader, error) { return newReader(tx, h.Table) }
 
-func newReader(tx *txn.Txn, id schema.TableID, shards int) (*reader, error) {
+func newReader(tx *txn.Txn, id schema.TableID) (*reader, error) {
 	table, found := tx.View().TableByID(id)
 	if !found {
 		return nil, errTableIsGone
 	}
-	return &reader{keyspace: keyspace{id, shards}, tx: tx, table: table, records: map[uint64]record{}}, nil
+	return &reader{keyspace: keyspace{id, table.Shards}, tx: tx, table: table, records: map[uint64]record{}}, nil
 }
 
 // get decodes the values of some keys. A key that has none gives the zero value.

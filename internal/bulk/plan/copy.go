@@ -34,11 +34,17 @@ func CheckCopyOptions(given map[string]string) error {
 	return nil
 }
 
-// Copy plans the reading of the named table. ReadFrom must follow, once the snapshot is known.
-func Copy(recipe Recipe, name string) *Plan {
+// Copy plans the reading of another table. CopyFrom must follow, once the snapshot is known.
+func Copy(recipe Recipe) *Plan {
 	recipe.MaxFiles = unknownSizeFiles
 	recipe.Input.Kind = CopyRows{}
-	return &Plan{Format: formatVersion, Recipe: recipe, Tasks: shardTasks(name, recipe.Shards), Generation: recipe.Table.Generation}
+	return &Plan{Format: formatVersion, Recipe: recipe, Generation: recipe.Table.Generation}
+}
+
+// CopyFrom gives the plan a task for each shard of the source, which may have another number of them than the target.
+func (p *Plan) CopyFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) error {
+	p.Tasks = shardTasks(spec.From.String(), source.Shards)
+	return p.ReadFrom(spec, source, at)
 }
 
 // ReadFrom matches the columns of a table by name, under the rules of a file's header.

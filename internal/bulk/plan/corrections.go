@@ -38,9 +38,9 @@ type Drafted struct {
 func (t Task) IsCorrection() bool { return t.ID >= firstCorrection }
 
 // Deletion plans a DELETE.
-func Deletion(t *schema.Table, where *schema.Condition, shards int, origin mvcc.Timestamp) (*Plan, error) {
+func Deletion(t *schema.Table, where *schema.Condition, origin mvcc.Timestamp) (*Plan, error) {
 	_, err := sqltype.NewMatcher(t, *where)
-	recipe := Recipe{Table: t, Shards: shards, Origin: origin, Removes: where, Correction: AnyKind{RemoveRows{}}}
+	recipe := Recipe{Table: t, Origin: origin, Removes: where, Correction: AnyKind{RemoveRows{}}}
 	return &Plan{Format: formatVersion, Recipe: recipe, Generation: t.Generation}, err
 }
 
@@ -97,7 +97,7 @@ func (p *Plan) Correcting() *Plan {
 		return p
 	}
 	final.Tasks = slices.Clone(final.Tasks)
-	for shard := range p.Shards {
+	for shard := range p.Table.Shards {
 		final.Tasks = append(final.Tasks, Task{ID: firstCorrection + shard})
 	}
 	return &final

@@ -35,7 +35,7 @@ func TestEncodingChangesWithAllThatATaskReads(t *testing.T) {
 		"a plain index goes":  func(r *Recipe) { r.Table.Indexes = r.Table.Indexes[:1] },
 		"a column widens":     func(r *Recipe) { r.Table.Columns[1].Type.Length++ },
 		"the collation":       func(r *Recipe) { r.Table.Collation = "utf8mb4_bin" },
-		"the shard count":     func(r *Recipe) { r.Shards++ },
+		"the shard count":     func(r *Recipe) { r.Table.Shards++ },
 		"the clock":           func(r *Recipe) { r.Now = r.Now.Add(time.Microsecond) },
 		"the time zone":       func(r *Recipe) { r.TimeZone = "+01:00" },
 		"an option":           func(r *Recipe) { r.Options.OnDuplicate = Skip },

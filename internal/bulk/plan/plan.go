@@ -24,8 +24,7 @@ const (
 // Recipe is the part of a plan that workers need. With it a task gives the same
 // output on any node, at any time.
 type Recipe struct {
-	Table  *schema.Table
-	Shards int
+	Table *schema.Table
 	// Origin is a timestamp that no other plan or transaction has. Hidden keys begin with it.
 	Origin mvcc.Timestamp
 	// MaxFiles bounds the output files of one index on one shard.
@@ -53,7 +52,7 @@ type Recipe struct {
 	Snapshot mvcc.Snapshot
 }
 
-// NewRecipe fits an import to its table. The caller adds the shard count and the origin.
+// NewRecipe fits an import to its table. The caller adds the origin.
 func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	r := Recipe{Table: t, Options: spec.Options, TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: spec.KeepZeroID, Now: now, Removes: spec.Removes}
 	r.Input.Kind = ReadFiles{}
@@ -73,7 +72,7 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 
 // FileBound is the most files that the load may stage, however it is run.
 func (r *Recipe) FileBound() int {
-	return r.Shards * len(r.Fills(r.Table)) * (r.MaxFiles + r.DeletionFiles())
+	return r.Table.Shards * len(r.Fills(r.Table)) * (r.MaxFiles + r.DeletionFiles())
 }
 
 // Converter turns the fields of the recipe's columns into values.
@@ -130,12 +129,12 @@ func Import(recipe Recipe, tasks []Task) *Plan {
 	p := &Plan{Format: formatVersion, Recipe: recipe, Tasks: tasks, Generation: recipe.Table.Generation}
 	p.sumUp()
 	const expansion = 8 // of compressed input; beyond it the last file just grows
-	p.MaxFiles = 1 + int(p.Bytes*expansion/int64(p.Shards)/FileSize)
+	p.MaxFiles = 1 + int(p.Bytes*expansion/int64(p.Table.Shards)/FileSize)
 	return p
 }
 
 // IndexBuild plans a migration of t that adds indexes.
-func IndexBuild(t *schema.Table, change schema.Change, shards int, origin mvcc.Timestamp) (*Plan, error) {
+func IndexBuild(t *schema.Table, change schema.Change, origin mvcc.Timestamp) (*Plan, error) {
 	final, err := change.Apply(t)
 	if err != nil {
 		return nil, err
@@ -143,8 +142,8 @@ func IndexBuild(t *schema.Table, change schema.Change, shards int, origin mvcc.T
 	during, _ := schema.Building(t, final)
 	return &Plan{
 		Format: formatVersion,
-		Recipe: Recipe{Table: during, Shards: shards, Origin: origin, Input: AnyKind{ScanIndexed{}}, MaxFiles: unknownSizeFiles},
-		Tasks:  shardTasks(t.Database+"."+t.Name, shards),
+		Recipe: Recipe{Table: during, Origin: origin, Input: AnyKind{ScanIndexed{}}, MaxFiles: unknownSizeFiles},
+		Tasks:  shardTasks(t.Database+"."+t.Name, t.Shards),
 		Final:  final, Generation: t.Generation,
 	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/schema"
 )
 
 const formatVersion = 2
@@ -15,6 +16,8 @@ type storedPlan struct {
 	Plan
 	// Tasks were lists of pieces in format 1.
 	Tasks cbor.RawMessage
+	// Shards was that of every table until 0.5.0.
+	Shards int
 	// IndexBuild and From told the kinds of task apart until 0.5.0.
 	IndexBuild bool
 	From       *CopyRows
@@ -32,6 +35,7 @@ func Decode(encoded []byte) (*Plan, error) {
 		return nil, err
 	}
 	p.Format = formatVersion
+	stored.placeTables()
 	if p.Input.Kind == nil && p.Correction.Kind == nil {
 		stored.deriveKinds()
 	}
@@ -52,6 +56,19 @@ func (s *storedPlan) decodeTasks() error {
 	}
 	return fault.New(fault.Unsupported, "the job's plan has format %d, and this release reads up to %d",
 		s.Format, formatVersion)
+}
+
+// placeTables gives the tables in a plan of 0.5.0 or earlier their shard count.
+func (s *storedPlan) placeTables() {
+	tables := []*schema.Table{s.Table, s.Final}
+	if s.From != nil {
+		tables = append(tables, s.From.Table)
+	}
+	for _, t := range tables {
+		if t != nil && t.Shards == 0 {
+			t.Shards = s.Shards
+		}
+	}
 }
 
 // deriveKinds names the kinds of task in a plan of 0.5.0 or earlier.

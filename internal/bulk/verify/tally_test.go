@@ -41,7 +41,7 @@ func TestJoinedColumnsGiveTheEntriesOfINSERT(t *testing.T) {
 		}}.Apply(table)
 		require.NoError(t, err)
 
-		c, want := codec.New(table, 4), make([]Digest, 3)
+		c, want := codec.New(table.WithShards(4)), make([]Digest, 3)
 		var cutter columns.Cutter
 		for cutter.Len() < 40 {
 			row := make([]codec.Value, len(table.Columns))

@@ -42,7 +42,7 @@ func newCluster(t *testing.T, rows int) *cluster {
 		{Op: schema.AddIndex, Name: "local", Columns: []string{"code"}},
 	}}.Apply(table)
 	require.NoError(t, err)
-	c := &cluster{codec: codec.New(table, 3), shards: [3]map[string]string{{}, {}, {}}}
+	c := &cluster{codec: codec.New(table.WithShards(3)), shards: [3]map[string]string{{}, {}, {}}}
 	for id := range rows {
 		for index := range table.Indexes {
 			c.put(c.entry(index, id, fmt.Sprint("P", id)))

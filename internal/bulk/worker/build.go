@@ -90,7 +90,7 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 	b := &builder{session: s, req: req, draft: s.newDraft(ctx), dir: filepath.Join(s.dir, fmt.Sprintf("shard-%d-%x", req.Shard, rand.Uint64()))}
 	recipe := req.Recipe
 	config := build.Config{
-		Codec: codec.New(recipe.Table, recipe.Shards), Shard: req.Shard, Version: req.Version,
+		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version,
 		Indexes:       recipe.Fills(recipe.Table),
 		Sort:          sorting.Config{Dir: b.dir, Memory: s.sortMemory, MaxOpen: s.maxOpenRuns},
 		FileSize:      plan.FileSize,

@@ -161,22 +161,22 @@ type Copy struct {
 
 // CheckRequest asks for a shard's report, or with Probe for a closer look.
 type CheckRequest struct {
-	Table         *schema.Table
-	At            mvcc.Timestamp
-	Shard, Shards int
-	Indexes       []int
-	Probe         *verify.Probe
+	Table   *schema.Table
+	At      mvcc.Timestamp
+	Shard   int
+	Indexes []int
+	Probe   *verify.Probe
 	// Constraints has the rows held against the CHECKs too.
 	Constraints bool
 }
 
 // SampleRequest goes to a replica of the shard.
 type SampleRequest struct {
-	Table         *schema.Table
-	At            mvcc.Timestamp
-	Shard, Shards int
-	Where         schema.Condition
-	Enough        int
+	Table  *schema.Table
+	At     mvcc.Timestamp
+	Shard  int
+	Where  schema.Condition
+	Enough int
 }
 
 // Checked answers a CheckRequest.

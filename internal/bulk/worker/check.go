@@ -18,7 +18,7 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 		return Checked{}, err
 	}
 	defer w.checking.Release(1)
-	c := &checker{ctx: w.yielding(ctx), store: w.Store, req: req, table: codec.New(req.Table, req.Shards)}
+	c := &checker{ctx: w.yielding(ctx), store: w.Store, req: req, table: codec.New(req.Table)}
 	if req.Probe != nil {
 		c.Findings, err = verify.Look(c.table, c.scan, *req.Probe)
 		return c.Checked, err

@@ -52,6 +52,7 @@ func (s *session) collectorOf(owned []int) *collector {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.collector == nil {
+		owned = slices.DeleteFunc(slices.Clone(owned), func(shard int) bool { return shard >= s.recipe.Table.Shards })
 		s.collector = &collector{session: s, inbox: exchange.NewInbox(s.kept, owned), ending: make(chan struct{}, 1)}
 	}
 	return s.collector

@@ -67,7 +67,7 @@ func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Resul
 func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan.Result, err error) {
 	s, req, added, out := t.session, t.req, t.partitioner, t.out
 	shard, _ := req.Recipe.Correction.Host(req.Assignment.Task)
-	c := &corrector{session: s, shard: shard, table: codec.New(req.Recipe.Table, req.Recipe.Shards), snapshot: req.Recipe.Snapshot}
+	c := &corrector{session: s, shard: shard, table: codec.New(req.Recipe.Table), snapshot: req.Recipe.Snapshot}
 	if !req.Recipe.Options.DryRun {
 		if c.table, err = s.claimedTable(ctx); err != nil {
 			return c.result, err
@@ -337,7 +337,7 @@ func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, narrow f
 
 // sample counts the rows of one shard that meet a condition, until it has enough.
 func (w *Worker) sample(ctx context.Context, req SampleRequest) (enough bool, err error) {
-	table := codec.New(req.Table, req.Shards)
+	table := codec.New(req.Table)
 	selection, err := encode.NewSelection(table, req.Where)
 	if err != nil {
 		return false, err

@@ -20,7 +20,7 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error {
-			return s.scanRows(ctx, codec.New(kind.Table, s.recipe.Shards), kind.At, a.ID, kind.Needed(), visit)
+			return s.scanRows(ctx, codec.New(kind.Table), kind.At, a.ID, kind.Needed(), visit)
 		}
 		return encode.Copy(scan, kind, s.recipe, s.planned, a, visit)
 	default:

@@ -74,7 +74,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 	for _, source := range sources {
 		outputs += len(source.Outputs)
 	}
-	g := &shardPull{session: s, collectors: []*collector{c}, shard: req.Shard, receive: receive, perOutput: req.Bytes / int64(max(outputs, 1)*s.recipe.Shards)}
+	g := &shardPull{session: s, collectors: []*collector{c}, shard: req.Shard, receive: receive, perOutput: req.Bytes / int64(max(outputs, 1)*s.recipe.Table.Shards)}
 	if wave != nil {
 		g.collectors = append(g.collectors, wave)
 	}

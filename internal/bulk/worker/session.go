@@ -90,7 +90,7 @@ func (w *Worker) enter(order Order) *session {
 		s := &session{
 			Worker: w, sessionKey: key, recipe: order.Recipe, pulse: w.pulses.of(key.job),
 			producer:  plan.Producer{Node: w.Node, Session: rand.Uint64()},
-			planned:   codec.New(order.Recipe.Table, order.Recipe.Shards),
+			planned:   codec.New(order.Recipe.Table),
 			shuffled:  order.Recipe.Shuffled(),
 			drafts:    map[uint64]*draft{},
 			finished:  map[plan.OutputID]finishedTask{},
@@ -157,7 +157,7 @@ func (s *session) claimedTable(ctx context.Context) (*codec.Table, error) {
 	if !ok {
 		return nil, fault.New(fault.NotFound, "table %s was dropped", job.TableName)
 	}
-	s.claimed = codec.New(table, s.recipe.Shards)
+	s.claimed = codec.New(table)
 	s.dropOthers()
 	return s.claimed, nil
 }

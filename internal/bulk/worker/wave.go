@@ -20,7 +20,7 @@ type wave struct {
 // joinWave returns the collector for an owned shard and those that follow it, or nil. Its entries last until leave is called.
 func (s *session) joinWave(req BuildRequest) (_ *collector, leave func()) {
 	owned := s.collectorOf(req.Owned).inbox.Shards()
-	at, perShard := slices.Index(owned, req.Shard), req.Bytes/int64(s.recipe.Shards)+1
+	at, perShard := slices.Index(owned, req.Shard), req.Bytes/int64(s.recipe.Table.Shards)+1
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.wave == nil || !slices.Contains(s.wave.inbox.Shards(), req.Shard) {

@@ -17,15 +17,15 @@ var Weigh = wire.Method[WeighRequest, uint64]("bulk.weigh")
 
 // WeighRequest goes to a replica of the shard.
 type WeighRequest struct {
-	Source        *plan.CopyRows
-	Shard, Shards int
+	Source *plan.CopyRows
+	Shard  int
 	// Packed has it read the rows, and pack the columns that are copied. Otherwise
 	// it answers at once with their room in the store, which includes old versions.
 	Packed bool
 }
 
 func (w *Worker) weigh(ctx context.Context, req WeighRequest) (size uint64, err error) {
-	table := codec.New(req.Source.Table, req.Shards)
+	table := codec.New(req.Source.Table)
 	scan := store.LocalScan{Snapshot: table.Schema.Snapshot(req.Source.At), Fields: table.Fields(0, req.Source.Needed())}
 	if scan.Lo, scan.Hi = codec.IndexBounds(req.Shard, table.Schema.ID, schema.PrimaryID); !req.Packed {
 		return w.Store.IndexBytes(ctx, scan)

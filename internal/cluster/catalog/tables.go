@@ -27,7 +27,9 @@ func (c *Catalog) CreateTable(ctx context.Context, t *schema.Table) (*schema.Tab
 func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID uint64) (*schema.Table, error) {
 	token := rand.Text()
 	var id uint64
+	var shards int
 	create := func(tx *kv.Tx) (err error) {
+		shards = fence.ShardsOfNewTable(tx)
 		id, err = fence.Once(tx, token, func() (uint64, error) {
 			id, err := fence.CreateTable(tx, t)
 			fence.StartIDs(tx, id, firstID)
@@ -44,7 +46,7 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	if err != nil {
 		return nil, err
 	}
-	return fence.FirstGeneration(t, schema.TableID(id)), nil
+	return fence.FirstGeneration(t, schema.TableID(id)).WithShards(shards), nil
 }
 
 // Migrate makes a schema change at its turn at the fence, if the permit still holds then. It waits for at

@@ -19,7 +19,7 @@ import (
 func TestRowsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := drawTable(t, allTypes)
-		c, row := New(table, 48), drawRow(t, table)
+		c, row := New(table.WithShards(48)), drawRow(t, table)
 		key, value := c.AppendRow(nil, nil, row)
 		got := make([]Value, len(row))
 		require.NoError(t, c.DecodeRow(got, key, value, nil))
@@ -40,7 +40,7 @@ func TestRowsRoundTrip(t *testing.T) {
 func TestRowsHaveTheSameBytesHoweverMuchRoomThereIs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := drawTable(t, allTypes)
-		c, row := New(table, 48), drawRow(t, table)
+		c, row := New(table.WithShards(48)), drawRow(t, table)
 		var want []byte
 		for i := range c.stored {
 			want = c.stored[i].appendValue(want, c.stored[i].of(row))
@@ -66,7 +66,7 @@ func TestKeysSortAsTheirValues(t *testing.T) {
 			left, right = append(left, a[position]), append(right, b[position])
 			want = cmp.Or(want, compareValues(table.Columns[position].Type, a[position], b[position]))
 		}
-		c := New(table, 48)
+		c := New(table.WithShards(48))
 		x, y := c.AppendValues(nil, 1, left), c.AppendValues(nil, 1, right)
 		require.Equal(t, want, bytes.Compare(x, y))
 		require.Equal(t, want == 0, bytes.HasPrefix(x, y), "no key may begin another")
@@ -81,7 +81,7 @@ func TestDerivedEntriesEqualWrittenOnes(t *testing.T) {
 				t.Skip("a hidden key is never NULL")
 			}
 		}
-		c, rows := New(table, 48), [][]Value{drawRow(t, table), drawRow(t, table), drawRow(t, table)}
+		c, rows := New(table.WithShards(48)), [][]Value{drawRow(t, table), drawRow(t, table), drawRow(t, table)}
 		var cutter columns.Cutter
 		var ofRows, shards [3]uint16
 		for i, row := range rows {
@@ -128,7 +128,7 @@ func TestDerivedEntriesEqualWrittenOnes(t *testing.T) {
 func TestDamagedRecordsGiveErrorsNotPanics(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := drawTable(t, append(exactTypes, collated("utf8mb4_0900_ai_ci")))
-		c := New(table, 48)
+		c := New(table.WithShards(48))
 		key, value := c.AppendRow(nil, nil, drawRow(t, table))
 		for _, b := range []*[]byte{&key, &value} {
 			*b = append((*b)[:rapid.IntRange(0, len(*b)).Draw(t, "cut")], rapid.SliceOfN(rapid.Byte(), 0, 12).Draw(t, "junk")...)
@@ -147,7 +147,7 @@ func TestOldRowsSurviveMigrations(t *testing.T) {
 	small, big64 := schema.Type{Kind: schema.Int, Bits: 8, Unsigned: true}, schema.Type{Kind: schema.Int, Bits: 64}
 	old, err := schema.New("db", "t", []schema.Column{{Name: "id", Type: small}, {Name: "gone", Type: small}, {Name: "n", Type: small}}, []string{"id"})
 	require.NoError(t, err)
-	key, value := New(old, 48).AppendRow(nil, nil, []Value{{Int: 250}, {Int: 1}, {Int: 200}})
+	key, value := New(old.WithShards(48)).AppendRow(nil, nil, []Value{{Int: 250}, {Int: 1}, {Int: 200}})
 
 	final := alter(t, old,
 		schema.Clause{Op: schema.ModifyColumn, Name: "id", Column: &schema.Column{Name: "id", Type: big64}},
@@ -155,14 +155,14 @@ func TestOldRowsSurviveMigrations(t *testing.T) {
 		schema.Clause{Op: schema.AddColumn, Column: &schema.Column{Name: "added", Type: big64, Backfill: Encode(big64, Value{Int: -7})}},
 		schema.Clause{Op: schema.AddIndex, Columns: []string{"added"}})
 	row := make([]Value, 4)
-	require.NoError(t, New(final, 48).DecodeRow(row, key, value, nil))
+	require.NoError(t, New(final.WithShards(48)).DecodeRow(row, key, value, nil))
 	require.Equal(t, []int64{250, 200, -7}, []int64{row[0].Int, row[2].Int, row[3].Int})
-	require.Equal(t, key, New(final, 48).AppendRowKey(nil, row))
+	require.Equal(t, key, New(final.WithShards(48)).AppendRowKey(nil, row))
 
 	// A writer during the build knows nothing of the new column, yet its entry must be the build's.
 	during, _ := schema.Building(old, final)
-	written, _ := New(during, 48).AppendEntry(nil, nil, 1, []Value{{Int: 250}, {Int: 1}, {Int: 200}, {Null: true}}, key)
-	built, _ := New(final, 48).AppendEntry(nil, nil, 1, row, key)
+	written, _ := New(during.WithShards(48)).AppendEntry(nil, nil, 1, []Value{{Int: 250}, {Int: 1}, {Int: 200}, {Null: true}}, key)
+	built, _ := New(final.WithShards(48)).AppendEntry(nil, nil, 1, row, key)
 	require.Equal(t, built, written)
 }
 
@@ -229,7 +229,7 @@ func TestDescribe(t *testing.T) {
 		{Name: "c", Type: schema.Type{Kind: schema.Time, Scale: 6}},
 	}, []string{"a", "b", "c"})
 	require.NoError(t, err)
-	c, row := New(table, 48), []Value{{Int: -5}, {Bytes: []byte("Zoé 世")}, {Int: -3_600_500_000}}
+	c, row := New(table.WithShards(48)), []Value{{Int: -5}, {Bytes: []byte("Zoé 世")}, {Int: -3_600_500_000}}
 	require.Equal(t, "-0.05-zoe 世--01:00:00.5", c.Describe(0, c.AppendRowKey(nil, row)))
 	require.Equal(t, "-0.05-Zoé 世--01:00:00.5", c.DescribeRow(0, row))
 }
@@ -246,7 +246,7 @@ func shipment(t testing.TB) (*Table, []Value) {
 	table = alter(t, table,
 		schema.Clause{Op: schema.AddIndex, Columns: []string{"tracking"}, Unique: true},
 		schema.Clause{Op: schema.AddIndex, Columns: []string{"customer", "shipped"}})
-	return New(table, 48), []Value{
+	return New(table.WithShards(48)), []Value{
 		{Int: 10_000_000_042}, {Bytes: []byte("1ZA00B0000000000000042")}, {Bytes: []byte("INV-100000000000042")}, {Int: 1_500_042},
 		{Bytes: []byte("NOOSL")}, {Bytes: []byte("SGSIN")}, {Bytes: []byte("DELIVERED")}, {Int: 3200},
 		{Int: 2400}, {Int: 1_770_000_000e6}, {Null: true},

@@ -187,7 +187,7 @@ func (d *Deriver) Place(shards, ofRows []uint16) {
 // Place sets the shard of each key of a row or a unique value. The keys are joined, and have no prefix.
 func (c *Table) Place(shards []uint16, keys *columns.Column) {
 	var room [columns.BatchLen]uint64
-	count := uint64(c.Shards)
+	count := uint64(c.Schema.Shards)
 	for i, hash := range columns.AppendHashes(room[:0], keys.Text, keys.Cells) {
 		shard, _ := bits.Mul64(hash, count)
 		shards[i] = uint16(shard)
@@ -196,7 +196,7 @@ func (c *Table) Place(shards []uint16, keys *columns.Column) {
 
 // ShardFor returns the shard of a row or a unique value, by its key without the prefix.
 func (c *Table) ShardFor(values []byte) uint16 {
-	shard, _ := bits.Mul64(xxh3.Hash(values), uint64(c.Shards))
+	shard, _ := bits.Mul64(xxh3.Hash(values), uint64(c.Schema.Shards))
 	return uint16(shard)
 }
 

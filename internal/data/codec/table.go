@@ -23,7 +23,6 @@ const (
 // return the buffers whole, with what they held before.
 type Table struct {
 	Schema *schema.Table
-	Shards int
 
 	fields []field // by position
 	// stored are the fields of a row's value: all that its key doesn't give back.
@@ -38,9 +37,9 @@ type indexLayout struct {
 	fields []*field
 }
 
-// New prepares the codec of t in a cluster with the given number of shards.
-func New(t *schema.Table, shards int) *Table {
-	c := &Table{Schema: t, Shards: shards}
+// New prepares the codec of t.
+func New(t *schema.Table) *Table {
+	c := &Table{Schema: t}
 	fields := make([]field, len(t.Columns))
 	c.fields = fields
 	for position, column := range t.Columns {

@@ -129,7 +129,7 @@ func TestOnlySomeFields(t *testing.T) {
 		for i := range c.Schema.Columns { // so that a row that ends early does not read as NULLs
 			c.Schema.Columns[i].Backfill = codec.Encode(all[i].Type, all[i].value(r, 0))
 		}
-		c = codec.New(c.Schema, 1)
+		c = codec.New(c.Schema.WithShards(1))
 		if r.IntN(3) == 0 {
 			rows.entries[0].payload = codec.Encode(all[1].Type, all[1].value(r, 0))
 		}

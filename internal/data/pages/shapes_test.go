@@ -154,7 +154,7 @@ func makeTable(t testing.TB, columns []column) *codec.Table {
 		{Op: schema.AddIndex, Columns: []string{"c2", "c3"}},
 	}}.Apply(table)
 	require.NoError(t, err)
-	return codec.New(table, 1)
+	return codec.New(table.WithShards(1))
 }
 
 func makeIndexes(t testing.TB, columns []column, rows int) (indexes [3]index) {

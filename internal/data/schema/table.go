@@ -27,6 +27,9 @@ type Table struct {
 	ID       TableID `json:"id"`
 	Database string  `json:"database"`
 	Name     string  `json:"name"`
+	// Shards is how many of the cluster's shards the table lies on, counted from the first. It never changes,
+	// since it decides where each key belongs. The catalog sets it.
+	Shards int `json:"shards,omitempty"`
 	// Generation rises with every schema change.
 	Generation uint64 `json:"generation"`
 	// LastLoad is the version of the newest published import or index build.
@@ -144,6 +147,22 @@ func (t *Table) Clone() *Table {
 	clone.Indexes = slices.Clone(t.Indexes)
 	clone.Checks = slices.Clone(t.Checks)
 	return &clone
+}
+
+// WithShards returns a copy that lies on so many shards.
+func (t *Table) WithShards(shards int) *Table {
+	placed := t.Clone()
+	placed.Shards = shards
+	return placed
+}
+
+// ShardIDs lists the shards that the table lies on.
+func (t *Table) ShardIDs() []int {
+	ids := make([]int, t.Shards)
+	for id := range ids {
+		ids[id] = id
+	}
+	return ids
 }
 
 // Column finds a visible column by name, ignoring case, and returns its position in Columns.

@@ -30,12 +30,12 @@ func sample(t testing.TB, count int) (Filter, []table.Record) {
 		{Name: "cents", Type: schema.Type{Kind: schema.Decimal, Precision: 12, Scale: 2}},
 	}, []string{"id"})
 	require.NoError(t, err)
-	c, records := codec.New(s, 1), make([]table.Record, count)
+	c, records := codec.New(s.WithShards(1)), make([]table.Record, count)
 	for i := range records {
 		row := []codec.Value{{Int: int64(i)}, {Bytes: fmt.Appendf(nil, "1ZX94A%016d", i%3)}, {Int: int64(i)}}
 		records[i].Key, records[i].Value = c.AppendRow(nil, nil, row)
 	}
-	return Filter{Table: s, Shards: 1}, records
+	return Filter{Table: s.WithShards(1)}, records
 }
 
 func run(t testing.TB, q Query, records []table.Record) ([]*Group, error) {

@@ -16,7 +16,6 @@ import (
 // Filter picks the records of one index that meet all of its conditions. The index covers their columns.
 type Filter struct {
 	Table      *schema.Table
-	Shards     int
 	Index      int
 	Conditions []Expr
 }
@@ -82,7 +81,7 @@ func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 	width := len(f.Table.Columns)
 	e := &evaluator{
 		ctx:    sql.NewContext(ctx, sql.WithSession(&quiet{Session: defaults()})),
-		codec:  codec.New(f.Table, f.Shards),
+		codec:  codec.New(f.Table),
 		index:  f.Index,
 		want:   f.Want(),
 		stored: make([]codec.Value, width),

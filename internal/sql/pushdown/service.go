@@ -75,7 +75,7 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query, roo
 	if err != nil {
 		return nil, err
 	}
-	stored := codec.New(q.Filter.Table, q.Filter.Shards)
+	stored := codec.New(q.Filter.Table)
 	for _, span := range q.Spans {
 		lo, hi := table.Bounds(stored, shard, q.Filter.Index, span)
 		if err := s.ScanLocal(ctx, store.LocalScan{Snapshot: q.Snapshot, Lo: lo, Hi: hi, Fields: stored.Fields(q.Filter.Index, q.Want())}, a.add); err != nil {
@@ -207,7 +207,7 @@ func (c Client) countDistinct(ctx context.Context, q Query, at int) ([]*Group, e
 
 func (c Client) groups(ctx context.Context, q Query) ([]*Group, error) {
 	all := newCollector(q, c.Room)
-	err := c.Txns.OnShards(ctx, nil, func(ctx context.Context, addr string, shards []int) error {
+	err := c.Txns.OnShards(ctx, q.Filter.Table.ShardIDs(), func(ctx context.Context, addr string, shards []int) error {
 		answer, err := aggregateShards.Open(ctx, c.Wire, addr, request{Query: q, Shards: shards})
 		if err != nil {
 			return err

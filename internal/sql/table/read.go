@@ -142,7 +142,7 @@ func (t Table) Open(read Read) *Rows {
 	if s := t.Codec.Schema; len(read.Spans) > 0 {
 		r.scan = t.Txn.Scan(txn.Range{
 			Table: s.ID, Index: s.Indexes[read.Index].ID, Spans: read.Spans, Reverse: read.Reverse, Filter: read.Filter,
-			Fields: t.Codec.Fields(read.Index, read.Want),
+			Shards: s.ShardIDs(), Fields: t.Codec.Fields(read.Index, read.Want),
 		})
 		r.scan.Hidden = r.lookup.Hidden
 	}

@@ -44,9 +44,6 @@ func (c *Client) OnShards(ctx context.Context, shards []int, visit func(ctx cont
 	return c.shards.OnShards(ctx, shards, visit)
 }
 
-// Shards returns the cluster's number of shards.
-func (c *Client) Shards() int { return c.shards.Shards() }
-
 // Txn is one transaction. It is safe for concurrent use, and must end with Commit or Rollback.
 type Txn struct {
 	client *Client

@@ -24,8 +24,7 @@ func TestWriterRefusesAnOldRowThatIsNotCurrent(t *testing.T) {
 	defer tx.Rollback()
 	stored, err := tx.View().Find(catalog.Name{Database: "d", Table: "t"})
 	require.NoError(t, err)
-	placed, _ := config.Catalog.Map()
-	writer := table.NewWriter(table.Table{Codec: codec.New(stored, len(placed.Shards)), Txn: tx})
+	writer := table.NewWriter(table.Table{Codec: codec.New(stored), Txn: tx})
 	row := func(id, u int64) []codec.Value { return []codec.Value{{Int: id}, {Int: u}} }
 
 	require.NoError(t, writer.Change(t.Context(), row(1, 10), row(1, 11)))

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
@@ -41,7 +42,7 @@ func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 	if last == math.MaxUint32 {
 		return 0, fault.New(fault.NoSpace, "the cluster has used up its table ids")
 	}
-	t = FirstGeneration(t, last+1)
+	t = FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx))
 	if err := takeName(tx, t); err != nil {
 		return 0, err
 	}
@@ -50,7 +51,22 @@ func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 	return t.ID, nil
 }
 
-// FirstGeneration is t as CreateTable stores it.
+// ShardsOfNewTable is all that the cluster has.
+func ShardsOfNewTable(tx *kv.Tx) int {
+	if testhook.On("half-the-shards") {
+		return firstShards(tx) / 2
+	}
+	return firstShards(tx)
+}
+
+// firstShards is the number of shards that the cluster began with, or 0 until it has its nodes.
+// A table whose record names no number, as none did until 0.5.0, lies on these.
+func firstShards(tx *kv.Tx) (shards int) {
+	tx.Get(shardCountKey, &shards)
+	return shards
+}
+
+// FirstGeneration is t without all that has happened to it, under the given id.
 func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
 	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
@@ -129,7 +145,11 @@ func DropDatabase(database string) Migration {
 
 func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 	t := new(schema.Table)
-	return t, tx.Get(tableKey(id), t)
+	found := tx.Get(tableKey(id), t)
+	if found && t.Shards == 0 {
+		t.Shards = firstShards(tx)
+	}
+	return t, found
 }
 
 func putTable(tx *kv.Tx, t *schema.Table) {
@@ -141,7 +161,7 @@ func stampSchema(tx *kv.Tx) { tx.Put(SchemaStamp, true) }
 
 // nextGeneration stores next as the generation after old.
 func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
-	next = next.Clone()
+	next = next.WithShards(old.Shards)
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
 	next.LastImport, next.FrozenBy, next.Lineage = old.LastImport, old.FrozenBy, old.Lineage
 	putTable(tx, next)

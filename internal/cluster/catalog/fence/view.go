@@ -60,10 +60,24 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 			return nil, err
 		}
 	}
+	if err := v.completeShards(ctx, store); err != nil {
+		return nil, err
+	}
 	for _, t := range v.tables {
 		v.byID[t.ID], v.byName[[2]string{fold(t.Database), fold(t.Name)}] = t, t
 	}
 	return v, nil
+}
+
+// completeShards gives the tables whose records name no shard count the cluster's first, which never changes.
+func (v *View) completeShards(ctx context.Context, store kv.Store) error {
+	return kv.ReadAt(ctx, store, 0, func(tx *kv.Tx) {
+		for key, t := range v.tables {
+			if t.Shards == 0 && firstShards(tx) > 0 {
+				v.tables[key] = t.WithShards(firstShards(tx))
+			}
+		}
+	})
 }
 
 func changed[T any](entry kv.Entry, known T) (record T, err error) {

@@ -90,7 +90,7 @@ func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) erro
 		return err
 	}
 	e.noted = append(e.noted, note)
-	return note.Add(ctx, tx, e.stored.ID, e.codec.Shards)
+	return note.Add(ctx, tx, e.stored.ID)
 }
 
 // written is the one row that a write gives.

@@ -100,7 +100,6 @@ func (p *Provider) layout(t *schema.Table) *layout {
 	if len(p.layouts) == maxLayouts {
 		clear(p.layouts)
 	}
-	placement, _ := p.catalog.Map()
-	p.layouts[t.ID] = &layout{stored: t, codec: codec.New(t, len(placement.Shards)), schema: engineSchema(t)}
+	p.layouts[t.ID] = &layout{stored: t, codec: codec.New(t), schema: engineSchema(t)}
 	return p.layouts[t.ID]
 }

@@ -112,7 +112,7 @@ func (s *Scan) fold(ctx *sql.Context, condition sql.Expression, frame sql.Row) s
 
 // pushed returns the conditions that the nodes can check, and whether those are all.
 func (s *Scan) pushed(ctx *sql.Context, frame sql.Row) (f pushdown.Filter, all bool) {
-	f = pushdown.Filter{Table: s.Table.stored, Shards: s.Table.codec.Shards, Index: s.index.position}
+	f = pushdown.Filter{Table: s.Table.stored, Index: s.index.position}
 	all = true
 	for _, condition := range expression.SplitConjunction(ctx, expression.JoinAnd(s.Conditions...)) {
 		described, ok := s.describe(ctx, condition, frame)

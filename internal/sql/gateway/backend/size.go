@@ -68,7 +68,7 @@ func (t *Table) isSmaller(ctx context.Context, stored table.Table, rows int64) b
 
 func (t *Table) count(ctx context.Context, stored table.Table, index int, spans []table.Span) (int64, error) {
 	groups, err := t.provider.pushdown.Aggregate(ctx, pushdown.Query{
-		Filter:     pushdown.Filter{Table: t.stored, Shards: t.codec.Shards, Index: index},
+		Filter:     pushdown.Filter{Table: t.stored, Index: index},
 		Snapshot:   stored.Txn.Snapshot(t.stored),
 		Spans:      spans,
 		Aggregates: []pushdown.Aggregate{pushdown.CountRows()},
