@@ -27,12 +27,17 @@ const (
 func indexDuringListing(t *testing.T, guardsOut ...string) (f *fixture, job map[string]string, listings int32, err error) {
 	s3 := testcluster.S3(t)
 	var lists atomic.Int32
+	var patternPrefix atomic.Value
 	listing, indexed := make(chan struct{}), make(chan struct{})
 	began := sync.OnceFunc(func() { close(listing) })
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s3.Addr})
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Query().Has("list-type") {
-			lists.Add(1)
+			// The first is the pattern's. Those with other prefixes look for the log of a table format.
+			prefix := r.URL.Query().Get("prefix")
+			if patternPrefix.CompareAndSwap(nil, prefix) || patternPrefix.Load() == prefix {
+				lists.Add(1)
+			}
 			began()
 			<-indexed
 		}

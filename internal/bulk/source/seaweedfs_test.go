@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
@@ -47,7 +49,12 @@ func startSeaweedFS(t *testing.T) (*s3.Client, *source.Sources) {
 		require.NoError(t, cmd.Process.Kill())
 		<-exited
 	})
-	client := testcluster.S3Client(addr)
+	// For its first 15 s SeaweedFS holds back new volumes, and fails uploads that come together. The SDK's retries would not outlast that.
+	client := s3.New(testcluster.S3Client(addr).Options(), func(o *s3.Options) {
+		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
+			r.MaxAttempts, r.MaxBackoff, r.RateLimiter = 60, time.Second, ratelimit.None
+		})
+	})
 	require.Eventually(t, func() bool {
 		_, err := client.ListBuckets(t.Context(), nil)
 		return err == nil
