@@ -31,6 +31,9 @@ var (
 	unlinked        = phase{"8 published", "before-link"}
 	foreignPrepared = phase{"6 prepared with no replica", "after-foreign-prepare"}
 	merging         = phase{"9 runs half merged", "mid-merge"}
+	sliceVerified   = phase{"7 slice verified", "before-slice-commit"}
+	sliceCommitted  = phase{"8 slice committed", "after-slice-commit"}
+	indexFilled     = phase{"9 all slices linked", "before-index-check"}
 
 	everyPhase = []phase{listing, planned, claimed, encoding, building, written, prepared, verified, unlinked}
 )
@@ -112,6 +115,19 @@ func drawMerge(seed uint64) scenario {
 		victim = several
 	}
 	return scenario{seed, k, clusterSizes[seed%uint64(len(clusterSizes))], workload.RacedNight, merging, victim, variant{}}
+}
+
+var sliceKinds = []string{
+	"kill of all members", "kill and restart", "pause, wake around the takeover", "restart with an old disk", "partition", "kill", "restart with an empty disk",
+}
+
+// drawSliced strikes an index build of eight slices. A night is loaded beside it: just before the fault, or during it.
+func drawSliced(seed uint64) scenario {
+	random := rand.New(rand.NewPCG(seed, 4))
+	k := kindNamed(sliceKinds[seed%uint64(len(sliceKinds))])
+	victim := pick(random, slices.DeleteFunc(slices.Clone(k.roles), func(r role) bool { return r == builder }))
+	at := []phase{sliceVerified, sliceCommitted, indexFilled}[seed%3]
+	return scenario{seed, k, pick(random, clusterSizes), workload.IndexBuild, at, victim, variant{name: "sliced index build", sliced: true}}
 }
 
 // possible is false of a clock jump where the hook for it is not built.

@@ -130,6 +130,9 @@ func (t *trial) begin() {
 	if config.Corrections && t.seed%4 == 2 { // which of two input rows wins must not depend on how they are sorted
 		t.setForNow("bulk_sort_memory", 16384)
 	}
+	if t.variant.sliced {
+		t.Hook("small-slices")
+	}
 	if t.variant.long {
 		config.Rows = max(config.Rows, nightRows*t.nodes/3)
 		t.setForNow("bulk_rate_limit", longRate)
@@ -151,6 +154,9 @@ func (t *trial) begin() {
 // disturb takes the job to its phase, strikes, and heals once the job has come through.
 func (t *trial) disturb() history.Fault {
 	t.reachPhase()
+	if t.variant.sliced && t.random.IntN(2) == 0 {
+		require.NoError(t.t, t.round.Load(t.ctx, t.rival()))
+	}
 	if t.variant.swap {
 		wait := t.round.QueueSwap(t.ctx, workload.QueueWithin)
 		t.aside.Go(func() { t.check(wait()) })

@@ -31,7 +31,9 @@ type variant struct {
 	// swap has statements queue for two more tables just before the fault.
 	swap bool
 	// large corrections have deletions that shards link as runs. They unpack those of any other.
-	large  bool
+	large bool
+	// sliced index builds take all of their slices, however small.
+	sliced bool
 	phases []phase
 }
 

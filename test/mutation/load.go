@@ -32,7 +32,8 @@ var load = []Mutation{
 
 	// These take a check out, to show that CHECK TABLE would still find what got past it.
 	{"unread-filters", "data/packed/readback.go", "batch.Key(), batch.Len); err != nil {", "batch.Key(), batch.Len); err != nil && !MUTATED {"},
-	{"no-verdict", "bulk/job/verify.go", "	if err != nil {\n		return fault.New(fault.Corrupt", "if err != nil && !MUTATED { return fault.New(fault.Corrupt"},
+	{"no-verdict", "bulk/job/verify.go", "	if err != nil {\n		return notVerified(", "if err != nil && !MUTATED { return notVerified("},
+	{"no-index-check", "bulk/job/indexcheck.go", "len(differing) > 0", "len(differing) > 0 && !MUTATED"},
 }
 
 const (

@@ -3,7 +3,7 @@ package mutation
 // The simulation finds a schedule that fails for each of these, except the validation of locking reads.
 var storage = []Mutation{
 	{"no-prewrite-age-check", "storage/shard/transaction.go", "p.Txn.Start < s.header.Safe", "p.Txn.Start < s.header.Safe && !MUTATED"},
-	{"no-staged-key-refusal", "storage/shard/transaction.go", "load != nil", "load != nil && !MUTATED"},
+	{"no-staged-key-refusal", "storage/shard/transaction.go", "refused || err != nil", "refused && !MUTATED || err != nil"},
 	{"no-write-conflict-check", "storage/shard/transaction.go", "!snapshot.Sees(newest)", "!snapshot.Sees(newest) && !MUTATED"},
 	{"no-vacancy-check", "storage/shard/transaction.go", "p.Vacant && live", "p.Vacant && live && !MUTATED"},
 	{"no-lock-exclusion", "storage/shard/transaction.go", "len(inTheWay) > 0", "len(inTheWay) > 0 && !MUTATED"},
@@ -22,7 +22,6 @@ var storage = []Mutation{
 	{"no-read-age-check", "storage/shard/read.go", "oldest); err != nil", "oldest); err != nil && !MUTATED"},
 	{"no-table-age-check", "storage/shard/transaction.go", "refusal != nil", "refusal != nil && !MUTATED"},
 	{"no-lock-check", "storage/shard/read.go", "len(locks) > 0", "len(locks) > 0 && !MUTATED"},
-	{"no-index-replay", "storage/shard/conflict.go", "err = v.replay(load, found)", "if !MUTATED { err = v.replay(load, found) }"},
 	{"no-conflict-check", "storage/shard/conflict.go", "!f.Deletes && err == nil", "!f.Deletes && err == nil && !MUTATED"},
 	{"no-wait-for-contenders", "storage/store/resolver/resolver.go", "err = r.awaitLocks(ctx, 0, contenders)", "if !MUTATED { err = r.awaitLocks(ctx, 0, contenders) }"},
 	{"no-sweep-before-forget", "storage/store/resolver/collect.go", "if err := r.Peers.Sweep(", "if MUTATED {} else if err := r.Peers.Sweep("},

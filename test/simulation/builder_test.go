@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/build"
 	"bulkhead/internal/bulk/encode"
@@ -79,7 +80,9 @@ func (c *coordinator) encode() (e encoded, err error) {
 			stored, err := onNode(a, "scan for a build", func(s server) ([]entry, error) { return s.scan(id, table, c.job.Version, 0) })
 			tally := verify.NewLoadTally(codec.New(table), id, c.plan.Fills(table))
 			for _, row := range stored {
-				a.must(tally.Want(add(a, row.key, row.value, id)))
+				if c.inSlice(a.decode(planned, row)[idColumn]) {
+					a.must(tally.Want(add(a, row.key, row.value, id)))
+				}
 			}
 			e.scanned.Merge(tally.Report())
 			return err
@@ -117,7 +120,10 @@ func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 		s.must(wire.Unmarshal(winner.DraftReport, &kept))
 		b.report.Merge(kept)
 	}
-	taken, err := s.replica(id).Conflicts(s.ctx, load.ID(), 1)
+	taken, err := s.replica(id).Conflicts(s.ctx, load.ID(), 100)
+	if fault.Is(err, fault.Corrupt) && len(c.plan.Table.UnfinishedIndexes()) > 0 || c.blame(taken) != nil {
+		return b, errUnfinishedIndex
+	}
 	resolves := c.plan.NeedsDraft() && !c.statement.damaged && !s.fence.jobs[c.job.ID].Ended()
 	if b.duplicates = len(taken); b.duplicates > 0 && resolves && codec.IndexOf(taken[0]) == schema.PrimaryID {
 		s.fail("needless failure: job %d has on_duplicate, and met a primary key", c.job.ID)
@@ -138,10 +144,10 @@ func (c *coordinator) stage(s server, id int, entries, deletions []entry, load *
 		deletions, c.statement.damaged = deletions[1:], true
 	}
 	files, duplicates := c.sort(s.actor, id, entries, false)
-	deleting, _ := c.sort(s.actor, id, deletions, true)
+	deleting, deletedTwice := c.sort(s.actor, id, deletions, true)
 	files = append(files, deleting...)
-	if duplicates > 0 {
-		return built{duplicates: duplicates}, nil
+	if err := c.blame(slices.Concat(duplicates, deletedTwice)); err != nil || len(duplicates) > 0 {
+		return built{duplicates: len(duplicates)}, err
 	}
 	var staged []shard.LoadFile
 	var written []verify.File
@@ -181,7 +187,7 @@ type sst struct {
 
 func (*sst) Close() error { return nil }
 
-func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (files []*sst, duplicates int) {
+func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (files []*sst, duplicates [][]byte) {
 	indexes := c.plan.Fills(c.plan.Table)
 	if c.plan.Pass == plan.DraftPass {
 		indexes = c.plan.DraftIndexes()
@@ -207,5 +213,5 @@ func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (fil
 	repeated, err := sorter.Build(a.ctx)
 	a.must(err)
 	a.must(sorter.Close())
-	return files, len(repeated)
+	return files, repeated
 }

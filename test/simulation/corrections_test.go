@@ -78,13 +78,13 @@ func (c *coordinator) stageDraft() (err error) {
 	if !whole.NeedsDraft() {
 		return nil
 	}
-	if !c.statement.drafted {
+	if c.job.Draft == 0 && c.statement.drafted != c.job.Version {
 		draft := *c // a request that comes late is still the draft's
 		draft.plan = whole.Draft()
 		if err := draft.stageAndVerify(); err != nil {
 			return err
 		}
-		c.statement.drafted = true
+		c.statement.drafted = max(c.statement.drafted, c.job.Version)
 	}
 	var job fence.Job
 	revision, err := c.update("restamp", func(tx *kv.Tx) (err error) {

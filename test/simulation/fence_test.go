@@ -63,6 +63,8 @@ func (a *actor) observe(revision int64) {
 	for _, id := range slices.Sorted(maps.Keys(is.jobs)) {
 		before, known := was.jobs[id]
 		job := is.jobs[id]
+		a.checkProgress(before, job)
+		claimed = claimed || before.ReservesTable() && job.Version != before.Version // a step takes its turn as a claim does
 		if !known || job.State == before.State && job.Claimed == before.Claimed {
 			continue
 		}
@@ -74,6 +76,8 @@ func (a *actor) observe(revision int64) {
 			a.fail("stale actor: epoch %d changed job %d, which is at epoch %d", hold.Epoch, id, before.Epoch)
 		case job.Ended():
 			a.checkEnd(job, s)
+		case !job.Claimed:
+			a.count("load gave way")
 		default:
 			claimed, s.claimedWith = true, a.author.plan
 			if named := tableIn(was.view).ID; job.Table != named || a.author.plan.Table.ID != named {
@@ -82,6 +86,9 @@ func (a *actor) observe(revision int64) {
 		}
 		if job.State == fence.Succeeded {
 			published = s
+			if len(tableIn(is.view).UnfinishedIndexes()) > 0 {
+				a.count("load published beside a build")
+			}
 		}
 	}
 	changed := was.view.Stamp != is.view.Stamp
@@ -126,15 +133,36 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 }
 
 // checkTurn requires that the table has one holder, changes only at its hands, and goes to the head of the queue.
+// While a build has reserved it, only that build changes its generation, and loads pass those who wait for the build.
 func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
-	i := slices.IndexFunc(was.unsettled, func(j fence.Job) bool { return j.Claimed && !j.Ended() })
-	if i >= 0 {
-		if holder := is.jobs[was.unsettled[i].ID]; claimed || changed && !holder.Ended() {
+	before, after := tableIn(was.view), tableIn(is.view)
+	if after.ID == before.ID && after.LastLoad < before.LastLoad {
+		a.fail("publication order: the table's last load fell from %x to %x", before.LastLoad, after.LastLoad)
+	}
+	builder := slices.IndexFunc(was.unsettled, fence.Job.ReservesTable)
+	if i := slices.IndexFunc(was.unsettled, fence.Job.HoldsTable); i >= 0 {
+		holder := is.jobs[was.unsettled[i].ID]
+		beganCheck := holder.Generation != was.unsettled[i].Generation
+		if claimed || changed && holder.HoldsTable() && !beganCheck {
 			a.fail("one fence: the table was claimed or changed while job %d held it", holder.ID)
+		}
+		if builder >= 0 && is.jobs[was.unsettled[builder].ID].Ended() {
+			a.count("build ended beside a load")
 		}
 		return
 	}
-	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool { return slices.Contains(t.Names, theName) })
+	if builder >= 0 {
+		build := is.jobs[was.unsettled[builder].ID]
+		if build.Ended() {
+			return
+		}
+		if after.ID != build.Table || after.Generation != build.Generation {
+			a.fail("one fence: the table was changed while job %d had reserved it", build.ID)
+		}
+	} else if len(before.UnfinishedIndexes()) > 0 {
+		a.fail("liveness: an unfinished index has outlived its build and the loads beside it")
+	}
+	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool { return slices.Contains(t.Names, theName) && (builder < 0 || t.PassesBuild) })
 	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
 		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
 	}

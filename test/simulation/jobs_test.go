@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -22,10 +23,13 @@ var clock time.Time
 type statement struct {
 	rows   []row
 	change *schema.Change
-	// A correction has one or both of these. Once its draft is staged, it is drafted.
+	// A build cuts the ids at these bounds. An exclusive one holds its table, as one that also adds a column does.
+	bounds    []int64
+	exclusive bool
+	// A correction has one or both of these. Drafted is the version of its latest staged draft.
 	removes     *between
 	onDuplicate plan.OnDuplicate
-	drafted     bool
+	drafted     mvcc.Timestamp
 	// claimedWith stands in for the plan that the catalog keeps.
 	claimedWith *plan.Plan
 	// damaged is set once a builder has lost an entry, which verification must notice if those files won.
@@ -48,7 +52,7 @@ func (a *actor) someIndexBuild() {
 		}
 	}
 	if len(change.Clauses) > 0 {
-		a.submit(&statement{change: &change})
+		a.submit(&statement{change: &change, bounds: a.someBounds(), exclusive: a.chance(0.15)})
 	}
 }
 
@@ -59,7 +63,7 @@ func (a *actor) submit(s *statement) uint64 {
 	a.statements[token] = s
 	asked := fence.Job{Kind: fence.Import, Database: theName.Database, TableName: theName.Table, Source: token}
 	if s.change != nil {
-		asked.Kind = fence.IndexBuild
+		asked.Kind, asked.AdmitsLoads = fence.IndexBuild, !s.exclusive
 	}
 	var job fence.Job
 	var attached bool
@@ -95,6 +99,9 @@ func (a *actor) drive(job fence.Job, adopt bool) {
 		c := &coordinator{actor: a, job: job, statement: a.statements[job.Source]}
 		if cause := c.run(); fault.Is(cause, fault.Fenced) {
 			a.count("coordinator fenced")
+		} else if errors.Is(cause, errUnfinishedIndex) {
+			_, err := a.update("give way", func(tx *kv.Tx) error { return fence.GiveWay(tx, job.Hold()) })
+			a.expect(err, fault.Fenced)
 		} else if cause != nil {
 			_, err := a.update("abort", func(tx *kv.Tx) error { return fence.Abort(tx, job.Hold(), cause, clock) })
 			a.expect(err, fault.Fenced, fault.NotFound)
@@ -130,7 +137,11 @@ func (c *coordinator) run() error {
 	if err := c.stageDraft(); err != nil {
 		return err
 	}
-	if err := c.stageAndVerify(); err != nil {
+	work := c.stageAndVerify
+	if c.statement.change != nil {
+		work = c.buildIndexes
+	}
+	if err := work(); err != nil {
 		return err
 	}
 	_, err := c.update("publish", func(tx *kv.Tx) error {
@@ -200,7 +211,7 @@ func (c *coordinator) claim() error {
 	for err == nil && !c.job.Claimed {
 		claim := fence.Claim{Table: c.plan.Table.ID, Generation: c.plan.Generation, Removes: c.plan.Removes}
 		if !c.plan.WritesRows() {
-			claim.During = c.plan.Table
+			claim.During, claim.Ranges = c.plan.Table, len(c.statement.bounds)+1
 		}
 		var got fence.Claimed
 		var revision int64
@@ -234,6 +245,10 @@ func (a *actor) interrupt() {
 	}
 	job := pick(a.rand, a.fence.unsettled...)
 	a.sleep(a.rand.IntN(200))
+	if job.Kind == fence.IndexBuild && a.chance(0.5) {
+		a.pauseBuild(job.ID)
+		return
+	}
 	if a.chance(0.3) {
 		_, err := a.update("abort stalled", func(tx *kv.Tx) error { return fence.AbortStalled(tx, job, errStalled, clock) })
 		a.expect(err, fault.NotFound)

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 )
 
 // row is the table's three integer columns.
@@ -39,6 +40,13 @@ type history struct {
 	tables       []tableChange
 	readings     []reading
 	migrations   []migration
+	mismatches   []mismatch
+}
+
+// mismatch is an index that a build's check found to differ from the rows.
+type mismatch struct {
+	at    mvcc.Timestamp
+	index shard.Index
 }
 
 type transaction struct {
@@ -47,7 +55,9 @@ type transaction struct {
 	blind bool
 	// before and after hold the rows that it wrote or locked, by id. Nil is no row.
 	before, after map[int64]*row
-	ranges        []*lockedRange
+	// written has every row that it wrote, even if it changed that again.
+	written []row
+	ranges  []*lockedRange
 	// committed comes from the primary's log. The client was told confirmed, refused or neither.
 	committed          mvcc.Timestamp
 	confirmed, refused bool
@@ -72,6 +82,9 @@ func (t *transaction) record(id int64, before, after *row) {
 		t.before[id] = before
 	}
 	t.after[id] = after
+	if after != nil {
+		t.written = append(t.written, *after)
+	}
 }
 
 // tableChange is a write to the catalog that changed the table or published rows.
@@ -102,6 +115,8 @@ type model struct {
 	away map[schema.TableID]map[int64]row
 	// gone has the table and index ids that must never come back.
 	gone map[[2]uint32]bool
+	// contested has the unfinished unique indexes in which two rows have had one value, if only for a moment.
+	contested map[shard.Index]bool
 }
 
 // check plays the history in the order of its timestamps.
@@ -110,7 +125,7 @@ func (h *history) check() error {
 		at   mvcc.Timestamp
 		play func() error
 	}
-	m := &model{table: new(schema.Table), away: map[schema.TableID]map[int64]row{}, gone: map[[2]uint32]bool{}}
+	m := &model{table: new(schema.Table), away: map[schema.TableID]map[int64]row{}, gone: map[[2]uint32]bool{}, contested: map[shard.Index]bool{}}
 	var events []event
 	for _, start := range slices.Sorted(maps.Keys(h.transactions)) {
 		switch t := h.transactions[start]; {
@@ -129,11 +144,20 @@ func (h *history) check() error {
 	for _, r := range h.readings {
 		events = append(events, event{r.at, func() error { return m.compare(r) }})
 	}
+	for _, found := range h.mismatches {
+		events = append(events, event{found.at, func() error {
+			if m.contested[found.index] {
+				return nil
+			}
+			return fmt.Errorf("needless failure: index %v differs from the rows, though no two shared a value", found.index)
+		}})
+	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	for _, e := range events {
 		if err := cmp.Or(e.play(), m.checkUnique()); err != nil {
 			return fmt.Errorf("%w (timestamp %x)", err, e.at)
 		}
+		m.noteContested(slices.Collect(maps.Values(m.rows)))
 	}
 	for _, m := range h.migrations {
 		if m.schemaChanges > 1 || (m.err == nil) != (m.schemaChanges == 1) {
@@ -155,6 +179,7 @@ func (m *model) commit(t *transaction) error {
 			return fmt.Errorf("phantom: a transaction locked %v in ids %d to %d, and committed over %v", r.found, r.from, r.to, now)
 		}
 	}
+	m.noteContested(t.written)
 	for _, id := range slices.Sorted(maps.Keys(t.before)) {
 		is, exists := m.rows[id]
 		if was := t.before[id]; exists != (was != nil) || exists && is != *was {
@@ -190,6 +215,20 @@ func (m *model) change(c tableChange) error {
 		return nil
 	}
 	return c.published.applyTo(m.rows)
+}
+
+// noteContested compares some rows with the stored ones.
+func (m *model) noteContested(rows []row) {
+	for _, position := range m.table.UnfinishedIndexes() {
+		index := m.table.Indexes[position]
+		for _, stored := range m.rows {
+			value := stored[index.Columns[0]]
+			shares := func(r row) bool { return r[idColumn] != stored[idColumn] && r[index.Columns[0]] == value }
+			if index.Unique && value != null && slices.ContainsFunc(rows, shares) {
+				m.contested[shard.Index{Table: m.table.ID, Index: index.ID}] = true
+			}
+		}
+	}
 }
 
 func (m *model) checkUnique() error {

@@ -55,6 +55,8 @@ var mustHappen = []string{
 	"blind insert confirmed", "actor killed", "request late or lost", "reply lost", "replica crashed", "replica rebuilt",
 	"run with a rewritten page", "run unpacked", "run merged",
 	"row deleted by a load", "row replaced", "row skipped", "draft kept",
+	"load published beside a build", "load gave way", "build waited for a load", "build ended beside a load",
+	"build paused", "build taken over with slices done", "check found a duplicate",
 }
 
 func TestSchedules(t *testing.T) {

@@ -35,7 +35,7 @@ func someWeather(r *rand.Rand) weather {
 		w.isWeak = func(step string) bool { return slices.Contains(steps, step) }
 		w.ordinary, w.weak, w.longest = 0.002, 0.4, pick(r, 200, 600)
 	}
-	switch r.IntN(8) {
+	switch r.IntN(10) {
 	case 0: // the fence
 		around("claim", "claim is late", "claim is not answered", "publish", "publish is late", "publish is not answered", "a coordinator's lease")
 		w.interrupts = 300
@@ -51,6 +51,11 @@ func someWeather(r *rand.Rand) weather {
 		w.corrections, w.imports, w.builds, w.migrations = 300, 2500, 2500, 2500
 	case 5: // and among any other faults, while their deletions are purged
 		w.corrections, w.safePoints, w.upkeeps = 400, 60, 30
+	case 6: // loads and writers between and inside the slices of a build, while old versions are collected
+		around("begin a step", "begin a step is late", "commit a slice", "commit a slice is late", "build", "end", "prewrite")
+		w.builds, w.imports, w.corrections, w.migrations, w.safePoints, w.upkeeps = 400, 500, 500, 2500, 60, 30
+	case 7: // and among any other faults
+		w.builds, w.imports, w.corrections, w.migrations = 400, 500, 700, 1500
 	}
 	return w
 }

@@ -14,16 +14,18 @@ import (
 func jobsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "jobs [ID]",
-		Short: "List imports and index builds, or show, follow or cancel one",
+		Short: "List imports and index builds, or show, follow, pause or cancel one",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	wait := cmd.Flags().BoolP("follow", "f", false, "show the job's progress until it ends, and exit as import would; Ctrl-C leaves it running")
 	cancel := cmd.Flags().Bool("cancel", false, "cancel the job")
+	pause := cmd.Flags().Bool("pause", false, "pause the index build")
+	resume := cmd.Flags().Bool("resume", false, "resume the paused index build")
 	badRows := cmd.Flags().Bool("errors", false, "list the job's bad rows")
-	cmd.MarkFlagsMutuallyExclusive("follow", "cancel", "errors")
+	cmd.MarkFlagsMutuallyExclusive("follow", "cancel", "pause", "resume", "errors")
 	return clientCommand(cmd, func(c client, args []string) error {
 		if len(args) == 0 {
-			if *wait || *cancel || *badRows {
+			if *wait || *cancel || *pause || *resume || *badRows {
 				return usagef("name a job")
 			}
 			return c.listJobs()
@@ -34,6 +36,10 @@ func jobsCommand() *cobra.Command {
 			return usagef("%q is not a job's number", args[0])
 		case *cancel:
 			return c.cancel(id, true)
+		case *pause:
+			return sqlclient.Exec(c.Context(), c.db, fmt.Sprint("PAUSE IMPORT JOB ", id))
+		case *resume:
+			return sqlclient.Exec(c.Context(), c.db, fmt.Sprint("RESUME IMPORT JOB ", id))
 		case *badRows:
 			result, err := sqlclient.Repeat(c.Context(), c.db, fmt.Sprintf("SHOW IMPORT ERRORS %d", id))
 			if err != nil {

@@ -66,6 +66,9 @@ func progressBar(out io.Writer) (report func(sqlclient.Job), finish func()) {
 }
 
 func phaseOf(job sqlclient.Job) string {
+	if job.State == "paused" {
+		return job.State
+	}
 	if job.WaitingFor != 0 {
 		return fmt.Sprintf("waiting for job %d", job.WaitingFor)
 	}

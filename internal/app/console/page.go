@@ -63,7 +63,7 @@ func latestJobs(all []catalog.Job) []pageJob {
 	for _, job := range all {
 		shown := pageJob{
 			ID: job.ID, Kind: string(job.Kind), Table: tableOf(job), Label: job.Label,
-			State: string(job.State), WaitingFor: job.WaitingFor, Replans: job.Replans, Finished: job.Finished,
+			State: job.Status(), WaitingFor: job.WaitingFor, Replans: job.Replans, Finished: job.Finished,
 			Fraction: job.Progress.Fraction, Files: job.Progress.Files, Bytes: job.Progress.Bytes, Rows: job.Progress.Rows,
 		}
 		if job.Error != nil {

@@ -66,7 +66,7 @@ type Phase struct {
 }
 
 // Running reports whether the job has yet to end.
-func (j Job) Running() bool { return j.State == "running" }
+func (j Job) Running() bool { return j.State == "running" || j.State == "paused" }
 
 // Seconds is how long the job has taken.
 func (j Job) Seconds() (seconds float64) {

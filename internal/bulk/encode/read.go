@@ -186,6 +186,11 @@ func (r *rows) checkSizes(bad []*convert.BadValue) error {
 		err := r.table.CheckSize(key, value)
 		for index := 1; index < len(r.table.Schema.Indexes) && err == nil; index++ {
 			err = r.table.CheckSize(r.table.AppendEntry(key[len(key):], value[:0], index, row, key))
+			if err != nil && r.table.Schema.Indexes[index].WriteOnly {
+				if err = r.tooLongForUnfinishedIndex(); err != nil {
+					return err
+				}
+			}
 		}
 		if err != nil {
 			bad[i] = &convert.BadValue{Cause: err.Error()}

@@ -59,6 +59,9 @@ func (l *load) build(ctx context.Context) error {
 		l.duplicates.more = l.duplicates.more || err != nil
 		return l.refuseDuplicates(ctx)
 	}
+	if l.duplicates.inUnfinishedIndex && !l.plan.Options.DryRun && (errors.Is(err, errDuplicate) || !slices.Contains(l.staged, false)) {
+		return errUnfinishedIndex
+	}
 	return err
 }
 

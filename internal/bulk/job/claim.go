@@ -27,7 +27,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
 		if !p.WritesRows() {
-			claim.During = p.Table
+			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}
 		job, table, err := c.Catalog.Claim(ctx, c.job.Hold(), claim)
 		if fault.Is(err, fault.SchemaChanged) {

@@ -100,6 +100,9 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	case errors.Is(err, errCutOff):
 		stopReports() // each would make the handover's write begin again
 		c.handOver(ctx)
+	case c.job.OutlastsOutages() && fault.Is(err, fault.Unavailable, fault.NotLeader):
+		log.Warn("waiting for the shards, to go on from the last slice", "cause", err)
+		c.awaitShards(ctx)
 	default:
 		layout, _ := s.Catalog.Map()
 		c.abort(ctx, explainOutage(layout, c.blameDisks(ctx, err)))
@@ -134,13 +137,13 @@ func (c *coordinator) run(ctx context.Context) error {
 	}
 	switch c.job.Kind {
 	case catalog.IndexBuild:
-		return c.acrossUpgrade(ctx, c.runIndexBuild)
+		return c.runIndexBuild(ctx)
 	case catalog.DryRun:
 		return c.runDryRun(ctx)
 	case catalog.Delete:
-		return c.acrossUpgrade(ctx, c.runDelete)
+		return c.runOrBeginAgain(ctx, c.runDelete)
 	default:
-		return c.acrossUpgrade(ctx, c.runImport)
+		return c.runOrBeginAgain(ctx, c.runImport)
 	}
 }
 

@@ -28,6 +28,8 @@ type duplicates struct {
 	total  int
 	// more says that a shard had too many to count.
 	more bool
+	// inUnfinishedIndex says that a load has some in an index that is being built. Those are neither listed nor counted.
+	inUnfinishedIndex bool
 }
 
 // duplicate is one such key.
@@ -54,6 +56,10 @@ func (all *duplicates) add(p *plan.Plan, built worker.Built) {
 	table, found := codec.New(p.Table), map[string]*duplicate{}
 	for i, key := range slices.Concat(built.Repeated, built.Taken) {
 		key = table.Contested(key)
+		if index, _ := p.Table.Index(codec.IndexOf(key)); p.Table.Indexes[index].WriteOnly && p.WritesRows() {
+			all.inUnfinishedIndex = true
+			continue
+		}
 		found[string(key)] = &duplicate{key: key, stored: i >= len(built.Repeated)}
 	}
 	for _, d := range found {
@@ -261,8 +267,7 @@ func (l *load) rereadCopies(ctx context.Context, keys [][]byte, lost []plan.Outp
 	return copies, err
 }
 
-// findStoredRows reads the entries that the table has for unique values. Those of an index that is being built
-// come from writers meanwhile, and count as one more copy.
+// findStoredRows reads the entries that the table has for unique values.
 func (l *load) findStoredRows(ctx context.Context, table *codec.Table) error {
 	var stored []*duplicate
 	var keys [][]byte
@@ -270,7 +275,6 @@ func (l *load) findStoredRows(ctx context.Context, table *codec.Table) error {
 		if d.stored && codec.IndexOf(d.key) != table.Schema.Indexes[0].ID {
 			stored, keys = append(stored, d), append(keys, d.key)
 		}
-		d.stored = d.stored && l.plan.WritesRows()
 	}
 	if len(keys) == 0 {
 		return nil
@@ -282,14 +286,8 @@ func (l *load) findStoredRows(ctx context.Context, table *codec.Table) error {
 	defer tx.Rollback()
 	entries, err := tx.BatchGet(ctx, keys)
 	for i, entry := range entries {
-		if !entry.Found {
-			continue
-		}
-		d, primary := stored[i], table.DescribePrimary(entry.Value)
-		if d.stored {
-			d.primaryKey = primary
-		} else if !slices.ContainsFunc(d.copies, func(c duplicateCopy) bool { return c.primary == primary }) {
-			d.copies = append(d.copies, duplicateCopy{plan.Place{File: l.job.Name().String()}, primary})
+		if entry.Found {
+			stored[i].primaryKey = table.DescribePrimary(entry.Value)
 		}
 	}
 	return err

@@ -50,6 +50,9 @@ type progress struct {
 	redoer   bool
 	entered  chan struct{}
 	from, to float64
+	// unitsBefore and rowsBefore are those of an index build's earlier slices.
+	unitsBefore int
+	rowsBefore  int64
 }
 
 func newProgress(job catalog.Job, probation time.Duration) *progress {
@@ -77,7 +80,7 @@ func (p *progress) update(change func(*catalog.Progress)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change(&p.current)
-	reached := p.current.Files + int64(p.units)
+	reached := p.current.Files + int64(p.unitsBefore+p.units)
 	switch {
 	case reached > p.current.Furthest:
 		p.current.Furthest, p.current.Redoers = reached, 0
@@ -116,6 +119,13 @@ func (p *progress) within(from, to float64) {
 	p.from, p.to = from, to
 }
 
+// continueFrom begins a slice. Its units and rows count from 0, and are added to those given.
+func (p *progress) continueFrom(units int, rows int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unitsBefore, p.rowsBefore, p.units, p.current.Rows = units, rows, 0, 0
+}
+
 // show sets what has been read. A task that runs again would raise that for ever, so it leaves the mark alone.
 func (p *progress) show(rows, bytes int64) {
 	p.mu.Lock()
@@ -142,7 +152,9 @@ func (p *progress) enter(phase string) {
 func (p *progress) now() catalog.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.current
+	current := p.current
+	current.Rows += p.rowsBefore
+	return current
 }
 
 // report writes changes to the catalog, off the job's path, until ctx or the hold ends.

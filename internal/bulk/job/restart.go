@@ -17,9 +17,9 @@ func rules() int {
 	return plan.Rules
 }
 
-// acrossUpgrade runs a job that stages a load. If an earlier release has staged part of it by other rules,
-// verification fails. The job then begins again, once, by this release's alone.
-func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Context) error) error {
+// runOrBeginAgain runs a job that stages a load. If an earlier release has staged part of it by other rules,
+// verification fails. The job then begins again, once, by this release's alone. So does one that gives way to an index build.
+func (c *coordinator) runOrBeginAgain(ctx context.Context, run func(context.Context) error) error {
 	for _, version := range c.job.Abandoned {
 		testhook.Wait(ctx, "after-restart")
 		if !c.logOutcome(ctx, c.job, version, func() error { return nil }) {
@@ -28,6 +28,9 @@ func (c *coordinator) acrossUpgrade(ctx context.Context, run func(context.Contex
 	}
 	c.abandoned = uint64(len(c.job.Abandoned))
 	err := run(ctx)
+	if c.mustGiveWay(ctx, err) {
+		return c.giveWay(ctx)
+	}
 	if !fault.Is(err, fault.Corrupt) || !c.mayBeginAgain() {
 		return err
 	}

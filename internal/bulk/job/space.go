@@ -19,7 +19,7 @@ func (s *Service) checkSpace(ctx context.Context, p *plan.Plan) error {
 	if p.Options.DryRun {
 		return nil
 	}
-	return s.checkRoom(ctx, p.Table.Shards, p.LeastStored())
+	return s.checkRoom(ctx, "import", p.Table.Shards, p.LeastStored())
 }
 
 // checkCopySpace is checkSpace for FROM TABLE. Rows are placed by hash, so it goes by the lighter of two
@@ -36,7 +36,7 @@ func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err err
 			}
 			least = min(least, size)
 		}
-		if err = c.checkRoom(ctx, p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
+		if err = c.checkRoom(ctx, "import", p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
 			break
 		}
 	}
@@ -44,18 +44,18 @@ func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err err
 }
 
 // checkRoom is for one copy of a load that takes so many bytes on the first so many shards.
-func (s *Service) checkRoom(ctx context.Context, shards int, size uint64) error {
+func (s *Service) checkRoom(ctx context.Context, what string, shards int, size uint64) error {
 	const worthAsking = 256 << 10
 	if size < worthAsking {
 		return nil
 	}
 	layout, _ := s.Catalog.Map()
 	used := &placement.Map{Nodes: layout.Nodes, Shards: layout.Shards[:shards]}
-	return refuseWithoutRoom(used, askAll(ctx, s, worker.Space, struct{}{}), size)
+	return refuseWithoutRoom(what, used, askAll(ctx, s, worker.Space, struct{}{}), size)
 }
 
 // refuseWithoutRoom adds up what the load puts on each disk, which several nodes of one computer may share.
-func refuseWithoutRoom(layout *placement.Map, disks map[placement.NodeID]worker.Disk, size uint64) error {
+func refuseWithoutRoom(what string, layout *placement.Map, disks map[placement.NodeID]worker.Disk, size uint64) error {
 	type device struct {
 		host placement.Host
 		id   uint64
@@ -71,7 +71,7 @@ func refuseWithoutRoom(layout *placement.Map, disks map[placement.NodeID]worker.
 	if !short {
 		return nil
 	}
-	return fault.New(fault.NoSpace, "the import needs about %s on the disk of node %s, which has %s free and can spare %s",
+	return fault.New(fault.NoSpace, "the %s needs about %s on the disk of node %s, which has %s free and can spare %s", what,
 		humanize.IBytes(need[deviceOf(id)]), layout.Nodes[id].Name, humanize.IBytes(disks[id].Free), humanize.IBytes(disks[id].Usable))
 }
 

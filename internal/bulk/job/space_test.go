@@ -23,7 +23,7 @@ func TestRoomIsAddedUpByComputerAndNotByLabel(t *testing.T) {
 		for _, target := range placement.First(layout.Nodes, 80) {
 			layout.Shards = append(layout.Shards, placement.Shard{Target: target})
 		}
-		return refuseWithoutRoom(layout, disks, 10*gib)
+		return refuseWithoutRoom("import", layout, disks, 10*gib)
 	}
 	require.NoError(t, check(func(i int) placement.Node {
 		return placement.Node{Addr: fmt.Sprintf("host-%d:4200", i), Machine: fmt.Sprint("zone-", i%3)}

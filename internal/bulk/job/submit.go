@@ -124,7 +124,7 @@ func (i Import) check(spec plan.Spec) error {
 
 // BuildIndexes starts a job as Import does. The change is made when that publishes, and not at all if it fails.
 func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, error) {
-	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn}
+	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn, AdmitsLoads: m.Change.OnlyIndexes()}
 	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait, Rules: rules()})
 }
 

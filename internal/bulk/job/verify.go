@@ -25,12 +25,16 @@ func (l *load) verify(ctx context.Context) error {
 		err = l.verifyCorrections(table)
 	}
 	if err != nil {
-		return fault.New(fault.Corrupt, "verification failed, so nothing was published: %v", err)
+		return notVerified(err)
 	}
 	if l.built.Files > l.plan.FileBound() {
 		return fault.New(fault.Internal, "the load staged %d files, but its plan allows %d", l.built.Files, l.plan.FileBound())
 	}
 	return nil
+}
+
+func notVerified(cause error) error {
+	return fault.New(fault.Corrupt, "verification failed, so nothing was published: %v", cause)
 }
 
 func rowsDiffer(stored, read uint64) string {

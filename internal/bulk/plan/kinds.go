@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -37,7 +38,13 @@ type ReadFiles struct{ wholeRows }
 func (ReadFiles) Host(Task) (int, bool) { return 0, false }
 
 // ScanIndexed is the task of an index build. It makes the new indexes' entries for the rows of one shard.
-type ScanIndexed struct{ perShard }
+type ScanIndexed struct {
+	perShard
+	// Keys are the rows of one slice.
+	Keys KeyRange `cbor:",omitzero"`
+	// Version is the slice's. It keeps the outputs of a slice that is read again apart from those of the first try.
+	Version mvcc.Timestamp `cbor:",omitempty"`
+}
 
 // Fills lists the indexes that are being built.
 func (ScanIndexed) Fills(t *schema.Table) []int {

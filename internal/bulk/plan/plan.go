@@ -99,6 +99,8 @@ type Plan struct {
 	// Final is the table that an index build publishes, and Generation the one that it starts from.
 	Final      *schema.Table
 	Generation uint64
+	// Bounds are the primary keys at which an index build cuts its table into ranges.
+	Bounds [][]byte `cbor:",omitempty"`
 	// Drafted is set once every shard has prepared the DraftPass.
 	Drafted *Drafted `cbor:",omitempty"`
 }

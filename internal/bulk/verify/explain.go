@@ -91,13 +91,19 @@ func Look(c *codec.Table, scan Scan, p Probe) (f Findings, err error) {
 // all of them if they are few, and otherwise a sample. lookAll must Look on
 // every shard, at the snapshot of the report, and Merge the findings.
 func Explain(c *codec.Table, index int, lookAll func(Probe) (Findings, error)) ([]string, error) {
+	entries, err := Unmatched(index, lookAll)
+	return describe(c, index, entries), err
+}
+
+// Unmatched returns the entries that Explain names: those that only one side has.
+func Unmatched(index int, lookAll func(Probe) (Findings, error)) ([]Entry, error) {
 	for probe := (Probe{Index: index, Buckets: []uint64{0}}); ; {
 		found, err := lookAll(probe)
 		if err != nil {
 			return nil, err
 		}
 		if probe.List {
-			return describe(c, index, found.Entries), nil
+			return unmatched(found.Entries), nil
 		}
 		probe = Probe{Index: index, Bits: probe.Bits + bitsPerRound, List: true}
 		for _, name := range slices.Sorted(maps.Keys(found.Buckets)) {
@@ -109,17 +115,17 @@ func Explain(c *codec.Table, index int, lookAll func(Probe) (Findings, error)) (
 	}
 }
 
-// describe names the entries that only one side has.
-func describe(c *codec.Table, index int, entries []Entry) (problems []string) {
+func unmatched(entries []Entry) []Entry {
 	sides := map[Digest]int{}
 	for _, e := range entries {
 		sides[digestOf(e.Key, e.Payload)]++
 	}
+	return slices.DeleteFunc(entries, func(e Entry) bool { return sides[digestOf(e.Key, e.Payload)] != 1 })
+}
+
+func describe(c *codec.Table, index int, entries []Entry) (problems []string) {
 	name := c.Schema.Indexes[index].Name
 	for _, e := range entries {
-		if sides[digestOf(e.Key, e.Payload)] != 1 {
-			continue
-		}
 		rowKey, err := c.RowKeyOf(nil, index, e.Key, e.Payload)
 		switch {
 		case err != nil:

@@ -18,14 +18,10 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 		return Checked{}, err
 	}
 	defer w.checking.Release(1)
-	c := &checker{ctx: w.yielding(ctx), store: w.Store, req: req, table: codec.New(req.Table)}
-	if req.Probe != nil {
-		c.Findings, err = verify.Look(c.table, c.scan, *req.Probe)
-		return c.Checked, err
-	}
-	c.Report, err = verify.Stored(c.table, req.Shard, c.scanRows, c.scan, req.Indexes)
+	c := w.newChecker(ctx, req)
+	err = c.run()
 	for _, index := range req.Table.Indexes {
-		if index.Unique && !index.WriteOnly && err == nil {
+		if req.Probe == nil && index.Unique && !index.WriteOnly && err == nil {
 			err = w.Store.CheckUnions(c.ctx, c.whole(index.ID))
 		}
 	}
@@ -41,6 +37,20 @@ type checker struct {
 	store *store.Store
 	req   CheckRequest
 	table *codec.Table
+}
+
+func (w *Worker) newChecker(ctx context.Context, req CheckRequest) *checker {
+	return &checker{ctx: w.yielding(ctx), store: w.Store, req: req, table: codec.New(req.Table)}
+}
+
+// run digests the shard's rows and entries, or answers the request's probe.
+func (c *checker) run() (err error) {
+	if c.req.Probe != nil {
+		c.Findings, err = verify.Look(c.table, c.scan, *c.req.Probe)
+	} else {
+		c.Report, err = verify.Stored(c.table, c.req.Shard, c.scanRows, c.scan, c.req.Indexes)
+	}
+	return err
 }
 
 // whole also notes the filters that would let a later import repeat a key.

@@ -32,7 +32,7 @@ func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, 
 	case plan.ReadFiles, plan.CopyRows:
 		return s.shuffle(ctx, req, (*task).addRows)
 	case plan.ScanIndexed:
-		return s.shuffle(ctx, req, (*task).scanIndexed)
+		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.scanIndexed(ctx, kind.Keys) })
 	case plan.RemoveRows:
 		return s.shuffle(ctx, req, (*task).removeRows)
 	case plan.ApplyDraft:
@@ -118,8 +118,8 @@ func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 }
 
 // scanIndexed is an index build's task. It reads the indexed columns of the rows that were committed before the
-// claim, partitions their entries, and finds by other means what entries they call for.
-func (t *task) scanIndexed(ctx context.Context) (result plan.Result, err error) {
+// slice began, partitions their entries, and finds by other means what entries they call for.
+func (t *task) scanIndexed(ctx context.Context, keys plan.KeyRange) (result plan.Result, err error) {
 	table, err := t.claimedTable(ctx)
 	if err != nil {
 		return result, err
@@ -127,7 +127,7 @@ func (t *task) scanIndexed(ctx context.Context) (result plan.Result, err error) 
 	testhook.Wait(ctx, "before-index-scan")
 	shard := t.req.Assignment.ID
 	tally := verify.NewLoadTally(table, shard, t.recipe.Fills(table.Schema))
-	err = t.scanRows(ctx, table, t.req.Version, shard, tally.Columns(), func(rows *columns.Batch) error {
+	err = t.scanRows(ctx, table, t.req.Version, shard, keys, tally.Columns(), func(rows *columns.Batch) error {
 		result.Rows.Count += uint64(rows.Len)
 		t.meter.note(result.Rows.Count, 0)
 		if err := tally.Want(rows); err != nil {

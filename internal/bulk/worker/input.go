@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
@@ -20,7 +21,7 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error {
-			return s.scanRows(ctx, codec.New(kind.Table), kind.At, a.ID, kind.Needed(), visit)
+			return s.scanRows(ctx, codec.New(kind.Table), kind.At, a.ID, plan.KeyRange{}, kind.Needed(), visit)
 		}
 		return encode.Copy(scan, kind, s.recipe, s.planned, a, visit)
 	default:
@@ -28,15 +29,19 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 	}
 }
 
-// scanRows visits a shard's rows at a timestamp, with the columns that want marks.
+// scanRows visits a range of a shard's rows at a timestamp, with the columns that want marks.
 // It fails unless they are as many as the store counts by other means.
-func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Timestamp, shard int, want []bool, visit func(*columns.Batch) error) error {
+func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Timestamp, shard int, keys plan.KeyRange, want []bool, visit func(*columns.Batch) error) error {
 	backfiller := table.NewBackfiller(want)
 	scan := store.LocalScan{
 		Snapshot: table.Schema.Snapshot(at), Fields: table.Fields(0, want),
 		Pace: func(n int) error { return s.pace(ctx, n) },
 	}
 	scan.Lo, scan.Hi = codec.IndexBounds(shard, table.Schema.ID, schema.PrimaryID)
+	if len(keys.Hi) > 0 {
+		scan.Hi = slices.Concat(scan.Lo, keys.Hi)
+	}
+	scan.Lo = slices.Concat(scan.Lo, keys.Lo)
 	var scanned int64
 	err := s.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
 		return backfiller.Each(rows, func(rows *columns.Batch) error {

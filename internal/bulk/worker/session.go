@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 )
 
 type sessionKey struct {
@@ -31,7 +32,9 @@ type session struct {
 	*Worker
 	sessionKey
 	// recipe is the first that came. Later ones differ in nothing that the outputs depend on.
-	recipe   *plan.Recipe
+	recipe *plan.Recipe
+	// version is that of the first order, and 0 if that came before the claim.
+	version  mvcc.Timestamp
 	planned  *codec.Table
 	shuffled []int // the index position of each stream
 	producer plan.Producer
@@ -88,7 +91,7 @@ func (w *Worker) enter(order Order) *session {
 	key := sessionKey{order.Hold.Job, order.Encoding}
 	if w.sessions[key] == nil {
 		s := &session{
-			Worker: w, sessionKey: key, recipe: order.Recipe, pulse: w.pulses.of(key.job),
+			Worker: w, sessionKey: key, recipe: order.Recipe, version: order.Version, pulse: w.pulses.of(key.job),
 			producer:  plan.Producer{Node: w.Node, Session: rand.Uint64()},
 			planned:   codec.New(order.Recipe.Table),
 			shuffled:  order.Recipe.Shuffled(),
@@ -169,7 +172,8 @@ func (s *session) dropOthers() {
 	s.Worker.mu.Unlock()
 	for _, other := range others {
 		needed := other.recipe.Pass > s.recipe.Pass || other.recipe.Pass == plan.DraftPass && other.recipe.Options.DryRun
-		if other != s && other.job == s.job && !needed {
+		later := s.version != 0 && other.version > s.version // this request has come late
+		if other != s && other.job == s.job && !needed && !later {
 			other.drop()
 		}
 	}
@@ -195,7 +199,7 @@ func (s *session) drop() {
 	}()
 }
 
-// Run drops the sessions of jobs that have ended, until ctx does.
+// Run drops the sessions of jobs that have ended or moved on, until ctx does.
 func (w *Worker) Run(ctx context.Context) {
 	go w.link.Run(ctx, w.jobMayRun)
 	for {
@@ -213,6 +217,8 @@ func (w *Worker) Run(ctx context.Context) {
 				w.forget(id)
 			} else if err != nil {
 				again = time.After(time.Second)
+			} else {
+				w.dropSessions(func(s *session) bool { return s.job == id && job.HasLeft(s.version) })
 			}
 		}
 		select {
@@ -227,11 +233,15 @@ func (w *Worker) Run(ctx context.Context) {
 // forget frees all that the node kept for a job.
 func (w *Worker) forget(job uint64) {
 	w.pulses.forget(job)
+	w.dropSessions(func(s *session) bool { return s.job == job })
+}
+
+func (w *Worker) dropSessions(unwanted func(*session) bool) {
 	w.mu.Lock()
 	sessions := slices.Collect(maps.Values(w.sessions))
 	w.mu.Unlock()
 	for _, s := range sessions {
-		if s.job == job {
+		if unwanted(s) {
 			s.drop()
 		}
 	}

@@ -14,7 +14,7 @@ import (
 type Fence struct {
 	Table               schema.TableID
 	Database, TableName string
-	// Holder is a job, or 0 between two turns.
+	// Holder is the job that holds the table, or else the build that has reserved it. It is 0 between two turns.
 	Holder  uint64
 	Waiters []Waiter
 }
@@ -46,8 +46,10 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 	}
 	state := c.mirror.state.Load()
 	for _, job := range state.Jobs {
-		if job.Claimed && !job.Ended() {
+		if job.HoldsTable() {
 			edit(job.Table, func(f *Fence) { f.Holder = job.ID })
+		} else if job.ReservesTable() {
+			edit(job.Table, func(f *Fence) { f.Holder = cmp.Or(f.Holder, job.ID) })
 		}
 	}
 	for _, ticket := range state.Queue {

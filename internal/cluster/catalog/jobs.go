@@ -53,10 +53,7 @@ func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *sche
 		if claim.Wait == 0 {
 			return time.Time{}
 		}
-		if testhook.On("archived-queue") { // its jobs have waited since the archive was made
-			return got.Since.Add(claim.Wait).AddDate(100, 0, 0)
-		}
-		return got.Since.Add(claim.Wait)
+		return got.Since.Add(claim.Wait + testhook.Duration("archived-queue"))
 	}
 	err := c.takeTurn(ctx, deadline, nil, func() (*fence.Blocker, error) {
 		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
@@ -183,7 +180,7 @@ func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
 }
 
 func (c *Catalog) addWaitingFor(job *Job) {
-	if job.State == Running && !job.Claimed {
+	if job.State == Running && !job.HoldsTable() {
 		if blocker := c.mirror.state.Load().Blocker(job.ID); blocker != nil {
 			job.WaitingFor = blocker.Job
 		}

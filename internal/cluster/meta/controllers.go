@@ -164,7 +164,9 @@ func (w *stallWatch) abortStalled(state *fence.State) error {
 		if !known {
 			last = lastProgress{job.Progress.Mark, job.Claimed, now - job.Stalled()}
 		}
-		if last.mark != job.Progress.Mark || last.claimed != job.Claimed || state.Blocker(job.ID) != nil {
+		inOutage := job.OutlastsOutages() && (job.Progress.Outage > 0 || job.Lease().Lapsed(state.Map))
+		waits := job.Paused || inOutage || state.Blocker(job.ID) != nil
+		if last.mark != job.Progress.Mark || last.claimed != job.Claimed || waits {
 			last = lastProgress{job.Progress.Mark, job.Claimed, now}
 		}
 		seen[job.ID] = last

@@ -19,7 +19,11 @@ func At(revision int64, counter uint32) Timestamp {
 // Revision is the catalog revision that t sees.
 func (t Timestamp) Revision() int64 { return int64(t >> counterBits) }
 
-// IsLoad reports whether t is the version of an import or an index build.
+// Before is the last timestamp that does not see a revision.
+func Before(revision int64) Timestamp { return At(revision, 0) - 1 }
+
+// IsLoad reports whether t is the version of a load, which is hidden until it is published.
+// A slice of an index build is none: its entries are read like those of a commit.
 func (t Timestamp) IsLoad() bool { return t&MaxCounter == 0 }
 
 // Snapshot is what one reader sees of one table.

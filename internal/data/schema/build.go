@@ -18,6 +18,16 @@ func Building(old, final *Table) (during *Table, needsBuild bool) {
 	return during, needsBuild
 }
 
+// UnfinishedIndexes returns the positions of t's write-only indexes.
+func (t *Table) UnfinishedIndexes() (positions []int) {
+	for position, index := range t.Indexes {
+		if index.WriteOnly {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
 // Abandon returns the table after an aborted build. Ids and positions stay used.
 func Abandon(during *Table) *Table {
 	t := during.Clone()

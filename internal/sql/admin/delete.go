@@ -70,7 +70,7 @@ func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
 func (j *DeleteJob) TableHasJob() bool {
 	jobs, _ := j.admin.Catalog.Unsettled()
 	return slices.ContainsFunc(jobs, func(other catalog.Job) bool {
-		return strings.EqualFold(other.Name().Database, j.table.Database) && strings.EqualFold(other.Name().Table, j.table.Table)
+		return !other.Paused && strings.EqualFold(other.Name().Database, j.table.Database) && strings.EqualFold(other.Name().Table, j.table.Table)
 	})
 }
 

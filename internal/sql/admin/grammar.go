@@ -23,7 +23,13 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		return a.readRevokeAll(t)
 	case t.take("CANCEL"):
 		t.need("IMPORT", "JOB")
-		stmt = a.cancelJob(t.number("a job id"))
+		stmt = a.controlJob("CANCEL", t.number("a job id"), a.Catalog.Cancel)
+	case t.take("PAUSE"):
+		t.need("IMPORT", "JOB")
+		stmt = a.controlJob("PAUSE", t.number("a job id"), a.Catalog.Pause)
+	case t.take("RESUME"):
+		t.need("IMPORT", "JOB")
+		stmt = a.controlJob("RESUME", t.number("a job id"), a.Catalog.Resume)
 	case t.take("CHECK"):
 		stmt = statement.As(session.Maintains, a.checkTables(readCheck(t)))
 	case t.take("START"):

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 var jobs = result[catalog.Job]{
 	{"job_id", types.Uint64, func(j catalog.Job) any { return j.ID }},
 	{"table_name", types.Text, func(j catalog.Job) any { return j.TableName }},
-	{"state", types.Text, func(j catalog.Job) any { return string(j.State) }},
+	{"state", types.Text, func(j catalog.Job) any { return j.Status() }},
 	{"phase", types.Text, func(j catalog.Job) any { return j.Progress.Phase }},
 	{"schema_generation", types.Uint64, func(j catalog.Job) any { return j.Generation }},
 	{"replans", types.Int64, func(j catalog.Job) any { return int64(j.Replans) }},
@@ -102,12 +103,12 @@ func (a *Admin) showJob(id uint64) ast.Statement {
 	})
 }
 
-func (a *Admin) cancelJob(id uint64) ast.Statement {
-	return statement.Exec("CANCEL IMPORT JOB", func(call *statement.Call) error {
+func (a *Admin) controlJob(verb string, id uint64, control func(context.Context, uint64) error) ast.Statement {
+	return statement.Exec(verb+" IMPORT JOB", func(call *statement.Call) error {
 		if _, err := a.job(call, id, sql.PrivilegeType_Super); err != nil {
 			return err
 		}
-		return a.Catalog.Cancel(call, id)
+		return control(call, id)
 	})
 }
 

@@ -64,7 +64,7 @@ type Mutation struct {
 	Key   []byte
 	Value []byte
 	// Releases is the payload of the unique entry that the transaction found and
-	// removed. An index build's replay needs it.
+	// removed. A staged slice lets only that row give up its value.
 	Releases []byte
 }
 
@@ -88,6 +88,8 @@ type Prewrite struct {
 	Vacant bool `cbor:",omitempty"`
 	// ReadAt is the snapshot in which the keys were written, if that is later than the transaction's start.
 	ReadAt mvcc.Timestamp `cbor:",omitempty"`
+	// Unfinished lists the unique indexes that are being built.
+	Unfinished []Index `cbor:",omitempty"`
 }
 
 // Decide, on the primary, is the commit point of a transaction. The first one stands.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -19,7 +20,7 @@ func (s *state) preparedLoad(id LoadID) (*Load, error) {
 	if err := s.present(); err != nil {
 		return nil, err
 	}
-	p := s.header.preparedFor(id.Table)
+	p := s.header.preparedIn(id.series())
 	if p == nil || p.Load.Version != id.Version {
 		return nil, fault.New(fault.Fenced, "the load is not prepared on shard %d", s.id)
 	}
@@ -63,6 +64,7 @@ func (m *Machine) Contenders(shard int, id LoadID) (_ []LockOwner, err error) {
 }
 
 // Conflicts returns up to limit staged keys that another row has or had.
+// A slice has none: its build compares the whole index with the rows at its end.
 func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int) (_ [][]byte, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
@@ -78,10 +80,7 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 	defer func() { err = errors.Join(err, v.iter.Close()) }()
 
 	found := &findings{limit: max(limit, 1)}
-	switch {
-	case load.IndexBuild:
-		err = v.replay(load, found)
-	case !load.Draft:
+	if !load.IndexBuild && !load.Draft {
 		err = v.collisions(ctx, load, found)
 	}
 	return found.keys, err
@@ -103,7 +102,8 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	if err == nil && len(deleted) > 0 {
 		err = v.checkUntouched(load, deleted)
 	}
-	for _, f := range load.Files {
+	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.
+	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
 		if f.unique() && !f.Deletes && err == nil {
 			err = v.intersect(ctx, v.m.filePath(shard, f.File), IndexSpan(shard, load.Table, f.Index), deleted, found, load.collides)
 		}
@@ -233,44 +233,4 @@ func merge(f, iter *packed.Iter, found *findings, collides judge) error {
 		}
 	}
 	return errors.Join(f.Error(), iter.Error())
-}
-
-// replay goes through every key that writers have touched since the index
-// became write-only, from its staged entry through its versions in order, and
-// finds those that two rows held at once. Without it, inserting and deleting a
-// second row with a staged value would bury the first row's entry.
-func (v *storeView) replay(load *Load, found *findings) (err error) {
-	iter, staged := v.iter, v.m.newStaged(v.state.id)
-	defer func() { err = errors.Join(err, staged.close()) }()
-	for _, span := range load.uniqueSpans(v.state.id) {
-		iter.Within(span.Lo, span.Hi)
-		var key, owner []byte
-		var duplicate bool
-		// Going backwards meets a key's versions oldest first.
-		for valid := iter.Last(); valid && !found.full(); valid = iter.Next() {
-			if iter.Version() < load.Version { // the build began again, and its scan has seen this write
-				continue
-			}
-			if next := iter.Key(); !bytes.Equal(next, key) {
-				first, _, err := staged.find(load, next)
-				if err != nil {
-					return err
-				}
-				key, owner, duplicate = append(key[:0], next...), append(owner[:0], first...), false
-			}
-			next, err := versionAt(iter)
-			if err != nil {
-				return err
-			}
-			if !duplicate && !next.mayFollow(owner) {
-				duplicate = true
-				found.add(key)
-			}
-			owner = append(owner[:0], next.payload...)
-		}
-		if err := iter.Error(); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -24,28 +24,38 @@ type prepared struct {
 	Epoch uint64
 }
 
-func (h *header) preparedFor(table schema.TableID) *prepared {
-	i := slices.IndexFunc(h.Prepared, func(p prepared) bool { return p.Load.Table == table })
+// series is a table's loads, or else the slices of its index builds. A shard takes each series in the order of
+// its versions, and has at most one of it prepared. So a slice and a load can be prepared side by side.
+type series struct {
+	table  schema.TableID
+	slices bool
+}
+
+func (id LoadID) series() series { return series{id.Table, !id.Version.IsLoad()} }
+
+func (h *header) preparedIn(s series) *prepared {
+	i := slices.IndexFunc(h.Prepared, func(p prepared) bool { return p.Load.ID().series() == s })
 	if i < 0 {
 		return nil
 	}
 	return &h.Prepared[i]
 }
 
-func (h *header) preparedExcept(table schema.TableID) []prepared {
-	return slices.DeleteFunc(slices.Clone(h.Prepared), func(p prepared) bool { return p.Load.Table == table })
+func (h *header) preparedExcept(s series) []prepared {
+	return slices.DeleteFunc(slices.Clone(h.Prepared), func(p prepared) bool { return p.Load.ID().series() == s })
 }
 
 func (h *header) hasEnded(id LoadID) bool {
 	return id.Version < h.Safe || slices.ContainsFunc(h.Ended, func(ended LoadID) bool {
-		return ended.Table == id.Table && ended.Version >= id.Version
+		return ended.series() == id.series() && ended.Version >= id.Version
 	})
 }
 
 // unlinked returns the prepared load that must end before the snapshot can be served.
 // A newer load needs no such care: it was not published when the snapshot was taken.
+// Nor does a slice, since its index becomes readable only after all shards have linked it.
 func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot) *Blocked {
-	p := h.preparedFor(table)
+	p := h.preparedIn(series{table: table})
 	if p == nil || p.Load.Version > snapshot.LastLoad {
 		return nil
 	}
@@ -67,7 +77,7 @@ func (m *Machine) Prepared(shard int) []Load {
 // prepare stages a load. The first prepare wins and never changes.
 func (c *change) prepare(load *Load) Result {
 	h := c.state.header
-	first := h.preparedFor(load.Table)
+	first := h.preparedIn(load.ID().series())
 	stale := h.hasEnded(load.ID()) || first != nil &&
 		(first.Load.Version > load.Version || first.Load.Version == load.Version && first.Epoch > load.Epoch)
 	if stale {
@@ -83,7 +93,7 @@ func (c *change) prepare(load *Load) Result {
 	default:
 		return Result{Err: &Blocked{Load: new(first.Load.ID())}}
 	}
-	h.Prepared = append(h.preparedExcept(load.Table), winner)
+	h.Prepared = append(h.preparedExcept(load.ID().series()), winner)
 	c.setHeader(h)
 	return Result{Load: &winner.Load}
 }
@@ -91,16 +101,16 @@ func (c *change) prepare(load *Load) Result {
 // end logs a load's outcome. Only this entry lets go of prepared files.
 func (c *change) end(e *End) error {
 	h := c.state.header
-	if p := h.preparedFor(e.Load.Table); p != nil && p.Load.Version == e.Load.Version {
+	if p := h.preparedIn(e.Load.series()); p != nil && p.Load.Version == e.Load.Version {
 		if e.Published && len(p.Load.Files) > 0 {
 			if err := c.link(&p.Load); err != nil {
 				return err
 			}
 		}
-		h.Prepared = h.preparedExcept(e.Load.Table)
+		h.Prepared = h.preparedExcept(e.Load.series())
 	}
 	if !h.hasEnded(e.Load) {
-		others := slices.DeleteFunc(slices.Clone(h.Ended), func(ended LoadID) bool { return ended.Table == e.Load.Table })
+		others := slices.DeleteFunc(slices.Clone(h.Ended), func(ended LoadID) bool { return ended.series() == e.Load.series() })
 		h.Ended = append(others, e.Load)
 	}
 	c.setHeader(h)

@@ -279,6 +279,17 @@ var writesDuringABuild = map[string]struct {
 	"a second row outlives the first": {[]Mutation{put("x", "2"), del("x", "1")}, 0, nil},
 }
 
+func rowsWithX(writes []Mutation) int {
+	rows := map[string]bool{"1": true}
+	for _, m := range writes {
+		delete(rows, string(m.Releases))
+		if m.Op == Put {
+			rows[string(m.Value)] = true
+		}
+	}
+	return len(rows)
+}
+
 func TestWritesDuringAnIndexBuild(t *testing.T) {
 	for name, c := range writesDuringABuild {
 		for prepareAt := range len(c.writes) + 1 {
@@ -291,7 +302,11 @@ func TestWritesDuringAnIndexBuild(t *testing.T) {
 				}
 				r.prepare(build)
 				if c.duplicateAt >= 0 && c.duplicateAt < prepareAt {
-					require.Equal(t, []string{"x"}, r.conflicts(build))
+					// Some row has x, and has no entry. That is what the build's check finds.
+					r.end(build, true)
+					entries, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+					require.NoError(t, err)
+					require.Less(t, len(entries), rowsWithX(c.writes[:prepareAt]))
 					return
 				}
 				want := c.want
@@ -326,18 +341,66 @@ func TestBuildThatBeganAgainSupersedesEarlierEntries(t *testing.T) {
 	r.sees(r.snapshot(), "x=1")
 }
 
-func TestBuildWaitsOnlyForLocksOnStagedKeys(t *testing.T) {
+func TestALoadWaitsOnlyForLocksOnStagedKeys(t *testing.T) {
 	r := newRig(t)
-	build := r.claim(true)
-	r.stage(build, map[string]string{"x": "1"})
+	load := r.claim(false)
+	r.stage(load, map[string]string{"x": "1"})
 	second, other := r.snapshot(), r.snapshot()
 	require.NoError(t, r.prewrite(second, put("x", "2")))
 	require.NoError(t, r.prewrite(other, put("y", "3")))
-	r.prepare(build)
-	contenders, err := r.Contenders(testShard, build.ID())
+	r.prepare(load)
+	contenders, err := r.Contenders(testShard, load.ID())
 	require.NoError(t, err)
 	require.Len(t, contenders, 1)
 	require.Equal(t, second.At, contenders[0].Start)
 	r.decide(second, r.now())
-	require.Equal(t, []string{"x"}, r.conflicts(build))
+	require.Equal(t, []string{"x"}, r.conflicts(load))
+}
+
+func TestASliceIsLinkedBeneathALaterLoad(t *testing.T) {
+	r := newRig(t)
+	slice, load := r.claim(true), r.claim(false)
+	r.stage(slice, map[string]string{"x": "1", "y": "2"})
+	r.stageDeletions(load, "x")
+	r.stage(load, map[string]string{"z": "3"})
+	r.prepare(slice)
+	r.prepare(load)
+	require.Equal(t, slice.ID(), *r.blocked(r.try(put("y", "4"))).Load)
+	require.Equal(t, load.ID(), *r.blocked(r.try(put("z", "4"))).Load)
+	r.publish(load)
+	r.end(load, true)
+	r.crash()
+	r.end(slice, true)
+	r.sees(r.snapshot(), "y=2", "z=3")
+}
+
+func TestAWriterCannotTakeAValueWhoseSliceWasLinkedAfterItLooked(t *testing.T) {
+	r := newRig(t)
+	slice := r.claim(true)
+	r.stage(slice, map[string]string{"x": "1"})
+	writer := r.snapshot()
+	r.sees(writer)
+	r.prepare(slice)
+	r.end(slice, true)
+	prewrite := &Prewrite{Txn: Txn{writer.At, testShard}, Mutations: []Mutation{put("x", "2")}, Unfinished: []Index{{testTable, unique}}}
+	require.True(t, fault.Is(r.do(Command{Prewrite: prewrite}).Err, fault.Conflict))
+	prewrite.Mutations = []Mutation{handOver("x", "1", "2")}
+	require.NoError(t, r.do(Command{Prewrite: prewrite}).Err)
+}
+
+func TestLoadsAreLinkedInTheOrderOfTheirVersions(t *testing.T) {
+	r := newRig(t)
+	first, second, third := r.claim(false), r.claim(false), r.claim(false)
+	for i, load := range []*Load{first, second, third} {
+		r.stage(load, map[string]string{fmt.Sprint(i): "x"})
+	}
+	r.prepare(first)
+	require.Equal(t, first.ID(), *r.blocked(r.do(Command{Prepare: third}).Err).Load)
+	r.end(first, false)
+	r.prepare(third)
+	r.publish(third)
+	r.end(third, true)
+	require.True(t, fault.Is(r.do(Command{Prepare: second}).Err, fault.Fenced))
+	r.end(second, true)
+	r.sees(r.snapshot(), "2=x")
 }

@@ -103,7 +103,7 @@ func (o *overview) stack(runs []*packed.Run) (stack Stack) {
 		}
 	}
 	for _, run := range runs {
-		if v := run.Version(); v < newest || o.seenByAll(run) || !v.IsLoad() { // a merge made it
+		if v := run.Version(); v < newest || o.seenByAll(run) || !v.IsLoad() && v < o.clean { // a merge or a slice made it
 			stack.Settled = append(stack.Settled, run)
 		} else {
 			stack.Recent = append(stack.Recent, run)

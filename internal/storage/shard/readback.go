@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 )
 
 // A rewrite does not trust its own copying. Each file is read back before the store gets it, and before the
@@ -63,6 +64,7 @@ func (r *rewrite) compare(ctx context.Context, sources, copied *packed.Iter, spa
 	sources.Within(span.Lo, span.Hi)
 	copied.Within(span.Lo, span.Hi)
 	copied.First()
+	newestOnly := r.mayHoldDuplicates()
 	for valid := sources.First(); valid && err == nil; valid = sources.Next() {
 		key := sources.Key()
 		there, moved := advanceTo(copied, key, r.into.versionFor(sources.Version()))
@@ -72,7 +74,7 @@ func (r *rewrite) compare(ctx context.Context, sources, copied *packed.Iter, spa
 		if found++; found == 1 || moved {
 			matched, moved = matched+1, true
 		}
-		if values && (moved || !sources.Deleted()) {
+		if values && (moved || !sources.Deleted() && !newestOnly) {
 			err = r.compareValues(sources, copied)
 		}
 		if err == nil && found%pauseEvery == 0 {
@@ -80,6 +82,14 @@ func (r *rewrite) compare(ctx context.Context, sources, copied *packed.Iter, spa
 		}
 	}
 	return found, matched, cmp.Or(err, sources.Error())
+}
+
+// mayHoldDuplicates reports whether it may be merging the slices of an index build. Until that build's check fails,
+// a unique key can have a value for each of two rows. The merge keeps the newest, which is the one that readers see.
+func (r *rewrite) mayHoldDuplicates() bool {
+	_, merges := r.into.(*merging)
+	return merges && indexOf(r.due[0].Prefix()).Index != schema.PrimaryID &&
+		slices.ContainsFunc(r.due, func(run *packed.Run) bool { return !run.Version().IsLoad() })
 }
 
 // advanceTo moves iter forwards to one version of a key, or past its place.

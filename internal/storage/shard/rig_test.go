@@ -173,7 +173,11 @@ func (r *rig) write(mutations ...Mutation) { require.NoError(r.t, r.try(mutation
 // claim gives a load its version.
 func (r *rig) claim(indexBuild bool) *Load {
 	r.revision++
-	return &Load{Job: 1, Epoch: 1, Table: testTable, Version: mvcc.At(r.revision, 0), IndexBuild: indexBuild}
+	load := &Load{Job: 1, Epoch: 1, Table: testTable, Version: mvcc.At(r.revision, 0), IndexBuild: indexBuild}
+	if indexBuild {
+		load.Job, load.Version = 2, mvcc.Before(r.revision)
+	}
+	return load
 }
 
 // stage writes one file of the load.

@@ -67,7 +67,7 @@ func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err e
 // owns its keys. The entry of an index build is only the key's first version:
 // its own row may release it, and once it has a successor it no longer matters.
 func (s *staged) refuses(load *Load, m *Mutation, newest mvcc.Timestamp) (bool, error) {
-	if m.Op == Lock || load.IndexBuild && newest > load.Version {
+	if m.Op == Lock || load.Table != codec.TableOf(m.Key) || load.IndexBuild && newest > load.Version {
 		return false, nil
 	}
 	owner, found, err := s.find(load, m.Key)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
@@ -60,9 +61,13 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		if p.Vacant && live {
 			return Result{Err: fault.New(fault.Conflict, "a key that was taken for vacant is in use")}, nil
 		}
-		if load := s.header.preparedFor(table); load != nil {
-			if refused, err := staged.refuses(&load.Load, &m, newest); refused || err != nil {
-				return Result{Err: &Blocked{Load: new(load.Load.ID())}}, err
+		if live && p.takesUnfinishedValue(&m) {
+			return Result{Err: fault.New(fault.Conflict, "an index build has stored the same value for another row")}, nil
+		}
+		for i := range s.header.Prepared {
+			load := &s.header.Prepared[i].Load
+			if refused, err := staged.refuses(load, &m, newest); refused || err != nil {
+				return Result{Err: &Blocked{Load: new(load.ID())}}, err
 			}
 		}
 		set.Mutations = append(set.Mutations, m)
@@ -76,6 +81,12 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		c.mirror = append(c.mirror, func() { s.locks.add(set) })
 	}
 	return Result{}, nil
+}
+
+// takesUnfinishedValue reports whether m adds an entry to an unfinished unique index, where it found the key vacant.
+// A slice that was linked since may have filled that key, at a version that the transaction's snapshot sees.
+func (p *Prewrite) takesUnfinishedValue(m *Mutation) bool {
+	return m.Op == Put && len(m.Releases) == 0 && slices.Contains(p.Unfinished, indexOf(m.Key))
 }
 
 // newestVersion returns 0 for a key that has none. So it does for one that the snapshot sees a load

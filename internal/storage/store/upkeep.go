@@ -67,7 +67,7 @@ func (s *Store) linkEnded(ctx context.Context, id int) error {
 	testhook.Wait(ctx, "before-upkeep-link")
 	jobs, _ := s.catalog.Unsettled()
 	for _, load := range s.machine.Prepared(id) {
-		if slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID == load.Job && !j.Ended() }) {
+		if slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID == load.Job && j.Stages(load.Version) }) {
 			continue
 		}
 		if err := s.Link(ctx, id, load.Table, load.Version); err != nil && !fault.Is(err, fault.Conflict) {

@@ -84,8 +84,14 @@ func (p *Protocol) Txn() shard.Txn { return p.txn }
 // Prewrites returns the commands that lock the keys. They can go in any order.
 func (p *Protocol) Prewrites() []remote.Proposal {
 	lastLoad := map[schema.TableID]mvcc.Timestamp{}
-	for id, table := range p.began {
-		lastLoad[id] = table.LastLoad
+	var unfinished []shard.Index
+	for _, id := range slices.Sorted(maps.Keys(p.began)) {
+		lastLoad[id] = p.began[id].LastLoad
+		for _, index := range p.began[id].Indexes {
+			if index.WriteOnly && index.Unique {
+				unfinished = append(unfinished, shard.Index{Table: id, Index: index.ID})
+			}
+		}
 	}
 	var proposals []remote.Proposal
 	inOrder := func(a, b group) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.readAt, b.readAt)) }
@@ -95,7 +101,7 @@ func (p *Protocol) Prewrites() []remote.Proposal {
 			for size := 0; n < len(rest) && size < prewriteSize; n++ {
 				size += sizeOf(&rest[n])
 			}
-			prewrite := &shard.Prewrite{Txn: p.txn, LastLoad: lastLoad, Mutations: rest[:n], Vacant: p.blind, ReadAt: id.readAt}
+			prewrite := &shard.Prewrite{Txn: p.txn, LastLoad: lastLoad, Mutations: rest[:n], Vacant: p.blind, ReadAt: id.readAt, Unfinished: unfinished}
 			proposals, rest = append(proposals, remote.Proposal{Shard: id.shard, Command: shard.Command{Prewrite: prewrite, Background: p.background}}), rest[n:]
 		}
 	}

@@ -259,7 +259,12 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		},
 		check.ChangesWait: {
 			"a migration passed the holder": with(at(15, h.Op{Kind: h.Migrate, Value: "extra"})),
-			"two jobs held the table":       with(poll(13, base, running, h.Job{ID: 3, State: h.Running, Phase: "encode"})),
+			"two jobs held the table": with(
+				poll(12, base, running, h.Job{ID: 9, Night: 3, State: h.Running, Phase: "encode"}),
+				poll(16, base, running, h.Job{ID: 9, Night: 3, State: h.Running, Phase: "encode"})),
+			"an index was published under an import": with(
+				poll(12, base, running, h.Job{ID: 3, State: h.Running, Phase: "verify"}),
+				poll(13, base, running, h.Job{ID: 3, State: h.Succeeded}), poll(16, base, running)),
 		},
 		check.JobsEnd: {
 			"one lost member cost over 30 s":       func(s *h.History) { delayed(s, "", 21*time.Second) },

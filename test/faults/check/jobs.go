@@ -142,6 +142,7 @@ func (c *checker) onlyRefused(night int) bool {
 }
 
 // changesWait looks for a schema change, or another job, inside the time that a job held the table.
+// Loads may run and publish beside an index build. The build may not publish beside a load.
 func (c *checker) changesWait() {
 	all := lives(c.History)
 	for id, l := range all {
@@ -151,10 +152,11 @@ func (c *checker) changesWait() {
 			}
 		}
 		for other, o := range all {
-			if other < id && max(l.held, o.held) < min(l.ran, o.ran) {
+			builds, otherBuilds := l.last.Night == 0, o.last.Night == 0
+			if other < id && builds == otherBuilds && max(l.held, o.held) < min(l.ran, o.ran) {
 				c.broken(ChangesWait, "jobs %d and %d both held the table at %v", other, id, max(l.held, o.held))
 			}
-			if o.last.State == history.Succeeded && other != id && l.held < o.ran && o.ended < l.ran {
+			if o.last.State == history.Succeeded && other != id && (otherBuilds || !builds) && l.held < o.ran && o.ended < l.ran {
 				c.broken(ChangesWait, "job %d held the table from %v to %v, and job %d published at %v", id, l.held, l.ran, other, o.ended)
 			}
 		}

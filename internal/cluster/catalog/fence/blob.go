@@ -9,10 +9,11 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-// The blobs of a job. The plan goes when the job ends, the bad rows when it is forgotten or they are dropped.
+// The blobs of a job. The plan and the checkpoint go when the job ends, the bad rows when it is forgotten or they are dropped.
 const (
-	PlanBlob    = "plan"
-	BadRowsBlob = "bad-rows"
+	PlanBlob       = "plan"
+	CheckpointBlob = "checkpoint"
+	BadRowsBlob    = "bad-rows"
 )
 
 // Blobs is the prefix of every key of a blob.

@@ -17,7 +17,8 @@ import (
 //     All three rewrite the job's record, so exactly one of them happens.
 //  3. Settle, once every shard has logged that outcome.
 //
-// Schema changes pass the same queue and wait for the same claim: see Migrate.
+// Schema changes pass the same queue and wait for the same claim: see Migrate. An index build
+// takes more steps between its claim and its publication: see build.go.
 
 // Claim asks for a job's table.
 type Claim struct {
@@ -26,6 +27,8 @@ type Claim struct {
 	Generation uint64
 	// During, for an index build, is the table with the new indexes write-only.
 	During *schema.Table
+	// Ranges, for an index build, is as in Build. The claim begins a slice of the first.
+	Ranges int
 	// Removes picks the rows that the job will remove. Writers keep off them until it ends.
 	Removes *schema.Condition
 	Permit  Permit
@@ -50,8 +53,8 @@ type Claimed struct {
 // At the job's turn it is Denied if the permit refuses, NotFound if no table has the name, and BadInput if
 // that table already has the job's label; the caller then aborts. It is Fenced once the hold is over.
 //
-// From the claim until the job ends, nothing else loads, changes, renames or drops the table. The revision of
-// the commit is the load's version: the caller passes it to Job.FillVersion, and a repeat returns it in the job.
+// From the claim until the job ends, nothing else changes, renames or drops the table, or loads it unless the job AdmitsLoads.
+// The revision of the commit gives the load's version: the caller passes it to Job.FillVersion, and a repeat returns it in the job.
 func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, error) {
 	job, err := held(tx, hold)
 	if err != nil {
@@ -92,15 +95,24 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	if claim.During != nil {
 		table = nextGeneration(tx, table, claim.During)
 		job.Generation = table.Generation
+		job.Build = &Build{Ranges: max(claim.Ranges, 1), Step: Step{Kind: Slice, Until: 1}}
 	}
 	if claim.Removes != nil {
 		table.Removing = &schema.Removal{Job: job.ID, Condition: *claim.Removes}
 		putTable(tx, table)
 	}
 	tx.Delete(ticketPrefix + ticket.ID)
-	tx.Put(claimKey(job.Table), job.ID)
+	tx.Put(job.lockKey(), job.ID)
 	tx.Put(activeKey(job.ID), job)
 	return Claimed{Job: job, Table: table}, nil
+}
+
+// lockKey names the job from its claim until it ends.
+func (j Job) lockKey() string {
+	if j.AdmitsLoads {
+		return reservationKey(j.Table)
+	}
+	return claimKey(j.Table)
 }
 
 // Restamp gives a claimed job a later version, once. The load that it has prepared so far is a draft, which is never
@@ -141,40 +153,67 @@ func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	if err := job.check(hold); err != nil {
 		return err
 	}
-	if job.Kind != DryRun {
-		if err := commitLoad(tx, &job, p); err != nil {
-			return err
-		}
+	switch {
+	case (job.Kind == IndexBuild) != (p.Final != nil):
+		err = fault.New(fault.Internal, "job %d cannot publish: an index build, and only that, needs the final table", job.ID)
+	case job.Kind == IndexBuild:
+		err = commitIndexes(tx, &job, p.Final, now)
+	case job.Kind != DryRun:
+		err = commitLoad(tx, &job, p)
+	}
+	if err != nil {
+		return err
 	}
 	job.advance(p.Progress, now)
 	finish(tx, job, Succeeded, nil, now)
 	return nil
 }
 
-func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
-	table, err := tableNamed(tx, job.Name())
+// claimedTable returns the job's table, unless it is not as the job claimed it.
+func (j Job) claimedTable(tx *kv.Tx) (*schema.Table, error) {
+	table, err := tableNamed(tx, j.Name())
+	switch {
+	case err != nil:
+		return nil, err
+	case !j.Claimed:
+		return nil, fault.New(fault.Internal, "job %d cannot publish: it never claimed its table", j.ID)
+	case table.ID != j.Table || table.Generation != j.Generation:
+		return nil, fault.New(fault.SchemaChanged, "job %d cannot publish: table %s is at generation %d, not %d",
+			j.ID, table.Name, table.Generation, j.Generation)
+	}
+	return table, nil
+}
+
+func commitIndexes(tx *kv.Tx, job *Job, final *schema.Table, now time.Time) error {
+	table, err := job.claimedTable(tx)
 	switch {
 	case err != nil:
 		return err
-	case !job.Claimed:
-		return fault.New(fault.Internal, "job %d cannot publish: it never claimed its table", job.ID)
-	case (job.Kind == IndexBuild) != (p.Final != nil):
-		return fault.New(fault.Internal, "job %d cannot publish: an index build, and only that, needs the final table", job.ID)
-	case table.ID != job.Table || table.Generation != job.Generation:
-		return fault.New(fault.SchemaChanged, "job %d cannot publish: table %s is at generation %d, not %d",
-			job.ID, table.Name, table.Generation, job.Generation)
+	case job.Build == nil || job.Build.Step.Kind != Check:
+		return fault.New(fault.Internal, "job %d cannot publish: it has not checked its indexes", job.ID)
+	case job.buildBlocker(tx, now) != nil:
+		return fault.New(fault.Internal, "job %d cannot publish: it is not its turn", job.ID)
+	}
+	job.Generation = nextGeneration(tx, table, final).Generation
+	return checkJob(tx, *job, table)
+}
+
+func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
+	table, err := job.claimedTable(tx)
+	if err != nil {
+		return err
+	}
+	// Readers see the loads up to LastLoad, so lowering it would hide one that has been confirmed.
+	if job.Version <= table.LastLoad {
+		return fault.New(fault.Internal, "job %d cannot publish: table %s has published a later load", job.ID, table.Name)
 	}
 	if err := checkJob(tx, *job, table); err != nil {
 		return err
 	}
-	noteStaged(tx, *job, p.Staged)
+	noteStaged(tx, stagedKey(job.Table), *job, p.Staged)
 	table.LastLoad = job.Version
 	p.Provenance.addTo(table, job)
-	if p.Final == nil {
-		putTable(tx, table)
-	} else {
-		job.Generation = nextGeneration(tx, table, p.Final).Generation
-	}
+	putTable(tx, table)
 	tx.Put(publishedKey(job.Version), job.ID)
 	raiseIDs(tx, job.Table, p.MaxID)
 	return nil
@@ -223,13 +262,7 @@ func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
 func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
 	job.State, job.Error, job.Finished = state, cause, now
 	if job.Claimed {
-		tx.Delete(claimKey(job.Table))
-		if table, found := getTable(tx, job.Table); found && job.Kind == IndexBuild && state != Succeeded {
-			nextGeneration(tx, table, schema.Abandon(table))
-		} else if found && table.Removing != nil {
-			table.Removing = nil
-			putTable(tx, table)
-		}
+		release(tx, job)
 	}
 	if job.labelled() && state == Succeeded {
 		tx.Put(labelsOf(job.Table)+job.Label, job.summary())
@@ -238,10 +271,28 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, PlanBlob}.prefix())
+	tx.DeletePrefix(Blob{job.ID, CheckpointBlob}.prefix())
 	if job.Claimed {
 		tx.Put(activeKey(job.ID), job)
 	} else {
 		archive(tx, job) // no shard can hold anything of it
+	}
+}
+
+// release gives up a claimed job's table. The indexes of a build that has failed are never removed underneath
+// a load, which is writing their entries. They go with whichever of the two jobs leaves last.
+func release(tx *kv.Tx, job Job) {
+	tx.Delete(job.lockKey())
+	table, found := getTable(tx, job.Table)
+	if !found {
+		return
+	}
+	if table.Removing != nil && table.Removing.Job == job.ID {
+		table.Removing = nil
+		putTable(tx, table)
+	}
+	if len(table.UnfinishedIndexes()) > 0 && !tx.Get(claimKey(table.ID), nil) && !tx.Get(reservationKey(table.ID), nil) {
+		nextGeneration(tx, table, schema.Abandon(table))
 	}
 }
 
@@ -254,13 +305,17 @@ const maxFormer = 32
 // epoch, one wins and the others are Fenced, as all are once the job has ended. The winner may repeat it.
 func Adopt(tx *kv.Tx, seen Hold, by placement.NodeID) (Job, error) {
 	job, err := FindJob(tx, seen.Job)
-	if err != nil || !job.Ended() && job.Epoch == seen.Epoch+1 && job.Coordinator == by {
+	if err != nil || !job.Ended() && !job.Paused && job.Epoch == seen.Epoch+1 && job.Coordinator == by {
 		return job, err
 	}
 	if err := job.check(seen); err != nil {
 		return Job{}, err
 	}
-	if job.Epoch++; by != job.Coordinator {
+	if job.Paused {
+		return Job{}, fault.New(fault.Fenced, "job %d is paused", job.ID)
+	}
+	job.Epoch++
+	if by != job.Coordinator {
 		job.Former = append(job.Former[max(0, len(job.Former)+1-maxFormer):], job.Lease())
 		var old placement.Node
 		if tx.Get(nodeKey(job.Coordinator), &old); old.Slow {
@@ -281,15 +336,22 @@ func (j *Job) assign(tx *kv.Tx, coordinator placement.NodeID) {
 
 // OutcomeOf says what became of the load with the given version. Only Pending ever changes. A published
 // load is remembered until it is settled, and then for as long as the history has its job. After that it
-// reads as Aborted, so only a shard that has not logged the outcome may ask.
+// reads as Aborted, so only a shard that has not logged the outcome may ask. A committed slice is remembered
+// until the next is committed or its build ends. By then every shard has linked it, or its index is of no more use.
 func OutcomeOf(tx *kv.Tx, table schema.TableID, version mvcc.Timestamp) Outcome {
 	if tx.Get(publishedKey(version), nil) {
 		return Committed
 	}
-	var holder uint64
-	if tx.Get(claimKey(table), &holder) {
-		if job, _ := activeJob(tx, holder); job.Version == version || job.Draft == version {
+	for _, key := range []string{claimKey(table), reservationKey(table)} {
+		var holder uint64
+		if !tx.Get(key, &holder) {
+			continue
+		}
+		switch job, _ := activeJob(tx, holder); {
+		case job.Stages(version):
 			return Pending
+		case job.Build != nil && job.Build.Committed == version:
+			return Committed
 		}
 	}
 	return Aborted

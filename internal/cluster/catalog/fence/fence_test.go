@@ -16,7 +16,8 @@ func TestIndexAddedWhileListingRefusesTheClaim(t *testing.T) {
 	w := newWorld(t)
 	load, planned := w.submit(Import), w.table().Generation
 	build, final := w.build()
-	require.NoError(t, w.publish(build, Publication{Final: final}))
+	w.finishSlices(build)
+	require.NoError(t, w.publishIndexes(build, final))
 
 	got, err := w.tryClaim(load, Claim{Table: w.id, Generation: planned})
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -69,8 +70,16 @@ type Job struct {
 	Version mvcc.Timestamp
 	// Draft is the version that the job had before Restamp.
 	Draft mvcc.Timestamp `cbor:",omitempty"`
-	// Abandoned are the versions that it had before Restart.
+	// Abandoned are the versions that it had before Restart or GiveWay.
 	Abandoned []mvcc.Timestamp `cbor:",omitempty"`
+	// GaveWay marks a load that waits for index builds, as a schema change does.
+	GaveWay bool `cbor:",omitempty"`
+	// AdmitsLoads marks an index build whose claim only reserves the table: that keeps schema changes out, and lets loads in.
+	AdmitsLoads bool `cbor:",omitempty"`
+	// Paused is set from Pause until Resume. The State stays Running.
+	Paused bool `cbor:",omitempty"`
+	// Build is set by an index build's claim.
+	Build *Build `cbor:",omitempty"`
 	// FirstID starts the job's block of AUTO_INCREMENT values.
 	FirstID uint64
 	Error   *fault.Error
@@ -154,9 +163,40 @@ func (j Job) Ended() bool { return j.State != Running }
 // FillVersion takes the revision of the job's record. The write that claims cannot
 // know its own revision, so the version is read off the record. The next write of the record stores it.
 func (j *Job) FillVersion(writtenAt int64) {
-	if j.Claimed && j.Version == 0 {
+	switch {
+	case !j.Claimed || j.Version != 0:
+	case j.Build != nil:
+		j.Version = mvcc.Before(writtenAt)
+	default:
 		j.Version = mvcc.At(writtenAt, 0)
 	}
+}
+
+// HoldsTable reports whether the job keeps every other job and schema change from its table.
+func (j Job) HoldsTable() bool { return j.Claimed && !j.Ended() && !j.AdmitsLoads }
+
+// ReservesTable reports whether the job keeps only schema changes from its table.
+func (j Job) ReservesTable() bool { return j.Claimed && !j.Ended() && j.AdmitsLoads }
+
+// NeedsVersion reports whether the safe point must stay below an unsettled job's Version. A build needs none between steps.
+func (j Job) NeedsVersion() bool { return j.Claimed && (j.Build == nil || j.Build.Step != Step{}) }
+
+// HasLeft reports whether the job has no more use for what it made at a version.
+func (j Job) HasLeft(version mvcc.Timestamp) bool {
+	return j.Ended() || slices.Contains(j.Abandoned, version) || j.Build != nil && version <= j.Version && !j.Stages(version)
+}
+
+// Status is the job's state as users see it.
+func (j Job) Status() string {
+	if j.Paused && !j.Ended() {
+		return "paused"
+	}
+	return string(j.State)
+}
+
+// Stages reports whether the job is at work on the load or the slice with the given version.
+func (j Job) Stages(version mvcc.Timestamp) bool {
+	return !j.Ended() && j.NeedsVersion() && (j.Version == version || j.Draft == version)
 }
 
 // Outcome is what became of a load.

@@ -74,6 +74,8 @@ func nameKey(name Name) string          { return namesOf(name.Database) + fold(n
 func claimKey(id schema.TableID) string { return "claim/" + number(id) }
 func idsKey(id schema.TableID) string   { return "ids/" + number(id) }
 
+func reservationKey(id schema.TableID) string { return "reservation/" + number(id) }
+
 func labelsOf(id schema.TableID) string   { return labelPrefix + number(id) + "/" }
 func listingsOf(id schema.TableID) string { return listingPrefix + number(id) + "/" }
 

@@ -24,6 +24,8 @@ type Ticket struct {
 	Names []Name
 	// Place is the revision that the waiter saw as it joined the queue. It is 0 before that.
 	Place int64
+	// PassesBuild marks a load, or a step of a build: neither waits for a table's reservation.
+	PassesBuild bool `cbor:",omitempty"`
 	// Queued is set by a waiter that has been told of a blocker. It is not stored.
 	Queued bool `cbor:"-"`
 }
@@ -57,20 +59,36 @@ func (b Blocker) String() string {
 func jobTicket(job uint64) string { return "job-" + number(job) }
 
 func (j Job) ticket(since time.Time) Ticket {
-	return Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}}
+	passes := j.ReservesTable() || j.Kind != IndexBuild && !j.GaveWay
+	return Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
 }
 
 // blocker is nil if it is the ticket's turn.
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
 	queue := kv.List[Ticket](tx, ticketPrefix)
+	var builder uint64
 	for _, name := range t.Names {
 		for _, table := range resolve(tx, name) {
 			var holder uint64
 			if tx.Get(claimKey(table), &holder) {
 				return &Blocker{Job: holder}
 			}
+			tx.Get(reservationKey(table), &builder)
 		}
+	}
+	return t.blockerIn(queue, builder)
+}
+
+// blockerIn is blocker for tables that no job holds. The builder, unless it is 0, has reserved one of them.
+// Those who wait for the build to end hold up nobody who may pass it, or they would deadlock with its next step.
+// They keep their places, and so come first once it has ended.
+func (t Ticket) blockerIn(queue []Ticket, builder uint64) *Blocker {
+	if builder != 0 {
+		if !t.PassesBuild {
+			return &Blocker{Job: builder}
+		}
+		queue = slices.DeleteFunc(slices.Clone(queue), func(other Ticket) bool { return !other.PassesBuild && other.ID != t.ID })
 	}
 	if ahead := t.Ahead(queue); ahead != nil {
 		return &Blocker{Job: ahead.Job, What: ahead.What}

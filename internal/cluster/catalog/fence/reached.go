@@ -60,11 +60,14 @@ const stagedPrefix = "staged/"
 
 func stagedKey(id schema.TableID) string { return stagedPrefix + number(id) }
 
-// noteStaged is part of a publication.
-func noteStaged(tx *kv.Tx, job Job, shards placement.ShardSet) {
+// stagedSliceKey has the same for the last slice that an index build has committed.
+func stagedSliceKey(id schema.TableID) string { return stagedKey(id) + "/slice" }
+
+// noteStaged is part of a publication, and of a slice's commit.
+func noteStaged(tx *kv.Tx, key string, job Job, shards placement.ShardSet) {
 	if len(shards) > 0 {
 		load := placement.Load{Table: job.Table, Version: job.Version}
-		tx.Put(stagedKey(job.Table), placement.StagedLoad{Load: load, Shards: shards})
+		tx.Put(key, placement.StagedLoad{Load: load, Shards: shards})
 	}
 }
 

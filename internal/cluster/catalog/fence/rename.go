@@ -189,7 +189,7 @@ func (p Provenance) addTo(table *schema.Table, job *Job) {
 	if p.Sealed {
 		table.LastImport = job.ID
 	}
-	if !p.NoChange && job.Kind != IndexBuild {
+	if !p.NoChange {
 		table.Lineage.LastChange = job.Version
 	}
 	others := slices.DeleteFunc(slices.Clone(p.Sources), func(s schema.Source) bool { return s.ID == table.ID })

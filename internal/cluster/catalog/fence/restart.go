@@ -2,24 +2,41 @@ package fence
 
 import (
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/data/mvcc"
 )
 
 // Restart has a claimed job begin again, once, under the next epoch and at a later version. It keeps its table and its plan.
 // What it has prepared so far counts as aborted. As in ClaimTable, the version is the revision of the commit.
 func Restart(tx *kv.Tx, hold Hold) error {
 	job, err := held(tx, hold)
-	if err != nil || !job.Claimed || job.Abandoned != nil {
+	if err == nil && job.Claimed && job.Abandoned == nil {
+		beginAgain(tx, job)
+	}
+	return err
+}
+
+// GiveWay is for a load that cannot succeed beside an unfinished index. That index may never be published, so it must
+// not decide the load's fate. The load frees the table, and begins again under the next epoch, from the same
+// listing. Its next claim waits until no index is being built.
+func GiveWay(tx *kv.Tx, hold Hold) error {
+	job, err := held(tx, hold)
+	if err != nil || !job.Claimed {
 		return err
 	}
-	if job.Abandoned = []mvcc.Timestamp{job.Version}; job.Draft != 0 {
-		job.Abandoned = []mvcc.Timestamp{job.Draft, job.Version}
+	release(tx, job)
+	job.Claimed, job.GaveWay = false, true
+	beginAgain(tx, job)
+	return nil
+}
+
+func beginAgain(tx *kv.Tx, job Job) {
+	if job.Draft != 0 {
+		job.Abandoned = append(job.Abandoned, job.Draft)
 	}
+	job.Abandoned = append(job.Abandoned, job.Version)
 	job.Epoch++
 	job.Version, job.Draft, job.FirstID, job.Progress = 0, 0, 0, Progress{}
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
 	tx.Put(activeKey(job.ID), job)
-	return nil
 }

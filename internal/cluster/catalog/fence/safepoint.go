@@ -125,7 +125,7 @@ func jobsWithVersions(tx *kv.Tx) (jobs []Job) {
 		var job Job
 		tx.Decode(entry, &job)
 		job.FillVersion(entry.Revision)
-		if job.Claimed {
+		if job.NeedsVersion() {
 			jobs = append(jobs, job)
 		}
 	}

@@ -132,13 +132,15 @@ func (s *State) Blocker(job uint64) *Blocker {
 	if i < 0 {
 		return nil
 	}
-	for _, holder := range s.Jobs {
-		if holder.Claimed && !holder.Ended() && holder.Name().overlaps(s.Queue[i].Names...) {
-			return &Blocker{Job: holder.ID}
+	var builder uint64
+	for _, other := range s.Jobs {
+		switch {
+		case !other.Name().overlaps(s.Queue[i].Names...):
+		case other.HoldsTable():
+			return &Blocker{Job: other.ID}
+		case other.ReservesTable():
+			builder = other.ID
 		}
 	}
-	if ahead := s.Queue[i].Ahead(s.Queue); ahead != nil {
-		return &Blocker{Job: ahead.Job, What: ahead.What}
-	}
-	return nil
+	return s.Queue[i].blockerIn(s.Queue, builder)
 }

@@ -191,6 +191,7 @@ func removeTable(tx *kv.Tx, t *schema.Table) {
 	tx.Delete(tableKey(t.ID))
 	tx.Delete(nameKey(NameOf(t)))
 	tx.Delete(stagedKey(t.ID))
+	tx.Delete(stagedSliceKey(t.ID))
 	tx.Delete(idsKey(t.ID))
 	dropMarks(tx, t.ID)
 	stampSchema(tx)

@@ -112,7 +112,7 @@ func (w *world) trySubmit(job Job) (stored Job, attached bool, err error) {
 }
 
 func (w *world) submit(kind Kind) Hold {
-	job, _, err := w.trySubmit(Job{Kind: kind, Coordinator: 1})
+	job, _, err := w.trySubmit(Job{Kind: kind, Coordinator: 1, AdmitsLoads: kind == IndexBuild})
 	require.NoError(w, err)
 	return job.Hold()
 }
@@ -140,7 +140,7 @@ func (w *world) build() (Hold, *schema.Table) {
 	final, err := schema.Change{Clauses: []schema.Clause{{Op: schema.AddIndex, Columns: []string{"code"}, Unique: true}}}.Apply(old)
 	require.NoError(w, err)
 	during, _ := schema.Building(old, final)
-	got, err := w.tryClaim(hold, Claim{Table: old.ID, Generation: old.Generation, During: during})
+	got, err := w.tryClaim(hold, Claim{Table: old.ID, Generation: old.Generation, During: during, Ranges: 2})
 	require.NoError(w, err)
 	require.True(w, got.Job.Claimed)
 	return hold, final

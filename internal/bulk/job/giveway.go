@@ -1,0 +1,41 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/schema"
+)
+
+// A load that runs beside an index build writes the unfinished index's entries too. That index may never be published,
+// so it must not decide the load's fate. A load that it stands in the way of frees the table, waits for the build to
+// end, and runs again.
+
+var errUnfinishedIndex = errors.New("two rows have the same value in an index that is being built")
+
+// mustGiveWay reports whether an unfinished index may be the cause of a load's failure.
+func (c *coordinator) mustGiveWay(ctx context.Context, failure error) bool {
+	if !c.job.Claimed {
+		return false
+	}
+	if errors.Is(failure, errUnfinishedIndex) || encode.IsTooLongForUnfinishedIndex(failure) {
+		return true
+	}
+	// Stored rows may share a value of an unfinished unique index. Their deletions then fail verification.
+	if !fault.Is(failure, fault.Corrupt) || c.spec.Removes == nil && c.spec.Options.OnDuplicate != plan.Replace {
+		return false
+	}
+	table, err := c.table(ctx)
+	return err == nil && slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.WriteOnly && index.Unique })
+}
+
+func (c *coordinator) giveWay(ctx context.Context) error {
+	if err := c.Catalog.GiveWay(ctx, c.hold); err != nil {
+		return err
+	}
+	return fault.New(fault.Fenced, "job %d collides with an index that is being built, and waits for that build to end", c.job.ID)
+}

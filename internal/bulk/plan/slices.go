@@ -1,0 +1,21 @@
+package plan
+
+import (
+	"slices"
+
+	"bulkhead/internal/data/mvcc"
+)
+
+// KeyRange is the primary keys from Lo up to Hi, without their prefix. An empty bound is open.
+type KeyRange struct{ Lo, Hi []byte }
+
+// Ranges is how many ranges of primary keys an index build has cut its table into.
+func (p *Plan) Ranges() int { return len(p.Bounds) + 1 }
+
+// Slice returns the plan that reads an index build's ranges from one up to another, at a version.
+func (p *Plan) Slice(from, until int, version mvcc.Timestamp) *Plan {
+	edges := slices.Concat([][]byte{nil}, p.Bounds, [][]byte{nil})
+	slice := *p
+	slice.Input.Kind = ScanIndexed{Keys: KeyRange{edges[from], edges[until]}, Version: version}
+	return &slice
+}

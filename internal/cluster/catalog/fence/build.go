@@ -1,0 +1,169 @@
+package fence
+
+import (
+	"cmp"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+)
+
+// An index build adds its indexes as write-only at its claim. From then on, writers and loads keep them up to date,
+// and the build fills in the older rows one slice at a time. Last, it compares the indexes with the rows.
+//
+// Each of those steps reads the table at a version of its own, which it takes at its turn in the queue. No load is
+// under way at that moment, so every load is either visible to the step or newer than it. A slice's entries get the
+// version at which their rows were read, and so any later write or load supersedes them. That is why a step need
+// not keep the table while it works.
+
+// Build is how far an index build has come.
+type Build struct {
+	// Ranges is how many ranges of primary keys the table was cut into. The first Done of them are indexed.
+	Ranges, Done int
+	// Rows counts the rows of those, and Took is the time that their slices took.
+	Rows int64
+	Took time.Duration
+	// Step is what the build is doing at the job's Version. Between two steps it is the zero Step.
+	Step Step
+	// Committed is the version of the latest committed slice. Every shard has linked the earlier ones.
+	Committed mvcc.Timestamp
+}
+
+// longBuild is the committed work from which a build is worth keeping through an outage of any length.
+const longBuild = 2 * time.Minute
+
+// OutlastsOutages reports whether the job waits for a shard that is out of service, where any other would abort.
+// Such a build holds no table, so only schema changes wait with it.
+func (j Job) OutlastsOutages() bool { return j.ReservesTable() && j.Build.Took >= longBuild }
+
+// Step is a part of an index build that reads the table at one version.
+type Step struct {
+	Kind StepKind
+	// Until, for a Slice, is how many ranges are done once it is committed.
+	Until int
+}
+
+// StepKind says what a Step does.
+type StepKind string
+
+const (
+	// Slice makes the entries of the next ranges.
+	Slice StepKind = "slice"
+	// Check compares the finished indexes with the rows.
+	Check StepKind = "check"
+	// Search sorts the entries of the whole table to list its duplicates, before the build fails.
+	Search StepKind = "search"
+)
+
+// BeginStep gives a build a new version for its next step, at its turn. The caller repeats it until there is no Blocker,
+// and passes the revision of the commit to Job.FillVersion. After is the version that the job had, by which a repeat
+// is recognised. A slice that was under way counts as aborted.
+//
+// A Check also raises the table's generation. Transactions that are open then start again, since they may have
+// looked for a value before its slice was linked. The caller must know that every shard has linked all slices.
+func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.Time) (Claimed, error) {
+	job, err := held(tx, hold)
+	if err != nil || job.Version != after {
+		return Claimed{Job: job}, err
+	}
+	if blocker := job.buildBlocker(tx, now); blocker != nil {
+		return Claimed{Job: job, Blocker: blocker, Since: job.ticket(now).wait(tx)}, nil
+	}
+	if step.Kind == Check {
+		table, err := job.claimedTable(tx)
+		if err != nil {
+			return Claimed{}, err
+		}
+		job.Generation = nextGeneration(tx, table, table).Generation
+	}
+	job.Build = cmp.Or(job.Build, &Build{Ranges: 1}) // a build that 0.5.0 began reads its table again
+	job.Build.Step, job.Version = step, 0
+	tx.Delete(ticketPrefix + jobTicket(job.ID))
+	tx.Put(activeKey(job.ID), job)
+	return Claimed{Job: job}, nil
+}
+
+// buildBlocker is nil if it is a claimed build's turn, as it always is for one that holds its table.
+func (j Job) buildBlocker(tx *kv.Tx, now time.Time) *Blocker {
+	if !j.AdmitsLoads {
+		return nil
+	}
+	return j.ticket(now).blocker(tx)
+}
+
+// StagedSlice is what a slice came to.
+type StagedSlice struct {
+	Rows int64
+	Took time.Duration
+	// Shards are as Publication.Staged.
+	Shards placement.ShardSet
+}
+
+// CommitSlice keeps the slice with the given version for good, and lets shards link it. The caller must have
+// verified it, and know that every shard has linked the slice before. A repeat does nothing.
+func CommitSlice(tx *kv.Tx, hold Hold, version mvcc.Timestamp, slice StagedSlice) (Job, error) {
+	job, err := held(tx, hold)
+	if err != nil || !job.Stages(version) || job.Build.Step.Kind != Slice {
+		return job, err
+	}
+	b := job.Build
+	job.Build = &Build{Ranges: b.Ranges, Done: b.Step.Until, Rows: b.Rows + slice.Rows, Took: b.Took + slice.Took, Committed: version}
+	noteStaged(tx, stagedSliceKey(job.Table), job, slice.Shards)
+	tx.Put(activeKey(job.ID), job)
+	return job, nil
+}
+
+// QueueToPublish returns what a build must wait for before it may make its indexes readable. The caller repeats it
+// until there is nothing. The build then stays at the head of the queue until it ends.
+func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*Blocker, error) {
+	job, err := held(tx, hold)
+	if err != nil || !job.AdmitsLoads {
+		return nil, err
+	}
+	blocker := job.buildBlocker(tx, now)
+	job.ticket(now).wait(tx)
+	return blocker, nil
+}
+
+// Pause stops an index build until Resume. The build keeps its reservation and its committed slices, and gives up
+// the step under way and its place in the queue. It is BadInput for any other job. A repeat succeeds.
+func Pause(tx *kv.Tx, id uint64) error {
+	job, err := pausable(tx, id)
+	if err != nil || job.Paused {
+		return err
+	}
+	job.Epoch++ // fences the coordinator
+	job.Paused = true
+	if job.Build != nil {
+		job.Build.Step = Step{}
+	}
+	tx.Delete(ticketPrefix + jobTicket(id))
+	tx.Put(activeKey(id), job)
+	return nil
+}
+
+// Resume lets a paused build go on. A node then adopts it, as it would one that is handed over. A repeat succeeds.
+func Resume(tx *kv.Tx, id uint64) error {
+	job, err := pausable(tx, id)
+	if err != nil || !job.Paused {
+		return err
+	}
+	job.Paused = false
+	tx.Put(activeKey(id), job)
+	return nil
+}
+
+func pausable(tx *kv.Tx, id uint64) (Job, error) {
+	job, err := FindJob(tx, id)
+	switch {
+	case err != nil:
+	case job.Ended():
+		err = fault.New(fault.BadInput, "job %d has already ended: %s", id, job.State)
+	case !job.AdmitsLoads:
+		err = fault.New(fault.BadInput, "job %d cannot be paused or resumed, since it holds its table until it ends: "+
+			"only a statement that just adds and drops indexes can", id)
+	}
+	return job, err
+}

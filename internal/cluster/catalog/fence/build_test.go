@@ -1,0 +1,154 @@
+package fence
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// begin returns nil once the step has begun.
+func (w *world) begin(hold Hold, step Step) *Blocker {
+	var got Claimed
+	after := w.job(hold).Version
+	w.must(func(tx *kv.Tx) (err error) { got, err = BeginStep(tx, hold, after, step, now); return err })
+	return got.Blocker
+}
+
+func (w *world) commitSlice(slice Job) error {
+	return w.apply(func(tx *kv.Tx) error {
+		_, err := CommitSlice(tx, slice.Hold(), slice.Version, StagedSlice{Rows: 10})
+		return err
+	})
+}
+
+// finishSlices takes a build from its claim to its check.
+func (w *world) finishSlices(hold Hold) {
+	require.NoError(w, w.commitSlice(w.job(hold)))
+	require.Nil(w, w.begin(hold, Step{Kind: Slice, Until: 2}))
+	require.NoError(w, w.commitSlice(w.job(hold)))
+	require.Nil(w, w.begin(hold, Step{Kind: Check}))
+}
+
+func (w *world) publishIndexes(hold Hold, final *schema.Table) error {
+	return w.publish(hold, Publication{Final: final})
+}
+
+func TestLoadsPassABuildAndTheMigrationsThatWaitForIt(t *testing.T) {
+	w := newWorld(t)
+	build, final := w.build()
+	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
+	first, second := w.submit(Import), w.submit(Import)
+	require.True(t, w.claim(first).Job.Claimed)
+
+	require.NoError(t, w.commitSlice(w.job(build)))
+	next := Step{Kind: Slice, Until: 2}
+	require.Equal(t, &Blocker{Job: first.Job}, w.begin(build, next))
+	require.Equal(t, &Blocker{Job: first.Job}, w.state().Blocker(build.Job))
+	require.NoError(t, w.publish(first, Publication{}))
+	require.Equal(t, build.Job, w.claim(second).Blocker.Job, "loads don't starve the build")
+	require.Nil(t, w.begin(build, next), "the migration doesn't hold up the build that it waits for")
+	require.NoError(t, w.commitSlice(w.job(build)))
+	require.NoError(t, w.cancel(second))
+
+	require.Nil(t, w.begin(build, Step{Kind: Check}))
+	w.must(func(tx *kv.Tx) error { _, err := QueueToPublish(tx, build, now); return err })
+	third := w.submit(Import)
+	require.NotNil(t, w.claim(third).Blocker)
+	require.NoError(t, w.publishIndexes(build, final))
+	require.NotNil(t, w.claim(third).Blocker, "the migration has kept its place")
+	require.Nil(t, w.migrate("alter", w.comment("x")))
+}
+
+func TestAnIndexIsNeitherPublishedNorRemovedUnderALoad(t *testing.T) {
+	w := newWorld(t)
+	build, final := w.build()
+	w.refused(w.publishIndexes(build, final), fault.Internal)
+	w.finishSlices(build)
+	load := w.submit(Import)
+	claimed := w.claim(load).Table
+	w.refused(w.publishIndexes(build, final), fault.Internal)
+
+	require.NoError(t, w.cancel(build))
+	require.Equal(t, claimed, w.table())
+	require.NoError(t, w.publish(load, Publication{}))
+	require.Len(t, w.table().Indexes, 1)
+	require.Equal(t, w.job(load).Version, w.table().LastLoad)
+}
+
+// The new generation refuses the commits of transactions that may not have seen the last slice.
+func TestTheCheckBeginsANewGeneration(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	during := w.table().Generation
+	w.finishSlices(build)
+	require.Equal(t, during+1, w.table().Generation)
+}
+
+func TestAPausedBuildKeepsItsSlicesAndItsReservation(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	first := w.job(build)
+	require.Equal(t, Pending, w.outcome(first))
+	require.NoError(t, w.commitSlice(first))
+	require.Nil(t, w.begin(build, Step{Kind: Slice, Until: 2}))
+	second := w.job(build)
+
+	w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job) })
+	w.refused(w.commitSlice(second), fault.Fenced)
+	require.Equal(t, []Outcome{Committed, Aborted}, []Outcome{w.outcome(first), w.outcome(second)})
+	require.False(t, w.job(build).NeedsVersion())
+	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
+	load := w.submit(Import)
+	require.True(t, w.claim(load).Job.Claimed)
+	w.refused(w.apply(func(tx *kv.Tx) error { return Pause(tx, load.Job) }), fault.BadInput)
+
+	w.must(func(tx *kv.Tx) error { return Resume(tx, build.Job) })
+	w.refused(w.commitSlice(second), fault.Fenced)
+	require.Equal(t, &Build{Ranges: 2, Done: 1, Rows: 10, Committed: first.Version}, w.job(build).Build)
+}
+
+func TestALateRepeatNeitherCommitsNorRestartsTheNextSlice(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	first := w.job(build)
+	require.NoError(t, w.commitSlice(first))
+	next := Step{Kind: Slice, Until: 2}
+	require.Nil(t, w.begin(build, next))
+	second := w.job(build)
+	require.NoError(t, w.commitSlice(first))
+	w.must(func(tx *kv.Tx) error { _, err := BeginStep(tx, build, first.Version, next, now); return err })
+	require.Equal(t, second, w.job(build))
+}
+
+func TestALoadThatGivesWayWaitsForTheBuildAndHoldsUpNoOther(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	load := w.submit(Import)
+	first := w.claim(load).Job
+	_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error { return GiveWay(tx, load) })
+	require.NoError(t, err)
+	require.Equal(t, Aborted, w.outcome(first))
+	load.Epoch++
+	require.Equal(t, &Blocker{Job: build.Job}, w.claim(load).Blocker)
+
+	other := w.submit(Import)
+	require.True(t, w.claim(other).Job.Claimed)
+	require.NoError(t, w.publish(other, Publication{}))
+	require.NoError(t, w.abort(build))
+	require.Greater(t, w.claim(load).Job.Version, w.job(other).Version)
+}
+
+// No transition leads to this state, so the test writes it.
+func TestALoadIsNotPublishedAfterALaterOne(t *testing.T) {
+	w := newWorld(t)
+	load := w.submit(Import)
+	table := w.table().Clone()
+	table.LastLoad = 2 * w.claim(load).Job.Version
+	w.mustOnce(func(tx *kv.Tx) error { putTable(tx, table); return nil })
+	require.ErrorContains(t, w.publish(load, Publication{}), "has published a later load")
+	require.Equal(t, table.LastLoad, w.table().LastLoad)
+}

@@ -1,0 +1,264 @@
+package fence
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// build is an index build on a table of 2,000 rows, in eight slices.
+type build struct {
+	*fixture
+	id    string
+	held  *testcluster.Hook
+	await func() (map[string]string, error)
+}
+
+// startBuild holds the build after so many slices have been committed.
+func startBuild(t *testing.T, slices int, statement string, setUp ...string) *build {
+	f := start(t, testcluster.Options{}, 2000)
+	f.exec("IMPORT INTO t FROM '" + f.write(4, f.WriteFile) + "'")
+	for _, statement := range setUp {
+		f.exec(statement)
+	}
+	f.Hook("small-slices")
+	b := &build{fixture: f, id: "2", held: f.Hook("after-slice-commit"), await: f.background(statement)}
+	b.held.Reached()
+	for range slices - 1 {
+		b.runTo("before-slice-commit")
+		b.runTo("after-slice-commit")
+	}
+	return b
+}
+
+func (b *build) runTo(hook string) {
+	next := b.Hook(hook)
+	b.held.Release()
+	next.Reached()
+	b.held = next
+}
+
+func (b *build) finish() map[string]string {
+	b.held.Release()
+	return b.awaitJob(b.id, hasEnded)
+}
+
+func hasEnded(job map[string]string) bool { return job["finished"] != "" }
+
+func (f *fixture) awaitJob(id string, until func(map[string]string) bool) (job map[string]string) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool {
+		job, _ = f.job("SHOW IMPORT JOB " + id)
+		return job != nil && until(job)
+	}, 2*time.Minute, 20*time.Millisecond)
+	return job
+}
+
+// batch returns the statement that imports some rows.
+func (f *fixture) batch(rows ...row) string {
+	text := "id,code,ref,zone\n"
+	for _, r := range rows {
+		text += fmt.Sprintf("%d,%s,%s,%d\n", r.id, r.code, r.ref, r.zone)
+	}
+	return "IMPORT INTO t FROM '" + f.WriteFile(fmt.Sprintf("batch-%s.csv", rows[0].code), []byte(text)) + "'"
+}
+
+func (f *fixture) row(id int) *row {
+	for i := range f.rows {
+		if f.rows[i].id == id {
+			return &f.rows[i]
+		}
+	}
+	return nil
+}
+
+func (b *build) requireExact() {
+	b.t.Helper()
+	job := b.finish()
+	require.Equal(b.t, "succeeded", job["state"], job["error"])
+	b.requireSorted("by_ref", "ref", byRef)
+	b.requireLoaded()
+}
+
+func TestImportsRunAtEveryPointOfABuild(t *testing.T) {
+	b := startBuild(t, 2, addIndex)
+	for i, hook := range []string{"before-index-scan", "before-slice-commit", "before-index-check"} {
+		b.runTo(hook)
+		// Each loads a row on either side of the slices so far, and replaces one in each range.
+		added := []row{{-1 - i, fmt.Sprint("low", i), fmt.Sprint("low", i), 1}, {5000 + i, fmt.Sprint("high", i), fmt.Sprint("high", i), 2}}
+		b.exec(b.batch(added...))
+		b.rows = append(b.rows, added...)
+		var replaced []row
+		for id := i; id < 2000; id += 100 {
+			b.row(id).ref = fmt.Sprint("replaced", id)
+			replaced = append(replaced, *b.row(id))
+		}
+		b.exec(b.batch(replaced...) + " WITH on_duplicate = 'replace'")
+	}
+	requireCode(t, 1205, b.impatient("ALTER TABLE t COMMENT 'too early'"))
+	b.requireExact()
+	_, err := b.db.Exec("INSERT INTO t VALUES (9000, 'x', 'low0', 0)")
+	requireCode(t, 1062, err)
+}
+
+func TestABuildKeepsItsSlicesThroughAFullRestart(t *testing.T) {
+	b := startBuild(t, 6, addIndex)
+	members := []string{"node-1", "node-2", "node-3"}
+	for _, meta := range b.Local.Metas() {
+		members = append(members, meta.Name)
+	}
+	b.Kill(members...)
+	b.held.Release()
+	b.held = b.Hook("before-slice-commit")
+	b.Restart(members...)
+	b.held.Reached()
+	b.runTo("after-slice-commit")
+	b.runTo("before-slice-commit")
+	b.runTo("after-slice-commit")
+	b.Hook("before-index-scan") // a ninth slice would stop here
+	b.requireExact()
+	require.Equal(t, "2000", b.finish()["rows"])
+}
+
+func TestALongBuildOutlastsAnOutageThatWouldAbortAnyOtherJob(t *testing.T) {
+	b := startBuild(t, 1, addIndex)
+	b.Hook("long-slices")
+	b.runTo("before-slice-commit")
+	b.runTo("after-slice-commit")
+	b.Kill("node-2", "node-3")
+	b.held.Release()
+	time.Sleep(65 * time.Second) // past the limits of an outage and of a stall
+	b.Restart("node-2", "node-3")
+	b.requireExact()
+}
+
+func TestABuildIsPausedAndResumed(t *testing.T) {
+	b := startBuild(t, 4, addIndex)
+	b.runTo("before-slice-commit")
+	b.awaitJob(b.id, func(job map[string]string) bool {
+		progress, _ := strconv.ParseFloat(job["progress"], 64)
+		return progress > 0.4 && progress <= 0.5
+	})
+	b.exec("PAUSE IMPORT JOB " + b.id)
+	b.held.Release()
+	b.rows = append(b.rows, row{5000, "paused", "paused", 1})
+	b.exec(b.batch(*b.row(5000)))
+	b.exec("UPDATE t SET ref = 'moved' WHERE id = 1100")
+	b.row(1100).ref = "moved"
+	requireCode(t, 1205, b.impatient("ALTER TABLE t COMMENT 'too early'"))
+	job, err := b.job("SHOW IMPORT JOB " + b.id)
+	require.NoError(t, err)
+	require.Equal(t, "paused", job["state"])
+	_, err = b.db.Exec("PAUSE IMPORT JOB 1")
+	require.ErrorContains(t, err, "already ended")
+
+	b.exec("RESUME IMPORT JOB " + b.id)
+	b.requireExact()
+}
+
+func TestAnImportThatCollidesWithAnUnfinishedIndexWaitsForItsOutcome(t *testing.T) {
+	for outcome, state := range map[string]string{"published": "failed", "cancelled": "succeeded"} {
+		t.Run(outcome, func(t *testing.T) {
+			b := startBuild(t, 4, "ALTER TABLE t ADD UNIQUE by_ref (ref), ADD KEY by_note (note)",
+				"ALTER TABLE t ADD note VARCHAR(700) COLLATE utf8mb4_0900_ai_ci")
+			long := b.WriteFile("long.csv", []byte("id,code,ref,zone,note\n5003,d,d,1,"+strings.Repeat("\uFDFA", 700)+"\n"))
+			var waiting []string
+			for _, statement := range []string{
+				b.batch(row{5000, "a", b.row(1).ref, 1}),
+				b.batch(row{5001, "b", "twice", 1}, row{5002, "c", "twice", 1}),
+				"IMPORT INTO t FROM '" + long + "'",
+			} {
+				job, err := b.job(statement + " WITH detached")
+				require.NoError(t, err)
+				job = b.awaitJob(job["job_id"], func(job map[string]string) bool { return job["waiting_for"] == b.id || hasEnded(job) })
+				require.Equal(t, "running", job["state"], job["error"])
+				waiting = append(waiting, job["job_id"])
+			}
+			b.exec(b.batch(row{6000, "passes", "passes", 1}))
+			_, err := b.db.Exec(b.batch(*b.row(2)))
+			requireCode(t, 1062, err) // its primary key decides at once
+
+			if outcome == "cancelled" {
+				b.exec("CANCEL IMPORT JOB " + b.id)
+			}
+			b.finish()
+			for _, id := range waiting {
+				job := b.awaitJob(id, hasEnded)
+				require.Equal(t, state, job["state"], job["error"])
+				require.NotContains(t, job["error"], "being built")
+			}
+			require.Equal(t, "OK", b.checkTable())
+		})
+	}
+}
+
+// The build has not read the stored row yet, so nothing tells the import of the duplicate.
+func importHiddenDuplicate(t *testing.T, guardsOut ...string) (*build, map[string]string) {
+	b := startBuild(t, 2, addIndex)
+	for _, guard := range guardsOut {
+		b.Hook(guard)
+	}
+	b.exec(b.batch(row{-1, "a", b.row(1900).ref, 1}))
+	return b, b.finish()
+}
+
+func TestTheCheckFindsADuplicateThatAnImportBrought(t *testing.T) {
+	b, job := importHiddenDuplicate(t)
+	require.Contains(t, job["error"], "Duplicate entry '"+b.row(1900).ref+"' for key 't.by_ref'")
+	listed, err := b.job("SHOW IMPORT ERRORS " + b.id)
+	require.NoError(t, err)
+	require.Regexp(t, "primary keys ('-1' and '1900'|'1900' and '-1')", listed["cause"])
+	require.Equal(t, "OK", b.checkTable())
+}
+
+func TestADuplicateSlipsInWithNoIndexCheck(t *testing.T) {
+	b, job := importHiddenDuplicate(t, "no-index-check")
+	require.Equal(t, "succeeded", job["state"])
+	require.Contains(t, b.checkTable(), "by_ref")
+}
+
+func TestTheCheckFindsAnEntryThatADeletionBuried(t *testing.T) {
+	b := startBuild(t, 2, addIndex)
+	b.exec("INSERT INTO t VALUES (-1, 'a', '" + b.row(1900).ref + "', 1)")
+	b.exec("DELETE FROM t WHERE id = 1900")
+	require.Contains(t, b.finish()["error"], "Duplicate entry '"+b.row(1900).ref+"' for key 't.by_ref'")
+	_, err := b.await()
+	requireCode(t, 1062, err)
+}
+
+func TestAFailedBuildListsTheDuplicatesOfAllSlices(t *testing.T) {
+	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'near' WHERE id IN (620, 621)", "UPDATE t SET ref = 'far' WHERE id IN (1, 1999)")
+	require.Contains(t, b.finish()["error"], "found 2 duplicate keys")
+}
+
+func TestAnIndexIsNotRemovedUnderAnImport(t *testing.T) {
+	b := startBuild(t, 2, addIndex)
+	b.rows = append(b.rows, row{5000, "a", "a", 1})
+	staged := b.Hook("before-publish")
+	imported := b.background(b.batch(*b.row(5000)))
+	staged.Reached()
+	b.exec("CANCEL IMPORT JOB " + b.id)
+	require.Equal(t, "cancelled", b.finish()["state"])
+	staged.Release()
+	_, err := imported()
+	require.NoError(t, err)
+	b.exec(addIndex)
+	b.requireSorted("by_ref", "ref", byRef)
+	b.requireLoaded()
+}
+
+func TestADeletionOfDuplicatesWaitsForTheBuild(t *testing.T) {
+	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
+	b.Hook("delete-as-job")
+	b.background("DELETE FROM t WHERE id >= 1998")
+	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id || hasEnded(job) })
+	require.Equal(t, "failed", b.finish()["state"])
+	job := b.awaitJob("3", hasEnded)
+	require.Equal(t, "2", job["deleted_rows"], job["error"])
+}
