@@ -152,6 +152,27 @@ func (h History) update(ctx context.Context, change func(*reader) error) error {
 	})
 }
 
+// updateUnread tries a change once, and takes each key that it reads for vacant. The commit fails if one was not.
+// Nearly all of a night's digests are new, and to read them first would cost almost as much as to write them.
+func (h History) updateUnread(ctx context.Context, change func(*reader) error) error {
+	tx, err := h.Txns.BeginBlind(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback()
+	if err := tx.ConfirmView(ctx); err != nil {
+		return err
+	}
+	r, err := h.reader(tx)
+	if err != nil {
+		return err
+	}
+	if err := change(r); err != nil {
+		return err
+	}
+	return tx.CommitInBackground(ctx)
+}
+
 func (r *reader) put(key []byte, value any) error {
 	encoded, err := wire.Marshal(value)
 	if err != nil {

@@ -43,7 +43,11 @@ func (h History) write(ctx context.Context, job uint64, produce func(add func(Di
 		digests, marks = nil, nil
 		group.Go(func() error {
 			defer h.progressed()
-			return h.update(ctx, func(r *reader) error { return r.addMarks(ctx, batch, added, hasEnded) })
+			add := func(r *reader) error { return r.addMarks(ctx, batch, added, hasEnded) }
+			if len(batch) == digestsAtOnce && h.updateUnread(ctx, add) == nil {
+				return nil
+			}
+			return h.update(ctx, add)
 		})
 	}
 	err := produce(func(d Digest, m mark) error {
