@@ -36,8 +36,8 @@ func (b Block) Size() int64 { return min(SumBlock, b.Object.Size-b.Start) }
 const hashStep = 32 << 10
 
 // Hash reads a block, and calls pace with the length of each read before it.
-func (s *Sources) Hash(ctx context.Context, b Block, pace func(bytes int) error) (uint64, error) {
-	file, err := s.Open(ctx, b.Object, Span{b.Start, b.Start + b.Size()})
+func (p *Opener) Hash(ctx context.Context, b Block, pace func(bytes int) error) (uint64, error) {
+	file, err := p.Open(ctx, b.Object, Span{b.Start, b.Start + b.Size()})
 	if err != nil {
 		return 0, err
 	}

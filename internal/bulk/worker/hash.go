@@ -24,8 +24,10 @@ func (w *Worker) hash(ctx context.Context, req HashRequest) (hashes []uint64, er
 		}
 		return w.throttle(ctx, bytes, func() { pulse.advance(1) })
 	}
+	files := w.Sources.NewOpener()
+	defer files.Close()
 	for i := 0; i < len(req.Blocks) && err == nil; i++ {
-		if hashes[i], err = w.Sources.Hash(ctx, req.Blocks[i], pace); err == nil {
+		if hashes[i], err = files.Hash(ctx, req.Blocks[i], pace); err == nil {
 			err = yield.Pause(ctx)
 		}
 	}
