@@ -4,6 +4,8 @@
 //	A  import a night into the empty table
 //	B  import a second night (B2, B3, ... are further nights)
 //	C  CREATE UNIQUE INDEX over all of them
+//
+// A Season times the same work on an old table that others are using.
 package bench
 
 import (
@@ -33,6 +35,8 @@ type Config struct {
 	Race bool
 	// Corrections times those of CorrectedNights in the place of B and what follows it.
 	Corrections bool
+	// Season, unless nil, takes the place of the three jobs.
+	Season *Season
 	// Traffic is statements per second beside every job after A.
 	Traffic int
 	// Settle is how long to wait after each job for compaction to end.
@@ -45,8 +49,9 @@ type Result struct {
 	Nodes int   `json:"nodes"`
 	Jobs  []Job `json:"jobs"`
 	// Idle is the live traffic with no job beside it.
-	Idle      *Latency   `json:"idle_traffic,omitempty"`
-	Corrected *Corrected `json:"corrected,omitempty"`
+	Idle      *Latency      `json:"idle_traffic,omitempty"`
+	Corrected *Corrected    `json:"corrected,omitempty"`
+	Season    *SeasonResult `json:"season,omitempty"`
 	// Sums are the table's, without the live traffic's rows.
 	Sums shipments.Sums `json:"sums"`
 	// SumsChecked is false if a night came with no sums to compare. The row count always is.
@@ -112,6 +117,17 @@ func (r *run) all(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.db.Close()
+	defer func() {
+		if r.traffic != nil {
+			r.traffic.close()
+		}
+	}()
+	if r.Season != nil {
+		if err := r.playSeason(ctx); err != nil {
+			return err
+		}
+		return r.verify(ctx)
+	}
 	if r.Corrections {
 		if err := r.correct(ctx); err != nil {
 			return err
@@ -130,7 +146,6 @@ func (r *run) all(ctx context.Context) (err error) {
 			if r.traffic, err = newTraffic(ctx, r.Config, r.want.Rows); err != nil {
 				return err
 			}
-			defer r.traffic.close()
 			stop := r.traffic.start(ctx)
 			time.Sleep(idleTime)
 			r.result.Idle = stop()
@@ -188,12 +203,17 @@ func (r *run) load(ctx context.Context, name string, night Night) error {
 	if err != nil {
 		return err
 	}
+	r.expect(files, job.Rows)
+	return nil
+}
+
+// expect adds a night, of which so many rows were loaded, to what the table must hold.
+func (r *run) expect(files Files, rows int64) {
 	if files.Sums == nil {
 		r.result.SumsChecked = false
-		files.Sums = &shipments.Sums{Rows: job.Rows}
+		files.Sums = &shipments.Sums{Rows: rows}
 	}
 	r.want.Add(*files.Sums)
-	return nil
 }
 
 // measure times a statement, which makes a job of the given kind, from sending it to its reply.
@@ -227,11 +247,7 @@ func (r *run) measure(ctx context.Context, name, kind string, statement func(con
 	}
 	job.Rows, job.Files, job.Bytes, job.Replans = record.Rows, record.Files, record.Bytes, record.Replans
 	job.ReplacedRows, job.DuplicateRows, job.DeletedRows = record.ReplacedRows, record.DuplicateRows, record.DeletedRows
-	for _, phase := range record.Timeline {
-		if phase.Seconds = round(phase.Seconds); phase.Phase != "done" {
-			job.Phases = append(job.Phases, phase)
-		}
-	}
+	job.Phases = phasesOf(record)
 	job.CPUSeconds, job.MetaCPUSeconds = round(after.cpu-before.cpu), round(after.metaCPU-before.metaCPU)
 	job.LaterCPUSeconds, job.PeakMemory = round(settled.cpu-after.cpu), settled.peakMemory
 	if job.CPUSeconds > 0 {
@@ -240,6 +256,16 @@ func (r *run) measure(ctx context.Context, name, kind string, statement func(con
 	r.result.Jobs = append(r.result.Jobs, job)
 	fmt.Fprintf(r.Log, "%-4s  %d rows in %.2f s, %.1f CPU s  %v  %s\n", name, cmp.Or(job.Rows, job.DeletedRows), job.Seconds, job.CPUSeconds, job.Phases, job.Traffic)
 	return job, nil
+}
+
+func phasesOf(job sqlclient.Job) (phases []sqlclient.Phase) {
+	for _, phase := range job.Timeline {
+		phase.Seconds = round(phase.Seconds)
+		if phase.Phase != "done" {
+			phases = append(phases, phase)
+		}
+	}
+	return phases
 }
 
 func (r *run) lastJob(ctx context.Context, kind string) (last sqlclient.Job, err error) {

@@ -25,6 +25,7 @@ func (r *run) verifySums(ctx context.Context) error {
 			return err
 		}
 		have.Remove(live)
+		have.ChargeCents -= min(max(have.ChargeCents-r.want.ChargeCents, 0), r.traffic.unknownCents)
 	}
 	r.result.Sums = have
 	if have.Rows != r.want.Rows || r.result.SumsChecked && have != r.want {

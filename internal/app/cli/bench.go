@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,15 +24,15 @@ import (
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "bench", Short: "Make benchmark data, and time imports and an index build",
-		RunE: func(*cobra.Command, []string) error { return usagef("choose bench data or bench run") },
+		RunE: func(*cobra.Command, []string) error { return usagef("choose bench data, bench run or bench season") },
 	}
-	cmd.AddCommand(benchDataCommand(), benchRunCommand())
+	cmd.AddCommand(benchDataCommand(), benchRunCommand(), benchSeasonCommand())
 	return cmd
 }
 
 func nightFlags(flags *pflag.FlagSet, night *shipments.Night) {
-	flags.Int64Var(&night.Rows, "rows", 20_000_000, "rows in a night")
-	flags.IntVar(&night.Files, "files", 8000, "files in a night")
+	flags.Int64Var(&night.Rows, "rows", cmp.Or(night.Rows, 20_000_000), "rows in a night")
+	flags.IntVar(&night.Files, "files", cmp.Or(night.Files, 8000), "files in a night")
 	flags.Uint64Var(&night.Seed, "seed", 1, "seed of the data")
 	flags.StringVar(&night.Format, "format", shipments.Formats[0], strings.Join(shipments.Formats, ", "))
 	flags.Func("shape", "the table's `variant`: "+strings.Join(shipments.ShapeNames(), ", "), func(name string) (err error) {
@@ -63,7 +64,7 @@ func benchDataCommand() *cobra.Command {
 	return cmd
 }
 
-// benchRun is the flags of `bench run`.
+// benchRun is the flags of `bench run` and `bench season`.
 type benchRun struct {
 	config  bench.Config
 	night   shipments.Night
@@ -83,32 +84,40 @@ func benchRunCommand() *cobra.Command {
 		Long: "Imports each night in turn (A, B, ...), builds a unique index (C), and checks sums, indexes and uniqueness.\n" +
 			"A NIGHT is a folder of CSV files or a URL with wildcards. With none, the nights are generated.\n" +
 			"It starts a throwaway cluster, unless --dir or --addr names one; there it leaves its database behind.",
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := checkShape(cmd.Flags(), b.scratch); err != nil {
-				return err
-			}
-			b.config.Log, b.config.Shape = cmd.ErrOrStderr(), b.night.Shape
-			return withWorkFolder(cmd.Context(), b.work, func(work string) error { return b.run(cmd, work, args) })
-		},
+		RunE: b.start,
 	}
 	flags := cmd.Flags()
-	nightFlags(flags, &b.night)
 	flags.IntVar(&b.nights, "nights", 2, "nights to generate")
-	flags.StringArrayVar(&b.sums, "sums", nil, "for each URL in turn, a file of the lines that bench data printed")
 	flags.BoolVar(&b.config.Race, "race", false, "make the table without by_tracking, and add that unique index while job A lists its files")
 	flags.BoolVar(&b.config.Corrections, "corrections", false, "after job B, time the jobs that skip, replace and delete rows, over six nights")
 	flags.IntVar(&b.config.Traffic, "traffic", 0, "single-row inserts and reads per second, beside every job after A")
+	for _, other := range []string{"nights", "race", "traffic"} {
+		cmd.MarkFlagsMutuallyExclusive("corrections", other)
+	}
+	b.addFlags(cmd)
+	return cmd
+}
+
+// addFlags adds those that the two commands share.
+func (b *benchRun) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	nightFlags(flags, &b.night)
+	flags.StringArrayVar(&b.sums, "sums", nil, "for each URL in turn, a file of the lines that bench data printed")
 	flags.DurationVar(&b.config.Settle, "settle", 0, "after each job, wait up to this long for compaction, and report its CPU")
 	flags.StringVar(&b.work, "work", "", "where generated data and the throwaway cluster go (default: the temporary folder, or the file root of --dir)")
 	flags.StringSliceVar(&b.config.Members, "members", nil, "with --addr: the members' HTTP addresses, for CPU time and memory")
 	flags.StringVar(&b.certs, "certs", "", "with --members: the folder of ca.crt and monitor.password")
 	cmd.MarkFlagsRequiredTogether("members", "certs")
-	for _, other := range []string{"nights", "race", "traffic"} {
-		cmd.MarkFlagsMutuallyExclusive("corrections", other)
-	}
 	shapeFlags(flags, &b.scratch)
 	b.conn.addFlags(cmd)
-	return cmd
+}
+
+func (b *benchRun) start(cmd *cobra.Command, args []string) error {
+	if err := checkShape(cmd.Flags(), b.scratch); err != nil {
+		return err
+	}
+	b.config.Log, b.config.Shape = cmd.ErrOrStderr(), b.night.Shape
+	return withWorkFolder(cmd.Context(), b.work, func(work string) error { return b.run(cmd, work, args) })
 }
 
 func (b *benchRun) run(cmd *cobra.Command, work string, args []string) (err error) {
@@ -133,6 +142,11 @@ func (b *benchRun) run(cmd *cobra.Command, work string, args []string) (err erro
 // measure runs the benchmark. The cluster is nil unless it is a local one.
 func (b *benchRun) measure(cmd *cobra.Command, c *local.Cluster, work string, args []string) (err error) {
 	if b.config.Nights, err = b.listNights(work, args); err != nil {
+		return err
+	}
+	removeExtras, err := writeExtras(cmd.Context(), b.config.Season, work)
+	defer removeExtras()
+	if err != nil {
 		return err
 	}
 	if b.config.Target.Database == "" {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -28,6 +29,8 @@ type Night struct {
 	Resends bool
 
 	surcharge uint64
+	// batchStart is the serial number of a Batch's first row, or 0.
+	batchStart uint64
 }
 
 // ResentCents tells a row that was sent again from the one that it corrects.
@@ -39,16 +42,24 @@ type Slice struct{ Part, Of int } // Part counts from 1
 // Whole is the slice of all files.
 var Whole = Slice{1, 1}
 
-// Write puts a slice of the night's files into dir.
-func (n Night) Write(ctx context.Context, dir string, slice Slice) (Sums, error) {
+// Check refuses a night that cannot be written.
+func (n Night) Check() error {
 	if n.Number < 1 || n.Rows < 1 || n.Files < 1 || n.Rows > maxID/int64(n.Number) {
-		return Sums{}, fault.New(fault.BadInput, "night, rows and files must be at least 1, and night times rows at most %d", int64(maxID))
+		return fault.New(fault.BadInput, "night, rows and files must be at least 1, and night times rows at most %d", int64(maxID))
 	}
 	if n.Shape.interleaved && n.Number > interleavedNights {
-		return Sums{}, fault.New(fault.BadInput, "at most %d nights interleave", interleavedNights)
+		return fault.New(fault.BadInput, "at most %d nights interleave", interleavedNights)
 	}
 	if !slices.Contains(Formats, n.Ending()) {
-		return Sums{}, fault.New(fault.BadInput, "the formats are %s", strings.Join(Formats, ", "))
+		return fault.New(fault.BadInput, "the formats are %s", strings.Join(Formats, ", "))
+	}
+	return nil
+}
+
+// Write puts a slice of the night's files into dir.
+func (n Night) Write(ctx context.Context, dir string, slice Slice) (Sums, error) {
+	if err := n.Check(); err != nil {
+		return Sums{}, err
 	}
 	if slice.Part < 1 || slice.Part > slice.Of {
 		return Sums{}, fault.New(fault.BadInput, "there is no part %d of %d", slice.Part, slice.Of)
@@ -68,7 +79,7 @@ func (n Night) Write(ctx context.Context, dir string, slice Slice) (Sums, error)
 
 func (n Night) writeFiles(ctx context.Context, dir string, first, end int) (Sums, error) {
 	starts := n.fileStarts()
-	return sumEach(end-first, func(i int) (Sums, error) {
+	return SumEach(end-first, func(i int) (Sums, error) {
 		if err := ctx.Err(); err != nil {
 			return Sums{}, err
 		}
@@ -98,6 +109,10 @@ func (n Night) writeFile(path string, start, end int64) (sums Sums, err error) {
 		return sums, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	return n.writeRows(file, start, end)
+}
+
+func (n Night) writeRows(file io.Writer, start, end int64) (sums Sums, err error) {
 	out, err := newRowWriter(file, n.Ending(), n.Shape)
 	if err != nil {
 		return sums, err

@@ -1,6 +1,7 @@
 package shipments
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -54,7 +55,7 @@ type rowMaker struct {
 }
 
 func (n Night) newRowMaker(start int64) *rowMaker {
-	earlier, columns := uint64(n.Number-1)*uint64(n.Rows), n.Shape.columns()
+	earlier, columns := cmp.Or(n.batchStart, uint64(n.Number-1)*uint64(n.Rows)), n.Shape.columns()
 	return &rowMaker{
 		Night:    n,
 		random:   rand.New(rand.NewPCG(n.Seed, earlier+uint64(start))),
@@ -73,11 +74,15 @@ func (m *rowMaker) next(position int64) []cell {
 	row, inNight := m.row, m.order.at(uint64(position))
 	serial := m.earlier + inNight
 	row[idColumn].number = FirstID + serial
-	if m.Shape.interleaved {
+	if m.Shape.interleaved && m.batchStart == 0 {
 		row[idColumn].number = FirstID + inNight*interleavedNights + uint64(m.Number-1)
 	}
 	row[trackingColumn].text = m.appendTracking(row[trackingColumn].text[:0], m.tracking.at(serial))
 	row[invoiceColumn].text = appendDigits(append(row[invoiceColumn].text[:0], "BH-INV-"...), m.invoice.at(serial), 14)
+	// The nights may come from another generator, which shuffles its numbers otherwise. A UUID has no letter to spare.
+	if m.batchStart != 0 && !m.Shape.uuid {
+		row[trackingColumn].text[0], row[invoiceColumn].text[0] = 'X', 'X'
+	}
 
 	// Log-uniform ranks fall off as 1/rank, which gives the largest customer 5% of the rows.
 	rank := uint64(math.Exp(m.random.Float64() * math.Log(customers)))

@@ -81,7 +81,7 @@ func ParseCents(amount string) (int64, error) {
 
 // SumFiles reads CSV files with the standard library, so that it shares no fault with the import.
 func SumFiles(paths []string) (Sums, error) {
-	return sumEach(len(paths), func(i int) (Sums, error) {
+	return SumEach(len(paths), func(i int) (Sums, error) {
 		sums, err := sumFile(paths[i])
 		if err != nil {
 			return sums, fmt.Errorf("%s: %w", paths[i], err)
@@ -123,8 +123,8 @@ func sumFile(path string) (sums Sums, err error) {
 	}
 }
 
-// sumEach calls work for 0 to n-1 on all cores, and adds up the results.
-func sumEach(n int, work func(i int) (Sums, error)) (total Sums, err error) {
+// SumEach calls work for 0 to n-1 on all cores, and adds up the results.
+func SumEach(n int, work func(i int) (Sums, error)) (total Sums, err error) {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
