@@ -166,15 +166,17 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	}
 	c.load(c.url("*.csv"), "")
 	once := c.recordBytes("t")
-	require.Less(t, once, 64*files)
+	c.lines("IMPORT INTO aside FROM TABLE t")
+	inherited := c.recordBytes("aside")
+	require.Less(t, max(once, inherited), 64*files, "three marks for each file")
 	for round := range rounds {
 		c.lines("IMPORT INTO aside FROM TABLE t WITH replace_where = 'id >= 0'")
 		c.load(c.write(fmt.Sprintf("late-%d.csv", round), numbered(files+round, files+round+1)), "")
 		c.lines("IMPORT INTO aside FROM TABLE t WITH replace_where = 'id >= 0'")
 		c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	}
-	require.Less(t, c.recordBytes("aside"), 2*once)
-	require.Less(t, c.recordBytes("t"), 2*once, "the import's own record, and one that outlasts its keys")
+	require.InEpsilon(t, inherited, c.recordBytes("aside"), 0.1)
+	require.InEpsilon(t, once+inherited, c.recordBytes("t"), 0.1, "the import's own record, and one that outlasts its keys")
 	for _, table := range []string{"t", "aside"} {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}

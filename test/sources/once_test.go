@@ -131,6 +131,40 @@ func TestACopyIsNotMadeTwice(t *testing.T) {
 	}
 }
 
+func TestANightIsNotLoadedTwiceByWayOfAnotherTable(t *testing.T) {
+	const fromStaging = "IMPORT INTO t FROM TABLE staging"
+	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
+	stage := func(night int) {
+		c.write(fmt.Sprint(night, "/header.csv"), numbered(0, 0))
+		c.write(fmt.Sprint(night, "/rows.csv"), numbered(night, night+1))
+		c.run("TRUNCATE staging", "IMPORT INTO staging FROM '"+c.url(fmt.Sprint(night, "/*"))+"' WITH label = 'staged'")
+	}
+	for night := range 2 {
+		stage(night)
+		c.run(fromStaging)
+	}
+	stage(1)
+	c.refused(fromStaging, "already", "reload")
+	c.refused(fromStaging+" WITH dry_run", "already", "reload")
+	c.requireCount(2)
+}
+
+func TestAColumnThatWasUpdatedBeforeItJoinedAKeyNoticesNothing(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"an index": {"CREATE UNIQUE INDEX i ON t (id)"},
+		"a copy":   {"CREATE TABLE fresh (id INT PRIMARY KEY, note TEXT)", copyToFresh, swapInFresh},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT NOT NULL, note TEXT)")
+			url := c.write("a.csv", numbered(0, 2))
+			c.load(url, "")
+			c.run("UPDATE t SET id = id + 10")
+			c.run(statements...)
+			c.refused(importOf(url, ""), "already loaded", "reload")
+		})
+	}
+}
+
 func TestALabelFollowsItsRowsIntoACopy(t *testing.T) {
 	c := connect(t, shared.Get(t), generatedKey)
 	night := importOf(c.write("a.csv", numbered(0, 2)), "label = 'night', replace_where = 'id >= 0'")

@@ -117,6 +117,23 @@ func TestASwapThatLosesNothingSucceeds(t *testing.T) {
 	}
 }
 
+func TestACopyThatHasReplacedItsSourceIsAnOrdinaryTable(t *testing.T) {
+	const insert, exchange = "INSERT INTO t VALUES (3, 'c')", "RENAME TABLE t TO spare, old TO t, spare TO old"
+	const refill = "UPDATE old SET note = CONCAT(note, 'x')"
+	for name, statements := range map[string][]string{
+		"away and back":       {"DELETE FROM old", "RENAME TABLE t TO away", "RENAME TABLE away TO t"},
+		"a later swap undone": {"DROP TABLE old", insert, "CREATE TABLE fresh LIKE t", swapInFresh, "RENAME TABLE t TO fresh, old TO t"},
+		"another is staging":  {"DROP TABLE old", "CREATE TABLE old LIKE t", exchange, insert, exchange, exchange},
+		"its source is too":   {refill, exchange, refill, exchange, refill, exchange, refill, exchange},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := copied(t, shared.Get(t))
+			c.run(swapInFresh)
+			c.run(statements...)
+		})
+	}
+}
+
 func TestWritersThatRaceASwapLoseNothing(t *testing.T) {
 	const rounds, writers = 20, 3
 	for round := range rounds {

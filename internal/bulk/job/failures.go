@@ -60,9 +60,12 @@ func (c *coordinator) failedOffShards(began *placement.Map) func(placement.NodeI
 func (c *coordinator) noteReach(addr string, err error) {
 	if errors.Is(err, wire.ErrUnreachable) {
 		c.unreached.Store(addr, true)
-		wait.Nudge(c.missed)
+		c.doubtReach()
 	}
 }
+
+// doubtReach has watchReach look. A call to this node's own replica misses no node, but waits for a leader.
+func (c *coordinator) doubtReach() { wait.Nudge(c.missed) }
 
 // watchReach calls giveUp if, after a failed call, this node stays cut off. It asks the nodes
 // itself, since a small job's last unit goes to only a few, and waits for each in turn.

@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// ChangedSinceCopy reports whether the rows of a table have changed since a copy read them.
-func (s *Service) ChangedSinceCopy(ctx context.Context, source schema.Source) (bool, error) {
-	return s.txns.ChangedSince(ctx, source.ID, source.Snapshot)
+// ChangedSince is as in txn.Client.
+func (s *Service) ChangedSince(ctx context.Context, table schema.TableID, snapshot mvcc.Snapshot) (bool, error) {
+	return s.txns.ChangedSince(ctx, table, snapshot)
 }
 
 // provenance returns what the load adds to its table's lineage.

@@ -20,7 +20,7 @@ import (
 // Package loaded decides whether an input is already in a table. This file only asks it at the right moments.
 
 func (c *coordinator) historyOf(table schema.TableID) loaded.History {
-	return loaded.History{Catalog: c.Catalog, Txns: c.txns, Table: table, Progress: c.progress.beat}
+	return loaded.History{Catalog: c.Catalog, Txns: c.txns, Table: table, Progress: c.progress.beat, Stuck: c.doubtReach}
 }
 
 // withoutLoaded applies skip_loaded to a listing, so that the plan is sized for what is left.
@@ -58,6 +58,11 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	find := func() (err error) {
 		if !p.Options.Reload && !p.Options.MarkLoaded && p.Removes == nil {
 			g.found, err = g.history.Find(ctx, g.input)
+		}
+		// A night may come again by way of another table.
+		from := g.found.From
+		if err == nil && from != nil && from.ID != p.Table.ID && p.Drafted == nil && p.Repeats(false) != plan.RepeatsCollide {
+			g.found, err = g.history.FindCopied(ctx, g.found, p.Source().At)
 		}
 		return err
 	}

@@ -1,8 +1,10 @@
 package loaded
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
@@ -32,20 +34,69 @@ type Summary struct {
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
 // job's version, like the rows, whatever has become of the source since. It may be repeated.
 func (h History) Inherit(ctx context.Context, job catalog.Job, from schema.TableID) error {
-	source := History{Catalog: h.Catalog, Txns: h.Txns, Table: from}
-	var furthest int
-	return persist(ctx, func() error {
-		quiet, exported := History{Catalog: h.Catalog, Txns: h.Txns, Table: h.Table}, 0
+	return h.persistMoving(ctx, func(quiet History, step func()) error {
 		return quiet.Adopt(ctx, job.ID, func(add func(Entry) error) (Summary, error) {
-			return source.Export(ctx, job.Version, func(e Entry) error {
-				// Only an attempt that gets further is progress, so that a job whose attempts keep failing ends as stalled.
-				exported++
-				if exported > furthest && exported%digestsAtOnce == 0 {
-					furthest = exported
-					h.progressed()
-				}
+			return quiet.of(from).Export(ctx, job.Version, func(e Entry) error {
+				step()
 				return add(e)
 			})
+		})
+	})
+}
+
+// FindCopied adds to what Find gave for a copy the table's loads of the files that its source had loaded at a
+// timestamp. It goes by name and bytes, since the files cannot be read to see whether like ones have any rows.
+func (h History) FindCopied(ctx context.Context, found Found, at mvcc.Timestamp) (Found, error) {
+	met := slices.Clone(found.marks[0])
+	err := h.persistMoving(ctx, func(quiet History, step func()) error {
+		var batch []Digest
+		flush := func() error {
+			marks, err := quiet.lookUp(ctx, len(batch), func(i int) []Digest { return batch[i : i+1] })
+			batch = nil
+			for _, m := range slices.Concat(marks...) {
+				if !slices.Contains(met, m) {
+					met = append(met, m)
+				}
+			}
+			return err
+		}
+		_, err := quiet.of(found.From.ID).Export(ctx, at, func(e Entry) error {
+			step()
+			if !bytes.HasSuffix(e.Digest[:], namelessEnding) {
+				batch = append(batch, e.Digest)
+			}
+			if len(batch) < digestsAtOnce {
+				return nil
+			}
+			return flush()
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
+	})
+	found.marks = [][]mark{met}
+	return found, err
+}
+
+func (h History) of(table schema.TableID) History {
+	h.Table = table
+	return h
+}
+
+// persistMoving repeats an attempt that takes a step for each entry, through a History that reports no progress.
+// Only the steps beyond those of all earlier attempts count, so that a job whose attempts keep failing ends as stalled.
+func (h History) persistMoving(ctx context.Context, attempt func(quiet History, step func()) error) error {
+	quiet, furthest := h, 0
+	quiet.Progress = nil
+	return persist(ctx, func() error {
+		steps := 0
+		return attempt(quiet, func() {
+			steps++
+			if steps > furthest && steps%digestsAtOnce == 0 {
+				furthest = steps
+				h.progressed()
+			}
 		})
 	})
 }

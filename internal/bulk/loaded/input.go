@@ -31,6 +31,15 @@ func digestOf(text string, size int64) Digest {
 	return xxh3.Hash128(binary.BigEndian.AppendUint64([]byte(text), uint64(size))).Bytes()
 }
 
+// namelessEnding tells a stored digest that names no file. A few others have it by chance, and FindCopied misses those.
+var namelessEnding = []byte{0, 0, 0}
+
+func namelessDigest(text string, size int64) Digest {
+	d := digestOf(text, size)
+	copy(d[len(d)-len(namelessEnding):], namelessEnding)
+	return d
+}
+
 // content is the sum of a file's bytes, or an object's ETag.
 func content(o source.Object) string {
 	switch {
@@ -44,12 +53,12 @@ func content(o source.Object) string {
 
 // byBytes recognizes a file's bytes under any name and time. In another partition's folder they are other rows.
 func (in Input) byBytes(o source.Object) Digest {
-	return digestOf("bytes "+content(o)+" "+in.FolderValues(o.URL), o.Size)
+	return namelessDigest("bytes "+content(o)+" "+in.FolderValues(o.URL), o.Size)
 }
 
 // byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
-func byTable(id schema.TableID) Digest { return digestOf("table", int64(id)) }
-func byLabel(label string) Digest      { return digestOf("label "+label, 0) }
+func byTable(id schema.TableID) Digest { return namelessDigest("table", int64(id)) }
+func byLabel(label string) Digest      { return namelessDigest("label "+label, 0) }
 
 func byVersion(o source.Object, detail string) Digest {
 	return digestOf(o.URL+"\x00"+o.Version+detail, o.Size)

@@ -58,7 +58,7 @@ func (j *judge) judgeCopy(ctx context.Context) error {
 	if err != nil || job == 0 {
 		return err
 	}
-	return fault.New(fault.BadInput, "job %d already copied table %s into %s, and %s: "+
+	return fault.New(fault.BadInput, "job %d already copied table %s, or loaded one of its files, into %s, and %s: "+
 		"add the option reload if its rows were deleted or are wanted twice", job, j.From.Name, j.table.Name, j.risk())
 }
 

@@ -57,6 +57,8 @@ type History struct {
 	Table   schema.TableID
 	// Progress, unless nil, is called whenever a long operation has done a part of its work.
 	Progress func()
+	// Stuck, unless nil, is called whenever the shards have kept an operation waiting for a second.
+	Stuck func()
 }
 
 // mark says that a job has read an input.
@@ -115,6 +117,13 @@ func (h History) progressed() {
 
 // view runs use on the latest snapshot, and again after an outage.
 func (h History) view(ctx context.Context, use func(*reader) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for h.Stuck != nil && wait.Sleep(ctx, time.Second) {
+			h.Stuck()
+		}
+	}()
 	return persist(ctx, func() error {
 		tx, err := h.Txns.Begin(ctx)
 		if err != nil {

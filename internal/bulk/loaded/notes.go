@@ -30,8 +30,8 @@ const (
 // NoteFor returns the note that a statement's change of one row calls for. Before is nil for a new row, and after for
 // a deleted one. FromQuery says that a new row comes from a query, and so may be a loaded row under a new number.
 func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note {
-	changes := func(index schema.Index) bool {
-		return index.Unique && slices.ContainsFunc(index.Columns, func(position int) bool {
+	changes := func(columns []int) bool {
+		return slices.ContainsFunc(columns, func(position int) bool {
 			a, b := before[position], after[position]
 			return a.Null != b.Null || a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes)
 		})
@@ -39,20 +39,12 @@ func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note 
 	switch {
 	case t.LastLoad == 0 || after == nil:
 		return Unchanged
-	case before == nil && fromQuery && mayGenerateKey(t), before != nil && changes(t.Indexes[0]):
+	case before == nil && fromQuery && t.MayGenerateKey(), before != nil && changes(t.Indexes[0].Columns):
 		return Moved
-	case before != nil && mayGenerateKey(t) && slices.ContainsFunc(t.Indexes[1:], changes):
+	case before != nil && changes(t.IdentifyingColumns()):
 		return Rekeyed
 	}
 	return Unchanged
-}
-
-// mayGenerateKey reports whether a file's rows may get primary keys that are not in it. Other unique keys matter only then.
-func mayGenerateKey(t *schema.Table) bool {
-	_, hidden := t.RowIDColumn()
-	return hidden || slices.ContainsFunc(t.Indexes[0].Columns, func(position int) bool {
-		return t.Columns[position].AutoIncrement || t.Columns[position].Default != ""
-	})
 }
 
 // Add leaves the note in a transaction that writes the table. It cannot commit after a later load.

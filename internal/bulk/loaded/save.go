@@ -102,6 +102,9 @@ func (r *reader) addMarks(ctx context.Context, digests []Digest, added []mark, h
 func (r *reader) repeats(marks []mark, added mark) bool {
 	return slices.ContainsFunc(marks, func(m mark) bool {
 		if added.Origin != 0 && r.counts(m) {
+			if r.readingOf(m) == 0 { // it already proves the least
+				m.Reading = added.Reading
+			}
 			m.Job = added.Job
 		}
 		return m == added

@@ -3,22 +3,13 @@ package plan
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/schema"
 )
-
-// uniqueColumns lists the positions of the columns that are in some unique key.
-func uniqueColumns(t *schema.Table) (positions []int) {
-	for _, index := range t.Indexes {
-		if index.Unique {
-			positions = append(positions, index.Columns...)
-		}
-	}
-	return positions
-}
 
 // Reading stands for all that decides which unique keys the rows of a given input get. Tables store it.
 // A typed input has instants, which a text column spells in the session's zone.
@@ -30,7 +21,9 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 	if !slices.Equal(r.Columns, r.Table.Visible) || !slices.IsSorted(r.Columns) {
 		settings["columns"] = r.Columns
 	}
-	for _, position := range uniqueColumns(r.Table) {
+	for _, position := range r.Table.IdentifyingColumns() {
+		// A column that joins a key may have been updated before, when that left no note.
+		settings["key "+strings.ToLower(r.Table.Columns[position].Name)] = true
 		kind := r.Table.Columns[position].Type.Kind
 		if kind.HasDate() || kind == schema.Text && typed {
 			settings["zone"], settings["dates"] = r.TimeZone, r.Options.DateFormat
@@ -46,11 +39,11 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 	return xxh3.Hash(encoded), err
 }
 
-// CopiesKeys reports whether a copy fills every unique key with the very values that its source has.
+// CopiesKeys reports whether a copy gives its rows the very keys by which its source knows them.
 func (r *Recipe) CopiesKeys(from *CopyRows) bool {
-	for _, position := range uniqueColumns(r.Table) {
+	for _, position := range r.Table.IdentifyingColumns() {
 		i := slices.Index(r.Columns, position)
-		if i < 0 {
+		if i < 0 || !slices.Contains(from.Table.IdentifyingColumns(), from.Columns[i]) {
 			return false
 		}
 		was, is := from.Table.Columns[from.Columns[i]].Type, r.Table.Columns[position].Type

@@ -43,9 +43,12 @@ type FormerName struct {
 // FullName spells a table's name so that equal names are equal strings.
 func FullName(database, table string) string { return strings.ToLower(database + "\x00" + table) }
 
-// GaveUp reports whether the table has given up the name since a timestamp.
-func (l Lineage) GaveUp(name string, since mvcc.Timestamp) bool {
-	return slices.ContainsFunc(l.FormerNames, func(f FormerName) bool { return f.Name == name && f.Until >= since.Revision() })
+// GaveUp returns when the table last gave up a name, or 0.
+func (l Lineage) GaveUp(name string) mvcc.Timestamp {
+	if i := slices.IndexFunc(l.FormerNames, func(f FormerName) bool { return f.Name == name }); i >= 0 {
+		return mvcc.At(l.FormerNames[i].Until+1, 0)
+	}
+	return 0
 }
 
 // Leaving returns the lineage of a table that gives up a name at a revision.

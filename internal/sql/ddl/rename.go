@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -37,11 +38,10 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	wait := session.LockWait(call.Context)
 	testhook.Wait(call, "before-migration")
 	return r.Catalog.AtTurn(call, "RENAME TABLE", fence.NamesOf(moves), permit(call), wait, func(turn fence.Turn) error {
-		_, view, err := r.Catalog.Now(call)
+		swaps, err := r.swapsIn(call, moves)
 		if err != nil {
 			return err
 		}
-		swaps := view.Swaps(moves)
 		checks := len(swaps) > 0 && allowsStale == int8(0)
 		if checks {
 			if err := r.freezeUnchanged(call, turn, swaps); err != nil {
@@ -71,6 +71,27 @@ func readMoves(call *statement.Call, stmt *ast.DDL) ([]fence.Move, error) {
 	return moves, nil
 }
 
+// swapsIn returns those that the moves would make now.
+func (r *Runner) swapsIn(ctx context.Context, moves []fence.Move) (swaps []fence.Swap, err error) {
+	_, view, err := r.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, swap := range view.Swaps(moves) {
+		if swap.UndoneAt != 0 {
+			reused, err := r.Bulk.ChangedSince(ctx, swap.Copy.ID, mvcc.Snapshot{At: swap.UndoneAt, LastLoad: swap.UndoneAt})
+			if err != nil {
+				return nil, err
+			}
+			if reused {
+				continue
+			}
+		}
+		swaps = append(swaps, swap)
+	}
+	return swaps, nil
+}
+
 // freezeUnchanged stops the commits to the sources of the swaps, and fails unless their copies have seen the last one.
 func (r *Runner) freezeUnchanged(ctx context.Context, turn fence.Turn, swaps []fence.Swap) error {
 	// Asking first keeps a swap that is bound to fail from disturbing any writer.
@@ -90,7 +111,7 @@ func (r *Runner) freezeUnchanged(ctx context.Context, turn fence.Turn, swaps []f
 
 func (r *Runner) refuseStale(ctx context.Context, swaps []fence.Swap) error {
 	for _, swap := range swaps {
-		changed, err := r.Bulk.ChangedSinceCopy(ctx, swap.Source)
+		changed, err := r.Bulk.ChangedSince(ctx, swap.Source.ID, swap.Source.Snapshot)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -32,12 +33,15 @@ type Swap struct {
 	Source schema.Source
 	// Displaced is set if a table that is no source has had the name since the copy, as after TRUNCATE.
 	Displaced bool
+	// UndoneAt, unless 0, is when the copy gave the name back after an earlier swap. If it
+	// has been written since, it is in use as a staging table, and this is no swap.
+	UndoneAt mvcc.Timestamp
 }
 
 // Stale is the refusal of a swap whose source has changed.
 func (s Swap) Stale() error {
-	return fault.New(fault.BadInput, "table %[1]s has changed since it was copied to %[2]s, and RENAME would lose those changes: "+
-		"stop its writers, TRUNCATE %[2]s and copy it again, or SET allow_stale_copy = ON to go on without them", s.Name.Table, s.Copy.Name)
+	return fault.New(fault.BadInput, "table %[1]s has changed since it was copied to %[2]s, which would take its name without those changes: "+
+		"stop the writers of %[1]s and make a new copy, or SET allow_stale_copy = ON if that is what you mean", s.Name.Table, s.Copy.Name)
 }
 
 // Swaps returns those that the moves would make. Only the name that a table has after all of them counts.
@@ -74,17 +78,20 @@ func (v *View) swapsOf(table *schema.Table, name Name) (swaps []Swap) {
 	sources := table.Lineage.Sources
 	for _, source := range sources {
 		swap := Swap{Copy: table, Name: name, Source: source}
-		hadName := source.Name == name.full()
-		for _, other := range v.byID {
-			if other == table || !NameOf(other).overlaps(name) && !other.Lineage.GaveUp(name.full(), source.Snapshot.At) {
+		since, hadName := source.Snapshot.At, source.Name == name.full()
+		if source.Replaced { // the copy is a table in its own right, unless the source has had its name back
+			swap.UndoneAt = table.Lineage.GaveUp(source.Name)
+			if !hadName {
 				continue
 			}
-			if other.ID == source.ID {
-				// The name to which a source was retired is not the one that its writers use.
-				hadName = hadName || !source.Replaced
-			} else if !slices.ContainsFunc(sources, func(s schema.Source) bool { return s.ID == other.ID }) {
-				swap.Displaced = true
+			since, hadName = swap.UndoneAt, false
+		}
+		for _, other := range v.byID {
+			if other == table || !NameOf(other).overlaps(name) && other.Lineage.GaveUp(name.full()) < since {
+				continue
 			}
+			hadName = hadName || other.ID == source.ID
+			swap.Displaced = swap.Displaced || !slices.ContainsFunc(sources, func(s schema.Source) bool { return s.ID == other.ID })
 		}
 		if hadName {
 			swaps = append(swaps, swap)

@@ -1,0 +1,26 @@
+package schema
+
+import "slices"
+
+// MayGenerateKey reports whether a new row may get a primary key that its writer did not give it.
+func (t *Table) MayGenerateKey() bool {
+	_, hidden := t.RowIDColumn()
+	return hidden || slices.ContainsFunc(t.Indexes[0].Columns, func(position int) bool {
+		return t.Columns[position].AutoIncrement || t.Columns[position].Default != ""
+	})
+}
+
+// IdentifyingColumns lists the positions of those by which the table would know a row that came a second time.
+// They are the primary key's and, if that may be generated, those of the other unique keys.
+func (t *Table) IdentifyingColumns() []int {
+	positions := slices.Clip(t.Indexes[0].Columns)
+	if !t.MayGenerateKey() {
+		return positions
+	}
+	for _, index := range t.Indexes[1:] {
+		if index.Unique {
+			positions = append(positions, index.Columns...)
+		}
+	}
+	return positions
+}
