@@ -35,12 +35,16 @@ To match `RENAME a TO b, c TO a` would miss two statements, ALTER TABLE, and a c
 and their last eight names. A swap is any statement after which a table has a name that one of its sources has had since the copy. If some other table
 has had that name meanwhile, as after TRUNCATE or another swap, it is refused too.
 
+The first version went on checking a copy after it had replaced its source, to catch a swap that is undone and made again. A tester found that this refused such a table for good:
+in the nightly exchange with a staging table, and in undoing any later swap. Now the check comes back only if that very source has had the name again, and the copy has not been written since.
+
 A second copy makes the table fresh only if it leaves none of the earlier rows. Otherwise a row that the source has deleted would come back. The job counts the table's rows to find out.
 
 ## What is left to the user
 
 - Going back to a saved copy is a swap that loses writes on purpose. It needs `allow_stale_copy`.
 - `DROP TABLE old` before the RENAME loses the writes by itself. To refuse the DROP of every table that has an outdated copy would refuse ordinary cleaning up.
+- If `live` was filled from `staging`, an exchange of the two names looks exactly like a swap of a copy, and needs `allow_stale_copy` once.
 - A table remembers its last 64 sources.
 
 `test/sources/swap_test.go` has the spellings, the races at each step, a paused node and a replaced disk.

@@ -169,6 +169,9 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	c.lines("IMPORT INTO aside FROM TABLE t")
 	inherited := c.recordBytes("aside")
 	require.Less(t, max(once, inherited), 64*files, "three marks for each file")
+	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
+	returned := c.recordBytes("t")
+	require.LessOrEqual(t, returned, once+inherited, "the import's own mark, and one that outlasts its keys")
 	for round := range rounds {
 		c.lines("IMPORT INTO aside FROM TABLE t WITH replace_where = 'id >= 0'")
 		c.load(c.write(fmt.Sprintf("late-%d.csv", round), numbered(files+round, files+round+1)), "")
@@ -176,7 +179,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 		c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	}
 	require.InEpsilon(t, inherited, c.recordBytes("aside"), 0.1)
-	require.InEpsilon(t, once+inherited, c.recordBytes("t"), 0.1, "the import's own record, and one that outlasts its keys")
+	require.InEpsilon(t, returned, c.recordBytes("t"), 0.1)
 	for _, table := range []string{"t", "aside"} {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}
