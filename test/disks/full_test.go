@@ -138,6 +138,27 @@ func TestImportThatCannotFitIsRefusedAtPlanning(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestIndexThatCannotFitIsRefusedAtPlanning(t *testing.T) {
+	needDisks(t)
+	c := startCluster(t)
+	text, noise := bytes.NewBufferString("id,kind,note\n"), rand.NewChaCha8([32]byte{})
+	for id, note := 0, make([]byte, 350); id < 100_000; id++ {
+		_, _ = noise.Read(note) // it never fails
+		fmt.Fprintf(text, "%d,%d,%x\n", id, id%7, note)
+	}
+	_, err := c.dbs[0].Exec("CREATE TABLE big (id INT PRIMARY KEY, kind INT, note VARCHAR(700))")
+	require.NoError(t, err)
+	_, err = c.dbs[0].Exec(fmt.Sprintf("IMPORT INTO big FROM '%s'", c.WriteFile("big.csv", text.Bytes())))
+	require.NoError(t, err)
+	for _, node := range nodes[1:] {
+		require.NoError(t, c.disks[node].Fill(110<<20))
+	}
+	_, err = c.dbs[0].Exec("CREATE INDEX by_note ON big (note)")
+	require.ErrorContains(t, err, "the index build needs about")
+	_, err = c.dbs[0].Exec("CREATE INDEX by_kind ON big (kind)")
+	require.NoError(t, err)
+}
+
 func TestRowsAreRefusedUntilThereIsRoom(t *testing.T) {
 	needDisks(t)
 	c := startCluster(t)

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"database/sql"
 	"fmt"
 	"strconv"
 	"strings"
@@ -261,4 +262,39 @@ func TestADeletionOfDuplicatesWaitsForTheBuild(t *testing.T) {
 	require.Equal(t, "failed", b.finish()["state"])
 	job := b.awaitJob("3", hasEnded)
 	require.Equal(t, "2", job["deleted_rows"], job["error"])
+}
+
+func TestAnUnfinishedIndexIsNotTrustedToNoticeANightThatComesTwice(t *testing.T) {
+	f := start(t, testcluster.Options{}, 100)
+	f.exec("CREATE TABLE keyless (id BIGINT, code TEXT, ref VARCHAR(64) NOT NULL, zone INT)")
+	load := "IMPORT INTO keyless FROM '" + f.write(2, f.WriteFile) + "'"
+	f.exec(load)
+	held := f.Hook("before-index-scan")
+	built := f.background("CREATE UNIQUE INDEX by_ref ON keyless (ref)")
+	held.Reached()
+	f.WriteFile("night/more.csv", []byte("id,code,ref,zone\n500,a,a,1\n"))
+	_, err := f.db.Exec(load)
+	require.ErrorContains(t, err, "reload")
+	held.Release()
+	_, err = built()
+	require.ErrorIs(t, err, sql.ErrNoRows)
+}
+
+func TestAnUnfinishedIndexDoesNotMakeItsColumnRequired(t *testing.T) {
+	b := startBuild(t, 2, "ALTER TABLE t ADD UNIQUE by_ref (ref), ADD UNIQUE (extra)", "ALTER TABLE t ADD extra INT")
+	b.rows = append(b.rows, row{5000, "a", "a", 1})
+	b.exec(b.batch(*b.row(5000)))
+	b.requireExact()
+}
+
+func TestACopyThatGaveWayReadsItsSourceAgain(t *testing.T) {
+	b := startBuild(t, 2, addIndex, "CREATE TABLE source LIKE t", "INSERT INTO source VALUES (5000, 'a', 'twice', 1), (5001, 'b', 'twice', 1)")
+	copied := b.background("IMPORT INTO t FROM TABLE source WITH on_duplicate = 'replace'")
+	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id || hasEnded(job) })
+	b.exec("UPDATE source SET ref = 'once' WHERE id = 5001")
+	b.finish()
+	_, err := copied()
+	require.NoError(t, err)
+	b.rows = append(b.rows, row{5000, "a", "twice", 1}, row{5001, "b", "once", 1})
+	b.requireExact()
 }

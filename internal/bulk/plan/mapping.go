@@ -101,7 +101,7 @@ func (r *Recipe) Target() format.Target {
 	target := format.Target{Known: visibleNames(t)}
 	for i, position := range r.filled() {
 		keyed := slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
-			return index.Unique && slices.Contains(index.Columns, position)
+			return index.Unique && !index.WriteOnly && slices.Contains(index.Columns, position)
 		})
 		column, listed := t.Columns[position], i < len(r.Columns)
 		target.Columns = append(target.Columns, format.TargetColumn{
@@ -126,7 +126,7 @@ const (
 func (r *Recipe) Repeats(generatesIDs bool) Repeats {
 	best := RepeatsLoad
 	for _, index := range r.Table.Indexes {
-		if !index.Unique {
+		if !index.Unique || index.WriteOnly { // an unfinished index may not have the first load's rows yet
 			continue
 		}
 		tells := RepeatsCollide
