@@ -66,7 +66,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	selected := regexp.MustCompile(*only)
 	queues := map[int]chan scenario{}
 	for _, nodes := range append([]int{foreignNodes}, clusterSizes...) {
-		queues[nodes] = make(chan scenario, 4**faults+*variantSeeds)
+		queues[nodes] = make(chan scenario, 4**faults+2**variantSeeds)
 	}
 	var scenarios []scenario
 	// Backwards, since the last kinds take longest.
@@ -85,6 +85,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	for i := range uint64(*variantSeeds) {
 		scenarios = append(scenarios, drawVariant(*firstSeed+i))
+		if (*firstSeed+i)%transformEvery == 0 {
+			scenarios = append(scenarios, transforming.draw(*firstSeed+i))
+		}
 	}
 	for _, s := range scenarios {
 		if selected.MatchString(s.String()) && s.possible() {

@@ -34,7 +34,9 @@ type variant struct {
 	large bool
 	// sliced index builds take all of their slices, however small.
 	sliced bool
-	phases []phase
+	// transformed imports have SET and WHERE.
+	transformed bool
+	phases      []phase
 }
 
 var (
@@ -80,9 +82,15 @@ var variantKinds = []kind{
 }
 
 // drawVariant takes the variants in turn, each with any fault that can strike in one of its phases.
-func drawVariant(seed uint64) scenario {
+func drawVariant(seed uint64) scenario { return variants[seed%uint64(len(variants))].draw(seed) }
+
+// transforming is drawn beside the others for every transformEvery-th seed, so that their seeds keep their meaning.
+var transforming = variant{name: "import with SET and WHERE", job: workload.RacedNight, transformed: true, phases: everyPhase}
+
+const transformEvery = 7
+
+func (v variant) draw(seed uint64) scenario {
 	random := rand.New(rand.NewPCG(seed, 2))
-	v := variants[seed%uint64(len(variants))]
 	s := scenario{seed: seed, variant: v, job: v.job, nodes: pick(random, clusterSizes)}
 	for {
 		if s.kind = pick(random, kinds); seed%3 == 0 {

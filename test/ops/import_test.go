@@ -110,6 +110,17 @@ func TestImportTakesSessionSettingsAndAnyOption(t *testing.T) {
 	require.JSONEq(t, `[{"a": "0xF100", "b": "b"}]`, s.run("sql", "SELECT x'f100' a, x'62' b", "--json").exits(0).stdout.String())
 }
 
+func TestImportTakesSetAndWhere(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("sql", "CREATE TABLE scans (id INT PRIMARY KEY, note TEXT)").exits(0)
+	url := s.WriteFile(s.database+"/it's.csv", []byte("1,a\n2,TEST\n"))
+	s.run("import", "scans", url, "--where", "").exits(2)
+	done := s.run("import", "scans", url, "--columns", "id,@state", "-w", "header=false",
+		"--set", "note = CONCAT(@state, '?') -- asks", "--set", "id = -id", "--where", "@state <> 'TEST'").exits(0)
+	require.Contains(t, done.stdout.String(), "left out 1 row")
+	require.JSONEq(t, `[{"id": -1, "note": "a?"}]`, s.run("sql", "SELECT * FROM scans", "--json").exits(0).stdout.String())
+}
+
 func TestCtrlCCancelsTheJob(t *testing.T) {
 	s := newSession(t, shared.Get(t))
 	hold := s.Hook(holdClaimed)

@@ -33,6 +33,8 @@ func importCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&request.Columns, "columns", nil, "the columns that the files fill (default all)")
+	flags.StringArrayVar(&request.Set, "set", nil, "`column=expression`, in which @name is the files' column of that name; may be repeated")
+	flags.StringVar(&request.Where, "where", "", "import only the rows that meet this `condition`, after --set")
 	flags.StringArrayVarP(&options, "with", "w", nil, "an option of IMPORT INTO, as `name[=value]`; may be repeated")
 	label := flags.String("label", "", "a name for this load; running it again with the same one never loads twice")
 	dryRun := flags.Bool("dry-run", false, "report bad rows and duplicates, and store nothing")
@@ -41,6 +43,9 @@ func importCommand() *cobra.Command {
 		request.Table = args[0]
 		if request.URL, err = sourceURL(args[1]); err != nil {
 			return err
+		}
+		if flags.Changed("where") && request.Where == "" { // as from a shell variable that is not set
+			return usagef("--where needs a condition")
 		}
 		if flags.Changed("label") {
 			options = append(options, "label="+*label)

@@ -126,6 +126,9 @@ func summary(job sqlclient.Job) string {
 		text += fmt.Sprintf(" Stored rows: %s replaced, %s deleted. Duplicates left out: %s.",
 			humanize.Comma(job.ReplacedRows), humanize.Comma(job.DeletedRows), humanize.Comma(job.DuplicateRows))
 	}
+	if job.FilteredRows > 0 {
+		text += fmt.Sprintf(" Its condition left out %s.", counted(job.FilteredRows, "row"))
+	}
 	if job.SkippedFiles > 0 {
 		text += fmt.Sprintf(" It left out %s that earlier jobs had loaded.", counted(job.SkippedFiles, "file"))
 	}

@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/data/sqlexpr"
 )
 
 const (
@@ -26,25 +27,26 @@ const (
 
 // Job is a row of SHOW IMPORT JOBS.
 type Job struct {
-	ID          uint64     `json:"job_id"`
-	Kind        string     `json:"kind"`
-	Database    string     `json:"database_name"`
-	Table       string     `json:"table_name"`
-	State       string     `json:"state"`
-	Phase       string     `json:"phase"`
-	Replans     int        `json:"replans"`
-	Files       int64      `json:"files"`
-	Bytes       int64      `json:"bytes"`
-	BytesDone   int64      `json:"bytes_done"`
-	Rows        int64      `json:"rows"`
-	SkippedRows int64      `json:"skipped_rows"`
-	Progress    float64    `json:"progress"`
-	Label       string     `json:"label"`
-	WaitingFor  uint64     `json:"waiting_for"`
-	Error       string     `json:"error"`
-	ErrorKind   fault.Kind `json:"error_kind"`
-	Created     string     `json:"created"`
-	Timeline    []Phase    `json:"timeline"`
+	ID           uint64     `json:"job_id"`
+	Kind         string     `json:"kind"`
+	Database     string     `json:"database_name"`
+	Table        string     `json:"table_name"`
+	State        string     `json:"state"`
+	Phase        string     `json:"phase"`
+	Replans      int        `json:"replans"`
+	Files        int64      `json:"files"`
+	Bytes        int64      `json:"bytes"`
+	BytesDone    int64      `json:"bytes_done"`
+	Rows         int64      `json:"rows"`
+	SkippedRows  int64      `json:"skipped_rows"`
+	FilteredRows int64      `json:"filtered_rows"`
+	Progress     float64    `json:"progress"`
+	Label        string     `json:"label"`
+	WaitingFor   uint64     `json:"waiting_for"`
+	Error        string     `json:"error"`
+	ErrorKind    fault.Kind `json:"error_kind"`
+	Created      string     `json:"created"`
+	Timeline     []Phase    `json:"timeline"`
 
 	SkippedFiles int64 `json:"skipped_files"`
 	IgnoredFiles int64 `json:"ignored_files"`
@@ -125,6 +127,9 @@ func jobsOf(result Result, err error) ([]Job, error) {
 type Import struct {
 	Table   string // "table" or "database.table"
 	Columns []string
+	// Set and Where are SQL, without their keywords.
+	Set     []string
+	Where   string
 	URL     string
 	Options map[string]string // a bare option is "true"
 }
@@ -143,8 +148,16 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 		}
 		statement.WriteString(" (" + strings.Join(columns, ", ") + ")")
 	}
-	statement.WriteString(" FROM ? WITH detached")
-	args := []any{request.URL}
+	// The driver would take a question mark in an expression for a parameter, so the statement has none.
+	// A line break ends any comment.
+	if len(request.Set) > 0 {
+		statement.WriteString(" SET " + strings.Join(request.Set, "\n, ") + "\n")
+	}
+	statement.WriteString(" FROM " + sqlexpr.QuoteText(request.URL))
+	if request.Where != "" {
+		statement.WriteString(" WHERE (" + request.Where + "\n)")
+	}
+	statement.WriteString(" WITH detached")
 	options := map[string]string{"label": "auto-" + strings.ToLower(rand.Text())}
 	maps.Copy(options, request.Options)
 	delete(options, "detached")
@@ -152,13 +165,12 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 		if !optionName.MatchString(name) {
 			return Job{}, fault.New(fault.BadInput, "%q is not an option's name", name)
 		}
-		statement.WriteString(", " + name + " = ?")
-		args = append(args, options[name])
+		statement.WriteString(", " + name + " = " + sqlexpr.QuoteText(options[name]))
 	}
 	if err := reach(ctx, db); err != nil {
 		return Job{}, err
 	}
-	job, err := insist(ctx, db, statement.String(), args...)
+	job, err := insist(ctx, db, statement.String())
 	if err == nil && request.Options["label"] == "" {
 		job.setAttached(0) // a random label can only have led to this call's own job
 	}

@@ -76,16 +76,28 @@ func oneIf(b bool) uint64 {
 	return 0
 }
 
-// Batch is Row for each of a batch's rows. It fills the visible columns' vectors, which are indexed like Table.Columns
-// and valid as long as the batch, and sets bad[i] for each row i that cannot be stored.
-func (c *Converter) Batch(vectors []codec.Vector, batch *format.Batch, bad []*BadValue) {
+// Batch is Row for each of a batch's rows, followed by SET and WHERE. It fills the visible columns' vectors, which are indexed
+// like Table.Columns and valid as long as the batch, and sets bad[i] for each row i that cannot be stored or is Filtered.
+// If SET makes values that are too long to hold together it reports false, and the rows must be given one at a time.
+func (c *Converter) Batch(vectors []codec.Vector, batch *format.Batch, bad []*BadValue) bool {
 	c.batch = batch
-	for i, col := range c.mapped {
-		c.convert(col, &vectors[col.position], &batch.Columns[i], bad)
+	return c.fill(vectors, c.loadField, bad)
+}
+
+func (c *Converter) fill(vectors []codec.Vector, load loader, bad []*BadValue) bool {
+	for _, col := range c.loaded {
+		load(col, &vectors[col.position], c.transformer.faultsOf(col, bad))
 	}
-	absent := format.Column{Same: &format.Field{Absent: true}}
-	for i := range c.unmapped {
-		c.convert(&c.unmapped[i], &vectors[c.unmapped[i].position], &absent, bad)
+	return c.transformer == nil || c.transformer.apply(vectors, load, bad)
+}
+
+var absent = format.Column{Same: &format.Field{Absent: true}}
+
+func (c *Converter) loadField(col *column, v *codec.Vector, bad []*BadValue) {
+	if col.field == NoField {
+		c.convert(col, v, &absent, bad)
+	} else {
+		c.convert(col, v, &c.batch.Columns[col.field], bad)
 	}
 }
 

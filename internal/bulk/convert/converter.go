@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -33,17 +34,27 @@ type Settings struct {
 	BinaryFormat     format.BinaryFormat
 	// KeepZeroID stores a 0 in an AUTO_INCREMENT column, where it would generate an id.
 	KeepZeroID bool
+	// Transform is SET and WHERE, or nil. Inputs are the fields that it reads.
+	Transform *Transform
+	Inputs    []Input
 }
+
+// NoColumn is the position of a field that fills none, and NoField the field of a column that gets its default.
+const NoColumn, NoField = -1, -1
 
 // BadValue says why a row cannot be stored.
 type BadValue struct{ Column, Cause string }
 
 // Converter makes the rows of one table. It belongs to one goroutine.
 type Converter struct {
-	table       *schema.Table
-	mapped      []*column // one for each field
-	unmapped    []column
+	table    *schema.Table
+	spelling spelling
+	// loaded are the columns that get a field or a default before any SET, and all has also those of the transformer.
+	loaded, all []*column
 	expressions *expressions
+	transformer *transformer // or nil
+	// behindFilter names the columns that WHERE depends on.
+	behindFilter []string
 	// checkedColumns are those that CHECKs read.
 	checkedColumns []int
 	// batch is the one being converted.
@@ -73,9 +84,11 @@ type column struct {
 	taker   taker   // or nil
 	clues   *clues  // or nil
 	// sighted has a bit for each convention that the piece being read has shown.
-	sighted  uint16
-	position int
+	sighted         uint16
+	position, field int
 	schema.Column
+	// feedsFilter is set if WHERE depends on it.
+	feedsFilter bool
 	// zeroIsNull is set where a 0 asks for a generated id.
 	zeroIsNull bool
 	// byDefault is nil if the column must be given. It gives the same each time, unless it is random.
@@ -90,68 +103,85 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 	if err != nil {
 		return nil, err
 	}
-	c := &Converter{table: t, mapped: make([]*column, len(columns))}
+	c := &Converter{table: t, spelling: spelling, behindFilter: settings.Transform.behindFilter()}
 	if c.expressions, err = newExpressions(t, settings, spelling.zone); err != nil {
 		return nil, err
 	}
+	for field, position := range columns {
+		if position != NoColumn && (!slices.Contains(t.Visible, position) || slices.Index(columns, position) != field) {
+			return nil, fault.New(fault.Internal, "fields go to columns %v, which are not distinct columns of %s", columns, t.Name)
+		}
+		c.addLoaded(settings, position, field)
+	}
 	for _, position := range t.Visible {
-		col := column{position: position, Column: t.Columns[position]}
-		col.byDefault, col.random = c.expressions.defaultOf(position)
-		if field := slices.Index(columns, position); field >= 0 {
-			col.parser, col.zeroIsNull = spelling.parser(col.Type), col.AutoIncrement && !settings.KeepZeroID
-			col.scanner = spelling.scannerOf(&col)
-			col.clues = spelling.cluesOf(col.parser)
-			col.taker, _ = col.parser.(taker)
-			c.mapped[field] = &col
-		} else {
-			c.unmapped = append(c.unmapped, col)
+		if !slices.Contains(columns, position) {
+			c.addLoaded(settings, position, NoField)
 		}
 	}
-	if len(c.mapped)+len(c.unmapped) != len(t.Visible) {
-		return nil, fault.New(fault.Internal, "fields go to columns %v, which are not distinct columns of %s", columns, t.Name)
-	}
 	c.findCheckedColumns()
-	return c, nil
+	if settings.Transform != nil {
+		c.transformer, err = c.newTransformer(settings)
+	}
+	return c, err
 }
 
-// Begin must precede the rows of each piece of the input, with a number that
-// no other piece of the job has. Defaults such as UUID() are drawn from it.
-func (c *Converter) Begin(piece uint64) {
+func (c *Converter) addLoaded(settings Settings, position, field int) {
+	if position == NoColumn || settings.Transform.Replaces(c.table.Columns[position].Name) {
+		return
+	}
+	definition := c.table.Columns[position]
+	definition.Nullable = definition.Nullable || settings.Transform.Assigns(definition.Name) // SET may replace a NULL
+	c.loaded = append(c.loaded, c.newColumn(settings, definition, position, field))
+}
+
+func (c *Converter) newColumn(settings Settings, definition schema.Column, position, field int) *column {
+	col := &column{position: position, field: field, Column: definition, feedsFilter: hasName(c.behindFilter, definition.Name)}
+	col.byDefault, col.random = c.expressions.defaultOf(definition)
+	col.zeroIsNull = col.AutoIncrement && !settings.KeepZeroID
+	if field != NoField {
+		col.parser = c.spelling.parser(col.Type)
+		col.scanner, col.clues = c.spelling.scannerOf(col), c.spelling.cluesOf(col.parser)
+		col.taker, _ = col.parser.(taker)
+	}
+	c.all = append(c.all, col)
+	return col
+}
+
+// Begin must precede the rows of each piece of the input, with a number that no other piece of the job has,
+// and the URL of its file. Defaults such as UUID() are drawn from that number.
+func (c *Converter) Begin(piece uint64, file string) {
 	c.expressions.seed(piece)
-	for _, col := range c.mapped {
+	for _, col := range c.all {
 		col.sighted = 0
+	}
+	if c.transformer != nil {
+		c.transformer.file.Bytes = []byte(strings.ToValidUTF8(file, "\uFFFD"))
 	}
 }
 
 // DefaultBytes is about how long a row's defaults are together. It draws random ones, and so must come before Begin.
 func (c *Converter) DefaultBytes() (total int) {
-	add := func(col *column) {
+	for _, col := range c.all {
 		var v codec.Value
 		if kind := col.Type.Kind; (kind == schema.Text || kind == schema.Binary || kind == schema.JSON) && col.Default != "" && col.fill(&v) == nil {
 			total += len(v.Bytes)
 		}
 	}
-	for _, col := range c.mapped {
-		add(col)
-	}
-	for i := range c.unmapped {
-		add(&c.unmapped[i])
-	}
 	return total
 }
 
-// Row fills the visible columns of row, which is indexed like Table.Columns.
+// Row fills the visible columns of row, which is indexed like Table.Columns. It evaluates no expression of SET.
 // An AUTO_INCREMENT value that must be generated is left Null. Bytes point into
 // the fields or the Converter, and are valid until the next call.
 func (c *Converter) Row(row []codec.Value, fields []format.Field) *BadValue {
-	for i, col := range c.mapped {
-		if bad := col.read(&row[col.position], &fields[i]); bad != nil {
-			return bad
+	for i, col := range c.all {
+		var bad *BadValue
+		if col.field != NoField && col.position < len(row) {
+			bad = col.read(&row[col.position], &fields[col.field])
+		} else if i < len(c.loaded) {
+			bad = col.fill(&row[col.position])
 		}
-	}
-	for i := range c.unmapped {
-		col := &c.unmapped[i]
-		if bad := col.fill(&row[col.position]); bad != nil {
+		if bad != nil {
 			return bad
 		}
 	}

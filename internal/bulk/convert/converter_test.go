@@ -85,7 +85,7 @@ func TestDefaultsOfChanceRepeatOnARetry(t *testing.T) {
 		c, err := New(table, []int{0}, Settings{Now: now})
 		require.NoError(t, err)
 		for _, piece := range pieces {
-			c.Begin(piece)
+			c.Begin(piece, "")
 			rows = append(rows, convertLine(c, "1"), convertLine(c, "1"))
 		}
 		return rows

@@ -13,7 +13,7 @@ import (
 // Copier makes a Converter's rows from another table's values, as INSERT ... SELECT does. It belongs to one goroutine.
 type Copier struct {
 	*Converter
-	copied []copiedColumn
+	copied map[*column]*copiedColumn
 	spare  codec.Vector
 }
 
@@ -27,32 +27,32 @@ type copiedColumn struct {
 
 // NewCopier returns one for values of the given types, which stand in for the Converter's fields.
 func NewCopier(converter *Converter, from []schema.Type) *Copier {
-	c, e := &Copier{Converter: converter}, converter.expressions
-	for i, col := range c.mapped {
-		assignable := sqlexpr.Assignable(e.session, sqltype.Field(0, schema.Column{Type: from[i]}), sqltype.ToEngine(col.Type))
-		c.copied = append(c.copied, copiedColumn{col, NewAssigner(col.Type, e.zone), from[i], assignable})
+	c, e := &Copier{Converter: converter, copied: map[*column]*copiedColumn{}}, converter.expressions
+	for _, col := range c.all {
+		if col.field != NoField {
+			assignable := sqlexpr.Assignable(e.session, sqltype.Field(0, schema.Column{Type: from[col.field]}), sqltype.ToEngine(col.Type))
+			c.copied[col] = &copiedColumn{col, NewAssigner(col.Type, e.zone), from[col.field], assignable}
+		}
 	}
 	return c
 }
 
 // Batch is Converter.Batch, for values that read puts in a vector, given their field's number.
-func (c *Copier) Batch(vectors []codec.Vector, read func(field int, v *codec.Vector), bad []*BadValue) {
-	for i := range c.copied {
-		col := &c.copied[i]
-		v := &vectors[col.position]
-		if col.Type.Widens(col.from) {
-			read(i, v)
-		} else {
-			read(i, &c.spare)
+func (c *Copier) Batch(vectors []codec.Vector, read func(field int, v *codec.Vector), bad []*BadValue) bool {
+	defer c.spare.Reset(0)
+	return c.fill(vectors, func(to *column, v *codec.Vector, bad []*BadValue) {
+		switch col := c.copied[to]; {
+		case col == nil:
+			c.loadField(to, v, bad)
+			return
+		case col.Type.Widens(col.from):
+			read(col.field, v)
+		default:
+			read(col.field, &c.spare)
 			c.assignAll(col, v, &c.spare, bad)
 		}
-		col.checkNulls(v, bad)
-	}
-	absent := format.Column{Same: &format.Field{Absent: true}}
-	for i := range c.unmapped {
-		c.convert(&c.unmapped[i], &vectors[c.unmapped[i].position], &absent, bad)
-	}
-	c.spare.Reset(0)
+		to.checkNulls(v, bad)
+	}, bad)
 }
 
 func (c *Copier) assignAll(col *copiedColumn, to, from *codec.Vector, bad []*BadValue) {

@@ -79,11 +79,10 @@ func (e *expressions) seed(piece uint64) {
 }
 
 // defaultOf returns what makes a column's default, or nil if it has none.
-func (e *expressions) defaultOf(position int) (_ func() (codec.Value, error), random bool) {
+func (e *expressions) defaultOf(column schema.Column) (_ func() (codec.Value, error), random bool) {
 	constant := func(v codec.Value, err error) (func() (codec.Value, error), bool) {
 		return func() (codec.Value, error) { return v, err }, false
 	}
-	column := e.table.Columns[position]
 	switch {
 	case column.AutoIncrement || column.Default == "" && column.Nullable:
 		return constant(codec.Value{Null: true}, nil)
@@ -149,31 +148,31 @@ func (e *expressions) judge(row []codec.Value) *BadValue {
 		for _, position := range c.Columns {
 			var err error
 			if e.row[position], err = sqltype.Load(e.table.Columns[position].Type, row[position], e.zone); err != nil {
-				return e.bad(c.Columns, "the CHECK constraint %s fails: %v", c.Name, err)
+				return badIn(e.table, c.Columns, "the CHECK constraint %s fails: %v", c.Name, err)
 			}
 		}
 		violated, err := sqltype.Violates(e.session, c.condition, e.row)
 		if err = sqltype.Judge(e.session, err); violated {
-			return e.bad(c.Columns, "the CHECK constraint %s is violated: %s", c.Name, c.Expression)
+			return badIn(e.table, c.Columns, "the CHECK constraint %s is violated: %s", c.Name, c.Expression)
 		} else if err != nil {
-			return e.bad(c.Columns, "the CHECK constraint %s fails: %v", c.Name, err)
+			return badIn(e.table, c.Columns, "the CHECK constraint %s fails: %v", c.Name, err)
 		}
 	}
 	if e.required == nil {
 		return nil
 	}
 	if matches, err := e.required.Matches(row); err != nil {
-		return e.bad(e.required.Columns(), "the condition of replace_where fails: %v", err)
+		return badIn(e.table, e.required.Columns(), "the condition of replace_where fails: %v", err)
 	} else if !matches {
-		return e.bad(e.required.Columns(), "the row does not meet the condition of replace_where")
+		return badIn(e.table, e.required.Columns(), "the row does not meet the condition of replace_where")
 	}
 	return nil
 }
 
-func (e *expressions) bad(columns []int, cause string, args ...any) *BadValue {
+func badIn(t *schema.Table, columns []int, cause string, args ...any) *BadValue {
 	var names []string
 	for _, position := range columns {
-		names = append(names, e.table.Columns[position].Name)
+		names = append(names, t.Columns[position].Name)
 	}
 	return &BadValue{strings.Join(names, ", "), fmt.Sprintf(cause, args...)}
 }

@@ -33,8 +33,8 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 		if result.Failure, err = last, nil; result.Unlisted == 0 {
 			result.Failure = &result.BadRows[len(result.BadRows)-1] // which names its row
 		}
-	} else if made := int64(result.Rows.Count) + int64(result.BadRowCount()); err == nil && made != c.before {
-		err = fault.New(fault.Corrupt, "verification failed on shard %d: its scan gave %d rows, but %d were copied or skipped", a.ID, c.before, made)
+	} else if made := int64(result.Rows.Count) + int64(result.BadRowCount()) + result.Filtered; err == nil && made != c.before {
+		err = fault.New(fault.Corrupt, "verification failed on shard %d: its scan gave %d rows, but %d were copied, skipped or filtered", a.ID, c.before, made)
 	}
 	return result, err
 }
@@ -57,12 +57,14 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 	c.batch = batch
 	known := len(c.result.BadRows)
 	for from := 0; from < batch.Len && err == nil; from += c.batchLen {
-		batch.Slice(&c.part, from, min(from+c.batchLen, batch.Len))
-		lines := c.lines[:c.part.Len]
+		lines := c.lines[:min(c.batchLen, batch.Len-from)]
 		for i := range lines {
 			lines[i] = c.before + int64(from+i) + 1
 		}
-		err = c.add(lines, func(bad []*convert.BadValue) { c.copier.Batch(c.vectors, c.readVector, bad) })
+		err = c.add(lines, func(first int, bad []*convert.BadValue) bool {
+			batch.Slice(&c.part, from+first, from+first+len(bad))
+			return c.copier.Batch(c.vectors, c.readVector, bad)
+		})
 	}
 	for i := known; i < len(c.result.BadRows); i++ {
 		bad := &c.result.BadRows[i]

@@ -23,6 +23,8 @@ type Rows struct {
 	*columns.Batch
 	// Places says where each stands in the task.
 	Places []Place
+	// Filtered counts the rows that WHERE has left out since the last batch. A batch may have only those.
+	Filtered int
 	// Size is about how long they are, and Consumed how many of the task's bytes have been read so far.
 	Size     int
 	Consumed int64
@@ -38,6 +40,9 @@ type Place struct {
 
 // batchBytes bounds a batch of rows, unless one is longer.
 const batchBytes = 256 << 10
+
+// mostUnreported ends a batch once WHERE has left out so many rows, so that a task that keeps none still shows progress.
+const mostUnreported = 8 * columns.BatchLen
 
 // Read calls visit with the rows of a task, in order. They are valid only during the call. Table is the recipe's.
 //
@@ -92,10 +97,13 @@ type rows struct {
 	piece   int
 	vectors []codec.Vector
 	bad     [format.BatchLen]*convert.BadValue
-	builder *codec.RowBuilder
-	places  []Place
-	hasher  verify.Hasher
-	result  plan.Result
+	refused [format.BatchLen]int
+	// filtered counts the rows that WHERE has left out since the last flush.
+	filtered int
+	builder  *codec.RowBuilder
+	places   []Place
+	hasher   verify.Hasher
+	result   plan.Result
 }
 
 func newRows(recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (*rows, error) {
@@ -120,33 +128,60 @@ func (r *rows) Rows(fields *format.Batch) error {
 	if fields.Piece != r.piece {
 		r.begin(fields.Piece)
 	}
-	return r.add(fields.Lines, func(bad []*convert.BadValue) { r.converter.Batch(r.vectors, fields, bad) })
+	return r.add(fields.Lines, func(first int, bad []*convert.BadValue) bool {
+		if len(bad) < len(fields.Lines) {
+			return r.converter.Batch(r.vectors, fields.Row(first), bad)
+		}
+		return r.converter.Batch(r.vectors, fields, bad)
+	})
 }
 
 func (r *rows) begin(piece int) {
 	r.piece = piece
-	r.converter.Begin(uint64(r.assignment.ID)<<32 | uint64(piece))
+	var file string
+	if piece < len(r.assignment.Pieces) {
+		file = r.assignment.Pieces[piece].Object.URL
+	}
+	r.converter.Begin(uint64(r.assignment.ID)<<32|uint64(piece), file)
 }
 
-// add takes a row for each line, whose values fill puts in the vectors.
-func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
-	bad := r.bad[:len(lines)]
-	if len(r.places)+len(bad) > columns.BatchLen {
+// filler puts in the vectors the values of all of a batch's rows, or only of the one at first. See convert.Converter.Batch.
+type filler func(first int, bad []*convert.BadValue) (fits bool)
+
+// add takes a row for each line.
+func (r *rows) add(lines []int64, fill filler) error {
+	if len(r.places)+len(lines) > columns.BatchLen {
 		if err := r.flush(); err != nil {
 			return err
 		}
 	}
-	fill(bad)
+	if fill(0, r.bad[:len(lines)]) {
+		return r.addFilled(lines)
+	}
+	for i := range lines {
+		fill(i, r.bad[:1])
+		if err := r.addFilled(lines[i : i+1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addFilled takes the rows that are in the vectors.
+func (r *rows) addFilled(lines []int64) error {
+	bad := r.bad[:len(lines)]
 	if err := r.judge(bad); err != nil {
 		return err
 	}
-	var refused []int
+	refused := r.refused[:0]
 	for i, line := range lines {
 		if bad[i] == nil {
 			r.places = append(r.places, Place{r.piece, line})
 			continue
 		}
-		if err := r.BadRow(r.piece, line, bad[i].Column, bad[i].Cause); err != nil {
+		if bad[i] == convert.Filtered {
+			r.filtered++
+		} else if err := r.BadRow(r.piece, line, bad[i].Column, bad[i].Cause); err != nil {
 			return err
 		}
 		refused, bad[i] = append(refused, i), nil
@@ -162,7 +197,7 @@ func (r *rows) add(lines []int64, fill func(bad []*convert.BadValue)) error {
 	for i := range r.vectors {
 		r.vectors[i].Reset(0) // the reader may give back its lease next
 	}
-	if len(r.places) < columns.BatchLen && size < batchBytes {
+	if len(r.places) < columns.BatchLen && size < batchBytes && r.filtered < mostUnreported {
 		return nil
 	}
 	return r.flush()
@@ -202,10 +237,12 @@ func (r *rows) checkSizes(bad []*convert.BadValue) error {
 }
 
 func (r *rows) flush() error {
-	if len(r.places) == 0 {
+	if len(r.places)+r.filtered == 0 {
 		return nil
 	}
-	batch := Rows{Batch: r.builder.Batch(), Size: r.builder.Size(), Places: r.places}
+	batch := Rows{Batch: r.builder.Batch(), Size: r.builder.Size(), Places: r.places, Filtered: r.filtered}
+	r.result.Filtered += int64(r.filtered)
+	r.filtered = 0
 	if r.reader != nil {
 		batch.Consumed = r.reader.Consumed()
 	}

@@ -29,6 +29,25 @@ type Batch struct {
 	Columns []Column
 }
 
+// Row returns a batch of only row i.
+func (b *Batch) Row(i int) *Batch {
+	row := &Batch{Piece: b.Piece, Lines: b.Lines[i : i+1], Columns: slices.Clone(b.Columns)}
+	for at := range row.Columns {
+		column := &row.Columns[at]
+		if column.Same == nil {
+			column.Cells = column.Cells[i : i+1]
+		}
+		if column.Traits != nil {
+			column.Traits = column.Traits[i : i+1]
+		}
+		if column.Numbers != nil {
+			column.Numbers = new(*column.Numbers)
+			column.Numbers.Values = column.Numbers.Values[i : i+1]
+		}
+	}
+	return row
+}
+
 // Column is one field of a batch's rows.
 type Column struct {
 	// Same, if not nil, is the field of every row, and nothing else is set.
@@ -196,6 +215,13 @@ func (r *Reader) send(lines []int64) error {
 	for _, slot := range r.columns.mayBeNull {
 		if r.batch.Columns[slot].Same != nil {
 			return &Error{Column: r.columns.Columns[slot].Name, Cause: r.columns.folderInDoubt(slot)}
+		}
+	}
+	for _, slot := range r.columns.inputs {
+		if same := r.batch.Columns[slot].Same; same != nil && same.Absent {
+			name := r.columns.Columns[slot].Name
+			return &Error{Column: name, Cause: "SET or WHERE reads @" + name + ", but the file has no such column: " +
+				"check its name, and with no header put it in the column list"}
 		}
 	}
 	r.batch.Piece, r.batch.Lines = r.piece, lines

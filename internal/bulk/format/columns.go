@@ -23,6 +23,8 @@ type matcher struct {
 	url string
 	// lacking has what each column gets if the file being read lacks it.
 	lacking []Field
+	// inputs lists the columns that are an Input.
+	inputs []int
 	// mayBeNull lists the columns whose folder may stand for NULL or for text.
 	mayBeNull []int
 }
@@ -36,6 +38,9 @@ func newMatcher(target Target, dialect Dialect) matcher {
 		m.slots[foldName(name)] = dropped
 	}
 	for i, column := range target.Columns {
+		if column.Input {
+			m.inputs = append(m.inputs, i)
+		}
 		if !column.FolderOnly {
 			m.slots[foldName(column.Name)] = i
 		}
@@ -53,11 +58,11 @@ type mapping struct {
 	trailing bool
 }
 
-// inOrder is the mapping of a file that doesn't name its columns, and may leave out those that its folders fill.
+// inOrder is the mapping of a file that doesn't name its columns, and may leave out those that its folders or SET fill.
 func (m matcher) inOrder(withoutFolders bool) mapping {
 	var result mapping
 	for i, column := range m.Columns {
-		if !column.FolderOnly && (!withoutFolders || m.lacking[i].Absent) {
+		if !column.FolderOnly && (!withoutFolders || m.lacking[i].Absent && !column.Computed) {
 			result.names, result.slots = append(result.names, column.Name), append(result.slots, i)
 		}
 	}

@@ -26,6 +26,10 @@ const (
 	// LastLineEnded is a file that ends in a line break, and LastLineOpen one that ends in an unquoted field.
 	LastLineEnded
 	LastLineOpen
+
+	// MemberPresent is an Input that some JSON object of a task has, and MemberMissing one that none has.
+	MemberPresent
+	MemberMissing
 )
 
 // IsDateOrder reports whether c is DayFirst, MonthFirst or YearFirst.
@@ -55,7 +59,10 @@ func (r *Reader) Sightings() []Sighting { return r.sightings }
 
 // sight notes a convention of the file being read.
 func (r *Reader) sight(convention Convention, l *layout, line int64) {
-	usage := Usage{Convention: convention, Delimiter: l.delimiter}
+	r.sightUsage(Usage{Convention: convention, Delimiter: l.delimiter}, line)
+}
+
+func (r *Reader) sightUsage(usage Usage, line int64) {
 	if at := slices.IndexFunc(r.sightings, func(s Sighting) bool { return s.Usage == usage }); at >= 0 {
 		r.sightings[at].Files++
 		return
@@ -82,5 +89,19 @@ func (r *Reader) sightEnd(l *layout, last byte) {
 	case 0, l.quote, ctrlZ[0]:
 	default:
 		r.sight(LastLineOpen, l, r.extent.Lines)
+	}
+}
+
+// sightMembers notes which inputs the JSON objects so far have had. A misspelt one would be NULL in every row.
+func (r *Reader) sightMembers() {
+	if r.json.object == 0 || r.dialect.MissingMember != "" {
+		return
+	}
+	for _, slot := range r.columns.inputs {
+		usage := Usage{Convention: MemberPresent, Column: r.columns.Columns[slot].Name}
+		if r.json.filledIn[slot] == 0 && r.columns.lacking[slot].Absent {
+			usage.Convention = MemberMissing
+		}
+		r.sightUsage(usage, 0)
 	}
 }

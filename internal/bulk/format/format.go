@@ -46,6 +46,10 @@ type TargetColumn struct {
 	Nullable, HasDefault bool
 	// FolderOnly columns come after the others, and are never taken from the file itself.
 	FolderOnly bool
+	// Input columns are read by SET or WHERE, so a file or its folders must have them.
+	Input bool
+	// Computed columns get their values from SET, so a file with no header may leave them out.
+	Computed bool
 	// JSON columns get a JSON Lines value as it is written, quotes included.
 	JSON bool
 	// Binary columns get the bytes of a delimited field, whatever its encoding.

@@ -76,7 +76,7 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	}
 	var ambiguous bool
 	if result.mapping, ambiguous = r.shapeOf(header, result.syntax, top[result.size:], final); ambiguous {
-		return layout{}, fatal(skipped+1, "the rows end in a delimiter, and may or may not have the column that the folder names: "+
+		return layout{}, fatal(skipped+1, "the rows end in a delimiter, and may or may not have the column that a folder or SET fills: "+
 			"give trailing_delimiter = 'field' if an empty last field follows it, or trailing_delimiter = 'spare'")
 	}
 	if refusal := r.checkSpareDelimiter(&result, top, final); refusal != nil {

@@ -203,6 +203,7 @@ func (r *Reader) readRows(ctx context.Context, kind Kind, end int64) (err error)
 	r.window.wanted = end
 	if kind == JSONLines {
 		err = r.readJSONLines(ctx, end)
+		r.sightMembers()
 	} else {
 		err = r.readDelimited(ctx, &r.top.layout, end)
 	}

@@ -80,7 +80,7 @@ func (m *taskMeter) finish(result plan.Result) {
 	if !task.done {
 		task.done, m.done = true, m.done+1
 	}
-	m.move(task, worker.Advance{Rows: int64(result.Rows.Count), Bytes: task.size})
+	m.move(task, worker.Advance{Rows: int64(result.Rows.Count) + result.Filtered, Bytes: task.size})
 	m.progress.finish(m.done)
 }
 

@@ -50,6 +50,7 @@ func (l *load) encode(ctx context.Context) error {
 	l.progress.update(func(p *catalog.Progress) {
 		p.Rows, p.BytesDone = int64(l.totals.Rows.Count), l.plan.Bytes
 		p.SkippedRows, p.SkippedLines = int64(len(l.totals.BadRows)), l.totals.SkippedLines
+		p.FilteredRows = l.totals.Filtered
 	})
 	return nil
 }

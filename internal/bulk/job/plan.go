@@ -74,10 +74,10 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	if err != nil {
 		return nil, err
 	}
-	objects, err := c.withoutLoaded(ctx, table.ID, listed)
+	objects, err := c.withoutLoaded(ctx, &recipe, listed)
 	if err == nil && slices.ContainsFunc(objects, source.Object.NeedsSum) {
 		if objects, err = c.withSums(ctx, objects); err == nil {
-			objects, err = c.withoutLoaded(ctx, table.ID, objects) // those that were only touched
+			objects, err = c.withoutLoaded(ctx, &recipe, objects) // those that were only touched
 		}
 	}
 	if err != nil {

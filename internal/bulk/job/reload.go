@@ -24,11 +24,15 @@ func (c *coordinator) historyOf(table schema.TableID) loaded.History {
 }
 
 // withoutLoaded applies skip_loaded to a listing, so that the plan is sized for what is left.
-func (c *coordinator) withoutLoaded(ctx context.Context, table schema.TableID, objects []source.Object) ([]source.Object, error) {
+func (c *coordinator) withoutLoaded(ctx context.Context, recipe *plan.Recipe, objects []source.Object) ([]source.Object, error) {
 	if !c.spec.Options.SkipLoaded {
 		return objects, nil
 	}
-	skipped, err := c.historyOf(table).Loaded(ctx, loaded.Input{Files: objects})
+	filter, err := recipe.Filter()
+	if err != nil {
+		return nil, err
+	}
+	skipped, err := c.historyOf(recipe.Table.ID).Loaded(ctx, loaded.Input{Files: objects, Filter: filter})
 	return slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return skipped[o.URL] }), err
 }
 
@@ -91,15 +95,19 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 // settleInput applies skip_loaded and mark_loaded to the plan, and notes what the job will record.
 func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 	p := g.plan
+	filter, err := p.Filter()
+	if err != nil {
+		return err
+	}
 	if p.Options.SkipLoaded {
-		skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing})
+		skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter})
 		if err != nil {
 			return err
 		}
 		p.Skip(func(o source.Object) bool { return skipped[o.URL] })
 		g.progress.measure(p)
 	}
-	g.input = loaded.Input{Files: p.Objects(), Listing: p.Listing, FolderValues: p.Target().FolderValues}
+	g.input = loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter, FolderValues: p.Target().FolderValues}
 	if p.Source() != nil {
 		g.input.From = p.Source().Table
 	}

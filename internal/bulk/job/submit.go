@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
@@ -18,6 +19,9 @@ import (
 
 // Import is an IMPORT INTO statement.
 type Import struct {
+	// Transform is SET and WHERE, or nil.
+	Transform *convert.Transform
+
 	Table   *schema.Table
 	Columns []string
 	// The rows come from the files at URL, or From a table.
@@ -58,7 +62,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	if err != nil {
 		return catalog.Job{}, err
 	}
-	spec := plan.Spec{URL: url, From: from, Columns: statement.Columns, Options: options}
+	spec := plan.Spec{URL: url, From: from, Columns: statement.Columns, Options: options, Transform: statement.Transform}
 	current, former, err := fingerprints(spec, statement.Options)
 	if err != nil {
 		return catalog.Job{}, err

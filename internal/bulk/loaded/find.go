@@ -43,7 +43,8 @@ func (h History) Find(ctx context.Context, in Input) (Found, error) {
 }
 
 // Loaded returns the URLs of the files that skip_loaded leaves out: those that were loaded with the same name and
-// bytes. It does not ask where their rows are, so that deleted rows never come back by themselves.
+// bytes, and whole or under the same WHERE.
+// It does not ask where their rows are, so that deleted rows never come back by themselves.
 func (h History) Loaded(ctx context.Context, in Input) (map[string]bool, error) {
 	converted, err := h.convertFormer(ctx)
 	var marks [][]mark
@@ -60,7 +61,7 @@ func (h History) Loaded(ctx context.Context, in Input) (map[string]bool, error) 
 	}
 	urls := map[string]bool{}
 	for i := range marks {
-		if slices.ContainsFunc(marks[i], func(m mark) bool { return !m.Lost }) {
+		if slices.ContainsFunc(marks[i], func(m mark) bool { return !m.Lost && in.isCoveredBy(m) }) {
 			urls[in.Files[i].URL] = true
 		}
 	}

@@ -17,8 +17,8 @@ type Entry struct {
 	Digest Digest
 	// Job is only for messages.
 	Job uint64
-	// Reading is as in Input.
-	Reading uint64 `cbor:",omitempty"`
+	// Reading and Filter are as in Input.
+	Reading, Filter uint64 `cbor:",omitempty"`
 	// Lost is set if the table may have lost some of the rows.
 	Lost bool `cbor:",omitempty"`
 }
@@ -158,7 +158,7 @@ func (r *reader) eachEntry(ctx context.Context, visit func(Entry) error) error {
 			if rekeyed[m.Job] {
 				m.Reading = 0
 			}
-			if err := visit(Entry{Digest(digest), cmp.Or(m.Origin, m.Job), r.readingOf(m), r.isLost(m)}); err != nil {
+			if err := visit(Entry{Digest(digest), cmp.Or(m.Origin, m.Job), r.readingOf(m), m.Filter, r.isLost(m)}); err != nil {
 				return err
 			}
 		}
@@ -178,7 +178,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 	var summary Summary
 	err := h.write(ctx, job, func(add func(Digest, mark) error) (err error) {
 		summary, err = export(func(e Entry) error {
-			return add(e.Digest, mark{Job: job, Reading: e.Reading, Origin: e.Job, Lost: e.Lost})
+			return add(e.Digest, mark{Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost})
 		})
 		return err
 	})

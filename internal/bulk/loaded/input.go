@@ -22,6 +22,8 @@ type Input struct {
 	// Reading stands for all else that decides the rows' unique keys. The same input under the same
 	// Reading gives the same keys. Zero equals no Reading.
 	Reading uint64
+	// Filter stands for the WHERE that leaves out some of the input's rows. It is 0 if there is none.
+	Filter uint64
 }
 
 // Digest stands for one way to recognize an input. With fewer bytes, a false match could skip a file.
@@ -92,3 +94,6 @@ func (in Input) digests() (digests []Digest) {
 
 // IsEmpty reports whether there is nothing to remember.
 func (in Input) IsEmpty() bool { return in.From == nil && len(in.Files) == 0 }
+
+// isCoveredBy reports whether an earlier load of the input took all the rows that this one would.
+func (in Input) isCoveredBy(m mark) bool { return m.Filter == 0 || m.Filter == in.Filter }

@@ -203,6 +203,9 @@ func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64
 	case slices.ContainsFunc(sameName, j.isLost):
 		return fault.New(fault.BadInput, "job %d loaded %s into %s%s, but some of its rows may have been lost since: "+
 			"load it again with replace_where, or delete the rows that are left and add the option reload", job, file.URL, j.table.Name, others)
+	case len(sameName) > 0 && !slices.ContainsFunc(sameName, j.isCoveredBy):
+		return fault.New(fault.BadInput, "job %d already loaded %s into %s under another WHERE%s, so the table may have some of its rows: %s",
+			job, file.URL, j.table.Name, others, remedies)
 	case len(sameName) > 0:
 		return fault.New(fault.BadInput, "job %d already loaded %s into %s%s, and %s: add the option skip_loaded "+
 			"to leave such files out, or reload if their rows were deleted or are wanted twice",

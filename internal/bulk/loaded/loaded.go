@@ -65,8 +65,9 @@ type History struct {
 type mark struct {
 	// Job must have been published for the mark to count.
 	Job uint64 `cbor:"1,keyasint"`
-	// Reading is as in Input.
+	// Reading and Filter are as in Input.
 	Reading uint64 `cbor:"2,keyasint,omitempty"`
+	Filter  uint64 `cbor:"4,keyasint,omitempty"`
 	// Origin is the job that read the input, if its rows have come by a copy or the mark stands for several jobs.
 	// Job's record then does not say where those rows are.
 	Origin uint64 `cbor:"3,keyasint,omitempty"`

@@ -23,7 +23,7 @@ func (h History) Save(ctx context.Context, job uint64, in Input) error {
 	slices.SortFunc(digests, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
 	return h.write(ctx, job, func(add func(Digest, mark) error) error {
 		for _, d := range slices.Compact(digests) {
-			if err := add(d, mark{Job: job, Reading: in.Reading}); err != nil {
+			if err := add(d, mark{Job: job, Reading: in.Reading, Filter: in.Filter}); err != nil {
 				return err
 			}
 		}
@@ -123,6 +123,7 @@ func (r *reader) compact(marks []mark) []mark {
 	if counting[1].Reading != folded.Reading {
 		folded.Reading = 0
 	}
+	folded.Filter = min(folded.Filter, counting[1].Filter) // either is true of the input, and 0 says most
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
 }
 

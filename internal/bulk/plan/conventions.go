@@ -80,6 +80,10 @@ func (c *conventions) doubt(s *sighting) string {
 			return fmt.Sprintf("the file ends in the middle of a line, unlike the %d others, so it may be cut short: "+
 				"if it is whole, end its last line or import it by itself", others.files)
 		}
+	case format.MemberMissing:
+		if c.beside(s, format.MemberPresent) == nil {
+			return "SET or WHERE reads this member, but no object has it: check its name, or give missing_member = 'null'"
+		}
 	default:
 	}
 	return ""

@@ -17,7 +17,7 @@ type CopyRows struct {
 	// Table is as it was at the snapshot At.
 	Table *schema.Table
 	At    mvcc.Timestamp
-	// Columns has the position in Table of each of the recipe's.
+	// Columns has the position in Table of each of the recipe's fields.
 	Columns []int
 }
 
@@ -58,28 +58,37 @@ func (r *Recipe) ReadFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) (e
 	listed := len(spec.Columns) > 0
 	for _, position := range source.Visible {
 		name := source.Columns[position].Name
-		if _, known := r.Table.Column(name); !known && !listed && !r.Options.Dialect.IgnoreUnknownColumns {
+		isInput := len(r.Transform.Readers(convert.InputPrefix+name)) > 0
+		if _, known := r.Table.Column(name); !known && !listed && !isInput && !r.Options.Dialect.IgnoreUnknownColumns {
 			return fault.New(fault.BadInput, "table %s has no column %s, which %s has: list the columns to copy, or give ignore_unknown_columns",
 				r.Table.Name, name, source.Name).WithCode(1054)
 		}
 	}
-	from := CopyRows{Table: source, At: at}
-	var filled []int
+	fields := r.fields()
 	for i, column := range r.Target().Columns {
-		if position, ok := source.Column(column.Name); ok {
-			filled, from.Columns = append(filled, r.Columns[i]), append(from.Columns, position)
-		} else if listed {
+		_, found := source.Column(column.Name)
+		switch {
+		case found:
+		case listed && !column.Computed || column.Input:
 			return fault.New(fault.BadInput, "table %s has no column %s", source.Name, column.Name).WithCode(1054)
-		} else if column.Required {
+		case column.Required:
 			return fault.New(fault.BadInput, "table %s has no column %s, which is in a unique key of %s: list the columns to copy if it is to get its default",
 				source.Name, column.Name, r.Table.Name).WithCode(1054)
+		default:
+			r.Columns = slices.DeleteFunc(slices.Clone(r.Columns), func(position int) bool { return position == fields[i].position })
 		}
 	}
-	if len(filled) == 0 {
+	from := CopyRows{Table: source, At: at}
+	for _, f := range r.fields() {
+		position, _ := source.Column(f.name)
+		from.Columns = append(from.Columns, position)
+	}
+	if len(from.Columns) == 0 {
 		return fault.New(fault.BadInput, "tables %s and %s have no column in common", r.Table.Name, source.Name)
 	}
-	r.Columns, r.Input.Kind = filled, from
-	return nil
+	r.Input.Kind = from
+	_, err = r.Converter()
+	return err
 }
 
 // Source returns the table that a copy reads, or nil for any other job.

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 )
@@ -18,7 +18,9 @@ func mapColumns(t *schema.Table, names []string) ([]int, error) {
 	columns := make([]int, 0, len(names))
 	for _, name := range names {
 		position, ok := t.Column(name)
-		if !ok {
+		if !ok && strings.HasPrefix(name, convert.InputPrefix) {
+			continue
+		} else if !ok {
 			return nil, fault.New(fault.BadInput, "Unknown column '%s' in the column list of IMPORT INTO %s", name, t.Name).WithCode(1054)
 		}
 		if slices.Contains(columns, position) {
@@ -66,9 +68,13 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 	}
 	// A header says for itself which columns it fills, and a column's type can only widen.
 	byHeader := len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader
-	for _, position := range p.Columns {
+	for _, position := range p.Table.Visible {
 		was, is := p.Table.Columns[position], current.Columns[position]
-		if is.Name != was.Name || is.Dropped && !byHeader {
+		named := p.Transform.Assigns(was.Name) || len(p.Transform.Readers(was.Name)) > 0
+		if !named && !slices.Contains(p.Columns, position) {
+			continue
+		}
+		if is.Name != was.Name || is.Dropped && (named || !byHeader) {
 			return fault.New(fault.Conflict, "column %s of table %s was changed while the import was planned; submit it again", was.Name, current.Name)
 		}
 	}
@@ -82,35 +88,6 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 	}
 	_, err := sqltype.NewMatcher(current, *p.Removes)
 	return err
-}
-
-// filled returns the columns that the input may fill. With no header, a column list only
-// names a file's fields, so the columns that it leaves out follow, for folders to fill.
-func (r *Recipe) filled() []int {
-	if !r.Options.Dialect.NoHeader {
-		return r.Columns
-	}
-	others := slices.DeleteFunc(slices.Clone(r.Table.Visible), func(position int) bool { return slices.Contains(r.Columns, position) })
-	return slices.Concat(r.Columns, others)
-}
-
-// Target tells the file readers which columns to look for. A unique key's column
-// is required, since without it every row would get NULL there, which never collides.
-func (r *Recipe) Target() format.Target {
-	t := r.Table
-	target := format.Target{Known: visibleNames(t)}
-	for i, position := range r.filled() {
-		keyed := slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
-			return index.Unique && !index.WriteOnly && slices.Contains(index.Columns, position)
-		})
-		column, listed := t.Columns[position], i < len(r.Columns)
-		target.Columns = append(target.Columns, format.TargetColumn{
-			Name: column.Name, Required: listed && keyed && !column.AutoIncrement, FolderOnly: !listed,
-			Nullable: column.Nullable, HasDefault: column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
-			JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind, Length: column.Type.Length,
-		})
-	}
-	return target
 }
 
 // Repeats says what becomes of rows that are imported twice.
@@ -131,7 +108,7 @@ func (r *Recipe) Repeats(generatesIDs bool) Repeats {
 		}
 		tells := RepeatsCollide
 		for _, position := range index.Columns {
-			if column := r.Table.Columns[position]; !slices.Contains(r.Columns, position) {
+			if column := r.Table.Columns[position]; !r.fills(position) {
 				tells = RepeatsLoad
 			} else if column.Nullable || column.AutoIncrement && generatesIDs {
 				tells = min(tells, RepeatsMayLoad)

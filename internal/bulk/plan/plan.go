@@ -37,6 +37,7 @@ type Recipe struct {
 
 	// These say how the input's values become rows.
 	Columns    []int
+	Transform  *convert.Transform `cbor:",omitempty"`
 	Options    Options
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
@@ -64,7 +65,8 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	if err != nil {
 		return r, err
 	}
-	if r.Columns, err = mapColumns(t, spec.Columns); err == nil {
+	r.Transform = spec.Transform
+	if r.Columns, err = mapColumns(t, spec.Columns); err == nil && spec.From == nil { // a copy is judged with its source
 		_, err = r.Converter()
 	}
 	return r, err
@@ -77,7 +79,9 @@ func (r *Recipe) FileBound() int {
 
 // Converter turns the fields of the recipe's columns into values.
 func (r *Recipe) Converter() (*convert.Converter, error) {
-	return convert.New(r.Table, r.filled(), convert.Settings{
+	positions, inputs := r.inputs()
+	return convert.New(r.Table, positions, convert.Settings{
+		Transform: r.Transform, Inputs: inputs,
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.Removes,
 		Secret: r.Secret,

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
 )
 
@@ -31,11 +32,43 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 			settings["decimals"] = r.Options.DecimalSeparator
 		}
 	}
+	if r.Transform != nil && r.Transform.List != nil {
+		settings["list"] = r.Transform.List
+	}
+	if assignments := r.keyAssignments(); len(assignments) > 0 { // an expression may depend on any setting
+		settings["set"], settings["connection"] = assignments, r.Connection
+		settings["zone"], settings["dates"], settings["decimals"] = r.TimeZone, r.Options.DateFormat, r.Options.DecimalSeparator
+	}
 	var ordered []any
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		ordered = append(ordered, name, settings[name])
 	}
 	encoded, err := wire.Marshal(ordered)
+	return xxh3.Hash(encoded), err
+}
+
+// keyAssignments returns the part of SET that the unique keys depend on.
+func (r *Recipe) keyAssignments() []convert.Assignment {
+	var names []string
+	for _, position := range r.Table.IdentifyingColumns() {
+		names = append(names, r.Table.Columns[position].Name)
+	}
+	assignments, _ := r.Transform.Behind(names...)
+	return assignments
+}
+
+// Filter stands for all that decides which rows of a given input WHERE keeps. It is 0 with no WHERE. Tables store it.
+func (r *Recipe) Filter() (uint64, error) {
+	if r.Transform == nil || r.Transform.Where == nil {
+		return 0, nil
+	}
+	where := r.Transform.Where
+	assignments, _ := r.Transform.Behind(where.Reads...)
+	settings := []any{where, assignments, r.Transform.List, r.TimeZone, r.Connection, r.Options.Dialect, r.Options.DateFormat, r.Options.DecimalSeparator}
+	if where.Volatile || slices.ContainsFunc(assignments, func(a convert.Assignment) bool { return a.Value.Volatile }) {
+		settings = append(settings, r.Origin) // no other job keeps the same rows
+	}
+	encoded, err := wire.Marshal(settings)
 	return xxh3.Hash(encoded), err
 }
 
@@ -53,5 +86,5 @@ func (r *Recipe) CopiesKeys(from *CopyRows) bool {
 			return false
 		}
 	}
-	return true
+	return len(r.keyAssignments()) == 0
 }

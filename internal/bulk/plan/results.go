@@ -70,7 +70,9 @@ type Result struct {
 	Extent  format.Extent
 	NeedIDs uint64
 	MaxID   uint64
-	BadRows BadRows
+	// Filtered counts the rows that WHERE left out.
+	Filtered int64 `cbor:",omitempty"`
+	BadRows  BadRows
 	// Unlisted counts the bad rows after those.
 	Unlisted int `cbor:",omitempty"`
 	// Unskippable is the first bad row of a dry run that would fail the import whatever max_bad_rows allows.
@@ -208,6 +210,7 @@ type Totals struct {
 	Bytes        int64
 	Longest      int
 	SkippedLines int64
+	Filtered     int64
 	NeedIDs      uint64
 	MaxID        uint64
 	BadRows      []Place
@@ -268,6 +271,7 @@ func (l *Results) Totals() Totals {
 		t.Bytes += r.Bytes
 		t.Longest = max(t.Longest, r.Longest)
 		t.SkippedLines += r.Extent.SkippedLines
+		t.Filtered += r.Filtered
 		t.NeedIDs += r.NeedIDs
 		t.MaxID = max(t.MaxID, r.MaxID)
 		t.BadRows = slices.Grow(t.BadRows, len(r.BadRows))

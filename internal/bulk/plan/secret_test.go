@@ -26,7 +26,7 @@ func TestUUIDsDoNotFollowFromAJobsTimeAndTable(t *testing.T) {
 	firstUUID := func(r Recipe) string {
 		c, err := r.Converter()
 		require.NoError(t, err)
-		c.Begin(1)
+		c.Begin(1, "")
 		row := make([]codec.Value, len(table.Columns))
 		require.Nil(t, c.Row(row, make([]format.Field, 1)))
 		return string(row[1].Bytes)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
@@ -41,6 +42,8 @@ type Spec struct {
 	// From is the table of FROM TABLE. URL then only describes it.
 	From    *catalog.Name `cbor:",omitempty"`
 	Columns []string
+	// Transform is SET and WHERE, or nil.
+	Transform *convert.Transform `cbor:",omitempty"`
 	// Order has the table's columns as the statement found them, if only their order says what a field is.
 	Order    []string `cbor:",omitempty"`
 	TimeZone string

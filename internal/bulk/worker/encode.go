@@ -106,7 +106,7 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 	var count uint64
 	return t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
-		count += uint64(len(rows.Places))
+		count += uint64(len(rows.Places) + rows.Filtered)
 		t.meter.note(count, rows.Consumed)
 		if err := t.pace(ctx, rows.Size); err != nil {
 			return err

@@ -129,7 +129,7 @@ func (o *output) add(text []byte) (cell columns.Cell) {
 
 func (o *output) appendKeys(v *Vector, n int) {
 	for i, cells := 0, columns.Extend(&o.cells, n); i < n; i++ {
-		cells[i] = o.add(o.appendKey(o.text, &Value{Bytes: v.bytes(i), Null: v.IsNull(i)}))
+		cells[i] = o.add(o.appendKey(o.text, &Value{Bytes: v.Bytes(i), Null: v.IsNull(i)}))
 	}
 }
 
@@ -143,7 +143,7 @@ func (o *output) appendCounted(v *Vector, n int) {
 				break
 			}
 		}
-		cells[i] = o.add(o.appendValue(o.text, &Value{Bytes: v.bytes(i)}))
+		cells[i] = o.add(o.appendValue(o.text, &Value{Bytes: v.Bytes(i)}))
 	}
 	markNulls(cells, v.Nulls)
 }

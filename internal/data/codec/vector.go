@@ -1,8 +1,6 @@
 package codec
 
 import (
-	"slices"
-
 	"bulkhead/internal/data/columns"
 )
 
@@ -106,10 +104,11 @@ func (v *Vector) Value(i int) Value {
 	if v.IsNull(i) {
 		return Value{Null: true}
 	}
-	return Value{Int: v.Ints[i], Bytes: v.bytes(i), Origin: v.Origin}
+	return Value{Int: v.Ints[i], Bytes: v.Bytes(i), Origin: v.Origin}
 }
 
-func (v *Vector) bytes(i int) []byte {
+// Bytes returns those of row i.
+func (v *Vector) Bytes(i int) []byte {
 	if len(v.Cells) == 0 {
 		return nil
 	}
@@ -118,14 +117,20 @@ func (v *Vector) bytes(i int) []byte {
 
 // Remove takes out the rows at the given positions, which ascend.
 func (v *Vector) Remove(positions []int) {
-	for _, i := range slices.Backward(positions) {
-		v.Ints, v.Nulls, v.Cells = removeAt(v.Ints, i), removeAt(v.Nulls, i), removeAt(v.Cells, i)
+	if len(positions) > 0 {
+		v.Ints, v.Nulls, v.Cells = removeAt(v.Ints, positions), removeAt(v.Nulls, positions), removeAt(v.Cells, positions)
 	}
 }
 
-func removeAt[T any](values []T, i int) []T {
-	if len(values) == 0 {
-		return values
+func removeAt[T any](values []T, positions []int) []T {
+	kept := 0
+	for i, value := range values {
+		if len(positions) > 0 && positions[0] == i {
+			positions = positions[1:]
+			continue
+		}
+		values[kept] = value
+		kept++
 	}
-	return slices.Delete(values, i, i+1)
+	return values[:kept]
 }

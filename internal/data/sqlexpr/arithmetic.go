@@ -202,9 +202,14 @@ func signedDigits(number *apd.Decimal) *apd.BigInt {
 // Quotient divides by a number other than zero, to as many places as MySQL does. Those past QuotientDigits are spare.
 func Quotient(x, y *apd.Decimal) *apd.Decimal {
 	left, right := int(max(-x.Exponent, 0)), int(max(-y.Exponent, 0))
-	scale := max(wholeGroups(left)+wholeGroups(right), wholeGroups(left+right+QuotientDigits))
+	scale := QuotientScale(left, right)
 	dividend := signedDigits(padded(x, scale+right))
 	return toScale(apd.NewWithBigInt(dividend.Quo(dividend, signedDigits(padded(y, right))), int32(-scale)), scale, apd.RoundDown)
+}
+
+// QuotientScale is how many places Quotient gives, for a dividend and a divisor with so many.
+func QuotientScale(left, right int) int {
+	return max(wholeGroups(left)+wholeGroups(right), wholeGroups(left+right+QuotientDigits))
 }
 
 const negation = "-(%s)"

@@ -53,6 +53,15 @@ func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	}
 }
 
+// ParsesText reports whether e converts an operand that is text to a number, or to a date, by SQL's own spelling.
+func ParsesText(ctx *sql.Context, e sql.Expression) (asNumber, asDate bool) {
+	c, ok := e.(*call)
+	if !ok || !c.hidden && !strings.HasPrefix(c.name, "convert(") || !isText(c.args[0].Type(ctx)) {
+		return false, false
+	}
+	return isNumber(c.typ), types.IsTime(c.typ)
+}
+
 // asReadable is for what reads its operand with doubleOf, decimalOf or bitsOf, to which most values tell all that they need.
 func asReadable(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); types.IsDateType(t) || isBytes(t) && isA[*expression.Literal](e) || choosesHex(e) {

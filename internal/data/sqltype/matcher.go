@@ -48,7 +48,7 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 	}
 	for _, part := range expression.SplitConjunction(m.ctx, condition) {
 		part = m.folded(part)
-		reads := m.reads(part)
+		reads := FieldsOf(m.ctx, part)
 		m.columns = append(m.columns, reads...)
 		var test Test
 		if m.zone == time.UTC || !slices.ContainsFunc(reads, m.isTimestamp) {
@@ -69,8 +69,9 @@ func (m *Matcher) isTimestamp(position int) bool {
 	return m.table.Columns[position].Type.Kind == schema.Timestamp
 }
 
-func (m *Matcher) reads(e sql.Expression) (positions []int) {
-	transform.InspectExpr(m.ctx, e, func(_ *sql.Context, e sql.Expression) bool {
+// FieldsOf returns the position of each field in a bound expression.
+func FieldsOf(ctx *sql.Context, e sql.Expression) (positions []int) {
+	transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
 		if field, ok := e.(*expression.GetField); ok {
 			positions = append(positions, field.Index())
 		}
@@ -86,7 +87,7 @@ func (m *Matcher) folded(e sql.Expression) sql.Expression {
 	}
 	sides := slices.Clone(e.Children())
 	for i, side := range sides {
-		if _, isList := side.(expression.Tuple); isList || len(side.Children()) == 0 && !isCall(side) || m.reads(side) != nil {
+		if _, isList := side.(expression.Tuple); isList || len(side.Children()) == 0 && !isCall(side) || FieldsOf(m.ctx, side) != nil {
 			continue
 		}
 		m.ctx.ClearWarnings()
@@ -97,7 +98,7 @@ func (m *Matcher) folded(e sql.Expression) sql.Expression {
 		sides[i] = expression.NewLiteral(value, side.Type(m.ctx))
 	}
 	// Only a test uses the result, since a literal may compare under another collation than its expression.
-	if folded, err := e.WithChildren(m.ctx, sides...); err == nil && m.test(folded) != nil && !slices.ContainsFunc(m.reads(e), m.isText) {
+	if folded, err := e.WithChildren(m.ctx, sides...); err == nil && m.test(folded) != nil && !slices.ContainsFunc(FieldsOf(m.ctx, e), m.isText) {
 		return folded
 	}
 	return e

@@ -102,13 +102,15 @@ func (a *Admin) readShow(t *tokens) ast.Statement {
 	return a.showJobs(readFilter(t))
 }
 
-// importRequest is IMPORT INTO table [(columns)] FROM {'url' | TABLE table} [WITH options].
+// importRequest is IMPORT INTO table [(columns)] [SET assignments] FROM {'url' | TABLE table} [WHERE condition] [WITH options].
 type importRequest struct {
 	table   ast.TableName
 	columns []string
 	url     string
 	from    ast.TableName
 	options map[string]string
+	// set and where are text, since a prepared statement runs many times.
+	set, where string
 }
 
 func readImport(t *tokens) (r importRequest) {
@@ -120,12 +122,14 @@ func readImport(t *tokens) (r importRequest) {
 		}
 		t.need(")")
 	}
+	r.set = t.clause("SET", ast.FROM)
 	t.need("FROM")
 	if r.options = map[string]string{}; t.take("TABLE") {
 		r.from = t.table()
 	} else {
 		r.url = t.literal("TABLE or the source's URL")
 	}
+	r.where = t.clause("WHERE", ast.WITH)
 	for more := t.take("WITH"); more; more = t.take(",") {
 		name, value := strings.ToLower(t.name("an option's name")), "true"
 		if t.take("=") {

@@ -62,10 +62,14 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 	if err != nil {
 		return submitted, err
 	}
+	transform, err := a.readTransform(call.Context, t, request)
+	if err != nil {
+		return submitted, err
+	}
 	access := call.Access()
 	access.Detached = detached
 	submitted, err = a.Bulk.Import(call, job.Import{
-		Table: t, Columns: request.columns, URL: request.url, From: from, Options: options, Removes: removes,
+		Table: t, Columns: request.columns, URL: request.url, From: from, Options: options, Removes: removes, Transform: transform,
 		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	})

@@ -48,6 +48,7 @@ var jobs = result[catalog.Job]{
 	{"replaced_rows", types.Int64, func(j catalog.Job) any { return j.Progress.ReplacedRows }},
 	{"duplicate_rows", types.Int64, func(j catalog.Job) any { return j.Progress.DuplicateRows }},
 	{"deleted_rows", types.Int64, func(j catalog.Job) any { return j.Progress.DeletedRows }},
+	{"filtered_rows", types.Int64, func(j catalog.Job) any { return j.Progress.FilteredRows }},
 }
 
 func failure(job catalog.Job) fault.Error {

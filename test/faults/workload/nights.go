@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"bulkhead/test/faults/history"
 )
@@ -60,7 +62,28 @@ func (r *Round) writeNight(ctx context.Context, night int) (pattern string, err 
 	if night == doomedNight {
 		records[rows-1][history.Code] = r.row(BaseNight, int(r.Seed%uint64(r.Rows)))[history.Code]
 	}
-	return r.writeFiles(ctx, fmt.Sprint("night-", night), records, files)
+	pattern, err = r.writeFiles(ctx, fmt.Sprint("night-", night), records, files)
+	if err != nil || night != RacedNight || !r.Transformed {
+		return pattern, err
+	}
+	// The checker takes the night's rows from the plain files.
+	return r.writeFiles(ctx, "untransformed", untransformed(records), files)
+}
+
+// transformingImport undoes untransformed.
+const transformingImport = `IMPORT INTO $db.parcels SET id = -id, night = %[2]d, code = LOWER(@code)
+	FROM '%[1]s' WHERE @night <> 'TEST' WITH label = 'night-%[2]d'`
+
+// untransformed respells rows, and repeats every third as a test row.
+func untransformed(rows [][]string) (records [][]string) {
+	for i, row := range rows {
+		row[0], row[1], row[history.Code] = "-"+row[0], "REAL", strings.ToUpper(row[history.Code])
+		records = append(records, row)
+		if i%3 == 0 {
+			records = append(records, slices.Replace(slices.Clone(row), 1, 2, "TEST"))
+		}
+	}
+	return records
 }
 
 // writeFiles spreads rows over files whose names keep their order, and returns the pattern that the nodes find them by.

@@ -34,6 +34,8 @@ type Config struct {
 	Corrections bool
 	// DeletesAreJobs says that the cluster runs every DELETE as a job that it can, however small.
 	DeletesAreJobs bool
+	// Transformed gives the raced night files that only SET and WHERE make into its rows.
+	Transformed bool
 	// Swap adds the tables that QueueSwap needs.
 	Swap bool
 	// SmallNights are loaded before the clients start. The keys of each fall between those of the others.
@@ -88,6 +90,9 @@ func Begin(ctx context.Context, config Config) (*Round, error) {
 			return nil, err
 		}
 		r.jobText[night] = fmt.Sprintf("IMPORT INTO $db.parcels FROM '%s' WITH label = 'night-%d'", pattern, night)
+		if night == RacedNight && r.Transformed {
+			r.jobText[night] = fmt.Sprintf(transformingImport, pattern, night)
+		}
 	}
 	var accounts, rows []string
 	for i := range history.Accounts {

@@ -109,7 +109,9 @@ type Progress struct {
 	Fraction                        float64
 	Files, Bytes, BytesDone         int64
 	Rows, SkippedRows, SkippedLines int64
-	OutputFiles, FileBound          int
+	// FilteredRows are those that an import's WHERE left out.
+	FilteredRows           int64 `cbor:",omitempty"`
+	OutputFiles, FileBound int
 	// SkippedFiles were loaded before, and wildcards passed over IgnoredFiles. Neither are among Files.
 	SkippedFiles, IgnoredFiles int64
 	// Stored rows were replaced or deleted, and DuplicateRows of the input were left out.

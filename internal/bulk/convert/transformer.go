@@ -1,0 +1,278 @@
+package convert
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltype"
+)
+
+// Input is a field that a Transform reads.
+type Input struct {
+	// Name begins with InputPrefix.
+	Name  string
+	Field int
+	Type  schema.Type
+}
+
+// The types of a file's inputs.
+var (
+	TextInput   = schema.Type{Kind: schema.Text, Large: true, Length: math.MaxUint32}
+	BinaryInput = schema.Type{Kind: schema.Binary, Large: true, Length: math.MaxUint32}
+)
+
+// Filtered takes the place of a row's fault if WHERE leaves the row out.
+var Filtered = new(BadValue)
+
+// computedBytes bounds what SET makes of a batch of several rows. A short field can give a value of many megabytes.
+const computedBytes = 1 << 20
+
+// transformer applies a Transform to batches.
+type transformer struct {
+	*expressions
+	// wide is the table with more columns: the inputs, and last SOURCE_FILE(). Vectors is indexed like them.
+	wide    *schema.Table
+	vectors []*codec.Vector
+	// inputs are those that formulas read.
+	inputs []*column
+	steps  []step
+	// filter has the parts of WHERE that AND joins.
+	filter []*formula
+	// file is the value of SOURCE_FILE(), if usesFile.
+	file     codec.Value
+	usesFile bool
+
+	// unlessFiltered has the faults of the columns that WHERE does not depend on.
+	unlessFiltered [format.BatchLen]*BadValue
+	savedChances   []rand.ChaCha8
+}
+
+// step is an assignment. With no formula, the column reads its field, or gets its default.
+type step struct {
+	*column
+	formula *formula
+}
+
+// loader fills a vector with a column's field, or with its default if it has none.
+type loader func(col *column, v *codec.Vector, bad []*BadValue)
+
+func (c *Converter) newTransformer(settings Settings) (*transformer, error) {
+	t := &transformer{expressions: c.expressions, wide: widen(c.table, settings.Inputs)}
+	t.vectors = make([]*codec.Vector, len(t.wide.Columns))
+	for position := len(c.table.Columns); position < len(t.vectors); position++ {
+		t.vectors[position] = new(codec.Vector)
+	}
+	transform := settings.Transform
+	t.usesFile = len(transform.Readers(SourceFile)) > 0
+	for i, input := range settings.Inputs {
+		if slices.ContainsFunc(transform.Readers(input.Name), func(e Expression) bool { return !e.IsInput }) {
+			position := len(c.table.Columns) + i
+			t.inputs = append(t.inputs, c.newColumn(settings, t.wide.Columns[position], position, input.Field))
+		}
+	}
+	for _, a := range transform.Set {
+		s, err := c.newStep(t, settings, a)
+		if err != nil {
+			return nil, clauseError("SET "+a.Column, err)
+		}
+		t.steps = append(t.steps, s)
+	}
+	if transform.Where != nil {
+		if err := t.bindFilter(c.spelling, transform.Where.Text); err != nil {
+			return nil, clauseError("WHERE", err)
+		}
+	}
+	return t, nil
+}
+
+func clauseError(clause string, err error) error {
+	failure := fault.From(err)
+	kind := failure.Kind
+	if kind == fault.Internal { // the engine's errors have no kind
+		kind = fault.BadInput
+	}
+	return fault.New(kind, "%s: %v", clause, err).WithCode(failure.Code)
+}
+
+func widen(t *schema.Table, inputs []Input) *schema.Table {
+	wide := &schema.Table{Name: t.Name, Columns: slices.Clone(t.Columns), Visible: slices.Clone(t.Visible)}
+	for _, input := range append(slices.Clip(inputs), Input{Name: SourceFile, Type: TextInput}) {
+		wide.Visible = append(wide.Visible, len(wide.Columns))
+		wide.Columns = append(wide.Columns, schema.Column{Name: input.Name, Type: input.Type, Nullable: true})
+	}
+	return wide
+}
+
+func (c *Converter) newStep(t *transformer, settings Settings, a Assignment) (step, error) {
+	position, ok := c.table.Column(a.Column)
+	if !ok {
+		return step{}, fault.New(fault.BadInput, "Unknown column '%s'", a.Column).WithCode(1054)
+	}
+	field := NoField
+	if a.Value.IsInput { // a column under another name is read like any other
+		field = settings.Inputs[slices.IndexFunc(settings.Inputs, func(in Input) bool { return strings.EqualFold(in.Name, a.Value.Reads[0]) })].Field
+	}
+	s := step{column: c.newColumn(settings, c.table.Columns[position], position, field)}
+	if a.Value.IsInput || a.Value.Text == "" {
+		return s, nil
+	}
+	e, err := t.bind(c.spelling, a.Value.Text)
+	if err != nil {
+		return s, err
+	}
+	if s.formula, err = t.newFormula(sqlexpr.Assignable(t.session, e, sqltype.ToEngine(s.Type)), &s.Type); err != nil || !s.formula.isConstant() {
+		return s, err
+	}
+	// A constant that would make every row bad is a mistake in the statement.
+	return s, s.formula.evaluate(new(codec.Value), 0)
+}
+
+func (t *transformer) bind(spelling spelling, text string) (sql.Expression, error) {
+	e, err := sqltype.Bind(t.session, t.wide, text)
+	if err = sqltype.Judge(t.session, err); err != nil {
+		return nil, err
+	}
+	return e, t.checkSpelling(spelling, e)
+}
+
+// checkSpelling refuses to let SQL read an input as a number or a date, if the options say that the file spells them otherwise.
+func (t *transformer) checkSpelling(s spelling, e sql.Expression) error {
+	for _, operand := range e.Children() {
+		field, isField := operand.(*expression.GetField)
+		if !isField {
+			if err := t.checkSpelling(s, operand); err != nil {
+				return err
+			}
+			continue
+		}
+		asNumber, asDate := sqlexpr.ParsesText(t.session, e)
+		if field.Index() >= len(t.table.Columns) && (asNumber && s.point == ',' || asDate && s.order != "" && s.order != "ymd") {
+			return fault.New(fault.BadInput, "%s is text here, to which decimal_separator and date_format do not apply: "+
+				"first assign it to a column by itself, or use REPLACE or STR_TO_DATE", field.Name())
+		}
+	}
+	return nil
+}
+
+func (t *transformer) bindFilter(spelling spelling, text string) error {
+	condition, err := t.bind(spelling, text)
+	if err != nil {
+		return err
+	}
+	for _, part := range expression.SplitConjunction(t.session, sqlexpr.AsCondition(t.session, condition)) {
+		f, err := t.newFormula(part, nil)
+		if err != nil {
+			return err
+		}
+		t.filter = append(t.filter, f)
+	}
+	return nil
+}
+
+// faultsOf returns where a column's faults go. A row that WHERE can judge, and leaves out, is not bad.
+func (t *transformer) faultsOf(col *column, bad []*BadValue) []*BadValue {
+	if t == nil || t.filter == nil || col.feedsFilter {
+		return bad
+	}
+	return t.unlessFiltered[:len(bad)]
+}
+
+// apply runs SET and WHERE on the loaded vectors. It reports false, and leaves no trace, if the values grow too long for one batch.
+func (t *transformer) apply(vectors []codec.Vector, load loader, bad []*BadValue) bool {
+	later := t.unlessFiltered[:len(bad)]
+	defer clear(later)
+	defer t.release()
+	t.savedChances = t.savedChances[:0]
+	for _, chance := range t.chances {
+		t.savedChances = append(t.savedChances, *chance)
+	}
+	for position := range vectors {
+		t.vectors[position] = &vectors[position]
+	}
+	for _, col := range t.inputs {
+		load(col, t.vectors[col.position], t.faultsOf(col, bad))
+	}
+	if file := t.vectors[len(t.vectors)-1]; t.usesFile {
+		file.Reset(len(bad))
+		file.Fill(&t.file)
+	}
+	room := computedBytes
+	for _, s := range t.steps {
+		if s.formula == nil {
+			load(s.column, t.vectors[s.position], t.faultsOf(s.column, bad))
+		} else if room = t.compute(s, bad, room); room < 0 && len(bad) > 1 {
+			for i, chance := range t.chances {
+				*chance = t.savedChances[i]
+			}
+			clear(bad)
+			return false
+		}
+	}
+	for i := range bad {
+		if bad[i] == nil && t.filter != nil {
+			bad[i] = t.judge(i)
+			refuse(bad, i, later[i])
+		}
+	}
+	return true
+}
+
+// release lets go of the inputs' text, which may be in memory that is leased.
+func (t *transformer) release() {
+	for _, v := range t.vectors[len(t.table.Columns):] {
+		v.Reset(0)
+	}
+}
+
+// compute runs one assignment for the rows that are not bad yet, and returns how much of room its values leave.
+func (t *transformer) compute(s step, bad []*BadValue, room int) int {
+	f, faults := s.formula, t.faultsOf(s.column, bad)
+	v, value := &f.results, &f.value
+	v.Reset(len(bad))
+	if f.isSameInFile() && f.evaluate(value, 0) == nil {
+		v.Fill(value)
+		room -= len(bad) * len(value.Bytes)
+	} else {
+		for i := 0; i < len(bad) && (room >= 0 || i == 0); i++ {
+			if bad[i] != nil || faults[i] != nil {
+				continue
+			}
+			if err := f.evaluate(value, i); err != nil {
+				faults[i] = &BadValue{s.Name, "its expression in SET fails: " + err.Error()}
+				continue
+			}
+			v.Set(i, value)
+			room -= len(value.Bytes)
+		}
+	}
+	s.checkNulls(v, faults)
+	// The formula may have read the column's earlier values, so they give way only now.
+	*v, *t.vectors[s.position] = *t.vectors[s.position], *v
+	v.Reset(0)
+	value.Bytes = nil
+	return room
+}
+
+// judge applies WHERE to a row. As in a query, a part that fails does not count if another rules the row out.
+func (t *transformer) judge(row int) *BadValue {
+	var failure *BadValue
+	for _, part := range t.filter {
+		err := part.evaluate(&part.value, row)
+		if err == nil && (part.value.Null || part.value.Int == 0) {
+			return Filtered
+		} else if err != nil && failure == nil {
+			failure = badIn(t.wide, part.reads, "the condition of WHERE fails: %v", err)
+		}
+	}
+	return failure
+}

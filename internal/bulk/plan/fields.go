@@ -1,0 +1,157 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
+)
+
+// field is a value that an import takes from each row of its input.
+type field struct {
+	name string
+	// position is that of the column that it fills, or convert.NoColumn if it is only for SET and WHERE.
+	position int
+	// folderOnly is set if a file with no header has no place for it.
+	folderOnly bool
+	// isInput is set if SET or WHERE reads it.
+	isInput bool
+}
+
+// fields lists them in the order of a file with no header. There a column list only names
+// the file's own fields, so the columns that it leaves out follow, for folders to fill.
+func (r *Recipe) fields() (fields []field) {
+	for _, position := range r.Columns {
+		fields = append(fields, field{name: r.Table.Columns[position].Name, position: position})
+	}
+	noHeader := r.Options.Dialect.NoHeader
+	if noHeader {
+		for at, name := range r.listedInputs {
+			fields = slices.Insert(fields, at, field{name: name, position: convert.NoColumn})
+		}
+		for _, position := range r.Table.Visible {
+			if !slices.Contains(r.Columns, position) {
+				fields = append(fields, field{name: r.Table.Columns[position].Name, position: position, folderOnly: true})
+			}
+		}
+	}
+	for _, e := range r.Transform.Expressions() {
+		for _, read := range e.Reads {
+			name, isInput := strings.CutPrefix(read, convert.InputPrefix)
+			if at := fieldNamed(fields, name); isInput && at >= 0 {
+				fields[at].isInput = true
+			} else if isInput {
+				fields = append(fields, field{name: name, position: convert.NoColumn, folderOnly: noHeader, isInput: true})
+			}
+		}
+	}
+	return fields
+}
+
+// listedInputs yields the inputs of the column list, with their places in it.
+func (r *Recipe) listedInputs(yield func(at int, name string) bool) {
+	if r.Transform == nil {
+		return
+	}
+	for at, listed := range r.Transform.List {
+		if name, isInput := strings.CutPrefix(listed, convert.InputPrefix); isInput && !yield(at, name) {
+			return
+		}
+	}
+}
+
+// fieldNamed prefers an input of the column list to a column of the same name. It returns -1 if there is neither.
+func fieldNamed(fields []field, name string) int {
+	found := -1
+	for at, f := range fields {
+		if strings.EqualFold(f.name, name) && (found < 0 || f.position == convert.NoColumn) {
+			found = at
+		}
+	}
+	return found
+}
+
+// inputs returns where each field goes, and those that SET and WHERE read. A file's are text, and a table's keep their types.
+func (r *Recipe) inputs() (positions []int, inputs []convert.Input) {
+	for i, f := range r.fields() {
+		positions = append(positions, f.position)
+		if !f.isInput {
+			continue
+		}
+		input := convert.Input{Name: convert.InputPrefix + f.name, Field: i, Type: convert.TextInput}
+		if from := r.Source(); from != nil {
+			input.Type = from.Table.Columns[from.Columns[i]].Type
+		} else if position := r.storedIn(f); position >= 0 && r.Table.Columns[position].Type.Kind == schema.Binary {
+			input.Type = convert.BinaryInput
+		}
+		inputs = append(inputs, input)
+	}
+	return positions, inputs
+}
+
+// storedIn returns the position of the column that takes a field as it is, or convert.NoColumn.
+// Readers spell some values for their column, as they do a JSON string for a JSON column.
+func (r *Recipe) storedIn(f field) int {
+	if f.position != convert.NoColumn && !r.Transform.Replaces(f.name) {
+		return f.position
+	}
+	if readers := r.Transform.Readers(convert.InputPrefix + f.name); f.isInput && len(readers) == 1 {
+		for _, a := range r.Transform.Set {
+			if position, ok := r.Table.Column(a.Column); ok && a.Value.IsInput && a.Value.Text == readers[0].Text {
+				return position
+			}
+		}
+	}
+	return convert.NoColumn
+}
+
+// Target tells the file readers which columns to look for. A unique key's column
+// is required, since without it every row would get NULL there, which never collides.
+func (r *Recipe) Target() format.Target {
+	target := format.Target{Known: visibleNames(r.Table)}
+	for _, name := range r.listedInputs {
+		target.Known = append(target.Known, name)
+	}
+	for _, f := range r.fields() {
+		column := format.TargetColumn{Kind: schema.Text, Nullable: true}
+		if position := r.storedIn(f); position != convert.NoColumn {
+			column = targetColumn(r.Table, position)
+		}
+		column.Name, column.FolderOnly, column.Required = f.name, f.folderOnly, column.Required && !f.folderOnly
+		column.Input, column.Computed = f.isInput, !f.isInput && f.position != convert.NoColumn && r.Transform.Replaces(f.name)
+		target.Columns = append(target.Columns, column)
+	}
+	return target
+}
+
+func targetColumn(t *schema.Table, position int) format.TargetColumn {
+	column := t.Columns[position]
+	keyed := slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
+		return index.Unique && !index.WriteOnly && slices.Contains(index.Columns, position)
+	})
+	return format.TargetColumn{
+		Required: keyed && !column.AutoIncrement,
+		Nullable: column.Nullable, HasDefault: column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
+		JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind, Length: column.Type.Length,
+	}
+}
+
+// fills reports whether a column's value follows from the bytes of the input alone.
+func (r *Recipe) fills(position int) bool {
+	name := r.Table.Columns[position].Name
+	if !r.Transform.Assigns(name) {
+		return slices.Contains(r.Columns, position)
+	}
+	_, reads := r.Transform.Behind(name)
+	return !r.Transform.Varies(name) && !slices.ContainsFunc(reads, func(read string) bool {
+		other, isColumn := r.Table.Column(read)
+		if !isColumn || r.Transform.Replaces(read) {
+			return false
+		}
+		byDefault := r.Table.Columns[other].Default
+		return byDefault != "" && !sqlexpr.IsConstant(byDefault) // it may be the clock or chance
+	})
+}
