@@ -84,7 +84,7 @@ func TestTenTimesTheParquetGivesTheSamePeak(t *testing.T) {
 		tenfold(t, 8000, create, func(w *workload, rows int) bool { return load(w, 1, rows) })
 	})
 	t.Run("lists in a row", func(t *testing.T) {
-		list := slices.Repeat([]string{strings.Repeat("x", 1000)}, 3000)
+		list := slices.Repeat([]string{strings.Repeat("x", 1000)}, 2200) // three make the longest row that the node takes
 		tenfold(t, 3, func(*workload) {}, func(w *workload, columns int) bool {
 			table := fmt.Sprint("lists", columns)
 			w.do("CREATE TABLE " + table + " (" + listOf(columns, "c%d LONGTEXT") + ")")
