@@ -25,7 +25,7 @@ func transformingTask(t *testing.T, rows int, transform convert.Transform) func(
 	require.NoError(t, err)
 	sources, task := taskOf(t, dir)
 	return func(visit func(Rows) error) plan.Result {
-		result, err := Read(t.Context(), sources, &recipe, codec.New(table, 8), task, visit)
+		result, err := Read(t.Context(), sources, &recipe, codec.New(table.WithShards(8)), task, visit)
 		require.NoError(t, err)
 		require.Nil(t, result.Failure)
 		require.EqualValues(t, rows, int64(result.Rows.Count)+result.Filtered)
