@@ -55,7 +55,7 @@ func dumpedName(n int) string {
 	return fmt.Sprintf("`%s%d`", []string{"t", "a``b", "it's ", "é", "*/"}[n%5], n)
 }
 
-func TestRandomTablesComeThroughTheManualsDump(t *testing.T) {
+func withRandomTables(t *testing.T) client {
 	c, random := connect(t), rand.New(rand.NewPCG(29, 11))
 	for n := range dumpedTables {
 		body, rows := randomDefinition(random)
@@ -65,7 +65,20 @@ func TestRandomTablesComeThroughTheManualsDump(t *testing.T) {
 		}
 		c.do("INSERT IGNORE INTO " + dumpedName(n) + " VALUES " + strings.Join(rows, ", "))
 	}
+	return c
+}
+
+func TestRandomTablesComeThroughTheManualsDump(t *testing.T) {
+	c := withRandomTables(t)
 	require.Equal(t, c.contents(), c.restored().contents())
+}
+
+func TestRandomTablesComeThroughABackup(t *testing.T) {
+	c := withRandomTables(t)
+	restored := client{t: t, cluster: c.cluster, database: c.cluster.NewDatabase()}.on(1)
+	place := "'file://backups/" + c.database + "'"
+	c.do("BACKUP DATABASE "+c.database+" TO "+place, "RESTORE DATABASE "+c.database+" AS "+restored.database+" FROM "+place)
+	require.Equal(t, c.contents(), restored.contents())
 }
 
 func TestADumpKeepsValuesThatPrintLikeOthers(t *testing.T) {

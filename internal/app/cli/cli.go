@@ -54,7 +54,8 @@ func Main(version string) int {
 		},
 	}
 	addGroup(root, "On one machine", demoCommand(), upCommand(), downCommand(), benchCommand())
-	addGroup(root, "Clients", importCommand(), jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
+	addGroup(root, "Clients", importCommand(), exportCommand(), backupCommand(), restoreCommand(),
+		jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
 		drainCommand(), giveUpCommand(), giveUpMetaCommand(), acceptLossCommand())
 	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand())
 

@@ -88,6 +88,11 @@ func (c client) runImport(request sqlclient.Import, detach bool) error {
 	if job.Attached != 0 && job.Running() {
 		c.PrintErrf("Job %d already has this label, so no other is started.\n", job.ID)
 	}
+	return c.see(job, detach)
+}
+
+// see follows a job to its end, unless detach is set, and prints its outcome.
+func (c client) see(job sqlclient.Job, detach bool) (err error) {
 	if detach {
 		return c.printOutcome(job)
 	}

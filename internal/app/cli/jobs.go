@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -80,7 +81,7 @@ func (c client) listJobs() error {
 			phase = fmt.Sprintf("%s, %.0f%%", phaseOf(job), 100*job.Progress)
 		}
 		created, _, _ := strings.Cut(job.Created, ".")
-		out.row(job.ID, job.Kind, job.Database+"."+job.Table, job.State, phase, job.Rows, created, fmt.Sprintf("%.1f", job.Seconds()), job.Label, job.Error)
+		out.row(job.ID, job.Kind, cmp.Or(job.Database, "*")+"."+cmp.Or(job.Table, "*"), job.State, phase, job.Rows, created, fmt.Sprintf("%.1f", job.Seconds()), job.Label, job.Error)
 	}
 	return out.Flush()
 }

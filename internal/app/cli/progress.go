@@ -110,7 +110,10 @@ func summary(job sqlclient.Job) string {
 	if job.Kind == "delete" {
 		return fmt.Sprintf("Job %d deleted %s in %.1f s.", job.ID, counted(job.DeletedRows, "row"), job.Seconds())
 	}
-	verb := map[string]string{"dry_run": "checked, and did not store,", "index_build": "indexed"}[job.Kind]
+	verb := map[string]string{
+		"dry_run": "checked, and did not store,", "index_build": "indexed",
+		"backup": "backed up", "restore": "restored", "export": "exported",
+	}[job.Kind]
 	if verb == "" {
 		verb = "published"
 	}
@@ -119,7 +122,11 @@ func summary(job sqlclient.Job) string {
 		text = fmt.Sprintf("Attached to job %d, which already had this label, so nothing is loaded again. That job loaded %s", job.ID, counted(job.Rows, "row"))
 	}
 	if job.Files > 0 {
-		text += fmt.Sprintf(" from %s (%s)", counted(job.Files, "file"), humanize.Bytes(uint64(job.Bytes)))
+		direction := "from"
+		if job.Kind == "backup" || job.Kind == "export" {
+			direction = "to"
+		}
+		text += fmt.Sprintf(" %s %s (%s)", direction, counted(job.Files, "file"), humanize.Bytes(uint64(job.Bytes)))
 	}
 	text += fmt.Sprintf(" in %.1f s.", job.Seconds())
 	if job.ReplacedRows+job.DuplicateRows+job.DeletedRows > 0 {

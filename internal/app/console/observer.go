@@ -64,4 +64,4 @@ func (o *observer) look(ctx context.Context) (view, error) {
 	return o.last, nil
 }
 
-func tableOf(job catalog.Job) string { return job.Database + "." + job.TableName }
+func tableOf(job catalog.Job) string { return job.Name().String() }

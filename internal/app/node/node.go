@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway"
 	"bulkhead/internal/sql/statement"
@@ -147,7 +148,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n.bulk.Recheck = statement.Recheck
+	n.bulk.Recheck, n.bulk.MergeAccounts = statement.Recheck, account.Merge
 	return n.serveSQL(ctx)
 }
 

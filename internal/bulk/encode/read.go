@@ -264,13 +264,18 @@ func (r *rows) giveRowIDs(n int) {
 	if r.rowID < 0 {
 		return
 	}
-	const rowBits = 40
 	v := &r.vectors[r.rowID]
 	v.Reset(n)
 	v.Origin = uint64(r.recipe.Origin)
 	for i := range v.Ints {
-		v.Ints[i] = int64(uint64(r.assignment.ID)<<rowBits | (r.result.Rows.Count + uint64(len(r.places)+i)))
+		v.Ints[i] = rowNumber(r.assignment.ID, r.result.Rows.Count+uint64(len(r.places)+i))
 	}
+}
+
+// rowNumber is the second half of the hidden key of a task's row.
+func rowNumber(task int, row uint64) int64 {
+	const rowBits = 40
+	return int64(uint64(task)<<rowBits | row)
 }
 
 func (r *rows) BadRow(piece int, line int64, column, cause string) error {

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -135,6 +136,11 @@ func (c *coordinator) run(ctx context.Context) error {
 	if err := wire.Unmarshal(c.job.Spec, &c.spec); err != nil {
 		return err
 	}
+	if c.spec.Restore != nil { // or its dry run
+		return c.runRestore(ctx)
+	} else if c.spec.RestoreTable != nil {
+		return c.runRestorePart(ctx)
+	}
 	switch c.job.Kind {
 	case catalog.IndexBuild:
 		return c.runIndexBuild(ctx)
@@ -142,6 +148,10 @@ func (c *coordinator) run(ctx context.Context) error {
 		return c.runDryRun(ctx)
 	case catalog.Delete:
 		return c.runOrBeginAgain(ctx, c.runDelete)
+	case fence.Backup:
+		return c.runBackup(ctx)
+	case fence.Export:
+		return c.runExport(ctx)
 	default:
 		return c.runOrBeginAgain(ctx, c.runImport)
 	}

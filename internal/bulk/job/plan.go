@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/schema"
@@ -59,7 +60,8 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	}
 	listed, err := c.list(ctx, func(page source.Batch) {
 		// A task names its files with their sums, which come only after the listing.
-		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() {
+		// Nor is an export's dialect known before then.
+		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() || slices.ContainsFunc(page.Objects, export.WroteText) {
 			return
 		}
 		if held = append(held, page.Objects...); page.Files < readAheadPerTask*c.participants.workers {
@@ -72,6 +74,9 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 		held = nil
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := recipe.Options.FitExport(listed); err != nil {
 		return nil, err
 	}
 	objects, err := c.withoutLoaded(ctx, &recipe, listed)

@@ -32,6 +32,8 @@ type Service struct {
 	Config
 	// Recheck refuses a job whose user has lost a privilege by its turn. The node sets it before Run.
 	Recheck func(catalog.Access, catalog.Users) error
+	// MergeAccounts adds a backup's accounts to the cluster's. The node sets it too.
+	MergeAccounts func(current, restored []byte) ([]byte, error)
 
 	worker *worker.Worker
 	txns   *txn.Client

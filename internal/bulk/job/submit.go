@@ -132,15 +132,20 @@ func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, e
 	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait, Rules: rules()})
 }
 
-func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (_ catalog.Job, err error) {
+func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
+	return s.start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.Submit(ctx, job) })
+}
+
+// start has record put a job in the catalog, and coordinates it unless record has attached to another.
+func (s *Service) start(job catalog.Job, spec plan.Spec, record func(catalog.Job) (catalog.Job, bool, error)) (_ catalog.Job, err error) {
 	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
 	if job.Spec, err = wire.Marshal(spec); err != nil {
 		return job, err
 	}
 	s.submitting.RLock()
 	defer s.submitting.RUnlock()
-	job, attached, err := s.Catalog.Submit(ctx, job)
+	job, attached, err := record(job)
 	if err == nil && !attached {
 		s.drive(job, false)
 	}

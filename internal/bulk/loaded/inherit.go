@@ -34,7 +34,7 @@ type Summary struct {
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
 // job's version, like the rows, whatever has become of the source since. It may be repeated.
 func (h History) Inherit(ctx context.Context, job catalog.Job, from schema.TableID) error {
-	return h.persistMoving(ctx, func(quiet History, step func()) error {
+	return h.PersistMoving(ctx, func(quiet History, step func()) error {
 		return quiet.Adopt(ctx, job.ID, func(add func(Entry) error) (Summary, error) {
 			return quiet.of(from).Export(ctx, job.Version, func(e Entry) error {
 				step()
@@ -48,7 +48,7 @@ func (h History) Inherit(ctx context.Context, job catalog.Job, from schema.Table
 // timestamp. It goes by name and bytes, since the files cannot be read to see whether like ones have any rows.
 func (h History) FindCopied(ctx context.Context, found Found, at mvcc.Timestamp) (Found, error) {
 	met := slices.Clone(found.marks[0])
-	err := h.persistMoving(ctx, func(quiet History, step func()) error {
+	err := h.PersistMoving(ctx, func(quiet History, step func()) error {
 		var batch []Digest
 		flush := func() error {
 			marks, err := quiet.lookUp(ctx, len(batch), func(i int) []Digest { return batch[i : i+1] })
@@ -84,9 +84,10 @@ func (h History) of(table schema.TableID) History {
 	return h
 }
 
-// persistMoving repeats an attempt that takes a step for each entry, through a History that reports no progress.
+// PersistMoving repeats an attempt that takes a step for each entry, through a History that reports no progress.
 // Only the steps beyond those of all earlier attempts count, so that a job whose attempts keep failing ends as stalled.
-func (h History) persistMoving(ctx context.Context, attempt func(quiet History, step func()) error) error {
+func (h History) PersistMoving(ctx context.Context, attempt func(quiet History, step func()) error) error {
+	defer h.watch(ctx)()
 	quiet, furthest := h, 0
 	quiet.Progress = nil
 	return persist(ctx, func() error {

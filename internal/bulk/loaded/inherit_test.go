@@ -10,7 +10,7 @@ import (
 
 func TestAttemptsThatGetNoFurtherAreNoProgress(t *testing.T) {
 	batches, progress := []int{3, 3, 1, 4}, 0
-	err := History{Progress: func() { progress++ }}.persistMoving(t.Context(), func(quiet History, step func()) error {
+	err := History{Progress: func() { progress++ }}.PersistMoving(t.Context(), func(quiet History, step func()) error {
 		for range batches[0] * digestsAtOnce {
 			quiet.progressed()
 			step()

@@ -116,15 +116,20 @@ func (h History) progressed() {
 	}
 }
 
-// view runs use on the latest snapshot, and again after an outage.
-func (h History) view(ctx context.Context, use func(*reader) error) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+// watch calls Stuck each second, until it is stopped.
+func (h History) watch(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for h.Stuck != nil && wait.Sleep(ctx, time.Second) {
 			h.Stuck()
 		}
 	}()
+	return stop
+}
+
+// view runs use on the latest snapshot, and again after an outage.
+func (h History) view(ctx context.Context, use func(*reader) error) error {
+	defer h.watch(ctx)()
 	return persist(ctx, func() error {
 		tx, err := h.Txns.Begin(ctx)
 		if err != nil {

@@ -26,6 +26,8 @@ type Kind interface {
 var kinds = map[string]reflect.Type{
 	"read_files":   reflect.TypeFor[ReadFiles](),
 	"copy_rows":    reflect.TypeFor[CopyRows](),
+	"restore_rows": reflect.TypeFor[RestoreRows](),
+	"only_read":    reflect.TypeFor[OnlyRead](),
 	"scan_indexed": reflect.TypeFor[ScanIndexed](),
 	"remove_rows":  reflect.TypeFor[RemoveRows](),
 	"apply_draft":  reflect.TypeFor[ApplyDraft](),

@@ -134,9 +134,13 @@ func (r *Recipe) Encoding() uint64 {
 func Import(recipe Recipe, tasks []Task) *Plan {
 	p := &Plan{Format: formatVersion, Recipe: recipe, Tasks: tasks, Generation: recipe.Table.Generation}
 	p.sumUp()
+	p.boundFiles()
+	return p
+}
+
+func (p *Plan) boundFiles() {
 	const expansion = 8 // of compressed input; beyond it the last file just grows
 	p.MaxFiles = 1 + int(p.Bytes*expansion/int64(p.Table.Shards)/FileSize)
-	return p
 }
 
 // IndexBuild plans a migration of t that adds indexes.

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
@@ -52,6 +54,11 @@ type Spec struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool `cbor:",omitempty"`
 	Options    Options
+
+	// A backup has only a URL. These belong to an export, a restore, and a restore's import of one table.
+	Export       *export.Spec  `cbor:",omitempty"`
+	Restore      *RestoreSpec  `cbor:",omitempty"`
+	RestoreTable *backup.Entry `cbor:",omitempty"`
 }
 
 // Options are an import's WITH clause.

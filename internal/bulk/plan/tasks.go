@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
 )
@@ -30,12 +31,17 @@ type Task struct {
 	Pieces []format.Piece
 	// Table names the table whose shard the task reads, in place of files.
 	Table string `cbor:",omitempty"`
+	// Part is a file of the recipe's Backup, in place of both.
+	Part *backup.Part `cbor:",omitempty"`
 	// Short tasks are kept for the end, where they even out the nodes.
 	Short bool `cbor:",omitempty"`
 }
 
 // Bytes is how much of the input the task stands for.
 func (t Task) Bytes() (n int64) {
+	if t.Part != nil {
+		return t.Part.File.Size
+	}
 	for _, piece := range t.Pieces {
 		n += piece.End - piece.Start
 	}

@@ -111,7 +111,7 @@ func unreadable(path string, err error) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && slices.Contains(nodeFaults, errno) {
 		kind = fault.SourceDown
 	}
-	return fault.New(kind, "cannot read %s%s: %w", fileScheme, path, err)
+	return fault.New(kind, cannotRead+"%s%s: %w", fileScheme, path, err)
 }
 
 // nodeFaults speak of this node or its mount, so another may well read the file.

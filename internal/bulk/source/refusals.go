@@ -111,7 +111,7 @@ func describe(address string, err error) error {
 		if unsent, ok := errors.AsType[*smithyhttp.RequestSendError](err); ok {
 			err = unsent.Err
 		}
-		return fault.New(kind, "cannot read %s: %v", address, err)
+		return fault.New(kind, cannotRead+"%s: %v", address, err)
 	}
 	advice, message := "", strings.ToLower(reply.message)
 	switch {
@@ -133,5 +133,5 @@ func describe(address string, err error) error {
 	case reply.status == http.StatusForbidden:
 		kind, advice = fault.Denied, ": check the nodes' AWS credentials"
 	}
-	return fault.New(kind, "cannot read %s: the object store answered %v%s", address, reply, advice)
+	return fault.New(kind, cannotRead+"%s: the object store answered %v%s", address, reply, advice)
 }

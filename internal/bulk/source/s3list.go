@@ -206,7 +206,7 @@ func (l *lister) open(ctx context.Context, s *segment) (p page, err error) {
 
 // hasLookalike reports whether a name may be the folder's, followed by a character below the slash.
 func (l *lister) hasLookalike(ctx context.Context, folder string) (bool, error) {
-	p, err := l.request(ctx, pageQuery{prefix: folder, delimiter: "/", size: pageSize})
+	p, err := l.listPage(ctx, l.pattern, pageQuery{prefix: folder, delimiter: "/", size: pageSize})
 	like := func(name string) bool { return name > folder && name < folder+"/" }
 	return p.truncated || slices.ContainsFunc(p.folders, like) ||
 		slices.ContainsFunc(p.files, func(f file) bool { return like(f.key) }), err
@@ -217,12 +217,9 @@ func (l *lister) readPage(ctx context.Context, after, token string) (page, error
 	if !l.keys.deep {
 		query.delimiter = "/"
 	}
-	p, err := l.request(ctx, query)
+	p, err := l.listPage(ctx, l.pattern, query)
 	if err != nil {
 		return page{}, err
-	}
-	if p.truncated && (p.token == token || p.token == "") {
-		return page{}, fault.New(fault.BadInput, "cannot list %s: the object store gives the same page again and again", l.pattern)
 	}
 	l.lookAround() // only now is it known that the bucket answers, and by which route
 	l.note(p)
@@ -231,14 +228,6 @@ func (l *lister) readPage(ctx context.Context, after, token string) (page, error
 		p.keys = append(p.keys, file.key)
 	}
 	return p, nil
-}
-
-func (l *lister) request(ctx context.Context, query pageQuery) (p page, err error) {
-	err = retry(ctx, l.pattern, func() error {
-		p, err = l.requestPage(ctx, query)
-		return err
-	})
-	return p, err
 }
 
 // note passes on the names that say which files count.

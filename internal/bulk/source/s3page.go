@@ -11,6 +11,8 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"bulkhead/internal/base/fault"
 )
 
 // file is an entry of a listing.
@@ -53,6 +55,18 @@ func vetPage(body []byte) error {
 		return errNoPage
 	}
 	return nil
+}
+
+// listPage is requestPage with retries. Its errors name the address.
+func (c *caller) listPage(ctx context.Context, address string, query pageQuery) (p page, err error) {
+	err = retry(ctx, address, func() error {
+		p, err = c.requestPage(ctx, query)
+		return err
+	})
+	if err == nil && p.truncated && (p.token == query.token || p.token == "") {
+		return page{}, fault.New(fault.BadInput, "cannot list %s: the object store gives the same page again and again", address)
+	}
+	return p, err
 }
 
 // requestPage makes one try at a page.

@@ -6,6 +6,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"regexp"
 	"strings"
@@ -152,8 +153,11 @@ func (s *Sources) Prefetch(ctx context.Context, o Object, span Span) io.ReadClos
 	return d
 }
 
+// ErrChanged is the cause of a read's failure if the file is no longer the version that was asked for.
+var ErrChanged = errors.New("after it was listed")
+
 func changed(o Object, how string) error {
-	return fault.New(fault.BadInput, "%s was %s after it was listed", o.URL, how)
+	return fault.New(fault.BadInput, "%s was %s %w", o.URL, how, ErrChanged)
 }
 
 // IsRemote reports whether a pattern names objects in a store.

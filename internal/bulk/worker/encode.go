@@ -29,7 +29,7 @@ func (s *session) segmentMemory() int {
 // runTask is step 3 of an import, for one task. Each kind of task has its case here.
 func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, error) {
 	switch kind := req.Recipe.KindOf(req.Assignment.Task).(type) {
-	case plan.ReadFiles, plan.CopyRows:
+	case plan.ReadFiles, plan.CopyRows, plan.RestoreRows:
 		return s.shuffle(ctx, req, (*task).addRows)
 	case plan.ScanIndexed:
 		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.scanIndexed(ctx, kind.Keys) })

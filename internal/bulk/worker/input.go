@@ -14,11 +14,17 @@ import (
 	"bulkhead/internal/storage/store"
 )
 
-// readTask visits the rows that an import's task makes, from files or from a shard of another table.
+// readTask visits the rows that an import's task makes, from files, a backup or a shard of another table.
 func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(encode.Rows) error) (plan.Result, error) {
 	switch kind := s.recipe.Input.Kind.(type) {
 	case plan.ReadFiles:
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
+	case plan.RestoreRows:
+		place, err := s.Sources.Place(kind.URL)
+		if err != nil {
+			return plan.Result{}, err
+		}
+		return encode.Restore(ctx, place, s.recipe, s.planned, a, visit)
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error {
 			return s.scanRows(ctx, codec.New(kind.Table), kind.At, a.ID, plan.KeyRange{}, kind.Needed(), visit)

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"time"
 
@@ -21,14 +20,7 @@ import (
 // Submit records a running job at epoch 1. The caller fills in what it is, and its
 // Coordinator. If its label is taken, Submit returns that job instead, which may have ended.
 func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached bool, err error) {
-	token := rand.Text()
-	err = c.decide(ctx, func(ctx context.Context) error {
-		return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
-			stored, attached, err = fence.Submit(tx, token, job, time.Now())
-			return err
-		})
-	})
-	return stored, attached, err
+	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) { return fence.Submit(tx, token, job, time.Now()) })
 }
 
 // Attach is Submit for a job that may only find its label taken.
@@ -170,9 +162,10 @@ func (c *Catalog) Job(ctx context.Context, id uint64) (Job, error) {
 	return job, err
 }
 
-// Jobs lists the running jobs and the history, oldest first.
+// Jobs lists the running jobs and the history, oldest first. A restore stands for its parts.
 func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
 	jobs, err := result(ctx, c, func(tx *kv.Tx) ([]Job, error) { return fence.Jobs(tx), nil })
+	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 })
 	for i := range jobs {
 		c.addWaitingFor(&jobs[i])
 	}

@@ -54,6 +54,26 @@ func CheckName(name string) error {
 	return nil
 }
 
+// CheckOwnDatabase refuses the databases that are the system's.
+func CheckOwnDatabase(name string) error {
+	if name := strings.ToLower(name); name == "mysql" || name == "information_schema" {
+		return fault.New(fault.Denied, "Access to system schema '%s' is rejected.", name).WithCode(3552)
+	}
+	return nil
+}
+
+// CheckDatabaseName refuses a name that no new database may have.
+func CheckDatabaseName(name string) error {
+	// The engine checks a database's privileges by the part of its name before a slash.
+	if strings.Contains(name, "/") {
+		return fault.New(fault.BadInput, "Incorrect database name '%s'", name).WithCode(1102)
+	}
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	return CheckOwnDatabase(name)
+}
+
 func (t *Table) validate() error {
 	switch {
 	case len(t.Visible) == 0:

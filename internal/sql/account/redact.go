@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // This file decides who sees the stored values that a job's errors quote. It goes by what the job reads and by the
@@ -50,7 +51,7 @@ func (c *Caller) seesError(job catalog.Job) bool {
 		return false
 	case c.Has(job.Name(), sql.PrivilegeType_Select):
 		return true
-	case job.Kind != catalog.Import && job.Kind != catalog.DryRun:
+	case job.Kind != catalog.Import && job.Kind != catalog.DryRun && job.Kind != fence.Restore:
 		return false
 	case job.Error.Kind == fault.Duplicate: // the owner has sent that key, and an INSERT would tell as much
 		return c.Owns(job)

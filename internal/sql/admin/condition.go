@@ -90,12 +90,12 @@ func showVariable(ctx *sql.Context, out *ast.TrackedBuffer, n *ast.ColName) erro
 	return err
 }
 
-// readCondition reads the text of replace_where.
-func (a *Admin) readCondition(ctx *sql.Context, table statement.Name, text string) (*schema.Condition, error) {
+// readCondition reads the text of a clause such as replace_where.
+func (a *Admin) readCondition(ctx *sql.Context, table statement.Name, clause, text string) (*schema.Condition, error) {
 	parsed, _, _, err := a.engine.Parser.ParseWithOptions(ctx, "DELETE FROM t WHERE "+text, ';', false, sql.LoadSqlMode(ctx).ParserOptions())
 	stmt, ok := parsed.(*ast.Delete)
 	if err != nil || !ok || stmt.OrderBy != nil || stmt.Limit != nil || stmt.Returning != nil {
-		return nil, statement.SyntaxError("the option replace_where takes a condition, such as 'night = ''2027-01-05''', not %q", text)
+		return nil, statement.SyntaxError("%s takes a condition, such as night = '2027-01-05', not %q", clause, text)
 	}
 	condition, err := conditionOf(ctx, table, stmt.Where.Expr, nil)
 	return &condition, err

@@ -17,6 +17,14 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 	switch {
 	case t.take("IMPORT"):
 		stmt = statement.As(session.Defines, a.importInto(readImport(t)))
+	case t.take("BACKUP"):
+		stmt = a.readBackup(t)
+	case t.take("RESTORE"):
+		stmt = a.readRestore(t)
+	case t.take("EXPORT"):
+		stmt = a.readExport(t)
+	case t.take("DROP"):
+		stmt = a.readDropBackups(t)
 	case t.take("SHOW"):
 		stmt = a.readShow(t)
 	case t.take("REVOKE"):
@@ -88,6 +96,8 @@ func (a *Admin) readShow(t *tokens) ast.Statement {
 		return a.showStatus()
 	case t.take("LOSSES"):
 		return a.showLosses()
+	case t.take("BACKUPS"):
+		return a.readShowBackups(t)
 	case !t.take("IMPORT"):
 		return nil
 	case t.take("JOB"):
@@ -124,12 +134,19 @@ func readImport(t *tokens) (r importRequest) {
 	}
 	r.set = t.clause("SET", ast.FROM)
 	t.need("FROM")
-	if r.options = map[string]string{}; t.take("TABLE") {
+	if t.take("TABLE") {
 		r.from = t.table()
 	} else {
 		r.url = t.literal("TABLE or the source's URL")
 	}
 	r.where = t.clause("WHERE", ast.WITH)
+	r.options = readOptions(t)
+	return r
+}
+
+// readOptions reads WITH and what follows it, if that is next. A bare option's value is "true".
+func readOptions(t *tokens) map[string]string {
+	options := map[string]string{}
 	for more := t.take("WITH"); more; more = t.take(",") {
 		name, value := strings.ToLower(t.name("an option's name")), "true"
 		if t.take("=") {
@@ -137,12 +154,12 @@ func readImport(t *tokens) (r importRequest) {
 		} else if plan.NeedsValue(name) {
 			t.fail("= and the option's value")
 		}
-		if _, repeated := r.options[name]; repeated && t.err == nil {
+		if _, repeated := options[name]; repeated && t.err == nil {
 			t.err = statement.SyntaxError("the option %s is given twice", name)
 		}
-		r.options[name] = value
+		options[name] = value
 	}
-	return r
+	return options
 }
 
 func readCheck(t *tokens) (tables []ast.TableName) {

@@ -53,7 +53,7 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 	}
 	var removes *schema.Condition
 	if removing {
-		if removes, err = a.readCondition(call.Context, name, text); err != nil {
+		if removes, err = a.readCondition(call.Context, name, "the option replace_where", text); err != nil {
 			return submitted, err
 		}
 		options["replace_where"] = removes.Text() // a label stands for the values of its variables

@@ -26,8 +26,8 @@ func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	if err := call.Require(statement.Name{Database: stmt.DBName}, privilege); err != nil {
 		return err
 	}
-	if name := strings.ToLower(stmt.DBName); name == "mysql" || name == "information_schema" {
-		return fault.New(fault.Denied, "Access to system schema '%s' is rejected.", name).WithCode(3552)
+	if err := schema.CheckOwnDatabase(stmt.DBName); err != nil {
+		return err
 	}
 	if stmt.Action == ast.CreateStr {
 		return r.createDatabase(call, stmt)
@@ -40,12 +40,8 @@ func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 }
 
 func (r *Runner) createDatabase(call *statement.Call, stmt *ast.DBDDL) error {
-	if err := schema.CheckName(stmt.DBName); err != nil {
+	if err := schema.CheckDatabaseName(stmt.DBName); err != nil {
 		return err
-	}
-	// The engine checks a database's privileges by the part of its name before a slash.
-	if strings.Contains(stmt.DBName, "/") {
-		return fault.New(fault.BadInput, "Incorrect database name '%s'", stmt.DBName).WithCode(1102)
 	}
 	var charset, collate string
 	for _, option := range stmt.CharsetCollate {

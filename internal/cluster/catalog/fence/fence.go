@@ -268,6 +268,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 		tx.Put(labelsOf(job.Table)+job.Label, job.summary())
 	}
 	tx.Delete(ticketPrefix + jobTicket(job.ID))
+	releaseUnclaimed(tx, job, now)
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, PlanBlob}.prefix())

@@ -39,9 +39,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if earlier, attached, err := Attach(tx, job); attached || err != nil {
 		return earlier, attached, err
 	}
-	tx.Get(lastJobKey, &job.ID)
-	job.ID++
-	tx.Put(lastJobKey, job.ID)
+	job.ID = nextJobID(tx)
 	tx.Put(activeKey(job.ID), job)
 	tx.Put(receiptPrefix+token, job.ID)
 	if held, found := job.Turn.pass(tx); found {

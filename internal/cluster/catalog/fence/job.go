@@ -41,6 +41,8 @@ type Job struct {
 	User, Label, Source string
 	// Host and AccountID tell the User from namesakes. A job of 0.4 or before has neither.
 	Host, AccountID string `cbor:",omitempty"`
+	// Parent is the restore of which this import is a part, or 0.
+	Parent uint64 `cbor:",omitempty"`
 	// Access is checked again at the claim. It goes when the job is settled.
 	Access Access
 	// Fingerprint sums up the source and options. A label's later submissions must match it.

@@ -30,6 +30,11 @@ func NoSuchTable(name Name) error {
 	return fault.New(fault.NotFound, "Table '%s' doesn't exist", name).WithCode(codeNoTable)
 }
 
+// NoSuchDatabase is MySQL's error 1049.
+func NoSuchDatabase(name string) error {
+	return fault.New(fault.NotFound, "unknown database '%s'", name).WithCode(codeNoDatabase)
+}
+
 // resolve returns the table that has the name now, if any, or all the tables of a database.
 func resolve(tx *kv.Tx, name Name) []schema.TableID {
 	if name.Table == "" {

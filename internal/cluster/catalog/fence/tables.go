@@ -37,18 +37,26 @@ func CreateDatabase(tx *kv.Tx, db Database) error {
 // CreateTable stores t under an id that was never used, at generation 1. It is Exists if the name is
 // taken, and NotFound without the database. It does not queue, since no job can hold it. Run it under Once.
 func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
+	t, err := newTable(tx, t)
+	if err == nil {
+		err = takeName(tx, t)
+	}
+	if err != nil {
+		return 0, err
+	}
+	putTable(tx, t)
+	return t.ID, nil
+}
+
+// newTable returns t's first generation under the next id.
+func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 	var last schema.TableID
 	tx.Get(lastTableKey, &last)
 	if last == math.MaxUint32 {
-		return 0, fault.New(fault.NoSpace, "the cluster has used up its table ids")
+		return nil, fault.New(fault.NoSpace, "the cluster has used up its table ids")
 	}
-	t = FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx))
-	if err := takeName(tx, t); err != nil {
-		return 0, err
-	}
-	tx.Put(lastTableKey, t.ID)
-	putTable(tx, t)
-	return t.ID, nil
+	tx.Put(lastTableKey, last+1)
+	return FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx)), nil
 }
 
 // ShardsOfNewTable is all that the cluster has.
@@ -170,7 +178,7 @@ func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 
 func takeName(tx *kv.Tx, t *schema.Table) error {
 	if !tx.Get(databaseKey(t.Database), nil) {
-		return fault.New(fault.NotFound, "unknown database '%s'", t.Database).WithCode(codeNoDatabase)
+		return NoSuchDatabase(t.Database)
 	}
 	if tx.Get(nameKey(NameOf(t)), nil) {
 		return fault.New(fault.Exists, "table '%s' already exists", t.Name).WithCode(codeTableExists)

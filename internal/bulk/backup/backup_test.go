@@ -1,0 +1,140 @@
+package backup_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/bulk/backup"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
+	"bulkhead/test/testcluster"
+)
+
+func localPlace(t *testing.T) (source.Place, string) {
+	root := t.TempDir()
+	place, err := source.New(source.Config{FileRoot: root}).Place("file://" + root)
+	require.NoError(t, err)
+	return place, root
+}
+
+func writerAt(t *testing.T, place source.Place, token backup.Token) *backup.Writer {
+	spool, err := source.NewSpool(t.TempDir(), func(uint64) {})
+	require.NoError(t, err)
+	t.Cleanup(spool.Close)
+	return backup.NewWriter(place, token, spool)
+}
+
+var layout = columns.Layout{Key: []columns.Field{columns.Number}, Payload: []columns.Field{columns.Number}}
+
+// randomRows gives some batches of rows that hardly pack, and adds their payloads to sum.
+func randomRows(batches int, sum *int64) backup.Scan {
+	return func(visit func(*columns.Batch) error) (err error) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for n := 0; n < batches && err == nil; n++ {
+			var rows columns.Batch
+			rows.Reset(layout, columns.BatchLen)
+			for i := range rows.Len {
+				value := random.Int64()
+				rows.Columns[0].Numbers = append(rows.Columns[0].Numbers, int64(n*rows.Len+i))
+				rows.Columns[1].Numbers = append(rows.Columns[1].Numbers, value)
+				*sum += value
+			}
+			err = visit(&rows)
+		}
+		return err
+	}
+}
+
+func unpaced(int) error { return nil }
+
+func TestALargeShardComesBackFromSeveralParts(t *testing.T) {
+	place, _ := localPlace(t)
+	var sum int64
+	parts, err := writerAt(t, place, backup.NewToken()).WriteShard(t.Context(), layout, 3, randomRows(1500, &sum), unpaced)
+	require.NoError(t, err)
+	require.Greater(t, len(parts), 2)
+	for _, part := range parts {
+		require.NoError(t, part.Read(t.Context(), place, layout, func(page backup.Page) error {
+			for _, value := range page.Rows.Payload()[0].Numbers {
+				sum -= value
+			}
+			return nil
+		}))
+	}
+	require.Zero(t, sum)
+
+	ignore := func(backup.Page) error { return nil }
+	swapped := parts[0]
+	swapped.File.Name, swapped.File.Size = parts[1].File.Name, parts[1].File.Size
+	require.ErrorContains(t, swapped.Read(t.Context(), place, layout, ignore), "is not the file that was written")
+	swapped.File = parts[1].File
+	require.ErrorContains(t, swapped.Read(t.Context(), place, layout, ignore), "gives other rows")
+	swapped.File.Name = "../" + swapped.File.Name
+	require.ErrorContains(t, swapped.Read(t.Context(), place, layout, ignore), "outside")
+}
+
+func TestNodesWithFoldersOfTheirOwnMakeNoBackup(t *testing.T) {
+	workers, _ := localPlace(t)
+	coordinators, _ := localPlace(t)
+	token := backup.NewToken()
+	parts, err := writerAt(t, workers, token).WriteShard(t.Context(), layout, 0, randomRows(1, new(int64)), unpaced)
+	require.NoError(t, err)
+	_, err = writerAt(t, coordinators, token).WriteTable(t.Context(), backup.Table{Definition: new(schema.Table), Parts: parts})
+	require.ErrorContains(t, err, "must share the folder")
+}
+
+func TestALaterFormatIsRefusedByItsNumber(t *testing.T) {
+	place, root := localPlace(t)
+	require.NoError(t, os.WriteFile(filepath.Join(root, "backup-000001-abc.json"), []byte(`{"format": 99, "contents": []}`), 0o600))
+	_, err := backup.Find(t.Context(), place, 0)
+	require.ErrorContains(t, err, "format 99")
+}
+
+func TestCommitsAtOnceLoseNoBackup(t *testing.T) {
+	server := testcluster.S3(t)
+	for _, setting := range testcluster.S3Env("http://" + server.Addr) {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
+	store, err := source.New(source.Config{}).Place("s3://bucket")
+	require.NoError(t, err)
+	local, _ := localPlace(t)
+	for place, idsDiffer := range map[source.Place]bool{store: true, unconditional{local}: false} {
+		const backups = 8
+		var commits errgroup.Group
+		for range backups {
+			w := writerAt(t, place, backup.NewToken())
+			commits.Go(func() (err error) {
+				for i := 0; i < 2 && err == nil; i++ { // as a coordinator and its successor do
+					_, err = w.Commit(t.Context(), backup.Contents{})
+				}
+				return err
+			})
+		}
+		require.NoError(t, commits.Wait())
+		listed, err := backup.List(t.Context(), place)
+		require.NoError(t, err)
+		require.Len(t, listed, backups)
+		ids := map[uint64]bool{}
+		for _, m := range listed {
+			ids[m.ID] = true
+		}
+		require.True(t, !idsDiffer || len(ids) == backups, ids)
+	}
+}
+
+// unconditional is a store that ignores If-None-Match.
+type unconditional struct{ source.Place }
+
+func (u unconditional) Create(ctx context.Context, name string, content []byte) error {
+	return u.Put(ctx, name, source.Content(content))
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog/fence"
+)
+
+// A frame of labels is one write to the catalog when it is restored.
+const labelsPerFrame, entriesPerFrame = 256, 16384
+
+// History is what a table remembers of the files that it has loaded.
+type History struct {
+	Summary loaded.Summary `cbor:",omitzero"`
+	// Entries has a list of loaded.Entry in each frame.
+	Entries File `cbor:",omitzero"`
+}
+
+// WriteLabels stores the jobs that a table's labels attach to.
+func (w *Writer) WriteLabels(ctx context.Context, jobs []fence.Job) (File, error) {
+	return w.writeFrames(ctx, "labels", func() error {
+		for some := range slices.Chunk(jobs, labelsPerFrame) {
+			if err := w.addEncoded(some); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// WriteHistory stores the entries that export passes to add.
+func (w *Writer) WriteHistory(ctx context.Context, export func(add func(loaded.Entry) error) (loaded.Summary, error)) (h History, err error) {
+	h.Entries, err = w.writeFrames(ctx, "history", func() (err error) {
+		var entries []loaded.Entry
+		flush := func() error {
+			err := w.addEncoded(entries)
+			entries = entries[:0]
+			return err
+		}
+		h.Summary, err = export(func(e loaded.Entry) error {
+			entries = append(entries, e)
+			if len(entries) < entriesPerFrame {
+				return nil
+			}
+			return flush()
+		})
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		return flush()
+	})
+	return h, err
+}
+
+func (w *Writer) addEncoded(list any) error {
+	frame, err := wire.Marshal(list)
+	if err != nil {
+		return err
+	}
+	return w.frames.add(frame)
+}
+
+// ReadLabels visits what WriteLabels stored, in the same groups each time.
+func (t Table) ReadLabels(ctx context.Context, place source.Place, visit func([]fence.Job) error) error {
+	return readLists(ctx, place, t.Labels, visit)
+}
+
+// Read visits what WriteHistory stored.
+func (h History) Read(ctx context.Context, place source.Place, visit func(loaded.Entry) error) (loaded.Summary, error) {
+	return h.Summary, readLists(ctx, place, h.Entries, func(entries []loaded.Entry) (err error) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(entries[i])
+		}
+		return err
+	})
+}
+
+func readLists[T any](ctx context.Context, place source.Place, file File, visit func([]T) error) error {
+	return file.Read(ctx, place, func(frame []byte) error {
+		var list []T
+		if wire.Unmarshal(frame, &list) != nil {
+			return damaged(place, file.Name, "cannot be decoded")
+		}
+		return visit(list)
+	})
+}

@@ -1,0 +1,116 @@
+// Package backup reads and writes the files of a backup. docs/backup-format.md describes them. They are a released
+// format: never remove or rename a field, and let the absence of a new one mean what it did before.
+package backup
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Format is the newest that this release reads, and the one that it writes.
+const Format = 1
+
+// Full is the Kind of a backup that needs no other.
+const Full = "full"
+
+// Summary is what SHOW BACKUPS says of a backup.
+type Summary struct {
+	Format  int       `json:"format"`
+	ID      uint64    `json:"backup_id"`
+	TakenAt time.Time `json:"taken_at"`
+	Kind    string    `json:"kind"`
+	// Scope is "CLUSTER", "DATABASE name" or "TABLE database.name".
+	Scope string `json:"scope"`
+	Rows  int64  `json:"rows"`
+	Bytes int64  `json:"bytes"`
+}
+
+// Manifest is the file whose writing makes a backup exist. Every other file is reached from it, with its sum.
+type Manifest struct {
+	Summary
+	Contents File `json:"contents"`
+	// Sum stands for the other fields.
+	Sum uint64 `json:"sum,string"`
+
+	listed listed
+}
+
+func (m Manifest) sum() uint64 {
+	return xxh3.HashString(fmt.Sprintln(m.Format, m.ID, m.TakenAt.UnixMicro(), m.Kind, m.Scope, m.Rows, m.Bytes,
+		m.Contents.Name, m.Contents.Size, m.Contents.Sum))
+}
+
+// File names one of a backup's files of frames, and stands for its bytes. The zero File has no frames, and is not stored.
+type File struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	Sum  uint64 `json:"sum,string"`
+}
+
+// Contents lists what a backup holds.
+type Contents struct {
+	Scope   fence.Name
+	TakenAt time.Time
+	// Cluster and Snapshot, with a table's ID and LastLoad, say which versions of its rows the backup has.
+	// A restore needs neither, but an incremental backup starts from them.
+	Cluster   string
+	Snapshot  mvcc.Timestamp
+	Databases []fence.Database
+	Tables    []Entry
+	// Accounts and Settings are set only in the backup of a whole cluster.
+	Accounts []byte          `cbor:",omitempty"`
+	Settings *fence.Settings `cbor:",omitempty"`
+}
+
+// Entry is a table among the Contents.
+type Entry struct {
+	Name               fence.Name
+	Files, Rows, Bytes int64
+	// Table is the file of its Table record.
+	Table File
+}
+
+// Total adds up the counts of some entries.
+func Total(entries []Entry) (total Entry) {
+	for _, e := range entries {
+		total.Files, total.Rows, total.Bytes = total.Files+e.Files, total.Rows+e.Rows, total.Bytes+e.Bytes
+	}
+	return total
+}
+
+// Table is all that is needed to make a table again. Its indexes are derived from its rows.
+type Table struct {
+	Definition *schema.Table
+	// NextID is above every AUTO_INCREMENT value that the table had given out.
+	NextID uint64 `cbor:",omitempty"`
+	// Labels has a list of fence.Job in each frame.
+	Labels  File    `cbor:",omitzero"`
+	History History `cbor:",omitzero"`
+	// Parts are in the order of their shards, and then of their keys.
+	Parts []Part
+}
+
+// Part is a file with some of one shard's rows, a page in each frame.
+type Part struct {
+	File  File
+	Shard int
+	Rows  verify.Digest
+}
+
+// ScopeOf spells what a statement backs up or restores.
+func ScopeOf(name fence.Name) string {
+	switch {
+	case name.Database == "":
+		return "CLUSTER"
+	case name.Table == "":
+		return "DATABASE " + name.Database
+	}
+	return "TABLE " + name.String()
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog/fence"
+)
+
+const manifestForm = "backup-%06d-%s.json"
+
+var manifestName = regexp.MustCompile(`^backup-(\d{1,18})-([a-z2-7]+)\.json$`)
+
+// listed is what a manifest's name says.
+type listed struct {
+	name  string
+	id    uint64
+	token Token
+}
+
+// listManifests is in the order of their ids.
+func listManifests(ctx context.Context, place source.Place) (manifests []listed, _ error) {
+	names, err := place.List(ctx, "")
+	for _, name := range names {
+		if match := manifestName.FindStringSubmatch(name); match != nil {
+			id, _ := strconv.ParseUint(match[1], 10, 64) // 18 digits fit
+			manifests = append(manifests, listed{name, id, Token(match[2])})
+		}
+	}
+	slices.SortFunc(manifests, func(a, b listed) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.name, b.name)) })
+	return manifests, err
+}
+
+func readSmall(ctx context.Context, place source.Place, name string) ([]byte, error) {
+	file, _, err := place.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return io.ReadAll(io.LimitReader(file, 64<<10))
+}
+
+func (l listed) read(ctx context.Context, place source.Place) (m Manifest, _ error) {
+	text, err := readSmall(ctx, place, l.name)
+	if err != nil {
+		return m, err
+	}
+	switch err := json.Unmarshal(text, &m); {
+	case m.Format > Format:
+		return m, fault.New(fault.Unsupported, "%s has backup format %d, and this release reads up to %d", place.URL(l.name), m.Format, Format)
+	case err != nil || m.ID != l.id || m.Sum != m.sum():
+		return m, damaged(place, l.name, "has changed")
+	}
+	m.listed = l
+	return m, nil
+}
+
+func readManifests(ctx context.Context, place source.Place, names []listed) ([]Manifest, error) {
+	manifests := make([]Manifest, len(names))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(32)
+	for i, name := range names {
+		reads.Go(func() (err error) {
+			manifests[i], err = name.read(ctx, place)
+			return err
+		})
+	}
+	err := reads.Wait()
+	// Ids are given at the end, so two backups that ran at once may have them in the other order.
+	slices.SortStableFunc(manifests, func(a, b Manifest) int { return a.TakenAt.Compare(b.TakenAt) })
+	return manifests, err
+}
+
+// List returns the backups at a place, oldest first.
+func List(ctx context.Context, place source.Place) ([]Manifest, error) {
+	names, err := listManifests(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	return readManifests(ctx, place, names)
+}
+
+// Find returns the backup with an id, or for 0 the one with the highest. It reads no other's manifest, so damage there does no harm.
+func Find(ctx context.Context, place source.Place, id uint64) (Manifest, error) {
+	names, err := listManifests(ctx, place)
+	if err != nil {
+		return Manifest{}, err
+	} else if len(names) == 0 {
+		return Manifest{}, fault.New(fault.BadInput, "there is no backup in %s", place.URL(""))
+	}
+	id = cmp.Or(id, names[len(names)-1].id)
+	found, err := readManifests(ctx, place, slices.DeleteFunc(names, func(l listed) bool { return l.id != id }))
+	if err != nil {
+		return Manifest{}, err
+	} else if len(found) == 0 {
+		return Manifest{}, fault.New(fault.BadInput, "there is no backup %d in %s: see SHOW BACKUPS", id, place.URL(""))
+	}
+	return found[len(found)-1], nil
+}
+
+func readRecord[T any](ctx context.Context, place source.Place, file File) (record T, _ error) {
+	var encoded []byte
+	err := file.Read(ctx, place, func(frame []byte) error {
+		encoded = append(encoded, frame...)
+		return nil
+	})
+	if err == nil && wire.Unmarshal(encoded, &record) != nil {
+		err = damaged(place, file.Name, "cannot be decoded")
+	}
+	return record, err
+}
+
+// Select returns what the backup holds of a table, a database or the cluster, under the names that those are to get.
+func (m Manifest) Select(ctx context.Context, place source.Place, from, to fence.Name) (Contents, error) {
+	c, err := readRecord[Contents](ctx, place, m.Contents)
+	if err != nil {
+		return c, err
+	}
+	lacks := fault.New(fault.BadInput, "backup %d in %s is of %s, and does not hold %s: see SHOW BACKUPS", m.ID, place.URL(""), m.Scope, ScopeOf(from))
+	if from.Database == "" && c.Scope.Database != "" || from.Table == "" && c.Scope.Table != "" {
+		return c, lacks
+	} else if from.Database == "" {
+		return c, nil
+	}
+	c.Accounts, c.Settings = nil, nil
+	c.Databases = slices.DeleteFunc(c.Databases, func(d fence.Database) bool { return !sameName(d.Name, from.Database) })
+	c.Tables = slices.DeleteFunc(c.Tables, func(e Entry) bool {
+		return !sameName(e.Name.Database, from.Database) || from.Table != "" && !sameName(e.Name.Table, from.Table)
+	})
+	if len(c.Databases) == 0 || from.Table != "" && len(c.Tables) == 0 {
+		return c, lacks
+	}
+	c.Databases[0].Name = to.Database
+	for i, e := range c.Tables {
+		c.Tables[i].Name = fence.Name{Database: to.Database, Table: cmp.Or(to.Table, e.Name.Table)}
+	}
+	return c, nil
+}
+
+// sameName compares as the catalog does.
+func sameName(a, b string) bool { return strings.ToLower(a) == strings.ToLower(b) } //nolint:staticcheck // EqualFold would join more
+
+// Read returns the table's record, under the entry's name.
+func (e Entry) Read(ctx context.Context, place source.Place) (Table, error) {
+	t, err := readRecord[Table](ctx, place, e.Table)
+	if err != nil {
+		return t, err
+	} else if t.Definition == nil {
+		return t, damaged(place, e.Table.Name, "is no table's record")
+	}
+	t.Definition.Database, t.Definition.Name = e.Name.Database, e.Name.Table
+	return t, nil
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/source"
+)
+
+const (
+	dataFolder   = "data/"
+	claimsFolder = "ids/"
+)
+
+// Token tells one backup's files from all others at its place.
+type Token string
+
+// NewToken returns one that no other backup has.
+func NewToken() Token { return Token(strings.ToLower(rand.Text())) }
+
+func (t Token) folder() string { return dataFolder + string(t) + "/" }
+
+// Writer stores files of one backup. Each gets a name that was never used, so no attempt can harm another's. It serves one goroutine.
+type Writer struct {
+	place  source.Place
+	token  Token
+	frames frameWriter
+}
+
+// NewWriter returns one that gathers each file in the spool.
+func NewWriter(place source.Place, token Token, spool *source.Spool) *Writer {
+	return &Writer{place, token, frameWriter{spool: spool}}
+}
+
+func (w *Writer) newName(what string) string {
+	const unique = 13 // characters, or 65 bits
+	return w.token.folder() + what + "-" + string(NewToken()[:unique])
+}
+
+// writeFrames stores the frames that produce adds as a file, and reads that back.
+func (w *Writer) writeFrames(ctx context.Context, what string, produce func() error) (File, error) {
+	w.frames.reset() // an earlier call may have failed halfway
+	if err := produce(); err != nil {
+		return File{}, err
+	}
+	file, err := w.frames.put(ctx, w.place, w.newName(what))
+	if err != nil {
+		return File{}, err
+	}
+	return file, file.Check(ctx, w.place)
+}
+
+func (w *Writer) writeRecord(ctx context.Context, what string, record any) (File, error) {
+	return w.writeFrames(ctx, what, func() error {
+		encoded, err := wire.Marshal(record)
+		for frame := range slices.Chunk(encoded, 1<<20) {
+			if err == nil {
+				err = w.frames.add(frame)
+			}
+		}
+		return err
+	})
+}
+
+// WriteTable stores the record of a table whose parts have all been written.
+func (w *Writer) WriteTable(ctx context.Context, t Table) (e Entry, err error) {
+	slices.SortStableFunc(t.Parts, func(a, b Part) int { return a.Shard - b.Shard })
+	if err := w.checkShared(ctx, t.Parts); err != nil {
+		return e, err
+	}
+	e = t.Entry()
+	e.Table, err = w.writeRecord(ctx, "table", t)
+	return e, err
+}
+
+// checkShared fails if other nodes wrote their parts to folders of their own, which only have the same path.
+func (w *Writer) checkShared(ctx context.Context, parts []Part) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	names, err := w.place.List(ctx, w.token.folder())
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, part := range parts {
+		if _, listed := slices.BinarySearch(names, strings.TrimPrefix(part.File.Name, w.token.folder())); listed {
+			continue
+		}
+		file, _, err := w.place.Open(ctx, part.File.Name) // a mount may list a folder from its cache
+		if fault.Is(err, fault.NotFound) {
+			return fault.New(fault.BadInput, "%s was written, but another node does not find it: all nodes must share the folder", w.place.URL(part.File.Name))
+		} else if err != nil {
+			return err
+		}
+		_ = file.Close() // nothing was read
+	}
+	return nil
+}
+
+// Entry sums up the parts so far.
+func (t Table) Entry() Entry {
+	e := Entry{Files: int64(len(t.Parts))}
+	e.Name.Database, e.Name.Table = t.Definition.Database, t.Definition.Name
+	for _, part := range t.Parts {
+		e.Rows, e.Bytes = e.Rows+int64(part.Rows.Count), e.Bytes+part.File.Size
+	}
+	return e
+}
+
+// Commit gives the backup its id, and makes it exist. It is safe to repeat.
+func (w *Writer) Commit(ctx context.Context, c Contents) (m Manifest, err error) {
+	m.Summary = Summary{Format: Format, TakenAt: c.TakenAt.UTC().Truncate(time.Microsecond), Kind: Full, Scope: ScopeOf(c.Scope)}
+	total := Total(c.Tables)
+	m.Rows, m.Bytes = total.Rows, total.Bytes
+	if m.Contents, err = w.writeRecord(ctx, "contents", c); err != nil {
+		return m, err
+	}
+	if m.ID, err = w.claimID(ctx); err != nil {
+		return m, err
+	}
+	m.Sum = m.sum()
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return m, err
+	}
+	// The token keeps two manifests apart even on a store that let both claim one id.
+	return m, w.place.Put(ctx, fmt.Sprintf(manifestForm, m.ID, w.token), source.Content(text))
+}
+
+// claimID returns the id that this backup has claimed before, or else claims the next that is free.
+func (w *Writer) claimID(ctx context.Context) (uint64, error) {
+	manifests, err := listManifests(ctx, w.place)
+	if err != nil {
+		return 0, err
+	}
+	var last uint64
+	for _, m := range manifests {
+		if m.token == w.token {
+			return m.id, nil
+		}
+		last = m.id
+	}
+	for id := last + 1; ; id++ {
+		name := claimsFolder + strconv.FormatUint(id, 10)
+		if err := w.place.Create(ctx, name, []byte(w.token)); err != nil {
+			return 0, err
+		}
+		owner, err := readSmall(ctx, w.place, name)
+		anothers := fault.Is(err, fault.NotFound) || errors.Is(err, source.ErrChanged) // it is being written just now
+		if Token(owner) == w.token || err != nil && !anothers {
+			return id, err
+		}
+	}
+}

@@ -1,0 +1,160 @@
+// Package export writes a table's rows as CSV, JSON Lines or Parquet.
+//
+// A file's name and rows depend only on the snapshot, the shard and the file's number. So a second
+// attempt at a shard replaces each file by its like, and the folder never holds a row twice.
+package export
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
+)
+
+// fileBytes of values end a file. Several make up a large shard, so that an import can read compressed ones side by side.
+const fileBytes = 128 << 20
+
+// Spec is an EXPORT statement.
+type Spec struct {
+	Format      format.Kind
+	Compression string
+	Where       *schema.Condition `cbor:",omitempty"`
+	// Token is a random number in the name of each file.
+	Token uint32
+}
+
+var textEndings = map[string]string{"none": "", "gzip": ".gz", "zstd": ".zst"}
+
+// ParseOptions reads what follows WITH.
+func ParseOptions(options map[string]string) (Spec, error) {
+	spec := Spec{Format: format.CSV, Compression: "none"}
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		if name != "format" && name != "compression" {
+			return spec, fault.New(fault.BadInput, "EXPORT has no option %s: it takes format, compression and detached", name)
+		}
+	}
+	if given, ok := options["format"]; ok {
+		spec.Format = format.Kind(strings.ToLower(given))
+	}
+	choices := slices.Sorted(maps.Keys(textEndings))
+	switch spec.Format {
+	case format.CSV, format.JSONLines:
+	case format.Parquet:
+		spec.Compression, choices = "snappy", slices.Sorted(maps.Keys(parquetCodecs))
+	default:
+		return spec, fault.New(fault.BadInput, "option format must be csv, jsonl or parquet, not %q", options["format"])
+	}
+	if given, ok := options["compression"]; ok {
+		spec.Compression = strings.ToLower(given)
+	}
+	if !slices.Contains(choices, spec.Compression) {
+		return spec, fault.New(fault.BadInput, "for %s, option compression must be one of %s, not %q", spec.Format, strings.Join(choices, ", "), spec.Compression)
+	}
+	return spec, nil
+}
+
+// Written counts what an export has stored.
+type Written struct{ Files, Rows, Bytes int64 }
+
+// Add counts another shard's too.
+func (w *Written) Add(other Written) {
+	w.Files, w.Rows, w.Bytes = w.Files+other.Files, w.Rows+other.Rows, w.Bytes+other.Bytes
+}
+
+// encoder writes one file. A row is indexed like its table's Columns, and is valid only during the call.
+type encoder interface {
+	add(row []codec.Value) error
+	io.Closer
+}
+
+// Writer stores one shard's rows. It serves one goroutine.
+type Writer struct {
+	spec   Spec
+	table  *schema.Table
+	shard  int
+	place  source.Place
+	spool  *source.Spool
+	reader *codec.RowReader
+
+	// file is nil between two files. It has had so many bytes of values.
+	file    encoder
+	values  int
+	written Written
+}
+
+// NewWriter returns one that gathers each file in the spool.
+func NewWriter(spec Spec, table *codec.Table, shard int, place source.Place, spool *source.Spool) *Writer {
+	return &Writer{spec: spec, table: table.Schema, shard: shard, place: place, spool: spool, reader: table.NewRowReader(table.Schema.Visible)}
+}
+
+// Add takes the next rows, in key order and with all of their columns.
+func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
+	for i := range rows.Len {
+		if err := w.open(); err != nil {
+			return err
+		}
+		row := w.reader.Read(rows, i)
+		if err := w.file.add(row); err != nil {
+			return err
+		}
+		w.written.Rows++
+		w.values += sizeOf(row)
+		if w.values >= fileBytes {
+			if err := w.put(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func sizeOf(row []codec.Value) (size int) {
+	for i := range row {
+		size += 8 + len(row[i].Bytes)
+	}
+	return size
+}
+
+// Finish stores the last file. The first shard has one even if it has no rows, so that an empty export still shows its columns.
+func (w *Writer) Finish(ctx context.Context) (_ Written, err error) {
+	if w.shard == 0 && w.written.Rows == 0 {
+		err = w.open()
+	}
+	if err == nil && w.file != nil {
+		err = w.put(ctx)
+	}
+	return w.written, err
+}
+
+func (w *Writer) open() (err error) {
+	switch {
+	case w.file != nil:
+	case w.spec.Format == format.Parquet:
+		w.file = newParquetEncoder(w.spool, w.table, w.spec.Compression)
+	default:
+		w.file, err = newTextEncoder(w.spool, w.table, w.spec)
+	}
+	return err
+}
+
+func (w *Writer) put(ctx context.Context) error {
+	if err := w.file.Close(); err != nil {
+		return err
+	}
+	name := fmt.Sprintf("part-%05d-%04d%s%s", w.shard, w.written.Files, w.spec.stamp(), w.spec.Format)
+	if w.spec.Format != format.Parquet {
+		name += textEndings[w.spec.Compression]
+	}
+	w.file, w.values = nil, 0
+	w.written.Add(Written{Files: 1, Bytes: w.spool.Size()})
+	return w.spool.Put(ctx, w.place, name)
+}

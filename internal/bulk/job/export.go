@@ -1,0 +1,124 @@
+package job
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/export"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+)
+
+// Export starts a job as Import does. A folder that has files, or a mistake in the condition, is refused here and makes no job.
+func (s *Service) Export(ctx context.Context, table *schema.Table, url string, spec export.Spec, access catalog.Access) (catalog.Job, error) {
+	spec.Token = rand.Uint32()
+	place, err := s.Sources.Place(url)
+	if err == nil && spec.Where != nil {
+		_, err = sqltype.NewMatcher(table, *spec.Where)
+	}
+	if err == nil {
+		err = spec.CheckEmpty(ctx, place)
+	}
+	if err != nil {
+		return catalog.Job{}, err
+	}
+	return s.submitUnclaimed(ctx, fence.Export, fence.NameOf(table), access, plan.Spec{URL: url, Export: &spec})
+}
+
+// exportState is how far an export has come.
+type exportState struct {
+	Table *schema.Table
+	At    mvcc.Timestamp
+	// Done is by shard.
+	Done    []bool
+	Written export.Written
+}
+
+// exporting is an export under one coordinator.
+type exporting struct {
+	*coordinator
+	checkpoint[exportState]
+}
+
+// runExport takes the folder, pins a snapshot, has each shard written from it, and marks the folder as whole.
+func (c *coordinator) runExport(ctx context.Context) error {
+	place, err := c.Sources.Place(c.spec.URL)
+	if err != nil {
+		return err
+	}
+	e := &exporting{coordinator: c, checkpoint: checkpoint[exportState]{c: c}}
+	resumed, err := e.load(ctx)
+	if err != nil {
+		return err
+	}
+	if !resumed {
+		err = e.begin(ctx, place)
+	}
+	if err == nil && len(unfinished(e.state.Done)) > 0 {
+		err = e.writeShards(ctx)
+	}
+	if err != nil {
+		return c.cleanUp(ctx, err, func(ctx context.Context) error { return c.spec.Export.Discard(ctx, place) })
+	}
+	e.showProgress()
+	c.progress.enter(phasePublish)
+	testhook.Wait(ctx, "before-publish")
+	// Once it is saved that all shards are done, no later coordinator writes or removes a file of rows.
+	if err := e.save(ctx); err != nil {
+		return err
+	}
+	if err := c.spec.Export.Commit(ctx, place); err != nil {
+		return err
+	}
+	return c.succeed(ctx, nil)
+}
+
+func (e *exporting) begin(ctx context.Context, place source.Place) error {
+	e.progress.enter(phasePlan)
+	at, view, err := e.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	_, tables, err := resolve(view, e.name)
+	if err != nil {
+		return err
+	}
+	if err := e.pinSnapshot(ctx, at, tables); err != nil {
+		return err
+	}
+	if err := e.spec.Export.Begin(ctx, place); err != nil {
+		return err
+	}
+	e.state = exportState{Table: tables[0], At: at, Done: make([]bool, tables[0].Shards)}
+	return e.save(ctx)
+}
+
+func (e *exporting) writeShards(ctx context.Context) error {
+	e.progress.enter(phaseWrite)
+	return tableWork[int, export.Written]{
+		table: e.state.Table, items: unfinished(e.state.Done), unit: e.fleet.Hosted,
+		call: func(ctx context.Context, addr string, order worker.Order, shard int) (export.Written, error) {
+			req := worker.ExportRequest{Order: order, URL: e.spec.URL, Spec: *e.spec.Export, At: e.state.At, Shard: shard}
+			return worker.Export.Call(ctx, e.Client, addr, req)
+		},
+		done: func(shard int, written export.Written) error {
+			e.state.Done[shard] = true
+			e.state.Written.Add(written)
+			e.showProgress()
+			return e.saveIfDue(ctx)
+		},
+	}.do(ctx, e.coordinator)
+}
+
+func (e *exporting) showProgress() {
+	w := e.state.Written
+	e.progress.update(func(p *catalog.Progress) { p.Files, p.Rows, p.Bytes, p.BytesDone = w.Files, w.Rows, w.Bytes, w.Bytes })
+	e.progress.reach(1 - float64(len(unfinished(e.state.Done)))/float64(len(e.state.Done)))
+}

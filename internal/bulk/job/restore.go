@@ -1,0 +1,285 @@
+package job
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/backup"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/schedule"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+)
+
+const (
+	phaseRestore, phaseCheck = "restore", "check"
+	// tablesAtOnce lets a restore's small tables overlap their waits.
+	tablesAtOnce = 4
+)
+
+// Restore is a RESTORE statement.
+type Restore struct {
+	URL string
+	// Backup is its id, or 0 for the latest.
+	Backup uint64
+	// From is a table, a database or the cluster in the backup, and To what that becomes.
+	From, To                  catalog.Name
+	MayCreateDatabase, DryRun bool
+	Access                    catalog.Access
+}
+
+// Restore starts a job as Import does. A backup that is not there, or a name that is taken, is refused here and makes no job.
+func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
+	place, err := s.Sources.Place(r.URL)
+	if err != nil {
+		return catalog.Job{}, err
+	}
+	spec := &plan.RestoreSpec{From: r.From, MayCreateDatabase: r.MayCreateDatabase}
+	if spec.Backup, err = backup.Find(ctx, place, r.Backup); err != nil {
+		return catalog.Job{}, err
+	}
+	chosen, err := spec.Backup.Select(ctx, place, r.From, r.To)
+	if err == nil && !r.DryRun {
+		err = s.checkRestore(ctx, r, chosen)
+	}
+	if err != nil {
+		return catalog.Job{}, err
+	}
+	kind := fence.Restore
+	if r.DryRun {
+		kind = fence.DryRun
+	}
+	return s.submitUnclaimed(ctx, kind, r.To, r.Access, plan.Spec{URL: r.URL, Restore: spec})
+}
+
+// checkRestore spares the work of a restore that its last write would refuse, or that cannot fit.
+func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Contents) error {
+	_, view, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	if _, found := view.Database(r.To.Database); !found && !r.MayCreateDatabase {
+		return fence.NoSuchDatabase(r.To.Database)
+	}
+	for _, entry := range chosen.Tables {
+		if len(view.Resolve(entry.Name)) > 0 {
+			return fault.New(fault.Exists, "table '%s' already exists, and a restore never overwrites one: drop it, or restore AS another name", entry.Name).WithCode(1050)
+		}
+	}
+	layout, _ := s.Catalog.Map()
+	return s.checkRoom(ctx, "restore", len(layout.Shards), uint64(backup.Total(chosen.Tables).Bytes))
+}
+
+// restoring is a restore under one coordinator.
+type restoring struct {
+	*coordinator
+	place  source.Place
+	tables []backup.Entry
+	total  backup.Entry
+
+	mu sync.Mutex
+	// shares says how much of each table is done, from 0 to 1.
+	shares []float64
+}
+
+// runRestore stages each table under a hidden name, has an import fill it, and names them all in the write that ends the job.
+func (c *coordinator) runRestore(ctx context.Context) error {
+	spec := c.spec.Restore
+	place, err := c.Sources.Place(c.spec.URL)
+	if err != nil {
+		return err
+	}
+	chosen, err := spec.Backup.Select(ctx, place, spec.From, c.name)
+	if err != nil {
+		return err
+	}
+	r := &restoring{coordinator: c, place: place, tables: chosen.Tables, total: backup.Total(chosen.Tables), shares: make([]float64, len(chosen.Tables))}
+	if c.job.Kind == fence.DryRun {
+		c.progress.enter(phaseCheck)
+		for i := range r.tables {
+			if err := r.checkTable(ctx, i); err != nil {
+				return err
+			}
+		}
+		return c.succeed(ctx, nil)
+	}
+
+	c.progress.enter(phaseRestore)
+	restored := &fence.Restored{Settings: chosen.Settings, Permit: fence.Granted(c.permit)}
+	filling, fillCtx := errgroup.WithContext(ctx)
+	filling.SetLimit(tablesAtOnce)
+	for i, entry := range r.tables {
+		restored.Tables = append(restored.Tables, entry.Name)
+		filling.Go(func() error { return r.fillTable(fillCtx, i) })
+	}
+	if err := filling.Wait(); err != nil {
+		return err
+	}
+	if spec.MayCreateDatabase {
+		restored.Databases = chosen.Databases
+	}
+	if chosen.Accounts != nil {
+		restored.Accounts = func(current []byte) ([]byte, error) { return c.MergeAccounts(current, chosen.Accounts) }
+	}
+	c.progress.enter(phasePublish)
+	testhook.Wait(ctx, "before-naming")
+	return c.succeed(ctx, restored)
+}
+
+func (r *restoring) fillTable(ctx context.Context, i int) error {
+	entry := r.tables[i]
+	table, err := entry.Read(ctx, r.place)
+	if err != nil {
+		return err
+	}
+	staged, err := r.Catalog.StageTable(ctx, r.hold, table.Definition, table.NextID)
+	if err != nil {
+		return err
+	}
+	err = table.ReadLabels(ctx, r.place, func(jobs []catalog.Job) error {
+		r.progress.beat()
+		return r.Catalog.StageLabels(ctx, r.hold, staged.ID, entry.Name, jobs)
+	})
+	if err != nil {
+		return err
+	}
+	part := catalog.Job{Kind: catalog.Import, Database: staged.Database, TableName: staged.Name, Source: r.spec.URL}
+	part, err = r.start(part, plan.Spec{URL: r.spec.URL, RestoreTable: &entry, Rules: plan.Rules}, func(part catalog.Job) (catalog.Job, bool, error) {
+		return r.Catalog.SubmitPart(ctx, r.hold, part)
+	})
+	for err == nil && !part.Ended() {
+		part, err = r.follow(ctx, i, part)
+	}
+	if err == nil && part.State != catalog.Succeeded {
+		return part.Error
+	}
+	r.show(i, 1)
+	return err
+}
+
+// follow returns a part once it has ended, or after a moment. A part that stalls is aborted like any job,
+// so the restore counts as moving for as long as it waits.
+func (r *restoring) follow(ctx context.Context, i int, part catalog.Job) (catalog.Job, error) {
+	r.show(i, part.Progress.Fraction)
+	moment, cancel := context.WithTimeout(ctx, 2*reportEvery)
+	defer cancel()
+	if ended, err := r.Catalog.Await(moment, part.ID); err == nil {
+		return ended, nil
+	}
+	latest, err := r.Catalog.Job(ctx, part.ID)
+	if fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
+		return part, nil
+	}
+	return latest, err
+}
+
+func (r *restoring) show(i int, share float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shares[i] = share
+	var rows, bytes, percents int64
+	for i, entry := range r.tables {
+		rows += int64(r.shares[i] * float64(entry.Rows))
+		bytes += int64(r.shares[i] * float64(entry.Bytes))
+		percents += int64(r.shares[i] * 100)
+	}
+	r.progress.update(func(p *catalog.Progress) {
+		p.Files, p.Bytes, p.Rows, p.BytesDone = r.total.Files, r.total.Bytes, rows, bytes
+	})
+	r.progress.finish(int(percents))
+	r.progress.reach(float64(bytes) / float64(r.total.Bytes+1))
+}
+
+// checkTable reads every byte of a table's backup.
+func (r *restoring) checkTable(ctx context.Context, i int) error {
+	table, err := r.tables[i].Read(ctx, r.place)
+	if err != nil {
+		return err
+	}
+	for _, file := range []backup.File{table.Labels, table.History.Entries} {
+		if err := file.Check(ctx, r.place); err != nil {
+			return err
+		}
+	}
+	checked := 0
+	err = tableWork[backup.Part, struct{}]{
+		table: table.Definition, items: table.Parts, unit: func(backup.Part) schedule.Unit { return schedule.Unit{} },
+		call: func(ctx context.Context, addr string, order worker.Order, part backup.Part) (struct{}, error) {
+			return worker.CheckPart.Call(ctx, r.Client, addr, worker.CheckPartRequest{Order: order, URL: r.spec.URL, Part: part})
+		},
+		done: func(backup.Part, struct{}) error {
+			checked++
+			r.show(i, float64(checked)/float64(len(table.Parts)))
+			return nil
+		},
+	}.do(ctx, r.coordinator)
+	r.progress.beat()
+	return err
+}
+
+// runRestorePart is the import that fills one staged table. It takes the eight steps of any other: see runImport.
+func (c *coordinator) runRestorePart(ctx context.Context) error {
+	place, err := c.Sources.Place(c.spec.URL)
+	if err != nil {
+		return err
+	}
+	stored, err := c.spec.RestoreTable.Read(ctx, place)
+	if err != nil {
+		return err
+	}
+	p, err := c.planRestorePart(ctx, stored.Parts)
+	if err != nil {
+		return err
+	}
+	err = c.claim(ctx, p, func(*schema.Table) error {
+		return fault.New(fault.Conflict, "table %s was changed while it was being restored", c.name.Table)
+	})
+	if err != nil {
+		return err
+	}
+	history, remembers := c.historyOf(p.Table.ID), stored.History != backup.History{}
+	err = history.PersistMoving(ctx, func(history loaded.History, step func()) error {
+		return history.Adopt(ctx, c.job.ID, func(add func(loaded.Entry) error) (loaded.Summary, error) {
+			return stored.History.Read(ctx, place, stepping(step, add))
+		})
+	})
+	if err != nil {
+		return err
+	}
+	l, err := c.stageAndVerify(ctx, p)
+	if err != nil {
+		return err
+	}
+	if staged, want := int64(l.totals.Rows.Count), c.spec.RestoreTable.Rows; staged != want {
+		return fault.New(fault.Corrupt, "verification failed: the backup has %d rows of %s, but %d were staged", want, c.name.Table, staged)
+	}
+	if remembers {
+		if err := history.Seal(ctx, c.job, loaded.Outcome{}); err != nil {
+			return err
+		}
+	}
+	return c.publish(ctx, catalog.Publication{Provenance: fence.Provenance{Sealed: remembers}})
+}
+
+func (c *coordinator) planRestorePart(ctx context.Context, parts []backup.Part) (*plan.Plan, error) {
+	if p, err := c.savedPlan(ctx); p != nil || err != nil {
+		return p, err
+	}
+	origin, view, err := c.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	table, err := view.Find(c.name)
+	if err != nil {
+		return nil, err
+	}
+	return plan.Restore(plan.Recipe{Table: table, Origin: origin}, c.spec.URL, parts), nil
+}

@@ -1,0 +1,159 @@
+package job
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/schedule"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// This file has what backups, restores and exports share. They claim no table: see fence.SubmitUnclaimed.
+
+func (s *Service) submitUnclaimed(ctx context.Context, kind fence.Kind, name catalog.Name, access catalog.Access, spec plan.Spec) (catalog.Job, error) {
+	job := catalog.Job{Kind: kind, Database: name.Database, TableName: name.Table, Access: access, Source: spec.URL}
+	return s.start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.SubmitUnclaimed(ctx, job) })
+}
+
+func (c *coordinator) succeed(ctx context.Context, restored *fence.Restored) error {
+	last := c.progress.now()
+	last.Phase, last.Fraction = phaseDone, 1
+	return c.Catalog.Succeed(ctx, c.hold, last, restored)
+}
+
+// resolve returns the databases and the tables that a name stands for.
+func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Database, tables []*schema.Table, _ error) {
+	if name.Database == "" {
+		databases = view.Databases()
+	} else if database, found := view.Database(name.Database); found {
+		databases = []catalog.Database{database}
+	} else {
+		return nil, nil, fence.NoSuchDatabase(name.Database)
+	}
+	for _, database := range databases {
+		tables = append(tables, view.Resolve(catalog.Name{Database: database.Name, Table: name.Table})...)
+	}
+	if name.Table != "" && len(tables) == 0 {
+		return nil, nil, fence.NoSuchTable(name)
+	}
+	for _, table := range tables {
+		if err := view.Losses.Check(table); err != nil {
+			return nil, nil, err
+		}
+	}
+	return databases, tables, nil
+}
+
+// pinSnapshot keeps some tables readable at a timestamp until the job ends, whoever coordinates it and whatever becomes of them.
+func (c *coordinator) pinSnapshot(ctx context.Context, at mvcc.Timestamp, tables []*schema.Table) error {
+	var ids []schema.TableID
+	for _, table := range tables {
+		ids = append(ids, table.ID)
+	}
+	return c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), at, ids)
+}
+
+// checkpoint keeps a job's state in the catalog, in the place of a plan, so that a takeover goes on from there.
+type checkpoint[State any] struct {
+	c     *coordinator
+	state State
+	due   time.Time
+}
+
+// load reports whether an earlier coordinator has saved the state.
+func (k *checkpoint[State]) load(ctx context.Context) (found bool, _ error) {
+	if k.c.hold.Epoch == 1 {
+		return false, nil
+	}
+	stored, err := k.c.Catalog.Plan(ctx, k.c.hold.Job)
+	if err != nil || stored == nil {
+		return false, err
+	}
+	return true, wire.Unmarshal(stored, &k.state)
+}
+
+func (k *checkpoint[State]) save(ctx context.Context) error {
+	encoded, err := wire.Marshal(k.state)
+	if err != nil {
+		return err
+	}
+	// A large state is saved less often, since the catalog keeps each copy for minutes.
+	const bytesPerSecond = 200_000
+	k.due = time.Now().Add(time.Second * time.Duration(1+len(encoded)/bytesPerSecond))
+	return k.c.Catalog.SavePlan(ctx, k.c.hold, encoded)
+}
+
+func (k *checkpoint[State]) saveIfDue(ctx context.Context) error {
+	if time.Now().Before(k.due) {
+		return nil
+	}
+	return k.save(ctx)
+}
+
+// tableWork is calls about one table that leave nothing on their workers.
+type tableWork[Item, Result any] struct {
+	table *schema.Table
+	items []Item
+	// unit says where an item may run.
+	unit func(Item) schedule.Unit
+	call func(ctx context.Context, addr string, order worker.Order, item Item) (Result, error)
+	done func(Item, Result) error
+}
+
+func (w tableWork[Item, Result]) do(ctx context.Context, c *coordinator) error {
+	layout, _ := c.Catalog.Map()
+	recipe := &plan.Recipe{Table: w.table, Input: plan.AnyKind{Kind: plan.OnlyRead{}}}
+	order := worker.Order{Hold: c.hold, Recipe: recipe, Encoding: uint64(w.table.ID)}
+	return schedule.Work[Item, Result]{
+		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.tasksAtOnce, Items: w.items,
+		Place: func(items []Item) (units []schedule.Unit) {
+			for _, item := range items {
+				units = append(units, w.unit(item))
+			}
+			return units
+		},
+		Run: func(ctx context.Context, node placement.Node, item Item, _ func()) (Result, error) {
+			return w.call(ctx, node.Addr, order, item)
+		},
+		Failed: c.failedOffShards(layout), // a unit follows its shard when that moves
+		Done:   func(item Item, result Result) ([]Item, error) { return nil, w.done(item, result) },
+	}.Do(ctx)
+}
+
+// unfinished lists the shards that are not done.
+func unfinished(done []bool) (shards []int) {
+	for shard, done := range done {
+		if !done {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// cleanUp ends a job that has failed, and then has remove take away the files that it wrote. It leaves
+// them if the job goes on elsewhere. It returns the failure, for the coordinator to act on as on any other.
+func (c *coordinator) cleanUp(ctx context.Context, failure error, remove func(context.Context) error) error {
+	if ctx.Err() == nil && !fault.Is(failure, fault.Fenced) {
+		layout, _ := c.Catalog.Map()
+		c.abort(ctx, explainOutage(layout, failure))
+	}
+	ctx, cancel := context.WithTimeout(c.life, 10*time.Minute)
+	defer cancel()
+	job, err := c.Catalog.Job(ctx, c.hold.Job)
+	if err == nil && job.Ended() && job.State != catalog.Succeeded && job.Epoch == c.hold.Epoch {
+		const lastUploads = time.Second // workers learn of the end by themselves
+		time.Sleep(lastUploads)
+		if err := remove(ctx); err != nil {
+			c.log.Warn("cannot remove the files of a job that did not succeed", "error", err)
+		}
+	}
+	return failure
+}

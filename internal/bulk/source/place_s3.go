@@ -1,0 +1,111 @@
+package source
+
+import (
+	"context"
+	"crypto/md5" //nolint:gosec // it is the one sum of an upload that every store checks
+	"encoding/base64"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"bulkhead/internal/base/fault"
+)
+
+// remotePlace is a Place in an object store.
+type remotePlace struct {
+	caller
+	prefix string
+}
+
+func (p *remotePlace) URL(name string) string { return s3Scheme + p.bucket + "/" + p.prefix + name }
+
+// request is call, with retries.
+func (p *remotePlace) request(ctx context.Context, name string, send func(*s3.Client, func(*s3.Options)) error) error {
+	return retry(ctx, p.URL(name), func() error { return p.call(ctx, send) })
+}
+
+func (p *remotePlace) List(ctx context.Context, folder string) (names []string, _ error) {
+	query := pageQuery{prefix: p.prefix + folder, delimiter: "/", size: pageSize}
+	for {
+		listed, err := p.listPage(ctx, p.URL(folder), query)
+		if err != nil {
+			return nil, err
+		}
+		keys := listed.folders
+		for _, file := range listed.files {
+			keys = append(keys, file.key)
+		}
+		for _, key := range keys {
+			if key != query.prefix { // consoles make such an object for an empty folder
+				names = append(names, strings.TrimPrefix(key, query.prefix))
+			}
+		}
+		if !listed.truncated {
+			return names, nil
+		}
+		query.token = listed.token
+	}
+}
+
+func (p *remotePlace) Open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+	o := Object{URL: p.URL(name)}
+	err := p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) error {
+		reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)}, options)
+		if err == nil {
+			o.Size, o.Version = aws.ToInt64(reply.ContentLength), objectVersion(reply.ETag, reply.LastModified)
+		} else if refusalIn(err).status == http.StatusNotFound {
+			return fault.New(fault.NotFound, "%s is missing", o.URL)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return p.store.open(ctx, o, Span{End: o.Size}), o.Size, nil
+}
+
+func (p *remotePlace) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	return p.put(ctx, name, content, nil)
+}
+
+func (p *remotePlace) Create(ctx context.Context, name string, content []byte) error {
+	return p.put(ctx, name, Content(content), new("*"))
+}
+
+func (p *remotePlace) put(ctx context.Context, name string, content *io.SectionReader, ifNoneMatch *string) error {
+	fromStart := func() io.Reader { return io.NewSectionReader(content, 0, content.Size()) }
+	sum := md5.New() //nolint:gosec // see the import
+	if _, err := io.Copy(sum, fromStart()); err != nil {
+		return err
+	}
+	return unwritable(p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) error {
+		for {
+			_, err := client.PutObject(ctx, &s3.PutObjectInput{
+				Bucket: &p.bucket, Key: new(p.prefix + name), Body: fromStart(), IfNoneMatch: ifNoneMatch,
+				ContentMD5: new(base64.StdEncoding.EncodeToString(sum.Sum(nil))),
+			}, options)
+			switch status := refusalIn(err).status; {
+			case ifNoneMatch == nil:
+				return err
+			case status == http.StatusPreconditionFailed || status == http.StatusConflict:
+				return nil
+			case status != http.StatusNotImplemented:
+				return err
+			}
+			ifNoneMatch = nil // the store has no conditional writes
+		}
+	}))
+}
+
+func (p *remotePlace) Remove(ctx context.Context, name string) error {
+	return unwritable(p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) error {
+		_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)}, options)
+		if refusalIn(err).status == http.StatusNotFound {
+			return nil
+		}
+		return err
+	}))
+}

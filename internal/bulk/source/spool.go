@@ -1,0 +1,63 @@
+package source
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+)
+
+// Spool gathers one file after another on the node's own disk. A store wants a file's length and sum
+// before its bytes, and again at each retry. It serves one goroutine.
+type Spool struct {
+	file   *os.File
+	buffer *bufio.Writer
+	size   int64
+	moved  func(bytes uint64)
+}
+
+// NewSpool makes one in a scratch folder. It leaves nothing there, even after a crash.
+// It calls moved, on any goroutine, while a file is being stored, since that may take minutes.
+func NewSpool(dir string, moved func(bytes uint64)) (*Spool, error) {
+	file, err := os.CreateTemp(dir, "spool")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Spool{file: file, buffer: bufio.NewWriterSize(file, 256<<10), moved: moved}, nil
+}
+
+func (s *Spool) Write(p []byte) (int, error) {
+	s.size += int64(len(p))
+	return s.buffer.Write(p)
+}
+
+// ReadAt is how Put reads the file.
+func (s *Spool) ReadAt(p []byte, offset int64) (int, error) {
+	s.moved(uint64(len(p)))
+	return s.file.ReadAt(p, offset)
+}
+
+// Size is how much has been written since the last Put.
+func (s *Spool) Size() int64 { return s.size }
+
+// Put stores what has been written as a file, and begins the next.
+func (s *Spool) Put(ctx context.Context, place Place, name string) error {
+	if err := s.buffer.Flush(); err != nil {
+		return err
+	}
+	defer s.Reset()
+	return place.Put(ctx, name, io.NewSectionReader(s, 0, s.size))
+}
+
+// Reset drops what has been written.
+func (s *Spool) Reset() {
+	s.buffer.Reset(io.NewOffsetWriter(s.file, 0))
+	s.size = 0
+}
+
+// Close frees the spool's room on the disk.
+func (s *Spool) Close() { _ = s.file.Close() }

@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"time"
+
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// SubmitUnclaimed is Submit for a backup, a restore or an export.
+func (c *Catalog) SubmitUnclaimed(ctx context.Context, job Job) (stored Job, attached bool, err error) {
+	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) {
+		return fence.SubmitUnclaimed(tx, token, job, time.Now())
+	})
+}
+
+// SubmitPart is fence.SubmitPart.
+func (c *Catalog) SubmitPart(ctx context.Context, hold Hold, part Job) (stored Job, attached bool, err error) {
+	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) {
+		return fence.SubmitPart(tx, hold, token, part, time.Now())
+	})
+}
+
+func (c *Catalog) submit(ctx context.Context, record func(tx *kv.Tx, token string) (Job, bool, error)) (stored Job, attached bool, err error) {
+	token := rand.Text()
+	err = c.decide(ctx, func(ctx context.Context) error {
+		return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
+			stored, attached, err = record(tx, token)
+			return err
+		})
+	})
+	return stored, attached, err
+}
+
+// Succeed ends a backup, a restore or an export. The same write names what was restored, unless that is nil.
+func (c *Catalog) Succeed(ctx context.Context, hold Hold, last Progress, restored *fence.Restored) error {
+	var change func(*kv.Tx) error
+	if restored != nil {
+		change = func(tx *kv.Tx) error { return fence.NameRestored(tx, hold.Job, *restored) }
+	}
+	err := c.update(ctx, func(tx *kv.Tx) error { return fence.Succeed(tx, hold, last, time.Now(), change) })
+	if err == nil {
+		_ = c.keepAllSeen(ctx) // it has succeeded either way, and Await tries again
+	}
+	return err
+}
+
+// StageTable is fence.StageTable.
+func (c *Catalog) StageTable(ctx context.Context, hold Hold, definition *schema.Table, nextID uint64) (staged *schema.Table, err error) {
+	err = c.updateInLine(ctx, c.tableIDs, func(tx *kv.Tx) (err error) {
+		staged, err = fence.StageTable(tx, hold, definition, nextID)
+		return err
+	})
+	return staged, err
+}
+
+// StageLabels is fence.StageLabels.
+func (c *Catalog) StageLabels(ctx context.Context, hold Hold, table schema.TableID, target Name, jobs []Job) error {
+	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.StageLabels(tx, hold, table, target, jobs) })
+}
+
+// LabelledJobsAt returns the jobs that a table's labels attached to at a pinned timestamp.
+func (c *Catalog) LabelledJobsAt(ctx context.Context, at mvcc.Timestamp, table schema.TableID) (jobs []Job, err error) {
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { jobs = fence.LabelledJobs(tx, table) })
+	return jobs, err
+}
+
+// UsersAt returns the record of accounts at a pinned timestamp.
+func (c *Catalog) UsersAt(ctx context.Context, at mvcc.Timestamp) (data []byte, err error) {
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { data = fence.ReadUsers(tx).Data })
+	return data, err
+}
+
+// NextIDAfter returns an AUTO_INCREMENT value above all that a table had given out at a pinned timestamp, or 0 if it has no such column.
+func (c *Catalog) NextIDAfter(ctx context.Context, at mvcc.Timestamp, t *schema.Table) (next uint64, err error) {
+	if _, ok := t.AutoIncrementColumn(); !ok {
+		return 0, nil
+	}
+	if next, err = c.ReserveAutoIncrement(ctx, t, 0, 0); err == nil && next != 0 {
+		return next, nil
+	}
+	// The table has been dropped since, or has no values left. The end of its last block will do.
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { next = min(fence.HighestID(tx, t.ID), math.MaxUint64-1) + 1 })
+	return next, err
+}
+
+// ClusterID tells this cluster from all others.
+func (c *Catalog) ClusterID(ctx context.Context) (string, error) {
+	cluster, err := result(ctx, c, fence.ReadCluster)
+	return cluster.ID, err
+}

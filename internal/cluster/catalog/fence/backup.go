@@ -1,0 +1,85 @@
+package fence
+
+import (
+	"fmt"
+	"time"
+
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// These kinds of job claim no table, so they hold up nobody. A backup's or a restore's name may be a database or the cluster.
+const (
+	Backup  Kind = "backup"
+	Restore Kind = "restore"
+	Export  Kind = "export"
+)
+
+// SubmitUnclaimed is Submit for a job of those kinds.
+func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
+	if id, repeat := receipt(tx, token); repeat {
+		job, err = FindJob(tx, id)
+		return job, job.Epoch > 1, err
+	}
+	job.State, job.Epoch, job.Created, job.ID = Running, 1, now, nextJobID(tx)
+	job.assign(tx, job.Coordinator)
+	tx.Put(activeKey(job.ID), job)
+	tx.Put(receiptPrefix+token, job.ID)
+	return job, false, job.Access.Locks.Check(tx)
+}
+
+func nextJobID(tx *kv.Tx) (id uint64) {
+	tx.Get(lastJobKey, &id)
+	tx.Put(lastJobKey, id+1)
+	return id + 1
+}
+
+// Succeed is Publish for a job of those kinds. The same write makes the change, unless that is nil.
+func Succeed(tx *kv.Tx, hold Hold, last Progress, now time.Time, change func(*kv.Tx) error) error {
+	job, err := FindJob(tx, hold.Job)
+	if err != nil || job.State == Succeeded && job.Epoch == hold.Epoch {
+		return err
+	}
+	if err = job.check(hold); err == nil && change != nil {
+		err = change(tx)
+	}
+	if err != nil {
+		return err
+	}
+	job.advance(last, now)
+	finish(tx, job, Succeeded, nil, now)
+	return nil
+}
+
+// SnapshotPin names the durable pin that a coordinator of a backup or an export may take. The job's end removes it.
+func (h Hold) SnapshotPin() string { return fmt.Sprintf("snapshot-%d-%d", h.Job, h.Epoch) }
+
+// releaseUnclaimed lets go of what a job of those kinds has, in the write that ends it.
+func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
+	switch {
+	case job.Kind == Backup || job.Kind == Export:
+		for epoch := range job.Epoch {
+			RemovePin(tx, Hold{Job: job.ID, Epoch: epoch + 1}.SnapshotPin())
+		}
+	case job.Kind == Restore && job.State != Succeeded:
+		dropStaged(tx, job, now)
+	}
+}
+
+// LabelledJobs returns the jobs that a table's labels attach to.
+func LabelledJobs(tx *kv.Tx, table schema.TableID) (jobs []Job) {
+	losses := ReadLosses(tx)
+	for _, job := range kv.List[Job](tx, labelsOf(table)) {
+		if job.State == Succeeded && !losses.LostJob(table, job.ID) {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+// HighestID is no less than any AUTO_INCREMENT value that a table has given out.
+func HighestID(tx *kv.Tx, table schema.TableID) uint64 {
+	var record ids
+	tx.Get(idsKey(table), &record)
+	return max(record.Reserved, record.Loaded)
+}

@@ -1,0 +1,143 @@
+package fence
+
+import (
+	"fmt"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// A restore stages each table in a database that does not exist, where no statement looks for it. There an
+// import of its own, a part of the restore, fills it. NameRestored then gives all of them their names in one write.
+
+func stagingName(restore uint64, target Name) Name {
+	return Name{Database: stagingDatabase(restore), Table: target.String()}
+}
+
+// stagingDatabase ends in a space, which no real database's name may.
+func stagingDatabase(restore uint64) string { return fmt.Sprintf("restore %d ", restore) }
+
+// StageTable makes an empty table for a restore, unless it has done so. The definition has the name that the table is to get.
+func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (*schema.Table, error) {
+	if _, err := held(tx, hold); err != nil {
+		return nil, err
+	}
+	name := stagingName(hold.Job, NameOf(definition))
+	if staged, err := tableNamed(tx, name); err == nil {
+		return staged, nil
+	}
+	t, err := newTable(tx, definition)
+	if err != nil {
+		return nil, err
+	}
+	t.Database, t.Name = name.Database, name.Table
+	tx.Put(nameKey(name), t.ID)
+	putTable(tx, t)
+	StartIDs(tx, t.ID, nextID)
+	return t, nil
+}
+
+// StageLabels gives a staged table the labels of some jobs. Those get new ids, since theirs are another cluster's.
+func StageLabels(tx *kv.Tx, hold Hold, table schema.TableID, target Name, jobs []Job) error {
+	if _, err := held(tx, hold); err != nil {
+		return err
+	}
+	if len(jobs) == 0 || tx.Get(labelsOf(table)+jobs[0].Label, nil) { // a repeat brings the same jobs
+		return nil
+	}
+	for _, job := range jobs {
+		job.ID, job.Table, job.Database, job.TableName = nextJobID(tx), table, target.Database, target.Table
+		job.Claimed, job.Version, job.Draft, job.Abandoned = false, 0, 0, nil
+		tx.Put(labelsOf(table)+job.Label, job)
+	}
+	return nil
+}
+
+// SubmitPart records the import that fills a staged table, or attaches to the one that is at it.
+// If the table is filled already, it returns a job that has Succeeded and has no ID.
+func SubmitPart(tx *kv.Tx, hold Hold, token string, part Job, now time.Time) (_ Job, attached bool, err error) {
+	if _, repeat := receipt(tx, token); repeat {
+		return Submit(tx, token, part, now)
+	}
+	if _, err := held(tx, hold); err != nil {
+		return Job{}, false, err
+	}
+	table, err := tableNamed(tx, part.Name())
+	if err != nil || table.LastLoad != 0 {
+		return Job{State: Succeeded}, true, err
+	}
+	for _, other := range runningParts(tx, hold.Job) {
+		if other.Table == table.ID {
+			return other, true, nil
+		}
+	}
+	part.Parent = hold.Job
+	return Submit(tx, token, part, now)
+}
+
+func runningParts(tx *kv.Tx, restore uint64) (parts []Job) {
+	for _, listed := range kv.List[Job](tx, activePrefix) {
+		if listed.Parent == restore && !listed.Ended() {
+			part, _ := activeJob(tx, listed.ID)
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// Restored is what a restore brings into the cluster.
+type Restored struct {
+	// Databases are created unless they exist.
+	Databases []Database
+	Tables    []Name
+	// Accounts, unless nil, returns the record of accounts that replaces the given one. It must do no I/O.
+	Accounts func(current []byte) ([]byte, error)
+	Settings *Settings
+	Permit   Permit
+}
+
+// NameRestored is the change with which a restore Succeeds. It is Exists if one of the names has been taken meanwhile.
+func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
+	if err := r.Permit.check(tx); err != nil {
+		return err
+	}
+	for _, database := range r.Databases {
+		if err := CreateDatabase(tx, database); err != nil && !fault.Is(err, fault.Exists) {
+			return err
+		}
+	}
+	for _, target := range r.Tables {
+		staged, err := tableNamed(tx, stagingName(restore, target))
+		if err != nil || staged.LastLoad == 0 {
+			return fault.New(fault.Internal, "job %d cannot publish: table %s has not been restored", restore, target)
+		}
+		named := staged.Clone()
+		named.Database, named.Name = target.Database, target.Table
+		tx.Delete(nameKey(NameOf(staged)))
+		if err := takeName(tx, nextGeneration(tx, staged, named)); err != nil {
+			return err
+		}
+	}
+	if r.Settings != nil {
+		tx.Put(settingsKey, r.Settings)
+	}
+	if r.Accounts == nil {
+		return nil
+	}
+	users := ReadUsers(tx)
+	data, err := r.Accounts(users.Data)
+	if err != nil {
+		return err
+	}
+	return SaveUsers(tx, Users{Data: data, Version: users.Version})
+}
+
+// dropStaged ends the parts of a restore that has not succeeded, and drops its tables.
+func dropStaged(tx *kv.Tx, restore Job, now time.Time) {
+	for _, part := range runningParts(tx, restore.ID) {
+		finish(tx, part, Cancelled, restore.Error, now)
+	}
+	removeTables(tx, resolve(tx, Name{Database: stagingDatabase(restore.ID)}))
+}

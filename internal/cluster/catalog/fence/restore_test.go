@@ -1,0 +1,87 @@
+package fence
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+func (w *world) submitUnclaimed(kind Kind) (hold Hold) {
+	token := rand.Text()
+	w.must(func(tx *kv.Tx) error {
+		job, _, err := SubmitUnclaimed(tx, token, Job{Kind: kind}, time.Time{})
+		hold = job.Hold()
+		return err
+	})
+	return hold
+}
+
+func (w *world) takeOver(old Hold) (next Hold) {
+	w.must(func(tx *kv.Tx) error {
+		job, err := Adopt(tx, old, 2)
+		next = job.Hold()
+		return err
+	})
+	return next
+}
+
+func TestAStagedTableIsFilledOnceAndGoesWithItsRestore(t *testing.T) {
+	w := newWorld(t)
+	restore := w.submitUnclaimed(Restore)
+	stage := func(name string) (staged *schema.Table) {
+		definition := w.table()
+		definition.Name = name
+		w.must(func(tx *kv.Tx) (err error) {
+			staged, err = StageTable(tx, restore, definition, 0)
+			return err
+		})
+		return staged
+	}
+	submitPart := func(staged *schema.Table) (part Job) {
+		token := rand.Text()
+		w.must(func(tx *kv.Tx) (err error) {
+			part, _, err = SubmitPart(tx, restore, token, Job{Kind: Import, Database: staged.Database, TableName: staged.Name}, time.Time{})
+			return err
+		})
+		return part
+	}
+	filled, unfilled := stage("filled"), stage("unfilled")
+	first, second := submitPart(filled), submitPart(unfilled)
+	restore = w.takeOver(restore)
+	require.Equal(t, filled.ID, stage("filled").ID)
+	require.Equal(t, first.ID, submitPart(filled).ID)
+	for _, part := range []Job{first, second} {
+		w.must(func(tx *kv.Tx) error {
+			_, err := ClaimTable(tx, part.Hold(), Claim{Table: part.Table, Generation: part.Generation}, time.Time{})
+			return err
+		})
+	}
+	require.NoError(t, w.publish(first.Hold(), Publication{}))
+	require.Equal(t, Succeeded, submitPart(filled).State)
+
+	require.NoError(t, w.abort(restore))
+	w.refused(w.publish(second.Hold(), Publication{}), fault.Fenced)
+	require.Len(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(tablePrefix) }), 1)
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan("claim/") }))
+}
+
+func TestABackupsEndRemovesThePinsOfAllItsCoordinators(t *testing.T) {
+	w := newWorld(t)
+	pin := func(hold Hold) {
+		w.must(func(tx *kv.Tx) error { return AddPin(tx, Pin{ID: hold.SnapshotPin(), At: 1, Durable: true}) })
+	}
+	pins := func(tx *kv.Tx) []kv.Entry { return tx.Scan(pinPrefix) }
+	first := w.submitUnclaimed(Backup)
+	pin(first)
+	require.Len(t, get(w, pins), 1)
+	second := w.takeOver(first)
+	require.NoError(t, w.abort(second))
+	pin(second) // it was on its way
+	require.Empty(t, get(w, pins))
+}
