@@ -110,6 +110,13 @@ func TestImportTakesSessionSettingsAndAnyOption(t *testing.T) {
 	require.JSONEq(t, `[{"a": "0xF100", "b": "b"}]`, s.run("sql", "SELECT x'f100' a, x'62' b", "--json").exits(0).stdout.String())
 }
 
+func TestImportTakesSeveralSources(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("sql", "CREATE TABLE scans (id INT PRIMARY KEY)").exits(0)
+	first, second := s.WriteFile(s.database+"/1.csv", []byte("id\n1\n")), s.WriteFile(s.database+"/2.csv", []byte("id\n2\n"))
+	require.Contains(t, s.run("import", "scans", first, second).exits(0).stdout.String(), "2 rows")
+}
+
 func TestImportTakesSetAndWhere(t *testing.T) {
 	s := newSession(t, shared.Get(t))
 	s.run("sql", "CREATE TABLE scans (id INT PRIMARY KEY, note TEXT)").exits(0)

@@ -80,7 +80,7 @@ func (d demo) run(ctx context.Context, night shipments.Night) error {
 }
 
 func (d demo) race(ctx context.Context, url string) error {
-	job, err := sqlclient.Submit(ctx, d.db, sqlclient.Import{Table: "shipments", URL: url})
+	job, err := sqlclient.Submit(ctx, d.db, sqlclient.Import{Table: "shipments", URLs: []string{url}})
 	if err != nil {
 		return err
 	}

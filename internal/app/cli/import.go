@@ -2,8 +2,9 @@ package cli
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,19 +17,23 @@ func importCommand() *cobra.Command {
 	var request sqlclient.Import
 	var options []string
 	cmd := &cobra.Command{
-		Use:   "import TABLE SOURCE",
+		Use:   "import TABLE SOURCE...",
 		Short: "Import files into a table, all of them or none",
-		Long: "Imports SOURCE, an s3:// or file:// URL or a path, and shows the progress. Quote its wildcards.\n" +
+		Long: "Imports each SOURCE, an s3:// or file:// URL or a path, as one job, and shows the progress. Quote its wildcards.\n" +
 			"If its node is lost it goes on through another. Ctrl-C cancels the job.\n\n" +
 			"--with takes every option of IMPORT INTO, with its value as it is, unquoted: dialect=mysql, compression=gzip, null=, skip_loaded.\n\n" +
 			"Exit codes: 0 published, now or earlier under the label, 1 failed for good, 2 wrong usage,\n" +
 			"75 worth running again, as when files have yet to arrive, 130 interrupted.",
 		Example: "  bulkhead import shop.orders 's3://exports/night-42/*.csv.gz' --label night-42 --with expect_files=800",
 		Args: func(cmd *cobra.Command, args []string) error {
-			if len(args) > 2 {
-				return fmt.Errorf("an import has one source, not %d: quote its wildcards, so that the shell leaves them alone", len(args)-1)
+			// Names that a shell has expanded would miss the checks of a wildcard, such as that for half-copied files.
+			isBareName := func(source string) bool {
+				return !strings.Contains(source, "://") && !strings.ContainsAny(source, "*?")
 			}
-			return cobra.ExactArgs(2)(cmd, args)
+			if len(args) > 2 && slices.ContainsFunc(args[1:], isBareName) {
+				return errors.New("one source among several is a plain path: quote its wildcards, so that the shell leaves them alone, or give it as a URL")
+			}
+			return cobra.MinimumNArgs(2)(cmd, args)
 		},
 	}
 	flags := cmd.Flags()
@@ -41,8 +46,12 @@ func importCommand() *cobra.Command {
 	detach := flags.Bool("detach", false, "print the job and leave it running")
 	return clientCommand(cmd, func(c client, args []string) (err error) {
 		request.Table = args[0]
-		if request.URL, err = sourceURL(args[1]); err != nil {
-			return err
+		for _, source := range args[1:] {
+			url, err := sourceURL(source)
+			if err != nil {
+				return err
+			}
+			request.URLs = append(request.URLs, url)
 		}
 		if flags.Changed("where") && request.Where == "" { // as from a shell variable that is not set
 			return usagef("--where needs a condition")

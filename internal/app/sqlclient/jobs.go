@@ -130,7 +130,7 @@ type Import struct {
 	// Set and Where are SQL, without their keywords.
 	Set     []string
 	Where   string
-	URL     string
+	URLs    []string
 	Options map[string]string // a bare option is "true"
 }
 
@@ -153,7 +153,11 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 	if len(request.Set) > 0 {
 		statement.WriteString(" SET " + strings.Join(request.Set, "\n, ") + "\n")
 	}
-	statement.WriteString(" FROM " + sqlexpr.QuoteText(request.URL))
+	var urls []string
+	for _, url := range request.URLs {
+		urls = append(urls, sqlexpr.QuoteText(url))
+	}
+	statement.WriteString(" FROM " + strings.Join(urls, ", "))
 	if request.Where != "" {
 		statement.WriteString(" WHERE (" + request.Where + "\n)")
 	}

@@ -57,8 +57,12 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 
 // list also applies expect_files.
 func (c *coordinator) list(ctx context.Context, found func(source.Batch)) ([]source.Object, error) {
+	list := c.Sources.ListAll
+	if c.spec.Options.Manifest {
+		list = c.Sources.ListManifests
+	}
 	objects, err := askSource(ctx, c, func(ctx context.Context, step func(func())) ([]source.Object, error) {
-		return c.Sources.List(ctx, c.spec.URL, func(batch source.Batch) {
+		return list(ctx, c.spec.Patterns(), func(batch source.Batch) {
 			step(func() {
 				c.progress.update(func(p *catalog.Progress) { p.Files, p.IgnoredFiles = int64(batch.Files), int64(batch.Ignored) })
 				found(batch)

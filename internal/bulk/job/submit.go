@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/wire"
@@ -19,14 +20,13 @@ import (
 
 // Import is an IMPORT INTO statement.
 type Import struct {
-	// Transform is SET and WHERE, or nil.
-	Transform *convert.Transform
-
 	Table   *schema.Table
 	Columns []string
-	// The rows come from the files at URL, or From a table.
-	URL  string
+	// The rows come from the files at URLs, or From a table.
+	URLs []string
 	From *schema.Table
+	// Transform is SET and WHERE, or nil.
+	Transform *convert.Transform
 	// Options has lower-case names. A bare option's value is "true".
 	Options map[string]string
 	// Removes is the option replace_where, read in the statement's session.
@@ -63,6 +63,9 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 		return catalog.Job{}, err
 	}
 	spec := plan.Spec{URL: url, From: from, Columns: statement.Columns, Options: options, Transform: statement.Transform}
+	if len(statement.URLs) > 1 {
+		spec.URLs = statement.URLs
+	}
 	current, former, err := fingerprints(spec, statement.Options)
 	if err != nil {
 		return catalog.Job{}, err
@@ -111,7 +114,7 @@ func fingerprints(spec plan.Spec, given map[string]string) (current, former stri
 // input returns the URL and From of the statement's Spec.
 func (i Import) input() (url string, from *catalog.Name, err error) {
 	if i.From == nil {
-		return i.URL, nil, source.Check(i.URL)
+		return strings.Join(i.URLs, ", "), nil, source.CheckAll(i.URLs)
 	}
 	from = &catalog.Name{Database: i.From.Database, Table: i.From.Name}
 	return fence.CopySource + from.String(), from, plan.CheckCopyOptions(i.Options)

@@ -41,6 +41,8 @@ type Spec struct {
 	Removes *schema.Condition `cbor:",omitempty"`
 
 	URL string
+	// URLs is set if the statement has several. URL then only describes them.
+	URLs []string `cbor:",omitempty"`
 	// From is the table of FROM TABLE. URL then only describes it.
 	From    *catalog.Name `cbor:",omitempty"`
 	Columns []string
@@ -61,6 +63,14 @@ type Spec struct {
 	RestoreTable *backup.Entry `cbor:",omitempty"`
 }
 
+// Patterns returns the URLs of an import of files.
+func (s *Spec) Patterns() []string {
+	if s.URLs != nil {
+		return s.URLs
+	}
+	return []string{s.URL}
+}
+
 // Options are an import's WITH clause.
 type Options struct {
 	Dialect                      format.Dialect
@@ -70,9 +80,11 @@ type Options struct {
 	DryRun      bool
 	Reload      bool
 	MaxBadRows  int
-	ExpectFiles int  // 0 if any number will do
-	SkipLoaded  bool `cbor:",omitempty"`
-	MarkLoaded  bool `cbor:",omitempty"`
+	ExpectFiles int // 0 if any number will do
+	// Manifest says that the URLs are those of lists of files.
+	Manifest   bool `cbor:",omitempty"`
+	SkipLoaded bool `cbor:",omitempty"`
+	MarkLoaded bool `cbor:",omitempty"`
 
 	OnDuplicate  OnDuplicate `cbor:",omitempty"`
 	ReplaceWhere string      `cbor:",omitempty"`
@@ -149,6 +161,8 @@ func (o *Options) set(name, value string) (err error) {
 		o.DryRun, err = format.ParseSwitch(value)
 	case "reload":
 		o.Reload, err = format.ParseSwitch(value)
+	case "manifest":
+		o.Manifest, err = format.ParseSwitch(value)
 	case "skip_loaded":
 		o.SkipLoaded, err = format.ParseSwitch(value)
 	case "mark_loaded":

@@ -18,6 +18,8 @@ type glob struct {
 	deep   bool
 	isData func(name string) bool
 	*regexp.Regexp
+	// names, if set, takes the expression's place: just these match.
+	names map[string]bool
 }
 
 // hidden goes before each part of a path that wildcards pass over. They never match it,
@@ -56,7 +58,9 @@ const (
 
 // match judges a file's path.
 func (g glob) match(path string) verdict {
-	if !g.MatchString(path) {
+	if g.names[path] {
+		return matched
+	} else if g.names != nil || !g.MatchString(path) {
 		return unmatched
 	}
 	if strings.HasSuffix(path, folderMarker) && path != g.prefix {

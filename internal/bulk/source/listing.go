@@ -34,7 +34,7 @@ func (s *Sources) List(ctx context.Context, pattern string, found func(Batch)) (
 	if err := Check(pattern); err != nil {
 		return nil, err
 	}
-	l := &listing{isData: s.isData, found: found, seen: map[string]bool{}, room: s.memory}
+	l := s.newListing(found)
 	switch err := s.list(ctx, pattern, l); {
 	case err != nil:
 		return nil, err
@@ -96,6 +96,18 @@ type listing struct {
 	holding   bool
 }
 
+var errTooManyObjects = fault.New(fault.BadInput, "more than %d files match: import them in several jobs", MaxObjects)
+
+func (s *Sources) newListing(found func(Batch)) *listing {
+	return &listing{isData: s.isData, found: found, seen: map[string]bool{}, room: s.memory}
+}
+
+func (l *listing) has(url string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.seen[url]
+}
+
 // hold keeps objects out of the batches, or ends that. Reading ahead pays only if a batch's files are neighbours by name.
 func (l *listing) hold(holding bool) {
 	l.mu.Lock()
@@ -122,7 +134,7 @@ func (l *listing) add(objects []Object, ignored []string) error {
 		}
 	}
 	if len(l.objects) > MaxObjects {
-		return fault.New(fault.BadInput, "more than %d files match: import them in several jobs", MaxObjects)
+		return errTooManyObjects
 	} else if l.room < 0 {
 		return fault.New(fault.BadInput, "too many files for this node's --memory, which has room for about %d of them: "+
 			"import them in several jobs, or give the nodes more memory", len(l.objects))

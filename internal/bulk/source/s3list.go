@@ -60,8 +60,7 @@ func (s *objectStore) list(ctx context.Context, pattern string, found *listing) 
 		return err
 	}
 	l := &lister{caller: caller{store: s, bucket: bucket}, pattern: pattern, keys: keys, found: found, lookAround: func() {}}
-	// A directory bucket (S3 Express) lists only whole folders, and in no order.
-	byFolder := strings.HasSuffix(bucket, "--x-s3") || strings.HasSuffix(bucket, "--xa-s3")
+	byFolder := listsByFolder(bucket)
 	if byFolder {
 		l.keys.prefix, _ = path.Split(keys.prefix)
 	}
@@ -84,6 +83,11 @@ func (s *objectStore) list(ctx context.Context, pattern string, found *listing) 
 		return l.readInTurn(ctx, "")
 	})
 	return all.Wait()
+}
+
+// listsByFolder knows a directory bucket (S3 Express), which lists only whole folders, and in no order.
+func listsByFolder(bucket string) bool {
+	return strings.HasSuffix(bucket, "--x-s3") || strings.HasSuffix(bucket, "--xa-s3")
 }
 
 // readInTurn reads page after page, to the end or until it meets the named key.

@@ -112,11 +112,11 @@ func (a *Admin) readShow(t *tokens) ast.Statement {
 	return a.showJobs(readFilter(t))
 }
 
-// importRequest is IMPORT INTO table [(columns)] [SET assignments] FROM {'url' | TABLE table} [WHERE condition] [WITH options].
+// importRequest is IMPORT INTO table [(columns)] [SET assignments] FROM {'url', ... | TABLE table} [WHERE condition] [WITH options].
 type importRequest struct {
 	table   ast.TableName
 	columns []string
-	url     string
+	urls    []string
 	from    ast.TableName
 	options map[string]string
 	// set and where are text, since a prepared statement runs many times.
@@ -137,7 +137,9 @@ func readImport(t *tokens) (r importRequest) {
 	if t.take("TABLE") {
 		r.from = t.table()
 	} else {
-		r.url = t.literal("TABLE or the source's URL")
+		for more := true; more; more = t.take(",") {
+			r.urls = append(r.urls, t.literal("TABLE or the source's URL"))
+		}
 	}
 	r.where = t.clause("WHERE", ast.WITH)
 	r.options = readOptions(t)

@@ -23,7 +23,7 @@ func TestImportGrammar(t *testing.T) {
 	require.Equal(t, "Db", request.table.DbQualifier.String())
 	require.Equal(t, "my Table", request.table.Name.String())
 	require.Equal(t, []string{"Status", "a`b", "order"}, request.columns)
-	require.Equal(t, "s3://b/it's/*.csv", request.url)
+	require.Equal(t, []string{"s3://b/it's/*.csv"}, request.urls)
 	require.Equal(t, map[string]string{
 		"detached": "true", "null": "N/A", "header": "false", "escape": `\`, "delimiter": "\t", "quote": "", "skip_rows": "2", "format": "csv", "n": "-1",
 	}, request.options)

@@ -69,7 +69,7 @@ func (a *Admin) runImport(call *statement.Call, request importRequest) (submitte
 	access := call.Access()
 	access.Detached = detached
 	submitted, err = a.Bulk.Import(call, job.Import{
-		Table: t, Columns: request.columns, URL: request.url, From: from, Options: options, Removes: removes, Transform: transform,
+		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
 		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	})

@@ -1,0 +1,191 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"path"
+	"path/filepath"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"bulkhead/internal/base/fault"
+)
+
+// manifestPart is the part of Config.Memory that an import's manifests may take together. A listing of their files takes several times more.
+const manifestPart = 8
+
+// entry is a file that a manifest names. Its exported fields are those of Redshift's UNLOAD.
+type entry struct {
+	URL  string
+	Meta struct {
+		ContentLength *int64 `json:"content_length"`
+	}
+	manifest string
+}
+
+func (e entry) missing() error {
+	return fault.New(fault.FilesMissing, "%s names %s, which does not exist", e.manifest, e.URL)
+}
+
+// ListManifests is ListAll for patterns that match manifests. It returns the files that those name, in their order.
+func (s *Sources) ListManifests(ctx context.Context, patterns []string, found func(Batch)) ([]Object, error) {
+	l := s.newListing(found)
+	entries, err := s.readManifests(ctx, patterns, func() { found(Batch{}) })
+	if err == nil {
+		err = s.lookUp(ctx, entries, l)
+	}
+	if err != nil {
+		return nil, err
+	}
+	places := make(map[string]int, len(l.objects))
+	for i, o := range l.objects {
+		places[o.URL] = i
+	}
+	objects := make([]Object, len(entries))
+	for i, e := range entries {
+		place, exists := places[e.URL]
+		if !exists {
+			return nil, e.missing()
+		}
+		objects[i] = l.objects[place]
+		if want := e.Meta.ContentLength; want != nil && *want != objects[i].Size {
+			return nil, fault.New(fault.BadInput, "%s has %d bytes, but %s gives it %d", e.URL, objects[i].Size, e.manifest, *want)
+		}
+	}
+	return objects, nil
+}
+
+// readManifests returns each named file once, under the URL that a listing would give it.
+func (s *Sources) readManifests(ctx context.Context, patterns []string, progressed func()) (entries []entry, err error) {
+	manifests, err := s.ListAll(ctx, patterns, func(Batch) { progressed() })
+	if err != nil {
+		return nil, err
+	}
+	var size int64
+	named := map[string]bool{}
+	for _, manifest := range manifests {
+		size += manifest.Size
+		if most := s.memory / manifestPart; size > most {
+			return nil, fault.New(fault.BadInput, "%s is too long for a manifest: this node's --memory allows an import %s of them",
+				manifest.URL, humanize.IBytes(uint64(most)))
+		}
+		own, err := s.readManifest(ctx, manifest)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range own {
+			if e.URL, err = s.resolveEntry(manifest, e.URL); err != nil {
+				return nil, err
+			}
+			if !named[e.URL] {
+				e.manifest, named[e.URL] = manifest.URL, true
+				entries = append(entries, e)
+			}
+		}
+		progressed()
+	}
+	return entries, nil
+}
+
+func (s *Sources) readManifest(ctx context.Context, manifest Object) ([]entry, error) {
+	in, err := s.Open(ctx, manifest, Span{End: manifest.Size})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = in.Close() }()
+	text, err := io.ReadAll(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	if err != nil {
+		return nil, err
+	}
+	const forms = "a manifest has one URL a line, or is the JSON that Redshift's UNLOAD writes"
+	var document struct{ Entries []entry }
+	switch {
+	case !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0:
+		return nil, fault.New(fault.BadInput, "%s is not text: %s", manifest.URL, forms)
+	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")):
+		if err := json.Unmarshal(text, &document); err != nil {
+			return nil, fault.New(fault.BadInput, "%s cannot be read (%v): %s", manifest.URL, err, forms)
+		}
+	default:
+		for line := range strings.FieldsFuncSeq(string(text), func(c rune) bool { return c == '\n' || c == '\r' }) {
+			if len(document.Entries) > MaxObjects {
+				return nil, errTooManyObjects
+			} else if url := strings.TrimSpace(line); url != "" {
+				document.Entries = append(document.Entries, entry{URL: url})
+			}
+		}
+	}
+	if len(document.Entries) == 0 {
+		return nil, fault.New(fault.FilesMissing, "%s names no file: %s", manifest.URL, forms)
+	}
+	return document.Entries, nil
+}
+
+// resolveEntry takes a name with no scheme to start at the manifest's folder.
+func (s *Sources) resolveEntry(manifest Object, url string) (string, error) {
+	switch folder, _ := path.Split(manifest.URL); {
+	case strings.HasPrefix(url, "/"):
+		url = fileScheme + url
+	case !strings.Contains(url, "://"):
+		url = folder + strings.TrimPrefix(url, "./")
+	}
+	if err := Check(url); err != nil {
+		return "", fault.New(fault.BadInput, "in %s: %w", manifest.URL, err)
+	}
+	name, isLocal := strings.CutPrefix(url, fileScheme)
+	switch {
+	case !isLocal:
+		return url, nil
+	case manifest.Remote(): // whoever can write to the bucket could otherwise have the nodes' own files loaded
+		return "", fault.New(fault.Denied, "%s is in an object store, and so may not name the local file %s", manifest.URL, url)
+	case filepath.IsAbs(name):
+		return fileScheme + filepath.Clean(name), nil
+	}
+	root, err := s.folder()
+	if err != nil {
+		return "", err
+	}
+	return fileScheme + filepath.Join(root.given, name), nil
+}
+
+// lookUp adds the entries' files to a listing. No character of their names is a wildcard.
+func (s *Sources) lookUp(ctx context.Context, entries []entry, found *listing) (err error) {
+	buckets := map[string][]entry{}
+	var root *folder
+	for _, e := range entries {
+		name, isLocal := strings.CutPrefix(e.URL, fileScheme)
+		if !isLocal {
+			bucket, _ := splitURL(e.URL)
+			buckets[bucket] = append(buckets[bucket], e)
+			continue
+		}
+		if root == nil {
+			if root, err = s.folder(); err != nil {
+				return err
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		one := walk{folder: root, files: glob{prefix: name}, found: found}
+		if err := one.addFile(name); err != nil {
+			return err
+		}
+	}
+	for _, entries := range buckets {
+		store, err := s.store()
+		if err == nil {
+			err = store.lookUp(ctx, entries, found)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
