@@ -24,6 +24,7 @@ func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error 
 		s.reset(l.syntax, data, w.final)
 		r.grid.start(w, l.slots, l.delimiter)
 		cutter.origin = 0 // the window may have moved
+		r.screen.survey(r, l, data)
 		result, err := r.sendRecords(l, &cutter, end-w.offset)
 		err = cmp.Or(r.flush(), err)
 		if result == noMoreRecords {
@@ -83,7 +84,7 @@ func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, err
 		}
 		start, copied := s.position(), len(g.text)
 		var err error
-		if s.nextCells(g, cutter) && r.isUsual(l) && (!hasUnnamed || r.unnamedAreEmpty(l)) {
+		if s.nextCells(g, cutter) && (r.screen.passes(s) || r.isUsual(l)) && (!hasUnnamed || r.unnamedAreEmpty(l)) {
 			r.noteHeldRows(l, line)
 			err = r.addRow(line, s.end-s.start)
 		} else {
@@ -127,7 +128,7 @@ func (r *Reader) isUsual(l *layout) bool {
 	if s.breaks > 0 && r.swallowsRows(l) || s.mayHideBytes() || r.mayEndLines(l) || l.bareFeeds && s.endsInBareFeed() {
 		return false
 	}
-	return s.isASCII() || r.top.charset == charset{} && !r.undecodable(s.data[s.start:s.end])
+	return s.end <= r.screen.valid || s.isASCII() || r.top.charset == charset{} && !r.undecodable(s.data[s.start:s.end])
 }
 
 // mayHideBytes reports whether the record's fields may be less valid than its text: a PostgreSQL escape can stand for any byte.

@@ -25,6 +25,7 @@ type Reader struct {
 
 	window     window
 	split      splitter
+	screen     screen
 	decompress decompressor
 	json       jsonRows
 	// row has a field for each target column.

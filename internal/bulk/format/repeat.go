@@ -76,7 +76,7 @@ func isYear(text []byte) bool {
 	return len(text) == 4 && string(text) >= "1900" && string(text) <= "2099" && beginsWithDigit(text[2:]) && beginsWithDigit(text[3:])
 }
 
-func beginsWithDigit(text []byte) bool { return len(text) > 0 && '0' <= text[0] && text[0] <= '9' }
+func beginsWithDigit(text []byte) bool { return len(text) > 0 && isDigit(text[0]) }
 
 // index returns the position of the name that a field spells, or -1.
 func (h *headerCopies) index(text []byte) int {

@@ -77,7 +77,7 @@ func (s syntax) checkDropped(text []byte, line int64) error {
 // Among several fields it is text, since the parts around it would be no rows, but for an LF with nothing before or after it,
 // or in a last record that ends in LF, as lines do that were added to the file.
 func (r *Reader) mayEndLines(l *layout) bool {
-	if l.newline == '\n' && (len(l.slots) > 1 || l.keepReturns || r.dialect.LineEnd != "" || r.dialect.Exporter != "") {
+	if !r.doubtsLineEnds(l) {
 		return false
 	}
 	record := withoutReturn(bytes.TrimSuffix(r.split.data[r.split.start:r.split.end], []byte{l.newline}))
@@ -99,4 +99,9 @@ func mixedLineEnds(line int64) error {
 // vouchesForDropped reports whether line_end settles what checkDropped doubts. It does not if only blank lines would be left of the file.
 func (d Dialect) vouchesForDropped(rest []byte) bool {
 	return d.LineEnd != "" && len(bytes.TrimSpace(rest)) > 0
+}
+
+// doubtsLineEnds reports whether mayEndLines can be true of any record of a file.
+func (r *Reader) doubtsLineEnds(l *layout) bool {
+	return l.newline != '\n' || len(l.slots) == 1 && !l.keepReturns && r.dialect.LineEnd == "" && r.dialect.Exporter == ""
 }
