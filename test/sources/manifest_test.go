@@ -78,7 +78,9 @@ func TestAManifestInAnObjectStore(t *testing.T) {
 			sparse = append(sparse, url)
 		}
 	}
-	manifest := func(name string, urls ...string) string { return s.WriteFile("lists/"+name, []byte(strings.Join(urls, "\n"))) }
+	manifest := func(name string, urls ...string) string {
+		return s.WriteFile("lists/"+name, []byte(strings.Join(urls, "\n")))
+	}
 	var listings atomic.Int64
 	s.proxy.Set(flaky.Faults{Before: func(r *http.Request) {
 		if isListing(r) {
