@@ -14,10 +14,7 @@ import (
 	"net/http"
 	"strings"
 
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/minio/crc64nvme"
 )
 
@@ -45,13 +42,7 @@ type checksum struct {
 	value []byte
 }
 
-func askForChecksum(o *s3.Options) {
-	o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Checksum-Mode", "ENABLED"))
-}
-
-func headerOf(reply middleware.Metadata) http.Header {
-	return awsmiddleware.GetRawResponse(reply).(*smithyhttp.Response).Header
-}
+func askForChecksum(header http.Header) { header.Set("X-Amz-Checksum-Mode", "ENABLED") }
 
 // checksumIn passes over a sum of an upload's parts' sums, since the reply does not say where the parts end.
 func checksumIn(header http.Header) checksum {
@@ -150,12 +141,13 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 // storedChecksum takes a request of its own, since the reply for a range has no checksum.
 func (d *download) storedChecksum(ctx context.Context) (stored checksum, err error) {
 	_, key := splitURL(d.object.URL)
+	header := ifMatch(d.object)
+	askForChecksum(header)
 	err = retry(ctx, d.object.URL, func() error {
 		return pinned(d.object, d.call(ctx, func(client *s3.Client, options func(*s3.Options)) error {
-			request := &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key, IfMatch: ifMatch(d.object)}
-			reply, err := client.HeadObject(ctx, request, options, askForChecksum)
+			reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key}, options, withHeader(header))
 			if err == nil {
-				stored = checksumIn(headerOf(reply.ResultMetadata))
+				stored = checksumIn(rawReply(reply.ResultMetadata).Header) //nolint:bodyclose // the SDK has closed it
 			}
 			return err
 		}))

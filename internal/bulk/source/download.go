@@ -8,9 +8,6 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-
 	"bulkhead/internal/base/fault"
 )
 
@@ -133,21 +130,17 @@ func (d *download) send(acceptGzip bool) error {
 		d.end = min(d.offset+overrun, o.Size)
 	}
 	_, key := splitURL(o.URL)
-	request := &s3.GetObjectInput{Bucket: &d.bucket, Key: &key, IfMatch: ifMatch(o)}
-	extras := []func(*s3.Options){withSender(func(s *sender) { s.acceptGzip = acceptGzip })}
-	whole := d.offset == 0 && d.end == o.Size
+	header, whole := ifMatch(o), d.offset == 0 && d.end == o.Size
 	if whole {
-		extras = append(extras, askForChecksum) // a store gives none for a range
+		askForChecksum(header) // a store gives none for a range
 	}
 	if !whole || d.byRange {
-		request.Range = aws.String(fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
 	}
-	var reply *s3.GetObjectOutput
-	err := d.store.reads.do(d.ctx, o.URL, func() error {
-		return d.call(d.ctx, func(client *s3.Client, options func(*s3.Options)) (err error) {
-			reply, err = client.GetObject(d.ctx, request, append([]func(*s3.Options){options}, extras...)...)
-			return err
-		})
+	var reply *http.Response
+	err := d.store.reads.do(d.ctx, o.URL, func() (err error) {
+		reply, err = d.get(d.ctx, key, header, acceptGzip) //nolint:bodyclose // dropBody does
+		return err
 	})
 	if err != nil {
 		return pinned(o, err)
@@ -155,22 +148,23 @@ func (d *download) send(acceptGzip bool) error {
 	d.body = reply.Body
 	d.store.reads.open.Store(d, nil)
 	if whole {
-		d.whole = summing{checksum: checksumIn(headerOf(reply.ResultMetadata)), left: Span{End: o.Size}}
+		d.whole = summing{checksum: checksumIn(reply.Header), left: Span{End: o.Size}}
 		if d.whole.value != nil {
 			d.whole.hash = d.whole.new()
 		}
 	}
 	// Not every server honours If-Match or Range, so the reply is checked too.
-	got, want := aws.ToString(reply.ContentRange), fmt.Sprintf("bytes %d-%d/%d", d.offset, d.end-1, o.Size)
+	got, want := reply.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/%d", d.offset, d.end-1, o.Size)
+	etag := reply.Header.Get("ETag")
+	modified, undated := http.ParseTime(reply.Header.Get("Last-Modified"))
 	switch {
-	case reply.ETag == nil && reply.LastModified == nil:
+	case etag == "" && undated != nil:
 		err = errors.New("the reply is not the object, but may be a proxy's error page")
-	case whole && reply.ContentLength == nil && !d.byRange && o.Size > 0:
+	case whole && reply.ContentLength < 0 && !d.byRange && o.Size > 0:
 		d.dropBody()
 		d.byRange = true
 		return d.send(acceptGzip)
-	case objectVersion(reply.ETag, reply.LastModified) != o.Version, got != "" && got != want,
-		got == "" && (reply.ContentLength == nil || *reply.ContentLength != o.Size):
+	case objectVersion(&etag, &modified) != o.Version, got != "" && got != want, got == "" && reply.ContentLength != o.Size:
 		err = changed(o, "changed")
 	case got == "" && d.offset > 0:
 		err = fault.New(fault.BadInput, "cannot read %s: the object store ignores byte ranges", o.URL)
@@ -181,11 +175,12 @@ func (d *download) send(acceptGzip bool) error {
 	return err
 }
 
-func ifMatch(o Object) *string {
+// ifMatch returns the header that asks for the listed version.
+func ifMatch(o Object) http.Header {
 	if !isETag(o.Version) {
-		return nil
+		return http.Header{}
 	}
-	return &o.Version
+	return http.Header{"If-Match": {o.Version}}
 }
 
 // pinned explains the refusals which mean that the listed version is gone.

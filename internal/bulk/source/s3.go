@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
@@ -31,14 +32,17 @@ const (
 
 // objectStore is S3, or a server that speaks its protocol.
 type objectStore struct {
-	client *s3.Client
-	keys   *keyring
+	settings aws.Config
+	signers  atomic.Pointer[signers]
+	keys     *keyring
 	// mayHaveRole is set if a node with no keys may only have missed its machine's role for a moment.
 	mayHaveRole    bool
 	quick, patient *http.Transport
 
 	usual  route
 	routes sync.Map // the route of each bucket that has refused the usual one
+	// addresses has the address of each bucket whose reads are made directly.
+	addresses sync.Map
 	// acceptGzip says how the last object was read. See download.request.
 	acceptGzip atomic.Bool
 	reads      throttle
@@ -57,11 +61,10 @@ func newObjectStore() (*objectStore, error) {
 	}
 	s := &objectStore{
 		keys:  &keyring{provider: settings.Credentials},
-		usual: route{region: settings.Region},
+		usual: route{region: settings.Region}, settings: settings,
 		quick: newTransport(settings, firstSilence), patient: newTransport(settings, retryFor),
 	}
-	s.client = s3.NewFromConfig(settings, configureClient)
-	custom := s.client.Options().BaseEndpoint
+	custom := s.signersFor(aws.Credentials{}).client.Options().BaseEndpoint
 	if custom == nil {
 		s.mayHaveRole = !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true")
 		return s, nil
@@ -73,6 +76,23 @@ func newObjectStore() (*objectStore, error) {
 	// Few other stores have a host name for each bucket.
 	s.usual.pathStyle = !strings.Contains(endpoint.Hostname(), ".amazonaws.com")
 	return s, nil
+}
+
+// signers are good for one secret. They keep what they derive from it under the key's id, which may outlast it.
+type signers struct {
+	secret string
+	client *s3.Client
+	direct *v4.Signer
+}
+
+func (s *objectStore) signersFor(keys aws.Credentials) *signers {
+	current := s.signers.Load()
+	if current == nil || current.secret != keys.SecretAccessKey {
+		direct := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+		current = &signers{keys.SecretAccessKey, s3.NewFromConfig(s.settings, configureClient), direct}
+		s.signers.Store(current)
+	}
+	return current
 }
 
 func configureClient(o *s3.Options) {
@@ -89,7 +109,7 @@ func configureClient(o *s3.Options) {
 		return nil
 	})
 	if payer := os.Getenv("AWS_REQUEST_PAYER"); payer != "" {
-		o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Request-Payer", payer))
+		o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(payerHeader, payer))
 	}
 }
 
@@ -111,12 +131,13 @@ func (c *caller) call(ctx context.Context, request func(*s3.Client, func(*s3.Opt
 	if err != nil {
 		return err
 	}
+	send := func(keys aws.Credentials) error { return request(s.signersFor(keys).client, c.options(way, keys)) }
 	began := time.Now()
-	err = request(s.client, c.options(way, keys))
+	err = send(keys)
 	if better := way.after(refusalIn(err)); better != way {
 		way = better
 		s.routes.Store(c.bucket, way)
-		err = request(s.client, c.options(way, keys))
+		err = send(keys)
 	}
 	// Keys that name no expiry may have been replaced in their file.
 	if reply := refusalIn(err); reply.expired() || reply.status == http.StatusForbidden && !keys.CanExpire {
@@ -129,7 +150,7 @@ func (c *caller) call(ctx context.Context, request func(*s3.Client, func(*s3.Opt
 		case !newer.HasKeys():
 			return fault.New(fault.Denied, "cannot use %s%s: %w", s3Scheme, c.bucket, errNotPublic)
 		case newer != keys:
-			err = request(s.client, c.options(way, newer))
+			err = send(newer)
 		}
 	}
 	c.noteFailure(err)
@@ -147,14 +168,18 @@ func (c *caller) noteFailure(err error) {
 func (c *caller) options(way route, keys aws.Credentials) func(*s3.Options) {
 	return func(o *s3.Options) {
 		o.Region, o.UsePathStyle = way.region, way.pathStyle
-		o.Credentials, o.HTTPClient = nil, sender{transport: c.store.quick}
+		o.Credentials, o.HTTPClient = nil, sender{transport: c.transport()}
 		if keys.HasKeys() {
 			o.Credentials = credentials.StaticCredentialsProvider{Value: keys}
 		}
-		if c.slow.Load() {
-			o.HTTPClient = sender{transport: c.store.patient}
-		}
 	}
+}
+
+func (c *caller) transport() *http.Transport {
+	if c.slow.Load() {
+		return c.store.patient
+	}
+	return c.store.quick
 }
 
 // after returns the route that a refusal asks for.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,9 +38,16 @@ func startS3(t *testing.T) (*testcluster.S3Server, *flaky.Proxy, *source.Sources
 }
 
 func TestS3Patterns(t *testing.T) {
-	server, _, s := startS3(t)
+	server, proxy, s := startS3(t)
 	write(t, server.Dir+"/bucket", oddNames...)
+	var bySDK atomic.Int64
+	proxy.Set(flaky.Faults{Before: func(r *http.Request) {
+		if r.URL.Query().Get("x-id") == "GetObject" {
+			bySDK.Add(1)
+		}
+	}})
 	checkPatterns(t, s, "s3://bucket/")
+	require.EqualValues(t, 1, bySDK.Load(), "the server takes the signature of every direct read")
 }
 
 func TestParallelListingFindsEachKeyOnce(t *testing.T) {
@@ -151,12 +159,17 @@ func TestRefusalsNameTheCauseAndNoCredential(t *testing.T) {
 	require.ErrorContains(t, err, "404 NoSuchBucket")
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "hunter2")
-	_, err = source.New(source.Config{}).List(t.Context(), "s3://absent/*.csv", nil)
+	s = source.New(source.Config{})
+	_, err = s.List(t.Context(), "s3://absent/*.csv", nil)
 	require.True(t, fault.Is(err, fault.Denied))
 	require.ErrorContains(t, err, "SignatureDoesNotMatch")
 	require.NotContains(t, err.Error(), testcluster.S3AccessKey)
 	require.NotContains(t, err.Error(), "hunter2")
 	require.Equal(t, 2, proxy.Counts().Requests, "a refusal is not tried again")
+
+	t.Setenv("AWS_SECRET_ACCESS_KEY", testcluster.S3SecretKey)
+	_, err = s.List(t.Context(), "s3://absent/*.csv", nil)
+	require.ErrorContains(t, err, "NoSuchBucket", "a new secret under the same id is used at once")
 }
 
 // A gateway over a folder has no ETag for such a file, and tells its time in whole seconds.

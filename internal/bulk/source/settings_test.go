@@ -84,7 +84,7 @@ func TestASecondTryWaitsLongerForASlowStore(t *testing.T) {
 	s := New(Config{})
 	store, err := s.store()
 	require.NoError(t, err)
-	require.Equal(t, &server.URL, store.client.Options().BaseEndpoint, "the profile names the endpoint")
+	require.Equal(t, &server.URL, store.settings.BaseEndpoint, "the profile names the endpoint")
 	store.quick = newTransport(aws.Config{}, first)
 
 	objects, err := s.List(t.Context(), "s3://bucket/a", nil)
