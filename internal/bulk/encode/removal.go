@@ -63,6 +63,11 @@ func (s *Selection) Span(shard int) (lo, hi []byte) {
 	return lo, hi
 }
 
+// Constraints lets a scan skip rows that do not meet the condition.
+func (s *Selection) Constraints() []columns.Constraint {
+	return s.table.Constraints(0, s.matcher.Bounds)
+}
+
 // Each visits the rows of a batch that meet the condition, in parts, and tells how many were judged for each.
 func (s *Selection) Each(rows *columns.Batch, visit func(matches *columns.Batch, judged int) error) error {
 	return s.backfiller.Each(rows, func(part *columns.Batch) error {

@@ -62,7 +62,7 @@ func (c *Cover) Find() error {
 
 // FindFrom is Find from a key on, in at most so many pages. It returns the key to go on from, or nil.
 func (c *Cover) FindFrom(key []byte, most int) (next []byte, _ error) {
-	for from, more := c.next(key); more && c.run.open(0, c.run.records.SeekGE, from); most-- {
+	for from, more := c.next(key); more && c.run.open(0, from); most-- {
 		if most == 0 {
 			return slices.Clone(from), c.iter.Error()
 		}
@@ -133,7 +133,7 @@ func (c *Cover) Pages() int { return len(c.pages) }
 // Erase gives the covered entries to an eraser.
 func (c *Cover) Erase(e *Eraser) error {
 	for bound, covered := range c.pages {
-		if !c.run.open(0, c.run.records.SeekGE, []byte(bound)) {
+		if !c.run.open(0, []byte(bound)) {
 			return cmp.Or(c.run.err, damaged("the page under %.64x is gone", bound))
 		}
 		for c.run.at = range c.run.page.Len() {
@@ -156,7 +156,7 @@ func (c *Cover) Target() (Target, error) {
 // eachLeft visits the pages that lose nothing, and the other entries that are not covered.
 func (c *Cover) eachLeft(whole func(p *place, encoded []byte) error, entry func(key, payload []byte) error) (err error) {
 	p := c.run
-	for more := p.open(0, p.records.SeekGE, nil); more && err == nil; more = p.open(0, p.records.SeekGE, append(p.bound, 0)) {
+	for more := p.open(0, nil); more && err == nil; more = p.open(0, append(p.bound, 0)) {
 		covered := c.pages[string(p.bound)]
 		if covered == nil {
 			if encoded := p.stored(); p.err == nil {

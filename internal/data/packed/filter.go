@@ -81,7 +81,7 @@ func (it *Iter) CheckFilters() error {
 	for _, p := range it.places {
 		for i, run := range p.lane {
 			check := filterCheck{next: filtersOf(run, p.records)}
-			for more := p.open(i, p.records.SeekGE, nil); more && !check.ended(); more = p.open(i, p.records.SeekGE, append(p.bound, 0)) {
+			for more := p.open(i, nil); more && !check.ended(); more = p.open(i, append(p.bound, 0)) {
 				if err := check.page(it.prefix, p.page.Keys(), p.page.Len()); err != nil {
 					return err
 				}

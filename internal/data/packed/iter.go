@@ -23,6 +23,7 @@ type Iter struct {
 	plain, records *pebble.Iterator
 	runs           Runs
 	only           pages.Fields
+	where          []columns.Constraint
 	denied         func(error)
 
 	// prefix is that of the index, and lo and hi are without it.
@@ -114,13 +115,15 @@ func (it *Iter) enter(prefix []byte) {
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
 	}
+	lanes = allowing(lanes, it.where)
 	if len(lanes) > 0 && !it.openRecords() {
 		return
 	}
 	for _, lane := range lanes {
 		it.err = cmp.Or(it.err, lane.Err())
 		p := newPlace(lane, it.records, it.only)
-		p.denied, p.spare, it.places = it.denied, &it.spare, append(it.places, p)
+		p.reader, p.denied, p.spare = it, it.denied, &it.spare
+		it.places = append(it.places, p)
 	}
 }
 

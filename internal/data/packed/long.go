@@ -55,6 +55,7 @@ func (p *place) payload(i int) ([]byte, error) {
 		} else if err := s.page.Open(encoded); err != nil {
 			return nil, err
 		}
+		s.page.Keep(p.kept)
 		s.page.Only(p.only)
 		if _, err := s.page.Payload(i); err != nil { // which decodes all, while the store still has the page at hand
 			return nil, err

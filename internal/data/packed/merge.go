@@ -20,7 +20,7 @@ func (it *Iter) TargetForAll(version mvcc.Timestamp) (Target, error) {
 			if filter, _ := p.filter(run, nil); filter != nil {
 				target.Filtered = true
 			}
-			if p.open(i, p.records.SeekGE, nil) {
+			if p.open(i, nil) {
 				layouts = append(layouts, p.page.Layout())
 			}
 			if p.err != nil {

@@ -28,6 +28,12 @@ type place struct {
 	// spare is shared with the reader's other places. It is nil for one that reads no payloads.
 	spare *sparePage
 
+	// kept has the positions, in the stored page, of the entries that page shows.
+	kept []uint32
+	// reader, unless nil, has the constraints that unpacker checks.
+	reader   *Iter
+	unpacker pages.Unpacker
+
 	only   pages.Fields
 	target []byte
 
@@ -48,44 +54,72 @@ func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 
 func (p *place) release() {
 	p.lane, p.records, p.spare, p.denied, p.asked, p.check.next = nil, nil, nil, nil, nil, nil
+	p.reader = nil
 	places.Put(p)
 }
 
 func (p *place) key() []byte { return p.page.Key(p.at) }
 
-// open loads a page of a run: the one that seek finds from a key.
-func (p *place) open(run int, seek func([]byte) bool, key []byte) bool {
+// open loads the first page of a run, from the one that may hold key on, that has an entry for the reader.
+func (p *place) open(run int, key []byte) bool {
+	return p.walkPages(run, key, p.records.SeekGE, p.records.Next)
+}
+
+// openBelow is open for the pages that are stored below key, going backwards.
+func (p *place) openBelow(run int, key []byte) bool {
+	return p.walkPages(run, key, p.records.SeekLT, p.records.Prev)
+}
+
+func (p *place) walkPages(run int, key []byte, seek func([]byte) bool, step func() bool) bool {
 	id := &p.lane[run].id
 	p.run, p.target = -1, id.appendKey(p.target[:0], kindPage, key)
 	if p.err != nil {
 		return false
-	} else if !seek(p.target) {
-		p.err = p.records.Error()
-		return false
 	}
-	bound, ok := id.keyOf(p.records.Key(), kindPage)
-	if !ok {
-		return false
+	for valid := seek(p.target); valid; valid = step() {
+		bound, isPage := id.keyOf(p.records.Key(), kindPage)
+		if !isPage {
+			return false
+		}
+		p.bound = append(p.bound[:0], bound...)
+		if p.load(run) || p.err != nil {
+			return p.err == nil
+		}
 	}
+	p.err = p.records.Error()
+	return false
+}
+
+// load decodes the page that records is at, unless it has no entry for the reader.
+func (p *place) load(run int) bool {
+	p.spare.forget(p)
 	value, err := p.records.ValueAndErr()
-	pool.SweepAfter(len(value))
-	p.bound, p.long = append(p.bound[:0], bound...), pages.SizeOf(value) > longPage
-	switch p.spare.forget(p); {
-	case err != nil:
+	if err != nil {
 		p.err = err
+		return false
+	}
+	pool.SweepAfter(len(value))
+	p.long = pages.SizeOf(value) > longPage
+	p.choose(p.lane[run], value)
+	switch {
+	case len(p.kept) == 0:
+		return false
 	case p.long:
 		p.err = p.page.OpenKeys(value)
 	default:
 		p.encoded = append(p.encoded[:0], value...)
 		p.err = p.page.Open(p.encoded)
 	}
-	if p.err == nil {
-		p.run = run
-		if p.page.Only(p.only); p.denied != nil {
-			p.askFilters()
-		}
+	if p.err != nil {
+		return false
 	}
-	return p.err == nil
+	p.run = run
+	p.page.Keep(p.kept)
+	p.page.Only(p.only)
+	if p.denied != nil {
+		p.askFilters()
+	}
+	return true
 }
 
 // covers reports whether key, if the lane has it, is on the page.
@@ -107,7 +141,7 @@ func (p *place) seekGE(lo, hi []byte) bool {
 
 func (p *place) openFrom(run int, key, hi []byte) bool {
 	for ; run < len(p.lane) && below(p.lane[run].First, hi) && p.err == nil; run++ {
-		if p.open(run, p.records.SeekGE, key) {
+		if p.open(run, key) {
 			return true
 		}
 	}
@@ -140,7 +174,7 @@ func (p *place) seekLT(lo, hi []byte) bool {
 		hi = append(bytes.Clone(p.lane[run].Last), 0)
 	}
 	run = min(run, p.lane.reaching(hi))
-	if p.open(run, p.records.SeekGE, hi) {
+	if p.open(run, hi) {
 		p.at = p.page.Search(hi)
 		return p.prev(lo)
 	}
@@ -150,7 +184,7 @@ func (p *place) seekLT(lo, hi []byte) bool {
 // openBefore moves to the end of the last page that is stored below key.
 func (p *place) openBefore(run int, key, lo []byte) bool {
 	for ; run >= 0 && bytes.Compare(p.lane[run].Last, lo) >= 0 && p.err == nil; run-- {
-		if p.open(run, p.records.SeekLT, key) {
+		if p.openBelow(run, key) {
 			p.at = p.page.Len() - 1
 			return true
 		}

@@ -47,6 +47,8 @@ func ReadBack(path string, begin func(*Run) (columns.Layout, error), visit func(
 		return nil, hash, damaged("it holds no run")
 	case head.Entries != seen.Entries || !bytes.Equal(head.First, seen.First) || !bytes.Equal(head.Last, seen.Last):
 		return nil, hash, damaged("its head does not describe its %d entries", seen.Entries)
+	case head.Bounds != nil && !head.Bounds.Covers(seen.Bounds):
+		return nil, hash, damaged("the bounds in its head leave out some of its entries")
 	}
 	hash, err = sst.Hash()
 	return seen, hash, err
@@ -96,6 +98,7 @@ func (r *runCheck) page(encoded, bound []byte) (err error) {
 	} else if err := r.seen.extend(batch, bound); err != nil {
 		return err
 	}
+	r.seen.Bounds = r.seen.Bounds.Widen(batch)
 	if err := r.filters.page(r.seen.Prefix(), batch.Key(), batch.Len); err != nil {
 		return err
 	}

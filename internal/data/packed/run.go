@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -76,6 +77,8 @@ type Run struct {
 	KeySum uint64 `cbor:"6,keyasint,omitempty"`
 	// Unpacked deletions have plain copies, which readers use. The run only says what is to be purged.
 	Unpacked bool `cbor:"7,keyasint,omitempty"`
+	// Bounds has the least and greatest value of each field. A run from before 0.6 has none until it is measured.
+	Bounds *columns.Bounds `cbor:"8,keyasint,omitempty"`
 }
 
 // Prefix is what the user keys of its entries begin with.

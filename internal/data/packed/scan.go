@@ -7,17 +7,18 @@ import (
 	"bulkhead/internal/data/columns"
 )
 
-// TakePage, going forwards at the first entry of a page, returns that page and moves to its last entry.
+// TakePage, going forwards at the first entry of a page, returns that page and the positions in it of the entries
+// that it would visit, and moves to the last.
 // If another entry lies among the page's, or the span ends within it, it returns nil and stays.
-func (it *Iter) TakePage() (encoded []byte) {
+func (it *Iter) TakePage() (encoded []byte, kept []uint32) {
 	p := it.atWholePage()
 	if p == nil {
-		return nil
+		return nil, nil
 	} else if encoded = p.stored(); p.err != nil { // Value will say so
-		return nil
+		return nil, nil
 	}
 	it.toPageEnd()
-	return encoded
+	return encoded, p.kept
 }
 
 // atWholePage returns the place whose page TakePage would take, or nil.

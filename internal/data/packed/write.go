@@ -47,6 +47,8 @@ type Writer struct {
 	page     *pages.Builder
 	filtered bool
 	shards   int
+	// unmeasured is set once it has taken a page without decoding it.
+	unmeasured bool
 
 	// bare is the bare user key of the last entry.
 	bare       []byte
@@ -108,6 +110,7 @@ func (w *Writer) addPage(page *pages.Page, encoded []byte) error {
 	if err := w.endPage(); err != nil {
 		return err
 	}
+	w.unmeasured = true
 	for i := range page.Len() {
 		w.note(page.Key(i), page.Size()/page.Len())
 	}
@@ -206,6 +209,9 @@ func (w *Writer) Close() error {
 		return errors.Join(damaged("a run of no entries"), w.sst.Close())
 	}
 	w.run.Last = w.last()
+	if !w.unmeasured {
+		w.run.Bounds = w.page.Bounds()
+	}
 	w.endFilter()
 	key, value, err := w.run.head()
 	err = errors.Join(err, w.endPage())

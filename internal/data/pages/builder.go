@@ -32,6 +32,7 @@ type Builder struct {
 	layout  columns.Layout
 	added   columns.Cutter
 	encoder encoder
+	bounds  *columns.Bounds
 }
 
 // NewBuilder returns an empty Builder. Its layout is only a hint: entries that don't fit it take more room.
@@ -52,6 +53,9 @@ func (b *Builder) Full() bool { return b.Len() >= fullEntries || b.added.Size() 
 // Fills reports whether an entry would fill a page by itself.
 func Fills(key, payload []byte) bool { return len(key)+len(payload) >= fullBytes }
 
+// Bounds returns those of all the pages that it has made, or nil if there are none.
+func (b *Builder) Bounds() *columns.Bounds { return b.bounds }
+
 // Finish appends the page of the added entries to dst, and empties the Builder.
 func (b *Builder) Finish(dst []byte) []byte {
 	defer b.added.Forget()
@@ -63,6 +67,9 @@ func (b *Builder) Finish(dst []byte) []byte {
 func (b *Builder) Pack(dst []byte, batch *columns.Batch, size int) []byte {
 	if batch.Len > maxEntries || size > maxSectionBytes {
 		panic("pages: too many entries for one page")
+	}
+	if batch.Len > 0 {
+		b.bounds = b.bounds.Widen(batch)
 	}
 	e := &b.encoder
 	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, format), uint64(batch.Len)), uint64(size))

@@ -18,11 +18,14 @@ type Page struct {
 	keys, payloads decoder
 	only           Fields
 	unpacked       bool
+	// stored is how many entries it was built with, and kept is nil unless Keep has hidden some.
+	stored int
+	kept   []uint32
 }
 
 // Open decodes a page's keys. It keeps referring to encoded. After an error the page is empty.
 func (p *Page) Open(encoded []byte) error {
-	p.entries, p.only, p.unpacked = 0, nil, false
+	p.entries, p.only, p.unpacked, p.kept = 0, nil, false, nil
 	h, err := parseHeader(encoded)
 	if err != nil {
 		return err
@@ -30,7 +33,7 @@ func (p *Page) Open(encoded []byte) error {
 	if !p.keys.decode(h.packedKeys, h.entries, nil) {
 		return fault.New(fault.Corrupt, "the keys of a page cannot be decoded")
 	}
-	p.header = h
+	p.header, p.stored = h, h.entries
 	return nil
 }
 
@@ -93,8 +96,11 @@ func (p *Page) Only(fields Fields) { p.only = fields }
 // Payload returns the payload of entry i. The first call decodes the columns of all.
 func (p *Page) Payload(i int) ([]byte, error) {
 	if !p.unpacked {
-		if p.unpacked = p.payloads.decode(p.packedPayloads, p.entries, p.only); !p.unpacked {
+		if p.unpacked = p.payloads.decode(p.packedPayloads, p.stored, p.only); !p.unpacked {
 			return nil, fault.New(fault.Corrupt, "the payloads of a page cannot be decoded")
+		}
+		if p.kept != nil {
+			p.payloads.keep(p.kept)
 		}
 	}
 	return p.payloads.entry(i), nil

@@ -15,6 +15,7 @@ type Unpacker struct {
 	cells          scratch[cell]
 	numbers        scratch[int64]
 	strips         []columns.Strip
+	only           []bool
 
 	// For a page that was built with another layout.
 	page   Page

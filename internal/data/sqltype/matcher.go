@@ -141,33 +141,77 @@ func (m *Matcher) Matches(row []codec.Value) (bool, error) {
 }
 
 // Bounds returns values that a column of every matching row lies between, both included. Either may be nil.
-func (m *Matcher) Bounds(position int) (least, most *codec.Value) {
-	typ := m.table.Columns[position].Type
-	bound := func(best **codec.Value, tighter int, column, constant sql.Expression) {
-		if at, _, ok := m.column(column); !ok || at != position {
-			return
+func (m *Matcher) Bounds(position int) (least, most *codec.Value) { return m.bounds(m.parts, position) }
+
+// StoredLimits is Matcher.Bounds for the rows that meet some conditions, each of which has a StoredTest.
+func StoredLimits(ctx *sql.Context, t *schema.Table, conditions []sql.Expression) codec.Limits {
+	return func(position int) (least, most *codec.Value) { return tester{ctx, t}.bounds(conditions, position) }
+}
+
+// bounds returns the limits that some conditions, which are all true, put on a column.
+func (t tester) bounds(conditions []sql.Expression, position int) (least, most *codec.Value) {
+	order := StoredOrder(t.table.Columns[position].Type)
+	for _, condition := range conditions {
+		lower, upper := t.boundsOf(condition, position)
+		if lower != nil && (least == nil || order(lower, least) > 0) {
+			least = lower
 		}
-		if v, ok := m.constant(constant, typ); ok && (*best == nil || StoredOrder(typ)(&v, *best) == tighter) {
-			*best = &v
-		}
-	}
-	atMost := func(lower, upper sql.Expression) {
-		bound(&least, 1, upper, lower)
-		bound(&most, -1, lower, upper)
-	}
-	for _, part := range m.parts {
-		switch e := part.(type) {
-		case *expression.Between:
-			atMost(e.Lower, e.Val)
-			atMost(e.Val, e.Upper)
-		case *expression.Equals:
-			atMost(e.Left(), e.Right())
-			atMost(e.Right(), e.Left())
-		case *expression.GreaterThan, *expression.GreaterThanOrEqual:
-			atMost(e.Children()[1], e.Children()[0])
-		case *expression.LessThan, *expression.LessThanOrEqual:
-			atMost(e.Children()[0], e.Children()[1])
+		if upper != nil && (most == nil || order(upper, most) < 0) {
+			most = upper
 		}
 	}
 	return least, most
+}
+
+// eitherBounds is bounds for conditions of which at least one is true.
+func (t tester) eitherBounds(conditions []sql.Expression, position int) (least, most *codec.Value) {
+	order := StoredOrder(t.table.Columns[position].Type)
+	for i, condition := range conditions {
+		lower, upper := t.boundsOf(condition, position)
+		if i == 0 || lower == nil || least != nil && order(lower, least) < 0 {
+			least = lower
+		}
+		if i == 0 || upper == nil || most != nil && order(upper, most) > 0 {
+			most = upper
+		}
+		if least == nil && most == nil {
+			break
+		}
+	}
+	return least, most
+}
+
+func (t tester) boundsOf(condition sql.Expression, position int) (least, most *codec.Value) {
+	// limit returns the constant that the column is compared with, if those are what the two expressions are.
+	limit := func(column, constant sql.Expression) *codec.Value {
+		if at, typ, ok := t.column(column); ok && at == position {
+			if v, ok := t.constant(constant, typ); ok {
+				return &v
+			}
+		}
+		return nil
+	}
+	sides := condition.Children()
+	switch e := condition.(type) {
+	case *expression.And:
+		return t.bounds(sides, position)
+	case *expression.Or:
+		return t.eitherBounds(sides, position)
+	case *expression.InTuple, *expression.HashInTuple:
+		var choices []sql.Expression
+		for _, element := range sides[1].Children() {
+			choices = append(choices, expression.NewEquals(sides[0], element))
+		}
+		return t.eitherBounds(choices, position)
+	case *expression.Between:
+		return limit(e.Val, e.Lower), limit(e.Val, e.Upper)
+	case *expression.Equals:
+		value := cmp.Or(limit(sides[0], sides[1]), limit(sides[1], sides[0]))
+		return value, value
+	case *expression.GreaterThan, *expression.GreaterThanOrEqual:
+		return limit(sides[0], sides[1]), limit(sides[1], sides[0])
+	case *expression.LessThan, *expression.LessThanOrEqual:
+		return limit(sides[1], sides[0]), limit(sides[0], sides[1])
+	}
+	return nil, nil
 }

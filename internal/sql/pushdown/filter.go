@@ -8,9 +8,11 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/shard"
 )
 
 // Filter picks the records of one index that meet all of its conditions. The index covers their columns.
@@ -33,14 +35,14 @@ func (f Filter) Want() []bool {
 }
 
 // compileFilter is what a node's store calls for a scan that carries an encoded Filter.
-func compileFilter(encoded []byte) (func(key, value []byte) (bool, error), error) {
+func compileFilter(encoded []byte) (shard.Keep, []columns.Constraint, error) {
 	var f Filter
 	if err := wire.Unmarshal(encoded, &f); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	e, err := newEvaluator(context.Background(), f)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return func(key, value []byte) (bool, error) {
 		if err := e.load(key, value); err != nil {
@@ -49,7 +51,7 @@ func compileFilter(encoded []byte) (func(key, value []byte) (bool, error), error
 		// The gateway checks the rows again, and reports an error with its proper code.
 		matches, err := e.matches()
 		return matches || err != nil, nil
-	}, nil
+	}, e.constraints(), nil
 }
 
 // evaluator evaluates expressions over one record at a time, on one goroutine.
@@ -58,6 +60,7 @@ type evaluator struct {
 	codec      *codec.Table
 	index      int
 	tests      []sqltype.Test
+	tested     []sql.Expression // the conditions that those stand for
 	conditions []sql.Expression // those that are not tests
 	want       []bool
 	stored     []codec.Value
@@ -93,13 +96,19 @@ func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 			return nil, err
 		}
 		if test := sqltype.StoredTest(e.ctx, f.Table, built); test != nil {
-			e.tests = append(e.tests, test)
+			e.tests, e.tested = append(e.tests, test), append(e.tested, built)
 		} else {
 			e.box(condition)
 			e.conditions = append(e.conditions, built)
 		}
 	}
 	return e, nil
+}
+
+// constraints lets a scan skip records that would fail a test. Tests come before all other conditions, so skipping
+// changes no warning and no error.
+func (e *evaluator) constraints() []columns.Constraint {
+	return e.codec.Constraints(e.index, sqltype.StoredLimits(e.ctx, e.codec.Schema, e.tested))
 }
 
 func (e *evaluator) compile(expr Expr) (sql.Expression, error) {

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/store"
@@ -66,6 +67,7 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query, roo
 		add(key, value []byte) error
 		result() []*Group
 		warned() bool
+		constraints() []columns.Constraint
 	}
 	if q.Ranking != nil {
 		a, err = newRanker(ctx, q)
@@ -76,9 +78,10 @@ func aggregateShard(ctx context.Context, s *store.Store, shard int, q Query, roo
 		return nil, err
 	}
 	stored := codec.New(q.Filter.Table)
+	scan := store.LocalScan{Snapshot: q.Snapshot, Fields: stored.Fields(q.Filter.Index, q.Want()), Where: a.constraints()}
 	for _, span := range q.Spans {
-		lo, hi := table.Bounds(stored, shard, q.Filter.Index, span)
-		if err := s.ScanLocal(ctx, store.LocalScan{Snapshot: q.Snapshot, Lo: lo, Hi: hi, Fields: stored.Fields(q.Filter.Index, q.Want())}, a.add); err != nil {
+		scan.Lo, scan.Hi = table.Bounds(stored, shard, q.Filter.Index, span)
+		if err := s.ScanLocal(ctx, scan, a.add); err != nil {
 			return nil, err
 		}
 	}

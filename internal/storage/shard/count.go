@@ -8,11 +8,11 @@ import (
 	"bulkhead/internal/base/yield"
 )
 
-// Count returns how many keys a new cursor would visit. It is the witness of a scan that must be
+// Count returns how many keys the cursor visits in all, and ends it. It is the witness of a scan that must be
 // whole, so it shares no step with Next: it goes backwards, and takes whole pages at their word.
 func (c *Cursor) Count(ctx context.Context) (total int64, err error) {
 	var key []byte
-	for _, span := range c.read.Spans {
+	for _, span := range c.spans {
 		c.iter.Within(span.Lo, span.Hi)
 		for valid, steps := c.iter.Last(), 0; valid; steps++ {
 			if skipped := c.iter.SkipBack(); skipped > 0 && c.read.Snapshot.Sees(c.iter.Version()) {

@@ -36,6 +36,7 @@ func (m *Machine) RewriteRuns(ctx context.Context, choose func(Stack) Rewrites) 
 	for _, s := range m.held() {
 		err = errors.Join(err, m.purge(ctx, s))
 		for _, o := range m.survey(s) {
+			err = errors.Join(err, o.addBounds(ctx))
 			for _, r := range o.plan(choose) {
 				if ctx.Err() == nil {
 					err = errors.Join(err, r.run(ctx))

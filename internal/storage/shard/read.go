@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/pages"
@@ -21,6 +22,8 @@ type Read struct {
 	Reverse  bool
 	// Fields, unless nil, are those of a row's payload that will be read. The others may be left out.
 	Fields pages.Fields
+	// Where lets the cursor leave out entries that fail one of these constraints. It may visit any of them all the same.
+	Where []columns.Constraint
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
 	// Payload may then fail: it gives nothing, and Close says why.
 	Lazy bool
@@ -61,6 +64,7 @@ func seekKey(iter *packed.Iter, key []byte) bool {
 type Cursor struct {
 	storeView
 	read    Read
+	spans   []Span // all of them, whereas read has those that are left
 	inSpan  bool
 	key     []byte
 	payload []byte
@@ -102,12 +106,13 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 		return nil, err
 	}
 	view.iter.Only(read.Fields)
+	view.iter.Where(read.Where)
 	view.iter.AskFilters(read.Denied)
 	if read.Reverse {
 		read.Spans = slices.Clone(read.Spans)
 		slices.Reverse(read.Spans)
 	}
-	return &Cursor{storeView: view, read: read}, nil
+	return &Cursor{storeView: view, read: read, spans: read.Spans}, nil
 }
 
 // present guards against a replica that was dropped after its reader had caught up.
@@ -231,10 +236,10 @@ func (c *Cursor) unpack() {
 }
 
 // TakePage returns the page that begins with the current key of a forward, lazy cursor, and moves to that page's
-// last key. It gives nil and stays, unless the page's entries are just what Next would visit.
-func (c *Cursor) TakePage() []byte {
+// last key. It gives nil and stays, unless the page's entries at the kept positions are just what Next would visit.
+func (c *Cursor) TakePage() (encoded []byte, kept []uint32) {
 	if !c.packed {
-		return nil
+		return nil, nil
 	}
 	return c.iter.TakePage()
 }

@@ -39,7 +39,7 @@ func (s *Store) ScanBatches(ctx context.Context, scan LocalScan, layout columns.
 	return s.withScanCursor(ctx, read, func(ctx context.Context, cursor *shard.Cursor) (err error) {
 		for err == nil && cursor.Next() {
 			size := cursor.Size()
-			if page := cursor.TakePage(); page != nil {
+			if page, kept := cursor.TakePage(); page != nil {
 				if cutter.Len() > 0 {
 					if err = pass(cutter.Cut(layout)); err != nil {
 						break
@@ -47,6 +47,7 @@ func (s *Store) ScanBatches(ctx context.Context, scan LocalScan, layout columns.
 				}
 				var b *columns.Batch
 				if b, err = unpacker.Unpack(page, layout, scan.Fields); err == nil {
+					b.Keep(kept)
 					unpaced += size * b.Len
 					err = pass(b)
 				}
@@ -59,6 +60,9 @@ func (s *Store) ScanBatches(ctx context.Context, scan LocalScan, layout columns.
 		}
 		if err == nil && cutter.Len() > 0 && cursor.Err() == nil {
 			err = pass(cutter.Cut(layout))
+		}
+		if err == nil && scan.Recount != nil && cursor.Err() == nil {
+			*scan.Recount, err = cursor.Count(ctx)
 		}
 		return err
 	})

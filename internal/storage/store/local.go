@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
 	"bulkhead/internal/storage/shard"
@@ -44,11 +45,15 @@ const paceBytes = 128 << 10
 type LocalScan struct {
 	Snapshot mvcc.Snapshot
 	Lo, Hi   []byte
-	// Fields and Denied are as in shard.Read.
+	// Fields, Where and Denied are as in shard.Read.
 	Fields pages.Fields
+	Where  []columns.Constraint
 	Denied func(error)
 	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
 	Pace func(bytes int) error
+	// Recount, unless nil, is where ScanBatches puts how many keys it should have visited. It counts them by other
+	// means, but in the same view of the store, since what Where leaves out depends on how the entries are stored.
+	Recount *int64
 }
 
 // ScanLocal visits the live keys on this node's replica. The slices are valid only during the visit.
@@ -129,5 +134,8 @@ func (s *Store) HashStored(ctx context.Context, scan LocalScan) (hash uint64, er
 }
 
 func (scan LocalScan) read() shard.Read {
-	return shard.Read{Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}}, Fields: scan.Fields, Denied: scan.Denied}
+	return shard.Read{
+		Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}},
+		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied,
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/framing"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -68,7 +69,7 @@ type pager struct {
 
 // work reads shards until none is left.
 func (p *pager) work(ctx context.Context) error {
-	keep, err := p.store.keeps(p.req.Range.Filter)
+	keep, where, err := p.store.compileFilter(p.req.Range.Filter)
 	for err == nil {
 		p.mu.Lock()
 		left, horizon := p.left, p.horizon
@@ -79,7 +80,7 @@ func (p *pager) work(ctx context.Context) error {
 		}
 		var part remote.Page
 		if err = p.store.replica(left[0]).Retry(ctx, 0, func() (err error) {
-			part, err = p.read(ctx, left[0], horizon, keep)
+			part, err = p.read(ctx, left[0], horizon, keep, where)
 			return err
 		}); err == nil {
 			p.add(part)
@@ -89,7 +90,7 @@ func (p *pager) work(ctx context.Context) error {
 }
 
 // read gives a shard's entries up to the horizon, or its share of the page if there is none yet.
-func (p *pager) read(ctx context.Context, id int, horizon []byte, keep shard.Keep) (part remote.Page, err error) {
+func (p *pager) read(ctx context.Context, id int, horizon []byte, keep shard.Keep, where []columns.Constraint) (part remote.Page, err error) {
 	r, entries, size := &p.req.Range, p.req.Entries, p.req.Bytes
 	if horizon == nil {
 		entries, size = max(entries/len(r.Shards), leastShare), size/len(r.Shards)
@@ -106,7 +107,9 @@ func (p *pager) read(ctx context.Context, id int, horizon []byte, keep shard.Kee
 			memory.AwaitCollector()
 		}
 	}(time.Now())
-	cursor, err := p.store.machine.Open(shard.Read{Snapshot: p.req.Snapshot, Spans: spans, Reverse: r.Reverse, Fields: r.Fields, Lazy: true})
+	cursor, err := p.store.machine.Open(shard.Read{
+		Snapshot: p.req.Snapshot, Spans: spans, Reverse: r.Reverse, Fields: r.Fields, Where: where, Lazy: true,
+	})
 	if err != nil {
 		return part, err
 	}

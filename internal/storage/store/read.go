@@ -9,21 +9,27 @@ import (
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 )
 
-// Filter compiles a scan's Range.Filter into a test of each entry.
-type Filter func(spec []byte) (keep func(userKey, payload []byte) (bool, error), err error)
+// Filter compiles a scan's Range.Filter into a test of each entry, and constraints that all entries which pass it meet.
+type Filter func(spec []byte) (keep shard.Keep, where []columns.Constraint, err error)
 
 // SetFilter gives Range.Filter its meaning. Until then, scans return every entry.
 func (s *Store) SetFilter(f Filter) { s.filter.Store(&f) }
 
 func (s *Store) keeps(spec []byte) (shard.Keep, error) {
+	keep, _, err := s.compileFilter(spec)
+	return keep, err
+}
+
+func (s *Store) compileFilter(spec []byte) (shard.Keep, []columns.Constraint, error) {
 	if filter := s.filter.Load(); filter != nil && len(spec) > 0 {
 		return (*filter)(spec)
 	}
-	return func(_, _ []byte) (bool, error) { return true, nil }, nil
+	return func(_, _ []byte) (bool, error) { return true, nil }, nil, nil
 }
 
 func (s *Store) validate(ctx context.Context, v remote.Validation) (none struct{}, err error) {

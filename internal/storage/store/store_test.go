@@ -16,7 +16,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
 	"bulkhead/internal/storage/txn"
 )
@@ -26,8 +28,8 @@ func TestScansMatchAModel(t *testing.T) {
 	const keys = 3000
 	c, random, model := startCluster(t), rand.New(rand.NewPCG(1, 2)), map[string]string{}
 	for _, s := range c.stores {
-		s.SetFilter(func(spec []byte) (func(key, payload []byte) (bool, error), error) {
-			return func(key, _ []byte) (bool, error) { return bytes.HasSuffix(key, spec), nil }, nil
+		s.SetFilter(func(spec []byte) (shard.Keep, []columns.Constraint, error) {
+			return func(key, _ []byte) (bool, error) { return bytes.HasSuffix(key, spec), nil }, nil, nil
 		})
 	}
 	write := func(tx *txn.Txn, value string, count int) {

@@ -1,0 +1,190 @@
+package columns
+
+import (
+	"encoding/binary"
+	"math"
+
+	"bulkhead/internal/data/lanes"
+)
+
+// Each value of a field has a rank: an integer that never falls as the value rises. A number or a time is its own
+// rank. Counted text ranks by its first eight bytes, so values that differ may share one. NULL has no rank.
+
+// Interval is the ranks from Least to Most, both included. It is empty if Least is above Most. Runs store it.
+type Interval struct {
+	_           struct{} `cbor:",toarray"`
+	Least, Most int64
+}
+
+// Everything is also the interval of a field whose values are not known, and Nothing that of a field of NULLs.
+var (
+	Everything = Interval{Least: math.MinInt64, Most: math.MaxInt64}
+	Nothing    = Interval{Least: math.MaxInt64, Most: math.MinInt64}
+)
+
+// Overlaps reports whether two intervals share a rank.
+func (a Interval) Overlaps(b Interval) bool { return max(a.Least, b.Least) <= min(a.Most, b.Most) }
+
+func (a Interval) union(b Interval) Interval {
+	return Interval{Least: min(a.Least, b.Least), Most: max(a.Most, b.Most)}
+}
+
+// Rank returns the interval of entry i alone. It is Everything if the entry lacks the field, since only the table's
+// definition knows what such an old row reads as.
+func (c *Column) Rank(i int) Interval {
+	var rank int64
+	switch {
+	case c.Numbers != nil && (c.Cells == nil || c.Cells[i].IsNumber()):
+		rank = c.Numbers[i]
+	case c.IsNull(i) && c.Field != Rest:
+		return Nothing
+	case c.Field == Counted && c.Cells != nil && c.Cells[i].Len > 0:
+		rank = rankOfCounted(c.Text, c.Cells[i])
+	default:
+		return Everything
+	}
+	return Interval{Least: rank, Most: rank}
+}
+
+func rankOfCounted(text []byte, cell Cell) int64 {
+	cell.Take(uint32(tags[text[cell.At]].len))
+	head := binary.BigEndian.Uint64(text[cell.At:cell.At+8]) & highMasks[min(cell.Len, 8)][0]
+	return int64(head ^ 1<<63)
+}
+
+// interval returns the ranks of a column of n entries.
+func (c *Column) interval(n int) Interval {
+	if c.Numbers != nil && c.Cells == nil {
+		least, most, _ := lanes.Bounds(c.Numbers[:n])
+		return Interval{Least: least, Most: most}
+	}
+	all := Nothing
+	if c.Field == Counted && c.Cells != nil && LensOf(c.Cells).Least > 1 { // none is NULL or lacks the field
+		for _, cell := range c.Cells[:n] {
+			rank := rankOfCounted(c.Text, cell)
+			all.Least, all.Most = min(all.Least, rank), max(all.Most, rank)
+		}
+		return all
+	}
+	for i := 0; i < n && all != Everything; i++ {
+		all = all.union(c.Rank(i))
+	}
+	return all
+}
+
+// Bounds has an interval for each field of some entries. Nothing is known of the fields past the end of its lists.
+type Bounds struct {
+	_            struct{} `cbor:",toarray"`
+	Key, Payload []Interval
+}
+
+// Widen returns bounds that also cover a batch, and may change b. Nil covers no entries.
+func (b *Bounds) Widen(batch *Batch) *Bounds {
+	if b == nil {
+		b = &Bounds{Key: make([]Interval, batch.Keys), Payload: make([]Interval, len(batch.Payload()))}
+		lanes.Fill(b.Key, Nothing)
+		lanes.Fill(b.Payload, Nothing)
+	}
+	b.Key, b.Payload = widen(b.Key, batch.Key(), batch.Len), widen(b.Payload, batch.Payload(), batch.Len)
+	return b
+}
+
+func widen(intervals []Interval, fields []Column, n int) []Interval {
+	intervals = intervals[:min(len(intervals), len(fields))]
+	for i, known := range intervals {
+		if known == Everything {
+			continue
+		}
+		known = known.union(fields[i].interval(n))
+		// Ranking text takes several times as long as ranking numbers. Once its values differ in the very first
+		// byte, as most text does, the interval would seldom rule a run out.
+		if fields[i].Field == Counted && known != Nothing && (known.Least^known.Most)>>56 != 0 {
+			known = Everything
+		}
+		intervals[i] = known
+	}
+	return intervals
+}
+
+// Covers reports whether every entry that other allows lies within b.
+func (b *Bounds) Covers(other *Bounds) bool {
+	covers := func(own, others []Interval) bool {
+		for i, interval := range own {
+			if interval.union(intervalAt(others, i)) != interval {
+				return false
+			}
+		}
+		return true
+	}
+	return covers(b.Key, other.Key) && covers(b.Payload, other.Payload)
+}
+
+func intervalAt(intervals []Interval, field int) Interval {
+	if field < len(intervals) {
+		return intervals[field]
+	}
+	return Everything
+}
+
+// Constraint says that a reader wants only the entries in which a field has a rank within an interval.
+type Constraint struct {
+	// Field is a position among the key's fields if InKey is set, and otherwise among the payload's.
+	InKey bool
+	Field int
+	Interval
+}
+
+// Allows reports whether an entry within the bounds could meet all the constraints.
+func (b *Bounds) Allows(constraints []Constraint) bool {
+	for _, c := range constraints {
+		intervals := b.Payload
+		if c.InKey {
+			intervals = b.Key
+		}
+		if !intervalAt(intervals, c.Field).Overlaps(c.Interval) {
+			return false
+		}
+	}
+	return true
+}
+
+// Within filters positions of entries in place, and returns those whose ranks may lie in an interval.
+func (c *Column) Within(wanted Interval, positions []uint32) []uint32 {
+	kept := positions[:0]
+	if c.Numbers != nil && c.Cells == nil {
+		for _, i := range positions {
+			if rank := c.Numbers[i]; wanted.Least <= rank && rank <= wanted.Most {
+				kept = append(kept, i)
+			}
+		}
+		return kept
+	}
+	for _, i := range positions {
+		if c.Rank(int(i)).Overlaps(wanted) {
+			kept = append(kept, i)
+		}
+	}
+	return kept
+}
+
+// Keep takes out all entries but those at the given positions, which ascend. No two columns may share memory.
+func (b *Batch) Keep(positions []uint32) {
+	if len(positions) == b.Len {
+		return
+	}
+	for i := range b.Columns {
+		c := &b.Columns[i]
+		c.Numbers, c.Cells, c.Parts = keep(c.Numbers, positions), keep(c.Cells, positions), Parts{}
+	}
+	b.Len = len(positions)
+}
+
+func keep[T any](values []T, positions []uint32) []T {
+	if values == nil {
+		return nil
+	}
+	for to, from := range positions {
+		values[to] = values[from]
+	}
+	return values[:len(positions)]
+}

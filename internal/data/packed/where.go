@@ -1,0 +1,55 @@
+package packed
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/pages"
+)
+
+// A reader with constraints passes over whole runs by their bounds, and over a page's entries by decoding only the
+// constrained fields.
+//
+// Passing over a packed entry never uncovers an older value of its key. A load adds a key only if that is vacant
+// or if the load also deletes it, so a tombstone or a deletion lies between the two, and stays until the older value
+// is gone. Deletions and plain entries are never passed over, so no newer version is hidden either.
+
+// Where lets it leave out packed entries that fail one of the constraints. Which of them it leaves out does not
+// depend on the direction. It must come before Within.
+func (it *Iter) Where(constraints []columns.Constraint) { it.where = constraints }
+
+// allowing returns the lanes without the runs whose bounds rule the constraints out.
+func allowing(lanes []Lane, constraints []columns.Constraint) (left []Lane) {
+	if len(constraints) == 0 {
+		return lanes
+	}
+	for _, lane := range lanes {
+		lane = slices.DeleteFunc(slices.Clone(lane), func(run *Run) bool {
+			return !run.Deletes() && run.Bounds != nil && !run.Bounds.Allows(constraints)
+		})
+		if len(lane) > 0 {
+			left = append(left, lane)
+		}
+	}
+	return left
+}
+
+// surfaceEvery is about how many pages a reader passes over in one step.
+const surfaceEvery = 64
+
+// choose sets kept to the positions of the entries that the reader should meet on the page under bound.
+func (p *place) choose(run *Run, encoded []byte) {
+	p.kept, p.err = pages.AppendPositions(p.kept[:0], encoded)
+	if len(p.kept) == 0 || p.reader == nil || len(p.reader.where) == 0 || run.Deletes() || p.long {
+		return
+	}
+	first := p.kept[0]
+	p.kept = p.unpacker.Select(encoded, p.reader.where, p.kept)
+	// An unwanted entry now and then lets a long scan yield, report progress and be cancelled. One on the span's last
+	// page ends the scan there.
+	if len(p.kept) == 0 && (xxh3.Hash(p.bound)%surfaceEvery == 0 || !below(p.bound, p.reader.hi)) {
+		p.kept = append(p.kept, first)
+	}
+}
