@@ -86,6 +86,12 @@ func (b *Bounds) Widen(batch *Batch) *Bounds {
 		lanes.Fill(b.Payload, Nothing)
 	}
 	b.Key, b.Payload = widen(b.Key, batch.Key(), batch.Len), widen(b.Payload, batch.Payload(), batch.Len)
+	for i := range b.Key {
+		// Two keys with a NULL can be equal, so only a field of nothing but numbers tells keys apart.
+		if batch.Columns[i].Cells != nil {
+			b.Key[i] = Everything
+		}
+	}
 	return b
 }
 
@@ -124,6 +130,16 @@ func intervalAt(intervals []Interval, field int) Interval {
 		return intervals[field]
 	}
 	return Everything
+}
+
+// MayShareKeys reports whether an entry within b could have the key of one within other.
+func (b *Bounds) MayShareKeys(other *Bounds) bool {
+	for i, interval := range b.Key {
+		if !interval.Overlaps(intervalAt(other.Key, i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // Constraint says that a reader wants only the entries in which a field has a rank within an interval.

@@ -23,20 +23,25 @@ type Eraser struct {
 type erasure struct {
 	// encoded is nil for a page of one entry, which may be huge.
 	encoded []byte
-	gone    map[int]bool
+	// gone includes what the page's mask has. That is stored under maskKey, if there is one, and goes with the old page.
+	gone    mask
+	maskKey []byte
 }
 
 // Erase notes the packed entry that it is at. All calls must see the store at one moment.
-func (e *Eraser) Erase(it *Iter) { e.eraseAt(it.sources[0].place) }
-
-func (e *Eraser) eraseAt(p *place) {
+func (e *Eraser) Erase(it *Iter) {
+	p := it.sources[0].place
 	if e.pages == nil {
 		e.pages, e.runs = map[string]*erasure{}, map[runID]*Run{}
 	}
 	run := *p.lane[p.run]
 	key := string(run.id.appendKey(nil, kindPage, p.bound))
 	if e.pages[key] == nil {
-		if e.pages[key] = (&erasure{gone: map[int]bool{}}); p.page.Len() > 1 {
+		e.pages[key] = &erasure{gone: p.mask}
+		if p.mask != (mask{}) {
+			e.pages[key].maskKey = run.id.appendKey(nil, kindMask, p.bound)
+		}
+		if p.page.Len() > 1 {
 			e.pages[key].encoded = bytes.Clone(p.stored())
 			e.err = cmp.Or(e.err, p.err)
 		}
@@ -44,7 +49,7 @@ func (e *Eraser) eraseAt(p *place) {
 	if e.runs[run.id] == nil {
 		e.runs[run.id] = &run
 	}
-	e.pages[key].gone[p.at] = true
+	e.pages[key].gone.add(p.kept[p.at])
 	e.runs[run.id].Erased++
 }
 
@@ -62,6 +67,9 @@ func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
 			err = batch.Delete([]byte(key), nil)
 		default:
 			err = batch.Set([]byte(key), encoded, nil)
+		}
+		if maskKey := e.pages[key].maskKey; maskKey != nil && err == nil {
+			err = batch.Delete(maskKey, nil)
 		}
 		if err != nil {
 			return nil, err
@@ -81,7 +89,7 @@ func (e *erasure) rewrite(page *pages.Page, rest *pages.Builder) ([]byte, error)
 	if e.encoded == nil {
 		return nil, nil
 	}
-	if err := page.Open(e.encoded); err != nil || len(e.gone) == page.Len() {
+	if err := page.Open(e.encoded); err != nil {
 		return nil, err
 	}
 	rest.SetLayout(page.Layout())
@@ -90,9 +98,12 @@ func (e *erasure) rewrite(page *pages.Page, rest *pages.Builder) ([]byte, error)
 		if err != nil {
 			return nil, err
 		}
-		if !e.gone[i] {
+		if !e.gone.has(uint32(i)) {
 			rest.Add(page.Key(i), payload)
 		}
+	}
+	if rest.Len() == 0 {
+		return nil, nil
 	}
 	return rest.Finish(nil), nil
 }

@@ -12,7 +12,7 @@ import (
 
 // TargetForAll returns the target of a run that can hold the entries of all its runs, of the index that it is within.
 func (it *Iter) TargetForAll(version mvcc.Timestamp) (Target, error) {
-	target := Target{Prefix: it.prefix, Version: version}
+	target := Target{Prefix: it.prefix, Version: version, merged: new(PeriodOf(slices.Concat(it.runs.Of(it.prefix)...)))}
 	var layouts []columns.Layout
 	for _, lane := range it.runs.Of(it.prefix) {
 		p := newPlace(lane, it.records, nil)

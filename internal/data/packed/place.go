@@ -23,6 +23,8 @@ type place struct {
 	encoded []byte
 	page    pages.Page
 	at      int
+	// storedSize is the length of the page as it is encoded.
+	storedSize int
 	// long says that the page has only its keys, and that encoded is stale: see longPage.
 	long bool
 	// spare is shared with the reader's other places. It is nil for one that reads no payloads.
@@ -30,6 +32,10 @@ type place struct {
 
 	// kept has the positions, in the stored page, of the entries that page shows.
 	kept []uint32
+	// mask is the page's. masks is opened for the first run that has some, and is confined to those of masksOf.
+	mask    mask
+	masks   *pebble.Iterator
+	masksOf *Run
 	// reader, unless nil, has the constraints that unpacker checks.
 	reader   *Iter
 	unpacker pages.Unpacker
@@ -54,7 +60,10 @@ func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 
 func (p *place) release() {
 	p.lane, p.records, p.spare, p.denied, p.asked, p.check.next = nil, nil, nil, nil, nil, nil
-	p.reader = nil
+	if p.masks != nil {
+		_ = p.masks.Close() // applyMask has reported any failure
+	}
+	p.reader, p.masks, p.masksOf = nil, nil, nil
 	places.Put(p)
 }
 
@@ -99,10 +108,10 @@ func (p *place) load(run int) bool {
 		return false
 	}
 	pool.SweepAfter(len(value))
-	p.long = pages.SizeOf(value) > longPage
+	p.long, p.storedSize = pages.SizeOf(value) > longPage, len(value)
 	p.choose(p.lane[run], value)
 	switch {
-	case len(p.kept) == 0:
+	case p.err != nil || len(p.kept) == 0:
 		return false
 	case p.long:
 		p.err = p.page.OpenKeys(value)

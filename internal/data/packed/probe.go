@@ -250,12 +250,17 @@ func (p *place) stopReadingAhead() {
 func (p *Prober) Close() error {
 	err := p.Plain.Close()
 	for _, l := range p.lanes {
-		for _, place := range []*place{l.pages, l.filters} {
-			if place.records != nil {
-				err = errors.Join(err, place.records.Close())
-			}
-			place.release()
+		err = errors.Join(err, l.close())
+	}
+	return err
+}
+
+func (l laneProber) close() (err error) {
+	for _, place := range []*place{l.pages, l.filters} {
+		if place.records != nil {
+			err = errors.Join(err, place.records.Close())
 		}
+		place.release()
 	}
 	return err
 }

@@ -27,6 +27,8 @@ const (
 	kindFilter = 'f' // + the last key that it covers
 	kindHead   = 'h' // the Run
 	kindStamp  = 'v' // its version, if that is not the one in its id
+	kindMasks  = 'w' // its Masks, if it has any
+	kindMask   = 'x' // + the key of a page: its mask
 )
 
 // runID is mvcc.PackedStart, the index's prefix, the load's version and the file's number.
@@ -63,6 +65,8 @@ type Run struct {
 	id runID
 	// stamp, unless 0, is the version that it was given after it was written.
 	stamp mvcc.Timestamp
+	// Masks has a record of its own. Erased counts its entries, but not in the stored head.
+	Masks Masks `cbor:"-"`
 	// unreadable is set for one that only stands in for others.
 	unreadable error
 	// First and Last bound its keys, which lack their prefix.
@@ -79,6 +83,31 @@ type Run struct {
 	Unpacked bool `cbor:"7,keyasint,omitempty"`
 	// Bounds has the least and greatest value of each field. A run from before 0.6 has none until it is measured.
 	Bounds *columns.Bounds `cbor:"8,keyasint,omitempty"`
+	// Merged is set for a run that a merge made, since 0.6.
+	Merged *Period `cbor:"9,keyasint,omitempty"`
+}
+
+// Period is the versions of the oldest and the newest of some loads.
+type Period struct {
+	Oldest mvcc.Timestamp `cbor:"1,keyasint"`
+	Newest mvcc.Timestamp `cbor:"2,keyasint"`
+}
+
+// Loaded says which loads its entries came from.
+func (r *Run) Loaded() Period {
+	if r.Merged != nil {
+		return *r.Merged
+	}
+	return Period{r.Version(), r.Version()}
+}
+
+// PeriodOf returns the period that spans those of some runs.
+func PeriodOf(runs []*Run) Period {
+	all := runs[0].Loaded()
+	for _, run := range runs {
+		all = Period{min(all.Oldest, run.Loaded().Oldest), max(all.Newest, run.Loaded().Newest)}
+	}
+	return all
 }
 
 // Prefix is what the user keys of its entries begin with.
@@ -108,14 +137,16 @@ func (r *Run) Is(other *Run) bool { return r.id == other.id }
 
 // Records returns the stored keys that it takes up.
 func (r *Run) Records() pebble.KeyRange {
-	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindStamp+1, nil)}
+	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindMask+1, nil)}
 }
 
 // PagesFrom returns the stored key at which its pages for a key, without its prefix, and all later ones begin.
 func (r *Run) PagesFrom(key []byte) []byte { return r.id.appendKey(nil, kindPage, key) }
 
 func (r *Run) head() (key, value []byte, err error) {
-	value, err = cbor.Marshal(r)
+	stored := *r
+	stored.Erased -= r.Masks.Entries
+	value, err = cbor.Marshal(&stored)
 	return r.id.appendKey(nil, kindHead, nil), value, err
 }
 
@@ -124,24 +155,37 @@ func damaged(format string, args ...any) error { return fault.New(fault.Corrupt,
 // Find returns the runs within iter's bounds. It goes backwards, from head to head, so that damage among the pages does not stop it.
 func Find(iter *pebble.Iterator) (found []*Run, err error) {
 	for valid := iter.Last(); valid && bytes.HasPrefix(iter.Key(), Area(nil)); {
-		var id runID
-		var stamp mvcc.Timestamp
-		if copy(id[:], iter.Key()); bytes.Equal(iter.Key(), id.appendKey(nil, kindStamp, nil)) {
-			value, err := iter.ValueAndErr()
-			if err != nil || len(value) != 8 {
-				return nil, cmp.Or(err, damaged("run %x has no whole version", id))
-			}
-			stamp = mvcc.Timestamp(binary.BigEndian.Uint64(value))
-		}
+		last := bytes.Clone(iter.Key())
 		r, err := seekHead(iter)
+		for err == nil && !bytes.Equal(iter.Key(), last) && r.Masks.Entries == 0 {
+			err = r.readNextRecord(iter)
+		}
 		if err != nil {
 			return nil, err
 		}
-		r.stamp = stamp
 		found, valid = append(found, r), iter.SeekLT(r.Records().Start)
 	}
 	slices.Reverse(found)
 	return found, iter.Error()
+}
+
+// readNextRecord reads one of the two records that may follow the head.
+func (r *Run) readNextRecord(iter *pebble.Iterator) error {
+	if !iter.Next() {
+		return cmp.Or(iter.Error(), damaged("run %x ends early", r.id))
+	}
+	value, err := iter.ValueAndErr()
+	switch {
+	case err != nil:
+	case bytes.Equal(iter.Key(), r.id.appendKey(nil, kindStamp, nil)) && len(value) == 8:
+		r.stamp = mvcc.Timestamp(binary.BigEndian.Uint64(value))
+	case bytes.Equal(iter.Key(), r.id.appendKey(nil, kindMasks, nil)):
+		err = wire.Unmarshal(value, &r.Masks)
+		r.Erased += r.Masks.Entries
+	default:
+		err = damaged("run %x has neither a whole version nor a sum of masks after its head", r.id)
+	}
+	return err
 }
 
 // seekHead moves from any record of a run to its head, and reads that.

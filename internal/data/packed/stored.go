@@ -41,7 +41,8 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 			return 0, err
 		}
 		add := func(key, value []byte) error {
-			if key[len(run.id)] == kindStamp { // it is not in the file, and counts through the age
+			// The stamp is not in the file, and counts through the age. The sum of masks has this replica's own time.
+			if kind := key[len(run.id)]; kind == kindStamp || kind == kindMasks {
 				return nil
 			}
 			return h.add(ctx, age(run.Version()), key[len(run.id):], value)

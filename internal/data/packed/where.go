@@ -42,6 +42,9 @@ const surfaceEvery = 64
 // choose sets kept to the positions of the entries that the reader should meet on the page under bound.
 func (p *place) choose(run *Run, encoded []byte) {
 	p.kept, p.err = pages.AppendPositions(p.kept[:0], encoded)
+	if p.err == nil {
+		p.err = p.applyMask(run)
+	}
 	if len(p.kept) == 0 || p.reader == nil || len(p.reader.where) == 0 || run.Deletes() || p.long {
 		return
 	}

@@ -37,7 +37,7 @@ type Target struct {
 	// Shards is how many share the index's keys, or 0 if that is not known.
 	Shards int
 
-	stamp mvcc.Timestamp
+	merged *Period
 }
 
 // Writer makes an SST that holds one run.
@@ -47,8 +47,6 @@ type Writer struct {
 	page     *pages.Builder
 	filtered bool
 	shards   int
-	// unmeasured is set once it has taken a page without decoding it.
-	unmeasured bool
 
 	// bare is the bare user key of the last entry.
 	bare       []byte
@@ -72,7 +70,7 @@ func NewStoreWriter(w objstorage.Writable, t Target) *Writer {
 	options := mvcc.WriterOptions()
 	options.BlockSize, options.Compression, options.FilterPolicy = mvcc.RunBlockSize, sstable.NoCompression, nil
 	return &Writer{
-		run: Run{id: newRunID(t.Prefix, t.Version, t.File), stamp: t.stamp}, sst: sstable.NewWriter(w, options),
+		run: Run{id: newRunID(t.Prefix, t.Version, t.File), Merged: t.merged}, sst: sstable.NewWriter(w, options),
 		page: pages.NewBuilder(t.Layout), filtered: t.Filtered, shards: t.Shards, bare: bytes.Clone(t.Prefix),
 	}
 }
@@ -103,18 +101,6 @@ func (w *Writer) note(key []byte, size int) {
 			w.endFilter()
 		}
 	}
-}
-
-// addPage takes a page of another run as it is.
-func (w *Writer) addPage(page *pages.Page, encoded []byte) error {
-	if err := w.endPage(); err != nil {
-		return err
-	}
-	w.unmeasured = true
-	for i := range page.Len() {
-		w.note(page.Key(i), page.Size()/page.Len())
-	}
-	return w.setPage(append(w.value[:0], encoded...))
 }
 
 // AddBatch is Add for entries of the target's layout.
@@ -209,18 +195,12 @@ func (w *Writer) Close() error {
 		return errors.Join(damaged("a run of no entries"), w.sst.Close())
 	}
 	w.run.Last = w.last()
-	if !w.unmeasured {
-		w.run.Bounds = w.page.Bounds()
-	}
 	w.endFilter()
+	pageErr := w.endPage()
+	w.run.Bounds = w.page.Bounds()
 	key, value, err := w.run.head()
-	err = errors.Join(err, w.endPage())
-	records := append(w.filters, record{key, value})
-	if w.run.stamp != 0 {
-		key, value := w.run.Restamp(w.run.stamp)
-		records = append(records, record{key, value})
-	}
-	for _, r := range records {
+	err = errors.Join(err, pageErr)
+	for _, r := range append(w.filters, record{key, value}) {
 		if err == nil {
 			err = w.sst.Set(r.key, r.value)
 		}

@@ -75,6 +75,9 @@ func parseHeader(encoded []byte) (h header, err error) {
 // Len is the number of entries.
 func (p *Page) Len() int { return p.entries }
 
+// StoredLen also counts the entries that Keep has hidden.
+func (p *Page) StoredLen() int { return p.stored }
+
 // Size is about the length of all keys and payloads, whole.
 func (p *Page) Size() int { return p.size }
 

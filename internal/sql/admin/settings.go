@@ -34,6 +34,7 @@ var settings = map[string]setting{
 	"bulk_rate_limit":           counted(0, math.MaxInt64, 1, func(s *catalog.Settings) *int64 { return &s.RateLimit }),
 	"bulk_stall_seconds":        counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.StallLimit }),
 	"version_retention_seconds": counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.Retention }),
+	"erase_deleted_seconds":     counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.EraseAfter }),
 	"scrub_interval_seconds":    counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.ScrubInterval }),
 	"replica_rebuild_seconds":   counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.RebuildAfter }),
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,18 +47,23 @@ type Config struct {
 	Repair func(shard int, files []replica.File) error
 	// Room, if set, returns how many bytes of the disk RewriteRuns may still take.
 	Room func() (uint64, error)
+	// Now and EraseAfter, if set, give the time, and how long masked entries may stay on the disk.
+	Now        func() time.Time
+	EraseAfter func() time.Duration
 }
 
 // Machine holds all of a node's shards. It implements replica.Machine.
 type Machine struct {
-	node     placement.NodeID
-	db       *pebble.DB
-	options  *pebble.Options
-	fs       vfs.FS
-	filePath func(int, replica.File) string
-	repair   func(int, []replica.File) error
-	room     func() (uint64, error)
-	dataDir  string
+	node       placement.NodeID
+	db         *pebble.DB
+	options    *pebble.Options
+	fs         vfs.FS
+	filePath   func(int, replica.File) string
+	repair     func(int, []replica.File) error
+	room       func() (uint64, error)
+	now        func() time.Time
+	eraseAfter func() time.Duration
+	dataDir    string
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
@@ -119,6 +125,9 @@ func Open(c Config) (*Machine, error) {
 	if c.Room == nil {
 		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
 	}
+	if c.Now == nil {
+		c.Now, c.EraseAfter = func() time.Time { return time.Time{} }, func() time.Duration { return math.MaxInt64 }
+	}
 	dataDir := c.Options.FS.PathJoin(c.Dir, "data")
 	db, err := damage.OpenPebble(dataDir, c.Options)
 	if err != nil {
@@ -127,6 +136,7 @@ func Open(c Config) (*Machine, error) {
 	fs := c.Options.FS
 	m := &Machine{
 		node: c.Node, db: db, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
+		now: c.Now, eraseAfter: c.EraseAfter,
 		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks

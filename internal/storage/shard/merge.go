@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -24,10 +25,15 @@ type Stack struct {
 	Settled, Recent []*packed.Run
 	// Corrections are all the runs of each load whose deletions readers still open. A load is unpacked whole or not at all.
 	Corrections [][]*packed.Run
+	// Overdue are the settled runs whose masked entries must now leave the disk.
+	Overdue []*packed.Run
+	// Bytes is about what all the runs take. It is set only if some have masks.
+	Bytes uint64
 }
 
-// Rewrites says which settled runs become one load, and which others become plain entries.
-type Rewrites struct{ Merge, Unpack []*packed.Run }
+// Rewrites says which settled runs become one load, which are each copied without their masked entries, and which
+// others become plain entries.
+type Rewrites struct{ Merge, Shrink, Unpack []*packed.Run }
 
 // RewriteRuns purges deletions, and merges or unpacks the runs that choose picks, for each index of each shard. No reader can tell,
 // so each replica does it by itself, with no log entry. Runs are removed only once their copy has been read back.
@@ -72,7 +78,7 @@ func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 	runs := o.runs
 	var corrections [][]*packed.Run
 	var others []*packed.Run
-	for _, load := range bySize(runs) {
+	for _, load := range groupBy(runs, (*packed.Run).Version) {
 		if slices.ContainsFunc(load, (*packed.Run).Deletes) {
 			o.clean = min(o.clean, load[0].Version())
 		}
@@ -84,14 +90,37 @@ func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 	}
 	stack := o.stack(others)
 	stack.Corrections = corrections
+	o.describeMasks(&stack)
 	picked := choose(stack)
+	// Shrinking comes first, since it makes room. Each copy needs a version of its own.
+	below := o.clean
+	merge := func(due []*packed.Run) {
+		below = unusedVersion(below, runs)
+		rewrites = append(rewrites, o.newRewrite(due, &merging{version: below}))
+	}
+	for run := range slices.Chunk(picked.Shrink, 1) {
+		merge(run)
+	}
 	if len(picked.Merge) > 0 {
-		rewrites = append(rewrites, o.newRewrite(picked.Merge, &merging{version: o.unusedVersion(runs)}))
+		merge(picked.Merge)
 	}
 	if len(picked.Unpack) > 0 {
 		rewrites = append(rewrites, o.newRewrite(picked.Unpack, unpacking{}))
 	}
 	return rewrites
+}
+
+func (o *overview) describeMasks(stack *Stack) {
+	masked := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool { return run.Masks.Entries == 0 })
+	if len(masked) == 0 {
+		return
+	}
+	// If this fails, the index seems smaller and is only rewritten sooner.
+	stack.Bytes, _ = o.m.diskUsage(indexOf(masked[0].Prefix()).span(o.state.id).packed())
+	now, limit := o.m.now(), o.m.eraseAfter()
+	stack.Overdue = slices.DeleteFunc(masked, func(run *packed.Run) bool {
+		return now.Sub(time.Unix(run.Masks.Since, 0)).Abs() < limit // a clock that was far ahead must not put it off
+	})
 }
 
 // stack keeps back the newest load below the clean point, since a reader may have begun
@@ -113,10 +142,10 @@ func (o *overview) stack(runs []*packed.Run) (stack Stack) {
 	return stack
 }
 
-// unusedVersion is just below the clean point. It is no load's, so every reader sees
+// unusedVersion is just below a timestamp that is at most the clean point. It is no load's, so every reader sees
 // it, and no other run's, so that collection finds each copy of an entry.
-func (o *overview) unusedVersion(runs []*packed.Run) mvcc.Timestamp {
-	v := o.clean - 1
+func unusedVersion(below mvcc.Timestamp, runs []*packed.Run) mvcc.Timestamp {
+	v := below - 1
 	for v.IsLoad() || slices.ContainsFunc(runs, func(run *packed.Run) bool { return run.Version() == v }) {
 		v--
 	}

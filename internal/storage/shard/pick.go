@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -27,10 +28,53 @@ const (
 
 // PickRewrites picks the runs that cost more to keep than to rewrite.
 func PickRewrites(stack Stack) Rewrites {
-	worn := func(run *packed.Run) bool { return run.Erased*2 > run.Entries }
+	// A run that single writes have worn down will go on being written, which costs less as plain entries.
+	worn := func(run *packed.Run) bool { return (run.Erased-run.Masks.Entries)*2 > run.Entries }
 	sound := func(runs []*packed.Run) []*packed.Run { return slices.DeleteFunc(slices.Clone(runs), worn) }
 	unpack := slices.DeleteFunc(slices.Concat(stack.Settled, stack.Recent), func(run *packed.Run) bool { return !worn(run) })
-	return Rewrites{Merge: toMerge(sound(stack.Settled)), Unpack: slices.Concat(unpack, tooMany(sound(stack.Recent)), tooManyCorrections(stack.Corrections))}
+	picked := Rewrites{
+		Merge:  toMerge(sound(stack.Settled)),
+		Unpack: slices.Concat(unpack, tooMany(sound(stack.Recent)), tooManyCorrections(stack.Corrections)),
+	}
+	picked.Shrink = slices.DeleteFunc(sound(toShrink(stack)), func(run *packed.Run) bool { return slices.Contains(picked.Merge, run) })
+	return picked
+}
+
+const (
+	// maskedShare is the inverse of the share of an index's bytes that may be masked. An index of up to cheapIndex
+	// bytes is so soon rewritten that it keeps less.
+	maskedShare, cheapMaskedShare = 6, 32
+	cheapIndex                    = 8 << 20
+	// mostShrunk bounds the runs of one round, so that purges and merges go on in between.
+	mostShrunk = 32
+)
+
+// toShrink returns the runs that are overdue. If too much of the index is masked, it adds those that have lost the
+// largest share, since they free the most for what is copied.
+func toShrink(stack Stack) []*packed.Run {
+	allowed := stack.Bytes / maskedShare
+	if stack.Bytes <= cheapIndex {
+		allowed = stack.Bytes / cheapMaskedShare
+	}
+	share := func(run *packed.Run) float64 { return float64(run.Masks.Entries) / float64(run.Entries) }
+	due := slices.Clone(stack.Overdue[:min(len(stack.Overdue), mostShrunk)])
+	runs := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool {
+		return run.Masks.Entries == 0 || slices.Contains(due, run)
+	})
+	slices.SortStableFunc(runs, func(a, b *packed.Run) int { return cmp.Compare(share(b), share(a)) })
+	var masked uint64
+	for _, run := range runs {
+		masked += run.Masks.Bytes
+	}
+	for i := 0; masked > allowed && len(due) < mostShrunk; i++ {
+		due, masked = append(due, runs[i]), masked-runs[i].Masks.Bytes
+	}
+	return due
+}
+
+// countSmall returns how many of some loads, the smallest first, have under smallLoad entries.
+func countSmall(loads []packed.Lane) int {
+	return sort.Search(len(loads), func(i int) bool { return entries(loads[i]) >= smallLoad })
 }
 
 func toMerge(settled []*packed.Run) []*packed.Run {
@@ -41,8 +85,7 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 	if due := alike(loads); depth(due) >= fanIn {
 		return due
 	}
-	small, _ := slices.BinarySearchFunc(loads, smallLoad, func(l packed.Lane, n int64) int { return cmp.Compare(entries(l), n) })
-	if due := alike(loads[:small]); due != nil {
+	if due := alike(loads[:countSmall(loads)]); due != nil {
 		return due
 	}
 	if depth(settled) > maxSettledLanes { // their sizes are all unlike
@@ -90,13 +133,26 @@ func tooManyCorrections(loads [][]*packed.Run) []*packed.Run {
 
 // bySize returns the runs of each load or earlier merge, the smallest first.
 func bySize(runs []*packed.Run) []packed.Lane {
-	loads := map[mvcc.Timestamp]packed.Lane{}
+	loads := byAge(runs)
+	slices.SortStableFunc(loads, func(a, b packed.Lane) int { return cmp.Compare(entries(a), entries(b)) })
+	return loads
+}
+
+// byAge is bySize with the oldest first. A run that has been shrunk stays with the others of its load.
+func byAge(runs []*packed.Run) []packed.Lane {
+	return groupBy(runs, func(run *packed.Run) mvcc.Timestamp { return run.Loaded().Oldest })
+}
+
+// groupBy returns the runs that have each timestamp, in the order of those.
+func groupBy(runs []*packed.Run, timestamp func(*packed.Run) mvcc.Timestamp) (groups []packed.Lane) {
+	found := map[mvcc.Timestamp]packed.Lane{}
 	for _, run := range runs {
-		loads[run.Version()] = append(loads[run.Version()], run)
+		found[timestamp(run)] = append(found[timestamp(run)], run)
 	}
-	return slices.SortedFunc(maps.Values(loads), func(a, b packed.Lane) int {
-		return cmp.Or(cmp.Compare(entries(a), entries(b)), cmp.Compare(a[0].Version(), b[0].Version()))
-	})
+	for _, at := range slices.Sorted(maps.Keys(found)) {
+		groups = append(groups, found[at])
+	}
+	return groups
 }
 
 func entries(runs []*packed.Run) (n int64) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,9 @@ import (
 // Once every reader sees a load's deletions, nobody can see what they cover. A replica then purges
 // that by itself, run by run, and the deletions last. A restart in between only repeats some of the work.
 
-// fewPages are cheaper to rewrite than the rest of their run is to copy.
+// The purge only masks the entries of runs, which costs little. A run is rewritten later, when that is worth it.
+
+// fewPages have masks that are not worth a file of their own.
 const fewPages = 32
 
 // sees reports whether every reader sees a load.
@@ -77,7 +80,7 @@ func (m *Machine) purge(ctx context.Context, s *state) (err error) {
 	return err
 }
 
-// worthWaiting reports whether a few deletions should wait for more that will soon be due, since each purge may copy the whole index.
+// worthWaiting reports whether a few deletions should wait for more that will soon be due, since each purge may search the whole index.
 func worthWaiting(due, runs []*packed.Run) bool {
 	const fewShare = 16
 	deletions := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return !run.Deletes() })
@@ -90,16 +93,13 @@ type purge struct{ *rewrite }
 var errGone = errors.New("the index or the replica is gone")
 
 func (p purge) run(ctx context.Context, runs []*packed.Run) error {
+	covering, err := p.findCovering(ctx, runs)
+	if err != nil {
+		return err
+	}
 	for _, run := range runs {
-		covering := slices.DeleteFunc(slices.Clone(p.due), func(d *packed.Run) bool {
-			return d.Version() <= run.Version() || bytes.Compare(d.Last, run.First) < 0 || bytes.Compare(run.Last, d.First) < 0
-		})
-		for done := run.Deletes() || len(covering) == 0; !done; {
-			var err error
-			if done, err = p.cleanRun(ctx, run, covering); err == nil && !done {
-				err = p.cleanPages(ctx, run, covering)
-			}
-			if err != nil {
+		if len(covering[run]) > 0 {
+			if err := p.cleanRun(ctx, run, covering[run]); err != nil {
 				return err
 			}
 		}
@@ -112,6 +112,35 @@ func (p purge) run(ctx context.Context, runs []*packed.Run) error {
 	}
 	testhook.Wait(ctx, "mid-purge")
 	return p.remove(p.due)
+}
+
+// findCovering returns, for each run that loses entries, deletions that include all that cover it. It takes each
+// large load by itself: a night that expires lies in few runs, whereas a correction may touch them all.
+func (p purge) findCovering(ctx context.Context, runs []*packed.Run) (map[*packed.Run][]*packed.Run, error) {
+	covering := map[*packed.Run][]*packed.Run{}
+	loads := bySize(p.due)
+	small := countSmall(loads)
+	for _, deletions := range append(loads[small:], slices.Concat(loads[:small]...)) {
+		mayCover := func(run *packed.Run) []*packed.Run {
+			return slices.DeleteFunc(slices.Clone(deletions), func(d *packed.Run) bool {
+				return run.Deletes() || d.Version() <= run.Version() || !d.MayShareKeys(run)
+			})
+		}
+		candidates := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return len(mayCover(run)) == 0 })
+		iter, err := packed.NewRunIter(p.m.db, packed.Runs{}.With(deletions...))
+		if err != nil {
+			return nil, err
+		}
+		iter.Within(p.left.Lo, p.left.Hi)
+		covered, err := iter.Sharing(ctx, candidates)
+		if err = errors.Join(err, iter.Close()); err != nil {
+			return nil, err
+		}
+		for _, run := range covered {
+			covering[run] = append(covering[run], mayCover(run)...)
+		}
+	}
+	return covering, nil
 }
 
 // current returns a run as it is now. The caller holds mu.
@@ -140,74 +169,86 @@ func (p purge) newCleaning(ctx context.Context, run *packed.Run, covering []*pac
 	return c, err
 }
 
-// cleanPages erases the covered entries a few pages at a time. That costs more than a copy, but each step fits between two collections.
-func (p purge) cleanPages(ctx context.Context, run *packed.Run, covering []*packed.Run) error {
-	records := run.Records()
-	size, err := p.m.db.EstimateDiskUsage(records.Start, records.End)
-	for from := append([]byte{}, run.First...); from != nil && err == nil; {
-		var c cleaning
-		if c, err = p.newCleaning(ctx, run, covering); err == nil {
-			from, err = c.eraseFrom(from, size)
-			err = errors.Join(err, c.cover.Close())
+// cleanRun takes the covered entries out of a run. It tries the whole run in one step. If collection changes the run
+// meanwhile, it goes on a few pages at a time, since such a step fits between two collections.
+func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed.Run) error {
+	for from, pages := append([]byte{}, run.First...), math.MaxInt; from != nil; {
+		c, err := p.newCleaning(ctx, run, covering)
+		if err != nil {
+			return err
+		}
+		var done bool
+		next, err := c.cover.FindFrom(from, pages)
+		if err == nil {
+			done, err = c.takeOut()
+		}
+		if err = errors.Join(err, c.cover.Close()); err != nil {
+			return err
+		}
+		if done {
+			from = next
+		} else {
+			pages = fewPages
 		}
 	}
-	return err
+	return nil
 }
 
-// eraseFrom takes one step in a run of so many bytes, and returns the key to go on from, or nil.
-func (c cleaning) eraseFrom(from []byte, size uint64) (next []byte, err error) {
-	next, err = c.cover.FindFrom(from, fewPages)
-	if err = cmp.Or(err, c.checkRoom(0)); err != nil || c.cover.Entries == 0 {
-		return next, err
-	}
-	if done, err := c.erase(); !done {
-		return from, err
-	}
-	c.state.mu.Lock()
-	defer c.state.mu.Unlock()
-	c.state.freed[indexOf(c.run.Prefix())] += size * uint64(c.cover.Entries) / uint64(c.run.Entries)
-	return next, nil
-}
-
-// cleanRun takes the covered entries out of a run. It is not done if collection has changed the run meanwhile.
-func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed.Run) (done bool, err error) {
-	c, err := p.newCleaning(ctx, run, covering)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, c.cover.Close()) }()
-	if err := c.cover.Find(); err != nil {
-		return false, err
-	}
-	switch left := c.run.Entries - c.run.Erased - c.cover.Entries; {
-	case left == 0:
-		return true, p.remove([]*packed.Run{c.run})
+// takeOut masks the entries that were found, or removes the run if they are all that it has.
+func (c cleaning) takeOut() (done bool, err error) {
+	switch {
+	case c.cover.Entries == c.run.Entries-c.run.Erased:
+		return true, c.remove([]*packed.Run{c.run})
 	case c.cover.Entries == 0:
 		return true, nil
-	case c.cover.Pages() <= fewPages && c.cover.Entries < left/fewPages:
-		return c.erase()
-	default:
-		return c.replace(left)
 	}
-}
-
-func (c cleaning) erase() (done bool, err error) {
-	var eraser packed.Eraser
-	batch := c.m.db.NewBatch()
-	defer func() { err = errors.Join(err, batch.Close()) }()
-	if err := c.cover.Erase(&eraser); err != nil {
+	if err := c.checkRoom(0); err != nil {
 		return false, err
 	}
-	erased, err := eraser.Write(batch)
+	if c.cover.Records() <= fewPages {
+		return c.maskInBatch()
+	}
+	return c.maskInFile()
+}
+
+// batchWriter makes a batch a packed.RecordWriter.
+type batchWriter struct{ *pebble.Batch }
+
+func (w batchWriter) Set(key, value []byte) error { return w.Batch.Set(key, value, nil) }
+
+func (w batchWriter) DeleteRange(start, end []byte) error {
+	return w.Batch.DeleteRange(start, end, nil)
+}
+
+func (c cleaning) maskInBatch() (done bool, err error) {
+	batch := c.m.db.NewBatch()
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	masked, err := c.cover.WriteMasks(batchWriter{batch}, c.m.now().Unix())
 	if err != nil {
 		return false, err
 	}
-	return c.ifUnchanged(func() ([]*packed.Run, error) { return erased, batch.Commit(pebble.NoSync) })
+	return c.ifUnchanged(masked, func() error { return batch.Commit(pebble.NoSync) })
 }
 
-// ifUnchanged lets change store the run anew, unless it has lost entries since it was read: they would come back.
-// It holds mu throughout: Pebble shows an excise before the file that comes with it, so an iterator opened in between would see neither.
-func (c cleaning) ifUnchanged(change func() ([]*packed.Run, error)) (done bool, err error) {
+// maskInFile keeps the masks out of the memtable. Its flush would span other runs, which Pebble would then compact.
+func (c cleaning) maskInFile() (done bool, err error) {
+	files := scratchFiles{m: c.m}
+	defer func() { err = errors.Join(err, files.remove()) }()
+	sst, err := files.create()
+	if err != nil {
+		return false, err
+	}
+	masked, err := c.cover.WriteMasks(sst, c.m.now().Unix())
+	// Ingest is durable at once, so the entries that allow the purge must be.
+	if err = errors.Join(err, sst.Close(), c.m.Sync()); err != nil {
+		return false, err
+	}
+	return c.ifUnchanged(masked, func() error { return c.m.db.Ingest(context.Background(), files.paths) })
+}
+
+// ifUnchanged lets store write the run's masks, unless collection has rewritten one of its pages since it was read,
+// which moves the entries. It holds mu throughout, so that a reader gets the masks and the run that knows of them.
+func (c cleaning) ifUnchanged(masked *packed.Run, store func() error) (done bool, err error) {
 	s := c.state
 	s.erasing.Lock()
 	defer s.erasing.Unlock()
@@ -217,52 +258,11 @@ func (c cleaning) ifUnchanged(change func() ([]*packed.Run, error)) (done bool, 
 	if err != nil || now.Erased != c.run.Erased {
 		return false, err
 	}
-	changed, err := change()
-	if err != nil { // the store may have changed all the same
+	if err := store(); err != nil { // the store may have changed all the same
 		return false, errors.Join(err, c.m.loadRuns(s))
 	}
-	s.runs = s.runs.With(changed...)
+	s.runs = s.runs.With(masked)
 	return true, nil
-}
-
-// replace puts a copy of the entries that are left in the run's place, in one step and under its id.
-// A reader that takes the copy for the run only looks for entries that it would not have seen.
-func (c cleaning) replace(left int64) (done bool, err error) {
-	records := c.run.Records()
-	size, err := c.m.db.EstimateDiskUsage(records.Start, records.End)
-	if err = cmp.Or(err, c.checkRoom(size)); err != nil {
-		return false, err
-	}
-	files := scratchFiles{m: c.m}
-	defer func() { err = errors.Join(err, files.remove()) }()
-	target, err := c.cover.Target()
-	if err != nil {
-		return false, err
-	}
-	f, err := files.createFile()
-	if err != nil {
-		return false, err
-	}
-	w := packed.NewStoreWriter(f, target)
-	if err := errors.Join(c.cover.Copy(w), w.Close()); err != nil {
-		return false, err
-	} else if w.Run().Entries != left || !w.Run().Is(c.run) {
-		return false, c.faulty("has %d of the %d entries that no load has deleted", w.Run().Entries, left)
-	}
-	written, err := c.m.openStaged(files.paths[0])
-	if err != nil {
-		return false, err
-	} else if err := c.cover.CheckCopy(written); err != nil {
-		return false, err
-	}
-	// Ingest is durable at once, so the entries that allow the purge must be.
-	if err := cmp.Or(c.m.Sync(), c.m.checkEdges(records)); err != nil {
-		return false, err
-	}
-	return c.ifUnchanged(func() ([]*packed.Run, error) {
-		_, err := c.m.db.IngestAndExcise(context.Background(), files.paths, nil, nil, records)
-		return []*packed.Run{w.Run()}, err
-	})
 }
 
 // cleanPlain deletes a batch of the plain entries that are covered, and returns the key to go on from, or nil.

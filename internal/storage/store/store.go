@@ -4,12 +4,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +23,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -102,6 +105,8 @@ func Open(c Config) (*Store, error) {
 			_, usable, err := headroom.ForFiles().Room(c.Dir)
 			return usable, err
 		},
+		Now:        time.Now,
+		EraseAfter: func() time.Duration { return cmp.Or(c.Catalog.Settings().EraseAfter, fence.DefaultEraseAfter) },
 		Repair: func(id int, files []replica.File) error {
 			select {
 			case <-opened:

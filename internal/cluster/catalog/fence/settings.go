@@ -17,6 +17,8 @@ type Settings struct {
 	RateLimit   int64
 	// Retention is how long old versions are kept for transactions that hold no pin.
 	Retention time.Duration
+	// EraseAfter is how long rows that a job has removed may stay on the disks, once nobody can read them.
+	EraseAfter time.Duration `cbor:",omitempty"`
 	// ScrubInterval lies between one pass of a node's scrub and the next.
 	ScrubInterval time.Duration
 	// RebuildAfter is how long a node may be without its lease before its replicas are rebuilt.
@@ -28,6 +30,7 @@ type Settings struct {
 // The defaults of the settings that the catalog itself uses.
 const (
 	DefaultRetention    = 2 * time.Minute
+	DefaultEraseAfter   = 28 * 24 * time.Hour
 	DefaultRebuildAfter = 5 * time.Minute
 	DefaultStallLimit   = time.Minute
 )
