@@ -23,6 +23,9 @@ func appendConstraints(dst []columns.Constraint, fields []*field, inKey bool, li
 	var layout []columns.Field
 	for _, f := range fields {
 		layout = f.appendPageFields(layout, columns.Counted)
+		if inKey && f.form == formCollated { // pages from 0.3 and before may cut it, and so all later fields, wrongly
+			break
+		}
 		// The ranks of these would not follow the order in which SQL compares their values.
 		if f.lossy() || f.form == formRowID || f.form == formBytes && inKey || f.fixed != nil {
 			continue

@@ -1,6 +1,7 @@
 package columns
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -76,6 +77,8 @@ func (c *Column) interval(n int) Interval {
 type Bounds struct {
 	_            struct{} `cbor:",toarray"`
 	Key, Payload []Interval
+	// KeyLayout says how the keys were cut into fields.
+	KeyLayout []Field
 }
 
 // Widen returns bounds that also cover a batch, and may change b. Nil covers no entries.
@@ -84,6 +87,9 @@ func (b *Bounds) Widen(batch *Batch) *Bounds {
 		b = &Bounds{Key: make([]Interval, batch.Keys), Payload: make([]Interval, len(batch.Payload()))}
 		lanes.Fill(b.Key, Nothing)
 		lanes.Fill(b.Payload, Nothing)
+		for _, column := range batch.Key() {
+			b.KeyLayout = append(b.KeyLayout, column.Field)
+		}
 	}
 	b.Key, b.Payload = widen(b.Key, batch.Key(), batch.Len), widen(b.Payload, batch.Payload(), batch.Len)
 	for i := range b.Key {
@@ -134,6 +140,9 @@ func intervalAt(intervals []Interval, field int) Interval {
 
 // MayShareKeys reports whether an entry within b could have the key of one within other.
 func (b *Bounds) MayShareKeys(other *Bounds) bool {
+	if !bytes.Equal(b.KeyLayout, other.KeyLayout) { // 0.3 cut collated keys in other places
+		return true
+	}
 	for i, interval := range b.Key {
 		if !interval.Overlaps(intervalAt(other.Key, i)) {
 			return false
