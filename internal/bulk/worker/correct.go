@@ -115,7 +115,9 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 	if bytes.Compare(lo, hi) >= 0 {
 		return nil
 	}
-	scan, judged := c.scanOf(ctx, lo, hi), int64(0)
+	var judged, counted int64
+	scan := c.scanOf(ctx, lo, hi)
+	scan.Where, scan.Recount = c.selection.Constraints(), &counted
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
 			judged += int64(of)
@@ -126,7 +128,7 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.confirmScan(ctx, scan, judged)
+	return confirmScan(c.shard, counted, judged)
 }
 
 func (c *corrector) noteLongest(rows *columns.Batch) {
@@ -342,7 +344,7 @@ func (w *Worker) sample(ctx context.Context, req SampleRequest) (enough bool, er
 	if err != nil {
 		return false, err
 	}
-	scan := store.LocalScan{Snapshot: req.Table.Snapshot(req.At), Fields: selection.Fields(nil)}
+	scan := store.LocalScan{Snapshot: req.Table.Snapshot(req.At), Fields: selection.Fields(nil), Where: selection.Constraints()}
 	if scan.Lo, scan.Hi = selection.Span(req.Shard); bytes.Compare(scan.Lo, scan.Hi) >= 0 {
 		return false, nil
 	}

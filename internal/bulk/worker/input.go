@@ -48,7 +48,8 @@ func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Time
 		scan.Hi = slices.Concat(scan.Lo, keys.Hi)
 	}
 	scan.Lo = slices.Concat(scan.Lo, keys.Lo)
-	var scanned int64
+	var scanned, counted int64
+	scan.Recount = &counted
 	err := s.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
 		return backfiller.Each(rows, func(rows *columns.Batch) error {
 			scanned += int64(rows.Len)
@@ -58,13 +59,12 @@ func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Time
 	if err != nil {
 		return err
 	}
-	return s.confirmScan(ctx, scan, scanned)
+	return confirmScan(shard, counted, scanned)
 }
 
-func (s *session) confirmScan(ctx context.Context, scan store.LocalScan, rows int64) error {
-	counted, err := s.Store.CountLocal(ctx, scan)
-	if err == nil && counted != rows {
-		err = fault.New(fault.Corrupt, "verification failed on shard %d: it holds %d rows, but its scan gave %d", codec.ShardOf(scan.Lo), counted, rows)
+func confirmScan(shard int, counted, scanned int64) error {
+	if counted != scanned {
+		return fault.New(fault.Corrupt, "verification failed on shard %d: it holds %d rows, but its scan gave %d", shard, counted, scanned)
 	}
-	return err
+	return nil
 }
