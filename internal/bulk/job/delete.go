@@ -31,14 +31,27 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 	return s.submit(ctx, job, d.Table, plan.Spec{Removes: &d.Where, LockWait: d.LockWait, Rules: rules()})
 }
 
-// ExceedsTransaction reports whether the rows that meet a condition are clearly too many for a transaction
-// to delete. Rows are placed by hash, so it asks one shard.
-func (s *Service) ExceedsTransaction(ctx context.Context, name catalog.Name, where schema.Condition) (bool, error) {
+// rowsForJob returns how many of a DELETE's rows one shard must have for a job to be the better way. On a busy table
+// a job would wait for its turn, so only what is clearly too large for a transaction becomes one.
+func rowsForJob(indexes, shards int, busy bool) int {
 	const (
+		// A job takes about as long as a transaction of fasterFrom rows, and longer with many shards.
+		fasterFrom, fasterFromOnShard = 10_000, 25
+
 		leastPerEntry = 44 // bytes of a transaction
 		leastSample   = 1000
 		margin        = 1.2
 	)
+	tooLarge := max(int(margin*float64(txn.MaxSize/leastPerEntry/indexes/shards)), leastSample)
+	if busy {
+		return tooLarge
+	}
+	return min(tooLarge, max(fasterFrom/shards, fasterFromOnShard))
+}
+
+// SuitsJob reports whether a job should delete the rows that meet a condition. Rows are placed by hash, so it asks
+// one shard.
+func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.Condition, busy bool) (bool, error) {
 	now, view, err := s.Catalog.Now(ctx)
 	if err != nil {
 		return false, err
@@ -49,7 +62,7 @@ func (s *Service) ExceedsTransaction(ctx context.Context, name catalog.Name, whe
 	}
 	layout, _ := s.Catalog.Map()
 	req := worker.SampleRequest{Table: table, At: now, Where: where}
-	req.Enough = max(int(margin*float64(txn.MaxSize/leastPerEntry/len(table.Indexes)/req.Table.Shards)), leastSample)
+	req.Enough = rowsForJob(len(table.Indexes), table.Shards, busy)
 	node := s.Node
 	if req.Shard = slices.IndexFunc(layout.Shards[:table.Shards], func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }); req.Shard < 0 {
 		req.Shard, node = 0, layout.Shards[0].Holders()[0]

@@ -60,9 +60,9 @@ func isColumn(node ast.SQLNode) bool {
 	return is && name != nil && !sqlexpr.IsVariable(name)
 }
 
-// IsNeeded reports whether a sample shows far more rows than a transaction could delete. It uses no session.
+// IsNeeded reports whether a sample shows so many rows that a job is the better way. It uses no session.
 func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
-	needed, err := j.admin.Bulk.ExceedsTransaction(ctx, j.table, j.where)
+	needed, err := j.admin.Bulk.SuitsJob(ctx, j.table, j.where, j.TableHasJob())
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
