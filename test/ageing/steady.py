@@ -1,0 +1,187 @@
+#!/usr/bin/env python3
+"""Measures a table under steady expiry, on one node. It needs only Linux and Python 3.
+
+It loads --kept nights. Then each of --nights further nights is imported, may correct 1% of a night's rows, and
+deletes the oldest day. It prints the node's CPU for each part, the disk in use and the time of cold reads, and
+checks the count and a sum against the files.
+"""
+import argparse, collections, datetime, json, os, random, re, shutil, subprocess, sys, tempfile, time
+
+p = argparse.ArgumentParser(description=__doc__)
+p.add_argument("--binary", default="bin/bulkhead")
+p.add_argument("--kept", type=int, default=100)
+p.add_argument("--nights", type=int, default=30)
+p.add_argument("--rows", type=int, default=200_000)
+p.add_argument("--memory", default="256MiB")
+p.add_argument("--random-key", action="store_true", help="make invoice_ref the primary key")
+p.add_argument("--late", action="store_true", help="date 1%% of each night up to a week earlier")
+p.add_argument("--corrections", action="store_true", help="replace 1%% of a night, spread over the last week")
+a = p.parse_args()
+
+TABLE = """CREATE TABLE shipments (id BIGINT NOT NULL, tracking_number VARCHAR(32) NOT NULL,
+ invoice_ref VARCHAR(24) NOT NULL, customer_id BIGINT NOT NULL, origin CHAR(5) NOT NULL, destination CHAR(5) NOT NULL,
+ status VARCHAR(16) NOT NULL, weight_kg DECIMAL(10,3) NOT NULL, charge DECIMAL(12,2) NOT NULL,
+ shipped_at DATETIME NOT NULL, note VARCHAR(200), PRIMARY KEY (%s),
+ UNIQUE KEY by_tracking (tracking_number), KEY by_customer (customer_id, shipped_at))"""
+HEADER = "id,tracking_number,invoice_ref,customer_id,origin,destination,status,weight_kg,charge,shipped_at,note\n"
+KEY = "invoice_ref" if a.random_key else "id"
+work = tempfile.mkdtemp()
+cluster, data = work + "/cluster", work + "/data"
+rnd = random.Random(1)
+rows_of_day, cents_of_day = collections.Counter(), collections.Counter()
+samples = {}  # some rows of each night, as lists of fields
+spent = collections.Counter()
+
+
+def run(*args):
+    done = subprocess.run([a.binary, *map(str, args)], capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(done.stderr)
+    return done.stdout
+
+
+def sql(*statements):
+    return run("sql", "--dir", cluster, "-D", "freight", "--json", *statements)
+
+
+def usage():
+    stat = open(f"/proc/{pid}/stat").read().rsplit(")", 1)[1].split()
+    io = dict(line.split(": ") for line in open(f"/proc/{pid}/io"))
+    return {"wall": time.time(), "cpu": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
+            "read": int(io["rchar"]), "written": int(io["write_bytes"])}
+
+
+def measure(action, *args):
+    before = usage()
+    action(*args)
+    return {k: v - before[k] for k, v in usage().items()}
+
+
+def charge(part, action, *args):
+    used = measure(action, *args)
+    spent[part + " CPU s"] += used["cpu"]
+    spent["MB written"] += used["written"] / 1e6
+
+
+def settle(quiet):
+    """Waits until the node has been idle for so many seconds. Its upkeep has a round every three."""
+    busy = time.time()
+    while time.time() - busy < quiet:
+        if measure(time.sleep, 0.25)["cpu"] > 0.035:
+            busy = time.time()
+
+
+def stored_files():
+    for folder, _, names in os.walk(cluster):
+        if "/store/data" in folder or "/store/filters" in folder:
+            yield from (os.path.join(folder, name) for name in names)
+
+
+def each_file(action):
+    results = []
+    for path in stored_files():
+        try:
+            with open(path) as f:
+                results.append(action(f.fileno()))
+        except FileNotFoundError:
+            pass
+    return results
+
+
+def disk():
+    return sum(each_file(lambda fd: os.fstat(fd).st_size))
+
+
+def day(night):
+    return str(datetime.date(2026, 1, 1) + datetime.timedelta(night - 1))
+
+
+def load(night):
+    shutil.rmtree(data, ignore_errors=True)
+    run("bench", "data", data, "--rows", a.rows, "--files", max(a.rows // 18750, 1), "--night", night)
+    samples[night] = []
+    for name in sorted(os.listdir(data)):
+        text = open(f"{data}/{name}").read()
+        if a.late:
+            first, *rest = text.split(day(night))
+            days = rnd.choices([day(night - back) for back in range(8)], [693] + [1] * 7, k=len(rest))
+            text = first + "".join(map(str.__add__, days, rest))
+            open(f"{data}/{name}", "w").write(text)
+        for whole, cents, date in re.findall(r",(\d+)\.(\d\d),(20\d\d-\d\d-\d\d) ", text):
+            rows_of_day[date] += 1
+            cents_of_day[date] += int(whole + cents)
+        samples[night] += [line.split(",") for line in text.split("\n")[1::50] if line.endswith(",") and line.count(",") == 10 and '"' not in line]
+    charge("import", sql, f"IMPORT INTO shipments FROM 'file://{data}/*.csv'")
+
+
+def correct(night):
+    rows = rnd.sample([row for earlier in range(night - 7, night) for row in samples[earlier]], a.rows // 100)
+    for row in rows:
+        cents = int(row[8].replace(".", "")) + 1
+        row[8] = f"{cents // 100}.{cents % 100:02}"
+        cents_of_day[row[9][:10]] += 1
+    with open(f"{data}/correction-{night}.csv", "w") as f:
+        f.write(HEADER + "".join(",".join(row) + "\n" for row in rows))
+    charge("correction", sql, f"IMPORT INTO shipments FROM 'file://{f.name}' WITH on_duplicate = 'replace'")
+
+
+def cold_reads(oldest, newest):
+    rows = [rnd.choice(samples[rnd.randint(oldest, newest)]) for _ in range(200)]
+    customers = sorted({row[3] for row in rows})[:100]
+    kinds = {
+        "key": [f"invoice_ref = '{row[2]}'" if a.random_key else f"id = {row[0]}" for row in rows],
+        "tracking": [f"tracking_number = '{row[1]}'" for row in rows],
+        "customer": [f"customer_id = {customer} ORDER BY shipped_at DESC LIMIT 10" for customer in customers],
+    }
+    start, found = measure(sql, "SELECT 1")["wall"], {}
+    for kind, conditions in kinds.items():
+        each_file(lambda fd: os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED))
+        used = measure(sql, *("SELECT * FROM shipments WHERE " + c for c in conditions))
+        found[kind + " ms"] = (used["wall"] - start) * 1e3 / len(conditions)
+        found[kind + " CPU ms"] = used["cpu"] * 1e3 / len(conditions)
+        found[kind + " kB"] = used["read"] / 1e3 / len(conditions)
+    totals = {"date": f"shipped_at >= '{day(newest)}'", "id": f"id >= {min(int(row[0]) for row in samples[newest])}"}
+    for kind, condition in totals.items():
+        found[f"totals by {kind} CPU ms"] = measure(sql, *["SELECT SUM(charge) FROM shipments WHERE " + condition] * 2)["cpu"] * 500
+    return found
+
+
+def report(title, sums, n):
+    print(title + ":", ", ".join(f"{k} {v / n:.4g}" for k, v in sums.items()), flush=True)
+
+
+try:
+    run("up", "--dir", cluster, "--file-root", work, "--nodes", 1, "--meta", 1, "--shards", 2, "--memory", a.memory, "--port", 0)
+    pid = next(m["pid"] for m in json.load(open(cluster + "/cluster.json"))["processes"] if m["role"] == "node")
+    run("sql", "--dir", cluster, "CREATE DATABASE freight")
+    sql(TABLE % KEY, "SET GLOBAL version_retention_seconds = 1")  # so that a few seconds stand for a day
+    for night in range(1, a.kept + 1):
+        load(night)
+        charge("upkeep", settle, 0.25 if night < a.kept else 8)
+        if night in (3, a.kept):
+            report(f"mean of the first {night} nights", spent, night)
+    full, sizes, reads, probes = disk(), [], collections.Counter(), 0
+    spent.clear()
+    for night in range(a.kept + 1, a.kept + a.nights + 1):
+        oldest = night - a.kept + 1
+        load(night)
+        if a.corrections:
+            correct(night)
+        charge("expiry", sql, f"DELETE FROM shipments WHERE shipped_at < '{day(oldest)}'")
+        charge("upkeep", lambda: (time.sleep(6), settle(1)))
+        sizes.append(disk() / full)
+        if night % 3 == 0:
+            reads.update(cold_reads(oldest, night))
+            probes += 1
+    report("a night under expiry", spent, a.nights)
+    report("reads", reads, probes)
+    print(f"disk: {full / 1e6:.0f} MB before expiry, then {sum(sizes) / len(sizes):.2f} times that, and {max(sizes):.2f} at most")
+    kept = [date for date in rows_of_day if date >= day(oldest)]
+    want = f"{sum(rows_of_day[d] for d in kept)} {sum(cents_of_day[d] for d in kept)}"
+    got = sql("SELECT CONCAT(COUNT(*), ' ', CAST(SUM(charge) * 100 AS SIGNED)) FROM shipments")
+    if f'"{want}"' not in got or '"OK"' not in sql("CHECK TABLE shipments"):
+        sys.exit(f"WRONG: got {got}, want {want}")
+    print("the count, the sum and CHECK TABLE are right")
+finally:
+    run("down", "--dir", cluster)
+    shutil.rmtree(work)
