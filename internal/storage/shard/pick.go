@@ -77,21 +77,55 @@ func countSmall(loads []packed.Lane) int {
 	return sort.Search(len(loads), func(i int) bool { return entries(loads[i]) >= smallLoad })
 }
 
+const (
+	// windowShare is the inverse of the share of an index from which a merge's result is a window.
+	windowShare = 32
+	// Once more than maxWindows overlap, windowFanIn neighbours in time become one.
+	maxWindows, windowFanIn = 12, 3
+)
+
+// toMerge keeps the loads of one period together, in a window that is not merged with later loads. Rows that expire
+// by age then empty one window after another, and a scan for some days reads only their windows.
 func toMerge(settled []*packed.Run) []*packed.Run {
 	loads := bySize(settled)
 	if len(loads) < fanIn {
 		return nil
 	}
-	if due := alike(loads); depth(due) >= fanIn {
+	windows, later := splitWindows(settled)
+	if due := alike(bySize(later)); depth(due) >= fanIn {
 		return due
 	}
 	if due := alike(loads[:countSmall(loads)]); due != nil {
 		return due
 	}
+	if len(windows) >= windowFanIn && depth(slices.Concat(windows...)) > maxWindows {
+		return smallestNeighbours(windows)
+	}
 	if depth(settled) > maxSettledLanes { // their sizes are all unlike
 		return slices.Concat(loads[:fanIn]...)
 	}
 	return nil
+}
+
+// splitWindows returns the loads up to the newest window, oldest first, and the runs that came after it.
+func splitWindows(settled []*packed.Run) (windows []packed.Lane, later []*packed.Run) {
+	loads, least := byAge(settled), max(entries(settled)/windowShare, smallLoad)
+	for i, load := range slices.Backward(loads) {
+		if period := packed.PeriodOf(load); period.Oldest < period.Newest && entries(load) >= least {
+			return loads[:i+1], slices.Concat(loads[i+1:]...)
+		}
+	}
+	return nil, settled
+}
+
+// smallestNeighbours spares the oldest window if it can, since that may be expiring.
+func smallestNeighbours(windows []packed.Lane) (smallest []*packed.Run) {
+	for i := len(windows) - windowFanIn; i > 0 || smallest == nil; i-- {
+		if runs := slices.Concat(windows[i : i+windowFanIn]...); smallest == nil || entries(runs) < entries(smallest) {
+			smallest = runs
+		}
+	}
+	return smallest
 }
 
 // alike returns the most of the smallest loads that together are fanIn times their largest.
