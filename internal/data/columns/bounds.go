@@ -88,7 +88,9 @@ func (b *Bounds) Widen(batch *Batch) *Bounds {
 		lanes.Fill(b.Key, Nothing)
 		lanes.Fill(b.Payload, Nothing)
 		for _, column := range batch.Key() {
-			b.KeyLayout = append(b.KeyLayout, column.Field)
+			if column.Field != Rest {
+				b.KeyLayout = append(b.KeyLayout, column.Field)
+			}
 		}
 	}
 	b.Key, b.Payload = widen(b.Key, batch.Key(), batch.Len), widen(b.Payload, batch.Payload(), batch.Len)

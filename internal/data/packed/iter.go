@@ -122,7 +122,7 @@ func (it *Iter) enter(prefix []byte) {
 	for _, lane := range lanes {
 		it.err = cmp.Or(it.err, lane.Err())
 		p := newPlace(lane, it.records, it.only)
-		p.reader, p.denied, p.spare = it, it.denied, &it.spare
+		p.reader, p.number, p.denied, p.spare = it, len(it.places), it.denied, &it.spare
 		it.places = append(it.places, p)
 	}
 }

@@ -23,6 +23,8 @@ type place struct {
 	encoded []byte
 	page    pages.Page
 	at      int
+	// number is its position among its reader's places, and loads counts the pages that it has loaded.
+	number, loads int
 	// storedSize is the length of the page as it is encoded.
 	storedSize int
 	// long says that the page has only its keys, and that encoded is stale: see longPage.
@@ -123,6 +125,7 @@ func (p *place) load(run int) bool {
 		return false
 	}
 	p.run = run
+	p.loads++
 	p.page.Keep(p.kept)
 	p.page.Only(p.only)
 	if p.denied != nil {

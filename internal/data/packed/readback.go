@@ -45,10 +45,9 @@ func ReadBack(path string, begin func(*Run) (columns.Layout, error), visit func(
 		return nil, hash, sst.Err()
 	case seen.Entries == 0 || !bytes.HasPrefix(seen.id[:], Area(nil)):
 		return nil, hash, damaged("it holds no run")
-	case head.Entries != seen.Entries || !bytes.Equal(head.First, seen.First) || !bytes.Equal(head.Last, seen.Last):
-		return nil, hash, damaged("its head does not describe its %d entries", seen.Entries)
-	case head.Bounds != nil && !head.Bounds.Covers(seen.Bounds):
-		return nil, hash, damaged("the bounds in its head leave out some of its entries")
+	}
+	if err := r.describedBy(&head); err != nil {
+		return nil, hash, err
 	}
 	hash, err = sst.Hash()
 	return seen, hash, err
@@ -83,6 +82,17 @@ type runCheck struct {
 	layout   columns.Layout
 	unpacker pages.Unpacker
 	filters  filterCheck
+}
+
+// describedBy compares a head with all the pages.
+func (r *runCheck) describedBy(head *Run) error {
+	switch seen := &r.seen; {
+	case head.Entries != seen.Entries || !bytes.Equal(head.First, seen.First) || !bytes.Equal(head.Last, seen.Last):
+		return damaged("its head does not describe its %d entries", seen.Entries)
+	case head.Bounds != nil && !head.Bounds.Covers(seen.Bounds):
+		return damaged("the bounds in its head leave out some of its entries")
+	}
+	return nil
 }
 
 // page takes the run's next one, which is stored under bound.

@@ -228,6 +228,18 @@ func (rs Runs) ReadMemory(key []byte) int64 {
 	return copies * int64(kept+longest)
 }
 
+// Current returns those of some runs of one index that it still has, as they are now.
+func (rs Runs) Current(some []*Run) []*Run {
+	if len(some) == 0 {
+		return nil
+	}
+	wanted := map[runID]bool{}
+	for _, run := range some {
+		wanted[run.id] = true
+	}
+	return slices.DeleteFunc(slices.Concat(rs.Of(some[0].Prefix())...), func(run *Run) bool { return !wanted[run.id] })
+}
+
 // With adds runs, each in the place of any that has its id.
 func (rs Runs) With(runs ...*Run) Runs { return rs.change(runs, runs) }
 

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -40,13 +39,12 @@ func (o *overview) measure(ctx context.Context, run *packed.Run) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Collection may have erased entries meanwhile, which leaves the bounds true.
-	runs := slices.Concat(s.runs.Of(run.Prefix())...)
-	i := slices.IndexFunc(runs, run.Is)
-	if i < 0 || s.installs != o.installs {
+	now := s.runs.Current([]*packed.Run{run})
+	if len(now) == 0 || s.installs != o.installs {
 		return nil
 	}
 	batch := o.m.db.NewBatch()
-	bounded, err := runs[i].SetBounds(batch, bounds)
+	bounded, err := now[0].SetBounds(batch, bounds)
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}

@@ -2,11 +2,11 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
@@ -19,6 +19,9 @@ type output interface {
 	versionFor(source mvcc.Timestamp) mvcc.Timestamp
 	// create starts the file of one slice of the runs that iter reads.
 	create(iter *packed.Iter, files *scratchFiles) (sliceFile, error)
+	// alike is a quick way to tell that a slice's file has just the entries of the span that sources is within. If it
+	// reports false, they are compared one by one: a key that two runs have is rightly copied once.
+	alike(ctx context.Context, sources, written *packed.Iter) (bool, error)
 }
 
 type sliceFile interface {
@@ -39,6 +42,8 @@ func (unpacking) create(_ *packed.Iter, files *scratchFiles) (sliceFile, error) 
 	sst, err := files.create()
 	return &plainFile{sst: sst}, err
 }
+
+func (unpacking) alike(context.Context, *packed.Iter, *packed.Iter) (bool, error) { return false, nil }
 
 type plainFile struct {
 	sst        *sstable.Writer
@@ -87,23 +92,34 @@ func (m *merging) create(iter *packed.Iter, files *scratchFiles) (sliceFile, err
 	if err != nil {
 		return nil, err
 	}
-	return runFile{packed.NewStoreWriter(f, *m.last)}, nil
+	w := packed.NewStoreWriter(f, *m.last)
+	return runFile{w, packed.NewCopier(w, m.last.Layout)}, nil
 }
 
-type runFile struct{ w *packed.Writer }
+// alike compares digests, which takes a fraction of the time that merging the runs again would.
+func (m *merging) alike(ctx context.Context, sources, written *packed.Iter) (bool, error) {
+	want, err := sources.Digest(ctx, m.last.Layout)
+	if err != nil {
+		return false, err
+	}
+	got, err := written.CheckedDigest(ctx, m.last.Layout)
+	return got == want, err
+}
+
+type runFile struct {
+	w      *packed.Writer
+	copier *packed.Copier
+}
 
 // copyKey takes one copy, since all that are settled are equal.
 func (f runFile) copyKey(iter *packed.Iter) error {
-	_, payload, err := iter.Value()
-	if err == nil {
-		err = f.w.Add(iter.Key()[codec.PrefixLen:], payload)
-	}
+	err := f.copier.Take(iter)
 	iter.NextKey()
 	return err
 }
 
 func (f runFile) close() ([]*packed.Run, error) {
-	if err := f.w.Close(); err != nil {
+	if err := errors.Join(f.copier.Flush(), f.w.Close()); err != nil {
 		return nil, err
 	}
 	return []*packed.Run{f.w.Run()}, nil

@@ -24,11 +24,16 @@ func (r *rewrite) checkSlice(ctx context.Context, sources *packed.Iter, path str
 		return err
 	}
 	defer func() { err = errors.Join(err, written.Close()) }()
+	whole := indexOf(span.Lo).span(r.state.id)
+	sources.Within(span.Lo, span.Hi)
+	written.Within(whole.Lo, whole.Hi)
+	if alike, err := r.into.alike(ctx, sources, written); alike || err != nil {
+		return err
+	}
 	_, matched, err := r.compare(ctx, sources, written, span, true)
 	if err != nil {
 		return err
 	}
-	whole := indexOf(span.Lo).span(r.state.id)
 	written.Within(whole.Lo, whole.Hi)
 	for valid := written.First(); valid; valid = written.Next() {
 		matched--
@@ -43,7 +48,11 @@ func (r *rewrite) checkSlice(ctx context.Context, sources *packed.Iter, path str
 func (r *rewrite) checkWhole(ctx context.Context) (err error) {
 	s := r.state
 	s.mu.RLock()
-	due := slices.DeleteFunc(slices.Concat(s.runs.Of(r.due[0].Prefix())...), func(run *packed.Run) bool { return !slices.ContainsFunc(r.due, run.Is) })
+	due := s.runs.Current(r.due)
+	if len(r.made) > 0 && entries(s.runs.Current(r.made)) == entries(due) { // and each slice has been checked
+		s.mu.RUnlock()
+		return nil
+	}
 	sources, sourcesErr := packed.NewRunIter(r.m.db, packed.Runs{}.With(due...))
 	stored, storedErr := packed.NewIter(r.m.db, packed.Runs{}.With(r.made...))
 	s.mu.RUnlock()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -40,6 +41,10 @@ func TestAFaultyRewriteKeepsItsRuns(t *testing.T) {
 		"alters a value": inject(func(file sliceFile, iter *packed.Iter) error {
 			_, value, _ := iter.Value()
 			value[0]++
+			if run, merged := file.(runFile); merged { // its copier would take the value from the page instead
+				defer iter.NextKey()
+				return errors.Join(run.copier.Flush(), run.w.Add([]byte("b"), value))
+			}
 			return file.copyKey(iter)
 		}),
 		"stops early": func(t *testing.T, r *rewrite) {

@@ -157,7 +157,7 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, path string) (_ *packed.Union, err error) {
 	index := indexOf(due[0].Prefix()).span(s.id)
 	s.mu.RLock()
-	due = slices.DeleteFunc(slices.Concat(s.runs.Of(index.Lo)...), func(run *packed.Run) bool { return !slices.ContainsFunc(due, run.Is) })
+	due = s.runs.Current(due)
 	iter, err := packed.NewRunIter(m.db, packed.Runs{}.With(due...))
 	s.mu.RUnlock()
 	defer func() { err = errors.Join(err, iter.Close()) }()
