@@ -69,6 +69,7 @@ type Machine struct {
 	scratchFiles atomic.Uint64
 
 	unions  unions
+	tending tending
 	flusher flusher
 	links   batch.Batcher[[]string, struct{}]
 

@@ -37,20 +37,35 @@ type Rewrites struct{ Merge, Shrink, Unpack []*packed.Run }
 
 // RewriteRuns purges deletions, and merges or unpacks the runs that choose picks, for each index of each shard. No reader can tell,
 // so each replica does it by itself, with no log entry. Runs are removed only once their copy has been read back.
-// A rewrite that fails keeps its runs and holds up no other. One call may run at a time.
+// A rewrite that fails keeps its runs and holds up no other. Calls may run side by side, and then share the indexes.
 func (m *Machine) RewriteRuns(ctx context.Context, choose func(Stack) Rewrites) (err error) {
 	for _, s := range m.held() {
-		err = errors.Join(err, m.purge(ctx, s))
-		for _, o := range m.survey(s) {
-			err = errors.Join(err, o.addBounds(ctx))
-			for _, r := range o.plan(choose) {
-				if ctx.Err() == nil {
-					err = errors.Join(err, r.run(ctx))
-				}
+		for _, prefix := range s.prefixes() {
+			if ctx.Err() == nil && m.tending.take(prefix) {
+				err = errors.Join(err, m.rewriteIndex(ctx, s, prefix, choose))
+				m.tending.release(prefix)
 			}
 		}
 	}
 	return err
+}
+
+func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, choose func(Stack) Rewrites) error {
+	err := m.survey(s, prefix).purge(ctx)
+	err = errors.Join(err, m.survey(s, prefix).addBounds(ctx))
+	for _, r := range m.survey(s, prefix).plan(choose) {
+		if ctx.Err() == nil {
+			err = errors.Join(err, r.run(ctx))
+		}
+	}
+	return err
+}
+
+// prefixes lists the indexes that have runs.
+func (s *state) prefixes() []string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Sorted(maps.Keys(s.runs))
 }
 
 // overview is an index's runs at one moment.
@@ -64,14 +79,10 @@ type overview struct {
 	header header
 }
 
-func (m *Machine) survey(s *state) (indexes []overview) {
+func (m *Machine) survey(s *state, prefix string) *overview {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, prefix := range slices.Sorted(maps.Keys(s.runs)) {
-		clean := s.clean(codec.TableOf([]byte(prefix)))
-		indexes = append(indexes, overview{m, s, s.installs, slices.Concat(s.runs[prefix]...), clean, s.header})
-	}
-	return indexes
+	return &overview{m, s, s.installs, slices.Concat(s.runs[prefix]...), s.clean(codec.TableOf([]byte(prefix))), s.header}
 }
 
 func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {

@@ -25,10 +25,18 @@ func (r *rig) lanes() []packed.Lane { return r.shard(testShard).runs.Of(key(""))
 // rewrites returns what RewriteRuns would run.
 func (r *rig) rewrites(choose func(Stack) Rewrites) []*rewrite {
 	var all []*rewrite
-	for _, o := range r.survey(r.shard(testShard)) {
-		all = append(all, o.plan(choose)...)
+	for _, prefix := range r.shard(testShard).prefixes() {
+		all = append(all, r.survey(r.shard(testShard), prefix).plan(choose)...)
 	}
 	return all
+}
+
+// purge is the first step of RewriteRuns.
+func (r *rig) purge(ctx context.Context, s *state) (err error) {
+	for _, prefix := range s.prefixes() {
+		err = errors.Join(err, r.survey(s, prefix).purge(ctx))
+	}
+	return err
 }
 
 func unpackEvery(s Stack) Rewrites { return Rewrites{Unpack: slices.Concat(s.Settled, s.Recent)} }

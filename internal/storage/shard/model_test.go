@@ -20,6 +20,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
 )
@@ -66,6 +67,9 @@ func (m moment) check(r *rig, random *rand.Rand) error {
 			}
 			slices.Reverse(want)
 		}
+		if err := m.checkSkipping(r, random, span, want); err != nil {
+			return err
+		}
 		c, err := r.Open(Read{Snapshot: m.snapshot, Spans: []Span{span}})
 		if err != nil {
 			return err
@@ -80,6 +84,48 @@ func (m moment) check(r *rig, random *rand.Rand) error {
 	return nil
 }
 
+// modelValue begins with a number that readers skip by. Each change has a few, so that runs and pages differ.
+func modelValue(change int, name string) string {
+	return smallNumber(change*7%modelNumbers+len(name)%3) + smallNumber(5) + fmt.Sprintf("v%04d", change)
+}
+
+const modelNumbers = 20
+
+// checkSkipping requires each wanted entry, and nothing that the snapshot does not have.
+func (m moment) checkSkipping(r *rig, random *rand.Rand, span Span, all []string) error {
+	least := random.IntN(modelNumbers)
+	most := least + random.IntN(modelNumbers/2)
+	read := Read{Snapshot: m.snapshot, Spans: []Span{span}, Where: between(least, most), Reverse: random.IntN(2) == 0}
+	c, err := r.Open(read)
+	if err != nil {
+		return err
+	}
+	var got []string
+	for c.Next() {
+		got = append(got, string(c.Key()[codec.PrefixLen:])+"="+string(c.Payload()))
+	}
+	count, err := c.Count(context.Background())
+	if err := errors.Join(err, c.Close()); err != nil {
+		return err
+	} else if count != int64(len(got)) {
+		return fmt.Errorf("a skipping cursor gave %d entries, and counted %d", len(got), count)
+	}
+	if read.Reverse {
+		slices.Reverse(got)
+	}
+	for _, entry := range all {
+		if len(got) > 0 && got[0] == entry {
+			got = got[1:]
+		} else if number := entry[len(entry)-len(modelValue(0, "")):][:1]; number >= smallNumber(least) && number <= smallNumber(most) {
+			return fmt.Errorf("a read of %d to %d skipped %.40q", least, most, entry)
+		}
+	}
+	if len(got) > 0 {
+		return fmt.Errorf("a read of %d to %d uncovered %.40q", least, most, got[0])
+	}
+	return nil
+}
+
 // model changes a shard at random, and knows what each snapshot that is still kept should see.
 type model struct {
 	*rig
@@ -90,6 +136,7 @@ type model struct {
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 1)), latest: map[string]string{}}
+	m.payloadLayout = []columns.Field{columns.Number, columns.Counted}
 	m.remember()
 	return m
 }
@@ -108,12 +155,13 @@ func (m *model) stretch() (names []string) {
 
 func (m *model) change() {
 	defer m.remember()
-	switch value, action := fmt.Sprint("v", len(m.log)), m.random.IntN(14); {
+	switch change, action := len(m.log), m.random.IntN(14); {
 	case action < 5:
-		m.importSome(value, action < 2)
+		m.importSome(change, action < 2)
 	case action < 10:
 		changes, deleting := map[string]Mutation{}, m.random.IntN(3) > 0
 		for _, name := range m.stretch() {
+			value := modelValue(change, name)
 			if changes[name], m.latest[name] = put(name, value), value; deleting {
 				changes[name] = del(name, "")
 				delete(m.latest, name)
@@ -132,7 +180,7 @@ func (m *model) change() {
 	}
 }
 
-func (m *model) importSome(value string, deleting bool) {
+func (m *model) importSome(change int, deleting bool) {
 	fresh, left := map[string]string{}, maps.Clone(m.latest)
 	var deleted []string
 	names := m.stretch()
@@ -147,7 +195,7 @@ func (m *model) importSome(value string, deleting bool) {
 	}
 	for _, name := range names {
 		if left[name] == "" {
-			fresh[name] = value
+			fresh[name] = modelValue(change, name)
 		}
 	}
 	load := m.claim(false)
@@ -191,6 +239,8 @@ func atRandom(random *rand.Rand) func(Stack) Rewrites {
 		for i, run := range slices.Concat(s.Settled, s.Recent) {
 			if n := random.IntN(8); n == 0 {
 				c.Unpack = append(c.Unpack, run)
+			} else if n == 1 && i < len(s.Settled) {
+				c.Shrink = append(c.Shrink, run)
 			} else if n > 2 && i < len(s.Settled) {
 				c.Merge = append(c.Merge, run)
 			}

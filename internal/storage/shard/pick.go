@@ -42,7 +42,7 @@ func PickRewrites(stack Stack) Rewrites {
 
 const (
 	// maskedShare is the inverse of the share of an index's bytes that may be masked. An index of up to cheapIndex
-	// bytes is so soon rewritten that it keeps less.
+	// bytes is so soon rewritten that each run may have only a smaller share of its entries masked.
 	maskedShare, cheapMaskedShare = 6, 32
 	cheapIndex                    = 8 << 20
 	// mostShrunk bounds the runs of one round, so that purges and merges go on in between.
@@ -52,10 +52,6 @@ const (
 // toShrink returns the runs that are overdue. If too much of the index is masked, it adds those that have lost the
 // largest share, since they free the most for what is copied.
 func toShrink(stack Stack) []*packed.Run {
-	allowed := stack.Bytes / maskedShare
-	if stack.Bytes <= cheapIndex {
-		allowed = stack.Bytes / cheapMaskedShare
-	}
 	share := func(run *packed.Run) float64 { return float64(run.Masks.Entries) / float64(run.Entries) }
 	due := slices.Clone(stack.Overdue[:min(len(stack.Overdue), mostShrunk)])
 	runs := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool {
@@ -66,8 +62,11 @@ func toShrink(stack Stack) []*packed.Run {
 	for _, run := range runs {
 		masked += run.Masks.Bytes
 	}
-	for i := 0; masked > allowed && len(due) < mostShrunk; i++ {
-		due, masked = append(due, runs[i]), masked-runs[i].Masks.Bytes
+	for _, run := range runs {
+		cheap := stack.Bytes <= cheapIndex && share(run)*cheapMaskedShare > 1
+		if len(due) < mostShrunk && (cheap || masked > stack.Bytes/maskedShare) {
+			due, masked = append(due, run), masked-run.Masks.Bytes
+		}
 	}
 	return due
 }
@@ -87,6 +86,9 @@ const (
 // toMerge keeps the loads of one period together, in a window that is not merged with later loads. Rows that expire
 // by age then empty one window after another, and a scan for some days reads only their windows.
 func toMerge(settled []*packed.Run) []*packed.Run {
+	if due := interrupted(settled); due != nil {
+		return due
+	}
 	loads := bySize(settled)
 	if len(loads) < fanIn {
 		return nil
@@ -103,6 +105,24 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 	}
 	if depth(settled) > maxSettledLanes { // their sizes are all unlike
 		return slices.Concat(loads[:fanIn]...)
+	}
+	return nil
+}
+
+// interrupted returns what a merge had copied when it was cut short, together with its sources. Such a copy begins
+// with the same load as one of them, and overlaps it.
+func interrupted(settled []*packed.Run) []*packed.Run {
+	for _, load := range byAge(settled) {
+		deepest := 0
+		for _, runs := range groupBy(load, (*packed.Run).Version) {
+			deepest = max(deepest, depth(runs))
+		}
+		if depth(load) > deepest {
+			period := packed.PeriodOf(load)
+			return slices.DeleteFunc(slices.Clone(settled), func(run *packed.Run) bool {
+				return run.Loaded().Oldest < period.Oldest || run.Loaded().Newest > period.Newest
+			})
+		}
 	}
 	return nil
 }

@@ -62,6 +62,7 @@ func TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow(t *testing.T) {
 					first := slices.MinFunc(due, func(a, b *packed.Run) int { return slices.Compare(a.First, b.First) }).First
 					version++
 					runs = append(slices.DeleteFunc(runs, func(r *packed.Run) bool { return slices.Contains(due, r) }), claimedRun(t, version, first, last, entries(due)))
+					runs[len(runs)-1].Merged = new(packed.PeriodOf(due))
 					rewritten += entries(due)
 				}
 				most = max(most, len(runs))

@@ -60,24 +60,15 @@ func (o *overview) seenByAll(run *packed.Run) bool {
 }
 
 // purge removes the deletions that every reader sees, with all that they cover.
-func (m *Machine) purge(ctx context.Context, s *state) (err error) {
-	s.mu.RLock()
-	none := len(s.header.Seen) == 0
-	s.mu.RUnlock()
-	if none {
+func (o *overview) purge(ctx context.Context) error {
+	due := slices.DeleteFunc(slices.Clone(o.runs), func(run *packed.Run) bool { return !run.Deletes() || !o.seenByAll(run) })
+	if len(due) == 0 || worthWaiting(due, o.runs) {
 		return nil
 	}
-	for _, o := range m.survey(s) {
-		runs := o.runs
-		due := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return !run.Deletes() || !o.seenByAll(run) })
-		if len(due) == 0 || worthWaiting(due, runs) {
-			continue
-		}
-		if failure := (purge{o.newRewrite(due, nil)}).run(ctx, runs); !errors.Is(failure, errGone) {
-			err = errors.Join(err, failure)
-		}
+	if err := (purge{o.newRewrite(due, nil)}).run(ctx, o.runs); !errors.Is(err, errGone) {
+		return err
 	}
-	return err
+	return nil
 }
 
 // worthWaiting reports whether a few deletions should wait for more that will soon be due, since each purge may search the whole index.

@@ -60,7 +60,7 @@ func TestARunIsNeverMissingWhileAPurgeReplacesIt(t *testing.T) {
 						return nil
 					})
 				}
-				err := r.purge(t.Context(), r.shard(testShard))
+				err := r.RewriteRuns(t.Context(), PickRewrites)
 				purged.Store(true)
 				require.NoError(t, errors.Join(err, group.Wait()))
 			}

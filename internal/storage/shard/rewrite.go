@@ -56,6 +56,7 @@ func (r *rewrite) run(ctx context.Context) error {
 		}
 		need += r.into.growth() * size / uint64(run.Entries) * uint64(run.Entries-run.Erased)
 	}
+	need += r.m.tending.begin(string(r.due[0].Prefix()), tended{room: need, version: r.into.versionFor(0)})
 	for ; ; need = 0 {
 		if err := r.checkRoom(need); err != nil {
 			return err

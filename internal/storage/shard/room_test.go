@@ -61,6 +61,7 @@ func TestPurgeEndsThoughCollectionSpoilsEveryCopy(t *testing.T) {
 	}))
 	require.NoError(t, r.purge(t.Context(), r.shard(testShard)))
 	r.onDisk.Store(nil)
+	r.rewriteRuns(PickRewrites)
 
 	require.Len(t, slices.Concat(r.lanes()...), 1)
 	left, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})

@@ -90,7 +90,7 @@ func (u *unions) discard(union *packed.Union, cause error) {
 }
 
 // UniteFilters makes the union filters that are due, for each index of each shard that has at least so
-// many packed entries, and removes those that cover nothing. It must not run beside itself or RewriteRuns.
+// many packed entries, and removes those that cover nothing. It must not run beside itself.
 func (m *Machine) UniteFilters(ctx context.Context, least int64) (err error) {
 	for _, prefix := range m.unions.prefixes() {
 		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
@@ -120,7 +120,7 @@ func (s *state) runsOf(prefix string) []*packed.Run {
 }
 
 func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64) (err error) {
-	rest := slices.DeleteFunc(s.runsOf(prefix), (*packed.Run).Deletes)
+	rest := m.tending.withoutUnfinished(prefix, slices.DeleteFunc(s.runsOf(prefix), (*packed.Run).Deletes))
 	if entries(rest) < least {
 		return nil
 	}

@@ -127,7 +127,7 @@ func Open(c Config) (*Store, error) {
 	close(opened)
 	s.serve(c.Server)
 	s.users.Go(s.upkeep)
-	s.users.Go(s.rewriteRuns)
+	s.startRewriting()
 	s.users.Go(s.reclaim)
 	s.users.Go(s.resolveLingering)
 	s.users.Go(func() { s.catalog.RecordReached(s.life, s.host.Reached) })

@@ -51,12 +51,32 @@ func (s *Store) reclaim() {
 	}
 }
 
-// rewriteRuns has a goroutine of its own, since one round may take minutes.
-func (s *Store) rewriteRuns() {
+// startRewriting merges on several goroutines, since one merge may take an hour. Filters have one of their own, so
+// that no merge holds up a filter that the next import needs.
+func (s *Store) startRewriting() {
+	const coresPerMerge, memoryPerMerge = 2, 64 << 20
+	for range max(min(s.cores/coresPerMerge, int(s.memory/memoryPerMerge), maxMerges), 1) {
+		s.users.Go(func() {
+			s.repeat("old loads could not be merged or unpacked", func(ctx context.Context) error {
+				return s.machine.RewriteRuns(ctx, shard.PickRewrites)
+			})
+		})
+	}
+	s.users.Go(func() {
+		s.repeat("old loads could not be given a filter", func(ctx context.Context) error {
+			return s.machine.UniteFilters(ctx, shard.LeastUnitedEntries)
+		})
+	})
+}
+
+// maxMerges keeps an idle node quiet: each goroutine looks at every index in each round.
+const maxMerges = 4
+
+// repeat runs rounds of bulk work until the store closes.
+func (s *Store) repeat(failure string, round func(context.Context) error) {
 	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, upkeepEvery); {
-		err := errors.Join(s.machine.RewriteRuns(ctx, shard.PickRewrites), s.machine.UniteFilters(ctx, shard.LeastUnitedEntries))
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("old loads could not be merged, unpacked or given a filter, which will be tried again", "error", err)
+		if err := round(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn(failure+", which will be tried again", "error", err)
 			wait.Sleep(ctx, time.Minute)
 		}
 	}

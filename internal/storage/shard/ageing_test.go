@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/packed"
+)
+
+// smallNumber is how package codec writes the integers up to 191.
+func smallNumber(n int) string { return string([]byte{byte(0x20 + n)}) }
+
+func between(least, most int) []columns.Constraint {
+	return []columns.Constraint{{Interval: columns.Interval{Least: int64(least), Most: int64(most)}}}
+}
+
+// nightNames lie between those of every other night.
+func nightNames(night, rows int) (names []string) {
+	for i := range rows {
+		names = append(names, fmt.Sprintf("%05d-%03d", i, night))
+	}
+	return names
+}
+
+// importNight stores entries whose first field is the night.
+func (r *rig) importNight(night, rows, padding int) {
+	r.payloadLayout = []columns.Field{columns.Number}
+	load := r.claim(false)
+	r.stageWith(load, func(add func(name, payload string)) {
+		for _, name := range nightNames(night, rows) {
+			add(name, smallNumber(night)+noise(padding))
+		}
+	})
+	r.publishAll(load)
+	r.collectAll(r.now())
+}
+
+func (r *rig) removeAll(names ...string) {
+	load := r.claim(false)
+	r.stageDeletions(load, names...)
+	r.publishAll(load)
+	r.collectAll(r.now())
+}
+
+func (r *rig) runs() []*packed.Run { return slices.Concat(r.lanes()...) }
+
+func TestSteadyExpiryRewritesAnEntryAboutOnce(t *testing.T) {
+	const kept, nights, rows = 64, 110, smallLoad / fanIn
+	r := newRig(t)
+	var rewritten int64
+	for night := range nights {
+		r.importNight(night, rows, 64)
+		if night >= kept {
+			r.removeAll(nightNames(night-kept, rows)...)
+		}
+		r.rewriteRuns(func(s Stack) Rewrites {
+			picked := PickRewrites(s)
+			rewritten += entries(slices.Concat(picked.Merge, picked.Shrink, picked.Unpack))
+			return picked
+		})
+		var stored int64
+		for _, run := range r.runs() {
+			stored += run.Entries
+		}
+		require.EqualValues(t, min(night+1, kept)*rows, entries(r.runs()))
+		require.LessOrEqual(t, stored, int64(kept*rows*6/5))
+		require.NoError(t, r.Reclaim(t.Context()))
+	}
+	require.LessOrEqual(t, rewritten, int64(nights*rows))
+}
+
+func TestMaskedEntriesLeaveTheDiskInTime(t *testing.T) {
+	const rows, limit = 20_000, time.Hour
+	r, now := newRig(t), time.Unix(1_800_000_000, 0)
+	after := func(wait time.Duration) *packed.Run {
+		now = now.Add(wait)
+		r.Machine.now, r.eraseAfter = func() time.Time { return now }, func() time.Duration { return limit }
+		r.rewriteRuns(PickRewrites)
+		require.Len(t, r.runs(), 1)
+		return r.runs()[0]
+	}
+	r.importNight(0, rows, 8)
+	r.removeAll(nightNames(0, 1)...)
+	require.EqualValues(t, rows, after(0).Entries)
+
+	r.removeAll(nightNames(0, 2)[1])
+	require.EqualValues(t, rows, after(limit-time.Second).Entries)
+	r.reinstall() // neither this nor a later deletion starts the time again
+	r.crash()
+	require.EqualValues(t, rows-2, after(time.Second).Entries)
+}
+
+func TestAFewLongEntriesAreWorthARewrite(t *testing.T) {
+	r := newRig(t)
+	all := map[string]string{"long": noise(1 << 20)}
+	for _, name := range nightNames(0, 1000) {
+		all[name] = "short"
+	}
+	r.importAll(all)
+	r.removeAll("long")
+	r.rewriteRuns(PickRewrites)
+	require.NoError(t, r.Reclaim(t.Context()))
+	require.Less(t, r.diskUsage(), uint64(100<<10))
+}
+
+func TestRunsOfEarlierReleasesGainBounds(t *testing.T) {
+	const rows = 40_000
+	r := newRig(t)
+	for night := range 3 {
+		r.importNight(night, rows, 8)
+	}
+	batch := r.db.NewBatch()
+	for _, run := range r.runs() {
+		_, err := run.SetBounds(batch, nil)
+		require.NoError(t, err)
+	}
+	require.NoError(t, batch.Commit(pebble.Sync))
+	oneNight := func() int {
+		require.NoError(t, r.Sync())
+		r.crash()
+		got, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex(), Where: between(1, 1)})
+		require.NoError(t, err)
+		return len(got)
+	}
+	require.Greater(t, oneNight(), rows, "a reader that passes over pages visits an unwanted entry now and then")
+	require.Less(t, oneNight(), rows+10)
+	r.rewriteRuns(PickRewrites)
+	require.Equal(t, rows, oneNight())
+}
+
+func TestAMergeThatWasCutShortLeavesNoSecondCopy(t *testing.T) {
+	const rows = smallLoad
+	r := newRig(t)
+	for night := range fanIn + 1 {
+		r.importNight(night, rows, 1)
+	}
+	merge := r.rewrites(PickRewrites)[0]
+	merge.slice = 1 << 20
+	_, err := merge.step(t.Context())
+	require.NoError(t, err)
+	r.crash()
+	require.Greater(t, entries(r.runs()), int64((fanIn+2)*rows))
+
+	r.rewriteRuns(PickRewrites)
+	require.EqualValues(t, (fanIn+1)*rows, entries(r.runs()))
+	require.Len(t, r.lanes(), 2)
+}
+
+func TestALongMergeHoldsUpNoFilterAndNoOtherIndex(t *testing.T) {
+	r := newRig(t)
+	for r.index = unique; r.index <= unique+1; r.index++ {
+		for night := range fanIn + 1 {
+			r.importNight(night, 1000, 1)
+		}
+	}
+	var first atomic.Bool
+	stuck, goOn := make(chan struct{}), make(chan struct{})
+	r.onDisk.Store(new(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "scratch") && !first.Swap(true) {
+			close(stuck)
+			<-goOn
+		}
+		return nil
+	}))
+	var merging sync.WaitGroup
+	merging.Go(func() { r.rewriteRuns(PickRewrites) })
+	<-stuck
+	r.rewriteRuns(PickRewrites)
+	require.NoError(t, r.UniteFilters(t.Context(), 1))
+	require.Len(t, r.shard(testShard).runs.Of(IndexSpan(testShard, testTable, unique+1).Lo), 2)
+	require.Len(t, r.unions.of(key("")), 1)
+	require.Len(t, r.lanes(), fanIn+1)
+
+	close(goOn)
+	merging.Wait()
+	require.Len(t, r.lanes(), 2)
+}

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// tending lets several goroutines rewrite runs, each in another index.
+type tending struct {
+	mu sync.Mutex
+	// indexes has an entry for each one that is taken, by its prefix.
+	indexes map[string]tended
+}
+
+// tended describes the rewrite that is under way in an index, if any.
+type tended struct {
+	// room is what its copy may take, and version is that of the runs which it makes.
+	room    uint64
+	version mvcc.Timestamp
+}
+
+// take reports false if another goroutine has the index.
+func (t *tending) take(prefix string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, taken := t.indexes[prefix]; taken {
+		return false
+	}
+	if t.indexes == nil {
+		t.indexes = map[string]tended{}
+	}
+	t.indexes[prefix] = tended{}
+	return true
+}
+
+func (t *tending) release(prefix string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.indexes, prefix)
+}
+
+// begin notes a rewrite in an index that is taken, and returns the room that those in other indexes may need.
+func (t *tending) begin(prefix string, rewrite tended) (othersRoom uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for other, index := range t.indexes {
+		if other == prefix {
+			t.indexes[prefix] = rewrite
+		} else {
+			othersRoom += index.room
+		}
+	}
+	return othersRoom
+}
+
+// withoutUnfinished leaves out the runs of a merge that is still under way. Their keys are also in its sources.
+func (t *tending) withoutUnfinished(prefix string, runs []*packed.Run) []*packed.Run {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.DeleteFunc(runs, func(run *packed.Run) bool { return run.Version() == t.indexes[prefix].version })
+}
