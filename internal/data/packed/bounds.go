@@ -24,11 +24,11 @@ func (it *Iter) Measure(ctx context.Context, run *Run) (*columns.Bounds, error) 
 		if err != nil {
 			return err
 		}
-		if batch, err := unpacker.Unpack(encoded, layout, nil); err == nil {
-			bounds = bounds.Widen(batch)
-		} else {
-			bounds = new(columns.Bounds) // its entries don't fit the layout, so nothing is known of any field
+		batch, err := unpacker.Unpack(encoded, withRest(layout), nil)
+		if err != nil {
+			return err
 		}
+		bounds = bounds.Widen(batch)
 		return yield.Pause(ctx)
 	})
 	return cmp.Or(bounds, new(columns.Bounds)), err

@@ -141,7 +141,10 @@ func Open(c Config) (*Machine, error) {
 		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks
-	if err := errors.Join(m.checkFormat(), fs.RemoveAll(m.scratch), fs.MkdirAll(m.scratch, 0o700), m.unions.open(fs, fs.PathJoin(c.Dir, "filters")), m.loadAll(), m.checkFirstPages()); err != nil {
+	if err := m.checkFormat(); err != nil {
+		return nil, errors.Join(err, m.db.Close())
+	}
+	if err := errors.Join(fs.RemoveAll(m.scratch), fs.MkdirAll(m.scratch, 0o700), m.unions.open(fs, fs.PathJoin(c.Dir, "filters")), m.loadAll(), m.checkFirstPages()); err != nil {
 		return nil, errors.Join(err, m.db.Close())
 	}
 	return m, nil

@@ -79,8 +79,8 @@ func countSmall(loads []packed.Lane) int {
 const (
 	// windowShare is the inverse of the share of an index from which a merge's result is a window.
 	windowShare = 32
-	// Once more than maxWindows overlap, windowFanIn neighbours in time become one.
-	maxWindows, windowFanIn = 12, 3
+	// Once more than maxWindows overlap, some neighbours in time become one.
+	maxWindows = 16
 )
 
 // toMerge keeps the loads of one period together, in a window that is not merged with later loads. Rows that expire
@@ -100,8 +100,8 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 	if due := alike(loads[:countSmall(loads)]); due != nil {
 		return due
 	}
-	if len(windows) >= windowFanIn && depth(slices.Concat(windows...)) > maxWindows {
-		return smallestNeighbours(windows)
+	if len(windows) > fanIn && depth(slices.Concat(windows...)) > maxWindows {
+		return alikeNeighbours(windows)
 	}
 	if depth(settled) > maxSettledLanes { // their sizes are all unlike
 		return slices.Concat(loads[:fanIn]...)
@@ -138,14 +138,20 @@ func splitWindows(settled []*packed.Run) (windows []packed.Lane, later []*packed
 	return nil, settled
 }
 
-// smallestNeighbours spares the oldest window if it can, since that may be expiring.
-func smallestNeighbours(windows []packed.Lane) (smallest []*packed.Run) {
-	for i := len(windows) - windowFanIn; i > 0 || smallest == nil; i-- {
-		if runs := slices.Concat(windows[i : i+windowFanIn]...); smallest == nil || entries(runs) < entries(smallest) {
-			smallest = runs
+// alikeNeighbours returns the windows, up to fanIn in a row, that together are the most times their largest. It spares
+// the oldest, which may be expiring.
+func alikeNeighbours(windows []packed.Lane) (best []*packed.Run) {
+	var bestGrowth float64
+	for first := 1; first < len(windows); first++ {
+		var total, largest int64
+		for i, window := range windows[first:min(first+fanIn, len(windows))] {
+			total, largest = total+entries(window), max(largest, entries(window))
+			if growth := float64(total) / float64(largest); i > 0 && growth > bestGrowth {
+				best, bestGrowth = slices.Concat(windows[first:first+i+1]...), growth
+			}
 		}
 	}
-	return smallest
+	return best
 }
 
 // alike returns the most of the smallest loads that together are fanIn times their largest.
