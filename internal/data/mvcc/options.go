@@ -97,18 +97,31 @@ func StoreOptions(memory int64) *pebble.Options {
 	return o
 }
 
-// fileLimit is where a file that begins with a key must end, or nil. No file spans two areas, or compacting
-// the state would drag the data along, and writes the runs. Nor does one span the runs of two shards,
-// so that the pages which collection rewrites are compacted a shard at a time.
+// Package packed lays out a run's keys: PackedStart, the index, the run, and a byte for the kind of record.
+const (
+	IndexKeyLen = len(PackedStart) + 10
+	RunKeyLen   = IndexKeyLen + 12
+	// The kinds from FirstNoteKind to LastNoteKind describe a run, and may be written long after its pages.
+	FirstNoteKind, LastNoteKind = 'h', 'x'
+)
+
+// fileLimit is where a file that begins with a key must end, or nil. Compacting a file rewrites all that lies between
+// its first key and its last. So no file spans two areas or the runs of two indexes, and a note about one run does not
+// share a file with later runs.
 func fileLimit(first []byte) []byte {
 	key, _ := Decode(first)
-	shard, packed := bytes.CutPrefix(key, []byte(PackedStart))
 	switch {
 	case string(key) < DataEnd:
 		return Bare([]byte(DataEnd))
 	case string(key) < PackedStart:
 		return Bare([]byte(PackedStart))
-	case packed && len(shard) >= 2 && shard[0] < 0xFF:
+	case len(key) > RunKeyLen && FirstNoteKind <= key[RunKeyLen] && key[RunKeyLen] <= LastNoteKind:
+		return Bare(append(key[:RunKeyLen:RunKeyLen], LastNoteKind+1))
+	case len(key) > IndexKeyLen && key[IndexKeyLen] < 0xFF: // as the first byte of every version is
+		return Bare(append(key[:IndexKeyLen:IndexKeyLen], 0xFF))
+	}
+	// A range deletion begins here. Cutting it at each index would never end, since there are 2^64 of them.
+	if shard, packed := bytes.CutPrefix(key, []byte(PackedStart)); packed && len(shard) >= 2 && shard[0] < 0xFF {
 		return Bare(binary.BigEndian.AppendUint16([]byte(PackedStart), binary.BigEndian.Uint16(shard)+1))
 	}
 	return nil

@@ -123,8 +123,8 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 // stepsBeforeSearch is how many keys one side passes in a row before a search is cheaper.
 const stepsBeforeSearch = 8
 
-// Records is about how many WriteMasks writes.
-func (c *Cover) Records() int { return len(c.masked) + len(c.emptied) }
+// Pages returns how many get a mask, and whether any others lose all their entries.
+func (c *Cover) Pages() (masked int, emptied bool) { return len(c.masked), len(c.emptied) > 0 }
 
 // Close releases it.
 func (c *Cover) Close() error { return c.iter.Close() }

@@ -23,16 +23,16 @@ import (
 
 // A run's records lie together, at its id and one of these.
 const (
-	kindPage   = 'd' // + a key at or above the page's last, and below the next page's first
-	kindFilter = 'f' // + the last key that it covers
-	kindHead   = 'h' // the Run
-	kindStamp  = 'v' // its version, if that is not the one in its id
-	kindMasks  = 'w' // its Masks, if it has any
-	kindMask   = 'x' // + the key of a page: its mask
+	kindPage   = 'd'                // + a key at or above the page's last, and below the next page's first
+	kindFilter = 'f'                // + the last key that it covers
+	kindHead   = mvcc.FirstNoteKind // the Run
+	kindStamp  = 'v'                // its version, if that is not the one in its id
+	kindMasks  = 'w'                // its Masks, if it has any
+	kindMask   = mvcc.LastNoteKind  // + the key of a page: its mask
 )
 
 // runID is mvcc.PackedStart, the index's prefix, the load's version and the file's number.
-type runID [len(mvcc.PackedStart) + codec.PrefixLen + 8 + 4]byte
+type runID [mvcc.RunKeyLen]byte
 
 func newRunID(prefix []byte, version mvcc.Timestamp, file int) runID {
 	id := binary.BigEndian.AppendUint64(Area(prefix), uint64(version))

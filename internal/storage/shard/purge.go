@@ -196,7 +196,7 @@ func (c cleaning) takeOut() (done bool, err error) {
 	if err := c.checkRoom(0); err != nil {
 		return false, err
 	}
-	if c.cover.Records() <= fewPages {
+	if masked, emptied := c.cover.Pages(); masked <= fewPages && !emptied {
 		return c.maskInBatch()
 	}
 	return c.maskInFile()
