@@ -149,12 +149,16 @@ func (it *Iter) leave() {
 func (it *Iter) First() bool {
 	seek := func(p *place) bool { return p.seekGE(it.lo, it.hi) }
 	if rest, ok := bytes.CutPrefix(it.hi, it.lo); ok && string(rest) == "\x00" && len(it.places) > 1 {
-		// The span is one key, which most lanes lack. A filter costs less than a page.
-		it.key = append(it.key[:codec.PrefixLen], it.hi...)
-		hash := mvcc.Filter{}.Hash(it.key)
-		seek = func(p *place) bool { return p.mayHave(it.lo, hash) && p.seekGE(it.lo, it.hi) }
+		seek = it.keySeeker()
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), seek)
+}
+
+// keySeeker is for a span of one key, which most lanes lack. A filter costs less than a page.
+func (it *Iter) keySeeker() func(*place) bool {
+	it.key = append(it.key[:codec.PrefixLen], it.hi...)
+	hash := mvcc.Filter{}.Hash(it.key)
+	return func(p *place) bool { return p.mayHave(it.lo, hash) && p.seekGE(it.lo, it.hi) }
 }
 
 // SeekGE is like First, from a user key of the span on.

@@ -1,11 +1,13 @@
 package packed
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
 )
 
@@ -34,6 +36,33 @@ func allowing(lanes []Lane, constraints []columns.Constraint) (left []Lane) {
 		}
 	}
 	return left
+}
+
+// Newest is First for a span of one key, but may leave out the packed versions below the newest that a snapshot sees.
+// It asks the newest runs first, and the others not at all once it has found the key.
+func (it *Iter) Newest(snapshot mvcc.Snapshot) bool {
+	if len(it.places) < 2 {
+		return it.First()
+	}
+	versions := make([]mvcc.Timestamp, len(it.places)) // of each lane's run that could have the key
+	for _, p := range it.places {
+		if run := p.lane.reaching(it.lo); run < len(p.lane) {
+			versions[p.number] = p.lane[run].Version()
+		}
+	}
+	newestFirst := slices.Clone(it.places)
+	slices.SortFunc(newestFirst, func(a, b *place) int { return cmp.Compare(versions[b.number], versions[a.number]) })
+	seek := it.keySeeker()
+	var found []*place
+	for _, p := range newestFirst {
+		if len(found) > 0 && versions[p.number] < versions[found[0].number] {
+			break
+		}
+		if snapshot.Sees(versions[p.number]) && seek(p) {
+			found = append(found, p)
+		}
+	}
+	return it.start(false, it.plain != nil && it.plain.First(), func(p *place) bool { return slices.Contains(found, p) })
 }
 
 // surfaceEvery is about how many pages a reader passes over in one step.

@@ -47,6 +47,14 @@ type moment struct {
 
 func (m moment) check(r *rig, random *rand.Rand) error {
 	lo, hi := modelName(random.IntN(modelKeys)), modelName(random.IntN(modelKeys))
+	for range 10 {
+		name := modelName(random.IntN(modelKeys))
+		if value, _, err := r.Get(context.Background(), m.snapshot, key(name)); err != nil {
+			return err
+		} else if string(value) != m.entries[name] {
+			return fmt.Errorf("key %.24q has %q, not %q", name, value, m.entries[name])
+		}
+	}
 	for _, span := range []Span{keySpan(key(lo)), {key(min(lo, hi)), key(max(lo, hi))}, wholeIndex()[0]}[:2+random.IntN(2)] {
 		var names, want []string
 		for name := range m.entries {

@@ -134,7 +134,8 @@ func (m *Machine) Get(ctx context.Context, snapshot mvcc.Snapshot, key []byte) (
 		return nil, false, errors.Join(err, c.Close())
 	}
 	defer done()
-	found = c.Next()
+	c.iter.Within(key, keySpan(key).Hi)
+	found = c.settle(c.iter.Newest(snapshot))
 	payload = bytes.Clone(c.payload)
 	return payload, found, c.Close()
 }
