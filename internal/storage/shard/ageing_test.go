@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -79,25 +81,59 @@ func TestSteadyExpiryRewritesAnEntryAboutOnce(t *testing.T) {
 	require.LessOrEqual(t, rewritten, int64(nights*rows))
 }
 
-func TestMaskedEntriesLeaveTheDiskInTime(t *testing.T) {
-	const rows, limit = 20_000, time.Hour
-	r, now := newRig(t), time.Unix(1_800_000_000, 0)
-	after := func(wait time.Duration) *packed.Run {
-		now = now.Add(wait)
-		r.Machine.now, r.eraseAfter = func() time.Time { return now }, func() time.Duration { return limit }
-		r.rewriteRuns(PickRewrites)
-		require.Len(t, r.runs(), 1)
-		return r.runs()[0]
-	}
-	r.importNight(0, rows, 8)
-	r.removeAll(nightNames(0, 1)...)
-	require.EqualValues(t, rows, after(0).Entries)
+// filesHave reports whether one of the store's table files holds some bytes.
+func (r *rig) filesHave(text string) bool {
+	names, err := r.fs.List(r.dataDir)
+	require.NoError(r.t, err)
+	return slices.ContainsFunc(names, func(name string) bool {
+		file, err := r.fs.Open(r.fs.PathJoin(r.dataDir, name))
+		if err != nil {
+			return false // a compaction has replaced it
+		}
+		content, err := io.ReadAll(file)
+		require.NoError(r.t, errors.Join(err, file.Close()))
+		return strings.HasSuffix(name, ".sst") && strings.Contains(string(content), text)
+	})
+}
 
-	r.removeAll(nightNames(0, 2)[1])
-	require.EqualValues(t, rows, after(limit-time.Second).Entries)
-	r.reinstall() // neither this nor a later deletion starts the time again
-	r.crash()
-	require.EqualValues(t, rows-2, after(time.Second).Entries)
+func TestADeletedEntryLeavesTheDiskInTime(t *testing.T) {
+	const limit, secret = 28 * time.Hour, "q7Zk2mXv9RbT4wLc"
+	imported := func(r *rig) {
+		all := map[string]string{"secret": secret}
+		for _, name := range nightNames(0, 5000) {
+			all[name] = noise(16)
+		}
+		r.importAll(all)
+	}
+	byJob := func(r *rig) { r.removeAll("secret") }
+	byTransaction := func(r *rig) { r.write(del("secret", "")) }
+	for name, steps := range map[string][2]func(*rig){
+		"masked": {imported, byJob},
+		"erased": {imported, byTransaction},
+		"plain":  {func(r *rig) { r.write(put("secret", secret), put("other", noise(5000))) }, byJob},
+		"in a shared file": {func(r *rig) {
+			r.importNight(0, 5000, 16)
+			r.payloadLayout = nil
+			r.importAll(map[string]string{"secret": secret})
+			require.NoError(t, r.rewriteSpan(t.Context(), wholeIndex()[0].packed()))
+		}, byJob},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, start := newRig(t), time.Unix(1_800_000_000, 0)
+			steps[0](r)
+			require.NoError(t, r.db.Flush())
+			require.True(t, r.filesHave(secret))
+			steps[1](r)
+			r.collectAll(r.now())
+			for age := time.Duration(0); age <= limit; age += time.Hour {
+				r.Machine.now, r.eraseAfter = func() time.Time { return start.Add(age) }, func() time.Duration { return limit }
+				r.rewriteRuns(PickRewrites)
+				require.NoError(t, errors.Join(r.Reclaim(t.Context()), r.Sync()))
+				r.crash() // which must not start the time again
+			}
+			require.Eventually(t, func() bool { return !r.filesHave(secret) }, 20*time.Second, 10*time.Millisecond)
+		})
+	}
 }
 
 func TestAFewLongEntriesAreWorthARewrite(t *testing.T) {

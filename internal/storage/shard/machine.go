@@ -67,6 +67,8 @@ type Machine struct {
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
+	// sweepFailedAt is in Unix seconds.
+	sweepFailedAt atomic.Int64
 
 	unions  unions
 	tending tending

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -128,10 +127,7 @@ func (o *overview) describeMasks(stack *Stack) {
 	}
 	// If this fails, the index seems smaller and is only rewritten sooner.
 	stack.Bytes, _ = o.m.diskUsage(indexOf(masked[0].Prefix()).span(o.state.id).packed())
-	now, limit := o.m.now(), o.m.eraseAfter()
-	stack.Overdue = slices.DeleteFunc(masked, func(run *packed.Run) bool {
-		return now.Sub(time.Unix(run.Masks.Since, 0)).Abs() < limit // a clock that was far ahead must not put it off
-	})
+	stack.Overdue = slices.DeleteFunc(masked, func(run *packed.Run) bool { return !o.m.hasPassed(run.Masks.Since, o.m.maskLifetime()) })
 }
 
 // stack keeps back the newest load below the clean point, since a reader may have begun

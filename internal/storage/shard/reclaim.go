@@ -19,7 +19,7 @@ const (
 // Reclaim gives back the disk space of what was collected, which Pebble would
 // do only under further writes. It changes no replicated state.
 func (m *Machine) Reclaim(ctx context.Context) error {
-	return errors.Join(m.exciseDead(ctx), m.compactSparse(ctx), m.compactFreed(ctx), m.compactRewritten(ctx), m.flatten(ctx))
+	return errors.Join(m.exciseDead(ctx), m.compactSparse(ctx), m.compactFreed(ctx), m.compactRewritten(ctx), m.flatten(ctx), m.sweep(ctx))
 }
 
 // exciseDead cuts dropped indexes and rewritten runs out of the store, which rewrites nothing.

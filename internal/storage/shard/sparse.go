@@ -46,9 +46,7 @@ func (m *Machine) worthRewriting(path string, remnants []pebble.SSTableInfo) (sp
 	}
 	size, live := uint64(file.Size()), uint64(0)
 	for _, table := range remnants {
-		first, _ := mvcc.Decode(table.Smallest.UserKey)
-		last, _ := mvcc.Decode(table.Largest.UserKey)
-		spans, live = append(spans, Span{first, append(slices.Clone(last), 0)}), live+table.Size
+		spans, live = append(spans, spanOf(table)), live+table.Size
 	}
 	if size < live+max(live, reclaimFloor) {
 		return nil, nil
@@ -57,6 +55,13 @@ func (m *Machine) worthRewriting(path string, remnants []pebble.SSTableInfo) (sp
 		return nil, err
 	}
 	return spans, nil
+}
+
+// spanOf returns the user keys that a file reaches over.
+func spanOf(table pebble.SSTableInfo) Span {
+	first, _ := mvcc.Decode(table.Smallest.UserKey)
+	last, _ := mvcc.Decode(table.Largest.UserKey)
+	return Span{first, append(slices.Clone(last), 0)}
 }
 
 // rewriteSpan compacts a span. Pebble would only move a file that nothing overlaps, so
