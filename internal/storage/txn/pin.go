@@ -80,8 +80,7 @@ func (c *Client) pinLater(start mvcc.Timestamp) *pin {
 	timer := time.AfterFunc(max(soonestPin, retention/8), func() {
 		// Without the pin the transaction may get fault.TooOld, never a wrong answer.
 		hold, release := c.catalog.TransactionPin(start)
-		defer release()
-		p.keep(ctx, hold)
+		p.keep(ctx, hold, release)
 	})
 	p.release = func() {
 		timer.Stop()
@@ -90,9 +89,10 @@ func (c *Client) pinLater(start mvcc.Timestamp) *pin {
 	return p
 }
 
-// keep takes the pin once the metas are in reach, and widens it as the transaction meets more tables. It returns
-// once the pin is to end.
-func (p *pin) keep(ctx context.Context, take func(context.Context, []schema.TableID) error) {
+// keep takes the pin once the metas are in reach, and widens it as the transaction meets more tables. It releases
+// the pin once that is to end.
+func (p *pin) keep(ctx context.Context, take func(context.Context, []schema.TableID) error, release func()) {
+	defer release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -43,13 +43,17 @@ func TestAPinIsTakenOnceTheMetasAreBackAndFollowsItsTransaction(t *testing.T) {
 		time.AfterFunc(3*time.Minute, func() { tx.Snapshot(&schema.Table{ID: 7}) })
 		time.AfterFunc(4*time.Minute, tx.KeepWhileScanning)
 		var taken [][]schema.TableID
-		tx.pin.keep(t.Context(), func(_ context.Context, tables []schema.TableID) error {
+		open, end := context.WithCancel(t.Context())
+		time.AfterFunc(5*time.Minute, end)
+		var released time.Time
+		tx.pin.keep(open, func(_ context.Context, tables []schema.TableID) error {
 			if time.Now().Before(back) {
 				return fault.New(fault.Unavailable, "no metas")
 			}
 			taken = append(taken, tables)
 			return nil
-		})
+		}, func() { released = time.Now() })
+		require.Equal(t, back.Add(4*time.Minute), released, "when the transaction ends")
 		require.Equal(t, [][]schema.TableID{{7}, {7, 8}, nil}, taken)
 	})
 }
