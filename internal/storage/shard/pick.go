@@ -101,10 +101,10 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 		return due
 	}
 	if len(windows) > fanIn && depth(slices.Concat(windows...)) > maxWindows {
-		return alikeNeighbours(windows)
+		return mostAlike(windows[1:]) // the oldest may be expiring
 	}
-	if depth(settled) > maxSettledLanes { // their sizes are all unlike
-		return slices.Concat(loads[:fanIn]...)
+	if depth(settled) > maxSettledLanes {
+		return mostAlike(byAge(settled)[1:], bySize(later))
 	}
 	return nil
 }
@@ -138,20 +138,23 @@ func splitWindows(settled []*packed.Run) (windows []packed.Lane, later []*packed
 	return nil, settled
 }
 
-// alikeNeighbours returns the windows, up to fanIn in a row, that together are the most times their largest. It spares
-// the oldest, which may be expiring.
-func alikeNeighbours(windows []packed.Lane) (best []*packed.Run) {
+// mostAlike returns from two to fanIn neighbours in one of some lists of loads: those that together are the most times
+// their largest. The more a merge makes a load grow, the fewer times its entries are rewritten.
+func mostAlike(lists ...[]packed.Lane) []*packed.Run {
+	var best []packed.Lane
 	var bestGrowth float64
-	for first := 1; first < len(windows); first++ {
-		var total, largest int64
-		for i, window := range windows[first:min(first+fanIn, len(windows))] {
-			total, largest = total+entries(window), max(largest, entries(window))
-			if growth := float64(total) / float64(largest); i > 0 && growth > bestGrowth {
-				best, bestGrowth = slices.Concat(windows[first:first+i+1]...), growth
+	for _, loads := range lists {
+		for first := range loads {
+			var total, largest int64
+			for i, load := range loads[first:min(first+fanIn, len(loads))] {
+				total, largest = total+entries(load), max(largest, entries(load))
+				if growth := float64(total) / float64(largest); i > 0 && growth >= bestGrowth {
+					best, bestGrowth = loads[first:first+i+1], growth
+				}
 			}
 		}
 	}
-	return best
+	return slices.Concat(best...)
 }
 
 // alike returns the most of the smallest loads that together are fanIn times their largest.
