@@ -187,10 +187,10 @@ func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed
 
 // takeOut masks the entries that were found, or removes the run if they are all that it has.
 func (c cleaning) takeOut() (done bool, err error) {
-	switch {
-	case c.cover.Entries == c.run.Entries-c.run.Erased:
+	switch c.cover.Entries {
+	case c.run.Entries-c.run.Erased:
 		return true, c.remove([]*packed.Run{c.run})
-	case c.cover.Entries == 0:
+	case 0:
 		return true, nil
 	}
 	if err := c.checkRoom(0); err != nil {
