@@ -76,7 +76,15 @@ func countSmall(loads []packed.Lane) int {
 	return sort.Search(len(loads), func(i int) bool { return entries(loads[i]) >= smallLoad })
 }
 
-// toMerge merges loads of like size, whatever their age.
+const (
+	// windowShare is the inverse of the share of an index from which a merge's result is a window.
+	windowShare = 32
+	// Once more than maxWindows overlap, some neighbours in time become one.
+	maxWindows = 16
+)
+
+// toMerge keeps the loads of one period together, in a window that is not merged with later loads. Rows that expire
+// by age then empty one window after another, and a scan for some days reads only their windows.
 func toMerge(settled []*packed.Run) []*packed.Run {
 	if due := interrupted(settled); due != nil {
 		return due
@@ -85,14 +93,18 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 	if len(loads) < fanIn {
 		return nil
 	}
-	if due := alike(loads); depth(due) >= fanIn {
+	windows, later := splitWindows(settled)
+	if due := alike(bySize(later)); depth(due) >= fanIn {
 		return due
 	}
 	if due := alike(loads[:countSmall(loads)]); due != nil {
 		return due
 	}
+	if len(windows) > fanIn && depth(slices.Concat(windows...)) > maxWindows {
+		return mostAlike(windows[1:]) // the oldest may be expiring
+	}
 	if depth(settled) > maxSettledLanes {
-		return slices.Concat(loads[:fanIn]...)
+		return mostAlike(byAge(settled)[1:], bySize(later))
 	}
 	return nil
 }
@@ -113,6 +125,36 @@ func interrupted(settled []*packed.Run) []*packed.Run {
 		}
 	}
 	return nil
+}
+
+// splitWindows returns the loads up to the newest window, oldest first, and the runs that came after it.
+func splitWindows(settled []*packed.Run) (windows []packed.Lane, later []*packed.Run) {
+	loads, least := byAge(settled), max(entries(settled)/windowShare, smallLoad)
+	for i, load := range slices.Backward(loads) {
+		if period := packed.PeriodOf(load); period.Oldest < period.Newest && entries(load) >= least {
+			return loads[:i+1], slices.Concat(loads[i+1:]...)
+		}
+	}
+	return nil, settled
+}
+
+// mostAlike returns from two to fanIn neighbours in one of some lists of loads: those that together are the most times
+// their largest. The more a merge makes a load grow, the fewer times its entries are rewritten.
+func mostAlike(lists ...[]packed.Lane) []*packed.Run {
+	var best []packed.Lane
+	var bestGrowth float64
+	for _, loads := range lists {
+		for first := range loads {
+			var total, largest int64
+			for i, load := range loads[first:min(first+fanIn, len(loads))] {
+				total, largest = total+entries(load), max(largest, entries(load))
+				if growth := float64(total) / float64(largest); i > 0 && growth >= bestGrowth {
+					best, bestGrowth = loads[first:first+i+1], growth
+				}
+			}
+		}
+	}
+	return slices.Concat(best...)
 }
 
 // alike returns the most of the smallest loads that together are fanIn times their largest.
