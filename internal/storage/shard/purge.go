@@ -188,7 +188,7 @@ func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed
 // takeOut masks the entries that were found, or removes the run if they are all that it has.
 func (c cleaning) takeOut() (done bool, err error) {
 	switch c.cover.Entries {
-	case c.run.Entries-c.run.Erased:
+	case c.run.Entries - c.run.Erased:
 		return true, c.remove([]*packed.Run{c.run})
 	case 0:
 		return true, nil
