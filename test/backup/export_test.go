@@ -29,11 +29,12 @@ func TestAnExportImportsAsTheSameRows(t *testing.T) {
 	c.db.SetMaxOpenConns(1) // for the session's time zone
 	c.do(everyType, oddRows, "CREATE TABLE words (a TEXT, b TEXT)", "CREATE TABLE word (a TEXT)", "CREATE TABLE nothing (a INT)",
 		"INSERT INTO words VALUES ('a', 'b'), ('b', 'a'), ('a', 'other'), (NULL, NULL), (' x ', '\\Z')", "INSERT INTO word SELECT a FROM words")
+	c.do("CREATE TABLE ids (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO ids VALUES (1), (2)", "UPDATE ids SET id = 0 WHERE id = 1")
 	for i, options := range []string{
 		"format = csv", "format = csv, compression = gzip", "format = jsonl", "format = jsonl, compression = zstd",
 		"format = parquet", "format = parquet, compression = zstd",
 	} {
-		for _, table := range []string{"t", "words", "word", "nothing"} {
+		for _, table := range []string{"t", "words", "word", "ids", "nothing"} {
 			back := fmt.Sprint(table, i)
 			c.do("SET time_zone = 'Europe/Oslo'", "EXPORT INTO 'file://$db/"+back+"/' FROM TABLE "+table+" WITH "+options,
 				"SET time_zone = '-08:00'", "CREATE TABLE "+back+" LIKE "+table, "IMPORT INTO "+back+" FROM 'file://$db/"+back+"/*'")

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,6 +123,32 @@ func TestABackupWhoseCoordinatorIsLostAfterItsManifestCountsOnce(t *testing.T) {
 	c.succeeds(job)
 	require.Len(t, c.lines("SHOW BACKUPS IN 'file://b'"), 1)
 	require.Equal(t, "10000", c.row("RESTORE DATABASE $db FROM 'file://b' WITH dry_run")["rows"])
+}
+
+func TestABackupKeepsItsProgressThroughARestartOfEveryMember(t *testing.T) {
+	c := withHooks(t)
+	want := c.rowsOf("keyed")
+	c.do("SET GLOBAL bulk_rate_limit = 2000", "SET GLOBAL bulk_workers = 1")
+	scan := c.Hook("before-backup-scan", "node-2", "node-3")
+	job := c.row("BACKUP TABLE keyed TO 'file://b' WITH detached")
+	const shards, early = 12, 6
+	parts := func() int {
+		return len(slices.DeleteFunc(c.files("b"), func(path string) bool { return !strings.Contains(path, "/shard-") }))
+	}
+	require.Eventually(t, func() bool { return parts() >= early }, patience, 20*time.Millisecond)
+	all := []string{"meta-1", "node-1", "node-2", "node-3"}
+	c.Kill(all...)
+	before := parts()
+	require.Less(t, before, shards)
+	scan.Release()
+	c.Restart(all...)
+
+	c = c.in(2, c.database)
+	c.do("SET GLOBAL bulk_rate_limit = 0")
+	c.succeeds(job)
+	require.Less(t, parts(), before+shards, "not every shard is written again")
+	c.do("RESTORE TABLE keyed AS again FROM 'file://b'")
+	require.Equal(t, want, c.rowsOf("again"))
 }
 
 // change makes a random write, import, correction or migration.

@@ -65,9 +65,9 @@ func (s Spec) Discard(ctx context.Context, place source.Place) error {
 	return place.Remove(ctx, s.startMarker())
 }
 
-var textName = regexp.MustCompile(`-tid-\d+-bulkhead\.(csv|jsonl)(\.\w+)?$`)
+var fileName = regexp.MustCompile(`-tid-\d+-bulkhead\.(csv|jsonl|parquet)(\.\w+)?$`)
 
-// WroteText reports whether a file is an export's CSV or JSON Lines.
-func WroteText(o source.Object) bool {
-	return strings.Contains(o.URL, "-bulkhead.") && textName.MatchString(o.URL)
+// Wrote reports whether a file has the name of an export's.
+func Wrote(o source.Object) bool {
+	return strings.Contains(o.URL, "-bulkhead.") && fileName.MatchString(o.URL)
 }

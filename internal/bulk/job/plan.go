@@ -61,7 +61,7 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	listed, err := c.list(ctx, func(page source.Batch) {
 		// A task names its files with their sums, which come only after the listing.
 		// Nor is an export's dialect known before then.
-		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() || slices.ContainsFunc(page.Objects, export.WroteText) {
+		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() || slices.ContainsFunc(page.Objects, export.Wrote) {
 			return
 		}
 		if held = append(held, page.Objects...); page.Files < readAheadPerTask*c.participants.workers {
@@ -76,7 +76,7 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	if err != nil {
 		return nil, err
 	}
-	if err := recipe.Options.FitExport(listed); err != nil {
+	if err := recipe.FitExport(listed); err != nil {
 		return nil, err
 	}
 	objects, err := c.withoutLoaded(ctx, &recipe, listed)
