@@ -37,6 +37,9 @@ knowledge would have been raw bytes and `\N`, which other readers don't take by 
 
 No member passed 456 MiB. Parquet misses the goal of an import's time by a tenth. Its rows go value by value through the library.
 
+Rows of 14 MB first took a restore to 1.6 GiB on a node of 700 MiB, since every task decoded one at once. A part now records its largest page, and
+such parts take turns at the readers' memory: 640 MiB.
+
 ## What an incremental backup needs
 
 The contents have the cluster, the snapshot and each table's id and last load, so `Snapshot.Sees` can tell which versions a backup holds. Still to do:

@@ -102,6 +102,8 @@ type Part struct {
 	File  File
 	Shard int
 	Rows  verify.Digest
+	// LargestPage is about the bytes of its rows, unpacked. It says how much memory a reader needs.
+	LargestPage int `cbor:",omitempty"`
 }
 
 // ScopeOf spells what a statement backs up or restores.

@@ -24,6 +24,7 @@ func (w *Writer) WriteShard(ctx context.Context, layout columns.Layout, shard in
 		parts   []Part
 		written int64
 		digest  verify.Digest
+		largest int
 		hasher  verify.Hasher
 		page    []byte
 	)
@@ -32,15 +33,15 @@ func (w *Writer) WriteShard(ctx context.Context, layout columns.Layout, shard in
 		if err != nil || file.Size == 0 {
 			return err
 		}
-		part := Part{File: file, Shard: shard, Rows: digest}
-		parts, written, digest = append(parts, part), written+file.Size, verify.Digest{}
+		part := Part{File: file, Shard: shard, Rows: digest, LargestPage: largest}
+		parts, written, digest, largest = append(parts, part), written+file.Size, verify.Digest{}, 0
 		return part.Read(ctx, w.place, layout, func(p Page) error { return moved(p.Size) })
 	}
 	builder := pages.NewBuilder(layout)
 	err := scan(func(rows *columns.Batch) error {
 		digest.Merge(hasher.Rows(rows))
 		err := pages.Split(rows, func(rows *columns.Batch, size int) error {
-			page = builder.Pack(page[:0], rows, size)
+			page, largest = builder.Pack(page[:0], rows, size), max(largest, size)
 			return w.frames.add(page)
 		})
 		if err != nil || w.frames.spool.Size() < min(max(written/4, leastPart), largestPart) {

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
@@ -62,11 +63,26 @@ func (s *session) backUp(ctx context.Context, req BackUpRequest) ([]backup.Part,
 	})
 }
 
+// admitPart returns a part's place once the node has the memory to read it. Parts with very long rows take turns, as such files do.
+func (s *session) admitPart(ctx context.Context, url string, part *backup.Part) (_ source.Place, release func(), _ error) {
+	const copies = 6 // the frame, its literals, its columns, and the segments that they go into
+	place, err := s.Sources.Place(url)
+	if err != nil || part.LargestPage*copies <= readerMemory {
+		return place, func() {}, err
+	}
+	lease := s.Sources.NewLease()
+	return place, func() {
+		pool.SweepAfter(part.LargestPage)
+		lease.Release()
+	}, lease.Grow(ctx, int64(part.LargestPage)*copies)
+}
+
 func (s *session) checkPart(ctx context.Context, req CheckPartRequest) (struct{}, error) {
-	place, err := s.Sources.Place(req.URL)
+	place, release, err := s.admitPart(ctx, req.URL, &req.Part)
 	if err != nil {
 		return struct{}{}, err
 	}
+	defer release()
 	return struct{}{}, req.Part.Read(ctx, place, s.planned.Layout(0), func(page backup.Page) error {
 		if err := s.pace(ctx, page.Size); err != nil {
 			return err

@@ -20,10 +20,11 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 	case plan.ReadFiles:
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
 	case plan.RestoreRows:
-		place, err := s.Sources.Place(kind.URL)
+		place, release, err := s.admitPart(ctx, kind.URL, a.Part)
 		if err != nil {
 			return plan.Result{}, err
 		}
+		defer release()
 		return encode.Restore(ctx, place, s.recipe, s.planned, a, visit)
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error {
