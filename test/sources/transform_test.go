@@ -48,6 +48,8 @@ func TestSetAndWhereReadAnyFile(t *testing.T) {
 		{"a CHECK sees the result", "id INT CHECK (id < 5)", "a.csv", "id\n1\n", "SET id = id + 9 FROM $", "", "CHECK"},
 		{"a misspelt field", table, "a.csv", "id\n1\n", "SET kg = @gram + 1 FROM $ WITH max_bad_rows = 9", "", "reads @gram, but the file has no such column"},
 		{"a misspelt member", table, "a.jsonl", `{"id": 1}`, "FROM $ WHERE @state <> 'x'", "", "no object has it"},
+		{"a name that needs backticks", table, "a.csv", grams, "SET kg = @größe FROM $", "", "backticks"},
+		{"a name with a dot", table, "a.csv", grams, "SET kg = @net.kg FROM $", "", "@`net.kg`"},
 		{"a decimal comma", table, "a.csv", grams, "SET kg = @grams * 2 FROM $ WITH decimal_separator = ','", "", "@grams is text here"},
 		{"a date's order", "day DATE", "a.csv", "d\n03/04/27\n", "SET day = DATE(@d) FROM $ WITH date_format = 'dmy'", "", "@d is text here"},
 	} {

@@ -66,15 +66,23 @@ type Kernel struct {
 // Compile returns nil unless it knows every part of e, which must not be random. The session is one of
 // sqltype.NewSession. Eval reads a field from the vector that has its index in vectors at that time.
 func Compile(ctx *sql.Context, e sql.Expression, vectors []*codec.Vector) *Kernel {
-	return compiler{ctx, vectors}.compile(e)
+	return compiler{ctx: ctx, vectors: vectors}.compile(e)
 }
 
 type compiler struct {
 	ctx     *sql.Context
 	vectors []*codec.Vector
+	depth   int
 }
 
+// deepest bounds the nesting that is compiled, since each level searches all below it for fields.
+const deepest = 64
+
 func (c compiler) compile(e sql.Expression) *Kernel {
+	c.depth++
+	if c.depth > deepest {
+		return nil
+	}
 	k := &Kernel{typ: e.Type(c.ctx)}
 	k.Kind = kindOf(k.typ)
 	if len(sqltype.FieldsOf(c.ctx, e)) == 0 {

@@ -36,7 +36,9 @@ func (t *tokens) clause(keyword string, until int) string {
 		}
 		to = t.position()
 	}
-	if to == from {
+	if t.kind == ast.LEX_ERROR {
+		t.fail("a closing quote, or backticks around a name as in @`größe`,")
+	} else if to == from {
 		t.fail("an expression after " + keyword)
 	}
 	return t.source[from:to]
@@ -180,7 +182,9 @@ func (s *speller) spellName(out *ast.TrackedBuffer, n *ast.ColName) (string, err
 		return name, spellColumn(out, statement.Name{Database: s.table.Database, Table: s.table.Name}, n)
 	case strings.HasPrefix(ast.String(n), "@@"):
 		return name, fault.NotSupported("%s in an import's SET or WHERE", ast.String(n))
-	case !sqlexpr.IsVariable(n) || !n.Qualifier.IsEmpty() || !isInput(s.table, inputName(name)):
+	case sqlexpr.IsVariable(n) && !n.Qualifier.IsEmpty():
+		return name, statement.SyntaxError("%s has a dot, so write it as @`%s`", ast.String(n), strings.TrimPrefix(ast.String(n), "@"))
+	case !sqlexpr.IsVariable(n) || !isInput(s.table, inputName(name)):
 		return name, errColumnLikeInput(ast.String(n))
 	}
 	out.WriteString(sqlexpr.QuoteName(inputName(name)))
