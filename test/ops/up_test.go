@@ -122,7 +122,9 @@ func TestStartingMembersSayWhomTheyWaitFor(t *testing.T) {
 		require.Contains(t, body, missing)
 		require.Contains(t, body, "connection refused")
 	}
-	require.Contains(t, s.run("status").exits(75).stderr.String(), "/readyz")
+	advice := s.run("status").exits(75).stderr.String()
+	require.Contains(t, advice, "/readyz")
+	require.Contains(t, advice, "bulkhead give-up-meta meta-3 --yes")
 
 	s.Launch("meta-3")
 	require.Regexp(t, `meta-3 .* \(devel\)`, s.run("status", "--wait", "1m").exits(0).stdout.String(), "a meta's version")

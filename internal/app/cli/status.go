@@ -14,6 +14,8 @@ import (
 	"bulkhead/internal/app/console"
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/storage/health"
 )
 
@@ -28,7 +30,8 @@ func statusCommand() *cobra.Command {
 	return clientCommand(cmd, func(c client, _ []string) error {
 		report, err := c.awaitStatus(*wait, func(r health.Report) bool { return r.SafeToRestart })
 		if sqlclient.Retryable(err) {
-			return fmt.Errorf("%w\nA member that runs says what it waits for in its log, and at /readyz on its HTTP port", err)
+			advice := append(c.explainMetas(), "A member that runs says what it waits for in its log, and at /readyz on its HTTP port")
+			return fmt.Errorf("%w\n%s", err, strings.Join(advice, "\n"))
 		}
 		if err != nil {
 			return err
@@ -38,6 +41,20 @@ func statusCommand() *cobra.Command {
 		}
 		return fault.New(fault.Unavailable, "it is not safe to restart a member: %s", report.Unsafe)
 	})
+}
+
+// explainMetas asks the metas themselves, if the cluster's folder gives the credentials for that.
+func (c client) explainMetas() []string {
+	if c.cluster == nil {
+		return nil
+	}
+	config, err := c.cluster.Certs().Member()
+	if err != nil {
+		return nil
+	}
+	member := wire.NewClient(config)
+	defer member.Close()
+	return metarpc.Explain(metarpc.Ask(c.Context(), member, c.cluster.MetaAddrs()))
 }
 
 // awaitStatus returns the first report that is good, or the last within the limit.

@@ -123,6 +123,9 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		Catalog: n.catalog, Server: n.server, Client: n.client,
 	}
 	config.PeersIndependent = scrub.Config{Node: n.id, Catalog: n.catalog, Client: n.client}.PeersIndependent
+	if config.Cutoffs, err = n.catalog.Cutoffs(ctx); err != nil {
+		return err
+	}
 	if config.Reached, err = n.catalog.Reached(ctx); err != nil {
 		return err
 	}

@@ -69,3 +69,20 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 	defer cancel()
 	_ = record(last) // the record before stays true
 }
+
+// Cutoffs returns the peers that this node's earlier processes have undertaken to ignore.
+func (c *Catalog) Cutoffs(ctx context.Context) (cutoffs placement.Cutoffs, err error) {
+	err = untilReached(ctx, func() error {
+		cutoffs, err = result(ctx, c, func(tx *kv.Tx) (placement.Cutoffs, error) { return fence.Cutoffs(tx, c.lease().Node), nil })
+		return err
+	})
+	return cutoffs, err
+}
+
+// RecordCutoffs replaces them. It calls next once the metas have answered, and perhaps again.
+func (c *Catalog) RecordCutoffs(ctx context.Context, next func() placement.Cutoffs) error {
+	me := c.member.Load() // a node that has dropped its lease still runs its logs
+	return c.update(ctx, func(tx *kv.Tx) error {
+		return fence.RecordCutoffs(tx, fence.Lease{Node: me.ID, Incarnation: me.Incarnation}, next)
+	})
+}

@@ -22,7 +22,8 @@ import (
 //   - If not, it waits until every meta waits. The one with the most advanced log
 //     among the whole copies (inspect.go) then founds the catalog again alone, and
 //     the others join it as above.
-//   - In both cases it waits for the operator if a copy would give way to a catalog
+//   - It need not wait for those that a meta which ran on can spare (absent.go).
+//   - In all cases it waits for the operator if a copy would give way to a catalog
 //     that does not continue it (descent.go).
 //
 // A new cluster is the second case, with every log empty.
@@ -55,9 +56,13 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		slog.Error("this meta's copy of the catalog is damaged, and will not be used", "error", own.Damage)
 	}
 	s.releaseRoom()
-	foreign := false
+	foreign, spares, silence := false, s.status().Spares, missed{}
+	if own.Damage != "" || slices.ContainsFunc(spares, func(name string) bool { return own.Members[s.raftURLs[name]] != 0 }) {
+		spares = nil // one of them was being admitted as the session ended
+	}
+	var misses []string
 	beginWaiting := func() {
-		s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Copy: own, Foreign: foreign})
+		s.setPhase(metarpc.Status{Phase: metarpc.Waiting, Wait: rand.Text(), Copy: own, Foreign: foreign, Spares: spares, Misses: misses})
 	}
 	beginWaiting()
 	warned := time.Now()
@@ -69,8 +74,20 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		if err := s.givenUp.repair(metas); err != nil {
 			return start{}, err
 		}
-		chosen, missing := founder(metas, s.givenUp.list())
-		i := slices.IndexFunc(metas, isQuorate)
+		if now := silence.note(metas); !slices.Equal(now, misses) {
+			misses = now
+			beginWaiting()
+		}
+		chosen, missing := founder(metas, append(s.givenUp.list(), dispensable(metas)...))
+		if len(missing) > 0 {
+			chosen = sparingFounder(metas, missing)
+		}
+		i := joinThrough(metas)
+		// Once another goes on, this meta no longer has every write. The founder waits until it has said so.
+		if spares != nil && (chosen != "" && chosen != s.Name || i >= 0 && metas[i].Elected) {
+			spares = nil
+			beginWaiting()
+		}
 		refuses := i >= 0 && !continues(metas[i].Copy, own)
 		if was := foreign; was != (refuses || chosen == "" && missing == nil) {
 			if foreign = !was; foreign {
@@ -83,12 +100,15 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, applicant{s.Name, own})
 			if err == nil {
 				slog.Info("joining the other metas with an empty disk", "through", metas[i].Name)
-				return start{members: admitted.Members}, cmp.Or(s.givenUp.replace(admitted.GivenUp), s.setAside())
+				if err := s.givenUp.replace(admitted.GivenUp); err != nil {
+					return start{}, err
+				}
+				return start{members: admitted.Members}, s.setAside()
 			}
 			slog.Info("the other metas cannot admit this one yet", "reason", err)
 			beginWaiting()
 		}
-		if chosen == s.Name {
+		if chosen == s.Name && !slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Name != s.Name && sparesAny(m) }) {
 			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
 			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
@@ -103,6 +123,15 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		wait.Sleep(ctx, pause)
 	}
 	return start{}, ctx.Err()
+}
+
+// joinThrough returns the position of a meta that has a leader, or -1. One that serves comes first,
+// since another may be a founder that nobody has joined.
+func joinThrough(metas []metarpc.Status) int {
+	if i := slices.IndexFunc(metas, func(m metarpc.Status) bool { return m.Quorate && m.Elected }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(metas, isQuorate)
 }
 
 // founder names the whole copy with the most advanced log among those that continue all others, once all metas

@@ -76,9 +76,12 @@ type server struct {
 	relays   *semaphore.Weighted
 	raftURLs map[string]string // by name
 	givenUp  *givenUp
-	// unsettled has the names that this process was told to give up while it had no leader, with when.
+	// unsettled has the names that this process was told to give up while it had no leader, each with a *lostMeta.
 	unsettled sync.Map
 	session   atomic.Pointer[session]
+	stopping  atomic.Bool
+	// lastMembers has, by name, the last id that each meta was seen to have in etcd.
+	lastMembers sync.Map
 	// accused is the leader's address while this meta finds it slow.
 	accused atomic.Value
 
@@ -117,7 +120,13 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	defer s.client.Close()
-	group, running := errgroup.WithContext(ctx)
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		s.prepareStop()
+		stop()
+	})()
+	group, running := errgroup.WithContext(life)
 	group.Go(func() error { return calls.Serve(listener) })
 	group.Go(func() error {
 		s.passOnGiveUps(running)
@@ -193,9 +202,11 @@ func (s *server) status() metarpc.Status {
 	status := s.self
 	s.mu.Unlock()
 	status.Name, status.Version, status.Peers, status.GivenUp = s.Name, s.Version, s.Peers, s.givenUp.list()
+	status.Stopping = s.stopping.Load()
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
+		status.Outsiders = session.outsiders()
 		status.Origin, status.Cluster = uint64(session.etcd.Cluster().ID()), session.cluster
 	}
 	return status

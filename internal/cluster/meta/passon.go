@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,16 +23,13 @@ type lostMeta struct {
 	Member uint64
 }
 
-// memberID is the id that a meta has in etcd as far as this one knows, or 0.
+// memberID is the id that a meta has or last had in etcd as far as this one knows, or 0.
 func (s *server) memberID(name string) uint64 {
-	session := s.session.Load()
-	if session == nil {
-		return s.status().Members[s.raftURLs[name]]
+	if session := s.session.Load(); session != nil {
+		session.members()
 	}
-	if member := session.members()[name]; member != nil {
-		return uint64(member.ID)
-	}
-	return 0
+	seen, _ := s.lastMembers.LoadOrStore(name, uint64(0))
+	return cmp.Or(s.status().Members[s.raftURLs[name]], seen.(uint64))
 }
 
 // replaced reports whether the lost meta's name belongs to another member now.

@@ -38,13 +38,14 @@ const (
 	leaderlessFor = 2 * baseSilence
 )
 
-// members returns the members of etcd, by the meta's name.
+// members returns the members of etcd, by the meta's name, and notes their ids.
 func (s *session) members() map[string]*membership.Member {
 	byName := map[string]*membership.Member{}
 	for _, member := range s.etcd.Cluster().Members() {
 		for name, url := range s.raftURLs {
 			if slices.Contains(member.PeerURLs, url) {
 				byName[name] = member
+				s.lastMembers.Store(name, uint64(member.ID))
 			}
 		}
 	}
@@ -69,6 +70,11 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 	}
 	if !continues(s.status().Copy, who.Copy) { // this meta may have restarted since the other looked
 		return admission{}, fault.New(fault.Conflict, "'%s' %s", name, metarpc.ForeignCopy)
+	}
+	if s.allNeeded() && slices.Contains(s.voters(), name) { // Raft would take seconds to find that out
+		slog.Warn("a meta that every write needs has restarted: stopping etcd to compare disks with it", "name", name)
+		s.end()
+		return admission{}, fault.New(fault.Unavailable, "'%s' has lost its majority", s.Name)
 	}
 	if err := s.store.verifier.scrub(false); err != nil { // the joining meta is sent this database in place of its own
 		return admission{}, err
@@ -191,6 +197,10 @@ func (s *session) watchPeers(ctx context.Context) {
 		if s.etcd.Lead() != 0 && voting {
 			led = time.Now()
 			s.reinstateIfIdle()
+			if len(s.voters()) == 1 && !s.suffice(1) && slices.ContainsFunc(s.survey(ctx), s.isRival) {
+				slog.Warn("the other metas have founded the catalog without this one: stopping etcd to join them")
+				return
+			}
 		} else if time.Since(led) <= leaderlessFor {
 			continue
 		} else if metas := s.survey(ctx); (voting || !slices.ContainsFunc(metas, isQuorate)) && quorumLost(metas, s.voters(), s.givenUp.list()) {
@@ -198,6 +208,11 @@ func (s *session) watchPeers(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// isRival reports whether a meta serves another era of this catalog.
+func (s *session) isRival(m metarpc.Status) bool {
+	return m.Elected && m.Cluster.ID == s.cluster.ID && !slices.Equal(m.Cluster.Eras, s.cluster.Eras)
 }
 
 func isQuorate(m metarpc.Status) bool { return m.Quorate }

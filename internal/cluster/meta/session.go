@@ -32,6 +32,8 @@ type session struct {
 	// cluster cannot change during a session: an era begins only when no meta runs etcd.
 	cluster fence.Cluster
 	feed    *feed
+	// end stops etcd, after which this meta waits as one that has restarted.
+	end func()
 
 	// stalled is set while etcd answers no read, whatever it believes of its leader.
 	stalled atomic.Bool
@@ -55,7 +57,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 		end()
 		go etcd.Server.HardStop() // at once, or it could still send its database to a meta that joins
 	}
-	session := &session{server: s, etcd: etcd.Server, store: etcdStore{client, verifier}, changed: notify.NewNotifier()}
+	session := &session{server: s, end: end, etcd: etcd.Server, store: etcdStore{client, verifier}, changed: notify.NewNotifier()}
 	session.feed = newFeed(session.store)
 
 	tasks.Go(func() {
@@ -89,6 +91,8 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 	tasks.Go(func() { session.defragment(ctx) })
 	tasks.Go(func() { session.watchStall(ctx) })
 	tasks.Go(func() { session.tendSeat(ctx) })
+	tasks.Go(func() { session.removeAbsent(ctx) })
+	tasks.Go(func() { session.noteSpared(ctx) })
 
 	s.session.Store(session)
 	defer session.changed.Notify()

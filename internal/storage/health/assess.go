@@ -16,6 +16,7 @@ const maxProblems = 20
 func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.NodeID]Answer) Report {
 	r := Report{Metas: []Meta{}, Problems: []string{}, Fences: []Fence{}}
 	r.assessLosses(m, answers)
+	r.assessAwaited(m, answers)
 	r.assessMetas(metas)
 	expected, counting := r.assessShards(m, answers)
 	stalled := r.assessNodes(m, metas, answers, expected, counting)

@@ -56,6 +56,25 @@ func (r *Report) assessLosses(m *placement.Map, answers map[placement.NodeID]Ans
 		"%s. Otherwise, bulkhead accept-loss lists the tables and jobs, and can go on without the data", len(r.LostShards), remedy))
 }
 
+// assessAwaited names the nodes that restarted replicas wait for, as after a power cut, with the way on and its risk.
+func (r *Report) assessAwaited(m *placement.Map, answers map[placement.NodeID]Answer) {
+	shards := map[placement.NodeID][]int{}
+	for _, answer := range answers {
+		for _, replica := range answer.Replicas {
+			for _, id := range replica.Awaits {
+				if _, up := answers[id]; !up && !slices.Contains(shards[id], replica.Shard) {
+					shards[id] = append(shards[id], replica.Shard)
+				}
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(shards)) {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d shards have restarted, and wait for %[2]s. Start it, or if it is lost for good, "+
+			"run bulkhead give-up %[2]s --yes. That loses nothing if the other disks are current. If one is not, the shards stop "+
+			"and say what they lack, but may not notice the last seconds of statements", len(shards[id]), m.Nodes[id].Name))
+	}
+}
+
 // assessTables adds the tables whose statements fail, ahead of the other problems.
 func (r *Report) assessTables(view *catalog.View) {
 	var problems []string

@@ -139,6 +139,8 @@ type Replica struct {
 	// Stalled says that it takes no new writes, for the reason in Problem.
 	Stalled bool
 	Problem string
+	// Awaits are the nodes that it waits for since its restart.
+	Awaits []placement.NodeID
 	// Lost says that it has found its shard lost.
 	Lost bool
 	// Behind are the voters that do not keep up with it, if it leads.

@@ -99,7 +99,7 @@ func (r *Reporter) Self() Answer {
 	for _, shard := range r.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{
 			Shard: shard.Shard, Leads: shard.Leader == r.config.Node, Problem: shard.Problem, Stalled: shard.Stalled, Lost: shard.Lost, Behind: shard.Behind,
-			Counts: shard.Trusted && slices.Contains(shard.Voters, r.config.Node), Voters: len(shard.Voters),
+			Counts: shard.Trusted && slices.Contains(shard.Voters, r.config.Node), Voters: len(shard.Voters), Awaits: shard.Awaits,
 		})
 	}
 	return answer

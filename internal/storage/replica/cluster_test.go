@@ -46,6 +46,7 @@ type cluster struct {
 	cut     map[link]bool
 	carried map[link]int // bytes
 	nodes   map[nodeID]*node
+	cutoffs map[nodeID]placement.Cutoffs
 }
 
 type link struct{ from, to nodeID }
@@ -69,6 +70,7 @@ func newCluster(t testing.TB, o options) *cluster {
 	c := &cluster{
 		TB: t, options: o, root: t.TempDir(), tls: wiretest.TLS(t), changed: make(chan struct{}),
 		addrs: map[link]string{}, cut: map[link]bool{}, carried: map[link]int{}, nodes: map[nodeID]*node{},
+		cutoffs: map[nodeID]placement.Cutoffs{},
 	}
 	c.layout.Nodes = map[nodeID]placement.Node{}
 	copies := min(o.nodes, placement.Copies)
@@ -114,8 +116,12 @@ func (c *cluster) start(ids ...nodeID) {
 		machine, err := openToy(filepath.Join(c.dir(id), "toy"))
 		require.NoError(c, err)
 		n := &node{machine: machine, server: wire.NewServer(c.tls), client: wire.NewClient(c.tls)}
+		c.mu.Lock()
+		cutoffs := c.cutoffs[id]
+		c.mu.Unlock()
 		n.Host, err = replica.Open(replica.Config{
-			Node: id, Dir: c.dir(id), Machine: machine, Directory: directory{c, id},
+			Cutoffs: cutoffs,
+			Node:    id, Dir: c.dir(id), Machine: machine, Directory: directory{c, id},
 			Server: n.server, Client: n.client, Memory: c.options.memory, Tick: c.options.tick,
 		})
 		require.NoError(c, err)
@@ -137,15 +143,24 @@ func (c *cluster) start(ids ...nodeID) {
 
 // kill stops nodes, which keep their leases. What the toy had not synced is lost.
 func (c *cluster) kill(ids ...nodeID) {
-	for _, id := range ids {
-		c.mu.Lock()
-		n := c.nodes[id]
+	var killed []*node
+	c.mu.Lock()
+	for _, id := range ids { // all at once, so that none has time to cut another off
+		killed = append(killed, c.nodes[id])
 		delete(c.nodes, id)
-		c.mu.Unlock()
+	}
+	c.mu.Unlock()
+	for _, n := range killed {
 		n.server.Close()
 		require.NoError(c, n.Close())
 		n.client.Close()
 	}
+}
+
+// stop is kill for a node that can still reach the catalog as it closes.
+func (c *cluster) stop(id nodeID) {
+	c.node(id).CutOffAll()
+	c.kill(id)
 }
 
 func (c *cluster) wipe(ids ...nodeID) {
@@ -387,4 +402,15 @@ func (d directory) Evidence(_ context.Context, givenUp []nodeID) (placement.Evid
 		e.GivenUp[id] = nil
 	}
 	return e, nil
+}
+
+func (d directory) RecordCutoffs(_ context.Context, next func() placement.Cutoffs) error {
+	if d.node(d.self) == nil {
+		return fault.New(fault.Unavailable, "the node has been killed")
+	}
+	cutoffs := next()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.cutoffs[d.self] = cutoffs
+	return nil
 }

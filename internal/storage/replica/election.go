@@ -62,6 +62,7 @@ func (g *group) suspect(node placement.NodeID) {
 
 // unreachable acts on a broken connection or an overdue peer, which is how a lost process shows long before any timeout.
 func (h *Host) unreachable(node placement.NodeID) {
+	h.cutOffIfAbsent(node)
 	for _, g := range h.allGroups() {
 		g.mu.Lock()
 		g.suspect(node)

@@ -59,3 +59,9 @@ func (h *Host) PauseHandOvers(shard int) {
 	defer g.mu.Unlock()
 	g.handOverAt = g.now + stallTicks + 5
 }
+
+// CutOffAll is the first step of Close.
+func (h *Host) CutOffAll() {
+	h.stopCutoffs()
+	h.cutOffAll()
+}

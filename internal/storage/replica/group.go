@@ -200,6 +200,8 @@ func (g *group) receive(e envelope) {
 	case g.raft == nil:
 		wait.Nudge(g.host.unsurveyed)
 		return
+	case !g.host.cutoffs.hears(membership.ID(m.GetFrom()).Node()):
+		return
 	case to.Added() > g.verdict.ID.Added(): // removed, and added again as a new member
 		g.withdraw()
 		return
@@ -360,6 +362,7 @@ func (g *group) append(m *pb.Message) {
 		if !g.trusted && g.log.Durable().Term >= g.verdict.Term {
 			g.trusted, g.reached, g.found = true, membership.Position{}, membership.Found{}
 			g.announce()
+			g.cutOffLapsed(g.host.layout.Load())
 		}
 		g.respond(m.GetResponses())
 	})

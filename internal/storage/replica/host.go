@@ -42,6 +42,8 @@ type Directory interface {
 	RecordReplicas(ctx context.Context, shard int, replicas []placement.NodeID, version uint64) error
 	// Evidence returns what the shards are known to have held, with the positions of the given nodes.
 	Evidence(ctx context.Context, givenUp []placement.NodeID) (placement.Evidence, error)
+	// RecordCutoffs stores what next returns, for Config.Cutoffs in this node's next run.
+	RecordCutoffs(ctx context.Context, next func() placement.Cutoffs) error
 }
 
 // Config sets up a Host.
@@ -61,6 +63,8 @@ type Config struct {
 	Quarantined []int
 	// Reached is what Host.Reached gave in an earlier run. A shard whose every log ends before that is lost.
 	Reached map[int]placement.Position
+	// Cutoffs are those that the Directory has from earlier runs.
+	Cutoffs placement.Cutoffs
 	// MissingLoads, if set, returns the loads that are neither in the Machine nor among a shard's unapplied commands.
 	MissingLoads func(shard int, loads []placement.Load, unapplied [][]byte) []placement.Load
 	// SetAside, if set, keeps a copy of the node's store. It must copy Dir with checkpoint first, and then the Machine.
@@ -87,18 +91,20 @@ const (
 
 // Host holds a node's replicas.
 type Host struct {
-	config     Config
-	logs       *raftlog.Store
-	files      *staging.Store
-	transport  *transport
-	link       *slowlink.Monitor
-	rowRoom    headroom.Gauge
-	fullPeers  sync.Map // when each last said that its disk is full
-	dropping   atomic.Pointer[[]int]
-	logStuckAt atomic.Pointer[time.Time]
-	layout     atomic.Pointer[placement.Map]
-	beforeCopy atomic.Pointer[CopyCheck]
-	retiring   atomic.Bool // it may be about to discard its replicas
+	config      Config
+	logs        *raftlog.Store
+	files       *staging.Store
+	transport   *transport
+	link        *slowlink.Monitor
+	rowRoom     headroom.Gauge
+	fullPeers   sync.Map // when each last said that its disk is full
+	dropping    atomic.Pointer[[]int]
+	logStuckAt  atomic.Pointer[time.Time]
+	layout      atomic.Pointer[placement.Map]
+	cutoffs     *cutoffs
+	stopCutoffs func()
+	beforeCopy  atomic.Pointer[CopyCheck]
+	retiring    atomic.Bool // it may be about to discard its replicas
 
 	settingAside sync.Mutex                 // taken before a group's mu
 	setAsideAt   map[int]placement.Position // where the logs ended in the last copy that was set aside
@@ -130,11 +136,12 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, logs: logs, groups: map[int]*group{}, awake: map[*group]struct{}{},
 		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
+		cutoffs:     newCutoffs(config.Cutoffs),
 		snapshotOut: make(chan struct{}, parallelSnapshots),
 		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
-	h.transport = newTransport(h)
+	h.transport, h.stopCutoffs = newTransport(h), h.startCutoffs()
 	h.link = slowlink.New(slowlink.Config{Node: config.Node, Map: config.Directory.Map, Server: config.Server, Client: config.Client})
 	layout, _ := config.Directory.Map()
 	h.layout.Store(layout)
@@ -152,6 +159,7 @@ func Open(config Config) (*Host, error) {
 	}
 	raftStream.Handle(config.Server, h.transport.receive)
 	askPeer.Handle(config.Server, h.answerSurvey)
+	pingPeer.Handle(config.Server, h.answerPing)
 	askCopies.Handle(config.Server, h.answerCopies)
 	sendSnapshot.Handle(config.Server, h.receiveSnapshot)
 	h.place(layout)
@@ -166,6 +174,8 @@ func Open(config Config) (*Host, error) {
 
 // Close stops the replicas. The Machine is not called after it returns.
 func (h *Host) Close() error {
+	h.stopCutoffs()
+	h.cutOffAll()
 	h.mu.Lock()
 	h.closed = true
 	h.mu.Unlock()

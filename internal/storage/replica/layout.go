@@ -108,6 +108,7 @@ func (h *Host) place(layout *placement.Map) (unborn []int) {
 			g.withdraw()
 		case g.shard >= len(before.Shards) || g.affected(before, layout):
 			g.wake()
+			g.cutOffLapsed(layout)
 			wait.Nudge(h.unsurveyed)
 		}
 		g.mu.Unlock()

@@ -168,7 +168,7 @@ func (h *Host) receiveSnapshot(ctx context.Context, header snapshotHeader, body 
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err != nil || g.raft == nil {
+	if err != nil || g.raft == nil || !h.cutoffs.hears(header.From.Node()) {
 		return none, err
 	}
 	g.snapshotted = header.Config

@@ -20,6 +20,8 @@ type ShardStatus struct {
 	// Stalled says that it cannot take new entries, so that the shard depends on the others.
 	Stalled bool
 	Asleep  bool
+	// Awaits are the nodes without whose answer it cannot take part.
+	Awaits []placement.NodeID
 	// Lost says that no replica has all that the shard has confirmed.
 	Lost bool
 	// Behind are the voters that have not kept up with this replica for a while, if it leads.
@@ -38,6 +40,7 @@ func (h *Host) Status() []ShardStatus {
 			Voters: membership.Nodes(g.log.Config.Voters), Learners: membership.Nodes(g.log.Config.Learners),
 			Term: g.log.Term, Commit: g.log.Commit, Applied: g.applied, Lost: g.verdict.Outcome == membership.Lost,
 			Trusted: g.trusted, Stalled: g.stuck() || h.rowRoom.Full(), Asleep: !g.awake, Problem: g.problem(), Behind: g.behind(),
+			Awaits: g.verdict.Missing,
 		})
 		g.mu.Unlock()
 	}

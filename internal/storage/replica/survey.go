@@ -80,7 +80,13 @@ func (h *Host) surveyOnce(evidence *knownEvidence) (waiting bool) {
 	answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Report, error) {
 		ctx, cancel := context.WithTimeout(h.ctx, h.ticks(2*electionTicks))
 		defer cancel()
-		return askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards, loads})
+		reports, err := askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards, loads})
+		if err == nil {
+			h.listenTo(ctx, node)
+		} else {
+			h.cutOffIfAbsent(node)
+		}
+		return reports, err
 	})
 	for _, g := range groups {
 		survey := membership.Survey{
@@ -193,11 +199,11 @@ func (g *group) report(missingLoads []placement.Load) membership.Report {
 	return membership.Report{
 		ID: g.verdict.ID, Trusted: g.trusted,
 		Term: g.log.Term, Last: g.log.Last, Config: g.log.Config, Pending: g.pendingConfigs(),
-		Reached: g.reached, MissingLoads: missingLoads, Gap: g.gap,
+		Reached: g.reached, MissingLoads: missingLoads, Gap: g.gap, Cutoffs: g.host.cutoffs.inForce.Load().On(g.shard),
 	}
 }
 
-func (h *Host) answerSurvey(_ context.Context, req surveyRequest) (map[int]membership.Report, error) {
+func (h *Host) answerSurvey(ctx context.Context, req surveyRequest) (map[int]membership.Report, error) {
 	if err := h.checkAddressee(req.To); err != nil {
 		return nil, err
 	}
@@ -205,6 +211,7 @@ func (h *Host) answerSurvey(_ context.Context, req surveyRequest) (map[int]membe
 	if h.layout.Load().Nodes[req.From].GivenUp {
 		return nil, fault.New(fault.Unavailable, "node %d was given up", req.From)
 	}
+	h.listenTo(ctx, req.From)
 	reports := make(map[int]membership.Report, len(req.Shards))
 	for _, shard := range req.Shards {
 		reports[shard] = membership.Report{}

@@ -45,7 +45,8 @@ type Config struct {
 	Client  *wire.Client
 	// Restart, if set, starts the process anew when a Raft log has become unreadable.
 	Restart func(cause error)
-	// Reached is what Catalog.Reached gave at the node's start.
+	// Reached and Cutoffs are what the catalog had at the node's start.
+	Cutoffs placement.Cutoffs
 	Reached map[int]placement.Position
 	// PeersIndependent is as damage.Watch.Condemn needs it. Only a repair calls it.
 	PeersIndependent func(context.Context) bool
@@ -138,7 +139,7 @@ func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	return replica.Config{
 		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog,
 		Server: c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
-		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Urgent: shard.OfTransaction,
+		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Cutoffs: c.Cutoffs, Urgent: shard.OfTransaction,
 	}
 }
 

@@ -118,6 +118,8 @@ type Status struct {
 	Addr    string
 	Live    bool
 	Silence string
+	// Refused says that nothing listens at its address.
+	Refused bool `cbor:"-"`
 	// Unreached names the voting metas that this one cannot reach. Only Survey fills it in.
 	Unreached []string `cbor:",omitempty"`
 	// Starved says that a voting meta runs only in short bursts. Only Survey fills it in.
@@ -133,6 +135,14 @@ type Status struct {
 	// Peers has every meta's address, by name. GivenUp names those that nobody waits for.
 	Peers   map[string]string
 	GivenUp []string
+	// Outsiders names the metas that are no members of its etcd, while that runs.
+	Outsiders []string `cbor:",omitempty"`
+	// Misses names the metas that a waiting one has not reached for a good while.
+	Misses []string `cbor:",omitempty"`
+	// Stopping says that it has been told to stop.
+	Stopping bool `cbor:",omitempty"`
+	// Spares names the metas without which this one can found the catalog, since it has run on and has every write.
+	Spares []string `cbor:",omitempty"`
 
 	// Wait is drawn anew each time that the meta begins to wait, and Copy is what its disk holds then.
 	// A meta that votes gives only its Origin and Cluster.

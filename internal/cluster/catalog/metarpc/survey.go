@@ -3,10 +3,12 @@ package metarpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -38,7 +40,7 @@ func Ask(ctx context.Context, client *wire.Client, addrs []string) []Status {
 			if errors.Is(err, context.DeadlineExceeded) {
 				status.Silence = "no reply within " + describeTimeout.String()
 			} else if err != nil {
-				status.Silence = err.Error()
+				status.Silence, status.Refused = err.Error(), errors.Is(err, syscall.ECONNREFUSED)
 			}
 			all[i] = status
 		})
@@ -65,7 +67,28 @@ func Explain(metas []Status) (lines []string) {
 		}
 		lines = append(lines, "the meta at "+meta.Addr+" "+state)
 	}
+	for _, name := range awaited(metas) {
+		lines = append(lines, fmt.Sprintf("the metas have restarted, and wait for %[1]s. Start it, or if it is lost for good, run "+
+			"bulkhead give-up-meta %[1]s --yes. That loses nothing while most metas have current disks. "+
+			"Otherwise the last changes to the catalog are lost, and nodes that have seen them refuse it", name))
+	}
 	return lines
+}
+
+// awaited names the silent metas, if all the others wait for them.
+func awaited(metas []Status) (names []string) {
+	live := slices.DeleteFunc(slices.Clone(metas), func(m Status) bool { return !m.Live })
+	if len(live) == 0 || slices.ContainsFunc(live, func(m Status) bool { return m.Phase != Waiting }) {
+		return nil
+	}
+	for name, addr := range live[0].Peers {
+		silent := slices.ContainsFunc(metas, func(m Status) bool { return m.Addr == addr && !m.Live })
+		if silent && !slices.Contains(live[0].GivenUp, name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // Survey returns every meta's status by name, those that are down too, if any of them answers.

@@ -19,6 +19,8 @@ type Report struct {
 	Reached Position
 	// MissingLoads are those of the Survey's loads that the replica has never logged.
 	MissingLoads []placement.Load `cbor:",omitempty"`
+	// Cutoffs are those of the peers that its node ignores.
+	Cutoffs map[placement.NodeID]placement.Cutoff `cbor:",omitempty"`
 	// Gap says that the replica's data ends before its log begins.
 	Gap bool `cbor:",omitempty"`
 }
@@ -48,7 +50,7 @@ const (
 	Outside
 	// Follow a majority that did not restart, and vote once caught up.
 	Follow
-	// Recover with all the other voters, and vote only for a log that reaches Floor.
+	// Recover with the other voters, and vote only for a log that reaches Floor.
 	Recover
 	// Salvage the shard alone, since the operator gave up a majority, or accepted a loss.
 	Salvage
@@ -115,7 +117,7 @@ func (s Survey) Decide() Verdict {
 		v.Outcome = Follow
 		return v
 	}
-	if missing := s.missing(Nodes(voters)); len(missing) > 0 {
+	if missing := s.missing(Nodes(voters)); len(missing) > 0 && !s.canSpare(missing, configs) {
 		return Verdict{Missing: missing}
 	}
 	if stranded {
@@ -141,6 +143,9 @@ func (s Survey) nextTerm(vouched bool) uint64 {
 	}
 	for _, report := range s.Reports {
 		term = max(term, report.Term)
+		for _, cutoff := range report.Cutoffs {
+			term = max(term, cutoff.Term)
+		}
 		diskMissing = diskMissing || report.Last.Index == 0 || !report.Last.Covers(report.Reached)
 	}
 	if diskMissing && !vouched {
