@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"bulkhead/internal/base/headroom"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	fewEntries, fewBytes = 1000, 1 << 20
 	// Beyond this, a member that lags gets a snapshot.
 	mostBytes = 256 << 20
+	// A node keeps no more than this in all for members that are away for long. It reads its logs at a start,
+	// and lists their files at each sweep.
+	mostKeptBytes, mostKeptEntries = 1 << 30, 50_000
 )
 
 // truncation is what decides how much of a log can go.
@@ -45,9 +50,10 @@ func (h *Host) truncateLogs() error {
 		index, needs uint64
 	}
 	var cuts, done []cut
+	affordable := h.canKeepLogs()
 	for _, g := range h.allGroups() {
 		g.mu.Lock()
-		if index := g.truncatable(); index > 0 {
+		if index := g.truncatable(affordable); index > 0 {
 			cuts = append(cuts, cut{g, index, min(index, g.machineAt)})
 		}
 		g.mu.Unlock()
@@ -82,8 +88,26 @@ func (h *Host) truncateLogs() error {
 	return nil
 }
 
+// canKeepLogs reports whether the node can afford to keep its logs for members that are away, which spares
+// those a copy of all their data. The logs' files mostly share their blocks with the store, but they outlast
+// merges and dropped tables, so they may come to at most half of the disk's remaining room.
+func (h *Host) canKeepLogs() bool {
+	var logBytes, fileBytes int64
+	entries := 0
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		logBytes, entries = logBytes+g.log.Bytes(), entries+len(g.notable)
+		for _, file := range g.loggedFiles(math.MaxUint64) {
+			fileBytes += file.Size
+		}
+		g.mu.Unlock()
+	}
+	_, room, _ := headroom.ForFiles().Room(h.config.Dir) // a disk that cannot be asked has none
+	return logBytes <= mostKeptBytes && entries <= mostKeptEntries && uint64(logBytes+fileBytes) < room/2
+}
+
 // truncatable returns the index up to which the log should go now, or 0.
-func (g *group) truncatable() uint64 {
+func (g *group) truncatable(affordable bool) uint64 {
 	t, base := &g.truncation, g.log.Base.Index
 	index := g.appliedWithFiles
 	if !g.trusted || index <= base {
@@ -95,7 +119,8 @@ func (g *group) truncatable() uint64 {
 	case t.heldSince.IsZero() || t.heldAt != t.everyoneHas:
 		t.heldAt, t.heldSince = t.everyoneHas, time.Now()
 	}
-	givenUpOn := !t.heldSince.IsZero() && time.Since(t.heldSince) > g.host.ticks(laggardTicks) || g.log.Bytes() > mostBytes
+	heldLong := !t.heldSince.IsZero() && time.Since(t.heldSince) > g.host.ticks(laggardTicks)
+	givenUpOn := heldLong && !affordable || g.log.Bytes() > mostBytes
 	if !givenUpOn || len(g.sending) > 0 {
 		index = min(index, t.everyoneHas)
 	}

@@ -65,3 +65,15 @@ func (h *Host) CutOffAll() {
 	h.stopCutoffs()
 	h.cutOffAll()
 }
+
+// Age makes it seem that the logs have been held back for an hour, and reports whether any is.
+func (h *Host) Age() (held bool) {
+	for _, g := range h.allGroups() {
+		g.mu.Lock()
+		if t := &g.truncation; !t.heldSince.IsZero() {
+			t.heldSince, held = t.heldSince.Add(-time.Hour), true
+		}
+		g.mu.Unlock()
+	}
+	return held
+}

@@ -85,7 +85,7 @@ const (
 	refusalTicks  = 100  // before a replica that could not store a file leads again
 	cleanTicks    = 20   // between truncations and sweeps
 	graceTicks    = 600  // that a file waits for its entry
-	laggardTicks  = 3000 // that a log is kept for a member that doesn't advance
+	laggardTicks  = 3000 // that a log is kept for a member that doesn't advance, even if room is short
 	damageTicks   = 3000 // before a replica that could not read its data is tried again
 )
 

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -52,4 +53,25 @@ func TestFileStaysUntilTheCommandThatFreedItIsDurable(t *testing.T) {
 	c.mustWrite(0, "free")
 	c.awaitFiles(0, 3)
 	require.Empty(t, synced(t))
+}
+
+func TestAMemberThatWasLongAwayGetsOnlyWhatItMissed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	history := strings.Repeat("x", 4<<20)
+	c.mustWrite(0, history)
+	c.expect([]string{history}, 3)
+	c.kill(3)
+	c.expire(3)
+	c.mustWrite(0, "tonight", c.stage(1, small))
+	for _, id := range []nodeID{1, 2} {
+		c.eventually(func(t *assert.CollectT) { require.True(t, c.node(id).Age()) })
+	}
+	time.Sleep(100 * tick) // for several rounds of truncation
+
+	sent := func() int { return c.count(link{1, 3}, 0) + c.count(link{2, 3}, 0) }
+	before := sent()
+	c.start(3)
+	c.expect([]string{history, "tonight"}, 3)
+	require.Less(t, sent()-before, 1<<20)
 }
