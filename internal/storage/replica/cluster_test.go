@@ -62,11 +62,12 @@ type options struct {
 	nodes, shards int
 	tick          time.Duration
 	memory        int64
+	copyLimit     func() int64
 }
 
 // newCluster starts nodes 1 to n. Every shard begins on the first three, and node 1 leads shard 0.
 func newCluster(t testing.TB, o options) *cluster {
-	o = options{cmp.Or(o.nodes, 3), cmp.Or(o.shards, 1), cmp.Or(o.tick, tick), cmp.Or(o.memory, 200<<20)}
+	o = options{cmp.Or(o.nodes, 3), cmp.Or(o.shards, 1), cmp.Or(o.tick, tick), cmp.Or(o.memory, 200<<20), o.copyLimit}
 	c := &cluster{
 		TB: t, options: o, root: t.TempDir(), tls: wiretest.TLS(t), changed: make(chan struct{}),
 		addrs: map[link]string{}, cut: map[link]bool{}, carried: map[link]int{}, nodes: map[nodeID]*node{},
@@ -120,8 +121,8 @@ func (c *cluster) start(ids ...nodeID) {
 		cutoffs := c.cutoffs[id]
 		c.mu.Unlock()
 		n.Host, err = replica.Open(replica.Config{
-			Cutoffs: cutoffs,
-			Node:    id, Dir: c.dir(id), Machine: machine, Directory: directory{c, id},
+			Cutoffs: cutoffs, CopyLimit: c.options.copyLimit,
+			Node: id, Dir: c.dir(id), Machine: machine, Directory: directory{c, id},
 			Server: n.server, Client: n.client, Memory: c.options.memory, Tick: c.options.tick,
 		})
 		require.NoError(c, err)

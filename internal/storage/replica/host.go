@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
@@ -71,6 +72,8 @@ type Config struct {
 	SetAside func(checkpoint func(dir string) error) error
 	// Urgent, if set, picks the commands for whose appends staged files make room at the disk. Otherwise all without files are.
 	Urgent func(command []byte) bool
+	// CopyLimit, if set, gives the bytes a second that the node may spend on snapshots, or 0 for no limit.
+	CopyLimit func() int64
 	// Tick is the unit of every timeout here. The default is 100 ms.
 	Tick time.Duration
 }
@@ -116,6 +119,7 @@ type Host struct {
 	clock       chan struct{} // a group woke
 	unsurveyed  chan struct{} // a group has reason to ask its peers
 	snapshotOut chan struct{} // bounds the snapshots being sent
+	copies      *rate.Limiter
 
 	mu     sync.RWMutex // taken after a group's lock, never before
 	closed bool
@@ -136,6 +140,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, logs: logs, groups: map[int]*group{}, awake: map[*group]struct{}{},
 		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
+		copies:      rate.NewLimiter(rate.Inf, copyBurst),
 		cutoffs:     newCutoffs(config.Cutoffs),
 		snapshotOut: make(chan struct{}, parallelSnapshots),
 		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir},

@@ -31,6 +31,8 @@ type snapshotHeader struct {
 	Files    []File
 	// Empty says that no command was ever applied, and nothing follows.
 	Empty bool
+	// Urgent says that the shard has no majority without the receiver, so no limit applies.
+	Urgent bool `cbor:",omitempty"`
 }
 
 // CopyCheck runs before a replica is copied to another node, and puts the copy off by an error.
@@ -47,7 +49,7 @@ func (g *group) startSnapshot(m *pb.Message) {
 	if g.sending[header.To] {
 		return // from an earlier term, and its end is reported just the same
 	}
-	g.sending[header.To] = true
+	g.sending[header.To], header.Urgent = true, g.urgent(header.To)
 	h.spawn(func() {
 		status := raft.SnapshotFinish
 		err := g.sendSnapshot(header)
@@ -107,7 +109,10 @@ func (g *group) sendSnapshot(header snapshotHeader) error {
 		}
 		written <- snapshot.Close()
 	}()
-	_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, body)
+	_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, struct {
+		io.Reader
+		io.Closer
+	}{h.paced(ctx, header, body), body})
 	return errors.Join(err, body.Close(), <-written)
 }
 
@@ -188,7 +193,7 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	if err := h.files.Secure(ctx, g.shard, header.Files); err != nil {
 		return err
 	}
-	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h, g.shard, body})
+	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h, g.shard, h.paced(ctx, header, body)})
 	if err != nil {
 		return err
 	}

@@ -138,7 +138,8 @@ func Open(c Config) (*Store, error) {
 func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	return replica.Config{
 		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog,
-		Server: c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
+		CopyLimit: func() int64 { return c.Catalog.Settings().RateLimit },
+		Server:    c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
 		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Cutoffs: c.Cutoffs, Urgent: shard.OfTransaction,
 	}
 }

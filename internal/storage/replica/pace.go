@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/time/rate"
+
+	"bulkhead/internal/storage/replica/membership"
+)
+
+// copyBurst is how much of its snapshots a node sends or takes before Config.CopyLimit slows it.
+const copyBurst = 16 << 20
+
+// urgent reports whether a shard needs a member for its majority. Statements then wait for its snapshot.
+func (g *group) urgent(member membership.ID) bool {
+	return !g.log.Config.Majority(func(id membership.ID) bool {
+		return id == g.verdict.ID || id != member && g.followers[id].serves
+	})
+}
+
+// paced holds a snapshot's stream to the limit that all the node's snapshots share, in both directions.
+func (h *Host) paced(ctx context.Context, header snapshotHeader, stream io.Reader) io.Reader {
+	if h.config.CopyLimit == nil || header.Urgent {
+		return stream
+	}
+	return pacedReader{ctx, h, stream}
+}
+
+type pacedReader struct {
+	ctx    context.Context
+	host   *Host
+	stream io.Reader
+}
+
+func (r pacedReader) Read(p []byte) (int, error) {
+	limit := r.host.config.CopyLimit()
+	if limit == 0 {
+		return r.stream.Read(p)
+	}
+	// Short reads keep each wait brief, so that a new limit takes effect soon.
+	n, err := r.stream.Read(p[:min(int64(len(p)), limit/10+1, copyBurst)])
+	r.host.copies.SetLimit(rate.Limit(limit))
+	if err == nil {
+		err = r.host.copies.WaitN(r.ctx, n)
+	}
+	return n, err
+}
