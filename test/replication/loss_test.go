@@ -225,3 +225,22 @@ func TestAStoreThatWasSetAsideStillHasTheLostRows(t *testing.T) {
 	c.lines(1, "ACCEPT LOSS") // the elections after the copy are all that it can lack
 	c.verify(1)
 }
+
+// The hook stands for the 2 s between two records.
+func TestASurvivorThatWasAwayIsNotTakenToHaveTheLastWrites(t *testing.T) {
+	c := start(t, testcluster.Options{Shards: 2, Hooks: true})
+	for _, name := range threeNodes[1:] {
+		c.Hook("before-recording-logs", name).Reached()
+	}
+	c.Kill("node-1")
+	c.insertRows(2)
+	c.awaitLog("node-2", "recorded which nodes are cut off")
+	c.Pause("node-2", "node-3")
+	c.Kill("node-2", "node-3")
+	c.Restart("node-1")
+	c.giveUp(1, "node-2", "node-3")
+	c.requireLost()
+	c.acceptLoss(1)
+	c.Restart("node-1")
+	require.Zero(t, c.count(1))
+}

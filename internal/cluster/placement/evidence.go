@@ -12,10 +12,17 @@ import (
 type Evidence struct {
 	// Published has each table's last load that brought files.
 	Published []StagedLoad
-	// GivenUp says, for each node that was given up, how far it had held each shard's committed log.
-	GivenUp map[NodeID]map[int]Position
+	// GivenUp has the last records of the nodes that were given up.
+	GivenUp map[NodeID]NodeRecord
 	// Accepted has the last loss that the operator accepted on each shard.
 	Accepted map[int]Acceptance
+}
+
+// NodeRecord is what a node has told the catalog of its replicas.
+type NodeRecord struct {
+	// Reached is how far it held each shard's committed log.
+	Reached map[int]Position
+	Cutoffs Cutoffs
 }
 
 // Load names an import or an index build, as the shards know it.

@@ -398,9 +398,9 @@ func (c cuttableConn) Close() error {
 }
 
 func (d directory) Evidence(_ context.Context, givenUp []nodeID) (placement.Evidence, error) {
-	e := placement.Evidence{GivenUp: map[nodeID]map[int]placement.Position{}}
+	e := placement.Evidence{GivenUp: map[nodeID]placement.NodeRecord{}}
 	for _, id := range givenUp {
-		e.GivenUp[id] = nil
+		e.GivenUp[id] = placement.NodeRecord{}
 	}
 	return e, nil
 }

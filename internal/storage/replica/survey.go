@@ -91,12 +91,13 @@ func (h *Host) surveyOnce(evidence *knownEvidence) (waiting bool) {
 	for _, g := range groups {
 		survey := membership.Survey{
 			Self: h.config.Node, Place: layout.Shards[g.shard], Nodes: layout.Nodes,
-			Reports: map[placement.NodeID]membership.Report{},
-			Loads:   loads[g.shard], Accepted: evidence.Accepted[g.shard],
+			Reports: map[placement.NodeID]membership.Report{}, GivenUp: map[placement.NodeID]membership.Report{},
+			Loads: loads[g.shard], Accepted: evidence.Accepted[g.shard],
 		}
 		for _, node := range survey.Place.Replicas {
 			if layout.Nodes[node].GivenUp {
-				survey.GivenUp = append(survey.GivenUp, evidence.GivenUp[node][g.shard])
+				record := evidence.GivenUp[node]
+				survey.GivenUp[node] = membership.Report{Reached: record.Reached[g.shard], Cutoffs: record.Cutoffs.On(g.shard)}
 			}
 		}
 		maps.Copy(survey.Reports, answers[g.shard])

@@ -75,10 +75,10 @@ func noteStaged(tx *kv.Tx, key string, job Job, shards placement.ShardSet) {
 func ReadEvidence(tx *kv.Tx, givenUp []placement.NodeID) placement.Evidence {
 	e := placement.Evidence{
 		Published: kv.List[placement.StagedLoad](tx, stagedPrefix), Accepted: ReadLosses(tx).Shards,
-		GivenUp: map[placement.NodeID]map[int]placement.Position{},
+		GivenUp: map[placement.NodeID]placement.NodeRecord{},
 	}
 	for _, node := range givenUp {
-		e.GivenUp[node] = Reached(tx, node)
+		e.GivenUp[node] = placement.NodeRecord{Reached: Reached(tx, node), Cutoffs: Cutoffs(tx, node)}
 	}
 	return e
 }

@@ -18,8 +18,10 @@ func (c Config) SalvagedSince(place placement.Shard) bool {
 }
 
 // recorded lists how far each node has told the catalog that it held the committed log.
-func (s Survey) recorded() []Position {
-	positions := slices.Clone(s.GivenUp)
+func (s Survey) recorded() (positions []Position) {
+	for _, record := range s.GivenUp {
+		positions = append(positions, record.Reached)
+	}
 	for _, report := range s.Reports {
 		positions = append(positions, report.Reached)
 	}
@@ -47,9 +49,25 @@ func (s Survey) lacksLoad() bool {
 	})
 }
 
+// leftBehind reports whether a node that was given up had gone on without every log that is left, in a majority.
+// What that confirmed in its last seconds is in no record, so nothing can show that it was not lost.
+func (s Survey) leftBehind() bool {
+	for _, record := range s.GivenUp {
+		heeded := slices.DeleteFunc(slices.Clone(s.Place.Replicas), func(node placement.NodeID) bool {
+			_, cutOff := record.Cutoffs[node]
+			return cutOff
+		})
+		hasLog := func(node placement.NodeID) bool { return s.Reports[node].Last.Index > 0 }
+		if 2*len(heeded) > len(s.Place.Replicas) && !slices.ContainsFunc(heeded, hasLog) {
+			return true
+		}
+	}
+	return false
+}
+
 // whole reports whether the best log can have all that is known to have been committed.
 func (s Survey) whole(best Report) bool {
-	return best.Last.Index > 0 && !best.Gap && s.coveredBy(best.Last) && !s.lacksLoad()
+	return best.Last.Index > 0 && !best.Gap && s.coveredBy(best.Last) && !s.lacksLoad() && !s.leftBehind()
 }
 
 // lossAccepted reports whether the operator has accepted a loss, and nothing is known to have been committed since.

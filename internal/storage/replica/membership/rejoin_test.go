@@ -162,12 +162,12 @@ func TestDecide(t *testing.T) {
 				test.recorded = voters(0, 1, 2, 3)
 			}
 			survey := membership.Survey{
-				Self: 1, Reports: test.reports, Accepted: test.accepted, Nodes: map[nodeID]placement.Node{},
+				Self: 1, Reports: test.reports, Accepted: test.accepted, GivenUp: reports{}, Nodes: map[nodeID]placement.Node{},
 				Place: placement.Shard{Born: true, Replicas: membership.Nodes(test.recorded.Voters), ConfIndex: test.recorded.Version},
 			}
 			for _, id := range test.givenUp {
 				survey.Nodes[id] = placement.Node{GivenUp: true}
-				survey.GivenUp = append(survey.GivenUp, membership.Position{Term: 5, Index: 8})
+				survey.GivenUp[id] = reached(5, 8)
 			}
 			if test.loads {
 				survey.Loads = []placement.Load{night}
