@@ -75,7 +75,8 @@ func TestDamageIsFoundOrHarmless(t *testing.T) {
 
 	own, err := inspect(t.Context(), s.etcdDir())
 	require.NoError(t, err)
-	require.Equal(t, metarpc.Copy{Log: own.Log, Committed: own.Log.LastIndex, Origin: own.Origin, Unused: true}, own)
+	require.Equal(t, metarpc.Copy{Log: own.Log, Committed: own.Log.LastIndex, Origin: own.Origin, Members: own.Members, Unused: true}, own)
+	require.NotZero(t, own.Members[s.raftURLs["a"]])
 	whole, err := os.ReadFile(datadir.ToBackendFileName(s.etcdDir()))
 	require.NoError(t, err)
 	whole = whole[:len(bytes.TrimRight(whole, "\x00"))&^0xffff+0x10000] // most of the file is room to grow
