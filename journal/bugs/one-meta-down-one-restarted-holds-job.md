@@ -8,5 +8,6 @@
   that publish in the second. The one exception is a C that led without a break until B stopped, and so has every entry. Using that needs a
   forced change of etcd's members while A may be alive, and helps only when the survivor happens to lead. It was not tried.
 - **Without a majority of metas** no job can end for the same reason: the metas that are away may have confirmed its publish.
-- **Avoid it** with five metas, or by restarting only when `status --wait` allows.
+- **Since 0.6.0** this shows only if the second meta crashes before the two have [taken the first one's vote away](../a-second-fault.md). The test kills both at once.
+- **Avoid it** with five metas.
 - **Test:** `TestOneMetaDownAndAnotherRestarted` in test/faults, expected to fail.
