@@ -23,10 +23,11 @@ import (
 // closingTicks is all that a Host that closes waits for the catalog, which may be stopping too.
 const closingTicks = 5
 
-const pingPeer = wire.Method[placement.NodeID, struct{}]("replica.ping")
+// pingPeer is answered with whether the disk is too full for rows.
+const pingPeer = wire.Method[placement.NodeID, bool]("replica.ping")
 
-func (h *Host) answerPing(_ context.Context, to placement.NodeID) (struct{}, error) {
-	return struct{}{}, h.checkAddressee(to)
+func (h *Host) answerPing(_ context.Context, to placement.NodeID) (full bool, _ error) {
+	return h.rowRoom.Full(), h.checkAddressee(to)
 }
 
 // cutoffs are the peers that a node ignores.

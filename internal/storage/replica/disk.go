@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -19,7 +20,31 @@ func (h *Host) CheckRoom(shard int) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	// Disks often fill together, and idle peers have had no occasion to say so. Rows must not use up their overdraft.
+	if voters := g.log.Config.Voters; slices.ContainsFunc(voters, func(id membership.ID) bool { return !h.hasRoom(id) }) {
+		g.mu.Unlock()
+		for _, id := range voters {
+			h.askAboutRoom(id)
+		}
+		g.mu.Lock()
+	}
 	return g.checkRoom()
+}
+
+// askAboutRoom asks a peer that seems to have room, unless it was asked lately.
+func (h *Host) askAboutRoom(member membership.ID) {
+	const patience = 3 // ticks
+	peer := h.layout.Load().Nodes[member.Node()]
+	askedAt, asked := h.roomAskedAt.Load(peer.ID)
+	if peer.ID == h.config.Node || !peer.Prompt() || !h.hasRoom(member) || asked && time.Since(askedAt.(time.Time)) < h.ticks(stallTicks) {
+		return
+	}
+	h.roomAskedAt.Store(peer.ID, time.Now())
+	ctx, cancel := context.WithTimeout(h.ctx, h.ticks(patience))
+	defer cancel()
+	if full, err := pingPeer.Call(ctx, h.config.Client, peer.Addr, peer.ID); err == nil && full {
+		h.noteRoom(peer.ID, flagFull)
+	}
 }
 
 func (g *group) checkRoom() error {

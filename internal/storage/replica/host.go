@@ -101,6 +101,7 @@ type Host struct {
 	link        *slowlink.Monitor
 	rowRoom     headroom.Gauge
 	fullPeers   sync.Map // when each last said that its disk is full
+	roomAskedAt sync.Map // when each peer was last asked about that
 	dropping    atomic.Pointer[[]int]
 	logStuckAt  atomic.Pointer[time.Time]
 	layout      atomic.Pointer[placement.Map]
