@@ -157,7 +157,7 @@ func (b *indexBuild) fill(ctx context.Context) error {
 		if testhook.On("long-slices") {
 			slice.Took = time.Hour
 		}
-		width = nextWidth(at.Step.Until-at.Done, slice.Took)
+		width = nextWidth(at.Step.Until-at.Done, b.workingTime(slice.Took))
 		if err := awaitLinks(); err != nil {
 			return err
 		}
@@ -169,6 +169,16 @@ func (b *indexBuild) fill(ctx context.Context) error {
 		awaitLinks = b.linkCommitted(ctx)
 	}
 	return awaitLinks()
+}
+
+// workingTime estimates how much of a slice's time went into its rows. While a node is out of reach, every slice
+// waits some seconds for it, however few its rows. Were that taken for work, the build would pay it most often.
+func (b *indexBuild) workingTime(took time.Duration) time.Duration {
+	const usualWait = 10 * time.Second
+	for range b.unreached.Range {
+		return max(took-usualWait, min(took, leastSliceTime/2))
+	}
+	return took
 }
 
 // nextWidth is how many ranges fit in leastSliceTime, at the pace of the last slice.
