@@ -16,7 +16,7 @@ header, so it then needs no test. Any other gets them all, as before.
 
 The three builds ran side by side on a machine with several times more work than cores. The last row shows that its noise is 15%, and an earlier series
 had the middle column at or below the first in all four CSV shapes. So only the gain on narrow rows is shown by these times. The profile is steadier: those tests fell from
-17% of the read to under 5%.
+17% of the read to under 5%. For `collated.csv` they went from 20% in 0.5.0 to 21%, and two profiles taken at once gave 9.66 and 9.65 s for the whole read.
 
 **What is left**, of the read: cutting fields 31%, converting 27%, building rows 12%, their digest 12%, the kernel 4%. The prototype finds quoted stretches with
 a prefix XOR, and converts straight from the list of separators, with no cells between. That is the next thing to try. It was not built.
