@@ -69,6 +69,9 @@ type Step struct {
 func (s Step) String() string {
 	text := fmt.Sprintf("%-11s %7.2f s   p99 ms:", s.Name, s.Seconds)
 	for i, p := range []Percentiles{s.Batches, s.Reads, s.Inserts, s.Updates} {
+		if p.Count == 0 {
+			continue
+		}
 		text += fmt.Sprintf("  %s %.0f", []string{"batches", "reads", "inserts", "updates"}[i], p.P99)
 		if p.Errors > 0 {
 			text += fmt.Sprintf(" (%d failed)", p.Errors)
