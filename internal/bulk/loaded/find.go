@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -80,34 +81,45 @@ func (h History) CheckLabel(ctx context.Context, label string) error {
 
 // lookUp returns, for each of so many things, the marks that count under any of its digests.
 func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []Digest) ([][]mark, error) {
+	type sought struct {
+		digest Digest
+		owner  int
+	}
+	var all []sought
+	for i := range count {
+		for _, d := range digestsOf(i) {
+			all = append(all, sought{d, i})
+		}
+	}
+	// In their order, each batch asks few shards, and those read each stored block only once.
+	slices.SortFunc(all, func(a, b sought) int { return compareDigests(a.digest, b.digest) })
+
 	found := make([][]mark, count)
+	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchesAtOnce)
-	for next := 0; next < count && ctx.Err() == nil; {
-		var digests []Digest
-		var owners []int
-		for ; next < count && len(digests) < digestsAtOnce; next++ {
-			for _, d := range digestsOf(next) {
-				digests, owners = append(digests, d), append(owners, next)
-			}
+	for batch := range slices.Chunk(all, digestsAtOnce) {
+		digests := make([]Digest, len(batch))
+		for i, s := range batch {
+			digests[i] = s.digest
 		}
-		group.Go(func() error {
-			defer h.progressed()
-			return h.view(ctx, func(r *reader) error {
-				marks, err := r.marks(ctx, digests)
-				if err != nil {
-					return err
+		read := func(r *reader) error {
+			marks, err := r.marks(ctx, digests)
+			if err != nil {
+				return err
+			}
+			h.progressed()
+			mu.Lock()
+			defer mu.Unlock()
+			for i, s := range batch {
+				for _, m := range r.counting(marks[i]) {
+					m.Lost = r.isLost(m)
+					found[s.owner] = append(found[s.owner], m)
 				}
-				for i, owner := range owners {
-					for _, m := range r.counting(marks[i]) {
-						m.Lost = r.isLost(m)
-						found[owner] = append(found[owner], m)
-					}
-				}
-				return nil
-			})
-		})
+			}
+			return nil
+		}
+		group.Go(func() error { return h.view(ctx, read) })
 	}
-	group.Go(ctx.Err) // a loop that was cut short has not found everything
 	return found, group.Wait()
 }

@@ -1,6 +1,7 @@
 package loaded
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -28,6 +29,8 @@ type Input struct {
 
 // Digest stands for one way to recognize an input. With fewer bytes, a false match could skip a file.
 type Digest = [16]byte
+
+func compareDigests(a, b Digest) int { return bytes.Compare(a[:], b[:]) }
 
 func digestOf(text string, size int64) Digest {
 	return xxh3.Hash128(binary.BigEndian.AppendUint64([]byte(text), uint64(size))).Bytes()

@@ -1,7 +1,6 @@
 package loaded
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -20,7 +19,7 @@ const maxMarks = 8
 func (h History) Save(ctx context.Context, job uint64, in Input) error {
 	digests := in.digests()
 	// In their order, each transaction commits to few shards.
-	slices.SortFunc(digests, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(digests, compareDigests)
 	return h.write(ctx, job, func(add func(Digest, mark) error) error {
 		for _, d := range slices.Compact(digests) {
 			if err := add(d, mark{Job: job, Reading: in.Reading, Filter: in.Filter}); err != nil {
