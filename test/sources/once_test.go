@@ -272,3 +272,19 @@ func TestALostNightIsNotSkipped(t *testing.T) {
 	require.Equal(t, "2", c.load(c.url("*.csv"), "skip_loaded")["skipped_files"])
 	c.requireCount(4)
 }
+
+// So many digests are written without being read, and are looked up by scans.
+func TestOneLoadedFileIsFoundAmongThousands(t *testing.T) {
+	const files = 1500
+	c := connect(t, shared.Get(t), keyless)
+	for i := range files {
+		c.write(fmt.Sprint(i, ".csv"), numbered(i, i+1))
+	}
+	all := c.url("*.csv")
+	first := c.load(c.url("700.csv"), "")["job_id"]
+	c.refused(importOf(all, ""), "700.csv")
+	c.load(all, "reload")
+	c.refused(importOf(c.url("700.csv"), ""), "job "+first+" ")
+	c.write("new.csv", numbered(files, files+1))
+	require.Equal(t, "1 files, 1500 skipped, 0 ignored, 1 rows", fileCounts(c.load(all, "skip_loaded")))
+}

@@ -46,6 +46,8 @@ const (
 	shardBits = 6
 	// digestsAtOnce go into one transaction, and batchesAtOnce of those run together.
 	digestsAtOnce, batchesAtOnce = 4096, 4
+	// leastScanned digests are worth asking their shards one after another.
+	leastScanned = 1024
 
 	retryPause = 250 * time.Millisecond
 )
@@ -182,6 +184,7 @@ func (h History) updateUnread(ctx context.Context, change func(*reader) error) e
 	if err != nil {
 		return err
 	}
+	r.blind = true
 	if err := change(r); err != nil {
 		return err
 	}

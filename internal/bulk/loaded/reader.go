@@ -20,6 +20,8 @@ type reader struct {
 	keyspace
 	tx    *txn.Txn
 	table *schema.Table
+	// blind is set if the transaction takes every key that it gets for vacant.
+	blind bool
 	// records has those that have been read, by job. A job that has none has the zero record.
 	records map[uint64]record
 }
@@ -54,15 +56,49 @@ func get[T any](ctx context.Context, r *reader, keys [][]byte) ([]T, error) {
 
 // marks returns those of each digest, whether or not they count, and reads their jobs' records.
 func (r *reader) marks(ctx context.Context, digests []Digest) ([][]mark, error) {
-	keys := make([][]byte, len(digests))
-	for i, d := range digests {
-		keys[i] = r.digestKey(d)
+	read := r.getMarks
+	if len(digests) >= leastScanned && !r.blind {
+		read = r.scanMarks
 	}
-	marks, err := get[[]mark](ctx, r, keys)
+	marks, err := read(ctx, digests)
 	if err != nil {
 		return nil, err
 	}
 	return marks, r.readRecords(ctx, slices.Concat(marks...))
+}
+
+func (r *reader) getMarks(ctx context.Context, digests []Digest) ([][]mark, error) {
+	keys := make([][]byte, len(digests))
+	for i, d := range digests {
+		keys[i] = r.digestKey(d)
+	}
+	return get[[]mark](ctx, r, keys)
+}
+
+// scanMarks is getMarks for many digests. A shard opens its files once for a scan, but anew for each key of a get.
+func (r *reader) scanMarks(ctx context.Context, digests []Digest) ([][]mark, error) {
+	spans := map[int][]txn.Span{} // by shard
+	for _, d := range slices.Compact(slices.SortedFunc(slices.Values(digests), compareDigests)) {
+		key := r.digestKey(d)
+		shard, lo := codec.ShardOf(key), key[codec.PrefixLen:]
+		spans[shard] = append(spans[shard], txn.Span{Lo: lo, Hi: codec.After(lo)})
+	}
+	stored := map[Digest][]mark{}
+	for shard, spans := range spans {
+		in := txn.Range{Table: r.table.ID, Index: schema.LoadedFilesID, Shards: []int{shard}, Spans: spans}
+		err := scan(ctx, r, in, func(digest []byte, marks []mark) error {
+			stored[Digest(digest)] = marks
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	marks := make([][]mark, len(digests))
+	for i, d := range digests {
+		marks[i] = slices.Clone(stored[d])
+	}
+	return marks, nil
 }
 
 func (r *reader) readRecords(ctx context.Context, marks []mark) error {
