@@ -75,8 +75,10 @@ func (r *Recipe) DeletionFiles() int {
 func (p *Plan) Draft() *Plan {
 	draft := *p
 	draft.Pass, draft.Tasks = DraftPass, slices.Clone(p.Tasks)
-	for i := range draft.Tasks {
-		draft.Tasks[i].ID = i
+	next := 0
+	for i, task := range draft.Tasks {
+		draft.Tasks[i].ID = next
+		next += task.ids()
 	}
 	return &draft
 }

@@ -145,13 +145,15 @@ func TestSourceThatNoNodeCanReadEndsTheWork(t *testing.T) {
 }
 
 // fleetOf has one-core machines, and four shards for each node.
-func fleetOf(nodes, machines int) (*Fleet, *placement.Map) {
+func fleetOf(nodes, machines int) (*Fleet, *placement.Map) { return fleetWith(nodes, machines, 4) }
+
+func fleetWith(nodes, machines, shardsPerNode int) (*Fleet, *placement.Map) {
 	layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{}}
 	for i := range nodes {
 		id := placement.NodeID(i + 1)
 		layout.Nodes[id] = placement.Node{ID: id, Live: true, Cores: 1, Processors: 1, BootID: strconv.Itoa(i % machines)}
 	}
-	for _, target := range placement.First(layout.Nodes, 4*nodes) {
+	for _, target := range placement.First(layout.Nodes, shardsPerNode*nodes) {
 		layout.Shards = append(layout.Shards, placement.Shard{Target: target})
 	}
 	fleet := &Fleet{Coordinator: 1}

@@ -1,0 +1,298 @@
+package schedule
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/placement"
+)
+
+// This file models a night on a fleet of one-core machines, in virtual time, with the real scheduler and the real
+// cutting of files into tasks. Its costs are those of journal/one-scheduler.md, in seconds of a usual machine.
+const (
+	filesPerNode = 200
+	fileBytes    = 2_400_000
+	// A node's share of the files takes encodeSeconds of its core, and storeSeconds of a store that serves two nodes.
+	encodeSeconds, storeSeconds = 6.0, 3.0
+	// A node's share of the shards takes buildSeconds where they are built, and copySeconds on each other holder.
+	buildSeconds, copySeconds = 8.0, 2.0
+
+	modelStep = 10 * time.Millisecond
+)
+
+// machine shares its speed among all that it works on.
+type machine struct {
+	speed float64
+	// Between slowFrom and slowUntil it has a quarter of that, as when its host is busy.
+	slowFrom, slowUntil time.Duration
+	users               int
+}
+
+// night is one run of the model.
+type night struct {
+	nodes, shardsPerNode int
+	// lapses is the share of machines and stores that are slow for five seconds of each phase.
+	lapses float64
+	// keepsFiles has every task read all of its files, however long that takes.
+	keepsFiles bool
+	seed       uint64
+
+	*Scheduler
+	elapsed time.Duration
+}
+
+// phase is how long a part of the night took, how long it would with no machine ever idle, and its calls.
+type phase struct {
+	took, least float64
+	calls       int
+}
+
+func (n *night) now() time.Time { return time.Unix(0, 0).Add(n.elapsed) }
+
+// machines differ by up to two times.
+func (n *night) machines(count int) []machine {
+	random, all := rand.New(rand.NewPCG(n.seed, uint64(count))), make([]machine, count)
+	for i := range all {
+		all[i].speed = (1 + random.Float64()) / 1.5
+		if from := time.Duration(random.Float64() * float64(10*time.Second)); random.Float64() < n.lapses {
+			all[i].slowFrom, all[i].slowUntil = from, from+5*time.Second
+		}
+	}
+	return all
+}
+
+// capacity is the work that a machine does in one step.
+func (n *night) capacity(m *machine) float64 {
+	if m.slowFrom <= n.elapsed && n.elapsed < m.slowUntil {
+		return m.speed * modelStep.Seconds() / 4
+	}
+	return m.speed * modelStep.Seconds()
+}
+
+func (n *night) share(m *machine) float64 { return n.capacity(m) / float64(m.users) }
+
+func (n *night) beginPhase(slots int) (*Fleet, *placement.Map) {
+	fleet, layout := fleetWith(n.nodes, n.nodes, n.shardsPerNode)
+	n.Scheduler, n.elapsed = New(new(Backoffs)), 0
+	n.SetWorkers(fleet.Workers(func(int) int { return slots }))
+	return fleet, layout
+}
+
+// reading is an attempt at a task.
+type reading struct {
+	Attempt
+	began, allowance time.Duration
+	files            float64 // that it has read
+}
+
+func (n *night) encode(t testing.TB) (p phase) {
+	n.beginPhase(3)
+	cores, stores := n.machines(n.nodes+1), n.machines(n.nodes/2+1)
+	objects := make([]source.Object, n.nodes*filesPerNode)
+	for i := range objects {
+		objects[i] = source.Object{URL: fmt.Sprintf("s3://night/%06d.csv", i), Size: fileBytes}
+	}
+	var tasks []plan.Task
+	add := func(more []plan.Task) {
+		for _, task := range more {
+			tasks = append(tasks, task)
+			n.Add(Unit{Short: task.Short, Size: task.Size()})
+		}
+	}
+	planned, _, err := (&plan.Cutter{Workers: 2 * n.nodes}).All(objects)
+	require.NoError(t, err)
+	add(planned)
+
+	var running []*reading
+	start := func(attempts []Attempt) {
+		for _, a := range attempts {
+			running = append(running, &reading{Attempt: a, began: n.elapsed, allowance: n.Allowance(a)})
+			cores[a.Node].users++
+			stores[a.Node/2].users++
+		}
+	}
+	read, possible := 0, 0.0
+	for ; n.Left() > 0; n.elapsed += modelStep {
+		if n.elapsed%tick == 0 {
+			start(n.Start(n.now()))
+		}
+		var ended []*reading
+		running = slices.DeleteFunc(running, func(r *reading) bool {
+			before := int(r.files)
+			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
+			givesUp := int(r.files) > before && r.allowance > 0 && n.elapsed > r.began+r.allowance && !n.keepsFiles
+			stops := givesUp || int(r.files) == len(tasks[r.Unit].Pieces) || n.Done(r.Unit)
+			if stops {
+				ended = append(ended, r)
+			}
+			return stops
+		})
+		for _, r := range ended {
+			cores[r.Node].users--
+			stores[r.Node/2].users--
+			if n.Done(r.Unit) {
+				n.Drop(r.Attempt)
+				continue
+			}
+			done, rest := tasks[r.Unit].Divide(int(r.files))
+			read += len(done.Pieces)
+			n.Shrink(r.Unit, done.Size())
+			n.Succeed(r.Attempt, n.now())
+			add(rest)
+			start(n.StartOn(r.Node, n.now()))
+		}
+		if possible < float64(n.nodes) {
+			p.least += modelStep.Seconds()
+			possible += n.mostRead(cores, stores)
+		}
+	}
+	require.Equal(t, len(objects), read)
+	p.took, p.calls = n.elapsed.Seconds(), len(tasks)
+	return p
+}
+
+// mostRead is how many nodes' shares of the files the fleet can read in one step.
+func (n *night) mostRead(cores, stores []machine) (shares float64) {
+	wanted := make([]float64, len(stores))
+	for node := 1; node <= n.nodes; node++ {
+		wanted[node/2] += n.capacity(&cores[node]) / encodeSeconds
+	}
+	for i := range stores {
+		shares += min(wanted[i], n.capacity(&stores[i])/storeSeconds)
+	}
+	return shares
+}
+
+// building is an attempt at a shard. The other holders take their copies as it is written.
+type building struct {
+	Attempt
+	cost, built float64
+	holders     []placement.NodeID
+	copied      [placement.Copies]float64
+}
+
+func (n *night) build() (p phase) {
+	fleet, _ := n.beginPhase(1)
+	cores, units, shards := n.machines(n.nodes+1), builds(fleet), float64(n.shardsPerNode)
+	for _, unit := range units {
+		n.Add(unit)
+	}
+	var running []*building
+	start := func(attempts []Attempt) {
+		for _, a := range attempts {
+			b := &building{Attempt: a, cost: buildSeconds / shards, holders: units[a.Unit].Hosts}
+			if a.Node != units[a.Unit].Owner {
+				b.cost *= handicap
+			}
+			running = append(running, b)
+			p.calls++
+		}
+	}
+	// eachPart visits what machines have to do: its progress, how far that can get now, and the cost of the whole.
+	eachPart := func(visit func(m *machine, progress *float64, limit, cost float64)) {
+		for _, b := range running {
+			for i, holder := range b.holders {
+				if holder == b.Node {
+					b.copied[i] = b.built
+				} else if b.copied[i] < b.built {
+					visit(&cores[holder], &b.copied[i], b.built, copySeconds/shards)
+				}
+			}
+		}
+		for _, b := range running {
+			if b.built < 1 {
+				visit(&cores[b.Node], &b.built, 1, b.cost)
+			}
+		}
+	}
+	possible, left := 0.0, map[*machine]float64{}
+	for ; n.Left() > 0; n.elapsed += modelStep {
+		if n.elapsed%tick == 0 {
+			start(n.Start(n.now()))
+		}
+		if possible < float64(n.nodes)*(buildSeconds+2*copySeconds) {
+			p.least += modelStep.Seconds()
+		}
+		for node := 1; node <= n.nodes; node++ {
+			left[&cores[node]] = n.capacity(&cores[node])
+			possible += left[&cores[node]]
+		}
+		eachPart(func(m *machine, _ *float64, _, _ float64) { m.users++ })
+		eachPart(func(m *machine, progress *float64, limit, cost float64) {
+			reached := min(*progress+left[m]/float64(m.users)/cost, limit)
+			left[m] -= (reached - *progress) * cost
+			*progress = reached
+			m.users--
+		})
+		var free []placement.NodeID
+		running = slices.DeleteFunc(running, func(b *building) bool {
+			copied := b.copied
+			slices.Sort(copied[:])
+			underWay := slices.ContainsFunc(n.units[b.Unit].attempts, func(a attempt) bool { return a.node == b.Node })
+			switch {
+			case !underWay:
+				return copied[0] == 1
+			case n.Done(b.Unit):
+				n.Drop(b.Attempt)
+				return true
+			case copied[1] == 1:
+				n.Succeed(b.Attempt, n.now())
+			case b.built == 1 && !n.attempt(b.Attempt).released:
+				n.Release(b.Attempt, n.now())
+				free = append(free, b.Node)
+			}
+			return false
+		})
+		for _, node := range free {
+			start(n.StartOn(node, n.now()))
+		}
+	}
+	p.took = n.elapsed.Seconds()
+	return p
+}
+
+func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
+	for seed := range seeds {
+		n.seed = uint64(100 + seed) // the scheduler's constants were chosen with lower ones
+		p := run(&n)
+		mean.took += p.took / float64(seeds)
+		mean.least += p.least / float64(seeds)
+		mean.calls += p.calls / seeds
+	}
+	return mean
+}
+
+func TestSlowMachinesAndStoresCostTheEncodingLittle(t *testing.T) {
+	p := meanOf(3, night{nodes: 399, shardsPerNode: 1, lapses: 0.03}, func(n *night) phase { return n.encode(t) })
+	require.Less(t, p.took-p.least, 0.7, "in virtual seconds")
+}
+
+// BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
+func BenchmarkModelledNight(b *testing.B) {
+	report := func(name string, n night, run func(*night) phase) {
+		b.Run(fmt.Sprintf("lapses=%v/%s", n.lapses, name), func(b *testing.B) {
+			for b.Loop() {
+				p := meanOf(20, n, run)
+				b.ReportMetric(p.took, "s")
+				b.ReportMetric(p.took-p.least, "s-lost")
+				b.ReportMetric(float64(p.calls), "calls")
+			}
+		})
+	}
+	for _, lapses := range []float64{0, 0.03} {
+		for _, keeps := range []bool{true, false} {
+			n := night{nodes: 399, shardsPerNode: 1, lapses: lapses, keepsFiles: keeps}
+			report(fmt.Sprint("encode/keepsFiles=", keeps), n, func(n *night) phase { return n.encode(b) })
+		}
+		for _, shards := range []int{2, 8, 16, 32} {
+			report(fmt.Sprint("build/shardsPerNode=", shards), night{nodes: 399, shardsPerNode: shards, lapses: lapses}, (*night).build)
+		}
+	}
+}
