@@ -11,8 +11,6 @@ const (
 	handicap = 1.3
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.3
-	// spareUnits is how many more a node must have time for to help others before it has done its own.
-	spareUnits = 2
 	// leastAllowance keeps a small job from being cut into parts that cost more than they save.
 	leastAllowance = 250 * time.Millisecond
 )
@@ -67,9 +65,10 @@ func (s *Scheduler) inTime(n *node, id int) bool {
 	return others == 0 || u.Hosts != nil && !u.Portable || (n.pace-others).of(u.size()) <= s.forecast.ends
 }
 
-// hasTimeToSpare trusts no node's first unit, which also collected the input of the others.
+// hasTimeToSpare reports whether the node could run another's unit and still end with the fleet.
+// It trusts no node's first unit, which also collected the input of the others.
 func (s *Scheduler) hasTimeToSpare(n *node, now time.Time) bool {
-	return n.released > 1 && s.finishes(n, now) < s.forecast.ends-n.pace.of(spareUnits)
+	return n.released > 1 && s.finishes(n, now) < s.forecast.ends-n.pace.of(handicap)
 }
 
 // paceOf allows for a node that has become slower since its last unit.
