@@ -380,7 +380,11 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	}
 	due := now.Add(-max(mean*5/2, min(s.longest, 5*mean)) - overdueSlack)
 	for id := range s.running {
-		if u := &s.units[id]; !u.done && len(u.attempts) == 1 && (u.attempts[0].since.Before(due) || s.node(u.attempts[0].node).Slow) {
+		u := &s.units[id]
+		if u.done || len(u.attempts) != 1 {
+			continue
+		}
+		if a := u.attempts[0]; a.since.Before(due) || s.node(a.node).Slow || s.hasLapsed(u, mean, now) {
 			ids = append(ids, id)
 		}
 	}
@@ -388,6 +392,14 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 		return cmp.Or(s.units[a].attempts[0].since.Compare(s.units[b].attempts[0].since), a-b)
 	})
 	return ids
+}
+
+// hasLapsed reports whether the unit's only attempt is late both for the fleet and for its own node, whose machine
+// must then have slowed down. That is worth a second attempt sooner, but only if the second has another machine.
+func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
+	n, age := s.node(u.attempts[0].node), now.Sub(u.attempts[0].since)
+	ownMachines := len(s.free) == len(s.order)
+	return ownMachines && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*handicap)
 }
 
 // again is the one rule for running a unit twice: an idle node takes the oldest that is overdue.
