@@ -11,10 +11,11 @@ import (
 	"bulkhead/test/testcluster"
 )
 
+// As a coordinator, node-1 has every task stop after its first file and the others have none do so.
 func TestTasksThatGiveUpTheirUnreadFiles(t *testing.T) {
 	const files = 90
 	f := start(t, testcluster.Options{Shards: 12}, 0)
-	recalling := f.Hook("recall-tasks") // each stops after its first file
+	testcluster.PresetHook(t, f.Local.Dir(), "node-1", "task-allowance", "1ns")
 	write := func(folder string, row func(file int) string) (from string) {
 		for file := range files {
 			from = f.WriteFile(fmt.Sprintf("%s/%02d.csv", folder, file), []byte("n,file\n"+row(file)+"\n"))
@@ -53,7 +54,6 @@ func TestTasksThatGiveUpTheirUnreadFiles(t *testing.T) {
 	building.Reached()
 	staged.Reached()
 	f.Kill("node-1")
-	recalling.Release()
 	building.Release()
 	f.db = f.DB(2)
 	show := "SHOW IMPORT JOB " + job["job_id"]

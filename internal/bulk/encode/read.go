@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/pool"
@@ -57,7 +58,9 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
 	target.DefaultBytes = r.converter.DefaultBytes()
 	r.reader = format.NewReader(sources, recipe.Options.Dialect, target)
-	r.reader.Stop = a.Recalled
+	if a.Allowance > 0 {
+		r.reader.StopAt = time.Now().Add(a.Allowance)
+	}
 	extents, err := r.reader.Read(ctx, a.Pieces, r)
 	if err == nil {
 		err = r.flush()

@@ -1,9 +1,12 @@
 package job
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/source"
@@ -105,10 +108,11 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 			return worker.Encode.Call(ctx, c.Client, node.Addr, req)
 		},
 		Failed: func(node placement.NodeID, err error) error { return c.failed(node, err, layout) },
-		Recall: func(ctx context.Context, node placement.Node, a plan.Assignment) {
-			if order.Recipe.MayStopEarly(a) { // if the call fails, the task only reads on
-				_, _ = worker.Recall.Call(ctx, c.Client, node.Addr, worker.RecallRequest{Order: order, Task: a.ID})
+		Limit: func(a plan.Assignment, allowance time.Duration) plan.Assignment {
+			if order.Recipe.MayStopEarly(a) {
+				a.Allowance = cmp.Or(testhook.Duration("task-allowance"), allowance)
 			}
+			return a
 		},
 		SizeDone: func(a plan.Assignment, result plan.Result) float64 {
 			read, _ := a.Divide(result.Files)

@@ -42,11 +42,11 @@ func (t Task) Seed(piece int) uint64 {
 	return uint64(t.ID)<<32 | uint64(piece)
 }
 
-// MayStopEarly reports whether an attempt may leave files unread. Hidden keys and blocks of generated ids count
-// the rows of a whole task, and an attempt that is to replace a result must cover the same files.
+// MayStopEarly reports whether an attempt may leave files unread. Hidden keys count the rows of a whole task, and a
+// block of generated ids or a longer list of bad rows was worked out from a result that the whole task gave.
 func (r *Recipe) MayStopEarly(a Assignment) bool {
 	_, hidden := r.Table.RowIDColumn()
-	return a.Divisible && len(a.Pieces) > 1 && !hidden && a.FirstID == 0 && !a.Repeated
+	return a.Divisible && !hidden && a.FirstID == 0 && a.MoreListed == 0
 }
 
 // fit divides the task at a place if the result has only its first files, and reports whether the two then match.

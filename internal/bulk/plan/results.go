@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,10 +24,8 @@ type Assignment struct {
 	FirstID uint64
 	// MoreListed is how many bad rows it may list beyond the usual.
 	MoreListed int `cbor:",omitempty"`
-	// Repeated is set if the task has a result already.
-	Repeated bool `cbor:",omitempty"`
-	// Recalled, which only a worker sets, reports whether the attempt should begin no further file.
-	Recalled func() bool `cbor:"-"`
+	// Allowance, unless 0, is the time after which it begins no further file.
+	Allowance time.Duration `cbor:",omitempty"`
 }
 
 // Scatter orders assignments for an object store, which keeps neighbouring keys together: in key
@@ -212,7 +211,6 @@ func (l *Results) confirmed(yield func(task int, r *Result) bool) {
 func (l *Results) Assignment(id int) Assignment {
 	task := l.Position(id)
 	a := Assignment{Task: l.tasks[task], FirstID: l.firstIDs[task], MoreListed: l.moreListed[l.rank[id]]}
-	a.Repeated = l.results[task] != nil
 	if before := l.before(task); before != nil {
 		a.Pieces = slices.Clone(a.Pieces)
 		a.Pieces[0].Moved = before.Extent.End - a.Pieces[0].Start

@@ -11,10 +11,8 @@ const (
 	handicap = 1.3
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.3
-	// An attempt is late once it has run lateBy times as long as the fleet still needs.
-	lateBy = 3
-	// leastRun keeps a small job from being cut into parts that cost more than they save.
-	leastRun = 250 * time.Millisecond
+	// leastAllowance keeps a small job from being cut into parts that cost more than they save.
+	leastAllowance = 250 * time.Millisecond
 )
 
 // pace is the nanoseconds for which a unit of size 1 holds a slot, and 0 while that is unknown.
@@ -95,23 +93,14 @@ func (s *Scheduler) finishes(n *node, now time.Time) time.Duration {
 	return first + each*time.Duration((len(n.owned)+n.Slots-1)/n.Slots)
 }
 
-// Late returns, once each, the attempts that should leave the rest of their units to others. They have run for longer
-// than is usual, and the fleet is about to run out of work. On a single machine the rest would be done no faster.
-func (s *Scheduler) Late(now time.Time) (late []Attempt) {
+// Allowance is how long an attempt that begins now may work before it leaves the rest of its unit to others, who
+// then have time to do it before the fleet ends. It is 0, for no limit, if that end cannot be foreseen, or if all nodes
+// share one machine, where the rest would be done no faster.
+func (s *Scheduler) Allowance(a Attempt) time.Duration {
 	if s.forecast.pace == 0 || len(s.free) < 2 {
-		return nil
+		return 0
 	}
-	for _, n := range s.order {
-		for _, id := range n.running {
-			a := s.attempt(Attempt{id, n.ID})
-			limit := max(lateBy*s.forecast.ends, s.forecast.pace.of(s.units[id].size()), leastRun)
-			if !a.late && now.Sub(a.since) > limit {
-				a.late = true
-				late = append(late, Attempt{id, n.ID})
-			}
-		}
-	}
-	return late
+	return max(s.forecast.ends*3/4, s.forecast.pace.of(s.units[a.Unit].size()), leastAllowance)
 }
 
 // Shrink notes that only a part of a unit was done, so that its node is not taken for faster than it is.

@@ -88,7 +88,8 @@ func (n *night) beginPhase(slots int) (*Fleet, *placement.Map) {
 // reading is an attempt at a task.
 type reading struct {
 	Attempt
-	files float64 // that it has read
+	began, allowance time.Duration
+	files            float64 // that it has read
 }
 
 func (n *night) encode(t testing.TB) (p phase) {
@@ -112,7 +113,7 @@ func (n *night) encode(t testing.TB) (p phase) {
 	var running []*reading
 	start := func(attempts []Attempt) {
 		for _, a := range attempts {
-			running = append(running, &reading{Attempt: a})
+			running = append(running, &reading{Attempt: a, began: n.elapsed, allowance: n.Allowance(a)})
 			cores[a.Node].users++
 			stores[a.Node/2].users++
 		}
@@ -121,13 +122,12 @@ func (n *night) encode(t testing.TB) (p phase) {
 	for ; n.Left() > 0; n.elapsed += modelStep {
 		if n.elapsed%tick == 0 {
 			start(n.Start(n.now()))
-			n.Late(n.now())
 		}
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {
 			before := int(r.files)
 			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
-			givesUp := int(r.files) > before && n.attempt(r.Attempt).late && !n.keepsFiles
+			givesUp := int(r.files) > before && r.allowance > 0 && n.elapsed > r.began+r.allowance && !n.keepsFiles
 			stops := givesUp || int(r.files) == len(tasks[r.Unit].Pieces) || n.Done(r.Unit)
 			if stops {
 				ended = append(ended, r)

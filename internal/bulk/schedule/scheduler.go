@@ -75,7 +75,6 @@ type attempt struct {
 	node     placement.NodeID
 	since    time.Time
 	released bool
-	late     bool
 }
 
 type node struct {
@@ -415,7 +414,7 @@ func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
 
 func (s *Scheduler) begin(id int, n *node, now time.Time) Attempt {
 	u := &s.units[id]
-	u.attempts, s.running[id] = append(u.attempts, attempt{node: n.ID, since: now, released: u.Light}), struct{}{}
+	u.attempts, s.running[id] = append(u.attempts, attempt{n.ID, now, u.Light}), struct{}{}
 	if !u.Light {
 		n.running = append(n.running, id)
 		s.free[n.Machine]--

@@ -34,9 +34,9 @@ type Work[T, R any] struct {
 
 	// Run makes one attempt. It may call release once, when all that is left is to wait.
 	Run func(ctx context.Context, node placement.Node, value T, release func()) (R, error)
-	// Recall, if set, asks an attempt that is late to end soon, and leave the rest of its unit to others.
+	// Limit, if set, tells an attempt after how long it should leave the rest of its unit to others. Zero means never.
 	// SizeDone must then give the Size of the part that was done, and Done return the rest.
-	Recall   func(ctx context.Context, node placement.Node, value T)
+	Limit    func(value T, allowance time.Duration) T
 	SizeDone func(value T, result R) float64
 	// Done gets each unit's one result, and returns the items that follow from it. Calls of Place, Done and Failed never overlap.
 	Done func(value T, result R) ([]T, error)
@@ -161,7 +161,6 @@ func (r *run[T, R]) startAll() {
 	r.Fleet.Update(r.layout, time.Now())
 	if r.SetWorkers(r.Fleet.Workers(r.Slots)); !r.draining {
 		r.launch(r.Start(time.Now()))
-		r.recallLate()
 	}
 }
 
@@ -177,6 +176,9 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 		r.cancels[a] = cancel
 		r.Fleet.used.Store(a.Node, true)
 		node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
+		if r.Limit != nil {
+			value = r.Limit(value, r.allowance(a))
+		}
 		go func() {
 			result, err := r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })
 			send(event[R]{Attempt: a, result: result, err: err})
@@ -184,14 +186,12 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 	}
 }
 
-// recallLate does nothing while more items may come, since the end cannot be foreseen then.
-func (r *run[T, R]) recallLate() {
-	if r.Recall == nil || r.More != nil {
-		return
+// allowance sets no limit while more items may come, since the end cannot be foreseen then.
+func (r *run[T, R]) allowance(a Attempt) time.Duration {
+	if r.More != nil {
+		return 0
 	}
-	for _, a := range r.Late(time.Now()) {
-		go r.Recall(r.ctx, r.layout.Nodes[a.Node], r.values[a.Unit])
-	}
+	return r.Allowance(a)
 }
 
 func (r *run[T, R]) settle(e event[R]) error {

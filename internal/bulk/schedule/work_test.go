@@ -400,37 +400,3 @@ func TestNodeWhoseInputNoOtherHostReachesHostsNothingMore(t *testing.T) {
 		require.NotEqual(t, placement.NodeID(1), ranOn)
 	})
 }
-
-func TestALateAttemptIsRecalledAndOthersDoTheRest(t *testing.T) {
-	_, layout := fleetOf(4, 4)
-	synctest.Test(t, func(t *testing.T) {
-		began, steps := time.Now(), 0
-		var recalled [5]atomic.Bool
-		err := Work[int, int]{
-			Fleet: new(Fleet), Items: []int{10, 10, 10, 10},
-			Map:   func() (*placement.Map, <-chan struct{}) { return layout, nil },
-			Slots: func(int) int { return 1 },
-			Place: func(items []int) (units []Unit) {
-				for _, size := range items {
-					units = append(units, Unit{Size: float64(size)})
-				}
-				return units
-			},
-			Run: func(_ context.Context, node placement.Node, size int, _ func()) (done int, _ error) {
-				for ; done < size && !recalled[node.ID].Swap(false); done++ {
-					time.Sleep(map[bool]time.Duration{true: 600 * time.Millisecond, false: 100 * time.Millisecond}[node.ID == 4])
-				}
-				return done, nil
-			},
-			Recall:   func(_ context.Context, node placement.Node, _ int) { recalled[node.ID].Store(true) },
-			SizeDone: func(_, done int) float64 { return float64(done) },
-			Done: func(size, done int) ([]int, error) {
-				steps += done
-				return slices.Repeat([]int{1}, size-done), nil
-			},
-		}.Do(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, 40, steps)
-		require.Less(t, time.Since(began), 2*time.Second, "in virtual time; the slow node's own unit would take 6 s")
-	})
-}

@@ -4,9 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync/atomic"
-
-	"bulkhead/internal/base/testhook"
 )
 
 // Advance is how far a task has got: its rows, and the bytes of its files.
@@ -19,26 +16,6 @@ type Advance struct {
 type meter struct {
 	session *session
 	task    int
-	// recalled is set once the coordinator wants the task's unread files for other nodes.
-	recalled atomic.Bool
-}
-
-func (s *session) newMeter(task int) *meter {
-	m := &meter{session: s, task: task}
-	m.recalled.Store(testhook.On("recall-tasks"))
-	m.note(0, 0)
-	return m
-}
-
-func (s *session) recall(_ context.Context, req RecallRequest) (struct{}, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for m := range s.advances {
-		if m.task == req.Task {
-			m.recalled.Store(true)
-		}
-	}
-	return struct{}{}, nil
 }
 
 func (m *meter) note(rows uint64, bytes int64) {

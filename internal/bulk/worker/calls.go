@@ -16,8 +16,6 @@ import (
 const (
 	// Encode runs a task, and keeps its output until the job ends.
 	Encode = wire.Method[EncodeRequest, plan.Result]("bulk.encode")
-	// Recall asks a running task to end after the file that it is reading. Its result then says how many it has read.
-	Recall = wire.Method[RecallRequest, struct{}]("bulk.recall")
 	// Build makes and verifies the files of a shard, which reach its replicas as they are written.
 	Build = wire.Method[BuildRequest, Built]("bulk.build")
 	// Stage waits for a build's files to be durable, and logs them. A replica that has caught up goes on to CheckKeys.
@@ -72,12 +70,6 @@ type EncodeRequest struct {
 	Peers []placement.NodeID
 	// Keeper, for the task of a shard in a dry run, is the node that has its draft.
 	Keeper placement.NodeID `cbor:",omitempty"`
-}
-
-// RecallRequest names a task by its ID.
-type RecallRequest struct {
-	Order
-	Task int
 }
 
 // BuildRequest assigns a shard.

@@ -53,8 +53,6 @@ type task struct {
 
 // shuffle runs a task whose entries go to the builders, and keeps its output until the job ends.
 func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task, context.Context) (plan.Result, error)) (result plan.Result, err error) {
-	meter := s.newMeter(req.Assignment.ID)
-	defer meter.close()
 	release, err := s.reserve(ctx, int64(2*s.segmentMemory()+readerMemory))
 	if err != nil {
 		return result, err
@@ -62,6 +60,8 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	defer release()
 	defer s.collectorOf(req.Owned).duringTask(req.Peers)()
 	partitioner, out, a := s.takePartitioner(), s.outputs.NewDraft(), req.Assignment
+	meter := &meter{s, a.ID}
+	defer meter.close()
 	defer out.Close()
 	defer s.putPartitioner(partitioner)
 
@@ -77,6 +77,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a.Task, _ = a.Divide(result.Files)
+	a.Allowance = 0 // to locate a duplicate, all of these files are read again
 	s.finished[result.Output()] = finishedTask{a, result}
 	return result, nil
 }
@@ -106,11 +107,7 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 // addRows partitions the rows of the job's input.
 func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 	var count uint64
-	a := t.req.Assignment
-	if t.recipe.MayStopEarly(a) {
-		a.Recalled = t.meter.recalled.Load
-	}
-	return t.readTask(ctx, a, func(rows encode.Rows) error {
+	return t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
 		count += uint64(len(rows.Places) + rows.Filtered)
 		t.meter.note(count, rows.Consumed)
 		if err := t.pace(ctx, rows.Size); err != nil {

@@ -71,7 +71,6 @@ func New(config Config) (*Worker, error) {
 		sessions: map[sessionKey]*session{},
 	}
 	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).runTask)))
-	Recall.Handle(w.Server, inSession(w, (*session).recall))
 	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
 	Stage.Handle(w.Server, inSession(w, unlessSlow((*session).stage)))
 	CheckKeys.Handle(w.Server, inSession(w, (*session).checkKeys))
