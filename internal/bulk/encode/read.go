@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/pool"
@@ -58,20 +57,12 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
 	target.DefaultBytes = r.converter.DefaultBytes()
 	r.reader = format.NewReader(sources, recipe.Options.Dialect, target)
-	if a.Allowance > 0 {
-		r.reader.StopAt = time.Now().Add(a.Allowance)
-	}
 	extents, err := r.reader.Read(ctx, a.Pieces, r)
 	if err == nil {
 		err = r.flush()
 	}
 	result := r.result
 	result.Sightings = slices.Concat(r.reader.Sightings(), r.converter.Sightings())
-	if err == nil && len(extents) < len(a.Pieces) {
-		result.Files = len(extents)
-	} else if a.Divided {
-		result.Files = len(a.Pieces)
-	}
 	for _, extent := range extents {
 		extent.Lines += result.Extent.Lines
 		extent.SkippedLines += result.Extent.SkippedLines
@@ -151,7 +142,7 @@ func (r *rows) begin(piece int) {
 	if piece < len(r.assignment.Pieces) {
 		file = r.assignment.Pieces[piece].Object.URL
 	}
-	r.converter.Begin(r.assignment.Seed(piece), file)
+	r.converter.Begin(uint64(r.assignment.ID)<<32|uint64(piece), file)
 }
 
 // filler puts in the vectors the values of all of a batch's rows, or only of the one at first. See convert.Converter.Batch.

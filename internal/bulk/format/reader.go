@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
@@ -17,9 +16,6 @@ const maxPrefetch = 64
 // Reader reads pieces of files into a sink. It keeps its buffers, under 1 MiB,
 // from call to call, and serves one goroutine at a time.
 type Reader struct {
-	// StopAt, unless zero, is the time after which Read begins no piece but the first.
-	StopAt time.Time
-
 	sources  *source.Sources
 	opener   *source.Opener
 	dialect  Dialect
@@ -92,9 +88,6 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 	r.sink, r.before, r.size, r.sightings = sink, 0, 0, nil
 	asked := 0
 	for i, piece := range pieces {
-		if i > 0 && !r.StopAt.IsZero() && time.Now().After(r.StopAt) {
-			break
-		}
 		for asked = max(asked, i); asked < min(i+maxPrefetch, len(pieces)) && r.prefetch(ctx, pieces[asked]); {
 			asked++
 		}

@@ -30,8 +30,6 @@ type meteredTask struct {
 	worker.Advance
 	size int64
 	done bool
-	// extra is set for a task that reads what another left. It is not one of the plan's, so it is not counted.
-	extra bool
 }
 
 func (m *taskMeter) reset() {
@@ -59,16 +57,7 @@ func (m *taskMeter) begin(task plan.Task) {
 		m.tasks = map[int]*meteredTask{}
 	}
 	if m.tasks[task.ID] == nil {
-		m.tasks[task.ID] = &meteredTask{size: task.Bytes(), extra: task.Divided}
-	}
-}
-
-// resize takes note of the files that a task has kept.
-func (m *taskMeter) resize(kept plan.Task) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if task := m.tasks[kept.ID]; task != nil {
-		task.size = kept.Bytes()
+		m.tasks[task.ID] = &meteredTask{size: task.Bytes()}
 	}
 }
 
@@ -88,10 +77,9 @@ func (m *taskMeter) finish(result plan.Result) {
 	if task == nil {
 		return
 	}
-	if !task.done && !task.extra {
-		m.done++
+	if !task.done {
+		task.done, m.done = true, m.done+1
 	}
-	task.done = true
 	m.move(task, worker.Advance{Rows: int64(result.Rows.Count) + result.Filtered, Bytes: task.size})
 	m.progress.finish(m.done)
 }

@@ -1,12 +1,9 @@
 package job
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/source"
@@ -30,7 +27,7 @@ func (l *load) encode(ctx context.Context) error {
 		if l.totals = l.results.Totals(); l.inputIsBad(l.totals) {
 			return l.refuseInput(ctx, l.totals)
 		}
-		if l.totals.Tasks == l.results.Len() && l.totals.NeedIDs > 0 {
+		if l.totals.Tasks == len(l.plan.Tasks) && l.totals.NeedIDs > 0 {
 			if err := l.assignIDs(ctx); err != nil {
 				return err
 			}
@@ -108,21 +105,9 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 			return worker.Encode.Call(ctx, c.Client, node.Addr, req)
 		},
 		Failed: func(node placement.NodeID, err error) error { return c.failed(node, err, layout) },
-		Limit: func(a plan.Assignment, allowance time.Duration) plan.Assignment {
-			if order.Recipe.MayStopEarly(a) {
-				a.Allowance = cmp.Or(testhook.Duration("task-allowance"), allowance)
-			}
-			return a
-		},
-		SizeDone: func(a plan.Assignment, result plan.Result) float64 {
-			read, _ := a.Divide(result.Files)
-			return read.Size()
-		},
-		Done: func(a plan.Assignment, result plan.Result) ([]plan.Assignment, error) {
-			read, rest := a.Divide(result.Files)
-			c.meter.resize(read)
+		Done: func(_ plan.Assignment, result plan.Result) ([]plan.Assignment, error) {
 			c.meter.finish(result)
-			return plan.Assign(rest), accept(result)
+			return nil, accept(result)
 		},
 	}.Do(ctx)
 }

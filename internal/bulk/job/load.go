@@ -63,8 +63,6 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 		for _, results := range askAll(ctx, l.Service, worker.Inventory, l.order) {
 			early = append(results, early...)
 		}
-		// A task that stopped early must come before those that read the rest of its files.
-		slices.SortStableFunc(early, func(a, b plan.Result) int { return a.Task - b.Task })
 	}
 	for _, result := range early {
 		l.results.Accept(result)

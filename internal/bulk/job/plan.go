@@ -51,7 +51,6 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 		return plan.Copy(recipe), nil
 	}
 	cutter := &plan.Cutter{Dialect: c.spec.Options.Dialect, Workers: c.participants.workers}
-	_, cutter.Whole = table.RowIDColumn()
 	asked := false
 	var held []source.Object
 	readAhead := func(files int) {

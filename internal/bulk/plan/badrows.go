@@ -84,7 +84,7 @@ func (l *Results) toRelist() map[int]bool {
 	relist, left := map[int]bool{}, mostListed
 	for task, r := range l.confirmed {
 		if r.Unlisted > 0 && left > len(r.BadRows) {
-			relist[task], l.moreListed[l.rank[r.Task]] = true, min(r.BadRowCount(), left)-usuallyListed
+			relist[task], l.moreListed[task] = true, min(r.BadRowCount(), left)-usuallyListed
 		}
 		left -= r.BadRowCount()
 	}

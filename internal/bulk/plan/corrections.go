@@ -75,10 +75,8 @@ func (r *Recipe) DeletionFiles() int {
 func (p *Plan) Draft() *Plan {
 	draft := *p
 	draft.Pass, draft.Tasks = DraftPass, slices.Clone(p.Tasks)
-	next := 0
-	for i, task := range draft.Tasks {
-		draft.Tasks[i].ID = next
-		next += task.ids()
+	for i := range draft.Tasks {
+		draft.Tasks[i].ID = i
 	}
 	return &draft
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,8 +23,6 @@ type Assignment struct {
 	FirstID uint64
 	// MoreListed is how many bad rows it may list beyond the usual.
 	MoreListed int `cbor:",omitempty"`
-	// Allowance, unless 0, is the time after which it begins no further file.
-	Allowance time.Duration `cbor:",omitempty"`
 }
 
 // Scatter orders assignments for an object store, which keeps neighbouring keys together: in key
@@ -62,8 +59,6 @@ type Result struct {
 	Producer Producer
 	Bytes    int64 // of the output
 	Longest  int   // of its rows
-	// Files is how many it read, from the task's first. It is 0 for all those of a task that is as it was planned.
-	Files int `cbor:",omitempty"`
 
 	// Rows digests the rows as the worker encoded them. An index build only counts them.
 	Rows verify.Digest
@@ -90,10 +85,10 @@ type Result struct {
 
 // Output names the result's.
 func (r *Result) Output() OutputID {
-	if r.FirstID == 0 && r.Extent.Start == 0 && r.Files == 0 {
+	if r.FirstID == 0 && r.Extent.Start == 0 {
 		return OutputID(r.Task)
 	}
-	return OutputID(xxh3.HashString(fmt.Sprint(r.FirstID, r.Extent.Start, r.Files))<<32 | uint64(r.Task))
+	return OutputID(xxh3.HashString(fmt.Sprint(r.FirstID, r.Extent.Start))<<32 | uint64(r.Task))
 }
 
 // Source names the outputs that count, of those that one worker holds.
@@ -107,45 +102,30 @@ type Results struct {
 	tasks    []Task
 	results  []*Result
 	firstIDs []uint64
-	// moreListed has that of the tasks that have needed some, by their rank, and of the first: it alone refuses an input that is bad throughout.
+	// moreListed has that of the tasks that have needed some, by their place, and of the first: it alone refuses an input that is bad throughout.
 	moreListed map[int]int
-	// rank has, by ID, a number that orders the tasks. Unlike a task's place, it stays when others are divided.
-	rank map[int]int
+	// position has each task's place in the others, by its ID.
+	position map[int]int
 }
 
 // NewResults starts with no task done.
 func NewResults(tasks []Task) *Results {
-	l := &Results{
-		tasks: slices.Clone(tasks), results: make([]*Result, len(tasks)), firstIDs: make([]uint64, len(tasks)),
-		moreListed: map[int]int{0: MaxBadRows}, rank: map[int]int{},
-	}
-	rank := 0
-	for _, task := range tasks {
-		l.rank[task.ID] = rank
-		rank += task.ids()
+	l := &Results{tasks: tasks, results: make([]*Result, len(tasks)), firstIDs: make([]uint64, len(tasks)), moreListed: map[int]int{0: MaxBadRows}, position: map[int]int{}}
+	for i, task := range tasks {
+		l.position[task.ID] = i
 	}
 	return l
 }
 
-// Len is the number of tasks, which grows when one is divided.
-func (l *Results) Len() int { return len(l.tasks) }
-
-// Accept makes r its task's result, in place of any other. It ignores one of a task that the plan has left out,
-// or that does not exist until an earlier one is divided.
+// Accept makes r its task's result, in place of any other. It ignores one of a task that the plan has left out.
 func (l *Results) Accept(r Result) {
-	if _, known := l.rank[r.Task]; !known {
-		return
-	}
-	if place := l.Position(r.Task); l.fit(place, &r) {
-		l.results[place] = &r
+	if task, ok := l.position[r.Task]; ok {
+		l.results[task] = &r
 	}
 }
 
 // Position returns a task's place in file order.
-func (l *Results) Position(id int) int {
-	place, _ := slices.BinarySearchFunc(l.tasks, l.rank[id], func(t Task, rank int) int { return l.rank[t.ID] - rank })
-	return place
-}
+func (l *Results) Position(id int) int { return l.position[id] }
 
 // Forget drops the results whose outputs were on a node.
 func (l *Results) Forget(node placement.NodeID) {
@@ -209,8 +189,8 @@ func (l *Results) confirmed(yield func(task int, r *Result) bool) {
 
 // Assignment returns the way to run a task, as far as the results tell.
 func (l *Results) Assignment(id int) Assignment {
-	task := l.Position(id)
-	a := Assignment{Task: l.tasks[task], FirstID: l.firstIDs[task], MoreListed: l.moreListed[l.rank[id]]}
+	task := l.position[id]
+	a := Assignment{Task: l.tasks[task], FirstID: l.firstIDs[task], MoreListed: l.moreListed[task]}
 	if before := l.before(task); before != nil {
 		a.Pieces = slices.Clone(a.Pieces)
 		a.Pieces[0].Moved = before.Extent.End - a.Pieces[0].Start
@@ -318,7 +298,7 @@ func (l *Results) Totals() Totals {
 // Place turns a line of a confirmed task's piece into a line of its file. If an
 // earlier piece has since been forgotten, it names only the file.
 func (l *Results) Place(id int, at format.Error) Place {
-	task, lines := l.Position(id), int64(0)
+	task, lines := l.position[id], int64(0)
 	for earlier := task; l.continues(earlier); earlier-- {
 		if l.results[earlier-1] == nil {
 			at.Line = 0

@@ -35,9 +35,6 @@ type Task struct {
 	Part *backup.Part `cbor:",omitempty"`
 	// Short tasks are kept for the end, where they even out the nodes.
 	Short bool `cbor:",omitempty"`
-	// A Divisible task has an ID for each of its files, and a Divided one is a part of such a task: see divide.go.
-	Divisible bool `cbor:",omitempty"`
-	Divided   bool `cbor:",omitempty"`
 }
 
 // Bytes is how much of the input the task stands for.
@@ -60,8 +57,6 @@ func (t Task) Size() float64 {
 type Cutter struct {
 	Dialect format.Dialect
 	Workers int
-	// Whole makes tasks that cannot be divided. Their IDs have no gaps, which keeps hidden keys short.
-	Whole bool
 
 	early  []Task
 	weight int64 // of the files that they were cut from
@@ -128,9 +123,8 @@ func (t Task) begins(objects []source.Object) bool {
 }
 
 func (c *Cutter) cut(objects []source.Object, size int64) (tasks []Task, err error) {
-	begin := func(task Task) {
-		task.ID = c.next
-		tasks = append(tasks, task)
+	begin := func(short bool) {
+		tasks = append(tasks, Task{ID: c.next, Short: short})
 		c.next++
 	}
 	left := c.weigh(objects)
@@ -144,15 +138,13 @@ func (c *Cutter) cut(objects []source.Object, size int64) (tasks []Task, err err
 		}
 		for _, piece := range pieces {
 			if len(pieces) > 1 {
-				begin(Task{})
+				begin(false)
 				room = 0
 			} else if cost > room {
-				begin(Task{Short: short && cost < size/2, Divisible: !c.Whole})
+				begin(short && cost < size/2)
 				if room = size; short {
 					room /= shortBy
 				}
-			} else if !c.Whole {
-				c.next++
 			}
 			tasks[len(tasks)-1].Pieces, room = append(tasks[len(tasks)-1].Pieces, piece), room-cost
 		}

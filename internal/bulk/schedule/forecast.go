@@ -11,8 +11,6 @@ const (
 	handicap = 1.3
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.3
-	// leastAllowance keeps a small job from being cut into parts that cost more than they save.
-	leastAllowance = 250 * time.Millisecond
 )
 
 // pace is the nanoseconds for which a unit of size 1 holds a slot, and 0 while that is unknown.
@@ -91,19 +89,4 @@ func (s *Scheduler) finishes(n *node, now time.Time) time.Duration {
 		first = max(each-s.age(n.running[0], n.ID, now), each/3)
 	}
 	return first + each*time.Duration((len(n.owned)+n.Slots-1)/n.Slots)
-}
-
-// Allowance is how long an attempt that begins now may work before it leaves the rest of its unit to others, who
-// then have time to do it before the fleet ends. It is 0, for no limit, if that end cannot be foreseen, or if all nodes
-// share one machine, where the rest would be done no faster.
-func (s *Scheduler) Allowance(a Attempt) time.Duration {
-	if s.forecast.pace == 0 || len(s.free) < 2 {
-		return 0
-	}
-	return max(s.forecast.ends*3/4, s.forecast.pace.of(s.units[a.Unit].size()), leastAllowance)
-}
-
-// Shrink notes that only a part of a unit was done, so that its node is not taken for faster than it is.
-func (s *Scheduler) Shrink(unit int, size float64) {
-	s.units[unit].Size = min(s.units[unit].Size, size)
 }

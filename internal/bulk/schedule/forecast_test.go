@@ -33,3 +33,19 @@ func TestAnIdleFleetStartsWhateverTheForecast(t *testing.T) {
 		require.Len(t, s.Start(now), 1, "seed %d", seed)
 	}
 }
+
+func TestAUnitRunsAgainSoonerWhenItsMachineHasSlowedDown(t *testing.T) {
+	for machines, again := range map[int]int{1: 0, 2: 1} {
+		s, now := New(new(Backoffs)), time.Now()
+		s.SetWorkers([]Worker{{ID: 1, Slots: 1, Active: true}, {ID: 2, Machine: machines - 1, Slots: 1, Active: true}})
+		for range 3 {
+			s.Add(Unit{})
+		}
+		for _, a := range s.Start(now) {
+			s.Succeed(a, now.Add(time.Second))
+		}
+		require.Len(t, s.Start(now.Add(time.Second)), 1)
+		require.Empty(t, s.Start(now.Add(2900*time.Millisecond)))
+		require.Len(t, s.Start(now.Add(3100*time.Millisecond)), again, "on %d machines", machines)
+	}
+}

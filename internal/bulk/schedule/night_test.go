@@ -40,9 +40,7 @@ type night struct {
 	nodes, shardsPerNode int
 	// lapses is the share of machines and stores that are slow for five seconds of each phase.
 	lapses float64
-	// keepsFiles has every task read all of its files, however long that takes.
-	keepsFiles bool
-	seed       uint64
+	seed   uint64
 
 	*Scheduler
 	elapsed time.Duration
@@ -88,8 +86,7 @@ func (n *night) beginPhase(slots int) (*Fleet, *placement.Map) {
 // reading is an attempt at a task.
 type reading struct {
 	Attempt
-	began, allowance time.Duration
-	files            float64 // that it has read
+	files float64 // that it has read
 }
 
 func (n *night) encode(t testing.TB) (p phase) {
@@ -99,23 +96,19 @@ func (n *night) encode(t testing.TB) (p phase) {
 	for i := range objects {
 		objects[i] = source.Object{URL: fmt.Sprintf("s3://night/%06d.csv", i), Size: fileBytes}
 	}
-	var tasks []plan.Task
-	add := func(more []plan.Task) {
-		for _, task := range more {
-			tasks = append(tasks, task)
-			n.Add(Unit{Short: task.Short, Size: task.Size()})
-		}
-	}
-	planned, _, err := (&plan.Cutter{Workers: 2 * n.nodes}).All(objects)
+	tasks, _, err := (&plan.Cutter{Workers: 2 * n.nodes}).All(objects)
 	require.NoError(t, err)
-	add(planned)
+	for _, task := range tasks {
+		n.Add(Unit{Short: task.Short, Size: task.Size()})
+	}
 
 	var running []*reading
 	start := func(attempts []Attempt) {
 		for _, a := range attempts {
-			running = append(running, &reading{Attempt: a, began: n.elapsed, allowance: n.Allowance(a)})
+			running = append(running, &reading{Attempt: a})
 			cores[a.Node].users++
 			stores[a.Node/2].users++
+			p.calls++
 		}
 	}
 	read, possible := 0, 0.0
@@ -125,10 +118,8 @@ func (n *night) encode(t testing.TB) (p phase) {
 		}
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {
-			before := int(r.files)
 			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
-			givesUp := int(r.files) > before && r.allowance > 0 && n.elapsed > r.began+r.allowance && !n.keepsFiles
-			stops := givesUp || int(r.files) == len(tasks[r.Unit].Pieces) || n.Done(r.Unit)
+			stops := int(r.files) == len(tasks[r.Unit].Pieces) || n.Done(r.Unit)
 			if stops {
 				ended = append(ended, r)
 			}
@@ -139,13 +130,10 @@ func (n *night) encode(t testing.TB) (p phase) {
 			stores[r.Node/2].users--
 			if n.Done(r.Unit) {
 				n.Drop(r.Attempt)
-				continue
+			} else {
+				read += int(r.files)
+				n.Succeed(r.Attempt, n.now())
 			}
-			done, rest := tasks[r.Unit].Divide(int(r.files))
-			read += len(done.Pieces)
-			n.Shrink(r.Unit, done.Size())
-			n.Succeed(r.Attempt, n.now())
-			add(rest)
 			start(n.StartOn(r.Node, n.now()))
 		}
 		if possible < float64(n.nodes) {
@@ -154,7 +142,7 @@ func (n *night) encode(t testing.TB) (p phase) {
 		}
 	}
 	require.Equal(t, len(objects), read)
-	p.took, p.calls = n.elapsed.Seconds(), len(tasks)
+	p.took = n.elapsed.Seconds()
 	return p
 }
 
@@ -269,9 +257,11 @@ func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
 	return mean
 }
 
-func TestSlowMachinesAndStoresCostTheEncodingLittle(t *testing.T) {
-	p := meanOf(3, night{nodes: 399, shardsPerNode: 1, lapses: 0.03}, func(n *night) phase { return n.encode(t) })
-	require.Less(t, p.took-p.least, 0.7, "in virtual seconds")
+func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
+	fleet := night{nodes: 399, shardsPerNode: 8}
+	encoding, building := meanOf(1, fleet, func(n *night) phase { return n.encode(t) }), meanOf(10, fleet, (*night).build)
+	require.Less(t, encoding.took-encoding.least, 0.6, "in virtual seconds")
+	require.Less(t, building.took-building.least, 2.3, "in virtual seconds")
 }
 
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
@@ -287,10 +277,7 @@ func BenchmarkModelledNight(b *testing.B) {
 		})
 	}
 	for _, lapses := range []float64{0, 0.03} {
-		for _, keeps := range []bool{true, false} {
-			n := night{nodes: 399, shardsPerNode: 1, lapses: lapses, keepsFiles: keeps}
-			report(fmt.Sprint("encode/keepsFiles=", keeps), n, func(n *night) phase { return n.encode(b) })
-		}
+		report("encode", night{nodes: 399, shardsPerNode: 1, lapses: lapses}, func(n *night) phase { return n.encode(b) })
 		for _, shards := range []int{2, 8, 16, 32} {
 			report(fmt.Sprint("build/shardsPerNode=", shards), night{nodes: 399, shardsPerNode: shards, lapses: lapses}, (*night).build)
 		}

@@ -34,10 +34,6 @@ type Work[T, R any] struct {
 
 	// Run makes one attempt. It may call release once, when all that is left is to wait.
 	Run func(ctx context.Context, node placement.Node, value T, release func()) (R, error)
-	// Limit, if set, tells an attempt after how long it should leave the rest of its unit to others. Zero means never.
-	// SizeDone must then give the Size of the part that was done, and Done return the rest.
-	Limit    func(value T, allowance time.Duration) T
-	SizeDone func(value T, result R) float64
 	// Done gets each unit's one result, and returns the items that follow from it. Calls of Place, Done and Failed never overlap.
 	Done func(value T, result R) ([]T, error)
 	// Failed, if set, sees each failure that would be retried.
@@ -176,22 +172,11 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 		r.cancels[a] = cancel
 		r.Fleet.used.Store(a.Node, true)
 		node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
-		if r.Limit != nil {
-			value = r.Limit(value, r.allowance(a))
-		}
 		go func() {
 			result, err := r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })
 			send(event[R]{Attempt: a, result: result, err: err})
 		}()
 	}
-}
-
-// allowance sets no limit while more items may come, since the end cannot be foreseen then.
-func (r *run[T, R]) allowance(a Attempt) time.Duration {
-	if r.More != nil {
-		return 0
-	}
-	return r.Allowance(a)
 }
 
 func (r *run[T, R]) settle(e event[R]) error {
@@ -209,9 +194,6 @@ func (r *run[T, R]) settle(e event[R]) error {
 		r.Drop(e.Attempt)
 		return nil
 	case e.err == nil:
-		if r.SizeDone != nil {
-			r.Shrink(e.Unit, r.SizeDone(r.values[e.Unit], e.result))
-		}
 		for _, rival := range r.Succeed(e.Attempt, now) {
 			r.cancels[rival]()
 		}

@@ -76,8 +76,6 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	result.Bytes = out.Seal(result.Output())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a.Task, _ = a.Divide(result.Files)
-	a.Allowance = 0 // to locate a duplicate, all of these files are read again
 	s.finished[result.Output()] = finishedTask{a, result}
 	return result, nil
 }
