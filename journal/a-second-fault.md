@@ -11,7 +11,7 @@ The restarted member may have confirmed a write with the absent one, and may hav
 | A counter in `/run`, and a seal at a clean stop | Covers a crash at any moment | Proves only a current disk, so an old or empty one still waits. A write for each log batch. |
 | **Cut the peer off, and record that in the catalog** | One catalog write for each node, whatever its shards. Works for any disk. The peer is heard again after one more write, even if the third is gone. | A crash before the record still waits for the peer. |
 
-Only the third was built. A clean stop cuts off every peer, which gives the seal's effect with no further rule.
+Only the third was built, in 5106f0ed. A clean stop cuts off every peer, which gives the seal's effect with no further rule.
 
 The rule went through a seeded simulation of real Raft nodes and `Survey.Decide`. 40,000 schedules of 600 steps, on three and five replicas, lost nothing.
 Taking out any of five rules loses a committed entry, at the latest by seed 616. The simulation plays the replica's glue itself and makes no change of members, so process tests cover those.
@@ -38,5 +38,5 @@ Two crashes at one moment leave no time to prepare. For shards the counter in `/
 
 ## Catching up, and pacing
 
-A node that was away for five minutes was sent all its data, since the others had cut their logs. They now keep them while that takes less than half of their free space, within fixed bounds.
-Snapshots obey `bulk_rate_limit`, unless the shard has no majority without them. There is no limit by default: one that adapts to the link's delay was considered, and not built.
+A node that was away for five minutes was sent all its data, since the others had cut their logs. They now keep them while that takes less than half of their free space, within fixed bounds (c7581f0a).
+Snapshots obey `bulk_rate_limit`, unless the shard has no majority without them (22a74a17). There is no limit by default: one that adapts to the link's delay was considered, and not built.

@@ -18,7 +18,7 @@
 | What of a lost job's label? | Free it, or refuse it | Refuse. The list of lost jobs errs on the long side, and a freed label with `replace_where` would undo later updates of a night that was whole. |
 | How is one replica of a running node set aside? | Its snapshot stream in a file, or a checkpoint of the store | A checkpoint. It is made of hard links, and a node can be started on it, which `TestAStoreThatWasSetAsideStillHasTheLostRows` does. |
 
-Only the chosen options were built.
+Only the chosen options were built, in 786116ef.
 
 ## The last two seconds
 
@@ -27,7 +27,8 @@ So the publishing write now records which shards staged files, one bit each, and
 
 A wrong guess came first: that every shard logs every load, so that `Table.LastLoad` would do. A shard with no rows of a load logs only its end, and a cluster would have called itself lost after a power cut.
 
-A statement that is confirmed in those seconds can still go unnoticed. Only a write outside the shard for each commit would show it.
+A shard also stops if a given-up node had cut its only survivor off (3e2ddbe0), since nothing can show what came after.
+Otherwise a statement that is confirmed in those seconds can still go unnoticed. Only a write outside the shard for each commit would show it.
 
 ## Who may be outvoted
 
