@@ -56,6 +56,9 @@ func someWeather(r *rand.Rand) weather {
 		w.builds, w.imports, w.corrections, w.migrations, w.safePoints, w.upkeeps = 400, 500, 500, 2500, 60, 30
 	case 7: // and among any other faults
 		w.builds, w.imports, w.corrections, w.migrations = 400, 500, 700, 1500
+	case 8: // readers that begin during a correction, and read after its deletions could have been purged
+		around("scan", "publish")
+		w.corrections, w.reads, w.safePoints, w.upkeeps, w.builds, w.migrations, w.longest = 300, 40, 60, 30, 2500, 2500, 1200
 	}
 	return w
 }

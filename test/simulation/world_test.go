@@ -106,6 +106,7 @@ func (a *actor) setUp() {
 		a.must(err)
 	}
 	a.apply("create", func(tx *kv.Tx) {
+		fence.CreateShards(tx, make([][]placement.NodeID, shards))
 		a.must(fence.CreateDatabase(tx, fence.Database{Name: "db"}))
 		for _, t.Name = range []string{theName.Table, otherName.Table} {
 			_, err := fence.CreateTable(tx, t)
