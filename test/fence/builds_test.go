@@ -127,16 +127,33 @@ func TestABuildKeepsItsSlicesThroughAFullRestart(t *testing.T) {
 	require.Equal(t, "2000", b.finish()["rows"])
 }
 
-func TestALongBuildOutlastsAnOutageThatWouldAbortAnyOtherJob(t *testing.T) {
-	b := startBuild(t, 1, addIndex)
+// inOutage returns a build with hours of committed work, whose shards have lost their majority.
+func inOutage(t *testing.T) *build {
+	b := startBuild(t, 1, addIndex, "SET GLOBAL bulk_stall_seconds = 30")
 	b.Hook("long-slices")
 	b.runTo("before-slice-commit")
 	b.runTo("after-slice-commit")
 	b.Kill("node-2", "node-3")
 	b.held.Release()
-	time.Sleep(65 * time.Second) // past the limits of an outage and of a stall
+	return b
+}
+
+func TestALongBuildOutlastsAnOutageThatWouldAbortAnyOtherJob(t *testing.T) {
+	b := inOutage(t)
+	time.Sleep(60 * time.Second) // past the limits of an outage and of a stall
 	b.Restart("node-2", "node-3")
 	b.requireExact()
+}
+
+func TestALongBuildGivesUpItsTableDuringAnOutage(t *testing.T) {
+	for statement, state := range map[string]string{"CANCEL IMPORT JOB 2": "cancelled", "DROP TABLE t": "failed"} {
+		t.Run(statement, func(t *testing.T) {
+			b := inOutage(t)
+			b.exec(statement)
+			require.Equal(t, state, b.finish()["state"])
+			b.exec("DROP TABLE IF EXISTS t")
+		})
+	}
 }
 
 func TestABuildIsPausedAndResumed(t *testing.T) {

@@ -94,7 +94,7 @@ func (c *checker) passedFor(f history.Fault) (total time.Duration) {
 			total += to.Sub(from)
 		}
 	}
-	return total
+	return min(total, 2*c.undisturbed()) // a load that the fault has stalled excuses nothing more
 }
 
 // recovery times the jobs that faults hit.

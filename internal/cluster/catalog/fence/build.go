@@ -35,7 +35,7 @@ type Build struct {
 const longBuild = 2 * time.Minute
 
 // OutlastsOutages reports whether the job waits for a shard that is out of service, where any other would abort.
-// Such a build holds no table, so only schema changes wait with it.
+// It does so only while it is in nobody's way: once a migration waits for it, the elected meta counts it as stalled.
 func (j Job) OutlastsOutages() bool { return j.ReservesTable() && j.Build.Took >= longBuild }
 
 // Step is a part of an index build that reads the table at one version.

@@ -126,6 +126,11 @@ func replace[T any](records []T, entry kv.Entry, old func(T) bool) ([]T, error) 
 	return append(records, record), err
 }
 
+// IsAwaited reports whether a migration, or a load that gave way, waits for an index build to end.
+func (s *State) IsAwaited(build Job) bool {
+	return slices.ContainsFunc(s.Queue, func(t Ticket) bool { return !t.PassesBuild && build.Name().overlaps(t.Names...) })
+}
+
 // Blocker returns what a queued job waits for, or nil if it is not waiting.
 func (s *State) Blocker(job uint64) *Blocker {
 	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == job })
