@@ -19,7 +19,7 @@ const (
 	// maxRanges makes a fault cost an eighth of the work at most, and cuts the scratch space alike. Each slice leaves
 	// runs that overlap those of the others, and with more than eight every replica would merge the index at once.
 	maxRanges = 8
-	// leastSlicedRows is the size below which a table is indexed in one slice.
+	// leastSlicedRows is the size below which a table is indexed in one slice, however low the rate limit is.
 	leastSlicedRows = 8192
 	// leastSliceTime keeps the fixed cost of a slice small beside its work. A quick build takes several ranges at a time.
 	leastSliceTime = time.Second
@@ -111,10 +111,24 @@ func (c *coordinator) planIndexes(ctx context.Context, t *schema.Table) (*plan.P
 	} else if err != nil {
 		return nil, err
 	}
-	if shard.Keys*int64(t.Shards) >= leastSlicedRows || testhook.On("small-slices") {
+	if c.isWorthSlicing(shard.Keys * int64(t.Shards)) {
 		p.Bounds = shard.Bounds
 	}
 	return p, c.checkRoom(ctx, "index build", t.Shards, shard.IndexBytes*uint64(t.Shards))
+}
+
+// isWorthSlicing is false for a build that should be over within one slice's time, and so has no progress worth keeping.
+// Its index then has runs that don't overlap, which are quicker to check and to read.
+func (c *coordinator) isWorthSlicing(rows int64) bool {
+	const coreTimePerRow = 600 * time.Nanosecond
+	switch {
+	case testhook.On("small-slices"):
+		return true
+	case c.Catalog.Settings().RateLimit > 0:
+		return rows >= leastSlicedRows
+	}
+	cores := max(c.participants.workers-len(c.participants.active), 1) // a node has one worker more than cores
+	return time.Duration(rows)*coreTimePerRow/time.Duration(cores) > leastSliceTime
 }
 
 // onReplicas places work that reads shards.
@@ -192,7 +206,19 @@ func nextWidth(ranges int, took time.Duration) int {
 func (b *indexBuild) begin(ctx context.Context, step fence.Step) (err error) {
 	b.job, err = b.Catalog.BeginStep(ctx, b.job, step)
 	b.resumed = false // no worker has anything of a new step
+	b.suspendUnreached()
 	return err
+}
+
+// suspendUnreached gives no work for a while to the nodes that the last step could not reach.
+// Otherwise each step would wait for them again.
+func (b *indexBuild) suspendUnreached() {
+	layout, _ := b.Catalog.Map()
+	for _, node := range layout.Nodes {
+		if _, missed := b.unreached.LoadAndDelete(node.Addr); missed {
+			b.fleet.Suspend(node.ID, time.Now())
+		}
+	}
 }
 
 // stageSlice returns how many rows the slice that is under way has.
