@@ -155,7 +155,7 @@ func (t *trial) begin() {
 // disturb takes the job to its phase, strikes, and heals once the job has come through.
 func (t *trial) disturb() history.Fault {
 	t.reachPhase()
-	if t.variant.sliced && t.random.IntN(2) == 0 {
+	if t.variant.sliced && t.phase != claimed && t.random.IntN(2) == 0 { // that phase's hook would hold the import too
 		require.NoError(t.t, t.round.Load(t.ctx, t.rival()))
 	}
 	if t.variant.swap {

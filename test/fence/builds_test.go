@@ -173,6 +173,9 @@ func TestABuildIsPausedAndResumed(t *testing.T) {
 	job, err := b.job("SHOW IMPORT JOB " + b.id)
 	require.NoError(t, err)
 	require.Equal(t, "paused", job["state"])
+	_, err = b.db.Exec(b.batch(row{5001, "collides", "paused", 1}))
+	requireCode(t, 1205, err)
+	require.ErrorContains(t, err, "job 2, which is paused")
 	_, err = b.db.Exec("PAUSE IMPORT JOB 1")
 	require.ErrorContains(t, err, "already ended")
 

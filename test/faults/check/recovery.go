@@ -90,11 +90,14 @@ func (c *checker) passedFor(f history.Fault) (total time.Duration) {
 	build := all[f.Job]
 	for _, load := range all {
 		from, to := max(load.held, f.Start), min(load.ran, build.ran)
-		if build.last.Night == 0 && load.last.Night != 0 && from < to {
-			total += to.Sub(from)
+		if build.last.Night != 0 || load.last.Night == 0 || from >= to {
+			continue
+		}
+		if held := to.Sub(from); held <= DelayAtMost+c.undisturbed() { // a load that is itself late excuses nothing
+			total += held
 		}
 	}
-	return min(total, 2*c.undisturbed()) // a load that the fault has stalled excuses nothing more
+	return min(total, 2*c.undisturbed())
 }
 
 // recovery times the jobs that faults hit.

@@ -66,7 +66,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	}
 	ticket := job.ticket(now)
 	if blocker := ticket.blocker(tx); blocker != nil {
-		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, nil
+		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}
 	if err := claim.Permit.check(tx); err != nil {
 		return Claimed{}, err

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
@@ -25,6 +26,18 @@ func GiveWay(tx *kv.Tx, hold Hold) error {
 	release(tx, job)
 	job.Claimed, job.GaveWay = false, true
 	beginAgain(tx, job)
+	return nil
+}
+
+// mayWaitFor refuses a load that has given way to a build which is now paused, since that may last for days.
+func (j Job) mayWaitFor(tx *kv.Tx, blocker *Blocker) error {
+	if !j.GaveWay {
+		return nil
+	}
+	if build, _ := activeJob(tx, blocker.Job); build.Paused {
+		return fault.New(fault.LockWait, "job %d collides with the unfinished index of job %d, which is paused: "+
+			"resume or cancel that job, and try again", j.ID, build.ID)
+	}
 	return nil
 }
 
