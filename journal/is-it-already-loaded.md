@@ -29,3 +29,42 @@ at 80,000 files for 2,500 nights. So each digest has a key of its own, which [th
 
 The catalog had one key for each import, for good. At five batches a second that is a billion in 2,500 days. Now the table names only its last import, and each job writes
 into the history that the one before it was published. That write, `Seal`, is the only one that needs the table to itself. Marks of jobs that are still running are left alone, so imports can save side by side.
+
+## What it costs
+
+Each night was 80,000 local files of one row, so nearly all of the work is by the file. A local file has three digests, and an object with an ETag two.
+Figures are CPU seconds of three nodes of 2 GiB and a meta, with 12 shards, from one run each. The machine was several times overloaded, so wall times are left out.
+Those of 0.5.0 come from two runs, and show the noise.
+
+| | Import, nights 1 to 3 | Night 10 | `skip_loaded` of the same files, nights 1 to 3 | Night 10 |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 8.0 to 11.6 | | 0.8 to 1.4 | |
+| A key for each digest (10c16105) | 22.2 to 26.9 | | 2.6 to 3.6 | |
+| Written without being read (787120af) | 20.9 to 22.2 | | 2.8 to 3.4 | |
+| The folder kept open while files are summed (f6f2457a) | 13.9 to 14.9 | 25.4 | 2.6 to 3.0 | 8.5 |
+| Looked up in order (d2c71683) | 12.7 to 13.4 | 22.1 | 2.2 to 2.9 | 7.1 |
+| Looked up by a scan of each shard (c4afd1fc) | 12.6 to 13.2 | 17.9 | 1.9 | 2.5 |
+
+Two guesses were wrong. The largest item in the profile was not the new keys, but resolving each file's path for its sum, which 0.5.0 did too.
+So that gain hides a part of what the keys cost. And the cost is not flat. Over 26 nights it was a sawtooth: from 13 s up to 19, then 25 on the thirteenth night,
+back to 14, up to 21, then 35 and back to 19. That fits the store's stack of up to sixteen overlapping files, which each written key must search, and its compaction.
+The compactions themselves were not observed.
+
+By arithmetic, 2,500 nights of objects leave 400 million keys of about 50 bytes, or 300 MB on each of 64 shards. A night then reads about one block
+in each level for each of its 160,000 keys. Nothing beyond 26 nights of this size was run.
+
+An import of one small file took 105 to 118 ms of CPU, against 80 to 89. It has one more commit, the `Seal`, and more reads.
+
+The next gain would be one key for an object instead of two, with its first name inside the mark of its bytes.
+
+## What the first version missed
+
+- A night that came again through a staging table. A copy into a table whose keys would not notice now looks up its source's files too.
+- A column that was updated, and only then became a key. The key's columns are now part of the reading.
+- A coordinator that was cut off from the other nodes waited for its own replica of the history. It never missed a node, so it never handed over, and two fault seeds failed. A second's wait now makes it check its reach.
+
+## What is left
+
+- The same bytes under another ETag are new. Only a sum made while the tasks read could tell.
+- After a restore, an old file that is touched later passes for new, once some import has succeeded.
+- If an accepted loss takes a job's `Seal`, the job before it no longer counts either. Its files are then treated as after a restore.

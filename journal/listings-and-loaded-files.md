@@ -22,6 +22,8 @@ No parallel listing can be proved on a store whose order is arbitrary and yet so
 
 ## Loaded files
 
+This was the design up to 0.5.0. [Its successor](is-it-already-loaded.md) finds bytes under any name.
+
 The catalog kept one hash for each job's whole listing, so `a.csv` and then `*.csv` doubled the first file.
 
 A key for each file would be 80,000 locks and versions on three replicas every night. A job writes one record instead, of 16 bytes a file,

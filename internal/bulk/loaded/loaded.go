@@ -3,7 +3,7 @@
 //
 // A table's history lies in the table's own key range, so it is replicated like the rows and goes with them.
 // Each input has a few digests, and each digest has a key that lists the jobs which have read such an input.
-// So the cost of a check follows the size of the input, and not that of the history.
+// So a check reads only the keys of its own input, however long the history is.
 //
 // A job uses the history in three steps. Only the last needs the table to itself:
 //

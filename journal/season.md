@@ -1,0 +1,43 @@
+# Timing a night on an old table
+
+`bench run` times a table's first nights, with nobody else importing. The target is the ninetieth night, beside partners' batches and live statements.
+`bench season` (77d79b0d) plays that at any size. [The manual](../docs/bench-command.md#a-season) has its steps.
+
+## Choices
+
+- Everything is timed from when it was due. A client that waits for each batch before it sends the next would count a stall of a minute as one slow batch.
+- Reads, writes and batches have their own connections. Otherwise writes that wait for a job would use them up, and make the reads look late.
+- Batches are written beforehand, so that making them takes no processor time from the cluster. Their number is therefore finite, and the result says if they ran out.
+- The client makes each batch again for its sums, and needs no access to the files. The files have a fixed time, so that a copy on each machine of a fleet passes for a shared mount.
+- Corrections add a cent to each row, and so does each update. A lost one of either shows in the sum of charges. They touch different nights, so that neither undoes the other.
+- Updates are less skewed than reads. At 1,000 a second, the reads' skew would send over a hundred to one row, and measure only that row's queue.
+
+## First figures
+
+```sh
+bulkhead up --dir c --nodes 3 --meta 1 --shards 12 --memory 2GiB --file-root files
+bulkhead bench season --dir c --nights 11 --rows 1000000 --files 400 \
+  --batch-rate 2 --batches 200 --batch-rows 10000 --reads 100 --writes 100
+```
+
+Three runs of each, in turn, with the same client. They had ten shared cores of a 32-core machine whose load average was 82 to 150, so only large differences mean anything.
+A run had 17 to 28 batches, so the 99th percentile is the slowest. Every run passed its checks, and no batch or statement failed.
+
+| Median (range) | 0.5.0 | c4afd1fc |
+|---|--:|--:|
+| The night, s | 0.64 (0.60 to 1.13) | 0.69 (0.54 to 0.72) |
+| Its corrections, s | 0.38 (0.38 to 0.75) | 0.39 (0.38 to 0.42) |
+| The expiry, s | 1.47 (1.16 to 2.85) | 0.67 (0.46 to 0.71) |
+| The index, s | 2.44 (1.53 to 3.97) | 3.50 (2.00 to 3.95) |
+| Slowest batch with no job, s | 0.20 (0.14 to 0.21) | 0.18 (0.16 to 0.30) |
+| Slowest batch beside the expiry, s | 1.14 (0.77 to 2.50) | 0.48 (0.39 to 0.51) |
+| Slowest batch beside the index, s | 2.55 (1.28 to 3.87) | 0.30 (0.29 to 0.32) |
+| Reads, p99, ms | 85 (39 to 110) | 54 (44 to 64) |
+| Inserts, p99, ms | 203 (95 to 224) | 96 (93 to 117) |
+
+In 0.5.0 a batch waits for the whole index build. Now it passes the build, and the build takes longer. A batch still waits for the night and for the expiry.
+
+Two earlier runs of 0.5.0 are warnings. With nights of 500,000 rows its expiry took 124 s, probably as a transaction and not a job, so the size of a night can change what is measured.
+And when the load average was 130 to 200, each of its jobs took 17 to 22 s.
+
+It has not been run on a fleet, or at the default rates. A test runs it on one machine from files that it names only by their URLs.
