@@ -39,6 +39,9 @@ type indexLayout struct {
 
 // New prepares the codec of t.
 func New(t *schema.Table) *Table {
+	if t.Shards <= 0 { // every key would silently go to the first shard
+		panic("codec: table " + t.Name + " has no shard count")
+	}
 	c := &Table{Schema: t}
 	fields := make([]field, len(t.Columns))
 	c.fields = fields
