@@ -71,6 +71,8 @@ Asking the newest run first, and merging on several cores, were not measured by 
 - Masks alone wrote more than 0.5.0: 414 MB a night. A flush put a few small records of three indexes into one file, which spanned all of the shard's runs, and Pebble compacted them all.
 - Merging the three smallest neighbouring windows rewrote ten years 6.6 times. Merging the smallest eight loads, once windows had taken most of the 24 lanes, rewrote 50,000 small batches 45 times.
   Choosing whatever grows most gives 3.6 and 5.1.
+- A merge's shorter slices seemed enough to rewrite a masked run under steady updates. On a slow disk collection spoilt even the shortest, which brought back
+  [an old bug](bugs/steady-updates-starve-a-purge.md). Its test had been changed to rewrite only after the updates, and so missed that. Such a run is now shrunk in place, and the test is strict again.
 - Pages from 0.3 cut a collated key at its first terminator byte, so the fields after it cannot be trusted for skipping.
 
 ## Skipping

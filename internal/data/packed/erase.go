@@ -31,6 +31,12 @@ type erasure struct {
 // Erase notes the packed entry that it is at. All calls must see the store at one moment.
 func (e *Eraser) Erase(it *Iter) {
 	p := it.sources[0].place
+	e.notePage(p).gone.add(p.kept[p.at])
+	e.runs[p.lane[p.run].id].Erased++
+}
+
+// notePage has a place's page rewritten.
+func (e *Eraser) notePage(p *place) *erasure {
 	if e.pages == nil {
 		e.pages, e.runs = map[string]*erasure{}, map[runID]*Run{}
 	}
@@ -49,8 +55,7 @@ func (e *Eraser) Erase(it *Iter) {
 	if e.runs[run.id] == nil {
 		e.runs[run.id] = &run
 	}
-	e.pages[key].gone.add(p.kept[p.at])
-	e.runs[run.id].Erased++
+	return e.pages[key]
 }
 
 // Write adds the changes to a batch, and returns the runs as they will then be.

@@ -85,3 +85,31 @@ func (c *Cover) WriteMasks(w RecordWriter, now int64) (*Run, error) {
 	}
 	return &run, err
 }
+
+// Pending reports whether masked entries are still stored.
+func (m Masks) Pending() bool { return m.Since != 0 }
+
+// EraseMasked adds to a batch the first few pages of its one run's span, without their masked entries. It returns
+// the key to go on from, or nil.
+func (it *Iter) EraseMasked(batch *pebble.Batch, most int) (next []byte, err error) {
+	var eraser Eraser
+	for valid := it.First(); valid && most > 0; most-- {
+		if p := it.sources[0].place; p.mask != (mask{}) {
+			eraser.notePage(p)
+		}
+		it.toPageEnd()
+		valid = it.Next()
+	}
+	if it.Valid() {
+		next = bytes.Clone(it.Key())
+	}
+	_, err = eraser.Write(batch)
+	return next, errors.Join(err, it.Error())
+}
+
+// MarkShrunk follows EraseMasked of all pages. It adds the change to a batch, and returns the run as it will then be.
+func (r Run) MarkShrunk(batch *pebble.Batch) (*Run, error) {
+	r.Masks = Masks{Entries: r.Masks.Entries}
+	value, err := cbor.Marshal(r.Masks)
+	return &r, errors.Join(err, batch.Set(r.id.appendKey(nil, kindMasks, nil), value, nil))
+}

@@ -121,7 +121,7 @@ func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 }
 
 func (o *overview) describeMasks(stack *Stack) {
-	masked := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool { return run.Masks.Entries == 0 })
+	masked := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool { return !run.Masks.Pending() })
 	if len(masked) == 0 {
 		return
 	}

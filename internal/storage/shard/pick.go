@@ -55,7 +55,7 @@ func toShrink(stack Stack) []*packed.Run {
 	share := func(run *packed.Run) float64 { return float64(run.Masks.Entries) / float64(run.Entries) }
 	due := slices.Clone(stack.Overdue[:min(len(stack.Overdue), mostShrunk)])
 	runs := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool {
-		return run.Masks.Entries == 0 || slices.Contains(due, run)
+		return !run.Masks.Pending() || slices.Contains(due, run)
 	})
 	slices.SortStableFunc(runs, func(a, b *packed.Run) int { return cmp.Compare(share(b), share(a)) })
 	var masked uint64

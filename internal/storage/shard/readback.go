@@ -96,8 +96,7 @@ func (r *rewrite) compare(ctx context.Context, sources, copied *packed.Iter, spa
 // mayHoldDuplicates reports whether it may be merging the slices of an index build. Until that build's check fails,
 // a unique key can have a value for each of two rows. The merge keeps the newest, which is the one that readers see.
 func (r *rewrite) mayHoldDuplicates() bool {
-	_, merges := r.into.(*merging)
-	return merges && indexOf(r.due[0].Prefix()).Index != schema.PrimaryID &&
+	return r.merges() && indexOf(r.due[0].Prefix()).Index != schema.PrimaryID &&
 		slices.ContainsFunc(r.due, func(run *packed.Run) bool { return !run.Version().IsLoad() })
 }
 

@@ -67,6 +67,11 @@ func (r *rewrite) run(ctx context.Context) error {
 	}
 }
 
+func (r *rewrite) merges() bool {
+	_, merges := r.into.(*merging)
+	return merges
+}
+
 func (r *rewrite) checkRoom(need uint64) error { return r.m.checkRoom(r.state.id, need) }
 
 func (m *Machine) checkRoom(shard int, need uint64) error {
@@ -115,6 +120,9 @@ func (r *rewrite) step(ctx context.Context) (over bool, err error) {
 		return false, err
 	}
 	listed, err := r.store(files.paths, made, erased)
+	if listed == nil && err == nil && len(r.due) == 1 && r.due[0].Masks.Pending() && r.merges() {
+		return true, r.shrinkInPlace(ctx)
+	}
 	if listed == nil { // a shorter copy is likelier to fit between two collections
 		r.slice = min(r.slice, leastSlice)
 		return false, err

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/packed"
+)
+
+// shrinkInPlace is for a run whose copy collection has spoilt, as steady updates may do to every copy. It rewrites
+// the pages that have masks, a few at a time. That costs more than a copy, but nothing can spoil it.
+func (r *rewrite) shrinkInPlace(ctx context.Context) (err error) {
+	if len(r.made) > 0 {
+		err = r.remove(r.made)
+	}
+	for rest := indexOf(r.due[0].Prefix()).span(r.state.id); rest.Lo != nil && err == nil; {
+		if err = errors.Join(r.checkRoom(0), yield.Pause(ctx)); err == nil {
+			rest.Lo, err = r.eraseMasked(rest)
+		}
+	}
+	return err
+}
+
+// eraseMasked takes one step, and returns the key to go on from, or nil.
+func (r *rewrite) eraseMasked(span Span) (next []byte, err error) {
+	s := r.state
+	s.erasing.Lock()
+	defer s.erasing.Unlock()
+	s.mu.RLock()
+	runs, replaced := s.runs.Current(r.due), s.installs != r.installs
+	s.mu.RUnlock()
+	if len(runs) == 0 || replaced {
+		return nil, nil
+	}
+	iter, err := packed.NewRunIter(r.m.db, packed.Runs{}.With(runs...))
+	if err != nil {
+		return nil, err
+	}
+	batch := r.m.db.NewBatch()
+	defer func() { err = errors.Join(err, iter.Close(), batch.Close()) }()
+	iter.Within(span.Lo, span.Hi)
+	if next, err = iter.EraseMasked(batch, fewPages); err != nil {
+		return nil, err
+	} else if next != nil {
+		return next, batch.Commit(pebble.NoSync)
+	}
+	shrunk, err := runs[0].MarkShrunk(batch)
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.runs = s.runs.With(shrunk)
+		s.freed[indexOf(span.Lo)] += runs[0].Masks.Bytes
+	}
+	return nil, err
+}
