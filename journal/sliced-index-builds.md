@@ -47,8 +47,17 @@ A bug in a writer or a merge that left one stale and one missing entry would pas
 That is 1.74 times the time, against a goal of 1.2. Two changes followed. A build that should take under a second is one slice, and
 runs that don't overlap are counted from their heads. A larger build still merges its slices' keys once to count them.
 
+| 8 million rows; three nodes with one core, one shard and 256 MiB each; a crowded machine | 0.5.0 | Sliced |
+|---|--:|--:|
+| CPU seconds | 5.9, 6.6 | 7.1, 8.5, 10.7, 12.1 |
+| Peak extra disk over the index's final size | 1.5, 1.6 | 1.0 to 1.2 |
+| CPU seconds with all members killed at 74% to 86%, less their start | 11.8 | 8.4, 11.3 |
+
+The sliced build's spread is too wide to show whether a restart costs under 10%.
+
 ## What went wrong
 
+- Each step took its turn at the end of the queue. Beside five batches a second, a build of 63 million rows took 50 s in place of 6. Steps now go to the front.
 - An import trusted the unfinished unique index to notice a night that came twice, though the build had not read the first copy (fbd7f9d7).
 - The simulation found that a merge refuses two slices with different owners for one key. It now keeps the newer, as readers do.
 - With one link cut, each slice waited 4 s for the same unreachable node. Suspending that node took a small build from 27 to 39 s down to 6 s.

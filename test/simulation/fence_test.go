@@ -64,7 +64,9 @@ func (a *actor) observe(revision int64) {
 		before, known := was.jobs[id]
 		job := is.jobs[id]
 		a.checkProgress(before, job)
-		claimed = claimed || before.ReservesTable() && job.Version != before.Version // a step takes its turn as a claim does
+		if before.ReservesTable() && job.Version != before.Version && slices.ContainsFunc(was.unsettled, fence.Job.HoldsTable) {
+			a.fail("one fence: job %d began a step while a load held the table", id)
+		}
 		if !known || job.State == before.State && job.Claimed == before.Claimed {
 			continue
 		}
@@ -126,6 +128,7 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 	a.count(string(job.Kind) + " failed: " + string(job.Error.Kind))
 	switch kind := job.Error.Kind; {
 	case kind == fault.Duplicate, kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
+	case kind == fault.LockWait && job.GaveWay && a.counts["build paused"] > 0:
 	case !job.Claimed && job.Kind == fence.IndexBuild && slices.Contains([]fault.Kind{fault.NotFound, fault.Exists, fault.BadInput}, kind):
 	default:
 		a.fail("needless failure: job %d ended with %s: %s", job.ID, kind, job.Error.Message)
@@ -159,6 +162,7 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 		if after.ID != build.Table || after.Generation != build.Generation {
 			a.fail("one fence: the table was changed while job %d had reserved it", build.ID)
 		}
+		changed = false // the build's steps go before all who wait
 	} else if len(before.UnfinishedIndexes()) > 0 {
 		a.fail("liveness: an unfinished index has outlived its build and the loads beside it")
 	}

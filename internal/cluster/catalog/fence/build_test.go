@@ -43,13 +43,14 @@ func TestLoadsPassABuildAndTheMigrationsThatWaitForIt(t *testing.T) {
 	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
 	first, second := w.submit(Import), w.submit(Import)
 	require.True(t, w.claim(first).Job.Claimed)
+	require.NotNil(t, w.claim(second).Blocker)
 
 	require.NoError(t, w.commitSlice(w.job(build)))
 	next := Step{Kind: Slice, Until: 2}
 	require.Equal(t, &Blocker{Job: first.Job}, w.begin(build, next))
 	require.Equal(t, &Blocker{Job: first.Job}, w.state().Blocker(build.Job))
 	require.NoError(t, w.publish(first, Publication{}))
-	require.Equal(t, build.Job, w.claim(second).Blocker.Job, "loads don't starve the build")
+	require.Equal(t, build.Job, w.claim(second).Blocker.Job, "a step goes before the loads that wait")
 	require.Nil(t, w.begin(build, next), "the migration doesn't hold up the build that it waits for")
 	require.NoError(t, w.commitSlice(w.job(build)))
 	require.NoError(t, w.cancel(second))

@@ -60,7 +60,12 @@ func jobTicket(job uint64) string { return "job-" + number(job) }
 
 func (j Job) ticket(since time.Time) Ticket {
 	passes := j.ReservesTable() || j.Kind != IndexBuild && !j.GaveWay
-	return Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
+	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
+	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
+	if j.ReservesTable() {
+		t.Place = 1
+	}
+	return t
 }
 
 // blocker is nil if it is the ticket's turn.
