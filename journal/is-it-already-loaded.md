@@ -54,6 +54,8 @@ By arithmetic, 2,500 nights of objects leave 400 million keys of about 50 bytes,
 in each level for each of its 160,000 keys. Nothing beyond 26 nights of this size was run.
 
 An import of one small file took 105 to 118 ms of CPU, against 80 to 89. It has one more commit, the `Seal`, and more reads.
+At first it also waited for those while it held the table, which lengthened every queue of batches. They now run beside the load, and the range of keys goes with the publish.
+Of 80 labelled batches of 1,000 rows, sent in turn to three clusters, the median took 88.8 ms in 0.5.0, 104.9 before that change and 89.7 after it.
 
 The next gain would be one key for an object instead of two, with its first name inside the mark of its bytes.
 

@@ -37,7 +37,11 @@ A run had 17 to 28 batches, so the 99th percentile is the slowest. Every run pas
 
 In 0.5.0 a batch waits for the whole index build. Now it passes the build, and the build takes longer. A batch still waits for the night and for the expiry.
 
+**That holds only at these low rates.** Three runs of each on an idle 32-core machine, at the default rates (`--nights 21 --rows 3000000 --files 1200 --batches 150`), showed the opposite.
+The index took 5.9 to 15.4 s in 0.5.0 and 48.6 to 52.0 s in 6000cf47, and the batches' 99th percentile beside it rose from 6 to 18 s to 25 to 29 s.
+One cause was that [a batch waited for its table's history](is-it-already-loaded.md#what-it-costs).
+
 Two earlier runs of 0.5.0 are warnings. With nights of 500,000 rows its expiry took 124 s, probably as a transaction and not a job, so the size of a night can change what is measured.
 And when the load average was 130 to 200, each of its jobs took 17 to 22 s.
 
-It has not been run on a fleet, or at the default rates. A test runs it on one machine from files that it names only by their URLs.
+It has not been run on a fleet. A test runs it on one machine from files that it names only by their URLs.

@@ -59,6 +59,6 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	provenance.Sealed = guard.records()
+	provenance.Sealed, provenance.Keys = guard.records(), guard.keysOf(l)
 	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: provenance})
 }

@@ -14,7 +14,6 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/storage/txn"
 )
 
 // Package loaded decides whether an input is already in a table. This file only asks it at the right moments.
@@ -42,7 +41,7 @@ type reloadGuard struct {
 	plan    *plan.Plan
 	history loaded.History
 	input   loaded.Input
-	// background finds the input's earlier loads, and saves the job's marks.
+	// background reads and writes the history beside the load, since other jobs wait for as long as this one has the table.
 	background errgroup.Group
 	found      loaded.Found
 }
@@ -51,10 +50,8 @@ type reloadGuard struct {
 // For skip_loaded it takes out of the plan the files that other jobs have loaded since the listing.
 func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadGuard, err error) {
 	g = &reloadGuard{coordinator: c, plan: p, history: c.historyOf(p.Table.ID)}
-	if p.Options.Label != "" && !p.Options.DryRun {
-		if err := g.history.CheckLabel(ctx, p.Options.Label); err != nil {
-			return nil, err
-		}
+	if label := p.Options.Label; label != "" && !p.Options.DryRun {
+		g.background.Go(func() error { return g.history.CheckLabel(ctx, label) })
 	}
 	if err := g.settleInput(ctx); err != nil {
 		return nil, err
@@ -87,8 +84,11 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 			return nil, err
 		}
 	}
-	job := c.job.ID
-	g.background.Go(func() error { return g.history.Save(ctx, job, g.input) })
+	job := c.job
+	g.background.Go(func() error { return g.history.Save(ctx, job.ID, g.input) })
+	if len(g.input.Files) > 0 { // a copy must first see which keys it generates
+		g.background.Go(func() error { return g.history.Seal(ctx, job, loaded.Outcome{}) })
+	}
 	return g, nil
 }
 
@@ -138,28 +138,27 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 			return err
 		}
 	}
-	if !g.records() {
+	if !g.records() || p.Source() == nil {
 		return nil
 	}
-	outcome := g.outcomeOf(l)
-	outcome.ChangedKeys = p.Source() != nil && (generatedIDs || !p.CopiesKeys(p.Source()))
-	return g.history.Seal(ctx, g.job, outcome)
+	return g.history.Seal(ctx, g.job, loaded.Outcome{ChangedKeys: generatedIDs || !p.CopiesKeys(p.Source())})
 }
 
 // records reports whether the job leaves a record in its table's history.
 func (g *reloadGuard) records() bool { return !g.plan.Options.DryRun && !g.input.IsEmpty() }
 
-func (g *reloadGuard) outcomeOf(l *load) loaded.Outcome {
+// keysOf says where the rows of the job's input lie.
+func (g *reloadGuard) keysOf(l *load) schema.KeySpan {
 	rows, keys := l.totals.Rows.Count, l.built.Report.Keys
 	switch {
 	case g.plan.Options.MarkLoaded || l.totals.Corrected.Skipped.Count > 0: // the table has rows of the input that the job did not stage
-		return loaded.Outcome{}
+		return schema.KeySpan{}
 	case rows == 0:
-		return loaded.Outcome{NoRows: true}
+		return schema.KeySpan{NoRows: true}
 	case keys.Rows != rows: // an earlier release has staged some
-		return loaded.Outcome{}
+		return schema.KeySpan{}
 	}
-	return loaded.Outcome{Keys: &txn.Span{Lo: keys.First, Hi: codec.After(keys.Last)}}
+	return schema.KeySpan{Lo: keys.First, Hi: codec.After(keys.Last)}
 }
 
 // hasRows reads a file as far as its first batch. One with a bad row has rows too.

@@ -21,6 +21,10 @@ type Attempt struct {
 	HasRows func(context.Context, source.Object) (bool, error)
 }
 
+// keysRefuse reports whether the keys alone can be trusted with a file of which the history knows nothing.
+// Under skip_loaded with on_duplicate they refuse nothing, and an old file would undo the writes since.
+func (a Attempt) keysRefuse() bool { return a.KeysNotice && (!a.SkipsLoaded || !a.ResolvesDuplicates) }
+
 // Judge refuses an input that could add rows which the table has from an earlier load. An input that was
 // loaded before passes only on proof, for each of those loads, that no row can be stored twice:
 //
@@ -30,7 +34,9 @@ type Attempt struct {
 //
 // A file that is older than the table's history has no such proof, unless the keys would notice it.
 func (h History) Judge(ctx context.Context, found Found, attempt Attempt) error {
-	if found.IsEmpty() {
+	// The usual case needs no call: the input is new, and the keys would have refused any row that the table has.
+	isNew := !slices.ContainsFunc(found.marks, func(marks []mark) bool { return len(marks) > 0 })
+	if found.IsEmpty() || isNew && attempt.keysRefuse() {
 		return nil
 	}
 	return h.view(ctx, func(r *reader) error {
@@ -148,8 +154,7 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 
 // isUnknown reports whether a file may be in the table although the history cannot say so.
 func (j *judge) isUnknown(ctx context.Context, file source.Object, until int64) (bool, error) {
-	// Under on_duplicate the keys refuse nothing, and an old file would undo the writes since.
-	if until == 0 || j.KeysNotice && (!j.SkipsLoaded || !j.ResolvesDuplicates) {
+	if until == 0 || j.keysRefuse() {
 		return false, nil
 	}
 	// Files are often restored together with the table, and get new times. So their times count for

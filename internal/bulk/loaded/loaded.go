@@ -9,7 +9,7 @@
 //
 //  1. Save marks the input's digests with the job. That can run beside the job's other work, and beside other jobs.
 //  2. Find and Judge refuse an input whose rows could be stored twice. The answer lasts until another job publishes.
-//  3. Seal writes the job's own record, just before it publishes.
+//  3. Seal writes the job's own record. No other job may publish from then until this one does.
 //
 // A job's marks count from the write that publishes it, which makes it the table's LastImport. The next job's Seal
 // copies that fact into the history, so the catalog keeps nothing for each import.
@@ -90,6 +90,14 @@ type record struct {
 	UnknownUntil int64 `cbor:",omitempty"`
 	// LossSeen is the time of the table's last accepted loss before the job. UnknownUntil allows for it.
 	LossSeen int64 `cbor:",omitempty"`
+}
+
+// complete adds what a job has learnt only after its Seal. The next job's Seal stores that.
+func (r *record) complete(keys schema.KeySpan) {
+	r.NoRows = keys.NoRows
+	if len(keys.Lo) > 0 {
+		r.Keys = &txn.Span{Lo: keys.Lo, Hi: keys.Hi}
+	}
 }
 
 // keyspace is where a table's history lies.

@@ -115,6 +115,9 @@ func (r *reader) readRecords(ctx context.Context, marks []mark) error {
 	}
 	records, err := get[record](ctx, r, keys)
 	for i, record := range records {
+		if jobs[i] == r.table.LastImport {
+			record.complete(r.table.LastImportKeys)
+		}
 		r.records[jobs[i]] = record
 	}
 	return err

@@ -9,7 +9,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/storage/txn"
 )
 
 // maxMarks bounds the marks that count under one digest, however often the same bytes are loaded.
@@ -126,11 +125,8 @@ func (r *reader) compact(marks []mark) []mark {
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
 }
 
-// Outcome is what a job knows of its rows once it has staged them.
+// Outcome is what a copy knows of its rows once it has staged them. Other jobs have the zero Outcome.
 type Outcome struct {
-	// Keys spans the primary keys of the input's rows, or is nil if that is not known.
-	Keys   *txn.Span
-	NoRows bool
 	// ChangedKeys is set for a copy that may give rows other keys than its source has.
 	ChangedKeys bool
 }
@@ -138,11 +134,13 @@ type Outcome struct {
 // Seal writes the record of a job that is about to publish. No other job may publish into the table between the two.
 // It may be repeated, and is fault.Fenced once the job's epoch is over.
 func (h History) Seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
-	// The first import of this release ends the search for earlier releases' records.
-	if _, err := h.convertFormer(ctx); err != nil {
-		return err
-	}
 	return h.update(ctx, func(r *reader) error {
+		// The first import of this release ends the search for earlier releases' records.
+		if r.table.LastImport == 0 {
+			if _, err := h.convertFormer(ctx); err != nil {
+				return err
+			}
+		}
 		// The snapshot is older than this check, so a later coordinator's record conflicts with this one or replaces it.
 		current, err := h.Catalog.Job(ctx, job.ID)
 		if err != nil {
@@ -171,7 +169,7 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 		}
 	}
 	own := r.records[job.ID] // Adopt may have begun it
-	own.Version, own.Keys, own.NoRows, own.ChangedKeys = job.Version, outcome.Keys, outcome.NoRows, outcome.ChangedKeys
+	own.Version, own.ChangedKeys = job.Version, outcome.ChangedKeys
 	// The source's rows may have come from this very table.
 	if outcome.ChangedKeys && r.table.LastLoad != 0 {
 		if err := r.addNote(ctx, Moved, r.table.LastLoad); err != nil {

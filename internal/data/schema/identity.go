@@ -24,3 +24,12 @@ func (t *Table) IdentifyingColumns() []int {
 	}
 	return positions
 }
+
+// KeySpan says where the primary keys of some rows lie. The zero KeySpan says nothing.
+type KeySpan struct {
+	// Lo and Hi are encoded keys without their prefix. Hi is above the last.
+	Lo []byte `json:"lo,omitempty"`
+	Hi []byte `json:"hi,omitempty"`
+	// NoRows is set if there are none.
+	NoRows bool `json:"no_rows,omitempty"`
+}

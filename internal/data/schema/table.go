@@ -36,6 +36,8 @@ type Table struct {
 	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
 	// LastImport is the newest published job that has a record in the table's history of loaded files.
 	LastImport uint64 `json:"last_import,omitempty"`
+	// LastImportKeys completes that record, which the job wrote before it had read its rows.
+	LastImportKeys KeySpan `json:"last_import_keys,omitzero"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.

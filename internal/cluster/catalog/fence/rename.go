@@ -185,6 +185,8 @@ func (s Swap) markReplaced(tx *kv.Tx) {
 type Provenance struct {
 	// Sealed says that the table's history of loaded files has the job's record. The job then becomes its LastImport.
 	Sealed bool
+	// Keys, with Sealed, are those of the input's rows.
+	Keys schema.KeySpan
 	// NoChange says that the load leaves the table as it was, as when skip_loaded finds no new file.
 	NoChange bool
 	// Sources and KeepsRows describe a copy, as in schema.Lineage.Copying.
@@ -194,7 +196,7 @@ type Provenance struct {
 
 func (p Provenance) addTo(table *schema.Table, job *Job) {
 	if p.Sealed {
-		table.LastImport = job.ID
+		table.LastImport, table.LastImportKeys = job.ID, p.Keys
 	}
 	if !p.NoChange {
 		table.Lineage.LastChange = job.Version
