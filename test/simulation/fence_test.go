@@ -41,6 +41,7 @@ func (a *actor) readFence(revision int64) fenceState {
 	a.must(err)
 	state, err := fence.NewState().Apply(kv.Delta{Revision: revision, Full: true, Entries: watched.Entries})
 	a.must(err)
+	a.checkLoadsPass(state)
 	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoints}
 	f.view, err = fence.ReadView(a.ctx, a.catalog, revision, a.fence.view)
 	a.must(err)
@@ -52,6 +53,16 @@ func (a *actor) readFence(revision int64) fenceState {
 	})
 	a.must(err)
 	return f
+}
+
+// checkLoadsPass requires that no load waits for a migration which is itself waiting for a build.
+func (a *actor) checkLoadsPass(state *fence.State) {
+	reserved := slices.ContainsFunc(state.Jobs, fence.Job.ReservesTable)
+	for _, ticket := range state.Queue {
+		if blocker := state.Blocker(ticket.Job); reserved && ticket.PassesBuild && blocker != nil && blocker.Job == 0 {
+			a.fail("liveness: job %d waits for %s, and so for a whole build", ticket.Job, blocker)
+		}
+	}
 }
 
 // observe checks one write to the catalog against invariants 1, 2 and 4, and tells the model of it.

@@ -86,7 +86,7 @@ func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 }
 
 // blockerIn is blocker for tables that no job holds. The builder, unless it is 0, has reserved one of them.
-// Those who wait for the build to end hold up nobody who may pass it, or they would deadlock with its next step.
+// Those who wait for the build to end hold up nobody who may pass it, or every load would wait for the whole build.
 // They keep their places, and so come first once it has ended.
 func (t Ticket) blockerIn(queue []Ticket, builder uint64) *Blocker {
 	if builder != 0 {
