@@ -41,6 +41,26 @@ In 0.5.0 a batch waits for the whole index build. Now it passes the build, and t
 The index took 5.9 to 15.4 s in 0.5.0 and 48.6 to 52.0 s in 6000cf47, and the batches' 99th percentile beside it rose from 6 to 18 s to 25 to 29 s.
 One cause was that [a batch waited for its table's history](is-it-already-loaded.md#what-it-costs).
 
+Two fixes followed: aa19de0d, and 3e504fe7, which lets a build's steps go before the loads that wait. The next table has the same nights and batches with
+`--reads 500 --writes 500`, three runs of each in turn on a 32-core machine that ran nothing else. The first three rows are from `bench run --seed 613` just before each season.
+
+| Each run, s | 0.5.0 | 51eb2d8d |
+|---|---|---|
+| First night of 20 million rows, alone | 2.17, 2.10, 1.78 | 1.83, 2.09, 1.80 |
+| Second night, alone | 2.57, 1.98, 2.00 | 1.96, 2.00, 1.89 |
+| Index on both, alone | 0.90, 1.14, 0.83 | 0.98, 1.12, 0.99 |
+| The season's night | 0.97, 0.93, 0.71 | 0.81, 0.79, 0.77 |
+| Its expiry | 2.77, 2.60, 2.17 | 2.23, 1.36, 1.31 |
+| Its index | 6.8, 5.2, 4.6 | 13.4, 11.5, 12.6 |
+| Batches beside the index, p99 | 10.5, 7.4, 4.6 | 10.6, 6.1, 7.4 |
+| Inserts beside the index, p99 | 0.24, 0.17, 0.27 | 1.16, 0.30, 0.34 |
+
+A limit of 60 s on the client cut off the closing checks of five of these six seasons, and the last 14 batches of the first new one.
+The index on 40 million rows is probably quick enough to be one slice. In several slices, at 5029c815, it took 1.74 times as long as in 0.5.0.
+
+So at five batches a second, slices do not yet pay: the build takes twice as long, and batches wait about as long as before. The cause has not been found.
+The suspects are that each batch's publication gives open writers 1213, that union filters are made again for each slice, and that runs which have not settled are no longer unpacked, so each check opens more.
+
 Two earlier runs of 0.5.0 are warnings. With nights of 500,000 rows its expiry took 124 s, probably as a transaction and not a job, so the size of a night can change what is measured.
 And when the load average was 130 to 200, each of its jobs took 17 to 22 s.
 
