@@ -47,7 +47,7 @@ func (e *Eraser) notePage(p *place) *erasure {
 		if p.mask != (mask{}) {
 			e.pages[key].maskKey = run.id.appendKey(nil, kindMask, p.bound)
 		}
-		if p.page.Len() > 1 {
+		if p.page.StoredLen() > 1 { // a page whose mask leaves one entry may have to keep it
 			e.pages[key].encoded = bytes.Clone(p.stored())
 			e.err = cmp.Or(e.err, p.err)
 		}
