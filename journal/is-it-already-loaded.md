@@ -65,8 +65,11 @@ The next gain would be one key for an object instead of two, with its first name
 - A column that was updated, and only then became a key. The key's columns are now part of the reading.
 - A coordinator that was cut off from the other nodes waited for its own replica of the history. It never missed a node, so it never handed over, and two fault seeds failed. A second's wait now makes it check its reach.
 
+- The same bytes under another ETag, as under a KMS key, or moved between a store and a folder. To sum every object would double the reads from the store.
+  A sum made while the tasks read comes too late for `skip_loaded`, and a file's pieces are cut differently each time. So where no key would notice, each file's first
+  64 KiB are hashed. That proves that two files differ, but not that they are equal, so a match is refused and never skipped. It costs one small read a file.
+
 ## What is left
 
-- The same bytes under another ETag are new. Only a sum made while the tasks read could tell.
 - After a restore, an old file that is touched later passes for new, once some import has succeeded.
 - If an accepted loss takes a job's `Seal`, the job before it no longer counts either. Its files are then treated as after a restore.

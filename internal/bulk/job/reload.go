@@ -111,6 +111,12 @@ func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 	if p.Source() != nil {
 		g.input.From = p.Source().Table
 	}
+	// A key that notices a row makes this read needless.
+	if p.Repeats(true) != plan.RepeatsCollide && len(g.input.Files) > 0 {
+		if g.input.Heads, err = g.headsOf(ctx, g.input.Files); err != nil {
+			return err
+		}
+	}
 	if p.Options.MarkLoaded { // nothing is known of how the files were read
 		p.Skip(func(source.Object) bool { return true })
 		g.progress.measure(p)

@@ -18,27 +18,53 @@ const blocksAtOnce = 64
 // unpacedBytes are summed at once, so that the rate limit does not charge a small import twice for one read of the disk.
 const unpacedBytes = 4 * source.SumBlock
 
-func hashRequests(job uint64, objects []source.Object) (calls []worker.HashRequest) {
+// hashRequests deals blocks out to calls of at most one block's worth of bytes.
+func hashRequests(job uint64, blocks []source.Block) (calls []worker.HashRequest) {
 	var room, total int64
-	for _, o := range objects {
-		for b := (source.Block{Object: o}); o.NeedsSum() && b.Start < o.Size; b.Start += source.SumBlock {
-			if b.Size() > room || len(calls[len(calls)-1].Blocks) == blocksAtOnce {
-				calls, room = append(calls, worker.HashRequest{Job: job}), source.SumBlock
-			}
-			room, total = room-b.Size(), total+b.Size()
-			call := &calls[len(calls)-1]
-			call.Blocks, call.Paced = append(call.Blocks, b), total > unpacedBytes
+	for _, b := range blocks {
+		if b.Size() > room || len(calls[len(calls)-1].Blocks) == blocksAtOnce {
+			calls, room = append(calls, worker.HashRequest{Job: job}), source.SumBlock
 		}
+		room, total = room-b.Size(), total+b.Size()
+		call := &calls[len(calls)-1]
+		call.Blocks, call.Paced = append(call.Blocks, b), total > unpacedBytes
 	}
 	return calls
 }
 
 // withSums has the nodes read the files that have no ETag, whose size and time say too little of their bytes.
 func (c *coordinator) withSums(ctx context.Context, objects []source.Object) ([]source.Object, error) {
-	sums := make(map[string]uint64, len(objects))
+	var blocks []source.Block
+	for _, o := range objects {
+		for start := int64(0); o.NeedsSum() && start < o.Size; start += source.SumBlock {
+			blocks = append(blocks, source.Block{Object: o, Start: start})
+		}
+	}
+	sums, err := c.sumBlocks(ctx, blocks)
+	objects = slices.Clone(objects)
+	for i, o := range objects {
+		objects[i].Sum = sums[o.URL]
+	}
+	return objects, err
+}
+
+// headsOf returns the hash of each file's first bytes, by its URL.
+func (c *coordinator) headsOf(ctx context.Context, objects []source.Object) (map[string]uint64, error) {
+	var blocks []source.Block
+	for _, o := range objects {
+		if o.Size > 0 {
+			blocks = append(blocks, source.Block{Object: o, IsHead: true})
+		}
+	}
+	return c.sumBlocks(ctx, blocks)
+}
+
+// sumBlocks has the nodes hash the blocks, and adds up those of each URL.
+func (c *coordinator) sumBlocks(ctx context.Context, blocks []source.Block) (map[string]uint64, error) {
+	sums := map[string]uint64{}
 	layout, _ := c.Catalog.Map()
 	err := schedule.Work[worker.HashRequest, []uint64]{
-		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: hashRequests(c.job.ID, objects),
+		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: hashRequests(c.job.ID, blocks),
 		Place: func(calls []worker.HashRequest) []schedule.Unit { return make([]schedule.Unit, len(calls)) },
 		Run: func(ctx context.Context, node placement.Node, req worker.HashRequest, _ func()) ([]uint64, error) {
 			return worker.Hash.Call(ctx, c.Client, node.Addr, req)
@@ -52,11 +78,7 @@ func (c *coordinator) withSums(ctx context.Context, objects []source.Object) ([]
 			return nil, nil
 		},
 	}.Do(ctx)
-	objects = slices.Clone(objects)
-	for i, o := range objects {
-		objects[i].Sum = sums[o.URL]
-	}
-	return objects, err
+	return sums, err
 }
 
 // checkSums fails an import whose tasks may have read a file that was rewritten under its old size and time.

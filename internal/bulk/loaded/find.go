@@ -17,6 +17,8 @@ type Found struct {
 	Input
 	// marks has those of each file, or of the table that is copied.
 	marks [][]mark
+	// alike has, for each file, those of the files that cannot be told from it. It is nil without Heads.
+	alike [][]mark
 }
 
 // Find looks up an input's bytes, under any name.
@@ -27,7 +29,7 @@ func (h History) Find(ctx context.Context, in Input) (Found, error) {
 	}
 	if in.From != nil {
 		marks, err := h.lookUp(ctx, 1, func(int) []Digest { return in.digests() })
-		return Found{in, marks}, err
+		return Found{Input: in, marks: marks}, err
 	}
 	marks, err := h.lookUp(ctx, len(in.Files), func(i int) []Digest {
 		file := in.Files[i]
@@ -40,7 +42,11 @@ func (h History) Find(ctx context.Context, in Input) (Found, error) {
 		}
 		return digests
 	})
-	return Found{in, marks}, err
+	found := Found{Input: in, marks: marks}
+	if err == nil && in.Heads != nil {
+		found.alike, err = h.lookUp(ctx, len(in.Files), func(i int) []Digest { return in.lookalikes(in.Files[i]) })
+	}
+	return found, err
 }
 
 // Loaded returns the URLs of the files that skip_loaded leaves out: those that were loaded with the same name and

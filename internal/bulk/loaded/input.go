@@ -17,6 +17,8 @@ type Input struct {
 	Files []source.Object
 	// FolderValues spells the values that a file's folders give to its rows.
 	FolderValues func(url string) string
+	// Heads has the hash of each file's first bytes, by URL. It is nil if the table's keys notice a row that comes twice.
+	Heads map[string]uint64
 	// Listing names the exact set of Files, which is all that a release before 0.4 recorded.
 	Listing string
 	From    *schema.Table
@@ -61,6 +63,24 @@ func (in Input) byBytes(o source.Object) Digest {
 	return namelessDigest("bytes "+content(o)+" "+in.FolderValues(o.URL), o.Size)
 }
 
+// byHead recognizes a file by its size and first bytes, among the files that were summed or among those that were not.
+func (in Input) byHead(o source.Object, summed bool) []Digest {
+	head, known := in.Heads[o.URL]
+	if !known {
+		return nil
+	}
+	return []Digest{namelessDigest(fmt.Sprintf("head %x %t %s", head, summed, in.FolderValues(o.URL)), o.Size)}
+}
+
+// lookalikes returns the digests of the files that cannot be told from this one. Two sums differ only if the bytes do.
+// But the same bytes get another ETag under another key or in other parts, and an ETag cannot be compared with a sum.
+func (in Input) lookalikes(o source.Object) []Digest {
+	if o.NeedsSum() {
+		return in.byHead(o, false)
+	}
+	return append(in.byHead(o, false), in.byHead(o, true)...)
+}
+
 // byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
 func byTable(id schema.TableID) Digest { return namelessDigest("table", int64(id)) }
 func byLabel(label string) Digest      { return namelessDigest("label "+label, 0) }
@@ -91,6 +111,7 @@ func (in Input) digests() (digests []Digest) {
 	}
 	for _, o := range in.Files {
 		digests = append(append(digests, in.byBytes(o)), byName(o)...)
+		digests = append(digests, in.byHead(o, o.NeedsSum())...)
 	}
 	return digests
 }

@@ -84,6 +84,10 @@ func (j *judge) judgeFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		lookalike, err := j.lookalikeAtRisk(ctx, i)
+		if err != nil {
+			return err
+		}
 		unknown, err := j.isUnknown(ctx, file, unknownUntil)
 		if err != nil {
 			return err
@@ -92,6 +96,8 @@ func (j *judge) judgeFiles(ctx context.Context) error {
 		switch {
 		case job != 0:
 			refusal = func(ctx context.Context) error { return j.loadedBefore(ctx, file, job) }
+		case lookalike != 0:
+			refusal = func(context.Context) error { return j.loadedLookalike(file, lookalike) }
 		case unknown:
 			refusal = func(context.Context) error { return j.predatesHistory(file, unknownUntil) }
 		case names[inode] != "":
@@ -124,6 +130,14 @@ func (j *judge) firstAtRisk(ctx context.Context, marks []mark) (job uint64, err 
 		}
 	}
 	return 0, nil
+}
+
+// lookalikeAtRisk is firstAtRisk for the files that may have had the bytes of file i. Keys that notice a row know better.
+func (j *judge) lookalikeAtRisk(ctx context.Context, i int) (job uint64, err error) {
+	if j.KeysNotice || j.alike == nil {
+		return 0, nil
+	}
+	return j.firstAtRisk(ctx, j.alike[i])
 }
 
 // isHarmless looks for one of the proofs that Judge lists, the cheapest first.
@@ -221,6 +235,11 @@ func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64
 }
 
 const remedies = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+
+func (j *judge) loadedLookalike(file source.Object, job uint64) error {
+	return fault.New(fault.BadInput, "job %d already loaded a file with the size and the first bytes of %s into %s. "+
+		"It may be the same file with another ETag, and %s: %s", job, file.URL, j.table.Name, j.risk(), remedies)
+}
 
 func (j *judge) predatesHistory(file source.Object, until int64) error {
 	return fault.New(fault.BadInput, "table %s does not know which files it loaded before %s UTC, as after a restore, "+

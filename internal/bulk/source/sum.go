@@ -23,14 +23,24 @@ func (o Object) NeedsSum() bool { return !strings.HasPrefix(o.Version, `"`) }
 // IsSummed reports whether Sum is known.
 func (o Object) IsSummed() bool { return o.Sum != 0 || o.Size == 0 }
 
+// headBytes is the length of a file's head. Stored digests depend on it.
+const headBytes = 64 << 10
+
 // Block is the part of a file from Start, which is a multiple of SumBlock.
 type Block struct {
 	Object Object
 	Start  int64
+	// IsHead cuts the block to the file's first 64 KiB.
+	IsHead bool `cbor:",omitempty"`
 }
 
 // Size is less than SumBlock for a file's last.
-func (b Block) Size() int64 { return min(SumBlock, b.Object.Size-b.Start) }
+func (b Block) Size() int64 {
+	if b.IsHead {
+		return min(headBytes, b.Object.Size)
+	}
+	return min(SumBlock, b.Object.Size-b.Start)
+}
 
 // hashStep is what Hash reads at a time.
 const hashStep = 32 << 10

@@ -1,0 +1,80 @@
+package sources_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// uploads puts objects into one bucket, and returns their URLs.
+type uploads struct {
+	t      *testing.T
+	client *s3.Client
+}
+
+func (u uploads) whole(key, content string) string {
+	_, err := u.client.PutObject(u.t.Context(), &s3.PutObjectInput{Bucket: new("nights"), Key: &key, Body: strings.NewReader(content)})
+	require.NoError(u.t, err)
+	return "s3://nights/" + key
+}
+
+// inParts gives the same bytes another ETag than whole does.
+func (u uploads) inParts(key, content string) string {
+	ctx, bucket := u.t.Context(), new("nights")
+	upload, err := u.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key})
+	require.NoError(u.t, err)
+	part, err := u.client.UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader(content),
+	})
+	require.NoError(u.t, err)
+	_, err = u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: &key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
+	})
+	require.NoError(u.t, err)
+	return "s3://nights/" + key
+}
+
+func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
+	t.Parallel()
+	store := testcluster.S3(t)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Env: testcluster.S3Env("http://" + store.Addr)})
+	put := uploads{t, testcluster.S3Client(store.Addr)}
+	_, err := put.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("nights")})
+	require.NoError(t, err)
+	const rows = 10_000 // more than a file's head
+	night := numbered(rows, 2*rows)
+	corrected := strings.Replace(night, "parcel 19999", "parcel 00000", 1)
+
+	for name, table := range map[string]string{"no key": keyless, "a generated key": generatedKey} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, cluster, table)
+			c.load(put.whole("a.csv", night), "")
+			for _, again := range []string{put.inParts("a.csv", night), put.inParts("b.csv", night), c.write("a.csv", night)} {
+				c.refused(importOf(again, ""), "another ETag", "reload")
+				c.refused(importOf(again, "skip_loaded"), "another ETag", "mark_loaded")
+			}
+			c.requireCount(rows)
+			c.load(put.whole("a.csv", numbered(2*rows, 3*rows)), "") // only its size is the same
+			c.load("s3://nights/b.csv", "reload")
+			c.requireCount(3 * rows)
+		})
+	}
+	t.Run("from a folder to a store", func(t *testing.T) {
+		c := connect(t, cluster, keyless)
+		c.load(c.write("a.csv", night), "")
+		c.refused(importOf(put.whole("a.csv", night), ""), "another ETag")
+		c.load(c.write("b.csv", corrected), "") // sums show that it differs
+	})
+	t.Run("keys that notice a row decide", func(t *testing.T) {
+		c := connect(t, cluster, "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
+		c.load(put.whole("a.csv", night), "")
+		c.load(put.whole("a.csv", corrected), "skip_loaded, on_duplicate = 'replace'")
+		require.Equal(t, []string{"parcel 00000"}, c.lines("SELECT note FROM t WHERE id = 19999"))
+	})
+}
