@@ -62,3 +62,8 @@ The wrong guess was that unread files are free to give away. A reader requests u
 - **Sharing a shard's build.** Cutting every build in four is like 32 shards a node. With A and B the model then loses 1.54 s, against 2.10. That is 2% of a night, for a prepare entry with several builders. Sixteen shards a node lose 1.63 s with the kept changes, and need no code.
 - **Taking the calls off the coordinator.** A task's request takes 31 µs to encode and has 3.3 kB, against 6 µs and 1.3 kB without the recipe and the peers. That is 0.25 s for a night's 10,000 tasks. In a profile of 80,000 files, the listing took about 0.4 s of processor, the plan 0.3 s and the record of the files 0.7 s.
 - **Processor time a row.** A profile of two nights on three nodes is flat. Reading back takes 16%, packing pages 16%, and the tasks 31%. `memmove` has 6%, spread over many callers, and no other function has over 3%.
+
+## The question for a fleet
+
+One machine cannot show machines that differ, or a network that costs processor time. So, on 24 one-core machines: is the night shorter with sixteen shards a node
+than with eight, as the model says, and in which seconds do machines still idle?
