@@ -6,6 +6,7 @@ The bug came with a07a72a3, and was in no release.
 **Cause.** The eraser deletes a page of one entry without reading it, which was right while it was only called to erase that entry.
 Shrinking in place also calls it, to drop masked entries. It counted the visible entries, so a page whose mask left exactly one was deleted with that live entry.
 That could lose a row or an index entry on a replica. The cause was found by reading, and the test then showed it; the tester's run was not reproduced.
+On the unfixed binary, 1 of 12 further fault runs lost a row on one replica.
 
 **Fix.** The shortcut goes by the number of stored entries.
 

@@ -57,8 +57,8 @@ func (c *coordinator) claimForIndexes(ctx context.Context) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	replan := func(t *schema.Table) error {
-		fresh, err := c.planIndexes(ctx, t)
+	replan := func(*schema.Table) error {
+		fresh, err := c.planIndexes(ctx)
 		if err == nil {
 			*p = *fresh
 		}
@@ -66,12 +66,7 @@ func (c *coordinator) claimForIndexes(ctx context.Context) (*plan.Plan, error) {
 	}
 	if p == nil {
 		c.progress.enter(phasePlan)
-		p = new(plan.Plan)
-		table, err := c.table(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if err := replan(table); err != nil {
+		if p, err = c.planIndexes(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -79,9 +74,14 @@ func (c *coordinator) claimForIndexes(ctx context.Context) (*plan.Plan, error) {
 }
 
 // planIndexes takes one shard for all, since rows are placed by hash. Any ranges give the right index, so it
-// does no harm if the table has changed by the time that they are read.
-func (c *coordinator) planIndexes(ctx context.Context, t *schema.Table) (*plan.Plan, error) {
-	now, _, err := c.Catalog.Now(ctx)
+// does no harm if the table has changed by the time that they are read. But the survey must read the rows as of the
+// definition that it has: no claim keeps a new column out yet.
+func (c *coordinator) planIndexes(ctx context.Context) (*plan.Plan, error) {
+	now, view, err := c.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t, err := view.Find(c.name)
 	if err != nil {
 		return nil, err
 	}
@@ -89,15 +89,19 @@ func (c *coordinator) planIndexes(ctx context.Context, t *schema.Table) (*plan.P
 	if err != nil || len(p.Shuffled()) == 0 {
 		return p, err
 	}
+	release, err := c.Catalog.Pin(ctx, now, t.ID)
+	if fault.Is(err, fault.TooOld) {
+		return c.planIndexes(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	defer release()
 	var shard worker.Surveyed
 	layout, _ := c.Catalog.Map()
 	err = schedule.Work[int, worker.Surveyed]{
 		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: []int{0}, Place: c.onReplicas, Failed: c.failedOffShards(layout),
 		Run: func(ctx context.Context, node placement.Node, id int, _ func()) (worker.Surveyed, error) {
-			now, _, err := c.Catalog.Now(ctx)
-			if err != nil {
-				return worker.Surveyed{}, err
-			}
+			testhook.Wait(ctx, "before-survey")
 			req := worker.SurveyRequest{Table: p.Table, Snapshot: t.Snapshot(now), Shard: id, Ranges: maxRanges}
 			return worker.Survey.Call(ctx, c.Client, node.Addr, req)
 		},
@@ -106,8 +110,8 @@ func (c *coordinator) planIndexes(ctx context.Context, t *schema.Table) (*plan.P
 			return nil, nil
 		},
 	}.Do(ctx)
-	if fault.Is(err, fault.TooOld) { // nothing pins the snapshot of so short a read
-		return c.planIndexes(ctx, t)
+	if fault.Is(err, fault.TooOld) { // the pin lapsed while this node was away
+		return c.planIndexes(ctx)
 	} else if err != nil {
 		return nil, err
 	}
