@@ -31,6 +31,9 @@ func TestFailedJobsShowStoredValuesOnlyWithSelect(t *testing.T) {
 		{false, "IMPORT INTO narrow FROM TABLE t"},
 		{false, "IMPORT INTO narrow FROM TABLE t WITH dry_run"},
 		{false, "IMPORT INTO keyed FROM TABLE t"},
+		{false, "IMPORT INTO narrow SET card = CONCAT(card, '!') FROM TABLE t"},
+		{false, "IMPORT INTO keyed FROM TABLE t WHERE card = 1"},
+		{false, "EXPORT INTO 'file://" + w.database + "/out' FROM TABLE t WHERE card = 1"},
 	} {
 		if failing.byWatcher {
 			err := watcher.try(failing.statement)

@@ -42,6 +42,8 @@ type Error struct {
 	Message string `json:"message"`
 	// Code is the MySQL error number, where the kind alone doesn't give it.
 	Code int `json:"code,omitempty"`
+	// Stored says that the message may quote a table's rows, so that only their readers should see it.
+	Stored bool `json:"stored,omitempty"`
 
 	cause error
 }
@@ -50,9 +52,38 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error { return e.cause }
 
 // New makes an error of the given kind. The format may wrap a cause with %w.
+// The error is Stored if it repeats one that is.
 func New(kind Kind, format string, args ...any) *Error {
 	err := fmt.Errorf(format, args...)
-	return &Error{Kind: kind, Message: err.Error(), cause: errors.Unwrap(err)}
+	stored := slices.ContainsFunc(args, quotesStored)
+	return &Error{Kind: kind, Message: err.Error(), Stored: stored, cause: errors.Unwrap(err)}
+}
+
+// AboutStored marks a failure to read or judge a table's rows as Stored. It returns nil for nil.
+func AboutStored(err error) error {
+	if err == nil {
+		return nil
+	}
+	return aboutStored{err}
+}
+
+// aboutStored adds no kind, so callers still act on the cause's.
+type aboutStored struct{ error }
+
+func (e aboutStored) Unwrap() error { return e.error }
+
+func quotesStored(value any) bool {
+	switch err := value.(type) {
+	case aboutStored:
+		return true
+	case *Error:
+		return err != nil && err.Stored
+	case interface{ Unwrap() error }:
+		return quotesStored(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		return slices.ContainsFunc(err.Unwrap(), func(err error) bool { return quotesStored(err) })
+	}
+	return false
 }
 
 // NotSupported refuses a feature by name.
@@ -77,7 +108,7 @@ func From(err error) *Error {
 	if err == nil {
 		return nil
 	}
-	flat := &Error{Kind: Internal, Message: err.Error(), cause: err}
+	flat := &Error{Kind: Internal, Message: err.Error(), Stored: quotesStored(err), cause: err}
 	if known, ok := errors.AsType[*Error](err); ok {
 		flat.Kind, flat.Code = known.Kind, known.Code
 	}

@@ -73,10 +73,15 @@ func (s *Selection) Each(rows *columns.Batch, visit func(matches *columns.Batch,
 	return s.backfiller.Each(rows, func(part *columns.Batch) error {
 		judged := part.Len
 		if err := s.narrow(part); err != nil {
-			return fault.New(fault.BadInput, "the condition fails on a stored row: %v", err).WithCode(fault.From(err).Code)
+			return failsOnRow(err)
 		}
 		return visit(part, judged)
 	})
+}
+
+func failsOnRow(cause error) error {
+	err := fault.New(fault.BadInput, "the condition fails on a stored row: %v", fault.AboutStored(cause))
+	return err.WithCode(fault.From(cause).Code)
 }
 
 func (s *Selection) narrow(rows *columns.Batch) error {
@@ -101,7 +106,11 @@ func (s *Selection) Has(key, payload []byte) (bool, error) {
 	if err := s.table.DecodeRow(s.row, key, payload, s.reads); err != nil {
 		return false, err
 	}
-	return s.matcher.Matches(s.row)
+	matches, err := s.matcher.Matches(s.row)
+	if err != nil {
+		return false, failsOnRow(err)
+	}
+	return matches, nil
 }
 
 // Removal turns stored rows of one shard into what their deletions hold: the indexed columns, and NULL for the others.

@@ -105,7 +105,7 @@ func (all *duplicates) rows(table string) (rows []catalog.BadRow) {
 
 func (d *duplicate) row(table string, copies []duplicateCopy, number string) catalog.BadRow {
 	tail := inRows(copies) + "; " + number
-	row := catalog.BadRow{File: table, Cause: d.cause() + tail}
+	row := catalog.BadRow{File: table, Cause: d.cause() + tail, Taken: d.stored}
 	if len(copies) > 0 {
 		row.File, row.Line = cmp.Or(copies[0].File, table), copies[0].Line
 	}

@@ -98,7 +98,7 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 		err = removed.Flush(deletions)
 	}
 	c.result.Corrected.Removed = c.removal.Report()
-	return c.result, err
+	return c.result, fault.AboutStored(err)
 }
 
 func (c *corrector) scanOf(ctx context.Context, lo, hi []byte) store.LocalScan {

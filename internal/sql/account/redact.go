@@ -13,20 +13,15 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 )
 
-// This file decides who sees the stored values that a job's errors quote. It goes by what the job reads and by the
-// kind of its error, so it also covers the records of earlier releases, and messages that are yet to be written.
-
-// An import of files quotes its files, except in the messages that have these words.
-const (
-	quotesStoredRow = "fails on a stored row"
-	quotesStoredKey = "which the table already has"
-)
+// This file decides who sees the stored values that a job's errors quote. It goes by what the job reads, by the kind
+// of its error, and by whether that error is marked as fault.Error.Stored. It never goes by the words of a message.
 
 // summaries stand in for the messages of the kinds that may quote a value.
 var summaries = map[fault.Kind]string{
 	fault.Duplicate: "the job found a duplicate key",
 	fault.BadInput:  "the job refused a row or a definition",
 	fault.Internal:  "the job met an internal error",
+	fault.Corrupt:   "the job met damaged data",
 }
 
 // Nobody is a caller who has no account, such as a reader of the status page.
@@ -51,12 +46,16 @@ func (c *Caller) seesError(job catalog.Job) bool {
 		return false
 	case c.Has(job.Name(), sql.PrivilegeType_Select):
 		return true
-	case job.Kind != catalog.Import && job.Kind != catalog.DryRun && job.Kind != fence.Restore:
+	case job.Error.Stored || !job.MarksStored || job.Error.Kind == fault.Corrupt: // damage is located by its key
+		return false
+	case job.Kind == fence.Restore: // its rows are a table's, but it names the backup's files
+		return job.Error.Kind == fault.BadInput
+	case job.Kind != catalog.Import && job.Kind != catalog.DryRun:
 		return false
 	case job.Error.Kind == fault.Duplicate: // the owner has sent that key, and an INSERT would tell as much
 		return c.Owns(job)
 	default:
-		return !strings.Contains(job.Error.Message, quotesStoredRow)
+		return true
 	}
 }
 
@@ -67,7 +66,7 @@ func (c *Caller) RedactRow(job catalog.Job, row catalog.BadRow) catalog.BadRow {
 	case !c.readsSource(job):
 		return catalog.BadRow{File: job.Source, Column: row.Column, Cause: withheld}
 	case c.Has(job.Name(), sql.PrivilegeType_Select):
-	case !c.Owns(job) && strings.Contains(row.Cause, quotesStoredKey):
+	case !c.Owns(job) && (row.Taken || !job.MarksStored):
 		row.Cause = withheld
 	default:
 		row.Cause = cmp.Or(row.Redacted, row.Cause)

@@ -260,7 +260,7 @@ func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
 
 // finish records a job's outcome and lets go of all that it held.
 func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
-	job.State, job.Error, job.Finished = state, cause, now
+	job.State, job.Error, job.Finished, job.MarksStored = state, cause, now, true
 	if job.Claimed {
 		release(tx, job)
 	}

@@ -85,6 +85,9 @@ type Job struct {
 	// FirstID starts the job's block of AUTO_INCREMENT values.
 	FirstID uint64
 	Error   *fault.Error
+	// MarksStored is set once the job has ended, if its Error and its bad rows say whether they quote stored values.
+	// Those of releases before 0.6 don't.
+	MarksStored bool `cbor:",omitempty"`
 
 	// While a job runs these two are kept apart from it, so that reports wake no watcher.
 	Progress Progress
@@ -219,4 +222,6 @@ type BadRow struct {
 	Column, Cause string
 	// Redacted is set if Cause quotes the job's table. It is for those who may not read that.
 	Redacted string `cbor:",omitempty"`
+	// Taken is set if the input's key that Cause names is also a stored row's.
+	Taken bool `cbor:",omitempty"`
 }
