@@ -175,7 +175,7 @@ func (b *indexBuild) fill(ctx context.Context) error {
 		if testhook.On("long-slices") {
 			slice.Took = time.Hour
 		}
-		width = nextWidth(at.Step.Until-at.Done, b.workingTime(slice.Took))
+		width = nextWidth(at.Step.Until-at.Done, slice.Took)
 		if err := awaitLinks(); err != nil {
 			return err
 		}
@@ -189,16 +189,6 @@ func (b *indexBuild) fill(ctx context.Context) error {
 	return awaitLinks()
 }
 
-// workingTime estimates how much of a slice's time went into its rows. While a node is out of reach, every slice
-// waits some seconds for it, however few its rows. Were that taken for work, the build would pay it most often.
-func (b *indexBuild) workingTime(took time.Duration) time.Duration {
-	const usualWait = 10 * time.Second
-	for range b.unreached.Range {
-		return max(took-usualWait, min(took, leastSliceTime/2))
-	}
-	return took
-}
-
 // nextWidth is how many ranges fit in leastSliceTime, at the pace of the last slice.
 func nextWidth(ranges int, took time.Duration) int {
 	if testhook.On("small-slices") {
@@ -210,16 +200,16 @@ func nextWidth(ranges int, took time.Duration) int {
 func (b *indexBuild) begin(ctx context.Context, step fence.Step) (err error) {
 	b.job, err = b.Catalog.BeginStep(ctx, b.job, step)
 	b.resumed = false // no worker has anything of a new step
-	b.suspendUnreached()
+	b.suspendSilent()
 	return err
 }
 
-// suspendUnreached gives no work for a while to the nodes that the last step could not reach.
+// suspendSilent gives no work for a while to the nodes that this one is known not to reach.
 // Otherwise each step would wait for them again.
-func (b *indexBuild) suspendUnreached() {
+func (b *indexBuild) suspendSilent() {
 	layout, _ := b.Catalog.Map()
 	for _, node := range layout.Nodes {
-		if _, missed := b.unreached.LoadAndDelete(node.Addr); missed {
+		if node.Live && b.Client.Liveness(node.Addr).Silent() {
 			b.fleet.Suspend(node.ID, time.Now())
 		}
 	}

@@ -15,7 +15,17 @@ const (
 )
 
 // Backoffs is a job's one view of which nodes are unwell, and so get no units for a while. Its zero value is ready.
-type Backoffs struct{ of map[placement.NodeID]backoff }
+type Backoffs struct {
+	of map[placement.NodeID]backoff
+	// balked has the nodes that have let down a shard's unit, and not done one of that shard since. A replica
+	// that is cut off from its leader does so, while its node serves other shards well.
+	balked map[replica]bool
+}
+
+type replica struct {
+	node  placement.NodeID
+	shard int
+}
 
 type backoff struct {
 	length    time.Duration
@@ -53,4 +63,20 @@ func (r *Backoffs) set(id placement.NodeID, to backoff) {
 		r.of = map[placement.NodeID]backoff{}
 	}
 	r.of[id] = to
+}
+
+func (r *Backoffs) hasBalked(id placement.NodeID, u *Unit) bool {
+	return u.shard != nil && r.balked[replica{id, *u.shard}]
+}
+
+func (r *Backoffs) setBalked(id placement.NodeID, u *Unit, balked bool) {
+	switch {
+	case u.shard == nil:
+	case !balked:
+		delete(r.balked, replica{id, *u.shard})
+	case r.balked == nil:
+		r.balked = map[replica]bool{{id, *u.shard}: true}
+	default:
+		r.balked[replica{id, *u.shard}] = true
+	}
 }

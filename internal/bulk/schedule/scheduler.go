@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 )
@@ -252,8 +253,17 @@ func (s *Scheduler) may(n *node, id int, now time.Time) bool {
 		return false
 	case n.Slow && slices.ContainsFunc(s.order, func(other *node) bool { return s.keepsUp(other, now) && u.suits(other) }):
 		return false
+	case s.backoffs.hasBalked(n.ID, &u.Unit):
+		return u.suits(n) && !slices.ContainsFunc(s.order, func(other *node) bool { return s.isUntried(other, u, now) })
 	}
 	return u.suits(n)
+}
+
+// isUntried reports whether the node could take the unit, and nothing speaks against it so far.
+func (s *Scheduler) isUntried(n *node, u *unit, now time.Time) bool {
+	attempting := slices.ContainsFunc(u.attempts, func(a attempt) bool { return a.node == n.ID })
+	unwell := n.Slow || s.backoffs.Paused(n.ID, now) || s.backoffs.hasBalked(n.ID, &u.Unit)
+	return u.suits(n) && !attempting && !unwell && !slices.Contains(u.tried, n.ID)
 }
 
 func (u *Unit) suits(n *node) bool {
@@ -462,7 +472,11 @@ func (s *Scheduler) Succeed(a Attempt, now time.Time) (rivals []Attempt) {
 	s.backoffs.succeeded(a.Node)
 	u := &s.units[a.Unit]
 	u.done = true
+	s.backoffs.setBalked(a.Node, &u.Unit, false)
 	for _, t := range u.attempts {
+		if now.Sub(t.since) > took { // it was overtaken
+			s.backoffs.setBalked(t.node, &u.Unit, true)
+		}
 		rivals = append(rivals, Attempt{a.Unit, t.node})
 	}
 	return rivals
@@ -475,6 +489,9 @@ func (s *Scheduler) Fail(a Attempt, err error, now time.Time) (retry bool) {
 	s.backoffs.failed(a.Node, now)
 	u := &s.units[a.Unit]
 	u.lastFailure, u.failedOn = now, a.Node
+	if fault.Is(err, fault.NotLeader, fault.Unavailable) && !errors.Is(err, wire.ErrUnreachable) {
+		s.backoffs.setBalked(a.Node, &u.Unit, true)
+	}
 	var rival time.Time
 	if len(u.attempts) > 0 {
 		rival = u.attempts[0].since

@@ -400,3 +400,35 @@ func TestNodeWhoseInputNoOtherHostReachesHostsNothingMore(t *testing.T) {
 		require.NotEqual(t, placement.NodeID(1), ranOn)
 	})
 }
+
+func TestReplicaThatIsCutOffFromItsLeaderCostsAJobOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet, layout := fleetOf(3, 3)
+		cutOff := fleet.Hosted(0).Owner
+		round := func(hangs func(placement.NodeID) bool) time.Duration {
+			began := time.Now()
+			require.NoError(t, Work[int, int]{
+				Fleet: fleet, Items: []int{0, 1, 2},
+				Map:   func() (*placement.Map, <-chan struct{}) { return layout, nil },
+				Slots: func(int) int { return 2 },
+				Place: func([]int) []Unit { return []Unit{fleet.Hosted(0), fleet.Hosted(1), fleet.Hosted(2)} },
+				Run: func(ctx context.Context, node placement.Node, shard int, _ func()) (int, error) {
+					if shard == 0 && hangs(node.ID) {
+						<-ctx.Done()
+						return 0, ctx.Err()
+					}
+					time.Sleep(10 * time.Millisecond)
+					return 0, nil
+				},
+				Done: func(int, int) ([]int, error) { return nil, nil },
+			}.Do(t.Context()))
+			return time.Since(began)
+		}
+		isCutOff := func(id placement.NodeID) bool { return id == cutOff }
+		require.Greater(t, round(isCutOff), overdueSlack)
+		time.Sleep(time.Hour)
+		require.Less(t, round(isCutOff), 2*tick, "in virtual time")
+		fleet.Suspend(cutOff%3+1, time.Now())
+		require.Less(t, round(func(id placement.NodeID) bool { return id != cutOff }), 2*overdueSlack, "it is still a last resort")
+	})
+}

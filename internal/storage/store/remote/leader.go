@@ -32,17 +32,27 @@ func onLeader[Req, Resp any](ctx context.Context, c *Client, shard int, method w
 		case led.Refused:
 			c.noteLeader(shard, led.Leader)
 			return fault.New(fault.NotLeader, "shard %d has no leader", shard)
-		case passOn:
+		case passOn, c.servedFor(leader, node.ID):
 			c.detour(leader, node.ID)
 			c.noteLeader(shard, leader)
 		default:
-			c.endOutage(leader)
+			c.endOutage(node.ID)
 			c.noteLeader(shard, leader)
 		}
 		resp = led.Value
 		return nil
 	})
 	return resp, err
+}
+
+// servedFor reports whether a follower has answered for a leader that this node misses. It does so if the shard
+// already has what a proposal asks for, and that says nothing good of the link to the leader.
+func (c *Client) servedFor(leader, answerer placement.NodeID) bool {
+	if leader == answerer || leader == 0 {
+		return false
+	}
+	m, _ := c.directory.Map()
+	return c.unreachable(leader) || c.wire.Liveness(m.Nodes[leader].Addr).Silent()
 }
 
 // noteLeader ignores 0, which stands for an unknown one.

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/wire/wiretest"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/shard"
 )
 
 // silentFirst has three nodes, of which the first answers no ping until it is healed.
@@ -75,4 +76,18 @@ func TestCallsGoRoundACutLinkUntilItHeals(t *testing.T) {
 	require.Equal(t, map[placement.NodeID][]int{3: {0, 3}}, c.group(m, []int{0, 3}, nil))
 	heal()
 	require.Eventually(t, func() bool { return len(c.group(m, []int{0, 3}, nil)[1]) == 2 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestFollowerThatAnswersAProposalKeepsTheDetour(t *testing.T) {
+	config := wiretest.TLS(t)
+	c, m, _ := silentFirst(t, func() placement.NodeID { return 1 })
+	c.wire = wire.NewClient(config)
+	t.Cleanup(c.wire.Close)
+	server, addr := wiretest.Serve(t, config)
+	m.Nodes[3] = placement.Node{ID: 3, Addr: addr, Live: true}
+	ProposeCall.Handle(server, func(context.Context, Proposal) (Led[shard.Result], error) { return Led[shard.Result]{Leader: 1}, nil })
+	c.detour(1, 3)
+	_, err := c.Propose(t.Context(), Proposal{})
+	require.NoError(t, err)
+	require.Contains(t, c.group(m, []int{0}, nil), placement.NodeID(3))
 }
