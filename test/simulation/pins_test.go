@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"context"
 	"math"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -20,8 +18,4 @@ func (a *actor) holdAnotherTable() {
 	a.expect(err, fault.TooOld)
 	a.sleep(a.rand.IntN(stormLasts / 4))
 	a.apply("unpin", func(tx *kv.Tx) { fence.RemovePin(tx, pin.ID) })
-}
-
-func (s server) readView(ctx context.Context, at mvcc.Timestamp, known *fence.View) (*fence.View, error) {
-	return fence.ReadView(ctx, s.catalog, at.Revision(), known)
 }

@@ -242,7 +242,7 @@ func (s server) upkeep(id int) error {
 			return err
 		}
 	}
-	safe, err := resolver.SafeViews{}.Advance(s.ctx, s.fence.safePoint, s.readView)
+	safe, err := fence.ReadOldest(s.ctx, s.catalog, fence.Oldest{})
 	s.must(err)
 	if _, err := s.replica(id).Collect(s.ctx, safe); err != nil {
 		return err

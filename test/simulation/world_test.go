@@ -154,7 +154,8 @@ func (a *actor) storm() {
 func (a *actor) keepHouse(revisions int64) {
 	a.apply("rewriteRuns", func(tx *kv.Tx) { tx.Put("tidied", true) })
 	limit := mvcc.At(max(a.fence.revision-revisions, 0), 0)
-	a.apply("advance the safe point", func(tx *kv.Tx) { fence.AdvanceSafePoint(tx, limit, new(placement.Map)) })
+	limits := fence.Limits{Floor: limit, Tables: limit}
+	a.apply("advance the safe point", func(tx *kv.Tx) { fence.AdvanceSafePoint(tx, limits, new(placement.Map)) })
 	a.apply("forget jobs", func(tx *kv.Tx) {
 		for _, job := range fence.Surplus(tx, 0) {
 			fence.Forget(tx, job)

@@ -193,9 +193,8 @@ func TestDroppedTableDiesOnceNoPinHoldsIt(t *testing.T) {
 	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]fence.Name{fence.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(t.Context(), func(s *catalog.Settings) { s.Retention = time.Second }))
 	dead := func() bool {
-		safe := c.SafePoints().Of(table.ID)
-		view, err := c.ViewAt(t.Context(), safe)
-		return err == nil && safe > 0 && view.Dead(table.ID, schema.PrimaryID)
+		oldest, err := c.Oldest(t.Context(), fence.Oldest{})
+		return err == nil && oldest.Dead(table.ID, schema.PrimaryID)
 	}
 
 	require.Eventually(t, func() bool { return c.SafePoints().Of(table.ID) == at }, patience, 10*time.Millisecond)

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"sync"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/mvcc"
@@ -18,22 +17,19 @@ type SafePoints = fence.SafePoints
 // SafePoints returns this node's copy of them.
 func (c *Catalog) SafePoints() SafePoints { return c.mirror.state.Load().SafePoints }
 
-// ViewAt returns the tables as of a timestamp that a job or a pin holds, or that is recent. If only durable pins
-// hold it, the view may have just their tables.
-func (c *Catalog) ViewAt(ctx context.Context, at mvcc.Timestamp) (*View, error) {
-	return c.ViewSince(ctx, at, new(View))
+// Oldest returns the latest safe points, with what the shards may collect at them. It reuses what known has.
+func (c *Catalog) Oldest(ctx context.Context, known fence.Oldest) (fence.Oldest, error) {
+	return fence.ReadOldest(ctx, c.metas, known)
 }
 
-// ViewSince is ViewAt, but fetches only the tables that have changed since an earlier view.
-func (c *Catalog) ViewSince(ctx context.Context, at mvcc.Timestamp, known *View) (*View, error) {
-	view, err := fence.ReadView(ctx, c.metas, at.Revision(), known)
-	if fault.Is(err, fault.TooOld) {
-		_, err = kv.Update(ctx, c.metas, func(tx *kv.Tx) (err error) {
-			view, err = fence.PinnedView(tx, at)
-			return err
-		})
-	}
-	return view, err
+// ViewAt returns the tables as of a timestamp that the Floor has not passed.
+func (c *Catalog) ViewAt(ctx context.Context, at mvcc.Timestamp) (*View, error) {
+	return fence.ReadView(ctx, c.metas, at.Revision(), new(View))
+}
+
+// TableAt is fence.TableAt. It reaches back to the table's safe point.
+func (c *Catalog) TableAt(ctx context.Context, id schema.TableID, at mvcc.Timestamp) (*schema.Table, error) {
+	return result(ctx, c, func(tx *kv.Tx) (*schema.Table, error) { return fence.TableAt(tx, id, at) })
 }
 
 // Pin keeps a snapshot of some tables, or of all if none is named, until release is called or this node is away.
@@ -83,32 +79,10 @@ func (c *Catalog) PinSource(ctx context.Context, job uint64, version mvcc.Timest
 // PinDurably keeps a snapshot of some tables and their definitions until Unpin, through any restart. It is
 // fault.TooOld if part of the snapshot may be gone. It is safe to repeat. An id must not be used again after Unpin.
 func (c *Catalog) PinDurably(ctx context.Context, id string, at mvcc.Timestamp, tables []schema.TableID) error {
-	const definitionsPerWrite = 8
 	if len(tables) == 0 {
 		return nil
 	}
-	view, err := c.ViewAt(ctx, at)
-	if err != nil {
-		return err
-	}
-	var definitions []*schema.Table
-	for _, table := range tables {
-		definition, found := view.TableByID(table)
-		if !found {
-			return fault.New(fault.NotFound, "the snapshot has no table %d", table)
-		}
-		definitions = append(definitions, definition)
-	}
-	err = c.addPin(ctx, fence.Pin{ID: id, At: at, Tables: tables, Durable: true})
-	for len(definitions) > 0 && err == nil {
-		n := min(len(definitions), definitionsPerWrite)
-		err = c.update(ctx, func(tx *kv.Tx) error {
-			fence.SaveDefinitions(tx, id, definitions[:n], n == len(definitions))
-			return nil
-		})
-		definitions = definitions[n:]
-	}
-	return err
+	return c.addPin(ctx, fence.Pin{ID: id, At: at, Tables: tables, Durable: true})
 }
 
 // Unpin ends a durable pin. It is safe to repeat.

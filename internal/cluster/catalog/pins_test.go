@@ -23,21 +23,19 @@ func TestADurablePinOutlivesTheCatalogsHistory(t *testing.T) {
 	require.NoError(t, c.Migrate(ctx, fence.DropTables([]fence.Name{fence.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(ctx, func(s *catalog.Settings) { s.Retention = time.Second }))
 
-	compacted := func() bool { // a view from a pin's records has no databases
-		view, err := c.ViewAt(ctx, at)
-		return err == nil && len(view.Databases()) == 0
+	compacted := func() bool {
+		_, err := c.ViewAt(ctx, at)
+		return fault.Is(err, fault.TooOld)
 	}
 	require.Eventually(t, compacted, patience, 10*time.Millisecond)
 	require.NoError(t, c.PinDurably(ctx, "backup", at, []schema.TableID{table.ID}), "a repeat")
 	require.Equal(t, at, c.SafePoints().Of(table.ID))
-	view, err := c.ViewAt(ctx, at)
-	require.NoError(t, err)
-	saved, err := view.Find(fence.NameOf(table))
+	saved, err := c.TableAt(ctx, table.ID, at)
 	require.NoError(t, err)
 	require.Equal(t, table, saved)
 
 	require.NoError(t, c.Unpin(ctx, "backup"))
 	require.Eventually(t, func() bool { return c.SafePoints().Of(table.ID) > at }, patience, 10*time.Millisecond)
-	_, err = c.ViewAt(ctx, at)
+	_, err = c.TableAt(ctx, table.ID, at)
 	require.True(t, fault.Is(err, fault.TooOld), err)
 }

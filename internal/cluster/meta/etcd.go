@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -130,10 +131,13 @@ type etcdStore struct {
 
 func (e etcdStore) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 	options := spanOptions(q.Span)
+	if q.From != "" {
+		options = []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(q.Key)), clientv3.WithLimit(1)}
+	}
 	if q.Revision != 0 {
 		options = append(options, clientv3.WithRev(q.Revision), clientv3.WithSerializable())
 	}
-	got, err := e.Get(ctx, q.Key, options...)
+	got, err := e.Get(ctx, cmp.Or(q.From, q.Key), options...)
 	if err != nil {
 		return kv.Result{}, classify(err)
 	}

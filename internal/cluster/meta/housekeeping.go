@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -34,29 +33,49 @@ type housekeeper struct {
 	began time.Duration
 	// labelsTrimmedAt is an Elapsed time.
 	labelsTrimmedAt time.Duration
+	// pastTrimmedAt is the Elapsed time at which this term last trimmed the log of the past, or 0.
+	pastTrimmedAt time.Duration
 }
 
 func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
 
 func (h *housekeeper) collectGarbage(state *fence.State) error {
-	retention := cmp.Or(state.Settings.Retention, fence.DefaultRetention)
-	interval := min(collectEvery, retention/4)
+	reach, lag := state.Settings.Reach(), state.Settings.FloorLag()
+	interval := min(collectEvery, lag/4)
 	if n := len(h.ticks); n > 0 && h.elapsed() < h.ticks[n-1].Elapsed+interval {
 		return nil
 	}
-	if err := h.tick(interval, max(retention, receiptAge)); err != nil {
+	if err := h.tick(interval, max(reach, receiptAge)); err != nil {
 		return err
 	}
 	now := h.elapsed()
-	safePoint, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp {
-		return fence.AdvanceSafePoint(tx, mvcc.At(h.ticks.RevisionAt(now-retention), 0), state.Map)
-	})
+	ago := func(age time.Duration) int64 { return h.ticks.RevisionAt(now - age) }
+	limits := fence.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
+	floor, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, limits, state.Map) })
 	if err != nil {
 		return err
 	}
-	// Nodes read the tables as of the safe point that they know, which may be the one before.
-	return errors.Join(h.compact(min(min(safePoint, state.SafePoints.Floor).Revision(), h.ticks.RevisionAt(now-min(retention, historyAge)))),
-		h.dropReceipts(h.ticks.RevisionAt(now-receiptAge)), h.trimHistory(), h.trimBadRows(), h.trimLabels(now))
+	// Nodes may still go by the Floor before this one.
+	compactTo := min(min(floor, state.SafePoints.Floor).Revision(), ago(min(lag, historyAge)))
+	return errors.Join(h.compact(compactTo), h.dropReceipts(ago(receiptAge)),
+		h.trimHistory(), h.trimBadRows(), h.trimLabels(now), h.trimPast(now, reach))
+}
+
+// trimPast reads the whole log of the past, so it waits until a share of that can go.
+func (h *housekeeper) trimPast(now, reach time.Duration) error {
+	const share = 16
+	if h.pastTrimmedAt != 0 && now < h.pastTrimmedAt+reach/share {
+		return nil
+	}
+	h.pastTrimmedAt = now
+	expired, err := result(h.term, fence.ExpiredPast)
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, expired, func(tx *kv.Tx, entry kv.Entry) error {
+		fence.ForgetPast(tx, entry)
+		return nil
+	})
 }
 
 // resumeClock goes on from where the previous term left the clock.

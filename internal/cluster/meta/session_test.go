@@ -221,7 +221,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	for range receiptAge/collectEvery + 2 {
 		require.NoError(t, h.collectGarbage(state))
 		h.clock.elapsed.Add(int64(collectEvery))
-		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, 0, state.Map) })
+		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, fence.Limits{}, state.Map) })
 		require.NoError(t, err)
 	}
 

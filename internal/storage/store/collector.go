@@ -3,36 +3,30 @@ package store
 import (
 	"context"
 
-	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/storage/store/resolver"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // collector follows the cluster's safe points.
 type collector struct {
 	*Store
-	safe resolver.SafeViews
+	safe fence.Oldest
+	// seen is this node's copy of the safe points when safe was read.
+	seen fence.SafePoints
 	// done has the shards that were found clean at those safe points.
 	done map[int]bool
 }
 
 func (s *collector) refresh(ctx context.Context) (err error) {
-	if points := s.catalog.SafePoints(); !points.Equal(s.safe.SafePoints) {
-		clear(s.done)
-		s.safe, err = s.safe.Advance(ctx, points, s.readView)
+	points := s.catalog.SafePoints()
+	if points.Equal(s.seen) {
+		return nil
+	}
+	clear(s.done)
+	s.safe, err = s.catalog.Oldest(ctx, s.safe)
+	if err == nil {
+		s.seen = points
 	}
 	return err
-}
-
-// readView gives no view for a durable pin that has just been removed. Its tables then lose no index until their
-// safe points have moved on.
-func (s *collector) readView(ctx context.Context, at mvcc.Timestamp, known *catalog.View) (*catalog.View, error) {
-	view, err := s.catalog.ViewSince(ctx, at, known)
-	if fault.Is(err, fault.TooOld) {
-		return nil, nil
-	}
-	return view, err
 }
 
 // collect removes all that a shard holds below the safe points.

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/storage/shard"
 )
 
 // roomPatience is how long a command waits before full disks are suspected.
@@ -45,7 +46,7 @@ func (s *collector) expectDrops(ctx context.Context) error {
 	var failures error
 	for _, id := range s.host.Shards() {
 		garbage, err := s.machine.Garbage(id, s.safe.SafePoints)
-		if slices.ContainsFunc(garbage.Indexes, s.safe.Dead) {
+		if slices.ContainsFunc(garbage.Indexes, func(i shard.Index) bool { return s.safe.Dead(i.Table, i.Index) }) {
 			dropping = append(dropping, id)
 		}
 		failures = errors.Join(failures, err)

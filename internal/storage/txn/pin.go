@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -72,12 +70,12 @@ func (u *usage) held() ([]schema.TableID, <-chan struct{}) {
 	return slices.Clone(u.tables), u.widened
 }
 
-// pinLater spares the many short transactions a write to the catalog. It waits well into the retention
-// time: where a slow catalog is what holds statements up, their pins would keep it slow.
+// pinLater spares the many short transactions a write to the catalog. It waits well into the Floor's
+// lag: where a slow catalog is what holds statements up, their pins would keep it slow.
 func (c *Client) pinLater(start mvcc.Timestamp) *pin {
 	ctx, cancel := context.WithCancel(context.Background())
-	p, retention := &pin{usage: new(usage)}, cmp.Or(c.catalog.Settings().Retention, fence.DefaultRetention)
-	timer := time.AfterFunc(max(soonestPin, retention/8), func() {
+	p := &pin{usage: new(usage)}
+	timer := time.AfterFunc(max(soonestPin, c.catalog.Settings().FloorLag()/8), func() {
 		// Without the pin the transaction may get fault.TooOld, never a wrong answer.
 		hold, release := c.catalog.TransactionPin(start)
 		p.keep(ctx, hold, release)

@@ -153,16 +153,16 @@ func TestPublishComparesAgain(t *testing.T) {
 
 func TestAbortedBuildLeavesADeadIndex(t *testing.T) {
 	w := newWorld(t)
-	before := w.view()
+	before := w.oldestIsNow()
 	hold, final := w.build()
 	index := final.Indexes[1].ID
 	require.True(t, w.table().Indexes[1].WriteOnly)
-	require.False(t, before.Dead(w.id, index) || w.view().Dead(w.id, index))
+	require.False(t, before.Dead(w.id, index) || w.oldestIsNow().Dead(w.id, index))
 
 	require.NoError(t, w.cancel(hold))
 	require.Len(t, w.table().Indexes, 1)
 	require.EqualValues(t, 3, w.table().Generation)
-	require.True(t, w.view().Dead(w.id, index))
+	require.True(t, w.oldestIsNow().Dead(w.id, index))
 	_, again := w.build()
 	require.Greater(t, again.Indexes[1].ID, index)
 }
@@ -227,8 +227,8 @@ func TestWaitersGoOnToATruncatedTablesSuccessor(t *testing.T) {
 
 	table := w.table()
 	require.Equal(t, []any{w.id + 1, mvcc.Timestamp(0), "x"}, []any{table.ID, table.LastLoad, table.Comment})
-	require.True(t, w.view().Dead(w.id, schema.PrimaryID))
-	require.False(t, w.view().Dead(table.ID+1, schema.PrimaryID), "an id that is not yet given out")
+	require.True(t, w.oldestIsNow().Dead(w.id, schema.PrimaryID))
+	require.False(t, w.oldestIsNow().Dead(table.ID+1, schema.PrimaryID), "an id that is not yet given out")
 	require.Equal(t, Committed, w.outcome(job), "older snapshots still read the load")
 }
 
@@ -279,7 +279,7 @@ func TestDropDatabaseWaitsForEveryTable(t *testing.T) {
 	require.NoError(t, w.abort(hold))
 	require.Nil(t, w.migrate("drop", DropDatabase("db")))
 	require.Empty(t, w.view().Databases())
-	require.True(t, w.view().Dead(late, schema.PrimaryID))
+	require.True(t, w.oldestIsNow().Dead(late, schema.PrimaryID))
 }
 
 func TestStalledJobThatMovedIsSpared(t *testing.T) {

@@ -162,6 +162,7 @@ func NoteChecked(tx *kv.Tx, table schema.TableID, indexes []schema.IndexID) {
 // AcceptLoss lets lost shards go on with what is left, and records what that costs the tables. Run it under Once.
 func AcceptLoss(tx *kv.Tx, shards []int, tables map[schema.TableID]LostJobs, now time.Time) error {
 	l := ReadLosses(tx)
+	cutPast(tx)
 	reached := furthestReached(tx)
 	for _, shard := range shards {
 		place, err := findHeir(tx, shard)
@@ -196,6 +197,7 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs LostJobs,
 	}
 	l := ReadLosses(tx)
 	l.Tables[table] = l.Tables[table].accept(t, jobs, now, func(schema.Index) bool { return true })
+	cutPast(tx)
 	for _, shard := range shards {
 		delete(l.Tables[table].Disputes, shard)
 	}

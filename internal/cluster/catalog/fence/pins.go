@@ -20,10 +20,9 @@ type Pin struct {
 	Tables []schema.TableID `cbor:",omitempty"`
 	// Job is set for the pin on a copy's source, which needs no Lease.
 	Job uint64 `cbor:",omitempty"`
-	// Durable pins outlive their process. Once Saved, the catalog has records of their tables' definitions, so
-	// that the pin need not hold the Floor.
+	// Durable pins outlive their process. They do not hold the Floor, so their readers must not need the catalog's
+	// history: see TableAt.
 	Durable bool `cbor:",omitempty"`
-	Saved   bool `cbor:",omitempty"`
 }
 
 // abandoned reports whether nobody can read under the pin any more. A process that is out of touch for a moment
@@ -54,7 +53,7 @@ func AddPin(tx *kv.Tx, pin Pin) error {
 	if _, removed := receipt(tx, pin.ID); removed || tx.Get(pinPrefix+pin.ID, nil) {
 		return nil
 	}
-	if !safePoints(tx).allow(pin.At, pin.Tables) {
+	if !safePoints(tx).allow(pin) {
 		return errTooOld
 	}
 	tx.Put(pinPrefix+pin.ID, pin)
@@ -88,49 +87,8 @@ func (p Pin) covers(tables []schema.TableID) bool {
 
 // RemovePin lets the safe points pass a snapshot. It also stops an AddPin that is still on its way.
 func RemovePin(tx *kv.Tx, id string) {
-	var pin Pin
-	if tx.Get(pinPrefix+id, &pin) {
+	if tx.Get(pinPrefix+id, nil) {
 		tx.Delete(pinPrefix + id)
 	}
-	if pin.Durable {
-		tx.DeletePrefix(pin.definitions())
-	}
 	tx.Put(receiptPrefix+id, 0)
-}
-
-func definitionsAt(at mvcc.Timestamp) string { return "pinned/" + number(at) + "/" }
-
-func (p Pin) definitions() string { return definitionsAt(p.At) + p.ID + "\x00" }
-
-// UnsavedPin returns the durable pin whose definitions have yet to be saved, if there is one.
-func UnsavedPin(tx *kv.Tx, id string) (pin Pin, found bool) {
-	found = tx.Get(pinPrefix+id, &pin)
-	return pin, found && pin.Durable && !pin.Saved
-}
-
-// SaveDefinitions stores some of a durable pin's tables as they were at its snapshot. The last call sets last.
-func SaveDefinitions(tx *kv.Tx, id string, tables []*schema.Table, last bool) {
-	pin, found := UnsavedPin(tx, id)
-	if !found {
-		return
-	}
-	for _, table := range tables {
-		tx.Put(pin.definitions()+number(table.ID), table)
-	}
-	if last {
-		pin.Saved = true
-		tx.Put(pinPrefix+id, pin)
-	}
-}
-
-// PinnedView returns a view of just the tables that durable pins hold at a timestamp. It is TooOld if there are none.
-func PinnedView(tx *kv.Tx, at mvcc.Timestamp) (*View, error) {
-	v := &View{byID: map[schema.TableID]*schema.Table{}, byName: map[[2]string]*schema.Table{}}
-	for _, t := range kv.List[*schema.Table](tx, definitionsAt(at)) {
-		v.byID[t.ID], v.byName[[2]string{fold(t.Database), fold(t.Name)}] = t, t
-	}
-	if len(v.byID) == 0 {
-		return nil, errTooOld
-	}
-	return v, nil
 }

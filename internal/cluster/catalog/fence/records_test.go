@@ -114,6 +114,7 @@ func TestArchivedMarksStillCount(t *testing.T) {
 	}
 
 	w.migrate("truncate", Truncate(theName))
+	w.expire(mvcc.At(1000, 0))
 	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(archivePrefix) }))
 	w.id = w.table().ID
 	load("plumless", "plumless")
@@ -124,7 +125,7 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	members := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {Live: true, Incarnation: 5}}}
 	far := mvcc.At(1000, 0)
 	advance := func() mvcc.Timestamp {
-		return get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, far, members) })
+		return get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, Limits{far, far}, members) })
 	}
 	hold := w.submit(Import)
 	version := w.claim(hold).Job.Version

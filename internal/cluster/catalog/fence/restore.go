@@ -139,5 +139,5 @@ func dropStaged(tx *kv.Tx, restore Job, now time.Time) {
 	for _, part := range runningParts(tx, restore.ID) {
 		finish(tx, part, Cancelled, restore.Error, now)
 	}
-	removeTables(tx, resolve(tx, Name{Database: stagingDatabase(restore.ID)}))
+	discardTables(tx, resolve(tx, Name{Database: stagingDatabase(restore.ID)}))
 }

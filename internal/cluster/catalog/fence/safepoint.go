@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -22,9 +23,10 @@ type SafePoints struct {
 	// Floor is below every open transaction and unsettled job, whichever tables they use. The catalog's history and
 	// the outcomes of transactions are kept from there on. It is stored under a key of its own.
 	Floor mvcc.Timestamp `cbor:"-"`
-	// Default is the safe point of every table that is not in Held.
+	// Default is the safe point of every table that is not in Held. It follows the retention time, so it usually lies
+	// far below the Floor.
 	Default mvcc.Timestamp
-	// Held has the tables that a job or a pin keeps further back. Only a durable pin can keep one below the Floor.
+	// Held has the tables that a job or a pin keeps further back.
 	Held map[schema.TableID]mvcc.Timestamp `cbor:",omitempty"`
 }
 
@@ -37,11 +39,11 @@ func (p SafePoints) Of(table schema.TableID) mvcc.Timestamp {
 }
 
 // Highest returns the safe point of the tables that nothing holds. Before 0.6 the catalog stored only the Floor.
-func (p SafePoints) Highest() mvcc.Timestamp { return max(p.Default, p.Floor) }
+func (p SafePoints) Highest() mvcc.Timestamp { return cmp.Or(p.Default, p.Floor) }
 
 // Lowest returns the timestamp below which nothing is needed.
 func (p SafePoints) Lowest() mvcc.Timestamp {
-	lowest := p.Floor
+	lowest := min(p.Floor, p.Highest())
 	for _, at := range p.Held {
 		lowest = min(lowest, at)
 	}
@@ -53,12 +55,15 @@ func (p SafePoints) Equal(other SafePoints) bool {
 	return p.Floor == other.Floor && p.Highest() == other.Highest() && maps.Equal(p.Held, other.Held)
 }
 
-// allow reports whether a snapshot of some tables, or of all if none is named, is still whole.
-func (p SafePoints) allow(at mvcc.Timestamp, tables []schema.TableID) bool {
-	if len(tables) == 0 {
-		return at >= p.Highest()
+// allow reports whether all that a pin would hold is still whole.
+func (p SafePoints) allow(pin Pin) bool {
+	switch {
+	case pin.At < p.Floor && !pin.Durable:
+		return false
+	case len(pin.Tables) == 0:
+		return pin.At >= p.Highest()
 	}
-	return at >= p.Floor && !slices.ContainsFunc(tables, func(table schema.TableID) bool { return at < p.Of(table) })
+	return !slices.ContainsFunc(pin.Tables, func(table schema.TableID) bool { return pin.At < p.Of(table) })
 }
 
 // hold lowers the safe points of some tables, or of all if none is named.
@@ -76,7 +81,7 @@ func (p *SafePoints) hold(at mvcc.Timestamp, tables ...schema.TableID) {
 // raise returns the safe points that are wanted, except where that would lower one of p.
 func (p SafePoints) raise(wanted SafePoints) SafePoints {
 	next := SafePoints{
-		Floor: max(p.Floor, wanted.Floor), Default: max(p.Highest(), wanted.Default),
+		Floor: max(p.Floor, wanted.Floor), Default: max(p.Highest(), wanted.Default, 1), // 0 would mean the Floor
 		Held: map[schema.TableID]mvcc.Timestamp{},
 	}
 	for table := range p.Held {
@@ -91,13 +96,19 @@ func (p SafePoints) raise(wanted SafePoints) SafePoints {
 	return next
 }
 
-// AdvanceSafePoint raises the safe points towards a limit, and returns the Floor. A table's stays below the version
-// of each of its claimed or unsettled loads, and passes no live pin on it.
-func AdvanceSafePoint(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map) mvcc.Timestamp {
+// Limits are how far the safe points may rise: the Floor, and those of the Tables.
+type Limits struct{ Floor, Tables mvcc.Timestamp }
+
+// AdvanceSafePoint raises the safe points towards their limits, and returns the Floor. A table's stays below the
+// version of each of its claimed or unsettled loads, and passes no live pin on it.
+func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Timestamp {
+	if !tx.Get(logBeganKey, nil) {
+		tx.Put(logBeganKey, true)
+	}
 	current := safePoints(tx)
-	wanted := SafePoints{Floor: limit, Default: limit, Held: map[schema.TableID]mvcc.Timestamp{}}
+	wanted := SafePoints{Floor: limits.Floor, Default: limits.Tables, Held: map[schema.TableID]mvcc.Timestamp{}}
 	jobs := jobsWithVersions(tx)
-	pins := livePins(tx, limit, members, jobs)
+	pins := livePins(tx, limits.Floor, members, jobs)
 	for _, job := range jobs {
 		wanted.Floor = min(wanted.Floor, job.Version-1)
 		wanted.hold(job.Version-1, job.Table)
@@ -108,7 +119,7 @@ func AdvanceSafePoint(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map) m
 	}
 	for _, pin := range pins {
 		wanted.hold(pin.At, pin.Tables...)
-		if !pin.Saved {
+		if !pin.Durable {
 			wanted.Floor = min(wanted.Floor, pin.At)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 func (w *world) advanceTo(limit mvcc.Timestamp) SafePoints {
-	get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, limit, new(placement.Map)) })
+	get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, Limits{limit, limit}, new(placement.Map)) })
 	return w.state().SafePoints
 }
 
@@ -51,7 +51,6 @@ func TestNoSafePointFallsOrPassesAPin(t *testing.T) {
 		for range random.IntN(6) {
 			pin.Tables = []schema.TableID{schema.TableID(random.IntN(tables))}
 			pin.Durable = random.IntN(2) == 0
-			pin.Saved = pin.Durable
 		}
 		if random.IntN(8) == 0 && w.apply(func(tx *kv.Tx) error { return AddPin(tx, pin) }) == nil {
 			pins = append(pins, pin)

@@ -15,7 +15,7 @@ type Settings struct {
 	SortMemory  int64
 	MaxOpenRuns int
 	RateLimit   int64
-	// Retention is how long old versions are kept for transactions that hold no pin.
+	// Retention is how long old versions and dropped tables are kept for those who hold no pin.
 	Retention time.Duration
 	// EraseAfter is how long rows that a job has removed may stay on the disks, once nobody can read them.
 	EraseAfter time.Duration `cbor:",omitempty"`
@@ -34,6 +34,15 @@ const (
 	DefaultRebuildAfter = 5 * time.Minute
 	DefaultStallLimit   = time.Minute
 )
+
+// longestFloorLag bounds the catalog's own history, which holds every write of every record.
+const longestFloorLag = 2 * time.Minute
+
+// Reach is the Retention, or its default.
+func (s Settings) Reach() time.Duration { return cmp.Or(s.Retention, DefaultRetention) }
+
+// FloorLag is how far the Floor stays behind the present. An older transaction needs a pin.
+func (s Settings) FloorLag() time.Duration { return min(s.Reach(), longestFloorLag) }
 
 // ChangeSettings edits the stored settings.
 func ChangeSettings(tx *kv.Tx, edit func(*Settings)) {

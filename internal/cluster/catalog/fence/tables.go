@@ -114,7 +114,7 @@ func Truncate(name Name) Migration {
 		if err != nil {
 			return err
 		}
-		removeTable(tx, old)
+		dropTable(tx, old)
 		old.RestoredAt = 0
 		_, err = CreateTable(tx, old)
 		return err
@@ -133,7 +133,7 @@ func DropTables(names []Name, absent func(Name) error) Migration {
 				return err
 			}
 		}
-		removeTables(tx, ids)
+		dropTables(tx, ids)
 		return nil
 	}}
 }
@@ -147,7 +147,7 @@ func DropDatabase(database string) Migration {
 		}
 		tx.Delete(databaseKey(database))
 		stampSchema(tx)
-		removeTables(tx, resolve(tx, name))
+		dropTables(tx, resolve(tx, name))
 		return nil
 	}}
 }
@@ -162,6 +162,7 @@ func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 }
 
 func putTable(tx *kv.Tx, t *schema.Table) {
+	logChange(tx, t.ID, t.Generation)
 	tx.Put(tableKey(t.ID), t)
 	stampSchema(tx)
 }
@@ -187,22 +188,4 @@ func takeName(tx *kv.Tx, t *schema.Table) error {
 	}
 	tx.Put(nameKey(NameOf(t)), t.ID)
 	return nil
-}
-
-func removeTables(tx *kv.Tx, ids []schema.TableID) {
-	for _, id := range ids {
-		if t, found := getTable(tx, id); found {
-			removeTable(tx, t)
-		}
-	}
-}
-
-func removeTable(tx *kv.Tx, t *schema.Table) {
-	tx.Delete(tableKey(t.ID))
-	tx.Delete(nameKey(NameOf(t)))
-	tx.Delete(stagedKey(t.ID))
-	tx.Delete(stagedSliceKey(t.ID))
-	tx.Delete(idsKey(t.ID))
-	dropMarks(tx, t.ID)
-	stampSchema(tx)
 }

@@ -23,6 +23,7 @@ type View struct {
 
 	databases map[string]Database
 	tables    map[string]*schema.Table // by key
+	writtenAt map[string]int64         // of the tables' records, by key
 	byID      map[schema.TableID]*schema.Table
 	byName    map[[2]string]*schema.Table
 	lastTable schema.TableID
@@ -38,6 +39,7 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 	v := &View{
 		databases: map[string]Database{},
 		tables:    map[string]*schema.Table{},
+		writtenAt: map[string]int64{},
 		byID:      map[schema.TableID]*schema.Table{},
 		byName:    map[[2]string]*schema.Table{},
 	}
@@ -54,6 +56,7 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 		case strings.HasPrefix(entry.Key, databasePrefix):
 			v.databases[entry.Key], err = changed(entry, known.databases[entry.Key])
 		default:
+			v.writtenAt[entry.Key] = entry.Revision
 			v.tables[entry.Key], err = changed(entry, known.tables[entry.Key])
 		}
 		if err != nil {
@@ -149,14 +152,4 @@ func (v *View) AllTables() (tables []*schema.Table) {
 		tables = append(tables, v.Tables(database.Name)...)
 	}
 	return tables
-}
-
-// Dead reports whether an index, or its whole table, had been dropped by the time
-// of this view. Ids are never reused, so it stays dead; ids given out later are not dead.
-func (v *View) Dead(table schema.TableID, index schema.IndexID) bool {
-	t, found := v.byID[table]
-	if !found {
-		return table <= v.lastTable
-	}
-	return index < t.NextIndexID && !slices.ContainsFunc(t.Indexes, func(i schema.Index) bool { return i.ID == index })
 }

@@ -25,6 +25,10 @@ func (m *Memory) Read(_ context.Context, q Query) (Result, error) {
 		q.Revision = m.revision()
 	}
 	entries := m.at(q.Span, q.Revision)
+	if q.From != "" {
+		entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Key < q.From })
+		entries = entries[:min(len(entries), 1)]
+	}
 	for i := range entries {
 		if entries[i].Revision <= q.Known {
 			entries[i].Value = nil

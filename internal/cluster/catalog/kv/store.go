@@ -22,6 +22,8 @@ type Query struct {
 	Revision int64
 	// Known leaves out the values that were written at or before this revision.
 	Known int64
+	// From, unless empty, asks for only the first entry of a prefix that is not below this key.
+	From string `cbor:",omitempty"`
 }
 
 // Entry is a key, and the revision that last wrote it.

@@ -65,9 +65,18 @@ func (tx *Tx) Get(key string, v any) (found bool) {
 		value = tx.entry(key).Value
 	}
 	if value != nil && v != nil {
-		tx.fail(Decode(Entry{Key: key, Value: value}, v))
+		tx.Fail(Decode(Entry{Key: key, Value: value}, v))
 	}
 	return value != nil && tx.err == nil
+}
+
+// GetStored is Get, but does not see this transaction's writes.
+func (tx *Tx) GetStored(key string, v any) (found bool) {
+	entry := tx.entry(key)
+	if entry.Value != nil {
+		tx.Decode(entry, v)
+	}
+	return entry.Value != nil && tx.err == nil
 }
 
 // WrittenAt is the revision that last wrote a key, or 0.
@@ -97,6 +106,15 @@ func (tx *Tx) Scan(prefix string) []Entry {
 // Peek is Scan for entries whose later changes need not fail the commit.
 func (tx *Tx) Peek(prefix string) []Entry { return tx.query(Span{Key: prefix, Prefix: true}) }
 
+// Seek is Peek for the first entry under a prefix whose key, without the prefix, is not below from.
+func (tx *Tx) Seek(prefix, from string) (_ Entry, found bool) {
+	entries := tx.ask(Query{Span: Span{Key: prefix, Prefix: true}, From: prefix + from})
+	if len(entries) == 0 {
+		return Entry{}, false
+	}
+	return entries[0], true
+}
+
 // List is Scan, decoded.
 func List[T any](tx *Tx, prefix string) []T {
 	entries := tx.Scan(prefix)
@@ -108,12 +126,12 @@ func List[T any](tx *Tx, prefix string) []T {
 }
 
 // Decode decodes a scanned entry.
-func (tx *Tx) Decode(entry Entry, v any) { tx.fail(Decode(entry, v)) }
+func (tx *Tx) Decode(entry Entry, v any) { tx.Fail(Decode(entry, v)) }
 
 // Put sets a key to v, encoded.
 func (tx *Tx) Put(key string, v any) {
 	value, err := wire.Marshal(v)
-	tx.fail(err)
+	tx.Fail(err)
 	tx.writes[Span{Key: key}] = value
 }
 
@@ -123,17 +141,21 @@ func (tx *Tx) Delete(key string) { tx.writes[Span{Key: key}] = nil }
 // DeletePrefix removes every key under a prefix, where this transaction must put none.
 func (tx *Tx) DeletePrefix(prefix string) { tx.writes[Span{Key: prefix, Prefix: true}] = nil }
 
-func (tx *Tx) query(span Span) []Entry {
+func (tx *Tx) query(span Span) []Entry { return tx.ask(Query{Span: span}) }
+
+func (tx *Tx) ask(q Query) []Entry {
 	if tx.err != nil {
 		return nil
 	}
-	result, err := tx.store.Read(tx.ctx, Query{Span: span, Revision: tx.revision})
-	tx.fail(err)
+	q.Revision = tx.revision
+	result, err := tx.store.Read(tx.ctx, q)
+	tx.Fail(err)
 	tx.revision = result.Revision
 	return result.Entries
 }
 
-func (tx *Tx) fail(err error) {
+// Fail makes a record that cannot be used count as a failed read. It does nothing for nil.
+func (tx *Tx) Fail(err error) {
 	if tx.err == nil {
 		tx.err = err
 	}

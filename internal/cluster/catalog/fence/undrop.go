@@ -1,0 +1,110 @@
+package fence
+
+import (
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// dropped is the record of a table that DROP or TRUNCATE has removed. The shards keep the table's rows, and the
+// catalog its labels and its counter, until the table's safe point has passed the write of this record.
+type dropped struct {
+	ID         schema.TableID
+	Name       Name
+	Generation uint64
+	Loss       *TableLoss `cbor:",omitempty"`
+}
+
+func droppedKey(id schema.TableID) string { return droppedPrefix + number(id) }
+
+func dropTables(tx *kv.Tx, ids []schema.TableID) {
+	for _, id := range ids {
+		if t, found := getTable(tx, id); found {
+			dropTable(tx, t)
+		}
+	}
+}
+
+func dropTable(tx *kv.Tx, t *schema.Table) {
+	record := dropped{ID: t.ID, Name: NameOf(t), Generation: t.Generation}
+	if loss, found := ReadLosses(tx).Tables[t.ID]; found {
+		record.Loss = &loss
+	}
+	logChange(tx, t.ID, 0)
+	tx.Put(droppedKey(t.ID), record)
+	removeTable(tx, t)
+}
+
+// discardTables drops tables that nobody has ever read, for good.
+func discardTables(tx *kv.Tx, ids []schema.TableID) {
+	for _, id := range ids {
+		if t, found := getTable(tx, id); found {
+			removeTable(tx, t)
+			forgetTable(tx, id)
+		}
+	}
+}
+
+func removeTable(tx *kv.Tx, t *schema.Table) {
+	tx.Delete(tableKey(t.ID))
+	tx.Delete(nameKey(NameOf(t)))
+	tx.Delete(stagedKey(t.ID))
+	tx.Delete(stagedSliceKey(t.ID))
+	stampSchema(tx)
+}
+
+func forgetTable(tx *kv.Tx, id schema.TableID) {
+	tx.Delete(idsKey(id))
+	dropMarks(tx, id)
+}
+
+// droppedAt returns the revision at which each table that has a dropped record was dropped.
+func droppedAt(tx *kv.Tx) map[schema.TableID]int64 {
+	revisions := map[schema.TableID]int64{}
+	for _, entry := range tx.Peek(droppedPrefix) {
+		revisions[tableOfEntry(tx, entry)] = entry.Revision
+	}
+	return revisions
+}
+
+// Undrop brings back, under a name that is free, the last table that was dropped or truncated under another or the
+// same. It keeps its id, so no row moves. It is TooOld if the table's rows may be gone, and NotFound if none is known.
+func Undrop(from, to Name) Migration {
+	return Migration{what: "UNDROP TABLE", names: []Name{from, to}, apply: func(tx *kv.Tx) error {
+		record, revision := lastDropped(tx, from)
+		if revision == 0 {
+			return fault.New(fault.NotFound, "no dropped table '%s' is kept", from).WithCode(codeNoTable)
+		}
+		// Reading the safe points here orders this write with the one that lets the shards drop the rows.
+		if err := checkKept(tx, record.ID, mvcc.Before(revision)); err != nil {
+			return err
+		}
+		t, found := loggedDefinition(tx, record.ID, record.Generation)
+		if !found {
+			return fault.New(fault.Corrupt, "the catalog lacks the definition of the dropped table '%s'", from)
+		}
+		t.Database, t.Name, t.FrozenBy = to.Database, to.Table, ""
+		if err := takeName(tx, nextGeneration(tx, t, t)); err != nil {
+			return err
+		}
+		tx.Delete(droppedKey(t.ID))
+		if record.Loss != nil {
+			losses := ReadLosses(tx)
+			losses.Tables[t.ID] = *record.Loss
+			tx.Put(lossesKey, losses)
+		}
+		return nil
+	}}
+}
+
+func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
+	for _, entry := range tx.Scan(droppedPrefix) {
+		var record dropped
+		tx.Decode(entry, &record)
+		if record.Name.overlaps(name) && entry.Revision > revision {
+			last, revision = record, entry.Revision
+		}
+	}
+	return last, revision
+}
