@@ -16,3 +16,9 @@ var builds = []Mutation{
 	{"no-series-of-slices", "storage/shard/load.go", "!id.Version.IsLoad()}", "!id.Version.IsLoad() && !MUTATED}"},
 	{"no-recent-slice-kept-back", "storage/shard/merge.go", "!v.IsLoad() && v < o.clean", "!v.IsLoad() && (v < o.clean || MUTATED)"},
 }
+
+// These keep rows from slipping past a constraint that is being added. test/fence shows that each is needed.
+var constraints = []Mutation{
+	{"no-unproven-write-check", "sql/table/unproven.go", "if t.Unproven == nil {", "if t.Unproven == nil || MUTATED {"},
+	{"no-unproven-load-check", "bulk/worker/unproven.go", "if claimed.Unproven == nil {", "if claimed.Unproven == nil || MUTATED {"},
+}

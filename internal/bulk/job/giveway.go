@@ -8,12 +8,13 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/data/schema"
 )
 
 // A load that runs beside an index build writes the unfinished index's entries too. That index may never be published,
 // so it must not decide the load's fate. A load that it stands in the way of frees the table, waits for the build to
-// end, and runs again.
+// end, and runs again. The same goes for a constraint that is being added.
 
 var errUnfinishedIndex = errors.New("two rows have the same value in an index that is being built")
 
@@ -22,7 +23,7 @@ func (c *coordinator) mustGiveWay(ctx context.Context, failure error) bool {
 	if !c.job.Claimed {
 		return false
 	}
-	if errors.Is(failure, errUnfinishedIndex) || encode.IsTooLongForUnfinishedIndex(failure) {
+	if errors.Is(failure, errUnfinishedIndex) || encode.IsTooLongForUnfinishedIndex(failure) || worker.BreaksUnprovenConstraint(failure) {
 		return true
 	}
 	// Stored rows may share a value of an unfinished unique index. Their deletions then fail verification.

@@ -30,9 +30,9 @@ const (
 // runIndexBuild takes these steps. A coordinator that takes over goes on from the last committed slice.
 //
 //  1. Plan: cut the table into ranges of primary keys, and check that the indexes will fit.
-//  2. Claim: add the indexes as write-only. Writers and loads keep them up to date from then on.
+//  2. Claim: add the indexes as write-only, and the constraints as unproven. Writers and loads keep to them from then on.
 //  3. For each slice: encode, build, stage and verify the entries of its rows as an import would. Then commit and link them.
-//  4. Check: count the rows and the entries of each index, at one snapshot. See indexcheck.go.
+//  4. Check: count the rows and the entries of each index, and prove the constraints, at one snapshot. See indexcheck.go.
 //  5. Publish: make the indexes readable, once no load holds the table.
 func (c *coordinator) runIndexBuild(ctx context.Context) error {
 	p, err := c.claimForIndexes(ctx)
@@ -46,6 +46,7 @@ func (c *coordinator) runIndexBuild(ctx context.Context) error {
 	if err := b.check(ctx); err != nil {
 		return err
 	}
+	testhook.Wait(ctx, "after-index-check")
 	if err := c.Catalog.QueueToPublish(ctx, c.hold); err != nil {
 		return err
 	}
@@ -218,8 +219,7 @@ func (b *indexBuild) suspendSilent() {
 // stageSlice returns how many rows the slice that is under way has.
 func (b *indexBuild) stageSlice(ctx context.Context) (rows int64, err error) {
 	at := b.job.Build
-	share := func(ranges int) float64 { return slicesShare * float64(ranges) / float64(at.Ranges) }
-	b.progress.within(share(at.Done), share(at.Step.Until))
+	b.progress.within(b.shareOf(at.Done), b.shareOf(at.Step.Until))
 	b.progress.continueFrom(b.unitsIn(at.Done), at.Rows)
 	rows, err = b.stage(ctx, at.Done, at.Step.Until)
 	if fault.Is(err, fault.Duplicate) && at.Step.Until-at.Done < at.Ranges {
@@ -230,12 +230,20 @@ func (b *indexBuild) stageSlice(ctx context.Context) (rows int64, err error) {
 	return rows, err
 }
 
+// shareOf is the part of the job's time that the slices of so many ranges take.
+func (b *indexBuild) shareOf(ranges int) float64 {
+	if len(b.plan.Shuffled()) == 0 {
+		return 0
+	}
+	return slicesShare * float64(ranges) / float64(b.job.Build.Ranges)
+}
+
 // unitsIn is how many tasks and shards so many ranges stand for.
 func (b *indexBuild) unitsIn(ranges int) int { return 2 * b.plan.Table.Shards * ranges }
 
 // stage runs the steps of a load for some ranges, at the job's version.
 func (b *indexBuild) stage(ctx context.Context, from, until int) (rows int64, _ error) {
-	// With IF NOT EXISTS, the table at the head of the queue may have the index already.
+	// The change may add only constraints. With IF NOT EXISTS, the table may also have the index already.
 	if len(b.plan.Shuffled()) == 0 {
 		return 0, nil
 	}

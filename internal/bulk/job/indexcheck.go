@@ -31,7 +31,7 @@ type checkProgress struct {
 	Counts  verify.Counts
 }
 
-// check compares the new indexes with the rows.
+// check compares the new indexes with the rows, and proves the new constraints.
 func (b *indexBuild) check(ctx context.Context) error {
 	if b.job.Build.Step.Kind != fence.Check {
 		if err := b.begin(ctx, fence.Step{Kind: fence.Check}); err != nil {
@@ -39,10 +39,10 @@ func (b *indexBuild) check(ctx context.Context) error {
 		}
 	}
 	b.progress.enter(phaseVerify)
-	b.progress.within(slicesShare, 0.99)
+	b.progress.within(b.shareOf(b.job.Build.Ranges), 0.99)
 	b.progress.continueFrom(b.unitsIn(b.job.Build.Ranges), b.job.Build.Rows)
 	table, err := b.table(ctx)
-	if err != nil || len(table.UnfinishedIndexes()) == 0 {
+	if err != nil || !table.IsUnfinished() {
 		return err
 	}
 	counts, err := b.count(ctx, table)

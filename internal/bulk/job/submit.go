@@ -39,7 +39,7 @@ type Import struct {
 	KeepZeroID bool
 }
 
-// Migration is a schema change that adds indexes.
+// Migration is a schema change that adds indexes or constraints.
 type Migration struct {
 	Table    *schema.Table
 	Change   schema.Change
@@ -131,7 +131,7 @@ func (i Import) check(spec plan.Spec) error {
 
 // BuildIndexes starts a job as Import does. The change is made when that publishes, and not at all if it fails.
 func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, error) {
-	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn, AdmitsLoads: m.Change.OnlyIndexes()}
+	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn, AdmitsLoads: m.Change.AdmitsLoads(m.Table)}
 	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait, Rules: rules()})
 }
 

@@ -143,13 +143,13 @@ func (p *Plan) boundFiles() {
 	p.MaxFiles = 1 + int(p.Bytes*expansion/int64(p.Table.Shards)/FileSize)
 }
 
-// IndexBuild plans a migration of t that adds indexes.
+// IndexBuild plans a migration of t that adds indexes or constraints.
 func IndexBuild(t *schema.Table, change schema.Change, origin mvcc.Timestamp) (*Plan, error) {
 	final, err := change.Apply(t)
 	if err != nil {
 		return nil, err
 	}
-	during, _ := schema.Building(t, final)
+	during, _ := change.Building(t, final)
 	return &Plan{
 		Format: formatVersion,
 		Recipe: Recipe{Table: during, Origin: origin, Input: AnyKind{ScanIndexed{}}, MaxFiles: unknownSizeFiles},

@@ -205,6 +205,9 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	if b.draft.report.Report, err = verify.Files(ctx, claimed, b.req.Shard, b.req.Version, files); err != nil {
 		return Built{}, err
 	}
+	if err := b.keepToUnproven(ctx, claimed.Schema); err != nil {
+		return Built{}, err
+	}
 	b.draft.report.Dropped, b.draft.keeps = b.shard.Dropped(), b.req.KeepsDraft
 	b.draft.report.ByColumn, b.draft.report.Repeated = true, repeated
 	return Built{Draft: b.keepDraft(b.draft)}, nil

@@ -20,7 +20,7 @@ import (
 const (
 	// Survey sizes up one shard of the table, and reads little of it.
 	Survey = wire.Method[SurveyRequest, Surveyed]("bulk.survey")
-	// CountEntries counts a shard's rows and the entries of some indexes.
+	// CountEntries counts a shard's rows and the entries of some indexes. It fails if a row breaks an unproven constraint.
 	CountEntries = wire.Method[CheckIndexesRequest, verify.Counts]("bulk.countentries")
 	// ProbeIndex is Check with a probe.
 	ProbeIndex = wire.Method[CheckIndexesRequest, verify.Findings]("bulk.probeindex")
@@ -91,6 +91,9 @@ func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (ve
 	testhook.Wait(ctx, "before-index-check")
 	counts := verify.Counts{}
 	err := s.withChecker(ctx, req.Check, func(c *checker) (err error) {
+		if err := c.prove(); err != nil || len(req.Check.Indexes) == 0 {
+			return err
+		}
 		for _, position := range append([]int{0}, req.Check.Indexes...) {
 			id := req.Check.Table.Indexes[position].ID
 			scan := c.whole(id)

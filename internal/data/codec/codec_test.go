@@ -160,7 +160,7 @@ func TestOldRowsSurviveMigrations(t *testing.T) {
 	require.Equal(t, key, New(final.WithShards(48)).AppendRowKey(nil, row))
 
 	// A writer during the build knows nothing of the new column, yet its entry must be the build's.
-	during, _ := schema.Building(old, final)
+	during, _ := schema.Change{}.Building(old, final)
 	written, _ := New(during.WithShards(48)).AppendEntry(nil, nil, 1, []Value{{Int: 250}, {Int: 1}, {Int: 200}, {Null: true}}, key)
 	built, _ := New(final.WithShards(48)).AppendEntry(nil, nil, 1, row, key)
 	require.Equal(t, built, written)

@@ -1,11 +1,14 @@
 package schema
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// Building returns the table that readers and writers use while final's new
-// indexes are built: old, with final's new columns pending and its new indexes
-// write-only. Without new indexes there is nothing to build.
-func Building(old, final *Table) (during *Table, needsBuild bool) {
+// Building returns the table that readers and writers use while a job takes old to final, as c has made it: old, with
+// final's new columns pending, its new indexes write-only and its new constraints unproven. Without new indexes or
+// constraints no job is needed.
+func (c Change) Building(old, final *Table) (during *Table, needsBuild bool) {
 	during = old.Clone()
 	during.Columns = append(during.Columns, final.Columns[len(old.Columns):]...)
 	during.NextIndexID = final.NextIndexID
@@ -15,8 +18,12 @@ func Building(old, final *Table) (during *Table, needsBuild bool) {
 			during.Indexes = append(during.Indexes, index)
 		}
 	}
-	return during, needsBuild
+	during.Unproven = unproven(old, final, Condition{TimeZone: cmp.Or(c.TimeZone, "UTC"), Connection: c.Connection})
+	return during, needsBuild || during.Unproven != nil
 }
+
+// IsUnfinished reports whether t has indexes or constraints that their job has not published.
+func (t *Table) IsUnfinished() bool { return t.Unproven != nil || len(t.UnfinishedIndexes()) > 0 }
 
 // UnfinishedIndexes returns the positions of t's write-only indexes.
 func (t *Table) UnfinishedIndexes() (positions []int) {
@@ -31,6 +38,7 @@ func (t *Table) UnfinishedIndexes() (positions []int) {
 // Abandon returns the table after an aborted build. Ids and positions stay used.
 func Abandon(during *Table) *Table {
 	t := during.Clone()
+	t.Unproven = nil
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(index Index) bool { return index.WriteOnly })
 	for position := range t.Columns {
 		if t.Pending(position) {

@@ -12,6 +12,9 @@ import (
 // did, so it can be applied to whichever generation it meets at the fence.
 type Change struct {
 	Clauses []Clause `json:"clauses"`
+	// TimeZone and Connection are the session's, under which the stored rows must meet a new CHECK.
+	TimeZone   string      `json:"time_zone,omitempty"`
+	Connection *Connection `json:"connection,omitempty"`
 }
 
 // Op is what a clause does.
@@ -26,11 +29,14 @@ const (
 	RenameColumn Op = "rename column" // Name, NewName
 	ModifyColumn Op = "modify column" // Name, Column, First or After
 	SetDefault   Op = "set default"   // Name, Text (empty for NULL) or NoDefault
+	AddCheck     Op = "add check"     // Name (may be empty), Text, Columns (those that Text names)
 	DropCheck    Op = "drop check"    // Name
 	SetComment   Op = "set comment"   // Text
 )
 
-var knownOps = []Op{AddIndex, DropIndex, RenameIndex, AddColumn, DropColumn, RenameColumn, ModifyColumn, SetDefault, DropCheck, SetComment}
+var knownOps = []Op{
+	AddIndex, DropIndex, RenameIndex, AddColumn, DropColumn, RenameColumn, ModifyColumn, SetDefault, AddCheck, DropCheck, SetComment,
+}
 
 // Clause is one part of a Change. Each Op lists the fields that it reads.
 type Clause struct {
@@ -49,10 +55,10 @@ type Clause struct {
 }
 
 // Apply returns t with every clause applied, or the first error. It leaves
-// Generation alone. New indexes are empty until built: see Building.
+// Generation alone. New indexes are empty until built, and new constraints unproven: see Building.
 //
 // As in MySQL, the clauses act at once. Each names an existing column or index as it was before
-// the statement, and only AFTER and the columns of a new index go by the new names.
+// the statement, and only AFTER and the columns of a new index or CHECK go by the new names.
 func (c Change) Apply(t *Table) (*Table, error) {
 	a := alteration{Table: t.Clone(), old: t, changed: map[int]bool{}}
 	for _, stage := range []struct {
@@ -65,6 +71,7 @@ func (c Change) Apply(t *Table) (*Table, error) {
 		{[]Op{DropColumn}, a.changeColumn},
 		{[]Op{ModifyColumn, RenameColumn, SetDefault}, a.changeColumn},
 		{[]Op{AddColumn, ModifyColumn}, a.placeColumn},
+		{[]Op{AddCheck}, a.addCheck},
 	} {
 		if err := c.each(stage.apply, stage.ops...); err != nil {
 			return nil, err
@@ -99,6 +106,17 @@ func (c Change) OnlyIndexes() bool {
 	return !slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op != AddIndex && c.Op != DropIndex })
 }
 
+// AdmitsLoads reports whether loads can go on while a job makes the change to t: its columns keep their names and types.
+func (c Change) AdmitsLoads(t *Table) bool {
+	return !slices.ContainsFunc(c.Clauses, func(c Clause) bool {
+		if position, ok := t.Column(c.Name); ok && c.Op == ModifyColumn {
+			was, is := t.Columns[position], *c.Column
+			return is.Name != was.Name || !is.Type.Widens(was.Type) || !was.Type.Widens(is.Type) || c.First || c.After != ""
+		}
+		return !slices.Contains([]Op{AddIndex, DropIndex, AddCheck, DropCheck}, c.Op)
+	})
+}
+
 // String names the clauses, for job lists.
 func (c Change) String() string {
 	parts := make([]string, len(c.Clauses))
@@ -128,7 +146,7 @@ func (t *Table) changeTable(c Clause) error {
 		t.Comment = c.Text
 		return nil
 	}
-	i := slices.IndexFunc(t.Checks, func(check Check) bool { return strings.EqualFold(check.Name, c.Name) })
+	i := t.checkNamed(c.Name)
 	if i < 0 {
 		return fault.New(fault.NotFound, "Check constraint '%s' is not found in the table.", c.Name).WithCode(3821)
 	}
@@ -280,7 +298,7 @@ func (t *Table) renameColumn(position int, name string) error {
 	return nil
 }
 
-// modifyColumn allows what leaves every stored value valid and its bytes the same.
+// modifyColumn allows what leaves the bytes of every stored value the same.
 func (t *Table) modifyColumn(position int, c Clause) error {
 	old, next := t.Columns[position], *c.Column
 	next.Backfill, next.Type.Revised = old.Backfill, old.Type.Revised
@@ -288,8 +306,6 @@ func (t *Table) modifyColumn(position int, c Clause) error {
 	switch {
 	case !next.Type.Widens(old.Type):
 		return fault.New(fault.Unsupported, "changing column '%s' from %s to %s is not supported: a column can only be widened", old.Name, old.Type, next.Type)
-	case old.Nullable && !next.Nullable:
-		return fault.NotSupported("adding NOT NULL to column '%s'", old.Name)
 	case next.AutoIncrement && !old.AutoIncrement:
 		return fault.NotSupported("adding AUTO_INCREMENT to column '%s'", old.Name)
 	}

@@ -50,7 +50,7 @@ func TestColumnsKeepTheirPositions(t *testing.T) {
 		Clause{Op: ModifyColumn, Name: "kg", Column: &Column{Name: "kg", Type: Type{Kind: Int, Bits: 64}}, First: true})
 	require.Equal(t, []int{3, 0, 4, 1, 2}, final.Visible)
 	require.Equal(t, "depot", final.Columns[2].Name)
-	_, needsBuild := Building(old, final)
+	_, needsBuild := Change{}.Building(old, final)
 	require.False(t, needsBuild)
 }
 
@@ -60,7 +60,7 @@ func TestDroppingAColumnRebuildsTheIndexesThatOutliveIt(t *testing.T) {
 	require.Len(t, final.Indexes, 2)
 	require.Equal(t, []int{2}, final.Indexes[1].Columns)
 	require.GreaterOrEqual(t, final.Indexes[1].ID, old.NextIndexID)
-	during, needsBuild := Building(old, final)
+	during, needsBuild := Change{}.Building(old, final)
 	require.True(t, needsBuild)
 	require.Equal(t, old.Visible, during.Visible)
 }
@@ -72,7 +72,7 @@ func TestAnAbandonedBuildLeavesOnlyUsedIDs(t *testing.T) {
 		{Op: AddColumn, Column: &Column{Name: "note", Type: varchar}},
 		{Op: DropIndex, Name: "by_hub"},
 	}
-	during, _ := Building(old, apply(t, old, clauses...))
+	during, _ := Change{}.Building(old, apply(t, old, clauses...))
 	require.True(t, during.Pending(4))
 	require.True(t, during.Indexes[3].WriteOnly)
 	readable, _ := during.IndexNamed("by_hub")
@@ -101,7 +101,6 @@ func TestRefusedChanges(t *testing.T) {
 		"Unknown column 'x'":       {Op: AddColumn, Column: &Column{Name: "n", Type: integer}, After: "x"},
 		"does not know":            {Op: "from a later version"},
 		"only be widened":          modify("hub", Type{Kind: Text, Length: 9}, false),
-		"adding NOT NULL":          modify("code", varchar, false),
 		"key was too long":         modify("hub", Type{Kind: Text, Length: 768}, false),
 	} {
 		_, err := Change{Clauses: []Clause{clause}}.Apply(parcels(t))

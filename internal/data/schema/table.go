@@ -57,6 +57,8 @@ type Table struct {
 	Checks      []Check `json:"checks,omitempty"`
 	Collation   string  `json:"collation,omitempty"`
 	Comment     string  `json:"comment,omitempty"`
+	// Unproven is set while a migration adds constraints.
+	Unproven *Unproven `json:"unproven,omitempty"`
 }
 
 // Column is a stored column.

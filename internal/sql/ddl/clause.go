@@ -9,6 +9,8 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/session"
 )
 
 // readChange reads the clauses of one ALTER TABLE, CREATE INDEX or DROP INDEX on t.
@@ -19,6 +21,9 @@ func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change
 			return change, err
 		}
 		change.Clauses = append(change.Clauses, clauses...)
+	}
+	if !change.OnlyIndexes() {
+		change.TimeZone, change.Connection = session.TimeZone(ctx), sqltype.ConnectionOf(ctx)
 	}
 	return change, nil
 }
@@ -31,10 +36,10 @@ func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clau
 		return nil, fault.NotSupported("AUTO_INCREMENT = n beside other clauses")
 	case part.AlterCollationSpec != nil:
 		return nil, fault.NotSupported("changing a table's CHARACTER SET or COLLATE")
+	case part.ColumnAction != "": // with its CHECK, if it has one
+		return readColumnClause(ctx, t, part)
 	case part.ConstraintAction != "":
 		return readConstraintClause(t, part)
-	case part.ColumnAction != "":
-		return readColumnClause(ctx, t, part)
 	case part.IndexSpec != nil:
 		return readIndexClause(part)
 	case part.DefaultSpec != nil:
@@ -68,8 +73,13 @@ func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schem
 	if declaresPrimary(def) {
 		return nil, fault.NotSupported("adding a PRIMARY KEY")
 	}
+	inline := inlineIndexes(def)
 	if def.Type.Constraint != nil {
-		return nil, fault.NotSupported("adding a CHECK constraint to a table that exists")
+		check, err := readCheck(def.Type.Constraint)
+		if err != nil {
+			return nil, err
+		}
+		inline = append(inline, check)
 	}
 	column, err := readColumn(ctx, def, t.Collation)
 	if err != nil {
@@ -83,7 +93,7 @@ func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schem
 		clause.Op = schema.AddColumn
 		column.Backfill, err = backfill(ctx, column)
 	}
-	return append([]schema.Clause{clause}, inlineIndexes(def)...), err
+	return append([]schema.Clause{clause}, inline...), err
 }
 
 func readIndexClause(part *ast.DDL) ([]schema.Clause, error) {
@@ -115,7 +125,8 @@ func readConstraintClause(t *schema.Table, part *ast.DDL) ([]schema.Clause, erro
 		return nil, fault.NotSupported("FOREIGN KEY")
 	}
 	if part.ConstraintAction != ast.DropStr {
-		return nil, fault.NotSupported("adding a CHECK constraint to a table that exists")
+		check, err := readCheck(constraint)
+		return []schema.Clause{check}, err
 	}
 	// DROP CONSTRAINT names a CHECK or a unique index.
 	isCheck := slices.ContainsFunc(t.Checks, func(c schema.Check) bool { return strings.EqualFold(c.Name, constraint.Name) })

@@ -109,7 +109,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 		}
 	}
 	restoreKeyNames(ctx, spec)
-	primaryKey, indexes, err := readKeys(spec)
+	primaryKey, clauses, err := readKeys(spec)
 	if err != nil {
 		return def, err
 	}
@@ -119,11 +119,13 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 	}
 	t.Collation, t.Comment = collation, options["comment"]
 	for _, constraint := range spec.Constraints {
-		if err := addCheck(t, constraint); err != nil {
+		check, err := readCheck(constraint)
+		if err != nil {
 			return def, err
 		}
+		clauses = append(clauses, check)
 	}
-	if def.table, err = (schema.Change{Clauses: indexes}).Apply(t); err != nil {
+	if def.table, err = (schema.Change{Clauses: clauses}).Apply(t); err != nil {
 		return def, err
 	}
 	return def, checkExpressions(ctx, &schema.Table{}, def.table)

@@ -1,9 +1,7 @@
 package ddl
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"reflect"
 	"regexp"
 	"slices"
@@ -122,11 +120,13 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 	}
 	for _, check := range t.Checks {
 		bound, err := sqltype.Bind(ctx, t, check.Expression)
-		if err != nil && old.Checks == nil {
+		if isKept := old.HasCheck(check); err != nil && !isKept {
 			return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
+		} else if err != nil || !isKept {
+			continue
 		}
 		for _, position := range check.Columns {
-			if column := t.Columns[position]; err == nil && old.Checks != nil && printsOtherwise(old.Columns[position].Type, column.Type) && sqlexpr.Prints(ctx, bound, position) {
+			if column := t.Columns[position]; printsOtherwise(old.Columns[position].Type, column.Type) && sqlexpr.Prints(ctx, bound, position) {
 				return fault.NotSupported("giving more digits to '%s', which the CHECK constraint '%s' reads as text,", column.Name, check.Name)
 			}
 		}
@@ -180,45 +180,16 @@ func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
 	return codec.Encode(column.Type, v), nil
 }
 
-// addCheck adds a constraint of CREATE TABLE to t.
-func addCheck(t *schema.Table, constraint *ast.ConstraintDefinition) error {
+// readCheck reads a constraint that a statement adds.
+func readCheck(constraint *ast.ConstraintDefinition) (clause schema.Clause, err error) {
 	def, ok := constraint.Details.(*ast.CheckConstraintDefinition)
 	if !ok {
-		return fault.NotSupported("FOREIGN KEY")
+		return clause, fault.NotSupported("FOREIGN KEY")
 	}
 	if !def.Enforced {
-		return fault.NotSupported("CHECK ... NOT ENFORCED")
+		return clause, fault.NotSupported("CHECK ... NOT ENFORCED")
 	}
-	check := schema.Check{Name: cmp.Or(constraint.Name, checkName(t)), Expression: sqlexpr.Spell(def.Expr, nil)}
-	if slices.ContainsFunc(t.Checks, func(other schema.Check) bool { return strings.EqualFold(other.Name, check.Name) }) {
-		return fault.New(fault.Exists, "Duplicate check constraint name '%s'.", check.Name).WithCode(3822)
-	}
-	names, err := inspect(def.Expr, "a CHECK constraint", changing)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		position, ok := t.Column(name)
-		switch {
-		case !ok:
-			return fault.New(fault.BadInput, "Check constraint '%s' refers to non-existing column '%s'.", check.Name, name).WithCode(3820)
-		case t.Columns[position].AutoIncrement:
-			return fault.New(fault.BadInput, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name).WithCode(3818)
-		case !slices.Contains(check.Columns, position):
-			check.Columns = append(check.Columns, position)
-		}
-	}
-	t.Checks = append(t.Checks, check)
-	return nil
-}
-
-// checkName numbers the constraints that have no name, as MySQL does.
-func checkName(t *schema.Table) string {
-	prefix, n := t.Name+"_chk_", 1
-	for _, check := range t.Checks {
-		if strings.HasPrefix(check.Name, prefix) {
-			n++
-		}
-	}
-	return fmt.Sprint(prefix, n)
+	clause = schema.Clause{Op: schema.AddCheck, Name: constraint.Name, Text: sqlexpr.Spell(def.Expr, nil)}
+	clause.Columns, err = inspect(def.Expr, "a CHECK constraint", changing)
+	return clause, err
 }

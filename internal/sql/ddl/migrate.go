@@ -58,7 +58,7 @@ func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
 	}
 }
 
-// alterOnce makes a change with one catalog write or, if it adds indexes, returns the job that builds them.
+// alterOnce makes a change with one catalog write or, if it adds indexes or constraints, returns the job that makes it.
 // Earlier waiters may change what a statement means, and whether it is valid, so it is read at its turn.
 // Only a plain index build, which means the same on any table, waits as a job.
 func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.AlterTable, wait time.Duration) (build catalog.Job, err error) {
@@ -120,7 +120,7 @@ func checkedChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (cha
 	if err != nil {
 		return change, false, err
 	}
-	_, needsBuild = schema.Building(t, final)
+	_, needsBuild = change.Building(t, final)
 	return change, needsBuild, checkExpressions(ctx, t, final)
 }
 

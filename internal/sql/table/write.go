@@ -112,6 +112,11 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 			return w.NotCurrent()
 		}
 	}
+	if fresh != nil {
+		if err := checkUnproven(w.Codec.Schema, fresh[0]); err != nil {
+			return err
+		}
+	}
 	for index, record := range fresh {
 		if index > 0 && old != nil && bytes.Equal(old[index].Key, record.Key) {
 			continue // 0.4's jobs stored some that are too long

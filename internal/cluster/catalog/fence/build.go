@@ -163,7 +163,7 @@ func pausable(tx *kv.Tx, id uint64) (Job, error) {
 		err = fault.New(fault.BadInput, "job %d has already ended: %s", id, job.State)
 	case !job.AdmitsLoads:
 		err = fault.New(fault.BadInput, "job %d cannot be paused or resumed, since it holds its table until it ends: "+
-			"only a statement that just adds and drops indexes can", id)
+			"only a statement that just adds and drops indexes and constraints can", id)
 	}
 	return job, err
 }

@@ -292,7 +292,7 @@ func release(tx *kv.Tx, job Job) {
 		table.Removing = nil
 		putTable(tx, table)
 	}
-	if len(table.UnfinishedIndexes()) > 0 && !tx.Get(claimKey(table.ID), nil) && !tx.Get(reservationKey(table.ID), nil) {
+	if table.IsUnfinished() && !tx.Get(claimKey(table.ID), nil) && !tx.Get(reservationKey(table.ID), nil) {
 		nextGeneration(tx, table, schema.Abandon(table))
 	}
 }

@@ -99,7 +99,7 @@ func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration
 		if err != nil {
 			return err
 		}
-		if _, needsBuild := schema.Building(old, final); needsBuild {
+		if _, needsBuild := change.Building(old, final); needsBuild {
 			return fault.New(fault.SchemaChanged, "this change to table %s needs an index build", old.Name)
 		}
 		nextGeneration(tx, old, final)

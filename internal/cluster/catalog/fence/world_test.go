@@ -139,7 +139,7 @@ func (w *world) build() (Hold, *schema.Table) {
 	hold, old := w.submit(IndexBuild), w.table()
 	final, err := schema.Change{Clauses: []schema.Clause{{Op: schema.AddIndex, Columns: []string{"code"}, Unique: true}}}.Apply(old)
 	require.NoError(w, err)
-	during, _ := schema.Building(old, final)
+	during, _ := schema.Change{}.Building(old, final)
 	got, err := w.tryClaim(hold, Claim{Table: old.ID, Generation: old.Generation, During: during, Ranges: 2})
 	require.NoError(w, err)
 	require.True(w, got.Job.Claimed)

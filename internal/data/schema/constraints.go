@@ -1,0 +1,122 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+)
+
+// Unproven holds the constraints that a running migration adds. Writers and loads keep to them, so that one scan can
+// prove them of all rows. Nothing may rely on them until then.
+type Unproven struct {
+	Constraints []Constraint `json:"constraints"`
+	// Columns and Visible are as the migration leaves them, since the constraints go by the new names and types.
+	Columns []Column `json:"columns"`
+	Visible []int    `json:"visible"`
+}
+
+// Constraint is a CHECK, or a column's NOT NULL.
+type Constraint struct {
+	// Name is the CHECK's or the column's.
+	Name    string `json:"name"`
+	NotNull bool   `json:"not_null,omitempty"`
+	// BrokenBy picks the rows that break it.
+	BrokenBy Condition `json:"broken_by"`
+}
+
+func (c Constraint) String() string {
+	if c.NotNull {
+		return "NOT NULL on column " + c.Name
+	}
+	return "CHECK " + c.Name
+}
+
+// Violation is MySQL's error for a migration that meets a row which breaks the constraint.
+func (c Constraint) Violation(row string) *fault.Error {
+	if c.NotNull {
+		return fault.New(fault.BadInput, "Invalid use of NULL value: %s has NULL in column '%s'", row, c.Name).WithCode(1138)
+	}
+	return fault.New(fault.BadInput, "Check constraint '%s' is violated by %s", c.Name, row).WithCode(3819)
+}
+
+// AsConstrained returns the definition under which t's unproven constraints read its rows.
+func (t *Table) AsConstrained() *Table {
+	constrained := t.Clone()
+	constrained.Columns, constrained.Visible = t.Unproven.Columns, t.Unproven.Visible
+	return constrained
+}
+
+// HasCheck reports whether t has a constraint of that name, meaning and columns.
+func (t *Table) HasCheck(c Check) bool {
+	return slices.ContainsFunc(t.Checks, func(own Check) bool {
+		return own.Name == c.Name && own.Expression == c.Expression && slices.Equal(own.Columns, c.Columns)
+	})
+}
+
+// unproven returns what final demands of the rows and old does not, or nil. Its conditions have the given settings.
+func unproven(old, final *Table, settings Condition) *Unproven {
+	u := Unproven{Columns: slices.Clone(final.Columns), Visible: final.Visible}
+	add := func(name string, notNull bool, brokenBy string) {
+		settings.Expression = brokenBy
+		u.Constraints = append(u.Constraints, Constraint{Name: name, NotNull: notNull, BrokenBy: settings})
+	}
+	for position, was := range old.Columns {
+		if is := final.Columns[position]; was.Nullable && !is.Nullable && !is.Dropped {
+			u.Columns[position].Nullable = true // or the test for NULL could be folded away
+			add(is.Name, true, "`"+strings.ReplaceAll(is.Name, "`", "``")+"` IS NULL")
+		}
+	}
+	for _, check := range final.Checks {
+		if !old.HasCheck(check) {
+			add(check.Name, false, "NOT ("+check.Expression+")")
+		}
+	}
+	if u.Constraints == nil {
+		return nil
+	}
+	return &u
+}
+
+func (t *Table) addCheck(c Clause) error {
+	check := Check{Name: c.Name, Expression: c.Text}
+	if check.Name == "" {
+		check.Name = t.freeCheckName()
+	}
+	if t.checkNamed(check.Name) >= 0 {
+		return fault.New(fault.Exists, "Duplicate check constraint name '%s'.", check.Name).WithCode(3822)
+	}
+	for _, name := range c.Columns {
+		position, ok := t.Column(name)
+		switch {
+		case !ok:
+			return fault.New(fault.BadInput, "Check constraint '%s' refers to non-existing column '%s'.", check.Name, name).WithCode(3820)
+		case t.Columns[position].AutoIncrement:
+			return fault.New(fault.BadInput, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name).WithCode(3818)
+		case !slices.Contains(check.Columns, position):
+			check.Columns = append(check.Columns, position)
+		}
+	}
+	t.Checks = append(t.Checks, check)
+	return nil
+}
+
+// checkNamed returns the position of a CHECK, or -1.
+func (t *Table) checkNamed(name string) int {
+	return slices.IndexFunc(t.Checks, func(check Check) bool { return strings.EqualFold(check.Name, name) })
+}
+
+// freeCheckName numbers the constraints that have no name, as MySQL does.
+func (t *Table) freeCheckName() string {
+	prefix, n := t.Name+"_chk_", 1
+	for _, check := range t.Checks {
+		if strings.HasPrefix(check.Name, prefix) {
+			n++
+		}
+	}
+	for t.checkNamed(fmt.Sprint(prefix, n)) >= 0 {
+		n++
+	}
+	return fmt.Sprint(prefix, n)
+}
