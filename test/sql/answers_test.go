@@ -108,12 +108,6 @@ func TestLargeSumOfDoublesIsTheNearest(t *testing.T) {
 	c.fails(1690, "SELECT SUM(d * 1e308) FROM (SELECT d FROM w LIMIT 100) few")
 }
 
-func TestUnknownSizesAreNull(t *testing.T) {
-	c := connect(t, "CREATE TABLE w (n INT PRIMARY KEY)", "INSERT INTO w VALUES (1)")
-	c.gives("NULL,NULL", "SELECT table_rows, data_length FROM information_schema.tables WHERE table_schema = DATABASE()")
-	require.Contains(t, c.query("SHOW TABLE STATUS"), "w,InnoDB,10,Fixed,NULL,NULL,NULL,")
-}
-
 func TestPreparedFloatKeepsItsBits(t *testing.T) {
 	c := connect(t, "CREATE TABLE w (f FLOAT)", "INSERT INTO w VALUES (1.2345678)")
 	var f float32

@@ -47,3 +47,16 @@ func QuotesWildcard(text string, options sqlparser.ParserOptions) bool {
 	}
 	return false
 }
+
+// MayRead reports whether a statement could read one of the columns: it names one, or takes all of a table's.
+func MayRead(text string, options sqlparser.ParserOptions, columns string) bool {
+	var last token
+	for t := range tokensOf(text, options) {
+		name := token{kind: wordToken, text: strings.Trim(t.text, "`\"")}
+		if t.text == "*" && last.text != "(" || t.isAny("natural table") || name.isAny(columns) {
+			return true
+		}
+		last = t
+	}
+	return false
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
@@ -70,6 +71,7 @@ type Gateway struct {
 	admin   *admin.Admin
 	retries retryQueues
 	memory  *memory.Budget
+	slowLog slowLog
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -87,7 +89,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Admin.Catalog, config.Admin.Bulk, config.Admin.Keyring = config.Catalog, config.Bulk, keyring
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(shared)}
-	g.started = time.Now()
+	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
 
 	sqlexpr.SetNode(int64(config.Node))
 	pushdown.Serve(config.Server, config.Store, g.memory)

@@ -66,6 +66,7 @@ func (h *handler) startSession(c *mysql.Conn, database string) (*sql.Context, er
 }
 
 func (h *handler) ConnectionClosed(c *mysql.Conn) {
+	logRefusedLogin(c)
 	h.Handler.ConnectionClosed(c)
 	h.gateway.connections.Delete(c.ConnectionID)
 }

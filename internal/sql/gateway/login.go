@@ -52,6 +52,7 @@ func (l login) AuthMethods() []mysql.AuthMethod {
 
 // requestedAccount is the account that a connection asks for, as of its login.
 type requestedAccount struct {
+	user       string
 	account    *mysql_db.User // or nil
 	credential account.Credential
 	err        error
@@ -88,6 +89,7 @@ func (m loginMethod) HandleUser(c *mysql.Conn, user string) bool {
 	}
 	if peer.requested == nil {
 		peer.requested = m.gateway.findAccount(peer, user)
+		peer.requested.user = user
 	}
 	// A client whose plugin is not the greeting's waits for a challenge. The library sends one if it is turned down once.
 	if m.Name() == mysql.MysqlNativePassword && peer.awaitsChallenge {

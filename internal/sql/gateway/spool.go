@@ -32,7 +32,9 @@ type reply struct {
 }
 
 // spool runs a statement and sends its result. An error may come after some of the rows.
-func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) error {
+func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) (err error) {
+	ended := c.logStatement(ctx, stmt)
+	defer func() { ended(err) }()
 	if err := limitResults(ctx); err != nil {
 		return err
 	}

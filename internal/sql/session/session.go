@@ -128,6 +128,11 @@ func MaxExecutionTime(ctx *sql.Context) time.Duration {
 	return time.Duration(min(variable[int64](ctx, "max_execution_time"), math.MaxUint32)) * time.Millisecond
 }
 
+// LongQueryTime is how long a statement may take before it is logged as slow.
+func LongQueryTime(ctx *sql.Context) time.Duration {
+	return time.Duration(min(variable[float64](ctx, "long_query_time"), math.MaxInt32) * float64(time.Second))
+}
+
 // WaitTimeout is how long the connection may stay silent.
 func WaitTimeout(ctx *sql.Context) time.Duration {
 	return time.Duration(variable[int64](ctx, "wait_timeout")) * time.Second

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 )
 
@@ -27,4 +28,15 @@ func (c *Client) ChangedSince(ctx context.Context, id schema.TableID, snapshot m
 func (c *Client) CountRows(ctx context.Context, id schema.TableID, snapshot mvcc.Snapshot) (int64, error) {
 	stat, err := c.shards.Stat(ctx, remote.StatRequest{Table: id, Snapshot: snapshot, Count: true})
 	return stat.Rows, err
+}
+
+// Size is about how large a table is, in one replica.
+type Size = shard.Size
+
+// EstimateSize leaves out the transaction's own writes.
+func (t *Txn) EstimateSize(ctx context.Context, table *schema.Table) (Size, error) {
+	if err := t.view.Losses.Check(table); err != nil {
+		return Size{}, err
+	}
+	return t.client.shards.EstimateSize(ctx, table, t.Snapshot(table))
 }

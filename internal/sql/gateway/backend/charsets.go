@@ -12,7 +12,7 @@ func NameDefaultCollation(database sql.Database) {
 		information_schema.CollationsTableName:    describeCollation,
 	} {
 		found, _, _ := database.GetTableInsensitive(sql.NewEmptyContext(), name) // it only looks in a map
-		amendTable(found.(*information_schema.InformationSchemaTable), describe)
+		amendTable(found.(*information_schema.InformationSchemaTable), func(sql.Catalog) describer { return describe })
 	}
 }
 

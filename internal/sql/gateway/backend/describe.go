@@ -64,13 +64,11 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 	return d
 }
 
-// unknownSizes takes the place of the engine's zeros. No statistics are kept, and a count would read the table.
-func unknownSizes(*sql.Context, sql.Row) (description, error) {
-	return description{"rows": nil, "avg_row_length": nil, "data_length": nil, "index_length": nil}, nil
-}
+// describer gives the values that replace the engine's in one of its rows.
+type describer = func(*sql.Context, sql.Row) (description, error)
 
 // amend replaces values in the rows that the engine has listed.
-func amend(ctx *sql.Context, listed sql.RowIter, columns sql.Schema, describe func(*sql.Context, sql.Row) (description, error)) (sql.RowIter, error) {
+func amend(ctx *sql.Context, listed sql.RowIter, columns sql.Schema, describe describer) (sql.RowIter, error) {
 	rows, err := sql.RowIterToRows(ctx, listed)
 	if err != nil {
 		return nil, err
@@ -89,14 +87,14 @@ func amend(ctx *sql.Context, listed sql.RowIter, columns sql.Schema, describe fu
 	return sql.RowsToRowIter(rows...), nil
 }
 
-func amendTable(t *information_schema.InformationSchemaTable, describe func(*sql.Context, sql.Row) (description, error)) {
+func amendTable(t *information_schema.InformationSchemaTable, describerIn func(sql.Catalog) describer) {
 	list := t.Reader
 	t.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
 		listed, err := list(ctx, catalog)
 		if err != nil {
 			return nil, err
 		}
-		return amend(ctx, listed, t.TableSchema, describe)
+		return amend(ctx, listed, t.TableSchema, describerIn(catalog))
 	}
 }
 
@@ -105,7 +103,13 @@ type amending struct{}
 
 // show amends SHOW TABLE STATUS, SHOW CHARACTER SET and SHOW COLUMNS.
 func (b Builder) show(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
-	describe := unknownSizes
+	var describe describer
+	if status, ok := node.(*plan.ShowTableStatus); ok {
+		describe = func(ctx *sql.Context, row sql.Row) (description, error) {
+			found, _, err := status.Database().GetTableInsensitive(ctx, row[0].(string))
+			return describeSize(ctx, found), err
+		}
+	}
 	if _, ok := node.(*plan.ShowCharset); ok {
 		describe = describeCharacterSet
 	}
@@ -138,7 +142,15 @@ func AmendInformationSchema() {
 	tables, columns := information_schema.NewTablesTable, information_schema.NewColumnsTable
 	information_schema.NewTablesTable = func() *information_schema.InformationSchemaTable {
 		t := tables()
-		amendTable(t, unknownSizes)
+		amendTable(t, func(catalog sql.Catalog) describer {
+			return func(ctx *sql.Context, row sql.Row) (description, error) {
+				if !wantsSizes(ctx) {
+					return unknownSize(), nil
+				}
+				found, _, _ := catalog.Table(ctx, row[1].(string), row[2].(string)) // one that may not be read has no size
+				return describeSize(ctx, found), nil
+			}
+		})
 		return t
 	}
 	information_schema.NewColumnsTable = func() *information_schema.ColumnsTable {

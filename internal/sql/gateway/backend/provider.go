@@ -89,6 +89,8 @@ type layout struct {
 	schema sql.PrimaryKeySchema
 	// counted is the number of rows when they were last counted, or nil.
 	counted atomic.Pointer[rowCount]
+	// estimated is the size when it was last asked for, or nil.
+	estimated atomic.Pointer[estimate]
 }
 
 func (p *Provider) layout(t *schema.Table) *layout {
