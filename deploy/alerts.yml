@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: No import into {{ $labels.table }} has succeeded for 26 hours.
 
+      - alert: BulkheadBackupMissing
+        expr: >-
+          time() - max by (cluster) (bulkhead_job_last_ended_timestamp_seconds{kind="backup", state="succeeded"}) > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: No backup has succeeded for 26 hours.
+
       - alert: BulkheadDiskFilling
         expr: predict_linear(bulkhead_disk_free_bytes[3d], 7 * 24 * 3600) < 0 and bulkhead_disk_free_bytes offset 1d
         for: 1h

@@ -96,6 +96,10 @@ func TestPageFollowsJobs(t *testing.T) {
 	require.Subset(t, evaluate[[]string](p, `[...document.querySelectorAll("#jobs tr:first-child [data-phase]")].map(e => e.dataset.phase)`), []string{"plan", "encode", "build"})
 	require.False(t, evaluate[bool](p, `!!document.getElementById("injected")`), "users' text stays text")
 
+	s.run("backup", s.database, s.URL(s.database+"/backups")).exits(0)
+	p.shows("#jobs", "backup")
+	p.shows("#backups", s.database+".*: ")
+
 	require.NoError(t, chromedp.Do(p.tab, chromedp.EmulateViewport(390, 800)))
 	require.True(t, evaluate[bool](p, `[...document.querySelectorAll("#jobs td")].every(e => e.getBoundingClientRect().right <= innerWidth)`),
 		"a phone shows why a job failed without scrolling sideways")
@@ -104,7 +108,7 @@ func TestPageFollowsJobs(t *testing.T) {
 func TestPageShows400NodesOnOneScreen(t *testing.T) {
 	report := &health.Report{Serving: true, Unsafe: "node-137 is down", Problems: []string{"node-137 is down"}, Metas: []health.Meta{}, Fences: []health.Fence{}}
 	for i := range 400 {
-		report.Nodes = append(report.Nodes, health.Node{Name: fmt.Sprintf("node-%d", i+1), State: health.Up})
+		report.Nodes = append(report.Nodes, health.Node{Name: fmt.Sprintf("node-%d", i+1), Zone: fmt.Sprint("eu-", i%3), State: health.Up})
 		for range 8 {
 			report.Shards = append(report.Shards, health.Whole)
 		}
@@ -119,6 +123,8 @@ func TestPageShows400NodesOnOneScreen(t *testing.T) {
 	p.shows("#node-counts", "399 up1 down")
 	p.shows("#shard-counts", "3,199 whole1 degraded")
 	p.shows("#problems", "node-137 is down")
+	p.shows("#zones", "eu-1132 up1 down")
+	p.shows("#backups", "No backup")
 	p.save()
 	require.Contains(t, evaluate[string](p, `document.querySelector("#nodes [data-state=down]").title`), "node-137")
 	require.True(t, evaluate[bool](p, `["nodes", "shards"].every(id => document.getElementById(id).getBoundingClientRect().bottom <= innerHeight)`))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/sql/account"
 	"bulkhead/internal/storage/health"
 )
@@ -27,6 +28,14 @@ type pageData struct {
 	Now     time.Time      `json:"now"`
 	Cluster *health.Report `json:"cluster"`
 	Jobs    []pageJob      `json:"jobs"`
+	Backups []pageBackup   `json:"backups"`
+}
+
+// pageBackup is the last backup that succeeded of a table, a database or the cluster.
+type pageBackup struct {
+	Of string `json:"of"`
+	// Began is just before its snapshot, so a restore would lose at most what came after it.
+	Began time.Time `json:"began"`
 }
 
 type pageJob struct {
@@ -54,7 +63,19 @@ type pagePhase struct {
 
 func (o *observer) page(ctx context.Context) (pageData, error) {
 	view, err := o.look(ctx)
-	return pageData{view.at, view.report, latestJobs(view.jobs)}, err
+	return pageData{view.at, view.report, latestJobs(view.jobs), lastBackups(view.jobs)}, err
+}
+
+// lastBackups takes the jobs newest first, and keeps that order.
+func lastBackups(jobs []catalog.Job) []pageBackup {
+	backups, seen := []pageBackup{}, map[string]bool{}
+	for _, job := range jobs {
+		if of := tableOf(job); job.Kind == fence.Backup && job.State == fence.Succeeded && !seen[of] {
+			seen[of] = true
+			backups = append(backups, pageBackup{of, job.Created})
+		}
+	}
+	return backups
 }
 
 // latestJobs is the running jobs and then the ended ones, newest first.

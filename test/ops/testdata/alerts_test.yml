@@ -65,6 +65,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulkheadNightMissing",table="nightly"}', value: 1}
 
+  - name: backups stop
+    interval: 5m
+    input_series:
+      - {series: 'bulkhead_job_last_ended_timestamp_seconds{table="freight.*",kind="backup",state="succeeded"}', values: 3600x400}
+    promql_expr_test:
+      - eval_time: 26h
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 28h
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BulkheadBackupMissing"}', value: 1}
+
   - name: a disk fills in five days
     interval: 5m
     input_series:

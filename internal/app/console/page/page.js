@@ -27,14 +27,28 @@ function bytes(n) {
 
 function duration(seconds) {
   if (seconds < 100) return `${seconds.toFixed(seconds < 1 ? 2 : 1)} s`;
-  return seconds < 6000 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds < 6000) return `${(seconds / 60).toFixed(1)} min`;
+  return seconds < 48 * 3600 ? `${(seconds / 3600).toFixed(1)} h` : `${(seconds / 86400).toFixed(1)} days`;
 }
 
-function showCounts(id, states) {
+function countKeys(states) {
   const counts = new Map();
   for (const state of states) counts.set(state, (counts.get(state) ?? 0) + 1);
-  const sorted = [...counts].sort((a, b) => b[1] - a[1]);
-  byId(id).replaceChildren(...sorted.map(([state, n]) => key(state, `${whole(n)} ${words(state)}`)));
+  return [...counts].sort((a, b) => b[1] - a[1]).map(([state, n]) => key(state, `${whole(n)} ${words(state)}`));
+}
+
+const showCounts = (id, states) => byId(id).replaceChildren(...countKeys(states));
+
+function showZones(nodes) {
+  const zones = [...new Set(nodes.map((node) => node.zone).filter(Boolean))];
+  const states = (zone) => nodes.filter((node) => node.zone === zone).map((node) => node.state);
+  byId("zones").replaceChildren(...zones.map((zone) => element("li", { class: "legend" }, element("b", {}, zone), ...countKeys(states(zone)))));
+}
+
+function showBackups(backups, now) {
+  const name = (of) => (of === "*.*" ? "The cluster" : of);
+  const lines = backups.map(({ of, began }) => element("li", {}, element("b", {}, name(of)), `: ${duration(secondsBetween(began, now))} ago`));
+  byId("backups").replaceChildren(...(lines.length ? lines : [element("li", {}, quiet("No backup has been made."))]));
 }
 
 function showGrid(id, cells) {
@@ -53,6 +67,8 @@ function showMembers(cluster) {
     `${node.replicas} replicas, leads ${node.leads}`,
     node.disk_free_bytes ? `${place(node)}, ${bytes(node.disk_free_bytes)} free` : place(node),
   ];
+  cluster.nodes.sort((a, b) => (a.zone ?? "").localeCompare(b.zone ?? "")); // so that a lost zone shows as one block
+  showZones(cluster.nodes);
   showCounts("node-counts", cluster.nodes.map((node) => node.state));
   if (cluster.nodes.length > CARD_LIMIT) {
     showGrid("nodes", cluster.nodes.map((node) => [node.state, [`${node.name}: ${words(node.state)}`, ...details(node)].join("\n")]));
@@ -127,13 +143,14 @@ function showVerdict(state, text, restart) {
   document.title = `${text} - Bulkhead`;
 }
 
-function show({ now, cluster, jobs }) {
+function show({ now, cluster, jobs, backups }) {
   const [state, text] = cluster.healthy ? ["healthy", "Healthy"] : cluster.serving ? ["degraded", "Degraded"] : ["unavailable", "Not serving"];
   showVerdict(state, text, cluster.safe_to_restart ? "It is safe to restart one member." : `Don't restart a member now: ${cluster.unsafe}.`);
   byId("updated").textContent = `as of ${new Date(now).toLocaleTimeString()}`;
   byId("problems").replaceChildren(...cluster.problems.map((problem) => element("li", {}, problem)));
   showMembers(cluster);
   showFences(cluster.fences, now);
+  showBackups(backups, now);
   showJobs(jobs ?? [], now);
 }
 
