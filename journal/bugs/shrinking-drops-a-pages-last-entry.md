@@ -12,4 +12,5 @@ On the unfixed binary, 1 of 12 further fault runs lost a row on one replica.
 
 **Test.** `TestShrinkingInPlaceKeepsEveryEntryThatIsNotMasked`.
 
-**Left.** A merge compares its copy with the original, but shrinking in place has no such check.
+**Since then** every page that is rewritten in its place, by shrinking or by collection, is read back and compared with the old one by count and digest.
+The seeded model of runs also shrinks in place, beside masks, merges and the slices of index builds.

@@ -112,7 +112,7 @@ func TestKillsDuringMergesLoseAndBringBackNothing(t *testing.T) {
 	ids, want := rand.New(rand.NewPCG(3, 4)).Perm(3*12*rowsANight), parcels{}
 	for round, node := range []string{"node-1", "node-2", "node-3"} {
 		merging := f.Hook("mid-merge", node)
-		for range 12 { // too few to be unpacked
+		for range 12 { // too few to be merged
 			f.exec(f.importOfParcels(fmt.Sprint("night", len(ids)), ids[:rowsANight]))
 			for _, id := range ids[:rowsANight] {
 				want[id] = parcel{id, id % 100}

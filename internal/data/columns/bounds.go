@@ -201,12 +201,13 @@ func (b *Batch) Keep(positions []uint32) {
 	}
 	for i := range b.Columns {
 		c := &b.Columns[i]
-		c.Numbers, c.Cells, c.Parts = keep(c.Numbers, positions), keep(c.Cells, positions), Parts{}
+		c.Numbers, c.Cells, c.Parts = KeepValues(c.Numbers, positions), KeepValues(c.Cells, positions), Parts{}
 	}
 	b.Len = len(positions)
 }
 
-func keep[T any](values []T, positions []uint32) []T {
+// KeepValues filters values in place, and returns those at the given positions, which ascend.
+func KeepValues[T any](values []T, positions []uint32) []T {
 	if values == nil {
 		return nil
 	}

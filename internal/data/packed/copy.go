@@ -2,12 +2,8 @@ package packed
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"slices"
-	"sort"
 
-	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/pages"
 )
@@ -30,6 +26,8 @@ type Copier struct {
 	picks    []columns.Pick
 	gatherer columns.Gatherer
 	size     int
+	// versions has those of the same entries, if the run is to keep them.
+	versions []int64
 }
 
 type copiedLane struct {
@@ -58,6 +56,9 @@ func (c *Copier) Take(it *Iter) error {
 		}
 	}
 	c.picks = append(c.picks, columns.Pick{Batch: uint16(p.number), Entry: uint16(p.kept[p.at])})
+	if c.w.run.Versioned {
+		c.versions = append(c.versions, int64(it.Version()))
+	}
 	c.size += p.page.Size() / p.page.Len()
 	if p.long { // it must not stay in memory for each lane
 		c.gather()
@@ -86,88 +87,7 @@ func (c *Copier) gather() {
 func (c *Copier) Flush() error {
 	defer c.gatherer.Reset(c.layout)
 	c.gather()
-	c.size = 0
-	return c.w.AddBatch(c.gatherer.Batch())
-}
-
-// Digest stands for a set of entries, in whatever order and pages they lie.
-type Digest struct {
-	Entries int64
-	Sum     uint64
-}
-
-type digester struct {
-	Digest
-	joiner columns.Joiner
-	hashes []uint64
-}
-
-func (d *digester) add(batch *columns.Batch) {
-	if batch.Len == 0 {
-		return
-	}
-	joined := d.joiner.Join(nil, batch.Columns, nil, batch.Len)
-	d.hashes = columns.AppendHashes(d.hashes[:0], joined.Text, joined.Cells)
-	for _, hash := range d.hashes {
-		d.Sum += hash
-	}
-	d.Entries += int64(batch.Len)
-}
-
-// Digest reads the entries that its runs have in the span. It takes one run after another, and so shares no step
-// with a merge of them.
-func (it *Iter) Digest(ctx context.Context, layout columns.Layout) (_ Digest, err error) {
-	var d digester
-	var part columns.Batch
-	it.sources, layout = it.sources[:0], withRest(layout)
-	for _, p := range it.places {
-		var unpacker pages.Unpacker
-		for more := p.openFrom(p.lane.reaching(it.lo), it.lo, it.hi); more; {
-			batch, err := unpacker.Unpack(p.stored(), layout, nil)
-			if err = errors.Join(p.err, err, yield.Pause(ctx)); err != nil {
-				return Digest{}, err
-			}
-			batch.Keep(p.kept)
-			end := sort.Search(p.page.Len(), func(i int) bool { return !below(p.page.Key(i), it.hi) })
-			batch.Slice(&part, min(p.page.Search(it.lo), end), end)
-			d.add(&part)
-			more = below(p.bound, it.hi) && p.openFrom(p.run, append(p.bound, 0), it.hi)
-		}
-	}
-	return d.Digest, it.Error()
-}
-
-// CheckedDigest is Digest for all of a file's one run, with the checks of ReadBack.
-func (it *Iter) CheckedDigest(ctx context.Context, layout columns.Layout) (_ Digest, err error) {
-	if len(it.places) != 1 {
-		return Digest{}, cmp.Or(it.Error(), damaged("it holds no run of its index"))
-	}
-	var d digester
-	run := it.places[0].lane[0]
-	check := &runCheck{
-		seen: Run{id: run.id}, filters: filterCheck{next: filtersOf(run, it.records)},
-		begin: func(*Run) (columns.Layout, error) { return withRest(layout), nil },
-		visit: func(batch *columns.Batch) error {
-			d.add(batch)
-			return yield.Pause(ctx)
-		},
-	}
-	// Each page is sought anew, since the check of the filters moves the same iterator.
-	for next := run.PagesFrom(nil); it.records.SeekGE(next); next = run.PagesFrom(append(slices.Clip(check.seen.Last), 0)) {
-		bound, isPage := run.id.keyOf(it.records.Key(), kindPage)
-		if !isPage {
-			break
-		}
-		encoded, err := it.records.ValueAndErr()
-		if err == nil {
-			err = check.page(encoded, bound)
-		}
-		if err != nil {
-			return Digest{}, err
-		}
-	}
-	if err := it.records.Error(); err != nil {
-		return Digest{}, err
-	}
-	return d.Digest, check.describedBy(run)
+	versions := c.versions
+	c.size, c.versions = 0, c.versions[:0]
+	return c.w.addBatch(c.gatherer.Batch(), versions)
 }

@@ -14,6 +14,7 @@ func (it *Iter) SkipBack() int {
 		return 0
 	}
 	skipped := p.at
-	p.at, it.sources[0].key = 0, first
+	p.at = 0
+	it.sources[0].follow()
 	return skipped
 }

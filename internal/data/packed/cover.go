@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Cover is the entries of a run whose keys some deletions have. It reads the store as it was when it was made.
+// Cover is the entries of a run whose keys some newer deletions have. It reads the store as it was when it was made.
 type Cover struct {
 	iter      *Iter
 	run       *place
@@ -85,7 +85,7 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 		for i, passed, valid := 0, 0, d.skipTo(page.Key(0)); valid && i < page.Len(); {
 			switch order := bytes.Compare(page.Key(i), d.key()); {
 			case order == 0:
-				if position := c.run.kept[i]; !gone.has(position) {
+				if position := c.run.kept[i]; !gone.has(position) && c.run.versionOf(i) < d.version() {
 					gone.add(position)
 					found++
 				}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/pages"
 )
@@ -23,6 +24,7 @@ type Eraser struct {
 type erasure struct {
 	// encoded is nil for a page of one entry, which may be huge.
 	encoded []byte
+	stored  int
 	// gone includes what the page's mask has. That is stored under maskKey, if there is one, and goes with the old page.
 	gone    mask
 	maskKey []byte
@@ -43,7 +45,7 @@ func (e *Eraser) notePage(p *place) *erasure {
 	run := *p.lane[p.run]
 	key := string(run.id.appendKey(nil, kindPage, p.bound))
 	if e.pages[key] == nil {
-		e.pages[key] = &erasure{gone: p.mask}
+		e.pages[key] = &erasure{stored: p.page.StoredLen(), gone: p.mask}
 		if p.mask != (mask{}) {
 			e.pages[key].maskKey = run.id.appendKey(nil, kindMask, p.bound)
 		}
@@ -63,9 +65,9 @@ func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
 	if e.err != nil {
 		return nil, e.err
 	}
-	page, rest := new(pages.Page), pages.NewBuilder(columns.Layout{})
+	rewriter := pageRewriter{rest: pages.NewBuilder(columns.Layout{})}
 	for _, key := range slices.Sorted(maps.Keys(e.pages)) {
-		encoded, err := e.pages[key].rewrite(page, rest)
+		encoded, err := rewriter.rewrite(e.pages[key])
 		switch {
 		case err != nil:
 		case encoded == nil:
@@ -89,26 +91,91 @@ func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
 	return slices.Collect(maps.Values(e.runs)), nil
 }
 
-// rewrite returns nil if no entry is left. It uses the memory of page and rest.
-func (e *erasure) rewrite(page *pages.Page, rest *pages.Builder) ([]byte, error) {
+// pageRewriter has the memory for one page after another.
+type pageRewriter struct {
+	page     pages.Page
+	rest     *pages.Builder
+	unpacker pages.Unpacker
+	versions []int64
+	kept     []uint32
+	digester digester
+}
+
+// rewrite returns the page without the entries that are gone, or nil if none is left. It reads the new page back, and
+// fails unless that has just the other entries of the old one.
+func (w *pageRewriter) rewrite(e *erasure) ([]byte, error) {
 	if e.encoded == nil {
+		if e.stored != 1 || !e.gone.has(0) {
+			return nil, errUnlike
+		}
 		return nil, nil
 	}
-	if err := page.Open(e.encoded); err != nil {
+	rewritten, err := w.without(e)
+	if err != nil {
 		return nil, err
 	}
-	rest.SetLayout(page.Layout())
-	for i := range page.Len() {
-		payload, err := page.Payload(i)
+	want, wantErr := w.digest(e.encoded, &e.gone)
+	got, gotErr := w.digest(rewritten, new(mask))
+	if err = errors.Join(wantErr, gotErr); err == nil && got != want {
+		err = errUnlike
+	}
+	return rewritten, err
+}
+
+var errUnlike = fault.New(fault.Internal, "a page is kept, since its copy would not have the entries that should stay")
+
+func (w *pageRewriter) without(e *erasure) (_ []byte, err error) {
+	if err := w.page.Open(e.encoded); err != nil {
+		return nil, err
+	}
+	w.versions, err = w.unpacker.Versions(w.versions[:0], e.encoded)
+	if err != nil {
+		return nil, err
+	}
+	w.rest.SetLayout(w.page.Layout())
+	versions := w.versions[:0]
+	for i := range w.page.Len() {
+		payload, err := w.page.Payload(i)
 		if err != nil {
 			return nil, err
 		}
-		if !e.gone.has(uint32(i)) {
-			rest.Add(page.Key(i), payload)
+		if e.gone.has(uint32(i)) {
+			continue
+		}
+		w.rest.Add(w.page.Key(i), payload)
+		if len(w.versions) > 0 {
+			versions = append(versions, w.versions[i])
 		}
 	}
-	if rest.Len() == 0 {
+	if w.rest.Len() == 0 {
 		return nil, nil
 	}
-	return rest.Finish(nil), nil
+	return w.rest.Finish(w.rest.AppendVersions(nil, versions)), nil
+}
+
+// digest stands for the entries of a page that are not gone. It reads by column, where without reads by entry.
+func (w *pageRewriter) digest(encoded []byte, gone *mask) (_ Digest, err error) {
+	if encoded == nil {
+		return Digest{}, nil
+	}
+	layout, _ := pages.LayoutOf(encoded) // the next call reports damage
+	w.kept, err = pages.AppendPositions(w.kept[:0], encoded)
+	if err == nil {
+		w.versions, err = w.unpacker.Versions(w.versions[:0], encoded)
+	}
+	if err != nil {
+		return Digest{}, err
+	}
+	batch, err := w.unpacker.Unpack(encoded, withRest(layout), nil)
+	if err != nil {
+		return Digest{}, err
+	}
+	w.kept = slices.DeleteFunc(w.kept, gone.has)
+	batch.Keep(w.kept)
+	if len(w.versions) > 0 {
+		w.versions = columns.KeepValues(w.versions, w.kept)
+	}
+	w.digester.Digest = Digest{}
+	w.digester.add(batch, w.versions)
+	return w.digester.Digest, nil
 }

@@ -24,6 +24,8 @@ type Iter struct {
 	runs           Runs
 	only           pages.Fields
 	where          []columns.Constraint
+	snapshot       *mvcc.Snapshot
+	everyCopy      bool
 	denied         func(error)
 
 	// prefix is that of the index, and lo and hi are without it.
@@ -52,6 +54,9 @@ func newSource(key []byte, version mvcc.Timestamp, p *place, deletes bool) sourc
 	return source{key, version, p, deletes, hi, lo}
 }
 
+// follow catches up with a place that has moved within its page.
+func (s *source) follow() { s.key, s.version = s.place.key(), s.place.version() }
+
 // NewIter reads a store, which must hold the runs given.
 func NewIter(db *pebble.DB, runs Runs) (*Iter, error) {
 	plain, err := db.NewIter(nil)
@@ -76,6 +81,9 @@ func OpenFile(options *pebble.Options, f sstable.ReadableFile) (*Iter, error) {
 	}
 	return &Iter{records: iter, runs: Runs{}.With(run)}, nil
 }
+
+// AddPlain takes over the entries of a file that is all plain, and reads them together with its own file's run.
+func (it *Iter) AddPlain(file *Iter) { it.plain, file.plain = file.plain, nil }
 
 // NewRunIter reads just some of a store's runs.
 func NewRunIter(db *pebble.DB, runs Runs) (*Iter, error) {
@@ -191,8 +199,7 @@ func (it *Iter) start(reverse, plainValid bool, seek func(*place) bool) bool {
 
 func (it *Iter) sourceOf(p *place) source {
 	if p != nil {
-		run := p.lane[p.run]
-		return newSource(p.key(), run.Version(), p, run.Deletes())
+		return newSource(p.key(), p.version(), p, p.lane[p.run].Deletes())
 	}
 	key, version := mvcc.Decode(it.plain.Key())
 	return newSource(key[codec.PrefixLen:], version, nil, false)
@@ -226,9 +233,9 @@ func compareAge(a, b source) int {
 	return -1
 }
 
-// settle passes over the plain copy of an entry that is being unpacked.
+// settle passes over all but the last copy of an entry that is being rewritten.
 func (it *Iter) settle() bool {
-	if s := it.sources; len(s) > 1 && compareAge(s[0], s[1]) == 0 && bytes.Equal(s[0].key, s[1].key) {
+	for s := it.sources; len(s) > 1 && compareAge(s[0], s[1]) == 0 && it.HasOlder() && !it.everyCopy; s = it.sources {
 		it.advance(0, false)
 	}
 	return it.Valid()
@@ -278,7 +285,7 @@ func (it *Iter) Next() bool {
 // NextKey moves forwards to the newest version of the next key.
 func (it *Iter) NextKey() bool {
 	if s := it.sources; len(s) == 1 && s[0].place != nil && s[0].place.step(it.hi) { // most of a scan
-		s[0].key = s[0].place.key()
+		s[0].follow()
 		return true
 	} else if len(s) > 1 && it.stepAmongOthers() {
 		return true

@@ -11,8 +11,13 @@ import (
 )
 
 // TargetForAll returns the target of a run that can hold the entries of all its runs, of the index that it is within.
-func (it *Iter) TargetForAll(version mvcc.Timestamp) (Target, error) {
-	target := Target{Prefix: it.prefix, Version: version, merged: new(PeriodOf(slices.Concat(it.runs.Of(it.prefix)...)))}
+// A versioned one can hold only entries of loads. Either none of the runs has deletions, or all have Unpacked ones.
+func (it *Iter) TargetForAll(version mvcc.Timestamp, versioned bool) (Target, error) {
+	runs := slices.Concat(it.runs.Of(it.prefix)...)
+	target := Target{Prefix: it.prefix, Version: version, merged: new(PeriodOf(runs)), versioned: versioned}
+	if runs[0].Unpacked {
+		target.File, target.unpacked = Deletions, true
+	}
 	var layouts []columns.Layout
 	for _, lane := range it.runs.Of(it.prefix) {
 		p := newPlace(lane, it.records, nil)

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
 )
 
@@ -34,6 +35,9 @@ type place struct {
 
 	// kept has the positions, in the stored page, of the entries that page shows.
 	kept []uint32
+	// versions has that of each position, unless all have runVersion.
+	versions   []int64
+	runVersion mvcc.Timestamp
 	// mask is the page's. masks is opened for the first run that has some, and is confined to those of masksOf.
 	mask    mask
 	masks   *pebble.Iterator

@@ -60,7 +60,7 @@ func (id *runID) keyOf(stored []byte, kind byte) (key []byte, ok bool) {
 // versions of its key, and comes before an entry that the same load adds. Readers ignore its payload.
 const Deletions = 1 << 31
 
-// Run is one file of a load, or of a merge: entries of one index and one version, in key order.
+// Run is one file of a load, or of a merge: entries of one index, in key order, and at most one of each key.
 type Run struct {
 	id runID
 	// stamp, unless 0, is the version that it was given after it was written.
@@ -85,6 +85,8 @@ type Run struct {
 	Bounds *columns.Bounds `cbor:"8,keyasint,omitempty"`
 	// Merged is set for a run that a merge made, since 0.6.
 	Merged *Period `cbor:"9,keyasint,omitempty"`
+	// Versioned is set if each entry has kept the version of its load. Otherwise all have the same.
+	Versioned bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Period is the versions of the oldest and the newest of some loads.
@@ -112,9 +114,6 @@ func PeriodOf(runs []*Run) Period {
 
 // Prefix is what the user keys of its entries begin with.
 func (r *Run) Prefix() []byte { return r.id[len(mvcc.PackedStart):][:codec.PrefixLen:codec.PrefixLen] }
-
-// Version is that of all its entries.
-func (r *Run) Version() mvcc.Timestamp { return cmp.Or(r.stamp, r.writtenAt()) }
 
 // Restamp gives a finished file a later version, and returns the record that must be stored with it, which follows all of its own.
 func (r *Run) Restamp(version mvcc.Timestamp) (key, value []byte) {

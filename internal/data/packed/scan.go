@@ -37,7 +37,7 @@ func (it *Iter) atWholePage() *place {
 func (it *Iter) toPageEnd() {
 	s := &it.sources[0]
 	s.place.at = s.place.page.Len() - 1
-	s.key = s.place.key()
+	s.follow()
 }
 
 // stepAmongOthers is NextKey for several sources, while they stay on their pages and the heads of their keys decide. If not, it doesn't move.
@@ -54,7 +54,7 @@ func (it *Iter) stepAmongOthers() bool {
 		p.at--
 		return false
 	}
-	version, deletes := s[0].version, s[0].deletes
+	version, deletes := p.version(), s[0].deletes
 	for i := range n {
 		s[i] = s[i+1]
 	}

@@ -24,12 +24,17 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 		return 0, it.Error()
 	}
 	h := &recordHash{Hasher: xxh3.New()}
-	runs := slices.DeleteFunc(slices.Concat(it.runs.Of(it.prefix)...), func(r *Run) bool { return !snapshot.Sees(r.Version()) })
+	runs := slices.DeleteFunc(slices.Concat(it.runs.Of(it.prefix)...), func(r *Run) bool { return !snapshot.Sees(r.Oldest()) })
 	slices.SortFunc(runs, func(a, b *Run) int {
 		return cmp.Or(cmp.Compare(a.Version(), b.Version()), bytes.Compare(a.id[:], b.id[:]))
 	})
-	// Each replica gives a merge its own version, and only the order of versions matters.
+	// Each replica gives a merge its own version, and only the order of versions matters. But the order of
+	// runs does not tell where a version lies among those of a Versioned one.
+	versioned := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return !r.Versioned })
 	age := func(version mvcc.Timestamp) int {
+		if slices.ContainsFunc(versioned, func(r *Run) bool { return r.Oldest() <= version && version <= r.Version() }) {
+			return 2*len(runs) + int(version)
+		}
 		older, tied := slices.BinarySearchFunc(runs, version, func(r *Run, v mvcc.Timestamp) int { return cmp.Compare(r.Version(), v) })
 		if tied {
 			return 2*older + 1
@@ -40,12 +45,13 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 		if err := h.add(ctx, run.File(), run.First, run.Last); err != nil {
 			return 0, err
 		}
+		age := age(run.Version())
 		add := func(key, value []byte) error {
 			// The stamp is not in the file, and counts through the age. The sum of masks has this replica's own time.
 			if kind := key[len(run.id)]; kind == kindStamp || kind == kindMasks {
 				return nil
 			}
-			return h.add(ctx, age(run.Version()), key[len(run.id):], value)
+			return h.add(ctx, age, key[len(run.id):], value)
 		}
 		var err error
 		if f := fileOf(run); f != nil {

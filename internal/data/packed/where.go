@@ -44,22 +44,25 @@ func (it *Iter) Newest(snapshot mvcc.Snapshot) bool {
 	if len(it.places) < 2 {
 		return it.First()
 	}
-	versions := make([]mvcc.Timestamp, len(it.places)) // of each lane's run that could have the key
+	periods := make([]Period, len(it.places)) // of each lane's run that could have the key
 	for _, p := range it.places {
 		if run := p.lane.reaching(it.lo); run < len(p.lane) {
-			versions[p.number] = p.lane[run].Version()
+			periods[p.number] = Period{p.lane[run].Oldest(), p.lane[run].Version()}
 		}
 	}
 	newestFirst := slices.Clone(it.places)
-	slices.SortFunc(newestFirst, func(a, b *place) int { return cmp.Compare(versions[b.number], versions[a.number]) })
+	slices.SortFunc(newestFirst, func(a, b *place) int {
+		return cmp.Compare(periods[b.number].Newest, periods[a.number].Newest)
+	})
 	seek := it.keySeeker()
 	var found []*place
+	var newest mvcc.Timestamp
 	for _, p := range newestFirst {
-		if len(found) > 0 && versions[p.number] < versions[found[0].number] {
+		if periods[p.number].Newest < newest {
 			break
 		}
-		if snapshot.Sees(versions[p.number]) && seek(p) {
-			found = append(found, p)
+		if snapshot.Sees(periods[p.number].Oldest) && seek(p) && snapshot.Sees(p.version()) {
+			found, newest = append(found, p), max(newest, p.version())
 		}
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), func(p *place) bool { return slices.Contains(found, p) })
@@ -72,13 +75,19 @@ const surfaceEvery = 64
 func (p *place) choose(run *Run, encoded []byte) {
 	p.kept, p.err = pages.AppendPositions(p.kept[:0], encoded)
 	if p.err == nil {
+		p.err = p.readVersions(run, encoded)
+	}
+	if p.err == nil {
 		p.err = p.applyMask(run)
 	}
-	if len(p.kept) == 0 || p.reader == nil || len(p.reader.where) == 0 || run.Deletes() || p.long {
+	if p.err != nil || len(p.kept) == 0 || p.reader == nil {
 		return
 	}
 	first := p.kept[0]
-	p.kept = p.unpacker.Select(encoded, p.reader.where, p.kept)
+	p.leaveOutUnseen(run)
+	if len(p.reader.where) > 0 && !run.Deletes() && !p.long {
+		p.kept = p.unpacker.Select(encoded, p.reader.where, p.kept)
+	}
 	// An unwanted entry now and then lets a long scan yield, report progress and be cancelled. One on the span's last
 	// page ends the scan there.
 	if len(p.kept) == 0 && (xxh3.Hash(p.bound)%surfaceEvery == 0 || !below(p.bound, p.reader.hi)) {

@@ -37,7 +37,8 @@ type Target struct {
 	// Shards is how many share the index's keys, or 0 if that is not known.
 	Shards int
 
-	merged *Period
+	merged              *Period
+	versioned, unpacked bool
 }
 
 // Writer makes an SST that holds one run.
@@ -70,7 +71,8 @@ func NewStoreWriter(w objstorage.Writable, t Target) *Writer {
 	options := mvcc.WriterOptions()
 	options.BlockSize, options.Compression, options.FilterPolicy = mvcc.RunBlockSize, sstable.NoCompression, nil
 	return &Writer{
-		run: Run{id: newRunID(t.Prefix, t.Version, t.File), Merged: t.merged}, sst: sstable.NewWriter(w, options),
+		run:  Run{id: newRunID(t.Prefix, t.Version, t.File), Merged: t.merged, Versioned: t.versioned, Unpacked: t.unpacked},
+		sst:  sstable.NewWriter(w, options),
 		page: pages.NewBuilder(t.Layout), filtered: t.Filtered, shards: t.Shards, bare: bytes.Clone(t.Prefix),
 	}
 }
@@ -104,7 +106,10 @@ func (w *Writer) note(key []byte, size int) {
 }
 
 // AddBatch is Add for entries of the target's layout.
-func (w *Writer) AddBatch(batch *columns.Batch) error {
+func (w *Writer) AddBatch(batch *columns.Batch) error { return w.addBatch(batch, nil) }
+
+// addBatch takes a version for each entry, if the run is Versioned.
+func (w *Writer) addBatch(batch *columns.Batch, versions []int64) error {
 	if batch.Len == 0 {
 		return nil
 	} else if err := w.endPage(); err != nil {
@@ -126,7 +131,10 @@ func (w *Writer) AddBatch(batch *columns.Batch) error {
 		}
 		// An entry that is long enough to matter has its page to itself.
 		w.run.Longest = max(w.run.Longest, size/part.Len)
-		return w.setPage(w.page.Pack(w.value[:0], part, size))
+		n := min(part.Len, len(versions))
+		page := w.page.AppendVersions(w.value[:0], versions[:n])
+		versions = versions[n:]
+		return w.setPage(w.page.Pack(page, part, size))
 	})
 }
 

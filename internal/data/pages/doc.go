@@ -10,6 +10,8 @@
 // bytes, 5 collated codes (columns.Collated). The literals are one S2 block, from which the columns take bytes
 // in order. An entry is its cells in all columns, joined.
 //
+// If the entries each have a version, "02 | length | integers" comes before all that.
+//
 // A field is twice the bytes of literals that it takes, plus 1 if no entry lacks it, then a length and its
 // columns: one, or two for times with fractions. What the layout doesn't account for makes a last field.
 // A read skips the fields that it doesn't need.

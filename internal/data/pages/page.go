@@ -55,16 +55,22 @@ type header struct {
 	entries, size              int
 	layout                     columns.Layout
 	packedKeys, packedPayloads section
+	versions                   []byte
 }
 
 func parseHeader(encoded []byte) (h header, err error) {
 	r := reader{rest: encoded}
+	var versions []byte
+	if len(encoded) > 0 && encoded[0] == versionedFormat {
+		r.byte()
+		versions = r.counted()
+	}
 	if got := r.byte(); got != format {
 		return h, fault.New(fault.Corrupt, "a page has the unknown format %d", got)
 	}
 	h = header{
 		r.count(maxEntries), r.count(maxSectionBytes), columns.Layout{Key: r.counted(), Payload: r.counted()},
-		section{r.counted(), r.counted()}, section{r.counted(), r.counted()},
+		section{r.counted(), r.counted()}, section{r.counted(), r.counted()}, versions,
 	}
 	if r.failed || len(r.rest) > 0 {
 		return header{}, fault.New(fault.Corrupt, "a page's parts don't add up")

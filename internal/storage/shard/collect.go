@@ -74,8 +74,10 @@ func (m *Machine) Garbage(shard int, points fence.SafePoints) (g Garbage, err er
 	for prefix, lanes := range runs {
 		table := codec.TableOf([]byte(prefix))
 		for _, run := range slices.Concat(lanes...) {
-			if v := run.Version(); current.of(table) <= v && v < g.Reachable[table] {
-				g.Due[table] = max(g.Due[table], v+1)
+			for _, v := range [...]mvcc.Timestamp{run.Oldest(), run.Version()} {
+				if current.of(table) <= v && v < g.Reachable[table] {
+					g.Due[table] = max(g.Due[table], v+1)
+				}
 			}
 		}
 	}
@@ -163,6 +165,7 @@ func (c *change) collect(command *Collect) error {
 	if err != nil {
 		return err
 	}
+	iter.EveryCopy()
 	var eraser packed.Eraser
 	freed := c.pruneAll(iter, &eraser, due.entries, safe, command.Drop)
 	erased, eraseErr := eraser.Write(c.batch)
@@ -213,18 +216,19 @@ func (c *change) drop(index Index) {
 // prune deletes the versions of a key that no reader at or above safe can see,
 // and returns their size. It passes over loads until it meets a commit, since they may be published after safe.
 func (c *change) prune(iter *packed.Iter, eraser *packed.Eraser, key []byte, safe mvcc.Timestamp) (size uint64) {
+	var kept mvcc.Timestamp
 	for valid, newest := seekKey(iter, key), true; valid; valid = iter.Next() {
-		if iter.Version() > safe || newest && iter.Version().IsLoad() {
+		if iter.Version() > safe || newest && iter.Version().IsLoad() || iter.Version() == kept {
 			continue
 		}
 		v, err := versionAt(iter)
 		c.note(err)
 		if newest && v.live {
-			newest = false
+			newest, kept = false, iter.Version()
 			continue
 		}
 		if newest = false; iter.Packed() {
-			eraser.Erase(iter) // and it may have a plain copy, if its run is being unpacked
+			eraser.Erase(iter)
 		}
 		stored := mvcc.AppendVersion(bytes.Clone(key), iter.Version())
 		c.note(c.batch.Delete(stored, nil))

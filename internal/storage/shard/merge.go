@@ -13,10 +13,11 @@ import (
 
 // Pebble never merges runs, since each has keys of its own, so a replica does.
 //
-// A run has one version, and a merge gives all its entries a new one. Nobody can
+// A merge of settled runs gives all their entries one new version. Nobody can
 // tell if both the old and the new lie below the clean point: every reader and
 // writer is past it, and a live key has no other value below it, nor a tombstone.
 // An index's clean point stays below its deletions, until they have been purged.
+// In any other merge, each entry keeps its version.
 
 // Stack is the runs of one index.
 type Stack struct {
@@ -24,15 +25,26 @@ type Stack struct {
 	Settled, Recent []*packed.Run
 	// Corrections are all the runs of each load whose deletions readers still open. A load is unpacked whole or not at all.
 	Corrections [][]*packed.Run
-	// Overdue are the settled runs whose masked entries must now leave the disk.
+	// Lists are the runs of unpacked deletions that some reader is still older than. They only say what to purge.
+	Lists []*packed.Run
+	// Overdue are the runs whose masked entries must now leave the disk.
 	Overdue []*packed.Run
 	// Bytes is about what all the runs take. It is set only if some have masks.
 	Bytes uint64
 }
 
-// Rewrites says which settled runs become one load, which are each copied without their masked entries, and which
-// others become plain entries.
-type Rewrites struct{ Merge, Shrink, Unpack []*packed.Run }
+// mergeable returns the recent runs that a merge can take: all but the slices of index builds.
+func (s Stack) mergeable() []*packed.Run {
+	return slices.DeleteFunc(slices.Clone(s.Recent), func(run *packed.Run) bool { return !run.Version().IsLoad() })
+}
+
+// Rewrites says what becomes of some runs of a Stack. None may be named twice.
+type Rewrites struct {
+	// Each of these becomes one load: settled runs, mergeable recent ones, and lists.
+	Merge, MergeRecent, MergeLists []*packed.Run
+	// Shrink are each copied without their masked entries, and Unpack become plain entries.
+	Shrink, Unpack []*packed.Run
+}
 
 // RewriteRuns purges deletions, and merges or unpacks the runs that choose picks, for each index of each shard. No reader can tell,
 // so each replica does it by itself, with no log entry. Runs are removed only once their copy has been read back.
@@ -85,49 +97,87 @@ func (m *Machine) survey(s *state, prefix string) *overview {
 }
 
 func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
-	runs := o.runs
-	var corrections [][]*packed.Run
-	var others []*packed.Run
-	for _, load := range groupBy(runs, (*packed.Run).Version) {
-		if slices.ContainsFunc(load, (*packed.Run).Deletes) {
-			o.clean = min(o.clean, load[0].Version())
+	stack := o.describe()
+	picked := choose(stack)
+	taken := map[mvcc.Timestamp]bool{}
+	for _, run := range o.runs {
+		taken[run.Made()] = true
+	}
+	merge := func(due []*packed.Run) {
+		if len(due) > 0 {
+			into := o.newMerging(due, slices.Contains(stack.Settled, due[0]), taken)
+			rewrites = append(rewrites, o.newRewrite(due, into))
 		}
-		if load = slices.DeleteFunc(load, func(run *packed.Run) bool { return run.Unpacked }); slices.ContainsFunc(load, (*packed.Run).Deletes) {
+	}
+	merge(picked.MergeRecent)
+	merge(picked.MergeLists)
+	if len(picked.Unpack) > 0 {
+		rewrites = append(rewrites, o.newRewrite(picked.Unpack, unpacking{}))
+	}
+	// The long rewrites come last, and shrinking before merging, since it makes room.
+	for run := range slices.Chunk(picked.Shrink, 1) {
+		merge(run)
+	}
+	merge(picked.Merge)
+	return rewrites
+}
+
+// newMerging takes a version that is no load's and no other run's. That of settled runs is just below the clean
+// point, so every reader sees it. For others it only names the copy, which it puts right after them in the store.
+func (o *overview) newMerging(due []*packed.Run, settled bool, taken map[mvcc.Timestamp]bool) *merging {
+	version, step := int64(o.clean)-1, int64(-1)
+	if !settled {
+		version, step = int64(packed.PeriodOf(due).Newest), 1
+	}
+	for mvcc.Timestamp(version).IsLoad() || taken[mvcc.Timestamp(version)] {
+		version += step
+	}
+	taken[mvcc.Timestamp(version)] = true
+	return &merging{version: mvcc.Timestamp(version), keepsVersions: !settled}
+}
+
+// describe also lowers the clean point to the oldest deletion.
+func (o *overview) describe() Stack {
+	var corrections [][]*packed.Run
+	var lists, others []*packed.Run
+	safe := o.clean
+	for _, run := range o.runs {
+		if run.Deletes() {
+			o.clean = min(o.clean, run.Oldest())
+		}
+		// A list that went on taking in newer ones would never be purged.
+		if run.Unpacked && run.Oldest() >= safe {
+			lists = append(lists, run)
+		}
+	}
+	read := slices.DeleteFunc(slices.Clone(o.runs), func(run *packed.Run) bool { return run.Unpacked })
+	for _, load := range groupBy(read, (*packed.Run).Made) {
+		if slices.ContainsFunc(load, (*packed.Run).Deletes) {
 			corrections = append(corrections, load)
 		} else {
 			others = append(others, load...)
 		}
 	}
 	stack := o.stack(others)
-	stack.Corrections = corrections
+	stack.Corrections, stack.Lists = corrections, lists
 	o.describeMasks(&stack)
-	picked := choose(stack)
-	// Shrinking comes first, since it makes room. Each copy needs a version of its own.
-	below := o.clean
-	merge := func(due []*packed.Run) {
-		below = unusedVersion(below, runs)
-		rewrites = append(rewrites, o.newRewrite(due, &merging{version: below}))
-	}
-	for run := range slices.Chunk(picked.Shrink, 1) {
-		merge(run)
-	}
-	if len(picked.Merge) > 0 {
-		merge(picked.Merge)
-	}
-	if len(picked.Unpack) > 0 {
-		rewrites = append(rewrites, o.newRewrite(picked.Unpack, unpacking{}))
-	}
-	return rewrites
+	return stack
 }
 
 func (o *overview) describeMasks(stack *Stack) {
-	masked := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool { return !run.Masks.Pending() })
+	masked := withMasks(*stack)
 	if len(masked) == 0 {
 		return
 	}
 	// If this fails, the index seems smaller and is only rewritten sooner.
 	stack.Bytes, _ = o.m.diskUsage(indexOf(masked[0].Prefix()).span(o.state.id).packed())
 	stack.Overdue = slices.DeleteFunc(masked, func(run *packed.Run) bool { return !o.m.hasPassed(run.Masks.Since, o.m.maskLifetime()) })
+}
+
+// withMasks returns the runs that can be shrunk.
+func withMasks(stack Stack) []*packed.Run {
+	runs := slices.Concat(stack.Settled, stack.mergeable())
+	return slices.DeleteFunc(runs, func(run *packed.Run) bool { return !run.Masks.Pending() })
 }
 
 // stack keeps back the newest load below the clean point, since a reader may have begun
@@ -147,14 +197,4 @@ func (o *overview) stack(runs []*packed.Run) (stack Stack) {
 		}
 	}
 	return stack
-}
-
-// unusedVersion is just below a timestamp that is at most the clean point. It is no load's, so every reader sees
-// it, and no other run's, so that collection finds each copy of an entry.
-func unusedVersion(below mvcc.Timestamp, runs []*packed.Run) mvcc.Timestamp {
-	v := below - 1
-	for v.IsLoad() || slices.ContainsFunc(runs, func(run *packed.Run) bool { return run.Version() == v }) {
-		v--
-	}
-	return v
 }

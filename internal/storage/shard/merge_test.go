@@ -92,7 +92,7 @@ func TestRunsStayFew(t *testing.T) {
 				all, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
 				require.NoError(t, err)
 				require.Len(t, all, 730)
-				require.Equal(t, settling, r.count(dataSpan(testShard)) == 0, "only loads that don't settle are unpacked")
+				require.Zero(t, r.count(dataSpan(testShard)), "no load is unpacked")
 			})
 		}
 	}

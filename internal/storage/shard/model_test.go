@@ -2,8 +2,10 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -22,10 +24,13 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/replica"
 )
 
 const modelKeys = 4000
+
+var modelSeeds = flag.Uint64("model-seeds", 10, "how many seeds the model of runs tries")
 
 // modelName gives keys of which many begin others. One is empty, and a few are as long as a key may be.
 func modelName(i int) string {
@@ -164,6 +169,8 @@ func (m *model) stretch() (names []string) {
 func (m *model) change() {
 	defer m.remember()
 	switch change, action := len(m.log), m.random.IntN(14); {
+	case action < 5 && m.random.IntN(8) == 0:
+		m.buildSlice(change)
 	case action < 5:
 		m.importSome(change, action < 2)
 	case action < 10:
@@ -224,6 +231,19 @@ func (m *model) importSome(change int, deleting bool) {
 	maps.Copy(m.latest, fresh)
 }
 
+// buildSlice adds entries as an index build does. Writers and loads may have stored the same ones before it.
+func (m *model) buildSlice(change int) {
+	entries := map[string]string{}
+	for _, name := range m.stretch() {
+		entries[name] = cmp.Or(m.latest[name], modelValue(change, name))
+	}
+	slice := m.claim(true)
+	m.stage(slice, entries)
+	m.prepare(slice)
+	m.end(slice, true)
+	maps.Copy(m.latest, entries)
+}
+
 // keepAsDraft returns the load that follows, after a write that the draft's own version is older than.
 func (m *model) keepAsDraft(draft *Load, entries map[string]string) *Load {
 	if name := slices.Max(slices.Collect(maps.Keys(entries))); m.latest[name] == "" {
@@ -247,12 +267,15 @@ func atRandom(random *rand.Rand) func(Stack) Rewrites {
 		for i, run := range slices.Concat(s.Settled, s.Recent) {
 			if n := random.IntN(8); n == 0 {
 				c.Unpack = append(c.Unpack, run)
-			} else if n == 1 && i < len(s.Settled) {
+			} else if n == 1 && (i < len(s.Settled) || run.Version().IsLoad()) {
 				c.Shrink = append(c.Shrink, run)
 			} else if n > 2 && i < len(s.Settled) {
 				c.Merge = append(c.Merge, run)
+			} else if n > 2 && run.Version().IsLoad() {
+				c.MergeRecent = append(c.MergeRecent, run)
 			}
 		}
+		c.MergeLists = slices.DeleteFunc(slices.Clone(s.Lists), func(*packed.Run) bool { return random.IntN(4) == 0 })
 		return c
 	}
 }
@@ -270,13 +293,16 @@ func (m *model) endsClean(r *rig) {
 }
 
 func TestRunsMatchAModelWhileErasedAndRewritten(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
 			var copying []*rewrite
 			for range 200 {
 				switch action := m.random.IntN(20); {
+				case action < 4 && len(copying) > 0 && copying[0].mayShrinkInPlace():
+					require.NoError(t, copying[0].shrinkInPlace(t.Context()))
+					copying = copying[1:]
 				case action < 8 && len(copying) > 0:
 					copying[0].slice = 4 << 10
 					over, err := copying[0].step(t.Context())

@@ -15,6 +15,8 @@ import (
 type output interface {
 	// growth is about how many times their room the copy takes.
 	growth() uint64
+	// made is the Made of the copy's runs, or 0 if it has none.
+	made() mvcc.Timestamp
 	// versionFor is the version that the copy of an entry gets.
 	versionFor(source mvcc.Timestamp) mvcc.Timestamp
 	// create starts the file of one slice of the runs that iter reads.
@@ -35,6 +37,8 @@ type sliceFile interface {
 type unpacking struct{}
 
 func (unpacking) growth() uint64 { return 3 }
+
+func (unpacking) made() mvcc.Timestamp { return 0 }
 
 func (unpacking) versionFor(source mvcc.Timestamp) mvcc.Timestamp { return source }
 
@@ -68,20 +72,28 @@ func (f *plainFile) copyKey(iter *packed.Iter) error {
 
 func (f *plainFile) close() ([]*packed.Run, error) { return nil, f.sst.Close() }
 
-// merging makes runs of one version, which don't overlap.
+// merging makes runs that don't overlap. Their entries all get version, unless they keep their own.
 type merging struct {
-	version mvcc.Timestamp
+	version       mvcc.Timestamp
+	keepsVersions bool
 	// last is the target of the last file, if there was one.
 	last *packed.Target
 }
 
 func (*merging) growth() uint64 { return 1 }
 
-func (m *merging) versionFor(mvcc.Timestamp) mvcc.Timestamp { return m.version }
+func (m *merging) made() mvcc.Timestamp { return m.version }
+
+func (m *merging) versionFor(source mvcc.Timestamp) mvcc.Timestamp {
+	if m.keepsVersions {
+		return source
+	}
+	return m.version
+}
 
 func (m *merging) create(iter *packed.Iter, files *scratchFiles) (sliceFile, error) {
 	if m.last == nil {
-		target, err := iter.TargetForAll(m.version)
+		target, err := iter.TargetForAll(m.version, m.keepsVersions)
 		if err != nil {
 			return nil, err
 		}
@@ -93,12 +105,16 @@ func (m *merging) create(iter *packed.Iter, files *scratchFiles) (sliceFile, err
 		return nil, err
 	}
 	w := packed.NewStoreWriter(f, *m.last)
-	return runFile{w, packed.NewCopier(w, m.last.Layout)}, nil
+	file := runFile{w, packed.NewCopier(w, m.last.Layout)}
+	if m.keepsVersions && !iter.Deleted() {
+		return &versionedFile{runFile: file, files: files}, nil
+	}
+	return file, nil
 }
 
 // alike compares digests, which takes a fraction of the time that merging the runs again would.
 func (m *merging) alike(ctx context.Context, sources, written *packed.Iter) (bool, error) {
-	want, err := sources.Digest(ctx, m.last.Layout)
+	want, err := sources.Digest(ctx, *m.last)
 	if err != nil {
 		return false, err
 	}
@@ -111,7 +127,7 @@ type runFile struct {
 	copier *packed.Copier
 }
 
-// copyKey takes one copy, since all that are settled are equal.
+// copyKey takes the newest entry. All that are settled are equal, and the newest deletion purges all that the others do.
 func (f runFile) copyKey(iter *packed.Iter) error {
 	err := f.copier.Take(iter)
 	iter.NextKey()
@@ -123,4 +139,38 @@ func (f runFile) close() ([]*packed.Run, error) {
 		return nil, err
 	}
 	return []*packed.Run{f.w.Run()}, nil
+}
+
+// versionedFile loses no version. A run has one entry of a key, so any older ones become plain entries, in a second
+// file. They have been deleted since, and go when that deletion is purged or collected.
+type versionedFile struct {
+	runFile
+	files *scratchFiles
+	older sliceFile
+}
+
+func (f *versionedFile) copyKey(iter *packed.Iter) (err error) {
+	if !iter.HasOlder() {
+		return f.runFile.copyKey(iter)
+	}
+	if f.older == nil {
+		older, err := unpacking{}.create(iter, f.files)
+		if err != nil {
+			return err
+		}
+		f.older = older
+	}
+	if err := f.copier.Take(iter); err != nil || !iter.Next() {
+		return errors.Join(err, iter.Error())
+	}
+	return f.older.copyKey(iter)
+}
+
+func (f *versionedFile) close() ([]*packed.Run, error) {
+	made, err := f.runFile.close()
+	if f.older != nil {
+		_, olderErr := f.older.close()
+		err = errors.Join(err, olderErr)
+	}
+	return made, err
 }

@@ -20,9 +20,7 @@ const (
 	maxSettledLanes, maxRecentLanes = 24, 16
 	// maxSmallCorrections bounds those of the small loads that have deletions.
 	maxSmallCorrections = 4
-	// leastKeptPacked is the entries from which a load stays packed while it waits to settle. It fills two pages.
-	leastKeptPacked = 1024
-	// maxTinyRuns bounds an index's recent runs that have fewer.
+	// maxTinyRuns bounds an index's small loads that have not settled, and its lists of deletions.
 	maxTinyRuns = 64
 )
 
@@ -33,10 +31,13 @@ func PickRewrites(stack Stack) Rewrites {
 	sound := func(runs []*packed.Run) []*packed.Run { return slices.DeleteFunc(slices.Clone(runs), worn) }
 	unpack := slices.DeleteFunc(slices.Concat(stack.Settled, stack.Recent), func(run *packed.Run) bool { return !worn(run) })
 	picked := Rewrites{
-		Merge:  toMerge(sound(stack.Settled)),
-		Unpack: slices.Concat(unpack, tooMany(sound(stack.Recent)), tooManyCorrections(stack.Corrections)),
+		Merge:       toMerge(sound(stack.Settled)),
+		MergeRecent: tooMany(sound(stack.mergeable())),
+		MergeLists:  tooManyLists(stack.Lists),
+		Unpack:      slices.Concat(unpack, tooManyCorrections(stack.Corrections)),
 	}
-	picked.Shrink = slices.DeleteFunc(sound(toShrink(stack)), func(run *packed.Run) bool { return slices.Contains(picked.Merge, run) })
+	merged := slices.Concat(picked.Merge, picked.MergeRecent)
+	picked.Shrink = slices.DeleteFunc(sound(toShrink(stack)), func(run *packed.Run) bool { return slices.Contains(merged, run) })
 	return picked
 }
 
@@ -54,9 +55,7 @@ const (
 func toShrink(stack Stack) []*packed.Run {
 	share := func(run *packed.Run) float64 { return float64(run.Masks.Entries) / float64(run.Entries) }
 	due := slices.Clone(stack.Overdue[:min(len(stack.Overdue), mostShrunk)])
-	runs := slices.DeleteFunc(slices.Clone(stack.Settled), func(run *packed.Run) bool {
-		return !run.Masks.Pending() || slices.Contains(due, run)
-	})
+	runs := slices.DeleteFunc(withMasks(stack), func(run *packed.Run) bool { return slices.Contains(due, run) })
 	slices.SortStableFunc(runs, func(a, b *packed.Run) int { return cmp.Compare(share(b), share(a)) })
 	var masked uint64
 	for _, run := range runs {
@@ -114,7 +113,7 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 func interrupted(settled []*packed.Run) []*packed.Run {
 	for _, load := range byAge(settled) {
 		deepest := 0
-		for _, runs := range groupBy(load, (*packed.Run).Version) {
+		for _, runs := range groupBy(load, (*packed.Run).Made) {
 			deepest = max(deepest, depth(runs))
 		}
 		if depth(load) > deepest {
@@ -172,17 +171,36 @@ func alike(loads []packed.Lane) []*packed.Run {
 	return slices.Concat(loads[:n]...)
 }
 
-// tooMany is for loads that come faster than they settle. Large ones stay packed however many they are: unpacked,
-// they would take three times the room for good, whereas reads are slower only until they have been merged.
+// tooMany is for loads that come faster than they settle. It waits as long as it may, since they are merged again
+// once they have settled.
 func tooMany(recent []*packed.Run) []*packed.Run {
-	small := slices.DeleteFunc(bySize(recent), func(load packed.Lane) bool { return entries(load) >= leastKeptPacked })
-	if runs := slices.Concat(small...); depth(runs) > maxRecentLanes {
-		return runs
+	if due := interrupted(recent); due != nil {
+		return due
 	}
-	if tiny := slices.DeleteFunc(recent, func(run *packed.Run) bool { return run.Entries >= leastKeptPacked }); len(tiny) > maxTinyRuns {
-		return tiny
+	if depth(recent) > maxRecentLanes {
+		return fewer(recent)
+	}
+	loads := bySize(recent)
+	if small := loads[:countSmall(loads)]; len(small) > maxTinyRuns {
+		return fewer(slices.Concat(small...))
 	}
 	return nil
+}
+
+// tooManyLists is for small loads with deletions that come faster than they are purged.
+func tooManyLists(lists []*packed.Run) []*packed.Run {
+	if len(byAge(lists)) > maxTinyRuns {
+		return fewer(lists)
+	}
+	return nil
+}
+
+// fewer picks the cheapest merge that leaves fewer loads.
+func fewer(runs []*packed.Run) []*packed.Run {
+	if due := alike(bySize(runs)); due != nil {
+		return due
+	}
+	return mostAlike(byAge(runs), bySize(runs))
 }
 
 // tooManyCorrections is for loads with deletions that come faster than they are purged.
@@ -252,7 +270,7 @@ func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, repl
 		covered += entries(c.runs)
 	}
 	// What a large merge leaves does not wait for company.
-	large := covered > 0 && 4*unionRatio*entries(uncovered) > covered && slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Version().IsLoad() })
+	large := covered > 0 && 4*unionRatio*entries(uncovered) > covered && slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Made().IsLoad() })
 	if depth(slices.Clone(uncovered)) < leastUnited && !large && !slices.ContainsFunc(covers, stale) {
 		return nil, nil
 	}

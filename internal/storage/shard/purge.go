@@ -114,7 +114,7 @@ func (p purge) findCovering(ctx context.Context, runs []*packed.Run) (map[*packe
 	for _, deletions := range append(loads[small:], slices.Concat(loads[:small]...)) {
 		mayCover := func(run *packed.Run) []*packed.Run {
 			return slices.DeleteFunc(slices.Clone(deletions), func(d *packed.Run) bool {
-				return run.Deletes() || d.Version() <= run.Version() || !d.MayShareKeys(run)
+				return run.Deletes() || d.Version() <= run.Oldest() || !d.MayShareKeys(run)
 			})
 		}
 		candidates := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return len(mayCover(run)) == 0 })

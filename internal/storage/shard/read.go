@@ -107,6 +107,7 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	}
 	view.iter.Only(read.Fields)
 	view.iter.Where(read.Where)
+	view.iter.SeenBy(read.Snapshot)
 	view.iter.AskFilters(read.Denied)
 	if read.Reverse {
 		read.Spans = slices.Clone(read.Spans)

@@ -17,17 +17,24 @@ import (
 // A rewrite does not trust its own copying. Each file is read back before the store gets it, and before the
 // runs are removed the store must show all their entries, as many as their heads count, in the copy.
 
-// checkSlice compares the file at path with a span of the runs that sources reads, and asks its filters for every key.
-func (r *rewrite) checkSlice(ctx context.Context, sources *packed.Iter, path string, span Span) (err error) {
-	written, err := r.m.openStaged(path)
+// checkSlice compares a slice's files with a span of the runs that sources reads, and asks its filters for every key.
+func (r *rewrite) checkSlice(ctx context.Context, sources *packed.Iter, paths []string, span Span) (err error) {
+	written, err := r.m.openStaged(paths[0])
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, written.Close()) }()
+	if len(paths) > 1 {
+		older, err := r.m.openStaged(paths[1])
+		if err != nil {
+			return err
+		}
+		written.AddPlain(older)
+	}
 	whole := indexOf(span.Lo).span(r.state.id)
 	sources.Within(span.Lo, span.Hi)
 	written.Within(whole.Lo, whole.Hi)
-	if alike, err := r.into.alike(ctx, sources, written); alike || err != nil {
+	if alike, err := r.into.alike(ctx, sources, written); alike && len(paths) == 1 || err != nil {
 		return err
 	}
 	_, matched, err := r.compare(ctx, sources, written, span, true)
@@ -54,12 +61,17 @@ func (r *rewrite) checkWhole(ctx context.Context) (err error) {
 		return nil
 	}
 	sources, sourcesErr := packed.NewRunIter(r.m.db, packed.Runs{}.With(due...))
-	stored, storedErr := packed.NewIter(r.m.db, packed.Runs{}.With(r.made...))
+	open := packed.NewIter
+	if r.mergesLists() {
+		open = packed.NewRunIter
+	}
+	stored, storedErr := open(r.m.db, packed.Runs{}.With(r.made...))
 	s.mu.RUnlock()
 	defer func() { err = errors.Join(err, sources.Close(), stored.Close()) }()
 	if err := errors.Join(sourcesErr, storedErr); err != nil {
 		return err
 	}
+	sources.EveryCopy()
 	found, _, err := r.compare(ctx, sources, stored, indexOf(r.due[0].Prefix()).span(s.id), false)
 	if err == nil && found != entries(due) {
 		return r.faulty("has %d of the %d entries that its runs count", found, entries(due))
@@ -73,8 +85,13 @@ func (r *rewrite) compare(ctx context.Context, sources, copied *packed.Iter, spa
 	sources.Within(span.Lo, span.Hi)
 	copied.Within(span.Lo, span.Hi)
 	copied.First()
-	newestOnly := r.mayHoldDuplicates()
+	newestOnly, lists, older := r.mayHoldDuplicates(), r.mergesLists(), false
 	for valid := sources.First(); valid && err == nil; valid = sources.Next() {
+		superseded := lists && older
+		if older = sources.HasOlder(); superseded {
+			found++
+			continue
+		}
 		key := sources.Key()
 		there, moved := advanceTo(copied, key, r.into.versionFor(sources.Version()))
 		if !there {
@@ -92,6 +109,9 @@ func (r *rewrite) compare(ctx context.Context, sources, copied *packed.Iter, spa
 	}
 	return found, matched, cmp.Or(err, sources.Error())
 }
+
+// mergesLists reports whether it merges the lists of unpacked deletions, which keeps only the newest of each key.
+func (r *rewrite) mergesLists() bool { return r.due[0].Unpacked }
 
 // mayHoldDuplicates reports whether it may be merging the slices of an index build. Until that build's check fails,
 // a unique key can have a value for each of two rows. The merge keeps the newest, which is the one that readers see.

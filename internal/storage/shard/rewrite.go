@@ -56,7 +56,7 @@ func (r *rewrite) run(ctx context.Context) error {
 		}
 		need += r.into.growth() * size / uint64(run.Entries) * uint64(run.Entries-run.Erased)
 	}
-	need += r.m.tending.begin(string(r.due[0].Prefix()), tended{room: need, version: r.into.versionFor(0)})
+	need += r.m.tending.begin(string(r.due[0].Prefix()), tended{room: need, made: r.into.made()})
 	for ; ; need = 0 {
 		if err := r.checkRoom(need); err != nil {
 			return err
@@ -120,7 +120,7 @@ func (r *rewrite) step(ctx context.Context) (over bool, err error) {
 		return false, err
 	}
 	listed, err := r.store(files.paths, made, erased)
-	if listed == nil && err == nil && len(r.due) == 1 && r.due[0].Masks.Pending() && r.merges() {
+	if listed == nil && err == nil && r.mayShrinkInPlace() {
 		return true, r.shrinkInPlace(ctx)
 	}
 	if listed == nil { // a shorter copy is likelier to fit between two collections
@@ -177,7 +177,7 @@ func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*p
 	}
 	made, closeErr := file.close()
 	if err = errors.Join(err, closeErr); err == nil {
-		err = r.checkSlice(ctx, iter, files.paths[0], copied)
+		err = r.checkSlice(ctx, iter, files.paths, copied)
 	}
 	return made, entries, next, err
 }
@@ -219,7 +219,7 @@ func (r *rewrite) remove(runs []*packed.Run) (err error) {
 	for _, run := range slices.Concat(s.runs.Of(runs[0].Prefix())...) {
 		switch {
 		case !slices.ContainsFunc(runs, run.Is):
-		case run.Deletes() && r.into != nil:
+		case run.Deletes() && r.into == (unpacking{}):
 			marked, failure := run.MarkUnpacked(batch)
 			unpacked, err = append(unpacked, marked), errors.Join(err, failure)
 		default:

@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
 
@@ -96,13 +95,4 @@ func TestTheSharedQueueOfEarlierReleasesIsCollected(t *testing.T) {
 
 	require.Equal(t, 2, r.count(dataSpan(testShard)))
 	require.Zero(t, r.count(kindSpan(testShard, kindSharedGarbage)))
-}
-
-func TestLargeLoadsStayPackedWhileTheyWaitToSettle(t *testing.T) {
-	var large, small []*packed.Run
-	for i := range int64(100) {
-		large = append(large, claimedRun(t, mvcc.At(2*i+1, 0), []byte{0}, []byte{0xFF}, 3000))
-		small = append(small, claimedRun(t, mvcc.At(2*i+2, 0), []byte{0}, []byte{0xFF}, 10))
-	}
-	require.ElementsMatch(t, small, PickRewrites(Stack{Recent: slices.Concat(large, small)}).Unpack)
 }

@@ -10,6 +10,10 @@ import (
 	"bulkhead/internal/data/packed"
 )
 
+func (r *rewrite) mayShrinkInPlace() bool {
+	return len(r.due) == 1 && r.due[0].Masks.Pending() && r.merges()
+}
+
 // shrinkInPlace is for a run whose copy collection has spoilt, as steady updates may do to every copy. It rewrites
 // the pages that have masks, a few at a time. That costs more than a copy, but nothing can spoil it.
 func (r *rewrite) shrinkInPlace(ctx context.Context) (err error) {

@@ -9,7 +9,7 @@ import (
 
 // The widest spacing leaves pages with exactly one entry that is not masked.
 func TestShrinkingInPlaceKeepsEveryEntryThatIsNotMasked(t *testing.T) {
-	const rows = 12_000
+	const rows = 24_000
 	for _, keepEvery := range []int{3, 100, 3000} {
 		r := newRig(t)
 		r.importRandom(rows)

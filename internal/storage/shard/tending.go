@@ -17,9 +17,9 @@ type tending struct {
 
 // tended describes the rewrite that is under way in an index, if any.
 type tended struct {
-	// room is what its copy may take, and version is that of the runs which it makes.
-	room    uint64
-	version mvcc.Timestamp
+	// room is what its copy may take, and made is that of the runs which it makes.
+	room uint64
+	made mvcc.Timestamp
 }
 
 // take reports false if another goroutine has the index.
@@ -60,5 +60,5 @@ func (t *tending) begin(prefix string, rewrite tended) (othersRoom uint64) {
 func (t *tending) withoutUnfinished(prefix string, runs []*packed.Run) []*packed.Run {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.DeleteFunc(runs, func(run *packed.Run) bool { return run.Version() == t.indexes[prefix].version })
+	return slices.DeleteFunc(runs, func(run *packed.Run) bool { return run.Made() == t.indexes[prefix].made })
 }

@@ -1,0 +1,110 @@
+package packed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/pages"
+)
+
+// Digest stands for a set of entries, in whatever order and pages they lie.
+type Digest struct {
+	Entries int64
+	Sum     uint64
+}
+
+type digester struct {
+	Digest
+	joiner columns.Joiner
+	hashes []uint64
+}
+
+// add takes a version for each entry, or none.
+func (d *digester) add(batch *columns.Batch, versions []int64) {
+	if batch.Len == 0 {
+		return
+	}
+	joined := d.joiner.Join(nil, batch.Columns, nil, batch.Len)
+	d.hashes = columns.AppendHashes(d.hashes[:0], joined.Text, joined.Cells)
+	for i, version := range versions {
+		d.hashes[i] *= uint64(2*version + 1)
+	}
+	for _, hash := range d.hashes {
+		d.Sum += hash
+	}
+	d.Entries += int64(batch.Len)
+}
+
+// Digest reads the entries that its runs have in the span, as a run of the target would have them. It takes one run
+// after another, and so shares no step with a merge of them.
+func (it *Iter) Digest(ctx context.Context, target Target) (_ Digest, err error) {
+	var d digester
+	var part columns.Batch
+	var versions []int64
+	layout := withRest(target.Layout)
+	it.sources = it.sources[:0]
+	for _, p := range it.places {
+		var unpacker pages.Unpacker
+		for more := p.openFrom(p.lane.reaching(it.lo), it.lo, it.hi); more; {
+			batch, err := unpacker.Unpack(p.stored(), layout, nil)
+			if err = errors.Join(p.err, err, yield.Pause(ctx)); err != nil {
+				return Digest{}, err
+			}
+			batch.Keep(p.kept)
+			end := sort.Search(p.page.Len(), func(i int) bool { return !below(p.page.Key(i), it.hi) })
+			first := min(p.page.Search(it.lo), end)
+			batch.Slice(&part, first, end)
+			versions = versions[:0]
+			for i := first; i < end && target.versioned; i++ {
+				versions = append(versions, int64(p.versionOf(i)))
+			}
+			d.add(&part, versions)
+			more = below(p.bound, it.hi) && p.openFrom(p.run, append(p.bound, 0), it.hi)
+		}
+	}
+	return d.Digest, it.Error()
+}
+
+// CheckedDigest is Digest for all of a file's one run, with the checks of ReadBack.
+func (it *Iter) CheckedDigest(ctx context.Context, layout columns.Layout) (_ Digest, err error) {
+	if len(it.places) != 1 {
+		return Digest{}, cmp.Or(it.Error(), damaged("it holds no run of its index"))
+	}
+	var d digester
+	run := it.places[0].lane[0]
+	var versions []int64
+	check := &runCheck{
+		seen: Run{id: run.id}, filters: filterCheck{next: filtersOf(run, it.records)},
+		begin: func(*Run) (columns.Layout, error) { return withRest(layout), nil },
+		visit: func(batch *columns.Batch) error {
+			d.add(batch, versions)
+			return yield.Pause(ctx)
+		},
+	}
+	// Each page is sought anew, since the check of the filters moves the same iterator.
+	for next := run.PagesFrom(nil); it.records.SeekGE(next); next = run.PagesFrom(append(slices.Clip(check.seen.Last), 0)) {
+		bound, isPage := run.id.keyOf(it.records.Key(), kindPage)
+		if !isPage {
+			break
+		}
+		encoded, err := it.records.ValueAndErr()
+		if err == nil {
+			versions, err = check.unpacker.Versions(versions[:0], encoded)
+		}
+		if err == nil {
+			err = check.page(encoded, bound)
+		}
+		if err != nil {
+			return Digest{}, err
+		}
+	}
+	if err := it.records.Error(); err != nil {
+		return Digest{}, err
+	}
+	return d.Digest, check.describedBy(run)
+}
