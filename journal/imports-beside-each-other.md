@@ -1,23 +1,38 @@
-# Several imports into one table: a design that is not built
+# Several imports into one table
 
-Imports into one table still run one at a time, so a batch of 100 rows waits for a whole night.
+## The problem
 
-## The design
+One job held a table from its claim to its publication, so a batch of 100 rows waited for a whole night or expiry.
+Readers see a table's loads up to one version, so loads must be published in the order of their versions. A night that began first ends last.
 
-A plain import would share its table while it works, and hold it only to check its keys and publish.
+## The designs
 
-1. **Share.** The claim writes `sharer/<table>/<job>` and takes a first version. Sharers keep migrations and jobs that remove rows out. Any such waiter stops new sharers from joining.
-2. **Work.** The job encodes, builds and verifies its files, and makes them durable on the replicas. It logs no `prepare` yet.
-3. **Take the turn.** At its turn among the sharers it takes the claim and calls `Restamp`.
-4. **Publish.** Each shard prepares the files under the new version, as it does a draft's kept files, and checks their keys. Then the job publishes as today.
+| | An exclusive turn at the end | The version comes from the publication (chosen) |
+|---|---|---|
+| A job ends with | A claim, a second prepare on every shard, a second check of keys, the record of its files, and the publication | One catalog write |
+| The others wait for | All of that. On an old table the night's check alone takes seconds, and a slow shard or a lost coordinator holds up every batch. | Nothing, unless they want the same key or file |
+| A shard has prepared | One load of a table | Up to 16, which it links in any order |
+| A reader must know | The last load | Also which jobs that one overtook |
 
-A shard then still has one prepared load for each table, and `OutcomeOf` one holder. Invariant 15 holds, since the version is taken under the claim.
-Of two imports that want one value, the later to take its turn finds the other's rows in the store.
+The first design was the plan, and was reasoned about but not built. Five turns a second leave 200 ms for each, which a round over 3,200 shards would not meet.
 
-## Traps
+Three smaller choices followed.
 
-- The night's check of keys moves into the turn. On an old table it takes seconds, and batches would wait for it. So check before the turn at a snapshot, and in the turn only against runs and commits that are newer.
-- Files that no `prepare` names live only as long as their builder's session. A lost builder then costs all of its shards, and not only those under way. Logging them as drafts avoids that, but a shard must then keep several prepared loads for a table.
-- A build's step must wait only for the holder. Adding, publishing and removing an index must wait for all sharers. The check raises the generation, which would make every sharer's publish fail, so it needs another way to restart writers.
-- The record of loaded files must be read again and sealed inside the turn, or two imports of one file both succeed.
-- A copy reads its source at its first version, and the safe point must stay below that.
+- **The version is the revision after the write's snapshot.** A write cannot know its own revision. To read it off the table's record, as a claim does off the job's, would
+  leave a placeholder in a record that many writes copy. Instead the commit depends on every key by which the table's other jobs take versions.
+- **The snapshot names the overtaken jobs.** Otherwise each node would ask the catalog about the night after every batch, on the path of a read.
+- **A rival that is already waiting is passed, and not restarted.** Wait-die would have run a night again for one key. The catalog has the graph of waits, and
+  a job that has waited checks all its keys and files again, so the one that would close a circle can simply go first.
+
+A DELETE need not wait for the imports under way. An import that is published after the DELETE's claim must show that it has held its rows against the condition.
+The other way, to apply the condition while encoding, would have made the DELETE wait for the night, and the batches for the DELETE.
+
+## What stays exclusive
+
+Corrections and copies read rows at their version, and `replace_where` both removes and adds rows. It could then wait for a batch's key while that batch waited for its condition, and neither could be passed.
+
+## Writers
+
+A commit used to be refused if any load had been published since its snapshot. The simulation noticed the loss of that check only because its model stated the same rule.
+With both taken out it finds nothing: a prewrite already meets every key that it shares with a load. One thing had to be added. A READ COMMITTED
+transaction now sends each write with the last load of its own statement's snapshot, where it used to be refused.

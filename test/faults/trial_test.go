@@ -172,6 +172,9 @@ func (t *trial) disturb() history.Fault {
 	if !t.alone {
 		t.background.Go(func() { _ = t.round.Load(t.ctx, t.rival()) }) // Finish reports a job that keeps failing
 	}
+	if !t.alone && t.seed%2 == 1 {
+		t.aside.Go(func() { t.check(t.round.LoadTwins(t.ctx)) })
+	}
 	if t.number(t.victim) > 0 && !t.alone { // a job that begins on the member at fault
 		t.sendAside(t.victim, history.DoomedNight)
 	}

@@ -157,6 +157,9 @@ func (w *world) night(first int) string {
 	return fmt.Sprintf("IMPORT INTO parcels FROM '%s'", w.WriteFile(fmt.Sprintf("%s/%d.csv", w.database, first), csv))
 }
 
+// correction is a night that needs its table to itself.
+func (w *world) correction(first int) string { return w.night(first) + " WITH on_duplicate = 'skip'" }
+
 // holdImport starts an import on node 1, and returns once it has stopped at the hook.
 func (w *world) holdImport(hook string) (job string, release func()) {
 	w.t.Helper()

@@ -113,7 +113,7 @@ func TestPrivilegesAreCheckedAgainAtAWaitersTurn(t *testing.T) {
 	_, release := w.holdImport("after-claim")
 	var waiters []<-chan error
 	for i, statement := range []string{
-		w.night(2000), "CREATE INDEX by_code ON parcels (code)", "ALTER TABLE parcels DROP note", "TRUNCATE parcels",
+		w.correction(2000), "CREATE INDEX by_code ON parcels (code)", "ALTER TABLE parcels DROP note", w.night(3000), "TRUNCATE parcels",
 		"RENAME TABLE parcels TO boxes", "DROP TABLE IF EXISTS parcels", "DROP DATABASE IF EXISTS " + w.database,
 	} {
 		waiters = append(waiters, w.session(db).start(statement))

@@ -137,7 +137,7 @@ func TestWaitersGiveUpNamingTheJob(t *testing.T) {
 	id, release := w.holdImport("before-publish")
 
 	var waiters []<-chan error
-	statements := []string{w.night(5000), "DROP DATABASE " + w.database}
+	statements := []string{w.correction(5000), "DROP DATABASE " + w.database}
 	for _, m := range migrations {
 		statements = append(statements, m.statement)
 	}

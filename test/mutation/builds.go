@@ -3,13 +3,13 @@ package mutation
 // These guards let loads and writers go on beside an index build. The simulation finds a schedule that fails for each.
 var builds = []Mutation{
 	{"no-reservation", fenceDir + "queue.go", "if !t.PassesBuild {", "if !t.PassesBuild && !MUTATED {"},
-	{"no-passing-of-migrations", fenceDir + "queue.go", "!other.PassesBuild &&", "!other.PassesBuild && !MUTATED &&"},
-	{"no-turn-for-a-step", fenceDir + "build.go", "now); blocker != nil {", "now); blocker != nil && !MUTATED {"},
+	{"no-passing-of-migrations", fenceDir + "queue.go", "return !other.PassesBuild", "return !other.PassesBuild && !MUTATED"},
+	{"no-turn-for-a-step", fenceDir + "build.go", "ticket); blocker != nil {", "ticket); blocker != nil && !MUTATED {"},
 	{"no-turn-to-publish-an-index", fenceDir + "build.go", "err != nil || !job.AdmitsLoads", "err != nil || !job.AdmitsLoads || MUTATED"},
-	{"no-turn-to-publish-an-index", fenceDir + "fence.go", "job.buildBlocker(tx, now) != nil", "job.buildBlocker(tx, now) != nil && !MUTATED"},
+	{"no-turn-to-publish-an-index", fenceDir + "fence.go", "job.ticket(now)) != nil", "job.ticket(now)) != nil && !MUTATED"},
 	{"no-pause-check", fenceDir + "fence.go", "if job.Paused {", "if job.Paused && !MUTATED {"},
 	{"no-committed-slice-outcome", fenceDir + "fence.go", "job.Build.Committed == version", "job.Build.Committed == version && !MUTATED"},
-	{"no-wait-to-abandon-an-index", fenceDir + "fence.go", "!tx.Get(claimKey(table.ID), nil)", "(MUTATED || !tx.Get(claimKey(table.ID), nil))"},
+	{"no-wait-to-abandon-an-index", fenceDir + "fence.go", "&& !loading", "&& (MUTATED || !loading)"},
 	{"no-index-kept-for-its-build", fenceDir + "fence.go", "!tx.Get(reservationKey(table.ID), nil)", "(MUTATED || !tx.Get(reservationKey(table.ID), nil))"},
 	{"no-removal-owner-check", fenceDir + "fence.go", "table.Removing.Job == job.ID", "(table.Removing.Job == job.ID || MUTATED)"},
 	{"no-slice-holds-safe-point", fenceDir + "job.go", "j.Build.Step != Step{}", "j.Build.Step != Step{} && !MUTATED"},

@@ -11,7 +11,7 @@ var storage = []Mutation{
 	{"no-commit-needs-locks", "storage/shard/transaction.go", "case d.Commit != 0", "case d.Commit != 0 && !MUTATED"},
 	{"no-forgotten-commit-check", "storage/shard/transaction.go", "d.Start < s.header.Safe", "d.Start < s.header.Safe && !MUTATED"},
 	{"no-newest-load-kept-back", "storage/shard/merge.go", "v < newest", "v < newest || v < o.clean && MUTATED"},
-	{"no-link-before-read", "storage/shard/load.go", "p.Load.Version > snapshot.LastLoad", "p.Load.Version > snapshot.LastLoad || MUTATED"},
+	{"no-link-before-read", "storage/shard/load.go", "l.Version <= snapshot.LastLoad", "l.Version <= snapshot.LastLoad && !MUTATED"},
 	{"no-load-epoch-check", "storage/shard/load.go", "if stale {", "if stale && !MUTATED {"},
 	{"no-first-prepare-stands", "storage/shard/load.go", "first.Load.Version == load.Version:", "first.Load.Version == load.Version && (stale || MUTATED):\ncase first.Load.Version == load.Version:"},
 	{"no-sync-before-link", "storage/shard/load.go", "if err := m.Sync();", "if MUTATED {} else if err := m.Sync();"},
@@ -29,7 +29,6 @@ var storage = []Mutation{
 	{"no-commit-removal-check", "storage/txn/protocol.go", "is.Removing != nil &&", "!MUTATED && is.Removing != nil &&"},
 	{"no-draft-kept", "storage/shard/load.go", "winner.Load.follow(&first.Load)", "if winner.Load.follow(&first.Load); MUTATED { winner.Load.Drafted = nil }"},
 	{"no-wait-for-publication", fenceDir + "oldest.go", "version <= t.LastLoad", "(version <= t.LastLoad || MUTATED)"},
-	{"no-commit-load-check", "storage/txn/protocol.go", "is.LastLoad != was.LastLoad", "is.LastLoad != was.LastLoad && !MUTATED"},
 }
 
 var visibility = []Mutation{

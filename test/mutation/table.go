@@ -2,7 +2,7 @@ package mutation
 
 import "slices"
 
-var table = slices.Concat(load, fence, builds, constraints, storage, visibility, replica)
+var table = slices.Concat(load, fence, builds, constraints, sharing, rivalFiles, storage, visibility, replica)
 
 // The simulation finds a schedule that fails for each of the fence's.
 var fence = []Mutation{
@@ -14,7 +14,7 @@ var fence = []Mutation{
 	{"no-cancel-publish-exclusion", fenceDir + "fence.go", "if job.Ended() {", "if job.Ended() && !MUTATED {"},
 	{"no-pending-outcome", fenceDir + "fence.go", "job.Stages(version)", "job.Stages(version) && !MUTATED"},
 	{"no-submit-epoch-check", fenceDir + "history.go", "job.Epoch > 1", "job.Epoch > 1 && !MUTATED"},
-	{"no-claim-exclusion", fenceDir + "queue.go", "tx.Get(claimKey(table), &holder)", "tx.Get(claimKey(table), &holder) && !MUTATED"},
+	{"no-claim-exclusion", fenceDir + "queue.go", "o.holder != 0", "o.holder != 0 && !MUTATED"},
 	{"no-queue-order", fenceDir + "queue.go", "ahead != nil", "ahead != nil && !MUTATED"},
 	{"no-receipts", fenceDir + "receipt.go", "return result, found", "return result, found && !MUTATED"},
 	{"no-load-holds-safe-point", fenceDir + "safepoint.go", "job.NeedsVersion()", "job.NeedsVersion() && !MUTATED"},

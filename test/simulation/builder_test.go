@@ -31,6 +31,7 @@ type encoded struct {
 	keeps              [shards]bool
 	rows               verify.Digest
 	scanned, removed   verify.Report
+	spares             *schema.Removal
 }
 
 // encode takes the steps of a worker's tasks.
@@ -94,12 +95,13 @@ func (c *coordinator) encode() (e encoded, err error) {
 type built struct {
 	report     verify.Report
 	duplicates int
+	rivals     []uint64
 }
 
 // build takes the steps of bulk's worker for one shard: sort, read back, prepare, look for conflicts.
 func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 	load := shard.Load{Job: c.job.ID, Epoch: c.job.Epoch, Table: c.job.Table, Version: c.job.Version, IndexBuild: !c.plan.WritesRows()}
-	load.Draft, load.KeepsDraft = c.plan.Pass == plan.DraftPass, e.keeps[id]
+	load.Shared, load.Draft, load.KeepsDraft = c.job.Shared, c.plan.Pass == plan.DraftPass, e.keeps[id]
 	winner, err := s.prepared(id, load.ID())
 	if err != nil {
 		return b, err
@@ -119,6 +121,9 @@ func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 		var kept verify.Report
 		s.must(wire.Unmarshal(winner.DraftReport, &kept))
 		b.report.Merge(kept)
+	}
+	if b.rivals, err = c.rivalsOn(s, id, winner, e.spares); err != nil {
+		return b, err
 	}
 	taken, err := s.replica(id).Conflicts(s.ctx, load.ID(), 100)
 	if fault.Is(err, fault.Corrupt) && len(c.plan.Table.UnfinishedIndexes()) > 0 || c.blame(taken) != nil {

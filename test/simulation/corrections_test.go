@@ -37,6 +37,9 @@ func (a *actor) someCorrection() {
 		s.removes.from = max(a.someID()-a.rand.Int64N(10), 0)
 	}
 	for range a.rand.IntN(5) {
+		if s.onDuplicate == "" && a.chance(0.4) {
+			break
+		}
 		r := row{a.someID(), a.someValue(), a.someValue()}
 		if s.removes == nil || s.removes.has(r) {
 			s.rows = append(s.rows, r)

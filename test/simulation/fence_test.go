@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -28,6 +29,8 @@ type fenceState struct {
 	jobs      map[uint64]fence.Job
 	unsettled []fence.Job
 	queue     []fence.Ticket
+	// queuedAt has the revision at which each ticket joined the queue.
+	queuedAt  map[string]int64
 	safePoint fence.SafePoints
 }
 
@@ -43,6 +46,10 @@ func (a *actor) readFence(revision int64) fenceState {
 	a.must(err)
 	a.checkLoadsPass(state)
 	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoints}
+	f.queuedAt = map[string]int64{}
+	for _, ticket := range f.queue {
+		f.queuedAt[ticket.ID] = cmp.Or(a.fence.queuedAt[ticket.ID], revision)
+	}
 	f.view, err = fence.ReadView(a.ctx, a.catalog, revision, a.fence.view)
 	a.must(err)
 	_, err = kv.Update(a.ctx, a.catalog, func(tx *kv.Tx) error {
@@ -137,6 +144,7 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 		return
 	}
 	a.count(string(job.Kind) + " failed: " + string(job.Error.Kind))
+	a.checkOneWins(job, s)
 	switch kind := job.Error.Kind; {
 	case kind == fault.Duplicate, kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
 	case kind == fault.LockWait && job.GaveWay && a.counts["build paused"] > 0:
@@ -153,7 +161,11 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 	if after.ID == before.ID && after.LastLoad < before.LastLoad {
 		a.fail("publication order: the table's last load fell from %x to %x", before.LastLoad, after.LastLoad)
 	}
+	a.checkSharing(was, is, claimed)
 	builder := slices.IndexFunc(was.unsettled, fence.Job.ReservesTable)
+	if slices.ContainsFunc(was.unsettled, fence.Job.SharesTable) {
+		changed = false // by a sharer that leaves, as checkSharing has seen to
+	}
 	if i := slices.IndexFunc(was.unsettled, fence.Job.HoldsTable); i >= 0 {
 		holder := is.jobs[was.unsettled[i].ID]
 		beganCheck := holder.Generation != was.unsettled[i].Generation
@@ -174,10 +186,16 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 			a.fail("one fence: the table was changed while job %d had reserved it", build.ID)
 		}
 		changed = false // the build's steps go before all who wait
-	} else if len(before.UnfinishedIndexes()) > 0 {
+	} else if before.IsUnfinished() && !slices.ContainsFunc(was.unsettled, fence.Job.SharesTable) {
 		a.fail("liveness: an unfinished index has outlived its build and the loads beside it")
 	}
-	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool { return slices.Contains(t.Names, theName) && (builder < 0 || t.PassesBuild) })
+	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool {
+		if claimed && was.mayPass(t) && is.queuedAt[t.ID] != 0 {
+			a.count("load passed a waiter that the sharers kept waiting")
+			return false
+		}
+		return slices.Contains(t.Names, theName) && (builder < 0 || t.PassesBuild)
+	})
 	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
 		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
 	}

@@ -30,6 +30,8 @@ type statement struct {
 	removes     *between
 	onDuplicate plan.OnDuplicate
 	drafted     mvcc.Timestamp
+	// twins are the rows from which this import and some others have each taken a few.
+	twins []row
 	// claimedWith stands in for the plan that the catalog keeps.
 	claimedWith *plan.Plan
 	// damaged is set once a builder has lost an entry, which verification must notice if those files won.
@@ -64,6 +66,10 @@ func (a *actor) submit(s *statement) uint64 {
 	asked := fence.Job{Kind: fence.Import, Database: theName.Database, TableName: theName.Table, Source: token}
 	if s.change != nil {
 		asked.Kind, asked.AdmitsLoads = fence.IndexBuild, !s.exclusive
+	}
+	// Some hold the table all the same, as a copy does.
+	if asked.Shared = s.canShare() && a.chance(0.85); s.removes != nil && len(s.rows) == 0 && s.canShare() {
+		asked.Kind = fence.Delete
 	}
 	var job fence.Job
 	var attached bool
@@ -117,7 +123,9 @@ func (a *actor) settle(id uint64) {
 	if a.expect(err, fault.NotFound); err != nil || !job.Ended() || !job.Claimed {
 		return
 	}
-	a.must(a.parallel(shards, func(a *actor, i int) error { return a.link(i, shard.LoadID{Table: job.Table, Version: job.Version}) }))
+	a.must(a.parallel(shards, func(a *actor, i int) error {
+		return a.link(i, shard.LoadID{Table: job.Table, Version: job.StagedVersion()})
+	}))
 	_, err = a.update("settle", func(tx *kv.Tx) error { return fence.Settle(tx, id) })
 	a.must(err)
 }
@@ -128,10 +136,16 @@ type coordinator struct {
 	job       fence.Job
 	statement *statement
 	plan      *plan.Plan
+	// spares and rivals are those of the latest check of keys.
+	spares *schema.Removal
+	rivals []uint64
 }
 
 func (c *coordinator) run() error {
 	if err := c.claim(); err != nil {
+		return err
+	}
+	if err := c.noteRemoval(); err != nil {
 		return err
 	}
 	if err := c.stageDraft(); err != nil {
@@ -144,10 +158,7 @@ func (c *coordinator) run() error {
 	if err := work(); err != nil {
 		return err
 	}
-	_, err := c.update("publish", func(tx *kv.Tx) error {
-		return fence.Publish(tx, c.job.Hold(), fence.Publication{Final: c.plan.Final}, clock)
-	})
-	return err
+	return c.publishAmongRivals()
 }
 
 func (c *coordinator) stageAndVerify() error {
@@ -157,8 +168,10 @@ func (c *coordinator) stageAndVerify() error {
 		return err
 	}
 	all := built{report: encoded.scanned}
+	encoded.spares, c.rivals = c.spares, nil
 	err = c.parallel(shards, func(a *actor, id int) error {
 		one, err := onNode(a, "build", func(s server) (built, error) { return c.build(s, id, &encoded) })
+		c.rivals = append(c.rivals, one.rivals...)
 		if all.report.Merge(one.report); err == nil && one.duplicates > 0 {
 			err = fault.New(fault.Duplicate, "%d duplicates on shard %d", one.duplicates, id)
 		}
@@ -210,6 +223,7 @@ func (c *coordinator) claim() error {
 	}
 	for err == nil && !c.job.Claimed {
 		claim := fence.Claim{Table: c.plan.Table.ID, Generation: c.plan.Generation, Removes: c.plan.Removes}
+		claim.Brief = len(c.statement.rows) < 3
 		if !c.plan.WritesRows() {
 			claim.During, claim.Ranges = c.plan.Table, len(c.statement.bounds)+1
 		}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -170,9 +169,6 @@ func (h *history) check() error {
 func (m *model) commit(t *transaction) error {
 	if t.table.ID != m.table.ID {
 		return fmt.Errorf("lost write: a transaction committed into table %d, which is gone", t.table.ID)
-	}
-	if t.table.LastLoad != m.table.LastLoad {
-		return errors.New("a transaction committed across the publish of rows that it could not see")
 	}
 	for _, r := range t.ranges {
 		if now := m.within(r); !maps.Equal(now, r.found) {

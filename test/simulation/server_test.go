@@ -166,13 +166,16 @@ func (s server) LoadOutcome(_ context.Context, load shard.LoadID) (shard.End, er
 }
 
 func (a *actor) outcome(load shard.LoadID) (shard.End, error) {
-	var outcome fence.Outcome
-	a.apply("outcome", func(tx *kv.Tx) { outcome = fence.OutcomeOf(tx, load.Table, load.Version) })
-	if outcome == fence.Pending {
+	var ending fence.Ending
+	_, err := a.update("outcome", func(tx *kv.Tx) (err error) {
+		ending, err = fence.EndingOf(tx, load.Table, load.Version)
+		return err
+	})
+	if a.must(err); ending.Outcome == fence.Pending {
 		a.count("write met a staged key")
 		return shard.End{}, fault.New(fault.Conflict, "the load is running")
 	}
-	return shard.End{Load: load, Published: outcome == fence.Committed}, nil
+	return shard.EndOf(load, ending), nil
 }
 
 func (a *actor) link(id int, load shard.LoadID) error {

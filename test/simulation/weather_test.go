@@ -17,8 +17,8 @@ type weather struct {
 	longest int
 	// The mean ticks between two of each.
 	writes, reads, imports, builds, migrations, interrupts, nodeFaults, safePoints, upkeeps int
-	// corrections is 0 in a schedule that has none.
-	corrections int
+	// These are 0 in a schedule that has none.
+	corrections, twins int
 }
 
 // someWeather takes its weak steps at random or, in half of the schedules, from around one part of the protocol.
@@ -35,7 +35,7 @@ func someWeather(r *rand.Rand) weather {
 		w.isWeak = func(step string) bool { return slices.Contains(steps, step) }
 		w.ordinary, w.weak, w.longest = 0.002, 0.4, pick(r, 200, 600)
 	}
-	switch r.IntN(10) {
+	switch r.IntN(12) {
 	case 0: // the fence
 		around("claim", "claim is late", "claim is not answered", "publish", "publish is late", "publish is not answered", "a coordinator's lease")
 		w.interrupts = 300
@@ -59,6 +59,11 @@ func someWeather(r *rand.Rand) weather {
 	case 8: // readers that begin during a correction, and read after its deletions could have been purged
 		around("scan", "publish")
 		w.corrections, w.reads, w.safePoints, w.upkeeps, w.builds, w.migrations, w.longest = 300, 40, 60, 30, 2500, 2500, 1200
+	case 9: // imports that want each other's keys
+		around("contend", "contend is late", "outwait", "publish", "prepare is late", "end", "a coordinator's lease")
+		w.twins, w.imports, w.interrupts, w.builds, w.migrations = 400, 300, 200, 1500, 2500
+	case 10: // and many imports beside deletions, builds and any other faults
+		w.twins, w.imports, w.corrections, w.builds, w.safePoints, w.upkeeps = 900, 200, 500, 700, 60, 30
 	}
 	return w
 }

@@ -133,6 +133,9 @@ func (a *actor) storm() {
 	every(w.writes, (*actor).write)
 	every(w.reads, func(a *actor) { a.read(a.chance(0.3)) })
 	every(w.imports, (*actor).someImport)
+	if w.twins > 0 {
+		every(w.twins, (*actor).someTwins)
+	}
 	if w.corrections > 0 {
 		every(w.corrections, (*actor).someCorrection)
 	}

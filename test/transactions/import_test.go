@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,16 +97,24 @@ func TestTransactionStraddlesPublish(t *testing.T) {
 	}
 }
 
-func TestKeyThatCameAndWentFailsTheImport(t *testing.T) {
-	f := on(t, shared.Get(t), createTable)
-	hook := f.Hook("before-prepare")
-	load := f.background(f.importOf(100))
-	hook.Reached()
-	f.exec(rivals["unique key"])
-	f.exec("DELETE FROM t")
-	hook.Release()
-	require.Equal(t, erDuplicate, testcluster.ErrorCode(<-load))
-	f.exec(f.importOf(100))
+// The rows of a copy have the version of its claim, so the key's deletion would bury one. An import's come after it.
+func TestKeyThatCameAndWentFailsOnlyAJobThatHoldsTheTable(t *testing.T) {
+	f := on(t, shared.Get(t), createTable, "CREATE TABLE source LIKE t")
+	run := func(statement string) error {
+		hook := f.Hook("before-prepare")
+		load := f.background(statement)
+		hook.Reached()
+		f.exec(rivals["unique key"])
+		f.exec("DELETE FROM t")
+		hook.Release()
+		return <-load
+	}
+	f.exec(strings.Replace(f.importOf(100), "INTO t", "INTO source", 1))
+	require.Equal(t, erDuplicate, testcluster.ErrorCode(run("IMPORT INTO t FROM TABLE source")))
+	require.NoError(t, run(f.importOf(100)))
+	var rows int
+	require.NoError(t, f.DB(1).QueryRow("SELECT COUNT(code) FROM "+f.database+".t FORCE INDEX (by_code) WHERE code > ''").Scan(&rows))
+	require.Equal(t, 100, rows)
 	require.Equal(t, "OK", f.verdict("t"))
 }
 

@@ -30,7 +30,7 @@ func (l *load) build(ctx context.Context) error {
 	var todo []shardWork
 	for shard, staged := range l.staged {
 		if l.staged[shard] = staged || l.totals.Bytes == 0 && !l.keepsDraft(shard); !l.staged[shard] {
-			todo = append(todo, shardWork{shard: shard})
+			todo = append(todo, shardWork{shard, l.rechecking})
 		}
 	}
 	manifest, err := wire.Marshal(sources)
@@ -117,6 +117,9 @@ var errDuplicate = errors.New("there are too many duplicates to count")
 
 func (l *load) accept(shard int, built worker.Built) error {
 	l.staged[shard] = true
+	if l.rechecking {
+		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals}
+	}
 	if built.Files > 0 {
 		l.withFiles.Add(shard)
 	}

@@ -38,6 +38,10 @@ type coordinator struct {
 	ahead        *readAhead
 	// abandoned counts the versions that the job has given up, so that no task's output outlasts one.
 	abandoned uint64
+	// removal is what a DELETE was removing when an import that shares the table last looked.
+	removal *schema.Removal
+	// guard is an import's, from its claim on.
+	guard *reloadGuard
 	// drafting is the results of the draft's tasks, if this coordinator has run them.
 	drafting *plan.Results
 	// keepers has, by shard, the node with the draft of a dry run.

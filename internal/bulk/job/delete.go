@@ -27,7 +27,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 	if _, err := sqltype.NewMatcher(d.Table, d.Where); err != nil {
 		return catalog.Job{}, err
 	}
-	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text()}
+	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Shared: true}
 	return s.submit(ctx, job, d.Table, plan.Spec{Removes: &d.Where, LockWait: d.LockWait, Rules: rules()})
 }
 

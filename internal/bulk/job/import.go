@@ -20,7 +20,7 @@ import (
 //  7. Publish: one catalog write. This, and nothing before it, makes the rows visible.
 //  8. Link: each shard logs the outcome, whatever that is. See Service.link.
 //
-// With on_duplicate, steps 3 to 6 run twice: see corrections.go.
+// With on_duplicate, steps 3 to 6 run twice: see corrections.go. Most other imports share their table: see sharing.go.
 //
 // After a takeover the same steps run again, and find most of their work done.
 func (c *coordinator) runImport(ctx context.Context) error {
@@ -33,6 +33,11 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	}
 	if err := c.readSourceAt(ctx, p, c.job.Version); err != nil {
 		return err
+	}
+	if c.job.Shared {
+		if err := c.noteRemoval(ctx); err != nil {
+			return err
+		}
 	}
 	guard, err := c.guardReload(ctx, p)
 	if err != nil {
@@ -60,5 +65,5 @@ func (c *coordinator) runImport(ctx context.Context) error {
 		return err
 	}
 	provenance.Sealed, provenance.Keys = guard.records(), guard.keysOf(l)
-	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: provenance})
+	return l.publishAmongRivals(ctx, guard, catalog.Publication{MaxID: l.totals.MaxID, Provenance: provenance})
 }

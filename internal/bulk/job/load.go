@@ -28,6 +28,8 @@ type load struct {
 	firstID uint64 // of the generated ids, once they are known to be needed
 	staged  []bool // by shard
 	built   worker.Built
+	// rechecking is set once every shard has been staged and verified, and only their keys are checked again.
+	rechecking bool
 	// lost has the nodes whose outputs were given up since a shard was last staged.
 	lost map[placement.NodeID]bool
 
@@ -39,6 +41,7 @@ func (c *coordinator) startLoad(p *plan.Plan, version mvcc.Timestamp) *load {
 	c.meter.expect(p)
 	c.withFiles = nil
 	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
+	l.order.Shared, l.order.Spares = c.job.Shared, c.removal
 	return l
 }
 

@@ -48,12 +48,12 @@ type reading struct {
 	err      error
 }
 
-// startReadAhead returns nil behind another import into the table, which would have to share the nodes with it.
+// startReadAhead returns nil for an import that will wait for another, which would have to share the nodes with it.
 func (c *coordinator) startReadAhead(ctx context.Context, recipe plan.Recipe) *readAhead {
 	jobs, _ := c.Catalog.Unsettled()
 	options := c.spec.Options
 	if options.SkipLoaded || options.MarkLoaded || options.OnDuplicate != "" || slices.ContainsFunc(jobs, func(j catalog.Job) bool {
-		return j.ID < c.job.ID && j.Kind == catalog.Import && !j.Ended() && j.Name() == c.job.Name()
+		return j.ID < c.job.ID && j.Kind == catalog.Import && !j.Ended() && j.Name() == c.job.Name() && (!j.Shared || !c.job.Shared)
 	}) {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/loaded"
@@ -41,39 +42,33 @@ type reloadGuard struct {
 	plan    *plan.Plan
 	history loaded.History
 	input   loaded.Input
-	// background reads and writes the history beside the load, since other jobs wait for as long as this one has the table.
+	// background reads and writes the history beside the load.
 	background errgroup.Group
 	found      loaded.Found
+	// refused is set once the history has refused the input.
+	refused bool
 }
 
 // guardReload keeps an input from being loaded twice. Call it with the table held, and finish before the publish.
-// For skip_loaded it takes out of the plan the files that other jobs have loaded since the listing.
 func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadGuard, err error) {
 	g = &reloadGuard{coordinator: c, plan: p, history: c.historyOf(p.Table.ID)}
+	c.guard = g
 	if label := p.Options.Label; label != "" && !p.Options.DryRun {
 		g.background.Go(func() error { return g.history.CheckLabel(ctx, label) })
 	}
 	if err := g.settleInput(ctx); err != nil {
 		return nil, err
 	}
-	find := func() (err error) {
-		if !p.Options.Reload && !p.Options.MarkLoaded && p.Removes == nil {
-			g.found, err = g.history.Find(ctx, g.input)
-		}
-		// A night may come again by way of another table.
-		from := g.found.From
-		if err == nil && from != nil && from.ID != p.Table.ID && p.Drafted == nil && p.Repeats(false) != plan.RepeatsCollide {
-			g.found, err = g.history.FindCopied(ctx, g.found, p.Source().At)
-		}
-		return err
-	}
 	// Where no key can notice a row, the verdict need not wait for the rows.
-	if p.Repeats(true) != plan.RepeatsLoad {
-		g.background.Go(find)
-	} else if err := find(); err != nil {
-		return nil, err
-	} else if err := g.judge(ctx, false); err != nil {
-		return nil, err
+	if p.Repeats(true) == plan.RepeatsLoad {
+		if err := g.find(ctx, nil); err != nil {
+			return nil, err
+		}
+		if err := g.judge(ctx, false); err != nil {
+			return nil, err
+		}
+	} else if !c.job.Shared {
+		g.background.Go(func() error { return g.find(ctx, nil) })
 	}
 	if p.Options.DryRun {
 		return g, nil
@@ -85,11 +80,66 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 		}
 	}
 	job := c.job
-	g.background.Go(func() error { return g.history.Save(ctx, job.ID, g.input) })
+	g.background.Go(func() error {
+		if err := g.history.Save(ctx, job.ID, g.input); err != nil || !job.Shared {
+			return err
+		}
+		return g.findBesideSharers(ctx)
+	})
 	if len(g.input.Files) > 0 { // a copy must first see which keys it generates
 		g.background.Go(func() error { return g.history.Seal(ctx, job, loaded.Outcome{}) })
 	}
 	return g, nil
+}
+
+func (g *reloadGuard) find(ctx context.Context, sharers []uint64) (err error) {
+	p := g.plan
+	if !p.Options.Reload && !p.Options.MarkLoaded && p.Removes == nil {
+		g.found, err = g.history.Find(ctx, g.input, sharers...)
+	}
+	// A night may come again by way of another table.
+	from := g.found.From
+	if err == nil && from != nil && from.ID != p.Table.ID && p.Drafted == nil && p.Repeats(false) != plan.RepeatsCollide {
+		g.found, err = g.history.FindCopied(ctx, g.found, p.Source().At)
+	}
+	return err
+}
+
+// findBesideSharers comes after the job's own marks are saved. Any job that claims the table later will find those.
+func (g *reloadGuard) findBesideSharers(ctx context.Context) error {
+	sharers, err := g.Catalog.Sharers(ctx, g.plan.Table.ID)
+	if err != nil {
+		return err
+	}
+	return g.find(ctx, slices.DeleteFunc(sharers, func(job uint64) bool { return job == g.hold.Job }))
+}
+
+// judgeAgain is for a sharer whose rivals have left.
+func (g *reloadGuard) judgeAgain(ctx context.Context, l *load) error {
+	if err := g.findBesideSharers(ctx); err != nil {
+		return err
+	}
+	return g.finish(ctx, l)
+}
+
+// skipLoaded takes out of the plan the files that other jobs have loaded since the listing. Beside other imports the
+// answer may change, so it is kept: the shards may already have the rows that an earlier coordinator chose.
+func (g *reloadGuard) skipLoaded(ctx context.Context, filter uint64) error {
+	p := g.plan
+	if g.job.Shared && p.SkippedAt == g.job.Version {
+		return nil
+	}
+	skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter})
+	if err != nil {
+		return err
+	}
+	p.Skip(func(o source.Object) bool { return skipped[o.URL] })
+	g.progress.measure(p)
+	if !g.job.Shared {
+		return nil
+	}
+	p.SkippedAt = g.job.Version
+	return g.savePlan(ctx, p)
 }
 
 // settleInput applies skip_loaded and mark_loaded to the plan, and notes what the job will record.
@@ -100,12 +150,9 @@ func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 		return err
 	}
 	if p.Options.SkipLoaded {
-		skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter})
-		if err != nil {
+		if err := g.skipLoaded(ctx, filter); err != nil {
 			return err
 		}
-		p.Skip(func(o source.Object) bool { return skipped[o.URL] })
-		g.progress.measure(p)
 	}
 	g.input = loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter, FolderValues: p.Target().FolderValues}
 	if p.Source() != nil {
@@ -127,9 +174,11 @@ func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 }
 
 func (g *reloadGuard) judge(ctx context.Context, keysNotice bool) error {
-	return g.history.Judge(ctx, g.found, loaded.Attempt{
+	err := g.history.Judge(ctx, g.found, loaded.Attempt{
 		KeysNotice: keysNotice, SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.hasRows,
 	})
+	g.refused = fault.Is(err, fault.BadInput)
+	return err
 }
 
 // finish judges a load that adds rows, and completes the job's record.

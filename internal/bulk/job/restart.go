@@ -31,13 +31,22 @@ func (c *coordinator) runOrBeginAgain(ctx context.Context, run func(context.Cont
 	if c.mustGiveWay(ctx, err) {
 		return c.giveWay(ctx)
 	}
+	if again, failure := c.outlastsRefusal(ctx, err); failure != nil {
+		return failure
+	} else if again {
+		return c.beginAgain(ctx, "another job has changed what is in its way", err)
+	}
 	if !fault.Is(err, fault.Corrupt) || !c.mayBeginAgain() {
 		return err
 	}
+	return c.beginAgain(ctx, "it began before an upgrade", err)
+}
+
+func (c *coordinator) beginAgain(ctx context.Context, because string, failure error) error {
 	if err := c.Catalog.Restart(ctx, c.hold); err != nil {
 		return err
 	}
-	return fault.New(fault.Fenced, "job %d began before an upgrade, and reads its input again: %v", c.job.ID, err)
+	return fault.New(fault.Fenced, "job %d reads its input again, since %s: %v", c.job.ID, because, failure)
 }
 
 func (c *coordinator) mayBeginAgain() bool {

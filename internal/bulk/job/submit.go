@@ -74,6 +74,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	spec.Removes, spec.Connection, spec.Rules = statement.Removes, statement.Connection, rules()
 	spec.NoteOrder(statement.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: statement.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
+	job.Shared = sharesTable(spec)
 	if options.DryRun {
 		job.Kind = catalog.DryRun
 	}

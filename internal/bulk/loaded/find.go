@@ -19,10 +19,13 @@ type Found struct {
 	marks [][]mark
 	// alike has, for each file, those of the files that cannot be told from it. It is nil without Heads.
 	alike [][]mark
+	// Rivals are the sharers that have marked a part of the input too.
+	Rivals []uint64
 }
 
-// Find looks up an input's bytes, under any name.
-func (h History) Find(ctx context.Context, in Input) (Found, error) {
+// Find looks up an input's bytes, under any name. Sharers are the other jobs that may publish before this one does.
+func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, error) {
+	h.rivals = &rivals{among: sharers}
 	converted, err := h.convertFormer(ctx)
 	if err != nil {
 		return Found{}, err
@@ -46,7 +49,19 @@ func (h History) Find(ctx context.Context, in Input) (Found, error) {
 	if err == nil && in.Heads != nil {
 		found.alike, err = h.lookUp(ctx, len(in.Files), func(i int) []Digest { return in.lookalikes(in.Files[i]) })
 	}
+	found.Rivals = h.rivals.met
 	return found, err
+}
+
+// rivals collects which of some jobs have left the marks that a search meets.
+type rivals struct{ among, met []uint64 }
+
+func (r *rivals) note(marks []mark) {
+	for _, m := range marks {
+		if r != nil && slices.Contains(r.among, m.Job) && !slices.Contains(r.met, m.Job) {
+			r.met = append(r.met, m.Job)
+		}
+	}
 }
 
 // Loaded returns the URLs of the files that skip_loaded leaves out: those that were loaded with the same name and
@@ -118,6 +133,7 @@ func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []
 			mu.Lock()
 			defer mu.Unlock()
 			for i, s := range batch {
+				h.rivals.note(marks[i])
 				for _, m := range r.counting(marks[i]) {
 					m.Lost = r.isLost(m)
 					found[s.owner] = append(found[s.owner], m)

@@ -5,14 +5,15 @@
 // Each input has a few digests, and each digest has a key that lists the jobs which have read such an input.
 // So a check reads only the keys of its own input, however long the history is.
 //
-// A job uses the history in three steps. Only the last needs the table to itself:
+// A job uses the history in three steps, beside its other work and beside other jobs:
 //
-//  1. Save marks the input's digests with the job. That can run beside the job's other work, and beside other jobs.
-//  2. Find and Judge refuse an input whose rows could be stored twice. The answer lasts until another job publishes.
-//  3. Seal writes the job's own record. No other job may publish from then until this one does.
+//  1. Save marks the input's digests with the job.
+//  2. Find and Judge refuse an input whose rows could be stored twice. Find also names the running jobs that have
+//     marked the same input. Of two that Save before they Find, at least one so learns of the other.
+//  3. Seal writes the job's own record.
 //
-// A job's marks count from the write that publishes it, which makes it the table's LastImport. The next job's Seal
-// copies that fact into the history, so the catalog keeps nothing for each import.
+// A job's marks count from the write that publishes it, which puts it among the table's RecentImports. A later job's
+// Seal copies that fact into the history, so the catalog keeps nothing for each import.
 package loaded
 
 import (
@@ -49,7 +50,8 @@ const (
 	// leastScanned digests are worth asking their shards one after another.
 	leastScanned = 1024
 
-	retryPause = 250 * time.Millisecond
+	// A conflict is mostly with another job's Seal, which is over in a moment.
+	retryPause, firstRetryPause = 250 * time.Millisecond, 4 * time.Millisecond
 )
 
 // History is what one table remembers of its inputs.
@@ -61,6 +63,9 @@ type History struct {
 	Progress func()
 	// Stuck, unless nil, is called whenever the shards have kept an operation waiting for a second.
 	Stuck func()
+
+	// rivals is set during Find.
+	rivals *rivals
 }
 
 // mark says that a job has read an input.
@@ -156,12 +161,12 @@ func (h History) view(ctx context.Context, use func(*reader) error) error {
 
 // persist keeps an outage that the job outlasts from failing it here. One that it doesn't ends ctx.
 func persist(ctx context.Context, attempt func() error) error {
-	for {
+	for pause := firstRetryPause; ; pause = min(2*pause, retryPause) {
 		err := attempt()
 		if !errors.Is(err, txn.ErrUnknown) && !fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader) {
 			return err
 		}
-		if !wait.Sleep(ctx, retryPause) {
+		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

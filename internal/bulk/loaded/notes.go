@@ -47,7 +47,7 @@ func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note 
 	return Unchanged
 }
 
-// Add leaves the note in a transaction that writes the table. It cannot commit after a later load.
+// Add leaves the note in a transaction that writes the table. It covers the loads that its snapshot sees.
 // Its reads must not be locking ones.
 func (n Note) Add(ctx context.Context, tx *txn.Txn, id schema.TableID) error {
 	r, err := newReader(tx, id)

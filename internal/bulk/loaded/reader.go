@@ -115,17 +115,27 @@ func (r *reader) readRecords(ctx context.Context, marks []mark) error {
 	}
 	records, err := get[record](ctx, r, keys)
 	for i, record := range records {
-		if jobs[i] == r.table.LastImport {
-			record.complete(r.table.LastImportKeys)
+		if recent, found := r.recent(jobs[i]); found {
+			record.complete(recent.Keys)
 		}
 		r.records[jobs[i]] = record
 	}
 	return err
 }
 
+// recent finds a job among the table's recent imports.
+func (r *reader) recent(job uint64) (schema.Import, bool) {
+	imports := r.table.RecentImports()
+	if i := slices.IndexFunc(imports, func(i schema.Import) bool { return i.Job == job }); i >= 0 {
+		return imports[i], true
+	}
+	return schema.Import{}, false
+}
+
 // counts reports whether the mark's job has been published, or may have been. Its record must have been read.
 func (r *reader) counts(m mark) bool {
-	return m.Job == r.table.LastImport || r.records[m.Job].Published || r.tx.View().Losses.LostJob(r.id, m.Job)
+	_, isRecent := r.recent(m.Job)
+	return isRecent || r.records[m.Job].Published || r.tx.View().Losses.LostJob(r.id, m.Job)
 }
 
 // isLost reports whether only some of the mark's rows may be left, after a loss that the operator has accepted.

@@ -131,7 +131,7 @@ type Outcome struct {
 	ChangedKeys bool
 }
 
-// Seal writes the record of a job that is about to publish. No other job may publish into the table between the two.
+// Seal writes the record of a job that has claimed the table, and confirms those of the table's recent imports.
 // It may be repeated, and is fault.Fenced once the job's epoch is over.
 func (h History) Seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
 	return h.update(ctx, func(r *reader) error {
@@ -154,17 +154,24 @@ func (h History) Seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 }
 
 func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
-	if err := r.readRecords(ctx, []mark{{Job: job.ID}, {Job: r.table.LastImport}}); err != nil {
+	var recent []mark
+	for _, earlier := range r.table.RecentImports() {
+		recent = append(recent, mark{Job: earlier.Job})
+	}
+	if err := r.readRecords(ctx, append(recent, mark{Job: job.ID})); err != nil {
 		return err
 	}
 	unknownUntil, err := r.unknownUntil(ctx)
 	if err != nil {
 		return err
 	}
-	last := r.records[r.table.LastImport]
-	if r.table.LastImport != 0 && !last.Published {
-		last.Published = true
-		if err := r.put(r.jobKey(r.table.LastImport), last); err != nil {
+	for _, m := range recent {
+		earlier := r.records[m.Job]
+		if earlier.Published {
+			continue
+		}
+		earlier.Published = true
+		if err := r.put(r.jobKey(m.Job), earlier); err != nil {
 			return err
 		}
 	}

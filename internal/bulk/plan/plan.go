@@ -98,6 +98,8 @@ type Plan struct {
 	Bytes int64
 	// SkippedFiles and IgnoredFiles are as in catalog.Progress.
 	SkippedFiles, IgnoredFiles int
+	// SkippedAt is the version under which skip_loaded last took files out of a job that shares its table.
+	SkippedAt mvcc.Timestamp `cbor:",omitempty"`
 	// Listing names the exact set of object versions, as releases before 0.4 recorded it.
 	Listing string
 	// Final is the table that an index build publishes, and Generation the one that it starts from.

@@ -51,6 +51,9 @@ type Order struct {
 	Recipe  *plan.Recipe
 	// Encoding is the recipe's. Outputs are kept under it.
 	Encoding uint64
+	// Shared is as in store.Load. Spares is a DELETE that runs beside such a load, if the coordinator knows of one.
+	Shared bool            `cbor:",omitempty"`
+	Spares *schema.Removal `cbor:",omitempty"`
 }
 
 func (o Order) order() Order { return o }
@@ -105,6 +108,8 @@ type Built struct {
 	Files  int
 	// Repeated keys came twice in the input; Taken keys are in the table already.
 	Repeated, Taken [][]byte
+	// Rivals are the running jobs that want one of a shared load's keys, or would remove one of its rows.
+	Rivals []uint64 `cbor:",omitempty"`
 	// Draft, if set, names files that are yet to be staged, and Unchecked says that their keys are yet to be checked.
 	Draft     uint64
 	Unchecked bool
@@ -118,6 +123,7 @@ type Built struct {
 func (b *Built) Merge(o Built) {
 	b.Report.Merge(o.Report)
 	b.Files += o.Files
+	b.Rivals = append(b.Rivals, o.Rivals...)
 }
 
 // Missing names a worker whose output a builder could not get.

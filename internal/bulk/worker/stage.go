@@ -106,7 +106,7 @@ func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err
 	}
 	defer d.drop()
 	load := store.Load{Job: s.job, Epoch: req.Hold.Epoch, Table: req.Recipe.Table.ID, Version: req.Version, IndexBuild: !req.Recipe.WritesRows()}
-	load.Draft, load.KeepsDraft = req.Recipe.Pass == plan.DraftPass, d.keeps
+	load.Shared, load.Draft, load.KeepsDraft = req.Shared, req.Recipe.Pass == plan.DraftPass, d.keeps
 	if load.Report, err = wire.Marshal(d.report); err != nil {
 		return built, err
 	}
@@ -147,6 +147,9 @@ func (s *session) checkKeys(ctx context.Context, req StageRequest) (built Built,
 	}
 	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files)}
 	testhook.Wait(ctx, "before-conflict-check")
+	if built.Rivals, err = s.rivalsOf(ctx, req, load); err != nil {
+		return built, err
+	}
 	built.Taken, err = s.Store.Conflicts(ctx, req.Shard, table, req.Version, plan.MaxDuplicates)
 	return built, err
 }

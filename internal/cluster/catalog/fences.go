@@ -14,7 +14,8 @@ import (
 type Fence struct {
 	Table               schema.TableID
 	Database, TableName string
-	// Holder is the job that holds the table, or else the build that has reserved it. It is 0 between two turns.
+	// Holder is the job that holds the table or the oldest that shares it, or else the build that has reserved it.
+	// It is 0 between two turns.
 	Holder  uint64
 	Waiters []Waiter
 }
@@ -44,9 +45,12 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 			fences[id] = fence
 		}
 	}
-	state := c.mirror.state.Load()
+	state, shared := c.mirror.state.Load(), map[schema.TableID]bool{}
 	for _, job := range state.Jobs {
 		if job.HoldsTable() {
+			edit(job.Table, func(f *Fence) { f.Holder = job.ID })
+		} else if job.SharesTable() && !shared[job.Table] {
+			shared[job.Table] = true
 			edit(job.Table, func(f *Fence) { f.Holder = job.ID })
 		} else if job.ReservesTable() {
 			edit(job.Table, func(f *Fence) { f.Holder = cmp.Or(f.Holder, job.ID) })

@@ -146,8 +146,8 @@ func (c *Catalog) HandOver(ctx context.Context, hold Hold, last Progress, to pla
 }
 
 // Outcome says, linearizably, what became of a load.
-func (c *Catalog) Outcome(ctx context.Context, table schema.TableID, version mvcc.Timestamp) (Outcome, error) {
-	return result(ctx, c, func(tx *kv.Tx) (Outcome, error) { return fence.OutcomeOf(tx, table, version), nil })
+func (c *Catalog) Outcome(ctx context.Context, table schema.TableID, version mvcc.Timestamp) (fence.Ending, error) {
+	return result(ctx, c, func(tx *kv.Tx) (fence.Ending, error) { return fence.EndingOf(tx, table, version) })
 }
 
 // Settle notes that every shard has logged an ended job's outcome.

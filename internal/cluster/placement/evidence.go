@@ -29,6 +29,8 @@ type NodeRecord struct {
 type Load struct {
 	Table   schema.TableID
 	Version mvcc.Timestamp
+	// Shared marks a load that may have been prepared and linked in any order with others.
+	Shared bool `cbor:",omitempty"`
 }
 
 // StagedLoad is a load, and the shards that had logged files of it before it was published.

@@ -1,6 +1,11 @@
 // Package mvcc defines versions, and how versioned keys lie in Pebble and in SSTs.
 package mvcc
 
+import (
+	"strconv"
+	"strings"
+)
+
 // Timestamp is (catalog revision, counter). Transactions get counters from 1.
 // Counter 0 belongs to the load whose claim was written at that revision.
 type Timestamp uint64
@@ -31,7 +36,24 @@ type Snapshot struct {
 	At Timestamp
 	// LastLoad is the version of the table's newest load that was published at At.
 	LastLoad Timestamp
+	// Overtaken are the jobs that shared the table when LastLoad was published. The snapshot has none of their rows,
+	// so it need not wait for what they have prepared.
+	Overtaken Jobs `cbor:",omitempty" json:",omitempty"`
 }
+
+// Jobs is a set of job ids. It is a string, so that snapshots can be compared and are cheap to copy.
+type Jobs string
+
+// JobsOf returns the set of some ids.
+func JobsOf(ids []uint64) (set Jobs) {
+	for _, id := range ids {
+		set += Jobs("[" + strconv.FormatUint(id, 10) + "]")
+	}
+	return set
+}
+
+// Has reports whether a job is in the set.
+func (j Jobs) Has(id uint64) bool { return strings.Contains(string(j), string(JobsOf([]uint64{id}))) }
 
 // Sees reports whether a version is visible. A load takes its version when it
 // claims, long before it publishes, so the timestamp alone cannot tell.

@@ -34,10 +34,14 @@ type Table struct {
 	Generation uint64 `json:"generation"`
 	// LastLoad is the version of the newest published import or index build.
 	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
+	// Overtaken is as in mvcc.Snapshot.
+	Overtaken mvcc.Jobs `json:"overtaken,omitempty"`
 	// LastImport is the newest published job that has a record in the table's history of loaded files.
 	LastImport uint64 `json:"last_import,omitempty"`
 	// LastImportKeys completes that record, which the job wrote before it had read its rows.
 	LastImportKeys KeySpan `json:"last_import_keys,omitzero"`
+	// EarlierImports were published before the LastImport, and their records do not say so yet.
+	EarlierImports []Import `json:"earlier_imports,omitempty"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
@@ -140,7 +144,21 @@ type Removal struct {
 
 // Snapshot is what a reader at the given timestamp sees of t, which must be the table as of then.
 func (t *Table) Snapshot(at mvcc.Timestamp) mvcc.Snapshot {
-	return mvcc.Snapshot{At: at, LastLoad: t.LastLoad}
+	return mvcc.Snapshot{At: at, LastLoad: t.LastLoad, Overtaken: t.Overtaken}
+}
+
+// Import is a published job that has a record in a table's history of loaded files, with what completes that record.
+type Import struct {
+	Job  uint64  `json:"job"`
+	Keys KeySpan `json:"keys,omitzero"`
+}
+
+// RecentImports returns those of which only the table may know that they were published.
+func (t *Table) RecentImports() []Import {
+	if t.LastImport == 0 {
+		return nil
+	}
+	return append(slices.Clone(t.EarlierImports), Import{t.LastImport, t.LastImportKeys})
 }
 
 // Clone returns a copy whose columns, indexes and checks may be replaced, added and removed.

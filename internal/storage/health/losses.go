@@ -121,7 +121,7 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 		lastJob = job.ID
 		if job.State == catalog.Succeeded && job.Claimed && job.Kind != catalog.IndexBuild {
 			published[job.Table] = append(published[job.Table], job)
-			loads = append(loads, loadOf(job))
+			loads = append(loads, job.Load())
 		}
 	}
 	tables := view.AllTables()
@@ -136,7 +136,7 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 		}
 		// Nothing says which load the entries in dispute came from.
 		isMissing := func(load placement.Load) bool { return missing[load] || len(loss.Disputed) > 0 }
-		if table.LastLoad != 0 && isMissing(lastLoadOf(table)) {
+		if mayLackLoads(table, published[table.ID], isMissing) {
 			loss.Jobs = lostJobs(published[table.ID], isMissing, lastJob)
 		}
 		losses = append(losses, loss)
@@ -144,19 +144,25 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 	return losses, ctx.Err()
 }
 
-func loadOf(job catalog.Job) placement.Load {
-	return placement.Load{Table: job.Table, Version: job.Version}
-}
-
 func lastLoadOf(t *schema.Table) placement.Load {
 	return placement.Load{Table: t.ID, Version: t.LastLoad}
+}
+
+// mayLackLoads goes by the table's last load. A shard that has that one has all that were published before its claim.
+func mayLackLoads(t *schema.Table, published []catalog.Job, isMissing func(placement.Load) bool) bool {
+	i := slices.IndexFunc(published, func(job catalog.Job) bool { return job.Version == t.LastLoad })
+	if i < 0 {
+		return t.LastLoad != 0 && isMissing(lastLoadOf(t))
+	}
+	claimed := published[i].StagedVersion()
+	return slices.ContainsFunc(published, func(job catalog.Job) bool { return job.Version >= claimed && isMissing(job.Load()) })
 }
 
 // lostJobs picks among the jobs that the history still has of a table. If none of them is whole, the ones that the
 // history has forgotten may be lost too.
 func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, lastJob uint64) (lost fence.LostJobs) {
 	for _, job := range published {
-		if isMissing(loadOf(job)) {
+		if isMissing(job.Load()) {
 			lost.Listed = append(lost.Listed, job.ID)
 		}
 	}

@@ -81,7 +81,7 @@ func (c *change) run(encoded []byte) (Result, error) {
 		c.resolve(*command.Resolve)
 		return Result{}, nil
 	case command.Prepare != nil:
-		return c.prepare(command.Prepare), nil
+		return c.prepare(command.Prepare)
 	case command.End != nil:
 		return Result{}, c.end(command.End)
 	case command.Collect != nil:

@@ -143,6 +143,7 @@ func (c *change) collect(command *Collect) error {
 	s, h := c.state, c.state.header
 	safe := c.raiseSafePoints(&h, command)
 	h.Ended = slices.DeleteFunc(slices.Clone(h.Ended), func(id LoadID) bool { return id.Version < h.Safe })
+	c.forgetEnded(h.Safe)
 	for _, start := range command.Forget {
 		if start < h.Safe { // otherwise a late prewrite could bring it back to life
 			c.delete(stateKey(s.id, kindRecord, uint64(start)))

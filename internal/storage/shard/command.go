@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
@@ -127,6 +128,8 @@ type Load struct {
 	Files      []LoadFile
 	// Report holds the builder's digests, for whoever coordinates the job.
 	Report []byte
+	// Shared marks a load that is prepared beside others of its table. Its End gives the version of its entries.
+	Shared bool `cbor:",omitempty"`
 	// Draft marks a job's sorted input, which is not published as it is. It keeps writers off its
 	// keys while the job compares them with the store, and makes its real load at a later version.
 	Draft bool `cbor:",omitempty"`
@@ -172,6 +175,17 @@ func (l *Load) guarded() []LoadFile { return append(slices.Clip(l.Files), l.Draf
 type End struct {
 	Load      LoadID
 	Published bool
+	// Version is the one under which a Shared load was published.
+	Version mvcc.Timestamp `cbor:",omitempty"`
+}
+
+// EndOf returns the entry for a load that has ended.
+func EndOf(load LoadID, ending fence.Ending) End {
+	end := End{Load: load, Published: ending.Outcome == fence.Committed}
+	if ending.Version != load.Version {
+		end.Version = ending.Version
+	}
+	return end
 }
 
 // Collect raises the shard's safe points and removes some of what lies below them.

@@ -20,8 +20,8 @@ func (s *state) preparedLoad(id LoadID) (*Load, error) {
 	if err := s.present(); err != nil {
 		return nil, err
 	}
-	p := s.header.preparedIn(id.series())
-	if p == nil || p.Load.Version != id.Version {
+	p := s.header.preparedAs(id)
+	if p == nil {
 		return nil, fault.New(fault.Fenced, "the load is not prepared on shard %d", s.id)
 	}
 	return &p.Load, nil
@@ -112,9 +112,9 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 }
 
 // collides judges a staged key by the newest version in the store. Even a
-// tombstone collides if it is newer than the import: it would bury the new row.
+// tombstone collides if it is newer than the import: it would bury the new row. A shared load will be newer than any.
 func (l *Load) collides(iter *packed.Iter) (bool, error) {
-	if ts := iter.Version(); ts >= l.Version {
+	if ts := iter.Version(); ts >= l.Version && !l.Shared {
 		return ts > l.Version, nil // the load's own version, if it is just being linked
 	}
 	return isLive(iter)

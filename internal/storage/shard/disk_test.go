@@ -40,7 +40,7 @@ func TestALinkThatFailedAfterItsIngestLosesNoRow(t *testing.T) {
 	r.prepare(load)
 	r.publish(load)
 	r.once(errorfs.OpRemoveAll, "scratch", broken)
-	_, err := r.Apply(testShard, []replica.Entry{{Index: 2, Command: Command{End: &End{load.ID(), true}}.Encode()}})
+	_, err := r.Apply(testShard, []replica.Entry{{Index: 2, Command: Command{End: &End{Load: load.ID(), Published: true}}.Encode()}})
 	require.ErrorIs(t, err, errorfs.ErrInjected)
 	r.end(load, true)
 	r.sees(r.snapshot(), "a=1")

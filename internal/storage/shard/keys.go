@@ -18,6 +18,7 @@ import (
 const (
 	kindApplied = 'a' // the index of the last applied entry
 	kindCommit  = 'c' // + table: the timestamp of the last commit that changed its rows
+	kindEnded   = 'e' // + version: that shared load has ended
 	kindHeader  = 'h' // the header
 	kindLocks   = 'l' // + start timestamp + entry index: the locks of one prewrite
 	kindLinked  = 'm' // + load version: the load's files are in the store

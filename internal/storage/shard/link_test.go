@@ -28,7 +28,7 @@ func TestARewriteSparesARunThatIsBeingLinked(t *testing.T) {
 	r.publish(load)
 
 	c := change{m: r.Machine, state: r.shard(testShard), index: uint64(len(r.log) + 1), batch: r.db.NewBatch(), done: func() {}}
-	require.NoError(t, c.end(&End{load.ID(), true}))
+	require.NoError(t, c.end(&End{Load: load.ID(), Published: true}))
 	rewritten := make(chan error, 1)
 	go func() { rewritten <- unpack.run(t.Context()) }()
 	select { // it may also wait for the link

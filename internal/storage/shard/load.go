@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,6 +27,7 @@ type prepared struct {
 
 // series is a table's loads, or else the slices of its index builds. A shard takes each series in the order of
 // its versions, and has at most one of it prepared. So a slice and a load can be prepared side by side.
+// Shared loads are the exception: see shared.go.
 type series struct {
 	table  schema.TableID
 	slices bool
@@ -33,16 +35,28 @@ type series struct {
 
 func (id LoadID) series() series { return series{id.Table, !id.Version.IsLoad()} }
 
-func (h *header) preparedIn(s series) *prepared {
-	i := slices.IndexFunc(h.Prepared, func(p prepared) bool { return p.Load.ID().series() == s })
-	if i < 0 {
-		return nil
+func (h *header) find(match func(*Load) bool) *prepared {
+	for i := range h.Prepared {
+		if match(&h.Prepared[i].Load) {
+			return &h.Prepared[i]
+		}
 	}
-	return &h.Prepared[i]
+	return nil
 }
 
-func (h *header) preparedExcept(s series) []prepared {
-	return slices.DeleteFunc(slices.Clone(h.Prepared), func(p prepared) bool { return p.Load.ID().series() == s })
+func (h *header) preparedAs(id LoadID) *prepared {
+	return h.find(func(l *Load) bool { return l.ID() == id })
+}
+
+// inPlaceOf returns the load itself if it is prepared, or else one that it cannot be prepared beside.
+func (h *header) inPlaceOf(load *Load) *prepared {
+	return cmp.Or(h.preparedAs(load.ID()), h.find(func(l *Load) bool {
+		return l.ID().series() == load.ID().series() && (!l.Shared || !load.Shared)
+	}))
+}
+
+func (h *header) preparedExcept(gone *prepared) []prepared {
+	return slices.DeleteFunc(slices.Clone(h.Prepared), func(p prepared) bool { return gone != nil && p.Load.ID() == gone.Load.ID() })
 }
 
 func (h *header) hasEnded(id LoadID) bool {
@@ -51,12 +65,19 @@ func (h *header) hasEnded(id LoadID) bool {
 	})
 }
 
-// unlinked returns the prepared load that must end before the snapshot can be served.
-// A newer load needs no such care: it was not published when the snapshot was taken.
+// unlinked returns a prepared load that must end before the snapshot can be served.
+// A newer load needs no such care: it was not published when the snapshot was taken. Nor was one that was overtaken.
 // Nor does a slice, since its index becomes readable only after all shards have linked it.
 func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot) *Blocked {
-	p := h.preparedIn(series{table: table})
-	if p == nil || p.Load.Version > snapshot.LastLoad {
+	return h.unlinkedExcept(table, snapshot, func(l *Load) bool { return snapshot.Overtaken.Has(l.Job) })
+}
+
+// unlinkedExcept is unlinked, where the caller says which shared loads it can do without.
+func (h *header) unlinkedExcept(table schema.TableID, snapshot mvcc.Snapshot, passes func(*Load) bool) *Blocked {
+	p := h.find(func(l *Load) bool {
+		return l.ID().series() == series{table: table} && l.Version <= snapshot.LastLoad && (!l.Shared || !passes(l))
+	})
+	if p == nil {
 		return nil
 	}
 	return &Blocked{Load: new(p.Load.ID()), Published: p.Load.Version == snapshot.LastLoad}
@@ -75,13 +96,17 @@ func (m *Machine) Prepared(shard int) []Load {
 }
 
 // prepare stages a load. The first prepare wins and never changes.
-func (c *change) prepare(load *Load) Result {
+func (c *change) prepare(load *Load) (Result, error) {
 	h := c.state.header
-	first := h.preparedIn(load.ID().series())
-	stale := h.hasEnded(load.ID()) || first != nil &&
+	first := h.inPlaceOf(load)
+	ended, err := c.m.hasEnded(c.state.id, &h, load.ID(), load.Shared)
+	if err != nil {
+		return Result{}, err
+	}
+	stale := ended || first != nil &&
 		(first.Load.Version > load.Version || first.Load.Version == load.Version && first.Epoch > load.Epoch)
 	if stale {
-		return Result{Err: fault.New(fault.Fenced, "epoch %d of job %d is over on shard %d", load.Epoch, load.Job, c.state.id)}
+		return Result{Err: fault.New(fault.Fenced, "epoch %d of job %d is over on shard %d", load.Epoch, load.Job, c.state.id)}, nil
 	}
 	winner := prepared{Load: *load, Epoch: load.Epoch}
 	switch {
@@ -91,27 +116,32 @@ func (c *change) prepare(load *Load) Result {
 	case first.Load.Draft && first.Load.Job == load.Job:
 		winner.Load.follow(&first.Load)
 	default:
-		return Result{Err: &Blocked{Load: new(first.Load.ID())}}
+		return Result{Err: &Blocked{Load: new(first.Load.ID())}}, nil
 	}
-	h.Prepared = append(h.preparedExcept(load.ID().series()), winner)
+	h.Prepared = append(h.preparedExcept(first), winner)
 	c.setHeader(h)
-	return Result{Load: &winner.Load}
+	return Result{Load: &winner.Load}, nil
 }
 
 // end logs a load's outcome. Only this entry lets go of prepared files.
 func (c *change) end(e *End) error {
 	h := c.state.header
-	if p := h.preparedIn(e.Load.series()); p != nil && p.Load.Version == e.Load.Version {
-		if e.Published && len(p.Load.Files) > 0 {
-			if err := c.link(&p.Load); err != nil {
+	if p := h.preparedAs(e.Load); p != nil {
+		load := &p.Load
+		if load.Shared {
+			c.set(endedKey(c.state.id, load.Version), nil)
+			load = load.publishedAs(e.Version)
+		}
+		if e.Published && len(load.Files) > 0 {
+			if err := c.link(load); err != nil {
 				return err
 			}
 		}
-		h.Prepared = h.preparedExcept(e.Load.series())
+		h.Prepared = h.preparedExcept(p)
 	}
-	if !h.hasEnded(e.Load) {
-		others := slices.DeleteFunc(slices.Clone(h.Ended), func(ended LoadID) bool { return ended.series() == e.Load.series() })
-		h.Ended = append(others, e.Load)
+	if last := (LoadID{e.Load.Table, cmp.Or(e.Version, e.Load.Version)}); !h.hasEnded(last) {
+		others := slices.DeleteFunc(slices.Clone(h.Ended), func(ended LoadID) bool { return ended.series() == last.series() })
+		h.Ended = append(others, last)
 	}
 	c.setHeader(h)
 	return nil

@@ -26,7 +26,9 @@ func (m *Machine) MissingLoads(shard int, published []placement.Load, unapplied 
 		}
 	}
 	for _, load := range published {
-		if id := (LoadID{Table: load.Table, Version: load.Version}); !h.hasEnded(id) && !slices.Contains(logged, id) {
+		id := LoadID{Table: load.Table, Version: load.Version}
+		ended, _ := m.hasEnded(shard, &h, id, load.Shared) // a replica that cannot tell does not vouch for it
+		if !ended && !slices.Contains(logged, id) {
 			missing = append(missing, load)
 		}
 	}

@@ -87,7 +87,7 @@ type header struct {
 	Kept mvcc.Timestamp `cbor:",omitempty"`
 	// Collected was used by releases before 0.6.
 	Collected []byte
-	// Prepared has at most one load for each table, and Ended each table's last.
+	// Prepared has, for each series, one load or some that are Shared. Ended has the last version of each.
 	Prepared []prepared
 	Ended    []LoadID
 	// Seen has, for tables that a load has deleted from, a load that every reader sees.

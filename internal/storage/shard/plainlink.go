@@ -67,7 +67,10 @@ func (c *change) unpackFile(load *Load, f LoadFile) (err error) {
 	}
 	if f.Deletes {
 		var run *packed.Run
-		run, err = file.StoreUnpacked(c.batch)
+		if run, err = file.StoreUnpacked(c.batch); err == nil && f.Kept {
+			key, value := run.Restamp(load.Version)
+			err = c.batch.Set(key, value, nil)
+		}
 		c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(run) })
 	}
 	return err

@@ -243,7 +243,9 @@ func (r *rig) publish(load *Load) {
 	r.published = append(r.published, mvcc.Snapshot{At: mvcc.At(r.revision, 0), LastLoad: load.Version})
 }
 
-func (r *rig) end(load *Load, published bool) { r.do(Command{End: &End{load.ID(), published}}) }
+func (r *rig) end(load *Load, published bool) {
+	r.do(Command{End: &End{Load: load.ID(), Published: published}})
+}
 
 func wholeIndex() []Span { return []Span{IndexSpan(testShard, testTable, unique)} }
 

@@ -48,7 +48,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		if refusal := s.safe.checkAge(table, snapshot.At); refusal != nil {
 			return Result{Err: refusal}, nil
 		}
-		if blocked := s.header.unlinked(table, snapshot); blocked != nil {
+		if blocked := s.header.unlinkedExcept(table, snapshot, guardsItsKeys); blocked != nil {
 			return Result{Err: blocked}, nil
 		}
 		newest, live, err := newestVersion(iter, m.Key, snapshot)

@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -58,6 +59,15 @@ func (s *Store) Conflicts(ctx context.Context, id int, table schema.TableID, ver
 		return err
 	})
 	return userKeys, err
+}
+
+// Rivals returns the running jobs that have prepared some of a shared load's keys too. Call it before Conflicts.
+func (s *Store) Rivals(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp) (jobs []uint64, err error) {
+	err = s.use(ctx, func(ctx context.Context) error {
+		jobs, err = s.replica(id).Rivals(ctx, shard.LoadID{Table: table, Version: version})
+		return err
+	})
+	return jobs, err
 }
 
 // Taken returns up to limit keys of the runs at paths that are live in a snapshot of their table, and not in the runs of deletions.
@@ -121,16 +131,17 @@ func (s *Store) outcome(ctx context.Context, load shard.LoadID) (shard.End, erro
 	}
 	read := func() (any, error) { return s.catalog.Outcome(s.life, load.Table, load.Version) }
 	outcome, err := shared(ctx, &o.flights, fmt.Sprint(load), read)
-	if err == nil && outcome == catalog.Pending { // that read may have begun before this call
+	if err == nil && outcome.(fence.Ending).Outcome == catalog.Pending { // that read may have begun before this call
 		outcome, err = shared(ctx, &o.flights, fmt.Sprint(load), read)
 	}
 	if err != nil {
 		return end, err
 	}
-	if outcome == catalog.Pending {
+	ending := outcome.(fence.Ending)
+	if ending.Outcome == catalog.Pending {
 		return end, fault.New(fault.Conflict, "a running import or index build has the same key")
 	}
-	end = shard.End{Load: load, Published: outcome == catalog.Committed}
+	end = shard.EndOf(load, ending)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ended == nil || len(o.ended) >= rememberedOutcomes {

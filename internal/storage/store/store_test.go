@@ -116,12 +116,14 @@ func TestWhoeverMeetsALoadEndsIt(t *testing.T) {
 	require.NoError(t, c.put("write", 1))
 
 	job = c.prepare("import", 2)
-	before, straddling := c.begin(), c.begin()
-	require.NoError(t, straddling.Put(c.key(3), nil))
+	before, straddling, unrelated := c.begin(), c.begin(), c.begin()
+	require.NoError(t, straddling.Put(c.key(2), nil))
+	require.NoError(t, unrelated.Put(c.key(3), nil))
 	require.NoError(t, c.catalog.Publish(ctx, job.Hold(), catalog.Publication{}))
 	c.holds("00001=write", "00002=import")
 	require.Equal(t, []string{"00001=write"}, c.scan(before, txn.Range{}))
 	require.True(t, fault.Is(straddling.Commit(ctx), fault.Conflict))
+	require.NoError(t, unrelated.Commit(ctx))
 }
 
 func TestWriteMendsALostStagedFile(t *testing.T) {

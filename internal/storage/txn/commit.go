@@ -136,7 +136,7 @@ func (t *Txn) Finish() (*Protocol, error) {
 	}
 	p, err := NewProtocol(t.start, TablesOf(t.view), mutations, readAt...)
 	if err == nil {
-		p.blind, p.background = t.blind, t.background
+		p.blind, p.background, p.passed = t.blind, t.background, t.passed
 	}
 	return p, err
 }

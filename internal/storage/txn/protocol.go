@@ -37,11 +37,19 @@ type Protocol struct {
 	mutations map[group][]shard.Mutation
 	shards    []int
 	began     map[schema.TableID]*schema.Table
-	blind     bool
+	// passed has the loads that the transaction's earlier snapshots saw, the oldest first.
+	passed []passedLoad
+	blind  bool
 	// proposed is set once a decision to commit may have reached the primary.
 	proposed   bool
 	outcome    shard.Outcome
 	background bool
+}
+
+// passedLoad is a table's last load in the snapshots up to some time.
+type passedLoad struct {
+	table          schema.TableID
+	version, until mvcc.Timestamp
 }
 
 // group is what the mutations of one prewrite have in common.
@@ -83,10 +91,8 @@ func (p *Protocol) Txn() shard.Txn { return p.txn }
 
 // Prewrites returns the commands that lock the keys. They can go in any order.
 func (p *Protocol) Prewrites() []remote.Proposal {
-	lastLoad := map[schema.TableID]mvcc.Timestamp{}
 	var unfinished []shard.Index
 	for _, id := range slices.Sorted(maps.Keys(p.began)) {
-		lastLoad[id] = p.began[id].LastLoad
 		for _, index := range p.began[id].Indexes {
 			if index.WriteOnly && index.Unique {
 				unfinished = append(unfinished, shard.Index{Table: id, Index: index.ID})
@@ -96,6 +102,7 @@ func (p *Protocol) Prewrites() []remote.Proposal {
 	var proposals []remote.Proposal
 	inOrder := func(a, b group) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.readAt, b.readAt)) }
 	for _, id := range slices.SortedFunc(maps.Keys(p.mutations), inOrder) {
+		lastLoad := p.lastLoadsAt(cmp.Or(id.readAt, p.txn.Start))
 		for rest := p.mutations[id]; len(rest) > 0; {
 			n := 0
 			for size := 0; n < len(rest) && size < prewriteSize; n++ {
@@ -108,9 +115,23 @@ func (p *Protocol) Prewrites() []remote.Proposal {
 	return proposals
 }
 
+// lastLoadsAt completes the snapshot that the transaction had at some time.
+func (p *Protocol) lastLoadsAt(readAt mvcc.Timestamp) map[schema.TableID]mvcc.Timestamp {
+	lastLoad := map[schema.TableID]mvcc.Timestamp{}
+	for id, table := range p.began {
+		lastLoad[id] = table.LastLoad
+	}
+	for _, load := range slices.Backward(p.passed) {
+		if load.until >= readAt {
+			lastLoad[load.table] = load.version
+		}
+	}
+	return lastLoad
+}
+
 // Decision returns the command that commits at the given timestamp, as of which
 // the tables are given. It refuses if a table that was written has changed its
-// schema, or published rows that the transaction could not see.
+// schema. A load that was published meanwhile is like another commit: the prewrites have met any key that it shares.
 func (p *Protocol) Decision(at mvcc.Timestamp, tables Tables) (remote.Proposal, error) {
 	for _, id := range slices.Sorted(maps.Keys(p.began)) {
 		if err := unchanged(p.began[id], tables(id)); err != nil {
@@ -128,8 +149,6 @@ func unchanged(was, is *schema.Table) error {
 		return schemaChanged(was)
 	case is.FrozenBy != "":
 		return fault.New(fault.Conflict, "a RENAME is putting a copy in the place of table %q", was.Name)
-	case is.LastLoad != was.LastLoad:
-		return fault.New(fault.Conflict, "an import into table %q was published during the transaction", was.Name)
 	case is.Removing != nil && (was.Removing == nil || was.Removing.Job != is.Removing.Job):
 		return fault.New(fault.Conflict, "job %d began to remove rows of table %q during the transaction", is.Removing.Job, was.Name)
 	}

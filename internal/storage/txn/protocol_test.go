@@ -37,10 +37,9 @@ func resolve(commit mvcc.Timestamp) remote.Proposal {
 }
 
 func TestChangedTableRefusesTheCommit(t *testing.T) {
-	altered, loaded := began, began
+	altered := began
 	altered.Generation++
-	loaded.LastLoad = mvcc.At(8, 0)
-	for name, now := range map[string]*schema.Table{"altered": &altered, "loaded": &loaded, "dropped": nil} {
+	for name, now := range map[string]*schema.Table{"altered": &altered, "dropped": nil} {
 		t.Run(name, func(t *testing.T) {
 			p := twoShards(t)
 			_, err := p.Decision(commitAt, only(now))
@@ -49,6 +48,18 @@ func TestChangedTableRefusesTheCommit(t *testing.T) {
 			require.Equal(t, []remote.Proposal{rollBack, resolve(0)}, p.Cleanup())
 		})
 	}
+}
+
+func TestEachPrewriteHasTheLoadsOfItsOwnSnapshot(t *testing.T) {
+	loaded, later := began, start+1
+	loaded.LastLoad = mvcc.At(8, 0)
+	mutations := []shard.Mutation{{Op: shard.Put, Key: key(1, "a")}, {Op: shard.Put, Key: key(1, "b")}}
+	p, err := NewProtocol(start, only(&loaded), mutations, start, later)
+	require.NoError(t, err)
+	p.passed = []passedLoad{{began.ID, began.LastLoad, start}}
+	prewrites := p.Prewrites()
+	require.Equal(t, began.LastLoad, prewrites[0].Command.Prewrite.LastLoad[began.ID])
+	require.Equal(t, loaded.LastLoad, prewrites[1].Command.Prewrite.LastLoad[began.ID])
 }
 
 func TestOnlyThePrimarysAnswerCounts(t *testing.T) {

@@ -71,6 +71,8 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
+	// passed is as in Protocol.
+	passed []passedLoad
 	// unstampedSteps and lastSteps are what BeforeStamp and BeforeDecision were given.
 	unstampedSteps, lastSteps []func(context.Context) error
 }
@@ -112,8 +114,12 @@ func (t *Txn) Refresh(ctx context.Context) error {
 // MoveTo is Refresh for a Driven transaction.
 func (t *Txn) MoveTo(at mvcc.Timestamp, view *catalog.View) error {
 	for _, id := range t.writes.tables() {
-		if err := unchanged(TablesOf(t.view)(id), TablesOf(view)(id)); err != nil {
+		was, is := TablesOf(t.view)(id), TablesOf(view)(id)
+		if err := unchanged(was, is); err != nil {
 			return err
+		}
+		if is.LastLoad != was.LastLoad {
+			t.passed = append(t.passed, passedLoad{id, was.LastLoad, t.readAt})
 		}
 	}
 	t.readAt, t.view = at, view

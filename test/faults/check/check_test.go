@@ -259,9 +259,11 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		},
 		check.ChangesWait: {
 			"a migration passed the holder": with(at(15, h.Op{Kind: h.Migrate, Value: "extra"})),
-			"two jobs held the table": with(
-				poll(12, base, running, h.Job{ID: 9, Night: 3, State: h.Running, Phase: "encode"}),
-				poll(16, base, running, h.Job{ID: 9, Night: 3, State: h.Running, Phase: "encode"})),
+			"a correction held the table beside an import": func(s *h.History) {
+				s.Corrections.Jobs = []h.Correction{{OnDuplicate: "replace"}}
+				correcting := h.Job{ID: 9, Night: h.FirstCorrection, State: h.Running, Phase: "encode"}
+				with(poll(12, base, running, correcting), poll(16, base, running, correcting))(s)
+			},
 			"an index was published under an import": with(
 				poll(12, base, running, h.Job{ID: 3, State: h.Running, Phase: "verify"}),
 				poll(13, base, running, h.Job{ID: 3, State: h.Succeeded}), poll(16, base, running)),

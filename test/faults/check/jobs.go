@@ -141,8 +141,22 @@ func (c *checker) onlyRefused(night int) bool {
 	return len(sent) > 0 && !slices.ContainsFunc(sent, func(op history.Op) bool { return op.Outcome != history.Refused })
 }
 
+// mayShare reports whether two jobs may have the table together: imports that only add the rows of files, and one DELETE.
+func (c *checker) mayShare(a, b history.Job) bool {
+	kind := func(job history.Job) (adds, deletes bool) {
+		if job.Night < history.FirstCorrection {
+			return job.Night > 0, false
+		}
+		correction := c.Corrections.Jobs[job.Night-history.FirstCorrection]
+		return correction == history.Correction{}, correction.Delete
+	}
+	aAdds, aDeletes := kind(a)
+	bAdds, bDeletes := kind(b)
+	return aAdds && (bAdds || bDeletes) || aDeletes && bAdds
+}
+
 // changesWait looks for a schema change, or another job, inside the time that a job held the table.
-// Loads may run and publish beside an index build. The build may not publish beside a load.
+// Loads may run and publish beside an index build, and some beside each other. The build may not publish beside a load.
 func (c *checker) changesWait() {
 	all := lives(c.History)
 	for id, l := range all {
@@ -152,6 +166,9 @@ func (c *checker) changesWait() {
 			}
 		}
 		for other, o := range all {
+			if c.mayShare(l.last, o.last) {
+				continue
+			}
 			builds, otherBuilds := l.last.Night == 0, o.last.Night == 0
 			if other < id && builds == otherBuilds && max(l.held, o.held) < min(l.ran, o.ran) {
 				c.broken(ChangesWait, "jobs %d and %d both held the table at %v", other, id, max(l.held, o.held))

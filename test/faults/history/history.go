@@ -135,6 +135,8 @@ const (
 	ContestedNight = 5
 	// NextNight is for a fault that must meet one more import.
 	NextNight = 6
+	// FirstTwin and SecondTwin are imported together, and have one code in common.
+	FirstTwin, SecondTwin = 8, 9
 	// FirstSmallNight and those after it pile up before the clients start.
 	FirstSmallNight = 10
 )

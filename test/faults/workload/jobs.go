@@ -54,11 +54,21 @@ func (r *Round) Load(ctx context.Context, night int) error {
 		try, cancel := context.WithTimeout(ctx, patience)
 		last = r.Submit(try, r.anyNode(), night)
 		cancel()
-		if last.Outcome == history.OK || (night == doomedNight || night == history.ContestedNight) && last.Code == duplicate {
+		if last.Outcome == history.OK || slices.Contains(mayLose, night) && last.Code == duplicate {
 			return nil // the checker judges whether that was right
 		}
 	}
 	return fmt.Errorf("the job of night %d did not succeed within %v: %s", night, persistence, last.Error)
+}
+
+// mayLose are the nights that want a code which another row may get.
+var mayLose = []int{doomedNight, history.ContestedNight, history.FirstTwin, history.SecondTwin}
+
+// LoadTwins sends two imports together, of which only one can succeed.
+func (r *Round) LoadTwins(ctx context.Context) error {
+	second := make(chan error)
+	go func() { second <- r.Load(ctx, history.SecondTwin) }()
+	return errors.Join(r.Load(ctx, history.FirstTwin), <-second)
 }
 
 // Job returns a night's newest job as the latest poll showed it. It needs Traffic.

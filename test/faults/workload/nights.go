@@ -62,6 +62,9 @@ func (r *Round) writeNight(ctx context.Context, night int) (pattern string, err 
 	if night == doomedNight {
 		records[rows-1][history.Code] = r.row(BaseNight, int(r.Seed%uint64(r.Rows)))[history.Code]
 	}
+	if night == history.SecondTwin {
+		records[0][history.Code] = r.row(history.FirstTwin, int(r.Seed%smallRows))[history.Code]
+	}
 	pattern, err = r.writeFiles(ctx, fmt.Sprint("night-", night), records, files)
 	if err != nil || night != RacedNight || !r.Transformed {
 		return pattern, err

@@ -84,7 +84,8 @@ func Begin(ctx context.Context, config Config) (*Round, error) {
 	for i := range config.SmallNights {
 		first = append(first, history.FirstSmallNight+i)
 	}
-	for _, night := range append([]int{RacedNight, doomedNight, history.ContestedNight, history.NextNight}, first...) {
+	later := []int{RacedNight, doomedNight, history.ContestedNight, history.NextNight, history.FirstTwin, history.SecondTwin}
+	for _, night := range append(later, first...) {
 		pattern, err := r.writeNight(ctx, night)
 		if err != nil {
 			return nil, err

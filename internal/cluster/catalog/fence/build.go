@@ -13,8 +13,8 @@ import (
 // An index build adds its indexes as write-only at its claim. From then on, writers and loads keep them up to date,
 // and the build fills in the older rows one slice at a time. Last, it compares the indexes with the rows.
 //
-// Each of those steps reads the table at a version of its own, which it takes at its turn in the queue. No load is
-// under way at that moment, so every load is either visible to the step or newer than it. A slice's entries get the
+// Each of those steps reads the table at a version of its own, which it takes at its turn in the queue. No load
+// holds the table at that moment, so every load is either visible to the step or newer than it. A slice's entries get the
 // version at which their rows were read, and so any later write or load supersedes them. That is why a step need
 // not keep the table while it works.
 
@@ -68,8 +68,12 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 	if err != nil || job.Version != after {
 		return Claimed{Job: job}, err
 	}
-	if blocker := job.buildBlocker(tx, now); blocker != nil {
-		return Claimed{Job: job, Blocker: blocker, Since: job.ticket(now).wait(tx)}, nil
+	// A sharer that is published later gets a later version, so a slice need not wait for it. A check must, since the
+	// sharer may have looked for a value before its slice was linked.
+	ticket := job.ticket(now)
+	ticket.Shares = step.Kind == Slice
+	if blocker := job.buildBlocker(tx, ticket); blocker != nil {
+		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, nil
 	}
 	if step.Kind == Check {
 		table, err := job.claimedTable(tx)
@@ -86,11 +90,11 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 }
 
 // buildBlocker is nil if it is a claimed build's turn, as it always is for one that holds its table.
-func (j Job) buildBlocker(tx *kv.Tx, now time.Time) *Blocker {
+func (j Job) buildBlocker(tx *kv.Tx, ticket Ticket) *Blocker {
 	if !j.AdmitsLoads {
 		return nil
 	}
-	return j.ticket(now).blocker(tx)
+	return ticket.blocker(tx)
 }
 
 // StagedSlice is what a slice came to.
@@ -122,7 +126,7 @@ func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*Blocker, error) {
 	if err != nil || !job.AdmitsLoads {
 		return nil, err
 	}
-	blocker := job.buildBlocker(tx, now)
+	blocker := job.buildBlocker(tx, job.ticket(now))
 	job.ticket(now).wait(tx)
 	return blocker, nil
 }

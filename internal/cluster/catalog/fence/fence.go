@@ -18,7 +18,7 @@ import (
 //  3. Settle, once every shard has logged that outcome.
 //
 // Schema changes pass the same queue and wait for the same claim: see Migrate. An index build
-// takes more steps between its claim and its publication: see build.go.
+// takes more steps between its claim and its publication: see build.go. Loads can share a claim: see sharing.go.
 
 // Claim asks for a job's table.
 type Claim struct {
@@ -32,6 +32,8 @@ type Claim struct {
 	// Removes picks the rows that the job will remove. Writers keep off them until it ends.
 	Removes *schema.Condition
 	Permit  Permit
+	// Brief says that a sharer has little to load, and so would keep nobody waiting for long.
+	Brief bool
 	// Wait limits the time in the queue, under all the job's coordinators together, unless it is zero.
 	Wait time.Duration
 }
@@ -53,7 +55,8 @@ type Claimed struct {
 // At the job's turn it is Denied if the permit refuses, NotFound if no table has the name, and BadInput if
 // that table already has the job's label; the caller then aborts. It is Fenced once the hold is over.
 //
-// From the claim until the job ends, nothing else changes, renames or drops the table, or loads it unless the job AdmitsLoads.
+// From the claim until the job ends, nothing else changes, renames or drops the table, or loads it unless the job
+// AdmitsLoads or both are Shared.
 // The revision of the commit gives the load's version: the caller passes it to Job.FillVersion, and a repeat returns it in the job.
 func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, error) {
 	job, err := held(tx, hold)
@@ -65,6 +68,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return Claimed{Job: job, Table: table}, err
 	}
 	ticket := job.ticket(now)
+	ticket.Brief = claim.Brief && ticket.Shares && !ticket.Removes
 	if blocker := ticket.blocker(tx); blocker != nil {
 		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}
@@ -92,6 +96,10 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	}
 
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
+	job.Confirms = nil
+	for _, earlier := range table.RecentImports() {
+		job.Confirms = append(job.Confirms, earlier.Job)
+	}
 	if claim.During != nil {
 		table = nextGeneration(tx, table, claim.During)
 		job.Generation = table.Generation
@@ -102,17 +110,9 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		putTable(tx, table)
 	}
 	tx.Delete(ticketPrefix + ticket.ID)
-	tx.Put(job.lockKey(), job.ID)
+	job.lock(tx)
 	tx.Put(activeKey(job.ID), job)
 	return Claimed{Job: job, Table: table}, nil
-}
-
-// lockKey names the job from its claim until it ends.
-func (j Job) lockKey() string {
-	if j.AdmitsLoads {
-		return reservationKey(j.Table)
-	}
-	return claimKey(j.Table)
 }
 
 // Restamp gives a claimed job a later version, once. The load that it has prepared so far is a draft, which is never
@@ -134,7 +134,9 @@ type Publication struct {
 	// Staged are shards that have logged files under the job's version. One that later lacks them counts as lost.
 	Staged placement.ShardSet
 	// MaxID is the highest AUTO_INCREMENT value among the rows.
-	MaxID      uint64
+	MaxID uint64
+	// Spares is the job, if any, whose condition a sharer has found none of its own rows to meet.
+	Spares     uint64
 	Provenance Provenance
 	Progress   Progress
 }
@@ -144,6 +146,7 @@ type Publication struct {
 //
 // The caller must have claimed the table, and verified files that every shard has prepared. Publish is
 // Fenced if the job was taken over, aborted or cancelled, and SchemaChanged if the table is not as it was claimed.
+// For a sharer it is Conflict if a job is removing rows and p does not spare it.
 // A repeat under the same hold succeeds and does nothing.
 func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	job, err := FindJob(tx, hold.Job)
@@ -191,7 +194,7 @@ func commitIndexes(tx *kv.Tx, job *Job, final *schema.Table, now time.Time) erro
 		return err
 	case job.Build == nil || job.Build.Step.Kind != Check:
 		return fault.New(fault.Internal, "job %d cannot publish: it has not checked its indexes", job.ID)
-	case job.buildBlocker(tx, now) != nil:
+	case job.buildBlocker(tx, job.ticket(now)) != nil:
 		return fault.New(fault.Internal, "job %d cannot publish: it is not its turn", job.ID)
 	}
 	job.Generation = nextGeneration(tx, table, final).Generation
@@ -203,6 +206,11 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 	if err != nil {
 		return err
 	}
+	if job.Shared {
+		if err := job.stampShared(tx, table, p); err != nil {
+			return err
+		}
+	}
 	// Readers see the loads up to LastLoad, so lowering it would hide one that has been confirmed.
 	if job.Version <= table.LastLoad {
 		return fault.New(fault.Internal, "job %d cannot publish: table %s has published a later load", job.ID, table.Name)
@@ -210,11 +218,11 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 	if err := checkJob(tx, *job, table); err != nil {
 		return err
 	}
-	noteStaged(tx, stagedKey(job.Table), *job, p.Staged)
-	table.LastLoad = job.Version
+	noteStagedLoad(tx, *job, p.Staged)
+	table.LastLoad, table.Overtaken = job.Version, mvcc.JobsOf(sharersExcept(tx, *job))
 	p.Provenance.addTo(table, job)
 	putTable(tx, table)
-	tx.Put(publishedKey(job.Version), job.ID)
+	tx.Put(publishedKey(job.StagedVersion()), job.ID)
 	raiseIDs(tx, job.Table, p.MaxID)
 	return nil
 }
@@ -281,9 +289,9 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 }
 
 // release gives up a claimed job's table. The indexes of a build that has failed are never removed underneath
-// a load, which is writing their entries. They go with whichever of the two jobs leaves last.
+// a load, which is writing their entries. They go with whichever job leaves last.
 func release(tx *kv.Tx, job Job) {
-	tx.Delete(job.lockKey())
+	job.unlock(tx)
 	table, found := getTable(tx, job.Table)
 	if !found {
 		return
@@ -292,7 +300,8 @@ func release(tx *kv.Tx, job Job) {
 		table.Removing = nil
 		putTable(tx, table)
 	}
-	if table.IsUnfinished() && !tx.Get(claimKey(table.ID), nil) && !tx.Get(reservationKey(table.ID), nil) {
+	loading := tx.Get(claimKey(table.ID), nil) || tx.Get(sharersKey(table.ID), nil)
+	if table.IsUnfinished() && !loading && !tx.Get(reservationKey(table.ID), nil) {
 		nextGeneration(tx, table, schema.Abandon(table))
 	}
 }
@@ -343,11 +352,7 @@ func OutcomeOf(tx *kv.Tx, table schema.TableID, version mvcc.Timestamp) Outcome 
 	if tx.Get(publishedKey(version), nil) {
 		return Committed
 	}
-	for _, key := range []string{claimKey(table), reservationKey(table)} {
-		var holder uint64
-		if !tx.Get(key, &holder) {
-			continue
-		}
+	for _, holder := range holdersOf(tx, table) {
 		switch job, _ := activeJob(tx, holder); {
 		case job.Stages(version):
 			return Pending
@@ -356,6 +361,22 @@ func OutcomeOf(tx *kv.Tx, table schema.TableID, version mvcc.Timestamp) Outcome 
 		}
 	}
 	return Aborted
+}
+
+// Ending is a load's outcome. If that is Committed, it has the version of the load's entries.
+type Ending struct {
+	Outcome Outcome
+	Version mvcc.Timestamp
+}
+
+// EndingOf is OutcomeOf for a shard that is to link the load.
+func EndingOf(tx *kv.Tx, table schema.TableID, staged mvcc.Timestamp) (Ending, error) {
+	var id uint64
+	if !tx.Get(publishedKey(staged), &id) {
+		return Ending{OutcomeOf(tx, table, staged), staged}, nil
+	}
+	job, err := FindJob(tx, id)
+	return Ending{Committed, job.Version}, err
 }
 
 // Settle moves an ended job to the history, which lets the safe point pass its version. The caller must

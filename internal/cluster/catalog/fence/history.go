@@ -95,7 +95,7 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 
 // summary is what a label keeps of its job, beyond the history.
 func (j Job) summary() Job {
-	j.Spec, j.Access, j.Timeline = nil, Access{}, nil
+	j.Spec, j.Access, j.Timeline, j.Confirms = nil, Access{}, nil, nil
 	return j
 }
 
@@ -205,7 +205,7 @@ func Jobs(tx *kv.Tx) []Job {
 }
 
 func archive(tx *kv.Tx, job Job) {
-	job.Spec, job.Access, job.Former = nil, Access{}, nil
+	job.Spec, job.Access, job.Former, job.Confirms = nil, Access{}, nil, nil
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)
 }
@@ -245,6 +245,6 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 // Forget drops a settled job from the history. Its label and its listing stay with the table.
 func Forget(tx *kv.Tx, job Job) {
 	tx.Delete(historyKey(job.ID))
-	tx.Delete(publishedKey(job.Version))
+	tx.Delete(publishedKey(job.StagedVersion()))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
 }

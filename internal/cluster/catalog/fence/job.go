@@ -78,6 +78,14 @@ type Job struct {
 	GaveWay bool `cbor:",omitempty"`
 	// AdmitsLoads marks an index build whose claim only reserves the table: that keeps schema changes out, and lets loads in.
 	AdmitsLoads bool `cbor:",omitempty"`
+	// Shared marks a load that shares its table with others of its kind: see sharing.go. Once it is published, StagedAs
+	// is the version of its claim, and Version that of its entries.
+	Shared   bool           `cbor:",omitempty"`
+	StagedAs mvcc.Timestamp `cbor:",omitempty"`
+	// Rivals are the sharers that must leave the table before this one checks its keys again and publishes.
+	Rivals []uint64 `cbor:",omitempty"`
+	// Confirms are the table's recent imports at the claim. If the job seals a record, it marks theirs as published.
+	Confirms []uint64 `cbor:",omitempty"`
 	// Paused is set from Pause until Resume. The State stays Running.
 	Paused bool `cbor:",omitempty"`
 	// Build is set by an index build's claim.
@@ -180,7 +188,10 @@ func (j *Job) FillVersion(writtenAt int64) {
 }
 
 // HoldsTable reports whether the job keeps every other job and schema change from its table.
-func (j Job) HoldsTable() bool { return j.Claimed && !j.Ended() && !j.AdmitsLoads }
+func (j Job) HoldsTable() bool { return j.Claimed && !j.Ended() && !j.AdmitsLoads && !j.Shared }
+
+// SharesTable reports whether the job keeps all from its table but other sharers and the slices of a build.
+func (j Job) SharesTable() bool { return j.Claimed && !j.Ended() && j.Shared }
 
 // ReservesTable reports whether the job keeps only schema changes from its table.
 func (j Job) ReservesTable() bool { return j.Claimed && !j.Ended() && j.AdmitsLoads }

@@ -34,6 +34,7 @@ type pastState struct {
 	_          struct{} `cbor:",toarray"`
 	Generation uint64
 	LastLoad   mvcc.Timestamp
+	Overtaken  mvcc.Jobs
 }
 
 func statesOf(id schema.TableID) string { return statePrefix + number(id) + "/" }
@@ -52,7 +53,7 @@ func logChange(tx *kv.Tx, id schema.TableID, nextGeneration uint64) {
 	if !exists && nextGeneration > 1 { // it is being undropped
 		began = tx.WrittenAt(droppedKey(id))
 	}
-	tx.Put(statesOf(id)+inverted(began), pastState{Generation: old.Generation, LastLoad: old.LastLoad})
+	tx.Put(statesOf(id)+inverted(began), pastState{Generation: old.Generation, LastLoad: old.LastLoad, Overtaken: old.Overtaken})
 	if exists && old.Generation != nextGeneration {
 		// Compressed, the definitions of thousands of tables fit into the one write that drops their database.
 		encoded, err := wire.Marshal(&old)
@@ -102,7 +103,7 @@ func loggedTable(tx *kv.Tx, id schema.TableID, revision int64) pastTable {
 	if !found || t.Generation != state.Generation {
 		return pastTable{}
 	}
-	t.LastLoad, t.Removing, t.FrozenBy = state.LastLoad, nil, ""
+	t.LastLoad, t.Overtaken, t.Removing, t.FrozenBy = state.LastLoad, state.Overtaken, nil, ""
 	return pastTable{t, entry.Revision}
 }
 

@@ -26,6 +26,16 @@ type Ticket struct {
 	Place int64
 	// PassesBuild marks a load, or a step of a build: neither waits for a table's reservation.
 	PassesBuild bool `cbor:",omitempty"`
+	// Shares marks a load that will share the table, or a slice of a build: neither waits for the sharers.
+	Shares bool `cbor:",omitempty"`
+	// Brief is as in Claim.
+	Brief bool `cbor:",omitempty"`
+	// Removes marks a sharer that removes rows, as only one can at a time.
+	Removes bool `cbor:",omitempty"`
+	// Patient marks a waiter that lets brief loads pass while one of the jobs in Behind still shares the table. Those
+	// are the sharers that it found when it joined the queue. So it waits for them, and then for a few brief loads.
+	Patient bool     `cbor:",omitempty"`
+	Behind  []uint64 `cbor:",omitempty"`
 	// Queued is set by a waiter that has been told of a blocker. It is not stored.
 	Queued bool `cbor:"-"`
 }
@@ -61,6 +71,7 @@ func jobTicket(job uint64) string { return "job-" + number(job) }
 func (j Job) ticket(since time.Time) Ticket {
 	passes := j.ReservesTable() || j.Kind != IndexBuild && !j.GaveWay
 	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
+	t.Shares, t.Removes, t.Patient = j.Shared, j.Kind == Delete, j.AdmitsLoads || j.Shared
 	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
 	if j.ReservesTable() {
 		t.Place = 1
@@ -68,37 +79,70 @@ func (j Job) ticket(since time.Time) Ticket {
 	return t
 }
 
+// occupancy is the jobs that have some tables.
+type occupancy struct {
+	holder, builder uint64
+	sharers         []uint64
+	// closed says that no more may share the tables.
+	closed bool
+}
+
 // blocker is nil if it is the ticket's turn.
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
 	queue := kv.List[Ticket](tx, ticketPrefix)
-	var builder uint64
-	for _, name := range t.Names {
-		for _, table := range resolve(tx, name) {
-			var holder uint64
-			if tx.Get(claimKey(table), &holder) {
-				return &Blocker{Job: holder}
-			}
-			tx.Get(reservationKey(table), &builder)
-		}
-	}
-	return t.blockerIn(queue, builder)
+	return t.blockerIn(queue, t.occupancy(tx))
 }
 
-// blockerIn is blocker for tables that no job holds. The builder, unless it is 0, has reserved one of them.
-// Those who wait for the build to end hold up nobody who may pass it, or every load would wait for the whole build.
-// They keep their places, and so come first once it has ended.
-func (t Ticket) blockerIn(queue []Ticket, builder uint64) *Blocker {
-	if builder != 0 {
-		if !t.PassesBuild {
-			return &Blocker{Job: builder}
+func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
+	for _, name := range t.Names {
+		for _, id := range resolve(tx, name) {
+			tx.Get(claimKey(id), &o.holder)
+			tx.Get(reservationKey(id), &o.builder)
+			o.sharers = append(o.sharers, Sharers(tx, id)...)
+			if len(o.sharers) == 0 || !t.Shares || t.Job == o.builder {
+				continue
+			}
+			table, _ := getTable(tx, id)
+			// The index of a build that has failed goes with the last sharer, so there must be a last.
+			draining := o.builder == 0 && table.IsUnfinished()
+			o.closed = len(o.sharers) >= maxSharers || draining || t.Removes && table.Removing != nil
 		}
-		queue = slices.DeleteFunc(slices.Clone(queue), func(other Ticket) bool { return !other.PassesBuild && other.ID != t.ID })
+	}
+	return o
+}
+
+// blockerIn is blocker for a queue and the jobs that have the ticket's tables.
+// Those who wait for a build to end hold up nobody who may pass it, or every load would wait for the whole build.
+// They keep their places, and so come first once it has ended.
+func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
+	if o.holder != 0 {
+		return &Blocker{Job: o.holder}
+	}
+	if o.builder != 0 {
+		if !t.PassesBuild {
+			return &Blocker{Job: o.builder}
+		}
+		queue = t.without(queue, func(other Ticket) bool { return !other.PassesBuild })
+	}
+	if len(o.sharers) > 0 && (!t.Shares || o.closed) {
+		return &Blocker{Job: o.sharers[0]}
+	}
+	waitsAnyway := func(other Ticket) bool {
+		return slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
+	}
+	if t.Brief {
+		queue = t.without(queue, func(other Ticket) bool { return !other.Brief && waitsAnyway(other) })
 	}
 	if ahead := t.Ahead(queue); ahead != nil {
 		return &Blocker{Job: ahead.Job, What: ahead.What}
 	}
 	return nil
+}
+
+// without returns the queue less the other tickets that t passes.
+func (t Ticket) without(queue []Ticket, passes func(Ticket) bool) []Ticket {
+	return slices.DeleteFunc(slices.Clone(queue), func(other Ticket) bool { return other.ID != t.ID && passes(other) })
 }
 
 // Ahead returns a ticket of the queue that is served before t, or nil.
@@ -120,6 +164,9 @@ func (t Ticket) Ahead(queue []Ticket) *Ticket {
 func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
 	if !tx.Get(ticketPrefix+t.ID, &stored) {
+		if t.Patient {
+			t.Behind = t.occupancy(tx).sharers
+		}
 		t.Place = cmp.Or(t.Place, tx.Revision())
 		tx.Put(ticketPrefix+t.ID, t)
 		return t.Since

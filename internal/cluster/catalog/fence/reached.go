@@ -63,11 +63,31 @@ func stagedKey(id schema.TableID) string { return stagedPrefix + number(id) }
 // stagedSliceKey has the same for the last slice that an index build has committed.
 func stagedSliceKey(id schema.TableID) string { return stagedKey(id) + "/slice" }
 
+// noteStagedLoad keeps the records of the loads that were published beside a sharer, since a shard may have logged
+// those after it.
+func noteStagedLoad(tx *kv.Tx, job Job, shards placement.ShardSet) {
+	if len(shards) == 0 {
+		return
+	}
+	prefix := stagedKey(job.Table) + "/load/"
+	for _, earlier := range tx.Peek(prefix) {
+		if earlier.Revision < job.StagedVersion().Revision() {
+			tx.Delete(earlier.Key)
+		}
+	}
+	tx.Delete(stagedKey(job.Table)) // as 0.5.0 wrote it
+	noteStaged(tx, prefix+number(job.ID), job, shards)
+}
+
+// Load is the job's, as the shards know it.
+func (j Job) Load() placement.Load {
+	return placement.Load{Table: j.Table, Version: j.StagedVersion(), Shared: j.Shared}
+}
+
 // noteStaged is part of a publication, and of a slice's commit.
 func noteStaged(tx *kv.Tx, key string, job Job, shards placement.ShardSet) {
 	if len(shards) > 0 {
-		load := placement.Load{Table: job.Table, Version: job.Version}
-		tx.Put(key, placement.StagedLoad{Load: load, Shards: shards})
+		tx.Put(key, placement.StagedLoad{Load: job.Load(), Shards: shards})
 	}
 }
 

@@ -196,6 +196,8 @@ type Provenance struct {
 
 func (p Provenance) addTo(table *schema.Table, job *Job) {
 	if p.Sealed {
+		confirmed := func(i schema.Import) bool { return slices.Contains(job.Confirms, i.Job) }
+		table.EarlierImports = slices.DeleteFunc(table.RecentImports(), confirmed)
 		table.LastImport, table.LastImportKeys = job.ID, p.Keys
 	}
 	if !p.NoChange {

@@ -5,11 +5,11 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-// Restart has a claimed job begin again, once, under the next epoch and at a later version. It keeps its table and its plan.
+// Restart has a claimed job begin again, under the next epoch and at a later version. It keeps its table and its plan.
 // What it has prepared so far counts as aborted. As in ClaimTable, the version is the revision of the commit.
 func Restart(tx *kv.Tx, hold Hold) error {
 	job, err := held(tx, hold)
-	if err == nil && job.Claimed && job.Abandoned == nil {
+	if err == nil && job.Claimed {
 		beginAgain(tx, job)
 	}
 	return err
@@ -47,7 +47,7 @@ func beginAgain(tx *kv.Tx, job Job) {
 	}
 	job.Abandoned = append(job.Abandoned, job.Version)
 	job.Epoch++
-	job.Version, job.Draft, job.FirstID, job.Progress = 0, 0, 0, Progress{}
+	job.Version, job.Draft, job.FirstID, job.Progress, job.Rivals = 0, 0, 0, Progress{}, nil
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())

@@ -49,7 +49,7 @@ func StageLabels(tx *kv.Tx, hold Hold, table schema.TableID, target Name, jobs [
 	}
 	for _, job := range jobs {
 		job.ID, job.Table, job.Database, job.TableName = nextJobID(tx), table, target.Database, target.Table
-		job.Claimed, job.Version, job.Draft, job.Abandoned = false, 0, 0, nil
+		job.Claimed, job.Version, job.StagedAs, job.Draft, job.Abandoned = false, 0, 0, 0, nil
 		tx.Put(labelsOf(table)+job.Label, job)
 	}
 	return nil

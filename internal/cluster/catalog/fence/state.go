@@ -131,21 +131,34 @@ func (s *State) IsAwaited(build Job) bool {
 	return slices.ContainsFunc(s.Queue, func(t Ticket) bool { return !t.PassesBuild && build.Name().overlaps(t.Names...) })
 }
 
-// Blocker returns what a queued job waits for, or nil if it is not waiting.
-func (s *State) Blocker(job uint64) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == job })
+// Blocker returns what a job waits for, in the queue or as a sharer, or nil if it is not waiting.
+func (s *State) Blocker(id uint64) *Blocker {
+	if i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id && j.SharesTable() }); i >= 0 {
+		return s.Jobs[i].rivalAmong(s.occupancy(s.Jobs[i].Name()).sharers)
+	}
+	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == id })
 	if i < 0 {
 		return nil
 	}
-	var builder uint64
-	for _, other := range s.Jobs {
+	ticket, o := s.Queue[i], s.occupancy(s.Queue[i].Names...)
+	blocker := ticket.blockerIn(s.Queue, o)
+	if blocker == nil && len(o.sharers) > 0 { // the state has no tables, and so cannot tell whether they are closed
+		return &Blocker{Job: o.sharers[0]}
+	}
+	return blocker
+}
+
+func (s *State) occupancy(names ...Name) (o occupancy) {
+	for _, job := range s.Jobs {
 		switch {
-		case !other.Name().overlaps(s.Queue[i].Names...):
-		case other.HoldsTable():
-			return &Blocker{Job: other.ID}
-		case other.ReservesTable():
-			builder = other.ID
+		case !job.Name().overlaps(names...):
+		case job.HoldsTable():
+			o.holder = job.ID
+		case job.ReservesTable():
+			o.builder = job.ID
+		case job.SharesTable():
+			o.sharers = append(o.sharers, job.ID)
 		}
 	}
-	return s.Queue[i].blockerIn(s.Queue, builder)
+	return o
 }

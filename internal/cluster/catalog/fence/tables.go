@@ -78,7 +78,7 @@ func firstShards(tx *kv.Tx) (shards int) {
 func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
 	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
-	t.LastImport, t.LastImportKeys = 0, schema.KeySpan{}
+	t.Overtaken, t.LastImport, t.LastImportKeys, t.EarlierImports = "", 0, schema.KeySpan{}, nil
 	t.FrozenBy, t.Lineage = "", schema.Lineage{}
 	return t
 }
@@ -173,7 +173,8 @@ func stampSchema(tx *kv.Tx) { tx.Put(SchemaStamp, true) }
 func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next = next.WithShards(old.Shards)
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
-	next.LastImport, next.LastImportKeys = old.LastImport, old.LastImportKeys
+	next.LastImport, next.LastImportKeys, next.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
+	next.Overtaken = old.Overtaken
 	next.FrozenBy, next.Lineage = old.FrozenBy, old.Lineage
 	putTable(tx, next)
 	return next

@@ -49,8 +49,7 @@ func discardTables(tx *kv.Tx, ids []schema.TableID) {
 func removeTable(tx *kv.Tx, t *schema.Table) {
 	tx.Delete(tableKey(t.ID))
 	tx.Delete(nameKey(NameOf(t)))
-	tx.Delete(stagedKey(t.ID))
-	tx.Delete(stagedSliceKey(t.ID))
+	tx.DeletePrefix(stagedKey(t.ID))
 	stampSchema(tx)
 }
 

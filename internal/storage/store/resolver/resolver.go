@@ -134,6 +134,24 @@ func (r Replica) Conflicts(ctx context.Context, load shard.LoadID, limit int) (u
 	return r.Machine.Conflicts(ctx, r.Shard, load, limit)
 }
 
+// Rivals returns the running jobs that have prepared some of a shared load's keys too. It has the shard log the
+// outcomes of those that have ended, so Conflicts then finds their keys in the store. The replica must have the load.
+func (r Replica) Rivals(ctx context.Context, load shard.LoadID) (jobs []uint64, err error) {
+	overlapping, err := r.Machine.Overlapping(ctx, r.Shard, load)
+	if err != nil {
+		return nil, err
+	}
+	for _, rival := range overlapping {
+		err := r.awaitLoad(ctx, &shard.Blocked{Load: new(rival.ID())})
+		if fault.Is(err, fault.Conflict) {
+			jobs = append(jobs, rival.Job)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return jobs, nil
+}
+
 // Sweep resolves the locks that this replica has applied of transactions that
 // began before a time, whether or not anybody has met them.
 func (r Replica) Sweep(ctx context.Context, before mvcc.Timestamp) error {

@@ -1,0 +1,105 @@
+package job
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+)
+
+// Imports that only add the rows of files share their table, with each other and with one DELETE. Each stages its
+// files as if it were alone. It meets a rival only where another wants one of its keys or files, or is removing rows
+// like one of its own. The catalog then says which of the two goes first, and the other checks again after it.
+
+// briefBytes of input take a second or two.
+const briefBytes = 64 << 20
+
+// sharesTable reports whether an import can run beside others. The rest read the table's rows or history at their
+// version, and need them to stand still.
+func sharesTable(spec plan.Spec) bool {
+	o := spec.Options
+	return spec.From == nil && spec.Removes == nil && o.OnDuplicate == "" && !o.MarkLoaded && !o.DryRun
+}
+
+// publishAmongRivals is step 7 for an import whose keys and files have been checked once.
+func (l *load) publishAmongRivals(ctx context.Context, guard *reloadGuard, p catalog.Publication) error {
+	for {
+		testhook.Wait(ctx, "before-contend")
+		again, err := l.contend(ctx, slices.Concat(l.built.Rivals, guard.found.Rivals))
+		if err != nil {
+			return err
+		}
+		if !again {
+			if l.order.Spares != nil {
+				p.Spares = l.order.Spares.Job
+			}
+			if err := l.publish(ctx, p); !fault.Is(err, fault.Conflict) {
+				return err
+			}
+		}
+		if err := l.checkKeysAgain(ctx); err != nil {
+			return err
+		}
+		if err := guard.judgeAgain(ctx, l); err != nil {
+			return err
+		}
+	}
+}
+
+// contend reports whether the job must check again. It also ends a wait that an earlier coordinator began.
+func (c *coordinator) contend(ctx context.Context, rivals []uint64) (again bool, err error) {
+	if len(rivals)+len(c.job.Rivals) == 0 {
+		return false, nil
+	}
+	c.progress.enter(phaseClaim)
+	c.job.Rivals = nil
+	return c.Catalog.Contend(ctx, c.hold, slices.Compact(slices.Sorted(slices.Values(rivals))), c.spec.LockWait)
+}
+
+// noteRemoval has the next check of keys also hold the rows against the condition of a job that is removing some.
+func (c *coordinator) noteRemoval(ctx context.Context) error {
+	table, err := c.table(ctx)
+	if err == nil {
+		c.removal = table.Removing
+	}
+	return err
+}
+
+// checkKeysAgain repeats the end of step 5 on the shards that have files.
+func (l *load) checkKeysAgain(ctx context.Context) error {
+	if err := l.noteRemoval(ctx); err != nil {
+		return err
+	}
+	l.order.Spares, l.built.Rivals, l.rechecking = l.removal, nil, true
+	for shard := range l.staged {
+		l.staged[shard] = !l.withFiles.Has(shard)
+	}
+	for slices.Contains(l.staged, false) {
+		if err := l.build(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// outlastsRefusal reports whether a sharer that was refused for its keys or its files should begin again: because
+// it would skip the files that a rival has loaded meanwhile, or because a DELETE that it has now waited for may have
+// removed what was in its way.
+func (c *coordinator) outlastsRefusal(ctx context.Context, refusal error) (bool, error) {
+	if !c.job.SharesTable() || c.guard == nil || !fault.Is(refusal, fault.Duplicate) && !c.guard.refused {
+		return false, nil
+	}
+	if c.spec.Options.SkipLoaded {
+		if skipped, err := c.guard.history.Loaded(ctx, c.guard.input); err != nil || len(skipped) > 0 {
+			return err == nil, err
+		}
+	}
+	if c.removal == nil || c.job.Abandoned != nil {
+		return false, nil
+	}
+	_, err := c.contend(ctx, []uint64{c.removal.Job})
+	return err == nil, err
+}

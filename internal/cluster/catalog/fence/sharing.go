@@ -1,0 +1,165 @@
+package fence
+
+import (
+	"cmp"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Several loads can share a table. Together they keep schema changes and all other jobs out, as one holder does.
+//
+// A sharer stages its files under the version of its claim, which only names them. Their entries get their version
+// from the write that publishes them, so loads are published in the order of their versions whichever began first.
+//
+// Two sharers that want the same key or the same file are rivals. Each first leaves its own claim to it on a shard,
+// and then looks for others', so at least one of the two finds the other. Contend then decides which goes first.
+
+// maxSharers bounds the prepared loads that a write to the table must be checked against.
+const maxSharers = 16
+
+func sharersKey(id schema.TableID) string { return "sharers/" + number(id) }
+
+// Sharers lists the jobs that share a table, in the order of their claims.
+func Sharers(tx *kv.Tx, table schema.TableID) (jobs []uint64) {
+	tx.Get(sharersKey(table), &jobs)
+	return jobs
+}
+
+func sharersExcept(tx *kv.Tx, job Job) []uint64 {
+	return slices.DeleteFunc(Sharers(tx, job.Table), func(other uint64) bool { return other == job.ID })
+}
+
+// lock names the job as a holder of its table, until unlock.
+func (j Job) lock(tx *kv.Tx) {
+	if j.Shared {
+		tx.Put(sharersKey(j.Table), append(Sharers(tx, j.Table), j.ID))
+	} else {
+		tx.Put(j.lockKey(), j.ID)
+	}
+}
+
+func (j Job) unlock(tx *kv.Tx) {
+	if !j.Shared {
+		tx.Delete(j.lockKey())
+	} else if others := sharersExcept(tx, j); len(others) > 0 {
+		tx.Put(sharersKey(j.Table), others)
+	} else {
+		tx.Delete(sharersKey(j.Table))
+	}
+}
+
+func (j Job) lockKey() string {
+	if j.AdmitsLoads {
+		return reservationKey(j.Table)
+	}
+	return claimKey(j.Table)
+}
+
+// holdersOf lists the jobs that hold, share or have reserved a table.
+func holdersOf(tx *kv.Tx, table schema.TableID) []uint64 {
+	jobs := Sharers(tx, table)
+	for _, key := range []string{claimKey(table), reservationKey(table)} {
+		var holder uint64
+		if tx.Get(key, &holder) {
+			jobs = append(jobs, holder)
+		}
+	}
+	return jobs
+}
+
+// stampShared gives a sharer the version under which it is published. A write cannot know its own revision, so this
+// is the next after its snapshot. No other job of the table can take a version in between, since the commit depends on
+// the sharers and on the build's record.
+func (j *Job) stampShared(tx *kv.Tx, table *schema.Table, p Publication) error {
+	if len(j.Rivals) > 0 {
+		return fault.New(fault.Internal, "job %d cannot publish: it must wait for job %d", j.ID, j.Rivals[0])
+	}
+	if r := table.Removing; r != nil && r.Job != j.ID && r.Job != p.Spares {
+		return fault.New(fault.Conflict, "job %d cannot publish yet: job %d may be removing such rows", j.ID, r.Job)
+	}
+	var builder uint64
+	if tx.Get(reservationKey(j.Table), &builder) {
+		activeJob(tx, builder)
+	}
+	j.StagedAs, j.Version = j.Version, mvcc.At(tx.Revision()+1, 0)
+	return nil
+}
+
+// StagedVersion is the version by which the shards know the job's load.
+func (j Job) StagedVersion() mvcc.Timestamp { return cmp.Or(j.StagedAs, j.Version) }
+
+// Contend orders a sharer and its rivals. It makes the job wait for each, unless that rival is already waiting for the
+// job, perhaps by way of others. It returns the job, which must call Outwait if it has any Rivals, and those of the
+// rivals that have left the table since the job met them. It may be repeated.
+func Contend(tx *kv.Tx, hold Hold, rivals []uint64) (_ Job, left []uint64, err error) {
+	job, err := held(tx, hold)
+	if err != nil {
+		return job, nil, err
+	}
+	sharers := sharersExcept(tx, job)
+	for _, id := range rivals {
+		if !slices.Contains(sharers, id) {
+			left = append(left, id)
+			continue
+		}
+		rival, _ := activeJob(tx, id)
+		if rival.awaits(tx, job.ID, sharers) {
+			rival.addRival(tx, job.ID) // those in between may fail first
+		} else {
+			job.addRival(tx, id)
+		}
+	}
+	return job, left, nil
+}
+
+func (j *Job) addRival(tx *kv.Tx, rival uint64) {
+	if !slices.Contains(j.Rivals, rival) {
+		j.Rivals = append(j.Rivals, rival)
+		tx.Put(activeKey(j.ID), *j)
+	}
+}
+
+// awaits reports whether the job waits for another, directly or by way of some of the sharers.
+func (j Job) awaits(tx *kv.Tx, other uint64, sharers []uint64) bool {
+	seen := []uint64{j.ID}
+	for i := 0; i < len(seen); i++ {
+		waiter, _ := activeJob(tx, seen[i])
+		for _, id := range waiter.Rivals {
+			if id == other {
+				return true
+			}
+			if slices.Contains(sharers, id) && !slices.Contains(seen, id) {
+				seen = append(seen, id)
+			}
+		}
+	}
+	return false
+}
+
+// Outwait returns a rival that the job must still wait for. The caller repeats it until there is none. The job may
+// publish only if it has checked its keys and its files again after that.
+func Outwait(tx *kv.Tx, hold Hold) (*Blocker, error) {
+	job, err := held(tx, hold)
+	if err != nil || len(job.Rivals) == 0 {
+		return nil, err
+	}
+	if blocker := job.rivalAmong(Sharers(tx, job.Table)); blocker != nil {
+		return blocker, nil
+	}
+	job.Rivals = nil
+	tx.Put(activeKey(job.ID), job)
+	return nil, nil
+}
+
+func (j Job) rivalAmong(sharers []uint64) *Blocker {
+	for _, rival := range j.Rivals {
+		if slices.Contains(sharers, rival) {
+			return &Blocker{Job: rival}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// Several Shared loads of a table can be prepared together, and they end in any order. No two that are published have
+// a key in common, unless the second was checked after the first had been linked. So the order of linking is free.
+
+func endedKey(shard int, version mvcc.Timestamp) []byte {
+	return stateKey(shard, kindEnded, uint64(version))
+}
+
+// hasEnded reports whether it is too late to prepare a load.
+func (m *Machine) hasEnded(shard int, h *header, id LoadID, shared bool) (bool, error) {
+	if !shared || id.Version < h.Safe {
+		return h.hasEnded(id), nil
+	}
+	marker, err := m.get(endedKey(shard, id.Version))
+	return marker != nil, err
+}
+
+// forgetEnded drops the markers that a new floor makes needless.
+func (c *change) forgetEnded(floor mvcc.Timestamp) {
+	passed := Span{endedKey(c.state.id, c.state.header.Safe), endedKey(c.state.id, floor)}
+	c.note(walk(c.m.db, passed, func(stored, _ []byte) (bool, error) { return true, c.batch.Delete(stored, nil) }))
+}
+
+// guardsItsKeys lets a prewrite pass every shared load. It meets one only by a key, which then waits for the outcome.
+func guardsItsKeys(*Load) bool { return true }
+
+// publishedAs returns a shared load as it is linked.
+func (l Load) publishedAs(version mvcc.Timestamp) *Load {
+	l.Version, l.Files = version, slices.Clone(l.Files)
+	for i := range l.Files {
+		l.Files[i].Kept = true
+	}
+	return &l
+}
+
+// Overlapping returns the other prepared loads that add or delete a unique key which a shared load adds.
+func (m *Machine) Overlapping(ctx context.Context, shard int, id LoadID) (overlapping []Load, _ error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	own, err := s.preparedLoad(id)
+	others := s.header.Prepared
+	s.mu.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range others {
+		other := &p.Load
+		if !other.Shared || other.Table != id.Table || other.Version == id.Version {
+			continue
+		}
+		overlaps, err := m.overlap(ctx, shard, own, other)
+		if err != nil && s.hasPrepared(other.ID()) { // otherwise its files have gone, into the store or for good
+			return nil, err
+		}
+		if overlaps {
+			overlapping = append(overlapping, *other)
+		}
+	}
+	return overlapping, nil
+}
+
+func (s *state) hasPrepared(id LoadID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.header.preparedAs(id) != nil
+}
+
+func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (bool, error) {
+	if err := m.repair(shard, append(own.Attached(), other.Attached()...)); err != nil {
+		return false, err
+	}
+	for _, ours := range own.Files {
+		for _, theirs := range other.Files {
+			if !ours.unique() || ours.Deletes || ours.Index != theirs.Index {
+				continue
+			}
+			if err := yield.Pause(ctx); err != nil {
+				return false, err
+			}
+			index := IndexSpan(shard, own.Table, ours.Index)
+			found, err := m.shareKey(index, m.filePath(shard, ours.File), m.filePath(shard, theirs.File))
+			if found || err != nil {
+				return found, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// shareKey reports whether two staged files of one index have a key in common.
+func (m *Machine) shareKey(index Span, paths ...string) (_ bool, err error) {
+	var files []*packed.Iter
+	defer func() {
+		for _, f := range files {
+			err = errors.Join(err, f.Close())
+		}
+	}()
+	for _, path := range paths {
+		f, err := m.openStaged(path)
+		if err != nil {
+			return false, err
+		}
+		f.Within(index.Lo, index.Hi)
+		files = append(files, f)
+	}
+	found := &findings{limit: 1}
+	err = merge(files[0], files[1], found, func(*packed.Iter) (bool, error) { return true, nil })
+	return found.full(), err
+}
