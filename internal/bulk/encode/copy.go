@@ -25,6 +25,7 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 	if err != nil {
 		return plan.Result{}, err
 	}
+	defer c.builder.Close()
 	c.copier, c.batchLen = from.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
 	c.begin(0)
 	err = scan(c.addBatch)

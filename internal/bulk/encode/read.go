@@ -53,6 +53,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 	if err != nil {
 		return plan.Result{}, err
 	}
+	defer r.builder.Close()
 	target := recipe.Target()
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
 	target.DefaultBytes = r.converter.DefaultBytes()

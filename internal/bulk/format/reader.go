@@ -13,8 +13,8 @@ import (
 // 50 ms to first byte, it keeps up with files that take a millisecond to parse.
 const maxPrefetch = 64
 
-// Reader reads pieces of files into a sink. It keeps its buffers, under 1 MiB,
-// from call to call, and serves one goroutine at a time.
+// Reader reads pieces of files into a sink. Its buffers take under 1 MiB,
+// and it serves one goroutine at a time.
 type Reader struct {
 	sources  *source.Sources
 	opener   *source.Opener
@@ -84,6 +84,7 @@ type sinkError struct{ error }
 func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent, error) {
 	defer r.dropPrefetched()
 	defer r.opener.Close()
+	defer r.window.close()
 	extents := make([]Extent, 0, len(pieces))
 	r.sink, r.before, r.size, r.sightings = sink, 0, 0, nil
 	asked := 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/columns"
 )
@@ -19,6 +20,8 @@ const (
 	unleasedSize = 1 << 20
 	// readPast is what is read at a time after the end of a piece, to finish its last row.
 	readPast = 16 << 10
+	// copyRoom follows a window, for copies of a batch's fields.
+	copyRoom = 3 * batchBytes
 )
 
 // window is the part of a text that is in memory.
@@ -41,14 +44,18 @@ var errRecordTooLong = errors.New("the row is longer than " + humanize.IBytes(Ma
 
 func (w *window) reset(in io.Reader, offset, wanted int64) {
 	if w.small == nil {
-		w.small = newText(windowSize)
+		w.small = pool.Get(windowSize + copyRoom)[:windowSize+2*columns.Slack]
+		clear(w.small[:columns.Slack]) // a cell with no text points here, and must find no digits
 	}
 	*w = window{in: in, offset: offset, wanted: wanted, small: w.small, lease: w.lease}
 	w.use(w.small)
 }
 
-// newText has room for a window, and for copies of a batch's fields.
-func newText(size int) []byte { return make([]byte, size+2*columns.Slack, size+3*batchBytes) }
+// close recycles the window's memory. Reset may follow.
+func (w *window) close() {
+	pool.Put(w.small)
+	*w = window{lease: w.lease}
+}
 
 func (w *window) use(text []byte) {
 	w.text, w.buffer = text, text[columns.Slack:len(text)-columns.Slack]
@@ -102,7 +109,8 @@ func (w *window) grow(ctx context.Context) error {
 			return err
 		}
 	}
-	w.use(newText(4 * len(w.buffer)))
+	size := 4 * len(w.buffer)
+	w.use(make([]byte, size+2*columns.Slack, size+copyRoom))
 	return nil
 }
 

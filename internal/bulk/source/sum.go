@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
 )
 
@@ -43,7 +44,7 @@ func (b Block) Size() int64 {
 }
 
 // hashStep is what Hash reads at a time.
-const hashStep = 32 << 10
+const hashStep = 128 << 10
 
 // Hash reads a block, and calls pace with the length of each read before it.
 func (p *Opener) Hash(ctx context.Context, b Block, pace func(bytes int) error) (uint64, error) {
@@ -53,7 +54,8 @@ func (p *Opener) Hash(ctx context.Context, b Block, pace func(bytes int) error) 
 	}
 	defer func() { _ = file.Close() }()
 	hash := xxh3.NewSeed(uint64(b.Start))
-	buffer := make([]byte, min(hashStep, b.Size()))
+	buffer := pool.Get(hashStep)
+	defer pool.Put(buffer)
 	for left := b.Size(); left > 0; left -= hashStep {
 		step := buffer[:min(hashStep, left)]
 		if err := pace(len(step)); err != nil {

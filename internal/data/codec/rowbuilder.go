@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 )
 
@@ -30,6 +31,11 @@ type output struct {
 	cells []columns.Cell
 	text  []byte
 }
+
+var (
+	allNumbers pool.Slices[int64]
+	allCells   pool.Slices[columns.Cell]
+)
 
 // nullCell is where every output's text has a NULL.
 var nullCell = columns.Cell{At: columns.Slack, Len: 1}
@@ -67,6 +73,16 @@ func (b *RowBuilder) Reset() {
 	b.len = 0
 }
 
+// Close recycles its memory.
+func (b *RowBuilder) Close() {
+	for _, o := range b.outputs {
+		pool.Put(o.text)
+		allNumbers.Put(o.numbers)
+		allCells.Put(o.cells)
+	}
+	*b = RowBuilder{}
+}
+
 // Len is the number of rows.
 func (b *RowBuilder) Len() int { return b.len }
 
@@ -87,6 +103,11 @@ func (b *RowBuilder) Append(vectors []Vector, n int) {
 	}
 	for i := range b.outputs {
 		o := &b.outputs[i]
+		if columns.Numeric(o.kind) {
+			o.numbers = allNumbers.Grow(o.numbers, n)
+		} else {
+			o.cells = allCells.Grow(o.cells, n)
+		}
 		v := &vectors[o.position]
 		if o.fixed != nil {
 			v = &b.fixed
@@ -137,7 +158,7 @@ func (o *output) appendCounted(v *Vector, n int) {
 	cells := columns.Extend(&o.cells, n)
 	for i := 0; i < n; i++ {
 		if len(v.Cells) > 0 {
-			o.text = slices.Grow(o.text, (n-i)*commonRoom)
+			o.text = pool.Slices[byte]{}.Grow(o.text, (n-i)*commonRoom)
 			done, end := copyShort(o.text[:cap(o.text)], uint32(len(o.text)), cells[i:], v.Text[:cap(v.Text)], v.Cells[i:n])
 			if i, o.text = i+done, o.text[:end]; i == n {
 				break

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
@@ -22,12 +23,15 @@ type Keys struct {
 	Bare   [][]byte
 	Hashes []uint64
 	text   []byte
+	cells  []columns.Cell
 	joiner columns.Joiner
 }
 
+var allCells pool.Slices[columns.Cell]
+
 // ReadKeys replaces k by the keys from this one on, about size bytes of them, and moves past those.
 func (it *Iter) ReadKeys(k *Keys, size int) {
-	k.Bare, k.Hashes, k.text = k.Bare[:0], k.Hashes[:0], k.text[:0]
+	k.text, k.cells = k.text[:0], k.cells[:0]
 	for valid := it.Valid(); valid && len(k.text) < size; valid = it.NextKey() {
 		if p := it.atWholePage(); p != nil {
 			k.addPage(it.prefix, &p.page)
@@ -36,18 +40,20 @@ func (it *Iter) ReadKeys(k *Keys, size int) {
 		}
 		start := len(k.text)
 		k.text = mvcc.AppendBare(append(k.text, it.prefix...), it.sources[0].key)
-		k.Bare = append(k.Bare, k.text[start:])
+		k.cells = append(k.cells, columns.Cell{At: uint32(start), Len: uint32(len(k.text) - start)})
 	}
-	k.hash() // apart, or each hash would wait for the stores of its key
+	k.set(k.text, k.cells)
 }
 
 func (k *Keys) addPage(prefix []byte, page *pages.Page) {
 	bare := k.joiner.Join(prefix, page.Keys(), bareSuffix, page.Len())
 	from, start := bare.Cells[0].At, len(k.text)
-	k.text = append(k.text, bare.Text[from:bare.Cells[len(bare.Cells)-1].End()]...)
-	text, added := k.text[start:], columns.Extend(&k.Bare, len(bare.Cells))
+	joined := bare.Text[from:bare.Cells[len(bare.Cells)-1].End()]
+	k.text = append(pool.Slices[byte]{}.Grow(k.text, len(joined)), joined...)
+	k.cells = allCells.Grow(k.cells, len(bare.Cells))
+	added := columns.Extend(&k.cells, len(bare.Cells))
 	for i, cell := range bare.Cells {
-		added[i] = text[cell.At-from : cell.End()-from]
+		added[i] = columns.Cell{At: cell.At - from + uint32(start), Len: cell.Len}
 	}
 }
 
@@ -57,13 +63,18 @@ func (k *Keys) hash() {
 	}
 }
 
+func (k *Keys) set(text []byte, bare []columns.Cell) {
+	k.Hashes = appendHashes(k.Hashes[:0], text, bare)
+	columns.Resize(&k.Bare, len(bare))
+	for i, cell := range bare {
+		k.Bare[i] = cell.In(text)
+	}
+}
+
 // Set replaces k by the keys of a batch of the index that has the prefix.
 func (k *Keys) Set(prefix []byte, entries *columns.Batch) {
 	bare := k.joiner.Join(prefix, entries.Key(), bareSuffix, entries.Len)
-	k.Bare, k.Hashes = k.Bare[:0], appendHashes(k.Hashes[:0], bare.Text, bare.Cells)
-	for _, cell := range bare.Cells {
-		k.Bare = append(k.Bare, cell.In(bare.Text))
-	}
+	k.set(bare.Text, bare.Cells)
 }
 
 // Remove takes out those whose user keys are unwanted. It asks in order.
