@@ -5,6 +5,8 @@ package columns
 import (
 	"math"
 	"slices"
+
+	"bulkhead/internal/data/lanes"
 )
 
 // BatchLen is the most entries that a load puts in a batch: few enough for the first-level cache.
@@ -75,7 +77,10 @@ type Lens struct {
 // LensOf measures cells. Of none, the least is the largest number.
 func LensOf(cells []Cell) Lens {
 	l, done := Lens{Least: math.MaxUint32}, wide(len(cells))
-	if done > 0 {
+	if n := lanes.Eights(len(cells)) &^ 15; n > 0 {
+		l.Least, l.Most, l.Total = lens512(cells[:n])
+		done = n
+	} else if done > 0 {
 		l.Least, l.Most, l.Total = lensWide(cells[:done])
 	}
 	for _, c := range cells[done:] {

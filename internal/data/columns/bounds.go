@@ -59,15 +59,18 @@ func (c *Column) interval(n int) Interval {
 		least, most, _ := lanes.Bounds(c.Numbers[:n])
 		return Interval{Least: least, Most: most}
 	}
-	all := Nothing
-	if c.Field == Counted && c.Cells != nil && LensOf(c.Cells).Least > 1 { // none is NULL or lacks the field
-		for _, cell := range c.Cells[:n] {
+	all, done := Nothing, 0
+	if many := lanes.Eights(n); c.Field == Counted && c.Cells != nil && many > 0 {
+		all.Least, all.Most, done = ranks512(c.Text, c.Cells[:many])
+	}
+	if c.Field == Counted && c.Cells != nil && LensOf(c.Cells[done:]).Least > 1 { // none is NULL or lacks the field
+		for _, cell := range c.Cells[done:n] {
 			rank := rankOfCounted(c.Text, cell)
 			all.Least, all.Most = min(all.Least, rank), max(all.Most, rank)
 		}
 		return all
 	}
-	for i := 0; i < n && all != Everything; i++ {
+	for i := done; i < n && all != Everything; i++ {
 		all = all.union(c.Rank(i))
 	}
 	return all

@@ -1,4 +1,5 @@
 #include "textflag.h"
+#include "../lanes/avx512.h"
 
 // The first words of XXH3's secret.
 DATA secret<>+0(SB)/8, $0xbe4ba423396cfeb8
@@ -11,8 +12,8 @@ DATA secret<>+48(SB)/8, $0x8e2443f7744608b8
 DATA secret<>+56(SB)/8, $0x4c263a81e69035e0
 GLOBL secret<>(SB), RODATA|NOPTR, $64
 
-// FOLD adds to R12 the folded product of two words of the cell, each with a word of the secret.
-#define FOLD(first, second, at) MOVQ first, AX; MOVQ second, DX; XORQ secret<>+at(SB), AX; XORQ secret<>+(at+8)(SB), DX; MULQ DX; XORQ DX, AX; ADDQ AX, R12
+// ADD_FOLDED adds to R12 the folded product of two words of the cell, each with a word of the secret.
+#define ADD_FOLDED(first, second, at) MOVQ first, AX; MOVQ second, DX; XORQ secret<>+at(SB), AX; XORQ secret<>+(at+8)(SB), DX; MULQ DX; XORQ DX, AX; ADDQ AX, R12
 
 #define SHIFTED(by) MOVQ R12, AX; SHRQ $by, AX
 
@@ -47,12 +48,12 @@ cell:
 	JBE  upTo32
 	CMPL CX, $64
 	JA   done
-	FOLD(16(BX), 24(BX), 32)
-	FOLD(-32(BX)(CX*1), -24(BX)(CX*1), 48)
+	ADD_FOLDED(16(BX), 24(BX), 32)
+	ADD_FOLDED(-32(BX)(CX*1), -24(BX)(CX*1), 48)
 
 upTo32:
-	FOLD((BX), 8(BX), 0)
-	FOLD(-16(BX)(CX*1), -8(BX)(CX*1), 16)
+	ADD_FOLDED((BX), 8(BX), 0)
+	ADD_FOLDED(-16(BX)(CX*1), -8(BX)(CX*1), 16)
 
 avalanche:
 	SHIFTED(37)
@@ -105,3 +106,100 @@ from9:
 	XORQ   DX, AX
 	ADDQ   AX, R12
 	JMP    avalanche
+
+// ADD_WINDOWS adds to Z3 the folded product of the two words at each place, each with a word of the secret.
+#define ADD_WINDOWS(places, at, cells) \
+	WORDS(places, R8, Z4, Z5)                \
+	VPXORQ.BCST secret<>+at(SB), Z4, Z4      \
+	VPXORQ.BCST secret<>+(at+8)(SB), Z5, Z5  \
+	FOLD(Z4, Z5, Z16)                        \
+	VPADDQ      Z4, Z3, cells, Z3
+
+#define XOR_SHIFTED(by) VPSRLQ $by, Z3, Z4; VPXORQ Z4, Z3, Z3
+
+// func hash512(hashes []uint64, text []byte, cells []Cell) (done int)
+TEXT ·hash512(SB), NOSPLIT, $128-80
+	SCRATCH
+	MOVQ hashes_base+0(FP), DI
+	MOVQ text_base+24(FP), R8
+	MOVQ cells_base+48(FP), SI
+	MOVQ text_len+32(FP), DX
+	XORQ R9, R9
+	SUBQ $16, DX
+	JL   done
+
+	VPBROADCASTQ DX, Z17 // the last place at which a cell may end
+	EACH($0xFFFFFFFF, Z16)
+	EACH($0x9e3779b185ebca87, Z18)
+	EACH($0x165667919e3779f9, Z19)
+	EACH($0x9fb21c651e98df25, Z20)
+	EACH($4, Z21)
+	EACH($16, Z22)
+	EACH($32, Z23)
+	EACH($64, Z24)
+	MOVQ secret<>+8(SB), AX
+	XORQ secret<>+16(SB), AX
+	VPBROADCASTQ AX, Z25
+
+eight:
+	VMOVDQU64 (SI)(R9*8), Z0
+	VPSRLQ    $32, Z0, Z1         // lengths
+	VPANDQ    Z16, Z0, Z0         // starts
+	VPADDQ    Z0, Z1, Z2          // ends
+	VPCMPUQ   $2, Z17, Z2, K1
+	VPCMPUQ   $6, Z22, Z1, K1, K2
+	VPCMPUQ   $2, Z24, Z1, K2, K2
+	KORTESTB  K2, K2
+	JCC       upTo8
+
+	VPMULLQ  Z18, Z1, Z3
+	VPSUBQ   Z22, Z2, Z2
+	ADD_WINDOWS(Z0, 0, K2)
+	ADD_WINDOWS(Z2, 16, K2)
+	VPCMPUQ  $6, Z23, Z1, K2
+	KORTESTB K2, K2
+	JZ       avalanche
+	VPADDQ   Z22, Z0, K2, Z0
+	VPSUBQ   Z22, Z2, K2, Z2
+	ADD_WINDOWS(Z0, 32, K2)
+	ADD_WINDOWS(Z2, 48, K2)
+
+avalanche:
+	XOR_SHIFTED(37)
+	VPMULLQ Z19, Z3, Z3
+	XOR_SHIFTED(32)
+
+next:
+	VMOVDQU64 Z3, (DI)(R9*8)
+	ADDQ      $8, R9
+	CMPQ      R9, cells_len+56(FP)
+	JB        eight
+
+done:
+	MOVQ R9, done+72(FP)
+	VZEROUPPER
+	RET
+
+upTo8:
+	VPSUBQ   Z21, Z1, Z2
+	VPCMPUQ  $2, Z21, Z2, K1, K2
+	KORTESTB K2, K2
+	JCC      done
+
+	// The first four bytes go above the last four.
+	WORDS(Z0, R8, Z3, Z5)
+	VPSLLQ     $3, Z2, Z2
+	VPSRLVQ    Z2, Z3, Z4
+	VPSLLQ     $32, Z3, Z3
+	VPTERNLOGQ $0xF8, Z16, Z4, Z3
+	VPXORQ     Z25, Z3, Z3
+	VPROLQ     $49, Z3, Z4
+	VPROLQ     $24, Z3, Z5
+	VPTERNLOGQ $0x96, Z4, Z5, Z3
+	VPMULLQ    Z20, Z3, Z3
+	VPSRLQ     $35, Z3, Z4
+	VPADDQ     Z1, Z4, Z4
+	VPXORQ     Z4, Z3, Z3
+	VPMULLQ    Z20, Z3, Z3
+	XOR_SHIFTED(28)
+	JMP        next

@@ -16,7 +16,18 @@ func TestHashesAreTheLibrarys(t *testing.T) {
 	for i := range cells {
 		cells[i] = Cell{r.Uint32N(3000), r.Uint32N(5 << r.IntN(6))}
 	}
-	for i, hash := range AppendHashes([]uint64{0}, text, cells)[1:] {
-		require.Equal(t, xxh3.Hash(cells[i].In(text)), hash, "%d bytes", cells[i].Len)
+	check := func(cells []Cell) {
+		for i, hash := range AppendHashes([]uint64{0}, text, cells)[1:] {
+			require.Equal(t, xxh3.Hash(cells[i].In(text)), hash, "%d bytes", cells[i].Len)
+		}
+	}
+	check(cells)
+	for range 2000 { // cells of like lengths are hashed together
+		least, spread := r.Uint32N(70), 1+r.Uint32N(1<<r.IntN(6))
+		for i := range cells[:30] {
+			n := least + r.Uint32N(spread)
+			cells[i] = Cell{r.Uint32N(uint32(len(text)) + 1 - n), n}
+		}
+		check(cells[:30])
 	}
 }

@@ -3,6 +3,8 @@ package columns
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"bulkhead/internal/data/lanes"
 )
 
 // Alphabet is a way to spell digits: as zero + digit<<step, with a gap before the letters.
@@ -69,7 +71,10 @@ func (a *Alphabet) spell(digits uint64) uint64 {
 // and marks the cells that have something else there.
 func (a *Alphabet) Read(raw []byte, cells []Cell, back, n uint32, values, marks []int64) {
 	values, marks = values[:len(cells)], marks[:len(cells)]
-	if done := wide(len(cells)); done > 0 {
+	if done := lanes.Eights(len(cells)); done > 0 {
+		read512(a, raw[:max(len(raw), WordLen)], cells[:done], uint64(back), uint64(n), values, marks)
+		cells, values, marks = cells[done:], values[done:], marks[done:]
+	} else if done := wide(len(cells)); done > 0 {
 		readWide(a, raw[:max(len(raw), WordLen)], cells[:done], uint64(back), uint64(n), values, marks)
 		cells, values, marks = cells[done:], values[done:], marks[done:]
 	}

@@ -36,3 +36,19 @@ func putHeadsWide(text []byte, heads []Cell, at, stride, rest uint32) (done int)
 //
 //go:noescape
 func hashShort(hashes []uint64, text []byte, cells []Cell) (done int)
+
+//go:noescape
+func lens512(cells []Cell) (least, most uint32, total int)
+
+//go:noescape
+func read512(a *Alphabet, raw []byte, cells []Cell, back, n uint64, values, marks []int64)
+
+// ranks512 stops at eight Counted cells of which one is neither NULL nor text with a length of one byte.
+//
+//go:noescape
+func ranks512(text []byte, cells []Cell) (least, most int64, done int)
+
+// hash512 is hashShort for as long as eight cells all have 4 to 8 bytes, or all 17 to 64.
+//
+//go:noescape
+func hash512(hashes []uint64, text []byte, cells []Cell) (done int)

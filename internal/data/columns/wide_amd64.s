@@ -277,7 +277,56 @@ TEXT ·concatWide(SB), NOSPLIT, $0-96
 	XORQ   AX, AX
 	CMPQ   DX, R14
 	JG     done
-	JMP    more
+	CMPQ   strips_len+64(FP), $1
+	JNE    more
+
+	// The short cells of a lone strip need no loop, and all that is known of it fits the registers.
+	MOVQ   strips_base+56(FP), BX
+	MOVQ   Strip_Text(BX), R10
+	MOVQ   Strip_Text+8(BX), R11
+	SUBQ   $32, R11
+	MOVQ   Strip_Cells(BX), BX
+	MOVQ   affixes_prefixLen(R13), R9
+	MOVQ   affixes_suffixLen(R13), R13
+	ADDQ   R9, R13
+	ADDQ   DI, R9
+	SUBQ   $48, R14
+	JMP    moreShort
+
+short:
+	MOVL   (BX)(AX*8), SI
+	MOVL   4(BX)(AX*8), CX
+	CMPL   CX, $32
+	JA     general
+	CMPQ   SI, R11
+	JG     general
+	CMPQ   DX, R14
+	JG     general
+	MOVOU  (R10)(SI*1), X0
+	MOVOU  16(R10)(SI*1), X3
+	LEAQ   (R9)(DX*1), R12
+	MOVOU  X1, (DI)(DX*1)
+	MOVOU  X0, (R12)
+	MOVOU  X3, 16(R12)
+	MOVOU  X2, (R12)(CX*1)
+	ADDQ   R13, CX
+	MOVL   DX, (R8)(AX*8)
+	MOVL   CX, 4(R8)(AX*8)
+	ADDQ   CX, DX
+	INCQ   AX
+
+moreShort:
+	CMPQ AX, joined_len+40(FP)
+	JB   short
+
+general:
+	MOVQ strips_base+56(FP), R9
+	ADDQ $Strip__size, R9
+	MOVQ a+80(FP), R13
+	ADDQ $48, R14
+	CMPQ DX, R14
+	JG   done
+	JMP  more
 
 entry:
 	MOVQ  strips_base+56(FP), BX

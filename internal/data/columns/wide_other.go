@@ -15,3 +15,8 @@ func shiftWide(_, _ []Cell, _ Cell, _ bool) { panic("unreachable") }
 func putHeadsWide([]byte, []Cell, uint32, uint32, uint32) int { return 0 }
 
 func hashShort([]uint64, []byte, []Cell) int { return 0 }
+
+func lens512([]Cell) (least, most uint32, total int)                     { panic("unreachable") }
+func read512(_ *Alphabet, _ []byte, _ []Cell, _, _ uint64, _, _ []int64) { panic("unreachable") }
+func ranks512([]byte, []Cell) (least, most int64, done int)              { panic("unreachable") }
+func hash512([]uint64, []byte, []Cell) int                               { panic("unreachable") }

@@ -7,10 +7,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/data/lanes/lanestest"
 )
 
 // One cell at a time never takes the assembly.
 func TestManyNumeralsAtOnceEqualOneAtATime(t *testing.T) {
+	compareNumerals(t)
+	lanestest.Without512(func() { compareNumerals(t) })
+}
+
+func compareNumerals(t *testing.T) {
 	for seed := range uint64(4000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		a, n, back := &Alphabets[r.IntN(len(Alphabets))], 1+r.Uint32N(WordLen), r.Uint32N(12)
@@ -48,5 +55,34 @@ func TestManyNumeralsAtOnceEqualOneAtATime(t *testing.T) {
 			least, most, total = min(least, c.Len), max(most, c.Len), total+int(c.Len)
 		}
 		require.Equal(t, Lens{least, most, total}, LensOf(cells))
+	}
+}
+
+func TestTheIntervalOfManyTextsIsThatOfEach(t *testing.T) {
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var made Scratch
+		made.Reset()
+		n, longest, odd := 1+r.IntN(40), []int{3, 12, 200}[r.IntN(3)], r.IntN(2) == 0
+		for range n {
+			text, size := made.Text, r.IntN(longest)
+			switch {
+			case odd && r.IntN(3) == 0:
+				text = append(text, nullTag)
+			case odd && r.IntN(100) == 0: // the entry lacks the field
+			default:
+				var tag [Slack]byte
+				text = append(text, tag[:putNumber(&tag, int64(size))]...)
+				for range size {
+					text = append(text, byte(r.Uint32()))
+				}
+			}
+			made.Add(text)
+		}
+		c, want := made.Column(Counted), Nothing
+		for i := range n {
+			want = want.union(c.Rank(i))
+		}
+		require.Equal(t, want, c.interval(n))
 	}
 }

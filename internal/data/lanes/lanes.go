@@ -1,11 +1,25 @@
 // Package lanes has the loops over columns of integers that a load spends the most time in.
-// Each is plain Go, and with AVX2 leaves all but the last few values to a twin in assembly.
+// Each is plain Go, and with AVX2 or AVX-512 leaves all but the last few values to a twin in assembly.
 package lanes
 
 import "unsafe"
 
+// Eights is how many of n entries may be left to routines that take eight at a time with AVX-512.
+func Eights(n int) int {
+	if !Has512 {
+		return 0
+	}
+	return n &^ 7
+}
+
+// sixteens is Eights for the routines that are unrolled once.
+func sixteens(n int) int { return Eights(n) &^ 15 }
+
 // Bounds returns the least and the most of some values, at least one, and the bits in which they differ.
 func Bounds(values []int64) (least, most, differing int64) {
+	if sixteens(len(values)) > 0 {
+		return bounds512(values)
+	}
 	first := values[0]
 	least, most = first, first
 	if n := wide(len(values)); n > 0 {
@@ -21,6 +35,10 @@ func Bounds(values []int64) (least, most, differing int64) {
 // Pack sets in each word the bits (value - least) >> down << up.
 func Pack(words, values []int64, least int64, down, up uint) {
 	words = words[:len(values)]
+	if n := sixteens(len(values)); n > 0 {
+		pack512(words, values[:n], least, down, up)
+		words, values = words[n:], values[n:]
+	}
 	n := wide(len(values))
 	if n > 0 {
 		packWide(words, values[:n], least, down, up)
@@ -34,6 +52,10 @@ func Pack(words, values []int64, least int64, down, up uint) {
 // The second words matter only if the bits reach into them.
 func Unpack(values, first, second []int64, at, width, shift uint, least int64) {
 	first, second = first[:len(values)], second[:len(values)]
+	if n := sixteens(len(values)); n > 0 {
+		unpack512(values[:n], first, second, at, 64-width, shift, least)
+		values, first, second = values[n:], first[n:], second[n:]
+	}
 	n := wide(len(values))
 	if n > 0 {
 		unpackWide(values[:n], first, second, at, 64-width, shift, least)

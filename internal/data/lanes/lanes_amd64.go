@@ -8,6 +8,10 @@ import (
 
 var hasAVX2 = cpu.X86.HasAVX2
 
+// Has512 asks for VBMI2 too, which leaves out the early processors that slow their clocks for AVX-512. Only tests change it.
+var Has512 = hasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL &&
+	cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasPCLMULQDQ
+
 // wide is how many of n values the twins take.
 func wide(n int) int {
 	if !hasAVX2 {
@@ -41,3 +45,20 @@ func loadWide(words []int64, data []byte, stride int)
 
 //go:noescape
 func rebaseWide(values []int64, base int64, shift uint)
+
+// bounds512 takes any number from 16 on.
+//
+//go:noescape
+func bounds512(values []int64) (least, most, differing int64)
+
+//go:noescape
+func pack512(words, values []int64, least int64, down, up uint)
+
+//go:noescape
+func unpack512(values, first, second []int64, at, down, shift uint, least int64)
+
+//go:noescape
+func storeTiles512(data []byte, t *tile, n int) (done int)
+
+//go:noescape
+func loadTiles512(data []byte, t *tile, n int) (done int)

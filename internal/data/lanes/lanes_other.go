@@ -4,6 +4,9 @@ package lanes
 
 import "unsafe"
 
+// Has512 is for amd64.
+var Has512 = false
+
 func wide(int) int { return 0 }
 
 func boundsWide([]int64) (least, most, differing int64) { panic("unreachable") }
@@ -16,3 +19,9 @@ func prefetchLines(unsafe.Pointer, int) {}
 func storeWide([]byte, []uint32, []int64) int { return 0 }
 func loadWide([]int64, []byte, int)           { panic("unreachable") }
 func rebaseWide([]int64, int64, uint)         { panic("unreachable") }
+
+func bounds512([]int64) (least, most, differing int64) { panic("unreachable") }
+func pack512(_, _ []int64, _ int64, _, _ uint)         { panic("unreachable") }
+func unpack512(_, _, _ []int64, _, _, _ uint, _ int64) { panic("unreachable") }
+func storeTiles512([]byte, *tile, int) int             { panic("unreachable") }
+func loadTiles512([]byte, *tile, int) int              { panic("unreachable") }

@@ -10,7 +10,10 @@ import (
 
 // One value at a time never takes the assembly.
 func TestManyAtOnceEqualsOneAtATime(t *testing.T) {
-	for seed := range uint64(2000) {
+	has512 := Has512
+	defer func() { Has512 = has512 }()
+	for seed := range uint64(4000) {
+		Has512 = has512 && seed%2 == 0
 		r := rand.New(rand.NewPCG(seed, 0))
 		draw := func(n int) []int64 {
 			values, base, width := make([]int64, n), int64(r.Uint64()), r.IntN(65)
