@@ -51,9 +51,7 @@ func (b *buckets) add(words records, n int) {
 			done++
 		}
 	}
-	for k := range words {
-		lanes.Scatter(b.records[k:], at, words[k])
-	}
+	lanes.ScatterRecords(b.records, at, words)
 }
 
 // place finds where records go, given their first words, until one needs a new chunk.
@@ -119,7 +117,5 @@ func (b *buckets) gather(words records, items []uint64, mask uint64) {
 	for i, item := range items {
 		at[i] = uint32(item&mask) * stride
 	}
-	for k := range words {
-		lanes.Gather(words[k], b.records[k:], at)
-	}
+	lanes.GatherRecords(words, b.records, at)
 }

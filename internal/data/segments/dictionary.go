@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
 )
 
 // none is the code of an entry that has no word in a lane. A code below it is a literal, of ^code bytes.
@@ -67,7 +68,11 @@ func (d *dictionary) code(codes []int64, text []byte, cells []columns.Cell, mark
 	if d.room <= 0 && d.filled < 2 {
 		longest = 1
 	}
-	for i := 0; i < len(cells); i++ {
+	done := 0
+	if marks == nil && longest > 1 {
+		done, literals = d.codeEights(codes, text, cells)
+	}
+	for i := done; i < len(cells); i++ {
 		if marks == nil && longest > 1 {
 			if i += codeKnown(codes[i:len(cells)], text, cells[i:], d.slots); i == len(cells) {
 				break
@@ -78,14 +83,36 @@ func (d *dictionary) code(codes []int64, text []byte, cells []columns.Cell, mark
 			codes[i] = none
 		case c.Len > longest:
 			codes[i] = ^int64(c.Len)
-		case c.Len <= columns.Slack:
-			codes[i] = d.find(shortPrint(text, c), text, c)
 		default:
-			codes[i] = d.find(fingerprint{a: xxh3.Hash(c.In(text)), len: c.Len}, text, c)
+			codes[i] = d.codeOf(text, c)
 		}
 		literals += int(^codes[i] & (codes[i] >> 63))
 	}
 	return literals
+}
+
+// codeEights is code for whole eights of a batch, if the processor has AVX-512. That looks only in each word's first slot.
+func (d *dictionary) codeEights(codes []int64, text []byte, cells []columns.Cell) (done, literals int) {
+	if done = lanes.Eights(min(len(cells), columns.BatchLen)); done == 0 || len(text) < columns.Slack {
+		return 0, 0
+	}
+	var missed [columns.BatchLen]uint16
+	for _, i := range missed[:codeFirst512(codes[:done], text, cells[:done], d.slots, &missed)] {
+		if c := cells[i]; c.Len > longestWord {
+			codes[i] = ^int64(c.Len)
+		} else {
+			codes[i] = d.codeOf(text, c)
+		}
+		literals += int(^codes[i] & (codes[i] >> 63))
+	}
+	return done, literals
+}
+
+func (d *dictionary) codeOf(text []byte, c columns.Cell) int64 {
+	if c.Len <= columns.Slack {
+		return d.find(shortPrint(text, c), text, c)
+	}
+	return d.find(fingerprint{a: xxh3.Hash(c.In(text)), len: c.Len}, text, c)
 }
 
 // find adds a word that is new, if there is room.
