@@ -53,6 +53,10 @@ func (s sums) add(c *columns.Column, place int) {
 
 func (s sums) addNumbers(numbers []int64, a, b uint64) {
 	numbers = numbers[:len(s)]
+	if many := lanes.Eights(len(s)); many > 0 {
+		addNumbers512(s[:many], numbers, a, b)
+		s, numbers = s[many:], numbers[many:]
+	}
 	for i := addFours(s, numbers, a, b); i < len(s); i++ {
 		s[i] += mix(uint64(numbers[i])^a, b)
 	}
@@ -60,7 +64,11 @@ func (s sums) addNumbers(numbers []int64, a, b uint64) {
 
 // addText takes a cell's length and first Slack bytes, then its last if it has more, and then all if those leave any out.
 func (s sums) addText(text []byte, cells []columns.Cell, a, b uint64) {
-	for i := addEnds(s, text, cells, a, b); i < len(cells); i++ {
+	done := 0
+	if many := lanes.Eights(len(cells)); many > 0 {
+		done = addEnds512(s[:many], text, cells[:many], a, b)
+	}
+	for i := done + addEnds(s[done:], text, cells[done:], a, b); i < len(cells); i++ {
 		if n := cells[i].Len; n > 0 {
 			w, mask := columns.Window(text, cells[i].At), &firstMasks[min(n, columns.Slack)]
 			s[i] += mix(binary.LittleEndian.Uint64(w[:])&mask[0]^a, binary.LittleEndian.Uint64(w[8:])&mask[1]^b+uint64(n)*k0)
@@ -93,7 +101,11 @@ var firstMasks = func() (masks [columns.Slack + 1][2]uint64) {
 //go:noinline
 func (s sums) digest() Digest {
 	var hi, lo, carry uint64
-	for _, sum := range s {
+	many := lanes.Eights(len(s))
+	if many > 0 {
+		hi, lo = digest512(s[:many])
+	}
+	for _, sum := range s[many:] {
 		first, second := mix(sum^k0, k1), mix(sum^k2, k3)
 		lo, carry = bits.Add64(lo, first, 0)
 		hi, _ = bits.Add64(hi, second, carry)

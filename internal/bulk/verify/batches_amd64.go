@@ -11,3 +11,14 @@ func addEnds(s sums, text []byte, cells []columns.Cell, a, b uint64) (done int)
 //
 //go:noescape
 func addFours(s sums, numbers []int64, a, b uint64) (done int)
+
+// addEnds512 stops at eight cells of which addEnds would stop at one.
+//
+//go:noescape
+func addEnds512(s sums, text []byte, cells []columns.Cell, a, b uint64) (done int)
+
+//go:noescape
+func addNumbers512(s sums, numbers []int64, a, b uint64)
+
+//go:noescape
+func digest512(s sums) (hi, lo uint64)

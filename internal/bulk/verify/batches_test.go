@@ -2,11 +2,13 @@ package verify
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes/lanestest"
 )
 
 func TestATermDependsOnEveryByteOfItsCellAndOnNothingElse(t *testing.T) {
@@ -36,5 +38,25 @@ func TestATermDependsOnEveryByteOfItsCellAndOnNothingElse(t *testing.T) {
 				require.Equal(t, alone, term(bytes.Repeat([]byte("x"), neighbour), cell[:n], bytes.Repeat([]byte("y"), neighbour)))
 			}
 		}
+	}
+}
+
+// The nodes of one job may have different processors.
+func TestADigestIsTheSameWithAVX512(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var texts columns.Scratch
+		texts.Reset()
+		numbers, longest := make([]int64, 1+r.IntN(70)), 1+r.IntN(50)
+		for i := range numbers {
+			text := texts.Text
+			for range r.IntN(longest) {
+				text = append(text, byte(r.Uint32()))
+			}
+			texts.Add(text)
+			numbers[i] = int64(r.Uint64()) >> r.IntN(64)
+		}
+		rows := columns.Batch{Len: len(numbers), Columns: []columns.Column{{Numbers: numbers}, texts.Column(columns.Rest)}}
+		lanestest.Agree(t, func() Digest { return new(Hasher).Rows(&rows) }, seed)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
 )
 
 // ColumnOf returns the position in a batch of rows of the column that has a table's column, and whether that is in the key's form.
@@ -38,8 +39,11 @@ func (c *Table) AppendInKey(dst []byte, position int, stored []byte) []byte {
 func (c *Table) InKeys(made *columns.Scratch, position int, from *columns.Column, field columns.Field, n int) columns.Column {
 	made.Reset()
 	if c.fields[position].form == formBytes {
-		for _, cell := range from.Cells {
-			if stored := cell.In(from.Text); stored[0] == nullTag {
+		for cells := from.Cells; len(cells) > 0; cells = cells[1:] {
+			if cells = cells[addPlainKeys(made, from.Text, cells):]; len(cells) == 0 {
+				break
+			}
+			if stored := cells[0].In(from.Text); stored[0] == nullTag {
 				made.Add(append(made.Text, nullTag))
 			} else {
 				made.Add(appendEscaped(made.Text, stored[numberLen(stored[0]):]))
@@ -54,6 +58,19 @@ func (c *Table) InKeys(made *columns.Scratch, position int, from *columns.Column
 	}
 	return made.Column(field)
 }
+
+// addPlainKeys adds the keys of as many Counted cells as are NULL, or short text with no byte to escape, if the processor has AVX-512.
+func addPlainKeys(made *columns.Scratch, text []byte, cells []columns.Cell) (done int) {
+	if !lanes.Has512 {
+		return 0
+	}
+	return made.AddMany(len(cells), plainKeyRoom, func(dst []byte, at uint32, keys []columns.Cell) int {
+		return plainKeys512(dst, at, keys, text, cells)
+	})
+}
+
+// plainKeyRoom is the most that a plain key takes, with its terminator.
+const plainKeyRoom = 64
 
 // Deriver makes the entries of one index from batches of rows, sharing the rows' columns where it can. It belongs to one goroutine.
 type Deriver struct {

@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
 )
 
 // RowBuilder is AppendRow for many rows at once: it turns vectors, indexed like
@@ -208,7 +209,8 @@ func (o *output) appendNumbers(v *Vector, n int, inKey bool) {
 	if o.form == formUint || o.form == formRowID {
 		least = 0
 	}
-	odd := len(v.Cells) > 0 || o.form != formInstant && slices.ContainsFunc(numbers, func(number int64) bool { return number < least })
+	lowest, _, _ := lanes.Bounds(numbers)
+	odd := len(v.Cells) > 0 || o.form != formInstant && lowest < least
 	if !odd && len(o.cells) == 0 && !slices.Contains(v.Nulls, true) {
 		return
 	}
