@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,8 +22,14 @@ type scanner interface {
 func (s spelling) scannerOf(col *column) scanner {
 	switch p := col.parser.(type) {
 	case *integer:
-		p.least = oneIf(col.zeroIsNull)
-	case *decimal, *float:
+		p.least, p.pattern = oneIf(col.zeroIsNull), newNumeralPattern(0, int64Digits)
+		p.pattern.least, p.pattern.spread = p.least, min(p.limits[0], math.MaxInt64)-p.least
+	case *decimal:
+		if s.point == ',' {
+			return nil
+		}
+		p.pattern = newNumeralPattern(p.Scale, min(p.Precision, int64Digits)-p.Scale)
+	case *float:
 		if s.point == ',' {
 			return nil
 		}
@@ -53,6 +60,15 @@ func (l *rowList) addUnless(ok bool, n, row int) int {
 	return n + 1 - int(oneIf(ok))
 }
 
+// addTextless makes it the rows that are NULL or absent.
+func (l *rowList) addTextless(cells []columns.Cell) {
+	n := 0
+	for i, cell := range cells {
+		n = l.addUnless(format.HasText(cell), n, i)
+	}
+	l.n = n
+}
+
 // takeNulls marks the rows that are NULL, and drops them from the list.
 func (l *rowList) takeNulls(nulls []bool, cells []columns.Cell) {
 	n := 0
@@ -63,11 +79,15 @@ func (l *rowList) takeNulls(nulls []bool, cells []columns.Cell) {
 	l.n = n
 }
 
-func (l *rowList) addAll(n int) {
-	for l.n = 0; l.n < n; l.n++ {
-		l.rows[l.n] = uint8(l.n)
+// addAll makes it the first n rows.
+func (l *rowList) addAll(n int) { l.n = copy(l.rows[:], allRows[:n]) }
+
+var allRows = func() (rows [format.BatchLen]uint8) {
+	for i := range rows {
+		rows[i] = uint8(i)
 	}
-}
+	return rows
+}()
 
 func oneIf(b bool) uint64 {
 	if b {

@@ -39,8 +39,9 @@ func signed(magnitude uint64, negative bool) int64 {
 type integer struct {
 	numerals
 	// limits are the largest magnitudes, above and below zero, and least the smallest that scan takes.
-	limits [2]uint64
-	least  uint64
+	limits  [2]uint64
+	least   uint64
+	pattern numeralPattern
 }
 
 func newInteger(t schema.Type, point byte) *integer {
@@ -108,6 +109,7 @@ func (t *year) parse(v *codec.Value, field *format.Field) error {
 
 type decimal struct {
 	numerals
+	pattern numeralPattern
 	// Scratch space for values past int64.
 	sum, part, product big.Int
 	magnitude          []byte

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
 )
 
 // Digits are read eight at a time, backwards from a cell's end: a loop over single
@@ -50,12 +51,39 @@ func lastWords(text []byte, end uint32) (early, late uint64) {
 	return binary.LittleEndian.Uint64(b[:]) ^ zeros, binary.LittleEndian.Uint64(b[8:]) ^ zeros
 }
 
-// longest returns the greatest length among cells.
-func longest(cells []columns.Cell) (n uint32) {
-	for _, cell := range cells {
-		n = max(n, cell.Len)
+// numeralPattern describes unsigned numerals of up to 16 bytes, whose point is at one distance from their end.
+type numeralPattern struct {
+	// Each of the last 16 bytes is at least that of zeros, and at most that of most above it.
+	zeros, most [columns.Slack]byte
+	// digits has the position of each digit among those, or the highest bit for none.
+	digits            [columns.Slack]byte
+	shortest, longest uint64
+	// The value is from least up to spread more.
+	least, spread uint64
+}
+
+// newNumeralPattern takes numerals that have all of their scale.
+func newNumeralPattern(scale, mostWhole int) numeralPattern {
+	p := numeralPattern{shortest: 1, longest: uint64(min(mostWhole, columns.Slack)), spread: math.MaxInt64}
+	for i := range p.zeros {
+		p.zeros[i], p.most[i], p.digits[i] = '0', 9, byte(i)
 	}
-	return n
+	if point := columns.Slack - 1 - scale; point <= 0 || mostWhole <= 0 {
+		p.longest = 0
+	} else if scale > 0 {
+		p.zeros[point], p.most[point] = '.', 0
+		copy(p.digits[1:], p.digits[:point])
+		p.digits[0], p.shortest, p.longest = 0x80, uint64(scale+2), uint64(scale+1+min(mostWhole, point))
+	}
+	return p
+}
+
+// scan reads whole eights of cells if the processor has AVX-512, and returns how many. It lists those that differ from the pattern.
+func (p *numeralPattern) scan(ints []int64, column *format.Column, left *rowList) (done int) {
+	if left.n, done = 0, lanes.Eights(len(column.Cells)); done > 0 {
+		scanNumerals512(ints[:done], column.Text[:max(len(column.Text), columns.Slack)], column.Cells[:done], p, left)
+	}
+	return done
 }
 
 // withSign returns a magnitude, negated if minus is 1.
@@ -63,14 +91,15 @@ func withSign(magnitude, minus uint64) int64 { return int64(magnitude ^ -minus +
 
 func (t *integer) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	ints := v.Ints[:len(column.Cells)]
-	if longest(column.Cells) <= 8 {
-		scanWords(ints, column.Text, column.Cells)
+	done := t.pattern.scan(ints, column, left)
+	if rest := column.Cells[done:]; columns.LensOf(rest).Most <= 8 {
+		scanWords(ints[done:], column.Text, rest)
 	} else {
-		scanTwoWords(ints, column.Text, column.Cells)
+		scanTwoWords(ints[done:], column.Text, rest)
 	}
-	n, least, spread := 0, t.least, min(t.limits[0], math.MaxInt64)-t.least
-	for i, value := range ints {
-		n = left.addUnless(uint64(value)-least <= spread, n, i)
+	n, least, spread := left.n, t.pattern.least, t.pattern.spread
+	for i := done; i < len(ints); i++ {
+		n = left.addUnless(uint64(ints[i])-least <= spread, n, i)
 	}
 	left.n = 0
 	for _, i := range left.rows[:n] {
@@ -149,10 +178,11 @@ func scanDecimal(text []byte, cell columns.Cell) (magnitude, minus uint64, whole
 func (t *decimal) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	text, ints := column.Text, v.Ints[:len(column.Cells)]
 	scale, mostWhole := uint32(t.Scale), min(t.Precision, int64Digits)-t.Scale
-	scanShortDecimals(ints, text, column.Cells, scale, uint32(max(min(mostWhole, 7-t.Scale), 0)))
-	n := 0
-	for i, value := range ints {
-		n = left.addUnless(value >= 0, n, i)
+	done := t.pattern.scan(ints, column, left)
+	scanShortDecimals(ints[done:], text, column.Cells[done:], scale, uint32(max(min(mostWhole, 7-t.Scale), 0)))
+	n := left.n
+	for i := done; i < len(ints); i++ {
+		n = left.addUnless(ints[i] >= 0, n, i)
 	}
 	left.n, t.decimals = 0, uint32(oneIf(n < len(ints)))<<scale
 	for _, i := range left.rows[:n] {

@@ -1,7 +1,6 @@
 package convert
 
 import (
-	"math"
 	"slices"
 
 	"bulkhead/internal/bulk/format"
@@ -11,13 +10,12 @@ import (
 
 // scanStrings takes as they are the cells whose length is from least to most.
 func scanStrings(v *codec.Vector, column *format.Column, left *rowList, least, most int64) {
-	// A cell with no text has the lowest place.
-	lowest, longest := uint32(math.MaxUint32), uint32(0)
-	for _, cell := range column.Cells {
-		lowest, longest = min(lowest, cell.At), max(longest, cell.Len)
-	}
-	v.Borrow(column.Text, column.Cells, int(longest))
-	if left.n = 0; least == 0 && int64(longest) <= most && format.HasText(columns.Cell{At: lowest}) {
+	lens := columns.LensOf(column.Cells)
+	v.Borrow(column.Text, column.Cells, int(lens.Most))
+	if left.n = 0; int64(lens.Least) >= least && int64(lens.Most) <= most {
+		if lens.Least <= 1 { // a cell with no text is no longer
+			left.addTextless(column.Cells)
+		}
 		return
 	}
 	n, spread := 0, uint32(min(most, format.MaxRecordSize)-least)

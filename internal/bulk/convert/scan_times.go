@@ -2,11 +2,13 @@ package convert
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
 	"bulkhead/internal/data/schema"
 )
 
@@ -23,9 +25,11 @@ func scanPairs(word, pattern, separators uint64) (pairs, faults uint64) {
 // scan reads YYYY-MM-DD[ hh:mm:ss[.f][Z]].
 func (t *instant) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	text, ints, n := column.Text, v.Ints[:len(column.Cells)], 0
+	t.scanUsual(ints, column, left)
 	// A column's dates are often of one month.
 	month, start, length := uint64(0), int64(0), uint64(0)
-	for i, cell := range column.Cells {
+	for _, row := range left.rows[:left.n] {
+		i, cell := int(row), column.Cells[row]
 		if cell.Len != dateLen && cell.Len < dateTimeLen {
 			n = left.addUnless(false, n, i)
 			continue
@@ -54,6 +58,22 @@ func (t *instant) scan(v *codec.Vector, column *format.Column, left *rowList) {
 		n = left.addUnless(ok && (t.Kind != schema.Timestamp || micros >= second && micros <= maxTimestamp), n, i)
 	}
 	left.n = n
+}
+
+// scanUsual reads whole seconds if the processor has AVX-512, and lists the other rows.
+func (t *instant) scanUsual(ints []int64, column *format.Column, left *rowList) {
+	cells := column.Cells
+	done := lanes.Eights(len(cells))
+	if done == 0 || t.Kind == schema.Date || len(column.Text) < columns.Slack || cells[0].Len > 1 && cells[0].Len != dateTimeLen {
+		left.addAll(len(cells))
+		return
+	}
+	least, most := int64(math.MinInt64), int64(math.MaxInt64)
+	if t.Kind == schema.Timestamp {
+		least, most = second, maxTimestamp
+	}
+	scanDateTimes512(ints[:done], column.Text, cells[:done], least, most, left)
+	left.n += copy(left.rows[left.n:], allRows[done:len(cells)])
 }
 
 // scanMonth reads YYYY-MM- as its first day and its length, which is 0 if it is no month.

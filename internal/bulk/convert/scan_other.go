@@ -1,0 +1,10 @@
+//go:build !amd64
+
+package convert
+
+import "bulkhead/internal/data/columns"
+
+func scanNumerals512([]int64, []byte, []columns.Cell, *numeralPattern, *rowList) {
+	panic("unreachable")
+}
+func scanDateTimes512([]int64, []byte, []columns.Cell, int64, int64, *rowList) { panic("unreachable") }
