@@ -169,11 +169,16 @@ func (g *grid) setCell(column int, cell columns.Cell, traits Traits) {
 
 // addRow ends a row whose cells are set, and sends the batch if that fills it.
 func (r *Reader) addRow(line int64, size int) error {
-	g := &r.grid
-	if g.lines, g.size = append(g.lines, line), g.size+size; len(g.lines) < r.batchLen && g.size < batchBytes {
-		return nil
+	if r.noteRow(line, size) {
+		return r.flush()
 	}
-	return r.flush()
+	return nil
+}
+
+func (r *Reader) noteRow(line int64, size int) (full bool) {
+	g := &r.grid
+	g.lines, g.size = append(g.lines, line), g.size+size
+	return len(g.lines) >= r.batchLen || g.size >= batchBytes
 }
 
 // flush sends the rows of the grid. It must precede any move of the window, and any report of a later row.

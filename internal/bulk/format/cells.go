@@ -141,6 +141,6 @@ func (s *splitter) position() position { return position{s.end, s.base, s.visite
 // rewind goes back to the start of a record.
 func (s *splitter) rewind(to position) {
 	if s.end, s.visited = to.end, to.visited; s.base != to.base {
-		s.base, s.visited, s.found.Count = to.end-marks.Stretch, 0, 0
+		s.skipTo(to.end)
 	}
 }

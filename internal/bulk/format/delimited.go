@@ -25,6 +25,7 @@ func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error 
 		r.grid.start(w, l.slots, l.delimiter)
 		cutter.origin = 0 // the window may have moved
 		r.screen.survey(r, l, data)
+		r.plain.start(s, &cutter, &r.grid, r.screen.valid)
 		result, err := r.sendRecords(l, &cutter, end-w.offset)
 		err = cmp.Or(r.flush(), err)
 		if result == noMoreRecords {
@@ -72,7 +73,10 @@ func (r *Reader) quoteError(l *layout, cause string) *Error {
 func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, error) {
 	s, g := &r.split, &r.grid
 	hasUnnamed := slices.Contains(l.slots, unnamed)
-	for int64(s.end) < end {
+	for {
+		if err := r.sendPlain(l, end, hasUnnamed); err != nil || int64(s.end) >= end {
+			return gotRecord, err
+		}
 		line, before := r.extent.Lines+1, s.end
 		if s.beginsWithCtrlZ(s.end) {
 			s.end += l.endsLen(s.data[s.end:])
@@ -104,7 +108,6 @@ func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, err
 			return gotRecord, err
 		}
 	}
-	return gotRecord, nil
 }
 
 // isUsual reports whether the record in the grid's next row is one that sendUnusual would leave as it is.

@@ -26,6 +26,7 @@ type Reader struct {
 	window     window
 	split      splitter
 	screen     screen
+	plain      plainCutter
 	decompress decompressor
 	json       jsonRows
 	// row has a field for each target column.
@@ -85,6 +86,7 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 	defer r.dropPrefetched()
 	defer r.opener.Close()
 	defer r.window.close()
+	defer r.plain.close()
 	extents := make([]Extent, 0, len(pieces))
 	r.sink, r.before, r.size, r.sightings = sink, 0, 0, nil
 	asked := 0
@@ -137,7 +139,7 @@ func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 func (r *Reader) releaseMemory() {
 	if len(r.window.buffer) > windowSize {
 		r.window.reset(nil, 0, 0)
-		r.split, r.json, r.grid = splitter{}, jsonRows{}, grid{}
+		r.split, r.json, r.grid, r.plain.data = splitter{}, jsonRows{}, grid{}, nil
 	}
 	clear(r.row)
 	clear(r.batch.Columns)

@@ -46,22 +46,32 @@ type splitter struct {
 	// found has the marks of the stretch at data[base], of which so many have been visited.
 	base, visited int
 	found         marks.Found
+	// The next stretch begins at searched, and has the given length.
+	searched, stretch int
 }
 
 func (s *splitter) reset(syntax syntax, data []byte, final bool) {
 	s.syntax, s.data, s.final = syntax, data, final
 	s.start, s.end, s.strayQuotes, s.unpadded = 0, 0, 0, 0
-	s.base, s.visited, s.found.Count = -marks.Stretch, 0, 0
+	s.skipTo(0)
+}
+
+// skipTo makes the record at a place the next. It may be the only one that is read, so the stretches begin short.
+func (s *splitter) skipTo(at int) {
+	const firstStretch = 256
+	s.end, s.breaks, s.unescaped = at, 0, s.unescaped[:0]
+	s.base, s.searched, s.stretch, s.visited, s.found.Count = len(s.data), at, firstStretch, 0, 0
 }
 
 // nextMark returns the position of the next mark, or len(data).
 func (s *splitter) nextMark() int {
 	for s.visited == s.found.Count {
-		if s.base += marks.Stretch; s.base >= len(s.data) {
+		if s.searched >= len(s.data) {
 			return len(s.data)
 		}
-		s.visited = 0
-		s.found.Find(s.data[s.base:min(s.base+marks.Stretch, len(s.data))],
+		s.base, s.visited = s.searched, 0
+		s.searched, s.stretch = min(s.base+s.stretch, len(s.data)), min(2*s.stretch, marks.Stretch)
+		s.found.Find(s.data[s.base:s.searched],
 			marks.Set{s.delimiter, s.newline, cmp.Or(s.quote, s.newline), cmp.Or(s.escape, s.newline)})
 	}
 	s.visited++

@@ -51,6 +51,8 @@ func (w *window) reset(in io.Reader, offset, wanted int64) {
 	w.use(w.small)
 }
 
+func newText(size int) []byte { return make([]byte, size+2*columns.Slack, size+copyRoom) }
+
 // close recycles the window's memory. Reset may follow.
 func (w *window) close() {
 	pool.Put(w.small)
@@ -109,8 +111,7 @@ func (w *window) grow(ctx context.Context) error {
 			return err
 		}
 	}
-	size := 4 * len(w.buffer)
-	w.use(make([]byte, size+2*columns.Slack, size+copyRoom))
+	w.use(newText(4 * len(w.buffer)))
 	return nil
 }
 

@@ -1,0 +1,190 @@
+package format
+
+import (
+	"bulkhead/internal/base/pool"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
+)
+
+// Most records are plain: quotes stand only round whole fields, and no field has an escape, a line break or what
+// may spell NULL. With AVX-512 those are cut many at a time, and the splitter sees only the others.
+
+const (
+	// plainStretch is how much text is cut at once. It and its cells fit the first-level cache.
+	plainStretch = 16 << 10
+	// plainBlock is how much of it the assembly reads in a step. It looks at one byte more.
+	plainBlock = 64
+	// plainRest is how much text is left to the splitter after a stretch that had too few plain records.
+	plainRest = 12 * plainStretch
+	// plainRun bounds the records that are put in the grid before any is judged.
+	plainRun = 32
+)
+
+// plainSyntax is what the assembly knows of a syntax.
+type plainSyntax struct {
+	// These have every bit if there are quotes, if there are escapes, and if CR LF ends a line.
+	quotes, escapes, returns         uint64
+	delimiter, quote, escape, marker byte
+	empty, quotedEmpty               uint32
+}
+
+// A stop is where a record ends, or where it shows that it is not plain.
+type stop uint32
+
+const oddStop = 1 << 15
+
+// cells counts those of the stretch, up to this one's.
+func (s stop) cells() int { return int(s>>16) + 1 }
+
+// end is the place after it in the stretch.
+func (s stop) end() int { return int(s%oddStop) + 1 }
+
+// plainCuts is the memory of a stretch. Each list has room for a step too many.
+type plainCuts struct {
+	// places and kinds describe the delimiters and the stops, after one that stands for the stretch's start.
+	places [1 + plainStretch + plainBlock]int16
+	kinds  [1 + plainStretch + plainBlock]byte
+	// cells has the field that ends at each.
+	cells [plainStretch + plainBlock]columns.Cell
+	stops [plainStretch + plainBlock]stop
+}
+
+// The bits of a kind.
+const (
+	endsLine    = 1
+	afterReturn = 2
+	beforeQuote = 4
+	notPlain    = 0x80
+)
+
+// plainCutter finds the runs of plain records in a window. Start must come first.
+type plainCutter struct {
+	syntax plainSyntax
+	memory []plainCuts // one, from the pool
+	// data is the part of the window that it may cut, and lies at origin in the grid's text.
+	data   []byte
+	origin int
+
+	// The stretch is data[base:limit]. Its next record begins at data[at], and at the given cell.
+	base, limit int
+	at, cell    int
+	stops       []stop
+	// ran counts the stops of the last run, and taken the bytes of all the stretch's runs.
+	ran, taken int
+	// resumeAt ends a rest.
+	resumeAt int
+}
+
+// start takes the splitter's first whole lines, which are known to be UTF-8.
+func (p *plainCutter) start(s *splitter, c *cutter, g *grid, valid int) {
+	*p = plainCutter{memory: p.memory, data: s.data[:valid], origin: cap(g.window) - cap(s.data), syntax: plainSyntax{
+		quotes: allIf(s.quote != 0), escapes: allIf(s.escape != 0), returns: allIf(!s.keepReturns),
+		delimiter: s.delimiter, quote: s.quote, escape: s.escape, marker: (s.nulls.marker + `\`)[0],
+		empty: c.empty, quotedEmpty: c.quotedEmpty,
+	}}
+	if !lanes.Has512 || s.padded || s.newline != '\n' {
+		p.data = nil
+	} else if p.memory == nil {
+		p.memory = pool.Slices[plainCuts]{}.Get(1)
+	}
+}
+
+func allIf(b bool) uint64 {
+	if b {
+		return ^uint64(0)
+	}
+	return 0
+}
+
+func (p *plainCutter) close() {
+	pool.Slices[plainCuts]{}.Put(p.memory)
+	*p = plainCutter{}
+}
+
+// run puts up to most plain records in the grid's next rows, from the one at data[from] on.
+// It returns their stops, whose ends count from base.
+func (p *plainCutter) run(g *grid, from, most int) []stop {
+	if from < p.resumeAt || from >= len(p.data) || !p.reach(from) && !p.cut(from) {
+		return nil
+	}
+	width, n := len(g.cells), 0
+	for _, s := range p.stops[:min(len(p.stops), most, plainRun)] {
+		if s&oddStop != 0 || s.cells() != p.cell+(n+1)*width {
+			break
+		}
+		n++
+	}
+	// Eight records are read at a time, so the last of a stretch that has little but delimiters may be left to the splitter.
+	cells := p.memory[0].cells[p.cell:]
+	if n = min(n, (len(cells)-1)/width&^7); n > 0 {
+		transpose512(g.cells, len(g.lines), cells, n)
+		p.ran, p.taken = n, p.taken+p.base+p.stops[n-1].end()-from
+	}
+	return p.stops[:n]
+}
+
+// reach goes on to the record at data[from]. It reports false if the stretch has no stop after that,
+// or none right before it, as when a stray quote has turned inside and outside round.
+func (p *plainCutter) reach(from int) bool {
+	if p.ran > 0 && p.base+p.stops[p.ran-1].end() <= from {
+		p.stops = p.stops[p.ran-1:]
+	}
+	for p.ran = 0; len(p.stops) > 0 && p.base+p.stops[0].end() <= from; {
+		if s := p.stops[0]; s&oddStop == 0 {
+			p.at, p.cell = p.base+s.end(), s.cells()
+		}
+		p.stops = p.stops[1:]
+	}
+	return p.at == from && len(p.stops) > 0
+}
+
+// cut begins a stretch at data[from], or a rest if the last one was not worth its time.
+func (p *plainCutter) cut(from int) bool {
+	if p.stops = nil; 3*p.taken < 2*(p.limit-p.base) {
+		p.resumeAt, p.limit = from+plainRest, p.base
+		return false
+	}
+	p.base, p.limit, p.at, p.cell, p.taken = from, min(from+plainStretch, len(p.data)), from, 0, 0
+	cuts, blocks := &p.memory[0], (p.limit-from+plainBlock-1)/plainBlock
+	if cuts.places[0], cuts.kinds[0] = -1, 0; p.syntax.quotes != 0 && p.data[from] == p.syntax.quote {
+		cuts.kinds[0] = beforeQuote
+	}
+	// The window has room after its text.
+	p.stops = cuts.stops[:cutPlain512(cuts, p.data[from:from+blocks*plainBlock+1], uint32(p.origin+from), &p.syntax)]
+	for len(p.stops) > 0 && from+p.stops[len(p.stops)-1].end() > p.limit {
+		p.stops = p.stops[:len(p.stops)-1]
+	}
+	return true
+}
+
+// sendPlain sends the plain records that come next and start before end, as long as they are usual.
+func (r *Reader) sendPlain(l *layout, end int64, hasUnnamed bool) error {
+	s, g, p := &r.split, &r.grid, &r.plain
+	for {
+		stops := p.run(g, s.end, r.batchLen-len(g.lines))
+		if len(stops) == 0 {
+			return nil
+		}
+		s.skipTo(s.end)
+		for _, stop := range stops {
+			if int64(s.end) >= end {
+				return nil
+			}
+			s.start, s.end = s.end, p.base+stop.end()
+			s.searched = s.end
+			if !r.screen.passes(s) && (marksLen(s.data[s.start:]) > 0 || !r.isUsual(l)) || hasUnnamed && !r.unnamedAreEmpty(l) {
+				s.skipTo(s.start)
+				return nil
+			}
+			if !r.noteRow(r.extent.Lines+1, s.end-s.start) {
+				r.extent.Lines++
+				continue
+			}
+			err := r.flush()
+			if r.extent.Lines++; err != nil {
+				return err
+			}
+			break
+		}
+	}
+}
