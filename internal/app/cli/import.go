@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -16,10 +15,12 @@ import (
 func importCommand() *cobra.Command {
 	var request sqlclient.Import
 	var options []string
+	var local bool
 	cmd := &cobra.Command{
 		Use:   "import TABLE SOURCE...",
 		Short: "Import files into a table, all of them or none",
 		Long: "Imports each SOURCE, an s3:// or file:// URL or a path, as one job, and shows the progress. Quote its wildcards.\n" +
+			"With --local each is a file on this machine, or - for standard input, and is sent to the cluster.\n" +
 			"If its node is lost it goes on through another. Ctrl-C cancels the job.\n\n" +
 			"--with takes every option of IMPORT INTO, with its value as it is, unquoted: dialect=mysql, compression=gzip, null=, skip_loaded.\n\n" +
 			"Exit codes: 0 published, now or earlier under the label, 1 failed for good, 2 wrong usage,\n" +
@@ -30,7 +31,7 @@ func importCommand() *cobra.Command {
 			isBareName := func(source string) bool {
 				return !strings.Contains(source, "://") && !strings.ContainsAny(source, "*?")
 			}
-			if len(args) > 2 && slices.ContainsFunc(args[1:], isBareName) {
+			if !local && len(args) > 2 && slices.ContainsFunc(args[1:], isBareName) {
 				return errors.New("one source among several is a plain path: quote its wildcards, so that the shell leaves them alone, or give it as a URL")
 			}
 			return cobra.MinimumNArgs(2)(cmd, args)
@@ -41,17 +42,19 @@ func importCommand() *cobra.Command {
 	flags.StringArrayVar(&request.Set, "set", nil, "`column=expression`, in which @name is the files' column of that name; may be repeated")
 	flags.StringVar(&request.Where, "where", "", "import only the rows that meet this `condition`, after --set")
 	flags.StringArrayVarP(&options, "with", "w", nil, "an option of IMPORT INTO, as `name[=value]`; may be repeated")
+	flags.BoolVar(&local, "local", false, "send this machine's files, which the nodes need not be able to read")
 	label := flags.String("label", "", "a name for this load; running it again with the same one never loads twice")
 	dryRun := flags.Bool("dry-run", false, "report bad rows and duplicates, and store nothing")
 	detach := flags.Bool("detach", false, "print the job and leave it running")
 	return clientCommand(cmd, func(c client, args []string) (err error) {
 		request.Table = args[0]
-		for _, source := range args[1:] {
-			url, err := sourceURL(source)
-			if err != nil {
-				return err
-			}
-			request.URLs = append(request.URLs, url)
+		if local {
+			request.Files, err = localFiles(args[1:], c.InOrStdin())
+		} else {
+			request.URLs, err = sourceURLs(args[1:])
+		}
+		if err != nil {
+			return err
 		}
 		if flags.Changed("where") && request.Where == "" { // as from a shell variable that is not set
 			return usagef("--where needs a condition")
@@ -89,8 +92,7 @@ func readOptions(options []string) (map[string]string, error) {
 
 // runImport submits the import, and follows it to its end unless detach is set.
 func (c client) runImport(request sqlclient.Import, detach bool) error {
-	// Ctrl-C waits for the job's number, or it could not cancel the job.
-	job, err := sqlclient.Submit(context.WithoutCancel(c.Context()), c.db, request)
+	job, err := sqlclient.Submit(c.Context(), c.db, request)
 	if err != nil {
 		return err
 	}
@@ -114,6 +116,16 @@ func (c client) see(job sqlclient.Job, detach bool) (err error) {
 		return err
 	}
 	return c.printOutcome(job)
+}
+
+func sourceURLs(sources []string) (urls []string, err error) {
+	urls = make([]string, len(sources))
+	for i, source := range sources {
+		if urls[i], err = sourceURL(source); err != nil {
+			return nil, err
+		}
+	}
+	return urls, nil
 }
 
 func sourceURL(source string) (string, error) {

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/sql/account"
@@ -60,6 +61,7 @@ type node struct {
 	scrubber   *scrub.Scrubber
 	health     *health.Reporter
 	bulk       *job.Service
+	uploads    *upload.Store
 }
 
 // RunNode runs a node until ctx ends.
@@ -140,9 +142,15 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		Node: n.id, Dir: n.Dir, Version: n.Version, SetAside: n.store.AsideFolders,
 		Catalog: n.catalog, Host: n.store.Host(), Damage: n.store.Damage, Scrub: n.scrubber.Progress, Server: n.server, Client: n.client,
 	})
+	n.uploads, err = upload.New(upload.Config{
+		Node: n.id, Dir: filepath.Join(n.Dir, "uploads"), Catalog: n.catalog, Server: n.server, Client: n.client,
+	})
+	if err != nil {
+		return err
+	}
 	sources := source.New(source.Config{
 		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), ForbidHidden: n.ForbidHidden,
-		Memory: n.memory.Bulk, IsData: format.HasEnding,
+		Memory: n.memory.Bulk, IsData: format.HasEnding, OpenHeld: n.uploads.Open,
 	})
 	n.bulk, err = job.New(job.Config{
 		Node: n.id, Dir: filepath.Join(n.Dir, "bulk"), Memory: n.memory.Bulk,
@@ -160,7 +168,10 @@ func (n *node) serveSQL(ctx context.Context) error {
 		Node: n.id, Catalog: n.catalog, Txns: txn.NewClient(n.catalog, n.client), Store: n.store, Bulk: n.bulk,
 		Server: n.server, Client: n.client, TLS: pki.Public(n.tls), MaxStatement: n.memory.Statement, MaxRestored: n.memory.Restored, Memory: n.memory.SQL,
 		Observe: observeStatements(n.console.Registry),
-		Admin:   admin.Config{RootPassword: n.rootPassword, Survey: n.health.Survey, Losses: n.health.Losses, Scrubber: n.scrubber},
+		Admin: admin.Config{
+			RootPassword: n.rootPassword, Survey: n.health.Survey, Losses: n.health.Losses, Scrubber: n.scrubber,
+			Uploads: n.uploads,
+		},
 	})
 	if err != nil {
 		return err
@@ -180,6 +191,7 @@ func (n *node) serveSQL(ctx context.Context) error {
 	n.serve(ctx, func() error { return n.repair(ctx, sql) })
 	n.serve(ctx, func() error { return n.scrubber.Run(ctx, n.bulk.CheckReplicas) })
 	n.serve(ctx, func() error { return n.scrubber.WatchDisputes(ctx, n.bulk.CheckReplicas) })
+	n.serve(ctx, func() error { return n.uploads.Run(ctx) })
 	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.health})
 	n.console.ShowCluster(n.health.Survey, n.catalog.Jobs)
 	n.console.Started(n.health.Ready)

@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/sqlexpr"
 )
 
@@ -128,17 +129,19 @@ type Import struct {
 	Table   string // "table" or "database.table"
 	Columns []string
 	// Set and Where are SQL, without their keywords.
-	Set     []string
-	Where   string
-	URLs    []string
+	Set   []string
+	Where string
+	URLs  []string
+	// Files are the client's own, in place of URLs.
+	Files   []File
 	Options map[string]string // a bare option is "true"
 }
 
 var optionName = regexp.MustCompile(`^[a-z_]+$`)
 
 // Submit starts the import and returns its job. An import with no label gets a
-// random one, so that it is safe to send again when the reply is lost.
-func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
+// random one, so that it is safe to send again when the reply is lost. The end of ctx stops only the sending of Files.
+func Submit(ctx context.Context, db *sql.DB, request Import) (job Job, err error) {
 	var statement strings.Builder
 	statement.WriteString("IMPORT INTO " + QuoteName(request.Table))
 	if len(request.Columns) > 0 {
@@ -154,6 +157,9 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 		statement.WriteString(" SET " + strings.Join(request.Set, "\n, ") + "\n")
 	}
 	var urls []string
+	for _, file := range request.Files {
+		urls = append(urls, sqlexpr.QuoteText(source.LocalScheme+file.Name))
+	}
 	for _, url := range request.URLs {
 		urls = append(urls, sqlexpr.QuoteText(url))
 	}
@@ -171,10 +177,16 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (Job, error) {
 		}
 		statement.WriteString(", " + name + " = " + sqlexpr.QuoteText(options[name]))
 	}
-	if err := reach(ctx, db); err != nil {
+	// An interrupt waits for the job's number, or it could not cancel the job.
+	lasting := context.WithoutCancel(ctx)
+	if err := reach(lasting, db); err != nil {
 		return Job{}, err
 	}
-	job, err := insist(ctx, db, statement.String())
+	if request.Files == nil {
+		job, err = insist(lasting, db, statement.String())
+	} else {
+		job, err = submitWithFiles(ctx, db, request, statement.String())
+	}
 	if err == nil && request.Options["label"] == "" {
 		job.setAttached(0) // a random label can only have led to this call's own job
 	}

@@ -40,11 +40,19 @@ func reach(ctx context.Context, db *sql.DB) error {
 	return conn.Close()
 }
 
-// queryWatched gives up once the node no longer answers a second connection.
-func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
+func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any) (result Result, err error) {
+	err = watched(ctx, db, func(ctx context.Context) error {
+		result, err = Query(ctx, db, statement, args...)
+		return err
+	})
+	return result, err
+}
+
+// watched gives up once the node no longer answers a second connection.
+func watched(ctx context.Context, db *sql.DB, run func(context.Context) error) error {
 	watch, err := db.Conn(ctx)
 	if err != nil {
-		return Result{}, classify(err)
+		return classify(err)
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -58,9 +66,9 @@ func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any
 			cancel()
 		}
 	}()
-	result, err := Query(running, db, statement, args...)
+	err = run(running)
 	if err != nil && ctx.Err() == nil && running.Err() != nil {
 		err = context.Cause(running)
 	}
-	return result, err
+	return err
 }

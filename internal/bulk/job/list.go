@@ -58,7 +58,9 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 // list also applies expect_files.
 func (c *coordinator) list(ctx context.Context, found func(source.Batch)) ([]source.Object, error) {
 	list := c.Sources.ListAll
-	if c.spec.Options.Manifest {
+	if c.spec.Sent != nil {
+		list = func(context.Context, []string, func(source.Batch)) ([]source.Object, error) { return c.spec.Sent, nil }
+	} else if c.spec.Options.Manifest {
 		list = c.Sources.ListManifests
 	}
 	objects, err := askSource(ctx, c, func(ctx context.Context, step func(func())) ([]source.Object, error) {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
@@ -18,6 +20,9 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
+// CodeNotSent is the error of an import that names a client's file which its connection does not hold.
+const CodeNotSent = 1017
+
 // Import is an IMPORT INTO statement.
 type Import struct {
 	Table   *schema.Table
@@ -25,6 +30,8 @@ type Import struct {
 	// The rows come from the files at URLs, or From a table.
 	URLs []string
 	From *schema.Table
+	// Sent has the files that the client has sent, of those that URLs name.
+	Sent []source.Object
 	// Transform is SET and WHERE, or nil.
 	Transform *convert.Transform
 	// Options has lower-case names. A bare option's value is "true".
@@ -72,6 +79,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	}
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = statement.TimeZone, statement.LockWait, statement.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = statement.Removes, statement.Connection, rules()
+	spec.Sent = statement.Sent
 	spec.NoteOrder(statement.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: statement.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
 	job.Shared = sharesTable(spec)
@@ -114,7 +122,9 @@ func fingerprints(spec plan.Spec, given map[string]string) (current, former stri
 
 // input returns the URL and From of the statement's Spec.
 func (i Import) input() (url string, from *catalog.Name, err error) {
-	if i.From == nil {
+	if i.From == nil && source.AreLocal(i.URLs) {
+		return strings.Join(i.URLs, ", "), nil, nil
+	} else if i.From == nil {
 		return strings.Join(i.URLs, ", "), nil, source.CheckAll(i.URLs)
 	}
 	from = &catalog.Name{Database: i.From.Database, Table: i.From.Name}
@@ -123,11 +133,28 @@ func (i Import) input() (url string, from *catalog.Name, err error) {
 
 // check refuses a mistake in the statement itself before it becomes a job.
 func (i Import) check(spec plan.Spec) error {
+	if err := i.checkSent(spec.Options); err != nil {
+		return err
+	}
 	recipe, err := plan.NewRecipe(spec, i.Table, time.Now())
 	if err != nil || i.From == nil {
 		return err
 	}
 	return recipe.ReadFrom(spec, i.From, 0)
+}
+
+func (i Import) checkSent(options plan.Options) error {
+	if !source.AreLocal(i.URLs) {
+		return nil
+	} else if options.Manifest {
+		return fault.NotSupported("a manifest that the client has sent")
+	}
+	for _, url := range i.URLs {
+		if !slices.ContainsFunc(i.Sent, func(o source.Object) bool { return o.URL == url }) {
+			return fault.New(fault.NotFound, "this connection has not sent %s, or has imported it already", url).WithCode(CodeNotSent)
+		}
+	}
+	return nil
 }
 
 // BuildIndexes starts a job as Import does. The change is made when that publishes, and not at all if it fails.

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 )
@@ -43,6 +44,8 @@ type Spec struct {
 	URL string
 	// URLs is set if the statement has several. URL then only describes them.
 	URLs []string `cbor:",omitempty"`
+	// Sent has the files of those URLs if the client has sent them, so that there is nothing to list.
+	Sent []source.Object `cbor:",omitempty"`
 	// From is the table of FROM TABLE. URL then only describes it.
 	From    *catalog.Name `cbor:",omitempty"`
 	Columns []string

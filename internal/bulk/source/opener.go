@@ -25,7 +25,7 @@ func (s *Sources) NewOpener() *Opener { return &Opener{sources: s} }
 
 // Open has the contract of Sources.Open, to which it leaves links and whatever fails.
 func (p *Opener) Open(ctx context.Context, o Object, span Span) (io.ReadCloser, error) {
-	if o.Remote() {
+	if o.Remote() || o.Held != "" {
 		return p.sources.Open(ctx, o, span)
 	}
 	path := filepath.Clean(strings.TrimPrefix(o.URL, fileScheme))

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -72,4 +73,9 @@ func (s *Sources) ListAll(ctx context.Context, patterns []string, found func(Bat
 		delete(all.seen, o.URL)
 		return repeated
 	}), nil
+}
+
+// AreLocal reports whether there are URLs, and all are of files that a client sends.
+func AreLocal(urls []string) bool {
+	return len(urls) > 0 && !slices.ContainsFunc(urls, func(url string) bool { return !strings.HasPrefix(url, LocalScheme) })
 }

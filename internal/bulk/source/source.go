@@ -20,6 +20,8 @@ import (
 const (
 	fileScheme = "file://"
 	s3Scheme   = "s3://"
+	// LocalScheme begins the URL of a file that a client has sent.
+	LocalScheme = "local://"
 )
 
 // Config says which local files may be read. Object stores are set up by the
@@ -35,6 +37,8 @@ type Config struct {
 	Memory int64
 	// IsData reports whether a file's name has a format's ending. Others that begin with _ are markers.
 	IsData func(name string) bool
+	// OpenHeld is Open for an Object that is Held.
+	OpenHeld func(context.Context, Object, Span) io.ReadCloser
 }
 
 // Object is one version of one file.
@@ -50,6 +54,8 @@ type Object struct {
 	Modified int64 `cbor:",omitempty"`
 	// Checksum names the algorithm by which the store has summed all of a remote object, if its listing says so.
 	Checksum string `cbor:",omitempty"`
+	// Held tells package upload where the nodes keep a file that a client has sent. It is empty for any other.
+	Held string `cbor:",omitempty"`
 }
 
 // Remote reports whether reads of o cross the network.
@@ -57,8 +63,9 @@ func (o Object) Remote() bool { return strings.HasPrefix(o.URL, s3Scheme) }
 
 // Sources is a node's access to input files. It is safe for concurrent use.
 type Sources struct {
-	folder func() (*folder, error)
-	isData func(name string) bool
+	folder   func() (*folder, error)
+	isData   func(name string) bool
+	openHeld func(context.Context, Object, Span) io.ReadCloser
 	// ahead is held by the requests that were sent before their readers need them, each for the bytes that it may leave in its socket.
 	ahead *semaphore.Weighted
 	// leastAhead is the weight of the smallest, which bounds their number.
@@ -81,6 +88,7 @@ func New(config Config) *Sources {
 		shared:     &sharedMemory{size: shared, free: shared},
 		folder:     func() (*folder, error) { return newFolder(config) },
 		isData:     config.IsData,
+		openHeld:   config.OpenHeld,
 		ahead:      semaphore.NewWeighted(ahead),
 		leastAhead: ahead / maxAhead,
 	}
@@ -119,7 +127,9 @@ type Span struct{ Start, End int64 }
 // Open reads o from span.Start to its end. The reader returns io.EOF only after
 // the object's last byte; all its other errors are of a fault kind, or ctx's.
 func (s *Sources) Open(ctx context.Context, o Object, span Span) (io.ReadCloser, error) {
-	if !o.Remote() {
+	if o.Held != "" {
+		return s.openHeld(ctx, o, span), nil
+	} else if !o.Remote() {
 		folder, err := s.folder()
 		if err != nil {
 			return nil, err

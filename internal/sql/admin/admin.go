@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/gateway/backend"
@@ -41,6 +42,8 @@ type Config struct {
 	Losses func(ctx context.Context, shards []int) ([]health.Loss, error)
 	// Scrubber compares the replicas for CHECK TABLE.
 	Scrubber *scrub.Scrubber
+	// Uploads holds the files that clients send.
+	Uploads *upload.Store
 }
 
 // Admin runs the statements of one node.

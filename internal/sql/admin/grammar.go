@@ -17,6 +17,12 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 	switch {
 	case t.take("IMPORT"):
 		stmt = statement.As(session.Defines, a.importInto(readImport(t)))
+	case t.take("LOAD"):
+		stmt = a.readLoad(t)
+	case t.take("SET"):
+		stmt = readLoadCharset(t)
+	case t.take("SEND"):
+		stmt = a.readSend(t)
 	case t.take("BACKUP"):
 		stmt = a.readBackup(t)
 	case t.take("RESTORE"):
@@ -121,16 +127,15 @@ type importRequest struct {
 	options map[string]string
 	// set and where are text, since a prepared statement runs many times.
 	set, where string
+	// hasVariables makes a session's variable of each @name that the column list lacks.
+	hasVariables bool
 }
 
 func readImport(t *tokens) (r importRequest) {
 	t.need("INTO")
 	r.table = t.table()
 	if t.take("(") {
-		for more := true; more; more = t.take(",") {
-			r.columns = append(r.columns, t.name("a column's name"))
-		}
-		t.need(")")
+		r.columns = readColumns(t)
 	}
 	r.set = t.clause("SET", ast.FROM)
 	t.need("FROM")
@@ -144,6 +149,15 @@ func readImport(t *tokens) (r importRequest) {
 	r.where = t.clause("WHERE", ast.WITH)
 	r.options = readOptions(t)
 	return r
+}
+
+// readColumns reads the rest of a column list.
+func readColumns(t *tokens) (columns []string) {
+	for more := true; more; more = t.take(",") {
+		columns = append(columns, t.name("a column's name"))
+	}
+	t.need(")")
+	return columns
 }
 
 // readOptions reads WITH and what follows it, if that is next. A bare option's value is "true".

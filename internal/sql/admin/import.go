@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -25,79 +26,104 @@ func (a *Admin) importInto(request importRequest) ast.Statement {
 	})
 }
 
-func (a *Admin) runImport(call *statement.Call, request importRequest) (submitted catalog.Job, err error) {
-	// INSERT alone is not enough: an import holds its table, and reads with the nodes' credentials.
-	name, err := call.Authorize(request.table, sql.PrivilegeType_Insert)
+func (a *Admin) runImport(call *statement.Call, request importRequest) (catalog.Job, error) {
+	prepared, err := a.prepareImport(call, request)
 	if err != nil {
-		return submitted, err
+		return catalog.Job{}, err
 	}
-	if err := call.Require(statement.Name{Database: name.Database}, sql.PrivilegeType_LockTables); err != nil {
-		return submitted, err
+	if source.AreLocal(request.urls) {
+		prepared.Sent = clientOf(call).take(request.urls)
+		defer a.release(prepared.Sent...)
 	}
-	source, err := authorizeSource(call, request.from)
+	return a.submitImport(call, prepared, func() bool { return false })
+}
+
+// prepareImport checks the privileges, and reads the statement in its session.
+func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none job.Import, _ error) {
+	name, err := authorizeImport(call, request.table)
 	if err != nil {
-		return submitted, err
+		return none, err
+	}
+	copied, err := authorizeSource(call, request)
+	if err != nil {
+		return none, err
 	}
 	options, detached := maps.Clone(request.options), false
 	if text, ok := options["detached"]; ok {
 		if detached, err = strconv.ParseBool(text); err != nil {
-			return submitted, fault.New(fault.BadInput, "the option detached is true or false, not %q", text)
+			return none, fault.New(fault.BadInput, "the option detached is true or false, not %q", text)
 		}
 		delete(options, "detached")
 	}
 	text, removing := options["replace_where"]
 	if removing || strings.EqualFold(options["on_duplicate"], string(plan.Replace)) {
 		if err := call.Require(name, sql.PrivilegeType_Delete); err != nil {
-			return submitted, err
+			return none, err
 		}
 	}
 	var removes *schema.Condition
 	if removing {
 		if removes, err = a.readCondition(call.Context, name, "the option replace_where", text); err != nil {
-			return submitted, err
+			return none, err
 		}
 		options["replace_where"] = removes.Text() // a label stands for the values of its variables
 	}
-	t, from, err := findTables(call, name, source)
+	t, from, err := findTables(call, name, copied)
 	if err != nil {
-		return submitted, err
+		return none, err
 	}
 	transform, err := a.readTransform(call.Context, t, request)
 	if err != nil {
-		return submitted, err
+		return none, err
 	}
 	access := call.Access()
 	access.Detached = detached
-	submitted, err = a.Bulk.Import(call, job.Import{
+	return job.Import{
 		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
 		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
-	})
+	}, nil
+}
+
+// submitImport waits for the job unless it is detached. See statement.Await for cancels.
+func (a *Admin) submitImport(call *statement.Call, prepared job.Import, cancels func() bool) (catalog.Job, error) {
+	submitted, err := a.Bulk.Import(call, prepared)
 	if err == nil && submitted.Attached && submitted.Ended() {
 		err = a.checkNotLost(call, submitted)
 	}
-	if err != nil || detached {
+	if err != nil || prepared.Access.Detached {
 		return submitted, err
 	}
-	ended, err := statement.Await(call, a.Catalog, submitted.ID, func() bool { return false })
+	ended, err := statement.Await(call, a.Catalog, submitted.ID, cancels)
 	ended.Attached = submitted.Attached
 	return ended, err
 }
 
+// authorizeImport asks for more than INSERT, since an import holds its table.
+func authorizeImport(call *statement.Call, table ast.TableName) (statement.Name, error) {
+	name, err := call.Authorize(table, sql.PrivilegeType_Insert)
+	if err != nil {
+		return name, err
+	}
+	return name, call.Require(statement.Name{Database: name.Database}, sql.PrivilegeType_LockTables)
+}
+
 // authorizeSource returns the name after FROM TABLE, or nil for files.
-func authorizeSource(call *statement.Call, table ast.TableName) (*statement.Name, error) {
-	if table.IsEmpty() {
+func authorizeSource(call *statement.Call, request importRequest) (*statement.Name, error) {
+	if source.AreLocal(request.urls) { // the nodes read nothing of their own
+		return nil, nil
+	} else if request.from.IsEmpty() {
 		return nil, call.Require(cluster, sql.PrivilegeType_File)
 	}
-	name, err := call.Authorize(table, sql.PrivilegeType_Select)
+	name, err := call.Authorize(request.from, sql.PrivilegeType_Select)
 	return &name, err
 }
 
 // findTables reads both in one view, since a swap between two would make them one table.
-func findTables(call *statement.Call, name statement.Name, source *statement.Name) (target, from *schema.Table, err error) {
+func findTables(call *statement.Call, name statement.Name, copied *statement.Name) (target, from *schema.Table, err error) {
 	view, err := call.Latest()
-	if err == nil && source != nil {
-		from, err = view.Find(*source)
+	if err == nil && copied != nil {
+		from, err = view.Find(*copied)
 	}
 	if err == nil {
 		target, err = view.Find(name)

@@ -59,6 +59,9 @@ func (a *Admin) readTransform(ctx *sql.Context, table *schema.Table, r importReq
 		return nil, err
 	}
 	s := speller{table: table, fromFiles: r.from.IsEmpty()}
+	if r.hasVariables {
+		s.session, s.listed = ctx, transform.List
+	}
 	for _, item := range update.Exprs {
 		if sqlexpr.IsVariable(item.Name) {
 			return nil, statement.SyntaxError("SET assigns to columns, and %s is a field of the input", item.Name.Name)
@@ -128,7 +131,15 @@ func (a *Admin) parseClauses(ctx *sql.Context, r importRequest) (*ast.Update, er
 type speller struct {
 	table     *schema.Table
 	fromFiles bool
-	err       error
+	// session, if set, has a variable for each @name that is not listed.
+	session *sql.Context
+	listed  []string
+	err     error
+}
+
+func (s *speller) isSessionVariable(n *ast.ColName) bool {
+	return s.session != nil && sqlexpr.IsVariable(n) &&
+		!slices.ContainsFunc(s.listed, func(name string) bool { return strings.EqualFold(name, inputName(n.Name.String())) })
 }
 
 func (s *speller) spell(tree ast.Expr) (e convert.Expression) {
@@ -138,7 +149,7 @@ func (s *speller) spell(tree ast.Expr) (e convert.Expression) {
 			return e
 		}
 	case *ast.ColName:
-		e.IsInput = sqlexpr.IsVariable(node)
+		e.IsInput = sqlexpr.IsVariable(node) && !s.isSessionVariable(node)
 	}
 	e.Text = sqlexpr.Spell(tree, func(out *ast.TrackedBuffer, node ast.SQLNode) bool {
 		spelt, err := s.spellNode(&e, out, node)
@@ -152,6 +163,11 @@ func (s *speller) spell(tree ast.Expr) (e convert.Expression) {
 func (s *speller) spellNode(e *convert.Expression, out *ast.TrackedBuffer, node ast.SQLNode) (spelt bool, err error) {
 	switch n := node.(type) {
 	case *ast.ColName:
+		if s.isSessionVariable(n) {
+			out.WriteByte('(')
+			defer out.WriteByte(')')
+			return true, showVariable(s.session, out, n)
+		}
 		name, err := s.spellName(out, n)
 		e.Reads = append(e.Reads, name)
 		return true, err

@@ -19,6 +19,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
@@ -42,11 +43,16 @@ type connection struct {
 	cursors   int
 	// command is the memory of the command at hand, and of what was sent ahead.
 	command commandRoom
+	// files are those that the client has sent for an import to come.
+	files *admin.Client
+	// unwatch ends the watch over the client that lasts while a statement runs.
+	unwatch func()
 }
 
 func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
 	peer := conn.Conn.(*client)
 	c := &connection{handler: h, conn: conn, session: ctx, alive: peer.alive, left: peer.left, handles: map[uint32]*handle{}}
+	c.files, c.alive = h.gateway.admin.WithClient(c.alive, c.readFile)
 	// Other statements have their turn at the memory while a slow client is waited for.
 	c.packets = newPackets(peer, func(waiting bool) { session.Of(c.session).Account().SetIdle(waiting) })
 	return c
@@ -56,6 +62,7 @@ func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
 func (c *connection) serve() {
 	defer c.closeHandles()
 	defer c.command.release(0)
+	defer c.files.Release()
 	var unanswered error // the refusal of a command that has no reply
 	for c.alive.Err() == nil && !session.Of(c.session).Released {
 		command, err := c.readCommand(c.admitCommand, session.WaitTimeout(c.session))
@@ -179,7 +186,8 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 		return err
 	}
 	defer ctx.ProcessList.EndQuery(ctx)
-	defer c.watch(func() { c.left(server.ErrConnectionWasClosed.New()) })()
+	c.unwatch = c.watch(c.gone)
+	defer func() { c.unwatch() }() // readFile replaces it
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
 		err = stmt.inDatabase(ctx, func() error { return c.spool(ctx.WithQuery(stmt.Text), stmt, how) })
@@ -194,6 +202,8 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	}
 	return err
 }
+
+func (c *connection) gone() { c.left(server.ErrConnectionWasClosed.New()) }
 
 // listFields is what the mysql command completes names from.
 func (c *connection) listFields(table string) error {
@@ -224,6 +234,7 @@ func (c *connection) setOption(body []byte) error {
 
 // reset keeps the name of the database, as MySQL does even if it has been dropped.
 func (c *connection) reset() error {
+	c.files.Release()
 	c.closeHandles()
 	ctx, err := c.startSession(c.conn, c.session.GetCurrentDatabase())
 	if err != nil {

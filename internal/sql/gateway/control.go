@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -18,7 +19,7 @@ func kindOf(stmt Statement) (session.Kind, error) {
 	switch s := stmt.Parsed.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Show:
 		return session.Reads, nil
-	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *admin.LoadData:
 		return session.Writes, nil
 	case *sqlparser.Set:
 		return session.Sets, nil
@@ -43,8 +44,6 @@ func kindOf(stmt Statement) (session.Kind, error) {
 		return statement.KindOf(s), nil
 	case *sqlparser.LockTables:
 		return 0, fault.NotSupported("LOCK TABLES")
-	case *sqlparser.Load:
-		return 0, fault.NotSupported("LOAD DATA (use IMPORT INTO)")
 	default:
 		return 0, fault.NotSupported("this kind of statement")
 	}

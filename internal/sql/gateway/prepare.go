@@ -20,6 +20,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/planner"
 	"bulkhead/internal/sql/session"
@@ -45,6 +46,9 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 	stmt, _, err := g.Parse(ctx, text, false)
 	if errors.Is(err, sqlexpr.ErrTooDeep) {
 		return nil, nil, err
+	}
+	if _, loads := stmt.Parsed.(*admin.LoadData); loads {
+		return nil, nil, errNotPreparable
 	}
 	_, inserts := stmt.Parsed.(*sqlparser.Insert)
 	withZeros, count := fill(text, func(int) string { return "0" })

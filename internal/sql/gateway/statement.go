@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
@@ -54,7 +55,9 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	ctx = limitTime(ctx, stmt)
 	s := session.Of(ctx)
 	s.NewStatement()
-	if kind != session.Reads && kind != session.Writes {
+	if load, ok := target.(*admin.LoadData); ok {
+		return g.load(ctx, stmt, load)
+	} else if kind != session.Reads && kind != session.Writes {
 		return g.try(ctx, stmt, kind, false)
 	} else if !session.Autocommit(ctx) {
 		return g.tryInTurn(ctx, stmt, kind)

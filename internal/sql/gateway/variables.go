@@ -31,6 +31,7 @@ func defineVariables() {
 		unchangeable(defaultCollation()),
 		withDefault("cte_max_recursion_depth", int64(10_001)),
 		withDefault("lower_case_table_names", int64(2)), // names keep their case, and match whatever it is
+		unchangeable(withDefault("local_infile", int8(1))),
 		seconds("lock_wait_timeout", 24*60*60),
 		seconds("wait_timeout", 8*60*60),
 		seconds("innodb_lock_wait_timeout", 50),

@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
+)
+
+// erBadRow is the warning for a row that IGNORE has left out.
+const erBadRow = 1265
+
+// Load is one run of a LoadData. It keeps the file between its tries, since a client sends that once.
+type Load struct {
+	*LoadData
+	received     *source.Object
+	needsInserts bool
+}
+
+// Begin returns a run, which must be closed.
+func (l *LoadData) Begin() *Load { return &Load{LoadData: l} }
+
+// Close lets go of the file.
+func (l *Load) Close() {
+	if l.received != nil {
+		l.admin.release(*l.received)
+	}
+}
+
+// NeedsInserts reports whether AsJob has failed, with nothing changed, for a cause that AsInserts does not have.
+func (l *Load) NeedsInserts() bool { return l.needsInserts && !l.hasOptions }
+
+// name leaves out the file's folders, since one such as night=5 would fill a column.
+func (l *Load) name() string { return path.Base(strings.ReplaceAll(l.file, `\`, "/")) }
+
+func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, error) {
+	if l.received == nil {
+		fields := len(l.request.columns)
+		if fields == 0 {
+			fields = len(t.Visible)
+		}
+		file, err := clientOf(call).receive(call, l.file, l.name(), func(out io.Writer, in io.Reader) error {
+			return l.syntax.Respell(out, in, fields)
+		})
+		if err != nil {
+			return file, err
+		}
+		l.received = &file
+	}
+	return *l.received, nil
+}
+
+// AsJob runs the load as an import, in a transaction of its own.
+func (l *Load) AsJob() ast.Statement {
+	return statement.Query("LOAD DATA", types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
+		ended, err := l.runJob(call)
+		if err != nil {
+			return nil, err
+		}
+		outcome, err := l.outcomeOf(call, ended)
+		return []sql.Row{{outcome}}, err
+	})
+}
+
+func (l *Load) runJob(call *statement.Call) (none catalog.Job, _ error) {
+	if _, err := authorizeImport(call, l.request.table); err != nil {
+		l.needsInserts = true // MySQL asks only for INSERT
+		return none, err
+	}
+	request := l.request
+	request.urls = []string{source.LocalScheme + l.name()}
+	prepared, err := l.admin.prepareImport(call, request)
+	if err != nil {
+		return none, err
+	}
+	file, err := l.receive(call, prepared.Table)
+	if err != nil {
+		return none, err
+	} else if file.Size == 0 && (prepared.Removes != nil || request.options["label"] != "") {
+		return none, fault.New(fault.BadInput, "%s is empty, or the client could not open it", l.file)
+	}
+	session.Of(call.Context).Account().SetIdle(true)
+	prepared.Sent = []source.Object{file}
+	ended, err := l.admin.submitImport(call, prepared, func() bool { return call.Killed() && !l.admin.Bulk.Stopping() })
+	// A job settles only the primary key.
+	l.needsInserts = ended.State == catalog.Failed && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
+	return ended, err
+}
+
+func (l *Load) outcomeOf(call *statement.Call, job catalog.Job) (types.OkResult, error) {
+	if !job.Ended() || job.Attached {
+		call.Session.Warn(&sql.Warning{Level: "Note", Code: mysql.ERUnknownError, Message: fmt.Sprintf("see SHOW IMPORT JOB %d", job.ID)})
+		return loadInfo{}.outcome(0), nil
+	}
+	p := job.Progress
+	info := loadInfo{records: p.Rows + p.DuplicateRows + p.SkippedRows, skipped: p.SkippedRows}
+	if l.replaces {
+		info.deleted = p.ReplacedRows + p.DuplicateRows
+	} else if info.skipped += p.DuplicateRows; p.DuplicateRows > 0 {
+		call.Warn(mysql.ERDupEntry, "Duplicate entry in %d rows, which were left out", p.DuplicateRows)
+	}
+	if p.SkippedRows > 0 {
+		rows, _ := l.admin.Catalog.BadRows(call, job.ID) // the load has succeeded, and the reply counts them anyway
+		for _, row := range rows {
+			row = call.Caller().RedactRow(job, row)
+			call.Warn(erBadRow, "%s", describeBadRow(row.Line, row.Column, row.Cause))
+		}
+	}
+	if job.Kind == catalog.DryRun {
+		return types.OkResult{Info: info}, nil
+	}
+	session.Of(call.Context).NoteInsertID(job.FirstID)
+	return info.outcome(job.FirstID), nil
+}
+
+func describeBadRow(line int64, column, cause string) string {
+	if column == "" {
+		return fmt.Sprintf("line %d: %s", line, cause)
+	}
+	return fmt.Sprintf("line %d, column %s: %s", line, column, cause)
+}
+
+// loadInfo is what the reply says before its count of warnings.
+type loadInfo struct{ records, deleted, skipped int64 }
+
+func (i loadInfo) String() string {
+	return fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d", i.records, i.deleted, i.skipped)
+}
+
+func (i loadInfo) outcome(insertID uint64) types.OkResult {
+	return types.OkResult{RowsAffected: uint64(i.records - i.skipped + i.deleted), InsertID: insertID, Info: i}
+}

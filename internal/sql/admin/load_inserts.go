@@ -1,0 +1,145 @@
+package admin
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
+)
+
+// AsInserts runs the load as a write of the session's transaction. The rows are those that a job would make.
+func (l *Load) AsInserts() ast.Statement {
+	return statement.Query("LOAD DATA", types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
+		outcome, err := l.insert(call)
+		if inFile, ok := errors.AsType[*format.Error](err); ok {
+			err = fault.New(fault.BadInput, "%s, %s", l.received.URL, describeBadRow(inFile.Line, inFile.Column, inFile.Cause))
+		}
+		return []sql.Row{{outcome}}, err
+	})
+}
+
+func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
+	if l.hasOptions {
+		return none, fault.NotSupported("LOAD DATA with a WITH clause inside a transaction (turn autocommit on)")
+	}
+	needs := []sql.PrivilegeType{sql.PrivilegeType_Insert}
+	if l.replaces {
+		needs = append(needs, sql.PrivilegeType_Delete)
+	}
+	name, err := call.Authorize(l.request.table, needs...)
+	if err != nil {
+		return none, err
+	}
+	table, _, err := l.admin.engine.Analyzer.Catalog.Table(call.Context, name.Database, name.Table)
+	if err != nil {
+		return none, err
+	}
+	inserter, err := backend.NewInserter(call.Context, table, l.ignores, l.replaces)
+	if err != nil {
+		return none, err
+	}
+	recipe, err := l.recipe(call.Context, inserter.Stored())
+	if err != nil {
+		return none, err
+	}
+	file, err := l.receive(call, recipe.Table)
+	if err != nil {
+		return none, err
+	}
+	sink := &insertingSink{ctx: call.Context, recipe: &recipe, inserter: inserter, vectors: make([]codec.Vector, len(recipe.Table.Columns))}
+	if sink.converter, err = recipe.Converter(); err != nil {
+		return none, err
+	}
+	sink.converter.Begin(0, file.URL)
+	target := recipe.Target()
+	target.DefaultBytes = sink.converter.DefaultBytes()
+	reader := format.NewReader(l.admin.Bulk.Sources, recipe.Options.Dialect, target)
+	if _, err := reader.Read(call, []format.Piece{{Object: file, End: file.Size, Exact: true}}, sink); err != nil {
+		return none, err
+	}
+	added, deleted, err := inserter.Finish(call.Context)
+	id, _ := session.Of(call.Context).InsertID()
+	return loadInfo{records: sink.records, deleted: int64(deleted), skipped: sink.records - int64(added)}.outcome(id), err
+}
+
+func (l *Load) recipe(ctx *sql.Context, t *schema.Table) (_ plan.Recipe, err error) {
+	spec := plan.Spec{
+		Columns: l.request.columns, TimeZone: session.TimeZone(ctx), Connection: sqltype.ConnectionOf(ctx),
+		KeepZeroID: sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero),
+	}
+	if spec.Options, err = plan.ParseOptions(l.request.options); err != nil {
+		return plan.Recipe{}, err
+	}
+	if spec.Transform, err = l.admin.readTransform(ctx, t, l.request); err != nil {
+		return plan.Recipe{}, err
+	}
+	return plan.NewRecipe(spec, t, ctx.QueryTime())
+}
+
+// insertingSink is the format.Sink that gives a file's rows to an Inserter.
+type insertingSink struct {
+	ctx          *sql.Context
+	recipe       *plan.Recipe
+	converter    *convert.Converter
+	inserter     *backend.Inserter
+	vectors      []codec.Vector
+	records, bad int64
+}
+
+func (s *insertingSink) Rows(batch *format.Batch) error {
+	faults := make([]*convert.BadValue, len(batch.Lines))
+	if !s.converter.Batch(s.vectors, batch, faults) {
+		for i := range batch.Lines {
+			if err := s.Rows(batch.Row(i)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for i, line := range batch.Lines {
+		var err error
+		if faults[i] != nil {
+			err = s.BadRow(0, line, faults[i].Column, faults[i].Cause)
+		} else {
+			s.records++
+			err = s.inserter.Add(s.ctx, s.row(i))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *insertingSink) row(i int) []codec.Value {
+	row := make([]codec.Value, len(s.vectors))
+	for position := range row {
+		row[position].Null = true
+	}
+	for _, position := range s.recipe.Table.Visible {
+		row[position] = s.vectors[position].Value(i)
+		row[position].Bytes = bytes.Clone(row[position].Bytes)
+	}
+	return row
+}
+
+func (s *insertingSink) BadRow(_ int, line int64, column, cause string) error {
+	if s.records, s.bad = s.records+1, s.bad+1; s.bad > int64(s.recipe.Options.MaxBadRows) {
+		return &format.Error{Line: line, Column: column, Cause: cause}
+	}
+	s.ctx.Warn(erBadRow, "%s", describeBadRow(line, column, cause))
+	return nil
+}

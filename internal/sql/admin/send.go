@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
+)
+
+// A job's record has all of its files, and so bounds them and their names.
+const mostSentFiles, longestSentName = 500, 512
+
+// FileReader asks a client for its file of a name, and gives that to read.
+type FileReader func(ctx *sql.Context, name string, read func(io.Reader) error) error
+
+// Client is a connection's way to send files, and those that it has sent for an import to come.
+type Client struct {
+	admin *Admin
+	read  FileReader
+	sent  map[string]source.Object
+}
+
+type clientKey struct{}
+
+// WithClient returns the context for a connection's statements. The connection must Release its Client when it ends.
+func (a *Admin) WithClient(ctx context.Context, read FileReader) (*Client, context.Context) {
+	c := &Client{admin: a, read: read, sent: map[string]source.Object{}}
+	return c, context.WithValue(ctx, clientKey{}, c)
+}
+
+func clientOf(call *statement.Call) *Client { return call.Value(clientKey{}).(*Client) }
+
+// Release drops the files that no import has taken.
+func (c *Client) Release() {
+	c.admin.release(slices.Collect(maps.Values(c.sent))...)
+	clear(c.sent)
+}
+
+func (a *Admin) release(files ...source.Object) {
+	for _, file := range files {
+		a.Uploads.Release(file)
+	}
+}
+
+// take leaves out the files that were not sent. The caller must release the others.
+func (c *Client) take(urls []string) (files []source.Object) {
+	for _, url := range urls {
+		if file, sent := c.sent[url]; sent {
+			files = append(files, file)
+			delete(c.sent, url)
+		}
+	}
+	return files
+}
+
+// receive stores what pass makes of the client's file, under another name. The caller must release it.
+func (c *Client) receive(call *statement.Call, theirs, ours string, pass func(io.Writer, io.Reader) error) (source.Object, error) {
+	if len(ours) > longestSentName {
+		return source.Object{}, fault.New(fault.BadInput, "the file's name is longer than %d bytes", longestSentName)
+	}
+	return c.admin.Uploads.Receive(call, ours, func(out io.Writer) error {
+		return c.read(call.Context, theirs, func(in io.Reader) error { return pass(out, in) })
+	})
+}
+
+// readSend reads the rest of SEND LOCAL INFILE 'file' [AS 'name'] FOR TABLE table.
+// Drivers answer one request for a file in a statement, and then take no rows. So each file has a statement before its import's.
+func (a *Admin) readSend(t *tokens) ast.Statement {
+	t.need("LOCAL", "INFILE")
+	theirs := t.literal("the file's name")
+	ours := theirs
+	if t.take("AS") {
+		ours = t.literal("the file's name in the import")
+	}
+	t.need("FOR", "TABLE")
+	table := t.table()
+	return statement.As(session.Defines, statement.Exec("SEND LOCAL INFILE", func(call *statement.Call) error {
+		name, err := authorizeImport(call, table)
+		if err != nil {
+			return err
+		} else if _, err := call.Table(name); err != nil {
+			return err
+		}
+		client := clientOf(call)
+		if a.release(client.take([]string{source.LocalScheme + ours})...); len(client.sent) == mostSentFiles {
+			return fault.New(fault.BadInput, "a connection can send %d files for one import", mostSentFiles)
+		}
+		file, err := client.receive(call, theirs, ours, func(out io.Writer, in io.Reader) error {
+			_, err := io.Copy(out, in)
+			return err
+		})
+		if err == nil {
+			client.sent[file.URL] = file
+		}
+		return err
+	}))
+}

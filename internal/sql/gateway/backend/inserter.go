@@ -1,0 +1,65 @@
+package backend
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/session"
+)
+
+// Inserter is an INSERT or REPLACE of rows that are already in their stored form.
+type Inserter struct {
+	insertion insertion
+	// size is that of the batch, and reserved the memory that the statement has for it.
+	size, reserved int
+}
+
+// NewInserter begins the running statement's write to a table.
+func NewInserter(ctx *sql.Context, table sql.Table, ignore, replace bool) (_ *Inserter, err error) {
+	t, ours := table.(*Table)
+	if !ours {
+		return nil, fault.NotSupported("loading rows into %s", table.Name())
+	}
+	i := insertion{plan: &plan.InsertInto{Ignore: ignore, IsReplace: replace}}
+	if i.editor, err = t.editor(ctx, ignore); err != nil {
+		return nil, err
+	}
+	for ordinal, column := range t.schema.Schema {
+		if column.AutoIncrement {
+			i.idAssigner = t.assigner(ordinal, false)
+		}
+	}
+	return &Inserter{insertion: i}, i.enforce(ctx, false)
+}
+
+// Stored is the table, whose Columns index a row's values.
+func (n *Inserter) Stored() *schema.Table { return n.insertion.stored }
+
+// Add keeps the row. Its error may be for an earlier one.
+func (n *Inserter) Add(ctx *sql.Context, row []codec.Value) error {
+	i := &n.insertion
+	i.batch = append(i.batch, newRow{values: row, generated: i.wantsID(ctx, row)})
+	for _, value := range row {
+		n.size += valueBytes + len(value.Bytes)
+	}
+	if n.size > n.reserved {
+		if err := session.Reserve(ctx, n.size-n.reserved); err != nil {
+			return err
+		}
+		n.reserved = n.size
+	}
+	if len(i.batch) < batchRows && n.size < batchBytes {
+		return nil
+	}
+	n.size = 0
+	return i.flush(ctx)
+}
+
+// Finish writes the last rows, and counts those that were added and those that they replaced.
+func (n *Inserter) Finish(ctx *sql.Context) (added, deleted int, err error) {
+	err = n.insertion.flush(ctx)
+	return n.insertion.added, n.insertion.deleted, err
+}

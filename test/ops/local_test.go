@@ -1,0 +1,55 @@
+package ops
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/app/sqlclient"
+)
+
+func TestImportSendsTheClientsOwnFiles(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	write := func(name string, content []byte) string {
+		path := filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		return path
+	}
+	var packed bytes.Buffer
+	zip := gzip.NewWriter(&packed)
+	_, err := io.WriteString(zip, `{"id": 3, "name": "c"}`)
+	require.NoError(t, err)
+	require.NoError(t, zip.Close())
+	first, second := write("it's?.csv", []byte("id,name\n1,a\n2,b\n")), write("b.jsonl.gz", packed.Bytes())
+
+	s.run("import", "t", first, second, "--local", "--dry-run").exits(0)
+	s.run("import", "t", first, second+".late", "--local").exits(75)
+	require.Equal(t, 0, s.count())
+	job := decode[sqlclient.Job](s.run("import", "t", first, second, first, "--local", "--label", "n", "--json").exits(0))
+	require.EqualValues(t, 2, job.Files)
+	require.Contains(t, s.run("import", "t", first, second, "--local", "--label", "n").exits(0).stdout.String(), "Attached")
+	s.run("import", "t", first, "--local", "-w", "skip_loaded").exits(0)
+	require.Contains(t, s.run("import", "t", "-", "--local").exits(1).stderr.String(), "give the format option")
+	require.Equal(t, 3, s.count())
+}
+
+func TestAFileThatCannotBeReadToItsEndMakesNoJob(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	db := s.Open(1, s.database)
+	_, err := sqlclient.Submit(t.Context(), db, sqlclient.Import{Table: "t", Files: []sqlclient.File{{
+		Name: "a.csv", Once: true, Open: func() (io.ReadCloser, error) {
+			return io.NopCloser(io.MultiReader(strings.NewReader("id,name\n1,a\n"), iotest.ErrReader(os.ErrPermission))), nil
+		},
+	}}})
+	require.ErrorContains(t, err, os.ErrPermission.Error())
+	jobs, err := sqlclient.Jobs(t.Context(), db, "SHOW IMPORT JOBS WHERE database_name = '"+s.database+"'")
+	require.NoError(t, err)
+	require.Empty(t, jobs)
+}
