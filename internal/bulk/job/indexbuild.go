@@ -21,8 +21,9 @@ const (
 	maxRanges = 8
 	// leastSlicedRows is the size below which a table is indexed in one slice, however low the rate limit is.
 	leastSlicedRows = 8192
-	// leastSliceTime keeps the fixed cost of a slice small beside its work. A quick build takes several ranges at a time.
-	leastSliceTime = time.Second
+	// leastSliceTime keeps the fixed cost of a slice, which is half a second in a fleet, small beside its work.
+	// A quick build takes several ranges at a time.
+	leastSliceTime = 4 * time.Second
 	// slicesShare is the usual part of a build's time that its slices take. The check takes the rest.
 	slicesShare = 0.8
 )
@@ -116,21 +117,24 @@ func (c *coordinator) planIndexes(ctx context.Context) (*plan.Plan, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if c.isWorthSlicing(shard.Keys * int64(t.Shards)) {
+	if c.isWorthSlicing(shard.Keys*int64(t.Shards), shard.IndexBytes*uint64(t.Shards)) {
 		p.Bounds = shard.Bounds
 	}
 	return p, c.checkRoom(ctx, "index build", t.Shards, shard.IndexBytes*uint64(t.Shards))
 }
 
-// isWorthSlicing is false for a build that should be over within one slice's time, and so has no progress worth keeping.
-// Its index then has runs that don't overlap, which are quicker to check and to read.
-func (c *coordinator) isWorthSlicing(rows int64) bool {
+// isWorthSlicing is false for a build that should be over within one slice's time, and so has no progress worth keeping,
+// unless its entries would spill to disk. Its index then has runs that don't overlap, which are quicker to check and to read.
+func (c *coordinator) isWorthSlicing(rows int64, indexBytes uint64) bool {
 	const coreTimePerRow = 600 * time.Nanosecond
+	const memoryPerByte = 4 // tasks' outputs are twice the size of the index, and may take half of the memory
 	switch {
 	case testhook.On("small-slices"):
 		return true
 	case c.Catalog.Settings().RateLimit > 0:
 		return rows >= leastSlicedRows
+	case int64(indexBytes)*memoryPerByte > c.Memory*int64(len(c.participants.active)):
+		return true
 	}
 	cores := max(c.participants.workers-len(c.participants.active), 1) // a node has one worker more than cores
 	return time.Duration(rows)*coreTimePerRow/time.Duration(cores) > leastSliceTime

@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/unionfilter"
 )
 
@@ -91,7 +92,8 @@ func (u *unions) discard(union *packed.Union, cause error) {
 
 // UniteFilters makes the union filters that are due, for each index of each shard that has at least so
 // many packed entries, and removes those that cover nothing. It must not run beside itself.
-func (m *Machine) UniteFilters(ctx context.Context, least int64) (err error) {
+// It leaves out the slices of the tables that an index build is at work on, or each slice would make it all again.
+func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...schema.TableID) (err error) {
 	for _, prefix := range m.unions.prefixes() {
 		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
 		for _, union := range m.unions.of([]byte(prefix)) {
@@ -106,7 +108,7 @@ func (m *Machine) UniteFilters(ctx context.Context, least int64) (err error) {
 		s.mu.RUnlock()
 		for _, prefix := range slices.Sorted(maps.Keys(runs)) {
 			if len(runs[prefix]) >= leastUnited && ctx.Err() == nil {
-				err = errors.Join(err, m.unite(ctx, s, prefix, least))
+				err = errors.Join(err, m.unite(ctx, s, prefix, least, slices.Contains(building, indexOf([]byte(prefix)).Table)))
 			}
 		}
 	}
@@ -119,9 +121,20 @@ func (s *state) runsOf(prefix string) []*packed.Run {
 	return slices.Concat(s.runs[prefix]...)
 }
 
-func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64) (err error) {
+// isSlice reports whether a run is an index build's, and has not been merged.
+func isSlice(run *packed.Run) bool {
+	period := run.Loaded()
+	return period.Oldest == period.Newest && !period.Oldest.IsLoad()
+}
+
+func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64, building bool) (err error) {
 	rest := m.tending.withoutUnfinished(prefix, slices.DeleteFunc(s.runsOf(prefix), (*packed.Run).Deletes))
-	if entries(rest) < least {
+	loads := slices.DeleteFunc(slices.Clone(rest), isSlice)
+	if building {
+		rest = loads
+	}
+	// A build's slices count as one load. Uniting them costs each replica more than asking their filters does a few nights.
+	if entries(rest) < least || len(loads) < len(rest) && depth(loads)+1 < leastUnited && len(m.unions.of([]byte(prefix))) == 0 {
 		return nil
 	}
 	var covers []cover

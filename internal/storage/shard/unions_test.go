@@ -139,3 +139,25 @@ func TestAUnionThatIsWholeButWrongIsFoundByTheCheck(t *testing.T) {
 	r.unite(1)
 	require.NoError(t, r.checkUnions())
 }
+
+func TestABuildsSlicesAreUnitedOnlyWithLaterLoads(t *testing.T) {
+	r := newRig(t)
+	for n := range 8 {
+		slice := r.claim(true)
+		r.stage(slice, map[string]string{fmt.Sprint("a", n): "1", fmt.Sprint("z", n): "1"})
+		r.prepare(slice)
+		r.end(slice, true)
+	}
+	r.unite(0)
+	for night := range leastUnited {
+		load := r.claim(false)
+		r.stage(load, map[string]string{fmt.Sprint("b", night): "1", fmt.Sprint("y", night): "1"})
+		r.prepare(load)
+		r.publish(load)
+		r.end(load, true)
+	}
+	require.NoError(t, r.UniteFilters(t.Context(), 1, testTable))
+	require.EqualValues(t, 2*leastUnited, r.unions.of(key(""))[0].Keys, "while the build runs")
+	r.unite(1)
+	require.EqualValues(t, 2*(leastUnited+8), r.unions.of(key(""))[0].Keys)
+}

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -64,9 +65,19 @@ func (s *Store) startRewriting() {
 	}
 	s.users.Go(func() {
 		s.repeat("old loads could not be given a filter", func(ctx context.Context) error {
-			return s.machine.UniteFilters(ctx, shard.LeastUnitedEntries)
+			return s.machine.UniteFilters(ctx, shard.LeastUnitedEntries, s.tablesUnderBuild()...)
 		})
 	})
+}
+
+func (s *Store) tablesUnderBuild() (tables []schema.TableID) {
+	jobs, _ := s.catalog.Unsettled()
+	for _, job := range jobs {
+		if job.Build != nil && !job.Ended() {
+			tables = append(tables, job.Table)
+		}
+	}
+	return tables
 }
 
 // maxMerges keeps an idle node quiet: each goroutine looks at every index in each round.
