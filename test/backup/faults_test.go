@@ -79,7 +79,7 @@ func TestAnIndexThatIsBeingBuiltIsLeftOut(t *testing.T) {
 
 func TestJobsThatDoNotSucceedLeaveNothing(t *testing.T) {
 	c := withHooks(t)
-	c.do("BACKUP DATABASE $db TO 'file://b'")
+	c.do("BACKUP DATABASE $db TO 'file://b'", "UPDATE keyed SET kg = kg + 1", "UPDATE keyless SET kg = kg + 1")
 	before := c.files("")
 	for name, statement := range map[string]string{
 		"before-backup-scan": "BACKUP DATABASE $db TO 'file://b'", "before-export-scan": "EXPORT INTO 'file://e' FROM TABLE keyed",

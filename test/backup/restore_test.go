@@ -178,11 +178,14 @@ func TestBackupsOfEveryFormatStillRestore(t *testing.T) {
 	c := connect(t, shared.Get(t))
 	c.do(everyType, oddRows, "ALTER TABLE t DROP COLUMN y, ADD COLUMN later INT DEFAULT 7, ADD UNIQUE (id)")
 	if *record != "" {
-		c.do("BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE t AS recorded.t FROM 'file://$db'", "BACKUP TABLE recorded.t TO 'file://recorded'")
+		const backUp = "BACKUP TABLE recorded.t TO 'file://recorded'"
+		c.do("BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE t AS recorded.t FROM 'file://$db'",
+			"UPDATE recorded.t SET id = -id WHERE id = 2", "INSERT INTO recorded.t (id) VALUES (99)", backUp,
+			"UPDATE recorded.t SET id = -id WHERE id = -2", "DELETE FROM recorded.t WHERE id = 99", backUp)
 		require.NoError(t, os.CopyFS(*record, os.DirFS(filepath.Join(c.Local.FileRoot, "recorded"))))
 	}
 	require.NoError(t, os.CopyFS(filepath.Join(c.Local.FileRoot, c.database+"-formats"), os.DirFS("testdata")))
-	for _, format := range []string{"format1"} {
+	for _, format := range []string{"format1", "format2"} {
 		c.do("RESTORE TABLE recorded.t AS " + format + " FROM 'file://$db-formats/" + format + "'")
 		require.Equal(t, c.rowsOf("t"), c.rowsOf(format))
 	}

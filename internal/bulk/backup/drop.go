@@ -2,23 +2,76 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bulkhead/internal/bulk/source"
 )
 
-// Drop removes the backups that were taken before a time, and returns them. Each loses its manifest
-// first, so one that is half removed is no longer a backup. Its id stays taken.
-func Drop(ctx context.Context, place source.Place, before time.Time) (dropped []Manifest, _ error) {
+// Drop removes the backups that were taken before a time and that no other needs, and returns them, oldest first.
+// Each loses its manifest before its files, so one that is half removed is no longer a backup. Its id stays taken.
+func Drop(ctx context.Context, place source.Place, before time.Time) ([]Manifest, error) {
 	// All are read first. One of a later format stops the work here, since it may need those before it.
 	manifests, err := List(ctx, place)
-	for i := 0; err == nil && i < len(manifests) && manifests[i].TakenAt.Before(before); i++ {
-		m := manifests[i]
-		if err = place.Remove(ctx, m.listed.name); err == nil {
-			dropped, err = append(dropped, m), Discard(ctx, place, m.listed.token)
+	if err != nil {
+		return nil, err
+	}
+	old := slices.IndexFunc(manifests, func(m Manifest) bool { return !m.TakenAt.Before(before) })
+	if old < 0 {
+		old = len(manifests)
+	}
+	_, dropped := splitNeeded(manifests[:old], manifests[old:])
+	// Newest first, every backup that is left at any moment is whole.
+	for _, m := range slices.Backward(dropped) {
+		if err := place.Remove(ctx, m.listed.name); err != nil {
+			return nil, err
 		}
 	}
-	return dropped, err
+	if dropped, err = spareNeeded(ctx, place, dropped); err != nil {
+		return nil, err
+	}
+	for _, m := range dropped {
+		if err := Discard(ctx, place, m.listed.token); err != nil {
+			return dropped, err
+		}
+	}
+	return dropped, nil
+}
+
+// spareNeeded puts back the manifests that a backup needs which has ended meanwhile, and returns the others.
+func spareNeeded(ctx context.Context, place source.Place, removed []Manifest) ([]Manifest, error) {
+	remaining, err := List(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	needed, others := splitNeeded(removed, remaining)
+	for _, m := range needed {
+		if err := m.put(ctx, place); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
+}
+
+// splitNeeded keeps the order of the candidates.
+func splitNeeded(candidates, remaining []Manifest) (needed, others []Manifest) {
+	baseOf, isNeeded := map[Token]Token{}, map[Token]bool{}
+	for _, m := range candidates {
+		baseOf[m.listed.token] = m.Base
+	}
+	for _, m := range remaining {
+		for token := m.Base; token != "" && !isNeeded[token]; token = baseOf[token] {
+			isNeeded[token] = true
+		}
+	}
+	for _, m := range candidates {
+		if isNeeded[m.listed.token] {
+			needed = append(needed, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return needed, others
 }
 
 // Discard removes the files of a backup that has no manifest, and will get none.

@@ -15,10 +15,10 @@ import (
 )
 
 // Format is the newest that this release reads, and the one that it writes.
-const Format = 1
+const Format = 2
 
-// Full is the Kind of a backup that needs no other.
-const Full = "full"
+// The kinds of backup. A full one needs no other. An incremental one needs its base, and all that the base needs.
+const Full, Incremental = "full", "incremental"
 
 // Summary is what SHOW BACKUPS says of a backup.
 type Summary struct {
@@ -36,6 +36,8 @@ type Summary struct {
 type Manifest struct {
 	Summary
 	Contents File `json:"contents"`
+	// Base is set for an incremental backup.
+	Base Token `json:"base,omitempty"`
 	// Sum stands for the other fields.
 	Sum uint64 `json:"sum,string"`
 
@@ -43,8 +45,14 @@ type Manifest struct {
 }
 
 func (m Manifest) sum() uint64 {
-	return xxh3.HashString(fmt.Sprintln(m.Format, m.ID, m.TakenAt.UnixMicro(), m.Kind, m.Scope, m.Rows, m.Bytes,
-		m.Contents.Name, m.Contents.Size, m.Contents.Sum))
+	values := []any{
+		m.Format, m.ID, m.TakenAt.UnixMicro(), m.Kind, m.Scope, m.Rows, m.Bytes,
+		m.Contents.Name, m.Contents.Size, m.Contents.Sum,
+	}
+	if m.Base != "" {
+		values = append(values, m.Base)
+	}
+	return xxh3.HashString(fmt.Sprintln(values...))
 }
 
 // File names one of a backup's files of frames, and stands for its bytes. The zero File has no frames, and is not stored.
@@ -58,10 +66,12 @@ type File struct {
 type Contents struct {
 	Scope   fence.Name
 	TakenAt time.Time
-	// Cluster and Snapshot, with a table's ID and LastLoad, say which versions of its rows the backup has.
-	// A restore needs neither, but an incremental backup starts from them.
-	Cluster   string
-	Snapshot  mvcc.Timestamp
+	// Snapshot, with a table's ID and LastLoad, says which versions of its rows the backup has. Settled lies below
+	// all others. A restore needs neither, but an incremental backup starts from them.
+	Snapshot mvcc.Timestamp
+	Settled  mvcc.Timestamp `cbor:",omitempty"`
+	// Chain is the zero value in a full backup.
+	Chain     Chain `cbor:",omitzero"`
 	Databases []fence.Database
 	Tables    []Entry
 	// Accounts and Settings are set only in the backup of a whole cluster.
@@ -69,9 +79,20 @@ type Contents struct {
 	Settings *fence.Settings `cbor:",omitempty"`
 }
 
-// Entry is a table among the Contents.
+// Chain is the backups that an incremental one needs.
+type Chain struct {
+	// Base is the newest of them, and Root the full one.
+	Base, Root Token
+	Length     int
+	// Files counts the parts of those that are incremental.
+	Files int64
+}
+
+// Entry is a table among the Contents. Its counts are those of its own parts, and its Rows include deletions.
 type Entry struct {
-	Name               fence.Name
+	Name fence.Name
+	// ID is the table's in its cluster.
+	ID                 schema.TableID `cbor:",omitempty"`
 	Files, Rows, Bytes int64
 	// Table is the file of its Table record.
 	Table File
@@ -93,8 +114,12 @@ type Table struct {
 	// Labels has a list of fence.Job in each frame.
 	Labels  File    `cbor:",omitzero"`
 	History History `cbor:",omitzero"`
+	// Rekeyed is loaded.History.Rekeyed. While it and the LastLoad stay the same, so do the two above.
+	Rekeyed bool `cbor:",omitempty"`
 	// Parts are in the order of their shards, and then of their keys.
 	Parts []Part
+	// Earlier has the records of earlier backups, oldest first, whose parts its own supersede key by key.
+	Earlier []File `cbor:",omitempty"`
 }
 
 // Part is a file with some of one shard's rows, a page in each frame.
@@ -104,6 +129,11 @@ type Part struct {
 	Rows  verify.Digest
 	// LargestPage is about the bytes of its rows, unpacked. It says how much memory a reader needs.
 	LargestPage int `cbor:",omitempty"`
+	// Deletes is set if it has only the keys of rows that are gone.
+	Deletes bool `cbor:",omitempty"`
+	// First and Last are its keys, and Fields is how many its rows have. Format 1 has none of these.
+	First, Last []byte `cbor:",omitempty"`
+	Fields      int    `cbor:",omitempty"`
 }
 
 // ScopeOf spells what a statement backs up or restores.

@@ -20,6 +20,9 @@ import (
 
 const manifestForm = "backup-%06d-%s.json"
 
+// readsAtOnce hides a store's latency for small files.
+const readsAtOnce = 32
+
 var manifestName = regexp.MustCompile(`^backup-(\d{1,18})-([a-z2-7]+)\.json$`)
 
 // listed is what a manifest's name says.
@@ -69,7 +72,7 @@ func (l listed) read(ctx context.Context, place source.Place) (m Manifest, _ err
 func readManifests(ctx context.Context, place source.Place, names []listed) ([]Manifest, error) {
 	manifests := make([]Manifest, len(names))
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(32)
+	reads.SetLimit(readsAtOnce)
 	for i, name := range names {
 		reads.Go(func() (err error) {
 			manifests[i], err = name.read(ctx, place)

@@ -109,7 +109,7 @@ func (w *Writer) checkShared(ctx context.Context, parts []Part) error {
 
 // Entry sums up the parts so far.
 func (t Table) Entry() Entry {
-	e := Entry{Files: int64(len(t.Parts))}
+	e := Entry{ID: t.Definition.ID, Files: int64(len(t.Parts))}
 	e.Name.Database, e.Name.Table = t.Definition.Database, t.Definition.Name
 	for _, part := range t.Parts {
 		e.Rows, e.Bytes = e.Rows+int64(part.Rows.Count), e.Bytes+part.File.Size
@@ -120,6 +120,9 @@ func (t Table) Entry() Entry {
 // Commit gives the backup its id, and makes it exist. It is safe to repeat.
 func (w *Writer) Commit(ctx context.Context, c Contents) (m Manifest, err error) {
 	m.Summary = Summary{Format: Format, TakenAt: c.TakenAt.UTC().Truncate(time.Microsecond), Kind: Full, Scope: ScopeOf(c.Scope)}
+	if c.Chain.Base != "" {
+		m.Kind, m.Base = Incremental, c.Chain.Base
+	}
 	total := Total(c.Tables)
 	m.Rows, m.Bytes = total.Rows, total.Bytes
 	if m.Contents, err = w.writeRecord(ctx, "contents", c); err != nil {
@@ -129,12 +132,33 @@ func (w *Writer) Commit(ctx context.Context, c Contents) (m Manifest, err error)
 		return m, err
 	}
 	m.Sum = m.sum()
-	text, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
+	// The token keeps two manifests apart even on a store that let both claim one id.
+	m.listed = listed{fmt.Sprintf(manifestForm, m.ID, w.token), m.ID, w.token}
+	if err := m.put(ctx, w.place); err != nil || m.Base == "" {
 		return m, err
 	}
-	// The token keeps two manifests apart even on a store that let both claim one id.
-	return m, w.place.Put(ctx, fmt.Sprintf(manifestForm, m.ID, w.token), source.Content(text))
+	return m, w.confirmBase(ctx, m)
+}
+
+func (m Manifest) put(ctx context.Context, place source.Place) error {
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return place.Put(ctx, m.listed.name, source.Content(text))
+}
+
+// confirmBase takes a new manifest back if its base has been dropped. Drop does the same in the other order, so of
+// the two at least one sees what the other has done.
+func (w *Writer) confirmBase(ctx context.Context, m Manifest) error {
+	names, err := listManifests(ctx, w.place)
+	if _, found := withToken(names, m.Base); found || err != nil {
+		return err
+	}
+	if err := w.place.Remove(ctx, m.listed.name); err != nil {
+		return err
+	}
+	return fault.New(fault.Conflict, "the backup that this one follows was dropped meanwhile: run BACKUP again")
 }
 
 // claimID returns the id that this backup has claimed before, or else claims the next that is free.

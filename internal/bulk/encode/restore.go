@@ -5,39 +5,51 @@ import (
 
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 )
 
-// Restore is Read for a part of a backup. The rows were stored under this very definition, so no default or
+// Restore is Read for a slice of a backup. The rows were stored under this very definition, so no default or
 // CHECK applies again. Only hidden keys change: the old ones hold timestamps that this cluster may yet give out.
-func Restore(ctx context.Context, place source.Place, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
+// The result counts as Filtered the deletions, and the rows that a later backup has superseded.
+func Restore(
+	ctx context.Context, reader backup.SliceReader, recipe *plan.Recipe, a plan.Assignment, visit func(Rows) error,
+) (plan.Result, error) {
 	var (
 		result           plan.Result
 		hasher           verify.Hasher
-		consumed         int64
+		consumed, count  int64
 		origins, numbers [columns.BatchLen]int64
 		places           [columns.BatchLen]Place
 	)
 	_, hiddenKey := recipe.Table.RowIDColumn()
-	if !hiddenKey {
-		result.Rows = a.Part.Rows // so what is staged is verified against the digest of the backup's own scan
+	layout := reader.Table.Layout(0)
+	part, unchanged := a.Slice.Only()
+	unchanged = unchanged && !hiddenKey && part.Fields == len(layout.Key)+len(layout.Payload)
+	if unchanged {
+		result.Rows = part.Rows // so what is staged is verified against the digest of the backup's own scan
 	}
-	err := a.Part.Read(ctx, place, table.Layout(0), func(page backup.Page) error {
-		rows := page.Rows
+	read := reader.Read
+	reader.Read = func(size, stored int) error {
+		consumed += int64(stored)
+		return read(size, stored)
+	}
+	entries, err := reader.Rows(ctx, *a.Slice, func(rows *columns.Batch) error {
 		if hiddenKey {
 			for i := range rows.Len {
-				origins[i], numbers[i] = int64(recipe.Origin), rowNumber(a.ID, result.Rows.Count+uint64(i))
+				origins[i], numbers[i] = int64(recipe.Origin), rowNumber(a.ID, uint64(count)+uint64(i))
 			}
 			rows.Key()[0] = columns.Column{Field: columns.Number, Numbers: origins[:rows.Len]}
 			rows.Key()[1] = columns.Column{Field: columns.Number, Numbers: numbers[:rows.Len]}
+		}
+		if !unchanged {
 			result.Rows.Merge(hasher.Rows(rows))
 		}
-		consumed += int64(page.Stored)
-		result.Longest = max(result.Longest, page.Size/rows.Len) // a long row has a page to itself
-		return visit(Rows{Batch: rows, Places: places[:rows.Len], Size: page.Size, Consumed: consumed})
+		size := columns.Size(rows.Columns)
+		count += int64(rows.Len)
+		result.Longest = max(result.Longest, size/rows.Len) // a long row has a batch nearly to itself
+		return visit(Rows{Batch: rows, Places: places[:rows.Len], Size: size, Consumed: consumed})
 	})
+	result.Filtered = entries - count
 	return result, err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/loaded"
@@ -13,13 +14,18 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 )
 
 const phaseWrite = "write"
 
-// Backup starts a job, as Import does, that backs up a table, a database or the cluster.
-func (s *Service) Backup(ctx context.Context, name catalog.Name, url string, access catalog.Access) (catalog.Job, error) {
+// Backup starts a job, as Import does, that backs up a table, a database or the cluster. Unless full is set, it writes
+// only what has changed since the last such backup to the place, if it can.
+func (s *Service) Backup(
+	ctx context.Context, name catalog.Name, url string, full bool, access catalog.Access,
+) (catalog.Job, error) {
 	if _, err := s.Sources.Place(url); err != nil {
 		return catalog.Job{}, err
 	}
@@ -30,7 +36,7 @@ func (s *Service) Backup(ctx context.Context, name catalog.Name, url string, acc
 	if err != nil {
 		return catalog.Job{}, err
 	}
-	return s.submitUnclaimed(ctx, fence.Backup, name, access, plan.Spec{URL: url})
+	return s.submitUnclaimed(ctx, fence.Backup, name, access, plan.Spec{URL: url, FullBackup: full})
 }
 
 // backupState is how far a backup has come.
@@ -39,14 +45,23 @@ type backupState struct {
 	// Contents has the tables that are done.
 	Contents backup.Contents
 	// Pending has the others. Done says which shards of the first have been written.
-	Pending []backup.Table
+	Pending []pendingTable
 	Done    []bool
+	// Tables are the ids of all.
+	Tables []schema.TableID
+}
+
+// pendingTable is a table's record, with the snapshot of the backup that it follows, if it follows one.
+type pendingTable struct {
+	Record backup.Table
+	Since  *shard.Since `cbor:",omitempty"`
 }
 
 // backingUp is a backup under one coordinator.
 type backingUp struct {
 	*coordinator
 	checkpoint[backupState]
+	place  source.Place
 	writer *backup.Writer
 }
 
@@ -56,7 +71,7 @@ func (c *coordinator) runBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b := &backingUp{coordinator: c, checkpoint: checkpoint[backupState]{c: c, state: backupState{Token: backup.NewToken()}}}
+	b := &backingUp{coordinator: c, place: place, checkpoint: checkpoint[backupState]{c: c, state: backupState{Token: backup.NewToken()}}}
 	resumed, err := b.load(ctx)
 	if err != nil {
 		return err
@@ -82,12 +97,18 @@ func (c *coordinator) runBackup(ctx context.Context) error {
 // takeSnapshot also writes what the catalog knows of the snapshot, since a durable pin keeps only rows and definitions.
 func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	b.progress.enter(phasePlan)
+	// Both come before the snapshot. No load that is unpublished by then has a version as low as the Floor is now.
+	settled := b.Catalog.SafePoints().Floor
+	base, err := b.pinBase(ctx)
+	if err != nil {
+		return err
+	}
 	at, view, err := b.Catalog.Now(ctx)
 	if err != nil {
 		return err
 	}
 	contents := &b.state.Contents
-	*contents = backup.Contents{Scope: b.name, TakenAt: time.Now(), Snapshot: at}
+	*contents = backup.Contents{Scope: b.name, TakenAt: time.Now(), Snapshot: at, Settled: settled}
 	var tables []*schema.Table
 	if contents.Databases, tables, err = resolve(view, b.name); err != nil {
 		return err
@@ -100,9 +121,7 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	if err := b.pinSnapshot(ctx, at, tables); err != nil {
 		return err
 	}
-	if contents.Cluster, err = b.Catalog.ClusterID(ctx); err != nil {
-		return err
-	}
+	b.state.Tables = idsOf(tables)
 	if b.name.Database == "" {
 		contents.Settings = new(b.Catalog.Settings())
 		if contents.Accounts, err = b.Catalog.UsersAt(ctx, at); err != nil {
@@ -110,37 +129,91 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 		}
 	}
 	for _, table := range tables {
-		record, err := b.describe(ctx, table)
+		pending, err := b.describe(ctx, table, base)
 		if err != nil {
 			return err
 		}
-		b.state.Pending = append(b.state.Pending, record)
+		if pending.Since != nil {
+			contents.Chain = base.Next
+		}
+		b.state.Pending = append(b.state.Pending, pending)
 		b.progress.beat()
 	}
 	return b.save(ctx)
 }
 
-// describe returns a table's record, without its rows. An index that is still being built is left out.
-func (b *backingUp) describe(ctx context.Context, table *schema.Table) (t backup.Table, err error) {
-	at := b.state.Contents.Snapshot
-	t = backup.Table{Definition: schema.Abandon(table)}
-	if t.NextID, err = b.Catalog.NextIDAfter(ctx, at, table); err != nil {
-		return t, err
+// pinnedBase is the backup that this one follows, with those of its tables that it can follow.
+type pinnedBase struct {
+	*backup.Base
+	tables map[schema.TableID]backup.Entry
+}
+
+// pinBase returns no tables if this backup is to be a full one.
+func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
+	kept, err := b.Catalog.Base(ctx, b.place.URL(""), b.name)
+	if err != nil || b.spec.FullBackup || len(kept.Tables) == 0 {
+		return base, err
 	}
+	err = b.Catalog.PinDurably(ctx, b.hold.BasePin(), kept.At, kept.Tables)
+	if fault.Is(err, fault.TooOld) {
+		return base, nil
+	} else if err != nil {
+		return base, err
+	}
+	if base.Base, err = backup.OpenBase(ctx, b.place, backup.Token(kept.Token)); base.Base == nil {
+		return base, err
+	}
+	base.tables = map[schema.TableID]backup.Entry{}
+	for _, entry := range base.Tables {
+		if slices.Contains(kept.Tables, entry.ID) {
+			base.tables[entry.ID] = entry
+		}
+	}
+	return base, nil
+}
+
+// describe returns a table's record, without its rows. An index that is still being built is left out.
+func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinnedBase) (p pendingTable, err error) {
+	at, t := b.state.Contents.Snapshot, &p.Record
+	t.Definition = schema.Abandon(table)
+	if t.NextID, err = b.Catalog.NextIDAfter(ctx, at, table); err != nil {
+		return p, err
+	}
+	if t.Rekeyed, err = b.historyOf(table.ID).Rekeyed(ctx, at); err != nil {
+		return p, err
+	}
+	if entry, found := base.tables[table.ID]; found {
+		earlier, err := entry.Read(ctx, b.place)
+		if err != nil && !backup.IsDamage(err) {
+			return p, err
+		}
+		if err == nil && t.Follow(earlier, entry.Table) {
+			p.Since = &shard.Since{Snapshot: earlier.Definition.Snapshot(base.Snapshot), Settled: base.Settled}
+		}
+		if p.Since != nil && earlier.Definition.LastLoad == table.LastLoad && earlier.Rekeyed == t.Rekeyed {
+			t.Labels, t.History = earlier.Labels, earlier.History
+			return p, nil
+		}
+	}
+	return p, b.writeLoads(ctx, t)
+}
+
+// writeLoads stores a table's labels and its loaded files.
+func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table) error {
+	at, table := b.state.Contents.Snapshot, t.Definition
 	jobs, err := b.Catalog.LabelledJobsAt(ctx, at, table.ID)
 	if err != nil {
-		return t, err
+		return err
 	}
 	if t.Labels, err = b.writer.WriteLabels(ctx, jobs); err != nil {
-		return t, err
+		return err
 	}
-	err = b.historyOf(table.ID).PersistMoving(ctx, func(history loaded.History, step func()) (err error) {
+	return b.historyOf(table.ID).PersistMoving(ctx, func(history loaded.History, step func()) (err error) {
 		t.History, err = b.writer.WriteHistory(ctx, func(add func(loaded.Entry) error) (loaded.Summary, error) {
 			return history.Export(ctx, at, stepping(step, add))
 		})
 		return err
 	})
-	return t, err
 }
 
 func stepping(step func(), add func(loaded.Entry) error) func(loaded.Entry) error {
@@ -153,11 +226,12 @@ func stepping(step func(), add func(loaded.Entry) error) func(loaded.Entry) erro
 // writeTable finishes the first of the pending tables.
 func (b *backingUp) writeTable(ctx context.Context) error {
 	b.progress.enter(phaseWrite)
-	state, table := &b.state, &b.state.Pending[0]
+	state, table := &b.state, &b.state.Pending[0].Record
 	if state.Done == nil {
 		state.Done = make([]bool, table.Definition.Shards)
 	}
 	request := worker.BackUpRequest{URL: b.spec.URL, Token: state.Token, At: state.Contents.Snapshot}
+	request.Since = state.Pending[0].Since
 	err := tableWork[int, []backup.Part]{
 		table: table.Definition, items: unfinished(state.Done), unit: b.fleet.Hosted,
 		call: func(ctx context.Context, addr string, order worker.Order, shard int) ([]backup.Part, error) {
@@ -184,7 +258,7 @@ func (b *backingUp) showProgress() {
 	state := &b.state
 	entries, tablesDone := state.Contents.Tables, float64(len(state.Contents.Tables))
 	if state.Done != nil {
-		entries = append(slices.Clip(entries), state.Pending[0].Entry())
+		entries = append(slices.Clip(entries), state.Pending[0].Record.Entry())
 		tablesDone += 1 - float64(len(unfinished(state.Done)))/float64(len(state.Done))
 	}
 	total := backup.Total(entries)
@@ -206,5 +280,12 @@ func (b *backingUp) commit(ctx context.Context) error {
 		return err
 	}
 	testhook.Wait(ctx, "after-manifest")
-	return b.succeed(ctx, nil)
+	contents := b.state.Contents
+	return b.succeed(ctx, func(tx *kv.Tx) error {
+		fence.KeepBase(tx, fence.Base{
+			Place: b.place.URL(""), Scope: b.name, Token: string(b.state.Token),
+			At: contents.Snapshot, Tables: b.state.Tables, TakenAt: contents.TakenAt,
+		})
+		return nil
+	})
 }

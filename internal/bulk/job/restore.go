@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
 
@@ -81,11 +83,12 @@ func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Con
 // restoring is a restore under one coordinator.
 type restoring struct {
 	*coordinator
-	place  source.Place
-	tables []backup.Entry
-	total  backup.Entry
+	place source.Place
+	total backup.Entry
 
 	mu sync.Mutex
+	// tables come to count the rows that are restored. At first, those of an incremental backup count its changes.
+	tables []backup.Entry
 	// shares says how much of each table is done, from 0 to 1.
 	shares []float64
 }
@@ -101,7 +104,7 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := &restoring{coordinator: c, place: place, tables: chosen.Tables, total: backup.Total(chosen.Tables), shares: make([]float64, len(chosen.Tables))}
+	r := &restoring{coordinator: c, place: place, tables: slices.Clone(chosen.Tables), total: backup.Total(chosen.Tables), shares: make([]float64, len(chosen.Tables))}
 	if c.job.Kind == fence.DryRun {
 		c.progress.enter(phaseCheck)
 		for i := range r.tables {
@@ -113,12 +116,12 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 	}
 
 	c.progress.enter(phaseRestore)
-	restored := &fence.Restored{Settings: chosen.Settings, Permit: fence.Granted(c.permit)}
+	restored := fence.Restored{Settings: chosen.Settings, Permit: fence.Granted(c.permit)}
 	filling, fillCtx := errgroup.WithContext(ctx)
 	filling.SetLimit(tablesAtOnce)
-	for i, entry := range r.tables {
+	for i, entry := range chosen.Tables {
 		restored.Tables = append(restored.Tables, entry.Name)
-		filling.Go(func() error { return r.fillTable(fillCtx, i) })
+		filling.Go(func() error { return r.fillTable(fillCtx, i, entry) })
 	}
 	if err := filling.Wait(); err != nil {
 		return err
@@ -131,11 +134,10 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 	}
 	c.progress.enter(phasePublish)
 	testhook.Wait(ctx, "before-naming")
-	return c.succeed(ctx, restored)
+	return c.succeed(ctx, func(tx *kv.Tx) error { return fence.NameRestored(tx, c.hold.Job, restored) })
 }
 
-func (r *restoring) fillTable(ctx context.Context, i int) error {
-	entry := r.tables[i]
+func (r *restoring) fillTable(ctx context.Context, i int, entry backup.Entry) error {
 	table, err := entry.Read(ctx, r.place)
 	if err != nil {
 		return err
@@ -158,11 +160,37 @@ func (r *restoring) fillTable(ctx context.Context, i int) error {
 	for err == nil && !part.Ended() {
 		part, err = r.follow(ctx, i, part)
 	}
-	if err == nil && part.State != catalog.Succeeded {
+	if err != nil {
+		return err
+	}
+	if part.State != catalog.Succeeded {
 		return part.Error
 	}
-	r.show(i, 1)
+	rows := part.Progress.Rows
+	if part.ID == 0 { // it was filled under an earlier coordinator
+		rows, err = r.countRows(ctx, staged.ID)
+	}
+	r.finishTable(i, rows)
 	return err
+}
+
+func (r *restoring) countRows(ctx context.Context, id schema.TableID) (int64, error) {
+	at, view, err := r.Catalog.Now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	table, err := tableIn(view, id)
+	if err != nil {
+		return 0, err
+	}
+	return r.txns.CountRows(ctx, id, table.Snapshot(at))
+}
+
+func (r *restoring) finishTable(i int, rows int64) {
+	r.mu.Lock()
+	r.tables[i].Rows = rows
+	r.mu.Unlock()
+	r.show(i, 1)
 }
 
 // follow returns a part once it has ended, or after a moment. A part that stalls is aborted like any job,
@@ -209,20 +237,31 @@ func (r *restoring) checkTable(ctx context.Context, i int) error {
 			return err
 		}
 	}
+	all, entries, err := table.Slices(ctx, r.place, r.progress.beat)
+	if err != nil {
+		return err
+	}
+	var total worker.CheckedSlice
 	checked := 0
-	err = tableWork[backup.Part, struct{}]{
-		table: table.Definition, items: table.Parts, unit: func(backup.Part) schedule.Unit { return schedule.Unit{} },
-		call: func(ctx context.Context, addr string, order worker.Order, part backup.Part) (struct{}, error) {
-			return worker.CheckPart.Call(ctx, r.Client, addr, worker.CheckPartRequest{Order: order, URL: r.spec.URL, Part: part})
+	err = tableWork[backup.Slice, worker.CheckedSlice]{
+		table: table.Definition, items: all, unit: func(backup.Slice) schedule.Unit { return schedule.Unit{} },
+		call: func(ctx context.Context, addr string, order worker.Order, slice backup.Slice) (worker.CheckedSlice, error) {
+			req := worker.CheckSliceRequest{Order: order, URL: r.spec.URL, Slice: slice}
+			return worker.CheckSlice.Call(ctx, r.Client, addr, req)
 		},
-		done: func(backup.Part, struct{}) error {
+		done: func(_ backup.Slice, found worker.CheckedSlice) error {
 			checked++
-			r.show(i, float64(checked)/float64(len(table.Parts)))
+			total.Rows, total.Entries = total.Rows+found.Rows, total.Entries+found.Entries
+			r.show(i, float64(checked)/float64(len(all)))
 			return nil
 		},
 	}.do(ctx, r.coordinator)
+	if err != nil {
+		return err
+	}
 	r.progress.beat()
-	return err
+	r.finishTable(i, total.Rows)
+	return backup.CheckEntries(table.Definition.Name, total.Entries, entries)
 }
 
 // runRestorePart is the import that fills one staged table. It takes the eight steps of any other: see runImport.
@@ -235,7 +274,11 @@ func (c *coordinator) runRestorePart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p, err := c.planRestorePart(ctx, stored.Parts)
+	all, entries, err := stored.Slices(ctx, place, c.progress.beat)
+	if err != nil {
+		return err
+	}
+	p, err := c.planRestorePart(ctx, all)
 	if err != nil {
 		return err
 	}
@@ -258,8 +301,8 @@ func (c *coordinator) runRestorePart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if staged, want := int64(l.totals.Rows.Count), c.spec.RestoreTable.Rows; staged != want {
-		return fault.New(fault.Corrupt, "verification failed: the backup has %d rows of %s, but %d were staged", want, c.name.Table, staged)
+	if err := backup.CheckEntries(c.name.Table, int64(l.totals.Rows.Count)+l.totals.Filtered, entries); err != nil {
+		return err
 	}
 	if remembers {
 		if err := history.Seal(ctx, c.job, loaded.Outcome{}); err != nil {
@@ -269,7 +312,7 @@ func (c *coordinator) runRestorePart(ctx context.Context) error {
 	return c.publish(ctx, catalog.Publication{Provenance: fence.Provenance{Sealed: remembers}})
 }
 
-func (c *coordinator) planRestorePart(ctx context.Context, parts []backup.Part) (*plan.Plan, error) {
+func (c *coordinator) planRestorePart(ctx context.Context, all []backup.Slice) (*plan.Plan, error) {
 	if p, err := c.savedPlan(ctx); p != nil || err != nil {
 		return p, err
 	}
@@ -281,5 +324,5 @@ func (c *coordinator) planRestorePart(ctx context.Context, parts []backup.Part) 
 	if err != nil {
 		return nil, err
 	}
-	return plan.Restore(plan.Recipe{Table: table, Origin: origin}, c.spec.URL, parts), nil
+	return plan.Restore(plan.Recipe{Table: table, Origin: origin}, c.spec.URL, all), nil
 }

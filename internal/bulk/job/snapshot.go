@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -23,10 +24,10 @@ func (s *Service) submitUnclaimed(ctx context.Context, kind fence.Kind, name cat
 	return s.start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.SubmitUnclaimed(ctx, job) })
 }
 
-func (c *coordinator) succeed(ctx context.Context, restored *fence.Restored) error {
+func (c *coordinator) succeed(ctx context.Context, change func(*kv.Tx) error) error {
 	last := c.progress.now()
 	last.Phase, last.Fraction = phaseDone, 1
-	return c.Catalog.Succeed(ctx, c.hold, last, restored)
+	return c.Catalog.Succeed(ctx, c.hold, last, change)
 }
 
 // resolve returns the databases and the tables that a name stands for.
@@ -54,11 +55,14 @@ func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Databas
 
 // pinSnapshot keeps some tables readable at a timestamp until the job ends, whoever coordinates it and whatever becomes of them.
 func (c *coordinator) pinSnapshot(ctx context.Context, at mvcc.Timestamp, tables []*schema.Table) error {
-	var ids []schema.TableID
+	return c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), at, idsOf(tables))
+}
+
+func idsOf(tables []*schema.Table) (ids []schema.TableID) {
 	for _, table := range tables {
 		ids = append(ids, table.ID)
 	}
-	return c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), at, ids)
+	return ids
 }
 
 // checkpoint keeps a job's state in the catalog, in the place of a plan, so that a takeover goes on from there.

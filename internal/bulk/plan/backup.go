@@ -15,13 +15,13 @@ type RestoreSpec struct {
 	MayCreateDatabase bool
 }
 
-// RestoreRows reads the task's Part of the backup at a URL.
+// RestoreRows reads the task's Slice of the backup at a URL.
 type RestoreRows struct {
 	wholeRows
 	URL string
 }
 
-// Host lets any node read a part.
+// Host lets any node read a slice.
 func (RestoreRows) Host(Task) (int, bool) { return 0, false }
 
 // OnlyRead is the kind in the recipe of a backup, of its check, and of an export. Those load nothing, and have calls of their own.
@@ -30,13 +30,13 @@ type OnlyRead struct{ perShard }
 // Fills lists no index.
 func (OnlyRead) Fills(*schema.Table) []int { return nil }
 
-// Restore plans the filling of an empty table from the parts of its backup.
-func Restore(recipe Recipe, url string, parts []backup.Part) *Plan {
+// Restore plans the filling of an empty table from the slices of its backup.
+func Restore(recipe Recipe, url string, slices []backup.Slice) *Plan {
 	recipe.Input.Kind = RestoreRows{URL: url}
-	p := &Plan{Format: formatVersion, Recipe: recipe, Generation: recipe.Table.Generation, Files: len(parts)}
-	for id := range parts {
-		p.Tasks = append(p.Tasks, Task{ID: id, Part: &parts[id]})
-		p.Bytes += parts[id].File.Size
+	p := &Plan{Format: formatVersion, Recipe: recipe, Generation: recipe.Table.Generation, Files: len(slices)}
+	for id := range slices {
+		p.Tasks = append(p.Tasks, Task{ID: id, Slice: &slices[id]})
+		p.Bytes += slices[id].Bytes()
 	}
 	p.boundFiles()
 	return p

@@ -60,7 +60,8 @@ type Spec struct {
 	KeepZeroID bool `cbor:",omitempty"`
 	Options    Options
 
-	// A backup has only a URL. These belong to an export, a restore, and a restore's import of one table.
+	// These belong to a backup, an export, a restore, and a restore's import of one table.
+	FullBackup   bool          `cbor:",omitempty"`
 	Export       *export.Spec  `cbor:",omitempty"`
 	Restore      *RestoreSpec  `cbor:",omitempty"`
 	RestoreTable *backup.Entry `cbor:",omitempty"`

@@ -31,16 +31,16 @@ type Task struct {
 	Pieces []format.Piece
 	// Table names the table whose shard the task reads, in place of files.
 	Table string `cbor:",omitempty"`
-	// Part is a file of the recipe's Backup, in place of both.
-	Part *backup.Part `cbor:",omitempty"`
+	// Slice is some rows of the recipe's backup, in place of both.
+	Slice *backup.Slice `cbor:",omitempty"`
 	// Short tasks are kept for the end, where they even out the nodes.
 	Short bool `cbor:",omitempty"`
 }
 
 // Bytes is how much of the input the task stands for.
 func (t Task) Bytes() (n int64) {
-	if t.Part != nil {
-		return t.Part.File.Size
+	if t.Slice != nil {
+		return t.Slice.Bytes()
 	}
 	for _, piece := range t.Pieces {
 		n += piece.End - piece.Start

@@ -10,15 +10,19 @@ import (
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store"
 )
 
 const (
 	// BackUp writes one shard of the recipe's table to a backup.
 	BackUp = wire.Method[BackUpRequest, []backup.Part]("bulk.backup")
-	// CheckPart reads a part of a backup of the recipe's table, and keeps nothing.
-	CheckPart = wire.Method[CheckPartRequest, struct{}]("bulk.checkpart")
+	// CheckSlice reads a slice of a backup of the recipe's table, and keeps nothing.
+	CheckSlice = wire.Method[CheckSliceRequest, CheckedSlice]("bulk.checkslice")
 )
 
 // BackUpRequest names a shard's snapshot, and the backup that it goes to.
@@ -28,14 +32,19 @@ type BackUpRequest struct {
 	Token backup.Token
 	At    mvcc.Timestamp
 	Shard int
+	// Since, unless nil, is the snapshot of the backup that this one follows.
+	Since *shard.Since `cbor:",omitempty"`
 }
 
-// CheckPartRequest names a part of the backup at a URL.
-type CheckPartRequest struct {
+// CheckSliceRequest names a slice of the backup at a URL.
+type CheckSliceRequest struct {
 	Order
-	URL  string
-	Part backup.Part
+	URL   string
+	Slice backup.Slice
 }
+
+// CheckedSlice counts the rows that a restore would store, and the entries of the parts that make them.
+type CheckedSlice struct{ Rows, Entries int64 }
 
 func (s *session) backUp(ctx context.Context, req BackUpRequest) ([]backup.Part, error) {
 	testhook.Wait(ctx, "before-backup-scan")
@@ -54,39 +63,66 @@ func (s *session) backUp(ctx context.Context, req BackUpRequest) ([]backup.Part,
 	}
 	defer spool.Close()
 	writer := backup.NewWriter(place, req.Token, spool)
-	scan := func(visit func(*columns.Batch) error) error {
-		return s.scanRows(ctx, s.planned, req.At, req.Shard, plan.KeyRange{}, nil, visit)
-	}
-	return writer.WriteShard(ctx, s.planned.Layout(0), req.Shard, scan, func(bytes int) error {
+	moved := func(bytes int) error {
 		s.advance(uint64(bytes))
 		return yield.Pause(ctx)
-	})
+	}
+	if req.Since == nil {
+		scan := func(visit func(*columns.Batch) error) error {
+			return s.scanRows(ctx, s.planned, req.At, req.Shard, plan.KeyRange{}, nil, visit)
+		}
+		return writer.WriteShard(ctx, s.planned.Layout(0), req.Shard, scan, moved)
+	}
+	deletions, err := source.NewSpool(s.Dir, s.advance)
+	if err != nil {
+		return nil, err
+	}
+	defer deletions.Close()
+	changes := func(visit func(key, payload []byte, live bool) error) error {
+		scan := s.wholeShard(ctx, s.planned.Schema, req.At, req.Shard)
+		return s.Store.ScanChanges(ctx, scan, *req.Since, func(key, payload []byte, live bool) error {
+			return visit(key[codec.PrefixLen:], payload, live)
+		})
+	}
+	return writer.WriteChanges(ctx, s.planned, req.Shard, changes, deletions, moved)
 }
 
-// admitPart returns a part's place once the node has the memory to read it. Parts with very long rows take turns, as such files do.
-func (s *session) admitPart(ctx context.Context, url string, part *backup.Part) (_ source.Place, release func(), _ error) {
-	const copies = 6 // the frame, its literals, its columns, and the segments that they go into
-	place, err := s.Sources.Place(url)
-	if err != nil || part.LargestPage*copies <= readerMemory {
-		return place, func() {}, err
+// wholeShard is the scan of all of a table's rows on a shard, at the job's pace.
+func (s *session) wholeShard(ctx context.Context, table *schema.Table, at mvcc.Timestamp, shard int) store.LocalScan {
+	scan := store.LocalScan{Snapshot: table.Snapshot(at), Pace: func(n int) error { return s.pace(ctx, n) }}
+	scan.Lo, scan.Hi = codec.IndexBounds(shard, table.ID, schema.PrimaryID)
+	return scan
+}
+
+// admitSlice returns a reader once the node has the memory for a slice. Those with very long rows take turns, as such
+// files do.
+func (s *session) admitSlice(
+	ctx context.Context, url string, slice *backup.Slice,
+) (reader backup.SliceReader, release func(), err error) {
+	reader = backup.SliceReader{Table: s.planned, Scratch: s.Dir, Read: func(size, _ int) error {
+		s.advance(uint64(size)) // most of what is read may be superseded
+		return yield.Pause(ctx)
+	}}
+	reader.Place, err = s.Sources.Place(url)
+	if err != nil || slice.Memory() <= readerMemory {
+		return reader, func() {}, err
 	}
 	lease := s.Sources.NewLease()
-	return place, func() {
-		pool.SweepAfter(part.LargestPage)
+	return reader, func() {
+		pool.SweepAfter(slice.LargestPage())
 		lease.Release()
-	}, lease.Grow(ctx, int64(part.LargestPage)*copies)
+	}, lease.Grow(ctx, int64(slice.Memory()))
 }
 
-func (s *session) checkPart(ctx context.Context, req CheckPartRequest) (struct{}, error) {
-	place, release, err := s.admitPart(ctx, req.URL, &req.Part)
+func (s *session) checkSlice(ctx context.Context, req CheckSliceRequest) (checked CheckedSlice, err error) {
+	reader, release, err := s.admitSlice(ctx, req.URL, &req.Slice)
 	if err != nil {
-		return struct{}{}, err
+		return checked, err
 	}
 	defer release()
-	return struct{}{}, req.Part.Read(ctx, place, s.planned.Layout(0), func(page backup.Page) error {
-		if err := s.pace(ctx, page.Size); err != nil {
-			return err
-		}
-		return yield.Pause(ctx)
+	checked.Entries, err = reader.Rows(ctx, req.Slice, func(rows *columns.Batch) error {
+		checked.Rows += int64(rows.Len)
+		return s.pace(ctx, columns.Size(rows.Columns))
 	})
+	return checked, err
 }

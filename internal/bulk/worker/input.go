@@ -20,12 +20,12 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 	case plan.ReadFiles:
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
 	case plan.RestoreRows:
-		place, release, err := s.admitPart(ctx, kind.URL, a.Part)
+		reader, release, err := s.admitSlice(ctx, kind.URL, a.Slice)
 		if err != nil {
 			return plan.Result{}, err
 		}
 		defer release()
-		return encode.Restore(ctx, place, s.recipe, s.planned, a, visit)
+		return encode.Restore(ctx, reader, s.recipe, a, visit)
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error {
 			return s.scanRows(ctx, codec.New(kind.Table), kind.At, a.ID, plan.KeyRange{}, kind.Needed(), visit)

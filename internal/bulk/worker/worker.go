@@ -79,7 +79,7 @@ func New(config Config) (*Worker, error) {
 	Heartbeat.Handle(w.Server, w.pulses.heartbeat)
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	BackUp.Handle(w.Server, inSession(w, unlessSlow((*session).backUp)))
-	CheckPart.Handle(w.Server, inSession(w, unlessSlow((*session).checkPart)))
+	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
 	Export.Handle(w.Server, inSession(w, unlessSlow((*session).export)))
 	Hash.Handle(w.Server, w.hash)
 	Space.Handle(w.Server, w.space)

@@ -37,12 +37,8 @@ func (c *Catalog) submit(ctx context.Context, record func(tx *kv.Tx, token strin
 	return stored, attached, err
 }
 
-// Succeed ends a backup, a restore or an export. The same write names what was restored, unless that is nil.
-func (c *Catalog) Succeed(ctx context.Context, hold Hold, last Progress, restored *fence.Restored) error {
-	var change func(*kv.Tx) error
-	if restored != nil {
-		change = func(tx *kv.Tx) error { return fence.NameRestored(tx, hold.Job, *restored) }
-	}
+// Succeed ends a backup, a restore or an export. The same write makes the change, unless that is nil.
+func (c *Catalog) Succeed(ctx context.Context, hold Hold, last Progress, change func(*kv.Tx) error) error {
 	err := c.update(ctx, func(tx *kv.Tx) error { return fence.Succeed(tx, hold, last, time.Now(), change) })
 	if err == nil {
 		_ = c.keepAllSeen(ctx) // it has succeeded either way, and Await tries again
@@ -89,8 +85,7 @@ func (c *Catalog) NextIDAfter(ctx context.Context, at mvcc.Timestamp, t *schema.
 	return next, err
 }
 
-// ClusterID tells this cluster from all others.
-func (c *Catalog) ClusterID(ctx context.Context) (string, error) {
-	cluster, err := result(ctx, c, fence.ReadCluster)
-	return cluster.ID, err
+// Base is fence.FindBase.
+func (c *Catalog) Base(ctx context.Context, place string, scope Name) (fence.Base, error) {
+	return result(ctx, c, func(tx *kv.Tx) (fence.Base, error) { return fence.FindBase(tx, place, scope), nil })
 }

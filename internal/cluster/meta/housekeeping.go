@@ -51,6 +51,13 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	now := h.elapsed()
 	ago := func(age time.Duration) int64 { return h.ticks.RevisionAt(now - age) }
 	limits := fence.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
+	err := h.update(func(tx *kv.Tx) error {
+		fence.ExpireBases(tx, time.Now(), false)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	floor, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, limits, state.Map) })
 	if err != nil {
 		return err

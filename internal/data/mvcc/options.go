@@ -79,6 +79,7 @@ func StoreOptions(memory int64) *pebble.Options {
 		FlushSplitBytes:            baseLevelBytes / 8,
 		CompactionConcurrencyRange: func() (int, int) { return 1, compactions },
 	}
+	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newVersionsCollector}
 	o.TargetFileSizes[0] = 32 << 20
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:            RunBlockSize, // so that compacted runs are read as cheaply as new ones

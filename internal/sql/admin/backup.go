@@ -103,13 +103,14 @@ func (a *Admin) readBackup(t *tokens) ast.Statement {
 		if err != nil {
 			return none, err
 		}
-		if _, err := takeSwitch(options, "full"); err != nil { // every backup is full
+		full, err := takeSwitch(options, "full")
+		if err != nil {
 			return none, err
 		}
 		if err := refuseOthers(options, "BACKUP", "full and detached"); err != nil {
 			return none, err
 		}
-		return a.Bulk.Backup(call, name, url, call.Access())
+		return a.Bulk.Backup(call, name, url, full, call.Access())
 	})
 }
 

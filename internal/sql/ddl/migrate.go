@@ -20,12 +20,7 @@ import (
 // migrate makes a change at its turn at the fence.
 func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Duration) error {
 	testhook.Wait(call, "before-migration")
-	return r.Catalog.Migrate(call, m, permit(call), wait)
-}
-
-func permit(call *statement.Call) fence.Permit {
-	access := call.Access()
-	return fence.Granted(func(users catalog.Users) error { return statement.Recheck(access, users) }).Under(access.Locks)
+	return r.Catalog.Migrate(call, m, call.Permit(), wait)
 }
 
 func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
@@ -74,7 +69,7 @@ func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.
 			return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
 		}
 	}
-	err = r.Catalog.AtTurn(call, "ALTER TABLE", []statement.Name{name}, permit(call), wait, func(turn fence.Turn) (err error) {
+	err = r.Catalog.AtTurn(call, "ALTER TABLE", []statement.Name{name}, call.Permit(), wait, func(turn fence.Turn) (err error) {
 		build, err = r.alterInTurn(call, name, stmt, turn, wait)
 		return err
 	})

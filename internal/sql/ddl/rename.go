@@ -37,7 +37,7 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	}
 	wait := session.LockWait(call.Context)
 	testhook.Wait(call, "before-migration")
-	return r.Catalog.AtTurn(call, "RENAME TABLE", fence.NamesOf(moves), permit(call), wait, func(turn fence.Turn) error {
+	return r.Catalog.AtTurn(call, "RENAME TABLE", fence.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
 		swaps, err := r.swapsIn(call, moves)
 		if err != nil {
 			return err
@@ -48,7 +48,7 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 				return err
 			}
 		}
-		return r.Catalog.Migrate(call, fence.Rename(moves).Swapping(turn, swaps, checks), permit(call), wait)
+		return r.Catalog.Migrate(call, fence.Rename(moves).Swapping(turn, swaps, checks), call.Permit(), wait)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/session"
 )
@@ -31,6 +32,12 @@ func (c *Call) Require(on Name, privileges ...sql.PrivilegeType) error {
 func (c *Call) Access() catalog.Access {
 	caller := c.Caller()
 	return catalog.Access{User: caller.User, Address: caller.Host, AccountID: caller.ID, Privileges: c.required, Locks: session.Of(c.Context).HeldLocks()}
+}
+
+// Permit has the fence check the statement's Access again when its turn comes.
+func (c *Call) Permit() fence.Permit {
+	access := c.Access()
+	return fence.Granted(func(users catalog.Users) error { return Recheck(access, users) }).Under(access.Locks)
 }
 
 // UnderLocks is the context for a write to the catalog that passes no fence, and so has no Access.

@@ -100,7 +100,7 @@ func (p SafePoints) raise(wanted SafePoints) SafePoints {
 type Limits struct{ Floor, Tables mvcc.Timestamp }
 
 // AdvanceSafePoint raises the safe points towards their limits, and returns the Floor. A table's stays below the
-// version of each of its claimed or unsettled loads, and passes no live pin on it.
+// version of each of its claimed or unsettled loads, and passes no live pin or Base on it.
 func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Timestamp {
 	if !tx.Get(logBeganKey, nil) {
 		tx.Put(logBeganKey, true)
@@ -123,6 +123,7 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 			wanted.Floor = min(wanted.Floor, pin.At)
 		}
 	}
+	holdBases(tx, &wanted)
 	next := current.raise(wanted)
 	if !next.Equal(current) {
 		tx.Put(safePointKey, next.Floor)
