@@ -79,7 +79,9 @@ const (
 	// windowShare is the inverse of the share of an index from which a merge's result is a window.
 	windowShare = 32
 	// Once more than maxWindows overlap, some neighbours in time become one.
-	maxWindows = 16
+	maxWindows = 14
+	// widestMerge bounds such a merge, and any other that is only there to leave fewer loads.
+	widestMerge = 2 * fanIn
 )
 
 // toMerge keeps the loads of one period together, in a window that is not merged with later loads. Rows that expire
@@ -99,11 +101,16 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 	if due := alike(loads[:countSmall(loads)]); due != nil {
 		return due
 	}
+	// A wide merge saves later ones. But if rows expire, a long window is copied more often while it empties.
+	width := widestMerge
+	if slices.ContainsFunc(settled, func(run *packed.Run) bool { return run.Masks.Entries > 0 }) {
+		width = fanIn
+	}
 	if len(windows) > fanIn && depth(slices.Concat(windows...)) > maxWindows {
-		return mostAlike(windows[1:]) // the oldest may be expiring
+		return mostAlike(width, windows[1:]) // the oldest may be expiring
 	}
 	if depth(settled) > maxSettledLanes {
-		return mostAlike(byAge(settled)[1:], bySize(later))
+		return mostAlike(width, byAge(settled)[1:], bySize(later))
 	}
 	return nil
 }
@@ -137,15 +144,15 @@ func splitWindows(settled []*packed.Run) (windows []packed.Lane, later []*packed
 	return nil, settled
 }
 
-// mostAlike returns from two to fanIn neighbours in one of some lists of loads: those that together are the most times
+// mostAlike returns from two to width neighbours in one of some lists of loads: those that together are the most times
 // their largest. The more a merge makes a load grow, the fewer times its entries are rewritten.
-func mostAlike(lists ...[]packed.Lane) []*packed.Run {
+func mostAlike(width int, lists ...[]packed.Lane) []*packed.Run {
 	var best []packed.Lane
 	var bestGrowth float64
 	for _, loads := range lists {
 		for first := range loads {
 			var total, largest int64
-			for i, load := range loads[first:min(first+fanIn, len(loads))] {
+			for i, load := range loads[first:min(first+width, len(loads))] {
 				total, largest = total+entries(load), max(largest, entries(load))
 				if growth := float64(total) / float64(largest); i > 0 && growth >= bestGrowth {
 					best, bestGrowth = loads[first:first+i+1], growth
@@ -200,7 +207,7 @@ func fewer(runs []*packed.Run) []*packed.Run {
 	if due := alike(bySize(runs)); due != nil {
 		return due
 	}
-	return mostAlike(byAge(runs), bySize(runs))
+	return mostAlike(widestMerge, byAge(runs), bySize(runs))
 }
 
 // tooManyCorrections is for loads with deletions that come faster than they are purged.

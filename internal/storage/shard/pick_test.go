@@ -35,13 +35,13 @@ func TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow(t *testing.T) {
 		rewrites float64
 		runs     int
 	}{
-		"like nights":        {365, false, around, 1.8, 24},
-		"ten years":          {3650, false, around, 3.7, 24},
+		"like nights":        {365, false, around, 2, 22},
+		"ten years":          {3650, false, around, 3, 24},
 		"rising ids":         {365, true, around, 0, 365},
 		"quiet weekends":     {365, false, func(r *rand.Rand, i int) int64 { return around(r, i) / int64(1+9*(i%7/5)) }, 2.5, 24},
 		"any size":           {365, false, func(r *rand.Rand, _ int) int64 { return 1 << r.IntN(24) }, 3, 24},
 		"ever smaller":       {365, false, func(_ *rand.Rand, i int) int64 { return int64(1e12 * math.Pow(0.95, float64(i))) }, 4, 24},
-		"small ones between": {3650, false, func(r *rand.Rand, i int) int64 { return max(100, around(r, i)*int64(i%10/9)) }, 2.8, 24},
+		"small ones between": {3650, false, func(r *rand.Rand, i int) int64 { return max(100, around(r, i)*int64(i%10/9)) }, 2.5, 24},
 		"10,000 batches":     {10_000, false, func(r *rand.Rand, _ int) int64 { return 2 << r.IntN(11) }, 4, 24},
 		"small, and rising":  {5000, true, func(*rand.Rand, int) int64 { return 10 }, 4, 40},
 	} {
@@ -74,8 +74,8 @@ func TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow(t *testing.T) {
 			require.LessOrEqual(t, most, c.runs)
 			t.Logf("%.1f union filters made of a key, %.1f filters asked on average and %d at most, %.2f keys read for each stored",
 				float64(united.made)/float64(loaded), float64(united.asked)/float64(c.loads), united.most, united.read/float64(c.loads))
-			require.LessOrEqual(t, united.most, 11)
-			require.LessOrEqual(t, united.made, 16*loaded)
+			require.LessOrEqual(t, united.most, 10)
+			require.LessOrEqual(t, united.made, 15*loaded)
 		})
 	}
 }
