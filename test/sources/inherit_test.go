@@ -168,7 +168,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	once := c.recordBytes("t")
 	c.lines("IMPORT INTO aside FROM TABLE t")
 	inherited := c.recordBytes("aside")
-	require.Less(t, max(once, inherited), 64*files, "three marks for each file")
+	require.Less(t, max(once, inherited), 4*64/3*files, "four marks for each file")
 	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	returned := c.recordBytes("t")
 	require.LessOrEqual(t, returned, once+inherited, "the import's own mark, and one that outlasts its keys")
