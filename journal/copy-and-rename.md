@@ -43,7 +43,7 @@ A second copy makes the table fresh only if it leaves none of the earlier rows. 
 ## What is left to the user
 
 - Going back to a saved copy is a swap that loses writes on purpose. It needs `allow_stale_copy`.
-- `DROP TABLE old` before the RENAME loses the writes by itself. To refuse the DROP of every table that has an outdated copy would refuse ordinary cleaning up.
+- `DROP TABLE old` before the RENAME is not refused, since that would refuse ordinary cleaning up. The RENAME asks the dropped table's shards while its rows are kept, and names UNDROP.
 - If `live` was filled from `staging`, an exchange of the two names looks exactly like a swap of a copy, and needs `allow_stale_copy` once.
 - A table remembers its last 64 sources.
 

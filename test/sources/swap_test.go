@@ -68,6 +68,10 @@ func TestASwapIsRefusedIfItsSourceHasChanged(t *testing.T) {
 		"another copy":  {second, "IMPORT INTO second FROM TABLE t", "RENAME TABLE t TO older, second TO t", insert, swapInFresh},
 		"a swap undone": {swapInFresh, "RENAME TABLE t TO fresh, old TO t", insert, swapInFresh},
 
+		"a write and a drop": {insert, "DROP TABLE t", "RENAME TABLE fresh TO t"},
+		"a job and a drop":   {"IMPORT INTO t FROM TABLE fresh WITH replace_where = 'id > 0'", "DROP TABLE t", "RENAME TABLE fresh TO t"},
+		"a new name dropped": {insert, "RENAME TABLE t TO u", "DROP TABLE u", "RENAME TABLE fresh TO u"},
+
 		"a second copy that keeps a deleted row": {remove, copyToFresh + " WITH on_duplicate = 'replace'", swapInFresh},
 		"a second copy over some rows":           {remove, copyToFresh + " WITH replace_where = 'id = 1'", swapInFresh},
 		"a second copy that skips an update":     {"UPDATE t SET note = 'x'", copyToFresh + " WITH on_duplicate = 'skip'", swapInFresh},
@@ -115,6 +119,12 @@ func TestASwapThatLosesNothingSucceeds(t *testing.T) {
 			c.run("INSERT INTO t VALUES (99, 'x')", "INSERT INTO old VALUES (99, 'x')")
 		})
 	}
+}
+
+func TestACopyTakesTheNameOfADroppedSourceThatHadNotChanged(t *testing.T) {
+	c := copied(t, shared.Get(t))
+	c.run("DROP TABLE t", "RENAME TABLE fresh TO t")
+	c.requireCount(2)
 }
 
 func TestACopyThatHasReplacedItsSourceIsAnOrdinaryTable(t *testing.T) {

@@ -77,7 +77,11 @@ func (r *Runner) swapsIn(ctx context.Context, moves []fence.Move) (swaps []fence
 	if err != nil {
 		return nil, err
 	}
-	for _, swap := range view.Swaps(moves) {
+	dropped, err := r.Catalog.Dropped(ctx, view.MissingSources(moves))
+	if err != nil {
+		return nil, err
+	}
+	for _, swap := range view.Swaps(moves, dropped) {
 		if swap.UndoneAt != 0 {
 			reused, err := r.Bulk.ChangedSince(ctx, swap.Copy.ID, mvcc.Snapshot{At: swap.UndoneAt, LastLoad: swap.UndoneAt})
 			if err != nil {

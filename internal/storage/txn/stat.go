@@ -10,15 +10,22 @@ import (
 )
 
 // ChangedSince reports whether a commit or a load that the snapshot does not see has changed a table's rows.
-// The snapshot may be of any age. A table that no longer exists has not changed.
+// The snapshot may be of any age. A dropped table counts for as long as it is kept.
 func (c *Client) ChangedSince(ctx context.Context, id schema.TableID, snapshot mvcc.Snapshot) (bool, error) {
 	now, view, err := c.catalog.Now(ctx)
 	if err != nil {
 		return false, err
 	}
 	table, found := view.TableByID(id)
-	if !found || table.Lineage.LastChange > snapshot.LastLoad {
-		return found, nil
+	if !found {
+		dropped, err := c.catalog.Dropped(ctx, []schema.TableID{id})
+		if err != nil || len(dropped) == 0 {
+			return false, err
+		}
+		table = dropped[0]
+	}
+	if table.Lineage.LastChange > snapshot.LastLoad {
+		return true, nil
 	}
 	stat, err := c.shards.Stat(ctx, remote.StatRequest{Table: id, Snapshot: table.Snapshot(now)})
 	return stat.LastCommit > snapshot.At, err

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"maps"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -33,6 +34,8 @@ type Swap struct {
 	Source schema.Source
 	// Displaced is set if a table that is no source has had the name since the copy, as after TRUNCATE.
 	Displaced bool
+	// Dropped is set if the source has been dropped, and can still be brought back.
+	Dropped bool
 	// UndoneAt, unless 0, is when the copy gave the name back after an earlier swap. If it
 	// has been written since, it is in use as a staging table, and this is no swap.
 	UndoneAt mvcc.Timestamp
@@ -40,13 +43,31 @@ type Swap struct {
 
 // Stale is the refusal of a swap whose source has changed.
 func (s Swap) Stale() error {
+	if s.Dropped && !s.Displaced {
+		return fault.New(fault.BadInput, "table %[1]s has changed since it was copied to %[2]s, and was then dropped: "+
+			"bring it back with UNDROP TABLE and make a new copy, or SET allow_stale_copy = ON to go on without those changes", s.Name.Table, s.Copy.Name)
+	}
 	return fault.New(fault.BadInput, "table %[1]s has changed since it was copied to %[2]s, which would take its name without those changes: "+
 		"stop the writers of %[1]s and make a new copy, or SET allow_stale_copy = ON if that is what you mean", s.Name.Table, s.Copy.Name)
 }
 
-// Swaps returns those that the moves would make. Only the name that a table has after all of them counts.
-// It returns none for moves that Rename will refuse.
-func (v *View) Swaps(moves []Move) (swaps []Swap) {
+// MissingSources lists the sources of the moved tables that the view lacks.
+func (v *View) MissingSources(moves []Move) (ids []schema.TableID) {
+	for _, move := range moves {
+		if table, found := v.Table(move.From.Database, move.From.Table); found {
+			for _, source := range table.Lineage.Sources {
+				if v.byID[source.ID] == nil {
+					ids = append(ids, source.ID)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// Swaps returns those that the moves would make, given the MissingSources that are still kept. Only the name that
+// a table has after all of them counts. It returns none for moves that Rename will refuse.
+func (v *View) Swaps(moves []Move, dropped []*schema.Table) (swaps []Swap) {
 	moved := map[string]*schema.Table{} // nil for a name that has been given up
 	holder := func(name Name) *schema.Table {
 		if table, found := moved[name.full()]; found {
@@ -65,7 +86,7 @@ func (v *View) Swaps(moves []Move) (swaps []Swap) {
 	}
 	for _, move := range moves {
 		if table := holder(move.To); table != nil && !NameOf(table).overlaps(move.To) {
-			swaps = append(swaps, v.swapsOf(table, move.To)...)
+			swaps = append(swaps, v.swapsOf(table, move.To, dropped)...)
 		}
 	}
 	return swaps
@@ -74,10 +95,14 @@ func (v *View) Swaps(moves []Move) (swaps []Swap) {
 func (n Name) full() string { return schema.FullName(n.Database, n.Table) }
 
 // swapsOf returns a swap for each of the table's sources that has had the name since it was copied.
-func (v *View) swapsOf(table *schema.Table, name Name) (swaps []Swap) {
+func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) (swaps []Swap) {
 	sources := table.Lineage.Sources
 	for _, source := range sources {
 		swap := Swap{Copy: table, Name: name, Source: source}
+		others := slices.Collect(maps.Values(v.byID))
+		if i := slices.IndexFunc(dropped, func(t *schema.Table) bool { return t.ID == source.ID }); i >= 0 {
+			swap.Dropped, others = true, append(others, dropped[i])
+		}
 		since, hadName := source.Snapshot.At, source.Name == name.full()
 		if source.Replaced { // the copy is a table in its own right, unless the source has had its name back
 			swap.UndoneAt = table.Lineage.GaveUp(source.Name)
@@ -86,7 +111,7 @@ func (v *View) swapsOf(table *schema.Table, name Name) (swaps []Swap) {
 			}
 			since, hadName = swap.UndoneAt, false
 		}
-		for _, other := range v.byID {
+		for _, other := range others {
 			if other == table || !NameOf(other).overlaps(name) && other.Lineage.GaveUp(name.full()) < since {
 				continue
 			}

@@ -97,6 +97,20 @@ func Undrop(from, to Name) Migration {
 	}}
 }
 
+// Dropped returns those of the tables that have been dropped and are still kept, as they were then.
+func Dropped(tx *kv.Tx, ids []schema.TableID) (tables []*schema.Table) {
+	for _, id := range ids {
+		var record dropped
+		if !tx.Get(droppedKey(id), &record) {
+			continue
+		}
+		if t, found := loggedDefinition(tx, id, record.Generation); found {
+			tables = append(tables, t)
+		}
+	}
+	return tables
+}
+
 func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
 	for _, entry := range tx.Scan(droppedPrefix) {
 		var record dropped
