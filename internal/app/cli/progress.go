@@ -75,6 +75,9 @@ func phaseOf(job sqlclient.Job) string {
 	return job.Phase
 }
 
+// Before so many seconds and such a share of a job, its rate and the time left would be wild guesses.
+const leastTimed, leastDone = 1, 0.02
+
 // progressText gives the phase, rows, bytes, rate and time left, as far as they are known.
 func progressText(job sqlclient.Job) string {
 	parts := []string{strings.TrimSpace(fmt.Sprintf("job %d %s", job.ID, phaseOf(job)))}
@@ -87,7 +90,7 @@ func progressText(job sqlclient.Job) string {
 	if job.Bytes > 0 {
 		parts = append(parts, humanize.Bytes(uint64(job.BytesDone))+" of "+humanize.Bytes(uint64(job.Bytes)))
 	}
-	if seconds := job.WorkingSeconds(); seconds > 0 && job.Rows > 0 && job.Progress > 0 {
+	if seconds := job.WorkingSeconds(); seconds >= leastTimed && job.Rows > 0 && job.Progress >= leastDone {
 		left := time.Duration(seconds * (1 - job.Progress) / job.Progress * float64(time.Second))
 		parts = append(parts, rate(job.Rows, seconds), (left+time.Second-1).Truncate(time.Second).String()+" left")
 	}

@@ -79,11 +79,11 @@ func (j Job) Seconds() (seconds float64) {
 	return seconds
 }
 
-// WorkingSeconds is the time since the job got its table, which is what its rate is of.
+// WorkingSeconds is what the job's rate is of. It leaves out the wait for the table, but not the listing, during which rows are read.
 func (j Job) WorkingSeconds() (seconds float64) {
 	for _, phase := range j.Timeline {
-		if seconds += phase.Seconds; phase.Phase == "claim" {
-			seconds = 0
+		if phase.Phase != "claim" {
+			seconds += phase.Seconds
 		}
 	}
 	return seconds

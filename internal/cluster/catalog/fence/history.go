@@ -221,7 +221,8 @@ func Surplus(tx *kv.Tx, keep int) []Job {
 	return jobs
 }
 
-// WithoutLatest takes out of jobs each table's latest of each kind and outcome, which alerts go by.
+// WithoutLatest takes out of jobs the latest of each kind and outcome, which alerts and the status page go by:
+// that of each table, and that of each database or the cluster, as for a backup.
 func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 	if len(jobs) == 0 {
 		return nil
@@ -238,8 +239,15 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 		}
 	}
 	return slices.DeleteFunc(jobs, func(job Job) bool {
-		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && tx.Get(nameKey(job.Name()), nil)
+		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && exists(tx, job.Name())
 	})
+}
+
+func exists(tx *kv.Tx, name Name) bool {
+	if name.Table != "" {
+		return tx.Get(nameKey(name), nil)
+	}
+	return name.Database == "" || tx.Get(databaseKey(name.Database), nil)
 }
 
 // Forget drops a settled job from the history. Its label and its listing stay with the table.

@@ -85,3 +85,16 @@ func TestABackupsEndRemovesThePinsOfAllItsCoordinators(t *testing.T) {
 	pin(second) // it was on its way
 	require.Empty(t, get(w, pins))
 }
+
+func TestTheClustersLatestBackupIsNeverSurplus(t *testing.T) {
+	w := newWorld(t)
+	for range 2 {
+		hold := w.submitUnclaimed(Backup)
+		w.must(func(tx *kv.Tx) error {
+			return Succeed(tx, hold, Progress{}, time.Time{}, func(*kv.Tx) error { return nil })
+		})
+	}
+	surplus := get(w, func(tx *kv.Tx) []Job { return WithoutLatest(tx, Surplus(tx, 0)) })
+	require.Len(t, surplus, 1)
+	require.EqualValues(t, 1, surplus[0].ID)
+}
