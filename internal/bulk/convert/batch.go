@@ -23,7 +23,7 @@ func (s spelling) scannerOf(col *column) scanner {
 	switch p := col.parser.(type) {
 	case *integer:
 		p.least, p.pattern = oneIf(col.zeroIsNull), newNumeralPattern(0, int64Digits)
-		p.pattern.least, p.pattern.spread = p.least, min(p.limits[0], math.MaxInt64)-p.least
+		p.pattern.least, p.pattern.most = p.least, min(p.limits[0], math.MaxInt64)
 	case *decimal:
 		if s.point == ',' {
 			return nil

@@ -1,94 +1,113 @@
 #include "textflag.h"
 #include "go_asm.h"
-#include "../../data/lanes/avx512.h"
 
-#define SIXTEEN(name, first, second) DATA name+0(SB)/8, $first; DATA name+8(SB)/8, $second; GLOBL name(SB), RODATA|NOPTR, $16
+#define PAIRS(name, a, b) DATA name+0(SB)/8, $a; DATA name+8(SB)/8, $b; DATA name+16(SB)/8, $a; DATA name+24(SB)/8, $b; GLOBL name(SB), RODATA|NOPTR, $32
+#define FOUR(name, value) PAIRS(name, value, value)
 
-SIXTEEN(fromEnd<>, 0x08090A0B0C0D0E0F, 0x0001020304050607)
+FOUR(low<>, 0xFFFFFFFF)
+FOUR(slack<>, 16)
+FOUR(tens<>, 0x010A010A010A010A)
 
-// BEGIN loads the arguments that both routines have, and EIGHT the next cells: their lengths into Z1, and their ends into Z2.
-// K1 has those that hold text, and lie within it.
+// BEGIN loads the arguments that both routines have. R11 has the number of the next row in each byte.
 #define BEGIN \
-	SCRATCH                        \
-	MOVQ         ints_base+0(FP), DI  \
+	MOVQ         ints_base+0(FP), DI   \
 	MOVQ         text_base+24(FP), R8  \
 	MOVQ         cells_base+48(FP), SI \
-	VPBROADCASTQ text_len+32(FP), Z16 \
-	EACH($16, Z17)                 \
-	EACH($0xFFFFFFFF, Z18)         \
-	MOVQ         $0x0706050403020100, R11 \
-	MOVQ         $0x0808080808080808, R12 \
-	XORQ         BX, BX            \
+	VPBROADCASTQ text_len+32(FP), Y14  \
+	LEAQ         bulkhead∕internal∕data∕lanes·SetBits(SB), R12 \
+	XORQ         R11, R11              \
+	XORQ         BX, BX                \
 	XORQ         DX, DX
 
-#define EIGHT \
-	VMOVDQU64 (SI)(BX*8), Z0 \
-	VPSRLQ    $32, Z0, Z1    \
-	VPANDQ    Z18, Z0, Z0    \
-	VPADDQ    Z0, Z1, Z2     \
-	VPCMPUQ   $5, Z17, Z0, K1 \
-	VPCMPUQ   $2, Z16, Z2, K1, K1
+// CELLS loads four: their starts into Y0, their lengths into Y1, and the places of their last 16 bytes into Y2.
+// Y15 marks those that are left, at first for holding no text or lying past its end.
+#define CELLS \
+	VMOVDQU  (SI)(BX*8), Y0     \
+	VPSRLQ   $32, Y0, Y1        \
+	VPAND    low<>(SB), Y0, Y0  \
+	VPADDQ   Y0, Y1, Y2         \
+	VPCMPGTQ Y14, Y2, Y15       \
+	VPSUBQ   slack<>(SB), Y0, Y3 \
+	VPOR     Y3, Y15, Y15       \
+	VPSUBQ   slack<>(SB), Y2, Y2
 
-// KEEP stores the values in Z3, and lists at R10 the rows that are not in K1. R11 has the number of each in a byte.
+// OUTSIDE marks the values that are below least or above most. Only a mark's sign counts.
+#define OUTSIDE(values, least, most, t) VPSUBQ least, values, t; VPOR t, Y15, Y15; VPCMPGTQ most, values, t; VPOR t, Y15, Y15
+
+// FAULTY marks the words that are not 0, given zeros.
+#define FAULTY(words, zeros) VPCMPEQQ zeros, words, words; VPCMPEQQ zeros, words, words; VPOR words, Y15, Y15
+
+// WINDOWS loads the 16 bytes at each of four places, or at 0 for a marked cell: the even ones into a, and the odd ones into b.
+#define WINDOWS(places, xa, a, xb, b) \
+	VPXOR       a, a, a               \
+	VBLENDVPD   Y15, a, places, a     \
+	VMOVDQU     a, (SP)               \
+	MOVQ        (SP), AX              \
+	VMOVDQU     (R8)(AX*1), xa        \
+	MOVQ        8(SP), AX             \
+	VMOVDQU     (R8)(AX*1), xb        \
+	MOVQ        16(SP), AX            \
+	VINSERTI128 $1, (R8)(AX*1), a, a  \
+	MOVQ        24(SP), AX            \
+	VINSERTI128 $1, (R8)(AX*1), b, b
+
+// KEEP stores the values in Y3, and lists at R10 the rows that are marked.
 #define KEEP \
-	VMOVDQU64     Z3, (DI)(BX*8)              \
-	KNOTB         K1, K1                      \
-	VMOVQ         R11, X0                     \
-	VPCOMPRESSB.Z X0, K1, X0                  \
-	VMOVQ         X0, rowList_rows(R10)(DX*1) \
-	KMOVB         K1, AX                      \
-	POPCNTL       AX, AX                      \
-	ADDQ          AX, DX                      \
-	ADDQ          R12, R11                    \
-	ADDQ          $8, BX
+	VMOVDQU   Y3, (DI)(BX*8)              \
+	VMOVMSKPD Y15, AX                     \
+	MOVL      (R12)(AX*8), CX             \
+	ADDL      R11, CX                     \
+	MOVL      CX, rowList_rows(R10)(DX*1) \
+	POPCNTL   AX, AX                      \
+	ADDQ      AX, DX                      \
+	ADDL      $0x04040404, R11            \
+	ADDQ      $4, BX
 
-// DIGITS turns four windows into the values of their digits, four to a number. It sets a byte of faults for each wrong one.
-#define DIGITS(z, lens, faults) \
-	VPSHUFB    lens, Z1, faults    \
-	VPCMPUB    $6, Z5, faults, K2  \
-	VPSUBB.Z   Z6, z, K2, z        \
-	VPSUBUSB   Z7, z, faults       \
-	VPSHUFB    Z8, z, z            \
-	VPMADDUBSW Z9, z, z            \
-	VPMADDWD   Z10, z, z
+PAIRS(fromEnd<>, 0x08090A0B0C0D0E0F, 0x0001020304050607)
+FOUR(oddLength<>, 0x0808080808080808)
+FOUR(hundreds<>, 0x0001006400010064)
+FOUR(myriads<>, 0x0001271000012710)
+FOUR(eightDigits<>, 100000000)
 
-// func scanNumerals512(ints []int64, text []byte, cells []columns.Cell, p *numeralPattern, left *rowList)
-TEXT ·scanNumerals512(SB), NOSPLIT, $128-88
+// DIGITS turns two windows into the values of their digits, four to a number. It sets a byte of faults for each wrong one.
+#define DIGITS(y, lens, faults) \
+	VPSHUFB    lens, Y1, faults              \
+	VPCMPGTB   fromEnd<>(SB), faults, faults \
+	VPSUBB     Y6, y, y                      \
+	VPAND      faults, y, y                  \
+	VPSUBUSB   Y7, y, faults                 \
+	VPSHUFB    Y8, y, y                      \
+	VPMADDUBSW tens<>(SB), y, y              \
+	VPMADDWD   hundreds<>(SB), y, y
+
+// func scanNumeralsWide(ints []int64, text []byte, cells []columns.Cell, p *numeralPattern, left *rowList)
+TEXT ·scanNumeralsWide(SB), NOSPLIT, $32-88
 	BEGIN
-	MOVQ            p+72(FP), R9
-	MOVQ            left+80(FP), R10
-	VBROADCASTI32X4 fromEnd<>(SB), Z5
-	VBROADCASTI32X4 numeralPattern_zeros(R9), Z6
-	VBROADCASTI32X4 numeralPattern_most(R9), Z7
-	VBROADCASTI32X4 numeralPattern_digits(R9), Z8
-	EACH($0x010A010A010A010A, Z9)
-	EACH($0x0001006400010064, Z10)
-	EACH($0x0001271000012710, Z11)
-	EACH($100000000, Z12)
-	VPXORQ          Z13, Z13, Z13              // picks an even cell's length
-	EACH($0x0808080808080808, Z14)             // and an odd one's
-	VPBROADCASTQ    numeralPattern_shortest(R9), Z19
-	VPBROADCASTQ    numeralPattern_longest(R9), Z20
-	VPBROADCASTQ    numeralPattern_least(R9), Z21
-	VPBROADCASTQ    numeralPattern_spread(R9), Z22
+	MOVQ           p+72(FP), R9
+	MOVQ           left+80(FP), R10
+	VBROADCASTI128 numeralPattern_zeros(R9), Y6
+	VBROADCASTI128 numeralPattern_above(R9), Y7
+	VBROADCASTI128 numeralPattern_digits(R9), Y8
+	VPBROADCASTQ   numeralPattern_shortest(R9), Y9
+	VPBROADCASTQ   numeralPattern_longest(R9), Y10
+	VPBROADCASTQ   numeralPattern_least(R9), Y11
+	VPBROADCASTQ   numeralPattern_most(R9), Y12
+	VPXOR          Y13, Y13, Y13
 
 loop:
-	EIGHT
-	VPCMPUQ   $5, Z19, Z1, K1, K1
-	VPCMPUQ   $2, Z20, Z1, K1, K1
-	VPSUBQ.Z  Z17, Z2, K1, Z2
-	WINDOWS(Z2, R8)
-	DIGITS(Z30, Z13, Z2)
-	DIGITS(Z31, Z14, Z4)
-	VPACKSSWB Z4, Z2, Z2
-	VPTESTNMQ Z2, Z2, K1, K1
-	VPACKUSDW Z31, Z30, Z3
-	VPMADDWD  Z11, Z3, Z3
-	VPSRLQ    $32, Z3, Z4
-	VPMULUDQ  Z12, Z3, Z3
-	VPADDQ    Z4, Z3, Z3
-	VPSUBQ    Z21, Z3, Z4
-	VPCMPUQ   $2, Z22, Z4, K1, K1
+	CELLS
+	OUTSIDE(Y1, Y9, Y10, Y3)
+	WINDOWS(Y2, X4, Y4, X5, Y5)
+	DIGITS(Y4, Y13, Y2)
+	DIGITS(Y5, oddLength<>(SB), Y3)
+	VPACKSSWB Y3, Y2, Y2
+	FAULTY(Y2, Y13)
+	VPACKUSDW Y5, Y4, Y3
+	VPMADDWD  myriads<>(SB), Y3, Y3
+	VPSRLQ    $32, Y3, Y4
+	VPMULUDQ  eightDigits<>(SB), Y3, Y3
+	VPADDQ    Y4, Y3, Y3
+	OUTSIDE(Y3, Y11, Y12, Y4)
 	KEEP
 	CMPQ      BX, cells_len+56(FP)
 	JB        loop
@@ -97,131 +116,116 @@ loop:
 	VZEROUPPER
 	RET
 
-// By month: its length in a common year, and above that its first day, from the first of March.
-#define MONTH(n, length, first) DATA months<>+(4*n)(SB)/4, $(length+(first<<8))
-
-MONTH(1, 31, 306)
-MONTH(2, 28, 337)
-MONTH(3, 31, 0)
-MONTH(4, 30, 31)
-MONTH(5, 31, 61)
-MONTH(6, 30, 92)
-MONTH(7, 31, 122)
-MONTH(8, 31, 153)
-MONTH(9, 30, 184)
-MONTH(10, 31, 214)
-MONTH(11, 30, 245)
-MONTH(12, 31, 275)
-GLOBL months<>(SB), RODATA|NOPTR, $64
-
-#define CONSTANT(name, value) DATA name(SB)/8, $value; GLOBL name(SB), RODATA|NOPTR, $8
-
 // What each byte of "YYYY-MM-", "DD hh:mm" and "hh:mm:ss" is at least, and by how much it may be above that.
-CONSTANT(monthZeros<>, 0x2D30302D30303030)
-CONSTANT(monthMost<>, 0x0009090009090909)
-CONSTANT(dayZeros<>, 0x30303A3030203030)
-CONSTANT(dayMost<>, 0x0909000909000909)
-CONSTANT(clockZeros<>, 0x30303A30303A3030)
-CONSTANT(clockMost<>, 0x0905000905000902)
-SIXTEEN(dateDigits<>, 0x8080060503020100, 0x80800E0D0B0A0908)
-SIXTEEN(clockDigits<>, 0x8080070604030100, 0x80800F0E0C0B0908)
-CONSTANT(nineteen<>, 19)
-CONSTANT(letterT<>, 0x0000000000340000)
-CONSTANT(oneByte<>, 0xFF)
-CONSTANT(one<>, 1)
-CONSTANT(two<>, 2)
-CONSTANT(twelve<>, 12)
-CONSTANT(fourCenturies<>, 400)
-CONSTANT(hundredth<>, 5243) // times 2 to the 19th
-CONSTANT(yearDays<>, 365)
-CONSTANT(epoch<>, 865566)
-CONSTANT(daySeconds<>, 86400)
-CONSTANT(million<>, 1000000)
+FOUR(monthZeros<>, 0x2D30302D30303030)
+FOUR(monthAbove<>, 0x0009010009090909)
+FOUR(dayZeros<>, 0x30303A3030203030)
+FOUR(dayAbove<>, 0x0909000909000909)
+FOUR(clockZeros<>, 0x30303A30303A3030)
+FOUR(clockAbove<>, 0x0905000905000902)
 
-// func scanDateTimes512(ints []int64, text []byte, cells []columns.Cell, least, most int64, left *rowList)
-TEXT ·scanDateTimes512(SB), NOSPLIT, $128-96
+// A T may stand for the space, and lies so far above it.
+FOUR(letterT<>, 0x0000000000340000)
+PAIRS(dateDigits<>, 0x8080060503020100, 0x80800E0D0B0A0908)
+PAIRS(clockDigits<>, 0x8080070604030100, 0x80800F0E0C0B0908)
+FOUR(yearAndMonth<>, 0x0000000100010064)
+FOUR(toSeconds<>, 0x00000001003C0E10)
+
+// The lengths of the months of a common year, from a month 0 on.
+PAIRS(monthLengths<>, 0x1F1E1F1E1F1C1F00, 0x0000001F1E1F1E1F)
+FOUR(oneByte<>, 0xFF)
+FOUR(one<>, 1)
+FOUR(two<>, 2)
+FOUR(twelve<>, 12)
+FOUR(nineteen<>, 19)
+FOUR(yearBefore<>, 399)
+FOUR(yearDays<>, 365)
+FOUR(hundredth<>, 5243)       // times 2 to the 19th
+FOUR(monthDays<>, 979)        // times 32
+FOUR(beforeMarch<>, 2919)     // likewise
+FOUR(epoch<>, 865566)
+FOUR(lastSecond<>, 86399)
+FOUR(million<>, 1000000)
+FOUR(dayMicros<>, 10546875)   // over 2 to the 13th
+
+// func scanDateTimesWide(ints []int64, text []byte, cells []columns.Cell, least, most int64, left *rowList)
+TEXT ·scanDateTimesWide(SB), NOSPLIT, $32-96
 	BEGIN
-	MOVQ            left+88(FP), R10
-	VPBROADCASTQ    monthZeros<>(SB), Z8
-	VPBROADCASTQ    monthMost<>(SB), Z9
-	VPBROADCASTQ    dayZeros<>(SB), Z10
-	VPBROADCASTQ    dayMost<>(SB), Z11
-	VPBROADCASTQ    clockZeros<>(SB), Z12
-	VPBROADCASTQ    clockMost<>(SB), Z13
-	VBROADCASTI32X4 dateDigits<>(SB), Z14
-	VBROADCASTI32X4 clockDigits<>(SB), Z15
-	EACH($0x010A010A010A010A, Z19)
-	EACH($0x0000000100010064, Z20)       // the year, and the month
-	EACH($0x00000001003C0E10, Z21)       // the hours and minutes as seconds, and the seconds
-	VMOVDQU64       months<>(SB), Z22
-	VPBROADCASTQ    least+72(FP), Z23
-	VPBROADCASTQ    most+80(FP), Z24
-	EACH($0x0000000000FF0000, Z25)
+	MOVQ         left+88(FP), R10
+	VPBROADCASTQ least+72(FP), Y11
+	VPBROADCASTQ most+80(FP), Y12
+	VMOVDQU      monthLengths<>(SB), Y10
+	VPXOR        Y13, Y13, Y13
 
 loop:
-	EIGHT
-	VPCMPEQQ.BCST nineteen<>(SB), Z1, K1, K1
-	VMOVDQA64.Z   Z0, K1, Z0
-	VPSUBQ.Z      Z17, Z2, K1, Z2
-	WORDS(Z0, R8, Z3, Z4)
-	WORDS(Z2, R8, Z6, Z5)
-	VPSUBB        Z8, Z3, Z3
-	VPSUBB        Z10, Z4, Z4
-	VPSUBB        Z12, Z5, Z5
-	VPANDQ        Z25, Z4, Z0
-	VPCMPEQQ.BCST letterT<>(SB), Z0, K2
-	VPXORQ        Z0, Z4, K2, Z4
-	VPSUBUSB      Z9, Z3, Z0
-	VPSUBUSB      Z11, Z4, Z1
-	VPSUBUSB      Z13, Z5, Z2
-	VPTERNLOGQ    $0xFE, Z2, Z1, Z0
-	VPTESTNMQ     Z0, Z0, K1, K1
+	CELLS
+	OUTSIDE(Y1, nineteen<>(SB), nineteen<>(SB), Y3)
+	WINDOWS(Y0, X6, Y6, X7, Y7)
+	WINDOWS(Y2, X8, Y8, X9, Y9)
+	VPUNPCKLQDQ Y7, Y6, Y3
+	VPUNPCKHQDQ Y7, Y6, Y4
+	VPUNPCKHQDQ Y9, Y8, Y5
+	VPSUBB      monthZeros<>(SB), Y3, Y3
+	VPSUBB      dayZeros<>(SB), Y4, Y4
+	VPSUBB      clockZeros<>(SB), Y5, Y5
+	VPCMPEQB    letterT<>(SB), Y4, Y0
+	VPANDN      Y4, Y0, Y4
+	VPSUBUSB    monthAbove<>(SB), Y3, Y0
+	VPSUBUSB    dayAbove<>(SB), Y4, Y1
+	VPSUBUSB    clockAbove<>(SB), Y5, Y2
+	VPOR        Y1, Y0, Y0
+	VPOR        Y2, Y0, Y0
+	FAULTY(Y0, Y13)
 
-	// Z3 becomes the year, Z2 the month, Z4 the day, and Z5 the second of the day.
-	VPSHUFB      Z14, Z3, Z3
-	VPSHUFB      Z15, Z5, Z5
-	VPMADDUBSW   Z19, Z3, Z3
-	VPMADDUBSW   Z19, Z4, Z4
-	VPMADDUBSW   Z19, Z5, Z5
-	VPMADDWD     Z20, Z3, Z3
-	VPMADDWD     Z21, Z5, Z5
-	VPSRLQ       $32, Z3, Z2
-	VPANDQ       Z18, Z3, Z3
-	VPANDQ.BCST  oneByte<>(SB), Z4, Z4
-	VPSRLQ       $32, Z5, Z0
-	VPANDQ       Z18, Z5, Z5
-	VPADDQ       Z0, Z5, Z5
-	VPCMPUQ.BCST $1, daySeconds<>(SB), Z5, K1, K1
-	VPCMPUQ.BCST $2, twelve<>(SB), Z2, K1, K1
-	VPERMD       Z22, Z2, Z0
-	VPANDQ.BCST  oneByte<>(SB), Z0, Z1
-	VPSUBQ.BCST  one<>(SB), Z4, Z6
-	VPCMPUQ      $1, Z1, Z6, K1, K1
+	// Y3 becomes the year, Y2 the month, Y4 the day, and Y5 the second of the day.
+	VPSHUFB    dateDigits<>(SB), Y3, Y3
+	VPSHUFB    clockDigits<>(SB), Y5, Y5
+	VPMADDUBSW tens<>(SB), Y3, Y3
+	VPMADDUBSW tens<>(SB), Y4, Y4
+	VPMADDUBSW tens<>(SB), Y5, Y5
+	VPMADDWD   yearAndMonth<>(SB), Y3, Y3
+	VPMADDWD   toSeconds<>(SB), Y5, Y5
+	VPSRLQ     $32, Y3, Y2
+	VPAND      low<>(SB), Y3, Y3
+	VPAND      oneByte<>(SB), Y4, Y4
+	VPSRLQ     $32, Y5, Y0
+	VPAND      low<>(SB), Y5, Y5
+	VPADDQ     Y0, Y5, Y5
+	VPCMPGTQ   lastSecond<>(SB), Y5, Y0
+	VPCMPGTQ   twelve<>(SB), Y2, Y1
+	VPOR       Y0, Y15, Y15
+	VPOR       Y1, Y15, Y15
+	VPSHUFB    Y2, Y10, Y1
+	OUTSIDE(Y4, one<>(SB), Y1, Y0)
 
 	// These are the steps of daysOf.
-	VPSRLQ        $8, Z0, Z0
-	VPADDQ        Z0, Z4, Z4
-	VPCMPUQ.BCST  $2, two<>(SB), Z2, K2
-	VPADDQ.BCST   fourCenturies<>(SB), Z3, Z3
-	VPSUBQ.BCST   one<>(SB), Z3, K2, Z3
-	VPMULUDQ.BCST yearDays<>(SB), Z3, Z0
-	VPMULUDQ.BCST hundredth<>(SB), Z3, Z1
-	VPSRLQ        $2, Z3, Z3
-	VPSRLQ        $21, Z1, Z2
-	VPSRLQ        $19, Z1, Z1
-	VPADDQ        Z0, Z3, Z3
-	VPSUBQ        Z1, Z2, Z2
-	VPADDQ        Z4, Z3, Z3
-	VPADDQ        Z2, Z3, Z3
-	VPSUBQ.BCST   epoch<>(SB), Z3, Z3
-	VPMULDQ.BCST  daySeconds<>(SB), Z3, Z3
-	VPADDQ        Z5, Z3, Z3
-	VPMULLQ.BCST  million<>(SB), Z3, Z3
-	VPCMPQ        $5, Z23, Z3, K1, K1
-	VPCMPQ        $2, Z24, Z3, K1, K1
+	VPCMPGTQ two<>(SB), Y2, Y0
+	VPADDQ   yearBefore<>(SB), Y3, Y3
+	VPSUBQ   Y0, Y3, Y3
+	VPANDN   twelve<>(SB), Y0, Y0
+	VPADDQ   Y0, Y2, Y2
+	VPMULUDQ monthDays<>(SB), Y2, Y2
+	VPSUBQ   beforeMarch<>(SB), Y2, Y2
+	VPSRLQ   $5, Y2, Y2
+	VPADDQ   Y2, Y4, Y4
+	VPMULUDQ yearDays<>(SB), Y3, Y0
+	VPMULUDQ hundredth<>(SB), Y3, Y1
+	VPSRLQ   $2, Y3, Y3
+	VPSRLQ   $21, Y1, Y2
+	VPSRLQ   $19, Y1, Y1
+	VPADDQ   Y0, Y3, Y3
+	VPSUBQ   Y1, Y2, Y2
+	VPADDQ   Y4, Y3, Y3
+	VPADDQ   Y2, Y3, Y3
+	VPSUBQ   epoch<>(SB), Y3, Y3
+	VPMULDQ  dayMicros<>(SB), Y3, Y3
+	VPSLLQ   $13, Y3, Y3
+	VPMULUDQ million<>(SB), Y5, Y5
+	VPADDQ   Y5, Y3, Y3
+	OUTSIDE(Y3, Y11, Y12, Y0)
 	KEEP
-	CMPQ          BX, cells_len+56(FP)
-	JB            loop
+	CMPQ     BX, cells_len+56(FP)
+	JB       loop
 
 	MOVQ DX, rowList_n(R10)
 	VZEROUPPER

@@ -53,35 +53,35 @@ func lastWords(text []byte, end uint32) (early, late uint64) {
 
 // numeralPattern describes unsigned numerals of up to 16 bytes, whose point is at one distance from their end.
 type numeralPattern struct {
-	// Each of the last 16 bytes is at least that of zeros, and at most that of most above it.
-	zeros, most [columns.Slack]byte
+	// Each of the last 16 bytes is at least that of zeros, and at most that of above more.
+	zeros, above [columns.Slack]byte
 	// digits has the position of each digit among those, or the highest bit for none.
 	digits            [columns.Slack]byte
-	shortest, longest uint64
-	// The value is from least up to spread more.
-	least, spread uint64
+	shortest, longest int
+	// These bound the value.
+	least, most uint64
 }
 
 // newNumeralPattern takes numerals that have all of their scale.
 func newNumeralPattern(scale, mostWhole int) numeralPattern {
-	p := numeralPattern{shortest: 1, longest: uint64(min(mostWhole, columns.Slack)), spread: math.MaxInt64}
+	p := numeralPattern{shortest: 1, longest: min(mostWhole, columns.Slack), most: math.MaxInt64}
 	for i := range p.zeros {
-		p.zeros[i], p.most[i], p.digits[i] = '0', 9, byte(i)
+		p.zeros[i], p.above[i], p.digits[i] = '0', 9, byte(i)
 	}
 	if point := columns.Slack - 1 - scale; point <= 0 || mostWhole <= 0 {
 		p.longest = 0
 	} else if scale > 0 {
-		p.zeros[point], p.most[point] = '.', 0
+		p.zeros[point], p.above[point] = '.', 0
 		copy(p.digits[1:], p.digits[:point])
-		p.digits[0], p.shortest, p.longest = 0x80, uint64(scale+2), uint64(scale+1+min(mostWhole, point))
+		p.digits[0], p.shortest, p.longest = 0x80, scale+2, scale+1+min(mostWhole, point)
 	}
 	return p
 }
 
-// scan reads whole eights of cells if the processor has AVX-512, and returns how many. It lists those that differ from the pattern.
+// scan reads all but the last few cells if the processor has AVX2, and returns how many. It lists those that differ from the pattern.
 func (p *numeralPattern) scan(ints []int64, column *format.Column, left *rowList) (done int) {
-	if left.n, done = 0, lanes.Eights(len(column.Cells)); done > 0 {
-		scanNumerals512(ints[:done], column.Text[:max(len(column.Text), columns.Slack)], column.Cells[:done], p, left)
+	if left.n, done = 0, lanes.Wide(len(column.Cells)); done > 0 {
+		scanNumeralsWide(ints[:done], column.Text[:max(len(column.Text), columns.Slack)], column.Cells[:done], p, left)
 	}
 	return done
 }
@@ -97,7 +97,7 @@ func (t *integer) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	} else {
 		scanTwoWords(ints[done:], column.Text, rest)
 	}
-	n, least, spread := left.n, t.pattern.least, t.pattern.spread
+	n, least, spread := left.n, t.least, t.pattern.most-t.least
 	for i := done; i < len(ints); i++ {
 		n = left.addUnless(uint64(ints[i])-least <= spread, n, i)
 	}

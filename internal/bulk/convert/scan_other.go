@@ -4,7 +4,7 @@ package convert
 
 import "bulkhead/internal/data/columns"
 
-func scanNumerals512([]int64, []byte, []columns.Cell, *numeralPattern, *rowList) {
+func scanNumeralsWide([]int64, []byte, []columns.Cell, *numeralPattern, *rowList) {
 	panic("unreachable")
 }
-func scanDateTimes512([]int64, []byte, []columns.Cell, int64, int64, *rowList) { panic("unreachable") }
+func scanDateTimesWide([]int64, []byte, []columns.Cell, int64, int64, *rowList) { panic("unreachable") }

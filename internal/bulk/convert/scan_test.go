@@ -71,6 +71,6 @@ func TestAColumnIsScannedAsItsFieldsAreParsed(t *testing.T) {
 			}
 		}
 		compare()
-		lanestest.Without512(compare)
+		lanestest.WithoutAVX2(compare)
 	}
 }

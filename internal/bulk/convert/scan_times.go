@@ -60,19 +60,19 @@ func (t *instant) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	left.n = n
 }
 
-// scanUsual reads whole seconds if the processor has AVX-512, and lists the other rows.
+// scanUsual reads whole seconds if the processor has AVX2, and lists the other rows.
 func (t *instant) scanUsual(ints []int64, column *format.Column, left *rowList) {
 	cells := column.Cells
-	done := lanes.Eights(len(cells))
+	done := lanes.Wide(len(cells))
 	if done == 0 || t.Kind == schema.Date || len(column.Text) < columns.Slack || cells[0].Len > 1 && cells[0].Len != dateTimeLen {
 		left.addAll(len(cells))
 		return
 	}
-	least, most := int64(math.MinInt64), int64(math.MaxInt64)
+	least, most := int64(math.MinInt64/2), int64(math.MaxInt64) // the assembly subtracts the least
 	if t.Kind == schema.Timestamp {
 		least, most = second, maxTimestamp
 	}
-	scanDateTimes512(ints[:done], column.Text, cells[:done], least, most, left)
+	scanDateTimesWide(ints[:done], column.Text, cells[:done], least, most, left)
 	left.n += copy(left.rows[left.n:], allRows[done:len(cells)])
 }
 

@@ -1,19 +1,21 @@
 package format
 
 import (
+	"cmp"
+
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/lanes"
 )
 
 // Most records are plain: quotes stand only round whole fields, and no field has an escape, a line break or what
-// may spell NULL. With AVX-512 those are cut many at a time, and the splitter sees only the others.
+// may spell NULL. With AVX2 those are cut many at a time, and the splitter sees only the others.
 
 const (
 	// plainStretch is how much text is cut at once. It and its cells fit the first-level cache.
 	plainStretch = 16 << 10
-	// plainBlock is how much of it the assembly reads in a step. It looks at one byte more.
-	plainBlock = 64
+	// plainBlock is how much of it the assembly reads in a step, and plainOverhang how much more it may look at.
+	plainBlock, plainOverhang = 64, 3
 	// plainRest is how much text is left to the splitter after a stretch that had too few plain records.
 	plainRest = 12 * plainStretch
 	// plainRun bounds the records that are put in the grid before any is judged.
@@ -23,39 +25,37 @@ const (
 // plainSyntax is what the assembly knows of a syntax.
 type plainSyntax struct {
 	// These have every bit if there are quotes, if there are escapes, and if CR LF ends a line.
-	quotes, escapes, returns         uint64
-	delimiter, quote, escape, marker byte
+	quotes, escapes, returns uint64
+	// Each is a byte, or noByte.
+	delimiter, quote, escape, marker uint32
 	empty, quotedEmpty               uint32
 }
 
-// A stop is where a record ends, or where it shows that it is not plain.
+const noByte = 0x100
+
+// A stop is where a record ends, or where it shows that it is not plain, or both.
 type stop uint32
 
-const oddStop = 1 << 15
+const lineStop, oddStop = 1 << 14, 1 << 15
 
 // cells counts those of the stretch, up to this one's.
 func (s stop) cells() int { return int(s>>16) + 1 }
 
 // end is the place after it in the stretch.
-func (s stop) end() int { return int(s%oddStop) + 1 }
+func (s stop) end() int { return int(s%lineStop) + 1 }
 
 // plainCuts is the memory of a stretch. Each list has room for a step too many.
 type plainCuts struct {
-	// places and kinds describe the delimiters and the stops, after one that stands for the stretch's start.
+	// Each mark has its place, and the bytes from the one before it on. The first stands for the stretch's start.
 	places [1 + plainStretch + plainBlock]int16
-	kinds  [1 + plainStretch + plainBlock]byte
+	around [1 + plainStretch + plainBlock][4]byte
 	// cells has the field that ends at each.
 	cells [plainStretch + plainBlock]columns.Cell
 	stops [plainStretch + plainBlock]stop
 }
 
-// The bits of a kind.
-const (
-	endsLine    = 1
-	afterReturn = 2
-	beforeQuote = 4
-	notPlain    = 0x80
-)
+// oddMark is a backslash, as the assembly writes it in around. That is never a delimiter here.
+const oddMark = '\\' << 8
 
 // plainCutter finds the runs of plain records in a window. Start must come first.
 type plainCutter struct {
@@ -77,14 +77,16 @@ type plainCutter struct {
 
 // start takes the splitter's first whole lines, which are known to be UTF-8.
 func (p *plainCutter) start(s *splitter, c *cutter, g *grid, valid int) {
-	*p = plainCutter{memory: p.memory, data: s.data[:valid], origin: cap(g.window) - cap(s.data), syntax: plainSyntax{
+	*p = plainCutter{memory: p.memory, origin: cap(g.window) - cap(s.data)}
+	if !lanes.HasAVX2 || s.padded || s.newline != '\n' || s.delimiter == '\\' || s.delimiter == '\r' {
+		return
+	}
+	p.data, p.syntax = s.data[:valid], plainSyntax{
 		quotes: allIf(s.quote != 0), escapes: allIf(s.escape != 0), returns: allIf(!s.keepReturns),
-		delimiter: s.delimiter, quote: s.quote, escape: s.escape, marker: (s.nulls.marker + `\`)[0],
-		empty: c.empty, quotedEmpty: c.quotedEmpty,
-	}}
-	if !lanes.Has512 || s.padded || s.newline != '\n' {
-		p.data = nil
-	} else if p.memory == nil {
+		delimiter: uint32(s.delimiter), quote: cmp.Or(uint32(s.quote), noByte), escape: uint32(s.escape),
+		marker: uint32((s.nulls.marker + `\`)[0]), empty: c.empty, quotedEmpty: c.quotedEmpty,
+	}
+	if p.memory == nil {
 		p.memory = pool.Slices[plainCuts]{}.Get(1)
 	}
 }
@@ -114,10 +116,10 @@ func (p *plainCutter) run(g *grid, from, most int) []stop {
 		}
 		n++
 	}
-	// Eight records are read at a time, so the last of a stretch that has little but delimiters may be left to the splitter.
+	// Four records are read at a time, so the last of a stretch that has little but delimiters may be left to the splitter.
 	cells := p.memory[0].cells[p.cell:]
-	if n = min(n, (len(cells)-1)/width&^7); n > 0 {
-		transpose512(g.cells, len(g.lines), cells, n)
+	if n = min(n, (len(cells)-1)/width&^3); n > 0 {
+		transpose(g.cells, len(g.lines), cells, n)
 		p.ran, p.taken = n, p.taken+p.base+p.stops[n-1].end()-from
 	}
 	return p.stops[:n]
@@ -130,7 +132,7 @@ func (p *plainCutter) reach(from int) bool {
 		p.stops = p.stops[p.ran-1:]
 	}
 	for p.ran = 0; len(p.stops) > 0 && p.base+p.stops[0].end() <= from; {
-		if s := p.stops[0]; s&oddStop == 0 {
+		if s := p.stops[0]; s&lineStop != 0 {
 			p.at, p.cell = p.base+s.end(), s.cells()
 		}
 		p.stops = p.stops[1:]
@@ -146,13 +148,12 @@ func (p *plainCutter) cut(from int) bool {
 	}
 	p.base, p.limit, p.at, p.cell, p.taken = from, min(from+plainStretch, len(p.data)), from, 0, 0
 	cuts, blocks := &p.memory[0], (p.limit-from+plainBlock-1)/plainBlock
-	if cuts.places[0], cuts.kinds[0] = -1, 0; p.syntax.quotes != 0 && p.data[from] == p.syntax.quote {
-		cuts.kinds[0] = beforeQuote
-	}
-	// The window has room after its text.
-	p.stops = cuts.stops[:cutPlain512(cuts, p.data[from:from+blocks*plainBlock+1], uint32(p.origin+from), &p.syntax)]
-	for len(p.stops) > 0 && from+p.stops[len(p.stops)-1].end() > p.limit {
-		p.stops = p.stops[:len(p.stops)-1]
+	cuts.places[0], cuts.around[0] = -1, [4]byte{2: p.data[from]}
+	marks := markPlain(cuts, p.data[from:from+blocks*plainBlock+plainOverhang], &p.syntax) // the window has room after its text
+	clear(cuts.places[1+marks:][:8])                                                       // or their stops could have any bits
+	p.stops = cuts.stops[:cutMarked(cuts, marks, uint32(p.origin+from), &p.syntax)]
+	for n := len(p.stops); n > 0 && (p.stops[n-1].cells() > marks || from+p.stops[n-1].end() > p.limit); n-- {
+		p.stops = p.stops[:n-1]
 	}
 	return true
 }

@@ -2,12 +2,18 @@ package format
 
 import "bulkhead/internal/data/columns"
 
-// cutPlain512 fills cuts from whole blocks of text, which begin a record and lie at origin. It returns the number of stops.
+// markPlain lists the separators of a text that begins a record, and what is odd in it. The text is whole blocks and
+// plainOverhang more bytes, and the byte before it is read too.
 //
 //go:noescape
-func cutPlain512(cuts *plainCuts, text []byte, origin uint32, syntax *plainSyntax) (stops int)
+func markPlain(cuts *plainCuts, text []byte, syntax *plainSyntax) (marks int)
 
-// transpose512 deals the cells of n records to the columns, from a row on. It may overwrite seven more rows.
+// cutMarked makes cells and stops of the marks of a text that lies at origin. It takes eight at a time.
 //
 //go:noescape
-func transpose512(to []cellColumn, row int, cells []columns.Cell, n int)
+func cutMarked(cuts *plainCuts, marks int, origin uint32, syntax *plainSyntax) (stops int)
+
+// transpose deals the cells of n records to the columns, from a row on. It takes four at a time.
+//
+//go:noescape
+func transpose(to []cellColumn, row int, cells []columns.Cell, n int)

@@ -1,69 +1,70 @@
 #include "textflag.h"
 #include "go_asm.h"
 
-#define COUNT(at) DATA counting<>+at(SB)/8, $(0x0706050403020100+at*0x0101010101010101)
+#define EIGHT(name, value) DATA name+0(SB)/8, $(value*0x100000001); DATA name+8(SB)/8, $(value*0x100000001); DATA name+16(SB)/8, $(value*0x100000001); DATA name+24(SB)/8, $(value*0x100000001); GLOBL name(SB), RODATA|NOPTR, $32
 
-COUNT(0)
-COUNT(8)
-COUNT(16)
-COUNT(24)
-COUNT(32)
-COUNT(40)
-COUNT(48)
-COUNT(56)
-GLOBL counting<>(SB), RODATA|NOPTR, $64
+EIGHT(oneByte<>, 0xFF)
+EIGHT(lineFeed<>, 0x0A)
+EIGHT(lineReturn<>, 0x0D)
+EIGHT(backslash<>, 0x5C)
+EIGHT(odd<>, const_oddStop)
+EIGHT(last<>, const_lineStop)
+EIGHT(eightOn<>, 0x80000)
 
-// The two halves of sixteen cells, from their places and their lengths.
-DATA paired<>+0(SB)/8, $0x1303120211011000
-DATA paired<>+8(SB)/8, $0x1707160615051404
-DATA paired<>+16(SB)/8, $0x1B0B1A0A19091808
-DATA paired<>+24(SB)/8, $0x1F0F1E0E1D0D1C0C
-GLOBL paired<>(SB), RODATA|NOPTR, $32
-
-#define EACH(how, value, z) MOVL $value, AX; how AX, z
+// MASK sets to a bit for each byte of the block, in Y0 and Y1, that equals those of y.
+#define MASK(y, to) \
+	VPCMPEQB  y, Y0, Y2 \
+	VPCMPEQB  y, Y1, Y3 \
+	VPMOVMSKB Y2, to    \
+	VPMOVMSKB Y3, DX    \
+	SHLQ      $32, DX   \
+	ORQ       DX, to
 
 // AFTER sets to the bits that follow those of mask. Carry has the last of the block before, and then this one's.
 #define AFTER(mask, carry, to) LEAQ (carry)(mask*2), to; MOVQ mask, carry; SHRQ $63, carry
 
-// func cutPlain512(cuts *plainCuts, text []byte, origin uint32, syntax *plainSyntax) (stops int)
-TEXT ·cutPlain512(SB), NOSPLIT, $8-56
+// LIST takes the lowest mark of CX. Without one it lists what will be overwritten.
+#define LIST(i) \
+	TZCNTQ CX, AX                                \
+	BLSRQ  CX, CX                                \
+	ADDQ   R12, AX                               \
+	MOVL   -1(SI)(AX*1), DX                      \
+	MOVW   AX, (plainCuts_places+2+2*i)(DI)(BX*2) \
+	MOVL   DX, (plainCuts_around+4+4*i)(DI)(BX*4)
+
+// func markPlain(cuts *plainCuts, text []byte, syntax *plainSyntax) (marks int)
+TEXT ·markPlain(SB), NOSPLIT, $32-48
 	MOVQ         cuts+0(FP), DI
 	MOVQ         text_base+8(FP), SI
 	MOVQ         text_len+16(FP), AX
-	LEAQ         -const_plainBlock(SI)(AX*1), AX
-	MOVQ         AX, last-8(SP)
-	MOVQ         syntax+40(FP), BX
-	VPBROADCASTB plainSyntax_delimiter(BX), Z16
-	VPBROADCASTB plainSyntax_quote(BX), Z17
-	VPBROADCASTB plainSyntax_escape(BX), Z18
-	VPBROADCASTB plainSyntax_marker(BX), Z19
-	KMOVQ        plainSyntax_quotes(BX), K5
-	KMOVQ        plainSyntax_escapes(BX), K6
-	KMOVQ        plainSyntax_returns(BX), K7
-	EACH(VPBROADCASTB, 0x0A, Z20)
-	EACH(VPBROADCASTB, 0x0D, Z21)
-	EACH(VPBROADCASTB, 0x5C, Z22)
-	EACH(VPBROADCASTB, const_endsLine, Z23)
-	EACH(VPBROADCASTB, const_afterReturn, Z24)
-	EACH(VPBROADCASTB, const_beforeQuote, Z25)
-	EACH(VPBROADCASTB, const_notPlain, Z26)
-	EACH(VPBROADCASTW, const_plainBlock, Z27)
-	VMOVDQU64    counting<>(SB), Z28
-	VPXORQ       Z29, Z29, Z29               // the block's place
+	SUBQ         $(const_plainBlock+const_plainOverhang), AX
+	MOVQ         AX, lastBlock-8(SP)
+	MOVQ         syntax+32(FP), BX
+	VPBROADCASTB plainSyntax_delimiter(BX), Y8
+	VPBROADCASTB plainSyntax_quote(BX), Y9
+	VPBROADCASTB plainSyntax_escape(BX), Y10
+	VPBROADCASTB lineFeed<>(SB), Y11
+	VPBROADCASTB lineReturn<>(SB), Y12
+	MOVQ         plainSyntax_quotes(BX), AX
+	MOVQ         AX, quotes-16(SP)
+	MOVQ         plainSyntax_escapes(BX), AX
+	MOVQ         AX, escapes-24(SP)
+	MOVQ         plainSyntax_returns(BX), AX
+	MOVQ         AX, returns-32(SP)
 	VPCMPEQB     X7, X7, X7
-	XORQ         R8, R8                      // how many have been listed
-	XORQ         R9, R9                      // every bit, if the block begins inside quotes
-	MOVQ         $1, R10                     // the carries: of separators,
-	XORQ         R11, R11                    // of closing quotes,
-	XORQ         R12, R12                    // and of the CR of a CR LF
+	XORQ         R8, R8                        // how many have been listed
+	XORQ         R9, R9                        // every bit, if the block begins inside quotes
+	MOVQ         $1, R10                       // the carry of separators
+	XORQ         R11, R11                      // and that of closing quotes
+	XORQ         R12, R12                      // the block's place
 
 block:
-	VMOVDQU64 (SI), Z0
-	VMOVDQU64 1(SI), Z1
+	VMOVDQU (SI)(R12*1), Y0
+	VMOVDQU 32(SI)(R12*1), Y1
 
 	// A product with ones, without carries, has the bits from each opening quote up to its closing one.
-	VPCMPEQB   Z17, Z0, K5, K1
-	KMOVQ      K1, AX
+	MASK(Y9, AX)
+	ANDQ       quotes-16(SP), AX
 	VMOVQ      AX, X2
 	VPCLMULQDQ $0, X7, X2, X2
 	VMOVQ      X2, BX
@@ -71,147 +72,172 @@ block:
 	MOVQ       BX, R9
 	SARQ       $63, R9
 
-	// CX has the separators, and R13 what is odd. A line break inside quotes is, and an escape.
-	VPCMPEQB Z20, Z0, K1
-	VPCMPEQB Z16, Z0, K2
-	VPCMPEQB Z18, Z0, K6, K3
-	KMOVQ    K1, R13
-	KMOVQ    K2, CX
-	KMOVQ    K3, DX
-	ORQ      R13, CX
-	ANDNQ    CX, BX, CX
-	ANDQ     BX, R13
-	ORQ      DX, R13
+	// CX has the separators, R14 the line feeds, and R13 what is odd. An opening quote that begins no field is.
+	MASK(Y11, R14)
+	MASK(Y8, CX)
+	ORQ   R14, CX
+	ANDNQ CX, BX, CX
+	AFTER(CX, R10, R13)
+	ANDNQ BX, R13, R13
+	ANDQ  AX, R13
 
-	// So is an opening quote that begins no field, and a field that begins as NULL does.
-	AFTER(CX, R10, DX)
-	ANDNQ    AX, BX, R14
-	ANDQ     BX, AX
-	ANDNQ    AX, DX, AX
-	ORQ      AX, R13
-	VPCMPEQB Z22, Z0, K2
-	VPCMPEQB Z19, Z0, K3
-	KORQ     K2, K3, K2
-	KMOVQ    K2, AX
-	ANDQ     DX, AX
-	ORQ      AX, R13
+	// So is what follows a closing quote, and any CR, but for a separator and the CR of a CR LF.
+	ANDNQ   AX, BX, AX
+	AFTER(AX, R11, DX)
+	ANDNQ   DX, CX, DX
+	ORQ     DX, R13
+	ANDQ    R14, BX
+	MASK(Y12, AX)
+	ORQ     AX, R13
+	CMPB    const_plainBlock(SI)(R12*1), $0x0A
+	SETEQ   DX
+	SHRQ    $1, DX, R14
+	ANDQ    R14, AX
+	ANDQ    returns-32(SP), AX
+	ANDNQ   R13, AX, R13
+	ORQ     R13, CX
+	ORQ     BX, CX
+	MOVQ    BX, R14
+	CMPQ    escapes-24(SP), $0
+	JEQ     list
+	MASK(Y10, AX)
+	ORQ     AX, CX
 
-	// So is a CR that ends no line, and whatever else follows a closing quote.
-	VPCMPEQB Z21, Z0, K2
-	VPCMPEQB Z20, Z1, K7, K3
-	KMOVQ    K2, AX
-	KMOVQ    K3, BX
-	ANDQ     AX, BX
-	XORQ     BX, AX
-	ORQ      AX, R13
-	AFTER(R14, R11, DX)
-	ANDNQ    DX, CX, DX
-	ANDNQ    DX, BX, DX
-	ORQ      DX, R13
+list:
+	MOVQ    CX, R13
+	MOVQ    R8, BX
+	POPCNTQ CX, AX
+	ADDQ    AX, R8
+	LIST(0)
+	LIST(1)
+	LIST(2)
+	LIST(3)
 
-	AFTER(BX, R12, DX)
-	KMOVQ         DX, K2
-	VPCMPEQB      Z17, Z1, K5, K3
-	KMOVQ         R13, K4
-	VMOVDQU8.Z    Z23, K1, Z2
-	VPADDB        Z24, Z2, K2, Z2
-	VPADDB        Z25, Z2, K3, Z2
-	VPADDB        Z26, Z2, K4, Z2
-	ORQ           R13, CX
-	KMOVQ         CX, K1
-	VPCOMPRESSB   Z2, K1, Z2
-	VMOVDQA64     Z28, Z3
-	VPCOMPRESSB   Z3, K1, Z3
-	VMOVDQU64     Z2, (plainCuts_kinds+1)(DI)(R8*1)
-	VPMOVZXBW     Y3, Z4
-	VPADDW        Z29, Z4, Z4
-	VMOVDQU64     Z4, (plainCuts_places+2)(DI)(R8*2)
-	POPCNTQ       CX, CX
-	CMPQ          CX, $32
-	JBE           next
-	VEXTRACTI64X4 $1, Z3, Y3
-	VPMOVZXBW     Y3, Z4
-	VPADDW        Z29, Z4, Z4
-	VMOVDQU64     Z4, (plainCuts_places+66)(DI)(R8*2)
+more:
+	LIST(4)
+	LIST(5)
+	LIST(6)
+	LIST(7)
+	ADDQ  $4, BX
+	TESTQ CX, CX
+	JNZ   more
+
+	// A line feed inside quotes is odd too, so it must not be listed as one.
+	TESTQ R14, R14
+	JNZ   quoted
 
 next:
-	ADDQ   CX, R8
-	VPADDW Z27, Z29, Z29
-	ADDQ   $const_plainBlock, SI
-	CMPQ   SI, last-8(SP)
-	JB     block
+	ADDQ $const_plainBlock, R12
+	CMPQ R12, lastBlock-8(SP)
+	JLE  block
 
-	// The rest makes cells and stops of sixteen at a time.
-	VPXOR        X0, X0, X0
-	VMOVDQU      X0, (plainCuts_kinds+1)(DI)(R8*1)
-	MOVQ         syntax+40(FP), BX
-	VPBROADCASTD plainSyntax_empty(BX), Z16
-	VPBROADCASTD plainSyntax_quotedEmpty(BX), Z17
-	MOVL         origin+32(FP), AX
-	VPBROADCASTD AX, Z18
-	EACH(VPBROADCASTD, 1, Z19)
-	EACH(VPBROADCASTD, const_afterReturn, Z20)
-	EACH(VPBROADCASTD, const_beforeQuote, Z21)
-	EACH(VPBROADCASTD, (const_endsLine+const_notPlain), Z22)
-	EACH(VPBROADCASTD, const_oddStop, Z23)
-	EACH(VPBROADCASTD, (16<<16), Z24)
-	VPMOVZXBD    paired<>+0(SB), Z25
-	VPMOVZXBD    paired<>+16(SB), Z26
-	VPMOVZXBD    counting<>(SB), Z27
-	VPSLLD       $16, Z27, Z27                       // the number of each, as a stop has it
+	MOVQ R8, marks+40(FP)
+	VZEROUPPER
+	RET
+
+quoted:
+	BLSIQ   R14, AX
+	NEGQ    AX
+	ANDQ    R13, AX
+	POPCNTQ AX, AX
+	NEGQ    AX
+	ADDQ    R8, AX
+	MOVL    $const_oddMark, (plainCuts_around+4)(DI)(AX*4)
+	BLSRQ   R14, R14
+	JNZ     quoted
+	JMP     next
+
+// func cutMarked(cuts *plainCuts, marks int, origin uint32, syntax *plainSyntax) (stops int)
+TEXT ·cutMarked(SB), NOSPLIT, $0-40
+	MOVQ         cuts+0(FP), DI
+	MOVQ         syntax+24(FP), BX
+	VPBROADCASTD plainSyntax_delimiter(BX), Y8
+	VPBROADCASTD plainSyntax_quote(BX), Y9
+	VPBROADCASTD plainSyntax_marker(BX), Y10
+	VMOVDQU      lineReturn<>(SB), Y11
+	VPBROADCASTD plainSyntax_empty(BX), Y12
+	VPBROADCASTD plainSyntax_quotedEmpty(BX), Y13
+	MOVL         origin+16(FP), AX
+	INCL         AX
+	VMOVD        AX, X14
+	VPBROADCASTD X14, Y14
+	LEAQ         bulkhead∕internal∕data∕lanes·SetBits(SB), R8
+	VPMOVZXBD    (8*0xFF)(R8), Y15
+	VPSLLD       $16, Y15, Y15                     // the number of each, as a stop has it
 	XORQ         CX, CX
 	XORQ         DX, DX
 
-sixteen:
-	VPMOVSXWD     plainCuts_places(DI)(CX*2), Z0
-	VPMOVSXWD     (plainCuts_places+2)(DI)(CX*2), Z1
-	VPMOVZXBD     plainCuts_kinds(DI)(CX*1), Z2
-	VPMOVZXBD     (plainCuts_kinds+1)(DI)(CX*1), Z3
-	VPTESTMD      Z21, Z2, K1
-	VPTESTMD      Z20, Z3, K2
-	VPADDD        Z19, Z0, Z0
-	VPADDD        Z19, Z0, K1, Z0
-	VPSUBD        Z0, Z1, Z4
-	VPSUBD        Z19, Z4, K1, Z4
-	VPSUBD        Z19, Z4, K2, Z4
-	VPADDD        Z18, Z0, Z0
-	VPTESTNMD     Z4, Z4, K2
-	VPBLENDMD     Z17, Z16, K1, Z5
-	VMOVDQA32     Z5, K2, Z0
-	VMOVDQA64     Z0, Z5
-	VPERMT2D      Z4, Z25, Z0
-	VPERMT2D      Z4, Z26, Z5
-	VMOVDQU64     Z0, plainCuts_cells(DI)(CX*8)
-	VMOVDQU64     Z5, (plainCuts_cells+64)(DI)(CX*8)
-	VPTESTMD      Z22, Z3, K1
-	VPSLLD        $8, Z3, Z3
-	VPTERNLOGD    $0xF8, Z23, Z3, Z1
-	VPORD         Z27, Z1, Z1
-	VPCOMPRESSD   Z1, K1, Z1
-	VMOVDQU64     Z1, plainCuts_stops(DI)(DX*4)
-	KMOVW         K1, AX
-	POPCNTL       AX, AX
-	ADDQ          AX, DX
-	VPADDD        Z24, Z27, Z27
-	ADDQ          $16, CX
-	CMPQ          CX, R8
-	JB            sixteen
+eight:
+	// Y2 marks the fields that are quoted, and Y3 those that may spell NULL.
+	VPMOVSXWD plainCuts_places(DI)(CX*2), Y0
+	VPMOVSXWD (plainCuts_places+2)(DI)(CX*2), Y1
+	VMOVDQU   (plainCuts_around+2)(DI)(CX*4), Y4
+	VPAND     oneByte<>(SB), Y4, Y4
+	VPCMPEQD  Y9, Y4, Y2
+	VPCMPEQD  Y10, Y4, Y3
+	VPCMPEQD  backslash<>(SB), Y4, Y4
+	VPOR      Y4, Y3, Y3
 
-	MOVQ DX, stops+48(FP)
+	// Y5 marks those that end their lines, and Y6 those that end in CR LF.
+	VMOVDQU  (plainCuts_around+4)(DI)(CX*4), Y4
+	VPAND    oneByte<>(SB), Y4, Y6
+	VPSRLD   $8, Y4, Y4
+	VPAND    oneByte<>(SB), Y4, Y4
+	VPCMPEQD lineFeed<>(SB), Y4, Y5
+	VPCMPEQD Y8, Y4, Y4
+	VPCMPEQD Y11, Y6, Y6
+	VPAND    Y5, Y6, Y6
+
+	// All but plain fields before delimiters are stops.
+	VPOR      Y5, Y4, Y7
+	VPANDN    Y7, Y3, Y7
+	VPANDN    odd<>(SB), Y7, Y7
+	VPAND     last<>(SB), Y5, Y5
+	VPOR      Y5, Y7, Y7
+	VPOR      Y15, Y1, Y5
+	VPOR      Y5, Y7, Y7
+	VPANDN    Y4, Y3, Y4
+	VMOVMSKPS Y4, AX
+	XORL      $0xFF, AX
+	VPMOVZXBD (R8)(AX*8), Y4
+	VPERMD    Y7, Y4, Y7
+	VMOVDQU   Y7, plainCuts_stops(DI)(DX*4)
+	POPCNTL   AX, AX
+	ADDQ      AX, DX
+
+	VPSUBD       Y2, Y0, Y0
+	VPSUBD       Y0, Y1, Y1
+	VPADDD       Y2, Y1, Y1
+	VPADDD       Y6, Y1, Y1
+	VPCMPEQD     Y3, Y3, Y3
+	VPADDD       Y3, Y1, Y1
+	VPADDD       Y14, Y0, Y0
+	VPXOR        Y3, Y3, Y3
+	VPCMPEQD     Y3, Y1, Y3
+	VPBLENDVB    Y2, Y13, Y12, Y4
+	VPBLENDVB    Y3, Y4, Y0, Y0
+	VPUNPCKLDQ   Y1, Y0, Y2
+	VPUNPCKHDQ   Y1, Y0, Y3
+	VMOVDQU      X2, plainCuts_cells(DI)(CX*8)
+	VMOVDQU      X3, (plainCuts_cells+16)(DI)(CX*8)
+	VEXTRACTI128 $1, Y2, (plainCuts_cells+32)(DI)(CX*8)
+	VEXTRACTI128 $1, Y3, (plainCuts_cells+48)(DI)(CX*8)
+	VPADDD       eightOn<>(SB), Y15, Y15
+	ADDQ         $8, CX
+	CMPQ         CX, marks+8(FP)
+	JB           eight
+
+	MOVQ DX, stops+32(FP)
 	VZEROUPPER
 	RET
 
 #define COLUMN ((const_BatchLen+8)*8)
 
-// PAIR loads two cells of a row, and of the second, fourth and sixth after it.
-#define PAIR(row, x, z) \
-	VMOVDQU      (row), x              \
-	VINSERTI64X2 $1, (row)(R9*2), z, z \
-	VINSERTI64X2 $2, (row)(R9*4), z, z \
-	VINSERTI64X2 $3, (row)(R10*2), z, z
+// PAIR loads two cells of a row, and of the second after it.
+#define PAIR(row, x, y) VMOVDQU (row), x; VINSERTI128 $1, (row)(R9*2), y, y
 
-// func transpose512(to []cellColumn, row int, cells []columns.Cell, n int)
-TEXT ·transpose512(SB), NOSPLIT, $0-64
+// func transpose(to []cellColumn, row int, cells []columns.Cell, n int)
+TEXT ·transpose(SB), NOSPLIT, $0-64
 	MOVQ to_base+0(FP), R11
 	MOVQ row+24(FP), AX
 	LEAQ (R11)(AX*8), R11
@@ -219,7 +245,6 @@ TEXT ·transpose512(SB), NOSPLIT, $0-64
 	MOVQ n+56(FP), DX
 	MOVQ to_len+8(FP), R9
 	SHLQ $3, R9               // the length of a row
-	LEAQ (R9)(R9*2), R10
 
 rows:
 	MOVQ R11, DI
@@ -228,23 +253,23 @@ rows:
 	MOVQ to_len+8(FP), CX
 
 columns:
-	PAIR(SI, X0, Z0)
-	PAIR(BX, X1, Z1)
-	VPUNPCKLQDQ Z1, Z0, Z2
-	VMOVDQU64   Z2, (DI)
+	PAIR(SI, X0, Y0)
+	PAIR(BX, X1, Y1)
+	VPUNPCKLQDQ Y1, Y0, Y2
+	VMOVDQU     Y2, (DI)
 	SUBQ        $2, CX
 	JL          next
-	VPUNPCKHQDQ Z1, Z0, Z2
-	VMOVDQU64   Z2, COLUMN(DI)
+	VPUNPCKHQDQ Y1, Y0, Y2
+	VMOVDQU     Y2, COLUMN(DI)
 	LEAQ        (2*COLUMN)(DI), DI
 	LEAQ        16(SI), SI
 	LEAQ        16(BX), BX
 	JG          columns
 
 next:
-	ADDQ $64, R11
-	LEAQ (R12)(R9*8), R12
-	SUBQ $8, DX
+	ADDQ $32, R11
+	LEAQ (R12)(R9*4), R12
+	SUBQ $4, DX
 	JG   rows
 	VZEROUPPER
 	RET

@@ -4,5 +4,6 @@ package format
 
 import "bulkhead/internal/data/columns"
 
-func cutPlain512(*plainCuts, []byte, uint32, *plainSyntax) int { panic("unreachable") }
-func transpose512([]cellColumn, int, []columns.Cell, int)      { panic("unreachable") }
+func markPlain(*plainCuts, []byte, *plainSyntax) int      { panic("unreachable") }
+func cutMarked(*plainCuts, int, uint32, *plainSyntax) int { panic("unreachable") }
+func transpose([]cellColumn, int, []columns.Cell, int)    { panic("unreachable") }

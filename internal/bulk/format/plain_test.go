@@ -39,7 +39,7 @@ func mostlyPlain(r *rand.Rand, width, size, rarity int) string {
 }
 
 func TestPlainRecordsHaveTheSplittersFields(t *testing.T) {
-	if !lanes.Has512 {
+	if !lanes.HasAVX2 {
 		t.Skip("the splitter reads every record on this processor")
 	}
 	r, taken := rand.New(rand.NewPCG(1, 1)), 0
@@ -82,7 +82,7 @@ func TestPlainRecordsHaveTheSplittersFields(t *testing.T) {
 	require.Greater(t, taken, 50_000)
 }
 
-func TestAFileReadsTheSameWithAVX512(t *testing.T) {
+func TestAFileReadsTheSameWithoutAssembly(t *testing.T) {
 	dir, rows := t.TempDir(), 0
 	for seed := range uint64(150) {
 		r := rand.New(rand.NewPCG(seed, 2))

@@ -59,13 +59,13 @@ func (c *Table) InKeys(made *columns.Scratch, position int, from *columns.Column
 	return made.Column(field)
 }
 
-// addPlainKeys adds the keys of as many Counted cells as are NULL, or short text with no byte to escape, if the processor has AVX-512.
+// addPlainKeys adds the keys of as many Counted cells as are NULL, or short text with no byte to escape, if the processor has AVX2.
 func addPlainKeys(made *columns.Scratch, text []byte, cells []columns.Cell) (done int) {
-	if !lanes.Has512 {
+	if !lanes.HasAVX2 {
 		return 0
 	}
 	return made.AddMany(len(cells), plainKeyRoom, func(dst []byte, at uint32, keys []columns.Cell) int {
-		return plainKeys512(dst, at, keys, text, cells)
+		return plainKeys(dst, at, keys, text, cells)
 	})
 }
 

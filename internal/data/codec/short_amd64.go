@@ -7,7 +7,7 @@ import "bulkhead/internal/data/columns"
 //go:noescape
 func copyShort(dst []byte, at uint32, cells []columns.Cell, text []byte, from []columns.Cell) (done int, end uint32)
 
-// plainKeys512 is the work of addPlainKeys. Keys and dst must have room for all, at plainKeyRoom each.
+// plainKeys is the work of addPlainKeys. Keys and dst must have room for all, at plainKeyRoom each.
 //
 //go:noescape
-func plainKeys512(dst []byte, at uint32, keys []columns.Cell, text []byte, from []columns.Cell) (done int)
+func plainKeys(dst []byte, at uint32, keys []columns.Cell, text []byte, from []columns.Cell) (done int)

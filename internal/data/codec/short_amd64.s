@@ -41,42 +41,60 @@ done:
 	MOVL DX, end+112(FP)
 	RET
 
-// func plainKeys512(dst []byte, at uint32, keys []columns.Cell, text []byte, from []columns.Cell) (done int)
-TEXT ·plainKeys512(SB), NOSPLIT, $0-112
+// A window on this has as many bytes set as it begins before the middle.
+DATA halves<>+0(SB)/8, $-1
+DATA halves<>+8(SB)/8, $-1
+DATA halves<>+16(SB)/8, $-1
+DATA halves<>+24(SB)/8, $-1
+DATA halves<>+32(SB)/8, $-1
+DATA halves<>+40(SB)/8, $-1
+DATA halves<>+48(SB)/8, $-1
+DATA halves<>+56(SB)/8, $-1
+GLOBL halves<>(SB), RODATA|NOPTR, $128
+
+// HALF copies 32 bytes of a cell, and sets a byte of low for each within the cell that needs an escape.
+#define HALF(at, low) \
+	VMOVDQU  (1+at)(R8)(BX*1), Y0 \
+	VMOVDQU  Y0, at(DI)(DX*1)     \
+	VPSUBUSB Y0, Y1, low          \
+	VPAND    at(R14), low, low
+
+// func plainKeys(dst []byte, at uint32, keys []columns.Cell, text []byte, from []columns.Cell) (done int)
+TEXT ·plainKeys(SB), NOSPLIT, $0-112
 	MOVQ         dst_base+0(FP), DI
 	MOVL         at+24(FP), DX
 	MOVQ         keys_base+32(FP), R9
 	MOVQ         text_base+56(FP), R8
 	MOVQ         text_len+64(FP), R10
+	SUBQ         $const_plainKeyRoom, R10
 	MOVQ         from_base+80(FP), SI
 	MOVQ         from_len+88(FP), R11
-	MOVL         $const_terminator, AX
-	VPBROADCASTB AX, Z1
 	MOVL         $const_firstPlain, AX
-	VPBROADCASTB AX, Z2
-	MOVQ         $-1, R12
+	VMOVD        AX, X1
+	VPBROADCASTB X1, Y1
+	LEAQ         halves<>+64(SB), R12
 	XORQ         AX, AX
 
 cell:
-	MOVL       (SI)(AX*8), BX
-	MOVL       4(SI)(AX*8), CX
-	LEAQ       (BX)(CX*1), R13
-	CMPQ       R13, R10
-	JA         done
-	LEAL       -1(CX), R13                // the length after the tag
-	CMPL       R13, $const_plainKeyRoom
-	JAE        done
-	LEAL       const_zeroTag(R13), R14
-	CMPB       R14, (R8)(BX*1)
-	JNE        null
-	BZHIQ      R13, R12, R13
-	KMOVQ      R13, K1
-	VMOVDQA64  Z1, Z0
-	VMOVDQU8   1(R8)(BX*1), K1, Z0
-	VPCMPUB    $1, Z2, Z0, K1, K2
-	KORTESTQ   K2, K2
-	JNZ        done
-	VMOVDQU64  Z0, (DI)(DX*1)
+	MOVL   (SI)(AX*8), BX
+	MOVL   4(SI)(AX*8), CX
+	CMPQ   BX, R10
+	JGE    done
+	LEAL   -1(CX), R13                  // the length after the tag
+	CMPL   R13, $const_plainKeyRoom
+	JAE    done
+	LEAL   const_zeroTag(R13), R14
+	CMPB   R14, (R8)(BX*1)
+	JNE    null
+	MOVQ   R12, R14
+	SUBQ   R13, R14
+	HALF(0, Y2)
+	HALF(32, Y3)
+	VPOR   Y2, Y3, Y2
+	VPTEST Y2, Y2
+	JNZ    done
+	ADDQ   DX, R13
+	MOVB   $const_terminator, (DI)(R13*1)
 
 next:
 	MOVL DX, (R9)(AX*8)

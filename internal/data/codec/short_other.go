@@ -15,4 +15,4 @@ func copyShort(dst []byte, at uint32, cells []columns.Cell, text []byte, from []
 	return len(from), at
 }
 
-func plainKeys512([]byte, uint32, []columns.Cell, []byte, []columns.Cell) int { panic("unreachable") }
+func plainKeys([]byte, uint32, []columns.Cell, []byte, []columns.Cell) int { panic("unreachable") }

@@ -51,7 +51,7 @@ func Pieces(dst, cells []Cell, back, n uint32) []Cell { return shift(dst, cells,
 // shift adds to each cell, or to the empty one at its end.
 func shift(dst, cells []Cell, by Cell, atEnd bool) []Cell {
 	dst = dst[:len(cells)]
-	done := wide(len(cells))
+	done := lanes.Wide(len(cells))
 	if done > 0 {
 		shiftWide(dst, cells[:done], by, atEnd)
 	}
@@ -76,7 +76,7 @@ type Lens struct {
 
 // LensOf measures cells. Of none, the least is the largest number.
 func LensOf(cells []Cell) Lens {
-	l, done := Lens{Least: math.MaxUint32}, wide(len(cells))
+	l, done := Lens{Least: math.MaxUint32}, lanes.Wide(len(cells))
 	if n := lanes.Eights(len(cells)) &^ 15; n > 0 {
 		l.Least, l.Most, l.Total = lens512(cells[:n])
 		done = n

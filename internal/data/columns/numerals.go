@@ -74,7 +74,7 @@ func (a *Alphabet) Read(raw []byte, cells []Cell, back, n uint32, values, marks 
 	if done := lanes.Eights(len(cells)); done > 0 {
 		read512(a, raw[:max(len(raw), WordLen)], cells[:done], uint64(back), uint64(n), values, marks)
 		cells, values, marks = cells[done:], values[done:], marks[done:]
-	} else if done := wide(len(cells)); done > 0 {
+	} else if done := lanes.Wide(len(cells)); done > 0 {
 		readWide(a, raw[:max(len(raw), WordLen)], cells[:done], uint64(back), uint64(n), values, marks)
 		cells, values, marks = cells[done:], values[done:], marks[done:]
 	}
@@ -107,7 +107,7 @@ func (a *Alphabet) Read(raw []byte, cells []Cell, back, n uint32, values, marks 
 
 // Write spells n digits of each value, stride bytes apart. It overwrites a whole word of text.
 func (a *Alphabet) Write(text []byte, stride, n uint32, values []int64) {
-	if done := wide(len(values)); done > 0 {
+	if done := lanes.Wide(len(values)); done > 0 {
 		writeWide(a, text[:(done-1)*int(stride)+WordLen:len(text)], uint64(stride), uint64(n), values[:done])
 		text, values = text[min(done*int(stride), len(text)):], values[done:]
 	}

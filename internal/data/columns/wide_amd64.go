@@ -1,15 +1,5 @@
 package columns
 
-import "golang.org/x/sys/cpu"
-
-// wide is how many of n entries are left to the twins in assembly, which need AVX2.
-func wide(n int) int {
-	if !cpu.X86.HasAVX2 {
-		return 0
-	}
-	return n &^ 7
-}
-
 //go:noescape
 func lensWide(cells []Cell) (least, most uint32, total int)
 

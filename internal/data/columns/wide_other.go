@@ -2,8 +2,6 @@
 
 package columns
 
-func wide(int) int { return 0 }
-
 func lensWide([]Cell) (least, most uint32, total int)                     { panic("unreachable") }
 func readWide(_ *Alphabet, _ []byte, _ []Cell, _, _ uint64, _, _ []int64) { panic("unreachable") }
 func writeWide(*Alphabet, []byte, uint64, uint64, []int64)                { panic("unreachable") }

@@ -4,7 +4,15 @@ package lanes
 
 import "unsafe"
 
-// Eights is how many of n entries may be left to routines that take eight at a time with AVX-512.
+// Wide is how many of n entries may be left to routines that need AVX2.
+func Wide(n int) int {
+	if !HasAVX2 {
+		return 0
+	}
+	return n &^ 7
+}
+
+// Eights is Wide for those that need AVX-512.
 func Eights(n int) int {
 	if !Has512 {
 		return 0
@@ -22,8 +30,14 @@ func Bounds(values []int64) (least, most, differing int64) {
 	}
 	first := values[0]
 	least, most = first, first
-	if n := wide(len(values)); n > 0 {
-		least, most, differing = boundsWide(values[:n])
+	if n := Wide(len(values)); n > 0 {
+		// AVX2 has one step for the lesser of doubles, but not of integers. The two order alike if their highest two bits are clear.
+		if uint64(first)>>62 == 0 {
+			least, most, differing = boundsAsDoubles(values[:n])
+		}
+		if uint64(first|differing)>>62 != 0 {
+			least, most, differing = boundsWide(values[:n])
+		}
 		values = values[n:]
 	}
 	for _, v := range values {
@@ -39,7 +53,7 @@ func Pack(words, values []int64, least int64, down, up uint) {
 		pack512(words, values[:n], least, down, up)
 		words, values = words[n:], values[n:]
 	}
-	n := wide(len(values))
+	n := Wide(len(values))
 	if n > 0 {
 		packWide(words, values[:n], least, down, up)
 	}
@@ -56,7 +70,7 @@ func Unpack(values, first, second []int64, at, width, shift uint, least int64) {
 		unpack512(values[:n], first, second, at, 64-width, shift, least)
 		values, first, second = values[n:], first[n:], second[n:]
 	}
-	n := wide(len(values))
+	n := Wide(len(values))
 	if n > 0 {
 		unpackWide(values[:n], first, second, at, 64-width, shift, least)
 	}

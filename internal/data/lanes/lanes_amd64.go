@@ -6,22 +6,18 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var hasAVX2 = cpu.X86.HasAVX2
-
-// Has512 asks for VBMI2 too, which leaves out the early processors that slow their clocks for AVX-512. Only tests change it.
-var Has512 = hasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL &&
-	cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasPCLMULQDQ
-
-// wide is how many of n values the twins take.
-func wide(n int) int {
-	if !hasAVX2 {
-		return 0
-	}
-	return n &^ 7
-}
+// HasAVX2 and Has512 say which routines the processor can run. Only tests change them.
+var (
+	HasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ
+	// VBMI2 leaves out the early processors that slow their clocks for AVX-512.
+	Has512 = HasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
+)
 
 //go:noescape
 func boundsWide(values []int64) (least, most, differing int64)
+
+//go:noescape
+func boundsAsDoubles(values []int64) (least, most, differing int64)
 
 //go:noescape
 func packWide(words, values []int64, least int64, down, up uint)
@@ -62,3 +58,14 @@ func storeTiles512(data []byte, t *tile, n int) (done int)
 
 //go:noescape
 func loadTiles512(data []byte, t *tile, n int) (done int)
+
+// SetBits has, for each byte, the positions of the bits that it has. With it assembly packs the marked lanes of a vector.
+var SetBits = func() (positions [256][8]uint8) {
+	for bits := range positions {
+		for bit, n := uint8(0), 0; bit < 8; bit++ {
+			positions[bits][n] = bit
+			n += bits >> bit & 1
+		}
+	}
+	return positions
+}()

@@ -50,6 +50,42 @@ loop:
 	VZEROUPPER
 	RET
 
+// func boundsAsDoubles(values []int64) (least, most, differing int64)
+TEXT ·boundsAsDoubles(SB), NOSPLIT, $0-48
+	MOVQ         values_base+0(FP), SI
+	MOVQ         values_len+8(FP), CX
+	VPBROADCASTQ (SI), Y0
+	VMOVDQA      Y0, Y1
+	VMOVDQA      Y0, Y2
+	VMOVDQA      Y0, Y3
+
+	// Y2 has the bits of any value, and Y3 those of all.
+loop:
+	VMOVDQU -32(SI)(CX*8), Y4
+	VMOVDQU -64(SI)(CX*8), Y5
+	VMINPD  Y4, Y5, Y6
+	VMAXPD  Y4, Y5, Y7
+	VMINPD  Y6, Y0, Y0
+	VMAXPD  Y7, Y1, Y1
+	VPOR    Y4, Y5, Y6
+	VPAND   Y4, Y5, Y7
+	VPOR    Y6, Y2, Y2
+	VPAND   Y7, Y3, Y3
+	SUBQ    $8, CX
+	JNZ     loop
+
+#define FOLD(how, x, y) VEXTRACTI128 $1, y, X4; how X4, x, x; VPSHUFD $0x4E, x, X4; how X4, x, x
+	FOLD(VMINPD, X0, Y0)
+	FOLD(VMAXPD, X1, Y1)
+	FOLD(VPOR, X2, Y2)
+	FOLD(VPAND, X3, Y3)
+	VPXOR X3, X2, X2
+	VMOVQ X0, least+24(FP)
+	VMOVQ X1, most+32(FP)
+	VMOVQ X2, differing+40(FP)
+	VZEROUPPER
+	RET
+
 // func packWide(words, values []int64, least int64, down, up uint)
 TEXT ·packWide(SB), NOSPLIT, $0-72
 	MOVQ         words_base+0(FP), DI

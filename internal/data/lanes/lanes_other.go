@@ -4,15 +4,14 @@ package lanes
 
 import "unsafe"
 
-// Has512 is for amd64.
-var Has512 = false
+// HasAVX2 and Has512 are for amd64.
+var HasAVX2, Has512 = false, false
 
-func wide(int) int { return 0 }
-
-func boundsWide([]int64) (least, most, differing int64) { panic("unreachable") }
-func packWide(_, _ []int64, _ int64, _, _ uint)         { panic("unreachable") }
-func unpackWide(_, _, _ []int64, _, _, _ uint, _ int64) { panic("unreachable") }
-func prefetch(_ []int64, _ int, _ []uint64, _ uint64)   {}
+func boundsWide([]int64) (least, most, differing int64)      { panic("unreachable") }
+func boundsAsDoubles([]int64) (least, most, differing int64) { panic("unreachable") }
+func packWide(_, _ []int64, _ int64, _, _ uint)              { panic("unreachable") }
+func unpackWide(_, _, _ []int64, _, _, _ uint, _ int64)      { panic("unreachable") }
+func prefetch(_ []int64, _ int, _ []uint64, _ uint64)        {}
 
 func prefetchLines(unsafe.Pointer, int) {}
 

@@ -16,7 +16,7 @@ func TestManyAtOnceEqualsOneAtATime(t *testing.T) {
 		Has512 = has512 && seed%2 == 0
 		r := rand.New(rand.NewPCG(seed, 0))
 		draw := func(n int) []int64 {
-			values, base, width := make([]int64, n), int64(r.Uint64()), r.IntN(65)
+			values, base, width := make([]int64, n), int64(r.Uint64())>>r.IntN(64), r.IntN(65)
 			for i := range values {
 				values[i] = base + int64(r.Uint64()>>width)
 			}

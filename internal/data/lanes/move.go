@@ -15,7 +15,7 @@ func Store(data []byte, at []uint32, words []int64) {
 
 // Load reads words that lie stride bytes apart, lowest byte first.
 func Load(words []int64, data []byte, stride int) {
-	n := wide(len(words))
+	n := Wide(len(words))
 	if n > 0 {
 		loadWide(words[:n], data[:(n-1)*stride+8:len(data)], stride)
 	}

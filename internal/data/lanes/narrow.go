@@ -5,7 +5,7 @@ import "math/bits"
 // Narrow makes each value (value - base) >> shift, and appends the positions of those that then need more bits than width.
 func Narrow(past, values []int64, base int64, shift, width uint) []int64 {
 	at := 0
-	for n := wide(len(values)); at < n; at += min(64, n-at) {
+	for n := Wide(len(values)); at < n; at += min(64, n-at) {
 		for wider := narrowWide(values[at:min(at+64, n)], base, shift, width); wider != 0; wider &= wider - 1 {
 			past = append(past, int64(at+bits.TrailingZeros64(wider)))
 		}
@@ -25,7 +25,7 @@ func Widen(values []int64, base int64, shift uint) {
 
 // Rebase is Narrow for values that all fit, and of which none is below base.
 func Rebase(values []int64, base int64, shift uint) {
-	n := wide(len(values))
+	n := Wide(len(values))
 	if n > 0 {
 		rebaseWide(values[:n], base, shift)
 	}

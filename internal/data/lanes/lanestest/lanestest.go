@@ -1,4 +1,4 @@
-// Package lanestest compares the routines for AVX-512 with their twins.
+// Package lanestest compares the routines in assembly with their twins. No other goroutine may be running any meanwhile.
 package lanestest
 
 import (
@@ -9,17 +9,22 @@ import (
 	"bulkhead/internal/data/lanes"
 )
 
-// Without512 runs work as a processor without AVX-512 would. No other goroutine may be running such routines.
-func Without512(work func()) {
-	defer func(had bool) { lanes.Has512 = had }(lanes.Has512)
-	lanes.Has512 = false
+// Without512 runs work as a processor without AVX-512 would.
+func Without512(work func()) { without(&lanes.Has512, work) }
+
+// WithoutAVX2 runs work as one without AVX2 would.
+func WithoutAVX2(work func()) { Without512(func() { without(&lanes.HasAVX2, work) }) }
+
+func without(feature *bool, work func()) {
+	defer func(had bool) { *feature = had }(*feature)
+	*feature = false
 	work()
 }
 
-// Agree requires one result of compute with AVX-512 and without.
+// Agree requires the same result of compute on this processor as on one that has neither.
 func Agree[T any](t *testing.T, compute func() T, context ...any) {
 	t.Helper()
 	var want T
-	Without512(func() { want = compute() })
+	WithoutAVX2(func() { want = compute() })
 	require.Equal(t, want, compute(), context...)
 }
