@@ -54,9 +54,6 @@ type plainCuts struct {
 	stops [plainStretch + plainBlock]stop
 }
 
-// oddMark is a backslash, as the assembly writes it in around. That is never a delimiter here.
-const oddMark = '\\' << 8
-
 // plainCutter finds the runs of plain records in a window. Start must come first.
 type plainCutter struct {
 	syntax plainSyntax

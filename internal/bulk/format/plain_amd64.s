@@ -142,7 +142,7 @@ quoted:
 	POPCNTQ AX, AX
 	NEGQ    AX
 	ADDQ    R8, AX
-	MOVL    $const_oddMark, (plainCuts_around+4)(DI)(AX*4)
+	MOVL    $0x5C00, (plainCuts_around+4)(DI)(AX*4) // a backslash, which is no delimiter here
 	BLSRQ   R14, R14
 	JNZ     quoted
 	JMP     next
