@@ -32,9 +32,26 @@ Four of five metas hold two copies of each confirmed write, so they go on once a
 From the restart of one node and one meta to a right COUNT(*), with a third of each away (`TestNodesAndMetasRestartWhileAZoneIsAway`). Each is one run with a current, an old or an empty disk, on 32 cores under a load of about 200.
 The three quickest of six took 1.3 to 4.8 s, and the others 10 to 14 s. The metas alone took 1.5 to 1.9 s beside a dead one, and up to 10 s beside a paused one, whose timeouts add up.
 
+## Marks outside the folder
+
+Two crashes at one moment leave no time to prepare, and etcd has no hook between its sync and its acknowledgement. But no node hears of a write except through the elected meta's reply.
+
+| Evidence that a meta's log is current | |
+|---|---|
+| The survivor led until the end | Helps in one case of three. |
+| The nodes' notes of the revision | Needs every node, and a lost zone takes a third of them. |
+| **Most metas mark each new revision in `/dev/shm` before any node hears of it** | One round between the metas for each new revision, with no sync. A reboot loses the mark, and the metas then wait as before. |
+
+Working through the races added three rules. A mark counts only for the era and the etcd member that the chosen log knows. One of the metas must have run on, or two that were given up and started by mistake could go on alone.
+And until it serves, a founder admits only the processes whose marks it saw, since a rival behind a cut may have founded on the same marks.
+
+A shard's leader marks each commit the same way, with one write to memory for each applied batch. That shows folders which were copied in the last 2 s before a crash.
+The marks carry the catalog's era, so they are dropped when all members are restored together.
+
 ## Still open
 
-Two crashes at one moment leave no time to prepare. For shards the counter in `/run` would cover that. For metas, the leader would have to wait for a majority to note each revision outside its folder before it answers. Neither was tried.
+Two nodes of a shard that crash at one moment still wait for each other: only leaders mark, so the marks can refute a disk but not prove it.
+After a power cut no mark is left, and only a write outside the shard for each commit could show its last 2 s.
 
 ## Catching up, and pacing
 

@@ -38,6 +38,9 @@ which was founded without some metas first drops its connections, and makes new 
 Dropping them at every founding would be simpler, but would break jobs' streams each time that a lone meta restarts.
 `TestNodeThatFollowsTheSurvivingMetaLeavesThoseThatDoNot` and `TestSecondCatalogOfMetasThatWereGivenUpIsKept` show it.
 
+A give-up first asks the other metas and the nodes whether they reach the meta, and given-up metas stop once they see the others serve. A lease from most nodes would stop the far side of
+a complete cut too. It was rejected, since the catalog would then also stop beside dead nodes, which can only be given up through it.
+
 `TestMetasThatWereGivenUpBehindACutServeNothing` is marked as expected to fail. Two metas behind a cut see exactly what they would if the third were down, and must serve then.
 
 ## A catalog that is a moment old
@@ -64,5 +67,4 @@ Only the catalog can notice that all of a shard's nodes were set back.
 | A key for each node, with its logs' committed indexes | Chosen. A restarted replica reports its own, and the best log must reach the highest. |
 | Writing that key before each commit is confirmed | The only way to close the last 2 s, since otherwise no disk outside the shard has heard of the commit. Every write of the cluster would then queue at the elected meta's disk. Not built. |
 
-A node keeps its claim until its replica has caught up, so neither a second restart nor a start on an empty disk forgets it. Giving up a replica accepts the loss, as does deleting the nodes' notes.
-`TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused` is marked as expected to fail.
+A node keeps its claim until its replica has caught up, so neither a second restart nor a start on an empty disk forgets it. Giving up a replica accepts the loss, as does deleting the nodes' notes. [Marks](a-second-fault.md#marks-outside-the-folder) cover the last 2 s, unless the machine reboots.

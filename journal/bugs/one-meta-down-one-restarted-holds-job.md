@@ -1,4 +1,4 @@
-# one-meta-down-one-restarted-holds-job (open)
+# one-meta-down-one-restarted-holds-job
 
 - **Found by** a tester, which is a model, in its part "history".
 - **Shows:** With one of three metas down, a restart of another stops the cluster and its jobs until the first is back.
@@ -8,6 +8,5 @@
   that publish in the second. The one exception is a C that led without a break until B stopped, and so has every entry. Using that needs a
   forced change of etcd's members while A may be alive, and helps only when the survivor happens to lead. It was not tried.
 - **Without a majority of metas** no job can end for the same reason: the metas that are away may have confirmed its publish.
-- **Since 0.6.0** this shows only if the second meta crashes before the two have [taken the first one's vote away](../a-second-fault.md). The test kills both at once.
-- **Avoid it** with five metas.
-- **Test:** `TestOneMetaDownAndAnotherRestarted` in test/faults, expected to fail.
+- **Fix:** The argument above assumes that the two have only their folders. They now [take the first one's vote away, and keep marks outside their folders](../a-second-fault.md). It remains only if the second loses power before they have prepared.
+- **Test:** `TestOneMetaDownAndAnotherRestarted` in test/faults, and `TestTwoMetasFailTogetherAndOneRestarts` in test/meta.

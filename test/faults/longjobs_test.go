@@ -19,7 +19,6 @@ import (
 
 	"bulkhead/internal/app/local"
 	"bulkhead/test/faults/netns"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -276,12 +275,10 @@ func TestOneMetaDownAndAnotherRestarted(t *testing.T) {
 	execAll(t, db, createParcels)
 	c.Kill("meta-1", "meta-2")
 	c.Launch("meta-2")
-	knownbug.Open(t, "one-meta-down-one-restarted-holds-job", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-		defer cancel()
-		_, err := db.ExecContext(ctx, "ALTER TABLE parcels COMMENT 'free'")
-		return err
-	})
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	_, err := db.ExecContext(ctx, "ALTER TABLE parcels COMMENT 'free'")
+	require.NoError(t, err)
 }
 
 func TestQueuedJobsEndTogetherOnceAGroupHasLostItsLeases(t *testing.T) {

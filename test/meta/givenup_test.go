@@ -9,15 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/test/knownbug"
 )
 
-// The two sides of the cut are paused in turn. To the pair that looks like one meta that is down, which they must bear.
-func TestMetasThatWereGivenUpBehindACutServeNothing(t *testing.T) {
-	t.Parallel()
-	c := start(t, 3)
+// giveUpBehindACut has meta-1 go on alone while the others are paused, and returns a client of those.
+func (c *cluster) giveUpBehindACut() (behindTheCut *catalog.Catalog) {
+	t := c.t
 	c.Stop("node-1")
-	behindTheCut := c.connect(catalog.Config{Client: c.config.Client, Dir: t.TempDir(), Metas: c.config.Metas[1:]})
+	behindTheCut = c.connect(catalog.Config{Client: c.config.Client, Dir: t.TempDir(), Metas: c.config.Metas[1:]})
 	c.Kill("meta-1")
 	c.Pause("meta-2", "meta-3")
 	c.Launch("meta-1")
@@ -27,6 +27,39 @@ func TestMetasThatWereGivenUpBehindACutServeNothing(t *testing.T) {
 	c.await("the last one goes on alone", func(metas []catalog.MetaStatus) bool { return metas[0].Elected })
 	survivors := c.connect(catalog.Config{Client: c.config.Client, Dir: t.TempDir(), Metas: c.config.Metas[:1]})
 	require.NoError(t, survivors.CreateDatabase(t.Context(), catalog.Database{Name: "confirmed"}))
+	return behindTheCut
+}
+
+func TestMetasThatWereGivenUpBehindACutStopOnceItHeals(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	c.giveUpBehindACut()
+	c.Resume("meta-2", "meta-3")
+	c.await("they have joined it, or wait for the operator", func(metas []catalog.MetaStatus) bool {
+		return metas[0].Elected && !slices.ContainsFunc(metas, func(m catalog.MetaStatus) bool {
+			return !m.Foreign && !slices.Equal(m.Cluster.Eras, metas[0].Cluster.Eras)
+		})
+	})
+}
+
+// The call is the one that give-up-meta makes once it has failed to reach the meta itself.
+func TestAMetaThatOnlyANodeReachesCannotBeGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	c.Kill("meta-3")
+	require.Eventually(t, func() bool {
+		reached, _ := metarpc.Sight.Call(t.Context(), c.config.Client, c.Member("node-1").Advertise, c.config.Metas[1])
+		return reached == "meta-2"
+	}, patience, 50*time.Millisecond)
+	_, err := metarpc.GiveUp.Call(t.Context(), c.config.Client, c.config.Metas[0], "meta-2")
+	require.ErrorContains(t, err, "reaches it")
+}
+
+// The two sides of the cut are paused in turn. To the pair that looks like one meta that is down, which they must bear.
+func TestMetasThatWereGivenUpBehindACutServeNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	behindTheCut := c.giveUpBehindACut()
 	c.Pause("meta-1")
 	c.Resume("meta-2", "meta-3")
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -188,13 +186,8 @@ func TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused(t *testing.T) 
 	putBack := c.copyFolders(threeNodes...)
 	c.insertRows(1)
 	putBack()
-	_, lost := c.countOrLoss()
-	knownbug.Open(t, "nodes-that-are-a-moment-old-go-unnoticed", func() error {
-		if lost == nil {
-			return errors.New("the shards serve without their last writes")
-		}
-		return nil
-	})
+	rows, lost := c.countOrLoss()
+	require.Error(t, lost, "%d of 120 rows are served", rows)
 }
 
 // The hook keeps the catalog's record of the lost writes, as a restart within 2 s does.

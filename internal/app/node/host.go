@@ -3,20 +3,12 @@ package node
 import (
 	"fmt"
 	"hash/crc32"
-	"os"
-	"strings"
 
 	"github.com/prometheus/procfs"
 )
 
 // The functions here describe the computer to placement, which works out what nodes share.
 // Without /proc they return zero, and the address alone tells computers apart.
-
-// bootID is drawn by the kernel each time that it starts.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(id))
-}
 
 // affinity is a short hash of the processors that this process may run on.
 func affinity() string {

@@ -37,7 +37,7 @@ func RunMeta(ctx context.Context, c MetaConfig) error {
 			return nil
 		})
 		return meta.Run(ctx, meta.Config{
-			Name: c.Name, Dir: filepath.Join(c.Dir, "catalog"), Certs: c.Certs, Version: c.Version,
+			Name: c.Name, Home: c.Dir, Dir: filepath.Join(c.Dir, "catalog"), Certs: c.Certs, Version: c.Version,
 			Listen: c.Listen, Peers: c.Peers,
 			Shards: c.Shards, ExpectNodes: c.Nodes, MustExist: c.Existing,
 		})

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/app/budget"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
@@ -102,7 +103,7 @@ func (n *node) join(ctx context.Context) (err error) {
 	defer logClose("catalog", n.catalog.Close)
 	n.id, err = n.catalog.Join(ctx, placement.Node{
 		Name: n.Name, Addr: n.Advertise, SQLAddr: Reachable(n.SQL, n.host), Zone: n.Zone, Machine: n.Machine,
-		BootID: bootID(), Affinity: affinity(), Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: processors(),
+		BootID: volatile.BootID(), Affinity: affinity(), Cores: runtime.GOMAXPROCS(0), Memory: n.Memory, Processors: processors(),
 	})
 	if err != nil {
 		return err

@@ -81,7 +81,9 @@ type Catalog struct {
 	metas  *router
 	mirror *mirror
 	keeper keeper
-	stamps batch.Batcher[RowLocks, stamp]
+	// confirmed is open once Reached has been called.
+	confirmed confirmed
+	stamps    batch.Batcher[RowLocks, stamp]
 	// view is the newest that Now has read.
 	view atomic.Pointer[View]
 	// member is this process, once it has joined.
@@ -128,6 +130,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 func (c *Catalog) Close() error {
 	c.stop()
 	c.tasks.Wait()
+	c.confirmed.Close()
 	return c.metas.witness.save()
 }
 

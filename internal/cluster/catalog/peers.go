@@ -24,6 +24,7 @@ const (
 // with nodes that follow the same era of the catalog, and that no later process has replaced.
 func (c *Catalog) Introduce(server *wire.Server) {
 	askWitness.Handle(server, func(context.Context, struct{}) (fence.Witness, error) { return c.metas.witness.get(), nil })
+	metarpc.AnswerSightings(server, c.metas.client)
 	askToNote.Handle(server, c.noteForAnother)
 	me := c.member.Load()
 	c.metas.client.Identify(

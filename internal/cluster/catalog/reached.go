@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"time"
 
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -24,13 +26,19 @@ const (
 )
 
 // Reached returns, by shard, how far this node's earlier processes have held the committed log.
+// A node calls it once, before its store opens.
 func (c *Catalog) Reached(ctx context.Context) (positions map[int]placement.Position, err error) {
+	c.confirmed = confirmed{volatile.Open(filepath.Dir(c.metas.witness.path))}
 	err = untilReached(ctx, func() error {
 		return c.update(ctx, func(tx *kv.Tx) error {
-			positions = fence.Reached(tx, c.lease().Node)
-			return nil
+			cluster, err := fence.ReadCluster(tx)
+			positions = fence.RaiseReached(tx, c.lease(), c.confirmed.positions(cluster))
+			return err
 		})
 	})
+	if err == nil && c.confirmed.Clear() == nil {
+		c.confirmed.noteWitness(c.metas.witness.get())
+	}
 	return positions, err
 }
 
@@ -54,6 +62,7 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 		})
 		if err == nil {
 			recorded = now
+			c.confirmed.noteWitness(c.metas.witness.get())
 		}
 		return err
 	}

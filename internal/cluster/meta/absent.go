@@ -137,8 +137,8 @@ func (s *session) votersAgreeOn(ctx context.Context, outsiders []string) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderlessFor)
 	defer cancel()
-	_, err := s.store.MemberList(ctx) // a linearizable read
-	return err == nil
+	_, err := s.store.MemberList(ctx)             // a linearizable read
+	return err == nil && s.spreadMark(ctx) == nil // after which no log that still has them passes for current
 }
 
 // sparingFounder names the first meta that can spare all that are missing, if those are all silent.
@@ -157,21 +157,21 @@ func sparingFounder(metas []metarpc.Status, missing []string) string {
 	return ""
 }
 
-// missedFor is how long metas that have all restarted wait for one that they can do without.
-const missedFor = 15 * time.Second
+// How long metas wait for one that they can do without: if all have restarted, and if they have marks.
+const missedFor, markedWait = 15 * time.Second, 5 * time.Second
 
 // missed remembers since when each meta has not answered this one's surveys.
 type missed map[string]time.Time
 
-// note returns those that have been silent for missedFor.
-func (since missed) note(metas []metarpc.Status) (names []string) {
+// note returns those that have been silent for so long.
+func (since missed) note(metas []metarpc.Status, limit time.Duration) (names []string) {
 	for _, m := range metas {
 		switch began, silent := since[m.Name]; {
 		case m.Live:
 			delete(since, m.Name)
 		case !silent:
 			since[m.Name] = time.Now()
-		case time.Since(began) > missedFor:
+		case time.Since(began) > limit:
 			names = append(names, m.Name)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 //   - If not, it waits until every meta waits. The one with the most advanced log
 //     among the whole copies (inspect.go) then founds the catalog again alone, and
 //     the others join it as above.
-//   - It need not wait for those that a meta which ran on can spare (absent.go).
+//   - It need not wait for those that a meta which ran on can spare (absent.go), nor for any if most have marks (marks.go).
 //   - In all cases it waits for the operator if a copy would give way to a catalog
 //     that does not continue it (descent.go).
 //
@@ -44,6 +44,8 @@ type start struct {
 	found, hasLog bool
 	// members names the members that a joining meta will find, itself among them.
 	members []string
+	// countedOn has the processes by whose marks a founder does without the others, by name.
+	countedOn map[string]string
 }
 
 // awaitStart waits until it is safe to start etcd, and prepares the disk for that.
@@ -74,13 +76,17 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		if err := s.givenUp.repair(metas); err != nil {
 			return start{}, err
 		}
-		if now := silence.note(metas); !slices.Equal(now, misses) {
+		if now := silence.note(metas, missedFor); !slices.Equal(now, misses) {
 			misses = now
 			beginWaiting()
 		}
 		chosen, missing := founder(metas, append(s.givenUp.list(), dispensable(metas)...))
 		if len(missing) > 0 {
 			chosen = sparingFounder(metas, missing)
+		}
+		byMarks := chosen == "" && len(missing) > 0
+		if byMarks {
+			chosen = s.markedFounder(metas, silence.note(metas, markedWait))
 		}
 		i := joinThrough(metas)
 		// Once another goes on, this meta no longer has every write. The founder waits until it has said so.
@@ -97,7 +103,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		}
 		if i >= 0 && !refuses {
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
-			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, applicant{s.Name, own})
+			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, applicant{s.Name, s.process, own})
 			if err == nil {
 				slog.Info("joining the other metas with an empty disk", "through", metas[i].Name)
 				if err := s.givenUp.replace(admitted.GivenUp); err != nil {
@@ -112,7 +118,11 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
 			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
-				return s.found(own.Log, metas)
+				how, err := s.found(own.Log, metas)
+				if byMarks {
+					how.countedOn = processes(metas)
+				}
+				return how, err
 			}
 			beginWaiting()
 		}
@@ -123,6 +133,14 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		wait.Sleep(ctx, pause)
 	}
 	return start{}, ctx.Err()
+}
+
+func processes(metas []metarpc.Status) map[string]string {
+	byName := map[string]string{}
+	for _, m := range metas {
+		byName[m.Name] = m.Process
+	}
+	return byName
 }
 
 // joinThrough returns the position of a meta that has a leader, or -1. One that serves comes first,

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,11 +22,16 @@ const maxRelays = 64
 func (s *server) handle(calls *wire.Server) {
 	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
 	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) {
+		if err := s.checkUnseen(ctx, name); err != nil {
+			return struct{}{}, err
+		}
 		return struct{}{}, s.giveUp(ctx, name, func() bool { return false })
 	})
 	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
 		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
 	})
+	takeMark.Handle(calls, s.marker.raise)
+	metarpc.AnswerSightings(calls, s.client)
 	metarpc.TryLinks.Handle(calls, s.tryLinks)
 	metarpc.RunsSteadily.Handle(calls, runsSteadily)
 	atLeader(s, calls, admit, (*session).admit)
@@ -84,7 +90,7 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 				reply.Body, err = serve(t, ctx, req.Body)
 				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.Peers[s.Name]
 				reply.Nodes, reply.Alone = s.ExpectNodes, len(s.givenUp.list()) > 0
-				return reply, err
+				return reply, cmp.Or(t.markRevision(ctx, reply.Seen.Revision), err)
 			}
 			if leader := session.otherLeader(); leader != "" && !req.Relayed {
 				reply, err = relay(ctx, changed, func(ctx context.Context) (metarpc.Reply[Resp], error) {

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
 )
 
 // Terms and indexes order the copies of one history only. Metas that start without their disks,
@@ -36,7 +37,18 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 	var revision int64
 	found.Unused = true
 	note := func(key, value []byte) error {
-		found.Unused = found.Unused && !fence.IsNodeKey(string(key))
+		if fence.IsNodeKey(string(key)) {
+			if found.Unused {
+				found.Nodes = map[string]string{}
+			}
+			var node placement.Node
+			err := wire.Unmarshal(value, &node)
+			found.Unused, found.Nodes[node.Name] = false, node.Addr
+			if !node.Live {
+				delete(found.Nodes, node.Name)
+			}
+			return err
+		}
 		if !fence.IsClusterKey(string(key)) {
 			return nil
 		}

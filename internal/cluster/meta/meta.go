@@ -14,6 +14,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"net"
@@ -42,6 +43,8 @@ const maxShards = 0xFF00
 type Config struct {
 	// Name is this meta's key in Peers. Dir holds its copy of the catalog. Version is shown in status.
 	Name, Dir, Version string
+	// Home is the meta's whole data folder, of which Dir may be a part.
+	Home string
 	// Certs has the member certificate, which both ports present and require.
 	Certs pki.Dir
 	// Listen is the host:port to bind. It defaults to this meta's entry in Peers.
@@ -76,6 +79,8 @@ type server struct {
 	relays   *semaphore.Weighted
 	raftURLs map[string]string // by name
 	givenUp  *givenUp
+	marker   *marker
+	process  string
 	// unsettled has the names that this process was told to give up while it had no leader, each with a *lostMeta.
 	unsettled sync.Map
 	session   atomic.Pointer[session]
@@ -120,6 +125,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	defer s.client.Close()
+	defer s.marker.file.Close()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
@@ -162,6 +168,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	if s.givenUp, err = loadGivenUp(config.Dir); err != nil {
 		return nil, nil, err
 	}
+	s.marker, s.process = newMarker(cmp.Or(config.Home, config.Dir)), rand.Text()
 	calls := wire.NewServer(tls)
 	s.handle(calls)
 	echo.Handle(calls, s.answerEcho)
@@ -202,7 +209,7 @@ func (s *server) status() metarpc.Status {
 	status := s.self
 	s.mu.Unlock()
 	status.Name, status.Version, status.Peers, status.GivenUp = s.Name, s.Version, s.Peers, s.givenUp.list()
-	status.Stopping = s.stopping.Load()
+	status.Process, status.Mark, status.Stopping = s.process, s.marker.get(), s.stopping.Load()
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil

@@ -25,8 +25,8 @@ const (
 )
 
 type applicant struct {
-	Name string
-	Copy metarpc.Copy
+	Name, Process string
+	Copy          metarpc.Copy
 }
 
 type admission struct{ Members, GivenUp []string }
@@ -70,6 +70,9 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 	}
 	if !continues(s.status().Copy, who.Copy) { // this meta may have restarted since the other looked
 		return admission{}, fault.New(fault.Conflict, "'%s' %s", name, metarpc.ForeignCopy)
+	}
+	if err := s.checkCountedOn(ctx, who); err != nil {
+		return admission{}, err
 	}
 	if s.allNeeded() && slices.Contains(s.voters(), name) { // Raft would take seconds to find that out
 		slog.Warn("a meta that every write needs has restarted: stopping etcd to compare disks with it", "name", name)
@@ -183,6 +186,7 @@ func (s *server) giveUp(ctx context.Context, name string, outdated func() bool) 
 // watchPeers returns when etcd has stopped, or can never have a leader again because
 // too many of its members are waiting. They wait for this meta to join them.
 func (s *session) watchPeers(ctx context.Context) {
+	silence := missed{}
 	for led := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -197,22 +201,20 @@ func (s *session) watchPeers(ctx context.Context) {
 		if s.etcd.Lead() != 0 && voting {
 			led = time.Now()
 			s.reinstateIfIdle()
-			if len(s.voters()) == 1 && !s.suffice(1) && slices.ContainsFunc(s.survey(ctx), s.isRival) {
-				slog.Warn("the other metas have founded the catalog without this one: stopping etcd to join them")
-				return
+			if s.suffice(len(s.voters())) {
+				s.served.Store(true)
 			}
+			clear(silence)
 		} else if time.Since(led) <= leaderlessFor {
 			continue
 		} else if metas := s.survey(ctx); (voting || !slices.ContainsFunc(metas, isQuorate)) && quorumLost(metas, s.voters(), s.givenUp.list()) {
 			slog.Warn("a majority of the metas has restarted: stopping etcd to compare disks with them")
 			return
+		} else if voting && s.marksMayDo(metas, silence.note(metas, markedWait)) {
+			slog.Warn("the metas that answer can elect no leader: stopping etcd to compare disks and marks with them")
+			return
 		}
 	}
-}
-
-// isRival reports whether a meta serves another era of this catalog.
-func (s *session) isRival(m metarpc.Status) bool {
-	return m.Elected && m.Cluster.ID == s.cluster.ID && !slices.Equal(m.Cluster.Eras, s.cluster.Eras)
 }
 
 func isQuorate(m metarpc.Status) bool { return m.Quorate }

@@ -35,6 +35,10 @@ type session struct {
 	// end stops etcd, after which this meta waits as one that has restarted.
 	end func()
 
+	// countedOn is as in start. served is set once enough metas have voted together.
+	countedOn map[string]string
+	served    atomic.Bool
+
 	// stalled is set while etcd answers no read, whatever it believes of its leader.
 	stalled atomic.Bool
 	term    atomic.Pointer[term]
@@ -58,7 +62,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 		go etcd.Server.HardStop() // at once, or it could still send its database to a meta that joins
 	}
 	session := &session{server: s, end: end, etcd: etcd.Server, store: etcdStore{client, verifier}, changed: notify.NewNotifier()}
-	session.feed = newFeed(session.store)
+	session.feed, session.countedOn = newFeed(session.store), how.countedOn
 
 	tasks.Go(func() {
 		session.watchPeers(ctx)
@@ -87,6 +91,14 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 		}
 		return err
 	}
+	if err := s.marker.begin(session.currentMark()); err != nil {
+		return err
+	}
+	defer s.marker.end()
+	tasks.Go(func() {
+		session.watchRivals(ctx)
+		end()
+	})
 	tasks.Go(func() { session.feed.follow(ctx) })
 	tasks.Go(func() { session.defragment(ctx) })
 	tasks.Go(func() { session.watchStall(ctx) })

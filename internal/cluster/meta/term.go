@@ -34,9 +34,12 @@ type term struct {
 	stamps batch.Batcher[metarpc.StampRequest, metarpc.Stamps]
 	joins  batch.Batcher[placement.Node, placement.NodeID]
 	births batch.Batcher[[]int, struct{}]
-	clock  clock
-	leases leases
-	lags   lags
+	// markings raise marked, the revision up to which most metas have a mark.
+	markings batch.Batcher[int64, struct{}]
+	marked   atomic.Int64
+	clock    clock
+	leases   leases
+	lags     lags
 	// horizon is the catalog's fence.Horizon, or more.
 	horizon atomic.Int64
 
@@ -65,7 +68,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*fence.IDBlock{}}
 	t.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, requests) }
 	t.leases.nodes.Store(int64(s.ExpectNodes))
-	t.joins.Serve, t.births.Serve = t.recordJoins, t.recordBirths
+	t.joins.Serve, t.births.Serve, t.markings.Serve = t.recordJoins, t.recordBirths, t.serveMarkings
 	t.joins.Rest = time.Duration(s.ExpectNodes) * restPerNode
 	t.births.Rest = t.joins.Rest
 	err := t.oracle.elect(ctx)

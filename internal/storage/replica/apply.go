@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/staging"
 )
 
@@ -157,6 +158,9 @@ func (g *group) layOut(p payload, isNew bool) (unsynced []File, err error) {
 func (g *group) finishRun(entries []*pb.Entry, run []payload, commands []Entry, results []any) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if last := entries[len(entries)-1]; len(g.proposals) > 0 && g.host.config.Confirming != nil {
+		g.host.config.Confirming(g.shard, placement.Position{Term: last.GetTerm(), Index: last.GetIndex()})
+	}
 	for i, entry := range entries {
 		index := entry.GetIndex()
 		var result outcome

@@ -64,6 +64,8 @@ type Config struct {
 	Quarantined []int
 	// Reached is what Host.Reached gave in an earlier run. A shard whose every log ends before that is lost.
 	Reached map[int]placement.Position
+	// Confirming, if set, is called before any proposal up to that entry returns. It must not block.
+	Confirming func(shard int, entry placement.Position)
 	// Cutoffs are those that the Directory has from earlier runs.
 	Cutoffs placement.Cutoffs
 	// MissingLoads, if set, returns the loads that are neither in the Machine nor among a shard's unapplied commands.

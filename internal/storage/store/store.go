@@ -137,7 +137,7 @@ func Open(c Config) (*Store, error) {
 
 func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	return replica.Config{
-		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog,
+		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
 		CopyLimit: func() int64 { return c.Catalog.Settings().RateLimit },
 		Server:    c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
 		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Cutoffs: c.Cutoffs, Urgent: shard.OfTransaction,

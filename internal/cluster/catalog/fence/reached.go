@@ -34,6 +34,20 @@ func RecordReached(tx *kv.Tx, lease Lease, positions map[int]placement.Position)
 	tx.Put(reachedTermsKey(lease.Node), terms)
 }
 
+// RaiseReached adds what a node has found out at its start to its record, and returns the whole.
+func RaiseReached(tx *kv.Tx, lease Lease, found map[int]placement.Position) map[int]placement.Position {
+	positions, raised := Reached(tx, lease.Node), false
+	for shard, position := range found {
+		if position != positions[shard] && position.Covers(positions[shard]) {
+			positions[shard], raised = position, true
+		}
+	}
+	if raised {
+		RecordReached(tx, lease, positions)
+	}
+	return positions
+}
+
 // furthestReached returns, by shard, a position that covers all that any node has recorded.
 func furthestReached(tx *kv.Tx) map[int]placement.Position {
 	furthest := map[int]placement.Position{}

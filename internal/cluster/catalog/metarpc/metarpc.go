@@ -4,6 +4,7 @@ package metarpc
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"bulkhead/internal/base/wire"
@@ -57,6 +58,16 @@ var (
 	// RunsSteadily reports whether the meta gets its processor.
 	RunsSteadily = wire.Method[struct{}, bool]("meta.runs-steadily")
 )
+
+// Sight is answered by every member, with the name of the meta that it reaches at an address, if any.
+const Sight = wire.Method[string, string]("meta.sight")
+
+// AnswerSightings has a member answer Sight.
+func AnswerSightings(server *wire.Server, client *wire.Client) {
+	Sight.Handle(server, func(ctx context.Context, addr string) (string, error) {
+		return Ask(ctx, client, []string{addr})[0].Name, nil
+	})
+}
 
 // StampRequest asks for Count timestamps. Locks, unless it is empty, has an entry for each.
 type StampRequest struct {
@@ -114,6 +125,8 @@ const (
 // Status is what a meta says of itself.
 type Status struct {
 	Name, Version string
+	// Process is drawn each time that the meta's process starts.
+	Process string
 	// Addr, Live and Silence, which says why it is not Live, are filled in by the caller.
 	Addr    string
 	Live    bool
@@ -143,11 +156,22 @@ type Status struct {
 	Stopping bool `cbor:",omitempty"`
 	// Spares names the metas without which this one can found the catalog, since it has run on and has every write.
 	Spares []string `cbor:",omitempty"`
+	Mark   Mark
 
 	// Wait is drawn anew each time that the meta begins to wait, and Copy is what its disk holds then.
 	// A meta that votes gives only its Origin and Cluster.
 	Wait string
 	Copy
+}
+
+// Mark is how far a meta knows the log to be confirmed, whatever its disk says. It is zero after a reboot.
+type Mark struct {
+	// Era and Member are those of the meta's last session.
+	Era    string
+	Member uint64
+	Log    LogPosition
+	// RanOn says that the same process has run since.
+	RanOn bool `json:"-" cbor:"RanOn"`
 }
 
 // Copy describes the catalog on a waiting meta's disk.
@@ -164,6 +188,8 @@ type Copy struct {
 	Origin uint64
 	// Members has the id of each of etcd's members, by its URL.
 	Members map[string]uint64 `cbor:",omitempty"`
+	// Nodes has the addresses of the nodes that held their leases, by name. The meta keeps them to itself.
+	Nodes map[string]string `cbor:"-"`
 	// Unused says that no node has joined this catalog, as when metas have started without their disks.
 	Unused bool
 	// Cluster is the line of descent at the log's end. Seen is the state that the database has applied.

@@ -1,0 +1,122 @@
+// Package volatile keeps small files in the kernel's memory. They outlast the crash of a process, but no reboot, and no
+// copy of a data folder includes them. So they can tell a restarted member what its folder should hold.
+//
+// They are only ever evidence: a member that has none does what it would after a reboot.
+package volatile
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// root is a variable for tests.
+var root = fmt.Sprint("/dev/shm/bulkhead-", os.Getuid())
+
+// ownerSuffix names a link to a folder that lasts as long as the file is of use.
+const ownerSuffix = ".owner"
+
+// BootID is drawn by the kernel each time that it starts. It is empty without /proc.
+func BootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
+}
+
+// File is safe for concurrent use. A nil File is empty, and keeps nothing.
+type File struct{ file *os.File }
+
+// Open returns the file of the member that has a data folder, or nil if this machine has no place for one.
+func Open(dataDir string) *File {
+	file, err := open(dataDir)
+	if err != nil {
+		slog.Warn("nothing outside this member's folder will tell whether that is current after a crash", "error", err)
+		return nil
+	}
+	return &File{file}
+}
+
+func open(dataDir string) (*os.File, error) {
+	boot := BootID()
+	if boot == "" {
+		return nil, errors.New("the kernel has no boot id")
+	}
+	if err := os.Mkdir(root, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	folder, err := os.Lstat(root)
+	if err != nil {
+		return nil, err
+	}
+	if !folder.IsDir() || folder.Mode().Perm() != 0o700 || int(folder.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return nil, fmt.Errorf("%s is not this user's alone", root)
+	}
+	prune()
+	path := filepath.Join(root, fmt.Sprintf("%.16x", sha256.Sum256([]byte(boot+dataDir))))
+	// The data folder itself may be gone for a while, which is when the file matters most.
+	if err := os.Symlink(filepath.Dir(dataDir), path+ownerSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+}
+
+// prune removes the files of clusters that were deleted. One that stays costs a page.
+func prune() {
+	links, _ := filepath.Glob(filepath.Join(root, "*"+ownerSuffix))
+	for _, link := range links {
+		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(strings.TrimSuffix(link, ownerSuffix))
+			_ = os.Remove(link)
+		}
+	}
+}
+
+// Read returns all of the file, or nothing.
+func (f *File) Read() []byte {
+	if f == nil {
+		return nil
+	}
+	content, err := os.ReadFile(f.file.Name())
+	if err != nil {
+		return nil
+	}
+	return content
+}
+
+// WriteAt stores bytes that lie within one page, which a crash cannot tear. If it cannot, it deletes the file,
+// so that nobody takes that for current. An error says that neither was possible.
+func (f *File) WriteAt(b []byte, offset int) error {
+	if f == nil {
+		return nil
+	}
+	_, err := f.file.WriteAt(b, int64(offset))
+	if err == nil || errors.Is(err, os.ErrClosed) {
+		return err
+	}
+	return f.remove()
+}
+
+// Clear empties the file.
+func (f *File) Clear() error {
+	if f == nil || f.file.Truncate(0) == nil {
+		return nil
+	}
+	return f.remove()
+}
+
+func (f *File) remove() error {
+	return cmp.Or(os.RemoveAll(f.file.Name()), os.RemoveAll(f.file.Name()+ownerSuffix))
+}
+
+// Close leaves the content for the next process.
+func (f *File) Close() {
+	if f != nil {
+		_ = f.file.Close() // nothing is buffered
+	}
+}

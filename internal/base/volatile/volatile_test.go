@@ -1,0 +1,37 @@
+package volatile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFileOutlastsItsFolderButNotItsCluster(t *testing.T) {
+	root = filepath.Join(t.TempDir(), "memory")
+	cluster, other := t.TempDir(), t.TempDir()
+	dir := filepath.Join(cluster, "node-1")
+	first := Open(dir)
+	require.NoError(t, first.WriteAt([]byte("b"), 1))
+	first.Close()
+	require.Error(t, first.WriteAt([]byte("c"), 1), "a write that is not kept must not pass for one that is")
+
+	require.Empty(t, Open(filepath.Join(other, "node-1")).Read())
+	require.Equal(t, []byte("\x00b"), Open(dir).Read())
+
+	require.NoError(t, os.RemoveAll(cluster))
+	Open(filepath.Join(other, "node-1"))
+	files, err := os.ReadDir(root)
+	require.NoError(t, err)
+	require.Len(t, files, 2, "only the other cluster's file and its link")
+}
+
+func TestAFolderThatOthersCanWriteIsNotUsed(t *testing.T) {
+	root = t.TempDir()
+	require.NoError(t, os.Chmod(root, 0o777))
+	file := Open(t.TempDir())
+	require.Nil(t, file)
+	require.NoError(t, file.WriteAt([]byte("a"), 0))
+	require.Empty(t, file.Read())
+}

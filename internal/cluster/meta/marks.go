@@ -1,0 +1,209 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/volatile"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// No node hears of a revision until most metas have marked its place in the log, outside their folders. A mark outlasts
+// the crash of its process. So if most metas show their marks, a log that reaches all of those has every confirmed
+// write, whoever is absent and however old the other disks are.
+
+const takeMark = wire.Method[metarpc.Mark, struct{}]("meta.mark")
+
+// markBytes is the size of the file, which is written whole.
+const markBytes = 256
+
+// marker keeps a meta's mark. That stands still while the meta waits.
+type marker struct {
+	file *volatile.File
+
+	mu    sync.Mutex
+	mark  metarpc.Mark
+	taken bool // by a session that runs
+}
+
+func newMarker(dir string) *marker {
+	m := &marker{file: volatile.Open(dir)}
+	if json.Unmarshal(m.file.Read(), &m.mark) != nil {
+		m.mark = metarpc.Mark{}
+	}
+	return m
+}
+
+func (m *marker) get() metarpc.Mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.mark
+}
+
+// begin is for a session that has caught up.
+func (m *marker) begin(first metarpc.Mark) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	first.RanOn, m.taken = true, true
+	return m.store(first)
+}
+
+func (m *marker) end() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.taken = false
+}
+
+func (m *marker) raise(_ context.Context, to metarpc.Mark) (none struct{}, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.taken || to.Era != m.mark.Era {
+		return none, fault.New(fault.Unavailable, "this meta does not vote in that era")
+	}
+	if to.Log.Compare(m.mark.Log) <= 0 {
+		return none, nil
+	}
+	next := m.mark
+	next.Log = to.Log
+	return none, m.store(next)
+}
+
+func (m *marker) store(mark metarpc.Mark) error {
+	text, _ := json.Marshal(mark) // strings and numbers always encode
+	if err := m.file.WriteAt(append(text, bytes.Repeat([]byte{' '}, markBytes-len(text))...), 0); err != nil {
+		return err
+	}
+	m.mark = mark
+	return nil
+}
+
+// currentMark lies at or after all that this meta has applied.
+func (s *session) currentMark() metarpc.Mark {
+	return metarpc.Mark{
+		Era: s.cluster.Witness(0).Era, Member: uint64(s.etcd.MemberID()),
+		Log: metarpc.LogPosition{LastTerm: s.etcd.Term(), LastIndex: s.etcd.CommittedIndex()},
+	}
+}
+
+// spreadMark returns once most metas have the current mark.
+func (s *session) spreadMark(ctx context.Context) error {
+	mark := s.currentMark()
+	if _, err := s.marker.raise(ctx, mark); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
+	defer cancel()
+	taken := make(chan struct{}, len(s.Peers))
+	for name, addr := range s.Peers {
+		if name == s.Name {
+			continue
+		}
+		go func() {
+			for ; ctx.Err() == nil; wait.Sleep(ctx, retrySoon) {
+				if _, err := takeMark.Call(wire.Urgent(ctx), s.client, addr, mark); err == nil {
+					taken <- struct{}{}
+					return
+				}
+			}
+		}()
+	}
+	for range s.quorum() - 1 {
+		select {
+		case <-taken:
+		case <-ctx.Done():
+			return fault.New(fault.Unavailable, "meta '%s' does not reach most of the others", s.Name)
+		}
+	}
+	return nil
+}
+
+// markRevision returns once a revision that this meta has applied may be shown.
+func (t *term) markRevision(ctx context.Context, revision int64) error {
+	if revision <= t.marked.Load() {
+		return nil
+	}
+	_, err := t.markings.Do(ctx, revision)
+	return err
+}
+
+func (t *term) serveMarkings(revisions []int64) ([]struct{}, error) {
+	if slices.Max(revisions) > t.marked.Load() {
+		applied := t.etcd.KV().Rev()
+		if err := t.spreadMark(t.ctx); err != nil {
+			return nil, err
+		}
+		t.marked.Store(applied)
+	}
+	return make([]struct{}, len(revisions)), nil
+}
+
+// provenByMarks reports whether a meta's log has all that was confirmed, by the marks of those that answer.
+// One of them must have run on, since metas that were given up, and are started by mistake, could otherwise go on alone.
+func provenByMarks(best metarpc.Status, metas []metarpc.Status, urls map[string]string) bool {
+	marks, ranOn := 0, false
+	for _, m := range metas {
+		if !m.Live {
+			continue
+		}
+		if len(m.GivenUp) > 0 || best.Log.LastIndex == 0 {
+			return false
+		}
+		// A mark of another era or member says nothing of what its meta has promised since.
+		if m.Mark.Member == 0 || m.Mark.Member != best.Members[urls[m.Name]] || m.Mark.Era != best.Cluster.Witness(0).Era {
+			continue
+		}
+		if best.Log.Compare(m.Mark.Log) < 0 {
+			return false
+		}
+		marks, ranOn = marks+1, ranOn || m.Mark.RanOn
+	}
+	return ranOn && marks >= majority(len(metas))
+}
+
+// markedFounder is founder for metas that have missed the others for long enough, if their marks make up for those.
+func (s *server) markedFounder(metas []metarpc.Status, misses []string) string {
+	chosen, _ := founder(metas, misses)
+	i := slices.IndexFunc(metas, func(m metarpc.Status) bool { return m.Name == chosen })
+	if i < 0 || len(metas[i].Cluster.Eras) == 0 || !provenByMarks(metas[i], metas, s.raftURLs) {
+		return ""
+	}
+	return chosen
+}
+
+// marksMayDo reports whether the metas that answer should stop Raft and compare their marks: no other is left to elect a
+// leader with, and those that wait have marks of this era.
+func (s *session) marksMayDo(metas []metarpc.Status, misses []string) bool {
+	era, members := s.marker.get().Era, s.members()
+	marks, running := 0, 0
+	for _, m := range metas {
+		if !m.Live && !slices.Contains(misses, m.Name) || m.Quorate || len(m.GivenUp) > 0 {
+			return false
+		}
+		if m.Live && m.Phase != metarpc.Waiting {
+			running++
+		}
+		if member := members[m.Name]; member != nil && m.Mark.Member == uint64(member.ID) && m.Mark.Era == era {
+			marks++
+		}
+	}
+	return running < majority(len(s.voters())) && marks >= majority(len(metas))
+}
+
+// checkCountedOn keeps a founder that went by marks to the processes that showed them, until it serves. Behind a cut
+// a rival may have founded on the same marks. A meta that served with that one, and has forgotten it, must not join this.
+func (s *session) checkCountedOn(ctx context.Context, who applicant) error {
+	if s.countedOn == nil || s.served.Load() || s.countedOn[who.Name] == who.Process {
+		return nil
+	}
+	remain := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool { return !m.Live || s.countedOn[m.Name] != m.Process })
+	if len(remain) < s.quorum() && !s.served.Load() {
+		s.end()
+	}
+	return fault.New(fault.Conflict, "'%s' first waits for the metas with which it has founded the catalog", s.Name)
+}

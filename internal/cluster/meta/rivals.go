@@ -1,0 +1,76 @@
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// Metas that are given up while they run behind a cut cannot know it, and serve on if they are a majority. So a give-up
+// is refused if any member still reaches the meta, and given-up metas stop as soon as they meet those that went on.
+
+// sightingTime is how long a give-up waits for the other members' word.
+const sightingTime = 2 * metarpc.LinkTimeout
+
+// checkUnseen refuses if a node or another meta reaches the named one.
+func (s *server) checkUnseen(ctx context.Context, name string) error {
+	members := map[string]string{}
+	for other, addr := range s.Peers {
+		if other != name && other != s.Name {
+			members[other] = addr
+		}
+	}
+	for node, addr := range s.knownNodes() {
+		members["node "+node] = addr
+	}
+	ctx, cancel := context.WithTimeout(ctx, sightingTime)
+	defer cancel()
+	for member, seen := range wire.Survey(ctx, s.client, metarpc.Sight, members, s.Peers[name]) {
+		if seen == name {
+			return fault.New(fault.BadInput, "meta '%s' is running, and %s reaches it: mend the network, or stop it for good "+
+				"before you give it up", name, member)
+		}
+	}
+	return nil
+}
+
+// knownNodes has the addresses of the nodes that hold their leases, as far as this meta has heard.
+func (s *server) knownNodes() map[string]string {
+	session := s.session.Load()
+	if session == nil {
+		return s.status().Nodes
+	}
+	addrs := map[string]string{}
+	if state, err := session.feed.state(); err == nil {
+		for _, node := range state.Map.Nodes {
+			if node.Live {
+				addrs[node.Name] = node.Addr
+			}
+		}
+	}
+	return addrs
+}
+
+// watchRivals returns when other metas serve the catalog without this one.
+func (s *session) watchRivals(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		unjoined := len(s.voters()) == 1 && !s.suffice(1)
+		if slices.ContainsFunc(s.survey(ctx), func(m metarpc.Status) bool {
+			return s.isRival(m) && (unjoined || slices.Contains(m.GivenUp, s.Name))
+		}) {
+			slog.Warn("the other metas have founded the catalog without this one: stopping etcd to join them")
+			return
+		}
+	}
+}
+
+// isRival reports whether a meta serves another era of this catalog.
+func (s *session) isRival(m metarpc.Status) bool {
+	return m.Elected && m.Cluster.ID == s.cluster.ID && !slices.Equal(m.Cluster.Eras, s.cluster.Eras)
+}
