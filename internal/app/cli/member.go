@@ -49,7 +49,7 @@ func metaCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringToStringVar(&config.Peers, "peers", nil, "every meta's name=address as others reach it, this one's too")
 	flags.IntVar(&config.Nodes, "nodes", 3, "a new cluster places its shards once this many nodes have joined")
-	flags.IntVar(&config.Shards, "shards", 0, "a new cluster's number of shards, fixed for good (default 2 to 8 per node, by its cores; at least 48)")
+	flags.IntVar(&config.Shards, "shards", 0, "a new cluster's number of shards (default 2 to 8 per node, by its cores; at least 48)")
 	flags.BoolVar(&config.Existing, "existing", false, "the cluster was made before: if every meta's disk is empty, fail rather than make a new one")
 	require(cmd, "peers")
 	return memberCommand(cmd, &config.Member, ":4100", ":4102", func(cmd *cobra.Command) error {

@@ -25,7 +25,7 @@ func plan(config Config) (*Cluster, error) {
 	case cmp.Or(config.Nodes, nodes) < nodes:
 		return nil, fault.New(fault.BadInput, "this cluster has %d nodes, and `up` only adds nodes", nodes)
 	case cmp.Or(config.Shards, c.Shards) != c.Shards:
-		return nil, fault.New(fault.BadInput, "the number of shards is fixed when a cluster is made")
+		return nil, fault.New(fault.BadInput, "--shards is only for a new cluster: raise their number with SET GLOBAL shards")
 	case cmp.Or(config.Zones, c.Zones) != c.Zones:
 		return nil, fault.New(fault.BadInput, "the number of zones is fixed when `up` makes a cluster")
 	case config.Port > 0 && config.Port != c.Port && (nodes == 0 || c.Nodes()[0].SQLAddr != loopback(config.Port)):

@@ -105,7 +105,7 @@ func (f *Fleet) machines(now time.Time) (machines [][]placement.Node) {
 // reserved reports whether these are the nodes of the coordinator's machine, and it is only a sliver of the fleet.
 func (f *Fleet) reserved(machines [][]placement.Node, nodes []placement.Node) bool {
 	const sliver = 64
-	if len(machines) <= placement.Copies || !slices.ContainsFunc(nodes, func(n placement.Node) bool { return n.ID == f.Coordinator }) {
+	if len(machines) <= placement.DefaultCopies || !slices.ContainsFunc(nodes, func(n placement.Node) bool { return n.ID == f.Coordinator }) {
 		return false
 	}
 	total := 0
@@ -177,7 +177,7 @@ func (f *Fleet) Owners() []placement.NodeID {
 		room[m.ID] = (len(owners)*cores+total-1)/total - dealt
 		dealt += room[m.ID]
 	}
-	for choice := range placement.Copies {
+	for choice := range f.layout.Copies() {
 		for id, shard := range f.layout.Shards {
 			if hosts := shard.Holders(); owners[id] == 0 && choice < len(hosts) && room[hosts[choice]] > 0 {
 				owners[id] = hosts[choice]

@@ -163,7 +163,7 @@ type building struct {
 	Attempt
 	cost, built float64
 	holders     []placement.NodeID
-	copied      [placement.Copies]float64
+	copied      [placement.DefaultCopies]float64
 }
 
 func (n *night) build() (p phase) {

@@ -89,6 +89,7 @@ type Catalog struct {
 	// member is this process, once it has joined.
 	member       atomic.Pointer[placement.Node]
 	leaseDropped atomic.Bool
+	disk         atomic.Pointer[placement.Disk]
 	// tableIDs and jobIDs are the lines of updateInLine.
 	tableIDs, jobIDs chan struct{}
 

@@ -68,7 +68,7 @@ func (m *mirror) apply(d kv.Delta) error {
 	for part, changed := range map[*notify.Notifier]bool{
 		m.layout:   state.Map != old.Map,
 		m.fence:    state.FenceRevision != old.FenceRevision,
-		m.settings: state.Settings != old.Settings,
+		m.settings: state.Settings != old.Settings || state.Map.Copies() != old.Map.Copies() || state.Map.OpenShards() != old.Map.OpenShards(),
 		m.users:    state.Users.Version != old.Users.Version,
 	} {
 		if changed {
@@ -109,7 +109,7 @@ func (c *Catalog) pollCurrentMeta() error {
 
 func (c *Catalog) poll(ctx context.Context) error {
 	state := c.mirror.state.Load()
-	poll := metarpc.Poll{After: state.Revision, Lease: c.lease()}
+	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load()}
 	poll.Brief = slices.ContainsFunc(state.Jobs, func(job Job) bool { return !job.Ended() && job.Lease() == poll.Lease })
 	return c.fetchDelta(ctx, poll, poll.Hold()+hedgeAfter)
 }

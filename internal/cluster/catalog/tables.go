@@ -29,8 +29,8 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	var id uint64
 	var shards int
 	create := func(tx *kv.Tx) (err error) {
-		shards = fence.ShardsOfNewTable(tx)
 		id, err = fence.Once(tx, token, func() (uint64, error) {
+			shards = fence.ShardsOfNewTable(tx)
 			id, err := fence.CreateTable(tx, t)
 			fence.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)

@@ -51,6 +51,9 @@ func (c *Catalog) fetchStamps(requests []RowLocks) ([]stamp, error) {
 		if view, err = fence.ReadView(c.life, c.metas, got.First.Revision(), view); err != nil {
 			return nil, err
 		}
+		if err := c.coverShards(view); err != nil {
+			return nil, err
+		}
 		c.view.Store(view)
 	}
 	stamps := make([]stamp, len(requests))

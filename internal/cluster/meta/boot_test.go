@@ -93,7 +93,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 	for _, config := range []Config{
 		{Name: "b", Peers: peers, ExpectNodes: 1},
 		{Name: "a", Peers: peers},
-		{Name: "a", Peers: peers, ExpectNodes: 1, Shards: maxShards + 1},
+		{Name: "a", Peers: peers, ExpectNodes: 1, Shards: placement.MostShards + 1},
 		{Name: "a", Peers: map[string]string{"a": "127.0.0.1:0", "b": "127.0.0.1:0"}, ExpectNodes: 1},
 	} {
 		err := Run(context.Background(), config)

@@ -3,7 +3,6 @@ package meta
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -33,6 +32,8 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 		"leases":       t.judgeNodes,
 		"queue":        t.dropLapsedWaiters,
 		"placement":    (&placer{term: t}).place,
+		"room":         t.shareOutRoom,
+		"growth":       (&grower{term: t}).grow,
 		"stalled jobs": (&stallWatch{term: t}).abortStalled,
 		"housekeeping": (&housekeeper{term: t}).collectGarbage,
 	} {
@@ -56,6 +57,9 @@ func (t *term) judgeNodes(state *fence.State) error {
 	slow, needed := t.lags.slow(state.Map.Nodes), slices.ContainsFunc(state.Jobs, func(job fence.Job) bool { return !job.Ended() })
 	judge := func(node *placement.Node) {
 		node.Slow = slow[node.ID] && (needed || node.Slow) && !testhook.On("no-slow-verdict")
+		if !node.Live && t.polls.of(*node).After != 0 && !t.knowsAllShards(*node) {
+			return
+		}
 		t.leases.judge(node, t.clock.now(), cmp.Or(state.Settings.RebuildAfter, fence.DefaultRebuildAfter))
 	}
 	due := false
@@ -87,53 +91,6 @@ func (t *term) dropLapsedWaiters(state *fence.State) error {
 		}
 		return nil
 	})
-}
-
-// placer keeps the shards' targets in step with the nodes.
-type placer struct {
-	*term
-	// settled is the last map in which the plan had nothing to change.
-	settled *placement.Map
-}
-
-func (p *placer) place(state *fence.State) error {
-	m := state.Map
-	if p.settled != nil && placement.SamePlan(m, p.settled) {
-		return nil
-	}
-	if len(m.Shards) == 0 {
-		return p.placeFirst(m)
-	}
-	// A shard is bootstrapped on the targets that its nodes saw, so those stand until it is, or one of them is lost.
-	if slices.ContainsFunc(m.Shards, func(s placement.Shard) bool {
-		return !s.Born && !slices.ContainsFunc(s.Target, func(id placement.NodeID) bool { return !m.Nodes[id].Eligible() })
-	}) {
-		return nil
-	}
-	changes := placement.Plan(m)
-	if len(changes) == 0 {
-		p.settled = m
-		return nil
-	}
-	slog.Info("placing shards anew", "shards", len(changes))
-	err := inBatches(p.term, slices.Sorted(maps.Keys(changes)), func(tx *kv.Tx, shard int) error {
-		return fence.SetTarget(tx, shard, changes[shard])
-	})
-	return cmp.Or(err, p.feed.catchUp(p.ctx))
-}
-
-func (p *placer) placeFirst(m *placement.Map) error {
-	open := slices.DeleteFunc(m.SortedNodes(), func(n placement.Node) bool { return !n.Eligible() })
-	if len(open) < p.ExpectNodes {
-		return nil
-	}
-	shards := cmp.Or(p.Shards, min(placement.DefaultShards(open[:p.ExpectNodes]), maxShards))
-	slog.Info("making the shard map", "shards", shards, "nodes", len(m.Nodes))
-	targets := placement.First(m.Nodes, shards)
-	return cmp.Or(p.update(func(tx *kv.Tx) error {
-		fence.CreateShards(tx, targets)
-		return nil
-	}), p.feed.catchUp(p.ctx))
 }
 
 // stallWatch aborts the jobs that make no progress, whatever their nodes are doing.

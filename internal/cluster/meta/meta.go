@@ -31,13 +31,11 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
 )
 
 // Ports is how many consecutive ports a meta uses: one for calls, and the next for etcd's Raft.
 const Ports = 2
-
-// maxShards leaves the top of the shard id's two bytes to the store.
-const maxShards = 0xFF00
 
 // Config describes one meta.
 type Config struct {
@@ -66,8 +64,8 @@ func (c *Config) complete() error {
 		return fault.New(fault.BadInput, "two metas have the same address")
 	case c.ExpectNodes < 1:
 		return fault.New(fault.BadInput, "a cluster needs at least one node")
-	case c.Shards < 0 || c.Shards > maxShards:
-		return fault.New(fault.BadInput, "a cluster has 1 to %d shards, not %d", maxShards, c.Shards)
+	case c.Shards < 0 || c.Shards > placement.MostShards:
+		return fault.New(fault.BadInput, "a cluster has 1 to %d shards, not %d", placement.MostShards, c.Shards)
 	}
 	return nil
 }

@@ -40,6 +40,9 @@ type term struct {
 	clock    clock
 	leases   leases
 	lags     lags
+	polls    lastPolls
+	// addedAt is a revision by which the map had all its shards, if it has ever grown.
+	addedAt atomic.Int64
 	// horizon is the catalog's fence.Horizon, or more.
 	horizon atomic.Int64
 
@@ -137,6 +140,7 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 		err := t.feed.catchUp(ctx)
 		return t.feed.since(poll.After), err
 	}
+	t.polls.note(poll)
 	renewal := t.leases.renew(poll.Lease, t.clock.now(), poll.Hold())
 	if t.lags.polled(poll.Lease, time.Now()) {
 		poll.Brief = true

@@ -7,9 +7,6 @@ import (
 	"slices"
 )
 
-// Copies is how many replicas a shard has, where there are that many nodes.
-const Copies = 3
-
 // NodeID names a node for good. Ids start at 1, and a node keeps its id across restarts.
 type NodeID uint32
 
@@ -40,6 +37,8 @@ type Node struct {
 	Slow bool `cbor:",omitempty"`
 	// Away marks a node that has had no lease for so long that its replicas are rebuilt elsewhere.
 	Away bool
+	// Share limits its replicas once its disk fills.
+	Share Share `cbor:",omitempty"`
 	// Draining and GivenUp are the operator's words. Nobody waits for a node that was given up.
 	Draining bool
 	GivenUp  bool
@@ -65,8 +64,9 @@ type Shard struct {
 type Map struct {
 	Revision int64
 	Nodes    map[NodeID]Node
-	// Shards is empty until the expected nodes have joined. After that its length never changes.
+	// Shards is empty until the expected nodes have joined. After that it only grows.
 	Shards []Shard
+	Scale  Scale
 }
 
 // SortedNodes lists the nodes by id.

@@ -15,40 +15,53 @@ const movesPerPlan = 256
 //
 // The result has a target for each shard, with its leader first. It depends only
 // on the arguments, and Plan finds nothing to change in it.
-func First(nodes map[NodeID]Node, shards int) [][]NodeID {
-	p := newPlan(nodes, nil)
-	groups := p.groups()
-	m := &Map{Nodes: nodes, Shards: make([]Shard, shards)}
-	for i := range m.Shards {
+func First(nodes map[NodeID]Node, shards int) [][]NodeID { return Added(&Map{Nodes: nodes}, shards) }
+
+// Added is First for the shards that a map lacks of so many. It is nil if no node can take them.
+func Added(old *Map, shards int) (targets [][]NodeID) {
+	groups := newPlan(old).groups()
+	if len(groups) == 0 {
+		return nil
+	}
+	m := &Map{Nodes: old.Nodes, Shards: slices.Clone(old.Shards), Scale: old.Scale}
+	for i := range shards - len(old.Shards) {
 		group, turn := groups[i%len(groups)], i/len(groups)
-		m.Shards[i].Target = slices.Concat(group[turn%len(group):], group[:turn%len(group)])
+		m.Shards = append(m.Shards, Shard{Target: slices.Concat(group[turn%len(group):], group[:turn%len(group)])})
 	}
 	for changes := Plan(m); len(changes) > 0; changes = Plan(m) {
 		for shard, target := range changes {
 			m.Shards[shard].Target = target
 		}
 	}
-	targets := make([][]NodeID, shards)
-	for i, shard := range m.Shards {
-		targets[i] = shard.Target
+	for _, shard := range m.Shards[len(old.Shards):] {
+		targets = append(targets, shard.Target)
 	}
 	return targets
 }
 
-// Plan returns new targets, by shard, for those that should change. It reads only the
-// map's nodes and targets, changes nothing, and gives the same answer for the same map.
+// Plan returns new targets, by shard, for those that should change. It reads only the map's
+// nodes, targets and scale, changes nothing, and gives the same answer for the same map.
 //
 // It first brings every shard to Copies replicas in different zones and machines, as far as
 // Eligible nodes allow. A leaving node that nothing can replace keeps its place, unless it
 // was given up. It then balances replicas, by at most movesPerPlan moves, and leaders.
 // So the caller stores the targets and calls it again, until the result is empty.
+//
+// It does all that for each size that the cluster has had, so that tables of every age are spread evenly.
 func Plan(m *Map) map[int][]NodeID {
-	p := newPlan(m.Nodes, m.Shards)
-	for i := range p.targets {
-		p.repair(i)
-	}
-	p.balanceReplicas()
-	for p.balanceLeaders() {
+	p := newPlan(m)
+	for _, size := range m.sizes() {
+		p.fixed = len(p.targets)
+		for i := p.fixed; i < size; i++ {
+			p.targets = append(p.targets, nil)
+			p.set(i, m.Shards[i].Target)
+		}
+		for i := p.fixed; i < size; i++ {
+			p.repair(i)
+		}
+		p.balanceReplicas()
+		for p.balanceLeaders() {
+		}
 	}
 	changes := map[int][]NodeID{}
 	for i, target := range p.targets {
@@ -61,11 +74,12 @@ func Plan(m *Map) map[int][]NodeID {
 
 // SamePlan reports whether two maps agree in all that Plan reads.
 func SamePlan(a, b *Map) bool {
-	return maps.Equal(a.Nodes, b.Nodes) && slices.EqualFunc(a.Shards, b.Shards, func(a, b Shard) bool { return slices.Equal(a.Target, b.Target) })
+	return maps.Equal(a.Nodes, b.Nodes) && a.Copies() == b.Copies() &&
+		slices.EqualFunc(a.Shards, b.Shards, func(a, b Shard) bool { return slices.Equal(a.Target, b.Target) })
 }
 
 // group is a shard's members in order of id.
-type group [Copies]NodeID
+type group [MostCopies]NodeID
 
 func groupOf(target []NodeID) (g group) {
 	copy(g[:], target)
@@ -74,27 +88,26 @@ func groupOf(target []NodeID) (g group) {
 }
 
 type plan struct {
-	nodes map[NodeID]Node
+	nodes          map[NodeID]Node
+	copies, shards int
 	// eligible are the nodes that can take a replica now, by id.
 	eligible []NodeID
 	topology
 
+	// targets are those of the shards so far. The first so many are fixed, being those of an earlier size.
 	targets      [][]NodeID
+	fixed        int
 	holds, leads map[NodeID]int
 	shardsOf     map[group]int
 }
 
-func newPlan(nodes map[NodeID]Node, shards []Shard) *plan {
+func newPlan(m *Map) *plan {
 	p := &plan{
-		nodes: nodes, targets: make([][]NodeID, len(shards)),
+		nodes: m.Nodes, copies: m.Copies(), shards: len(m.Shards), topology: newTopology(m),
 		holds: map[NodeID]int{}, leads: map[NodeID]int{}, shardsOf: map[group]int{},
 	}
-	for i, shard := range shards {
-		p.set(i, shard.Target)
-	}
-	p.topology = newTopology(nodes, p.holds)
-	for _, id := range slices.Sorted(maps.Keys(nodes)) {
-		if nodes[id].Eligible() && p.has(id) {
+	for _, id := range slices.Sorted(maps.Keys(m.Nodes)) {
+		if m.Nodes[id].Eligible() && p.has(id) {
 			p.eligible = append(p.eligible, id)
 		}
 	}
@@ -140,7 +153,7 @@ func (p *plan) groups() (groups [][]NodeID) {
 			return cmp.Or(inZone[y.zone]-inZone[x.zone], onMachine[y]-onMachine[x])
 		})
 		var members []NodeID
-		for len(members) < Copies {
+		for len(members) < p.copies {
 			i := slices.IndexFunc(free, func(id NodeID) bool { return p.spread(append(members, id)) })
 			if i < 0 {
 				break
@@ -149,7 +162,7 @@ func (p *plan) groups() (groups [][]NodeID) {
 			tally(free[i], -1)
 			free = slices.Delete(free, i, i+1)
 		}
-		if len(members) < Copies && len(groups) > 0 {
+		if len(members) < p.copies && len(groups) > 0 {
 			break
 		}
 		groups = append(groups, members)
@@ -157,27 +170,30 @@ func (p *plan) groups() (groups [][]NodeID) {
 	return groups
 }
 
-// repair gives a shard its full count of replicas, apart and on nodes that stay.
+// repair gives a shard its count of replicas, apart and on nodes that stay.
 // A leaving node that nothing can replace keeps its place, unless it was given up.
 func (p *plan) repair(shard int) {
+	for len(p.targets[shard]) > p.copies {
+		p.set(shard, p.trim(p.targets[shard]))
+	}
 	for _, id := range p.targets[shard] {
-		rest := slices.DeleteFunc(slices.Clone(p.targets[shard]), func(other NodeID) bool { return other == id })
 		// A node that stays is replaced only for a gain. For one that leaves, it is enough to lose nothing.
-		least := min(p.diversity(p.targets[shard]), p.greatestDiversity(len(p.targets[shard])))
+		least := min(p.diversity(p.targets[shard]), p.greatest[len(p.targets[shard])])
 		if !p.nodes[id].leaving() {
 			if p.spread(p.targets[shard]) {
 				continue
 			}
 			least++
 		}
-		if target := p.addLeastLoaded(rest, least); target != nil {
+		rest := without(p.targets[shard], id)
+		if target := p.addLeastLoaded(rest, least, !p.nodes[id].stays()); target != nil {
 			p.set(shard, target)
 		} else if p.nodes[id].GivenUp && len(rest) > 0 {
 			p.set(shard, rest)
 		}
 	}
-	for len(p.targets[shard]) < Copies {
-		target := p.addLeastLoaded(p.targets[shard], p.greatestDiversity(len(p.targets[shard])+1))
+	for len(p.targets[shard]) < p.copies {
+		target := p.addLeastLoaded(p.targets[shard], p.greatest[len(p.targets[shard])+1], true)
 		if target == nil {
 			return
 		}
@@ -185,13 +201,36 @@ func (p *plan) repair(shard int) {
 	}
 }
 
+func without(target []NodeID, id NodeID) []NodeID {
+	return slices.DeleteFunc(slices.Clone(target), func(other NodeID) bool { return other == id })
+}
+
+// trim drops a replica that cannot stay, or else the fullest node's of those that leave the rest furthest apart.
+func (p *plan) trim(target []NodeID) []NodeID {
+	dispensable := func(id NodeID) []int {
+		if !p.nodes[id].Eligible() {
+			return []int{1}
+		}
+		return []int{0, int(p.diversity(without(target, id))), p.holds[id]}
+	}
+	return without(target, slices.MaxFunc(target, func(a, b NodeID) int { return slices.Compare(dispensable(a), dispensable(b)) }))
+}
+
 // addLeastLoaded adds the least loaded of the nodes that are furthest from the rest, so that a lost node's shards
 // are rebuilt on many nodes at once. It returns nil if no node gives the least diversity that is asked for.
-func (p *plan) addLeastLoaded(rest []NodeID, least diversity) (best []NodeID) {
-	greatest := p.greatestDiversity(len(rest) + 1)
+// A node without room is taken only if no other will do, and the replica is needed for good.
+func (p *plan) addLeastLoaded(rest []NodeID, least diversity, needed bool) []NodeID {
+	if best := p.addAmong(rest, least, func(id NodeID) bool { return p.room(id) > 0 }); best != nil || !needed {
+		return best
+	}
+	return p.addAmong(rest, least, func(NodeID) bool { return true })
+}
+
+func (p *plan) addAmong(rest []NodeID, least diversity, able func(NodeID) bool) (best []NodeID) {
+	greatest := p.greatest[len(rest)+1]
 	for _, id := range p.eligible {
 		lighter := best == nil || p.holds[id] < p.holds[best[len(rest)]]
-		if !lighter && least == greatest {
+		if !lighter && least == greatest || !able(id) {
 			continue
 		}
 		target := append(slices.Clone(rest), id)
@@ -202,42 +241,59 @@ func (p *plan) addLeastLoaded(rest []NodeID, least diversity) (best []NodeID) {
 	return best
 }
 
-// balanceReplicas fills the emptiest node, one replica at a time.
+// load is a node's replicas. One that has too many for its disk counts as fuller than any other.
+func (p *plan) load(id NodeID) int {
+	if p.room(id) < 0 {
+		return p.holds[id] + p.shards + 1
+	}
+	return p.holds[id]
+}
+
+// balanceReplicas fills the emptiest node that has room, one replica at a time.
 func (p *plan) balanceReplicas() {
 	receivers := slices.Clone(p.eligible)
-	for moves := 0; moves < movesPerPlan && len(receivers) > 0; {
-		receiver := slices.MinFunc(receivers, func(a, b NodeID) int { return p.holds[a] - p.holds[b] })
-		if !slices.ContainsFunc(p.eligible, func(id NodeID) bool { return p.holds[id] > p.holds[receiver]+1 }) {
+	for moves := 0; moves < movesPerPlan; {
+		if receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return p.room(id) <= 0 }); len(receivers) == 0 {
 			return
 		}
-		if p.moveOneTo(receiver) {
+		receiver := slices.MinFunc(receivers, func(a, b NodeID) int { return p.holds[a] - p.holds[b] })
+		loads := map[NodeID]int{}
+		for id, node := range p.nodes {
+			if node.Live && p.load(id) > p.holds[receiver]+1 {
+				loads[id] = p.load(id)
+			}
+		}
+		if len(loads) == 0 {
+			return
+		}
+		if p.moveOneTo(receiver, loads) {
 			moves++
 		} else {
 			// What stopped it was its zone or machine, which the others there share.
-			receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return p.interchangeable(id, receiver) })
+			receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return p.interchangeable(id, receiver, p.copies) })
 		}
 	}
 }
 
-// moveOneTo takes a replica from the fullest node. Among equals it prefers the move
+// moveOneTo takes a replica from the fullest donor. Among equals it prefers the move
 // that gives an existing group, and then the one that breaks up the rarest. So three
 // new nodes end as a new group, and a node that returns gets its old group back.
-func (p *plan) moveOneTo(receiver NodeID) bool {
+func (p *plan) moveOneTo(receiver NodeID, donors map[NodeID]int) bool {
 	var best struct {
 		shard  int
 		target []NodeID
 		score  [3]int
 	}
-	least := p.holds[receiver] + 2
-	for shard, old := range p.targets {
+	for shard := p.fixed; shard < len(p.targets); shard++ {
+		old := p.targets[shard]
 		for i, donor := range old {
-			holds := p.holds[donor]
-			if holds < max(least, best.score[0]) || !p.nodes[donor].Live {
+			load := donors[donor]
+			if load < max(1, best.score[0]) {
 				continue
 			}
 			target := slices.Clone(old)
 			target[i] = receiver
-			score := [3]int{holds, p.shardsOf[groupOf(target)], -p.shardsOf[groupOf(old)]}
+			score := [3]int{load, p.shardsOf[groupOf(target)], -p.shardsOf[groupOf(old)]}
 			if slices.Compare(score[:], best.score[:]) > 0 && p.spread(target) {
 				best.shard, best.target, best.score = shard, target, score
 			}
@@ -251,7 +307,8 @@ func (p *plan) moveOneTo(receiver NodeID) bool {
 
 // balanceLeaders makes one pass, and reports whether it changed anything.
 func (p *plan) balanceLeaders() (changed bool) {
-	for shard, old := range p.targets {
+	for shard := p.fixed; shard < len(p.targets); shard++ {
+		old := p.targets[shard]
 		able := slices.DeleteFunc(slices.Clone(old[1:]), func(id NodeID) bool { return !p.nodes[id].Eligible() })
 		if len(able) == 0 {
 			continue

@@ -97,8 +97,8 @@ func TestFirstMapIsEvenAndGrouped(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			m := firstMap(size.nodes, size.machines, max(48, 8*size.nodes))
 			for _, shard := range m.Shards {
-				require.Len(t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), min(Copies, size.nodes))
-				require.Equal(t, min(Copies, size.machines), machinesOf(m, shard.Target))
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), min(DefaultCopies, size.nodes))
+				require.Equal(t, min(DefaultCopies, size.machines), machinesOf(m, shard.Target))
 			}
 			c := count(m)
 			require.LessOrEqual(t, spread(m, c.holds), 2, "a shared machine can rule out the last move")
@@ -138,17 +138,17 @@ func TestThreeAddedNodesMoveOnlyTheirShare(t *testing.T) {
 	t.Log(len(c.groups), "groups")
 }
 
-func TestNoSecondCopyOnAMachineWhileOneOfThreeIsDown(t *testing.T) {
-	m := firstMap(6, 3, 48)
-	for _, id := range []NodeID{1, 2} {
-		edit(m, id, func(n *Node) { n.Live, n.Away = false, true })
+func TestNoSecondCopyOnAMachineUntilOneOfThreeIsLost(t *testing.T) {
+	for _, lose := range []func(*Node){func(n *Node) { n.Away = true }, func(n *Node) { n.GivenUp = true }} {
+		m := firstMap(6, 3, 48)
+		edit(m, 1, func(n *Node) { n.Live = false })
+		edit(m, 2, func(n *Node) { n.Live = false })
+		require.Zero(t, settle(t, m))
+		edit(m, 1, lose)
+		require.Zero(t, settle(t, m), "the machine's other node may be back in a moment")
+		edit(m, 2, lose)
+		require.Equal(t, 48, settle(t, m))
 	}
-	require.Zero(t, settle(t, m))
-
-	for _, id := range []NodeID{1, 2} {
-		edit(m, id, func(n *Node) { n.GivenUp = true })
-	}
-	require.Equal(t, 48, settle(t, m))
 }
 
 func TestAnyHistoryEndsWholeAndApart(t *testing.T) {
@@ -171,13 +171,13 @@ func TestAnyHistoryEndsWholeAndApart(t *testing.T) {
 			settle(t, m)
 		}
 		open := slices.DeleteFunc(slices.Collect(maps.Keys(m.Nodes)), func(id NodeID) bool { return !m.Nodes[id].Eligible() })
-		if len(open) < Copies {
+		if len(open) < DefaultCopies {
 			return
 		}
 		for _, shard := range m.Shards {
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), Copies)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), DefaultCopies)
 			require.Subset(t, open, shard.Target)
-			require.Equal(t, min(Copies, machinesOf(m, open)), machinesOf(m, shard.Target))
+			require.Equal(t, min(DefaultCopies, machinesOf(m, open)), machinesOf(m, shard.Target))
 		}
 	})
 }

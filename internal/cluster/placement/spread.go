@@ -31,48 +31,84 @@ func WithoutZone(nodes map[NodeID]Node) (names []string) {
 	return names
 }
 
-// diversity ranks how far apart a shard's replicas are: by their zones first, and then by their machines.
+// diversity ranks how far apart a shard's replicas are: by the pairs of them in different zones, and then by those on
+// different machines. Counting the zones would let three of five replicas share one.
 type diversity int
 
-func diversityOf(zones, machines int) diversity { return diversity(zones*(Copies+1) + machines) }
+// zonesApart outweighs all the pairs that a shard has.
+const zonesApart = MostCopies * MostCopies
 
 // topology has the failure domains of a cluster's nodes.
 type topology struct {
 	domains map[NodeID]failureDomain
-	// zones and machines count those with a node that stays. One that is down still counts,
-	// because two replicas in another would be a majority that fails together.
-	zones, machines int
+	// zones counts those that stand.
+	zones int
+	// greatest is the most diversity that so many replicas can have on the machines that stand.
+	greatest [MostCopies + 1]diversity
 }
 
 // newTopology leaves out the nodes that have no zone while others have one, since nobody knows what they fail with.
 // But if such a node has replicas already, or too few others remain, it ignores the zones instead. Otherwise the
 // first node of a cluster to be restarted with a zone would get a replica of every shard.
-func newTopology(nodes map[NodeID]Node, holds map[NodeID]int) topology {
-	zoned, unzonedHolds := 0, 0
-	for id, node := range nodes {
-		if node.stays() && node.Zone == "" {
-			unzonedHolds += holds[id]
-		} else if node.stays() {
+func newTopology(m *Map) topology {
+	useZones, zoned := true, 0
+	for _, node := range m.Nodes {
+		if node.stays() && node.Zone != "" {
 			zoned++
 		}
 	}
-	useZones := zoned >= Copies && unzonedHolds == 0
-
-	domains, zones, machines := map[NodeID]failureDomain{}, map[string]bool{}, map[failureDomain]bool{}
-	for id, node := range nodes {
-		domain := failureDomain{machine: node.Machine}
-		if useZones {
-			domain.zone = node.Zone
-		}
-		if useZones && node.Zone == "" {
-			continue
-		}
-		domains[id] = domain
-		if node.stays() {
-			zones[domain.zone], machines[domain] = true, true
+	for _, shard := range m.Shards {
+		for _, id := range shard.Target {
+			useZones = useZones && (m.Nodes[id].Zone != "" || !m.Nodes[id].stays())
 		}
 	}
-	return topology{domains, len(zones), len(machines)}
+	useZones = useZones && zoned >= DefaultCopies
+
+	t := topology{domains: map[NodeID]failureDomain{}}
+	for id, node := range m.Nodes {
+		if !useZones {
+			t.domains[id] = failureDomain{machine: node.Machine}
+		} else if node.Zone != "" {
+			t.domains[id] = failureDomain{node.Zone, node.Machine}
+		}
+	}
+	standing, zones := t.standing(m), map[string]bool{}
+	for _, id := range standing {
+		zones[t.domains[id].zone] = true
+	}
+	t.zones = len(zones)
+	var widest []NodeID
+	for n := 1; n <= MostCopies; n++ {
+		t.greatest[n] = t.greatest[n-1]
+		if len(widest) < len(standing) {
+			with := func(id NodeID) diversity { return t.diversity(append(widest, id)) }
+			widest = append(widest, slices.MaxFunc(standing, func(a, b NodeID) int { return int(with(a) - with(b)) }))
+			t.greatest[n] = t.diversity(widest)
+		}
+	}
+	return t
+}
+
+// standing lists the nodes that stay, less the zones and machines that are lost: most of their nodes are Away.
+// One that is only down still stands, because two replicas in another would be a majority that fails together.
+func (t topology) standing(m *Map) (ids []NodeID) {
+	presentInZone, presentOnMachine := map[string]int{}, map[failureDomain]int{}
+	for _, node := range m.SortedNodes() {
+		if domain, known := t.domains[node.ID]; known && node.stays() {
+			vote := 1
+			if node.Away {
+				vote = -1
+			} else {
+				ids = append(ids, node.ID)
+			}
+			presentInZone[domain.zone] += vote
+			presentOnMachine[domain] += vote
+		}
+	}
+	return slices.DeleteFunc(ids, func(id NodeID) bool {
+		domain := t.domains[id]
+		return domain.zone != "" && presentInZone[domain.zone] < 0 || presentOnMachine[domain] < 0
+	})
 }
 
 // has reports whether the node has a place in the topology, and so may be given replicas.
@@ -82,36 +118,29 @@ func (t topology) has(id NodeID) bool {
 }
 
 // diversity is -1 if a node is in the target twice.
-func (t topology) diversity(target []NodeID) diversity {
-	zones, machines := 0, 0
+func (t topology) diversity(target []NodeID) (d diversity) {
 	for i, id := range target {
-		newZone, newMachine := 1, 1
+		own := t.domains[id]
 		for _, earlier := range target[:i] {
-			switch own, other := t.domains[id], t.domains[earlier]; {
+			switch other := t.domains[earlier]; {
 			case id == earlier:
 				return -1
-			case own == other:
-				newZone, newMachine = 0, 0
-			case own.zone == other.zone:
-				newZone = 0
+			case own.zone != other.zone:
+				d += zonesApart + 1
+			case own != other:
+				d++
 			}
 		}
-		zones, machines = zones+newZone, machines+newMachine
 	}
-	return diversityOf(zones, machines)
-}
-
-// greatestDiversity is the most that so many replicas can have in this cluster.
-func (t topology) greatestDiversity(replicas int) diversity {
-	return diversityOf(min(replicas, t.zones), min(replicas, t.machines))
+	return d
 }
 
 // spread reports whether the nodes differ, and are in as many zones and machines as they can be.
 func (t topology) spread(target []NodeID) bool {
-	return t.diversity(target) >= t.greatestDiversity(len(target))
+	return t.diversity(target) >= t.greatest[len(target)]
 }
 
 // interchangeable reports whether two nodes lie in one failure domain that may hold only one replica of a shard.
-func (t topology) interchangeable(a, b NodeID) bool {
-	return t.domains[a] == t.domains[b] || t.zones >= Copies && t.domains[a].zone == t.domains[b].zone
+func (t topology) interchangeable(a, b NodeID, copies int) bool {
+	return t.domains[a] == t.domains[b] || t.zones >= copies && t.domains[a].zone == t.domains[b].zone
 }

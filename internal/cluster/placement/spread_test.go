@@ -18,7 +18,7 @@ func TestMachinesThatAreAddedAtOnceGetTheirReplicas(t *testing.T) {
 		}
 		settle(t, m)
 		for _, shard := range m.Shards {
-			require.Equal(t, min(1+added, Copies), machinesOf(m, shard.Target))
+			require.Equal(t, min(1+added, DefaultCopies), machinesOf(m, shard.Target))
 		}
 	}
 }
@@ -66,7 +66,7 @@ func requireZones(t require.TestingT, m *Map, want int) {
 func TestFirstMapIsEvenOverZones(t *testing.T) {
 	for _, sizes := range [][]int{{1, 1, 1}, {3, 3}, {133, 133, 133}, {134, 133, 133}, {6, 6, 6, 6}} {
 		m := zonedMap(3192, sizes...)
-		requireZones(t, m, min(Copies, len(sizes)))
+		requireZones(t, m, min(DefaultCopies, len(sizes)))
 		require.LessOrEqual(t, spread(m, count(m).holds), 2, sizes)
 		require.LessOrEqual(t, len(count(m).groups), len(m.Nodes)/3+24, sizes)
 	}
@@ -80,7 +80,7 @@ func TestZonesCountOnlyOnceEveryNodeHasOne(t *testing.T) {
 		require.Len(t, WithoutZone(m.Nodes), int(9-id))
 	}
 	require.Equal(t, 2*72, settle(t, m), "each shard began within one zone")
-	requireZones(t, m, Copies)
+	requireZones(t, m, DefaultCopies)
 }
 
 func TestNodeWithoutAZoneTakesNoReplicaFromThoseThatHaveOne(t *testing.T) {
@@ -91,7 +91,7 @@ func TestNodeWithoutAZoneTakesNoReplicaFromThoseThatHaveOne(t *testing.T) {
 	require.Equal(t, []string{"forgetful"}, WithoutZone(m.Nodes))
 	require.Zero(t, count(m).holds[7])
 	require.Zero(t, count(m).holds[1])
-	requireZones(t, m, Copies)
+	requireZones(t, m, DefaultCopies)
 }
 
 func TestAnyHistoryEndsApartByZoneAndThenByMachine(t *testing.T) {
@@ -114,15 +114,15 @@ func TestAnyHistoryEndsApartByZoneAndThenByMachine(t *testing.T) {
 			settle(t, m)
 		}
 		open := slices.Collect(maps.Keys(m.Addrs(Node.Eligible)))
-		if len(open) < Copies {
+		if len(open) < DefaultCopies {
 			return
 		}
 		allZones, allMachines := domainsOf(m, open)
 		for _, shard := range m.Shards {
 			zones, machines := domainsOf(m, shard.Target)
-			require.Len(t, shard.Target, Copies)
+			require.Len(t, shard.Target, DefaultCopies)
 			require.Subset(t, open, shard.Target)
-			require.Equal(t, [2]int{min(Copies, allZones), min(Copies, allMachines)}, [2]int{zones, machines})
+			require.Equal(t, [2]int{min(DefaultCopies, allZones), min(DefaultCopies, allMachines)}, [2]int{zones, machines})
 		}
 	})
 }

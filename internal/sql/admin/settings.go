@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -23,6 +25,8 @@ type setting struct {
 	least, most int64
 	get         func(catalog.Settings) int64
 	set         func(*catalog.Settings, int64)
+	// show takes the place of both for one that the shard map keeps. That reads what is in force.
+	show func(*placement.Map) int
 }
 
 const maxSeconds = 366 * 24 * 60 * 60
@@ -36,6 +40,8 @@ var settings = map[string]setting{
 	"version_retention_seconds": counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.Retention }),
 	"erase_deleted_seconds":     counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.EraseAfter }),
 	"scrub_interval_seconds":    counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.ScrubInterval }),
+	"replicas":                  {least: placement.DefaultCopies, most: placement.MostCopies, show: (*placement.Map).Copies},
+	"shards":                    {least: 1, most: placement.MostShards, show: (*placement.Map).OpenShards},
 	"replica_rebuild_seconds":   counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.RebuildAfter }),
 }
 
@@ -70,8 +76,13 @@ func (a *Admin) showSettings(context.Context) error {
 	a.showing.Lock()
 	defer a.showing.Unlock()
 	values := map[string]any{}
+	layout, _ := a.Catalog.Map()
 	for name, s := range settings {
-		values[name] = s.get(a.Catalog.Settings())
+		if s.show != nil {
+			values[name] = int64(s.show(layout))
+		} else {
+			values[name] = s.get(a.Catalog.Settings())
+		}
 	}
 	return sql.SystemVariables.AssignValues(values)
 }
@@ -132,15 +143,35 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 			return err
 		}
 	}
+	if err := a.rescale(call, values); err != nil {
+		return err
+	}
 	err := a.Catalog.Set(call.UnderLocks(), func(stored *catalog.Settings) {
 		for name, n := range values {
-			settings[name].set(stored, n)
+			if set := settings[name].set; set != nil {
+				set(stored, n)
+			}
 		}
 	})
 	if err != nil {
 		return err
 	}
 	return a.showSettings(call)
+}
+
+// rescale comes first, since it alone can be refused. DEFAULT leaves the shards as they are.
+func (a *Admin) rescale(call *statement.Call, values map[string]int64) error {
+	copies, given := values["replicas"]
+	if given {
+		copies = cmp.Or(copies, placement.DefaultCopies)
+	} else if values["shards"] == 0 {
+		return nil
+	}
+	err := a.Catalog.Rescale(call.UnderLocks(), int(copies), int(values["shards"]))
+	if fault.Is(err, fault.BadInput) {
+		return fault.New(fault.BadInput, "%w", err).WithCode(1231)
+	}
+	return err
 }
 
 func (s setting) read(name string, e ast.Expr) (int64, error) {

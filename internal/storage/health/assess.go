@@ -170,9 +170,11 @@ func (r *Report) assessShards(m *placement.Map, answers map[placement.NodeID]Ans
 			expected[id]++
 		}
 		// While a shard moves it may list extra members, which are not yet part of its majority.
-		copies := min(cmp.Or(voters[i], len(shard.Replicas)), max(len(shard.Target), placement.Copies))
+		copies := min(cmp.Or(voters[i], len(shard.Replicas)), max(len(shard.Target), placement.DefaultCopies))
 		state := Whole
 		switch {
+		case good[i] <= copies/2 && i >= m.OpenShards(): // no table has it yet
+			state = Moving
 		case good[i] <= copies/2:
 			state = Unavailable
 		case good[i] < max(len(shard.Replicas), len(shard.Target), wanted):

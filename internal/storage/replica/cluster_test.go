@@ -74,7 +74,7 @@ func newCluster(t testing.TB, o options) *cluster {
 		cutoffs: map[nodeID]placement.Cutoffs{},
 	}
 	c.layout.Nodes = map[nodeID]placement.Node{}
-	copies := min(o.nodes, placement.Copies)
+	copies := min(o.nodes, placement.DefaultCopies)
 	for shard := range o.shards {
 		var place placement.Shard
 		for i := range copies {

@@ -43,6 +43,7 @@ type group struct {
 	trusted    bool                // caught up since then
 	reached    membership.Position // from Config.Reached, until it has caught up
 	found      membership.Found    // until it has caught up
+	fresh      bool                // the shard was added while this process ran
 	gap        bool                // the Machine's data ends before the log begins
 	foundLost  bool                // a survey has weighed this log, and found the shard lost even so
 	superseded bool                // the shard has gone on without what this replica may hold

@@ -24,6 +24,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/raftlog"
+	"bulkhead/internal/storage/replica/scavenger"
 	"bulkhead/internal/storage/replica/staging"
 	"bulkhead/internal/storage/slowlink"
 )
@@ -123,6 +124,7 @@ type Host struct {
 	unsurveyed  chan struct{} // a group has reason to ask its peers
 	snapshotOut chan struct{} // bounds the snapshots being sent
 	copies      *rate.Limiter
+	scavenger   *scavenger.Scavenger
 
 	mu     sync.RWMutex // taken after a group's lock, never before
 	closed bool
@@ -144,6 +146,7 @@ func Open(config Config) (*Host, error) {
 		config: config, logs: logs, groups: map[int]*group{}, awake: map[*group]struct{}{},
 		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
 		copies:      rate.NewLimiter(rate.Inf, copyBurst),
+		scavenger:   scavenger.New(),
 		cutoffs:     newCutoffs(config.Cutoffs),
 		snapshotOut: make(chan struct{}, parallelSnapshots),
 		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir},

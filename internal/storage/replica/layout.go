@@ -92,7 +92,14 @@ func (h *Host) followLayout() {
 func (h *Host) place(layout *placement.Map) (unborn []int) {
 	before, self := h.layout.Swap(layout), h.config.Node
 	for shard, place := range layout.Shards {
-		if listed(place, self) && h.ensureGroup(shard) != nil && !place.Born && place.Target[0] == self {
+		if !listed(place, self) {
+			continue
+		}
+		g := h.ensureGroup(shard)
+		if g != nil && shard >= len(before.Shards) && len(before.Shards) > 0 {
+			g.noteAdded(place)
+		}
+		if g != nil && !place.Born && midwife(layout, place) == self {
 			unborn = append(unborn, shard)
 		}
 	}
@@ -114,6 +121,28 @@ func (h *Host) place(layout *placement.Map) (unborn []int) {
 		g.mu.Unlock()
 	}
 	return unborn
+}
+
+// midwife is the node that bootstraps a shard.
+func midwife(layout *placement.Map, place placement.Shard) placement.NodeID {
+	return place.Target[max(slices.IndexFunc(place.Target, func(id placement.NodeID) bool { return layout.Nodes[id].Live }), 0)]
+}
+
+// noteAdded gives each first member of an added shard the first log, so that any majority of them can start it.
+func (g *group) noteAdded(place placement.Shard) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !place.Born || place.ConfIndex == 0 && slices.Contains(place.Replicas, g.host.config.Node) {
+		g.fresh = true
+		g.seed()
+	}
+}
+
+func (g *group) seed() {
+	if !g.closed && g.raft == nil && g.log.Last.Index == 0 && !g.log.Writing() {
+		g.log.Seed()
+		g.applied = g.log.Base.Index
+	}
 }
 
 func listed(place placement.Shard, node placement.NodeID) bool {
@@ -146,10 +175,7 @@ func (h *Host) bootstrap(shards []int) error {
 	for _, shard := range shards {
 		if g := h.group(shard); g != nil {
 			g.mu.Lock()
-			if !g.closed && g.log.Last.Index == 0 && !g.log.Writing() {
-				g.log.Seed()
-				g.applied = g.log.Base.Index
-			}
+			g.seed()
 			g.mu.Unlock()
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
 )
 
@@ -16,6 +18,23 @@ const copyBurst = 16 << 20
 func (g *group) urgent(member membership.ID) bool {
 	return !g.log.Config.Majority(func(id membership.ID) bool {
 		return id == g.verdict.ID || id != member && g.followers[id].serves
+	})
+}
+
+// sending is paced for the sender, who also gives way to whatever else needs the link.
+func (h *Host) sending(ctx context.Context, header snapshotHeader, stream io.Reader) io.Reader {
+	if header.Urgent {
+		return stream
+	}
+	h.spawn(func() { h.watchQueue(ctx, header.To.Node()) })
+	return h.paced(ctx, header, h.scavenger.Reader(ctx, stream))
+}
+
+// watchQueue times pings to a snapshot's receiver until ctx ends.
+func (h *Host) watchQueue(ctx context.Context, node placement.NodeID) {
+	h.scavenger.Watch(ctx, node, func(ctx context.Context) error {
+		_, err := pingPeer.Call(wire.Urgent(ctx), h.config.Client, h.layout.Load().Nodes[node].Addr, node)
+		return err
 	})
 }
 

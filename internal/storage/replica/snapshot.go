@@ -112,7 +112,7 @@ func (g *group) sendSnapshot(header snapshotHeader) error {
 	_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, struct {
 		io.Reader
 		io.Closer
-	}{h.paced(ctx, header, body), body})
+	}{h.sending(ctx, header, body), body})
 	return errors.Join(err, body.Close(), <-written)
 }
 

@@ -80,7 +80,7 @@ func (s *Scrubber) checkSource(ctx context.Context, id int, holders []placement.
 	due := time.Since(s.sourceComparedAt[id]) > settleTime
 	s.mu.Unlock()
 	// A shard that is short of replicas has no majority to ask, and needs the copy at once.
-	if due && len(holders) >= placement.Copies {
+	if due && len(holders) >= placement.DefaultCopies {
 		layout.Shards = slices.Clone(layout.Shards)
 		layout.Shards[id].Replicas, c.layout = holders, &layout // the map lists the receivers too
 		if err := c.compareShard(ctx, id); err != nil {

@@ -130,6 +130,7 @@ func Open(c Config) (*Store, error) {
 	s.users.Go(s.upkeep)
 	s.startRewriting()
 	s.users.Go(s.reclaim)
+	s.users.Go(func() { s.catalog.TellDisk(s.life, s.disk) })
 	s.users.Go(s.resolveLingering)
 	s.users.Go(func() { s.catalog.RecordReached(s.life, s.host.Reached) })
 	return s, nil

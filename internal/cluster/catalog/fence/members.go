@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -25,6 +26,7 @@ func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 			old.ID = placement.NodeID(len(byName) + 1) // no record is ever deleted
 		}
 		node.ID, node.Live, node.Away, node.Draining, node.GivenUp = old.ID, true, false, old.Draining, false
+		node.Share = old.Share
 		byName[node.Name], ids[i] = node, node.ID
 		if node != old {
 			tx.Put(nodeKey(node.ID), node)
@@ -57,7 +59,7 @@ func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
 	mark(&nodes[i])
 	node := nodes[i]
 	members := slices.DeleteFunc(nodes, func(n placement.Node) bool { return n.GivenUp })
-	needed := min(placement.Copies, len(members))
+	needed := min(cmp.Or(readScale(tx).Copies, placement.DefaultCopies), len(members))
 	switch staying := len(slices.DeleteFunc(members, func(n placement.Node) bool { return n.Draining })); {
 	case node.GivenUp && node.Live:
 		return fault.New(fault.Conflict, "node '%s' still holds its lease, which lapses within 10 s of the process stopping", name)
@@ -77,9 +79,7 @@ func CreateShards(tx *kv.Tx, targets [][]placement.NodeID) {
 		return
 	}
 	tx.Put(shardCountKey, len(targets))
-	for i, target := range targets {
-		tx.Put(shardKey(i), placement.Shard{Target: target})
-	}
+	AddShards(tx, 0, targets)
 }
 
 // SetTarget records where meta wants a shard. It drops a target that adds a node

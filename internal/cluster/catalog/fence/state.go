@@ -64,6 +64,9 @@ func (s *State) apply(entry kv.Entry) error {
 		return s.applyShard(name, entry)
 	case prefix == activePrefix || prefix == ticketPrefix:
 		return s.applyFence(prefix, name, entry)
+	case entry.Key == scaleKey:
+		s.ownMap().Scale = placement.Scale{}
+		return kv.Decode(entry, &s.Map.Scale)
 	case entry.Key == settingsKey:
 		s.Settings = Settings{}
 		return kv.Decode(entry, &s.Settings)
@@ -82,7 +85,7 @@ func (s *State) apply(entry kv.Entry) error {
 // ownMap copies the map, once per delta, before it is written.
 func (s *State) ownMap() *placement.Map {
 	if s.Map.Revision != s.Revision {
-		s.Map = &placement.Map{Revision: s.Revision, Nodes: maps.Clone(s.Map.Nodes), Shards: slices.Clone(s.Map.Shards)}
+		s.Map = &placement.Map{Revision: s.Revision, Nodes: maps.Clone(s.Map.Nodes), Shards: slices.Clone(s.Map.Shards), Scale: s.Map.Scale}
 	}
 	return s.Map
 }

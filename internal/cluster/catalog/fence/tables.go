@@ -59,12 +59,12 @@ func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 	return FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx)), nil
 }
 
-// ShardsOfNewTable is all that the cluster has.
+// ShardsOfNewTable is all that the cluster has opened.
 func ShardsOfNewTable(tx *kv.Tx) int {
 	if testhook.On("half-the-shards") {
-		return firstShards(tx) / 2
+		return openShards(tx) / 2
 	}
-	return firstShards(tx)
+	return openShards(tx)
 }
 
 // firstShards is the number of shards that the cluster began with, or 0 until it has its nodes.

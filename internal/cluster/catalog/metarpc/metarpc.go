@@ -97,6 +97,8 @@ type Poll struct {
 	Fresh bool
 	// Brief is set by a node that coordinates a job. It polls more often, so that its loss shows sooner.
 	Brief bool
+	// Disk is nil until the node's store is open.
+	Disk *placement.Disk `cbor:",omitempty"`
 }
 
 // Hold is the longest that a meta holds this poll.

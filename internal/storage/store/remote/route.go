@@ -82,6 +82,9 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 	if len(m.Shards) == 0 {
 		return fault.New(fault.Unavailable, "the cluster is still waiting for its nodes")
 	}
+	if slices.ContainsFunc(shards, func(shard int) bool { return shard >= len(m.Shards) }) {
+		return fault.New(fault.Unavailable, "this node has yet to hear of the shards that were added")
+	}
 	groups := c.group(m, shards, s.tried)
 	call := func(ctx context.Context, node placement.NodeID) error {
 		err := c.watched(ctx, m, node, groups[node][0], func(ctx context.Context) error {
