@@ -56,7 +56,7 @@ func Main(version string) int {
 	addGroup(root, "On one machine", demoCommand(), upCommand(), downCommand(), benchCommand())
 	addGroup(root, "Clients", importCommand(), exportCommand(), backupCommand(), restoreCommand(),
 		jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
-		drainCommand(), giveUpCommand(), giveUpMetaCommand(), acceptLossCommand())
+		drainCommand(), giveUpCommand(), giveUpMetaCommand(), addMetaCommand(), removeMetaCommand(), acceptLossCommand())
 	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/app/budget"
 	"bulkhead/internal/app/node"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // memberCommand gives cmd the flags of both roles. It sets up logging, and then calls run.
@@ -57,8 +58,8 @@ func metaCommand() *cobra.Command {
 		switch n := len(config.Peers); {
 		case !listed:
 			return usagef("--peers does not list this meta, %q", config.Name)
-		case n != 1 && n != 3 && n != 5:
-			return usagef("a cluster has 1, 3 or 5 metas, and --peers lists %d", n)
+		case n == 2 && !config.Existing || n > fence.MostMetas: // even numbers occur while metas are added or removed
+			return usagef("a cluster has 1, 3 or 5 metas, and --peers lists %d; a second that joins a lone one needs --existing", n)
 		case config.Nodes < 1 || config.Shards < 0:
 			return usagef("--nodes and --shards must be at least 1")
 		}

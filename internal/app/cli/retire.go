@@ -9,9 +9,6 @@ import (
 	"bulkhead/internal/app/local"
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/pki"
-	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/storage/health"
 )
 
@@ -62,40 +59,6 @@ func giveUpCommand() *cobra.Command {
 		}
 		return c.warnOfLosses(args[0])
 	})
-}
-
-// It talks to the metas with the members' certificate, since SQL is down when it is needed.
-func giveUpMetaCommand() *cobra.Command {
-	cmd := confirm(&cobra.Command{
-		Use:   "give-up-meta META",
-		Short: "Declare a meta lost for good",
-		Args:  cobra.ExactArgs(1),
-	}, "The other metas stop waiting for it. If they go on without a majority, they lose the catalog changes that only it had.")
-	dir := cmd.Flags().String("dir", "", "the folder of a cluster that up started")
-	metas := cmd.Flags().StringSlice("metas", nil, "the metas' addresses")
-	certs := cmd.Flags().String("certs", "", "the folder of the members' credentials")
-	cmd.MarkFlagsOneRequired("dir", "metas")
-	cmd.MarkFlagsMutuallyExclusive("dir", "metas")
-	cmd.MarkFlagsRequiredTogether("metas", "certs")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *dir != "" {
-			c, err := local.Load(*dir)
-			if err != nil {
-				return err
-			}
-			*metas, *certs = c.MetaAddrs(), string(c.Certs())
-		}
-		config, err := pki.Dir(*certs).Member()
-		if err != nil {
-			return err
-		}
-		if err := metarpc.Abandon(cmd.Context(), wire.NewClient(config), *metas, args[0]); err != nil {
-			return err
-		}
-		cmd.PrintErrf("%s is given up.\n", plain(args[0]))
-		return nil
-	}
-	return cmd
 }
 
 func drainCommand() *cobra.Command {

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"bulkhead/internal/app/sqlclient"
@@ -67,6 +69,8 @@ type Cluster struct {
 	DefaultRoot bool      `json:"default_root,omitempty"`
 	Memory      int64     `json:"memory,omitempty"`
 	Members     []*Member `json:"processes"`
+	// Peers is set once metas have been added or removed. Those that are no Members are started by hand.
+	Peers map[string]string `json:"peers,omitempty"`
 
 	config Config
 }
@@ -145,10 +149,22 @@ func (c *Cluster) Metas() []*Member { return c.withRole(RoleMeta) }
 
 // MetaAddrs lists the metas' advertised addresses.
 func (c *Cluster) MetaAddrs() (addrs []string) {
-	for _, meta := range c.Metas() {
-		addrs = append(addrs, meta.Advertise)
+	peers := c.peers()
+	for _, name := range slices.Sorted(maps.Keys(peers)) {
+		addrs = append(addrs, peers[name])
 	}
 	return addrs
+}
+
+func (c *Cluster) peers() map[string]string {
+	if c.Peers != nil {
+		return c.Peers
+	}
+	peers := map[string]string{}
+	for _, meta := range c.Metas() {
+		peers[meta.Name] = meta.Advertise
+	}
+	return peers
 }
 
 func (c *Cluster) withRole(role string) (members []*Member) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -166,8 +167,9 @@ func (c *Cluster) command(m *Member) (*exec.Cmd, error) {
 	nodes := len(c.Nodes())
 	if m.Role == RoleMeta {
 		args = append(args, "--nodes", strconv.Itoa(c.FirstNodes), "--shards", strconv.Itoa(c.Shards), "--existing="+strconv.FormatBool(c.Founded))
-		for _, meta := range c.Metas() {
-			args = append(args, "--peers", meta.Name+"="+meta.Advertise)
+		peers := c.peers()
+		for _, name := range slices.Sorted(maps.Keys(peers)) {
+			args = append(args, "--peers", name+"="+peers[name])
 		}
 	} else {
 		memory := cmp.Or(c.Memory, budget.Default(nodes))

@@ -104,6 +104,17 @@ func SetRetired(ctx context.Context, dir, name string, retired bool) error {
 	})
 }
 
+// SetPeers records which metas the cluster has now. Up starts none of its own that are not among them.
+func SetPeers(ctx context.Context, dir string, peers map[string]string) error {
+	return withCluster(ctx, dir, func(c *Cluster) error {
+		c.Peers = peers
+		for _, m := range c.Metas() {
+			m.Retired = peers[m.Name] != m.Advertise
+		}
+		return c.save()
+	})
+}
+
 func withCluster(ctx context.Context, dir string, use func(*Cluster) error) error {
 	if _, err := Load(dir); err != nil {
 		return err // before a lock file is left in a folder that has no cluster

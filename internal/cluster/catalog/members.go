@@ -115,10 +115,10 @@ func (c *Catalog) markNode(ctx context.Context, name string, mark func(*placemen
 
 // Metas asks every meta how it is. It needs no majority.
 func (c *Catalog) Metas(ctx context.Context) ([]MetaStatus, error) {
-	return metarpc.Survey(ctx, c.metas.client, c.metas.addrs)
+	return metarpc.Survey(ctx, c.metas.client, c.metas.all())
 }
 
 // GiveUpMeta declares a meta lost for good: see metarpc.Abandon.
 func (c *Catalog) GiveUpMeta(ctx context.Context, name string) error {
-	return c.decide(ctx, func(ctx context.Context) error { return metarpc.Abandon(ctx, c.metas.client, c.metas.addrs, name) })
+	return c.decide(ctx, func(ctx context.Context) error { return metarpc.Abandon(ctx, c.metas.client, c.metas.all(), name) })
 }

@@ -132,6 +132,7 @@ func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.
 		return err
 	}
 	err = c.mirror.apply(delta)
+	c.metas.follow(c.mirror.state.Load().Metas)
 	c.metas.joined.Store(int64(c.mirror.nodes()))
 	return err
 }

@@ -37,12 +37,13 @@ func (c *Catalog) Introduce(server *wire.Server) {
 
 // ReachedMetas tries this node's link to each meta, since it uses only one at a time and notices no cut in the others.
 func (c *Catalog) ReachedMetas(ctx context.Context) (names []string, all bool) {
-	for _, meta := range metarpc.Ask(ctx, c.metas.client, c.metas.addrs) {
+	addrs := c.metas.all()
+	for _, meta := range metarpc.Ask(ctx, c.metas.client, addrs) {
 		if meta.Live {
 			names = append(names, meta.Name)
 		}
 	}
-	return names, len(names) == len(c.metas.addrs)
+	return names, len(names) == len(addrs)
 }
 
 // consultNodes checks the catalog against what other nodes have seen. If none answers, the

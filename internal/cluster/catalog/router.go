@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
@@ -32,14 +34,16 @@ var errNoMetas = fault.New(fault.Unavailable, "the catalog is out of reach: no m
 // router sends calls to the meta that answers. It is the node's kv.Store.
 type router struct {
 	client  *wire.Client
-	addrs   []string
 	witness *witness
 	// expected and joined count the cluster's nodes. They are 0 until a meta has answered.
 	expected, joined atomic.Int64
 
-	mu      sync.Mutex
-	current int
-	failed  []time.Time
+	mu sync.Mutex
+	// addrs is replaced, never modified.
+	addrs         []string
+	current       string
+	failed        map[string]time.Time
+	rosterVersion uint64
 	// moved is closed when current changes.
 	moved *notify.Notifier
 }
@@ -51,7 +55,7 @@ func newRouter(config Config) (*router, error) {
 	w, err := loadWitness(config.Dir)
 	return &router{
 		client: config.Client, addrs: config.Metas, witness: w,
-		failed: make([]time.Time, len(config.Metas)), moved: notify.NewNotifier(),
+		current: config.Metas[0], failed: map[string]time.Time{}, moved: notify.NewNotifier(),
 	}, err
 }
 
@@ -74,19 +78,19 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoMetas)
 	defer cancel()
-	asked := make([]bool, len(r.addrs))
+	addrs, next := r.preferred()
+	asked := make([]bool, len(addrs))
 	nodes, backoff := r.crowd()
 	client, leeway := r.client.Patient(metarpc.ExtraSilence(nodes)), metarpc.Leeway(nodes)
 	hedge += leeway
-	answers := make(chan answer, len(r.addrs))
-	next := r.preferred()
+	answers := make(chan answer, len(addrs))
 	askNext := func() {
 		for range asked {
 			meta := next
 			if next = (next + 1) % len(asked); !asked[meta] {
 				asked[meta] = true
 				go func() {
-					reply, err := method.Call(ctx, client, r.addrs[meta], metarpc.Request[Req]{Seen: r.witness.get(), Body: req})
+					reply, err := method.Call(ctx, client, addrs[meta], metarpc.Request[Req]{Seen: r.witness.get(), Body: req})
 					answers <- answer{meta, reply, err}
 				}()
 				return
@@ -113,7 +117,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 				if newEra := r.witness.note(a.reply.Seen); newEra && a.reply.Alone {
 					r.client.DropPeers()
 				}
-				r.answered(first, a.meta, a.reply.Elected)
+				r.answered(addrs[first], addrs[a.meta], a.reply.Elected)
 				return a.reply.Body, nil
 			case ctx.Err() == nil && !fault.Is(a.err, fault.Unavailable):
 				return none, a.err
@@ -133,21 +137,36 @@ func (r *router) crowd() (nodes int, backoff time.Duration) {
 	return nodes, time.Millisecond + metarpc.Leeway(nodes)/16
 }
 
-func (r *router) preferred() int {
+// preferred returns the metas' addresses, and which to ask first.
+func (r *router) preferred() (addrs []string, first int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current
+	return r.addrs, max(slices.Index(r.addrs, r.current), 0)
+}
+
+func (r *router) all() []string {
+	addrs, _ := r.preferred()
+	return addrs
+}
+
+// follow goes by the catalog's roster instead of the node's flags, once the metas have changed.
+func (r *router) follow(roster fence.Roster) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if roster.Version > r.rosterVersion {
+		r.rosterVersion, r.addrs = roster.Version, slices.Sorted(maps.Values(roster.Peers))
+	}
 }
 
 // answered moves to the meta that answered, or to the elected one behind it.
-func (r *router) answered(first, meta int, elected string) {
+func (r *router) answered(first, meta, elected string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if first != meta {
 		r.failed[first] = time.Now()
 	}
-	if i := slices.Index(r.addrs, elected); i >= 0 && time.Since(r.failed[i]) > shunFor {
-		meta = i
+	if slices.Contains(r.addrs, elected) && time.Since(r.failed[elected]) > shunFor {
+		meta = elected
 	} else if first == meta && r.current != first {
 		return // another call has found a better one meanwhile
 	}

@@ -22,9 +22,6 @@ const silentFor = 10 * time.Second
 
 // removeAbsent has the leader take the absent metas out of etcd, once all that still work are needed.
 func (s *session) removeAbsent(ctx context.Context) {
-	if len(s.Peers) < 3 {
-		return
-	}
 	for heard := time.Now(); wait.Sleep(ctx, pollEvery); {
 		testhook.Wait(ctx, "before-removing-absent-metas")
 		absent, urgent := s.absentMembers(ctx)
@@ -50,7 +47,7 @@ func (s *session) removeAbsent(ctx context.Context) {
 // It is urgent if one of that majority is about to stop.
 func (s *session) absentMembers(ctx context.Context) (absent []metarpc.Status, urgent bool) {
 	members, voters := s.members(), s.voters()
-	if !s.leads() || s.allNeeded() && len(members) == len(voters) {
+	if len(s.peers()) < 3 || !s.leads() || s.allNeeded() && len(members) == len(voters) {
 		return nil, false
 	}
 	metas := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool { return members[m.Name] == nil })
@@ -69,7 +66,7 @@ func (s *server) prepareStop() {
 	s.stopping.Store(true)
 	ctx, cancel := context.WithTimeout(context.Background(), stopDelay)
 	defer cancel()
-	for session := s.session.Load(); session != nil && len(s.Peers) >= 3; session = s.session.Load() {
+	for session := s.session.Load(); session != nil && len(s.peers()) >= 3; session = s.session.Load() {
 		staying := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool { return m.Phase != metarpc.Voting || m.Stopping })
 		if len(staying) == 0 || len(staying) != session.quorum()-1 || slices.ContainsFunc(staying, sparesAny) || !wait.Sleep(ctx, retrySoon) {
 			return
@@ -95,7 +92,7 @@ func (s *session) allNeeded() bool {
 // outsiders names the metas that are no members of etcd.
 func (s *session) outsiders() (names []string) {
 	members := s.members()
-	for name := range s.Peers {
+	for name := range s.peers() {
 		if members[name] == nil {
 			names = append(names, name)
 		}
@@ -127,7 +124,7 @@ func (s *session) votersAgreeOn(ctx context.Context, outsiders []string) bool {
 	var addrs []string
 	for _, name := range s.voters() {
 		if name != emptySeat {
-			addrs = append(addrs, s.Peers[name])
+			addrs = append(addrs, s.peers()[name])
 		}
 	}
 	for _, voter := range metarpc.Ask(ctx, s.client, addrs) {

@@ -59,7 +59,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 	}
 	s.releaseRoom()
 	foreign, spares, silence := false, s.status().Spares, missed{}
-	if own.Damage != "" || slices.ContainsFunc(spares, func(name string) bool { return own.Members[s.raftURLs[name]] != 0 }) {
+	if own.Damage != "" || slices.ContainsFunc(spares, func(name string) bool { return own.Members[s.raftURLs()[name]] != 0 }) {
 		spares = nil // one of them was being admitted as the session ended
 	}
 	var misses []string
@@ -72,7 +72,13 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		if err := s.awaitRoom(ctx); err != nil {
 			return start{}, err
 		}
+		surveyed := s.roster.Load().Version
 		metas := s.survey(ctx)
+		if outdated, err := s.adoptNewest(metas, surveyed); err != nil {
+			return start{}, err
+		} else if outdated {
+			continue
+		}
 		if err := s.givenUp.repair(metas); err != nil {
 			return start{}, err
 		}
@@ -80,7 +86,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			misses = now
 			beginWaiting()
 		}
-		chosen, missing := founder(metas, append(s.givenUp.list(), dispensable(metas)...))
+		chosen, missing := founder(metas, append(s.excused(), dispensable(metas)...))
 		if len(missing) > 0 {
 			chosen = sparingFounder(metas, missing)
 		}
@@ -101,12 +107,12 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			}
 			beginWaiting()
 		}
-		if i >= 0 && !refuses {
+		if i >= 0 && !refuses && metas[i].Peers[s.Name] != "" {
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
-			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, applicant{s.Name, s.process, own})
+			admitted, err := admit.Call(ctx, s.client, metas[i].Addr, applicant{s.Name, s.Peers[s.Name], s.process, own})
 			if err == nil {
 				slog.Info("joining the other metas with an empty disk", "through", metas[i].Name)
-				if err := s.givenUp.replace(admitted.GivenUp); err != nil {
+				if err := cmp.Or(s.adopt(admitted.Roster), s.givenUp.replace(admitted.GivenUp)); err != nil {
 					return start{}, err
 				}
 				return start{members: admitted.Members}, s.setAside()
@@ -114,7 +120,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			slog.Info("the other metas cannot admit this one yet", "reason", err)
 			beginWaiting()
 		}
-		if chosen == s.Name && !slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Name != s.Name && sparesAny(m) }) {
+		if chosen == s.Name && s.listed() && !slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Name != s.Name && sparesAny(m) }) {
 			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
 			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
@@ -127,12 +133,20 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			beginWaiting()
 		}
 		if time.Since(warned) > warnEvery {
-			slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing, "metas", metarpc.Explain(metas))
+			s.explainWait(metas, missing)
 			warned = time.Now()
 		}
 		wait.Sleep(ctx, pause)
 	}
 	return start{}, ctx.Err()
+}
+
+func (s *server) explainWait(metas []metarpc.Status, missing []string) {
+	if i := joinThrough(metas); i >= 0 && metas[i].Peers[s.Name] == "" {
+		slog.Warn("this meta is not one of the cluster's: add it with bulkhead add-meta, or stop it")
+		return
+	}
+	slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing, "metas", metarpc.Explain(metas))
 }
 
 func processes(metas []metarpc.Status) map[string]string {

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/liveness"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
@@ -30,11 +31,13 @@ func (s *server) handle(calls *wire.Server) {
 	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
 		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
 	})
+	tellRoster.Handle(calls, func(_ context.Context, r fence.Roster) (struct{}, error) { return struct{}{}, s.adopt(r) })
 	takeMark.Handle(calls, s.marker.raise)
 	metarpc.AnswerSightings(calls, s.client)
 	metarpc.TryLinks.Handle(calls, s.tryLinks)
 	metarpc.RunsSteadily.Handle(calls, runsSteadily)
 	atLeader(s, calls, admit, (*session).admit)
+	atLeader(s, calls, metarpc.ChangeMetas, (*session).changeMetas)
 	atLeader(s, calls, promote, (*session).promote)
 
 	elected(s, calls, metarpc.Read, func(t *term, ctx context.Context, q kv.Query) (kv.Result, error) { return t.store.Read(ctx, q) })
@@ -88,7 +91,7 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 			changed := session.changed.Receive()
 			if t := session.term.Load(); t != nil {
 				reply.Body, err = serve(t, ctx, req.Body)
-				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.Peers[s.Name]
+				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.peers()[s.Name]
 				reply.Nodes, reply.Alone = s.ExpectNodes, len(s.givenUp.list()) > 0
 				return reply, cmp.Or(t.markRevision(ctx, reply.Seen.Revision), err)
 			}
@@ -133,7 +136,7 @@ func relay[T any](ctx context.Context, changed <-chan struct{}, call func(contex
 func (s *session) otherLeader() string {
 	for name, member := range s.members() {
 		if member.ID == s.etcd.Leader() && name != s.Name {
-			return s.Peers[name]
+			return s.peers()[name]
 		}
 	}
 	return ""

@@ -25,6 +25,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
@@ -60,7 +61,7 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 	config.ElectionMs = uint(raftTimeout.Milliseconds())
 	config.QuotaBackendBytes = -1 // see quota.go
 	config.MaxRequestBytes, config.MaxTxnOps = maxWriteBytes, maxWriteKeys
-	config.MaxLearners = len(s.Peers)
+	config.MaxLearners = fence.MostMetas
 	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
 	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls = nil, nil, nil
 	config.PeerTLSInfo = transport.TLSInfo{
@@ -69,11 +70,11 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 	}
 	config.TlsMinVersion = "TLS1.3"
 
-	config.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: strings.TrimPrefix(s.raftURLs[s.Name], "https://")}}
+	config.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: strings.TrimPrefix(s.raftURLs()[s.Name], "https://")}}
 
 	members := make([]string, len(how.members))
 	for i, name := range how.members {
-		members[i] = name + "=" + s.raftURLs[name]
+		members[i] = name + "=" + s.raftURLs()[name]
 	}
 	config.InitialCluster, config.ForceNewCluster = strings.Join(members, ","), how.hasLog
 	if how.found {
@@ -86,7 +87,7 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 		return nil, err
 	}
 	etcd := &embedded{Etcd: started}
-	if len(s.Peers) > 1 {
+	if len(s.peers()) > 1 {
 		if err := etcd.serveRaft(s.Listen, config.PeerTLSInfo); err != nil {
 			stopEtcd(etcd)
 			return nil, err

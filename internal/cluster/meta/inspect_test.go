@@ -76,7 +76,7 @@ func TestDamageIsFoundOrHarmless(t *testing.T) {
 	own, err := inspect(t.Context(), s.etcdDir())
 	require.NoError(t, err)
 	require.Equal(t, metarpc.Copy{Log: own.Log, Committed: own.Log.LastIndex, Origin: own.Origin, Members: own.Members, Unused: true}, own)
-	require.NotZero(t, own.Members[s.raftURLs["a"]])
+	require.NotZero(t, own.Members[s.raftURLs()["a"]])
 	whole, err := os.ReadFile(datadir.ToBackendFileName(s.etcdDir()))
 	require.NoError(t, err)
 	whole = whole[:len(bytes.TrimRight(whole, "\x00"))&^0xffff+0x10000] // most of the file is room to grow
@@ -90,7 +90,8 @@ func TestDamageIsFoundOrHarmless(t *testing.T) {
 		for !slices.ContainsFunc(whole[at&^7:at&^7+8], func(b byte) bool { return b != 0 }) {
 			at = random.IntN(len(whole))
 		}
-		copied := &server{Config: s.Config, raftURLs: s.raftURLs}
+		copied := &server{Config: s.Config}
+		copied.roster.Store(s.roster.Load())
 		copied.Dir = t.TempDir()
 		require.NoError(t, os.CopyFS(copied.etcdDir(), os.DirFS(s.etcdDir())))
 		damaged := slices.Clone(whole)

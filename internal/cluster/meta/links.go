@@ -27,9 +27,9 @@ func (s *server) tryLinks(ctx context.Context, names []string) ([]string, error)
 }
 
 func (s *server) reaches(ctx context.Context, name string) bool {
-	if status, err := metarpc.Describe.Call(ctx, s.client, s.Peers[name], struct{}{}); err != nil || status.Name != name {
+	if status, err := metarpc.Describe.Call(ctx, s.client, s.peers()[name], struct{}{}); err != nil || status.Name != name {
 		return false
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(s.raftURLs[name], "https://"))
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(s.raftURLs()[name], "https://"))
 	return err == nil && conn.Close() == nil
 }

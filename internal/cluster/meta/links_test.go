@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/wire/wiretest"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -19,7 +20,7 @@ func TestNoRestartIsSafeWhileTwoMetasAreCutApart(t *testing.T) {
 	for name, cut := range map[string]func(*server){
 		"nothing": nil,
 		"calls":   func(s *server) { s.Peers["c"] = nowhere },
-		"raft":    func(s *server) { s.raftURLs["c"] = "https://" + nowhere },
+		"raft":    func(s *server) { s.raftURLs()["c"] = "https://" + nowhere },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tls := wiretest.TLS(t)
@@ -32,9 +33,10 @@ func TestNoRestartIsSafeWhileTwoMetasAreCutApart(t *testing.T) {
 				listeners[name], peers[name] = listener, listener.Addr().String()
 			}
 			for name, listener := range listeners {
-				s := &server{Config: Config{Name: name, Peers: map[string]string{}}, client: client, raftURLs: map[string]string{}}
+				s := &server{Config: Config{Name: name, Peers: map[string]string{}}, client: client}
+				s.roster.Store(&roster{fence.Roster{Peers: s.Peers}, map[string]string{}})
 				for peer, addr := range peers {
-					s.Peers[peer], s.raftURLs[peer] = addr, "https://"+addr
+					s.Peers[peer], s.raftURLs()[peer] = addr, "https://"+addr
 				}
 				if name == "b" && cut != nil {
 					cut(s)

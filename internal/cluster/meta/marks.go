@@ -99,8 +99,9 @@ func (s *session) spreadMark(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
 	defer cancel()
-	taken := make(chan struct{}, len(s.Peers))
-	for name, addr := range s.Peers {
+	peers := s.peers()
+	taken := make(chan struct{}, len(peers))
+	for name, addr := range peers {
 		if name == s.Name {
 			continue
 		}
@@ -170,7 +171,7 @@ func provenByMarks(best metarpc.Status, metas []metarpc.Status, urls map[string]
 func (s *server) markedFounder(metas []metarpc.Status, misses []string) string {
 	chosen, _ := founder(metas, misses)
 	i := slices.IndexFunc(metas, func(m metarpc.Status) bool { return m.Name == chosen })
-	if i < 0 || len(metas[i].Cluster.Eras) == 0 || !provenByMarks(metas[i], metas, s.raftURLs) {
+	if i < 0 || len(metas[i].Cluster.Eras) == 0 || !provenByMarks(metas[i], metas, s.raftURLs()) {
 		return ""
 	}
 	return chosen

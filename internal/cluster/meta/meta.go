@@ -47,7 +47,7 @@ type Config struct {
 	Certs pki.Dir
 	// Listen is the host:port to bind. It defaults to this meta's entry in Peers.
 	Listen string
-	// Peers has every meta's host:port by name, this one's too. All metas get the same.
+	// Peers has every meta's host:port by name, this one's too. All metas get the same, until roster.go takes over.
 	Peers map[string]string
 	// The shard map is made once ExpectNodes have joined. Shards defaults to placement.DefaultShards.
 	Shards, ExpectNodes int
@@ -75,7 +75,8 @@ type server struct {
 	Config
 	client   *wire.Client
 	relays   *semaphore.Weighted
-	raftURLs map[string]string // by name
+	roster   atomic.Pointer[roster]
+	adopting sync.Mutex
 	givenUp  *givenUp
 	marker   *marker
 	process  string
@@ -156,12 +157,10 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &server{Config: config, client: wire.NewClient(tls), relays: semaphore.NewWeighted(maxRelays), raftURLs: map[string]string{emptySeat: nowhere}}
+	s := &server{Config: config, client: wire.NewClient(tls), relays: semaphore.NewWeighted(maxRelays)}
 	s.self.Phase = metarpc.Starting
-	for name, addr := range config.Peers {
-		if s.raftURLs[name], err = raftURL(addr); err != nil {
-			return nil, nil, err
-		}
+	if err := s.loadRoster(); err != nil {
+		return nil, nil, err
 	}
 	if s.givenUp, err = loadGivenUp(config.Dir); err != nil {
 		return nil, nil, err
@@ -193,7 +192,7 @@ func (s *server) runSession(ctx context.Context) error {
 		return nil
 	}
 	defer stopEtcd(etcd)
-	return s.serveSession(ctx, etcd.Etcd, start)
+	return s.serveSession(ctx, etcd, start)
 }
 
 func (s *server) setPhase(self metarpc.Status) {
@@ -206,7 +205,9 @@ func (s *server) status() metarpc.Status {
 	s.mu.Lock()
 	status := s.self
 	s.mu.Unlock()
-	status.Name, status.Version, status.Peers, status.GivenUp = s.Name, s.Version, s.Peers, s.givenUp.list()
+	roster := s.roster.Load()
+	status.Name, status.Version, status.GivenUp = s.Name, s.Version, s.excused()
+	status.Peers, status.RosterVersion, status.Added = roster.Peers, roster.Version, roster.Added
 	status.Process, status.Mark, status.Stopping = s.process, s.marker.get(), s.stopping.Load()
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
@@ -219,10 +220,11 @@ func (s *server) status() metarpc.Status {
 
 // survey asks every meta for its status, this one too, and returns them in order of name.
 func (s *server) survey(ctx context.Context) []metarpc.Status {
-	names := slices.Sorted(maps.Keys(s.Peers))
+	peers := s.peers()
+	names := slices.Sorted(maps.Keys(peers))
 	addrs := make([]string, len(names))
 	for i, name := range names {
-		addrs[i] = s.Peers[name]
+		addrs[i] = peers[name]
 	}
 	all := metarpc.Ask(ctx, s.client, addrs)
 	for i, name := range names {

@@ -29,7 +29,7 @@ func (s *server) memberID(name string) uint64 {
 		session.members()
 	}
 	seen, _ := s.lastMembers.LoadOrStore(name, uint64(0))
-	return cmp.Or(s.status().Members[s.raftURLs[name]], seen.(uint64))
+	return cmp.Or(s.status().Members[s.raftURLs()[name]], seen.(uint64))
 }
 
 // replaced reports whether the lost meta's name belongs to another member now.

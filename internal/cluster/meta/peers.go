@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -14,6 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -25,11 +27,14 @@ const (
 )
 
 type applicant struct {
-	Name, Process string
-	Copy          metarpc.Copy
+	Name, Addr, Process string
+	Copy                metarpc.Copy
 }
 
-type admission struct{ Members, GivenUp []string }
+type admission struct {
+	Members, GivenUp []string
+	Roster           fence.Roster
+}
 
 const (
 	// reconfigureTimeout is for two changes, each of which syncs every disk several times.
@@ -38,16 +43,18 @@ const (
 	leaderlessFor = 2 * baseSilence
 )
 
-// members returns the members of etcd, by the meta's name, and notes their ids.
+// members returns the members of etcd, by the meta's name, and notes their ids. One that was removed goes by its URL.
 func (s *session) members() map[string]*membership.Member {
-	byName := map[string]*membership.Member{}
+	byName, urls := map[string]*membership.Member{}, s.raftURLs()
 	for _, member := range s.etcd.Cluster().Members() {
-		for name, url := range s.raftURLs {
+		name := strings.Join(member.PeerURLs, ",")
+		for peer, url := range urls {
 			if slices.Contains(member.PeerURLs, url) {
-				byName[name] = member
-				s.lastMembers.Store(name, uint64(member.ID))
+				name = peer
 			}
 		}
+		byName[name] = member
+		s.lastMembers.Store(name, uint64(member.ID))
 	}
 	return byName
 }
@@ -65,19 +72,19 @@ func (s *session) voters() (names []string) {
 // admit removes a restarted meta and adds it as a learner under a new id, which has promised nothing.
 func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 	name := who.Name
-	if _, known := s.Peers[name]; !known || name == s.Name {
-		return admission{}, fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
-	}
 	if !continues(s.status().Copy, who.Copy) { // this meta may have restarted since the other looked
 		return admission{}, fault.New(fault.Conflict, "'%s' %s", name, metarpc.ForeignCopy)
 	}
 	if err := s.checkCountedOn(ctx, who); err != nil {
 		return admission{}, err
 	}
-	if s.allNeeded() && slices.Contains(s.voters(), name) { // Raft would take seconds to find that out
+	if s.allNeeded() && slices.Contains(s.voters(), name) && name != s.Name && s.peers()[name] == who.Addr { // Raft would take seconds to find that out
 		slog.Warn("a meta that every write needs has restarted: stopping etcd to compare disks with it", "name", name)
 		s.end()
 		return admission{}, fault.New(fault.Unavailable, "'%s' has lost its majority", s.Name)
+	}
+	if err := s.reconfigure(ctx, func(ctx context.Context) error { return s.seatApplicant(ctx, who) }); err != nil {
+		return admission{}, err
 	}
 	if err := s.store.verifier.scrub(false); err != nil { // the joining meta is sent this database in place of its own
 		return admission{}, err
@@ -93,10 +100,13 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 		if len(s.voters()) == 1 && len(s.members()) > 1 {
 			return fault.New(fault.Conflict, "another meta is still copying the catalog")
 		}
-		_, err := s.store.MemberAddAsLearner(ctx, []string{s.raftURLs[name]})
+		if err := s.countOn(ctx, name); err != nil {
+			return err
+		}
+		_, err := s.store.MemberAddAsLearner(ctx, []string{s.raftURLs()[name]})
 		return cmp.Or(classify(err), s.reinstate())
 	})
-	return admission{Members: slices.Collect(maps.Keys(s.members())), GivenUp: s.givenUp.list()}, err
+	return admission{slices.Collect(maps.Keys(s.members())), s.givenUp.list(), s.roster.Load().Roster}, err
 }
 
 // promote makes a voter of a learner that has caught up.
@@ -142,13 +152,13 @@ func (s *session) reconfigure(ctx context.Context, change func(context.Context) 
 // reinstate counts again on the metas that were given up and have since been admitted.
 func (s *session) reinstate() error {
 	members := s.members()
-	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != nil }))
+	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != nil || s.peers()[name] == "" }))
 }
 
 // giveUp stops this meta from waiting for a lost one. With a majority it is also removed from etcd.
 // It does nothing if outdated says so, which it asks at the last moment.
 func (s *server) giveUp(ctx context.Context, name string, outdated func() bool) error {
-	if _, known := s.Peers[name]; !known || name == s.Name {
+	if _, known := s.peers()[name]; !known || name == s.Name {
 		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", name, s.Name)
 	}
 	note := func() error {
@@ -207,7 +217,7 @@ func (s *session) watchPeers(ctx context.Context) {
 			clear(silence)
 		} else if time.Since(led) <= leaderlessFor {
 			continue
-		} else if metas := s.survey(ctx); (voting || !slices.ContainsFunc(metas, isQuorate)) && quorumLost(metas, s.voters(), s.givenUp.list()) {
+		} else if metas := s.survey(ctx); (voting || !slices.ContainsFunc(metas, isQuorate)) && quorumLost(metas, s.voters(), s.excused()) {
 			slog.Warn("a majority of the metas has restarted: stopping etcd to compare disks with them")
 			return
 		} else if voting && s.marksMayDo(metas, silence.note(metas, markedWait)) {

@@ -21,7 +21,7 @@ const sightingTime = 2 * metarpc.LinkTimeout
 // checkUnseen refuses if a node or another meta reaches the named one.
 func (s *server) checkUnseen(ctx context.Context, name string) error {
 	members := map[string]string{}
-	for other, addr := range s.Peers {
+	for other, addr := range s.peers() {
 		if other != name && other != s.Name {
 			members[other] = addr
 		}
@@ -31,7 +31,7 @@ func (s *server) checkUnseen(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sightingTime)
 	defer cancel()
-	for member, seen := range wire.Survey(ctx, s.client, metarpc.Sight, members, s.Peers[name]) {
+	for member, seen := range wire.Survey(ctx, s.client, metarpc.Sight, members, s.peers()[name]) {
 		if seen == name {
 			return fault.New(fault.BadInput, "meta '%s' is running, and %s reaches it: mend the network, or stop it for good "+
 				"before you give it up", name, member)
@@ -61,8 +61,10 @@ func (s *server) knownNodes() map[string]string {
 func (s *session) watchRivals(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
 		unjoined := len(s.voters()) == 1 && !s.suffice(1)
-		if slices.ContainsFunc(s.survey(ctx), func(m metarpc.Status) bool {
-			return s.isRival(m) && (unjoined || slices.Contains(m.GivenUp, s.Name))
+		metas := s.survey(ctx)
+		s.updateRosters(ctx, metas)
+		if slices.ContainsFunc(metas, func(m metarpc.Status) bool {
+			return s.isRival(m) && (unjoined || slices.Contains(m.GivenUp, s.Name) || m.Peers[s.Name] != s.Peers[s.Name])
 		}) {
 			slog.Warn("the other metas have founded the catalog without this one: stopping etcd to join them")
 			return
@@ -72,5 +74,23 @@ func (s *session) watchRivals(ctx context.Context) {
 
 // isRival reports whether a meta serves another era of this catalog.
 func (s *session) isRival(m metarpc.Status) bool {
-	return m.Elected && m.Cluster.ID == s.cluster.ID && !slices.Equal(m.Cluster.Eras, s.cluster.Eras)
+	// A meta that was once alone, and has lost its disk, founds a new cluster before it is told of the others.
+	sameCluster := m.Cluster.ID == s.cluster.ID || m.RosterVersion > 0 && s.unused()
+	return m.Elected && sameCluster && !slices.Equal(m.Cluster.Eras, s.cluster.Eras)
+}
+
+func (s *session) unused() bool {
+	state, err := s.feed.state()
+	return err == nil && len(state.Map.Nodes) == 0
+}
+
+// updateRosters tells the metas that are behind. One that does not hear is told again.
+func (s *session) updateRosters(ctx context.Context, metas []metarpc.Status) {
+	ctx, cancel := context.WithTimeout(ctx, metarpc.LinkTimeout)
+	defer cancel()
+	for _, m := range metas {
+		if own := s.roster.Load().Roster; m.Live && m.RosterVersion < own.Version {
+			_, _ = tellRoster.Call(ctx, s.client, m.Addr, own)
+		}
+	}
 }

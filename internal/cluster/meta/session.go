@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/pkg/v3/notify"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
@@ -49,7 +49,7 @@ type session struct {
 }
 
 // serveSession returns when etcd should be stopped, with an error only if the process should too.
-func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) error {
+func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) error {
 	client := v3client.New(etcd.Server)
 	defer client.Close()
 	var tasks sync.WaitGroup
@@ -99,6 +99,10 @@ func (s *server) serveSession(ctx context.Context, etcd *embed.Etcd, how start) 
 		session.watchRivals(ctx)
 		end()
 	})
+	tasks.Go(func() {
+		session.followRoster(ctx, etcd.raftPort == nil)
+		end()
+	})
 	tasks.Go(func() { session.feed.follow(ctx) })
 	tasks.Go(func() { session.defragment(ctx) })
 	tasks.Go(func() { session.watchStall(ctx) })
@@ -122,17 +126,19 @@ func (s *session) open(ctx context.Context, how start) error {
 	}
 	era := rand.Text()
 	for {
+		var roster fence.Roster
 		_, err := kv.Update(ctx, s.store, func(tx *kv.Tx) (err error) {
 			if how.found {
 				if err := fence.BeginEra(tx, era); err != nil {
 					return err
 				}
 			}
+			roster = s.openRoster(tx, how.found)
 			s.cluster, err = fence.ReadCluster(tx)
 			return err
 		})
 		if err == nil {
-			err = s.feed.load(ctx)
+			err = cmp.Or(s.adopt(roster), s.feed.load(ctx))
 		}
 		if ctx.Err() != nil || !fault.Is(err, fault.Unavailable) {
 			return err
@@ -170,7 +176,7 @@ func (s *session) becomeVoter(ctx context.Context) bool {
 func (s *session) announceAddress(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
 	defer cancel()
-	_, err := s.store.MemberUpdate(ctx, uint64(s.etcd.MemberID()), []string{s.raftURLs[s.Name]})
+	_, err := s.store.MemberUpdate(ctx, uint64(s.etcd.MemberID()), []string{s.raftURLs()[s.Name]})
 	if err != nil {
 		slog.Warn("could not record this meta's address, and will try again", "error", err)
 	}
@@ -206,7 +212,7 @@ func (s *session) leads() bool { return s.etcd.Leader() == s.etcd.MemberID() && 
 // suffice reports whether a majority of so many voters is one of the metas.
 func (s *session) suffice(voters int) bool { return majority(voters) >= s.quorum() }
 
-func (s *session) quorum() int { return majority(len(s.Peers) - len(s.givenUp.list())) }
+func (s *session) quorum() int { return majority(len(s.peers()) - len(s.excused())) }
 
 func majority(n int) int { return n/2 + 1 }
 

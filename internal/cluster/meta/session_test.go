@@ -88,7 +88,7 @@ func TestLearnerCanFoundTheCatalogAgain(t *testing.T) {
 	all := servers(t, "a", "b")
 	leader, stopLeader := run(t, all[0], start{found: true, members: []string{"a"}})
 	write(t, leader, []byte("kept"), "key")
-	_, err := leader.MemberAddAsLearner(t.Context(), []string{all[0].raftURLs["b"]})
+	_, err := leader.MemberAddAsLearner(t.Context(), []string{all[0].raftURLs()["b"]})
 	require.NoError(t, err)
 	_, stopLearner := run(t, all[1], start{members: []string{"a", "b"}})
 	stopLearner()
@@ -241,7 +241,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 func TestMetaThatIsStartingEtcdKeepsNoOtherWaiting(t *testing.T) {
 	t.Parallel()
 	all := servers(t, "a", "b")
-	raftPort := func(name string) string { return strings.TrimPrefix(all[0].raftURLs[name], "https://") }
+	raftPort := func(name string) string { return strings.TrimPrefix(all[0].raftURLs()[name], "https://") }
 	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", raftPort("a"))
 	require.NoError(t, err)
 	started := make(chan error)

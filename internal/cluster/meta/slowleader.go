@@ -99,7 +99,7 @@ func (s *session) replaceSlowLeader(ctx context.Context) {
 	client := s.client.Separate() // or watchLeader's calls would wait behind the echoes
 	defer client.Close()
 	defer s.accused.Store("")
-	held := suspicion{self: s.Peers[s.Name], least: s.silence() / 2}
+	held := suspicion{self: s.peers()[s.Name], least: s.silence() / 2}
 	var rest time.Duration
 	var tookOver time.Time
 	for rounds := 1; wait.Sleep(ctx, s.silence()); rounds++ {
@@ -145,7 +145,7 @@ func (s *session) timeEchoes(ctx context.Context, client *wire.Client, size int)
 	for _, name := range s.voters() {
 		if name != s.Name && name != emptySeat {
 			calls.Go(func() {
-				if t, ok := s.timeEcho(ctx, client, s.Peers[name], size); ok {
+				if t, ok := s.timeEcho(ctx, client, s.peers()[name], size); ok {
 					mu.Lock()
 					defer mu.Unlock()
 					round = append(round, t)

@@ -23,6 +23,7 @@ type State struct {
 	Settings      Settings
 	Users         Users
 	SafePoints    SafePoints
+	Metas         Roster
 }
 
 // NewState is the state before the first delta.
@@ -67,6 +68,9 @@ func (s *State) apply(entry kv.Entry) error {
 	case entry.Key == scaleKey:
 		s.ownMap().Scale = placement.Scale{}
 		return kv.Decode(entry, &s.Map.Scale)
+	case entry.Key == rosterKey:
+		s.Metas = Roster{}
+		return kv.Decode(entry, &s.Metas)
 	case entry.Key == settingsKey:
 		s.Settings = Settings{}
 		return kv.Decode(entry, &s.Settings)

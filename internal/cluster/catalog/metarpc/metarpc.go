@@ -150,6 +150,9 @@ type Status struct {
 	// Peers has every meta's address, by name. GivenUp names those that nobody waits for.
 	Peers   map[string]string
 	GivenUp []string
+	// RosterVersion and Added are as in fence.Roster.
+	RosterVersion uint64   `cbor:",omitempty"`
+	Added         []string `cbor:",omitempty"`
 	// Outsiders names the metas that are no members of its etcd, while that runs.
 	Outsiders []string `cbor:",omitempty"`
 	// Misses names the metas that a waiting one has not reached for a good while.

@@ -93,17 +93,20 @@ func awaited(metas []Status) (names []string) {
 
 // Survey returns every meta's status by name, those that are down too, if any of them answers.
 func Survey(ctx context.Context, client *wire.Client, addrs []string) ([]Status, error) {
+	answers := Ask(ctx, client, addrs)
+	roster := NewestRoster(answers)
+	if roster.Version > 0 { // the caller may not know them all
+		unasked := slices.DeleteFunc(slices.Collect(maps.Values(roster.Peers)), func(addr string) bool { return slices.Contains(addrs, addr) })
+		answers = append(answers, Ask(ctx, client, unasked)...)
+	}
 	byName := map[string]Status{}
-	for _, status := range Ask(ctx, client, addrs) {
-		for name, addr := range status.Peers {
-			if name == status.Name {
-				byName[name] = status
-			} else if !byName[name].Live {
-				byName[name] = Status{Name: name, Addr: addr}
-			}
+	for name, addr := range roster.Peers {
+		byName[name] = Status{Name: name, Addr: addr}
+		if i := slices.IndexFunc(answers, func(m Status) bool { return m.Name == name }); i >= 0 {
+			byName[name] = answers[i]
 		}
 	}
-	if len(byName) == 0 {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(byName)), func(m Status) bool { return m.Live }) {
 		return nil, fault.New(fault.Unavailable, "no meta answers at %s", strings.Join(addrs, ", "))
 	}
 	metas := slices.SortedFunc(maps.Values(byName), func(a, b Status) int { return strings.Compare(a.Name, b.Name) })
@@ -146,7 +149,7 @@ func Abandon(ctx context.Context, client *wire.Client, addrs []string, name stri
 		return fault.New(fault.BadInput, "meta '%s' is running: stop it for good before you give it up", name)
 	}
 	for _, meta := range metas {
-		if meta.Live {
+		if meta.Live && meta.Peers[name] != "" {
 			_, refusal := GiveUp.Call(ctx, client, meta.Addr, name)
 			err = errors.Join(err, refusal)
 		}
