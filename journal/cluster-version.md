@@ -11,6 +11,15 @@ option was to let 0.6.0 behave as version 4, with a gate on each new record. Tha
 **Strict decoding** could have refused old data, had a release stored a field that was later removed. The exported fields of every struct in
 `7d99ddc`, `bd53d07`, `35c4354` and `60131d5` were compared with today's. Seventeen are gone, and none belongs to a stored type. Calls stay lenient.
 
-**Left for rolling upgrades.** Members don't yet advertise their range, nothing raises the version while the cluster serves, and shards
-don't adopt it through their logs. The store's own format byte and `plan.Rules` don't follow it, and `meta/inspect.go` still takes
-another etcd storage version for damage.
+## Rolling upgrades
+
+A node's record and a meta's status carry the binary's newest version. `upgrade finish` raises the active one in a write that reads every node's record, so a node that goes back
+either stops that write or finds the new version and ends. A meta that goes back at that moment ends when it sees the version.
+
+The first design had each shard adopt the version through its log, so that its replicas switch at one index. It was not built. Once the version is raised every member can read the new entries,
+so it is enough that an entry's effect follows from the entry alone. The price is that a change to an old command needs a new field.
+
+The test's second binary is this source with seven lines changed through the compiler's overlay, so the product has no switch for it. It adds a log command's field, a catalog field and a store format.
+
+**Left to the release that needs it.** Nothing in 0.6.0 has two formats, so the store's format byte, a snapshot's and `plan.Rules` have no gate yet. A newer minor version of etcd would raise its own storage version
+once all metas run it, and `meta/inspect.go` takes another one for damage. Such a release needs more work, or a full stop.

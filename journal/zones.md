@@ -25,5 +25,4 @@ holds replicas, and a new node without one gets none.
 **Measured.** `zone-label-throttles-imports` holds (one run, on a busy machine). The refusal on 399 machines is covered by a unit test of 30
 hosts, and has not been run again on a fleet.
 
-**Left.** A zone that is far smaller than the others still gets a replica of every shard, and a lost zone's replicas are not rebuilt in the
-others. Both need placement to know each disk's room.
+A lost zone's rebuild, and disks of unequal size, are in [repair-and-growth.md](repair-and-growth.md). A zone that is far smaller than the others still gets a replica of every shard.

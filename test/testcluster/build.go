@@ -40,6 +40,14 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// Variant is Binary, built under a name with more flags.
+func Variant(t testing.TB, name string, flags ...string) string {
+	t.Helper()
+	path, err := compile(name, "gms_pure_go", flags...)
+	require.NoError(t, err)
+	return path
+}
+
 func compile(name, tags string, flags ...string) (string, error) {
 	output := filepath.Join("bin", "test-"+name, "bulkhead")
 	command := []string{"go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", output}

@@ -57,7 +57,7 @@ func Main(version string) int {
 	addGroup(root, "Clients", importCommand(), exportCommand(), backupCommand(), restoreCommand(),
 		jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
 		drainCommand(), giveUpCommand(), giveUpMetaCommand(), addMetaCommand(), removeMetaCommand(), acceptLossCommand())
-	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand())
+	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand(), upgradeCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

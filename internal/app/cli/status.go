@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -104,8 +103,11 @@ func (c client) printStatus(r health.Report) error {
 	}
 	fmt.Fprintf(out, "\nShards: %d whole, %d moving, %d degraded, %d unavailable.\n",
 		r.Count(health.Whole), r.Count(health.Moving), r.Count(health.Degraded), r.Count(health.Unavailable))
-	if versions := nodeVersions(r.Nodes); len(versions) > 1 {
+	if versions := countReleases(nil, r.Nodes); len(versions) > 1 {
 		out.row("Nodes by version: " + strings.Join(versions, ", ") + ".")
+	}
+	if r.Upgrade.Newest > r.Upgrade.Active {
+		out.row(upgradeLine(r.Upgrade))
 	}
 	out.row(scrubLine(r.Nodes))
 	for _, fence := range r.Fences {
@@ -163,18 +165,4 @@ func scrubLine(nodes []health.Node) string {
 		line += ", and waits for the running jobs"
 	}
 	return line + "."
-}
-
-// nodeVersions shows how far an upgrade has come, also where the nodes are too many to list.
-func nodeVersions(nodes []health.Node) (counted []string) {
-	counts := map[string]int{}
-	for _, node := range nodes {
-		if node.Version != "" {
-			counts[node.Version]++
-		}
-	}
-	for _, version := range slices.Sorted(maps.Keys(counts)) {
-		counted = append(counted, fmt.Sprintf("%d on %s", counts[version], version))
-	}
-	return counted
 }

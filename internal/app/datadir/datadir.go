@@ -64,6 +64,12 @@ func Open(dir, role, name string) (release func(), err error) {
 	return release, nil
 }
 
+// Raise labels an open folder with the cluster's version, so that earlier releases refuse it.
+func Raise(dir, role, name string, version compat.Version) error {
+	return checkLabel(dir, label{version, role, name})
+}
+
+// checkLabel raises the stored format to that of want.
 func checkLabel(dir string, want label) error {
 	path := filepath.Join(dir, labelFile)
 	text, err := os.ReadFile(path)
@@ -82,7 +88,7 @@ func checkLabel(dir string, want label) error {
 	if err := have.Format.Check(dir); err != nil {
 		return err
 	}
-	want.Format = have.Format.Opened()
+	want.Format = max(want.Format, have.Format)
 	if have.Role != want.Role || have.Name != want.Name {
 		return fault.New(fault.BadInput, "%s belongs to %s %q, not to %s %q", dir, have.Role, have.Name, want.Role, want.Name)
 	}

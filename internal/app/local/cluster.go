@@ -92,6 +92,9 @@ type Member struct {
 	Env       []string `json:"env,omitempty"`
 	Retired   bool     `json:"retired,omitempty"` // it is never started again
 
+	// Binary, if set, takes the place of the cluster's.
+	Binary string `json:"-"`
+
 	exited <-chan struct{} // nil unless this process started it
 }
 

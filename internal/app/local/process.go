@@ -153,7 +153,7 @@ func (l Launch) Start(cmd *exec.Cmd) (exited <-chan struct{}, err error) {
 }
 
 func (c *Cluster) command(m *Member) (*exec.Cmd, error) {
-	binary := c.config.Binary
+	binary := cmp.Or(m.Binary, c.config.Binary)
 	if binary == "" {
 		var err error
 		if binary, err = os.Executable(); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"bulkhead/internal/app/console"
 	"bulkhead/internal/app/datadir"
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/pki"
 )
 
@@ -32,6 +33,8 @@ type process struct {
 	tls     *tls.Config
 	console *console.Server
 	tasks   *errgroup.Group
+	// raise labels the folder with the cluster's version.
+	raise func(compat.Version) error
 }
 
 // run calls body, which returns once its context ends. That happens when ctx
@@ -58,6 +61,7 @@ func (m Member) run(ctx context.Context, role string, body func(context.Context,
 	slog.Info("starting", "role", role, "version", m.Version, "listen", m.Listen, "http", m.HTTP)
 	tasks, life := errgroup.WithContext(ctx)
 	p := process{tls: config, console: console.New(role, m.Version, password), tasks: tasks}
+	p.raise = func(version compat.Version) error { return datadir.Raise(m.Dir, role, m.Name, version) }
 	tasks.Go(func() error { return p.console.Serve(life, listener, pki.Public(config)) })
 	tasks.Go(func() error { return body(life, p) })
 	if err := tasks.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

@@ -40,6 +40,7 @@ func RunMeta(ctx context.Context, c MetaConfig) error {
 			Name: c.Name, Home: c.Dir, Dir: filepath.Join(c.Dir, "catalog"), Certs: c.Certs, Version: c.Version,
 			Listen: c.Listen, Peers: c.Peers,
 			Shards: c.Shards, ExpectNodes: c.Nodes, MustExist: c.Existing,
+			Raised: p.raise,
 		})
 	})
 }

@@ -112,6 +112,7 @@ func (n *node) join(ctx context.Context) (err error) {
 	n.client.Pair(n.server, n.Advertise, n.memory.Connections)
 	n.catalog.Introduce(n.server)
 	n.serve(ctx, func() error { return n.catalog.AwaitReplacement(ctx) })
+	n.serve(ctx, func() error { return n.catalog.FollowVersion(ctx, n.raise) })
 	if err := n.awaitShards(ctx, n.catalog); err != nil {
 		return err
 	}

@@ -3,6 +3,10 @@
 // A cluster version names everything that members must agree on: the layout of their folders, the catalog's
 // records, the commands in shards' logs and the calls between them. The catalog holds the active version.
 // Every member behaves as that version, so nothing is written that another member cannot read.
+//
+// A release that adds a command, a field or a format raises Newest and leaves Oldest at its predecessor's Newest.
+// It always reads the new thing, and writes it only once Catalog.Version allows. Replicas see that at different
+// moments, so what a log entry does must follow from the entry alone. test/upgrade builds such a release.
 package compat
 
 import "bulkhead/internal/base/fault"

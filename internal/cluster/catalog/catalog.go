@@ -93,6 +93,10 @@ type Catalog struct {
 	// tableIDs and jobIDs are the lines of updateInLine.
 	tableIDs, jobIDs chan struct{}
 
+	// current ends once the cluster has gone on to a version that this binary does not know.
+	current  context.Context
+	outdated context.CancelCauseFunc
+
 	life  context.Context
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -108,6 +112,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	noted := metas.witness.get()
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(chan struct{}, 1), jobIDs: make(chan struct{}, 1)}
 	c.stamps.Serve = c.fetchStamps
+	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.startKeeper()
 	c.view.Store(&View{})
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -15,7 +16,7 @@ import (
 // Join makes this process the node of that name, and holds its lease until Close. As long as
 // ctx lasts it waits for the metas, and for a namesake at another address to lose its lease.
 func (c *Catalog) Join(ctx context.Context, node placement.Node) (placement.NodeID, error) {
-	node.Incarnation = rand.Uint64()
+	node.Incarnation, node.Newest = rand.Uint64(), compat.Newest
 	for node.ID == 0 {
 		if err := untilReached(ctx, func() error { return c.join(ctx, &node) }); err != nil {
 			return 0, err

@@ -84,6 +84,9 @@ func (c *Catalog) follow() {
 		before := c.mirror.state.Load().Map
 		if err := c.pollCurrentMeta(); err != nil {
 			slog.Error("the catalog cannot be followed", "error", err)
+			if fault.Is(err, fault.Unsupported) {
+				c.outdated(err)
+			}
 			if fault.Is(err, fault.Corrupt) {
 				c.metas.client.DropPeers() // one that has seen less may have accepted that catalog
 			}
@@ -129,6 +132,9 @@ func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.
 	}
 	delta, err := changes.Unpack()
 	if err != nil {
+		return err
+	}
+	if err := fence.CheckVersionIn(delta); err != nil {
 		return err
 	}
 	err = c.mirror.apply(delta)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -79,7 +80,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		} else if outdated {
 			continue
 		}
-		if err := s.givenUp.repair(metas); err != nil {
+		if err := cmp.Or(checkVersions(metas), s.givenUp.repair(metas)); err != nil {
 			return start{}, err
 		}
 		if now := silence.note(metas, missedFor); !slices.Equal(now, misses) {
@@ -147,6 +148,16 @@ func (s *server) explainWait(metas []metarpc.Status, missing []string) {
 		return
 	}
 	slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing, "metas", metarpc.Explain(metas))
+}
+
+// checkVersions refuses to join, or to found the catalog with, metas whose cluster has gone on to a later release.
+func checkVersions(metas []metarpc.Status) error {
+	for _, m := range metas {
+		if m.Cluster.Version > compat.Newest {
+			return m.Cluster.Version.Check("the cluster")
+		}
+	}
+	return nil
 }
 
 func processes(metas []metarpc.Status) map[string]string {

@@ -130,6 +130,9 @@ func (f *feed) state() (*fence.State, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := fence.CheckVersionIn(delta); err != nil {
+			return nil, err
+		}
 		next, err := f.decoded.Apply(delta)
 		if err != nil {
 			return nil, err

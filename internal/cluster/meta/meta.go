@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/testhook"
@@ -53,6 +54,8 @@ type Config struct {
 	Shards, ExpectNodes int
 	// MustExist says that the cluster was made before, so that empty disks are a loss and not a start.
 	MustExist bool
+	// Raised, if set, is told of the cluster's version, and of each later one.
+	Raised func(compat.Version) error
 }
 
 func (c *Config) complete() error {
@@ -208,12 +211,14 @@ func (s *server) status() metarpc.Status {
 	roster := s.roster.Load()
 	status.Name, status.Version, status.GivenUp = s.Name, s.Version, s.excused()
 	status.Peers, status.RosterVersion, status.Added = roster.Peers, roster.Version, roster.Added
+	status.Newest = compat.Newest
 	status.Process, status.Mark, status.Stopping = s.process, s.marker.get(), s.stopping.Load()
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
 		status.Outsiders = session.outsiders()
 		status.Origin, status.Cluster = uint64(session.etcd.Cluster().ID()), session.cluster
+		status.Cluster.Version = max(status.Cluster.Version, compat.Version(session.version.Load()))
 	}
 	return status
 }

@@ -112,19 +112,27 @@ func (s *session) openRoster(tx *kv.Tx, founds bool) fence.Roster {
 	return next
 }
 
-// followRoster returns when etcd must restart, since it has run alone and has no port for others.
-func (s *session) followRoster(ctx context.Context, alone bool) {
+// followCatalog keeps this meta's roster and folder in step with it. It returns nil when etcd must restart,
+// since it has run alone and has no port for others, and an error once the cluster's version is beyond this binary.
+func (s *session) followCatalog(ctx context.Context, alone bool) error {
 	for ctx.Err() == nil && (!alone || len(s.peers()) == 1) {
 		state, err := s.feed.state()
+		if fault.Is(err, fault.Unsupported) {
+			return err
+		}
 		if err == nil {
 			err = s.adopt(state.Metas)
 		}
+		if err == nil && s.version.Swap(int64(state.Map.Version)) < int64(state.Map.Version) && s.Raised != nil {
+			err = s.Raised(state.Map.Version)
+		}
 		if err != nil {
-			slog.Error("could not note which metas there are", "error", err)
+			slog.Error("could not note a change of the metas, or of the cluster's version", "error", err)
 		}
 		if s.leads() && len(s.strangers()) > 0 { // the leader that removed them was lost halfway
 			slog.Info("finishing a change of the metas", "error", s.reconfigure(ctx, s.settleRoster))
 		}
 		wait.Sleep(ctx, pollEvery)
 	}
+	return nil
 }

@@ -29,12 +29,14 @@ type session struct {
 	*server
 	etcd  *etcdserver.EtcdServer
 	store etcdStore
-	// cluster cannot change during a session: an era begins only when no meta runs etcd.
+	// cluster's eras cannot change during a session: an era begins only when no meta runs etcd.
 	cluster fence.Cluster
 	feed    *feed
 	// end stops etcd, after which this meta waits as one that has restarted.
 	end func()
 
+	// version is the cluster's, which may have risen since.
+	version atomic.Int64
 	// countedOn is as in start. served is set once enough metas have voted together.
 	countedOn map[string]string
 	served    atomic.Bool
@@ -99,8 +101,9 @@ func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) er
 		session.watchRivals(ctx)
 		end()
 	})
+	outdated := make(chan error, 1)
 	tasks.Go(func() {
-		session.followRoster(ctx, etcd.raftPort == nil)
+		outdated <- session.followCatalog(ctx, etcd.raftPort == nil)
 		end()
 	})
 	tasks.Go(func() { session.feed.follow(ctx) })
@@ -116,7 +119,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) er
 	s.setPhase(metarpc.Status{Phase: metarpc.Voting})
 	slog.Info("this meta has caught up", "cluster", session.cluster.ID)
 	session.lead(ctx)
-	return nil
+	return <-outdated
 }
 
 // open reads the catalog's identity and the watched keys. A founder first begins a new era.

@@ -5,6 +5,8 @@ package placement
 import (
 	"maps"
 	"slices"
+
+	"bulkhead/internal/base/compat"
 )
 
 // NodeID names a node for good. Ids start at 1, and a node keeps its id across restarts.
@@ -26,6 +28,9 @@ type Node struct {
 	Memory   int64
 	// Processors are its whole computer's, of which it uses Cores. It is 0 if unknown, as before 0.3.0.
 	Processors int
+
+	// Newest is the latest cluster version that its binary knows. It is 0 before 0.6.0.
+	Newest compat.Version `cbor:",omitempty"`
 
 	// Incarnation is drawn anew each time that the node's process starts.
 	Incarnation uint64
@@ -63,7 +68,9 @@ type Shard struct {
 // Map is the cluster's layout at one revision. It is never modified.
 type Map struct {
 	Revision int64
-	Nodes    map[NodeID]Node
+	// Version is the active cluster version.
+	Version compat.Version
+	Nodes   map[NodeID]Node
 	// Shards is empty until the expected nodes have joined. After that it only grows.
 	Shards []Shard
 	Scale  Scale

@@ -35,3 +35,7 @@ func changeMember(name string, change func(context.Context, string) error) ast.S
 		return change(call, name)
 	})
 }
+
+func (a *Admin) finishUpgrade() ast.Statement {
+	return changeMember("", func(ctx context.Context, _ string) error { return a.Catalog.FinishUpgrade(ctx) })
+}

@@ -59,6 +59,9 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 	case t.take("ACCEPT"):
 		t.need("LOSS")
 		stmt = statement.As(session.Maintains, a.acceptLoss())
+	case t.take("FINISH"):
+		t.need("UPGRADE")
+		stmt = a.finishUpgrade()
 	case t.take("TAKE"):
 		t.need("BACK", "NODE")
 		stmt = changeMember(t.literal("the node's name"), a.Catalog.TakeBack)

@@ -14,7 +14,7 @@ const maxProblems = 20
 
 // Assess compares what the shard map expects with what the nodes answered.
 func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.NodeID]Answer) Report {
-	r := Report{Metas: []Meta{}, Problems: []string{}, Fences: []Fence{}}
+	r := Report{Metas: []Meta{}, Problems: []string{}, Fences: []Fence{}, Upgrade: m.Upgrade(metarpc.NewestVersions(metas))}
 	r.assessLosses(m, answers)
 	r.assessAwaited(m, answers)
 	r.assessMetas(metas)

@@ -15,13 +15,14 @@ type Report struct {
 	Serving bool `json:"serving"`
 	Healthy bool `json:"healthy"`
 	// SafeToRestart says that no member is down, catching up, stalled or starved, so one may go. Unsafe says why not.
-	SafeToRestart bool         `json:"safe_to_restart"`
-	Unsafe        string       `json:"unsafe,omitempty"`
-	Problems      []string     `json:"problems"`
-	Metas         []Meta       `json:"metas"`
-	Nodes         []Node       `json:"nodes"`
-	Shards        []ShardState `json:"shards"` // by shard number
-	Fences        []Fence      `json:"fences"`
+	SafeToRestart bool              `json:"safe_to_restart"`
+	Unsafe        string            `json:"unsafe,omitempty"`
+	Problems      []string          `json:"problems"`
+	Metas         []Meta            `json:"metas"`
+	Nodes         []Node            `json:"nodes"`
+	Shards        []ShardState      `json:"shards"` // by shard number
+	Fences        []Fence           `json:"fences"`
+	Upgrade       placement.Upgrade `json:"upgrade"`
 	// LostShards are the unavailable shards of which no replica has all that they confirmed.
 	LostShards []int `json:"lost_shards,omitempty"`
 	// StoppedTables fail their statements, since their replicas are in dispute or their indexes await a check.

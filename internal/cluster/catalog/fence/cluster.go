@@ -39,7 +39,7 @@ func BeginEra(tx *kv.Tx, id string) error {
 	if len(c.Eras) == 0 || c.Eras[len(c.Eras)-1].ID != id {
 		c.Version = c.Version.Opened()
 		c.Eras = append(c.Eras, Era{ID: id, From: tx.Revision()})
-		tx.Put(clusterKey, c)
+		putCluster(tx, c)
 	}
 	return nil
 }

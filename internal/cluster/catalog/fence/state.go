@@ -71,6 +71,8 @@ func (s *State) apply(entry kv.Entry) error {
 	case entry.Key == rosterKey:
 		s.Metas = Roster{}
 		return kv.Decode(entry, &s.Metas)
+	case entry.Key == versionKey:
+		return kv.Decode(entry, &s.ownMap().Version)
 	case entry.Key == settingsKey:
 		s.Settings = Settings{}
 		return kv.Decode(entry, &s.Settings)
@@ -89,7 +91,9 @@ func (s *State) apply(entry kv.Entry) error {
 // ownMap copies the map, once per delta, before it is written.
 func (s *State) ownMap() *placement.Map {
 	if s.Map.Revision != s.Revision {
-		s.Map = &placement.Map{Revision: s.Revision, Nodes: maps.Clone(s.Map.Nodes), Shards: slices.Clone(s.Map.Shards), Scale: s.Map.Scale}
+		own := *s.Map
+		own.Revision, own.Nodes, own.Shards = s.Revision, maps.Clone(own.Nodes), slices.Clone(own.Shards)
+		s.Map = &own
 	}
 	return s.Map
 }

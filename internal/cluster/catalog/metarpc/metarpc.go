@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -127,6 +128,8 @@ const (
 // Status is what a meta says of itself.
 type Status struct {
 	Name, Version string
+	// Newest is the latest cluster version that its binary knows.
+	Newest compat.Version
 	// Process is drawn each time that the meta's process starts.
 	Process string
 	// Addr, Live and Silence, which says why it is not Live, are filled in by the caller.

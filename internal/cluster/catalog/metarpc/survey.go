@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 )
@@ -191,4 +192,15 @@ func Unsafe(metas []Status) string {
 		return down[0].Name + " is given up, so every meta that remains is needed"
 	}
 	return ""
+}
+
+// NewestVersions has the latest cluster version that each meta knows, or 0 for one that is down and not given up.
+func NewestVersions(metas []Status) map[string]compat.Version {
+	versions := map[string]compat.Version{}
+	for _, meta := range metas {
+		if meta.Live || !slices.Contains(GivenUp(metas), meta.Name) {
+			versions[meta.Name] = meta.Newest
+		}
+	}
+	return versions
 }

@@ -1,0 +1,57 @@
+package fence
+
+import (
+	"cmp"
+
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+)
+
+// versionKey repeats the Cluster's version where every member watches it.
+const versionKey = "w/version"
+
+// FinishUpgrade raises the active version to the newest that any member knows, if all of them do.
+// metas has the newest of each, which is 0 for one that does not answer.
+//
+// A node that joins meanwhile changes a record that this reads. One that joins later finds the version, and ends.
+func FinishUpgrade(tx *kv.Tx, metas map[string]compat.Version) error {
+	var cluster Cluster
+	tx.Get(clusterKey, &cluster)
+	m := &placement.Map{Version: cluster.Version, Nodes: map[placement.NodeID]placement.Node{}}
+	for _, node := range kv.List[placement.Node](tx, nodePrefix) {
+		m.Nodes[node.ID] = node
+	}
+	for _, entry := range tx.Peek(shardPrefix) { // a node that is down is given no replica meanwhile
+		m.Shards = append(m.Shards, placement.Shard{})
+		tx.Decode(entry, &m.Shards[len(m.Shards)-1])
+	}
+	upgrade := m.Upgrade(metas)
+	if waiting := upgrade.Waiting(); waiting != "" {
+		return fault.New(fault.Conflict, "the upgrade cannot be finished until these run the new release: %s", waiting)
+	}
+	if upgrade.Newest > cluster.Version {
+		cluster.Version = upgrade.Newest
+		putCluster(tx, cluster)
+	}
+	return nil
+}
+
+func putCluster(tx *kv.Tx, c Cluster) {
+	tx.Put(clusterKey, c)
+	tx.Put(versionKey, c.Version)
+}
+
+// CheckVersionIn refuses changes that bring a version which this binary does not know, before their other records fail to decode.
+func CheckVersionIn(d kv.Delta) error {
+	for _, entry := range d.Entries {
+		if entry.Key == versionKey {
+			var version compat.Version
+			if err := cmp.Or(kv.Decode(entry, &version), version.Check("the cluster")); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package catalog
+
+import (
+	"context"
+
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// Version is the active cluster version, or an earlier one. A member may write whatever that version allows.
+func (c *Catalog) Version() compat.Version { return c.mirror.state.Load().Map.Version }
+
+// FollowVersion calls raised with the active version, and with each later one, until ctx ends.
+// It is fault.Unsupported for one that this binary does not know.
+func (c *Catalog) FollowVersion(ctx context.Context, raised func(compat.Version) error) error {
+	for seen := compat.Version(0); ; {
+		m, changed := c.Map()
+		if m.Version > seen {
+			if err := raised(m.Version); err != nil {
+				return err
+			}
+			seen = m.Version
+		}
+		select {
+		case <-changed:
+		case <-c.current.Done():
+			return context.Cause(c.current)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// FinishUpgrade raises the cluster version to the newest that all members know. It is
+// fault.Conflict if some know a later one than others, and does nothing if none knows a later one.
+func (c *Catalog) FinishUpgrade(ctx context.Context) error {
+	statuses, err := c.Metas(ctx)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, func(tx *kv.Tx) error { return fence.FinishUpgrade(tx, metarpc.NewestVersions(statuses)) })
+}
