@@ -21,7 +21,7 @@ func plan(config Config) (*Cluster, error) {
 	nodes, metas := len(c.Nodes()), len(c.Metas())
 	switch {
 	case metas > 0 && cmp.Or(config.Metas, metas) != metas:
-		return nil, fault.New(fault.BadInput, "this cluster was made with %d metas: change them with add-meta and remove-meta", metas)
+		return nil, fault.New(fault.BadInput, "`up` cannot change its %d metas: use add-meta and remove-meta", metas)
 	case cmp.Or(config.Nodes, nodes) < nodes:
 		return nil, fault.New(fault.BadInput, "this cluster has %d nodes, and `up` only adds nodes", nodes)
 	case cmp.Or(config.Shards, c.Shards) != c.Shards:
