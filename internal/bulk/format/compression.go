@@ -84,7 +84,9 @@ func (d Dialect) fileType(url string) (kind Kind, compression string, err error)
 	kind, compression = endings(url)
 	kind, compression = cmp.Or(d.Kind, kind), cmp.Or(d.Compression, compression)
 	switch {
-	case kind == Parquet: // in part.gz.parquet and part.parquet.gz alike, it is the pages that are compressed
+	case kind.IsLake():
+		return Parquet, "", nil
+	case kind == Parquet || kind == Avro: // in part.gz.parquet and part.parquet.gz alike, it is the pages that are compressed
 		return kind, "", nil
 	case compression == noCompression:
 		compression = ""
@@ -92,7 +94,7 @@ func (d Dialect) fileType(url string) (kind Kind, compression string, err error)
 		return "", "", fault.New(fault.BadInput, "%s: %s", url, unreadCompression(compression, ""))
 	}
 	if kind == "" {
-		return "", "", fault.New(fault.BadInput, "%s: the name doesn't end in .csv, .tsv, .jsonl, .json or .parquet: narrow the pattern, or give the format option", url)
+		return "", "", fault.New(fault.BadInput, "%s: the name doesn't end in .csv, .tsv, .jsonl, .json, .parquet or .avro: narrow the pattern, or give the format option", url)
 	}
 	return kind, compression, nil
 }

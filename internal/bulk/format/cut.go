@@ -10,7 +10,7 @@ const compressedWeight, parquetWeight = 4, 3
 // Weight guesses how much text an object holds, which is what the work of reading it follows.
 func Weight(o source.Object, dialect Dialect) int64 {
 	switch kind, compression, _ := dialect.fileType(o.URL); { // Cut refuses an unknown type
-	case kind == Parquet:
+	case kind == Parquet || kind == Avro:
 		return o.Size * parquetWeight
 	case compression != "":
 		return o.Size * compressedWeight
@@ -28,7 +28,7 @@ func Cut(o source.Object, dialect Dialect, size int64) ([]Piece, error) {
 		return nil, err
 	}
 	count := int64(1)
-	if compression == "" && (dialect.Encoding == "" || kind == Parquet) {
+	if compression == "" && (dialect.Encoding == "" || kind == Parquet || kind == Avro) {
 		count = max((Weight(o, dialect)+size/2)/size, 1)
 	}
 	pieces := make([]Piece, count)

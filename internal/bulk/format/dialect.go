@@ -21,9 +21,21 @@ const (
 	TSV       Kind = "tsv"
 	JSONLines Kind = "jsonl"
 	Parquet   Kind = "parquet"
+	Avro      Kind = "avro"
 )
 
-var kinds = map[string]Kind{"csv": CSV, "tsv": TSV, "jsonl": JSONLines, "ndjson": JSONLines, "json": JSONLines, "parquet": Parquet}
+// The formats of tables in a lake, whose URL is that of a folder. Their files are Parquet.
+const (
+	Delta   Kind = "delta"
+	Iceberg Kind = "iceberg"
+)
+
+// IsLake reports whether it is one of those.
+func (k Kind) IsLake() bool { return k == Delta || k == Iceberg }
+
+var kinds = map[string]Kind{
+	"csv": CSV, "tsv": TSV, "jsonl": JSONLines, "ndjson": JSONLines, "json": JSONLines, "parquet": Parquet, "avro": Avro,
+}
 
 // Dialect is what a statement says about its files. The zero value is the default.
 type Dialect struct {
@@ -84,7 +96,7 @@ func ParseDialect(options map[string]string) (Dialect, error) {
 		name, want string
 		set        func(value string) bool
 	}{
-		{"format", "csv, tsv, jsonl or parquet", func(v string) (ok bool) { d.Kind, ok = kinds[strings.ToLower(v)]; return ok }},
+		{"format", "csv, tsv, jsonl, parquet, avro, delta or iceberg", d.setKind},
 		{"header", boolean, func(v string) bool { on, err := ParseSwitch(v); d.NoHeader = !on; return err == nil }},
 		{"ignore_unknown_columns", boolean, func(v string) bool { on, err := ParseSwitch(v); d.IgnoreUnknownColumns = on; return err == nil }},
 		{"delimiter", character, func(v string) bool { return parseCharacter(&d.Delimiter, v) }},
@@ -141,6 +153,14 @@ func parseCharacter(into *byte, value string) bool {
 	}
 	*into = value[0]
 	return true
+}
+
+func (d *Dialect) setKind(value string) (ok bool) {
+	if d.Kind = Kind(strings.ToLower(value)); d.Kind.IsLake() {
+		return true
+	}
+	d.Kind, ok = kinds[string(d.Kind)]
+	return ok
 }
 
 func (d *Dialect) setSkipRows(value string) bool {

@@ -19,6 +19,9 @@ func (m *matcher) startFile(fileURL string) {
 	for i := range m.lacking {
 		m.lacking[i] = Field{Absent: true}
 	}
+	if m.Lake != nil {
+		return
+	}
 	for folder := range strings.SplitSeq(fileURL[:strings.LastIndexByte(fileURL, '/')+1], "/") {
 		name, value, found := strings.Cut(folder, "=")
 		if !found {

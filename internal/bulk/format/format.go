@@ -1,11 +1,12 @@
 // Package format turns files into batches of fields, matched to a table's
-// columns. It reads CSV, TSV, JSON Lines and Parquet, whole or in pieces.
+// columns. It reads CSV, TSV, JSON Lines, Parquet and Avro, whole or in pieces.
 package format
 
 import (
 	"fmt"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/lake"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/schema"
 )
@@ -74,6 +75,8 @@ type Target struct {
 	SkipsBadRows bool
 	// DefaultBytes is what the sink may add to each row, which so counts towards a batch's size.
 	DefaultBytes int
+	// Lake has the columns of the table that the files belong to, if they do. Their folders' names then say nothing.
+	Lake []lake.Column
 }
 
 // Piece is a unit of reading: the rows of Object that begin in [Start, End).

@@ -11,7 +11,7 @@ import (
 // IsTyped reports whether a file's values have types of their own, and are not only text.
 func (d Dialect) IsTyped(o source.Object) bool {
 	kind, _, _ := d.fileType(o.URL) // Cut refuses an unknown type
-	return kind == Parquet
+	return kind == Parquet || kind == Avro
 }
 
 // FolderValues spells the values that a file's folders give to the target's columns. Tables store its hash.
@@ -19,6 +19,7 @@ func (t Target) FolderValues(fileURL string) string {
 	if !strings.Contains(fileURL, "=") {
 		return ""
 	}
+	t.Lake = nil // the folders mostly name its partitions, and so tell like files apart
 	m := matcher{Target: t, lacking: make([]Field, len(t.Columns))}
 	m.startFile(fileURL)
 	var values []string

@@ -30,22 +30,13 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 	if err != nil {
 		return parquetError(err, 0)
 	}
-	index, refusal := r.columns.rangeColumn(file)
-	if refusal != nil {
-		return refusal
-	}
-	stored := file.Names()
-	names := stored
-	if index != nil {
-		names = append(slices.Clip(stored), index.Name)
-	}
-	mapping, refusal := r.columns.match(names)
-	if refusal != nil {
-		return refusal
+	places, index, err := r.matchParquet(ctx, file)
+	if err != nil {
+		return err
 	}
 	var positions, slots []int
 	var types []schema.Type
-	for position, slot := range mapping.slots[:len(stored)] {
+	for position, slot := range places {
 		if slot == unnamed {
 			return fatal(0, "%s", unknownColumn(""))
 		} else if slot >= 0 {
@@ -62,8 +53,9 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 	first, end := file.Groups(source.Span{Start: piece.Start, End: piece.End})
 	rowSize := float64(r.size) / max(file.RowCount(first, end), 1)
 	r.position = func() int64 { return int64(float64(r.extent.Lines) * rowSize) }
+	r.deleted.before = int64(file.RowCount(0, first))
 	if index != nil {
-		index.next += index.Step * int64(file.RowCount(0, first))
+		index.next += index.Step * r.deleted.before
 	}
 	for group := first; group < end; group++ {
 		if err := r.readRowGroup(ctx, rows, group, slots, index); err != nil {
@@ -71,6 +63,28 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 		}
 	}
 	return nil
+}
+
+// matchParquet returns where each of a file's columns goes, and notes which of its rows are deleted.
+func (r *Reader) matchParquet(ctx context.Context, file *parquet.File) (slots []int, _ *rangeColumn, err error) {
+	if r.deleted = (deletedRows{}); r.columns.Lake != nil {
+		slots, err = r.matchLake(ctx, file)
+		return slots, nil, err
+	}
+	index, refusal := r.columns.rangeColumn(file)
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	stored := file.Names()
+	names := stored
+	if index != nil {
+		names = append(slices.Clip(stored), index.Name)
+	}
+	mapping, refusal := r.columns.match(names)
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	return mapping.slots[:len(stored)], index, nil
 }
 
 func (r *Reader) readRowGroup(ctx context.Context, rows *parquet.Rows, group int, slots []int, index *rangeColumn) error {
@@ -87,6 +101,17 @@ func (r *Reader) readRowGroup(ctx context.Context, rows *parquet.Rows, group int
 		if n == 0 {
 			return failure
 		}
+		lines := columns.Resize(&r.grid.lines, n)
+		for i := range lines {
+			lines[i] = r.extent.Lines + 1 + int64(i)
+		}
+		r.extent.Lines, count = r.extent.Lines+int64(n), count-int64(n)
+		lines = r.deleted.drop(lines, values)
+		if n = len(lines); n == 0 && failure != nil {
+			return failure
+		} else if n == 0 {
+			continue
+		}
 		for i, slot := range slots {
 			v, traits := &values[i], Traits(0)
 			if v.Typed {
@@ -100,11 +125,6 @@ func (r *Reader) readRowGroup(ctx context.Context, rows *parquet.Rows, group int
 		if index != nil {
 			r.batch.Columns[index.slot] = index.take(n)
 		}
-		lines := columns.Resize(&r.grid.lines, n)
-		for i := range lines {
-			lines[i] = r.extent.Lines + 1 + int64(i)
-		}
-		r.extent.Lines, count = r.extent.Lines+int64(n), count-int64(n)
 		if err := cmp.Or(r.send(lines), failure); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"bulkhead/internal/bulk/format/avro"
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
 )
@@ -29,6 +30,8 @@ type Reader struct {
 	plain      plainCutter
 	decompress decompressor
 	json       jsonRows
+	avro       avroRows
+	deleted    deletedRows
 	// row has a field for each target column.
 	row   []Field
 	grid  grid
@@ -123,6 +126,8 @@ func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 		return err
 	case kind == Parquet:
 		return r.readParquet(ctx, piece)
+	case kind == Avro:
+		err = r.readAvro(ctx, piece)
 	case piece.Start == 0:
 		err = r.readFirstPiece(ctx, piece, kind)
 	default:
@@ -157,6 +162,8 @@ func (r *Reader) firstSpan(piece Piece) source.Span {
 		return source.Span{End: max(piece.End+readPast, windowSize)}
 	case piece.Exact:
 		return source.Span{Start: piece.Start, End: piece.End + readPast}
+	case kind == Avro: // the marker before Start shows whether a block begins right there
+		return source.Span{Start: max(piece.Start-avro.SyncLen, 0), End: piece.End + readPast}
 	}
 	// The byte before Start shows whether a record begins right there.
 	return source.Span{Start: piece.Start - 1, End: piece.End + readPast}

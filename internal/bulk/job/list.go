@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/lake"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 )
@@ -55,10 +58,20 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 	return none, context.Cause(ctx)
 }
 
-// list also applies expect_files.
-func (c *coordinator) list(ctx context.Context, found func(source.Batch)) ([]source.Object, error) {
+var lakeReaders = map[format.Kind]func(context.Context, *source.Sources, string, func(source.Batch)) (lake.Table, error){
+	format.Delta: lake.Delta, format.Iceberg: lake.Iceberg,
+}
+
+// list also applies expect_files. It gives the recipe the columns of a table in a lake.
+func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(source.Batch)) ([]source.Object, error) {
 	list := c.Sources.ListAll
-	if c.spec.Sent != nil {
+	var table lake.Table
+	if readLog := lakeReaders[c.spec.Options.Dialect.Kind]; readLog != nil {
+		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
+			table, err = readLog(ctx, c.Sources, urls[0], found)
+			return table.Files, err
+		}
+	} else if c.spec.Sent != nil {
 		list = func(context.Context, []string, func(source.Batch)) ([]source.Object, error) { return c.spec.Sent, nil }
 	} else if c.spec.Options.Manifest {
 		list = c.Sources.ListManifests
@@ -71,6 +84,9 @@ func (c *coordinator) list(ctx context.Context, found func(source.Batch)) ([]sou
 			})
 		})
 	})
+	if err == nil {
+		recipe.Lake = table.Columns
+	}
 	if want := c.spec.Options.ExpectFiles; err == nil && want > 0 && want != len(objects) {
 		kind := fault.BadInput
 		if len(objects) < want {

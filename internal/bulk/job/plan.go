@@ -58,7 +58,7 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 			asked, c.ahead = true, c.startReadAhead(ctx, recipe)
 		}
 	}
-	listed, err := c.list(ctx, func(page source.Batch) {
+	listed, err := c.list(ctx, &recipe, func(page source.Batch) {
 		// A task names its files with their sums, which come only after the listing.
 		// Nor is an export's dialect known before then.
 		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() || slices.ContainsFunc(page.Objects, export.Wrote) {

@@ -133,6 +133,9 @@ func (i Import) input() (url string, from *catalog.Name, err error) {
 
 // check refuses a mistake in the statement itself before it becomes a job.
 func (i Import) check(spec plan.Spec) error {
+	if kind := spec.Options.Dialect.Kind; kind.IsLake() && (len(i.URLs) != 1 || source.CheckPlace(i.URLs[0]) != nil) {
+		return fault.New(fault.BadInput, "format = '%s' takes the URL of one table's folder, as in s3://bucket/folder", kind)
+	}
 	if err := i.checkSent(spec.Options); err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func (r *Recipe) storedIn(f field) int {
 // Target tells the file readers which columns to look for. A unique key's column
 // is required, since without it every row would get NULL there, which never collides.
 func (r *Recipe) Target() format.Target {
-	target := format.Target{Known: visibleNames(r.Table)}
+	target := format.Target{Known: visibleNames(r.Table), Lake: r.Lake}
 	for _, name := range r.listedInputs {
 		target.Known = append(target.Known, name)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/lake"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -36,9 +37,11 @@ type Recipe struct {
 	Correction AnyKind
 
 	// These say how the input's values become rows.
-	Columns    []int
-	Transform  *convert.Transform `cbor:",omitempty"`
-	Options    Options
+	Columns   []int
+	Transform *convert.Transform `cbor:",omitempty"`
+	Options   Options
+	// Lake has the input's columns if that is a table in a lake.
+	Lake       []lake.Column `cbor:",omitempty"`
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool

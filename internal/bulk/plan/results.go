@@ -226,12 +226,12 @@ type Place struct {
 	Cause  string
 }
 
-// Where names the file and the line, or the row of a Parquet file.
+// Where names the file and the line, or the row of a Parquet or Avro file.
 func (p Place) Where() string {
 	switch {
 	case p.Line == 0:
 		return p.File
-	case strings.HasSuffix(strings.ToLower(p.File), ".parquet"):
+	case strings.HasSuffix(strings.ToLower(p.File), ".parquet"), strings.HasSuffix(strings.ToLower(p.File), ".avro"):
 		return fmt.Sprintf("%s, row %d", p.File, p.Line)
 	}
 	return fmt.Sprintf("%s, line %d", p.File, p.Line)

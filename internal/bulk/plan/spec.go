@@ -139,6 +139,10 @@ func ParseOptions(given map[string]string) (Options, error) {
 	if o.Reload && o.SkipLoaded {
 		return Options{}, fault.New(fault.BadInput, "the options reload and skip_loaded exclude each other")
 	}
+	if dialect.Kind.IsLake() && (o.SkipLoaded || o.Manifest || dialect.NoHeader) {
+		return Options{}, fault.New(fault.BadInput, "format = '%s' excludes manifest, header = false, and skip_loaded, "+
+			"since such a table moves its old rows to new files", dialect.Kind)
+	}
 	if o.MarkLoaded && (o.Reload || o.ReplaceWhere != "" || o.OnDuplicate != "") {
 		return Options{}, fault.New(fault.BadInput, "the option mark_loaded changes no row, so it excludes reload, on_duplicate and replace_where")
 	}

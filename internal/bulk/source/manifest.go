@@ -35,12 +35,38 @@ func (e entry) missing() error {
 
 // ListManifests is ListAll for patterns that match manifests. It returns the files that those name, in their order.
 func (s *Sources) ListManifests(ctx context.Context, patterns []string, found func(Batch)) ([]Object, error) {
-	l := s.newListing(found)
 	entries, err := s.readManifests(ctx, patterns, func() { found(Batch{}) })
-	if err == nil {
-		err = s.lookUp(ctx, entries, l)
-	}
 	if err != nil {
+		return nil, err
+	}
+	return s.find(ctx, entries, found)
+}
+
+// Named is a file that a table's log names, with its size if that is given.
+type Named struct {
+	URL  string
+	Size *int64
+}
+
+// LookUp returns the object of each file. A name with no scheme starts at the folder, whose URL ends in a slash.
+func (s *Sources) LookUp(ctx context.Context, folder string, files []Named, found func(Batch)) (_ []Object, err error) {
+	entries := make([]entry, len(files))
+	for i, file := range files {
+		entries[i].manifest, entries[i].Meta.ContentLength = folder, file.Size
+		if entries[i].URL, err = s.resolveEntry(Object{URL: folder}, file.URL); err != nil {
+			return nil, err
+		}
+	}
+	return s.find(ctx, entries, found)
+}
+
+// ListingRoom is the memory that a listing may take.
+func (s *Sources) ListingRoom() int64 { return s.memory }
+
+// find returns the object of each entry.
+func (s *Sources) find(ctx context.Context, entries []entry, found func(Batch)) ([]Object, error) {
+	l := s.newListing(found)
+	if err := s.lookUp(ctx, entries, l); err != nil {
 		return nil, err
 	}
 	places := make(map[string]int, len(l.objects))

@@ -56,6 +56,8 @@ type Object struct {
 	Checksum string `cbor:",omitempty"`
 	// Held tells package upload where the nodes keep a file that a client has sent. It is empty for any other.
 	Held string `cbor:",omitempty"`
+	// Log is what the log of a table in a lake says of the file's rows. Package lake reads it.
+	Log string `cbor:",omitempty"`
 }
 
 // Remote reports whether reads of o cross the network.

@@ -23,13 +23,15 @@ type tableFormat struct {
 	log string
 	// entry, if set, must match a file in that folder, because other folders have the same name.
 	entry *regexp.Regexp
+	// option is the value of the format option under which it is read, if it is.
+	option string
 }
 
 var tableFormats = []tableFormat{
-	{name: "a Delta table", log: "_delta_log"},
+	{name: "a Delta table", log: "_delta_log", option: "delta"},
 	{name: "a Hudi table", log: ".hoodie"},
 	{name: "a Spark streaming sink", log: "_spark_metadata"},
-	{name: "an Iceberg table", log: "metadata", entry: regexp.MustCompile(
+	{name: "an Iceberg table", log: "metadata", option: "iceberg", entry: regexp.MustCompile(
 		`^((v\d+|\d+-[^/]+)(\.gz)?\.metadata\.json(\.gz)?|version-hint\.text|snap-\d+-[^/]+\.avro|[-\da-f]{36}-m\d+\.avro)$`)},
 }
 
@@ -68,12 +70,18 @@ func (l *listing) refuseTables() error {
 		for root := range foldersOf(url) {
 			if format, ok := tables[root]; ok && !strings.HasPrefix(url, root+format.log+"/") {
 				return fault.New(fault.BadInput, "%s belongs to %s, and only its %s folder says which files count. A wildcard would "+
-					"also load deleted, replaced and uncommitted rows: export the current rows to another folder, and import that",
-					url, format.name, format.log)
+					"also load deleted, replaced and uncommitted rows: %s", url, format.name, format.log, format.remedy())
 			}
 		}
 	}
 	return nil
+}
+
+func (f tableFormat) remedy() string {
+	if f.option == "" {
+		return "export the current rows to another folder, and import that"
+	}
+	return "name the table's folder, and give format = '" + f.option + "'"
 }
 
 // findTablesAbove looks for a log in each folder that the listing starts below or sees only a part of.

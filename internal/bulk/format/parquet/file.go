@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -134,6 +135,27 @@ func (f *File) Names() []string {
 		names[i] = field.Name
 	}
 	return names
+}
+
+// IDs lists their field ids, which are 0 if the writer gave none.
+func (f *File) IDs() []int32 {
+	ids := make([]int32, len(f.fields))
+	for i, field := range f.fields {
+		ids[i] = field.FieldID
+	}
+	return ids
+}
+
+// KeepMembers has the struct at a position read as if it had only the named members, if it has any of them.
+func (f *File) KeepMembers(position int, names []string) {
+	field := f.fields[position]
+	kept := slices.DeleteFunc(slices.Clone(field.children), func(member *node) bool { return !slices.Contains(names, member.Name) })
+	if len(kept) > 0 {
+		field.children, field.leaves = kept, nil
+	}
+	for _, member := range kept {
+		field.leaves = append(field.leaves, member.leaves...)
+	}
 }
 
 // Groups returns the row groups that belong to a span of the file. Spans that

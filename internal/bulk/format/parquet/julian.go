@@ -1,6 +1,10 @@
 package parquet
 
-import "time"
+import (
+	"time"
+
+	"bulkhead/internal/bulk/format/spell"
+)
 
 const (
 	// firstGregorianDay is 15 October 1582, and julianEpoch the Julian day number of 1 January 1970.
@@ -20,7 +24,7 @@ func fromJulianDay(day int64) int64 {
 	years := (4*since + 3) / daysIn4Years
 	inYear := since - daysIn4Years*years/4
 	months := (5*inYear + 2) / 153
-	return time.Date(int(years-4800), time.March+time.Month(months), int(inYear-(153*months+2)/5+1), 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay
+	return time.Date(int(years-4800), time.March+time.Month(months), int(inYear-(153*months+2)/5+1), 0, 0, 0, 0, time.UTC).Unix() / spell.SecondsPerDay
 }
 
 // fromJulianInstant returns a function that keeps an instant's date and clock time in zone.
@@ -33,8 +37,8 @@ func fromJulianInstant(zone *time.Location) func(time.Time) time.Time {
 			return t
 		}
 		clock := t.Add(standard)
-		midnight := clock.Truncate(secondsPerDay * time.Second)
-		year, month, day := time.Unix(fromJulianDay(midnight.Unix()/secondsPerDay)*secondsPerDay, 0).UTC().Date()
+		midnight := clock.Truncate(spell.SecondsPerDay * time.Second)
+		year, month, day := time.Unix(fromJulianDay(midnight.Unix()/spell.SecondsPerDay)*spell.SecondsPerDay, 0).UTC().Date()
 		return time.Date(year, month, day, clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), zone).UTC()
 	}
 }

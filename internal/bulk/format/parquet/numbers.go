@@ -6,6 +6,7 @@ import (
 
 	meta "github.com/parquet-go/parquet-go/format"
 
+	"bulkhead/internal/bulk/format/spell"
 	"bulkhead/internal/data/schema"
 )
 
@@ -48,7 +49,7 @@ func (f *File) keepNumbers(s *spelling, n *node, kind schema.Kind) {
 				size = 32
 			}
 			s.integer = func(dst []byte, v int64) []byte {
-				return appendFloat(dst, math.Float64frombits(uint64(v)), size, false)
+				return spell.Float(dst, math.Float64frombits(uint64(v)), size, false)
 			}
 		}
 	case *meta.IntType:

@@ -1,0 +1,89 @@
+package format
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/avro"
+	"github.com/twmb/avro/ocf"
+	"pgregory.net/rapid"
+)
+
+func avroFile(t require.TestingT, fields string, records []map[string]any, options ...ocf.WriterOpt) string {
+	var file bytes.Buffer
+	w, err := ocf.NewWriter(&file, avro.MustParse(`{"type": "record", "name": "r", "fields": [`+fields+`]}`), options...)
+	require.NoError(t, err)
+	for _, record := range records {
+		require.NoError(t, w.Encode(record))
+	}
+	require.NoError(t, w.Close())
+	return file.String()
+}
+
+const idAndText = `{"name": "id", "type": "long"}, {"name": "a", "type": ["null", "string"]}`
+
+func TestAvroGivesTheSameRowsHoweverItIsCut(t *testing.T) {
+	dir, marker := t.TempDir(), [16]byte([]byte("0123456789abcdef"))
+	rapid.Check(t, func(rt *rapid.T) {
+		var records []map[string]any
+		var want []string
+		// A value that looks like the marker makes a piece guess wrong.
+		for i, text := range rapid.SliceOf(rapid.SampledFrom([]any{nil, "", "text", string(marker[:])})).Draw(rt, "values") {
+			records = append(records, map[string]any{"id": i, "a": text})
+			want = append(want, strings.Replace(fmt.Sprintf("%d: %d|%v", i+1, i, text), "<nil>", "<null>", 1))
+		}
+		codec := rapid.SampledFrom([]ocf.Codec{nil, nil, ocf.SnappyCodec(), ocf.DeflateCodec(1), ocf.MustZstdCodec(nil, nil)}).Draw(rt, "codec")
+		content := avroFile(rt, idAndText, records, ocf.WithCodec(codec), ocf.WithSyncMarker(marker), ocf.WithBlockCount(rapid.IntRange(1, 9).Draw(rt, "block")))
+		in := input{name: "f.avro", content: content, columns: "id a", pieceSize: rapid.Int64Range(30, 900).Draw(rt, "piece")}
+		require.Equal(rt, want, in.read(t, dir).entries)
+	})
+}
+
+func TestAvroThatIsCutInsideABlockIsRefused(t *testing.T) {
+	dir, header := t.TempDir(), len(avroFile(t, idAndText, nil))
+	content := avroFile(t, idAndText, []map[string]any{{"id": 1, "a": "text"}, {"id": 2, "a": nil}})
+	for length := range len(content) {
+		for _, pieceSize := range []int64{0, 40} {
+			if length != header {
+				entries := input{name: "f.avro", content: content[:length], columns: "id a", pieceSize: pieceSize}.read(t, dir).entries
+				require.Len(t, entries, 1)
+				require.Contains(t, entries[0], "cut short")
+			}
+		}
+	}
+}
+
+func TestAvroLimits(t *testing.T) {
+	// block makes a file of one, whatever it holds.
+	block := func(field string, records int64, data []byte, options ...ocf.WriterOpt) string {
+		header := avroFile(t, `{"name": "a", "type": `+field+`}`, nil, options...)
+		counts := binary.AppendVarint(binary.AppendVarint(nil, records), int64(len(data)))
+		return header + string(counts) + string(data) + header[len(header)-16:]
+	}
+	long := func(length int) string {
+		return avroFile(t, idAndText, []map[string]any{{"id": 1, "a": strings.Repeat("x", length)}}, ocf.WithCodec(ocf.MustZstdCodec(nil, nil)))
+	}
+	oldSpark := ocf.WithMetadata(map[string][]byte{"org.apache.spark.version": []byte("2.4.8")})
+	const date = `{"type": "int", "logicalType": "date"}`
+	for content, want := range map[string]string{
+		block(`{"type": "array", "items": "null"}`, 1, binary.AppendVarint(nil, 1<<60)): "too long as JSON",
+		block(`["null", "r"]`, 1, bytes.Repeat([]byte{2}, 1000)):                        "nested more than 100 deep",
+		block(`["null", "int"]`, 1, []byte{4}):                                          "a choice that its schema lacks",
+		block(`"string"`, 1, []byte{1}):                                                 "negative",
+		block(`"int"`, 1, []byte{2, 2}):                                                 "bytes after its last record",
+		block(`"int"`, 2, []byte{2}):                                                    "cut short",
+		block(`{"type": "array", "items": "bytes"}`, 1, []byte{2, 2, 0xff, 0}):          "not UTF-8",
+		block(date, 1, binary.AppendVarint(nil, -200_000), oldSpark):                    "Julian",
+		block(date, 1, []byte{2}, oldSpark):                                             "1970-01-02",
+		long(2 << 20):                                                                   "1|xxx",
+		long(MaxRecordSize + 1):                                                         "can't be read",
+		"id,a\n1,b\n":                                                                   "doesn't begin as an Avro",
+	} {
+		entries := input{name: "f.avro", content: content, columns: "id a"}.read(t, t.TempDir()).entries
+		require.True(t, strings.Contains(entries[len(entries)-1], want), want)
+	}
+}

@@ -1,0 +1,160 @@
+package lake
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+)
+
+const icebergLog = "metadata/"
+
+// icebergMetadata is a table's metadata file, of any format version.
+type icebergMetadata struct {
+	FormatVersion   int    `json:"format-version"`
+	UUID            string `json:"table-uuid"`
+	Location        string
+	Schema          icebergSchema
+	Schemas         []icebergSchema
+	CurrentSchema   *int   `json:"current-schema-id"`
+	CurrentSnapshot *int64 `json:"current-snapshot-id"`
+	Snapshots       []icebergSnapshot
+	Properties      map[string]any
+}
+
+type icebergSchema struct {
+	ID     int `json:"schema-id"`
+	Fields []icebergField
+}
+
+type icebergField struct {
+	ID      int32
+	Name    string
+	Type    json.RawMessage
+	Default any `json:"initial-default"`
+}
+
+type icebergSnapshot struct {
+	ID           int64  `json:"snapshot-id"`
+	ManifestList string `json:"manifest-list"`
+	// Manifests takes the list's place in the oldest tables.
+	Manifests []string
+	Summary   map[string]any
+	KeyID     string `json:"key-id"`
+}
+
+var (
+	metadataEnding = regexp.MustCompile(`\.metadata\.json(\.gz)?$`)
+	metadataName   = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[^/]+?)(?:\.gz)?` + metadataEnding.String())
+)
+
+func (r *reader) readMetadata(ctx context.Context, url string) (*icebergMetadata, error) {
+	files, err := r.lookUp(ctx, source.Named{URL: url})
+	if err != nil {
+		return nil, err
+	}
+	var m icebergMetadata
+	return &m, r.read(ctx, files[0], func(in io.Reader) error { return json.NewDecoder(in).Decode(&m) })
+}
+
+// newestMetadata stands in for a catalog. It refuses a folder in which the highest number may be a failed commit's, or a dropped table's.
+func (r *reader) newestMetadata(ctx context.Context, place source.Place) (*icebergMetadata, error) {
+	names, err := place.List(ctx, icebergLog)
+	if err != nil {
+		return nil, err
+	}
+	versionOf := func(name string) int64 {
+		match := metadataName.FindStringSubmatch(name)
+		return number(match[1] + match[2])
+	}
+	unclear := func(a, b string) error {
+		return fault.New(fault.BadInput, "%s has both %s and %s, so only its catalog knows the current one: give the URL of that file",
+			place.URL(icebergLog), a, b)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !metadataEnding.MatchString(name) })
+	if len(names) == 0 {
+		return nil, fault.New(fault.FilesMissing, "%s is no Iceberg table: it has no metadata file in %s", r.root, icebergLog)
+	} else if odd := slices.IndexFunc(names, func(name string) bool { return !metadataName.MatchString(name) }); odd >= 0 && len(names) > 1 {
+		return nil, unclear(names[odd], names[(odd+1)%len(names)])
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(versionOf(b), versionOf(a)) })
+	if len(names) > 1 && versionOf(names[0]) == versionOf(names[1]) {
+		return nil, unclear(names[0], names[1])
+	}
+	newest, err := r.readMetadata(ctx, icebergLog+names[0])
+	if err != nil {
+		return nil, err
+	}
+	// A table that was made in another's folder counts from the start again, so it has the lowest number, or shares it.
+	for i := len(names) - 1; i > 0 && versionOf(names[i]) == versionOf(names[len(names)-1]); i-- {
+		if oldest, err := r.readMetadata(ctx, icebergLog+names[i]); fault.Is(err, fault.FilesMissing) {
+			continue // a commit has just removed it
+		} else if err != nil {
+			return nil, err
+		} else if oldest.UUID != newest.UUID {
+			return nil, unclear(names[0], names[i])
+		}
+	}
+	return newest, nil
+}
+
+func (m *icebergMetadata) fields() []icebergField {
+	for _, schema := range m.Schemas {
+		if m.CurrentSchema != nil && schema.ID == *m.CurrentSchema {
+			return schema.Fields
+		}
+	}
+	return m.Schema.Fields
+}
+
+// storedNames returns the names that each field has in files with no ids, or nil if the table has none.
+func (m *icebergMetadata) storedNames() (names map[int32][]string, _ error) {
+	text, given := m.Properties["schema.name-mapping.default"].(string)
+	if !given {
+		return nil, nil
+	}
+	var mapping []struct {
+		ID    int32 `json:"field-id"`
+		Names []string
+	}
+	err := json.Unmarshal([]byte(text), &mapping)
+	names = map[int32][]string{}
+	for _, field := range mapping {
+		names[field.ID] = field.Names
+	}
+	return names, err
+}
+
+func (m *icebergMetadata) columns() (columns []Column, _ error) {
+	stored, err := m.storedNames()
+	for _, field := range m.fields() {
+		kind := primitive(field.Type)
+		column := Column{Name: field.Name, ID: field.ID, Stored: stored[field.ID]}
+		column.Typed = !slices.Contains([]string{"string", "binary", "uuid"}, kind) && !strings.HasPrefix(kind, "fixed")
+		switch {
+		case kind == "variant":
+			column.Refusal = "the Iceberg type VARIANT can't be read"
+		case field.Default != nil || bytes.Contains(field.Type, []byte(`"initial-default"`)):
+			column.Refusal = "a column with an initial-default can't be read"
+		case kind == "" && m.hasChanged(field):
+			column.Refusal = "a struct, list or map whose fields have changed can't be read"
+		}
+		columns = append(columns, column)
+	}
+	return columns, err
+}
+
+func (m *icebergMetadata) hasChanged(now icebergField) bool {
+	return slices.ContainsFunc(m.Schemas, func(schema icebergSchema) bool {
+		return slices.ContainsFunc(schema.Fields, func(then icebergField) bool {
+			return then.ID == now.ID && !bytes.Equal(then.Type, now.Type)
+		})
+	})
+}

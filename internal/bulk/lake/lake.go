@@ -1,0 +1,193 @@
+// Package lake reads the logs of Delta Lake and Iceberg tables, which say what files, columns and rows a table has now.
+// The files themselves are Parquet, and package format reads them.
+package lake
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+)
+
+// Column is one of a table's, as it is now. A file that lacks it has NULL there, unless its partition has a value.
+type Column struct {
+	Name string
+	// A file's column is found by its ID, unless the file has none or ByName is set, and else by the Stored names.
+	ID     int32    `cbor:",omitempty"`
+	Stored []string `cbor:",omitempty"`
+	ByName bool     `cbor:",omitempty"`
+	// Typed values are numbers or times.
+	Typed bool `cbor:",omitempty"`
+	// Refusal says why it cannot be read, if it can't.
+	Refusal string `cbor:",omitempty"`
+}
+
+// Table is a table's current snapshot.
+type Table struct {
+	Columns []Column
+	// Files come oldest first. Their Log is for Entry.
+	Files []source.Object
+}
+
+// Entry is what a table's log says of the rows of one file.
+type Entry struct {
+	// Partition has SQL's spelling of values by their columns' names. Nil is NULL.
+	Partition map[string][]byte `json:"p,omitempty"`
+	Deletions []Deletion        `json:"d,omitempty"`
+}
+
+// EntryOf is for one of a Table's files.
+func EntryOf(file source.Object) (entry Entry, err error) {
+	if file.Log != "" {
+		err = json.Unmarshal([]byte(file.Log), &entry)
+	}
+	return entry, err
+}
+
+// liveFile is a data file of the snapshot.
+type liveFile struct {
+	source.Named
+	Entry
+	// age orders the files as they were added.
+	age int64
+}
+
+// reader reads one table's log.
+type reader struct {
+	sources *source.Sources
+	// root is the table's folder, with no slash at its end.
+	root  string
+	found func(source.Batch)
+	// room is the memory that is left for what is kept of the log.
+	room int64
+}
+
+func newReader(sources *source.Sources, root string, found func(source.Batch)) (*reader, source.Place, error) {
+	place, err := sources.Place(root)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &reader{sources: sources, root: strings.TrimSuffix(place.URL(""), "/"), found: found, room: sources.ListingRoom() / 2}, place, nil
+}
+
+func (r *reader) damaged(format string, args ...any) error {
+	return fault.New(fault.BadInput, "the table at %s is damaged: "+format, append([]any{r.root}, args...)...)
+}
+
+func (r *reader) unsupported(format string, args ...any) error {
+	return fault.NotSupported(format+", which the table at %s has,", append(args, r.root)...)
+}
+
+// keep accounts for a note of a file.
+func (r *reader) keep(path string) error {
+	const noteBytes = 256
+	if r.room -= int64(noteBytes + 2*len(path)); r.room < 0 {
+		return fault.New(fault.BadInput, "the table at %s has too many files for this node's --memory: compact it, or give the nodes more", r.root)
+	}
+	return nil
+}
+
+// lookUp finds files of the log, or those that it names. It reports no objects, since none can be read before the columns are known.
+func (r *reader) lookUp(ctx context.Context, files ...source.Named) ([]source.Object, error) {
+	return r.sources.LookUp(ctx, r.root+"/", files, func(source.Batch) { r.found(source.Batch{}) })
+}
+
+func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) (Table, error) {
+	slices.SortFunc(files, func(a, b liveFile) int { return cmp.Or(cmp.Compare(a.age, b.age), strings.Compare(a.URL, b.URL)) })
+	named := make([]source.Named, len(files))
+	for i, file := range files {
+		named[i] = file.Named
+	}
+	objects, err := r.lookUp(ctx, named...)
+	if err == nil {
+		err = r.findDeletions(ctx, files)
+	}
+	if err != nil {
+		return Table{}, err
+	}
+	seen := make(map[string]bool, len(files))
+	for i, file := range files {
+		if seen[objects[i].URL] {
+			return Table{}, r.unsupported("a file that counts twice (%s)", file.URL)
+		} else if seen[objects[i].URL] = true; len(file.Partition)+len(file.Deletions) == 0 {
+			continue
+		}
+		entry, err := json.Marshal(file.Entry)
+		if objects[i].Log = string(entry); err == nil {
+			err = r.keep(objects[i].Log)
+		}
+		if err != nil {
+			return Table{}, err
+		}
+	}
+	r.found(source.Batch{Files: len(objects)})
+	return Table{columns, objects}, nil
+}
+
+// read gives a file of the log to decode, whose errors mean damage unless they have a kind.
+func (r *reader) read(ctx context.Context, file source.Object, decode func(io.Reader) error) error {
+	in, err := r.sources.Open(ctx, file, source.Span{End: file.Size})
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	text := io.Reader(in)
+	if strings.HasSuffix(file.URL, ".gz") || strings.HasSuffix(file.URL, ".gz.metadata.json") {
+		text, err = gzip.NewReader(in)
+	}
+	if err == nil {
+		err = decode(&bounded{text, r.sources.ListingRoom() / 2, file.URL})
+	}
+	r.found(source.Batch{})
+	return r.explain(ctx, file, err)
+}
+
+func (r *reader) explain(ctx context.Context, file source.Object, err error) error {
+	if err != nil && ctx.Err() == nil && fault.From(err).Kind == fault.Internal {
+		return r.damaged("%s: %v", file.URL, err)
+	}
+	return err
+}
+
+// bounded keeps a file that is decoded whole from outgrowing the node.
+type bounded struct {
+	in   io.Reader
+	left int64
+	url  string
+}
+
+func (b *bounded) Read(p []byte) (int, error) {
+	n, err := b.in.Read(p)
+	if b.left -= int64(n); b.left < 0 {
+		return 0, fault.New(fault.BadInput, "%s is too long for this node's --memory", b.url)
+	}
+	return n, err
+}
+
+// ownScheme respells a URL of Hadoop's.
+func ownScheme(location string) string {
+	scheme, rest, _ := strings.Cut(location, ":")
+	switch scheme {
+	case "s3a", "s3n":
+		return "s3:" + rest
+	case "file":
+		return "file:///" + strings.TrimLeft(rest, "/")
+	}
+	return location
+}
+
+// unescape leaves a path as it is if that is no URI.
+func unescape(path string) string {
+	if plain, err := url.PathUnescape(path); err == nil {
+		return plain
+	}
+	return path
+}
