@@ -58,6 +58,7 @@ func TestFaultsThatOnceBrokeAPromise(t *testing.T) {
 		"builds queue up behind a lost worker":         {9, kindNamed("partition from the nodes"), 3, workload.RacedNight, building, leader, variant{}},
 		"a stuck commit holds up a build's scan":       {199, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode, variant{}},
 		"each slice waits for a cut link":              {199, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode, variant{sliced: true}},
+		"an import passes a build that has no slice":   {198, kindNamed("partition from one node"), 5, workload.IndexBuild, claimed, clientNode, variant{sliced: true}},
 		"a cut-off coordinator holds on":               {117, kindNamed("partition from the nodes"), 4, workload.RacedNight, claimed, coordinator, variant{}},
 		"a leader asks a cut-off peer for its files":   {226, kindNamed("partition from one node"), 3, workload.RacedNight, building, clientNode, variant{}},
 		"builders pull over a slow link":               {60, kindNamed("slow link"), 5, workload.RacedNight, encoding, worker, variant{}},

@@ -155,7 +155,7 @@ func (t *trial) begin() {
 // disturb takes the job to its phase, strikes, and heals once the job has come through.
 func (t *trial) disturb() history.Fault {
 	t.reachPhase()
-	if t.variant.sliced && t.phase != claimed && t.random.IntN(2) == 0 { // that phase's hook would hold the import too
+	if t.variant.sliced && t.loadsRivalFirst() {
 		require.NoError(t.t, t.round.Load(t.ctx, t.rival()))
 	}
 	if t.variant.swap {
@@ -226,6 +226,14 @@ func (t *trial) disturb() history.Fault {
 	}
 	t.round.Fault(fault)
 	return fault
+}
+
+// loadsRivalFirst says whether the rival import passes a sliced build before the fault, or during it.
+func (t *trial) loadsRivalFirst() bool {
+	if t.phase == claimed { // a draw would change which members the recorded seeds strike
+		return t.seed%2 == 0
+	}
+	return t.random.IntN(2) == 0
 }
 
 // reachPhase submits the job, and returns once it is in its phase and the victim is known.
@@ -302,6 +310,13 @@ func (t *trial) reachPhase() {
 		others := t.Hook("before-build", t.others(t.Local.Nodes())...)
 		t.advance(t.phase, []string{t.victim})
 		t.holds = append(t.holds, others)
+		t.holds[0].Reached()
+	case claimed:
+		hold := claimed
+		if t.variant.sliced { // the hook of the claim would hold its rival too
+			hold.hook = "before-first-slice"
+		}
+		t.advance(hold, nodes)
 		t.holds[0].Reached()
 	case unlinked:
 		t.advance(verified, nodes)

@@ -127,31 +127,74 @@ func TestABuildKeepsItsSlicesThroughAFullRestart(t *testing.T) {
 	require.Equal(t, "2000", b.finish()["rows"])
 }
 
-// inOutage returns a build with hours of committed work, whose shards have lost their majority.
-func inOutage(t *testing.T) *build {
-	b := startBuild(t, 1, addIndex, "SET GLOBAL bulk_stall_seconds = 30")
+// failedInOutage returns a build with hours of committed work that has ended since its shards lost their majority.
+func failedInOutage(t *testing.T, statement string, setUp ...string) *build {
+	b := startBuild(t, 1, statement, append(setUp, "SET GLOBAL bulk_stall_seconds = 15")...)
 	b.Hook("long-slices")
-	b.runTo("before-slice-commit")
-	b.runTo("after-slice-commit")
+	for range 3 {
+		b.runTo("before-slice-commit")
+		b.runTo("after-slice-commit")
+	}
 	b.Kill("node-2", "node-3")
 	b.held.Release()
+	_, err := b.await()
+	requireCode(t, 1297, err)
+	require.ErrorContains(t, err, "Job 3 keeps the progress")
+	require.Equal(t, "failed", b.finish()["state"])
+	b.id = "3"
+	b.exec("SET GLOBAL bulk_stall_seconds = DEFAULT")
 	return b
 }
 
-func TestALongBuildOutlastsAnOutageThatWouldAbortAnyOtherJob(t *testing.T) {
-	b := inOutage(t)
-	time.Sleep(60 * time.Second) // past the limits of an outage and of a stall
-	b.Restart("node-2", "node-3")
-	b.requireExact()
+func (b *build) state() string {
+	job, err := b.job("SHOW IMPORT JOB " + b.id)
+	require.NoError(b.t, err)
+	return job["state"]
 }
 
-func TestALongBuildGivesUpItsTableDuringAnOutage(t *testing.T) {
-	for statement, state := range map[string]string{"CANCEL IMPORT JOB 2": "cancelled", "DROP TABLE t": "failed"} {
-		t.Run(statement, func(t *testing.T) {
-			b := inOutage(t)
-			b.exec(statement)
-			require.Equal(t, state, b.finish()["state"])
-			b.exec("DROP TABLE IF EXISTS t")
+func TestALongBuildEndsInAnOutageAndItsStatementGoesOnFromItsSlices(t *testing.T) {
+	b := failedInOutage(t, addIndex)
+	b.Restart("node-2", "node-3")
+	b.rows = append(b.rows, row{-1, "late", "late", 1})
+	b.exec(b.batch(*b.row(-1)))
+	b.exec("UPDATE t SET ref = 'moved' WHERE id = 5")
+	b.row(5).ref = "moved"
+	require.Equal(t, "paused", b.state())
+
+	b.held, b.await = b.Hook("after-slice-commit"), b.background(addIndex)
+	b.held.Reached()
+	for range 3 {
+		b.runTo("before-slice-commit")
+		b.runTo("after-slice-commit")
+	}
+	b.Hook("before-index-scan") // a fifth slice would stop here
+	b.requireExact()
+	_, err := b.await()
+	require.ErrorIs(t, err, sql.ErrNoRows)
+}
+
+func TestWhatALongBuildLeavesInAnOutageHoldsUpNothing(t *testing.T) {
+	for name, meet := range map[string]func(*build){
+		"a migration": func(b *build) {
+			b.exec("ALTER TABLE t COMMENT 'in the outage'")
+			b.Restart("node-2", "node-3")
+		},
+		"a duplicate": func(b *build) {
+			b.Restart("node-2", "node-3")
+			b.exec("INSERT INTO t VALUES (5000, 'twin', '" + b.row(1).ref + "', 0)")
+		},
+		"an import": func(b *build) {
+			b.Restart("node-2", "node-3")
+			b.exec(b.batch(row{5000, "twin", b.row(1).ref, 0}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := failedInOutage(t, addIndex)
+			meet(b)
+			require.Equal(t, "cancelled", b.state())
+			b.exec("DELETE FROM t WHERE id = 5000")
+			b.exec(addIndex)
+			b.requireSorted("by_ref", "ref", byRef)
 		})
 	}
 }

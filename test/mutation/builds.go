@@ -22,3 +22,13 @@ var constraints = []Mutation{
 	{"no-unproven-write-check", "sql/table/unproven.go", "if t.Unproven == nil {", "if t.Unproven == nil || MUTATED {"},
 	{"no-unproven-load-check", "bulk/worker/unproven.go", "if claimed.Unproven == nil {", "if claimed.Unproven == nil || MUTATED {"},
 }
+
+// These guards back up others, or need a rare order of steps. A scripted test beside each shows what it stops.
+var scripted = []Mutation{
+	{"no-late-step-check", fenceDir + "build.go", "job.Version != after", "job.Version != after && !MUTATED"},
+	{"no-late-slice-check", fenceDir + "build.go", "!job.Stages(version)", "!job.Stages(version) && !MUTATED"},
+	{"no-generation-for-the-check", fenceDir + "build.go", "if step.Kind == Check {", "if step.Kind == Check && !MUTATED {"},
+	{"no-unfinished-value-check", "storage/shard/transaction.go", "p.takesUnfinishedValue(&m)", "p.takesUnfinishedValue(&m) && !MUTATED"},
+	{"no-publication-order", fenceDir + "fence.go", "job.Version <= table.LastLoad", "job.Version <= table.LastLoad && !MUTATED"},
+	{"no-order-of-prepares", "storage/shard/load.go", "ended.Version >= id.Version", "(ended.Version == id.Version || ended.Version > id.Version && !MUTATED)"},
+}

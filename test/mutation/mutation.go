@@ -25,10 +25,10 @@ import (
 // In New, MUTATED is true while the hook Name is set. Rows may share a name.
 type Mutation struct{ Name, File, Old, New string }
 
-// Names lists the mutations of the packages in some folders of internal/.
+// Names lists the mutations of the packages in some folders of internal/, but for those that only a script judges.
 func Names(dirs ...string) (names []string) {
 	for _, m := range table {
-		if slices.Contains(dirs, filepath.Dir(m.File)) {
+		if slices.Contains(dirs, filepath.Dir(m.File)) && !slices.Contains(scripted, m) {
 			names = append(names, m.Name)
 		}
 	}

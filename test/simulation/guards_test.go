@@ -17,17 +17,11 @@ const patience = 3000
 // simulated are the packages whose mutations the simulation must notice.
 var simulated = []string{"cluster/catalog/fence", "data/mvcc", "storage/shard", "storage/store/resolver", "storage/txn"}
 
-// Without this guard, a writer can make a build fail its check, which the model allows. TestJudgeCatchesASabotagedCluster notices it.
-const judgedElsewhere = "no-entry-owner-check"
-
 func TestEachGuardIsNeeded(t *testing.T) {
 	if mutation.Rerun(t) {
 		return
 	}
 	for _, guard := range mutation.Names(simulated...) {
-		if guard == judgedElsewhere {
-			continue
-		}
 		t.Run(guard, func(t *testing.T) {
 			restore := testhook.Set(guard)
 			seed, failed := explore(t, *firstSeed, patience, func(*world) {})

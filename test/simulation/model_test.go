@@ -56,7 +56,9 @@ type transaction struct {
 	before, after map[int64]*row
 	// written has every row that it wrote, even if it changed that again.
 	written []row
-	ranges  []*lockedRange
+	// inserted has those for which it put an entry in every index.
+	inserted []row
+	ranges   []*lockedRange
 	// committed comes from the primary's log. The client was told confirmed, refused or neither.
 	committed          mvcc.Timestamp
 	confirmed, refused bool
@@ -83,6 +85,9 @@ func (t *transaction) record(id int64, before, after *row) {
 	t.after[id] = after
 	if after != nil {
 		t.written = append(t.written, *after)
+	}
+	if before == nil && after != nil {
+		t.inserted = append(t.inserted, *after)
 	}
 }
 
@@ -175,6 +180,9 @@ func (m *model) commit(t *transaction) error {
 			return fmt.Errorf("phantom: a transaction locked %v in ids %d to %d, and committed over %v", r.found, r.from, r.to, now)
 		}
 	}
+	if err := t.checkOwnEntries(); err != nil {
+		return err
+	}
 	m.noteContested(t.written)
 	for _, id := range slices.Sorted(maps.Keys(t.before)) {
 		is, exists := m.rows[id]
@@ -183,6 +191,25 @@ func (m *model) commit(t *transaction) error {
 		}
 		if delete(m.rows, id); t.after[id] != nil {
 			m.rows[id] = *t.after[id]
+		}
+	}
+	return nil
+}
+
+// checkOwnEntries refuses two of the transaction's own rows with one unique value. An unfinished index may hide an
+// older row from it, but never those.
+func (t *transaction) checkOwnEntries() error {
+	for _, index := range t.table.Indexes {
+		owners := map[int64]int64{}
+		for _, r := range t.inserted {
+			id, value := r[idColumn], r[index.Columns[0]]
+			if kept := t.after[id]; !index.Unique || value == null || kept == nil || *kept != r {
+				continue
+			}
+			if owner, taken := owners[value]; taken && owner != id {
+				return fmt.Errorf("duplicate: a transaction gave rows %d and %d the value %d in index %s", owner, id, value, index.Name)
+			}
+			owners[value] = id
 		}
 	}
 	return nil

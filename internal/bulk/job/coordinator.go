@@ -105,9 +105,6 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	case errors.Is(err, errCutOff):
 		stopReports() // each would make the handover's write begin again
 		c.handOver(ctx)
-	case c.job.OutlastsOutages() && fault.Is(err, fault.Unavailable, fault.NotLeader):
-		log.Warn("waiting for the shards, to go on from the last slice", "cause", err)
-		c.awaitShards(ctx)
 	default:
 		layout, _ := s.Catalog.Map()
 		c.abort(ctx, explainOutage(layout, c.blameDisks(ctx, err)))

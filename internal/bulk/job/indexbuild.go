@@ -2,10 +2,12 @@ package job
 
 import (
 	"context"
+	"reflect"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
@@ -40,6 +42,7 @@ func (c *coordinator) runIndexBuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	testhook.Wait(ctx, "before-first-slice")
 	b := &indexBuild{coordinator: c, plan: p}
 	if err := b.fill(ctx); err != nil {
 		return err
@@ -52,6 +55,13 @@ func (c *coordinator) runIndexBuild(ctx context.Context) error {
 		return err
 	}
 	return c.publish(ctx, catalog.Publication{Final: p.Final})
+}
+
+// HeirOf returns the dormant job that keeps the progress of an earlier attempt at the same change.
+func (s *Service) HeirOf(t *schema.Table, change schema.Change) (heir catalog.Job, found bool) {
+	var spec plan.Spec
+	heir, found = s.Catalog.DormantHeir(t.ID)
+	return heir, found && wire.Unmarshal(heir.Spec, &spec) == nil && reflect.DeepEqual(spec.Change, &change)
 }
 
 func (c *coordinator) claimForIndexes(ctx context.Context) (*plan.Plan, error) {

@@ -35,16 +35,6 @@ func (c *coordinator) watchShards(ctx context.Context, takenOver bool, giveUp fu
 	}
 }
 
-// awaitShards returns once all shards serve, or ctx ends. The node then adopts its own job again.
-func (c *coordinator) awaitShards(ctx context.Context) {
-	shards := remote.NewClient(c.Catalog, c.Client)
-	for ctx.Err() == nil {
-		if c.shardsServe(ctx, shards) {
-			return
-		}
-	}
-}
-
 // shardsServe keeps the outage's length with the job's progress, so that the next coordinator goes on counting.
 func (c *coordinator) shardsServe(ctx context.Context, shards *remote.Client) bool {
 	began := time.Now().Add(-min(c.progress.now().Outage, outageLimit-leastProbe))

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
 )
 
 func noDeadline() time.Time { return time.Time{} }
@@ -70,6 +71,29 @@ func (c *Catalog) Pause(ctx context.Context, job uint64) error {
 // Resume undoes Pause.
 func (c *Catalog) Resume(ctx context.Context, job uint64) error {
 	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.Resume(tx, job) }))
+}
+
+// DormantHeir returns the one that this node knows to have reserved a table.
+func (c *Catalog) DormantHeir(table schema.TableID) (heir Job, found bool) {
+	jobs, _ := c.Unsettled()
+	for _, job := range jobs {
+		if job.Dormant && !job.Ended() && job.Table == table {
+			return job, true
+		}
+	}
+	return Job{}, false
+}
+
+// DisplaceHeir is fence.Displace for a write. It asks the metas only if this node knows of a dormant heir.
+func (c *Catalog) DisplaceHeir(ctx context.Context, table schema.TableID) (tried bool) {
+	if _, found := c.DormantHeir(table); !found {
+		return false
+	}
+	_ = c.update(ctx, func(tx *kv.Tx) error { // the write's next try will ask again
+		fence.Displace(tx, table, "a write", time.Now())
+		return nil
+	})
+	return true
 }
 
 // GiveWay is fence.GiveWay. The job's coordinator then finds it as it would one that is handed over.

@@ -121,8 +121,7 @@ func (w *stallWatch) abortStalled(state *fence.State) error {
 		if !known {
 			last = lastProgress{job.Progress.Mark, job.Claimed, now - job.Stalled()}
 		}
-		inOutage := job.OutlastsOutages() && !state.IsAwaited(job) && (job.Progress.Outage > 0 || job.Lease().Lapsed(state.Map))
-		waits := job.Paused || inOutage || state.Blocker(job.ID) != nil
+		waits := job.Paused || state.Blocker(job.ID) != nil
 		if last.mark != job.Progress.Mark || last.claimed != job.Claimed || waits {
 			last = lastProgress{job.Progress.Mark, job.Claimed, now}
 		}

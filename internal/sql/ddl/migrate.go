@@ -65,7 +65,11 @@ func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.
 		change, needsBuild, err := checkedChange(call.Context, t, stmt)
 		if fault.Is(err, fault.Unsupported) || err == nil && len(change.Clauses) == 0 {
 			return build, err
-		} else if err == nil && needsBuild && change.OnlyIndexes() {
+		}
+		if heir, found := r.Bulk.HeirOf(t, change); found && r.Catalog.Resume(call, heir.ID) == nil {
+			return heir, nil
+		}
+		if err == nil && needsBuild && change.OnlyIndexes() {
 			return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
 		}
 	}

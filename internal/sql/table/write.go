@@ -114,15 +114,16 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 	}
 	if fresh != nil {
 		if err := checkUnproven(w.Codec.Schema, fresh[0]); err != nil {
-			return err
+			return w.refusedByUnfinished(ctx, err)
 		}
 	}
 	for index, record := range fresh {
 		if index > 0 && old != nil && bytes.Equal(old[index].Key, record.Key) {
 			continue // 0.4's jobs stored some that are too long
 		}
-		if err := cmp.Or(w.Codec.CheckSize(record.Key, record.Value), memory.CheckRow(ctx, len(record.Value))); err != nil {
-			return err
+		err := cmp.Or(w.Codec.CheckSize(record.Key, record.Value), memory.CheckRow(ctx, len(record.Value)))
+		if err != nil {
+			return w.refusedBy(ctx, index, err)
 		}
 	}
 	var claimed []int
@@ -137,7 +138,7 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 	}
 	for i, index := range claimed {
 		if item := w.known[string(keys[i])]; item.Found {
-			return w.duplicate(ctx, index, Record{keys[i], item.Value}, after)
+			return w.refusedBy(ctx, index, w.duplicate(ctx, index, Record{keys[i], item.Value}, after))
 		}
 	}
 
@@ -148,7 +149,7 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 		}
 		if old != nil && (index != 0 || !sameKey) {
 			if err := w.delete(index, old[index]); err != nil {
-				return err
+				return w.refusedBy(ctx, index, err)
 			}
 		}
 		if fresh != nil {
@@ -158,6 +159,22 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 		}
 	}
 	return nil
+}
+
+// refusedBy returns the error for a change that an index refuses.
+func (w *Writer) refusedBy(ctx context.Context, index int, refusal error) error {
+	if w.Codec.Schema.Indexes[index].WriteOnly {
+		return w.refusedByUnfinished(ctx, refusal)
+	}
+	return refusal
+}
+
+// refusedByUnfinished does not let what a failed migration has left decide a write.
+func (w *Writer) refusedByUnfinished(ctx context.Context, refusal error) error {
+	if t := w.Codec.Schema; w.Txn.DisplaceHeir(ctx, t.ID) {
+		return fault.New(fault.Conflict, "table %s has given up an unfinished migration that stood in the way of this write", t.Name)
+	}
+	return refusal
 }
 
 // records returns a row's record in each index, or nil for a nil row.

@@ -16,7 +16,8 @@ func TestWhatGoesWrongWithoutAGuard(t *testing.T) {
 		return
 	}
 	t.Run("a write and an import both win", writeAndImportBothWin)
-	t.Run("an entry is buried without the replay", entryIsBuried)
+	t.Run("an entry is buried without the check of unfinished indexes", entryIsBuried)
+	t.Run("an older load is prepared after a newer has ended", olderLoadIsPrepared)
 	t.Run("stale files are linked without the epoch check", staleFilesAreLinked)
 	t.Run("a locking read misses a change without its validation", changeIsMissed)
 }
@@ -31,17 +32,40 @@ func writeAndImportBothWin(t *testing.T) {
 }
 
 func entryIsBuried(t *testing.T) {
-	defer testhook.Set("no-index-replay")()
-	r := newRig(t)
-	build := r.claim(true)
-	r.stage(build, map[string]string{"x": "1"})
-	r.write(put("x", "2"))
-	r.write(del("x", "2"))
-	r.prepare(build)
-	require.Empty(t, r.conflicts(build))
-	r.publish(build)
-	r.end(build, true)
-	r.sees(r.snapshot()) // row 1 still has x
+	owners := func() []string {
+		r := newRig(t)
+		slice := r.claim(true)
+		r.stage(slice, map[string]string{"x": "1"})
+		writer := r.snapshot()
+		r.prepare(slice)
+		r.end(slice, true)
+		prewrite := &Prewrite{Txn: Txn{writer.At, testShard}, Mutations: []Mutation{put("x", "2")}, Unfinished: []Index{{testTable, unique}}}
+		if r.do(Command{Prewrite: prewrite}).Err == nil {
+			r.decide(writer, r.now())
+		}
+		entries, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+		require.NoError(t, err)
+		return entries
+	}
+	require.Equal(t, []string{"x=1"}, owners())
+	defer testhook.Set("no-unfinished-value-check")()
+	require.Equal(t, []string{"x=2"}, owners()) // row 1 still has x
+}
+
+func olderLoadIsPrepared(t *testing.T) {
+	prepareOlder := func() error {
+		r := newRig(t)
+		older, newer := r.claim(false), r.claim(false)
+		r.stage(older, map[string]string{"a": "older"})
+		r.stage(newer, map[string]string{"a": "newer"})
+		r.prepare(newer)
+		r.publish(newer)
+		r.end(newer, true)
+		return r.do(Command{Prepare: older}).Err
+	}
+	require.ErrorContains(t, prepareOlder(), "is over")
+	defer testhook.Set("no-order-of-prepares")()
+	require.NoError(t, prepareOlder())
 }
 
 func staleFilesAreLinked(t *testing.T) {

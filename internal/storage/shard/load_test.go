@@ -279,15 +279,16 @@ var writesDuringABuild = map[string]struct {
 	"a second row outlives the first": {[]Mutation{put("x", "2"), del("x", "1")}, 0, nil},
 }
 
-func rowsWithX(writes []Mutation) int {
-	rows := map[string]bool{"1": true}
+// afterWrites returns the rows that have x, and the entry that the last of the writes leaves.
+func afterWrites(writes []Mutation) (rows map[string]bool, entries []string) {
+	rows = map[string]bool{"1": true}
 	for _, m := range writes {
 		delete(rows, string(m.Releases))
-		if m.Op == Put {
-			rows[string(m.Value)] = true
+		if entries = nil; m.Op == Put {
+			rows[string(m.Value)], entries = true, []string{"x=" + string(m.Value)}
 		}
 	}
-	return len(rows)
+	return rows, entries
 }
 
 func TestWritesDuringAnIndexBuild(t *testing.T) {
@@ -302,11 +303,21 @@ func TestWritesDuringAnIndexBuild(t *testing.T) {
 				}
 				r.prepare(build)
 				if c.duplicateAt >= 0 && c.duplicateAt < prepareAt {
-					// Some row has x, and has no entry. That is what the build's check finds.
+					// The build's check counts, so a row must lack its entry, and no stale entry may make up for it.
+					// That must hold whenever the slice is linked, through a crash, and whatever is written next.
 					r.end(build, true)
-					entries, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
-					require.NoError(t, err)
-					require.Less(t, len(entries), rowsWithX(c.writes[:prepareAt]))
+					r.crash()
+					for done := prepareAt; done <= len(c.writes); done++ {
+						if done > prepareAt {
+							r.write(c.writes[done-1])
+						}
+						rows, entries := afterWrites(c.writes[:done])
+						r.sees(r.snapshot(), entries...)
+						require.Less(t, len(entries), len(rows))
+						for _, entry := range entries {
+							require.Contains(t, rows, entry[len("x="):])
+						}
+					}
 					return
 				}
 				want := c.want

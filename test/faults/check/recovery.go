@@ -83,23 +83,6 @@ func (c *checker) undisturbed() (took time.Duration) {
 	return took
 }
 
-// passedFor is how long loads surely held the table after a fault, while the index build that it hit was running.
-// A build lets loads go first, so that time is not the fault's doing. It is 0 for any other job.
-func (c *checker) passedFor(f history.Fault) (total time.Duration) {
-	all := lives(c.History)
-	build := all[f.Job]
-	for _, load := range all {
-		from, to := max(load.held, f.Start), min(load.ran, build.ran)
-		if build.last.Night != 0 || load.last.Night == 0 || from >= to {
-			continue
-		}
-		if held := to.Sub(from); held <= DelayAtMost+c.undisturbed() { // a load that is itself late excuses nothing
-			total += held
-		}
-	}
-	return min(total, 2*c.undisturbed())
-}
-
 // recovery times the jobs that faults hit.
 func (c *checker) recovery() {
 	undisturbed := c.undisturbed()
@@ -114,7 +97,7 @@ func (c *checker) recovery() {
 			continue
 		case f.Bearable && !c.asWithoutFault(r.Job):
 			c.broken(JobsEnd, "job %d should have survived %s at %v, but %s: %s", f.Job, f.Kind, f.Start, r.Job.State, r.Job.Error)
-		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed+c.passedFor(f):
+		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
 			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)
 		}
 		ran := max(f.Start, LastRunning(c.History, f.Job))

@@ -74,6 +74,15 @@ func (b Blob) Read(tx *kv.Tx) (value []byte, err error) {
 	return value, nil
 }
 
+// copyTo is for a blob that fits in one write.
+func (b Blob) copyTo(tx *kv.Tx, other Blob) {
+	if value, err := b.Read(tx); err == nil && value != nil {
+		upload := Upload{Token: "copy", Chunks: 1}
+		tx.Put(other.headKey(), upload)
+		tx.Put(other.chunkKey(upload, 0), value)
+	}
+}
+
 // BlobOf names the blob that a key belongs to, if it belongs to one.
 func BlobOf(key string) (b Blob, ok bool) {
 	parts := strings.Split(key, "/")

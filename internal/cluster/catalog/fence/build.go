@@ -31,13 +31,6 @@ type Build struct {
 	Committed mvcc.Timestamp
 }
 
-// longBuild is the committed work from which a build is worth keeping through an outage of any length.
-const longBuild = 2 * time.Minute
-
-// OutlastsOutages reports whether the job waits for a shard that is out of service, where any other would abort.
-// It does so only while it is in nobody's way: once a migration waits for it, the elected meta counts it as stalled.
-func (j Job) OutlastsOutages() bool { return j.ReservesTable() && j.Build.Took >= longBuild }
-
 // Step is a part of an index build that reads the table at one version.
 type Step struct {
 	Kind StepKind
@@ -154,7 +147,7 @@ func Resume(tx *kv.Tx, id uint64) error {
 	if err != nil || !job.Paused {
 		return err
 	}
-	job.Paused = false
+	job.Paused, job.Dormant = false, false
 	tx.Put(activeKey(id), job)
 	return nil
 }

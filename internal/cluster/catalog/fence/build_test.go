@@ -2,6 +2,7 @@ package fence
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -152,4 +153,59 @@ func TestALoadIsNotPublishedAfterALaterOne(t *testing.T) {
 	w.mustOnce(func(tx *kv.Tx) error { putTable(tx, table); return nil })
 	require.ErrorContains(t, w.publish(load, Publication{}), "has published a later load")
 	require.Equal(t, table.LastLoad, w.table().LastLoad)
+}
+
+// longBuild has committed one slice of hours, and has begun the next.
+func (w *world) longBuild() (hold Hold, committed, open Job) {
+	hold, _ = w.build()
+	committed = w.job(hold)
+	w.must(func(tx *kv.Tx) error {
+		return Blob{hold.Job, PlanBlob}.PutChunk(tx, hold.Epoch, Upload{"a", 1}, 0, []byte("plan"))
+	})
+	w.must(func(tx *kv.Tx) error {
+		_, err := CommitSlice(tx, hold, committed.Version, StagedSlice{Took: time.Hour})
+		return err
+	})
+	require.Nil(w, w.begin(hold, Step{Kind: Slice, Until: 2}))
+	return hold, committed, w.job(hold)
+}
+
+func (w *world) failInOutage(hold Hold) Job {
+	w.must(func(tx *kv.Tx) error { return Abort(tx, hold, fault.New(fault.Unavailable, "shard 1 is lost"), now) })
+	require.Equal(w, Failed, w.job(hold).State)
+	return w.job(hold)
+}
+
+func TestALongBuildLeavesItsSlicesToAnHeir(t *testing.T) {
+	w := newWorld(t)
+	build, committed, open := w.longBuild()
+	heir := w.job(Hold{Job: w.failInOutage(build).Heir})
+	w.settle(build)
+	require.Equal(t, []Outcome{Committed, Aborted}, []Outcome{w.outcome(committed), w.outcome(open)})
+	require.Equal(t, "plan", get(w, func(tx *kv.Tx) string { plan, _ := Blob{heir.ID, PlanBlob}.Read(tx); return string(plan) }))
+	require.True(t, w.claim(w.submit(Import)).Job.Claimed)
+	require.True(t, w.table().IsUnfinished())
+
+	w.must(func(tx *kv.Tx) error { return Resume(tx, heir.ID) })
+	require.Equal(t, 1, w.job(heir.Hold()).Build.Done)
+	require.NotNil(t, w.migrate("alter", w.comment("x")))
+	require.Equal(t, Running, w.job(heir.Hold()).State)
+}
+
+func TestAnHeirIsInNoMigrationsWay(t *testing.T) {
+	w := newWorld(t)
+	build, _, _ := w.longBuild()
+	heir := Hold{Job: w.failInOutage(build).Heir}
+	require.Nil(t, w.migrate("later", w.comment("x")))
+	require.Equal(t, Cancelled, w.job(heir).State)
+	require.False(t, w.table().IsUnfinished())
+
+	build, _, _ = w.longBuild()
+	require.NotNil(t, w.migrate("earlier", w.comment("y")))
+	require.Zero(t, w.failInOutage(build).Heir)
+	require.Nil(t, w.migrate("earlier", w.comment("y")))
+
+	build, _, _ = w.longBuild()
+	require.NoError(t, w.abort(build))
+	require.Zero(t, w.job(build).Heir, "it would fail again")
 }

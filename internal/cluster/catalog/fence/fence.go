@@ -228,7 +228,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 }
 
 // Abort ends a job as Failed, frees its table or its place in the queue, and drops the indexes that it was
-// building. It waits for no node: shards learn by OutcomeOf to drop what they hold. It is Fenced if the
+// building, unless it leaves them to an heir. It waits for no node: shards learn by OutcomeOf to drop what they hold. It is Fenced if the
 // job was taken over, published or cancelled. A repeat under the same hold succeeds, and the first cause stands.
 func Abort(tx *kv.Tx, hold Hold, cause error, now time.Time) error {
 	job, err := FindJob(tx, hold.Job)
@@ -238,7 +238,7 @@ func Abort(tx *kv.Tx, hold Hold, cause error, now time.Time) error {
 	if err := job.check(hold); err != nil {
 		return err
 	}
-	finish(tx, job, Failed, fault.From(cause), now)
+	fail(tx, job, cause, now)
 	return nil
 }
 
@@ -261,7 +261,7 @@ func Cancel(tx *kv.Tx, id uint64, now time.Time) error {
 func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
 	job, err := FindJob(tx, seen.ID)
 	if err == nil && !job.Ended() && job.Progress.Mark == seen.Progress.Mark && job.Claimed == seen.Claimed {
-		finish(tx, job, Failed, fault.From(cause), now)
+		fail(tx, job, cause, now)
 	}
 	return err
 }
@@ -269,7 +269,7 @@ func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
 // finish records a job's outcome and lets go of all that it held.
 func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
 	job.State, job.Error, job.Finished, job.MarksStored = state, cause, now, true
-	if job.Claimed {
+	if job.Claimed && job.Heir == 0 {
 		release(tx, job)
 	}
 	if job.labelled() && state == Succeeded {

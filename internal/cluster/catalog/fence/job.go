@@ -88,6 +88,9 @@ type Job struct {
 	Confirms []uint64 `cbor:",omitempty"`
 	// Paused is set from Pause until Resume. The State stays Running.
 	Paused bool `cbor:",omitempty"`
+	// Heir is the job to which a failed build has left its slices. That is Dormant until it is resumed: see heir.go.
+	Heir    uint64 `cbor:",omitempty"`
+	Dormant bool   `cbor:",omitempty"`
 	// Build is set by an index build's claim.
 	Build *Build `cbor:",omitempty"`
 	// FirstID starts the job's block of AUTO_INCREMENT values.

@@ -90,6 +90,7 @@ type occupancy struct {
 // blocker is nil if it is the ticket's turn.
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
+	t.displaceHeirs(tx)
 	queue := kv.List[Ticket](tx, ticketPrefix)
 	return t.blockerIn(queue, t.occupancy(tx))
 }

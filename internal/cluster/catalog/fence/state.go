@@ -137,11 +137,6 @@ func replace[T any](records []T, entry kv.Entry, old func(T) bool) ([]T, error) 
 	return append(records, record), err
 }
 
-// IsAwaited reports whether a migration, or a load that gave way, waits for an index build to end.
-func (s *State) IsAwaited(build Job) bool {
-	return slices.ContainsFunc(s.Queue, func(t Ticket) bool { return !t.PassesBuild && build.Name().overlaps(t.Names...) })
-}
-
 // Blocker returns what a job waits for, in the queue or as a sharer, or nil if it is not waiting.
 func (s *State) Blocker(id uint64) *Blocker {
 	if i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id && j.SharesTable() }); i >= 0 {

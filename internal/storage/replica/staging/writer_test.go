@@ -2,6 +2,7 @@ package staging
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/wire/wiretest"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -164,4 +166,25 @@ func TestReplicasKeepAFileWhileItsBuildLasts(t *testing.T) {
 	require.True(t, survives())
 	end()
 	require.False(t, survives())
+}
+
+// A job whose files are all written has nothing else to show while slow replicas take them.
+func TestSendingToSlowReplicasCountsAsProgress(t *testing.T) {
+	t.Parallel()
+	nodes := openNodes(t)
+	delay := func(d time.Duration) {
+		for _, n := range nodes[1:] {
+			n.delay.Store(int64(d))
+		}
+	}
+	delay(100 * time.Millisecond)
+	w := nodes[outsider].Create(t.Context(), 0)
+	_, err := w.Write(make([]byte, 64<<20))
+	require.NoError(t, errors.Join(err, w.Close()))
+	var beats atomic.Int64
+	require.NoError(t, w.Durable(yield.WithProgress(t.Context(), func() {
+		beats.Add(1)
+		delay(0)
+	})))
+	require.Positive(t, beats.Load())
 }
