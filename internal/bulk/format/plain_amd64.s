@@ -52,7 +52,7 @@ TEXT ·markPlain(SB), NOSPLIT, $32-48
 	MOVQ         plainSyntax_returns(BX), AX
 	MOVQ         AX, returns-32(SP)
 	VPCMPEQB     X7, X7, X7
-	XORQ         R8, R8                        // how many have been listed
+	LEAQ         plainCuts_masks(DI), R8
 	XORQ         R9, R9                        // every bit, if the block begins inside quotes
 	MOVQ         $1, R10                       // the carry of separators
 	XORQ         R11, R11                      // and that of closing quotes
@@ -97,13 +97,27 @@ block:
 	ANDNQ   R13, AX, R13
 	ORQ     R13, CX
 	ORQ     BX, CX
-	MOVQ    BX, R14
 	CMPQ    escapes-24(SP), $0
-	JEQ     list
+	JEQ     keep
 	MASK(Y10, AX)
 	ORQ     AX, CX
 
+keep:
+	MOVQ CX, (R8)
+	MOVQ BX, 8(R8)
+	ADDQ $16, R8
+	ADDQ $const_plainBlock, R12
+	CMPQ R12, lastBlock-8(SP)
+	JLE  block
+
+	// The marks are listed in a loop of their own, in which a wrong guess of their number need not wait for all that.
+	LEAQ plainCuts_masks(DI), R9
+	XORQ R8, R8                  // how many have been listed
+	XORQ R12, R12
+
 list:
+	MOVQ    (R9), CX
+	MOVQ    8(R9), R14
 	MOVQ    CX, R13
 	MOVQ    R8, BX
 	POPCNTQ CX, AX
@@ -127,9 +141,10 @@ more:
 	JNZ   quoted
 
 next:
+	ADDQ $16, R9
 	ADDQ $const_plainBlock, R12
 	CMPQ R12, lastBlock-8(SP)
-	JLE  block
+	JLE  list
 
 	MOVQ R8, marks+40(FP)
 	VZEROUPPER
