@@ -104,7 +104,7 @@ func newPile(layout columns.Layout, parts []Part, ordered bool, pause func() err
 	for _, c := range p.columns {
 		room += min(len(c.shape), 1) * spelledSize
 	}
-	p.text = pool.Get(room + literals + 64<<10)[:room]
+	p.text = pool.Get(room + literals + p.foreignSize(order, literals) + 64<<10)[:room]
 	for i := range p.columns {
 		c := &p.columns[i]
 		c.lanes, c.first = p.newLanes(c), len(p.lanes)
@@ -139,6 +139,23 @@ func newPile(layout columns.Layout, parts []Part, ordered bool, pause func() err
 	return p, p.fill(parts, sources, pause)
 }
 
+// foreignSize is about what spellForeign adds to the text, which would otherwise be copied again and again as it grew.
+func (p *pile) foreignSize(sources []*source, literals int) (size int) {
+	for _, s := range sources {
+		for i, e := range s.entries {
+			if len(e.Shape) > 0 && !slices.Equal(e.Shape, p.columns[i].shape) {
+				head := 0
+				e.words(firstLane, func(word []byte) { head = max(head, len(word)) })
+				size += s.count * (head + int(e.Shape.len()))
+			}
+		}
+	}
+	if size == 0 {
+		return 0
+	}
+	return size + literals + spelledSize // heads may be literals
+}
+
 func (p *pile) release() {
 	integers.Put(p.records)
 	pool.Put(p.text)
@@ -164,7 +181,10 @@ func (p *pile) newLanes(c *pileColumn) (lanes []*pileLane) {
 func (p *pile) survey(parts []Part) (sources map[*Codebook]*source, order []*source, literals int, err error) {
 	sources = map[*Codebook]*source{}
 	fields := slices.Concat(p.layout.Key, p.layout.Payload)
-	for _, part := range parts {
+	for i, part := range parts {
+		if soon := i + 4; soon < len(parts) {
+			lanes.PrefetchAll(parts[soon].Data[:1]) // its count
+		}
 		s := sources[part.Codebook]
 		if s == nil {
 			s = new(source)

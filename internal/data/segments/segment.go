@@ -5,6 +5,7 @@ package segments
 
 import (
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 
 	"bulkhead/internal/base/fault"
@@ -57,17 +58,32 @@ var errDamaged = fault.New(fault.Corrupt, "a part of a task's output cannot be d
 
 // Codebook has the shapes and dictionaries that many segments of a Writer share. It only
 // grows, so its bytes at any time serve all segments that were sealed before.
-type Codebook struct{ encoded atomic.Pointer[[]byte] }
+type Codebook struct{ latest atomic.Pointer[edition] }
+
+// edition is a codebook at one time. It is decoded once for all the shards that a node builds, since each may have a thousand.
+type edition struct {
+	encoded []byte
+	entries func() ([]entry, error)
+}
+
+func newEdition(encoded []byte) *edition {
+	return &edition{encoded, sync.OnceValues(func() (entries []entry, err error) {
+		if wire.Unmarshal(encoded, &entries) != nil {
+			return nil, errDamaged
+		}
+		return entries, nil
+	})}
+}
 
 // NewCodebook undoes Bytes. It keeps encoded.
 func NewCodebook(encoded []byte) *Codebook {
 	c := new(Codebook)
-	c.encoded.Store(&encoded)
+	c.latest.Store(newEdition(encoded))
 	return c
 }
 
 // Bytes returns what another node needs to read the parts.
-func (c *Codebook) Bytes() []byte { return *c.encoded.Load() }
+func (c *Codebook) Bytes() []byte { return c.latest.Load().encoded }
 
 // entry is what a codebook says of one column.
 type entry struct {
@@ -77,9 +93,5 @@ type entry struct {
 	Words [][]byte
 }
 
-func (c *Codebook) entries() (entries []entry, err error) {
-	if wire.Unmarshal(c.Bytes(), &entries) != nil {
-		return nil, errDamaged
-	}
-	return entries, nil
-}
+// entries must not be changed.
+func (c *Codebook) entries() ([]entry, error) { return c.latest.Load().entries() }

@@ -21,7 +21,15 @@ func SortMemory(p Part) int64 { return int64(len(p.Data))*5/4 + int64(p.Len())*3
 // Sort emits the entries of parts in the order of their keys. None may be empty, and
 // together they have under 2 GiB. It calls taken once it no longer needs them.
 func Sort(ctx context.Context, layout columns.Layout, parts []Part, taken func(), emit Emit) error {
-	return visit(ctx, layout, parts, true, taken, emit)
+	if len(parts) == 0 {
+		return nil
+	}
+	parts, release, err := inOneShape(ctx, layout, parts)
+	defer release()
+	if err != nil {
+		return err
+	}
+	return visit(ctx, layout, parts, true, func() { release(); taken() }, emit)
 }
 
 // Read emits the entries of parts as they were added, and notes no repeats.

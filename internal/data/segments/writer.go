@@ -20,6 +20,8 @@ const dictionaryRoom = 16 << 10
 type Writer struct {
 	layout     columns.Layout
 	partitions int
+	// keyShapes, unless nil, are taken for the key's columns in place of those that the entries show.
+	keyShapes []shape
 
 	// The codebook is made from the first batch. It goes once a segment shows that it no longer suits.
 	codebook *Codebook
@@ -138,9 +140,11 @@ func (w *Writer) hold(n int, first bool) {
 func (w *Writer) train(b *columns.Batch) {
 	w.codebook, w.trained, w.best, w.written = new(Codebook), b.Len, 0, 0
 	w.columns, w.lanes, w.text = nil, nil, make([]byte, columns.Slack)
-	for _, c := range b.Columns {
+	for i, c := range b.Columns {
 		var column columnWriter
-		if !columns.Numeric(c.Field) {
+		if i < len(w.keyShapes) {
+			column.shape = w.keyShapes[i]
+		} else if !columns.Numeric(c.Field) {
 			column.shape = findShape(c.Text, c.Cells)
 		}
 		for k, coded := range column.shape.lanes(c.Field) {
@@ -423,6 +427,6 @@ func (w *Writer) publishCodebook() {
 	if err != nil {
 		panic(err) // it is all bytes and small numbers
 	}
-	w.codebook.encoded.Store(&encoded)
+	w.codebook.latest.Store(newEdition(encoded))
 	w.written = words
 }
