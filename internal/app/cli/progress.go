@@ -145,6 +145,9 @@ func summary(job sqlclient.Job) string {
 	if job.IgnoredFiles > 0 {
 		text += fmt.Sprintf(" Wildcards passed over %s, such as markers.", counted(job.IgnoredFiles, "file"))
 	}
+	if job.SlowedBy != "" && job.Attached == 0 {
+		text += fmt.Sprintf(" What slowed it: %s.", job.SlowedBy)
+	}
 	if job.SkippedRows > 0 {
 		text += fmt.Sprintf(" It skipped %s: `bulkhead jobs %d --errors`.", counted(job.SkippedRows, "bad row"), job.ID)
 	}

@@ -45,6 +45,7 @@ type pageJob struct {
 	Label      string  `json:"label"`
 	State      string  `json:"state"`
 	Error      string  `json:"error,omitempty"`
+	SlowedBy   string  `json:"slowed_by,omitempty"`
 	WaitingFor uint64  `json:"waiting_for,omitempty"`
 	Replans    int     `json:"replans"`
 	Fraction   float64 `json:"fraction"`
@@ -63,7 +64,7 @@ type pagePhase struct {
 
 func (o *observer) page(ctx context.Context) (pageData, error) {
 	view, err := o.look(ctx)
-	return pageData{view.at, view.report, latestJobs(view.jobs), lastBackups(view.jobs)}, err
+	return pageData{view.at, view.report, latestJobs(view.jobs, view.at), lastBackups(view.jobs)}, err
 }
 
 // lastBackups takes the jobs newest first, and keeps that order.
@@ -79,12 +80,13 @@ func lastBackups(jobs []catalog.Job) []pageBackup {
 }
 
 // latestJobs is the running jobs and then the ended ones, newest first.
-func latestJobs(all []catalog.Job) []pageJob {
+func latestJobs(all []catalog.Job, now time.Time) []pageJob {
 	var running, ended []pageJob
 	for _, job := range all {
 		shown := pageJob{
 			ID: job.ID, Kind: string(job.Kind), Table: tableOf(job), Label: job.Label,
 			State: job.Status(), WaitingFor: job.WaitingFor, Replans: job.Replans, Finished: job.Finished,
+			SlowedBy: job.SlowedBy(now),
 			Fraction: job.Progress.Fraction, Files: job.Progress.Files, Bytes: job.Progress.Bytes, Rows: job.Progress.Rows,
 		}
 		if job.Error != nil {

@@ -44,6 +44,7 @@ type Job struct {
 	Progress     float64    `json:"progress"`
 	Label        string     `json:"label"`
 	WaitingFor   uint64     `json:"waiting_for"`
+	SlowedBy     string     `json:"slowed_by"`
 	Error        string     `json:"error"`
 	ErrorKind    fault.Kind `json:"error_kind"`
 	Created      string     `json:"created"`

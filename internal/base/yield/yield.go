@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/wait"
 
 	"golang.org/x/time/rate"
@@ -116,7 +117,7 @@ func (t *turn) pay(ctx context.Context) {
 	}
 	if busy {
 		if rest := t.gate.duty.rest(); rest > 0 {
-			wait.Sleep(ctx, rest)
+			giveWay(ctx, rest)
 			t.began.Store(int64(t.gate.now()))
 		}
 	}
@@ -124,9 +125,14 @@ func (t *turn) pay(ctx context.Context) {
 		return
 	}
 	if busy {
-		if delay := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); delay > 0 {
-			wait.Sleep(ctx, delay)
+		if debt := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); debt > 0 {
+			giveWay(ctx, debt)
 		}
 	}
 	t.began.Store(int64(t.gate.now()))
+}
+
+func giveWay(ctx context.Context, length time.Duration) {
+	defer delay.Begin(ctx, delay.Statements)()
+	wait.Sleep(ctx, length)
 }

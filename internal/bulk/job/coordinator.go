@@ -125,6 +125,7 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 	go c.watchReach(ctx, stepAside)
 	go c.watchShards(ctx, c.resumed, func() { cancel(errOutage) })
 	go c.watchPulse(ctx)
+	go c.watchDelays(ctx)
 	err := c.run(yield.WithProgress(ctx, c.progress.beat))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
 )
 
@@ -58,6 +59,7 @@ func (d *download) sendAhead(release func()) {
 }
 
 func (d *download) Read(p []byte) (n int, err error) {
+	defer delay.Begin(d.ctx, delay.Input)()
 	if d.await != nil {
 		if err := d.await(); err != nil {
 			return 0, err

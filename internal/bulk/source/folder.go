@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 )
@@ -183,6 +184,7 @@ func (l *localFile) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	p = p[:min(int64(len(p)), max(l.object.Size-l.offset, 0))]
+	defer delay.Begin(l.ctx, delay.Input)()
 	n, readErr := l.file.ReadAt(p, l.offset)
 	info, err := l.file.Stat()
 	switch {

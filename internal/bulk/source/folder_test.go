@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
@@ -210,9 +211,11 @@ func TestAFullLeaseIsKeptThoughOthersWait(t *testing.T) {
 // Twenty readers each want all there is, a tenth at a time, as for the pages of ten columns.
 func TestReadersThatWaitForMoreStillCountWhatTheyHold(t *testing.T) {
 	s := source.New(source.Config{Memory: 400})
-	var waiting, held atomic.Int64
+	var held atomic.Int64
+	var ledger delay.Ledger
 	var readers sync.WaitGroup
-	ctx, grown, end := source.CountingWaits(t.Context(), &waiting), make(chan struct{}, 20), make(chan struct{})
+	ctx, _ := ledger.Run(t.Context(), 1)
+	grown, end := make(chan struct{}, 20), make(chan struct{})
 	leases := make([]*source.Lease, 20)
 	for i := range leases {
 		if leases[i] = s.NewLease(); i < 10 {
@@ -235,7 +238,7 @@ func TestReadersThatWaitForMoreStillCountWhatTheyHold(t *testing.T) {
 	}
 	for left := len(leases) - 1; left >= 0; left-- {
 		<-grown
-		require.Eventually(t, func() bool { return waiting.Load() == int64(left) }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return int64(ledger.Waiting(delay.Memory)) == int64(left) }, time.Minute, time.Millisecond)
 		end <- struct{}{}
 	}
 	readers.Wait()

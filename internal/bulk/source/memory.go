@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
+
+	"bulkhead/internal/base/delay"
 )
 
 // defaultMemory stands in for a Config.Memory of 0.
@@ -31,13 +32,6 @@ func (l *Lease) Limit() int64 { return l.shared.size }
 // Ceiling is what the one reader that holds all of Limit may really use, if it cannot do with less.
 func (l *Lease) Ceiling() int64 { return l.Limit() * sharedPart }
 
-type waitsKey struct{}
-
-// CountingWaits returns a context whose readers count in waiting while they wait for their leases.
-func CountingWaits(ctx context.Context, waiting *atomic.Int64) context.Context {
-	return context.WithValue(ctx, waitsKey{}, waiting)
-}
-
 // Grow waits until the lease holds n more bytes, or all that there is. It keeps what it has meanwhile.
 func (l *Lease) Grow(ctx context.Context, n int64) error {
 	l.mu.Lock()
@@ -48,10 +42,7 @@ func (l *Lease) Grow(ctx context.Context, n int64) error {
 		return nil
 	default:
 	}
-	if waiting, ok := ctx.Value(waitsKey{}).(*atomic.Int64); ok {
-		waiting.Add(1)
-		defer waiting.Add(-1)
-	}
+	defer delay.Begin(ctx, delay.Memory)()
 	select {
 	case <-r.granted:
 		return nil

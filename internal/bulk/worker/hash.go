@@ -17,7 +17,9 @@ type HashRequest struct {
 
 func (w *Worker) hash(ctx context.Context, req HashRequest) (hashes []uint64, err error) {
 	pulse := w.pulses.of(req.Job)
-	ctx, hashes = w.workingFor(ctx, pulse), make([]uint64, len(req.Blocks))
+	ctx, ended := w.workingFor(ctx, pulse)
+	defer ended()
+	hashes = make([]uint64, len(req.Blocks))
 	pace := func(bytes int) error {
 		if !req.Paced {
 			return nil

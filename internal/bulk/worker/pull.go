@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
@@ -69,6 +70,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 	if err != nil {
 		return err
 	}
+	defer delay.Begin(ctx, delay.Peers)()
 	c, outputs := s.collectorOf(req.Owned), 0
 	c.stopped.Store(true)
 	for _, source := range sources {

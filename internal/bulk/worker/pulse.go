@@ -8,16 +8,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
-	"bulkhead/internal/bulk/source"
 )
+
+// Delays returns what a job has waited for on a node.
+const Delays = wire.Method[uint64, delay.Totals]("bulk.delays")
 
 // pulse counts the work that a node does for one job. While it rises, the job is not taken for stalled.
 type pulse struct {
-	work atomic.Uint64
-	// waiting counts the job's calls that wait for memory.
-	waiting atomic.Int64
+	work   atomic.Uint64
+	delays delay.Ledger
 	// allWork is that of all the node's jobs, and allWorkSeen its value at this job's last heartbeat.
 	allWork     *atomic.Uint64
 	allWorkSeen atomic.Uint64
@@ -28,15 +31,16 @@ func (p *pulse) advance(work uint64) {
 	p.allWork.Add(work)
 }
 
-// workingFor returns the context for a call of a job. Each yield.Pause under it counts as progress,
-// in whatever package, so a step that gives way to statements need do nothing more to be seen alive.
-func (w *Worker) workingFor(ctx context.Context, p *pulse) context.Context {
+// workingFor returns the context for a call of a job, which lasts until ended is called. Each yield.Pause under it
+// counts as progress, in whatever package, so a step that gives way to statements need do nothing more to be seen alive.
+func (w *Worker) workingFor(ctx context.Context, p *pulse) (_ context.Context, ended func()) {
 	slowdown := testhook.Duration("slow-work")
 	ctx = yield.WithProgress(w.yielding(ctx), func() {
 		time.Sleep(slowdown)
 		p.advance(1)
 	})
-	return source.CountingWaits(ctx, &p.waiting)
+	layout, _ := w.Catalog.Map()
+	return p.delays.Run(ctx, layout.OwnCores(w.Node))
 }
 
 // pulses has the pulse of each job that the node has worked for, until the job ends.
@@ -73,8 +77,12 @@ func (ps *pulses) forget(job uint64) {
 // heartbeat also moves while the job waits for memory on a node whose other jobs move, since they will give it back.
 func (ps *pulses) heartbeat(_ context.Context, job uint64) (uint64, error) {
 	p, all := ps.of(job), ps.allWork.Load()
-	if p.allWorkSeen.Swap(all) != all && p.waiting.Load() > 0 {
+	if p.allWorkSeen.Swap(all) != all && p.delays.Waiting(delay.Memory) > 0 {
 		p.work.Add(1)
 	}
 	return p.work.Load(), nil
+}
+
+func (ps *pulses) delays(_ context.Context, job uint64) (delay.Totals, error) {
+	return ps.of(job).delays.Totals(), nil
 }

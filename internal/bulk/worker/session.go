@@ -78,7 +78,9 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ended, cancel)()
-		if resp, err = handle(s, w.workingFor(ctx, s.pulse), req); err != nil && s.ended.Err() != nil {
+		ctx, ended := w.workingFor(ctx, s.pulse)
+		defer ended()
+		if resp, err = handle(s, ctx, req); err != nil && s.ended.Err() != nil {
 			err = fault.New(fault.Fenced, "job %d has ended", s.job) // which its coordinator may not know yet
 		}
 		return resp, err

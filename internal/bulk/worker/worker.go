@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/exchange"
@@ -77,6 +78,7 @@ func New(config Config) (*Worker, error) {
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
 	Inventory.Handle(w.Server, inSession(w, unlessSlow((*session).inventory)))
 	Heartbeat.Handle(w.Server, w.pulses.heartbeat)
+	Delays.Handle(w.Server, w.pulses.delays)
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	BackUp.Handle(w.Server, inSession(w, unlessSlow((*session).backUp)))
 	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
@@ -97,8 +99,7 @@ func New(config Config) (*Worker, error) {
 // reserve waits for working memory. A need above all there is runs alone.
 func (s *session) reserve(ctx context.Context, bytes int64) (release func(), err error) {
 	bytes = min(bytes, s.Memory/2)
-	s.waiting.Add(1)
-	defer s.waiting.Add(-1)
+	defer delay.Begin(ctx, delay.Memory)()
 	if err := s.working.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}
@@ -122,7 +123,10 @@ func (w *Worker) throttle(ctx context.Context, bytes int, moved func()) error {
 			break
 		}
 		w.limiter.SetLimit(rate.Limit(limit))
-		if err := w.limiter.WaitN(ctx, min(bytes, paceStep)); err != nil {
+		waited := delay.Begin(ctx, delay.RateLimit)
+		err := w.limiter.WaitN(ctx, min(bytes, paceStep))
+		waited()
+		if err != nil {
 			return err
 		}
 		moved()

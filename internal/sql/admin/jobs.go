@@ -49,6 +49,7 @@ var jobs = result[catalog.Job]{
 	{"duplicate_rows", types.Int64, func(j catalog.Job) any { return j.Progress.DuplicateRows }},
 	{"deleted_rows", types.Int64, func(j catalog.Job) any { return j.Progress.DeletedRows }},
 	{"filtered_rows", types.Int64, func(j catalog.Job) any { return j.Progress.FilteredRows }},
+	{"slowed_by", types.Text, func(j catalog.Job) any { return orNull(j.SlowedBy(time.Now())) }},
 }
 
 func failure(job catalog.Job) fault.Error {

@@ -121,7 +121,7 @@ function jobRow(job, now) {
     element("td", {}, element("b", {}, String(job.id)), quiet(words(job.kind))),
     element("td", {}, job.table, quiet(job.label)),
     element("td", {}, key(state, state), quiet(notes.join(", "))),
-    element("td", {}, timeline(phases, total), job.state === "failed" ? element("div", { class: "error" }, job.error) : ""),
+    element("td", {}, timeline(phases, total), job.state === "failed" ? element("div", { class: "error" }, job.error) : quiet(job.slowed_by ?? "")),
     number(duration(total), quiet(phases.length ? new Date(job.timeline[0].at).toLocaleString([], { dateStyle: "short", timeStyle: "short" }) : "")),
     number(job.rows ? whole(job.rows) : ""),
     number(...(job.files ? [bytes(job.bytes), quiet(`${whole(job.files)} ${job.files === 1 ? "file" : "files"}`)] : [])),

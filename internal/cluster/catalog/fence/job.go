@@ -138,6 +138,8 @@ type Progress struct {
 	HandOvers int `cbor:",omitempty"`
 	// Redoers counts the coordinators that have raised the Mark by redone work since Furthest last rose.
 	Redoers int `cbor:",omitempty"`
+	// SlowedBy says which waits and which nodes have held the job's work up, if any have.
+	SlowedBy string `cbor:",omitempty"`
 }
 
 // Stall is how long the metas have seen a job stand at one point. It is stored, so that an election does not start it again.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/pool"
@@ -206,6 +207,7 @@ func (w *Writer) Path() string { return w.path }
 
 // Durable waits, after Close, until most of the shard's replicas have synced the file. The rest go on taking it.
 func (w *Writer) Durable(ctx context.Context) error {
+	defer delay.Begin(ctx, delay.Replicas)()
 	if err := w.awaitDurable(ctx); err != nil {
 		return err
 	}

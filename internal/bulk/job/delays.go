@@ -1,0 +1,31 @@
+package job
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/base/delay"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/worker"
+)
+
+// watchDelays keeps the job's explanation of its pace up to date: every two seconds, and less often in a fleet of over 100.
+func (c *coordinator) watchDelays(ctx context.Context) {
+	layout, _ := c.Catalog.Map()
+	// A node that has stopped answering keeps its last figures.
+	nodes := map[string]delay.Totals{}
+	for wait.Sleep(ctx, max(2*time.Second, time.Duration(len(layout.Nodes))*20*time.Millisecond)) {
+		layout, _ = c.Catalog.Map()
+		for id, totals := range askBusy(ctx, c, worker.Delays, c.hold.Job) {
+			nodes[layout.Nodes[id].Name] = totals
+		}
+		c.progress.explain(delay.Explain(nodes))
+	}
+}
+
+// explain leaves the mark alone, since a stuck job has delays too.
+func (p *progress) explain(slowedBy string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current.SlowedBy = slowedBy
+}
