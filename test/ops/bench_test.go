@@ -19,6 +19,7 @@ func TestDemo(t *testing.T) {
 	t.Parallel()
 	out := start(t, "demo", "--rows", "50000", "--files", "100").exits(0).stdout.String()
 	require.Contains(t, out, "published 50,000 rows from 100 files")
+	require.Contains(t, out, "The table has 50,100 rows")
 	require.Regexp(t, `1062.*by_invoice`, out)
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -24,7 +25,7 @@ func demoCommand() *cobra.Command {
 	night := shipments.Night{Number: 1, Seed: 1}
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Race an import against a new unique index on a throwaway cluster, and check the result",
+		Short: "Run imports beside new unique indexes on a throwaway cluster, and check the result",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, out := cmd.Context(), cmd.OutOrStdout()
@@ -48,6 +49,13 @@ func demoCommand() *cobra.Command {
 	return cmd
 }
 
+const (
+	secondIndex = "CREATE UNIQUE INDEX by_customer_invoice ON shipments (customer_id, invoice_ref)"
+	batchRows   = 100
+	// leastRate leaves a small table's batch room beside the build.
+	leastRate = 1 << 20
+)
+
 type demo struct {
 	db   *sql.DB
 	out  io.Writer
@@ -64,35 +72,39 @@ func (d demo) run(ctx context.Context, night shipments.Night) error {
 	if err := d.race(ctx, files.URL); err != nil {
 		return err
 	}
-	fmt.Fprintln(d.out, "4. Compare the table with the files, and its indexes with its rows.")
+	fmt.Fprintf(d.out, "4. Slow jobs down, run %s, and import a partner's batch meanwhile.\n", secondIndex)
+	batch, err := bench.Generated(shipments.Night{Number: 2, Seed: night.Seed, Rows: batchRows, Files: 1}, d.work)(ctx)
+	if err != nil {
+		return err
+	}
+	if err := d.passBuild(ctx, batch.URL, night.Rows); err != nil {
+		return err
+	}
+	files.Sums.Add(*batch.Sums)
+	fmt.Fprintln(d.out, "5. Compare the table with the files, and its indexes with its rows.")
 	if err := d.check(ctx, *files.Sums); err != nil {
 		return err
 	}
-	fmt.Fprintln(d.out, "5. Import two more rows, of which the second repeats a stored invoice.")
+	fmt.Fprintln(d.out, "6. Import two more rows, of which the second repeats a stored invoice.")
 	if err := d.duplicate(ctx); err != nil {
 		return err
 	}
 	if err := d.check(ctx, *files.Sums); err != nil {
 		return err
 	}
-	fmt.Fprintln(d.out, "6. Stop the cluster and remove its files. `bulkhead up --dir DIR` starts one that stays.")
+	fmt.Fprintln(d.out, "7. Stop the cluster and remove its files. `bulkhead up --dir DIR` starts one that stays.")
 	return nil
 }
 
 func (d demo) race(ctx context.Context, url string) error {
-	job, err := sqlclient.Submit(ctx, d.db, sqlclient.Import{Table: "shipments", URLs: []string{url}})
+	job, err := d.submit(ctx, url)
 	if err != nil {
 		return err
 	}
-	migrated, start := make(chan error, 1), time.Now()
-	go func() { migrated <- sqlclient.Exec(ctx, d.db, shipments.CreateIndex) }()
-	if job, err = follow(ctx, d.db, job, d.out); err != nil {
+	migrated, start := d.migrate(ctx, shipments.CreateIndex), time.Now()
+	if job, err = d.await(ctx, job); err != nil {
 		return err
 	}
-	if err := job.Err(); err != nil {
-		return err
-	}
-	fmt.Fprintf(d.out, "   %s\n", summary(job))
 	if err := <-migrated; err != nil {
 		return err
 	}
@@ -102,6 +114,69 @@ func (d demo) race(ctx context.Context, url string) error {
 		fmt.Fprintf(d.out, "   The two took turns at the table's fence. The index was ready after %.1f s.\n", time.Since(start).Seconds())
 	}
 	return nil
+}
+
+// passBuild limits each node to a byte a second for each row, so that the build would take some tens of seconds.
+func (d demo) passBuild(ctx context.Context, url string, rows int64) error {
+	if err := sqlclient.Exec(ctx, d.db, fmt.Sprint("SET GLOBAL bulk_rate_limit = ", max(rows, leastRate))); err != nil {
+		return err
+	}
+	migrated := d.migrate(ctx, secondIndex)
+	for ; len(migrated) == 0; time.Sleep(20 * time.Millisecond) {
+		if _, running, err := d.runningBuild(ctx); err != nil {
+			return err
+		} else if running {
+			break
+		}
+	}
+	job, err := d.submit(ctx, url)
+	if err != nil {
+		return err
+	}
+	if _, err := d.await(ctx, job); err != nil {
+		return err
+	}
+	build, running, err := d.runningBuild(ctx)
+	if err != nil {
+		return err
+	}
+	if running {
+		fmt.Fprintf(d.out, "   The batch passed the build, which is %.0f%% done, and wrote its own entries of the new index.\n", 100*build.Progress)
+	}
+	if err := sqlclient.Exec(ctx, d.db, "SET GLOBAL bulk_rate_limit = DEFAULT"); err != nil {
+		return err
+	}
+	return <-migrated
+}
+
+// runningBuild finds an index build that has begun to read rows.
+func (d demo) runningBuild(ctx context.Context) (_ sqlclient.Job, found bool, _ error) {
+	const query = "SHOW IMPORT JOBS WHERE kind = 'index_build' AND state = 'running' AND phase NOT IN ('plan', 'claim')"
+	builds, err := sqlclient.Jobs(ctx, d.db, query)
+	if len(builds) == 0 {
+		return sqlclient.Job{}, false, err
+	}
+	return builds[0], true, err
+}
+
+func (d demo) migrate(ctx context.Context, statement string) <-chan error {
+	migrated := make(chan error, 1)
+	go func() { migrated <- sqlclient.Exec(ctx, d.db, statement) }()
+	return migrated
+}
+
+func (d demo) submit(ctx context.Context, url string) (sqlclient.Job, error) {
+	return sqlclient.Submit(ctx, d.db, sqlclient.Import{Table: "shipments", URLs: []string{url}})
+}
+
+// await shows an import until it is published.
+func (d demo) await(ctx context.Context, job sqlclient.Job) (sqlclient.Job, error) {
+	job, err := follow(ctx, d.db, job, d.out)
+	if err := cmp.Or(err, job.Err()); err != nil {
+		return job, err
+	}
+	fmt.Fprintf(d.out, "   %s\n", summary(job))
+	return job, nil
 }
 
 func (d demo) check(ctx context.Context, want shipments.Sums) error {
