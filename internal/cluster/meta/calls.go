@@ -47,6 +47,8 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.Join, (*term).join)
 	elected(s, calls, metarpc.MarkBorn, (*term).markBorn)
 	elected(s, calls, metarpc.TakeIDs, (*term).takeIDs)
+	elected(s, calls, metarpc.TakeRows, (*term).takeRows)
+	elected(s, calls, metarpc.LeaveRows, (*term).leaveRows)
 }
 
 func runsSteadily(ctx context.Context, _ struct{}) (bool, error) {

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -45,6 +46,8 @@ type term struct {
 	addedAt atomic.Int64
 	// horizon is the catalog's fence.Horizon, or more.
 	horizon atomic.Int64
+
+	rows rowqueue.Queues
 
 	idsMu sync.Mutex
 	ids   map[schema.TableID]*fence.IDBlock

@@ -69,7 +69,6 @@ type Gateway struct {
 	engine  *sqle.Engine
 	planner planner.Planner
 	admin   *admin.Admin
-	retries retryQueues
 	memory  *memory.Budget
 	slowLog slowLog
 	// connections holds each open *mysql.Conn by its id.
@@ -88,7 +87,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	}
 	config.Admin.Catalog, config.Admin.Bulk, config.Admin.Keyring = config.Catalog, config.Bulk, keyring
 	shared := cmp.Or(config.Memory, math.MaxInt64)
-	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), retries: newRetryQueues(), memory: memory.NewBudget(shared)}
+	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), memory: memory.NewBudget(shared)}
 	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
 
 	sqlexpr.SetNode(int64(config.Node))

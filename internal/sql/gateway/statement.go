@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -28,8 +27,6 @@ const (
 	// The pause between tries doubles from firstPause to longestPause.
 	firstPause   = time.Millisecond
 	longestPause = 100 * time.Millisecond
-	// longestTurn is how long a statement may stay at the front of a retry queue.
-	longestTurn = time.Second
 )
 
 // Statement is one parsed SQL statement.
@@ -81,11 +78,10 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 
 // repeat tries a statement until it has not lost, or the deadline has passed.
 func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time) (sql.Schema, sql.RowIter, error) {
-	var turn queuePlace
-	defer turn.leave()
+	defer session.Of(ctx).LeaveQueues()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.tryInTurn(ctx, stmt, kind)
-		if pause == firstPause && turn.since.IsZero() && mayWait(stmt, err) { // the wait for its turn may have taken any time
+		if pause == firstPause && mayWait(stmt, err) { // the wait for its turn may have taken any time
 			deadline = time.Now().Add(session.RetryWait(ctx))
 		}
 		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
@@ -94,28 +90,22 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 		if mayWait(stmt, err) {
 			session.Of(ctx).Account().Persist() // its tree's share
 		}
-		if time.Since(turn.since) > longestTurn { // it may wait for an import, and must not hold up others
-			turn.leave()
-		}
 		if !wait.Sleep(ctx, rand.N(pause)) {
 			return nil, nil, unlessInterrupted(ctx, err)
 		}
-		if row := session.Of(ctx).FirstRow(); turn.queue == nil && row != nil && fault.Is(err, fault.Conflict) {
-			limited, cancel := context.WithDeadline(ctx, deadline)
-			session.Of(ctx).Account().SetIdle(true)
-			turn.await(limited, g.retries, row)
-			session.Of(ctx).Account().SetIdle(false)
-			cancel()
-			pause = firstPause
+		if fault.Is(err, fault.Conflict) {
+			session.AwaitRows(ctx)
 		}
 	}
 }
 
-// tryInTurn starts again whenever older statements need the memory, unless that would not free it.
+// tryInTurn starts again once the statement has waited for its rows, and whenever older statements need
+// the memory, unless that would not free it.
 func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind) (sql.Schema, sql.RowIter, error) {
 	for {
 		schema, rows, err := g.try(ctx, stmt, kind, false)
-		if !errors.Is(err, memory.ErrEvicted) || session.Of(ctx).Account().Holds() {
+		evicted := errors.Is(err, memory.ErrEvicted) && !session.Of(ctx).Account().Holds()
+		if !evicted && !errors.Is(err, session.ErrOvertaken) {
 			return schema, rows, err
 		}
 	}
@@ -146,6 +136,9 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 		ctx.ClearWarnings()
 		return types.OkResultSchema, r, r.finish(err)
 	}
+	if query, ok := stmt.Parsed.(*sqlparser.Select); ok && query.Lock != nil && query.Lock.Type == sqlparser.ForUpdateStr {
+		session.Of(ctx).QueueForReads()
+	}
 	if set, ok := stmt.Parsed.(*sqlparser.Set); ok {
 		ctx.ClearWarnings() // the engine would keep them
 		renameVariables(set)
@@ -168,7 +161,7 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 		r.held, size = append(r.held, row), size+executor.VariableBytes(row)
 	}
 	if kind == session.Reads {
-		session.Of(ctx).Account().SentRows()
+		session.Of(ctx).NoteSending()
 	}
 	return schema, r, nil
 }

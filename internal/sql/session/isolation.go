@@ -68,7 +68,9 @@ func (s *Session) NoteLock() { s.statement.locked = true }
 // LockRow counts the row under a key as a locking read.
 func LockRow(ctx *sql.Context, t *txn.Txn, key []byte) {
 	s := Of(ctx)
-	if s.NoteLock(); s.statement.alone {
+	s.NoteLock()
+	s.NoteRow(key)
+	if s.statement.alone {
 		t.CoverAlone(key)
 	} else {
 		t.Locking().Cover(key)

@@ -17,6 +17,7 @@ import (
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/storage/txn"
@@ -55,11 +56,15 @@ type Session struct {
 	statement statement
 	origin    origin
 	undone    bool
+	// noted has the rows that NoteRow was given in the latest try.
+	noted  []rowqueue.Row
+	places places
+	// caughtUp says that the latest try has left a snapshot that is new enough for the next.
+	caughtUp bool
 	// next is what SET TRANSACTION chose for the transaction to come.
 	next Characteristics
 	// ids are what a blind try of the running statement reserved, and the next has yet to use.
 	ids      []reservation
-	firstRow []byte
 	zoneName string
 	zone     *time.Location
 }

@@ -18,6 +18,8 @@ type statement struct {
 	began  bool // the transaction's snapshot was taken by this statement
 	fresh  bool // the snapshot is as new as the statement needs
 	locked bool
+	// queuesForReads and sending are set by QueueForReads and NoteSending.
+	queuesForReads, sending bool
 	// fixed is set once the statement has used the snapshot for more than the names in it.
 	fixed bool
 	// committed is set once the statement has committed the transaction that was open before it.
@@ -50,18 +52,19 @@ type origin struct {
 func (s *Session) NewStatement() {
 	info := s.GetLastQueryInfo()
 	s.origin = origin{s.next, info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load(), s.listedWarnings()}
-	s.ids, s.taken = nil, nil
+	s.ids, s.taken, s.caughtUp = nil, nil, false
 }
 
 // StartStatement begins a try, which sees no trace of an earlier one. FinishStatement must follow, even after an error.
 func StartStatement(ctx *sql.Context, kind Kind) error {
 	s, info := Of(ctx), ctx.GetLastQueryInfo()
-	s.next, s.firstRow, s.undone = s.origin.next, nil, false
+	s.next, s.noted, s.undone = s.origin.next, s.noted[:0], false
 	info.RowCount.Store(s.origin.rowCount)
 	info.FoundRows.Store(s.origin.foundRows)
 	info.LastInsertId.Store(s.origin.insertID)
 	s.giveBackLocks()
 	s.mark(ctx, kind)
+	s.statement.fresh, s.caughtUp = s.caughtUp, false
 
 	if err := s.checkLocks(ctx); err != nil {
 		return err
@@ -83,6 +86,7 @@ func (s *Session) mark(ctx *sql.Context, kind Kind) {
 	s.statement = statement{kind: kind, alone: Autocommit(ctx)}
 	if s.txn != nil {
 		s.statement.start = s.txn.Savepoint()
+		s.txn.NextStatement()
 	}
 }
 
@@ -94,12 +98,6 @@ func (s *Session) Settle() { s.statement.settled = true }
 
 // Writes reports whether the running statement is an INSERT, UPDATE or DELETE.
 func (s *Session) Writes() bool { return s.statement.kind == Writes }
-
-// NoteFirstRow records the key of the first row that the statement changes.
-func (s *Session) NoteFirstRow(key []byte) { s.firstRow = key }
-
-// FirstRow is what NoteFirstRow was given, or nil. It outlasts the statement's end.
-func (s *Session) FirstRow() []byte { return s.firstRow }
 
 // Reader returns the transaction as it was when the statement began. A statement
 // reads through it, so that it never meets the rows that it writes.
@@ -122,6 +120,9 @@ func FinishStatement(ctx *sql.Context, err error) error {
 		err = ended.failure
 	} else if err == nil && !ended.settled {
 		err = ctx.Err() // the engine may report a killed statement as complete
+	}
+	if err == nil {
+		err = s.queue(ctx, &ended)
 	}
 	err, s.locked = sql.UnwrapError(err), s.locked || ended.locked
 

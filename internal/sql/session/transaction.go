@@ -61,6 +61,9 @@ func open(ctx *sql.Context, fixes bool) (*txn.Txn, error) {
 	s.txn, s.statement.start, s.statement.began, s.statement.fresh = t, t.Savepoint(), true, true
 	s.chosen, s.lasting = characteristics(ctx), !s.statement.alone
 	t.Moving = s.snapshotPerStatement() && s.lasting
+	if s.lasting {
+		t.TrackReads()
+	}
 	return t, nil
 }
 
@@ -92,6 +95,7 @@ func Commit(ctx *sql.Context) error {
 		return nil
 	}
 	s.end()
+	defer func() { s.leaveWithTransaction(t.CommittedAt()) }()
 	defer t.Rollback() // in case a KILL comes before its turn
 	// Whoever takes a named lock after this check reads at a later time than the commit's.
 	t.BeforeDecision(s.checkLocks)
@@ -118,6 +122,7 @@ func (s *Session) Rollback() {
 		s.txn.Rollback()
 	}
 	s.end()
+	s.leaveWithTransaction(0)
 }
 
 // end also uses up what SET TRANSACTION chose, if the transaction has used a table.

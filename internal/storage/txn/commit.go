@@ -58,8 +58,13 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 	testhook.Wait(ctx, "before-decision")
 	defer testhook.Wait(ctx, "after-decision")
-	return p.Decided(c.shards.Propose(detached, decision))
+	err = p.Decided(c.shards.Propose(detached, decision))
+	t.committed = p.outcome.Commit
+	return err
 }
+
+// CommittedAt is when the transaction's writes became visible, or 0 if they are not known to have.
+func (t *Txn) CommittedAt() mvcc.Timestamp { return t.committed }
 
 // BeforeStamp adds a step that Commit takes once the writes are locked, and before any snapshot can see them. Its failure is the commit's.
 func (t *Txn) BeforeStamp(step func(context.Context) error) {

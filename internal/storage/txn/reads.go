@@ -37,7 +37,7 @@ func (t *Txn) Cover(key []byte) {
 		return
 	}
 	if table := TablesOf(t.view)(codec.TableOf(key)); table != nil {
-		t.recording.addKey(table, t.Snapshot(table), key)
+		t.recording.addKey(table, t.snapshot(table), key)
 	}
 }
 

@@ -32,6 +32,7 @@ type Iterator struct {
 // writes are not filtered.
 func (t *Txn) Scan(r Range) *Iterator {
 	snapshot, err := t.snapshotOf(r.Table)
+	t.tracked.noteRange()
 	locked := t.startReading(r)
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -58,6 +58,8 @@ type Txn struct {
 	recording, locked, watched *reads
 	// last is the latest key that was fetched alone. A write reads its row once to find it, and again to change it.
 	last *atomic.Pointer[fetched]
+	// tracked is nil without TrackReads.
+	tracked *tracker
 	*progress
 	// background is set by CommitInBackground.
 	background bool
@@ -67,6 +69,8 @@ type Txn struct {
 type progress struct {
 	// blind is set by BeginBlind, and stale while its view is not known to have been current.
 	blind, stale bool
+	// committed is set once Commit has succeeded.
+	committed mvcc.Timestamp
 
 	mu     sync.Mutex
 	writes buffer
@@ -144,8 +148,13 @@ func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
 func (t *Txn) View() *catalog.View { return t.view }
 
 // Snapshot returns what the transaction sees of a table from its View, apart from its own writes.
-// The transaction holds that table's safe point from then on.
+// The transaction holds that table's safe point from then on, and counts as having read any of it.
 func (t *Txn) Snapshot(table *schema.Table) mvcc.Snapshot {
+	t.tracked.noteRange()
+	return t.snapshot(table)
+}
+
+func (t *Txn) snapshot(table *schema.Table) mvcc.Snapshot {
 	t.pin.use(table.ID)
 	return table.Snapshot(t.readAt)
 }
@@ -155,7 +164,7 @@ func (t *Txn) snapshotOf(id schema.TableID) (mvcc.Snapshot, error) {
 	if table == nil {
 		return mvcc.Snapshot{}, fault.New(fault.Conflict, "table %d did not exist when the transaction began", id)
 	}
-	return t.Snapshot(table), t.view.Losses.Check(table)
+	return t.snapshot(table), t.view.Losses.Check(table)
 }
 
 // TablesOf finds tables in a view.
@@ -195,6 +204,7 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write) ([]Ite
 		if err != nil {
 			return nil, err
 		}
+		t.tracked.noteKey(key)
 		asked, positions = append(asked, remote.Key{Key: key, Snapshot: snapshot}), append(positions, i)
 	}
 	answers, err := t.fetch(ctx, asked)

@@ -67,8 +67,8 @@ func duplicateEntry(d *table.Duplicate) error {
 }
 
 func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
-	if s := session.Of(ctx); s.FirstRow() == nil && before != nil {
-		s.NoteFirstRow(e.codec.AppendRowKey(nil, before))
+	if before != nil {
+		session.Of(ctx).NoteRow(e.codec.AppendRowKey(nil, before))
 	}
 	if err := e.writer.Change(ctx, before, after); err != nil {
 		return err

@@ -1,0 +1,9 @@
+package metarpc
+
+import "bulkhead/internal/cluster/catalog/rowqueue"
+
+// The calls to the elected meta's row queues.
+var (
+	TakeRows  = Method[rowqueue.Request, rowqueue.Outcome]{"meta.take-rows"}
+	LeaveRows = Method[rowqueue.Departure, struct{}]{"meta.leave-rows"}
+)

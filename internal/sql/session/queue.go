@@ -1,0 +1,130 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/rowqueue"
+	"bulkhead/internal/data/mvcc"
+)
+
+// A statement queues for up to mostQueuedAtOnce rows, and a transaction for up to mostQueued. One that changes
+// more is a batch, which would hold up all the writers of those rows, and may lose at COMMIT instead.
+const mostQueuedAtOnce, mostQueued = 64, 1024
+
+// ErrOvertaken asks for a statement to be run again. It has been undone, and its transaction has a newer snapshot.
+var ErrOvertaken = errors.New("another transaction changed the statement's rows")
+
+var errDeadlock = fault.New(fault.Conflict, "Deadlock found when trying to get lock; try restarting transaction")
+
+// places are a transaction's in the row queues. The zero value has none.
+type places struct {
+	owner rowqueue.Owner
+	rows  []rowqueue.Row
+	// givenUp is set once waiting can no longer help the transaction.
+	givenUp bool
+	// acrossTries is set for an autocommit statement, which keeps its place when a try is rolled back.
+	acrossTries bool
+	// committed is when the transaction did.
+	committed mvcc.Timestamp
+}
+
+// NoteRow records the key of a stored row that the statement changes or locks.
+func (s *Session) NoteRow(key []byte) {
+	if len(s.noted) <= mostQueuedAtOnce {
+		s.noted = append(s.noted, rowqueue.Row(xxh3.Hash(key)))
+	}
+}
+
+// QueueForReads has the statement queue for the keys that it looks up, as FOR UPDATE asks.
+func (s *Session) QueueForReads() { s.statement.queuesForReads = true }
+
+// NoteSending records that the client is getting the statement's rows, so that it cannot run again.
+func (s *Session) NoteSending() {
+	s.account.SentRows()
+	s.statement.sending = true
+}
+
+// queue follows a statement of a lasting transaction. It waits for the earlier writers of the statement's rows,
+// and gives ErrOvertaken if one of them has committed since the snapshot.
+func (s *Session) queue(ctx *sql.Context, ended *statement) error {
+	t := s.txn
+	if t == nil || !s.lasting || s.places.givenUp || !t.MayCatchUp() {
+		return nil
+	}
+	if ended.queuesForReads {
+		for _, key := range t.FetchedKeys() {
+			s.NoteRow([]byte(key))
+		}
+	}
+	outcome := s.takeNoted(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case outcome.Deadlock:
+		return errDeadlock
+	case outcome.LastCommit <= t.ReadAt():
+		return nil
+	case !ended.sending && t.CatchUp(ctx) == nil:
+		s.caughtUp = true
+		return ErrOvertaken
+	}
+	// It will probably lose at COMMIT, and must not hold up those that would win.
+	s.LeaveQueues()
+	s.places.givenUp = true
+	return ctx.Err()
+}
+
+// AwaitRows is for an autocommit statement whose try has lost. It waits for that try's rows, and keeps them until LeaveQueues.
+func AwaitRows(ctx *sql.Context) {
+	s := Of(ctx)
+	if !s.places.acrossTries {
+		s.places.acrossTries = true
+		if s.takeNoted(ctx).Deadlock {
+			s.LeaveQueues()
+		}
+	}
+}
+
+// takeNoted waits for the noted rows that the transaction lacks. They go in one order, so that two statements never deadlock.
+func (s *Session) takeNoted(ctx *sql.Context) rowqueue.Outcome {
+	if len(s.noted) > mostQueuedAtOnce || len(s.places.rows)+len(s.noted) > mostQueued {
+		return rowqueue.Outcome{}
+	}
+	rows := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s.noted))), func(row rowqueue.Row) bool {
+		return slices.Contains(s.places.rows, row)
+	})
+	if len(rows) == 0 {
+		return rowqueue.Outcome{}
+	}
+	if s.places.rows == nil {
+		s.places.owner = rowqueue.Owner(rand.Uint64())
+	}
+	s.places.rows = append(s.places.rows, rows...)
+	limited, cancel := context.WithTimeout(ctx, RetryWait(ctx))
+	defer cancel()
+	s.account.SetIdle(true)
+	defer s.account.SetIdle(false)
+	return s.catalog.TakeRows(limited, rowqueue.Request{Owner: s.places.owner, Rows: rows})
+}
+
+// LeaveQueues passes the session's rows to their next writers.
+func (s *Session) LeaveQueues() {
+	if p := s.places; p.rows != nil {
+		s.catalog.LeaveRows(rowqueue.Departure{Owner: p.owner, Rows: p.rows, Commit: p.committed})
+	}
+	s.places = places{}
+}
+
+// leaveWithTransaction is LeaveQueues at a transaction's end.
+func (s *Session) leaveWithTransaction(committed mvcc.Timestamp) {
+	if s.places.committed = committed; !s.places.acrossTries {
+		s.LeaveQueues()
+	}
+}
