@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"database/sql"
@@ -51,7 +52,6 @@ func demoCommand() *cobra.Command {
 
 const (
 	secondIndex = "CREATE UNIQUE INDEX by_customer_invoice ON shipments (customer_id, invoice_ref)"
-	batchRows   = 100
 	// leastRate leaves a small table's batch room beside the build.
 	leastRate = 1 << 20
 )
@@ -73,14 +73,14 @@ func (d demo) run(ctx context.Context, night shipments.Night) error {
 		return err
 	}
 	fmt.Fprintf(d.out, "4. Slow jobs down, run %s, and import a partner's batch meanwhile.\n", secondIndex)
-	batch, err := bench.Generated(shipments.Night{Number: 2, Seed: night.Seed, Rows: batchRows, Files: 1}, d.work)(ctx)
+	batch, sums, err := d.writeBatch(night)
 	if err != nil {
 		return err
 	}
-	if err := d.passBuild(ctx, batch.URL, night.Rows); err != nil {
+	if err := d.passBuild(ctx, batch, night.Rows); err != nil {
 		return err
 	}
-	files.Sums.Add(*batch.Sums)
+	files.Sums.Add(sums)
 	fmt.Fprintln(d.out, "5. Compare the table with the files, and its indexes with its rows.")
 	if err := d.check(ctx, *files.Sums); err != nil {
 		return err
@@ -114,6 +114,16 @@ func (d demo) race(ctx context.Context, url string) error {
 		fmt.Fprintf(d.out, "   The two took turns at the table's fence. The index was ready after %.1f s.\n", time.Since(start).Seconds())
 	}
 	return nil
+}
+
+func (d demo) writeBatch(night shipments.Night) (url string, _ shipments.Sums, _ error) {
+	var text bytes.Buffer
+	sums, err := night.Batch(0, shipments.SmallestBatch).Write(&text)
+	if err != nil {
+		return "", sums, err
+	}
+	path := filepath.Join(d.work, "batch.csv")
+	return "file://" + path, sums, os.WriteFile(path, text.Bytes(), 0o600)
 }
 
 // passBuild limits each node to a byte a second for each row, so that the build would take some tens of seconds.
