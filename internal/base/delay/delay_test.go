@@ -30,9 +30,9 @@ func TestAWaitCountsOnlyWhileACoreIsIdleForIt(t *testing.T) {
 }
 
 func TestExplain(t *testing.T) {
-	node := func(busy, input, replicas time.Duration) Totals {
-		const s = time.Second
-		return Totals{Busy: busy * s, Wanted: busy * s, Lost: [causes]time.Duration{Input: input * s, Replicas: replicas * s}}
+	node := func(busy, input, replicas int) Totals {
+		s := func(seconds int) time.Duration { return time.Duration(seconds) * time.Second }
+		return Totals{Busy: s(busy), Wanted: s(busy), Lost: [causes]time.Duration{Input: s(input), Replicas: s(replicas)}}
 	}
 	usual := node(20, 1, 1)
 	require.Empty(t, Explain(nil))
