@@ -29,4 +29,5 @@ The first shortcut was a wrong guess: most lines end in a quoted note, so it tra
 Each statement ran on MySQL, as a job, and in a transaction: 45 by hand, for each clause, and 750 with seeded terminators, quotes, escapes and bytes.
 The two ways always gave the same rows. Beside the differences in the [manual](../docs/local-files.md#differences-from-mysql), MySQL has two oddities at a file's very end that were not copied:
 it drops extra fields there with no warning, and keeps the last value's quotes if the escape is the quote.
+Files with other line breaks than the statement's made both systems take many rows for one value, or for the ignored header, so those are now refused.
 One find was a fault: a last line of one empty field and a terminator was dropped as blank. It is now a row.

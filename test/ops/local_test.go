@@ -7,12 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/test/testcluster"
 )
 
 func TestImportSendsTheClientsOwnFiles(t *testing.T) {
@@ -52,4 +55,36 @@ func TestAFileThatCannotBeReadToItsEndMakesNoJob(t *testing.T) {
 	jobs, err := sqlclient.Jobs(t.Context(), db, "SHOW IMPORT JOBS WHERE database_name = '"+s.database+"'")
 	require.NoError(t, err)
 	require.Empty(t, jobs)
+}
+
+type readerFunc func() error
+
+func (f readerFunc) Read([]byte) (int, error) { return 0, f() }
+
+func TestFilesAreSentAgainIfTheirNodeDies(t *testing.T) {
+	s := newSession(t, testcluster.Start(t, testcluster.Options{}))
+	config, err := mysql.ParseDSN(s.DSN(1, s.database))
+	require.NoError(t, err)
+	db, err := sqlclient.Target{
+		Addrs: []string{s.Node(1).SQLAddr, s.Node(2).SQLAddr}, User: config.User, Password: config.Passwd, Database: s.database,
+	}.Open()
+	require.NoError(t, err)
+	defer db.Close()
+	midway, killed := make(chan struct{}), make(chan struct{})
+	pause := readerFunc(sync.OnceValue(func() error { close(midway); <-killed; return io.EOF }))
+	go func() {
+		defer close(killed)
+		<-midway
+		s.Kill("node-1")
+	}()
+	job, err := sqlclient.Submit(t.Context(), db, sqlclient.Import{Table: "t", Files: []sqlclient.File{{
+		Name: "a.csv", Open: func() (io.ReadCloser, error) {
+			return io.NopCloser(io.MultiReader(strings.NewReader("id,name\n1,a\n"), pause, strings.NewReader("2,b\n"))), nil
+		},
+	}}})
+	require.NoError(t, err)
+	job, err = sqlclient.Follow(t.Context(), db, job, func(sqlclient.Job) {})
+	require.NoError(t, err)
+	require.NoError(t, job.Err())
+	require.Equal(t, 2, s.count())
 }

@@ -5,6 +5,7 @@ package infile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 	"slices"
 	"strconv"
@@ -156,11 +157,25 @@ func (r *respeller) spill() {
 
 // skipLine heeds no quote, as MySQL's doesn't.
 func (r *respeller) skipLine() {
-	for r.has(1) && !r.take(r.LineEnd) {
+	for broken := false; !r.take(r.LineEnd); {
+		if !r.has(1) && broken { // it may have taken every row
+			r.failOnLineEnd()
+		}
+		if !r.has(1) {
+			return
+		}
+		broken = broken || r.isBreak()
 		if r.at++; int(r.window[r.at-1]) == r.escape && r.has(1) {
 			r.at++
 		}
 	}
+}
+
+func (r *respeller) isBreak() bool { return r.window[r.at] == '\n' || r.window[r.at] == '\r' }
+
+func (r *respeller) failOnLineEnd() {
+	r.err = cmp.Or[error](r.err, fault.New(fault.BadInput, "line %d ends in another line break than %q: "+
+		`give LINES TERMINATED BY '\n', '\r\n' or '\r', as the file has it`, r.lines+1, r.LineEnd))
 }
 
 func (r *respeller) findRow() bool {
@@ -244,6 +259,8 @@ func (r *respeller) field() (more bool) {
 				closed = true
 			} else if more = r.take(r.FieldEnd); more {
 				closed = true
+			} else if closed = r.isBreak(); closed { // or the rows after it would become this value
+				r.failOnLineEnd()
 			} else {
 				r.put(r.Quote[0])
 			}

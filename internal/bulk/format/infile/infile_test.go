@@ -84,3 +84,15 @@ func TestOnlyAnEndOfFileEndsIt(t *testing.T) {
 	}
 	require.ErrorContains(t, s.Respell(io.Discard, strings.NewReader("h\r\n>a,\"b\r\n>c,d\r\n"), 2), "row 2 is never closed")
 }
+
+// MySQL would load one row of each, or none.
+func TestOtherLineBreaksSwallowNoRows(t *testing.T) {
+	for text, s := range map[string]Syntax{
+		"1,\"a\"\r\n2,\"b\"": {FieldEnd: ",", LineEnd: "\n", Quote: `"`},
+		"1,\"a\"\n2,\"b\"":   {FieldEnd: ",", LineEnd: "\r\n", Quote: `"`},
+		"id,a\n1,a\n":        {FieldEnd: ",", LineEnd: "\r\n", IgnoredLines: 1},
+		"id,a\r1,a\r":        {FieldEnd: ",", LineEnd: "\n", IgnoredLines: 1},
+	} {
+		require.ErrorContains(t, s.Respell(io.Discard, strings.NewReader(text), 2), "line 1 ends in another line break")
+	}
+}
