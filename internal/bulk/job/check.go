@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/placement"
@@ -20,7 +19,7 @@ type Verdict struct {
 }
 
 // Check runs the verifier on a snapshot of the live table, on the nodes that hold it.
-func (s *Service) Check(ctx context.Context, id schema.TableID) (verdict Verdict, err error) {
+func (s *Service) Check(ctx context.Context, id schema.TableID, progress CheckProgress) (verdict Verdict, err error) {
 	req, release, err := s.beginCheck(ctx, id)
 	if err != nil {
 		return verdict, err
@@ -28,7 +27,7 @@ func (s *Service) Check(ctx context.Context, id schema.TableID) (verdict Verdict
 	defer release()
 	table := req.Table
 	req.Constraints = true
-	all, err := s.checkShards(ctx, req)
+	all, err := s.checkShards(ctx, req, progress)
 	if err != nil {
 		return verdict, err
 	}
@@ -36,7 +35,7 @@ func (s *Service) Check(ctx context.Context, id schema.TableID) (verdict Verdict
 	for _, index := range all.Report.Differing(table, req.Indexes) {
 		found, err := verify.Explain(codec.New(table), index, func(probe verify.Probe) (verify.Findings, error) {
 			req.Probe = &probe
-			closer, err := s.checkShards(ctx, req)
+			closer, err := s.checkShards(ctx, req, progress)
 			return closer.Findings, err
 		})
 		if err != nil {
@@ -68,7 +67,7 @@ func (s *Service) DifferingIndexes(ctx context.Context, id schema.TableID) (inde
 		return nil, err
 	}
 	defer release()
-	all, err := s.checkShards(ctx, req)
+	all, err := s.checkShards(ctx, req, nil)
 	for _, position := range all.Report.Differing(req.Table, req.Indexes) {
 		indexes = append(indexes, req.Table.Indexes[position].ID)
 	}
@@ -82,7 +81,7 @@ func (s *Service) CheckReplicas(ctx context.Context, id schema.TableID, shards [
 		return nil, err
 	}
 	defer release()
-	rest, err := s.checkShards(ctx, req, shards...)
+	rest, err := s.checkShards(ctx, req, nil, shards...)
 	if err != nil {
 		return nil, err
 	}
@@ -126,40 +125,4 @@ func (s *Service) beginCheck(ctx context.Context, id schema.TableID) (req worker
 	}
 	release, err = s.Catalog.Pin(ctx, now, id)
 	return req, release, err
-}
-
-func (s *Service) checkShards(ctx context.Context, req worker.CheckRequest, except ...int) (all worker.Checked, err error) {
-	var shards []int
-	for shard := range req.Table.Shards {
-		if !slices.Contains(except, shard) {
-			shards = append(shards, shard)
-		}
-	}
-	all.Violations = map[string]int64{}
-	fleet := s.newFleet()
-	err = schedule.Work[int, worker.Checked]{
-		Fleet: fleet, Map: s.Catalog.Map, Slots: s.workers, Items: shards,
-		Place: func(shards []int) (units []schedule.Unit) {
-			for _, shard := range shards {
-				units = append(units, fleet.Hosted(shard))
-			}
-			return units
-		},
-		Run: func(ctx context.Context, node placement.Node, shard int, _ func()) (worker.Checked, error) {
-			one := req
-			one.Shard = shard
-			return worker.Check.Call(ctx, s.Client, node.Addr, one)
-		},
-		Done: func(_ int, checked worker.Checked) ([]int, error) {
-			all.Report.Merge(checked.Report)
-			all.Findings.Merge(checked.Findings)
-			all.Problems = append(all.Problems, checked.Problems...)
-			all.Unjudged = append(all.Unjudged, checked.Unjudged...)
-			for name, rows := range checked.Violations {
-				all.Violations[name] += rows
-			}
-			return nil, nil
-		},
-	}.Do(ctx)
-	return all, err
 }

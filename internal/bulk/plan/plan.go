@@ -19,7 +19,8 @@ const (
 	FileSize = 128 << 20
 
 	// A job that reads a table cannot know its size, so it gets a fixed number of files for each shard and index.
-	unknownSizeFiles = 64
+	// They hold 128 GiB, which is 2,900 nights of a fleet's rows. The last file takes any rest, with its filters in memory.
+	unknownSizeFiles = 1024
 )
 
 // Recipe is the part of a plan that workers need. With it a task gives the same

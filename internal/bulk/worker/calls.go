@@ -174,6 +174,15 @@ type CheckRequest struct {
 	Probe   *verify.Probe
 	// Constraints has the rows held against the CHECKs too.
 	Constraints bool
+	// MayCut lets the replica of a large shard answer with Pieces instead. Piece, unless nil, is the one to check.
+	MayCut bool   `cbor:",omitempty"`
+	Piece  *Piece `cbor:",omitempty"`
+}
+
+// Piece is the keys of one index on a shard from Lo up to Hi, which lack their prefix. An empty Hi is no bound.
+type Piece struct {
+	Index  schema.IndexID
+	Lo, Hi []byte
 }
 
 // SampleRequest goes to a replica of the shard.
@@ -193,6 +202,8 @@ type Checked struct {
 	// Violations counts the rows that break each CHECK. Unjudged are the CHECKs that gave an error.
 	Violations map[string]int64
 	Unjudged   []string
+	// Pieces are yet to be checked. Any replica can check any of them.
+	Pieces []Piece `cbor:",omitempty"`
 }
 
 // pullRequest asks a worker for some shards' entries: in the given outputs or, with none, in all after the first so many.

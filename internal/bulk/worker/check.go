@@ -3,7 +3,9 @@ package worker
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -12,20 +14,42 @@ import (
 	"bulkhead/internal/storage/store"
 )
 
-// check is one shard's part of CHECK TABLE.
+// pieceEntries take a core a second or two.
+const pieceEntries = 1 << 23
+
+// Merge adds what was found in another shard or piece. It needs a map of Violations.
+func (c *Checked) Merge(other Checked) {
+	c.Report.Merge(other.Report)
+	c.Findings.Merge(other.Findings)
+	c.Problems = append(c.Problems, other.Problems...)
+	c.Unjudged = append(c.Unjudged, other.Unjudged...)
+	for name, rows := range other.Violations {
+		c.Violations[name] += rows
+	}
+}
+
+// check is one shard's or one piece's part of CHECK TABLE.
 func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err error) {
 	if err := w.checking.Acquire(ctx, 1); err != nil {
 		return Checked{}, err
 	}
 	defer w.checking.Release(1)
 	c := w.newChecker(ctx, req)
+	if req.MayCut {
+		if pieces, err := c.cut(); pieces != nil || err != nil {
+			return Checked{Pieces: pieces}, err
+		}
+	}
+	if req.Piece != nil {
+		testhook.Wait(ctx, "before-check-piece")
+	}
 	err = c.run()
 	for _, index := range req.Table.Indexes {
-		if req.Probe == nil && index.Unique && !index.WriteOnly && err == nil {
+		if req.Probe == nil && index.Unique && !index.WriteOnly && c.covers(index.ID) && err == nil {
 			err = w.Store.CheckUnions(c.ctx, c.whole(index.ID))
 		}
 	}
-	if req.Constraints && err == nil {
+	if req.Constraints && c.covers(schema.PrimaryID) && err == nil {
 		err = c.countViolations()
 	}
 	return c.Checked, err
@@ -43,6 +67,35 @@ func (w *Worker) newChecker(ctx context.Context, req CheckRequest) *checker {
 	return &checker{ctx: w.yielding(ctx), store: w.Store, req: req, table: codec.New(req.Table)}
 }
 
+// cut returns the shard's pieces, or nil if no index is large enough to have two.
+func (c *checker) cut() (pieces []Piece, _ error) {
+	size := int64(pieceEntries)
+	if testhook.On("small-check-pieces") {
+		size = 1
+	}
+	positions := slices.Compact(append([]int{0}, c.req.Indexes...))
+	for _, position := range positions {
+		id := c.req.Table.Indexes[position].ID
+		cuts, err := c.store.Cuts(c.ctx, c.whole(id), size)
+		if err != nil {
+			return nil, err
+		}
+		var lo []byte
+		for _, hi := range append(cuts, nil) {
+			pieces, lo = append(pieces, Piece{id, lo, hi}), hi
+		}
+	}
+	if len(pieces) == len(positions) {
+		return nil, nil
+	}
+	return pieces, nil
+}
+
+// covers reports whether the request is about some of an index.
+func (c *checker) covers(id schema.IndexID) bool {
+	return c.req.Piece == nil || c.req.Piece.Index == id
+}
+
 // run digests the shard's rows and entries, or answers the request's probe.
 func (c *checker) run() (err error) {
 	if c.req.Probe != nil {
@@ -53,11 +106,17 @@ func (c *checker) run() (err error) {
 	return err
 }
 
-// whole also notes the filters that would let a later import repeat a key.
+// whole is all of an index that the request covers. It also notes the filters that would let a later import repeat a key.
 func (c *checker) whole(id schema.IndexID) store.LocalScan {
 	t := c.req.Table
 	scan := store.LocalScan{Snapshot: t.Snapshot(c.req.At)}
 	scan.Lo, scan.Hi = codec.IndexBounds(c.req.Shard, t.ID, id)
+	if piece := c.req.Piece; piece != nil {
+		if len(piece.Hi) > 0 {
+			scan.Hi = slices.Concat(scan.Lo, piece.Hi)
+		}
+		scan.Lo = slices.Concat(scan.Lo, piece.Lo)
+	}
 	if position, _ := t.Index(id); t.Indexes[position].Unique && c.req.Probe == nil {
 		scan.Denied = func(err error) {
 			c.Problems = append(c.Problems, fmt.Sprintf("index %s on shard %d: %v", t.Indexes[position].Name, c.req.Shard, err))
@@ -67,12 +126,18 @@ func (c *checker) whole(id schema.IndexID) store.LocalScan {
 }
 
 func (c *checker) scan(id schema.IndexID, visit func(key, payload []byte) error) error {
+	if !c.covers(id) {
+		return nil
+	}
 	return c.store.ScanLocal(c.ctx, c.whole(id), visit)
 }
 
 // scanRows reads as a query does, unless it can take whole pages. An index build
 // takes those the same way, and would have lost the same rows, so they are then counted apart.
 func (c *checker) scanRows(fields pages.Fields, visit func(*columns.Batch) error) error {
+	if !c.covers(schema.PrimaryID) {
+		return nil
+	}
 	rows, layout := c.whole(schema.PrimaryID), c.table.Layout(0)
 	if rows.Fields = fields; c.store.RunsOverlap(rows) {
 		return verify.InBatches(layout, func(add func(key, payload []byte) error) error { return c.store.ScanLocal(c.ctx, rows, add) }, visit)

@@ -91,7 +91,7 @@ func (it *Iter) CheckFilters() error {
 	return it.Error()
 }
 
-// AskFilters has one whole forward scan do what CheckFilters does, with the pages that it opens anyway.
+// AskFilters has one forward scan do what CheckFilters does, with the pages that it opens anyway.
 // It reports a wrong filter to denied, and goes on. It must come before Within.
 func (it *Iter) AskFilters(denied func(error)) { it.denied = denied }
 

@@ -115,33 +115,38 @@ func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err 
 
 // MustHave fails with ErrFilter if it denies one of the keys.
 func (u *Union) MustHave(ctx context.Context, keys *Keys) error {
-	return mustHave(ctx, u.NewProber(), keys.Hashes, keys.key)
-}
-
-func mustHave(ctx context.Context, p *unionfilter.Prober, hashes []uint64, key func(int) []byte) error {
-	maybe, err := p.Ask(ctx, hashes, key)
-	if err == nil && len(maybe) < len(hashes) {
-		return damaged("%w: one of those from %.64x", ErrFilter, key(0))
+	maybe, err := u.NewProber().Ask(ctx, keys.Hashes, keys.key)
+	if err == nil && len(maybe) < len(keys.Hashes) {
+		return damaged("%w: one of those from %.64x", ErrFilter, keys.key(0))
 	}
 	return err
 }
 
-// CheckUnion fails with ErrFilter if a union denies a key of a run that it covers, in the index that it is within.
+// CheckUnion fails with ErrFilter if a union denies a key of a run that it covers, in the span that it is within.
 func (it *Iter) CheckUnion(ctx context.Context, u *Union) (err error) {
 	covered, _ := u.Split(slices.Concat(it.runs.Of(it.prefix)...))
 	walk, err := it.walkKeys(covered)
 	defer func() { err = errors.Join(err, walk.close()) }()
-	prober := u.NewProber()
-	for _, bound := range u.Bounds() {
-		for reached := false; !reached && err == nil; {
+	var segment unionfilter.Segment
+	for err == nil && len(walk.open) > 0 && below(walk.firstKey(), it.hi) {
+		from := bytes.Clone(walk.firstKey())
+		found, err := segment.Load(ctx, u.Filter, from)
+		if err != nil {
+			return err
+		}
+		upTo := segment.Last
+		if !below(upTo, it.hi) {
+			upTo = it.hi
+		}
+		for reached := false; !reached; {
 			walk.hashes = walk.hashes[:0]
-			if reached, err = walk.takeBatch(ctx, bound); err == nil {
-				err = mustHave(ctx, prober, walk.hashes, func(int) []byte { return bound })
+			if reached, err = walk.takeBatch(ctx, upTo); err != nil {
+				return err
+			}
+			if !found || slices.ContainsFunc(walk.hashes, segment.Denies) {
+				return damaged("%w: one of those from %.64x", ErrFilter, from)
 			}
 		}
-	}
-	if err == nil && len(walk.open) > 0 {
-		return damaged("%w: %.64x", ErrFilter, walk.open[0].key())
 	}
 	return err
 }
@@ -162,7 +167,7 @@ type hashedPlace struct {
 	hashes []uint64
 }
 
-// walkKeys returns a walk that must be closed, also after an error.
+// walkKeys returns a walk from the start of its span, which must be closed, also after an error.
 func (it *Iter) walkKeys(runs []*Run) (*keyWalk, error) {
 	w := &keyWalk{prefix: it.prefix}
 	for _, lane := range Arrange(runs) {
@@ -171,7 +176,7 @@ func (it *Iter) walkKeys(runs []*Run) (*keyWalk, error) {
 			return w, err
 		}
 		l := &hashedPlace{place: newPlace(lane, records, nil)}
-		if w.all = append(w.all, l); l.seekGE(nil, nil) {
+		if w.all = append(w.all, l); l.seekGE(it.lo, nil) {
 			w.open = append(w.open, l)
 			w.hashPage(l)
 		} else if l.err != nil {
@@ -187,6 +192,10 @@ func (w *keyWalk) hashPage(l *hashedPlace) {
 }
 
 func (l *hashedPlace) pageEnd() []byte { return l.page.Key(l.page.Len() - 1) }
+
+func (w *keyWalk) firstKey() []byte {
+	return slices.MinFunc(w.open, func(a, b *hashedPlace) int { return bytes.Compare(a.key(), b.key()) }).key()
+}
 
 func (w *keyWalk) firstPageEnd() []byte {
 	return slices.MinFunc(w.open, func(a, b *hashedPlace) int { return bytes.Compare(a.pageEnd(), b.pageEnd()) }).pageEnd()

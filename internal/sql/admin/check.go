@@ -65,19 +65,31 @@ func (a *Admin) checkNamed(call *statement.Call, name statement.Name) (replicas 
 			return replicas, rows, cmp.Or(missing, err)
 		}
 		tried = t.ID
-		if replicas, rows, err = a.checkTable(call, t.ID); !fault.Is(err, fault.NotFound) {
+		if replicas, rows, err = a.checkTable(call, t.ID, showProgress(call, name)); !fault.Is(err, fault.NotFound) {
 			return replicas, rows, err
 		}
 	}
 }
 
+// showProgress keeps a check's progress in the State that SHOW PROCESSLIST gives for it.
+func showProgress(call *statement.Call, name statement.Name) job.CheckProgress {
+	shown := 0
+	return func(done, total int) {
+		call.ProcessList.AddTableProgress(call.Pid(), name.String(), int64(total))
+		call.ProcessList.UpdateTableProgress(call.Pid(), name.String(), int64(done-shown))
+		shown = done
+	}
+}
+
 // checkTable compares the replicas, which mostly waits for disks, while it checks the indexes, which mostly computes.
-func (a *Admin) checkTable(ctx context.Context, id schema.TableID) (replicas scrub.Findings, rows job.Verdict, err error) {
+func (a *Admin) checkTable(
+	ctx context.Context, id schema.TableID, progress job.CheckProgress,
+) (replicas scrub.Findings, rows job.Verdict, err error) {
 	early, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var indexes errgroup.Group
 	indexes.Go(func() (err error) {
-		rows, err = a.Bulk.Check(early, id)
+		rows, err = a.Bulk.Check(early, id, progress)
 		return err
 	})
 	if replicas, err = a.Scrubber.CompareTable(ctx, id, a.Bulk.CheckReplicas); err == nil && len(replicas.Outvoted) == 0 {
@@ -86,7 +98,7 @@ func (a *Admin) checkTable(ctx context.Context, id schema.TableID) (replicas scr
 	}
 	cancel()
 	if _ = indexes.Wait(); err == nil { // it may have read a replica that no longer serves
-		rows, err = a.Bulk.Check(ctx, id)
+		rows, err = a.Bulk.Check(ctx, id, progress)
 	}
 	return replicas, rows, err
 }

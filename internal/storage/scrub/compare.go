@@ -69,14 +69,23 @@ func (c *comparison) compareAtOnce(ctx context.Context, id schema.TableID, ids [
 // judge looks at one shard's part of a table.
 type judge func(context.Context, *schema.Table, extent) (Findings, error)
 
-// unlessAlike spares a judge the indexes that all replicas store alike.
+// unlessAlike spares a judge the indexes that all replicas store alike. While some are away, a majority will do.
 func (c *comparison) unlessAlike(next judge) judge {
 	return func(ctx context.Context, table *schema.Table, e extent) (Findings, error) {
-		e.Spans = slices.DeleteFunc(e.Spans, func(index shard.Span) bool { return c.storedAlike(ctx, e.Snapshot, index) })
-		if len(e.Spans) == 0 {
-			return Findings{}, nil
+		rest, away := extent{Snapshot: e.Snapshot}, map[placement.NodeID]error{}
+		for _, index := range e.Spans {
+			if alike, failures := c.storedAlike(ctx, e.Snapshot, index); alike {
+				maps.Copy(away, failures)
+			} else {
+				rest.Spans = append(rest.Spans, index)
+			}
 		}
-		return next(ctx, table, e)
+		if len(rest.Spans) == 0 {
+			return Findings{Unread: c.unread(e, away)}, nil
+		}
+		found, err := next(ctx, table, rest)
+		found.Unread = slices.Compact(slices.Sorted(slices.Values(append(found.Unread, c.unread(e, away)...))))
+		return found, err
 	}
 }
 
@@ -144,11 +153,19 @@ func (s *Scrubber) newComparison(witness Witness) *comparison {
 	return &comparison{Scrubber: s, layout: layout, witness: witness}
 }
 
-// storedAlike reports whether all replicas hold an index in the same bytes, which saves decoding it.
-func (c *comparison) storedAlike(ctx context.Context, snapshot mvcc.Snapshot, index shard.Span) bool {
+// storedAlike reports whether the replicas hold an index in the same bytes, which saves decoding it. It leaves out a
+// minority whose nodes are silent, and returns those.
+func (c *comparison) storedAlike(
+	ctx context.Context, snapshot mvcc.Snapshot, index shard.Span,
+) (alike bool, silent map[placement.NodeID]error) {
 	e, hashes := extent{snapshot, []shard.Span{index}, true}, map[placement.NodeID]digest{}
 	failures := c.gather(ctx, e, c.layout.Shards[e.shard()].Replicas, hashes)
-	return len(failures) == 0 && len(slices.Compact(slices.Collect(maps.Values(hashes)))) == 1
+	for _, err := range failures {
+		if !errors.Is(err, errSilent) {
+			return false, nil
+		}
+	}
+	return len(failures) < len(hashes) && len(slices.Compact(slices.Collect(maps.Values(hashes)))) == 1, failures
 }
 
 // compare completes the digests that are known of an extent, and judges them. sound is nil until a witness has been asked.
@@ -203,10 +220,16 @@ func (c *comparison) outvote(ctx context.Context, table *schema.Table, e extent,
 				c.layout.Nodes[node].Name, e.shard(), name))
 		}
 	}
-	for _, node := range slices.Sorted(maps.Keys(failures)) {
-		f.Unread = append(f.Unread, fmt.Sprintf("the replica of shard %d on %s was not compared: %v", e.shard(), c.layout.Nodes[node].Name, failures[node]))
-	}
+	f.Unread = c.unread(e, failures)
 	return f
+}
+
+func (c *comparison) unread(e extent, failures map[placement.NodeID]error) (unread []string) {
+	for _, node := range slices.Sorted(maps.Keys(failures)) {
+		name := c.layout.Nodes[node].Name
+		unread = append(unread, fmt.Sprintf("the replica of shard %d on %s was not compared: %v", e.shard(), name, failures[node]))
+	}
+	return unread
 }
 
 // vote returns the digest that most of a shard's replicas gave, and those that gave another.
@@ -274,7 +297,8 @@ var errSilent = errors.New("its node does not answer")
 
 // ask gives up once the node has lost its lease.
 func (c *comparison) ask(ctx context.Context, req digestRequest) (digest, error) {
-	if _, silent := c.silent.Load(req.To); silent {
+	layout, _ := c.Catalog.Map()
+	if _, silent := c.silent.Load(req.To); silent || !layout.Nodes[req.To].Live {
 		return digest{}, errSilent
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -32,8 +32,9 @@ const (
 	settleTime = 15 * time.Minute
 	// mostWaiting is how long one pass gives way to jobs, which may never stop coming.
 	mostWaiting = 6 * time.Hour
-	// bytesPerSecond reads a terabyte of files in 17 hours.
-	bytesPerSecond = 16 << 20
+	// bytesPerSecond is the pace of a pass, unless reading the node's files would then take over longestReading.
+	// A pass that a restart cuts short begins again, so it must stay short however much a node holds.
+	bytesPerSecond, longestReading = 16 << 20, 6 * time.Hour
 	// sliceBytes are compared at one snapshot, so none is held for long. A smaller slice is paced as leastSliceBytes, for its calls.
 	sliceBytes, leastSliceBytes = 4 << 20, 128 << 10
 )
@@ -159,8 +160,9 @@ func wholeDue(record damage.Record, lastWhole time.Time, interval time.Duration)
 func (s *Scrubber) pass(ctx context.Context, whole bool, witness Witness) (all Findings, _ error) {
 	s.waited = 0
 	var shards []int
+	stored := float64(s.Store.Metrics().Total().TablesSize + 1)
+	s.limiter.SetLimit(paceFor(stored))
 	if whole {
-		stored := float64(s.Store.Metrics().Total().TablesSize + 1)
 		err := s.Store.ReadFiles(ctx, func(ctx context.Context, bytes int) error {
 			s.update(func(p *Progress) { p.Done = min(p.Done+float64(bytes)/stored/2, 0.5) })
 			return s.pace(ctx, bytes)
@@ -198,6 +200,10 @@ func (s *Scrubber) pass(ctx context.Context, whole bool, witness Witness) (all F
 		}
 	}
 	return all, err
+}
+
+func paceFor(storedBytes float64) rate.Limit {
+	return rate.Limit(max(bytesPerSecond, storedBytes/longestReading.Seconds()))
 }
 
 func (s *Scrubber) tables(ctx context.Context) (tables []*schema.Table, _ error) {

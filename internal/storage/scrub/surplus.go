@@ -60,7 +60,7 @@ func (c *comparison) surplus(ctx context.Context, node placement.NodeID) (int64,
 		c.gather(ctx, e, c.layout.Shards[e.shard()].Replicas, digests)
 		own, read := digests[node]
 		if delete(digests, node); read && len(digests) == 0 {
-			f.Unread = []string{fmt.Sprintf("no other replica of shard %d could be compared with it", e.shard())}
+			return f, fmt.Errorf("no other replica of shard %d could be compared with it", e.shard())
 		} else if read {
 			var most int64
 			for other := range maps.Values(digests) {
@@ -71,10 +71,8 @@ func (c *comparison) surplus(ctx context.Context, node placement.NodeID) (int64,
 		return f, nil
 	}
 	for _, table := range tables {
-		if found, err := c.judgeAtOnce(ctx, table.ID, shards, c.unlessAlike(count)); err != nil && !fault.Is(err, fault.NotFound) {
+		if _, err := c.judgeAtOnce(ctx, table.ID, shards, c.unlessAlike(count)); err != nil && !fault.Is(err, fault.NotFound) {
 			return 0, err
-		} else if len(found.Unread) > 0 {
-			return 0, errors.New(found.Unread[0])
 		}
 	}
 	return sum.Load(), nil

@@ -192,6 +192,30 @@ func TestAMergeThatWasCutShortLeavesNoSecondCopy(t *testing.T) {
 	require.Len(t, r.lanes(), 2)
 }
 
+func TestALargeIndexIsJudgedAgainOnlyOnceItHasChanged(t *testing.T) {
+	r, now, judged := newRig(t), time.Unix(1_800_000_000, 0), 0
+	r.Machine.now = func() time.Time { return now }
+	rounds := func() int {
+		for range 3 {
+			r.rewriteRuns(func(Stack) Rewrites {
+				judged++
+				return Rewrites{}
+			})
+		}
+		return judged
+	}
+	for night := range manyRuns {
+		r.importAll(map[string]string{fmt.Sprint(night): "x"})
+	}
+	require.Equal(t, 1, rounds())
+	r.importAll(map[string]string{"late": "x"})
+	require.Equal(t, 2, rounds())
+	r.collectAll(r.now())
+	require.Equal(t, 3, rounds())
+	now = now.Add(lookLasts)
+	require.Equal(t, 4, rounds())
+}
+
 func TestALongMergeHoldsUpNoFilterAndNoOtherIndex(t *testing.T) {
 	r := newRig(t)
 	for r.index = unique; r.index <= unique+1; r.index++ {

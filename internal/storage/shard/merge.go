@@ -64,7 +64,15 @@ func (m *Machine) RewriteRuns(ctx context.Context, choose func(Stack) Rewrites) 
 func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, choose func(Stack) Rewrites) error {
 	err := m.survey(s, prefix).purge(ctx)
 	err = errors.Join(err, m.survey(s, prefix).addBounds(ctx))
-	for _, r := range m.survey(s, prefix).plan(choose) {
+	o := m.survey(s, prefix)
+	if m.tending.wasIdle(prefix, o.look) {
+		return err
+	}
+	rewrites := o.plan(choose)
+	if len(rewrites) == 0 && len(o.runs) >= manyRuns {
+		m.tending.noteIdle(prefix, o.look)
+	}
+	for _, r := range rewrites {
 		if ctx.Err() == nil {
 			err = errors.Join(err, r.run(ctx))
 		}
@@ -88,12 +96,18 @@ type overview struct {
 	// clean is the safe point or, if older, the first commit whose garbage is still there.
 	clean  mvcc.Timestamp
 	header header
+	look   look
 }
 
 func (m *Machine) survey(s *state, prefix string) *overview {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return &overview{m, s, s.installs, slices.Concat(s.runs[prefix]...), s.clean(codec.TableOf([]byte(prefix))), s.header}
+	lanes, clean := s.runs[prefix], s.clean(codec.TableOf([]byte(prefix)))
+	o := &overview{m, s, s.installs, slices.Concat(lanes...), clean, s.header, look{clean: clean, at: m.now()}}
+	if len(lanes) > 0 {
+		o.look.lanes = &lanes[0]
+	}
+	return o
 }
 
 func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {

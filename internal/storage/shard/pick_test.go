@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -109,4 +110,32 @@ func (u *unionsInMemory) follow(runs []*packed.Run) {
 		keys += c.keys
 	}
 	u.asked, u.most, u.read = u.asked+asked, max(u.most, asked), u.read+float64(keys)/float64(entries(runs))
+}
+
+// BenchmarkIdleLook looks for work in one index of a fleet's shard on night 2,500, which has none.
+func BenchmarkIdleLook(b *testing.B) {
+	number := func(n int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(n)) }
+	for name, loads := range map[string]int{"rising keys": 2500, "random keys": 12} {
+		r := newRig(b)
+		s, files := r.shard(testShard), 2500/loads
+		var runs []*packed.Run
+		for load := range loads {
+			for file := range files {
+				target := packed.Target{Prefix: key(""), Version: mvcc.At(int64(load+1), 0), File: file}
+				first := number(max(file<<16+load, load/files<<16))
+				w := packed.NewStoreWriter(&objstorage.MemObj{}, target)
+				require.NoError(b, errors.Join(w.Add(first, nil), w.Close()))
+				run := w.Run()
+				run.Last, run.Entries = number(int(binary.BigEndian.Uint32(first))+1<<16-1), 468_750
+				run.Merged = &packed.Period{Oldest: target.Version - 1, Newest: target.Version}
+				runs = append(runs, run)
+			}
+		}
+		s.runs, s.safe.base = s.runs.With(runs...), mvcc.At(5000, 1)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.Empty(b, r.rewrites(PickRewrites))
+			}
+		})
+	}
 }

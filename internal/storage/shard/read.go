@@ -27,7 +27,7 @@ type Read struct {
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
 	// Payload may then fail: it gives nothing, and Close says why.
 	Lazy bool
-	// Denied, unless nil, is told of filters that deny a key of their run. The read must be of one whole index, forwards.
+	// Denied, unless nil, is told of filters that deny a key of their run. The read must be of one span, forwards.
 	Denied func(error)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -26,4 +27,13 @@ func (s *Store) Tally(ctx context.Context, scan LocalScan) (keys int64, err erro
 		return err
 	})
 	return keys, err
+}
+
+// Cuts is shard.Cursor's, for the whole index that a scan covers. It reads nothing.
+func (s *Store) Cuts(ctx context.Context, scan LocalScan, perRange int64) (cuts [][]byte, err error) {
+	err = s.withCursor(ctx, codec.ShardOf(scan.Lo), scan.read(), func(_ context.Context, cursor *shard.Cursor) error {
+		cuts = cursor.Cuts(perRange)
+		return nil
+	})
+	return cuts, err
 }
