@@ -137,3 +137,52 @@ func TestKillsDuringMergesLoseAndBringBackNothing(t *testing.T) {
 	}
 	require.Equal(t, erDuplicate, testcluster.ErrorCode(run(f.dbs[1], f.importOfParcels("again", slices.Sorted(maps.Keys(want))[:1]))))
 }
+
+// Nothing settles, so the merges keep versions. A node dies with the copy of one stored beside its runs.
+func TestAnOldTransactionSeesItsOwnBatchesThroughMergesAndAKill(t *testing.T) {
+	t.Parallel()
+	f := on(t, testcluster.Start(t, testcluster.Options{Shards: 3, Hooks: true}), "SET GLOBAL version_retention_seconds = 3600",
+		"CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(20), kg INT, UNIQUE KEY by_code (code), KEY by_kg (kg))")
+	ids, want := rand.New(rand.NewPCG(5, 6)).Perm(40*rowsANight), parcels{}
+	load := func(name string, ids []int) {
+		f.exec(f.importOfParcels(name, ids))
+		for _, id := range ids {
+			want[id] = parcel{id, id % 100}
+		}
+	}
+	batches := func(n int) {
+		for range n {
+			load(fmt.Sprint("batch", len(ids)), ids[:rowsANight])
+			ids = ids[rowsANight:]
+		}
+	}
+	merging := f.Hook("mid-merge", "node-3")
+	batches(5)
+	old, err := f.dbs[0].BeginTx(t.Context(), nil)
+	require.NoError(t, err)
+	totals := func() (sums [3]string) {
+		for i, index := range []string{"PRIMARY", "by_code", "by_kg"} {
+			query := "SELECT CONCAT(COUNT(*), ' ', SUM(id)) FROM t FORCE INDEX (" + index + ") WHERE code > '' AND kg >= 0"
+			require.NoError(t, old.QueryRow(query).Scan(&sums[i]))
+		}
+		return sums
+	}
+	before := totals()
+	f.exec("DELETE FROM t WHERE id % 7 = 0")
+	load("again", slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(id int) bool { return id%7 != 0 }))
+	batches(20)
+	merging.Reached()
+	f.Kill("node-3")
+	merging.Release()
+	merging = f.Hook("mid-merge", "node-3")
+	f.Restart("node-3")
+	merging.Reached()
+	merging.Release()
+	f.awaitReplicas()
+	batches(15)
+	f.Kill("node-2") // so that the restarted replicas count
+	require.Equal(t, before, totals())
+	require.NoError(t, old.Rollback())
+	want.check(f)
+	require.Equal(t, "OK", f.verdict("t"))
+}

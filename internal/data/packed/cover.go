@@ -2,9 +2,12 @@ package packed
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/fault"
 )
 
 // Cover is the entries of a run whose keys some newer deletions have. It reads the store as it was when it was made.
@@ -14,12 +17,15 @@ type Cover struct {
 	deletions []*place
 	pause     func() error
 	// masked has the pages that lose some of their entries, and emptied the stretches of pages that lose all.
-	masked  []maskedPage
-	emptied []stretch
+	masked         []maskedPage
+	emptied        []stretch
+	emptiedEntries int
 
 	// Entries is how many FindFrom has found, and bytes about what they take.
 	Entries int64
 	bytes   uint64
+	// deleted digests the deletions that have found an entry, and hidden the keys that the new masks hide.
+	deleted, hidden Digest
 }
 
 type maskedPage struct{ bound, mask []byte }
@@ -88,6 +94,7 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 				if position := c.run.kept[i]; !gone.has(position) && c.run.versionOf(i) < d.version() {
 					gone.add(position)
 					found++
+					c.deleted.addKey(d.key())
 				}
 				i, passed, valid = i+1, 0, d.next(nil)
 			case order < 0 && passed > -stepsBeforeSearch:
@@ -107,8 +114,18 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 	if found == 0 {
 		return false
 	}
+	var stored mask
+	copy(stored[:], gone.encoded())
+	for i, position := range c.run.kept {
+		if stored.has(position) {
+			c.hidden.addKey(page.Key(i))
+		}
+	}
 	c.Entries += int64(found)
 	c.bytes += uint64(found * c.run.storedSize / c.run.page.StoredLen())
+	if whole {
+		c.emptiedEntries += found
+	}
 	switch bound := bytes.Clone(c.run.bound); {
 	case !whole:
 		c.masked = append(c.masked, maskedPage{bound, bytes.Clone(gone.encoded())})
@@ -122,6 +139,34 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 
 // stepsBeforeSearch is how many keys one side passes in a row before a search is cheaper.
 const stepsBeforeSearch = 8
+
+// Check fails unless what was found has, by count and digest, the keys of the deletions that found it.
+func (c *Cover) Check() error {
+	if c.hidden != c.deleted || c.hidden.Entries != c.Entries {
+		return errOvermasked
+	}
+	return nil
+}
+
+// checkEmptied counts anew the entries on the pages that are to be deleted, which WriteMasks names by ranges.
+func (c *Cover) checkEmptied() error {
+	left := c.emptiedEntries
+	for _, emptied := range c.emptied {
+		for more := c.run.open(0, emptied.first); more && bytes.Compare(c.run.bound, emptied.last) <= 0; {
+			left -= c.run.page.Len()
+			if err := c.pause(); err != nil {
+				return err
+			}
+			more = c.run.open(0, append(slices.Clone(c.run.bound), 0))
+		}
+	}
+	if left != 0 {
+		return cmp.Or(c.iter.Error(), errOvermasked)
+	}
+	return c.iter.Error()
+}
+
+var errOvermasked error = fault.New(fault.Internal, "a run is kept, since a purge would take other entries than were deleted")
 
 // Pages returns how many get a mask, and whether any others lose all their entries.
 func (c *Cover) Pages() (masked int, emptied bool) { return len(c.masked), len(c.emptied) > 0 }

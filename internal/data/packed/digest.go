@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/pages"
@@ -17,6 +19,8 @@ type Digest struct {
 	Entries int64
 	Sum     uint64
 }
+
+func (d *Digest) addKey(key []byte) { d.Entries, d.Sum = d.Entries+1, d.Sum+xxh3.Hash(key) }
 
 type digester struct {
 	Digest

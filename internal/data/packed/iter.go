@@ -45,13 +45,15 @@ type source struct {
 	version mvcc.Timestamp
 	place   *place
 	deletes bool
+	// postponed is set for a lane that has not been read yet. Its key is then no entry's, but above them all.
+	postponed bool
 	// hi and lo are the key's first 16 bytes. They are kept up only while it waits behind another source.
 	hi, lo uint64
 }
 
 func newSource(key []byte, version mvcc.Timestamp, p *place, deletes bool) source {
 	hi, lo := columns.Head(key)
-	return source{key, version, p, deletes, hi, lo}
+	return source{key: key, version: version, place: p, deletes: deletes, hi: hi, lo: lo}
 }
 
 // follow catches up with a place that has moved within its page.
@@ -186,7 +188,7 @@ func (it *Iter) start(reverse, plainValid bool, seek func(*place) bool) bool {
 		it.sources = append(it.sources, it.sourceOf(nil))
 	}
 	for _, p := range it.places {
-		if seek(p) {
+		if !it.postpone(p) && seek(p) {
 			it.sources = append(it.sources, it.sourceOf(p))
 		}
 	}
@@ -233,8 +235,12 @@ func compareAge(a, b source) int {
 	return -1
 }
 
-// settle passes over all but the last copy of an entry that is being rewritten.
+// settle reads the postponed lanes that come first, and passes over all but the last copy of an entry that is being
+// rewritten.
 func (it *Iter) settle() bool {
+	for it.reverse && it.Valid() && it.sources[0].postponed {
+		it.advance(0, false)
+	}
 	for s := it.sources; len(s) > 1 && compareAge(s[0], s[1]) == 0 && it.HasOlder() && !it.everyCopy; s = it.sources {
 		it.advance(0, false)
 	}
@@ -247,6 +253,8 @@ func (it *Iter) advance(i int, wholeKey bool) {
 	p := it.sources[i].place
 	var valid bool
 	switch {
+	case it.sources[i].postponed:
+		valid = p.seekLT(it.lo, it.hi)
 	case p != nil && it.reverse:
 		valid = p.prev(it.lo)
 	case p != nil:

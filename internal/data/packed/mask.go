@@ -67,6 +67,9 @@ type RecordWriter interface {
 
 // WriteMasks writes the records that take the covered entries out of the run, and returns the run as it will then be.
 func (c *Cover) WriteMasks(w RecordWriter, now int64) (*Run, error) {
+	if err := c.checkEmptied(); err != nil {
+		return nil, err
+	}
 	run := *c.run.lane[0]
 	run.Erased += c.Entries
 	run.Masks = Masks{run.Masks.Entries + c.Entries, run.Masks.Bytes + c.bytes, cmp.Or(run.Masks.Since, now)}

@@ -187,6 +187,9 @@ func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed
 
 // takeOut masks the entries that were found, or removes the run if they are all that it has.
 func (c cleaning) takeOut() (done bool, err error) {
+	if err := c.cover.Check(); err != nil {
+		return false, err
+	}
 	switch c.cover.Entries {
 	case c.run.Entries - c.run.Erased:
 		return true, c.remove([]*packed.Run{c.run})

@@ -46,8 +46,8 @@ type rig struct {
 	index schema.IndexID
 	// small has staged files claim to be so.
 	small bool
-	// payloadLayout is that of staged files.
-	payloadLayout []columns.Field
+	// keyLayout and payloadLayout are those of staged files.
+	keyLayout, payloadLayout []columns.Field
 	// damage counts the reports of damaged files.
 	damage atomic.Int32
 	// onDisk, if set, comes before each operation of the store's, and may fail it.
@@ -75,7 +75,7 @@ func newRig(t testing.TB) *rig {
 }
 
 func openRig(t require.TestingT, fs vfs.FS, dir string) *rig {
-	r := &rig{t: t, fs: fs, dir: dir, index: unique}
+	r := &rig{t: t, fs: fs, dir: dir, index: unique, keyLayout: []columns.Field{columns.Terminated}}
 	r.open()
 	return r
 }
@@ -212,7 +212,7 @@ func (r *rig) stageFile(load *Load, kind int, fill func(add func(name, payload s
 	require.NoError(r.t, err)
 	w := packed.NewWriter(synced{f}, packed.Target{
 		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version, File: kind + len(load.Files), Filtered: true,
-		Layout: columns.Layout{Key: []columns.Field{columns.Terminated}, Payload: r.payloadLayout},
+		Layout: columns.Layout{Key: r.keyLayout, Payload: r.payloadLayout},
 	})
 	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })
 	dir, dirErr := r.fs.OpenDir(r.dir)
