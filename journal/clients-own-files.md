@@ -31,3 +31,7 @@ The two ways always gave the same rows. Beside the differences in the [manual](.
 it drops extra fields there with no warning, and keeps the last value's quotes if the escape is the quote.
 Files with other line breaks than the statement's made both systems take many rows for one value, or for the ignored header, so those are now refused.
 One find was a fault: a last line of one empty field and a terminator was dropped as blank. It is now a row.
+
+## In a transaction
+
+29,000 rows with three indexes took 1.4 s with their COMMIT, in one run. A million rows met the transaction's limit, after 11 s.
