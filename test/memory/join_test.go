@@ -25,5 +25,8 @@ func TestAJoinOnTooManyGroupsDoesNotWaitForItsOwnTable(t *testing.T) {
 	w.do("IMPORT INTO keyed FROM TABLE t WITH ignore_unknown_columns")
 	ctx, cancel := context.WithTimeout(w.ctx, 15*time.Second) // the grouping alone takes about one
 	defer cancel()
-	w.isTooLarge(ctx, "SELECT COUNT(*) FROM keyed a LEFT JOIN (SELECT s FROM keyed GROUP BY s) g ON a.s = g.s")
+	const join = " FROM keyed a LEFT JOIN (SELECT s FROM keyed GROUP BY s) g ON a.s = g.s"
+	w.isTooLarge(ctx, "SELECT COUNT(RAND())"+join) // which keeps the join on the client's node
+	require.Equal(t, 200_000, w.number("SELECT COUNT(g.s)"+join))
+	require.Less(t, w.peak(), 256.0)
 }

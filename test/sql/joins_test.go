@@ -35,10 +35,11 @@ func TestJoinsStopLookingUpOnceATableIsCheaper(t *testing.T) {
 		statement, want string
 		fetched         int
 	}{
-		{"SELECT SUM(tier) FROM bills b JOIN customers c ON c.id = b.customer", "3000", 6000 + lookups + 1000},
+		// RAND keeps a join from the nodes.
+		{"SELECT SUM(tier + (RAND() > 2)) FROM bills b JOIN customers c ON c.id = b.customer", "3000", 6000 + lookups + 1000},
 		{"SELECT SUM(tier) FROM customers c JOIN bills b ON c.id = b.customer WHERE b.id < 11", "5", 10 + 10},
 		{"SELECT COUNT(*) FROM bills b LEFT JOIN customers c ON c.tier = b.n WHERE b.id < 11", "509", 10 + 500 + 1000},
-		{"SELECT COUNT(*) FROM customers c WHERE NOT EXISTS (SELECT * FROM bills WHERE customer = c.id)", "500", 1000 + lookups},
+		{"SELECT COUNT(RAND()) FROM customers c WHERE NOT EXISTS (SELECT * FROM bills WHERE customer = c.id)", "500", 1000 + lookups},
 		{"SELECT SUM(n) FROM bills WHERE id IN (SELECT id FROM customers WHERE id < 4)", "6", 3 + 3},
 		{"SELECT n FROM (SELECT id, n FROM bills) b WHERE id = 7", "7", 1},
 		// The first rows come through the index, and the others from a scan of the table.
@@ -48,7 +49,7 @@ func TestJoinsStopLookingUpOnceATableIsCheaper(t *testing.T) {
 	}
 }
 
-func TestGroupsPastTheNodesMemoryTakeSeveralPasses(t *testing.T) {
+func TestGroupsPastTheNodesMemorySpill(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Memory: "200MiB"})
 	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)

@@ -13,7 +13,7 @@ import (
 )
 
 // unpushed hides a condition from indexes and from the nodes, so the engine checks each row by itself.
-func unpushed(condition string) string { return "SIGN(" + condition + ")" }
+func unpushed(condition string) string { return "IF(RAND() < 2, " + condition + ", 0)" }
 
 func TestSumAndAverageAreExact(t *testing.T) {
 	c := connect(t, "CREATE TABLE n (id INT PRIMARY KEY, big BIGINT, huge BIGINT UNSIGNED, money DECIMAL(30,2), ratio DOUBLE)")
@@ -61,6 +61,9 @@ func TestWorkStaysOnTheNodes(t *testing.T) {
 		"SELECT DATE(at) x, k % 7, SUM(d) FROM s GROUP BY x, k % 7 ORDER BY 2":                  0,
 		"SELECT DATE_FORMAT(at, '%Y-%m'), COUNT(*) FROM s GROUP BY 1":                           0,
 		"SELECT k, COUNT(*), COUNT(DISTINCT at), COUNT(DISTINCT d, at) FROM s GROUP BY k":       0,
+		"SELECT CAST(at AS DATE) x, SUM(ROUND(d * 0.19, 2)), MAX(MD5(name)) FROM s GROUP BY x":  0,
+		"SELECT SUM(DISTINCT k), MAX(at + INTERVAL k DAY), MIN(EXTRACT(WEEK FROM at)) FROM s":   0,
+		"SELECT COUNT(*) FROM s WHERE SIGN(id) = LOCATE('n', TRIM(name)) AND at <> NOW()":       0,
 		"SELECT DISTINCT k, at FROM s WHERE d > 1 ORDER BY at":                                  0,
 		"SELECT SUM(CASE WHEN k > 5 THEN d ELSE 0 END), COUNT(CASE k WHEN 5 THEN 1 END) FROM s": 0,
 		"SELECT id, d AS x FROM s WHERE name > 'n2' ORDER BY x DESC, name LIMIT 2, 3":           5,

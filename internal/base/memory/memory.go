@@ -83,8 +83,6 @@ type Account struct {
 	idleSince                 time.Time
 	// sentRows is set once the running statement cannot start again.
 	sentRows bool
-	// ways counts the calls of MakeWay that are not done.
-	ways int
 	// lasting is the part of taken that is not worth waiting for.
 	lasting  int64
 	retained int64
@@ -133,46 +131,6 @@ func (a *Account) TryGrow(n int64) bool {
 	return true
 }
 
-// MakeWay is for an account that waits until TryGrow succeeds, here or on another node. It waits for its turn, and evicts younger
-// accounts that wait for it. Until done is called they may take only a little, or they would fill the room again at once.
-func (a *Account) MakeWay(ctx context.Context) (done func(), err error) {
-	const token = 2 * step // keeps it among the holders
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	b, taken := a.budget, a.taken
-	for _, room := range []int64{b.limit / 4 * 3, b.limit / 2} { // idle transactions may leave less
-		if err = b.take(ctx, a, min(room, b.evictable(a))); !errors.Is(err, ErrBusy) || errors.Is(err, ErrEvicted) {
-			break
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	a.kept, a.ways = a.kept+token, a.ways+1
-	b.setTaken(a, taken+token)
-	return func() {
-		b.mu.Lock()
-		a.ways--
-		b.mu.Unlock()
-		a.Shrink(token)
-	}, nil
-}
-
-// evictable is the most that an account could add without failing another's statement.
-func (b *Budget) evictable(a *Account) int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	room := b.limit
-	for _, h := range b.holders {
-		if h == a || h.sentRows {
-			room -= h.taken
-		}
-	}
-	return max(room, 0)
-}
-
 // Commit runs a commit that needs n more bytes for a while, in its turn. It is never refused, and a small one never waits.
 // A commit that waits has no locks yet, so those that run cannot be waiting for it.
 func (a *Account) Commit(ctx context.Context, n int64, commit func(context.Context) error) error {
@@ -189,31 +147,10 @@ func (a *Account) Commit(ctx context.Context, n int64, commit func(context.Conte
 	return commit(ctx)
 }
 
-// IsLarge reports whether the account has a good part of the budget, and not just met others that have.
-func (a *Account) IsLarge() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.taken > a.budget.limit/4
-}
-
-// Spare is the share of the budget that TryGrow could give beside what the account has, if no other had any.
-func (a *Account) Spare() float64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return 0.75 - float64(a.taken)/float64(a.budget.limit)
-}
-
 // TooLarge is the error of an account that needs more than its budget has.
 func (a *Account) TooLarge() error {
 	return fault.New(fault.BadInput, "%w than the %s that this node's --memory leaves for SQL: "+
 		"sort, group, join or write fewer rows", ErrTooLarge, humanize.IBytes(uint64(a.budget.limit))).WithCode(erOutOfMemory)
-}
-
-// Fits reports whether the account could have n more bytes, if no other had any.
-func (a *Account) Fits(n int64) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.kept+n <= a.budget.limit
 }
 
 // Holds reports whether the account has any of the budget.
@@ -330,7 +267,7 @@ func (b *Budget) take(ctx context.Context, a *Account, n int64) (err error) {
 	for waited := false; err == nil; waited = true {
 		oldest := b.holders[slices.IndexFunc(b.holders, func(h *Account) bool { return h == a || h.takesTurn() })]
 		next := b.holders[slices.IndexFunc(b.holders, func(h *Account) bool { return h == a || h.waiting })]
-		if next == a && oldest.ways == 0 && b.used+n <= b.limit/2 || oldest == a && b.used+n <= b.limit+b.overdraft(a) ||
+		if next == a && b.used+n <= b.limit/2 || oldest == a && b.used+n <= b.limit+b.overdraft(a) ||
 			b.used+n <= b.limit && !oldest.waiting && b.staysSmall(a, n) {
 			if b.used, a.taken = b.used+n, a.taken+n; waited {
 				b.wake() // for the next in line

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -178,46 +177,6 @@ func TestNobodyWaitsForWhatAnEvictedStatementKeeps(t *testing.T) {
 	})
 }
 
-func TestWorkThatCannotWaitInLineStillGetsItsTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := NewBudget(20 * mib)
-		oldest, younger := running(b), running(b)
-		require.NoError(t, oldest.Grow(t.Context(), mib))
-		require.NoError(t, younger.Grow(t.Context(), 8*mib))
-		require.NoError(t, oldest.Grow(t.Context(), 4*mib))
-		go func() {
-			assert.ErrorIs(t, younger.Grow(t.Context(), mib), ErrEvicted)
-			younger.Shrink(8 * mib)
-		}()
-		synctest.Wait()
-		require.False(t, oldest.TryGrow(3*mib), "each waits for the other")
-
-		_, err := oldest.MakeWay(t.Context())
-		require.NoError(t, err)
-		require.True(t, oldest.TryGrow(3*mib))
-	})
-}
-
-func TestTheEvictedDoNotRefillTheWayThatWasMade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := NewBudget(20 * mib)
-		oldest, younger, small := running(b), running(b), running(b)
-		done, err := oldest.MakeWay(t.Context())
-		require.NoError(t, err)
-		grown := make(chan error, 1)
-		go func() { grown <- younger.Grow(t.Context(), 9*mib) }()
-		time.Sleep(time.Minute)
-		require.NoError(t, small.Grow(t.Context(), mib))
-		require.True(t, oldest.TryGrow(12*mib))
-		oldest.Shrink(12 * mib)
-		time.Sleep(time.Minute)
-		require.Empty(t, grown, "between two parts")
-		done()
-		require.NoError(t, <-grown)
-		require.False(t, oldest.Holds())
-	})
-}
-
 func TestAStatementKeepsItsAgeWhileItHoldsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget(10 * mib)
@@ -237,39 +196,29 @@ func TestAStatementKeepsItsAgeWhileItHoldsNothing(t *testing.T) {
 }
 
 func TestAStatementThatHasSentRowsIsNotEvictedForOneThatCanWait(t *testing.T) {
-	for name, need := range map[string]func(context.Context, *Account) error{
-		"growing": func(ctx context.Context, a *Account) error { return a.Grow(ctx, 2*mib) },
-		"making way": func(ctx context.Context, a *Account) error {
-			_, err := a.MakeWay(ctx)
-			return err
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				b := NewBudget(10 * mib)
-				oldest, sorting, streaming := running(b), running(b), running(b)
-				require.NoError(t, oldest.Grow(t.Context(), mib))
-				require.NoError(t, sorting.Grow(t.Context(), 3*mib))
-				require.NoError(t, streaming.Grow(t.Context(), mib/4))
-				require.NoError(t, oldest.Grow(t.Context(), 5*mib))
-				streaming.SentRows()
-				sorted, streamed := make(chan error, 1), make(chan error, 1)
-				go func() {
-					sorted <- sorting.Grow(t.Context(), mib)
-					sorting.Shrink(3 * mib)
-				}()
-				go func() {
-					streamed <- streaming.Grow(t.Context(), 3*mib)
-					streaming.Shrink(mib / 4)
-				}()
-				synctest.Wait()
-				require.NoError(t, need(t.Context(), oldest))
-				require.ErrorIs(t, <-sorted, ErrEvicted)
-				oldest.Shrink(oldest.kept)
-				require.NoError(t, <-streamed)
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10 * mib)
+		oldest, sorting, streaming := running(b), running(b), running(b)
+		require.NoError(t, oldest.Grow(t.Context(), mib))
+		require.NoError(t, sorting.Grow(t.Context(), 3*mib))
+		require.NoError(t, streaming.Grow(t.Context(), mib/4))
+		require.NoError(t, oldest.Grow(t.Context(), 5*mib))
+		streaming.SentRows()
+		sorted, streamed := make(chan error, 1), make(chan error, 1)
+		go func() {
+			sorted <- sorting.Grow(t.Context(), mib)
+			sorting.Shrink(3 * mib)
+		}()
+		go func() {
+			streamed <- streaming.Grow(t.Context(), 3*mib)
+			streaming.Shrink(mib / 4)
+		}()
+		synctest.Wait()
+		require.NoError(t, oldest.Grow(t.Context(), 2*mib))
+		require.ErrorIs(t, <-sorted, ErrEvicted)
+		oldest.Shrink(oldest.kept)
+		require.NoError(t, <-streamed)
+	})
 }
 
 func TestTheOldestTakesAllWithoutEvictingTheLittleOfOneThatHasSentRows(t *testing.T) {

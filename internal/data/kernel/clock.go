@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"regexp"
+	"strings"
 	"time"
 )
 
@@ -25,6 +26,9 @@ var (
 // clockFunction returns the body of a function whose first argument is a Clock, or nil.
 func (k *Kernel) clockFunction(name string, args []*Kernel) body {
 	a := args[0]
+	if unit, ok := strings.CutPrefix(strings.TrimSuffix(name, " from %s)"), "extract("); ok {
+		name = strings.ToLower(unit)
+	}
 	if part := clockParts[name]; part != nil && k.Kind == Exact {
 		return func() bool { k.Digits = int64(part(time.UnixMicro(a.Digits).UTC())); return a.inCalendar() }
 	}

@@ -6,6 +6,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltype"
 )
 
 func (k *Kernel) truth(holds bool) Status {
@@ -18,7 +21,7 @@ func (k *Kernel) truth(holds bool) Status {
 
 // condition compiles the logical operators and the comparisons.
 func (k *Kernel) condition(e sql.Expression, args []*Kernel) {
-	switch e.(type) {
+	switch e := e.(type) {
 	case *expression.And:
 		k.connect(args, false)
 	case *expression.Or:
@@ -44,6 +47,18 @@ func (k *Kernel) condition(e sql.Expression, args []*Kernel) {
 		k.compare(args, 0, 1)
 	case *expression.GreaterThan:
 		k.compare(args, 1, 1)
+	case *sqlexpr.Match:
+		k.like(e, args)
+	}
+}
+
+// like is for a constant pattern whose only wildcard is %.
+func (k *Kernel) like(e *sqlexpr.Match, args []*Kernel) {
+	if !have(args, Text, Text) || e.Escape != nil || e.Collation != sql.Collation_Default || !args[1].isConstant {
+		return
+	}
+	if matches := sqltype.PlainPattern(args[1].Text); matches != nil {
+		k.apply(func() bool { return k.truth(matches(args[0].Text)) == Known }, args)
 	}
 }
 
@@ -74,6 +89,7 @@ func (k *Kernel) compare(args []*Kernel, least, most int) {
 	if !allHave(args, a.Kind) || !comparesBytes(args) {
 		return
 	}
+	k.batch = compareBatch(args, least, most)
 	k.Eval = func(row int) Status {
 		first := a.Eval(row)
 		worst, holds := first, false

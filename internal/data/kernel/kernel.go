@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -61,6 +62,10 @@ type Kernel struct {
 
 	typ    sql.Type
 	buffer []byte
+	batch  *batch // or nil
+	// field is set if the expression is one.
+	field      **codec.Vector
+	isConstant bool
 }
 
 // Compile returns nil unless it knows every part of e, which must not be random. The session is one of
@@ -122,7 +127,11 @@ func (c compiler) constant(k *Kernel, e sql.Expression) {
 		k.Eval = func(int) Status { return Null }
 	case k.set(c.ctx, value):
 		k.Eval = func(int) Status { return Known }
+		if k.Kind == Exact || k.Kind == Clock {
+			k.batch = k.constantBatch()
+		}
 	}
+	k.isConstant = true
 }
 
 // set takes one of the engine's values, if it is of the kernel's kind and fits.
@@ -131,6 +140,9 @@ func (k *Kernel) set(ctx *sql.Context, value any) bool {
 	case string:
 		k.Text = []byte(v)
 		return k.Kind == Text && utf8.ValidString(v)
+	case time.Time:
+		k.Digits = v.UnixMicro()
+		return k.Kind == Clock && v.Location() == time.UTC && k.inCalendar()
 	case float64:
 		k.Double = v
 		return k.Kind == Double
@@ -153,6 +165,9 @@ func (c compiler) operation(k *Kernel, e sql.Expression) {
 		return
 	case *expression.InTuple, *expression.HashInTuple:
 		operands = slices.Concat(operands[:1], operands[1].Children())
+		if len(operands) > longestList {
+			return
+		}
 	}
 	args := make([]*Kernel, len(operands))
 	for i, operand := range operands {
@@ -168,7 +183,13 @@ func (c compiler) operation(k *Kernel, e sql.Expression) {
 	default:
 		k.condition(e, args)
 	}
+	if k.Eval != nil && k.batch == nil {
+		k.batch = k.vectorize(e, args)
+	}
 }
+
+// longestList is how many elements of an IN are quicker to try in turn than the engine's hash of one value.
+const longestList = 64
 
 // function compiles a call, by the name that sqlexpr has given it.
 func (k *Kernel) function(name string, args []*Kernel) {
@@ -189,7 +210,10 @@ func (k *Kernel) function(name string, args []*Kernel) {
 }
 
 func (k *Kernel) readField(vector **codec.Vector) {
-	k.Scale = k.typeScale()
+	k.Scale, k.field = k.typeScale(), vector
+	if k.Kind == Exact || k.Kind == Clock {
+		k.batch = k.fieldBatch(vector)
+	}
 	unsigned, isDate := types.IsUnsigned(k.typ), types.IsDateType(k.typ)
 	k.Eval = func(row int) Status {
 		v := *vector

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"hash/crc32"
 	"math"
 	"math/bits"
 	"strings"
@@ -166,6 +167,8 @@ func (k *Kernel) exactFunction(name string, args []*Kernel) body {
 		return func() bool { k.Digits = int64(len(a.Text)); return true }
 	case name == "char_length" && a.Kind == Text:
 		return func() bool { k.Digits = int64(utf8.RuneCount(a.Text)); return true }
+	case name == "crc32" && a.Kind == Text:
+		return func() bool { k.Digits = int64(crc32.ChecksumIEEE(a.Text)); return true }
 	case a.Kind != Exact:
 		return nil
 	}
@@ -175,6 +178,8 @@ func (k *Kernel) exactFunction(name string, args []*Kernel) body {
 		return func() bool { k.Digits, k.Scale = -a.Digits, a.Scale; return true }
 	case "abs":
 		return func() bool { k.Digits, k.Scale = abs(a.Digits), a.Scale; return true }
+	case "rounded":
+		return func() bool { return k.rescale(&a.Value, scale) }
 	case "round":
 		return func() bool { return placesOf(args) >= int64(scale) && k.rescale(&a.Value, scale) }
 	}

@@ -196,11 +196,20 @@ func (t tester) like(left, right sql.Expression) Test {
 		return nil
 	}
 	pattern, err := Encode(t.ctx, given, literal.Value())
-	if err != nil || bytes.ContainsAny(pattern.Bytes, `_\`) {
+	matches := PlainPattern(pattern.Bytes)
+	if err != nil || matches == nil {
 		return nil
 	}
-	parts := bytes.Split(pattern.Bytes, []byte("%"))
-	return func(row []codec.Value) bool { return !row[position].Null && spansParts(row[position].Bytes, parts) }
+	return func(row []codec.Value) bool { return !row[position].Null && matches(row[position].Bytes) }
+}
+
+// PlainPattern returns LIKE under the default collation, or nil if the pattern has anything special but %.
+func PlainPattern(pattern []byte) func(text []byte) bool {
+	if bytes.ContainsAny(pattern, `_\`) {
+		return nil
+	}
+	parts := bytes.Split(pattern, []byte("%"))
+	return func(text []byte) bool { return spansParts(text, parts) }
 }
 
 // spansParts reports whether text is the parts in turn, with anything between them.

@@ -1,7 +1,9 @@
 package sqltype
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -157,4 +159,24 @@ func IsRandom(e sql.Expression) bool {
 		function, ok := e.(sql.FunctionExpression)
 		return ok && slices.Contains([]string{"uuid", "uuid_short", "rand", "random_bytes", "sysdate"}, strings.ToLower(function.FunctionName()))
 	})
+}
+
+// BindOperator builds an operator from its SQL, which is a format, around operands that are already bound.
+func BindOperator(ctx *sql.Context, format string, operands []sql.Expression) (sql.Expression, error) {
+	names := make([]any, len(operands))
+	for i := range names {
+		names[i] = sqlexpr.QuoteName(strconv.Itoa(i))
+	}
+	tree, err := sqlexpr.Read(fmt.Sprintf(format, names...))
+	if err != nil {
+		return nil, err
+	}
+	return sqlexpr.Build(planbuilder.New(ctx, functionsOnly(), nil), sqlexpr.Substitute(tree, func(e ast.Expr) ast.Expr {
+		if name, ok := e.(*ast.ColName); ok {
+			if i := slices.Index(names, any(sqlexpr.QuoteName(name.Name.String()))); i >= 0 {
+				return sqlexpr.Built(operands[i])
+			}
+		}
+		return nil
+	}))
 }

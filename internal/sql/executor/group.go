@@ -1,16 +1,12 @@
 package executor
 
 import (
-	"hash/maphash"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"bulkhead/internal/sql/session"
 )
 
 // Function is an aggregate function.
@@ -35,10 +31,11 @@ type Group struct {
 	Aggregates []Aggregate
 	// Slots are kept as the first row of each group has them.
 	Slots []int
-	// Repeatable says that the input gives the same rows each time. Groups that don't fit in memory then take several passes.
-	Repeatable bool
-	// Strict says that a warning about a value fails the statement, so none may be lost.
-	Strict bool
+	// Once the groups have Spilling.Bytes, the Spilled slots of the rows of all further ones are sorted by their keys,
+	// which KeySlot holds meanwhile. Those groups come last.
+	Spilling Spilling
+	Spilled  []int
+	KeySlot  int
 }
 
 func (g *Group) Explain() (string, []Operator) {
@@ -47,7 +44,6 @@ func (g *Group) Explain() (string, []Operator) {
 
 // group is the state of one group.
 type group struct {
-	hash    uint64
 	size    int
 	kept    int // the part of size that is the aggregates' values
 	first   sql.Row
@@ -55,153 +51,141 @@ type group struct {
 	seen    []keySet // for each aggregate, if any has DISTINCT
 }
 
-const (
-	// bufferBytes is about what an aggregate's state takes.
-	bufferBytes = 128
-	// fewGroups in a pass would make too many passes.
-	fewGroups = 10_000
-	// roomShare is the part of a pass's memory that it leaves free again, if it can.
-	roomShare = 8
-)
+// bufferBytes is about what an aggregate's state takes.
+const bufferBytes = 128
+
+// grouping is one run of a Group.
+type grouping struct {
+	*Group
+	memory    held
+	keepsText []bool // by aggregate
+	// grows is set once a group has kept a value.
+	grows bool
+	emit  func() error
+}
 
 func (g *Group) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
-	if len(g.Aggregates) == 0 && len(g.Keys) > 0 {
-		var memory held
-		defer memory.release(ctx)
-		var seen keySet
-		return g.Input.Run(ctx, frame, func() error {
-			if isNew, _, err := seen.add(ctx, g.Keys, frame, &memory); err != nil || !isNew {
+	run := &grouping{Group: g, emit: emit}
+	defer run.memory.release(ctx)
+	for _, a := range g.Aggregates {
+		run.keepsText = append(run.keepsText, a.keepsText(ctx))
+	}
+	if g.Spilling.Bytes == 0 || len(g.Keys) == 0 {
+		return run.hash(ctx, frame, nil)
+	}
+	aside := &Sort{
+		Input: overflow{run}, By: []SortKey{{Value: expression.NewGetField(g.KeySlot, types.LongBlob, "key", false)}},
+		Slots: append(slices.Clip(g.Spilled), g.KeySlot), Spilling: g.Spilling,
+	}
+	var current *group
+	var key string
+	err := aside.Run(ctx, frame, func() (err error) {
+		if next := frame[g.KeySlot].(string); next != key {
+			row := save(frame, g.Spilled)
+			if err := run.finish(ctx, current, frame); err != nil {
+				return err
+			} else if err := restore(ctx, frame, g.Spilled, row); err != nil {
+				return err
+			} else if current, err = run.start(ctx, len(next), frame); err != nil {
 				return err
 			}
-			return emit()
-		})
-	}
-	seed := maphash.MakeSeed()
-	for from := uint64(0); ; {
-		p := &pass{Group: g, seed: seed, from: from, to: math.MaxUint64, byKey: map[string]*group{}}
-		if err := p.run(ctx, frame, emit); err != nil || p.to == math.MaxUint64 {
-			return err
+			key = next
 		}
-		from = p.to + 1
-	}
-}
-
-// pass is one reading of the input. It collects the groups whose keys hash to [from, to], and narrows that when memory runs out.
-type pass struct {
-	*Group
-	seed      maphash.Seed
-	from, to  uint64
-	memory    held
-	byKey     map[string]*group
-	groups    []*group
-	keepsText []bool // by aggregate
-}
-
-func (p *pass) run(ctx *sql.Context, frame sql.Row, emit func() error) error {
-	defer p.memory.release(ctx)
-	for _, a := range p.Aggregates {
-		p.keepsText = append(p.keepsText, a.keepsText(ctx))
-	}
-	var key []byte
-	err := p.Input.Run(ctx, frame, func() (err error) {
-		if key, _, err = keyOf(ctx, key, p.Keys, frame); err != nil {
-			return err
-		}
-		into := p.byKey[string(key)]
-		if into == nil {
-			if into, err = p.start(ctx, key, frame); into == nil {
-				return err
-			}
-		}
-		if err := p.update(ctx, into, frame); err != nil {
-			return err
-		}
-		return p.count(ctx, into)
+		return run.update(ctx, current, frame)
 	})
-	if err == nil && len(p.groups) == 0 && len(p.Keys) == 0 {
-		_, err = p.start(ctx, nil, make(sql.Row, len(frame)))
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		p.leaveRoom(ctx)
-	}
-	p.byKey = nil
-	for i := 0; err == nil && i < len(p.groups); i++ {
-		done := p.groups[i]
-		p.groups[i] = nil
-		p.memory.shrink(ctx, done.size-done.kept) // for what takes the row
-		if err = p.finish(ctx, done, frame); err == nil {
-			err = emit()
+	return run.finish(ctx, current, frame)
+}
+
+// overflow gives the rows whose groups don't fit. It finishes the others by itself.
+type overflow struct{ *grouping }
+
+func (o overflow) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
+	return o.hash(ctx, frame, emit)
+}
+
+// hash makes and finishes groups as long as they fit, and gives the rows of the others to putAside, unless that is nil.
+func (g *grouping) hash(ctx *sql.Context, frame sql.Row, putAside func() error) error {
+	var groups []*group
+	var key []byte
+	byKey, full := map[string]*group{}, false
+	err := g.Input.Run(ctx, frame, func() (err error) {
+		if key, _, err = keyOf(ctx, key, g.Keys, frame); err != nil {
+			return err
 		}
-		p.memory.shrink(ctx, done.kept) // the frame has had those values
+		into, known := byKey[string(key)]
+		// Once one group has been put aside, a row of it must never start it here.
+		full = full || putAside != nil && g.isFull()
+		if !known && full {
+			frame[g.KeySlot] = string(key)
+			return putAside()
+		} else if !known {
+			if into, err = g.start(ctx, len(key), frame); err != nil {
+				return err
+			} else if into != nil {
+				groups = append(groups, into)
+			}
+			byKey[string(key)] = into
+		}
+		return g.update(ctx, into, frame)
+	})
+	if err == nil && len(groups) == 0 && len(g.Keys) == 0 {
+		var empty *group
+		empty, err = g.start(ctx, 0, make(sql.Row, len(frame)))
+		groups = append(groups, empty)
 	}
+	clear(byKey)
+	for i := 0; err == nil && i < len(groups); i++ {
+		err, groups[i] = g.finish(ctx, groups[i], frame), nil
+	}
+	g.memory.release(ctx)
 	return err
 }
 
-// leaveRoom narrows a pass that has nearly all the memory. A sort of its rows would spill more runs than it can merge.
-func (p *pass) leaveRoom(ctx *sql.Context) {
-	if room := p.memory.bytes / roomShare; !session.Of(ctx).Account().Fits(int64(room)) {
-		p.narrow(ctx)
-	}
+// growth is how many times their size is left for groups that keep values.
+const growth = 16
+
+func (g *grouping) isFull() bool {
+	return g.memory.bytes > g.Spilling.Bytes || g.grows && g.memory.bytes > g.Spilling.Bytes/growth
 }
 
-// start makes the group of the frame's row. It returns nil if that belongs to another pass.
-func (p *pass) start(ctx *sql.Context, key []byte, frame sql.Row) (_ *group, err error) {
-	hash := maphash.Bytes(p.seed, key)
-	if hash < p.from || hash > p.to {
-		return nil, nil
+// start makes the group of the frame's row. DISTINCT needs none, and gives the row at once.
+func (g *grouping) start(ctx *sql.Context, keyBytes int, frame sql.Row) (_ *group, err error) {
+	if len(g.Aggregates) == 0 && len(g.Keys) > 0 {
+		if err := g.memory.grow(ctx, entryBytes+keyBytes); err != nil {
+			return nil, err
+		}
+		return nil, g.emit()
 	}
-	fresh := &group{hash: hash, first: save(frame, p.Slots), buffers: make([]sql.AggregationBuffer, len(p.Aggregates))}
-	for i, a := range p.Aggregates {
+	fresh := &group{first: save(frame, g.Slots), buffers: make([]sql.AggregationBuffer, len(g.Aggregates))}
+	for i, a := range g.Aggregates {
 		if fresh.buffers[i], err = a.NewBuffer(ctx); err != nil {
 			return nil, err
 		}
 	}
-	fresh.size = 2*entryBytes + len(key) + sizeOf(fresh.first) + len(p.Aggregates)*bufferBytes
-	if err := p.memory.grow(ctx, fresh.size); err != nil {
-		if !p.narrow(ctx) {
-			return nil, err
-		}
-		return p.start(ctx, key, frame)
-	}
-	p.groups, p.byKey[string(key)] = append(p.groups, fresh), fresh
-	return fresh, nil
-}
-
-// narrow leaves a quarter of the pass's groups to a later one, if it can.
-func (p *pass) narrow(ctx *sql.Context) bool {
-	if !p.Repeatable || len(p.groups) < fewGroups || ctx.Err() != nil {
-		return false
-	}
-	p.to -= (p.to - p.from) / 4
-	maps.DeleteFunc(p.byKey, func(_ string, g *group) bool { return g.hash > p.to })
-	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool {
-		if g.hash > p.to {
-			p.memory.shrink(ctx, g.size)
-		}
-		return g.hash > p.to
-	})
-	return true
+	fresh.size = 2*entryBytes + keyBytes + sizeOf(fresh.first) + len(g.Aggregates)*bufferBytes
+	return fresh, g.memory.grow(ctx, fresh.size)
 }
 
 // count charges a group for the values that its aggregates have come to keep.
-func (p *pass) count(ctx *sql.Context, g *group) error {
+func (g *grouping) count(ctx *sql.Context, grown *group) error {
 	kept := 0
-	for i, buffer := range g.buffers {
+	for i, buffer := range grown.buffers {
 		if collecting, ok := buffer.(interface{ Size() int }); ok {
 			kept += collecting.Size()
-		} else if p.keepsText[i] {
+		} else if g.keepsText[i] {
 			value, _ := buffer.Eval(ctx) // which only returns it
 			kept += VariableBytes(sql.Row{value})
 		}
 	}
-	for kept > g.kept && g.hash <= p.to {
-		if err := p.memory.grow(ctx, kept-g.kept); err == nil {
-			g.size, g.kept = g.size+kept-g.kept, kept
-		} else if !p.narrow(ctx) {
-			return err
-		}
+	if kept <= grown.kept {
+		return nil
 	}
-	return nil
+	more := kept - grown.kept
+	grown.size, grown.kept, g.grows = grown.size+more, kept, true
+	return g.memory.grow(ctx, more)
 }
 
 // keepsText reports whether the aggregate's state is one of its arguments, which may be long.
@@ -214,30 +198,46 @@ func (a Aggregate) keepsText(ctx *sql.Context) bool {
 	return false
 }
 
-func (p *pass) update(ctx *sql.Context, into *group, frame sql.Row) (err error) {
-	before := p.memory.bytes
-	defer func() { into.size += p.memory.bytes - before }()
-	for i := 0; err == nil && i < len(p.Aggregates); i++ {
-		if keys := p.Aggregates[i].Distinct; keys != nil {
+// update adds the frame's row to a group, unless that is nil.
+func (g *grouping) update(ctx *sql.Context, into *group, frame sql.Row) error {
+	if into == nil {
+		return nil
+	}
+	before := g.memory.bytes
+	for i, a := range g.Aggregates {
+		if a.Distinct != nil {
 			if into.seen == nil {
-				into.seen = make([]keySet, len(p.Aggregates))
+				into.seen, g.grows = make([]keySet, len(g.Aggregates)), true
 			}
-			if isNew, hasNull, err := into.seen[i].add(ctx, keys, frame, &p.memory); err != nil {
+			if isNew, hasNull, err := into.seen[i].add(ctx, a.Distinct, frame, &g.memory); err != nil {
 				return err
 			} else if !isNew || hasNull {
 				continue
 			}
 		}
-		err = into.buffers[i].Update(ctx, frame)
+		if err := into.buffers[i].Update(ctx, frame); err != nil {
+			return err
+		}
 	}
-	return err
+	into.size += g.memory.bytes - before
+	return g.count(ctx, into)
 }
 
-func (g *Group) finish(ctx *sql.Context, done *group, frame sql.Row) error {
+// finish gives a group's row, and frees its memory. Without a group, it frees that of the last key.
+func (g *grouping) finish(ctx *sql.Context, done *group, frame sql.Row) error {
+	if done == nil {
+		g.memory.release(ctx)
+		return nil
+	}
+	g.memory.shrink(ctx, done.size-done.kept) // for what takes the row
+	defer g.memory.shrink(ctx, done.kept)     // once the frame has had those values
 	err := restore(ctx, frame, g.Slots, done.first)
 	for i := 0; err == nil && i < len(g.Aggregates); i++ {
 		frame[g.Aggregates[i].Slot], err = done.buffers[i].Eval(ctx)
 		done.buffers[i].Dispose(ctx)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return g.emit()
 }

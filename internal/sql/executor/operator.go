@@ -23,18 +23,6 @@ type Operator interface {
 	Explain() (string, []Operator)
 }
 
-// Describe prints a plan as an indented tree.
-func Describe(op Operator) (lines []string) {
-	text, inputs := op.Explain()
-	lines = append(lines, text)
-	for _, input := range inputs {
-		for _, line := range Describe(input) {
-			lines = append(lines, "  "+line)
-		}
-	}
-	return lines
-}
-
 // List prints expressions for Explain.
 func List[E fmt.Stringer](all []E) string {
 	texts := make([]string, len(all))

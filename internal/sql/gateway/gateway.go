@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/job"
@@ -29,6 +30,7 @@ import (
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/planner"
 	"bulkhead/internal/sql/pushdown"
 	"bulkhead/internal/sql/session"
@@ -57,6 +59,8 @@ type Config struct {
 	Memory int64
 	// NaivePlans is for tests, which compare what such plans give with what the chosen ones do.
 	NaivePlans bool
+	// DistributeAll is for tests too. It has the nodes run all that they can, however small. With SpillAll, that goes through their disks.
+	DistributeAll, SpillAll bool
 	// Observe, if set, is told of every statement.
 	Observe func(took time.Duration, err error)
 }
@@ -91,20 +95,32 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
 
 	sqlexpr.SetNode(int64(config.Node))
-	pushdown.Serve(config.Server, config.Store, g.memory)
-
-	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
-	provider := backend.NewProvider(config.Catalog, pushdown.Client{Txns: config.Txns, Wire: config.Client, Inbox: pushdown.NewInbox(shared)})
-	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
+	config.Store.SetFilter(pushdown.CompileFilter)
 	// The jobs' folder is emptied at each start.
 	spilling := executor.Spilling{Dir: filepath.Join(config.Bulk.Dir, "sorts"), Bytes: int(config.Memory / sortShare)}
-	g.planner = planner.Planner{Engine: g.engine, Naive: config.NaivePlans, Spilling: spilling}
+	nodes := parallel.NewService(parallel.Config{
+		Store: config.Store, Txns: config.Txns, Server: config.Server, Client: config.Client, Addr: g.ownAddr,
+		Budget: g.memory, Memory: config.Memory, Dir: spilling.Dir, Spill: config.SpillAll || testhook.On("spill-all"),
+	})
+
+	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
+	provider := backend.NewProvider(config.Catalog, nodes)
+	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
+	g.planner = planner.Planner{
+		Engine: g.engine, Nodes: nodes, Spilling: spilling,
+		Naive: config.NaivePlans, Eager: config.DistributeAll || testhook.On("distribute-all"),
+	}
 	showMaxStatement(config.MaxStatement)
 	showMaxConnections(g.mostConnections())
 	builder := g.engine.Analyzer.ExecBuilder
 	builder.PriorityBuilder = killer{backend.Builder{Provider: provider, Engine: builder}, g}
 	kill.Handle(config.Server, g.killHere)
 	return g, g.admin.Install(ctx, g.engine)
+}
+
+func (g *Gateway) ownAddr() string {
+	m, _ := g.config.Catalog.Map()
+	return m.Nodes[g.config.Node].Addr
 }
 
 // Engine returns the SQL engine. Statements go through Run.

@@ -56,7 +56,7 @@ func (b *binder) authorize(tables, changed []*source, privilege string) {
 
 // authorizeLock requires UPDATE, DELETE or LOCK TABLES on the tables of a FOR UPDATE. As in MySQL, EXPLAIN needs none.
 func (b *binder) authorizeLock(tables []*source, lock *ast.Lock) {
-	if _, explains := b.tree.(*ast.Explain); explains || lock == nil || !strings.HasPrefix(lock.Type, ast.ForUpdateStr) {
+	if explain, ok := b.tree.(*ast.Explain); ok && !explain.Analyze || lock == nil || !strings.HasPrefix(lock.Type, ast.ForUpdateStr) {
 		return
 	}
 	for _, t := range tables {

@@ -40,6 +40,8 @@ type source struct {
 	reference *ast.AliasedTableExpr
 	// isRead is set once an expression reads one of its columns.
 	isRead bool
+	// plan gives all its rows, unless it is a stored table.
+	plan executor.Operator
 }
 
 // slots has one for each column, or -1 if nothing reads it.
@@ -56,6 +58,9 @@ type relation struct {
 	names
 	members    []member
 	conditions []sql.Expression
+	// first is the table that its plan begins with, or nil. With readsAll, no index spares any of that.
+	first    *source
+	readsAll bool
 }
 
 // member is a table, or the inner side of an outer join, whose conditions include those of its ON.
@@ -98,7 +103,9 @@ func product(left, right *relation) *relation {
 	if len(left.tables)+len(right.tables) > mostJoined {
 		refuse(mysql.ERTooManyTables, "Too many tables; MySQL can only use %d tables in a join", mostJoined)
 	}
-	return &relation{left.and(right.names), slices.Concat(left.members, right.members), slices.Concat(left.conditions, right.conditions)}
+	return &relation{
+		names: left.and(right.names), members: slices.Concat(left.members, right.members), conditions: slices.Concat(left.conditions, right.conditions),
+	}
 }
 
 // from binds a list of tables. The scope's names are those before it, which only a lateral table sees.

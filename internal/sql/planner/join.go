@@ -46,6 +46,8 @@ func (b *binder) planJoin(r *relation, needs joinNeeds) (op executor.Operator, s
 			op = &executor.Join{Outer: op, Inner: inner}
 		} else {
 			op, sorted = b.planStep(s, needs)
+			scan, isScan := op.(*backend.Scan)
+			r.first, r.readsAll = s.source, isScan && !scan.Narrowed && (!sorted || !needs.few)
 		}
 	}
 	if op == nil {
@@ -91,6 +93,7 @@ func (b *binder) planStep(s step, needs joinNeeds) (_ executor.Operator, sorted 
 	} else {
 		probe.All = &executor.EngineTable{Name: t.name, Node: t.node, Builder: b.Engine.Analyzer.ExecBuilder, Slots: t.slots()}
 	}
+	t.plan = probe.All
 	if !needs.repeated || len(t.outer) > 0 {
 		return filter(probe.All, s.conditions), false
 	}
@@ -134,16 +137,25 @@ func (b *binder) planScan(t *source, conditions []sql.Expression, probe *executo
 		probe.Cost = rowsPerKey
 	}
 	if needs.distinct && len(probe.Slots) > 0 && !slices.ContainsFunc(probe.Slots, func(slot int) bool { return !b.columns[slot].equalIsSame() }) {
-		group := &executor.Group{Input: all, Slots: probe.Slots}
-		for _, slot := range probe.Slots {
-			group.Keys = append(group.Keys, b.columns[slot].getField())
-		}
-		probe.All, probe.Worth = all.Grouped(group), t.table.IsCheaperThan
+		probe.All, probe.Worth = b.planDistinct(t, all), t.table.IsCheaperThan
 	} else if len(probe.Fixed) > 0 {
 		probe.Worth = t.table.IsCheaperThan
 	}
 	probe.Fixed = nil // which the scan checks
 	return probe, false
+}
+
+// planDistinct gives each of a scan's rows once.
+func (b *binder) planDistinct(t *source, scan *backend.Scan) executor.Operator {
+	from := &relation{names: names{tables: []*source{t}}, members: []member{{source: t}}, conditions: scan.Conditions}
+	q := &query{block: &block{from: from, distinct: true}}
+	group := &executor.Group{Input: scan, Slots: filled(t)}
+	for _, slot := range group.Slots {
+		field := b.columns[slot].getField()
+		group.Keys, q.outputs = append(group.Keys, field), append(q.outputs, &output{value: field, field: field, slot: slot})
+	}
+	b.letSpill(group, group.Slots)
+	return b.newDistribution(q, scan, false).at(whole, group)
 }
 
 // mostStarts bounds the tables that are tried as a join's first.

@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/backend"
-	"bulkhead/internal/sql/session"
 )
 
 func (q *query) isOneRow() bool {
@@ -38,12 +38,14 @@ func (b *binder) needed(q *query) []int {
 // plan chooses the operators of a query. Nothing may be bound to its tables afterwards.
 func (b *binder) plan(q *query) executor.Operator {
 	op, sorted := q.combined, false
+	var nodes *distribution
 	if op == nil {
-		op, sorted = b.planBlock(q)
+		op, sorted, nodes = b.planBlock(q)
 	}
 	if len(q.order) > 0 && !sorted {
 		op = &executor.Sort{Input: op, By: q.order, Slots: q.slots(), First: q.first(), Spilling: b.Spilling}
 	}
+	op = nodes.at(whole, op)
 	if q.limit != nil {
 		q.limit.Input, op = op, q.limit
 	}
@@ -61,8 +63,8 @@ func (q *query) first() int {
 	return int(q.limit.Offset + q.limit.Count)
 }
 
-// planBlock also reports whether the rows come in the query's order.
-func (b *binder) planBlock(q *query) (op executor.Operator, sorted bool) {
+// planBlock also reports whether the rows come in the query's order, and returns what may leave it to the nodes, or nil.
+func (b *binder) planBlock(q *query) (op executor.Operator, sorted bool, nodes *distribution) {
 	needs := joinNeeds{repeated: len(q.outer) > 0}
 	keepsRows := !q.isGrouped() && len(q.windows) == 0
 	if keepsRows {
@@ -70,48 +72,70 @@ func (b *binder) planBlock(q *query) (op executor.Operator, sorted bool) {
 	}
 	op, sorted = b.planJoin(q.from, needs)
 	scan, _ := op.(*backend.Scan)
-	if b.Naive {
+	if b.Naive || q.volatile {
 		scan = nil
 	}
-	distinctLeft := q.distinct
-	switch {
-	case q.isGrouped():
-		if len(q.drawn.Slots) > 0 {
-			q.drawn.Input, op = op, &q.drawn
-		}
-		group := &executor.Group{Input: op, Keys: b.keys(q.groupBy), Slots: b.needed(q), Repeatable: !q.volatile, Strict: b.isStrict()}
-		for _, a := range q.aggregates {
-			group.Aggregates = append(group.Aggregates, a.Aggregate)
-		}
-		if op = group; scan != nil && !q.volatile {
-			op = scan.Grouped(group)
-		}
-	case scan == nil || sorted || !keepsRows || q.having != nil || q.volatile:
-	case q.distinct:
-		var values []sql.Expression
-		for _, o := range q.selectedOutputs() {
-			values = append(values, o.value)
-		}
-		op, distinctLeft = scan.Grouped(&executor.Group{Input: op, Keys: b.keys(values), Slots: b.needed(q), Strict: b.isStrict()}), false
-	case len(q.order) > 0 && needs.few:
-		scan.KeepFirst(q.order, q.first())
+	picksFirst := scan != nil && !sorted && keepsRows && q.having == nil && !q.distinct && len(q.order) > 0 && needs.few
+	if !picksFirst || !scan.KeepFirst(q.order, q.first()) {
+		nodes = b.newDistribution(q, op, sorted)
 	}
-	op = b.planOutputs(q, b.planWindows(q, filter(op, q.having)))
-	if distinctLeft {
+	// A part of the query may go to the nodes by itself, unless the rest relies on its order.
+	upTo := func(l level, has bool) {
+		if has && !sorted {
+			op = nodes.at(l, op)
+		}
+	}
+	upTo(joined, scan == nil || slices.ContainsFunc(q.from.conditions, hasQuery))
+	if q.isGrouped() {
+		group := b.planGroup(q, op)
+		op = group
+		if scan != nil && scan.Extreme(group) != nil {
+			op, nodes = scan.Extreme(group), nil
+		}
+	}
+	upTo(grouped, q.isGrouped())
+	op = filter(op, q.having)
+	upTo(groupsFiltered, q.having != nil && q.isGrouped())
+	op = b.planWindows(q, op)
+	upTo(ranked, len(q.windows) > 0)
+	op = b.planOutputs(q, op)
+	if q.distinct {
 		var fields []sql.Expression
 		for _, o := range q.selectedOutputs() {
 			fields = append(fields, o.field)
 		}
-		op = &executor.Group{Input: op, Keys: b.keys(fields)}
+		group := &executor.Group{Input: op, Keys: b.keys(fields)}
+		if !sorted {
+			b.letSpill(group, q.slots(), executor.Slots(valuesOf(q.order)...))
+		}
+		op = group
 	}
-	return op, sorted
+	upTo(deduplicated, q.distinct && len(q.order) > 0)
+	return op, sorted, nodes
+}
+
+func (b *binder) planGroup(q *query, op executor.Operator) *executor.Group {
+	if len(q.drawn.Slots) > 0 {
+		q.drawn.Input, op = op, &q.drawn
+	}
+	group := &executor.Group{Input: op, Keys: b.keys(q.groupBy), Slots: b.needed(q)}
+	var reads []int
+	for _, a := range q.aggregates {
+		group.Aggregates, reads = append(group.Aggregates, a.Aggregate), append(reads, a.reads...)
+	}
+	b.letSpill(group, group.Slots, reads)
+	return group
+}
+
+// letSpill has a grouping put aside some slots of the rows whose groups don't fit in memory.
+func (b *binder) letSpill(group *executor.Group, slots ...[]int) {
+	group.Spilling, group.Spilled = b.Spilling, distinct(slots...)
+	group.KeySlot = b.computed(nil, expression.NewLiteral("", types.LongText)).slot
 }
 
 func (k *block) selectedOutputs() []*output {
 	return slices.DeleteFunc(slices.Clone(k.outputs), func(o *output) bool { return o.carried })
 }
-
-func (b *binder) isStrict() bool { return session.Of(b.ctx).Writes() && !b.ignore }
 
 func (b *binder) planWindows(q *query, op executor.Operator) executor.Operator {
 	if len(q.windows) == 0 {

@@ -2,6 +2,7 @@
 //
 // It first binds a statement: every name becomes a slot of the frame (scope.go, from.go, select.go, setop.go), and the engine builds
 // the scalar expressions around them, which package sqlexpr corrects (expression.go). It then chooses the operators (plan.go, join.go).
+// A query that proves large while those run is left to all nodes (distribute.go), as a plan for package parallel (lower.go).
 //
 // No choice can change a result, because no condition is ever rewritten or dropped. One is checked as soon as its slots are
 // filled, and never across an outer join. An index or a hash table only proposes rows, on which the conditions are then checked.
@@ -19,16 +20,19 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
+	"bulkhead/internal/sql/parallel"
 )
 
 // Planner plans the statements of one engine.
 type Planner struct {
 	Engine *sqle.Engine
 	// Naive joins tables as they are written, reads each whole, and leaves nothing to the nodes.
-	Naive    bool
+	Naive bool
+	// Nodes run the queries that prove large, or with Eager all that they can.
+	Nodes    *parallel.Service
+	Eager    bool
 	Spilling executor.Spilling
 }
 
@@ -58,16 +62,19 @@ func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[strin
 	if len(parameters) > 0 {
 		b.builder.SetBindingsWithExpr(parameters)
 	}
-	defer func() {
-		if cause := recover(); cause != nil {
-			failed, ok := cause.(failure)
-			if !ok {
-				panic(cause)
-			}
-			err = failed.error
-		}
-	}()
+	defer recoverFailure(&err)
 	return b.statement(stmt), nil
+}
+
+// recoverFailure is deferred by what calls the binder's methods.
+func recoverFailure(err *error) {
+	if cause := recover(); cause != nil {
+		failed, ok := cause.(failure)
+		if !ok {
+			panic(cause)
+		}
+		*err = failed.error
+	}
 }
 
 // binder is the state of one statement. Its methods report an error by a panic with a failure, which Plan recovers.
@@ -86,6 +93,8 @@ type binder struct {
 	ignore bool
 	// changeable are the tables that an UPDATE or DELETE lists.
 	changeable []*ast.AliasedTableExpr
+	// subqueries has what each was planned from.
+	subqueries map[*executor.Query]*query
 	// root is the plan of the statement's own rows.
 	root executor.Operator
 }
@@ -110,6 +119,7 @@ func (b *binder) statement(stmt ast.Statement) sql.Node {
 func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 	sql.IncrementStatusVariable(b.ctx, "Com_select", 1)
 	q := b.query(&scope{}, stmt)
+	q.isResult = true
 	if into := stmt.GetInto(); into != nil {
 		return b.into(q, into)
 	}
@@ -166,22 +176,14 @@ func (b *binder) into(q *query, into *ast.Into) sql.Node {
 	return plan.NewInto(b.rows(&executor.Limit{Input: values, Count: 2}, values.Slots), variables, "", "")
 }
 
+// explain gives a line for each operator. With ANALYZE, which the parser allows only for a SELECT, it first runs them, and tells what each did.
 func (b *binder) explain(s *ast.Explain) sql.Node {
-	if s.Analyze {
-		fail(fault.NotSupported("EXPLAIN ANALYZE"))
-	}
 	b.statement(s.Statement)
-	var lines executor.Append
 	line := b.computed(nil, expression.NewLiteral("", types.LongText))
 	if b.root == nil {
 		b.root = executor.OneRow{}
 	}
-	for _, text := range executor.Describe(b.root) {
-		lines = append(lines, &executor.Project{
-			Input: executor.OneRow{}, Values: []sql.Expression{expression.NewLiteral(text, types.LongText)}, Slots: []int{line.slot},
-		})
-	}
-	rows := b.rows(lines, []int{line.slot})
+	rows := b.rows(&executor.Explanation{Plan: b.root, Analyze: s.Analyze, Slot: line.slot}, []int{line.slot})
 	rows.schema = sql.Schema{{Name: "plan", Type: types.LongText}}
 	return rows
 }

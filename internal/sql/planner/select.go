@@ -31,6 +31,10 @@ type query struct {
 	outer []int
 	// kept, if set, has the rows that it shares with other uses of a common table.
 	kept *executor.Kept
+	// read are the tables of a database that it and the queries inside it name.
+	read []*source
+	// isResult says that the statement takes all its rows.
+	isResult bool
 }
 
 // block is the clauses of one SELECT, in the order in which they apply.
@@ -124,6 +128,7 @@ func (b *binder) foreign(k *block) []int {
 }
 
 func (b *binder) selection(outside *scope, e *ast.Select) *query {
+	before := len(b.read)
 	q, s := b.open(outside, e.From, e.Where)
 	b.authorizeLock(q.from.tables, e.Lock)
 	q.distinct, q.namedWindows = e.QueryOpts.Distinct, e.Window
@@ -140,6 +145,7 @@ func (b *binder) selection(outside *scope, e *ast.Select) *query {
 		}
 	}
 	b.close(q, s, e.OrderBy, e.Limit)
+	q.read = b.read[before:]
 	b.sortByDrawn(q.block, q.order)
 	for _, w := range q.windows {
 		if w.Start.Value == nil && w.End.Value == nil { // a distance is worked out from the key as it was bound

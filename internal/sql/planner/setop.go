@@ -110,7 +110,9 @@ func (c combination) operator(kind string, left, right executor.Operator) execut
 		if keepsDuplicates(kind) {
 			return op
 		}
-		return &executor.Group{Input: op, Keys: c.keys()}
+		group := &executor.Group{Input: op, Keys: c.keys()}
+		c.binder.letSpill(group, c.slots())
+		return group
 	}
 	if strings.HasPrefix(kind, ast.UnionStr) {
 		return once(executor.Append{left, right})

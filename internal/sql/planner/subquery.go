@@ -20,6 +20,10 @@ func (b *binder) subquery(q *query, tree *ast.Subquery, more ...int) *executor.S
 		Text: ast.String(tree), Plan: b.plan(q), Columns: q.slots(), Parameters: distinct(q.outer, more),
 		Width: b.width, Constant: len(q.outer) == 0 && !q.volatile, Volatile: q.volatile, Ignore: b.ignore,
 	}}
+	if b.subqueries == nil {
+		b.subqueries = map[*executor.Query]*query{}
+	}
+	b.subqueries[s.Query] = q
 	for _, slot := range s.Parameters {
 		s.Arguments = append(s.Arguments, b.columns[slot].getField())
 	}

@@ -250,6 +250,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	}
 	bare.Rows, bare.OnDup = &ast.Select{SelectExprs: typed}, b.onDuplicate(outside, e, q)
 	node := b.enginePlan(&bare).(*plan.InsertInto)
+	q.isResult = true
 	rows := b.standIn(b.rows(b.plan(q), q.slots()), node.Source.Children()[0])
 	return node.WithSource(must(node.Source.WithChildren(b.ctx, rows)))
 }

@@ -2,7 +2,6 @@ package pushdown
 
 import (
 	"context"
-	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -20,6 +19,8 @@ type Filter struct {
 	Table      *schema.Table
 	Index      int
 	Conditions []Expr
+	// Settings is set if a condition reads them.
+	Settings *Settings `cbor:",omitempty"`
 }
 
 // Encode returns the filter as table.Read takes it.
@@ -34,8 +35,8 @@ func (f Filter) Want() []bool {
 	return want
 }
 
-// compileFilter is what a node's store calls for a scan that carries an encoded Filter.
-func compileFilter(encoded []byte) (shard.Keep, []columns.Constraint, error) {
+// CompileFilter is what a node's store calls for a scan that carries an encoded Filter.
+func CompileFilter(encoded []byte) (shard.Keep, []columns.Constraint, error) {
 	var f Filter
 	if err := wire.Unmarshal(encoded, &f); err != nil {
 		return nil, nil, err
@@ -54,6 +55,15 @@ func compileFilter(encoded []byte) (shard.Keep, []columns.Constraint, error) {
 	}, e.constraints(), nil
 }
 
+// Constraints lets a scan of the filter's index skip pages and records that cannot meet it.
+func (f Filter) Constraints(ctx context.Context) ([]columns.Constraint, error) {
+	e, err := newEvaluator(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	return e.constraints(), nil
+}
+
 // evaluator evaluates expressions over one record at a time, on one goroutine.
 type evaluator struct {
 	ctx        *sql.Context
@@ -69,21 +79,14 @@ type evaluator struct {
 	row   sql.Row
 }
 
-// quiet is a session that keeps no warnings, of which a scan could raise one for each row.
-type quiet struct {
-	sql.Session
-	warned bool
-}
-
-func (q *quiet) Warn(*sql.Warning) { q.warned = true }
-
-// warned reports whether any record has raised a warning.
-func (e *evaluator) warned() bool { return e.ctx.Session.(*quiet).warned }
-
 func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
+	session, err := f.Settings.NewContext(ctx)
+	if err != nil {
+		return nil, err
+	}
 	width := len(f.Table.Columns)
 	e := &evaluator{
-		ctx:    sql.NewContext(ctx, sql.WithSession(&quiet{Session: defaults()})),
+		ctx:    session,
 		codec:  codec.New(f.Table),
 		index:  f.Index,
 		want:   f.Want(),
@@ -91,7 +94,7 @@ func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 		row:    make(sql.Row, width),
 	}
 	for _, condition := range f.Conditions {
-		built, err := condition.build(e.ctx, f.Table)
+		built, err := condition.Build(e.ctx, f.Table)
 		if err != nil {
 			return nil, err
 		}
@@ -109,11 +112,6 @@ func newEvaluator(ctx context.Context, f Filter) (*evaluator, error) {
 // changes no warning and no error.
 func (e *evaluator) constraints() []columns.Constraint {
 	return e.codec.Constraints(e.index, sqltype.StoredLimits(e.ctx, e.codec.Schema, e.tested))
-}
-
-func (e *evaluator) compile(expr Expr) (sql.Expression, error) {
-	e.box(expr)
-	return expr.build(e.ctx, e.codec.Schema)
 }
 
 // box adds the columns that expr reads to boxed.
@@ -151,6 +149,3 @@ func (e *evaluator) matches() (bool, error) {
 	}
 	return true, nil
 }
-
-// defaults is only read, so all evaluators share it. A session's variables take 100 KB.
-var defaults = sync.OnceValue(sql.NewBaseSession)

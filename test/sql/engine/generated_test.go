@@ -21,6 +21,8 @@ import (
 var (
 	mySQL      = flag.String("mysql", "", "the DSN of a MySQL with time zone tables, in which databases named seed… may be replaced")
 	cluster    = flag.String("cluster", "", "the DSN of a cluster to compare with it, likewise, in place of a node in the test's process")
+	distribute = flag.Bool("distribute", false, "have that node's plans for MySQL's comparison run in stages, however small")
+	spill      = flag.Bool("spill", false, "have those stages go through its disk")
 	firstSeed  = flag.Uint64("seed", 1, "the first generated case")
 	cases      = flag.Uint64("cases", 12, "how many generated cases to run")
 	statements = flag.Int("statements", 100, "where each case ends, which leaves its tables as they were then")
@@ -34,6 +36,15 @@ func TestPlansAgreeWithNaiveOnes(t *testing.T) {
 	compareGenerated(t, subject, naive, *firstSeed+sqlgen.FirstWideSeed, sqlgen.Different, sqlgen.OtherScale)
 }
 
+// Tiny tables are otherwise left to the client's node, and nothing of them spills.
+func TestPlansOnAllNodesAgreeWithNaiveOnes(t *testing.T) {
+	_, naive := serve(t, func(c *gateway.Config) { c.NaivePlans = true })
+	for spills, first := range map[bool]uint64{true: 0, false: sqlgen.FirstWideSeed} {
+		_, subject := serve(t, func(c *gateway.Config) { c.DistributeAll, c.SpillAll = true, spills })
+		compareGenerated(t, subject, naive, *firstSeed+first, sqlgen.Different, sqlgen.OtherScale)
+	}
+}
+
 func TestAnswersAgreeWithMySQL(t *testing.T) {
 	if *mySQL == "" {
 		unmet.Skip(t, "the comparison of generated statements with MySQL needs -mysql")
@@ -42,7 +53,7 @@ func TestAnswersAgreeWithMySQL(t *testing.T) {
 	if *cluster != "" {
 		subject = openDSN(t, *cluster)
 	} else {
-		_, subject = serve(t)
+		_, subject = serve(t, func(c *gateway.Config) { c.DistributeAll, c.SpillAll = *distribute, *spill })
 	}
 	compareGenerated(t, subject, openDSN(t, *mySQL), *firstSeed, sqlgen.Different)
 }

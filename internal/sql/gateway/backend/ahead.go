@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 )
 
@@ -54,6 +55,9 @@ func (s *Scan) runAhead(ctx *sql.Context, rows storedRows, tests []sqltype.Test,
 	for {
 		batch := <-batches
 		*count += batch.read
+		if err := executor.Spend(ctx, batch.read); err != nil {
+			return err
+		}
 		for row := range batch.kept {
 			for i, slot := range slots {
 				frame[slot] = batch.values[row*len(slots)+i]

@@ -12,7 +12,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
-	"bulkhead/internal/sql/pushdown"
+	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/pushdown/exact"
 	"bulkhead/internal/sql/session"
 )
@@ -23,7 +23,7 @@ const maxLayouts = 4096
 // Provider finds databases and tables in the snapshot of the statement's transaction.
 type Provider struct {
 	catalog   *catalog.Catalog
-	pushdown  pushdown.Client
+	nodes     *parallel.Service
 	functions map[string]sql.Function
 	rowIDs    atomic.Uint64
 
@@ -34,7 +34,7 @@ type Provider struct {
 var _ sql.FunctionProvider = (*Provider)(nil)
 
 // NewProvider returns the provider of one node.
-func NewProvider(c *catalog.Catalog, nodes pushdown.Client) *Provider {
+func NewProvider(c *catalog.Catalog, nodes *parallel.Service) *Provider {
 	functions := exact.Functions()
 	functions["load_file"] = sql.FunctionN{Name: "load_file", Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 		return nil, fault.NotSupported("LOAD_FILE")
@@ -42,7 +42,7 @@ func NewProvider(c *catalog.Catalog, nodes pushdown.Client) *Provider {
 	for _, f := range session.Functions() {
 		functions[f.FunctionName()] = f
 	}
-	return &Provider{catalog: c, pushdown: nodes, functions: functions, layouts: map[schema.TableID]*layout{}}
+	return &Provider{catalog: c, nodes: nodes, functions: functions, layouts: map[schema.TableID]*layout{}}
 }
 
 // Function returns the functions that replace the engine's.

@@ -81,7 +81,11 @@ func (t *Table) isZoned(position int) bool { return t.zone != time.UTC && t.isTi
 
 // describe gives the form in which an expression travels to the nodes, with the values that other slots have now.
 func (s *Scan) describe(ctx *sql.Context, e sql.Expression, frame sql.Row) (pushdown.Expr, bool) {
-	return pushdown.Describe(ctx, e, func(field *expression.GetField) (pushdown.Expr, bool) {
+	return pushdown.Describe(ctx, s.Table.stored, e, func(e sql.Expression) (pushdown.Expr, bool) {
+		field, ok := e.(*expression.GetField)
+		if !ok {
+			return pushdown.Expr{}, false
+		}
 		if position, ok := s.position(field); ok {
 			return pushdown.Column(position), !s.Table.isZoned(position)
 		}
@@ -123,12 +127,18 @@ func (s *Scan) pushed(ctx *sql.Context, frame sql.Row) (f pushdown.Filter, all b
 			f.Conditions = append(f.Conditions, described)
 		}
 	}
+	if slices.ContainsFunc(f.Conditions, pushdown.Expr.ReadsSettings) {
+		f.Settings = Settings(ctx)
+	}
 	return f, all
 }
 
 // Run implements executor.Operator.
 func (s *Scan) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 	t := s.Table
+	if err := executor.Spend(ctx, s.openingCost()); err != nil {
+		return err
+	}
 	var seen *seenRows
 	if session.Of(ctx).Writes() && t.losesIdentity() {
 		seen = t.seen(ctx)
@@ -151,7 +161,9 @@ func (s *Scan) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 		if count++; count == manyRows {
 			tests, conditions = s.quickTests(ctx)
 		}
-		if !passes(tests, stored) {
+		if err := executor.SpendOnRow(ctx, count); err != nil {
+			return err
+		} else if !passes(tests, stored) {
 			continue
 		} else if err := documents.reserve(ctx, stored); err != nil {
 			return err

@@ -7,7 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/sql/pushdown"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/table"
 )
 
@@ -67,14 +68,12 @@ func (t *Table) isSmaller(ctx context.Context, stored table.Table, rows int64) b
 }
 
 func (t *Table) count(ctx context.Context, stored table.Table, index int, spans []table.Span) (int64, error) {
-	groups, err := t.provider.pushdown.Aggregate(ctx, pushdown.Query{
-		Filter:     pushdown.Filter{Table: t.stored, Index: index},
-		Snapshot:   stored.Txn.Snapshot(t.stored),
-		Spans:      spans,
-		Aggregates: []pushdown.Aggregate{pushdown.CountRows()},
-	})
-	if err != nil {
-		return 0, err
-	}
-	return groups[0].States[0].Total.Count, nil
+	scan := t.nodesScan(stored)
+	scan.Filter.Index, scan.Spans = index, spans
+	q := parallel.Query{Frame: &schema.Table{}}
+	count := q.AddSlot(schema.Type{Kind: schema.Int, Bits: 64})
+	q.Root, q.Slots = &parallel.Group{Input: scan, Aggregates: []parallel.Aggregate{{Func: parallel.Count, Argument: -1, Slot: count}}}, []int{count}
+	frame := sql.Row{int64(0)}
+	_, err := t.provider.nodes.Run(ctx, q, frame, func() error { return nil })
+	return frame[count].(int64), err
 }

@@ -94,9 +94,7 @@ func (s *Sum) Result(ctx *sql.Context, t *Total) any {
 	case !exactly:
 		return t.float
 	}
-	t.carry()
-	sum := apd.New(0, int32(-sqlexpr.Scale(ctx, s.Argument())%types.DecimalTypeMaxScale)) // the engine gives the most places to what it knows nothing of
-	_, _ = apd.BaseContext.Add(sum, sum, &t.large)                                        // as in addLarge
+	sum := t.Exact(sqlexpr.Scale(ctx, s.Argument()))
 	if s.average {
 		return sqlexpr.Quotient(sum, apd.New(t.Count, 0))
 	}

@@ -3,8 +3,6 @@
 package exact
 
 import (
-	"encoding/binary"
-	"io"
 	"math"
 
 	"github.com/cockroachdb/apd/v3"
@@ -44,8 +42,6 @@ func (t *Total) carry() {
 	}
 	t.small = 0
 }
-
-func (t *Total) hasLarge() bool { return !t.large.IsZero() || t.large.Exponent != 0 }
 
 func (t *Total) addLarge(d *apd.Decimal) {
 	_, _ = apd.BaseContext.Add(&t.large, &t.large, d) // fails only on exponents far beyond SQL's
@@ -91,9 +87,6 @@ func (t *Total) addFloat(x float64) {
 	t.float, t.lost = sum, t.lost+((t.float-(sum-added))+(x-added))
 }
 
-// Compensate gives a sum of DOUBLEs back what its roundings dropped, so that the order of its terms no longer shows.
-func (t *Total) Compensate() { t.float, t.lost = t.float+t.lost, 0 }
-
 // Overflowed reports whether a sum of DOUBLEs has left their range.
 func (t *Total) Overflowed() bool { return math.IsInf(t.float, 0) || math.IsNaN(t.float) }
 
@@ -114,39 +107,21 @@ func asInt(value any) (int64, bool) {
 	}
 }
 
-// Merge adds another total.
-func (t *Total) Merge(other *Total) {
-	if t.addSmall(other.small, other.scale); other.hasLarge() {
-		t.addLarge(&other.large)
-	}
-	t.Count += other.Count
-	t.addFloat(other.float)
-	t.lost += other.lost
+// AddDouble adds a sum of DOUBLEs, with what its roundings dropped.
+func (t *Total) AddDouble(sum, lost float64) {
+	t.Count++
+	t.addFloat(sum)
+	t.lost += lost
 }
 
-// MarshalBinary lets a total travel to another node.
-func (t *Total) MarshalBinary() ([]byte, error) {
-	data := make([]byte, 0, fixedBytes)
-	for _, word := range [...]uint64{uint64(t.Count), math.Float64bits(t.float), uint64(t.small), uint64(t.scale), math.Float64bits(t.lost)} {
-		data = binary.LittleEndian.AppendUint64(data, word)
-	}
-	if t.hasLarge() {
-		data = t.large.Append(data, 'G')
-	}
-	return data, nil
-}
+// Double returns the sum of the DOUBLEs, and what its roundings dropped. Together they no longer show the order of the terms.
+func (t *Total) Double() (sum, lost float64) { return t.float, t.lost }
 
-const fixedBytes = 40
-
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (t *Total) UnmarshalBinary(data []byte) (err error) {
-	if len(data) < fixedBytes {
-		return io.ErrUnexpectedEOF
-	}
-	word := binary.LittleEndian.Uint64
-	*t = Total{Count: int64(word(data)), float: math.Float64frombits(word(data[8:])), small: int64(word(data[16:])), scale: int32(word(data[24:]))}
-	if t.lost = math.Float64frombits(word(data[32:])); len(data) > fixedBytes {
-		_, _, err = t.large.SetString(string(data[fixedBytes:]))
-	}
-	return err
+// Exact returns the sum of the exact numbers, with at least so many places. The engine gives the most places to what it
+// knows nothing of, so those count as none.
+func (t *Total) Exact(scale int) *apd.Decimal {
+	t.carry()
+	sum := apd.New(0, int32(-scale%types.DecimalTypeMaxScale))
+	_, _ = apd.BaseContext.Add(sum, sum, &t.large) // as in addLarge
+	return sum
 }
