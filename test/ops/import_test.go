@@ -60,7 +60,7 @@ func TestExitCodesTellFinalFromRetryable(t *testing.T) {
 	hold := s.Hook(holdClaimed)
 	holder := s.run("import", "t", s.file(20, 29))
 	hold.Reached()
-	waiter := s.run("import", "t", s.file(30, 39), "--lock-wait", "1s").exits(75)
+	waiter := s.run("import", "t", s.file(30, 39), "--with", "replace_where=id >= 30", "--lock-wait", "1s").exits(75)
 	require.Contains(t, waiter.stderr.String(), "waiting for job")
 	hold.Release()
 	holder.exits(0)
@@ -156,7 +156,8 @@ func TestDetachFollowAndCancel(t *testing.T) {
 	s := newSession(t, shared.Get(t))
 	hold := s.Hook(holdClaimed)
 	submit := func(first int) (uint64, string) {
-		job := decode[sqlclient.Job](s.run("import", "t", s.file(first, first+9), "--detach", "--json").exits(0))
+		alone := "replace_where=id >= " + strconv.Itoa(first) // such a job needs the table to itself
+		job := decode[sqlclient.Job](s.run("import", "t", s.file(first, first+9), "--with", alone, "--detach", "--json").exits(0))
 		return job.ID, strconv.FormatUint(job.ID, 10)
 	}
 	holderID, holder := submit(1)

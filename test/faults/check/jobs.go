@@ -147,6 +147,9 @@ func (c *checker) mayShare(a, b history.Job) bool {
 		if job.Night < history.FirstCorrection {
 			return job.Night > 0, false
 		}
+		if job.Night-history.FirstCorrection >= len(c.Corrections.Jobs) {
+			return false, true
+		}
 		correction := c.Corrections.Jobs[job.Night-history.FirstCorrection]
 		return correction == history.Correction{}, correction.Delete
 	}
