@@ -24,7 +24,10 @@ const lookEvery = 100 * time.Millisecond
 // Reserve is the space that a kind of writer leaves free: so many bytes, or a share of a small disk.
 type Reserve struct{ bytes, oneIn uint64 }
 
-// ForFiles is the largest reserve, so that rows can still be written when an import no longer fits.
+// ForHistory is the room below which old versions and dropped tables are given up, well before any writer stops.
+func ForHistory() Reserve { return Reserve{2 << 30, 5} }
+
+// ForFiles is the largest reserve of a writer, so that rows can still be written when an import no longer fits.
 func ForFiles() Reserve { return Reserve{512 << 20, 10} }
 
 // ForRows leaves the log room to end transactions, and to collect dropped tables.
@@ -61,7 +64,7 @@ func (r Reserve) Check(dir string) error {
 	if err != nil {
 		return err
 	}
-	if usable == 0 || (r == ForFiles() && testhook.On("disk-full")) {
+	if usable == 0 || ((r == ForFiles() || r == ForHistory()) && testhook.On("disk-full")) {
 		return fault.New(fault.NoSpace, "the disk that holds %s is full: %d MiB are left", dir, free>>20)
 	}
 	return nil

@@ -50,7 +50,7 @@ func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
 	}
 	chosen, err := spec.Backup.Select(ctx, place, r.From, r.To)
 	if err == nil && !r.DryRun {
-		err = s.checkRestore(ctx, r, chosen)
+		err = s.makeRoom(ctx, s.checkRestore(ctx, r, chosen))
 	}
 	if err != nil {
 		return catalog.Job{}, err

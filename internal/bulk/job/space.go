@@ -104,3 +104,12 @@ func shortOfRoom(layout *placement.Map, disks map[placement.NodeID]worker.Disk, 
 	}
 	return 0, false
 }
+
+// makeRoom has the past given up if a job has failed for lack of room, and adds that to its error.
+func (s *Service) makeRoom(ctx context.Context, failure error) error {
+	settings := s.Catalog.Settings()
+	if !fault.Is(failure, fault.NoSpace) || s.Catalog.NoteShortDisk(ctx) != nil || settings.Reach() == settings.FloorLag() {
+		return failure
+	}
+	return fault.New(fault.NoSpace, "%w; any old versions and dropped tables will now be removed, which takes a few minutes", failure)
+}

@@ -83,7 +83,7 @@ type Catalog struct {
 	keeper keeper
 	// confirmed is open once Reached has been called.
 	confirmed confirmed
-	stamps    batch.Batcher[RowLocks, stamp]
+	stamps    batch.Batcher[stampRequest, stamp]
 	// view is the newest that Now has read.
 	view atomic.Pointer[View]
 	// member is this process, once it has joined.

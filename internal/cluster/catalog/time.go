@@ -18,29 +18,39 @@ type stamp struct {
 	lastLocked mvcc.Timestamp
 }
 
+// stampRequest is one caller's part of a metarpc.StampRequest.
+type stampRequest struct {
+	commits bool
+	locks   RowLocks
+}
+
 // RowLocks is what CommitStamp tells the meta.
 type RowLocks = metarpc.RowLocks
 
 // Now returns a timestamp that is higher than any given out before the call, on
 // any node, and the tables as of exactly that timestamp.
 func (c *Catalog) Now(ctx context.Context) (mvcc.Timestamp, *View, error) {
-	s, err := c.stamps.Do(ctx, RowLocks{})
+	s, err := c.stamps.Do(ctx, stampRequest{})
 	return s.at, s.view, err
 }
 
 // CommitStamp is Now for a commit, and records its locks. No commit between lastLocked and at has locked what it has written.
 func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks) (at, lastLocked mvcc.Timestamp, view *View, err error) {
-	s, err := c.stamps.Do(ctx, locks)
+	s, err := c.stamps.Do(ctx, stampRequest{true, locks})
 	if err == nil {
 		err = c.keep(ctx, s.at.Revision())
 	}
 	return s.at, s.lastLocked, s.view, err
 }
 
-func (c *Catalog) fetchStamps(requests []RowLocks) ([]stamp, error) {
+func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 	request := metarpc.StampRequest{Count: len(requests)}
-	if slices.ContainsFunc(requests, func(l RowLocks) bool { return len(l.Locked)+len(l.Written) > 0 }) {
-		request.Locks = requests
+	hasLocks := slices.ContainsFunc(requests, func(r stampRequest) bool { return len(r.locks.Locked)+len(r.locks.Written) > 0 })
+	for _, r := range requests {
+		request.Commits = request.Commits || r.commits
+		if hasLocks {
+			request.Locks = append(request.Locks, r.locks)
+		}
 	}
 	got, err := call(c.life, c.metas, metarpc.Timestamps, request, hedgeAfter/2) // so that it waits at another meta when an election ends
 	if err != nil {

@@ -44,6 +44,7 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.Commit, (*term).commit)
 	elected(s, calls, metarpc.Timestamps, (*term).timestamps)
 	elected(s, calls, metarpc.Sync, (*term).sync)
+	elected(s, calls, metarpc.MomentAt, (*term).momentAt)
 	elected(s, calls, metarpc.Join, (*term).join)
 	elected(s, calls, metarpc.MarkBorn, (*term).markBorn)
 	elected(s, calls, metarpc.TakeIDs, (*term).takeIDs)

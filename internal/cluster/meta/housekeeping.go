@@ -2,6 +2,7 @@ package meta
 
 import (
 	"errors"
+	"log/slog"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,6 +24,10 @@ const (
 	// historyAge is how long etcd keeps old revisions for transitions under way, which otherwise start again.
 	historyAge   = time.Minute
 	collectEvery = 20 * time.Second
+	// shortFor is how long the past stays short after a disk was. That leaves time to drop a table.
+	shortFor = 10 * time.Minute
+	// baseLife lets a daily backup fail once and still be incremental. It is also what one last backup costs the disks.
+	baseLife = 50 * time.Hour
 )
 
 // housekeeper raises the safe point, and keeps the catalog from growing.
@@ -35,6 +40,7 @@ type housekeeper struct {
 	labelsTrimmedAt time.Duration
 	// pastTrimmedAt is the Elapsed time at which this term last trimmed the log of the past, or 0.
 	pastTrimmedAt time.Duration
+	wasShort      bool
 }
 
 func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
@@ -45,19 +51,19 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	if n := len(h.ticks); n > 0 && h.elapsed() < h.ticks[n-1].Elapsed+interval {
 		return nil
 	}
-	if err := h.tick(interval, max(reach, receiptAge)); err != nil {
+	if err := h.tick(interval, max(reach, receiptAge, shortFor)); err != nil {
 		return err
 	}
 	now := h.elapsed()
 	ago := func(age time.Duration) int64 { return h.ticks.RevisionAt(now - age) }
-	limits := fence.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
-	err := h.update(func(tx *kv.Tx) error {
-		fence.ExpireBases(tx, time.Now(), false)
-		return nil
-	})
+	short, err := h.giveUpBases(ago(shortFor))
 	if err != nil {
 		return err
 	}
+	if short {
+		reach = lag
+	}
+	limits := fence.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
 	floor, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, limits, state.Map) })
 	if err != nil {
 		return err
@@ -66,6 +72,26 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	compactTo := min(min(floor, state.SafePoints.Floor).Revision(), ago(min(lag, historyAge)))
 	return errors.Join(h.compact(compactTo), h.dropReceipts(ago(receiptAge)),
 		h.trimHistory(), h.trimBadRows(), h.trimLabels(now), h.trimPast(now, reach))
+}
+
+// giveUpBases lets go of the backups that no other will follow. It reports whether room is short, on a node since a
+// revision or in the catalog, and then lets go of all but the latest minutes'.
+func (h *housekeeper) giveUpBases(since int64) (short bool, _ error) {
+	full := h.etcd.Backend().SizeInUse() > quota()/2
+	short, err := result(h.term, func(tx *kv.Tx) bool {
+		short := full || fence.LastShortDisk(tx) > since
+		life := baseLife
+		if short {
+			life = shortFor // full backups every five minutes would not help
+		}
+		fence.ExpireBases(tx, time.Now().Add(-life))
+		return short
+	})
+	if short && !h.wasShort {
+		slog.Warn("a disk or the catalog is short of room, so old versions and dropped tables are given up")
+	}
+	h.wasShort = short
+	return short, err
 }
 
 // trimPast reads the whole log of the past, so it waits until a share of that can go.
@@ -79,7 +105,11 @@ func (h *housekeeper) trimPast(now, reach time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return inBatches(h.term, expired, func(tx *kv.Tx, entry kv.Entry) error {
+	moments, err := result(h.term, fence.ExpiredMoments)
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, append(expired, moments...), func(tx *kv.Tx, entry kv.Entry) error {
 		fence.ForgetPast(tx, entry)
 		return nil
 	})
@@ -108,7 +138,8 @@ func (h *housekeeper) tick(interval, reach time.Duration) error {
 	if err != nil {
 		return err
 	}
-	tick := fence.Tick{Elapsed: h.elapsed(), Time: time.Now().UnixMilli(), Revision: revision}
+	noted := h.oracle.moments.note(mvcc.At(revision, 0), false)
+	tick := fence.Tick{Elapsed: h.elapsed(), Time: noted.UnixMilli(), Revision: revision}
 	err = h.update(func(tx *kv.Tx) error {
 		fence.AddTick(tx, tick)
 		return nil

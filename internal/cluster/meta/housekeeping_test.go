@@ -11,6 +11,32 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
+func TestThePastReachesBackADayUnlessADiskIsShort(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	h := &housekeeper{term: &term{session: &session{etcd: store.verifier.etcd, store: store}, ctx: t.Context()}}
+	safePointAfter := func(wait time.Duration) int64 {
+		for range 3 {
+			h.clock.elapsed.Add(int64(wait / 3))
+			require.NoError(t, h.collectGarbage(fence.NewState()))
+		}
+		oldest, err := fence.ReadOldest(t.Context(), store, fence.Oldest{})
+		require.NoError(t, err)
+		return oldest.Highest().Revision()
+	}
+	first := write(t, store, []byte{1}, "key")
+	require.Less(t, safePointAfter(23*time.Hour), first)
+	require.Greater(t, safePointAfter(12*time.Hour), first)
+
+	second := write(t, store, []byte{2}, "key")
+	require.Less(t, safePointAfter(time.Hour), second)
+	require.NoError(t, h.update(func(tx *kv.Tx) error {
+		fence.NoteShortDisk(tx, 0)
+		return nil
+	}))
+	require.Greater(t, safePointAfter(time.Minute), second)
+}
+
 func TestElectionsDoNotRestartTheRetention(t *testing.T) {
 	t.Parallel()
 	const retention = time.Second

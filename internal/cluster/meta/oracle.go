@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,6 +16,8 @@ import (
 
 // electedKey is written to begin a term. The revision of that write names the term.
 const electedKey = "elected"
+
+var errNotElected = fault.New(fault.Unavailable, "this meta is no longer elected")
 
 // lockSlots keeps it rare that two rows share one, which costs a transaction a needless validation.
 const lockSlots = 1 << 18
@@ -31,6 +34,7 @@ type oracle struct {
 	last    mvcc.Timestamp
 	// lockedAt has the last commit timestamp of a lock, by its hash.
 	lockedAt [lockSlots]mvcc.Timestamp
+	moments  moments
 }
 
 // elect also raises the revision, which gives the counter a fresh start.
@@ -40,6 +44,7 @@ func (o *oracle) elect(ctx context.Context) error {
 		o.deposed()
 	}
 	o.elected.Store(revision)
+	o.moments.note(mvcc.At(revision, 0), false)
 	return err
 }
 
@@ -61,7 +66,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 	}
 	if writtenAt(0) != o.elected.Load() {
 		o.deposed()
-		return nil, fault.New(fault.Unavailable, "this meta is no longer elected")
+		return nil, errNotElected
 	}
 
 	last := max(o.last, mvcc.At(got.Header.Revision, 0))
@@ -75,6 +80,11 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		return nil, cmp.Or[error](o.elect(ctx), fault.New(fault.Unavailable, "the timestamps of revision %d are used up", got.Header.Revision))
 	}
 	o.last = last
+	if slices.ContainsFunc(requests, func(r metarpc.StampRequest) bool { return r.Commits }) {
+		o.moments.note(last, true)
+	} else {
+		o.moments.note(mvcc.At(writtenAt(1), 0), true) // in case the write's own call has not come to that
+	}
 	for i, request := range requests {
 		for n, locks := range request.Locks {
 			stamps[i].LastLocked = append(stamps[i].LastLocked, o.exchange(locks, stamps[i].First+mvcc.Timestamp(n)))

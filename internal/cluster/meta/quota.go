@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,6 +12,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 )
 
 // etcd's own quota refuses every write once it is passed, also those that end jobs, elect a meta
@@ -50,7 +52,11 @@ func (t *term) commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
 		return kv.Committed{}, nil
 	}
 	c.Guards = append(c.Guards, kv.Guard{Span: kv.Span{Key: electedKey}, Revision: t.oracle.elected.Load()})
-	return t.store.Commit(ctx, c)
+	done, err := t.store.Commit(ctx, c)
+	if done.OK && slices.ContainsFunc(c.Writes, func(w kv.Write) bool { return w.Key == fence.SchemaStamp }) {
+		t.oracle.moments.note(mvcc.At(done.Revision, 0), true)
+	}
+	return done, err
 }
 
 // clearAlarms lifts the NOSPACE alarm of a catalog that filled up before 0.4, and reports whether none is left.

@@ -24,7 +24,7 @@ func Respell(text string, options sqlparser.ParserOptions) (string, error) {
 		respelled.WriteString(with)
 		copied = t.at + len(t.text)
 	}
-	var last token
+	var beforeLast, last token
 	var namesAccounts bool // in which @'host' is no variable
 	for t := range statementTokens(text, options) {
 		if t.kind != commentToken {
@@ -38,6 +38,8 @@ func Respell(text string, options sqlparser.ParserOptions) (string, error) {
 			} else if closed {
 				replace(t, "`"+name+"`") // it would take @'a' for a variable without a name, and an alias
 			}
+		case t.is("timestamp") && last.is("of") && beforeLast.is("as"):
+			replace(t, " ") // it would take the word only before a string
 		case t.is("n") && strings.HasPrefix(text[t.at+1:], "'") && last.text != "." && last.text != "@":
 			replace(t, " _utf8mb3 ") // it would take N'a' for a column and an alias
 		case t.kind == stringToken && (strings.Contains(t.text, `\%`) || strings.Contains(t.text, `\_`)):
@@ -53,7 +55,7 @@ func Respell(text string, options sqlparser.ParserOptions) (string, error) {
 			return "", ErrTooDeep
 		}
 		if t.kind != commentToken && t.text != ";" {
-			last = t
+			beforeLast, last = last, t
 		}
 	}
 	if copied == 0 {

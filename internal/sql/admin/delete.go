@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -37,6 +38,9 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 	name, isTable := from.Expr.(ast.TableName)
 	if !isTable || stmt.Limit != nil {
 		return nil, fault.NotSupported("a job with a LIMIT")
+	}
+	if backend.ReadsPast(from) {
+		return nil, fault.NotSupported("a job with AS OF")
 	}
 	var where ast.Expr = ast.BoolVal(true)
 	if stmt.Where != nil {

@@ -233,6 +233,7 @@ func (b *binder) aliased(s *scope, e *ast.AliasedTableExpr) *source {
 	case ast.TableName:
 		name := table.Name.String()
 		if common := s.common.find(name); common != nil && table.DbQualifier.IsEmpty() {
+			refusePast(e)
 			return b.derived(cmp.Or(alias, name), b.commonQuery(common), common.Columns)
 		}
 		if strings.EqualFold(name, "dual") && table.DbQualifier.IsEmpty() {
@@ -268,11 +269,15 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 
 // table has the engine find a table, and check the user's privileges on it.
 func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
-	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: b.toOpen(e, name), Expr: name, AsOf: e.AsOf})
-	t.reference, t.database = e, cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
+	timed := b.withTime(e)
+	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: b.toOpen(e, name), Expr: name, AsOf: timed.AsOf})
+	t.reference, t.database = timed, cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
 	b.read = append(b.read, t)
 	if resolved, ok := t.node.(*plan.ResolvedTable); ok {
 		t.table, _ = resolved.UnderlyingTable().(*backend.Table)
+	}
+	if t.table == nil {
+		refusePast(e)
 	}
 	for ordinal, c := range t.columns {
 		if t.table != nil && types.IsTimespan(c.Type) {

@@ -172,7 +172,7 @@ func (b *binder) update(e *ast.Update) sql.Node {
 }
 
 func checkWritable(t *source, among *relation) {
-	if t.reference == nil || t.table == nil && len(among.tables) > 1 {
+	if t.reference == nil || t.table == nil && len(among.tables) > 1 || t.table != nil && t.table.IsPast() {
 		refuse(mysql.ERNonUpdateableTable, "The target table %s is not updatable", t.name)
 	}
 }

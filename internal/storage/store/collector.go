@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
 )
@@ -14,6 +15,8 @@ type collector struct {
 	seen fence.SafePoints
 	// done has the shards that were found clean at those safe points.
 	done map[int]bool
+	// notedShort is when the catalog was last told that the disk is short.
+	notedShort time.Time
 }
 
 func (s *collector) refresh(ctx context.Context) (err error) {

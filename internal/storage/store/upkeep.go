@@ -30,7 +30,7 @@ func (s *Store) upkeep() {
 		case <-ctx.Done():
 			return
 		}
-		err := gc.expectDrops(ctx)
+		err := errors.Join(gc.giveUpHistory(ctx), gc.expectDrops(ctx))
 		for _, id := range s.host.Shards() {
 			if s.host.Leads(id) {
 				err = errors.Join(err, s.linkEnded(ctx, id), gc.collect(ctx, id))

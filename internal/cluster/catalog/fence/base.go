@@ -11,11 +11,7 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-const (
-	basePrefix = "backup-base/"
-	// baseLife lets a daily backup fail once and still be incremental. It is also what one last backup costs the disks.
-	baseLife = 50 * time.Hour
-)
+const basePrefix = "backup-base/"
 
 // Base is the latest backup of a scope to a place. It holds its tables' safe points, so that the next backup there can
 // find every row that has been deleted since. It is only a wish: without it, the next backup is a full one.
@@ -49,10 +45,10 @@ func FindBase(tx *kv.Tx, place string, scope Name) (base Base) {
 	return base
 }
 
-// ExpireBases deletes those that are too old, or all.
-func ExpireBases(tx *kv.Tx, now time.Time, all bool) {
+// ExpireBases deletes those that were taken before a time.
+func ExpireBases(tx *kv.Tx, before time.Time) {
 	for _, base := range kv.List[Base](tx, basePrefix) {
-		if all || now.Sub(base.TakenAt) > baseLife {
+		if base.TakenAt.Before(before) {
 			tx.Delete(baseKey(base.Place, base.Scope))
 		}
 	}

@@ -64,19 +64,24 @@ func logChange(tx *kv.Tx, id schema.TableID, nextGeneration uint64) {
 
 // loggedDefinition returns a table as it was when one of its generations ended.
 func loggedDefinition(tx *kv.Tx, id schema.TableID, generation uint64) (*schema.Table, bool) {
-	key := definitionKey(id, generation)
-	var compressed []byte
-	if !tx.Get(key, &compressed) {
+	entries := tx.Peek(definitionKey(id, generation)) // such keys all have one length
+	if len(entries) == 0 {
 		return nil, false
 	}
+	return decodeDefinition(tx, entries[0]), true
+}
+
+func decodeDefinition(tx *kv.Tx, entry kv.Entry) *schema.Table {
+	var compressed []byte
+	tx.Decode(entry, &compressed)
 	encoded, err := s2.Decode(nil, compressed)
 	tx.Fail(err)
 	t := new(schema.Table)
-	tx.Decode(kv.Entry{Key: key, Value: encoded}, t)
+	tx.Decode(kv.Entry{Key: entry.Key, Value: encoded}, t)
 	if t.Shards == 0 {
 		t.Shards = firstShards(tx)
 	}
-	return t, true
+	return t
 }
 
 // pastTable is a table as it was up to a revision. It is nil if it did not exist, or if the log does not reach so far.
@@ -156,3 +161,43 @@ func ForgetPast(tx *kv.Tx, entry kv.Entry) {
 		forgetTable(tx, tableOfEntry(tx, entry))
 	}
 }
+
+// tableNamedAt is TableAt for the table that had a name then.
+func tableNamedAt(tx *kv.Tx, name Name, at mvcc.Timestamp) (*schema.Table, error) {
+	named := func(id schema.TableID) (*schema.Table, error) {
+		t, err := TableAt(tx, id, at)
+		if t == nil || !NameOf(t).overlaps(name) {
+			return nil, err
+		}
+		return t, nil
+	}
+	for _, id := range resolve(tx, name) {
+		if t, err := named(id); t != nil || err != nil {
+			return t, err
+		}
+	}
+	// A table that has lost the name since has logged a definition with it.
+	for _, entry := range tx.Peek(definitionPrefix) {
+		if entry.Revision <= at.Revision() || !NameOf(decodeDefinition(tx, entry)).overlaps(name) {
+			continue
+		}
+		if t, err := named(tableOfEntry(tx, entry)); t != nil || err != nil {
+			return t, err
+		}
+	}
+	return nil, nil
+}
+
+// shortKey is written whenever a disk is short of room.
+const shortKey = "past-short"
+
+// NoteShortDisk has the elected meta give up the past, as far as the Floor, for a while. It does nothing if
+// that has been asked for since a revision that the caller has seen.
+func NoteShortDisk(tx *kv.Tx, seen int64) {
+	if tx.WrittenAt(shortKey) <= seen {
+		tx.Put(shortKey, true)
+	}
+}
+
+// LastShortDisk returns the revision of the last NoteShortDisk, or 0.
+func LastShortDisk(tx *kv.Tx) int64 { return tx.WrittenAt(shortKey) }

@@ -29,7 +29,7 @@ type Settings struct {
 
 // The defaults of the settings that the catalog itself uses.
 const (
-	DefaultRetention    = 2 * time.Minute
+	DefaultRetention    = 24 * time.Hour
 	DefaultEraseAfter   = 28 * 24 * time.Hour
 	DefaultRebuildAfter = 5 * time.Minute
 	DefaultStallLimit   = time.Minute

@@ -72,6 +72,16 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 	return v, nil
 }
 
+// viewOf returns a view of one table, or of none.
+func viewOf(t *schema.Table, losses Losses) *View {
+	v := &View{Losses: losses}
+	if t != nil {
+		v.byID = map[schema.TableID]*schema.Table{t.ID: t}
+		v.byName = map[[2]string]*schema.Table{{fold(t.Database), fold(t.Name)}: t}
+	}
+	return v
+}
+
 // completeShards gives the tables whose records name no shard count the cluster's first, which never changes.
 func (v *View) completeShards(ctx context.Context, store kv.Store) error {
 	return kv.ReadAt(ctx, store, 0, func(tx *kv.Tx) {

@@ -74,6 +74,8 @@ func AnswerSightings(server *wire.Server, client *wire.Client) {
 type StampRequest struct {
 	Count int
 	Locks []RowLocks
+	// Commits is set if one of them is for a commit.
+	Commits bool `cbor:",omitempty"`
 }
 
 // RowLocks names, by hashes, what a committing transaction has only locked, and what it has written.

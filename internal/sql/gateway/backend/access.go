@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -19,30 +20,51 @@ type access struct {
 	// Hint is USE, FORCE or IGNORE, as the parser spells it.
 	Hint    string
 	Indexes []string
+	// Then is the statement's own AS OF, or zero.
+	Then time.Time `json:",omitzero"`
+}
+
+// ReadsPast reports whether a reference has an AS OF that the statement gave it. An annotation is marked by All,
+// which no statement may set.
+func ReadsPast(reference *sqlparser.AliasedTableExpr) bool {
+	return reference.AsOf != nil && !reference.AsOf.All
 }
 
 // Annotate attaches a reference's index hints to it, and FOR UPDATE if lock is set.
 func Annotate(reference *sqlparser.AliasedTableExpr, lock bool) error {
+	if lock && ReadsPast(reference) {
+		return fault.NotSupported("a locking read with AS OF")
+	}
 	if _, isTable := reference.Expr.(sqlparser.TableName); !isTable || reference.AsOf != nil {
 		return nil
 	}
-	how := access{Lock: lock}
+	if reference.Hints == nil && !lock {
+		return nil
+	}
+	return annotate(reference, access{Lock: lock})
+}
+
+// InPast returns a copy of a reference that reads its table as it was at an instant, or if that is zero as it is now.
+func InPast(reference *sqlparser.AliasedTableExpr, then time.Time) (*sqlparser.AliasedTableExpr, error) {
+	annotated := *reference
+	return &annotated, annotate(&annotated, access{Then: then.UTC()})
+}
+
+func annotate(reference *sqlparser.AliasedTableExpr, how access) error {
 	if hints := reference.Hints; hints != nil {
 		how.Hint = hints.Type
 		for _, name := range hints.Indexes {
 			how.Indexes = append(how.Indexes, name.String())
 		}
-	} else if !lock {
-		return nil
 	}
 	annotation, err := json.Marshal(how)
-	reference.AsOf = &sqlparser.AsOf{Time: sqlparser.NewStrVal(annotation)}
+	reference.AsOf = &sqlparser.AsOf{Time: sqlparser.NewStrVal(annotation), All: true}
 	return err
 }
 
 func parseAccess(annotation any) (how access, err error) {
 	if text, _ := annotation.(string); json.Unmarshal([]byte(text), &how) != nil {
-		return how, fault.NotSupported("AS OF")
+		return how, fault.NotSupported("AS OF in this statement")
 	}
 	return how, nil
 }

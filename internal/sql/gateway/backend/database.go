@@ -36,6 +36,9 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, annotat
 	if err != nil {
 		return nil, false, err
 	}
+	if !how.Then.IsZero() {
+		return d.pastTable(ctx, name, how)
+	}
 	return d.table(ctx, name, how)
 }
 
@@ -66,8 +69,10 @@ func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
 	return names, nil
 }
 
-func (d database) GetTableNamesAsOf(*sql.Context, any) ([]string, error) {
-	return nil, fault.NotSupported("AS OF")
+// GetTableNamesAsOf is asked for SHOW TABLES AS OF, and for names to suggest when an annotated table is not found.
+func (d database) GetTableNamesAsOf(_ *sql.Context, annotation any) ([]string, error) {
+	_, err := parseAccess(annotation)
+	return nil, err
 }
 
 func (d database) GetCollation(*sql.Context) sql.CollationID {

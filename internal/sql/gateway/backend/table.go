@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/data/timezone"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/txn"
 )
 
 // Table is one statement's reference to a table.
@@ -22,6 +23,8 @@ type Table struct {
 	access   access
 	// asksLock is set by FOR UPDATE and FOR SHARE. Without them a read may lock for its transaction's sake.
 	asksLock bool
+	// past reads the table in the place of the session's transaction, or is nil.
+	past     *txn.Txn
 	readable []int          // indexes, by position
 	zone     *time.Location // in which the session reads and writes TIMESTAMP
 }
@@ -97,7 +100,9 @@ func (t *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { retu
 
 func (t *Table) reader(ctx *sql.Context) (table.Table, error) {
 	tx, err := session.Reader(ctx)
-	if err == nil && t.access.Lock {
+	if t.past != nil {
+		tx = t.past
+	} else if err == nil && t.access.Lock {
 		if tx = tx.Locking(); t.asksLock {
 			session.Of(ctx).NoteLock()
 		}

@@ -1,0 +1,106 @@
+package fence
+
+import (
+	"sort"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+)
+
+const momentsPrefix = "moments/" // + the first time, inverted
+
+// Moment says that a timestamp sees all that had been committed or published by a time, in Unix microseconds.
+type Moment struct {
+	_    struct{} `cbor:",toarray"`
+	Time int64
+	At   mvcc.Timestamp
+}
+
+// Moments is what the elected meta has seen from the first one's time Through a later one. Each holds until the next.
+type Moments struct {
+	List    []Moment
+	Through int64
+	// Busy says that more may have followed before the next record was due. If none comes, those are not known.
+	Busy bool `cbor:",omitempty"`
+}
+
+// AddMoments stores a record. Each moment is stored as its distance from the last, which takes a few bytes.
+func AddMoments(tx *kv.Tx, m Moments) {
+	key, steps := momentsPrefix+inverted(m.List[0].Time), make([]Moment, len(m.List))
+	var last Moment
+	for i, moment := range m.List {
+		steps[i], last = Moment{Time: moment.Time - last.Time, At: moment.At - last.At}, moment
+	}
+	m.List = steps
+	tx.Put(key, m)
+}
+
+func decodeMoments(tx *kv.Tx, entry kv.Entry) (m Moments) {
+	tx.Decode(entry, &m)
+	for i := 1; i < len(m.List); i++ {
+		m.List[i].Time, m.List[i].At = m.List[i].Time+m.List[i-1].Time, m.List[i].At+m.List[i-1].At
+	}
+	return m
+}
+
+// MomentsBy returns the last record that had begun by a time. Its List is empty if there is none.
+func MomentsBy(tx *kv.Tx, micros int64) Moments {
+	entry, found := tx.Seek(momentsPrefix, inverted(max(micros, 0)))
+	if !found {
+		return Moments{}
+	}
+	return decodeMoments(tx, entry)
+}
+
+// At returns the timestamp that goes with a time, or 0 if that is before the first.
+func (m Moments) At(micros int64) mvcc.Timestamp {
+	n := sort.Search(len(m.List), func(i int) bool { return m.List[i].Time > micros })
+	if n == 0 {
+		return 0
+	}
+	return m.List[n-1].At
+}
+
+// ExpiredMoments lists the records that lie wholly before the tables' safe point.
+func ExpiredMoments(tx *kv.Tx) (expired []kv.Entry) {
+	safe, covered := safePoints(tx).Highest(), false
+	for _, entry := range tx.Peek(momentsPrefix) { // newest first
+		if covered {
+			expired = append(expired, entry)
+		} else if m := decodeMoments(tx, entry); len(m.List) > 0 {
+			covered = m.List[0].At <= safe
+		}
+	}
+	return expired
+}
+
+// earliestKept is the first timestamp at which every table can be read.
+func earliestKept(tx *kv.Tx) mvcc.Timestamp {
+	return max(safePoints(tx).Highest(), mvcc.At(tx.WrittenAt(pastCutKey), 0))
+}
+
+// EarliestTime returns a time from which on every table can be read. It is a tick's, so it may be some seconds late.
+func EarliestTime(tx *kv.Tx, now time.Time) time.Time {
+	earliest := earliestKept(tx)
+	for _, tick := range ReadClock(tx) {
+		if mvcc.At(tick.Revision, 0) >= earliest {
+			return time.UnixMilli(tick.Time + 1) // its time was rounded down
+		}
+	}
+	return now
+}
+
+// PastView returns a view of just the table that had a name at a timestamp, if one had. Its Losses are the present
+// ones. It is TooOld if the timestamp is before the EarliestTime.
+func PastView(tx *kv.Tx, name Name, at mvcc.Timestamp) (*View, error) {
+	if at < earliestKept(tx) {
+		return nil, fault.New(fault.TooOld, "that time is no longer kept")
+	}
+	t, err := tableNamedAt(tx, name, at)
+	if err != nil {
+		return nil, err
+	}
+	return viewOf(t, ReadLosses(tx)), nil
+}

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/mvcc"
+)
+
+// PastView returns the timestamp that goes with a time, and fence.PastView at it. A time that cannot be read is
+// fault.BadInput, and the error names others, in the same zone, that can.
+func (c *Catalog) PastView(ctx context.Context, name Name, then time.Time) (mvcc.Timestamp, *View, error) {
+	moment, err := call(ctx, c.metas, metarpc.MomentAt, then.UnixMicro(), hedgeAfter)
+	if err != nil {
+		return 0, nil, err
+	}
+	spell := func(t time.Time) string { return t.In(then.Location()).Format("'2006-01-02 15:04:05.999999'") }
+	if moment.Future {
+		return 0, nil, fault.New(fault.BadInput, "%s is in the future", spell(then))
+	}
+	if moment.UnknownUntil != 0 {
+		return 0, nil, fault.New(fault.BadInput, "a meta was lost at about %s, and with it the exact times of the last "+
+			"commits: the nearest times that can be read are %s and %s",
+			spell(then), spell(time.UnixMicro(moment.UnknownAfter)), spell(time.UnixMicro(moment.UnknownUntil)))
+	}
+	view, err := result(ctx, c, func(tx *kv.Tx) (*View, error) { return fence.PastView(tx, name, moment.At) })
+	if !fault.Is(err, fault.TooOld) {
+		return moment.At, view, err
+	}
+	earliest, err := c.EarliestTime(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	return 0, nil, fault.New(fault.BadInput, "%s is no longer kept: the earliest time is %s", spell(then), spell(earliest))
+}
+
+// EarliestTime is fence.EarliestTime.
+func (c *Catalog) EarliestTime(ctx context.Context) (time.Time, error) {
+	return result(ctx, c, func(tx *kv.Tx) (time.Time, error) { return fence.EarliestTime(tx, time.Now()), nil })
+}
+
+// NoteShortDisk has the old versions and dropped tables collected that no transaction or job needs.
+func (c *Catalog) NoteShortDisk(ctx context.Context) error {
+	var seen int64
+	return c.update(ctx, func(tx *kv.Tx) error {
+		if last := fence.LastShortDisk(tx); seen == 0 {
+			seen = max(last, 1)
+		}
+		fence.NoteShortDisk(tx, seen)
+		return nil
+	})
+}

@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/timezone"
+	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
+)
+
+// withTime returns a reference whose AS OF, if it has one, has been worked out.
+func (b *binder) withTime(e *ast.AliasedTableExpr) *ast.AliasedTableExpr {
+	if !backend.ReadsPast(e) {
+		return e
+	}
+	return must(backend.InPast(e, b.instant(e.AsOf.Time)))
+}
+
+// instant reads a time in the session's zone. It is zero while a statement with a placeholder for it is prepared.
+func (b *binder) instant(tree ast.Expr) time.Time {
+	if needsQuery(tree) {
+		fail(fault.NotSupported("a subquery in AS OF"))
+	}
+	toTime := &ast.ConvertType{Type: "datetime", Length: ast.NewIntVal([]byte("6"))}
+	e := b.expr(&scope{}, &ast.ConvertExpr{Name: "cast", Expr: tree, Type: toTime})
+	isPlaceholder := func(_ *sql.Context, e sql.Expression) bool {
+		_, is := e.(*expression.BindVar)
+		return is
+	}
+	if transform.InspectExpr(b.ctx, e, isPlaceholder) {
+		return time.Time{}
+	}
+	warnings := b.ctx.WarningCount()
+	clock, isTime := must(e.Eval(b.ctx, nil)).(time.Time)
+	if !isTime || b.ctx.WarningCount() > warnings || clock.Year() <= 1 {
+		fail(fault.NotSupported("AS OF anything but a date and a time, such as '2027-01-05 01:00:00',"))
+	}
+	return timezone.Instant(clock, must(session.Zone(b.ctx)))
+}
+
+// refusePast is for a clause that would be ignored, since it follows no stored table.
+func refusePast(e *ast.AliasedTableExpr) {
+	if backend.ReadsPast(e) {
+		fail(fault.NotSupported("AS OF on anything but a stored table"))
+	}
+}
