@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/fault"
 )
 
 const jobHelp = "It shows the progress, and Ctrl-C cancels the job. The exit codes are those of `bulkhead import`."
@@ -64,13 +66,36 @@ func exportCommand() *cobra.Command {
 	})
 }
 
+func undoCommand() *cobra.Command {
+	return statementCommand(&cobra.Command{
+		Use:     "undo JOB",
+		Short:   "Take back an import, a correction or a DELETE that ran as a job",
+		Long:    "Deletes the rows that JOB added, and brings back those that it removed.\n" + jobHelp,
+		Example: "  bulkhead undo 7",
+		Args:    cobra.ExactArgs(1),
+	}, func(args []string) (string, error) {
+		if _, err := strconv.ParseUint(args[0], 10, 64); err != nil {
+			return "", fault.New(fault.BadInput, "%q is not a job's id", args[0])
+		}
+		return "UNDO IMPORT JOB " + args[0], nil
+	})
+}
+
 // jobCommand runs a statement that spell makes of a name and a quoted URL.
 func jobCommand(cmd *cobra.Command, spell func(name, url string) string) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(2)
+	return statementCommand(cmd, func(args []string) (string, error) {
+		url, err := sourceURL(args[1])
+		return spell(args[0], sqlclient.QuoteText(url)), err
+	})
+}
+
+// statementCommand starts the job that spell makes of its arguments, and follows it.
+func statementCommand(cmd *cobra.Command, spell func(args []string) (string, error)) *cobra.Command {
 	given := cmd.Flags().StringArrayP("with", "w", nil, "an option of the statement, as `name[=value]`; may be repeated")
 	detach := cmd.Flags().Bool("detach", false, "print the job and leave it running")
 	return clientCommand(cmd, func(c client, args []string) error {
-		url, err := sourceURL(args[1])
+		statement, err := spell(args)
 		if err != nil {
 			return err
 		}
@@ -79,7 +104,7 @@ func jobCommand(cmd *cobra.Command, spell func(name, url string) string) *cobra.
 			return err
 		}
 		// Ctrl-C waits for the job's number, or it could not cancel the job.
-		job, err := sqlclient.Start(context.WithoutCancel(c.Context()), c.db, spell(args[0], sqlclient.QuoteText(url)), options)
+		job, err := sqlclient.Start(context.WithoutCancel(c.Context()), c.db, statement, options)
 		if err != nil {
 			return err
 		}

@@ -54,7 +54,7 @@ func Main(version string) int {
 		},
 	}
 	addGroup(root, "On one machine", demoCommand(), upCommand(), downCommand(), benchCommand())
-	addGroup(root, "Clients", importCommand(), exportCommand(), backupCommand(), restoreCommand(),
+	addGroup(root, "Clients", importCommand(), exportCommand(), backupCommand(), restoreCommand(), undoCommand(),
 		jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
 		drainCommand(), giveUpCommand(), giveUpMetaCommand(), addMetaCommand(), removeMetaCommand(), acceptLossCommand())
 	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand(), upgradeCommand())

@@ -150,6 +150,8 @@ func (c *coordinator) run(ctx context.Context) error {
 		return c.runDryRun(ctx)
 	case catalog.Delete:
 		return c.runOrBeginAgain(ctx, c.runDelete)
+	case fence.Undo:
+		return c.runOrBeginAgain(ctx, c.runUndo)
 	case fence.Backup:
 		return c.runBackup(ctx)
 	case fence.Export:

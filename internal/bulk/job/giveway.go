@@ -27,7 +27,7 @@ func (c *coordinator) mustGiveWay(ctx context.Context, failure error) bool {
 		return true
 	}
 	// Stored rows may share a value of an unfinished unique index. Their deletions then fail verification.
-	if !fault.Is(failure, fault.Corrupt) || c.spec.Removes == nil && c.spec.Options.OnDuplicate != plan.Replace {
+	if !fault.Is(failure, fault.Corrupt) || c.spec.Removes == nil && c.spec.Undoes == nil && c.spec.Options.OnDuplicate != plan.Replace {
 		return false
 	}
 	table, err := c.table(ctx)

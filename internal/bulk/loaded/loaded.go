@@ -86,6 +86,8 @@ type mark struct {
 type record struct {
 	Version   mvcc.Timestamp
 	Published bool `cbor:",omitempty"`
+	// UndoneBy is the last job that set out to take this one back. It has done so if it has been published.
+	UndoneBy uint64 `cbor:",omitempty"`
 	// Keys, if known, spans the primary keys of the job's rows. NoRows is set if its input had none.
 	Keys   *txn.Span `cbor:",omitempty"`
 	NoRows bool      `cbor:",omitempty"`

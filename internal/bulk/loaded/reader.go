@@ -114,13 +114,20 @@ func (r *reader) readRecords(ctx context.Context, marks []mark) error {
 		return nil
 	}
 	records, err := get[record](ctx, r, keys)
+	if err != nil {
+		return err
+	}
+	var undos []mark
 	for i, record := range records {
 		if recent, found := r.recent(jobs[i]); found {
 			record.complete(recent.Keys)
 		}
 		r.records[jobs[i]] = record
+		if record.UndoneBy != 0 {
+			undos = append(undos, mark{Job: record.UndoneBy})
+		}
 	}
-	return err
+	return r.readRecords(ctx, undos)
 }
 
 // recent finds a job among the table's recent imports.
@@ -132,10 +139,18 @@ func (r *reader) recent(job uint64) (schema.Import, bool) {
 	return schema.Import{}, false
 }
 
-// counts reports whether the mark's job has been published, or may have been. Its record must have been read.
+// counts reports whether the mark's job has been published, or may have been, and has not been undone.
+// Its record must have been read.
 func (r *reader) counts(m mark) bool {
-	_, isRecent := r.recent(m.Job)
-	return isRecent || r.records[m.Job].Published || r.tx.View().Losses.LostJob(r.id, m.Job)
+	if undo := r.records[m.Job].UndoneBy; undo != 0 && r.isPublished(undo) {
+		return false
+	}
+	return r.isPublished(m.Job) || r.tx.View().Losses.LostJob(r.id, m.Job)
+}
+
+func (r *reader) isPublished(job uint64) bool {
+	_, isRecent := r.recent(job)
+	return isRecent || r.records[job].Published
 }
 
 // isLost reports whether only some of the mark's rows may be left, after a loss that the operator has accepted.

@@ -125,10 +125,12 @@ func (r *reader) compact(marks []mark) []mark {
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
 }
 
-// Outcome is what a copy knows of its rows once it has staged them. Other jobs have the zero Outcome.
+// Outcome is what a copy or an undo knows of its rows once it has staged them. Other jobs have the zero Outcome.
 type Outcome struct {
 	// ChangedKeys is set for a copy that may give rows other keys than its source has.
 	ChangedKeys bool
+	// Undoes is the job whose marks no longer count once this one is published, or 0.
+	Undoes uint64
 }
 
 // Seal writes the record of a job that has claimed the table, and confirms those of the table's recent imports.
@@ -171,7 +173,13 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 			continue
 		}
 		earlier.Published = true
+		r.records[m.Job] = earlier
 		if err := r.put(r.jobKey(m.Job), earlier); err != nil {
+			return err
+		}
+	}
+	if outcome.Undoes != 0 {
+		if err := r.markUndone(ctx, outcome.Undoes, job.ID); err != nil {
 			return err
 		}
 	}
@@ -194,4 +202,13 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 		}
 	}
 	return r.put(r.jobKey(job.ID), own)
+}
+
+func (r *reader) markUndone(ctx context.Context, job, by uint64) error {
+	if err := r.readRecords(ctx, []mark{{Job: job}}); err != nil {
+		return err
+	}
+	undone := r.records[job]
+	undone.UndoneBy = by
+	return r.put(r.jobKey(job), undone)
 }

@@ -61,7 +61,10 @@ func (r *Recipe) SetsAside() bool {
 }
 
 // MayDelete reports whether the job may remove stored rows.
-func (r *Recipe) MayDelete() bool { return r.Removes != nil || r.Options.OnDuplicate == Replace }
+func (r *Recipe) MayDelete() bool {
+	_, undoes := r.Correction.Kind.(UndoLoad)
+	return r.Removes != nil || r.Options.OnDuplicate == Replace || undoes
+}
 
 // DeletionFiles bounds the files of deletions that one index has on one shard.
 func (r *Recipe) DeletionFiles() int {

@@ -30,6 +30,7 @@ var kinds = map[string]reflect.Type{
 	"only_read":    reflect.TypeFor[OnlyRead](),
 	"scan_indexed": reflect.TypeFor[ScanIndexed](),
 	"remove_rows":  reflect.TypeFor[RemoveRows](),
+	"undo_load":    reflect.TypeFor[UndoLoad](),
 	"apply_draft":  reflect.TypeFor[ApplyDraft](),
 }
 

@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -60,6 +61,8 @@ type Spec struct {
 	KeepZeroID bool `cbor:",omitempty"`
 	Options    Options
 
+	// Undoes is all that an undo has, beside LockWait and Rules.
+	Undoes *fence.PastLoad `cbor:",omitempty"`
 	// These belong to a backup, an export, a restore, and a restore's import of one table.
 	FullBackup   bool          `cbor:",omitempty"`
 	Export       *export.Spec  `cbor:",omitempty"`

@@ -54,3 +54,13 @@ func (c *Catalog) NoteShortDisk(ctx context.Context) error {
 		return nil
 	})
 }
+
+// PastLoad is fence.FindLoad.
+func (c *Catalog) PastLoad(ctx context.Context, job uint64) (fence.PastLoad, error) {
+	return result(ctx, c, func(tx *kv.Tx) (fence.PastLoad, error) { return fence.FindLoad(tx, job) })
+}
+
+// CheckUndoable is fence.CheckUndoable.
+func (c *Catalog) CheckUndoable(ctx context.Context, load fence.PastLoad) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return fence.CheckUndoable(tx, load) })
+}

@@ -29,6 +29,8 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		stmt = a.readRestore(t)
 	case t.take("EXPORT"):
 		stmt = a.readExport(t)
+	case t.take("UNDO"):
+		stmt = a.readUndo(t)
 	case t.take("UNDROP"):
 		stmt = a.readUndrop(t)
 	case t.take("DROP"):

@@ -23,7 +23,6 @@ type Changes struct {
 	c       *Cursor
 	since   mvcc.Snapshot
 	started bool
-	version version
 }
 
 // Changes takes over a new, forward cursor with one span. It is TooOld if a deletion since then may be gone.
@@ -37,32 +36,59 @@ func (c *Cursor) Changes(since Since) (*Changes, error) {
 	return &Changes{c: c, since: since.Snapshot}, c.state.safe.checkAge(codec.TableOf(span.Lo), since.Snapshot.At)
 }
 
+// Keys is Changes since before there were any, so it visits every key that has a version.
+func (c *Cursor) Keys() *Changes {
+	c.iter.Within(c.read.Spans[0].Lo, c.read.Spans[0].Hi)
+	return &Changes{c: c}
+}
+
 // Next moves to the next changed key. Once it returns false, the cursor's Close tells a failure from the end.
 func (ch *Changes) Next() bool {
-	iter := ch.c.iter
-	var valid bool
-	if ch.started {
-		valid = iter.Valid() && iter.NextKey()
-	} else {
-		ch.started, valid = true, iter.First()
+	if !ch.started {
+		ch.started = true
+		return ch.settle(ch.c.iter.First())
 	}
-	for valid {
+	return ch.settle(ch.c.iter.Valid() && ch.c.iter.NextKey())
+}
+
+func (ch *Changes) settle(valid bool) bool {
+	for iter := ch.c.iter; valid; {
 		switch {
 		case !ch.c.read.Snapshot.Sees(iter.Version()):
 			valid = iter.Next()
 		case ch.since.Sees(iter.Version()):
 			valid = iter.NextKey()
 		default:
-			ch.version, ch.c.err = versionAt(iter)
-			return ch.c.err == nil
+			return true
 		}
 	}
 	return false
 }
 
-// Entry returns the current key and, unless that was deleted, its payload. They are valid until Next.
-func (ch *Changes) Entry() (key, payload []byte, live bool) {
-	return ch.c.iter.Key(), ch.version.payload, ch.version.live
+// Find moves on to a key, and reports whether that is one of those that it visits. The keys must ascend.
+func (ch *Changes) Find(key []byte) (found bool, _ error) {
+	iter := ch.c.iter
+	for steps := 0; !ch.started || iter.Valid(); steps++ {
+		if ch.started && bytes.Compare(iter.Key(), key) >= 0 {
+			return bytes.Equal(iter.Key(), key), nil
+		}
+		if ch.started && steps < stepsBeforeSeek {
+			ch.Next()
+		} else {
+			ch.started = true
+			ch.settle(iter.SeekGE(key))
+		}
+	}
+	return false, iter.Error()
+}
+
+// Key returns the current key, which is valid until it moves.
+func (ch *Changes) Key() []byte { return ch.c.iter.Key() }
+
+// Value returns the current payload, unless the key has been deleted. It is valid until it moves.
+func (ch *Changes) Value() (payload []byte, live bool, _ error) {
+	v, err := versionAt(ch.c.iter)
+	return v.payload, v.live, err
 }
 
 // Count returns how many keys Next visits in all, and ends it. It is the witness of that scan, and so goes backwards.

@@ -68,6 +68,9 @@ func (d deletedKeys) close() (err error) {
 	return err
 }
 
+// CodeRowChanged is MySQL's error for a record that has changed since it was read.
+const CodeRowChanged = 1020
+
 // checkUntouched does not take the job's word that nobody wrote what it deletes. The garbage queue has each key that was overwritten since.
 func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
 	return walk(v.m.db, queueFrom(v.state.id, load.Table, load.Version), func(stored, _ []byte) (bool, error) {
@@ -79,6 +82,7 @@ func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
 		if _, err := v.state.preparedLoad(load.ID()); err != nil { // then the write came after it
 			return false, err
 		}
-		return false, fault.New(fault.Corrupt, "verification failed on shard %d: a row was written after the job had read it to remove it", v.state.id)
+		const message = "verification failed on shard %d: a row was written after the job had read it to remove it"
+		return false, fault.New(fault.Corrupt, message, v.state.id).WithCode(CodeRowChanged)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -23,8 +24,12 @@ func (s *Store) ScanChanges(
 		var visited int64
 		unpaced := 0
 		for ; changes.Next(); visited++ {
-			key, payload, live := changes.Entry()
-			if err := visit(key, payload, live); err != nil {
+			key := changes.Key()
+			payload, live, err := changes.Value()
+			if err == nil {
+				err = visit(key, payload, live)
+			}
+			if err != nil {
 				return err
 			}
 			unpaced += len(key) + len(payload)
@@ -46,6 +51,90 @@ func (s *Store) ScanChanges(
 		}
 		return err
 	})
+}
+
+// Row is a key's payload in one snapshot, if the key is Live there.
+type Row struct {
+	Payload []byte
+	Live    bool
+}
+
+// LoadedRow is a key that a load has written or deleted: as it was Before the load, After it, and is Now.
+type LoadedRow struct {
+	Key                []byte
+	Before, After, Now Row
+}
+
+// ScanLoad visits the keys of a published load, in order. The scan's snapshot is what they are Now.
+// Unless the load removes rows, none of its keys was live before it, and the older rows are not read at all.
+func (s *Store) ScanLoad(
+	ctx context.Context, scan LocalScan, version mvcc.Timestamp, removes bool, visit func(LoadedRow) error,
+) error {
+	after, before := scan, scan
+	after.Snapshot.At, after.Snapshot.LastLoad = version, version
+	before.Snapshot.At, before.Snapshot.LastLoad = version, version-1
+	id := codec.ShardOf(scan.Lo)
+	return s.withScanCursor(ctx, scan.read(), func(ctx context.Context, now *shard.Cursor) error {
+		return s.withCursor(ctx, id, after.read(), func(ctx context.Context, afterLoad *shard.Cursor) error {
+			return s.withCursor(ctx, id, before.read(), func(ctx context.Context, beforeLoad *shard.Cursor) error {
+				loaded, loadedErr := afterLoad.Changes(shard.Since{Snapshot: before.Snapshot, Settled: version - 1})
+				later, laterErr := now.Changes(shard.Since{Snapshot: after.Snapshot, Settled: version})
+				if err := cmp.Or(loadedErr, laterErr); err != nil {
+					return err
+				}
+				l := loadScan{LocalScan: scan, loaded: loaded, later: later}
+				if removes {
+					l.earlier = beforeLoad.Keys()
+				}
+				return l.run(ctx, visit)
+			})
+		})
+	})
+}
+
+type loadScan struct {
+	LocalScan
+	// earlier may be nil.
+	earlier, loaded, later *shard.Changes
+}
+
+func (l loadScan) run(ctx context.Context, visit func(LoadedRow) error) (err error) {
+	unpaced := 0
+	for l.loaded.Next() {
+		row := LoadedRow{Key: l.loaded.Key()}
+		if row.After.Payload, row.After.Live, err = l.loaded.Value(); err != nil {
+			return err
+		}
+		if row.Now, err = rowIn(l.later, row.Key, row.After); err != nil {
+			return err
+		}
+		if row.Before, err = rowIn(l.earlier, row.Key, Row{}); err != nil {
+			return err
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+		unpaced += len(row.Key) + len(row.Before.Payload) + len(row.After.Payload)
+		if unpaced < paceBytes {
+			continue
+		}
+		if err := l.pause(ctx, unpaced); err != nil {
+			return err
+		}
+		unpaced = 0
+	}
+	return l.pause(ctx, unpaced)
+}
+
+func rowIn(keys *shard.Changes, key []byte, otherwise Row) (row Row, err error) {
+	if keys == nil {
+		return otherwise, nil
+	}
+	if found, err := keys.Find(key); !found {
+		return otherwise, err
+	}
+	row.Payload, row.Live, err = keys.Value()
+	return row, err
 }
 
 func (scan LocalScan) pause(ctx context.Context, bytesRead int) error {

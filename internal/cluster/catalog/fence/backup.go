@@ -51,16 +51,16 @@ func Succeed(tx *kv.Tx, hold Hold, last Progress, now time.Time, change func(*kv
 	return nil
 }
 
-// SnapshotPin names the durable pin that a coordinator of a backup or an export may take. The job's end removes it.
+// SnapshotPin names the durable pin that a coordinator of a backup, an export or an undo may take. The job's end removes it.
 func (h Hold) SnapshotPin() string { return fmt.Sprintf("snapshot-%d-%d", h.Job, h.Epoch) }
 
 // BasePin is SnapshotPin for the snapshot that an incremental backup starts from.
 func (h Hold) BasePin() string { return h.SnapshotPin() + "-base" }
 
-// releaseUnclaimed lets go of what a job of those kinds has, in the write that ends it.
+// releaseUnclaimed lets go of what a job of those kinds or an undo has, in the write that ends it.
 func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 	switch {
-	case job.Kind == Backup || job.Kind == Export:
+	case job.Kind == Backup || job.Kind == Export || job.Kind == Undo:
 		for epoch := range job.Epoch {
 			hold := Hold{Job: job.ID, Epoch: epoch + 1}
 			RemovePin(tx, hold.SnapshotPin())

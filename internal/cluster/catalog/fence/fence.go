@@ -139,6 +139,8 @@ type Publication struct {
 	Spares     uint64
 	Provenance Provenance
 	Progress   Progress
+	// Undoes is the load that a job of the kind Undo takes back.
+	Undoes *PastLoad
 }
 
 // Publish is the commit point: readers at or after its revision see the load. The same write ends the job
@@ -224,7 +226,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 	putTable(tx, table)
 	tx.Put(publishedKey(job.StagedVersion()), job.ID)
 	raiseIDs(tx, job.Table, p.MaxID)
-	return nil
+	return logLoad(tx, *job, p)
 }
 
 // Abort ends a job as Failed, frees its table or its place in the queue, and drops the indexes that it was

@@ -1,0 +1,141 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+)
+
+// FindUndoable returns the load of a job, and its table as it is now.
+func (s *Service) FindUndoable(ctx context.Context, job uint64) (fence.PastLoad, *schema.Table, error) {
+	load, err := s.Catalog.PastLoad(ctx, job)
+	if err != nil {
+		return load, nil, s.explainAge(ctx, job, err)
+	}
+	_, view, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return load, nil, err
+	}
+	table, found := view.TableByID(load.Table)
+	if !found {
+		return load, nil, fault.New(fault.NotFound, "the table of job %d has been dropped or truncated since", job).WithCode(1146)
+	}
+	return load, table, nil
+}
+
+// explainAge names the earliest time, if a job is too old to be undone.
+func (s *Service) explainAge(ctx context.Context, job uint64, failure error) error {
+	if !fault.Is(failure, fault.TooOld) {
+		return failure
+	}
+	earliest, err := s.Catalog.EarliestTime(ctx)
+	if err != nil {
+		return err
+	}
+	return fault.New(fault.BadInput, "job %d cannot be undone, since its table is no longer kept as it was before: "+
+		"the earliest time is '%s' UTC", job, earliest.UTC().Format("2006-01-02 15:04:05.999"))
+}
+
+// Undo starts a job as Import does. It takes the load back all at once when it publishes, and not at all if it fails.
+func (s *Service) Undo(
+	ctx context.Context, load fence.PastLoad, table *schema.Table, access catalog.Access, lockWait time.Duration,
+) (catalog.Job, error) {
+	if _, err := s.planUndo(ctx, load, table); err != nil {
+		return catalog.Job{}, s.explainAge(ctx, load.Job, err)
+	}
+	job := catalog.Job{Kind: fence.Undo, Access: access, Source: fmt.Sprint("JOB ", load.Job)}
+	return s.submit(ctx, job, table, plan.Spec{Undoes: &load, LockWait: lockWait, Rules: rules()})
+}
+
+func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *schema.Table) (*plan.Plan, error) {
+	if err := s.Catalog.CheckUndoable(ctx, load); err != nil {
+		return nil, err
+	}
+	then, err := s.Catalog.TableAt(ctx, load.Table, load.Before())
+	if err != nil {
+		return nil, err
+	} else if then == nil {
+		return nil, fault.New(fault.Corrupt, "the catalog lacks the table of job %d as it was before that job", load.Job)
+	}
+	origin, _, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return plan.Undo(table, then, load, origin)
+}
+
+// runUndo is an import that reads no files. Its tasks find what the earlier load added and removed.
+func (c *coordinator) runUndo(ctx context.Context) error {
+	undone := *c.spec.Undoes
+	err := c.takeBack(ctx, undone)
+	if fault.Is(err, fault.Corrupt) && fault.From(err).Code == shard.CodeRowChanged {
+		return fault.New(fault.BadInput, "job %d cannot be undone: one of its rows has changed since", undone.Job).
+			WithCode(shard.CodeRowChanged)
+	}
+	return c.explainAge(ctx, undone.Job, err)
+}
+
+func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error {
+	c.progress.enter(phasePlan)
+	if err := c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), undone.Before(), []schema.TableID{undone.Table}); err != nil {
+		return err
+	}
+	p, err := c.claimForUndo(ctx, undone)
+	if err != nil {
+		return err
+	}
+	l, err := c.stageAndVerify(ctx, p)
+	if err != nil {
+		return err
+	}
+	l.countCorrections()
+	restored, removed := int64(l.totals.Rows.Count), int64(l.totals.Corrected.Removed.Have[schema.PrimaryID].Count)
+	if restored != undone.Removed || removed != undone.Added {
+		return notVerified(fmt.Errorf("job %d added %d rows and removed %d, but %d and %d were found",
+			undone.Job, undone.Added, undone.Removed, removed, restored))
+	}
+	publication := catalog.Publication{Undoes: &undone}
+	if undone.Sealed {
+		history := c.historyOf(undone.Table)
+		if err := history.Seal(ctx, c.job, loaded.Outcome{Undoes: undone.Job}); err != nil {
+			return err
+		}
+		publication.Provenance = fence.Provenance{Sealed: true, Keys: schema.KeySpan{NoRows: true}}
+	}
+	return c.publish(ctx, publication)
+}
+
+func (c *coordinator) claimForUndo(ctx context.Context, undone fence.PastLoad) (*plan.Plan, error) {
+	p, err := c.savedPlan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if p == nil {
+		table, err := c.table(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if p, err = c.planUndo(ctx, undone, table); err != nil {
+			return nil, err
+		}
+	}
+	err = c.claim(ctx, p, func(table *schema.Table) error {
+		fresh, err := c.planUndo(ctx, undone, table)
+		if err == nil {
+			*p = *fresh
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p, c.Catalog.CheckUndoable(ctx, undone) // another undo may have had the table first
+}

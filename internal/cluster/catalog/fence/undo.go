@@ -1,0 +1,107 @@
+package fence
+
+import (
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Undo is the kind of a load that takes an earlier one back. It holds its table alone.
+const Undo Kind = "undo"
+
+const loadPrefix = "past/load/" // + table + job: a PastLoad
+
+// PastLoad is what undoing a job must know of it. It lasts as long as the rows from before the job, whereas the
+// history of jobs may forget that within minutes.
+type PastLoad struct {
+	Job     uint64
+	Table   schema.TableID
+	Version mvcc.Timestamp
+	Label   string `cbor:",omitempty"`
+	// Added and Removed count its rows. One that it replaced is among both.
+	Added, Removed int64 `cbor:",omitempty"`
+	// Sealed is as in Provenance.
+	Sealed   bool   `cbor:",omitempty"`
+	UndoneBy uint64 `cbor:",omitempty"`
+}
+
+func (l PastLoad) key() string { return loadPrefix + number(l.Table) + "/" + number(l.Job) }
+
+// Before is the timestamp at which the table had none of the load, and had all that the load removed.
+func (l PastLoad) Before() mvcc.Timestamp { return l.Version - 1 }
+
+// logLoad is part of a publication. That of an undo also frees the label of the job that it takes back.
+func logLoad(tx *kv.Tx, job Job, p Publication) error {
+	if p.Undoes != nil {
+		return markUndone(tx, *p.Undoes, job.ID)
+	}
+	if job.Parent == 0 {
+		load := PastLoad{
+			Job: job.ID, Table: job.Table, Version: job.Version, Label: job.Label, Sealed: p.Provenance.Sealed,
+			Added: p.Progress.Rows, Removed: p.Progress.ReplacedRows + p.Progress.DeletedRows,
+		}
+		tx.Put(load.key(), load)
+	}
+	return nil
+}
+
+func markUndone(tx *kv.Tx, load PastLoad, by uint64) error {
+	if err := CheckUndoable(tx, load); err != nil {
+		return err
+	}
+	load.UndoneBy = by
+	tx.Put(load.key(), load)
+	if load.Label == "" {
+		return nil
+	}
+	tx.Delete(labelsOf(load.Table) + load.Label)
+	var archived bucket
+	if key := bucketKey(labelsOf(load.Table), load.Label); tx.Get(key, &archived) && archived[load.Label] != 0 {
+		delete(archived, load.Label)
+		tx.Put(key, archived)
+	}
+	return nil
+}
+
+// CheckUndoable is BadInput if the load has been undone, and TooOld if the table is no longer kept as it was before.
+func CheckUndoable(tx *kv.Tx, load PastLoad) error {
+	if err := checkKept(tx, load.Table, load.Before()); err != nil {
+		return err
+	}
+	var stored PastLoad
+	if tx.Get(load.key(), &stored) && stored.UndoneBy != 0 {
+		return fault.New(fault.BadInput, "job %d has already undone job %d", stored.UndoneBy, load.Job)
+	}
+	return nil
+}
+
+// FindLoad returns the load that a job has published. It is BadInput if the job is known to have none that can be
+// undone, and TooOld if it may have had one.
+func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
+	isOthers := func(entry kv.Entry) bool { return !strings.HasSuffix(entry.Key, "/"+number(id)) }
+	found := slices.DeleteFunc(tx.Peek(loadPrefix), isOthers)
+	if len(found) == 1 {
+		tx.Decode(found[0], &load)
+		return load, nil
+	}
+	var last uint64
+	tx.Get(lastJobKey, &last)
+	job, err := FindJob(tx, id)
+	switch {
+	case err != nil && (id == 0 || id > last):
+		return load, err
+	case err != nil:
+		return load, errTooOld
+	case len(found) > 1 || job.Parent != 0:
+		return load, fault.New(fault.BadInput, "job %d is part of a load of several tables, which cannot be undone", id)
+	case job.Kind != Import && job.Kind != Delete:
+		return load, fault.New(fault.BadInput, "job %d is of the kind %s, which cannot be undone", id, job.Kind)
+	case job.State != Succeeded:
+		return load, fault.New(fault.BadInput, "job %d has changed no rows: its state is %s", id, job.Status())
+	}
+	return load, errTooOld
+}
