@@ -2,35 +2,6 @@
 #include "go_asm.h"
 #include "../lanes/avx512.h"
 
-// func lens512(cells []Cell) (least, most uint32, total int)
-TEXT ·lens512(SB), NOSPLIT, $0-40
-	MOVQ   cells_base+0(FP), SI
-	MOVQ   cells_len+8(FP), CX
-	EACH($-1, Z0)
-	VPXORQ Z1, Z1, Z1
-	VPXORQ Z2, Z2, Z2
-
-loop:
-	VPSRLQ  $32, -64(SI)(CX*8), Z3
-	VPSRLQ  $32, -128(SI)(CX*8), Z4
-	VPMINUD Z3, Z4, Z5
-	VPMAXUD Z3, Z4, Z6
-	VPADDQ  Z3, Z4, Z4
-	VPMINUD Z5, Z0, Z0
-	VPMAXUD Z6, Z1, Z1
-	VPADDQ  Z4, Z2, Z2
-	SUBQ    $16, CX
-	JNZ     loop
-
-	REDUCE(VPMINUD, Z0)
-	REDUCE(VPMAXUD, Z1)
-	REDUCE(VPADDQ, Z2)
-	VMOVSS X0, least+24(FP)
-	VMOVSS X1, most+28(FP)
-	VMOVQ  X2, total+32(FP)
-	VZEROUPPER
-	RET
-
 // func read512(a *Alphabet, raw []byte, cells []Cell, back, n uint64, values, marks []int64)
 TEXT ·read512(SB), NOSPLIT, $128-120
 	SCRATCH

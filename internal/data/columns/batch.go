@@ -77,11 +77,12 @@ type Lens struct {
 // LensOf measures cells. Of none, the least is the largest number.
 func LensOf(cells []Cell) Lens {
 	l, done := Lens{Least: math.MaxUint32}, lanes.Wide(len(cells))
-	if n := lanes.Eights(len(cells)) &^ 15; n > 0 {
-		l.Least, l.Most, l.Total = lens512(cells[:n])
-		done = n
-	} else if done > 0 {
-		l.Least, l.Most, l.Total = lensWide(cells[:done])
+	if done > 0 {
+		var total uint32
+		if l.Least, l.Most, total = lensWide(cells[:done]); uint64(l.Most)*uint64(done) > math.MaxUint32 {
+			done, total = 0, 0 // it may have overflowed
+		}
+		l.Total = int(total)
 	}
 	for _, c := range cells[done:] {
 		l = Lens{min(l.Least, c.Len), max(l.Most, c.Len), l.Total + int(c.Len)}

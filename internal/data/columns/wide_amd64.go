@@ -1,7 +1,7 @@
 package columns
 
 //go:noescape
-func lensWide(cells []Cell) (least, most uint32, total int)
+func lensWide(cells []Cell) (least, most, total uint32)
 
 //go:noescape
 func readWide(a *Alphabet, raw []byte, cells []Cell, back, n uint64, values, marks []int64)
@@ -26,9 +26,6 @@ func putHeadsWide(text []byte, heads []Cell, at, stride, rest uint32) (done int)
 //
 //go:noescape
 func hashShort(hashes []uint64, text []byte, cells []Cell) (done int)
-
-//go:noescape
-func lens512(cells []Cell) (least, most uint32, total int)
 
 //go:noescape
 func read512(a *Alphabet, raw []byte, cells []Cell, back, n uint64, values, marks []int64)

@@ -4,8 +4,8 @@
 // SPREAD fills y, whose lower half is x, with a general register.
 #define SPREAD(how, from, x, y) VMOVQ from, x; how x, y
 
-// func lensWide(cells []Cell) (least, most uint32, total int)
-TEXT ·lensWide(SB), NOSPLIT, $0-40
+// func lensWide(cells []Cell) (least, most, total uint32)
+TEXT ·lensWide(SB), NOSPLIT, $0-36
 	MOVQ     cells_base+0(FP), SI
 	MOVQ     cells_len+8(FP), CX
 	VPCMPEQD Y0, Y0, Y0
@@ -14,25 +14,21 @@ TEXT ·lensWide(SB), NOSPLIT, $0-40
 
 loop:
 	VMOVDQU -32(SI)(CX*8), Y3
-	VMOVDQU -64(SI)(CX*8), Y4
-	VPSRLQ  $32, Y3, Y3
-	VPSRLQ  $32, Y4, Y4
-	VPMINUD Y3, Y4, Y5
-	VPMAXUD Y3, Y4, Y6
-	VPADDQ  Y3, Y4, Y4
-	VPMINUD Y5, Y0, Y0
-	VPMAXUD Y6, Y1, Y1
-	VPADDQ  Y4, Y2, Y2
+	VSHUFPS $0xDD, -64(SI)(CX*8), Y3, Y3
+	VPMINUD Y3, Y0, Y0
+	VPMAXUD Y3, Y1, Y1
+	VPADDD  Y3, Y2, Y2
 	SUBQ    $8, CX
 	JNZ     loop
 
-#define FOLD(how, x, y) VEXTRACTI128 $1, y, X3; how X3, x, x; VPSHUFD $0x4E, x, X3; how X3, x, x
+#define HALVE(how, order, x) VPSHUFD $order, x, X3; how X3, x, x
+#define FOLD(how, x, y) VEXTRACTI128 $1, y, X3; how X3, x, x; HALVE(how, 0x4E, x); HALVE(how, 0xB1, x)
 	FOLD(VPMINUD, X0, Y0)
 	FOLD(VPMAXUD, X1, Y1)
-	FOLD(VPADDQ, X2, Y2)
+	FOLD(VPADDD, X2, Y2)
 	VMOVSS X0, least+24(FP)
 	VMOVSS X1, most+28(FP)
-	VMOVQ  X2, total+32(FP)
+	VMOVSS X2, total+32(FP)
 	VZEROUPPER
 	RET
 

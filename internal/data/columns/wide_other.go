@@ -2,7 +2,7 @@
 
 package columns
 
-func lensWide([]Cell) (least, most uint32, total int)                     { panic("unreachable") }
+func lensWide([]Cell) (least, most, total uint32)                         { panic("unreachable") }
 func readWide(_ *Alphabet, _ []byte, _ []Cell, _, _ uint64, _, _ []int64) { panic("unreachable") }
 func writeWide(*Alphabet, []byte, uint64, uint64, []int64)                { panic("unreachable") }
 
@@ -14,7 +14,6 @@ func putHeadsWide([]byte, []Cell, uint32, uint32, uint32) int { return 0 }
 
 func hashShort([]uint64, []byte, []Cell) int { return 0 }
 
-func lens512([]Cell) (least, most uint32, total int)                     { panic("unreachable") }
 func read512(_ *Alphabet, _ []byte, _ []Cell, _, _ uint64, _, _ []int64) { panic("unreachable") }
 func ranks512([]byte, []Cell) (least, most int64, done int)              { panic("unreachable") }
 func hash512([]uint64, []byte, []Cell) int                               { panic("unreachable") }

@@ -86,3 +86,7 @@ func TestTheIntervalOfManyTextsIsThatOfEach(t *testing.T) {
 		require.Equal(t, want, c.interval(n))
 	}
 }
+
+func TestLengthsAddUpPastFourGiB(t *testing.T) {
+	require.Equal(t, Lens{1 << 30, 1 << 30, 17 << 30}, LensOf(slices.Repeat([]Cell{{Len: 1 << 30}}, 17)))
+}
