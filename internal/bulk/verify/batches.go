@@ -64,9 +64,11 @@ func (s sums) addNumbers(numbers []int64, a, b uint64) {
 
 // addText takes a cell's length and first Slack bytes, then its last if it has more, and then all if those leave any out.
 func (s sums) addText(text []byte, cells []columns.Cell, a, b uint64) {
-	done := 0
+	done, lens := 0, columns.LensOf(cells)
 	if many := lanes.Eights(len(cells)); many > 0 {
 		done = addEnds512(s[:many], text, cells[:many], a, b)
+	} else if lens.Least == lens.Most && lens.Least > 0 {
+		done = addEndsAlike(s, text, cells, a, b)
 	}
 	for i := done + addEnds(s[done:], text, cells[done:], a, b); i < len(cells); i++ {
 		if n := cells[i].Len; n > 0 {
@@ -78,7 +80,7 @@ func (s sums) addText(text []byte, cells []columns.Cell, a, b uint64) {
 			s[i] += mix(binary.LittleEndian.Uint64(w[:])^a^k1, binary.LittleEndian.Uint64(w[8:])^b^k2)
 		}
 	}
-	if columns.LensOf(cells).Most <= 2*columns.Slack {
+	if lens.Most <= 2*columns.Slack {
 		return
 	}
 	for i, cell := range cells {

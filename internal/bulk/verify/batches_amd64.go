@@ -7,6 +7,11 @@ import "bulkhead/internal/data/columns"
 //go:noescape
 func addEnds(s sums, text []byte, cells []columns.Cell, a, b uint64) (done int)
 
+// addEndsAlike is addEnds for one or more cells that all have one length, as codes and references do. That is not 0.
+//
+//go:noescape
+func addEndsAlike(s sums, text []byte, cells []columns.Cell, a, b uint64) (done int)
+
 // addFours is addNumbers for all but the last few.
 //
 //go:noescape

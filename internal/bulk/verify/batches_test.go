@@ -42,7 +42,7 @@ func TestATermDependsOnEveryByteOfItsCellAndOnNothingElse(t *testing.T) {
 }
 
 // The nodes of one job may have different processors.
-func TestADigestIsTheSameWithAVX512(t *testing.T) {
+func TestADigestIsTheSameOnAnyProcessor(t *testing.T) {
 	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		var texts columns.Scratch
@@ -50,13 +50,17 @@ func TestADigestIsTheSameWithAVX512(t *testing.T) {
 		numbers, longest := make([]int64, 1+r.IntN(70)), 1+r.IntN(50)
 		for i := range numbers {
 			text := texts.Text
-			for range r.IntN(longest) {
+			for range []int{r.IntN(longest), longest}[seed%2] {
 				text = append(text, byte(r.Uint32()))
 			}
 			texts.Add(text)
 			numbers[i] = int64(r.Uint64()) >> r.IntN(64)
 		}
 		rows := columns.Batch{Len: len(numbers), Columns: []columns.Column{{Numbers: numbers}, texts.Column(columns.Rest)}}
-		lanestest.Agree(t, func() Digest { return new(Hasher).Rows(&rows) }, seed)
+		digest := func() Digest { return new(Hasher).Rows(&rows) }
+		lanestest.Agree(t, digest, seed)
+		want := digest()
+		rows.Columns[1].Text = rows.Columns[1].Text[:0] // which leaves every cell to plain Go
+		require.Equal(t, want, digest(), seed)
 	}
 }
