@@ -47,7 +47,7 @@ func (s stop) end() int { return int(s%lineStop) + 1 }
 // plainCuts is the memory of a stretch. Each list has room for a step too many.
 type plainCuts struct {
 	// masks has, for each block, its marks and which of those are line feeds inside quotes.
-	masks [plainStretch / plainBlock][2]uint64
+	masks [plainStretch / plainBlock][2]uint64 //nolint:unused // only the assembly uses it
 	// Each mark has its place, and the bytes from the one before it on. The first stands for the stretch's start.
 	places [1 + plainStretch + plainBlock]int16
 	around [1 + plainStretch + plainBlock][4]byte
