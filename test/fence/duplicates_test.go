@@ -2,6 +2,8 @@ package fence
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +44,16 @@ func TestDuplicatesKeepTheirLinesWhenAWorkerIsLost(t *testing.T) {
 			require.ElementsMatch(t, want, got)
 		})
 	}
+}
+
+func TestAFailedUniqueIndexGivesTheQueryThatListsItsDuplicates(t *testing.T) {
+	f := start(t, testcluster.Options{}, 0)
+	f.exec("ALTER TABLE t ADD `no``te` VARCHAR(9) COLLATE utf8mb4_0900_ai_ci")
+	f.exec("INSERT INTO t VALUES (1, 'a', 'r', 1, 'x'), (2, 'b', 'r', 1, 'X'), (3, 'c', 'r', 2, 'x'), (4, 'd', 'r', 1, NULL), (5, 'e', 'r', 1, NULL)")
+	_, err := f.db.Exec("ALTER TABLE t ADD kind INT DEFAULT 0, ADD UNIQUE (zone, kind, `no``te`)")
+	requireCode(t, 1062, err)
+	query := regexp.MustCompile("SELECT .* > 1").FindString(err.Error())
+	listed, err := testcluster.Query(t.Context(), f.db, query)
+	require.NoError(t, err)
+	require.Equal(t, "1,x,2", strings.ToLower(strings.Join(listed.Lines(",", ""), ";")))
 }

@@ -27,6 +27,9 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 	}
 	defer c.builder.Close()
 	c.copier, c.batchLen = from.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
+	if from.Updates {
+		c.updater = convert.NewUpdater(c.converter, recipe.Transform)
+	}
 	c.begin(0)
 	err = scan(c.addBatch)
 	result := c.result
@@ -46,6 +49,7 @@ type copying struct {
 	from     plan.CopyRows
 	source   *codec.Table
 	copier   *convert.Copier
+	updater  *convert.Updater // or nil
 	batchLen int
 	// batch is the scan's current one, and before the number of rows that came before it.
 	batch  *columns.Batch
@@ -64,7 +68,11 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 		}
 		err = c.add(lines, func(first int, bad []*convert.BadValue) bool {
 			batch.Slice(&c.part, from+first, from+first+len(bad))
-			return c.copier.Batch(c.vectors, c.readVector, bad)
+			fits := c.copier.Batch(c.vectors, c.readVector, bad)
+			if fits && c.updater != nil {
+				c.result.Corrected.Replaced += c.updater.Finish(c.vectors, c.readColumn, bad)
+			}
+			return fits
 		})
 	}
 	for i := known; i < len(c.result.BadRows); i++ {
@@ -81,7 +89,11 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 }
 
 func (c *copying) readVector(field int, v *codec.Vector) {
-	c.source.ReadVector(v, &c.part, c.from.Columns[field])
+	c.readColumn(c.from.Columns[field], v)
+}
+
+func (c *copying) readColumn(position int, v *codec.Vector) {
+	c.source.ReadVector(v, &c.part, position)
 }
 
 func (c *copying) sourceKey(line int64) string {

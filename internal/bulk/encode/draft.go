@@ -21,7 +21,7 @@ func RankedLayout(table *codec.Table) columns.Layout {
 
 // NewDraftPartitioner returns a Partitioner of ranked rows. Begin must come before each task.
 func NewDraftPartitioner(table *codec.Table, lastCounts bool) *Partitioner {
-	p := &Partitioner{primers: make([]*primer, 1), streams: NewStreams(table, []int{0}), ranker: &ranker{step: 1}}
+	p := &Partitioner{streams: NewStreams(table, []int{0}), ranker: &ranker{step: 1}}
 	if p.writers = append(p.writers, segments.NewWriter(RankedLayout(table), table.Schema.Shards)); lastCounts {
 		p.ranker.step = -1
 	}

@@ -63,7 +63,6 @@ type Output interface {
 type Partitioner struct {
 	streams *Streams
 	writers []*segments.Writer
-	primers []*primer // nil for the rows themselves, and once a writer has had its first batch
 	ranker  *ranker
 	// Memory is what the entries may take before they are sealed.
 	Memory int
@@ -76,7 +75,6 @@ func NewPartitioner(table *codec.Table, indexes []int) *Partitioner {
 	p := &Partitioner{streams: NewStreams(table, indexes)}
 	for _, index := range indexes {
 		p.writers = append(p.writers, segments.NewWriter(table.Layout(index), table.Schema.Shards))
-		p.primers = append(p.primers, newPrimer(table, index))
 	}
 	return p
 }
@@ -90,14 +88,7 @@ func (p *Partitioner) Add(rows *columns.Batch, shard int, out Output) error {
 				return err
 			}
 		}
-		primer := p.primers[stream]
-		if !primer.holdsBack(entries, shards) {
-			p.writers[stream].Add(p.ranker.ranked(entries), shards)
-		} else if !primer.isFull() {
-			return nil
-		}
-		primer.release(p.writers[stream])
-		p.primers[stream] = nil
+		p.writers[stream].Add(p.ranker.ranked(entries), shards)
 		memory += p.writers[stream].Memory()
 		return nil
 	})
@@ -110,7 +101,6 @@ func (p *Partitioner) Add(rows *columns.Batch, shard int, out Output) error {
 // Flush seals what has been added.
 func (p *Partitioner) Flush(out Output) error {
 	for stream, w := range p.writers {
-		p.primers[stream].release(w)
 		if segment := w.Seal(); segment != nil {
 			if err := out.Add(stream, segment); err != nil {
 				return err
@@ -122,8 +112,7 @@ func (p *Partitioner) Flush(out Output) error {
 
 // Discard drops what a task that failed has left.
 func (p *Partitioner) Discard() {
-	for stream, w := range p.writers {
-		p.primers[stream].release(w)
+	for _, w := range p.writers {
 		w.Discard()
 	}
 }

@@ -152,6 +152,8 @@ func (c *coordinator) run(ctx context.Context) error {
 		return c.runOrBeginAgain(ctx, c.runDelete)
 	case fence.Undo:
 		return c.runOrBeginAgain(ctx, c.runUndo)
+	case fence.Update, fence.Insert:
+		return c.runOrBeginAgain(ctx, c.runSelection)
 	case fence.Backup:
 		return c.runBackup(ctx)
 	case fence.Export:

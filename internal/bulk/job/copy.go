@@ -44,8 +44,11 @@ func (c *coordinator) readSourceAt(ctx context.Context, p *plan.Plan, at mvcc.Ti
 		return err
 	}
 	// After a takeover, part of the copy may already take up its room.
-	if err := p.CopyFrom(c.spec, source, at); err != nil || p.Options.DryRun || c.job.Epoch > 1 {
+	if err := p.CopyFrom(c.spec, source, at); err != nil || p.Options.DryRun || c.job.Epoch > 1 || takesSome(c.spec.Selects) {
 		return err
 	}
 	return c.checkCopySpace(ctx, p)
 }
+
+// takesSome reports whether a statement has a WHERE, so that its source's size says nothing of the room that it needs.
+func takesSome(where *schema.Condition) bool { return where != nil && where.Expression != "true" }

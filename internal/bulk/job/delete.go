@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/storage/txn"
@@ -49,9 +50,19 @@ func rowsForJob(indexes, shards int, busy bool) int {
 	return min(tooLarge, max(fasterFrom/shards, fasterFromOnShard))
 }
 
-// SuitsJob reports whether a job should delete the rows that meet a condition. Rows are placed by hash, so it asks
-// one shard.
+// SuitsJob reports whether a job should delete the rows that meet a condition.
 func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.Condition, busy bool) (bool, error) {
+	return s.sample(ctx, name, where, func(t *schema.Table) int { return rowsForJob(len(t.Indexes), t.Shards, busy) })
+}
+
+// HasRows reports whether about so many rows, or more, meet a condition.
+func (s *Service) HasRows(ctx context.Context, name catalog.Name, where schema.Condition, rows int) (bool, error) {
+	const leastSample = 25
+	return s.sample(ctx, name, where, func(t *schema.Table) int { return max(rows/t.Shards, leastSample) })
+}
+
+// sample reports whether one shard has enough rows that meet a condition. Rows are placed by hash, so it stands for all.
+func (s *Service) sample(ctx context.Context, name catalog.Name, where schema.Condition, enough func(*schema.Table) int) (bool, error) {
 	now, view, err := s.Catalog.Now(ctx)
 	if err != nil {
 		return false, err
@@ -61,8 +72,7 @@ func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.
 		return false, err
 	}
 	layout, _ := s.Catalog.Map()
-	req := worker.SampleRequest{Table: table, At: now, Where: where}
-	req.Enough = rowsForJob(len(table.Indexes), table.Shards, busy)
+	req := worker.SampleRequest{Table: table, At: now, Where: where, Enough: enough(table)}
 	node := s.Node
 	if req.Shard = slices.IndexFunc(layout.Shards[:table.Shards], func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }); req.Shard < 0 {
 		req.Shard, node = 0, layout.Shards[0].Holders()[0]
@@ -72,29 +82,10 @@ func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.
 
 // runDelete is an import that reads no files. Its tasks find the rows that go.
 func (c *coordinator) runDelete(ctx context.Context) error {
-	p, err := c.savedPlan(ctx)
+	p, err := c.claimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
+		return plan.Deletion(t, c.spec.Removes, origin)
+	})
 	if err != nil {
-		return err
-	}
-	origin, _, err := c.Catalog.Now(ctx)
-	if err != nil {
-		return err
-	}
-	replan := func(t *schema.Table) error {
-		fresh, err := plan.Deletion(t, c.spec.Removes, origin)
-		*p = *fresh
-		return err
-	}
-	if p == nil {
-		c.progress.enter(phasePlan)
-		p = new(plan.Plan)
-		if table, err := c.table(ctx); err != nil {
-			return err
-		} else if err := replan(table); err != nil {
-			return err
-		}
-	}
-	if err := c.claim(ctx, p, replan); err != nil {
 		return err
 	}
 	l, err := c.stageAndVerify(ctx, p.Correcting())
@@ -103,4 +94,33 @@ func (c *coordinator) runDelete(ctx context.Context) error {
 	}
 	l.countCorrections()
 	return c.publish(ctx, catalog.Publication{})
+}
+
+// claimForStatement is steps 1 and 2 for a job that lists no files, and so can plan anew for any table.
+func (c *coordinator) claimForStatement(
+	ctx context.Context, planFor func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error),
+) (*plan.Plan, error) {
+	p, err := c.savedPlan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	origin, _, err := c.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	replan := func(t *schema.Table) error {
+		fresh, err := planFor(t, origin)
+		*p = *fresh
+		return err
+	}
+	if p == nil {
+		c.progress.enter(phasePlan)
+		p = new(plan.Plan)
+		if table, err := c.table(ctx); err != nil {
+			return nil, err
+		} else if err := replan(table); err != nil {
+			return nil, err
+		}
+	}
+	return p, c.claim(ctx, p, replan)
 }

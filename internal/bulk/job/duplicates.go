@@ -19,6 +19,8 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 )
 
 // duplicates are the keys that more than one row wants.
@@ -164,7 +166,29 @@ func (l *load) refuseDuplicates(ctx context.Context) error {
 	if err := l.saveErrors(ctx); err != nil {
 		return err
 	}
-	return fault.New(fault.Duplicate, "%s; the job found %s: see SHOW IMPORT ERRORS %d", l.duplicates.listed[0], &l.duplicates, l.job.ID)
+	first, advice := l.duplicates.listed[0], ""
+	if !l.plan.WritesRows() {
+		index, _ := l.plan.Table.Index(codec.IndexOf(first.key))
+		advice = ", or list them all with " + duplicatesQuery(l.plan.Table, index)
+	}
+	return fault.New(fault.Duplicate, "%s; the job found %s: see SHOW IMPORT ERRORS %d%s", first, &l.duplicates, l.job.ID, advice)
+}
+
+// duplicatesQuery lists the values that keep a unique index from being built, by the names that their columns still have.
+func duplicatesQuery(t *schema.Table, index int) string {
+	var names, known []string
+	for _, position := range t.Indexes[index].Columns {
+		if !t.Pending(position) { // all rows would have the same value there
+			name := sqlexpr.QuoteName(t.Columns[position].Name)
+			names, known = append(names, name), append(known, name+" IS NOT NULL")
+		}
+	}
+	table := sqlexpr.QuoteName(t.Database) + "." + sqlexpr.QuoteName(t.Name)
+	if names == nil {
+		return "SELECT * FROM " + table
+	}
+	return fmt.Sprintf("SELECT %s, COUNT(*) FROM %s WHERE %s GROUP BY %[1]s HAVING COUNT(*) > 1",
+		strings.Join(names, ", "), table, strings.Join(known, " AND "))
 }
 
 // saveErrors keeps the bad rows and the duplicates for SHOW IMPORT ERRORS.

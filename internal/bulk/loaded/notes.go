@@ -57,6 +57,23 @@ func (n Note) Add(ctx context.Context, tx *txn.Txn, id schema.TableID) error {
 	return r.addNote(ctx, n, r.table.LastLoad)
 }
 
+// NoteForUpdate is NoteFor for a job that writes rows anew, and may change the given columns. They get new hidden keys.
+func NoteForUpdate(t *schema.Table, changes func(schema.Column) bool) Note {
+	before, after := make([]codec.Value, len(t.Columns)), make([]codec.Value, len(t.Columns))
+	for position, column := range t.Columns {
+		after[position].Null = changes(column) || column.Type.Kind == schema.RowID
+	}
+	return NoteFor(t, before, after, false)
+}
+
+// Note leaves one for a job that holds the table, before it publishes.
+func (h History) Note(ctx context.Context, n Note) error {
+	if n == Unchanged {
+		return nil
+	}
+	return h.update(ctx, func(r *reader) error { return r.addNote(ctx, n, r.table.LastLoad) })
+}
+
 func appendVersion(key []byte, version mvcc.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(key, uint64(version))
 }

@@ -19,6 +19,9 @@ type CopyRows struct {
 	At    mvcc.Timestamp
 	// Columns has the position in Table of each of the recipe's fields.
 	Columns []int
+	// Where picks the rows of a statement, and is nil for an import. Updates is set if that writes them back in their place.
+	Where   *schema.Condition `cbor:",omitempty"`
+	Updates bool              `cbor:",omitempty"`
 }
 
 // copyOptions are those that do not speak of files.
@@ -49,6 +52,9 @@ func (p *Plan) CopyFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) erro
 
 // ReadFrom matches the columns of a table by name, under the rules of a file's header.
 func (r *Recipe) ReadFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) (err error) {
+	if spec.Selects != nil {
+		return r.selectFrom(spec, source, at)
+	}
 	if r.Columns, err = mapColumns(r.Table, spec.Columns); err != nil {
 		return err
 	}

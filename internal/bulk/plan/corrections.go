@@ -110,7 +110,7 @@ func (p *Plan) Correcting() *Plan {
 type Corrected struct {
 	// Removed has the digest of the rows that go, as their deletions hold them, and the entries that those rows call for.
 	Removed verify.Report
-	// Replaced of them make way for rows of the draft.
+	// Replaced of them make way for rows of the draft, or are changed by an UPDATE.
 	Replaced int64
 	// Skipped digests the rows of the draft that are left out.
 	Skipped verify.Digest

@@ -87,7 +87,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 	return convert.New(r.Table, positions, convert.Settings{
 		Transform: r.Transform, Inputs: inputs,
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
-		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.Removes,
+		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),
 		Secret: r.Secret,
 	})
 }

@@ -42,6 +42,9 @@ type Spec struct {
 	// Removes picks the stored rows that go. With no URL, the job is a DELETE.
 	Removes *schema.Condition `cbor:",omitempty"`
 
+	// Selects picks the rows of From that an UPDATE or an INSERT ... SELECT reads.
+	Selects *schema.Condition `cbor:",omitempty"`
+
 	URL string
 	// URLs is set if the statement has several. URL then only describes them.
 	URLs []string `cbor:",omitempty"`

@@ -27,9 +27,7 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 		defer release()
 		return encode.Restore(ctx, reader, s.recipe, a, visit)
 	case plan.CopyRows:
-		scan := func(visit func(*columns.Batch) error) error {
-			return s.scanRows(ctx, codec.New(kind.Table), kind.At, a.ID, plan.KeyRange{}, kind.Needed(), visit)
-		}
+		scan := func(visit func(*columns.Batch) error) error { return s.scanSource(ctx, kind, a.ID, visit) }
 		return encode.Copy(scan, kind, s.recipe, s.planned, a, visit)
 	default:
 		return plan.Result{}, fault.New(fault.Internal, "a task of the kind %T reads no rows", kind)

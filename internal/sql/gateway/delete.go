@@ -16,43 +16,63 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// sampleAfter is how long a DELETE runs before a sample is taken of its rows. Most are over by then.
+// sampleAfter is how long a write runs before a sample is taken of its rows. Most are over by then.
 const sampleAfter = 30 * time.Millisecond
 
 // starvedAfter is how long a DELETE loses to other writes before it becomes a job, to which they lose.
 const starvedAfter = 5 * time.Second
 
-var errJobNeeded = errors.New("the DELETE is too large for a transaction")
+var errJobNeeded = errors.New("the statement is too large for a transaction")
 
 // delete runs an autocommit DELETE as a transaction and, if it is too large for one or starves, as a job.
 // Reading up to the limit takes seconds, so a sample may end the transaction early.
 func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Delete, deadline time.Time) (sql.Schema, sql.RowIter, error) {
 	job, noJob := g.admin.DeleteJob(ctx, target, stmt.Bindings)
-	asJob := func() (sql.Schema, sql.RowIter, error) {
-		return g.try(ctx, Statement{Text: stmt.Text, Parsed: job.Statement()}, session.Defines, false)
-	}
 	if noJob == nil && testhook.On("delete-as-job") {
-		return asJob()
+		return g.runAsJob(ctx, stmt, job.Statement())
 	}
+	attempt, stopSampling := untilJobIsNeeded(ctx, func(ctx context.Context) bool { return noJob == nil && job.IsNeeded(ctx) })
+	schema, rows, starved, err := g.repeatUnlessStarved(attempt, stmt, job, noJob == nil, deadline)
+	isNeeded := stopSampling()
+	switch {
+	case !mayRunAgain(ctx, err):
+		return schema, rows, err
+	case !starved && !tooLarge(err) && !isNeeded:
+		return nil, nil, err
+	case noJob != nil:
+		return nil, nil, cannotBeJob(err, noJob)
+	}
+	return g.runAsJob(ctx, stmt, job.Statement())
+}
+
+// untilJobIsNeeded returns the context for a statement's transaction, which ends if a sample shows that it needs a job.
+// Stop ends the sampling, and reports whether it did show that.
+func untilJobIsNeeded(ctx *sql.Context, sample func(context.Context) bool) (_ *sql.Context, stop func() (isNeeded bool)) {
 	attempt, giveUp := context.WithCancelCause(ctx.Context)
 	sampling, stopSampling := context.WithCancel(attempt)
-	sample := time.AfterFunc(sampleAfter, func() {
-		if noJob == nil && job.IsNeeded(sampling) && sampling.Err() == nil {
+	timer := time.AfterFunc(sampleAfter, func() {
+		if sample(sampling) && sampling.Err() == nil {
 			giveUp(errJobNeeded)
 		}
 	})
-	schema, rows, starved, err := g.repeatUnlessStarved(ctx.WithContext(attempt), stmt, job, noJob == nil, deadline)
-	sample.Stop()
-	stopSampling()
-	switch {
-	case err == nil || errors.Is(err, txn.ErrUnknown) || ctx.Err() != nil:
-		return schema, rows, err
-	case !starved && !tooLarge(err) && !errors.Is(context.Cause(attempt), errJobNeeded):
-		return nil, nil, err
-	case noJob != nil:
-		return nil, nil, fault.New(fault.BadInput, "%v. It cannot run as a job either: %v", err, noJob).WithCode(fault.From(err).Code)
+	return ctx.WithContext(attempt), func() bool {
+		timer.Stop()
+		stopSampling()
+		return errors.Is(context.Cause(attempt), errJobNeeded)
 	}
-	return asJob()
+}
+
+// mayRunAgain reports whether a transaction has surely failed, and its client still waits.
+func mayRunAgain(ctx *sql.Context, err error) bool {
+	return err != nil && !errors.Is(err, txn.ErrUnknown) && ctx.Err() == nil
+}
+
+func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
+	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+}
+
+func cannotBeJob(failure, reason error) error {
+	return fault.New(fault.BadInput, "%v. It cannot run as a job either: %v", failure, reason).WithCode(codeOf(failure))
 }
 
 // repeatUnlessStarved is repeat for a DELETE. One that loses to a job is not starved, and waits for that as any write does.
@@ -75,11 +95,14 @@ func (g *Gateway) repeatUnlessStarved(ctx *sql.Context, stmt Statement, job *adm
 
 // tooLarge tells that a transaction has met its own limit, or that of its node's memory.
 func tooLarge(err error) bool {
-	var code int
+	return codeOf(err) == txn.CodeTooLarge || codeOf(err) == mysql.EROutOfSortMemory
+}
+
+func codeOf(err error) int {
 	if sent, ok := errors.AsType[*mysql.SQLError](err); ok {
-		code = sent.Num
+		return sent.Num
 	} else if err != nil {
-		code = fault.From(err).Code
+		return fault.From(err).Code
 	}
-	return code == txn.CodeTooLarge || code == mysql.EROutOfSortMemory
+	return 0
 }

@@ -62,6 +62,8 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	if deletion, ok := target.(*sqlparser.Delete); ok {
 		return g.delete(ctx, stmt, deletion, deadline)
+	} else if writesSelection(target) {
+		return g.writeSelection(ctx, stmt, deadline)
 	} else if !onlyAdds(target) {
 		return g.repeat(ctx, stmt, kind, deadline)
 	}

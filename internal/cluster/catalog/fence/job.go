@@ -18,6 +18,8 @@ const (
 	IndexBuild Kind = "index_build"
 	DryRun     Kind = "dry_run"
 	Delete     Kind = "delete"
+	Update     Kind = "update"
+	Insert     Kind = "insert"
 )
 
 // JobState is Running until one write ends the job, and never changes after that.

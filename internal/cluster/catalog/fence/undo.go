@@ -98,7 +98,7 @@ func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
 		return load, errTooOld
 	case len(found) > 1 || job.Parent != 0:
 		return load, fault.New(fault.BadInput, "job %d is part of a load of several tables, which cannot be undone", id)
-	case job.Kind != Import && job.Kind != Delete:
+	case !slices.Contains([]Kind{Import, Delete, Update, Insert}, job.Kind):
 		return load, fault.New(fault.BadInput, "job %d is of the kind %s, which cannot be undone", id, job.Kind)
 	case job.State != Succeeded:
 		return load, fault.New(fault.BadInput, "job %d has changed no rows: its state is %s", id, job.Status())

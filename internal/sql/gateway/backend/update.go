@@ -183,11 +183,16 @@ func (b Builder) update(ctx *sql.Context, n *plan.Update, outer sql.Row) (sql.Ro
 	return written(ctx, resultOf(ctx, targets)), err
 }
 
-func resultOf(ctx *sql.Context, targets []*updated) (result types.OkResult) {
+func resultOf(ctx *sql.Context, targets []*updated) types.OkResult {
 	var info plan.UpdateInfo
 	for _, u := range targets {
 		info.Matched, info.Updated = info.Matched+u.found, info.Updated+u.changed
 	}
+	return UpdateResult(ctx, info)
+}
+
+// UpdateResult is what the client is told of an UPDATE's counts.
+func UpdateResult(ctx *sql.Context, info plan.UpdateInfo) (result types.OkResult) {
 	result.InsertID, _ = session.Of(ctx).InsertID()
 	ctx.GetLastQueryInfo().FoundRows.Store(int64(info.Matched))
 	if result.Info, result.RowsAffected = info, uint64(info.Updated); countsFoundRows(ctx) {

@@ -1,0 +1,66 @@
+package convert
+
+import (
+	"bytes"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+)
+
+// Updater finishes what a Copier has made of a table's own rows, as UPDATE does. It belongs to one goroutine.
+type Updater struct {
+	// assigned are the positions that SET names, and stamped the other columns that have ON UPDATE.
+	assigned []int
+	stamped  []*column
+
+	before  codec.Vector
+	changed []bool
+}
+
+// NewUpdater returns the Updater for a Converter whose SET is that of an UPDATE.
+func NewUpdater(c *Converter, transform *Transform) *Updater {
+	u := new(Updater)
+	for _, position := range c.table.Visible {
+		switch definition := c.table.Columns[position]; {
+		case transform.Assigns(definition.Name):
+			u.assigned = append(u.assigned, position)
+		case definition.OnUpdate != "":
+			definition.Default = definition.OnUpdate
+			stamp := &column{position: position, Column: definition}
+			stamp.byDefault, _ = c.expressions.defaultOf(definition)
+			u.stamped = append(u.stamped, stamp)
+		}
+	}
+	return u
+}
+
+// Finish applies ON UPDATE to the rows that SET has changed, and counts them. Read gives a column as it is stored.
+func (u *Updater) Finish(vectors []codec.Vector, read func(position int, v *codec.Vector), bad []*BadValue) (count int64) {
+	defer u.before.Reset(0)
+	changed := columns.Resize(&u.changed, len(bad))
+	clear(changed)
+	for _, position := range u.assigned {
+		read(position, &u.before)
+		for i := range bad {
+			if bad[i] == nil && !changed[i] && differ(u.before.Value(i), vectors[position].Value(i)) {
+				changed[i] = true
+				count++
+			}
+		}
+	}
+	for _, col := range u.stamped {
+		var now codec.Value
+		refusal := col.fill(&now)
+		for i := range bad {
+			if changed[i] {
+				vectors[col.position].Set(i, &now)
+				bad[i] = refusal
+			}
+		}
+	}
+	return count
+}
+
+func differ(a, b codec.Value) bool {
+	return a.Null != b.Null || !a.Null && (a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes))
+}

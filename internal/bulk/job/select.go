@@ -1,0 +1,107 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Selection is an UPDATE or an INSERT ... SELECT that is too large for a transaction.
+type Selection struct {
+	// From is the table of the SELECT, or nil for an UPDATE.
+	Table, From *schema.Table
+	Where       schema.Condition
+	// Set reads the columns of an UPDATE by their names, and those of From as inputs.
+	Set      []convert.Assignment
+	Access   catalog.Access
+	LockWait time.Duration
+	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
+	KeepZeroID bool
+}
+
+// Select starts a job as Import does. All of its rows are written when that publishes, and none if it fails.
+func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) {
+	spec := plan.Spec{
+		Selects: &w.Where, Transform: &convert.Transform{Set: w.Set}, TimeZone: w.Where.TimeZone, Connection: w.Where.Connection,
+		KeepZeroID: w.KeepZeroID, LockWait: w.LockWait, Rules: rules(),
+	}
+	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access}, w.From
+	if source == nil {
+		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
+		spec.Removes, spec.KeepZeroID = &w.Where, true
+	} else {
+		job.Source = fence.CopySource + fence.NameOf(source).String()
+	}
+	spec.From = new(fence.NameOf(source))
+	p, err := plan.Selection(spec, w.Table, 0)
+	if err == nil {
+		err = p.CopyFrom(spec, source, 0)
+	}
+	if err != nil {
+		return catalog.Job{}, err
+	}
+	return s.submit(ctx, job, w.Table, spec)
+}
+
+// String names the columns of an UPDATE, and its condition.
+func (w Selection) String() string {
+	var names []string
+	for _, a := range w.Set {
+		names = append(names, a.Column)
+	}
+	return "SET " + strings.Join(names, ", ") + " WHERE " + w.Where.Text()
+}
+
+// runSelection is an import from a table that keeps no record of its source, as the same statement in a transaction would not.
+func (c *coordinator) runSelection(ctx context.Context) error {
+	p, err := c.claimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
+		return plan.Selection(c.spec, t, origin)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.readSourceAt(ctx, p, c.job.Version); err != nil {
+		return err
+	}
+	claimed, err := c.table(ctx) // the plan's may be from before the last load
+	if err != nil {
+		return err
+	}
+	l, err := c.stageAndVerify(ctx, p.Correcting())
+	if err != nil {
+		return err
+	}
+	written, found := l.totals.Rows.Count, l.totals.Corrected
+	if removed := found.Removed.Have[schema.PrimaryID].Count; c.job.Kind == fence.Update && removed != written {
+		return notVerified(fmt.Errorf("the UPDATE removes %d rows, but writes %d", removed, written))
+	}
+	if written > 0 {
+		if err := c.historyOf(p.Table.ID).Note(ctx, noteFor(p.Source().Updates, claimed, p.Transform)); err != nil {
+			return err
+		}
+	}
+	c.progress.update(func(p *catalog.Progress) {
+		if p.Rows = int64(written); c.job.Kind == fence.Update {
+			p.ReplacedRows, p.DuplicateRows = p.Rows, p.Rows-found.Replaced
+		}
+	})
+	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
+}
+
+// noteFor says whether the statement may give loaded rows other keys, after which their files could load again.
+func noteFor(updates bool, t *schema.Table, set *convert.Transform) loaded.Note {
+	if !updates {
+		return loaded.NoteFor(t, nil, []codec.Value{}, true)
+	}
+	return loaded.NoteForUpdate(t, func(c schema.Column) bool { return set.Assigns(c.Name) || c.OnUpdate != "" })
+}

@@ -1,0 +1,46 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/storage/store"
+)
+
+// scanSource visits the rows that a copy takes of one shard.
+func (s *session) scanSource(ctx context.Context, from plan.CopyRows, shard int, visit func(*columns.Batch) error) error {
+	table, needed := codec.New(from.Table), from.Needed()
+	if from.Where == nil {
+		return s.scanRows(ctx, table, from.At, shard, plan.KeyRange{}, needed, visit)
+	}
+	selection, err := encode.NewSelection(table, *from.Where)
+	if err != nil {
+		return err
+	}
+	var judged, counted int64
+	scan := store.LocalScan{
+		Snapshot: from.Table.Snapshot(from.At), Fields: selection.Fields(needed), Where: selection.Constraints(),
+		Recount: &counted, Pace: func(n int) error { return s.pace(ctx, n) },
+	}
+	if scan.Lo, scan.Hi = selection.Span(shard); bytes.Compare(scan.Lo, scan.Hi) >= 0 {
+		return nil
+	}
+	backfiller := table.NewBackfiller(needed)
+	err = s.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
+		return selection.Each(rows, func(matches *columns.Batch, of int) error {
+			if judged += int64(of); matches.Len == 0 {
+				return nil
+			}
+			return backfiller.Each(matches, visit)
+		})
+	})
+	if err != nil {
+		return fault.AboutStored(err)
+	}
+	return confirmScan(shard, counted, judged)
+}
