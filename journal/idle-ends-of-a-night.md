@@ -4,7 +4,7 @@
 
 A night on 399 one-core machines was idle for a third of its 26 s, most of that in the last seven seconds. The guess was that the units of work are too coarse: a task cannot give up its unread files, and a shard's build cannot be shared.
 
-**Nothing here has been run on a fleet.** The figures come from a model, and from six real nodes on one busy machine.
+The figures come from a model and from six real nodes on one busy machine, except in [the last section](#on-24-machines).
 
 ## The model
 
@@ -63,7 +63,23 @@ The wrong guess was that unread files are free to give away. A reader requests u
 - **Taking the calls off the coordinator.** A task's request takes 31 µs to encode and has 3.3 kB, against 6 µs and 1.3 kB without the recipe and the peers. That is 0.25 s for a night's 10,000 tasks. In a profile of 80,000 files, the listing took about 0.4 s of processor, the plan 0.3 s and the record of the files 0.7 s.
 - **Processor time a row.** A profile of two nights on three nodes is flat. Reading back takes 16%, packing pages 16%, and the tasks 31%. `memmove` has 6%, spread over many callers, and no other function has over 3%.
 
-## The question for a fleet
+## On 24 machines
 
-One machine cannot show machines that differ, or a network that costs processor time. So, on 24 one-core machines: is the night shorter with sixteen shards a node
+One machine cannot show machines that differ, or a network that costs processor time. So the question for a fleet was: is the night shorter with sixteen shards a node
 than with eight, as the model says, and in which seconds do machines still idle?
+
+Each row is a new cluster on the same 24 one-core machines, with 12 stores, in this order. A night has 90 million rows. The floor was 8.5 and 8.4 s.
+
+| | Nights, s | A node's user, kernel, stolen and idle seconds in the third | Index on all, s |
+|---|---|---|--:|
+| 3f788fb1, 8 shards a node | 17.3, 16.8, 16.3 | 5.6, 6.2, 2.4, 2.0 | 23.9 |
+| 3f788fb1, 16 | 17.3, 16.2, 16.2 | 6.0, 5.7, 2.5, 2.0 | 26.0 |
+| 0.5.0, 8 | 15.8, 15.4, 14.6 | 5.4, 5.0, 2.3, 1.8 | 8.1 |
+
+Sixteen shards gain nothing here, so the default stays. Only 2 s are idle: about 0.4 at the start, 0.3 between the phases, 0.6 at the end, and the rest while the stores set the pace.
+So at this size the gap to the floor is processor time, and not the schedule.
+
+The run also showed that the sliced build took three times as long as 0.5.0's, which 32 cores had hidden.
+
+The next question is what the cheaper rows and the changes to the build gain there, and whether batches and large queries keep their pace across machines.
+For large machines it is how long a floor takes that fills their links, and how far the night is from that.
