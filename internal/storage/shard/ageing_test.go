@@ -81,6 +81,26 @@ func TestSteadyExpiryRewritesAnEntryAboutOnce(t *testing.T) {
 	require.LessOrEqual(t, rewritten, int64(nights*rows))
 }
 
+func TestSteadyExpiryIsPurgedEveryFewNightsAndInTime(t *testing.T) {
+	const nights, rows, limit = gatheredShare*gatheredLanes + 8, smallLoad, 28 * time.Hour
+	r, now := newRig(t), time.Unix(1_800_000_000, 0)
+	r.Machine.now, r.eraseAfter = func() time.Time { return now }, func() time.Duration { return limit }
+	for night := range nights {
+		r.importNight(night, rows, 0)
+	}
+	waiting := func() int {
+		r.rewriteRuns(func(Stack) Rewrites { return Rewrites{} })
+		return len(slices.DeleteFunc(r.runs(), func(run *packed.Run) bool { return !run.Deletes() }))
+	}
+	for night, want := range []int{0, 1, 2, 3, 0, 1} {
+		r.removeAll(nightNames(night, rows)...)
+		require.Equal(t, want, waiting())
+	}
+	now = now.Add(limit / gatheringsPerErasure)
+	require.Zero(t, waiting())
+	require.EqualValues(t, (nights-6)*rows, entries(r.runs()))
+}
+
 // filesHave reports whether one of the store's table files holds some bytes.
 func (r *rig) filesHave(text string) bool {
 	names, err := r.fs.List(r.dataDir)

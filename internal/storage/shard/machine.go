@@ -115,6 +115,8 @@ type state struct {
 	installs int
 	// freed counts the bytes collected from each index since it was last compacted.
 	freed map[Index]uint64
+	// purgedAt has the Unix time at which each Index was last purged, since this process began.
+	purgedAt sync.Map
 	// dead lists the deleted ranges whose files are still there.
 	dead []pebble.KeyRange
 }

@@ -65,11 +65,44 @@ func (o *overview) purge(ctx context.Context) error {
 	if len(due) == 0 || worthWaiting(due, o.runs) {
 		return nil
 	}
-	if err := (purge{o.newRewrite(due, nil)}).run(ctx, o.runs); !errors.Is(err, errGone) {
+	index := indexOf(due[0].Prefix())
+	if o.purgedLately(index) && worthGathering(due, o.runs) {
+		return nil
+	}
+	switch err := (purge{o.newRewrite(due, nil)}).run(ctx, o.runs); {
+	case err == nil:
+		o.notePurge(index)
+	case !errors.Is(err, errGone):
 		return err
 	}
 	return nil
 }
+
+// A purge reads the keys of the oldest window and every unique filter, however few entries it takes out. So under
+// steady expiry, an index whose runs overlap is purged only every few nights.
+const (
+	gatheredLanes = 4
+	// gatheredLoads also counts the small ones, which are no lanes.
+	gatheredLoads = 16
+	// gatheredShare is the inverse of the share of an index from which its deletions are purged at once.
+	gatheredShare = 16
+)
+
+// worthGathering reports whether some deletions should wait for those of the next nights.
+func worthGathering(due, runs []*packed.Run) bool {
+	read := slices.DeleteFunc(slices.Clone(due), func(run *packed.Run) bool { return run.Unpacked })
+	stored := slices.DeleteFunc(slices.Clone(runs), (*packed.Run).Deletes)
+	return entries(read) >= smallLoad && gatheredShare*entries(due) < entries(stored) &&
+		len(byAge(read)) < gatheredLanes && len(byAge(due)) < gatheredLoads && depth(stored) >= fanIn
+}
+
+// purgedLately is false after a restart, so that restarts put off no purge.
+func (o *overview) purgedLately(index Index) bool {
+	last, found := o.state.purgedAt.Load(index)
+	return found && !o.m.hasPassed(last.(int64), o.m.longestGathering())
+}
+
+func (o *overview) notePurge(index Index) { o.state.purgedAt.Store(index, o.m.now().Unix()) }
 
 // worthWaiting reports whether a few deletions should wait for more that will soon be due, since each purge may search the whole index.
 func worthWaiting(due, runs []*packed.Run) bool {
@@ -105,13 +138,26 @@ func (p purge) run(ctx context.Context, runs []*packed.Run) error {
 	return p.remove(p.due)
 }
 
-// findCovering returns, for each run that loses entries, deletions that include all that cover it. It takes each
-// large load by itself: a night that expires lies in few runs, whereas a correction may touch them all.
+// ofLikeSize groups deletions: the small loads together, and with each other load those up to twice its size.
+func ofLikeSize(deletions []*packed.Run) (groups [][]*packed.Run) {
+	var most int64
+	for _, load := range bySize(deletions) {
+		if size := entries(load); size >= most {
+			groups, most = append(groups, nil), 2*size
+			if size < smallLoad {
+				most = smallLoad
+			}
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], load...)
+	}
+	return groups
+}
+
+// findCovering returns, for each run that loses entries, deletions that include all that cover it. It keeps unlike
+// loads apart: the nights that expire lie in few runs, whereas a correction may touch them all.
 func (p purge) findCovering(ctx context.Context, runs []*packed.Run) (map[*packed.Run][]*packed.Run, error) {
 	covering := map[*packed.Run][]*packed.Run{}
-	loads := bySize(p.due)
-	small := countSmall(loads)
-	for _, deletions := range append(loads[small:], slices.Concat(loads[:small]...)) {
+	for _, deletions := range ofLikeSize(p.due) {
 		mayCover := func(run *packed.Run) []*packed.Run {
 			return slices.DeleteFunc(slices.Clone(deletions), func(d *packed.Run) bool {
 				return run.Deletes() || d.Version() <= run.Oldest() || !d.MayShareKeys(run)

@@ -14,15 +14,19 @@ import (
 	"bulkhead/internal/data/mvcc"
 )
 
-// Deleted rows leave the disk in two steps, which together take at most Config.EraseAfter. A run is rewritten without
-// its masked entries after three quarters of that time. In each quarter, a sweep compacts the files that may still
-// hold deleted records, which Pebble alone might keep for ever.
-const sweepsPerErasure = 4
+// Deleted rows leave the disk in three steps, which together take at most Config.EraseAfter. A purge may wait for a
+// seventh of that time. In each quarter, a sweep compacts the files that may still hold deleted records, which Pebble
+// alone might keep for ever. In the rest of the time, a run is rewritten without its masked entries.
+const sweepsPerErasure, gatheringsPerErasure = 4, 7
+
+func (m *Machine) longestGathering() time.Duration { return m.eraseAfter() / gatheringsPerErasure }
 
 func (m *Machine) sweepInterval() time.Duration { return m.eraseAfter() / sweepsPerErasure }
 
 // maskLifetime is how long a run may keep masked entries.
-func (m *Machine) maskLifetime() time.Duration { return m.eraseAfter() - m.sweepInterval() }
+func (m *Machine) maskLifetime() time.Duration {
+	return m.eraseAfter() - m.longestGathering() - m.sweepInterval()
+}
 
 // hasPassed reports whether a time in Unix seconds lies so long ago. One that lies as far ahead came from a wrong
 // clock, and must not put anything off.
