@@ -8,13 +8,13 @@ pids=$(grep -oE '"pid": *[0-9]+' cluster/cluster.json | grep -oE '[0-9]+')
 sql() { "$bulkhead" sql --dir cluster "$@" </dev/null; }
 ticks() { for pid in $pids; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } END { print sum }'; }
 
-# settle waits for the merges that earlier jobs have left, for a minute at most.
+# settle waits for the merges that earlier jobs have left, for 20 seconds at most.
 settle() {
 	local before
-	for _ in $(seq 15); do
+	for _ in $(seq 10); do
 		before=$(ticks)
-		sleep 4
-		(($(ticks) - before > 40)) || return 0
+		sleep 2
+		(($(ticks) - before > 30)) || return 0
 	done
 }
 

@@ -70,20 +70,22 @@ func (w *Written) Add(other Written) {
 	w.Files, w.Rows, w.Bytes = w.Files+other.Files, w.Rows+other.Rows, w.Bytes+other.Bytes
 }
 
-// encoder writes one file. A row is indexed like its table's Columns, and is valid only during the call.
+// encoder writes one file. It gets a vector of n rows for each visible column, which is valid only during the call.
 type encoder interface {
-	add(row []codec.Value) error
+	add(vectors []codec.Vector, n int) error
 	io.Closer
 }
 
 // Writer stores one shard's rows. It serves one goroutine.
 type Writer struct {
-	spec   Spec
-	table  *schema.Table
-	shard  int
-	place  source.Place
-	spool  *source.Spool
-	reader *codec.RowReader
+	spec    Spec
+	table   *schema.Table
+	shard   int
+	place   source.Place
+	spool   *source.Spool
+	codec   *codec.Table
+	vectors []codec.Vector
+	part    columns.Batch
 
 	// file is nil between two files. It has had so many bytes of values.
 	file    encoder
@@ -93,21 +95,25 @@ type Writer struct {
 
 // NewWriter returns one that gathers each file in the spool.
 func NewWriter(spec Spec, table *codec.Table, shard int, place source.Place, spool *source.Spool) *Writer {
-	return &Writer{spec: spec, table: table.Schema, shard: shard, place: place, spool: spool, reader: table.NewRowReader(table.Schema.Visible)}
+	vectors := make([]codec.Vector, len(table.Schema.Visible))
+	return &Writer{spec: spec, table: table.Schema, shard: shard, place: place, spool: spool, codec: table, vectors: vectors}
 }
 
 // Add takes the next rows, in key order and with all of their columns.
 func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
-	for i := range rows.Len {
+	for from := 0; from < rows.Len; from += w.part.Len {
 		if err := w.open(); err != nil {
 			return err
 		}
-		row := w.reader.Read(rows, i)
-		if err := w.file.add(row); err != nil {
+		w.read(rows, from, rows.Len)
+		if w.values+sizeOf(w.vectors) >= fileBytes {
+			w.read(rows, from, from+w.rowsToFill())
+		}
+		if err := w.file.add(w.vectors, w.part.Len); err != nil {
 			return err
 		}
-		w.written.Rows++
-		w.values += sizeOf(row)
+		w.written.Rows += int64(w.part.Len)
+		w.values += sizeOf(w.vectors)
 		if w.values >= fileBytes {
 			if err := w.put(ctx); err != nil {
 				return err
@@ -117,9 +123,36 @@ func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
 	return nil
 }
 
-func sizeOf(row []codec.Value) (size int) {
-	for i := range row {
-		size += 8 + len(row[i].Bytes)
+func (w *Writer) read(rows *columns.Batch, from, to int) {
+	rows.Slice(&w.part, from, to)
+	for i, position := range w.table.Visible {
+		w.codec.ReadVector(&w.vectors[i], &w.part, position)
+	}
+}
+
+// rowsToFill returns how many of the vectors' rows end the file. It goes row by row, since replicas cut the same rows
+// into different batches.
+func (w *Writer) rowsToFill() (n int) {
+	for size := w.values; size < fileBytes; n++ {
+		for i := range w.vectors {
+			size += valueBytes
+			if cells := w.vectors[i].Cells; len(cells) > 0 {
+				size += int(cells[n].Len)
+			}
+		}
+	}
+	return n
+}
+
+// valueBytes is what any value counts as, beside its text.
+const valueBytes = 8
+
+func sizeOf(vectors []codec.Vector) (size int) {
+	for i := range vectors {
+		size += valueBytes * len(vectors[i].Ints)
+		for _, cell := range vectors[i].Cells {
+			size += int(cell.Len)
+		}
 	}
 	return size
 }

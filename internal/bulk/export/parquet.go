@@ -4,33 +4,42 @@ import (
 	"io"
 	"math/big"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
 
 const (
 	// groupBytes of values end a row group, which the library holds in memory.
 	groupBytes = 16 << 20
-	// batchBytes of values go to the library at a time.
-	batchBytes = 64 << 10
 	// Memory is about the most that a Writer takes, unless its rows are very long.
 	Memory = groupBytes + 8<<20
 	// int64Digits is the precision up to which a DECIMAL is an INT64.
 	int64Digits = 18
 )
 
-var parquetCodecs = map[string]compress.Codec{"none": &parquet.Uncompressed, "snappy": &parquet.Snappy, "gzip": &parquet.Gzip, "zstd": &parquet.Zstd}
+var parquetCodecs = map[string]compress.Codec{
+	"none": &parquet.Uncompressed, "snappy": quickSnappy{&parquet.Snappy}, "gzip": &parquet.Gzip, "zstd": &parquet.Zstd,
+}
+
+// quickSnappy uses the fast encoder. The library's own looks harder for matches: see journal/backups.md.
+type quickSnappy struct{ compress.Codec }
+
+func (quickSnappy) Encode(dst, src []byte) ([]byte, error) {
+	return s2.EncodeSnappy(dst[:cap(dst)], src), nil
+}
 
 type parquetEncoder struct {
 	table  *schema.Table
 	writer *parquet.GenericWriter[any]
-	// batch has each visible column's values that the library has not had yet, and text their bytes.
-	batch            [][]parquet.Value
-	text             []byte
-	inBatch, inGroup int
+	// values are one column's for the library, and text has the bytes of those that had to be spelled.
+	values  []parquet.Value
+	text    []byte
+	inGroup int
 }
 
 // orderedGroup keeps the table's order of columns. A parquet.Group sorts them by name.
@@ -61,7 +70,7 @@ func newParquetEncoder(out io.Writer, table *schema.Table, compression string) *
 		root.fields = append(root.fields, parquet.Group{column.Name: node}.Fields()...)
 	}
 	writer := parquet.NewGenericWriter[any](out, append(options, parquet.NewSchema(table.Name, root))...)
-	return &parquetEncoder{table: table, writer: writer, batch: make([][]parquet.Value, len(table.Visible))}
+	return &parquetEncoder{table: table, writer: writer}
 }
 
 // parquetType makes text of a TIME, since Parquet's own cannot be negative or pass a day.
@@ -96,38 +105,69 @@ func decimalBytes(t *schema.Type) int {
 	return 28
 }
 
-func (e *parquetEncoder) add(row []codec.Value) error {
-	for i, position := range e.table.Visible {
-		var value parquet.Value
-		defined := 0
-		if column, v := &e.table.Columns[position], &row[position]; !v.Null {
-			value = e.valueOf(&column.Type, v)
-			if column.Nullable {
-				defined = 1
+func (e *parquetEncoder) add(vectors []codec.Vector, n int) error {
+	for i, writer := range e.writer.ColumnWriters() {
+		column, vector := &e.table.Columns[e.table.Visible[i]], &vectors[i]
+		values := e.valuesOf(&column.Type, vector, n)
+		for row := 0; row < n && column.Nullable; row++ {
+			if vector.IsNull(row) {
+				values[row] = parquet.NullValue()
+			} else {
+				values[row] = values[row].Level(0, 1, i)
 			}
 		}
-		e.batch[i] = append(e.batch[i], value.Level(0, defined, i))
+		if _, err := writer.WriteRowValues(values); err != nil {
+			return err
+		}
 	}
-	e.inBatch += sizeOf(row)
-	if e.inBatch < batchBytes {
+	e.inGroup += sizeOf(vectors)
+	if e.inGroup < groupBytes {
 		return nil
 	}
-	return e.flush()
+	e.inGroup = 0
+	return e.writer.Flush()
+}
+
+// valuesOf leaves anything in the places of NULLs.
+func (e *parquetEncoder) valuesOf(t *schema.Type, vector *codec.Vector, n int) []parquet.Value {
+	values := columns.Resize(&e.values, n)
+	e.text = e.text[:0]
+	switch {
+	case isInt64(t):
+		for row := range values {
+			values[row] = parquet.Int64Value(vector.Ints[row])
+		}
+	case (t.Kind == schema.Text || t.Kind == schema.Binary || t.Kind == schema.JSON) && len(vector.Cells) > 0:
+		for row := range values {
+			values[row] = parquet.ByteArrayValue(vector.Cells[row].In(vector.Text))
+		}
+	default:
+		for row := range values {
+			if value := vector.Value(row); !value.Null {
+				values[row] = e.valueOf(t, &value)
+			}
+		}
+	}
+	return values
+}
+
+func isInt64(t *schema.Type) bool {
+	switch t.Kind {
+	case schema.Int, schema.Year, schema.DateTime, schema.Timestamp:
+		return true
+	default:
+		return t.Kind == schema.Decimal && t.Precision <= int64Digits
+	}
 }
 
 func (e *parquetEncoder) valueOf(t *schema.Type, v *codec.Value) parquet.Value {
 	start := len(e.text)
 	switch t.Kind {
-	case schema.Int, schema.Year, schema.DateTime, schema.Timestamp:
-		return parquet.Int64Value(v.Int)
 	case schema.Date:
 		return parquet.Int32Value(int32(v.Int))
 	case schema.Float:
 		return parquet.DoubleValue(v.Float())
 	case schema.Decimal:
-		if t.Precision <= int64Digits {
-			return parquet.Int64Value(v.Int)
-		}
 		size, scaled := decimalBytes(t), v.Scaled()
 		if scaled.Sign() < 0 { // two's complement
 			scaled.Add(scaled, new(big.Int).Lsh(big.NewInt(1), uint(8*size)))
@@ -141,24 +181,4 @@ func (e *parquetEncoder) valueOf(t *schema.Type, v *codec.Value) parquet.Value {
 	return parquet.ByteArrayValue(e.text[start:])
 }
 
-func (e *parquetEncoder) flush() error {
-	for i, column := range e.writer.ColumnWriters() {
-		if _, err := column.WriteRowValues(e.batch[i]); err != nil {
-			return err
-		}
-		e.batch[i] = e.batch[i][:0]
-	}
-	e.text, e.inGroup, e.inBatch = e.text[:0], e.inGroup+e.inBatch, 0
-	if e.inGroup < groupBytes {
-		return nil
-	}
-	e.inGroup = 0
-	return e.writer.Flush()
-}
-
-func (e *parquetEncoder) Close() error {
-	if err := e.flush(); err != nil {
-		return err
-	}
-	return e.writer.Close()
-}
+func (e *parquetEncoder) Close() error { return e.writer.Close() }

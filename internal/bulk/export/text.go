@@ -54,11 +54,13 @@ func newTextEncoder(out io.Writer, table *schema.Table, spec Spec) (e *textEncod
 	return e, err
 }
 
-func (e *textEncoder) add(row []codec.Value) error {
-	if e.members == nil {
-		e.addCSV(row)
-	} else if err := e.addJSON(row); err != nil {
-		return err
+func (e *textEncoder) add(vectors []codec.Vector, n int) error {
+	for row := range n {
+		if e.members == nil {
+			e.addCSV(vectors, row)
+		} else if err := e.addJSON(vectors, row); err != nil {
+			return err
+		}
 	}
 	if len(e.lines) < 64<<10 {
 		return nil
@@ -80,10 +82,11 @@ func (e *textEncoder) Close() error {
 }
 
 // addCSV writes a NULL as nothing, and so an empty string in quotes.
-func (e *textEncoder) addCSV(row []codec.Value) {
+func (e *textEncoder) addCSV(vectors []codec.Vector, row int) {
 	line := e.lines
-	for _, position := range e.table.Visible {
-		switch t, v := &e.table.Columns[position].Type, &row[position]; {
+	for i, position := range e.table.Visible {
+		value := vectors[i].Value(row)
+		switch t, v := &e.table.Columns[position].Type, &value; {
 		case v.Null:
 		case t.Kind == schema.Text || t.Kind == schema.JSON:
 			line = appendCSVString(line, v.Bytes)
@@ -99,18 +102,21 @@ func (e *textEncoder) addCSV(row []codec.Value) {
 	e.lines = line
 }
 
-func (e *textEncoder) addJSON(row []codec.Value) error {
+func (e *textEncoder) addJSON(vectors []codec.Vector, row int) error {
 	e.lines = append(e.lines, '{')
 	line := e.lines
 	for i, position := range e.table.Visible {
 		line = append(line, e.members[i]...)
-		switch t, v := &e.table.Columns[position].Type, &row[position]; {
+		value := vectors[i].Value(row)
+		switch t, v := &e.table.Columns[position].Type, &value; {
 		case v.Null:
 			line = append(line, "null"...)
 		case t.Kind == schema.JSON && string(v.Bytes) == "null":
 			return fault.New(fault.BadInput, "column %s holds JSON's null, which JSON Lines cannot tell from NULL: export csv or parquet", e.table.Columns[position].Name)
 		case t.Kind == schema.Int, t.Kind == schema.Decimal, t.Kind == schema.Float, t.Kind == schema.JSON, t.Kind == schema.Year && v.Int != 0:
 			line = appendValue(line, t, v)
+		case t.Kind == schema.Text:
+			line = appendJSONString(line, v.Bytes)
 		default:
 			e.scratch = appendValue(e.scratch[:0], t, v)
 			line = appendJSONString(line, e.scratch)
