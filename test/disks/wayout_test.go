@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/local"
+	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/test/testcluster"
 )
@@ -69,6 +70,7 @@ func addNodeToFullDisks(t *testing.T, freeOnSecond int64) *cluster {
 	needDisks(t)
 	c := startCluster(t)
 	c.loadNoise(t, "t", 200_000)
+	c.Hook("no-overdraft", nodes...) // as once the log's last MiB is spent
 	for i, free := range []int64{46 << 20, freeOnSecond, 46 << 20} {
 		require.NoError(t, c.disks[nodes[i]].Fill(free))
 	}
@@ -131,4 +133,25 @@ func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, dir stri
 	}, time.Minute, 100*time.Millisecond)
 	c.awaitHealth(t)
 	c.loadNoise(t, "tonight", 10)
+}
+
+func TestReplicasLeaveADiskBeforeItIsFull(t *testing.T) {
+	needDisks(t)
+	small := newDisk(t)
+	c := &cluster{Cluster: testcluster.Start(t, testcluster.Options{
+		Nodes: 4, Shards: 8, Memory: "200MiB",
+		Arrange: func(m *local.Member) {
+			if m.Name == "node-2" {
+				m.DataDir = filepath.Join(small.Dir, "data")
+			}
+		},
+	})}
+	c.dbs = []*sql.DB{c.DB(1)}
+	c.loadNoise(t, "t", 100_000)
+	require.NoError(t, small.Fill(105<<20)) // just above what an import's files leave free
+	require.Eventually(t, func() bool {
+		report, err := sqlclient.Status(t.Context(), c.dbs[0])
+		return err == nil && report.SafeToRestart && report.Nodes[1].Replicas < 6
+	}, 2*time.Minute, 100*time.Millisecond)
+	c.exec(t, "CHECK TABLE t")
 }

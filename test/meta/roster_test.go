@@ -63,6 +63,8 @@ func TestEveryMetaIsReplacedWhileTheCatalogServes(t *testing.T) {
 	c.add("meta-4")
 	c.requireMetas("meta-1", "meta-2", "meta-3", "meta-4")
 	c.add("meta-5")
+	status, _ := c.change("status")
+	require.Contains(t, status, "meta-5 was added, and does not run yet")
 	c.Kill("meta-2")
 	c.mustChange("remove-meta", "meta-2")
 	c.Launch("meta-5")

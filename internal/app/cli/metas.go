@@ -51,7 +51,8 @@ func metasCommand(cmd *cobra.Command, run func(c metasClient, arg string) error)
 
 func giveUpMetaCommand() *cobra.Command {
 	cmd := confirm(&cobra.Command{Use: "give-up-meta META", Short: "Declare a meta lost for good"},
-		"The other metas stop waiting for it. If they go on without a majority, they lose the catalog changes that only it had.")
+		"The other metas stop waiting for it. "+
+			"If they go on without a majority, they lose the catalog changes that only it had.")
 	return metasCommand(cmd, func(c metasClient, name string) error {
 		if err := metarpc.Abandon(c.Context(), c.wire, c.addrs, name); err != nil {
 			return err
@@ -65,7 +66,8 @@ func addMetaCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add-meta NAME=ADDRESS",
 		Short: "Add a meta while the cluster serves",
-		Long:  "Adds a meta while the cluster serves. Start it, before or afterwards, with an empty folder. It counts once it has joined.",
+		Long: "Adds a meta while the cluster serves.\n" +
+			"Start it, before or afterwards, with an empty folder. It counts once it has joined.",
 	}
 	return metasCommand(cmd, func(c metasClient, peer string) error {
 		name, addr, _ := strings.Cut(peer, "=")

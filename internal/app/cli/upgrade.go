@@ -73,5 +73,6 @@ func upgradeLine(u placement.Upgrade) string {
 	if waiting := u.Waiting(); waiting != "" {
 		next = "Still to upgrade: " + waiting
 	}
-	return fmt.Sprintf("An upgrade from version %d to %d is under way, and any member may still go back. %s.", u.Active, u.Newest, next)
+	return fmt.Sprintf("An upgrade from version %d to %d is under way, and any member may still go back. %s.",
+		u.Active, u.Newest, next)
 }

@@ -65,10 +65,11 @@ func (m *mirror) apply(d kv.Delta) error {
 		return err
 	}
 	m.state.Store(state)
+	rescaled := state.Map.Copies() != old.Map.Copies() || state.Map.OpenShards() != old.Map.OpenShards()
 	for part, changed := range map[*notify.Notifier]bool{
 		m.layout:   state.Map != old.Map,
 		m.fence:    state.FenceRevision != old.FenceRevision,
-		m.settings: state.Settings != old.Settings || state.Map.Copies() != old.Map.Copies() || state.Map.OpenShards() != old.Map.OpenShards(),
+		m.settings: state.Settings != old.Settings || rescaled,
 		m.users:    state.Users.Version != old.Users.Version,
 	} {
 		if changed {

@@ -30,7 +30,7 @@ func (c *Catalog) Rescale(ctx context.Context, copies, shards int) error {
 	if err != nil {
 		return err
 	}
-	late := fault.New(fault.Unavailable, "the new shards are not ready yet, and will be used once they are: see bulkhead status")
+	late := fault.New(fault.Unavailable, "the new shards will be used once they are ready: see bulkhead status")
 	ctx, cancel := context.WithTimeoutCause(ctx, growthTime, late)
 	defer cancel()
 	for m, changed := c.Map(); m.OpenShards() < shards; m, changed = c.Map() {
@@ -43,7 +43,8 @@ func (c *Catalog) Rescale(ctx context.Context, copies, shards int) error {
 	return nil
 }
 
-// TellDisk keeps the elected meta informed of this node's disk until ctx ends. Its polls must not wait for one that hangs.
+// TellDisk keeps the elected meta informed of this node's disk until ctx ends. Its polls must not wait for one
+// that hangs.
 func (c *Catalog) TellDisk(ctx context.Context, look func() (placement.Disk, error)) {
 	for ticks := time.Tick(time.Second); ; {
 		if disk, err := look(); err == nil {

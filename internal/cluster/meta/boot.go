@@ -23,7 +23,8 @@ import (
 //   - If not, it waits until every meta waits. The one with the most advanced log
 //     among the whole copies (inspect.go) then founds the catalog again alone, and
 //     the others join it as above.
-//   - It need not wait for those that a meta which ran on can spare (absent.go), nor for any if most have marks (marks.go).
+//   - It need not wait for those that a meta which ran on can spare (absent.go),
+//     nor for any if most have marks (marks.go).
 //   - In all cases it waits for the operator if a copy would give way to a catalog
 //     that does not continue it (descent.go).
 //
@@ -121,7 +122,8 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			slog.Info("the other metas cannot admit this one yet", "reason", err)
 			beginWaiting()
 		}
-		if chosen == s.Name && s.listed() && !slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Name != s.Name && sparesAny(m) }) {
+		hasRight := func(m metarpc.Status) bool { return m.Name != s.Name && sparesAny(m) }
+		if chosen == s.Name && s.listed() && !slices.ContainsFunc(metas, hasRight) {
 			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
 			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
@@ -147,7 +149,8 @@ func (s *server) explainWait(metas []metarpc.Status, missing []string) {
 		slog.Warn("this meta is not one of the cluster's: add it with bulkhead add-meta, or stop it")
 		return
 	}
-	slog.Warn("no majority of the metas has kept running, so all of them are needed", "waiting_for", missing, "metas", metarpc.Explain(metas))
+	slog.Warn("no majority of the metas has kept running, so all of them are needed",
+		"waiting_for", missing, "metas", metarpc.Explain(metas))
 }
 
 // checkVersions refuses to join, or to found the catalog with, metas whose cluster has gone on to a later release.

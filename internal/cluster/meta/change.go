@@ -32,7 +32,10 @@ func (s *session) changeMetas(ctx context.Context, change metarpc.Change) (fence
 			if err := s.checkRemoval(ctx, change.Name); err != nil {
 				return err
 			}
-			return s.storeRoster(ctx, now.Without(change.Name))
+			if err := s.storeRoster(ctx, now.Without(change.Name)); err != nil {
+				return err
+			}
+			return s.spreadMark(ctx) // since the removed one's mark no longer counts
 		}
 	})
 	return s.roster.Load().Roster, err
@@ -63,13 +66,15 @@ func (s *session) expect(ctx context.Context, name, addr string) error {
 // checkRemoval refuses to leave the metas without a majority that works.
 func (s *session) checkRemoval(ctx context.Context, name string) error {
 	excused := s.excused()
-	rest := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool { return m.Name == name || slices.Contains(excused, m.Name) })
+	rest := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool {
+		return m.Name == name || slices.Contains(excused, m.Name)
+	})
 	if len(rest) == 0 {
 		return fault.New(fault.BadInput, "meta '%s' is the last one: add another first", name)
 	}
 	if works := working(rest, s.voters()); works < majority(len(rest)) {
-		return fault.New(fault.Conflict, "without '%s', only %d of %d metas would work: first bring back or remove those that are down",
-			name, works, len(rest))
+		return fault.New(fault.Conflict, "without '%s', only %d of %d metas would work: "+
+			"first bring back or remove those that are down", name, works, len(rest))
 	}
 	return nil
 }
@@ -134,14 +139,15 @@ func (s *session) seatApplicant(ctx context.Context, who applicant) error {
 	}
 	switch addr := s.peers()[who.Name]; {
 	case addr == "" || who.Name == s.Name:
-		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s': add it with bulkhead add-meta", who.Name, s.Name)
+		return fault.New(fault.BadInput, "'%s' is not one of the peers of '%s'", who.Name, s.Name)
 	case addr != who.Addr:
 		return s.expect(ctx, who.Name, who.Addr)
 	}
 	return nil
 }
 
-// countOn raises the quorum for a meta that is about to join. Where it can, an empty seat keeps the catalog served meanwhile.
+// countOn raises the quorum for a meta that is about to join. Where it can, an empty seat keeps the catalog served
+// meanwhile.
 func (s *session) countOn(ctx context.Context, name string) error {
 	now, voters := s.roster.Load(), s.voters()
 	if !slices.Contains(now.Added, name) {

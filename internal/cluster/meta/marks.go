@@ -144,8 +144,8 @@ func (t *term) serveMarkings(revisions []int64) ([]struct{}, error) {
 	return make([]struct{}, len(revisions)), nil
 }
 
-// provenByMarks reports whether a meta's log has all that was confirmed, by the marks of those that answer.
-// One of them must have run on, since metas that were given up, and are started by mistake, could otherwise go on alone.
+// provenByMarks reports whether a meta's log has all that was confirmed, by the marks of those that answer. One of
+// them must have run on, since metas that were given up, and are started by mistake, could otherwise go on alone.
 func provenByMarks(best metarpc.Status, metas []metarpc.Status, urls map[string]string) bool {
 	marks, ranOn := 0, false
 	for _, m := range metas {
@@ -177,8 +177,8 @@ func (s *server) markedFounder(metas []metarpc.Status, misses []string) string {
 	return chosen
 }
 
-// marksMayDo reports whether the metas that answer should stop Raft and compare their marks: no other is left to elect a
-// leader with, and those that wait have marks of this era.
+// marksMayDo reports whether the metas that answer should stop Raft and compare their marks: no other is left to
+// elect a leader with, and those that wait have marks of this era.
 func (s *session) marksMayDo(metas []metarpc.Status, misses []string) bool {
 	era, members := s.marker.get().Era, s.members()
 	marks, running := 0, 0
@@ -196,13 +196,16 @@ func (s *session) marksMayDo(metas []metarpc.Status, misses []string) bool {
 	return running < majority(len(s.voters())) && marks >= majority(len(metas))
 }
 
-// checkCountedOn keeps a founder that went by marks to the processes that showed them, until it serves. Behind a cut
-// a rival may have founded on the same marks. A meta that served with that one, and has forgotten it, must not join this.
+// checkCountedOn keeps a founder that went by marks to the processes that showed them, until it serves. Behind a
+// cut a rival may have founded on the same marks. A meta that served with that one, and has forgotten it, must not
+// join this.
 func (s *session) checkCountedOn(ctx context.Context, who applicant) error {
 	if s.countedOn == nil || s.served.Load() || s.countedOn[who.Name] == who.Process {
 		return nil
 	}
-	remain := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool { return !m.Live || s.countedOn[m.Name] != m.Process })
+	remain := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool {
+		return !m.Live || s.countedOn[m.Name] != m.Process
+	})
 	if len(remain) < s.quorum() && !s.served.Load() {
 		s.end()
 	}

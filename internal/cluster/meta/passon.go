@@ -49,9 +49,12 @@ func (s *server) passOnGiveUps(ctx context.Context) {
 	}
 }
 
-// passOn reports whether the give-up is settled: all the others have heard of it under a leader, or the name is in use again.
+// passOn reports whether the give-up is settled: all the others have heard of it under a leader, or the name is removed or in use again.
 func (s *server) passOn(ctx context.Context, lost lostMeta) (settled bool) {
 	name := lost.Name
+	if s.peers()[name] == "" {
+		return true
+	}
 	metas, givenUp := s.survey(ctx), s.givenUp.list()
 	if slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Name == name && m.Live }) {
 		return true

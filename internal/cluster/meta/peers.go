@@ -78,7 +78,8 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 	if err := s.checkCountedOn(ctx, who); err != nil {
 		return admission{}, err
 	}
-	if s.allNeeded() && slices.Contains(s.voters(), name) && name != s.Name && s.peers()[name] == who.Addr { // Raft would take seconds to find that out
+	votes := slices.Contains(s.voters(), name) && name != s.Name && s.peers()[name] == who.Addr
+	if s.allNeeded() && votes { // Raft would take seconds to find that out
 		slog.Warn("a meta that every write needs has restarted: stopping etcd to compare disks with it", "name", name)
 		s.end()
 		return admission{}, fault.New(fault.Unavailable, "'%s' has lost its majority", s.Name)
@@ -152,7 +153,9 @@ func (s *session) reconfigure(ctx context.Context, change func(context.Context) 
 // reinstate counts again on the metas that were given up and have since been admitted.
 func (s *session) reinstate() error {
 	members := s.members()
-	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool { return members[name] != nil || s.peers()[name] == "" }))
+	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool {
+		return members[name] != nil || s.peers()[name] == ""
+	}))
 }
 
 // giveUp stops this meta from waiting for a lost one. With a majority it is also removed from etcd.

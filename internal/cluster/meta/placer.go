@@ -97,7 +97,9 @@ func (t *term) shareOutRoom(state *fence.State) error {
 		}
 	}
 	shares := placement.Shares(state.Map, disks)
-	maps.DeleteFunc(shares, func(id placement.NodeID, share placement.Share) bool { return share == state.Map.Nodes[id].Share })
+	maps.DeleteFunc(shares, func(id placement.NodeID, share placement.Share) bool {
+		return share == state.Map.Nodes[id].Share
+	})
 	if len(shares) == 0 {
 		return nil
 	}
@@ -111,7 +113,8 @@ func (t *term) shareOutRoom(state *fence.State) error {
 	})
 }
 
-// joiningTime is how long no node must have joined before a cluster grows by itself, so that it does so once for them all.
+// joiningTime is how long no node must have joined before a cluster grows by itself, so that it does so once for
+// them all.
 const joiningTime = 10 * time.Second
 
 // grower adds the shards that are wanted, and opens them to tables.
@@ -143,7 +146,8 @@ func (g *grower) grow(state *fence.State) error {
 	case g.shards == 0:
 	case g.shards > m.OpenShards():
 		unaware := func(node placement.Node) bool { return node.Live && !g.knowsAllShards(node) }
-		if slices.ContainsFunc(m.Shards, func(s placement.Shard) bool { return !s.Born }) || slices.ContainsFunc(m.SortedNodes(), unaware) {
+		unborn := func(shard placement.Shard) bool { return !shard.Born }
+		if slices.ContainsFunc(m.Shards, unborn) || slices.ContainsFunc(m.SortedNodes(), unaware) {
 			return nil
 		}
 		slog.Info("opening the added shards to new tables", "shards", g.shards)

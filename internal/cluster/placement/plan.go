@@ -213,7 +213,9 @@ func (p *plan) trim(target []NodeID) []NodeID {
 		}
 		return []int{0, int(p.diversity(without(target, id))), p.holds[id]}
 	}
-	return without(target, slices.MaxFunc(target, func(a, b NodeID) int { return slices.Compare(dispensable(a), dispensable(b)) }))
+	return without(target, slices.MaxFunc(target, func(a, b NodeID) int {
+		return slices.Compare(dispensable(a), dispensable(b))
+	}))
 }
 
 // addLeastLoaded adds the least loaded of the nodes that are furthest from the rest, so that a lost node's shards

@@ -21,7 +21,7 @@ func (m *Map) Unsafe(caughtUp func(NodeID) bool) string {
 			return fmt.Sprintf("shard %d is being placed", i)
 		}
 	}
-	wanted := min(len(m.Nodes), DefaultCopies) // giving a node up makes no restart safer
+	wanted := max(min(len(m.Nodes), DefaultCopies), m.WantedCopies()) // giving a node up makes no restart safer
 	for i, shard := range m.Shards {
 		if len(shard.Replicas) < wanted {
 			return fmt.Sprintf("shard %d has only %d of %d replicas: add a node on another machine, or bring back or give up those that are down", i, len(shard.Replicas), wanted)

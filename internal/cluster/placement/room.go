@@ -4,13 +4,15 @@ package placement
 // its node gets a Share, and the replicas beyond that go elsewhere.
 
 const (
-	// A disk takes no more once it is fuller than the cluster by aheadBy, but never before leastFill, and always at mostFill.
+	// A disk takes no more once it is fuller than the cluster by aheadBy, but never before leastFill, and always at
+	// mostFill.
 	leastFill, aheadBy, mostFill = 0.5, 0.1, 0.85
 	// A Share is changed only by more than this part, so that an import's passing files move no replica back and forth.
 	shareSlack = 0.1
 )
 
-// Disk is what a node says of its own, in bytes. Free leaves out the reserve, and is shared by a Host's nodes on one Device.
+// Disk is what a node says of its own, in bytes. Free leaves out the reserve, and is shared by a Host's nodes on
+// one Device.
 type Disk struct{ Device, Used, Free uint64 }
 
 // Share is the part of one copy of the data that a node has room for, in millionths. 0 is as much as it may be given.
@@ -54,7 +56,8 @@ func Shares(m *Map, disks map[NodeID]Disk) map[NodeID]Share {
 	return shares
 }
 
-// capacitiesOf divides each disk's free space, and what its nodes already use, among those. It is nil if a node has not told.
+// capacitiesOf divides each disk's free space, and what its nodes already use, among those. It is nil if a node
+// has not told.
 func capacitiesOf(m *Map, disks map[NodeID]Disk) map[NodeID]float64 {
 	type device struct {
 		host Host

@@ -141,6 +141,9 @@ func (r *Report) assessMetas(metas []metarpc.Status) {
 		case status.Live:
 			meta.State = CatchingUp
 			r.Problems = append(r.Problems, title("meta", meta.Name)+" is waiting for the other metas, or catching up with them")
+		case slices.Contains(metarpc.NewestRoster(metas).Added, meta.Name):
+			meta.State = Added
+			r.Problems = append(r.Problems, title("meta", meta.Name)+" was added, and does not run yet")
 		case slices.Contains(metarpc.GivenUp(metas), meta.Name):
 			meta.State = GivenUp
 		default:

@@ -48,6 +48,7 @@ const (
 	Drained    MemberState = "drained" // it holds nothing, and may be switched off
 	Down       MemberState = "down"
 	GivenUp    MemberState = "given_up"
+	Added      MemberState = "added" // a meta that has yet to join
 )
 
 // Node is one node.

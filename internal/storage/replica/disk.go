@@ -21,7 +21,7 @@ func (h *Host) CheckRoom(shard int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// Disks often fill together, and idle peers have had no occasion to say so. Rows must not use up their overdraft.
-	if voters := g.log.Config.Voters; slices.ContainsFunc(voters, func(id membership.ID) bool { return !h.hasRoom(id) }) {
+	if voters := g.log.Config.Voters; slices.ContainsFunc(voters, h.wasFull) {
 		g.mu.Unlock()
 		for _, id := range voters {
 			h.askAboutRoom(id)
@@ -29,6 +29,13 @@ func (h *Host) CheckRoom(shard int) error {
 		g.mu.Lock()
 	}
 	return g.checkRoom()
+}
+
+// wasFull is also true once a peer's word has grown too old for hasRoom, since an idle peer has had no occasion to
+// repeat it.
+func (h *Host) wasFull(member membership.ID) bool {
+	_, said := h.fullPeers.Load(member.Node())
+	return said || !h.hasRoom(member)
 }
 
 // askAboutRoom asks a peer that seems to have room, unless it was asked lately.
@@ -44,6 +51,8 @@ func (h *Host) askAboutRoom(member membership.ID) {
 	defer cancel()
 	if full, err := pingPeer.Call(ctx, h.config.Client, peer.Addr, peer.ID); err == nil && full {
 		h.noteRoom(peer.ID, flagFull)
+	} else if err == nil {
+		h.noteRoom(peer.ID, 0)
 	}
 }
 

@@ -125,7 +125,8 @@ func (h *Host) place(layout *placement.Map) (unborn []int) {
 
 // midwife is the node that bootstraps a shard.
 func midwife(layout *placement.Map, place placement.Shard) placement.NodeID {
-	return place.Target[max(slices.IndexFunc(place.Target, func(id placement.NodeID) bool { return layout.Nodes[id].Live }), 0)]
+	firstLive := slices.IndexFunc(place.Target, func(id placement.NodeID) bool { return layout.Nodes[id].Live })
+	return place.Target[max(firstLive, 0)]
 }
 
 // noteAdded gives each first member of an added shard the first log, so that any majority of them can start it.

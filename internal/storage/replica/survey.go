@@ -200,7 +200,8 @@ func (g *group) report(missingLoads []placement.Load) membership.Report {
 	return membership.Report{
 		ID: g.verdict.ID, Trusted: g.trusted,
 		Term: g.log.Term, Last: g.log.Last, Config: g.log.Config, Pending: g.pendingConfigs(),
-		Reached: g.reached, MissingLoads: missingLoads, Gap: g.gap, Fresh: g.fresh, Cutoffs: g.host.cutoffs.inForce.Load().On(g.shard),
+		Reached: g.reached, MissingLoads: missingLoads, Gap: g.gap, Fresh: g.fresh,
+		Cutoffs: g.host.cutoffs.inForce.Load().On(g.shard),
 	}
 }
 

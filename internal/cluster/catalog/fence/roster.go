@@ -13,7 +13,8 @@ const rosterKey = "w/metas"
 // MostMetas is five, and one that is about to replace another.
 const MostMetas = 6
 
-// Roster lists the metas. It changes by one at a time, so that a majority of one version meets every majority of the next.
+// Roster lists the metas. It changes by one at a time, so that a majority of one version meets every majority of
+// the next.
 type Roster struct {
 	// Version is 0 until the metas first change. Their flags list them until then.
 	Version uint64 `json:"version"`

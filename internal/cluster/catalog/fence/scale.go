@@ -8,7 +8,8 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// Shards are never split. A cluster grows by empty ones, which are first added to the map, and then opened to new tables.
+// Shards are never split. A cluster grows by empty ones, which are first added to the map, and then opened to new
+// tables.
 
 const scaleKey = "w/scale"
 
@@ -30,9 +31,11 @@ func SetCopies(tx *kv.Tx, copies int) error {
 	staying := len(slices.DeleteFunc(nodes, func(n placement.Node) bool { return n.Draining || n.GivenUp }))
 	switch {
 	case copies != placement.DefaultCopies && copies != placement.MostCopies:
-		return fault.New(fault.BadInput, "a shard has %d or %d replicas, not %d", placement.DefaultCopies, placement.MostCopies, copies)
+		return fault.New(fault.BadInput, "a shard has %d or %d replicas, not %d",
+			placement.DefaultCopies, placement.MostCopies, copies)
 	case copies > max(staying, placement.DefaultCopies):
-		return fault.New(fault.BadInput, "%d replicas need as many nodes, and the cluster has %d: add nodes first", copies, staying)
+		return fault.New(fault.BadInput, "%d replicas need as many nodes, and the cluster has %d: add nodes first",
+			copies, staying)
 	}
 	scale := readScale(tx)
 	scale.Copies = copies

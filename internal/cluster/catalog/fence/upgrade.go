@@ -43,7 +43,8 @@ func putCluster(tx *kv.Tx, c Cluster) {
 	tx.Put(versionKey, c.Version)
 }
 
-// CheckVersionIn refuses changes that bring a version which this binary does not know, before their other records fail to decode.
+// CheckVersionIn refuses changes that bring a version which this binary does not know, before their other records
+// fail to decode.
 func CheckVersionIn(d kv.Delta) error {
 	for _, entry := range d.Entries {
 		if entry.Key == versionKey {

@@ -97,7 +97,9 @@ func Survey(ctx context.Context, client *wire.Client, addrs []string) ([]Status,
 	answers := Ask(ctx, client, addrs)
 	roster := NewestRoster(answers)
 	if roster.Version > 0 { // the caller may not know them all
-		unasked := slices.DeleteFunc(slices.Collect(maps.Values(roster.Peers)), func(addr string) bool { return slices.Contains(addrs, addr) })
+		unasked := slices.DeleteFunc(slices.Collect(maps.Values(roster.Peers)), func(addr string) bool {
+			return slices.Contains(addrs, addr)
+		})
 		answers = append(answers, Ask(ctx, client, unasked)...)
 	}
 	byName := map[string]Status{}

@@ -17,6 +17,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
@@ -212,7 +213,7 @@ func (s *Store) commit(writes []write) error {
 	switch err := headroom.ForLog().Check(s.dir); {
 	case err == nil:
 		s.overdrawn.Store(0)
-	case !fault.Is(err, fault.NoSpace) || s.overdrawn.Add(int64(batch.Len())) > overdraft:
+	case !fault.Is(err, fault.NoSpace) || s.overdrawn.Add(charge(batch)) > overdraft:
 		return err
 	}
 	return batch.Commit(&options)
@@ -221,6 +222,13 @@ func (s *Store) commit(writes []write) error {
 // overdraft is how much the logs may still write once the disk is down to their reserve. New rows have stopped by
 // then, but a read may need an election, or the outcome of a write that was under way.
 const overdraft = 1 << 20
+
+func charge(batch *pebble.Batch) int64 {
+	if testhook.On("no-overdraft") {
+		return overdraft + 1
+	}
+	return int64(batch.Len())
+}
 
 // Full reports whether writes wait for room on the disk.
 func (s *Store) Full() bool { return s.overdrawn.Load() > overdraft }

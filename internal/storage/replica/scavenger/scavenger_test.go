@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// carry plays a link with one queue for a minute. It returns the copies' bytes a second and the mean delay, in its second half.
+// carry plays a link with one queue for a minute. It returns the copies' bytes a second and the mean delay, in its
+// second half.
 func carry(capacity, others float64, late time.Duration) (speed float64, delay time.Duration) {
 	const step, steps, base = pings * pingEvery, 1500, 20 * time.Millisecond
 	s, now, queue := New(), time.Now(), 0.0

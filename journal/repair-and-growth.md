@@ -1,0 +1,72 @@
+# Repair and growth
+
+**Problem.** A tester (a model) showed five limits of 0.5.0. The smallest disk set the capacity, with 65% of a cluster free. A lost zone left every shard at two replicas.
+A rebuild took the median insert from 8 ms to over 100 on a narrow link. A cluster that began on three nodes could give data to 144. And a meta could not move while the cluster served.
+
+Except where numbers are given, the options were weighed on paper, and only the chosen one was built.
+
+## Room
+
+| Option | |
+|---|---|
+| Weigh replicas by the disks' sizes | A node with five times the disk would do five times the work from the first night on. It also misses what other programs take. |
+| Move replicas off a disk once it is full | Too late: a move needs room in the log, and a night fails meanwhile. |
+| **Spread by count, and limit a disk that fills ahead of the others** | Chosen. Nodes tell their disks in the polls that they make anyway, and a roomy cluster records nothing. |
+
+The first idea for the limit was a number of replicas. Adding shards would have made it eight times too small for a moment, so it is a share of one copy of the data.
+In a model of three small and three large disks that fill to 80%, no replica moves twice (`TestSmallDisksDoNotSetTheCapacity`).
+
+## A lost zone
+
+A zone counts as lost once most of its nodes are away, and not only when all are. Otherwise its last node, or the first to return, would get a replica of every shard.
+The price of the rebuild is that a write may be confirmed within one zone. Before it, every write was in both, but any further fault stopped the shard.
+One test asked that a lost machine's replicas are never doubled on another. Its successor asks that only until all of the machine's nodes are away.
+
+## Pacing
+
+No fixed limit suits both 200 Mbit/s and 25 Gbit/s, so copies follow the delay of pings, as LEDBAT does. The quickest of four pings counts, less twice the time by which the process wakes late, since a busy processor is no queue.
+
+Four nodes moved a table of 2 million rows beside one inserting connection. These are three runs each, in turn, on 8 busy cores, with all traffic on one loopback device.
+
+| Link | | The move | 90% of inserts took under | Inserts meanwhile |
+|---|---|--:|--:|--:|
+| 200 Mbit/s, 50 ms queue | 0.5.0 | 6.5 to 7.6 s | 119 to 165 ms | 98 to 117 |
+| | Paced | 7.6 to 7.7 s | 37 to 71 ms | 243 to 303 |
+| Unlimited | 0.5.0 | 1.8 s | 32 to 36 ms | 66 to 68 |
+| | Paced | 2.4 to 2.5 s | 13 to 28 ms | 65 to 126 |
+
+The 0.6 s that a free link loses is probably the climb from the first pace of 16 MiB/s.
+
+## Five replicas
+
+Counting a shard's zones ranks three, one and one as high as two, two and one. So placement now counts the pairs that are apart.
+Four of five replicas go on as four of five metas do, once the fifth's lease has lapsed. The simulation of restarts runs that rule on five replicas with one bad disk at a time.
+
+## More shards
+
+Keys begin with their shard, so a split would rewrite every page. Empty shards are appended instead, and new tables get them.
+
+- **A new shard waited for all three of its nodes**, like any whose replicas have just started. One fault would have left it unable to start, with every job's end waiting for it.
+  A process that saw the shard being added has forgotten nothing of it, so a majority of those now go on alone.
+- **A table must not reach a node before its shards do.** They are opened once every live node has polled past them, and a node that was away gets its lease back only then.
+- **Balancing by count** could put several of an old table's few replicas on one node. So the plan balances the first shards, then those and the next, and so on.
+
+Three nodes grew under a batch a second and an inserting connection, and one node was killed as the shards were added. All were processes on 8 cores that other work shared.
+
+| Grown to | Runs | Shards | At rest after | Longest write | Errors | CPU s for 2 million rows | On a cluster made at that size |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 60 | 2 | 240 | 18 to 19 s | 1.04 s | 0 | 7.0 to 8.6 | 8.7 to 14.5 |
+| 150 | 1 | 600 | 18 s | 0.84 s | 0 | 29 to 32 | 22 to 28 |
+| 200 | 2 | 800 | 25 s | 1.05 s | 0 | 23 to 36 | 31 to 55 |
+
+The last two columns are for a new table, three nights a run. The machine's noise is larger than any difference between them.
+
+**Left.** An existing table keeps its shards until it is copied, since nothing rewrites a table under writes.
+
+## The roster of metas
+
+A restarted meta must know the others before etcd runs, and its disk may be old. So the roster is a catalog record, of which each meta keeps a copy and shows the version.
+Flags count until the first change, and again if the operator has changed them, so a full stop can still move all metas.
+
+- An added meta is not counted until it applies. Otherwise a fourth would raise the quorum, and stop the catalog until it ran.
+- A lone meta that grew, and later loses its disk, still has flags that name only itself. The others therefore send their roster to any meta that is behind.
