@@ -51,6 +51,9 @@ var largeQueries = []string{
 	"SELECT SUM((SELECT discount FROM c WHERE c.id = customer)), SUM((SELECT COUNT(*) FROM c WHERE c.id = s.id) = 0) FROM s WHERE #",
 	"SELECT COUNT(*), SUM(id), SUM(r) FROM (SELECT id, ROW_NUMBER() OVER (PARTITION BY customer ORDER BY at DESC, id) n, " +
 		"DENSE_RANK() OVER (ORDER BY charge) r FROM s WHERE #) t WHERE n <= 2",
+	"SELECT SUM(total), SUM(gap), MAX(mean) FROM (SELECT SUM(charge) OVER w total, id - LAG(id, 2) OVER w gap, AVG(charge) OVER (PARTITION BY at) mean " +
+		"FROM s WHERE # WINDOW w AS (PARTITION BY customer ORDER BY at, id)) t",
+	"SELECT COUNT(*), SUM(customer NOT IN (SELECT id FROM c)), SUM(customer NOT IN (SELECT NULLIF(id, 8) FROM c)) FROM s WHERE #",
 	"SELECT id, tracking FROM s WHERE # ORDER BY charge * -1, at DESC LIMIT 30000, 20",
 }
 

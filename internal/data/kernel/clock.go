@@ -32,7 +32,7 @@ func (k *Kernel) clockFunction(name string, args []*Kernel) body {
 	if part := clockParts[name]; part != nil && k.Kind == Exact {
 		return func() bool { k.Digits = int64(part(time.UnixMicro(a.Digits).UTC())); return a.inCalendar() }
 	}
-	if name == "date" || name == "convert(%s, date)" {
+	if name == "date" || strings.EqualFold(name, "convert(%s, date)") {
 		return func() bool { k.Digits = a.Digits - (a.Digits-firstClock)%day; return a.inCalendar() }
 	}
 	shift := shiftName.FindStringSubmatch(name)

@@ -113,7 +113,7 @@ func (k *Kernel) compare(args []*Kernel, least, most int) {
 
 func (k *Kernel) order(other *Kernel) (order int, ok bool) {
 	switch k.Kind {
-	case Text:
+	case Text, Key:
 		return bytes.Compare(k.Text, other.Text), true
 	case Double:
 		return cmp.Compare(k.Double, other.Double), true

@@ -43,6 +43,8 @@ const (
 	Text
 	// Clock is a DATE or a DATETIME. Its Digits are microseconds since 1970.
 	Clock
+	// Key is the bytes by which a collation compares a text. They are in Text.
+	Key
 )
 
 // Value is a kernel's result. An exact number is Digits divided by ten to the power of Scale.
@@ -90,7 +92,9 @@ func (c compiler) compile(e sql.Expression) *Kernel {
 	}
 	k := &Kernel{typ: e.Type(c.ctx)}
 	k.Kind = kindOf(k.typ)
-	if len(sqltype.FieldsOf(c.ctx, e)) == 0 {
+	if text, collation := sqlexpr.Collated(e); collation != "" {
+		k.collate(c.compile(text), collation)
+	} else if len(sqltype.FieldsOf(c.ctx, e)) == 0 {
 		c.constant(k, e)
 	} else if k.Kind != other {
 		c.operation(k, e)

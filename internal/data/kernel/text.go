@@ -6,6 +6,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/codec"
 )
 
 // longestText is the most that a kernel builds. The engine has the limits on longer results.
@@ -43,6 +45,22 @@ func (k *Kernel) textFunction(name string, args []*Kernel) body {
 		}[name]
 	}
 	return nil
+}
+
+// collate makes k the key of a text, unless that is nil.
+func (k *Kernel) collate(text *Kernel, collation string) {
+	if text == nil || text.Kind != Text {
+		return
+	}
+	// A constant, or a run of one value, is collated once.
+	var last []byte
+	k.Kind = Key
+	k.apply(func() bool {
+		if k.Text == nil || !bytes.Equal(text.Text, last) {
+			k.Text, last = codec.OrderKey(collation, text.Text), append(last[:0], text.Text...)
+		}
+		return true
+	}, []*Kernel{text})
 }
 
 // built takes text that was appended to the buffer.

@@ -34,6 +34,8 @@ type call struct {
 	ownCollation bool
 	// marks is set if the call only tells the scale of a TIME or the places of a DOUBLE.
 	marks bool
+	// rounds is set if the call rounds a DOUBLE to places that nothing else in it tells.
+	rounds bool
 	// rank, if set, is the coercibility of its type's collation, whatever the arguments have.
 	rank *byte
 	// weights, if set, are those of its text, whatever the arguments have.

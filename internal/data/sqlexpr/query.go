@@ -78,20 +78,26 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 		if shortYear {
 			e = refused(ctx, e, "a UNION of other types with a parameter under 100 for a YEAR (send four digits)")
 		}
-		converted := wrap(merged, asType(ctx, e, typ), typ, func(ctx *sql.Context, value any) (any, error) {
-			if exact, ok := typ.(sql.DecimalType); ok {
-				return toScale(decimalOf(ctx, value), int(exact.Scale()), apd.RoundHalfUp), nil
-			} else if places > 0 {
-				return roundDouble(doubleOf(ctx, value), places, math.RoundToEven), nil
-			} else if at, ok := value.(time.Time); ok && types.IsDateType(typ) { // a recursive query's later rows may have more than its type
-				return midnight(at), nil
-			} else if stamp, isStamp := typ.(sql.DatetimeType); ok && isStamp {
-				return at.Round(lastDigit(stamp.Precision())), nil
-			}
-			return valueAs(ctx, value, typ)
-		})
-		return withPlaces(ranked(converted, rank), places)
+		return withPlaces(ranked(mergedAs(asType(ctx, e, typ), typ, places), rank), places)
 	}
+}
+
+// mergedAs rounds to a type, and a DOUBLE to so many places unless they are 0.
+func mergedAs(e sql.Expression, typ sql.Type, places int) *call {
+	converted := wrap(merged, e, typ, func(ctx *sql.Context, value any) (any, error) {
+		if exact, ok := typ.(sql.DecimalType); ok {
+			return toScale(decimalOf(ctx, value), int(exact.Scale()), apd.RoundHalfUp), nil
+		} else if places > 0 {
+			return roundDouble(doubleOf(ctx, value), places, math.RoundToEven), nil
+		} else if at, ok := value.(time.Time); ok && types.IsDateType(typ) { // a recursive query's later rows may have more than its type
+			return midnight(at), nil
+		} else if stamp, isStamp := typ.(sql.DatetimeType); ok && isStamp {
+			return at.Round(lastDigit(stamp.Precision())), nil
+		}
+		return valueAs(ctx, value, typ)
+	})
+	converted.rounds = places > 0
+	return converted
 }
 
 // MayBeNull is IsNullable, but for the engine's own functions, some of which forget that a bad argument gives NULL.

@@ -31,7 +31,7 @@ func RecipeOf(e sql.Expression) (r Recipe, operands [][]sql.Expression, ok bool)
 	}
 	r.Name = strings.ToLower(f.FunctionName())
 	if c, isCall := e.(*call); isCall {
-		if c.acts || c.marks || c.weights != 0 {
+		if c.acts || c.marks || c.rounds || c.weights != 0 {
 			return r, nil, false
 		} else if c.hidden {
 			return Recipe{Name: c.name, Hidden: true, Rank: c.rank}, [][]sql.Expression{c.args}, true
@@ -72,6 +72,8 @@ func Remake(ctx *sql.Context, r Recipe, typ sql.Type, operands []sql.Expression)
 	case typ == nil:
 	case r.Name == "converted":
 		return converted(operands[0], typ), nil
+	case r.Name == merged && r.Rank != nil:
+		return ranked(mergedAs(operands[0], typ, 0), *r.Rank), nil
 	case r.Name == "retyped" && r.Rank != nil:
 		return ranked(retyped(operands[0], typ), *r.Rank), nil
 	case r.Name == "retyped":

@@ -98,9 +98,13 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Store.SetFilter(pushdown.CompileFilter)
 	// The jobs' folder is emptied at each start.
 	spilling := executor.Spilling{Dir: filepath.Join(config.Bulk.Dir, "sorts"), Bytes: int(config.Memory / sortShare)}
+	spillsAll := config.SpillAll || testhook.On("spill-all")
+	if spillsAll {
+		spilling.Bytes = 4 << 10
+	}
 	nodes := parallel.NewService(parallel.Config{
 		Store: config.Store, Txns: config.Txns, Server: config.Server, Client: config.Client, Addr: g.ownAddr,
-		Budget: g.memory, Memory: config.Memory, Dir: spilling.Dir, Spill: config.SpillAll || testhook.On("spill-all"),
+		Budget: g.memory, Memory: config.Memory, Dir: spilling.Dir, Spill: spillsAll,
 	})
 
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}

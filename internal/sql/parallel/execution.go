@@ -1,7 +1,6 @@
 package parallel
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -109,7 +108,7 @@ func (x *execution) run(ctx context.Context, frame sql.Row, emit func() error) e
 	if err != nil {
 		return err
 	}
-	order := step{Sort: &ordering{Keys: x.Order, First: x.First, Slot: -1}}
+	order := step{Sort: &ordering{Keys: x.Order, First: x.First}}
 	if x.First > 0 && x.First <= mostFirst {
 		s = s.then(order)
 	}
@@ -193,6 +192,8 @@ const (
 	bucketCount = 256
 	// inlineBytes is how much of a stage's output may travel with its reports. The gateway does the next stage of so little alone.
 	inlineBytes = 256 << 10
+	// leastInline is how much one task may send so, however many there are.
+	leastInline = 4 << 10
 	// unitBytes is about how much of a relation makes a table that stays in a core's cache.
 	unitBytes = 256 << 10
 )
@@ -225,8 +226,23 @@ func (x *execution) write(s stream, slots, keys []int) (*written, error) {
 	} else if x.Strict && len(x.warnings) > 0 { // the gateway reads the rows itself, and meets the warning
 		return nil, leftToGateway("a row divides by zero, or has text that is no number")
 	}
+	st.result.joinInline()
 	x.stages = append(x.stages, st.describe(t))
 	return st.result, nil
+}
+
+// joinInline makes one piece of those that are inline, since each task of the next stage gets them all.
+func (r *relation) joinInline() {
+	var runs []run
+	r.Pieces = slices.DeleteFunc(r.Pieces, func(p piece) bool {
+		if p.Inline != nil {
+			runs = append(runs, *p.Inline)
+		}
+		return p.Inline != nil
+	})
+	if runs != nil {
+		r.Pieces = append(r.Pieces, piece{Inline: joinRuns(runs)})
+	}
 }
 
 // stage collects the reports of its tasks.
@@ -245,7 +261,7 @@ func (s *stage) scan(t *task) error {
 	all := t.Scan.Filter.Table.ShardIDs()
 	return s.Txns.OnShards(s.ctx, all, func(ctx context.Context, addr string, shards []int) error {
 		part := *t
-		part.Shards, part.Inline = shards, int64(inlineBytes*len(shards)/len(all))
+		part.Shards, part.Inline = shards, int64(max(inlineBytes*len(shards)/len(all), leastInline))
 		return s.there(ctx, addr, &part)
 	})
 }
@@ -268,7 +284,7 @@ func (s *stage) reduce(t *task) error {
 		part := &parts[unit%len(parts)]
 		own := append(part.Units, buckets{unit * width, (unit + 1) * width})
 		*part = *t
-		part.Units, part.Inline = own, int64(inlineBytes/len(parts))
+		part.Units, part.Inline = own, int64(max(inlineBytes/len(parts), leastInline))
 	}
 	nodes, ctx := errgroup.WithContext(s.ctx)
 	for i := range parts {
@@ -362,8 +378,10 @@ func (s *stage) describe(t *task) string {
 			did = append(did, fmt.Sprintf("join %d broadcast rows", step.Probe.Build.Rows))
 		case step.Group != nil:
 			did = append(did, "group")
+		case step.Sort != nil && step.Sort.Window != nil:
+			did = append(did, step.Sort.Window.Name+" over sorted rows")
 		case step.Sort != nil:
-			did = append(did, cmp.Or(string(step.Sort.Func), fmt.Sprint("keep the first ", step.Sort.First)))
+			did = append(did, fmt.Sprint("keep the first ", step.Sort.First))
 		}
 	}
 	c := s.result.counts

@@ -130,7 +130,7 @@ func (e *evaluator) pushQuickly(v *vector, t *schema.Type, row int) bool {
 		push(v, false, k.Digits/microsPerDay, nil)
 	case k.Kind == kernel.Double && t.Kind == schema.Float && t.Bits == 64:
 		push(v, false, int64(math.Float64bits(k.Double)), nil)
-	case k.Kind == kernel.Text && t.Kind == schema.Text:
+	case k.Kind == kernel.Text && t.Kind == schema.Text, k.Kind == kernel.Key && t.Kind == schema.Binary:
 		push(v, false, 0, k.Text)
 	default:
 		return false

@@ -118,7 +118,7 @@ func (g *grouper) carry(ids []int32, known int) {
 			}
 		} else if len(g.collated) > 0 && g.precedes(row, int(id)) {
 			for i, slot := range g.carried {
-				replace(&g.kept[i], int(id), g.frame[slot], row)
+				replace(&g.kept[i], int(id), g.frame[slot].Value(row))
 			}
 		}
 	}

@@ -144,6 +144,8 @@ func (t *joinTree) planSubtree(input int, need []int) (stream, error) {
 		build *written
 		keys  []int
 		fills []int
+		// share is about how much of its table it keeps.
+		share float64
 	}
 	var branches []branch
 	have := t.fills[input]
@@ -161,11 +163,11 @@ func (t *joinTree) planSubtree(input int, need []int) (stream, error) {
 		} else if len(b.keys) == 0 && t.Partial && b.build.Rows > fewRows {
 			return s, leftToGateway("the nodes would join tables that only later ones connect")
 		}
+		b.share = float64(b.build.Rows) / float64(max(b.build.counts.Read, t.rows[child])+1)
 		branches = append(branches, b)
 	}
 	// The join that keeps the least of its table goes first.
-	share := func(b branch) float64 { return float64(b.build.Rows) / float64(b.build.counts.Read+1) }
-	slices.SortStableFunc(branches, func(a, b branch) int { return cmp.Compare(share(a), share(b)) })
+	slices.SortStableFunc(branches, func(a, b branch) int { return cmp.Compare(a.share, b.share) })
 	own := t.Inputs[input].Node
 	if conditions := t.take(have, false); conditions != nil {
 		own = &Filter{Input: own, Conditions: conditions}

@@ -15,6 +15,8 @@ const (
 	workerShare = 16
 	// tableBuffers is how many buffers a table or a sort counts as, if it must hold all of a bucket.
 	tableBuffers = 3
+	// partitionShare is for one partition of a window, which cannot be split.
+	partitionShare = 2
 	// resultShare is for the gateway's last sort.
 	resultShare = 8
 )

@@ -184,16 +184,12 @@ func (o *output) appendRun(dst []byte, i int, b buckets) (_ []byte, found bool, 
 	return dst, true, nil
 }
 
-// inline returns all of a small output as one run, or nil if it is not all in memory.
-func (o *output) inline(count int) *run {
-	if o.file != nil {
-		return nil
-	}
-	whole := &run{Ends: make([]uint32, count), Data: make([]byte, 0, o.bytes)}
+// joinRuns makes one of some that are in memory.
+func joinRuns(runs []run) *run {
+	whole := &run{Ends: make([]uint32, len(runs[0].Ends))}
 	for bucket := range whole.Ends {
-		for i := range o.runs {
-			r := &o.runs[i]
-			whole.Data = append(whole.Data, r.Data[r.start(bucket):r.Ends[bucket]]...)
+		for i := range runs {
+			whole.Data = append(whole.Data, runs[i].Data[runs[i].start(bucket):runs[i].Ends[bucket]]...)
 		}
 		whole.Ends[bucket] = uint32(len(whole.Data))
 	}

@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/pushdown"
 	"bulkhead/internal/sql/table"
 )
@@ -130,7 +131,7 @@ type Group struct {
 	Aggregates []Aggregate
 }
 
-// Func is an aggregate or window function.
+// Func is an aggregate function.
 type Func string
 
 // The functions that the nodes know.
@@ -140,10 +141,6 @@ const (
 	Average Func = "avg"
 	Min     Func = "min"
 	Max     Func = "max"
-
-	RowNumber Func = "row_number"
-	Rank      Func = "rank"
-	DenseRank Func = "dense_rank"
 )
 
 // Aggregate puts a function's value for each group in a slot.
@@ -156,12 +153,19 @@ type Aggregate struct {
 	Slot     int
 }
 
-// Window puts the value of a ranking function in a slot.
+// Window puts the value of a window function in a slot.
 type Window struct {
 	Input     Node
 	Partition []int
 	Order     []SortKey
-	Func      Func
+	Call      WindowCall
+}
+
+// WindowCall is one whose Bounds have no Value, and whose Aggregate, if any, is a Func.
+type WindowCall struct {
+	executor.WindowCall
+	// Arguments are the slots of its Args, or of its aggregate's argument.
+	Arguments []int
 	Slot      int
 }
 
@@ -178,7 +182,7 @@ func (f *Filter) Fills() []int { return f.Input.Fills() }
 func (c *Compute) Fills() []int { return union(c.Input.Fills(), []int{c.Slot}) }
 
 // Fills implements Node.
-func (w *Window) Fills() []int { return union(w.Input.Fills(), []int{w.Slot}) }
+func (w *Window) Fills() []int { return union(w.Input.Fills(), []int{w.Call.Slot}) }
 
 // Fills implements Node.
 func (j *Join) Fills() (slots []int) {

@@ -108,8 +108,8 @@ type piece struct {
 // runAndHold does a task. Unless its piece is inline or has no rows, it is held until ctx ends.
 func (s *Service) runAndHold(ctx context.Context, t *task, guest bool) (report, error) {
 	done, out, err := s.run(ctx, t, guest)
-	if err == nil && done.Rows > 0 && done.Bytes <= t.Inline {
-		done.Piece.Inline = out.inline(t.Output.Buckets)
+	if err == nil && done.Rows > 0 && done.Bytes <= t.Inline && out.spilled == 0 {
+		done.Piece.Inline = joinRuns(out.runs)
 	}
 	if err != nil || done.Rows == 0 || done.Piece.Inline != nil {
 		out.close()
@@ -178,29 +178,47 @@ func readBlock(from io.Reader) ([]byte, error) {
 	return block, nil
 }
 
+// pullsAhead is how many nodes are asked for their rows before those are needed. With hundreds, each has only a few.
+const pullsAhead = 4
+
 // read visits some buckets of a relation.
 func (s *Service) read(ctx context.Context, r *relation, b buckets) blocks {
-	return func(visit func([]byte) error) (err error) {
+	return func(visit func([]byte) error) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		first := rand.IntN(len(r.Pieces) + 1) // or all nodes would ask the same one at once
-		for i := 0; err == nil && i < len(r.Pieces); i++ {
-			p := r.Pieces[(first+i)%len(r.Pieces)]
-			if p.Inline != nil {
-				err = visit(p.Inline.Data[p.Inline.start(b.From):p.Inline.Ends[b.To-1]])
-			} else if out, ok := s.held.Load(p.ID); ok && !s.Spill {
-				err = out.(*output).read(ctx, b)(visit)
-			} else {
-				err = s.pull(ctx, p, b, visit)
+		var opened []blocks
+		for i := range r.Pieces {
+			for next := len(opened); next < min(i+pullsAhead, len(r.Pieces)); next++ {
+				opened = append(opened, s.open(ctx, r.Pieces[(first+next)%len(r.Pieces)], b))
+			}
+			if err := opened[i](visit); err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	}
 }
 
-func (s *Service) pull(ctx context.Context, p piece, b buckets, visit func([]byte) error) error {
+// open asks for some buckets of a piece. The call ends with ctx, if they are not read.
+func (s *Service) open(ctx context.Context, p piece, b buckets) blocks {
+	if p.Inline != nil {
+		return func(visit func([]byte) error) error {
+			return visit(p.Inline.Data[p.Inline.start(b.From):p.Inline.Ends[b.To-1]])
+		}
+	} else if out, ok := s.held.Load(p.ID); ok && !s.Spill {
+		return out.(*output).read(ctx, b)
+	}
+	answer := sync.OnceValues(func() (io.ReadCloser, error) { return pullRows.Open(ctx, s.Client, p.Addr, pullRequest{p.ID, b}) })
+	go answer() //nolint:errcheck // pull asks again
+	return func(visit func([]byte) error) error { return pull(ctx, p, answer, visit) }
+}
+
+func pull(ctx context.Context, p piece, answer func() (io.ReadCloser, error), visit func([]byte) error) error {
 	failed := func(err error) error {
 		return cmp.Or(ctx.Err(), lost("the rows that %s had are out of reach: %v", p.Addr, err))
 	}
-	from, err := pullRows.Open(ctx, s.Client, p.Addr, pullRequest{p.ID, b})
+	from, err := answer()
 	if err != nil {
 		return failed(err)
 	}

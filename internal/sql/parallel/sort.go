@@ -18,9 +18,16 @@ type ordering struct {
 	Partitioned int
 	// First, if not 0, is how many rows are wanted.
 	First int
-	// Func, if set, makes it a window, whose values go in Slot. Each unit of the input is then sorted by itself.
-	Func Func
-	Slot int
+	// With a Window, each unit of the input is sorted by itself.
+	Window *WindowCall
+}
+
+// kept returns the slots that are sorted, given those that are read afterwards.
+func (o *ordering) kept(live []int) []int {
+	if o.Window == nil {
+		return live
+	}
+	return union(without(live, o.Window.Slot), o.Window.Arguments)
 }
 
 // A record is a row's sort key, the row, and the lengths of its partition's key and of the whole key.
@@ -45,19 +52,19 @@ type sorter struct {
 	spills  []sorting.Spill
 	// last is a key after which no row is among the first, or nil.
 	last []byte
-	out  ranker
+	out  sortedRows
 }
 
-func (w *worker) newSorter(o *ordering, live []int, most int, next consumer) *sorter {
-	slots := without(live, o.Slot)
+func (w *worker) newSorter(o *ordering, live []int, most int, next consumer) (_ *sorter, err error) {
+	slots := o.kept(live)
 	s := &sorter{worker: w, ordering: o, rows: w.layout(slots), room: w.newRoom(most)}
-	s.out = ranker{ordering: o, reader: w.newRowReader(slots), next: next}
+	s.out, err = w.newSortedRows(o.Window, slots, next)
 	w.cleanups = append(w.cleanups, func() {
 		if err := sorting.Remove(s.spills); err != nil {
 			slog.Warn("a sort's files stay until the node restarts", "error", err)
 		}
 	})
-	return s
+	return s, err
 }
 
 func (s *sorter) add(n int) error {
@@ -159,80 +166,27 @@ func (s *sorter) spill() error {
 	return err
 }
 
-var errEnough = errors.New("enough rows")
-
 // drain gives the rows in order, and forgets them.
 func (s *sorter) drain() (err error) {
-	s.out.given = 0
+	given, enough := 0, errors.New("enough rows")
+	take := func(record, _ []byte) error {
+		given++
+		if err := s.out.take(record); err != nil || given != s.First {
+			return err
+		}
+		return enough
+	}
 	if len(s.spills) == 0 {
-		err = s.sortInMemory(s.out.take)
+		err = s.sortInMemory(take)
 	} else if err = s.spill(); err == nil {
 		spills := s.spills
 		s.spills, s.records, s.entries = nil, nil, nil
 		err = sorting.Merge(s.ctx, sorting.Config{
 			Dir: s.service.Dir, Memory: func() int64 { return int64(2 * (s.room.held + leastRoom)) }, MaxOpen: func() int { return mostOpen },
-		}, spills, s.out.take)
+		}, spills, take)
 	}
-	if err != nil && !s.out.hasEnough(err) {
+	if err != nil && !errors.Is(err, enough) {
 		return err
 	}
 	return s.out.flush()
-}
-
-// ranker makes batches of sorted records, and gives them a window's values.
-type ranker struct {
-	*ordering
-	reader *rowReader
-	next   consumer
-
-	block  []byte
-	values vector
-	given  int
-	// key is the last row's, number its place in its partition, and value what the function gave it.
-	key           []byte
-	number, value int64
-}
-
-func (r *ranker) hasEnough(err error) bool {
-	return r.First > 0 && r.given == r.First && errors.Is(err, errEnough)
-}
-
-func (r *ranker) take(record, _ []byte) error {
-	partition, key, row := splitRecord(record)
-	if r.Func != "" {
-		r.rank(partition, key)
-	}
-	r.block, r.values.Ints = append(r.block, row...), append(r.values.Ints, r.value)
-	if r.given++; r.given == r.First {
-		return errEnough
-	} else if len(r.values.Ints) == batchLen || len(r.block) >= chunkBytes {
-		return r.flush()
-	}
-	return nil
-}
-
-func (r *ranker) rank(partition, key []byte) {
-	begins := r.given == 0 || !bytes.HasPrefix(r.key, partition)
-	if begins {
-		r.number, r.value = 0, 0
-	}
-	r.number++
-	switch isPeer := !begins && bytes.Equal(key, r.key); {
-	case isPeer && r.Func != RowNumber:
-	case r.Func == DenseRank:
-		r.value++
-	default:
-		r.value = r.number
-	}
-	r.key = append(r.key[:0], key...)
-}
-
-func (r *ranker) flush() error {
-	defer func() { r.block, r.values.Ints = r.block[:0], r.values.Ints[:0] }()
-	return r.reader.read(r.block, func(n int) error { // which is called at most once
-		if r.Func != "" {
-			r.reader.frame[r.Slot] = &r.values
-		}
-		return r.next(n)
-	})
 }

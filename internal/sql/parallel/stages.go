@@ -43,14 +43,14 @@ func (s stream) compute(slot int, value pushdown.Expr) stream {
 }
 
 func (x *execution) planWindow(w *Window, need []int) (stream, error) {
-	need = union(without(need, w.Slot), w.Partition, slotsOf(w.Order))
+	need = union(without(need, w.Call.Slot), w.Call.Arguments, w.Partition, slotsOf(w.Order))
 	s, err := x.plan(w.Input, need)
 	if err != nil {
 		return s, err
 	}
 	rows, err := x.write(s, need, w.Partition)
 	keys := append(Ascending(w.Partition...), w.Order...)
-	return stream{input: rows}.then(step{Sort: &ordering{Keys: keys, Partitioned: len(w.Partition), Func: w.Func, Slot: w.Slot}}), err
+	return stream{input: rows}.then(step{Sort: &ordering{Keys: keys, Partitioned: len(w.Partition), Window: &w.Call}}), err
 }
 
 // The types of counts, and of sums of DOUBLEs.

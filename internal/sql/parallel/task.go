@@ -64,7 +64,7 @@ func (s *step) reads() []int {
 	case s.Group != nil:
 		return s.Group.reads()
 	case s.Sort != nil:
-		return union(without(s.Live, s.Sort.Slot), slotsOf(s.Sort.Keys))
+		return union(s.Sort.kept(s.Live), slotsOf(s.Sort.Keys))
 	}
 	return union(s.Live, pushdown.Columns(s.Filter...))
 }
@@ -312,11 +312,11 @@ func (w *worker) connectStep(s *step, table *joinTable, next consumer) (consumer
 	if w.task.emit != nil {
 		most = w.service.memory / resultShare
 	}
-	sorter := w.newSorter(s.Sort, s.Live, most, next)
-	if s.Sort.Func != "" {
+	sorter, err := w.newSorter(s.Sort, s.Live, most, next)
+	if s.Sort.Window != nil {
 		w.afterUnit = append(w.afterUnit, sorter.drain)
 	} else {
 		w.atEnd = append(w.atEnd, sorter.drain)
 	}
-	return sorter.add, nil
+	return sorter.add, err
 }

@@ -45,9 +45,9 @@ func pushValue(v *vector, value codec.Value) { push(v, value.Null, value.Int, va
 
 func pushFrom(v, from *vector, row int) { push(v, from.IsNull(row), from.Ints[row], from.Bytes(row)) }
 
-// replace gives a row of a vector that owns its Text another's value.
-func replace(v *vector, at int, from *vector, row int) {
-	pushFrom(v, from, row)
+// replace gives a row of a vector that owns its Text a value.
+func replace(v *vector, at int, value codec.Value) {
+	pushValue(v, value)
 	v.Ints, v.Nulls, v.Cells = moveLast(v.Ints, at), moveLast(v.Nulls, at), moveLast(v.Cells, at)
 }
 

@@ -186,22 +186,26 @@ func (l *lowering) output(node *parallel.Node, o *output) {
 	}
 }
 
+// funcOf returns "" for a function that the nodes lack.
+func funcOf(f executor.Function) parallel.Func {
+	switch f := f.(type) {
+	case *aggregation.Count:
+		return parallel.Count
+	case *exact.Sum:
+		return parallel.Func(f.FunctionName())
+	case *aggregation.Min:
+		return parallel.Min
+	case *aggregation.Max:
+		return parallel.Max
+	}
+	return ""
+}
+
 func (l *lowering) group(q *query, node parallel.Node, keys []int) parallel.Node {
 	g := &parallel.Group{Keys: keys, Carried: l.filledOf(node, l.needed(q))}
 	for _, a := range q.aggregates {
-		lowered := parallel.Aggregate{Slot: l.declare(a.Slot), Argument: -1}
-		switch f := a.Function.(type) {
-		case *aggregation.Count:
-			lowered.Func = parallel.Count
-		case *exact.Sum:
-			lowered.Func = parallel.Func(f.FunctionName())
-		case *aggregation.Min:
-			lowered.Func = parallel.Min
-		case *aggregation.Max:
-			lowered.Func = parallel.Max
-		default:
-			fail(errStaysHere)
-		}
+		lowered := parallel.Aggregate{Func: funcOf(a.Function), Slot: l.declare(a.Slot), Argument: -1}
+		stayUnless(lowered.Func != "")
 		if argument := sqlexpr.Picked(a.Function.(sql.Expression).Children()[0]); lowered.Func != parallel.Count || argument != one {
 			lowered.Argument = l.slotOf(&node, argument)
 		}
@@ -213,10 +217,16 @@ func (l *lowering) group(q *query, node parallel.Node, keys []int) parallel.Node
 }
 
 func (l *lowering) window(w window, node parallel.Node) parallel.Node {
-	f := parallel.Func(w.Name)
-	stayUnless(f == parallel.RowNumber || f == parallel.Rank || f == parallel.DenseRank)
+	stayUnless(w.Start.Value == nil && w.End.Value == nil)
+	arguments := w.Args
+	if w.Aggregate != nil {
+		argument := w.Aggregate.(sql.Expression).Children()[0]
+		stayUnless(funcOf(w.Aggregate) != "" && sqlexpr.Same(argument, sqlexpr.Picked(argument)))
+		arguments = []sql.Expression{argument}
+	}
+	call := parallel.WindowCall{WindowCall: w.WindowCall, Arguments: l.slotsOf(&node, arguments), Slot: l.declare(w.Slot)}
 	keys := l.sortKeys(&node, w.By)
-	lowered := &parallel.Window{Input: node, Order: keys[w.Partitioned:], Func: f, Slot: l.declare(w.Slot)}
+	lowered := &parallel.Window{Input: node, Order: keys[w.Partitioned:], Call: call}
 	for _, key := range keys[:w.Partitioned] {
 		lowered.Partition = append(lowered.Partition, key.Slot)
 	}
@@ -265,7 +275,7 @@ func (l *lowering) expr(node *parallel.Node, e sql.Expression) pushdown.Expr {
 		if len(l.varying(part)) == 0 {
 			return l.constant(part)
 		} else if s, ok := part.(*executor.Subquery); ok {
-			return pushdown.Column(l.subquery(node, s, false)), true
+			return l.subquery(node, s, false), true
 		} else if c := l.columnOf(part); c != nil && slices.Contains(fills, c.slot) {
 			return pushdown.Column(l.declare(c.slot)), true
 		}

@@ -192,7 +192,7 @@ func (l *lowering) filter(node parallel.Node, conditions []sql.Expression) paral
 	for _, condition := range joining {
 		var described pushdown.Expr
 		if s, ok := condition.(*executor.Subquery); ok {
-			described = pushdown.Column(l.subquery(&node, s, true))
+			described = l.subquery(&node, s, true)
 		} else {
 			described = l.expr(&node, condition)
 		}
@@ -260,8 +260,12 @@ func (l *lowering) match(outer, inner parallel.Node, conditions []sql.Expression
 	return m
 }
 
-// subquery joins one to a node, and returns the slot of its value. With onlyTruth, FALSE may stand for NULL.
-func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth bool) int {
+// subquery joins one to a node, and returns its value. With onlyTruth, FALSE may stand for NULL.
+func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth bool) pushdown.Expr {
+	if s.Test != nil && !onlyTruth && sqlexpr.MayBeNull(l.ctx, s.Test) { // a match tells only TRUE from the rest
+		stayUnless(s.Probing != nil)
+		return l.expr(node, s.Probing)
+	}
 	q := l.subqueries[s.Query]
 	var inner parallel.Node
 	var conditions []sql.Expression
@@ -272,11 +276,10 @@ func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth
 		inner, conditions = l.inner(q.from)
 	}
 	if s.Test == nil && !s.Exists {
-		return l.scalar(node, q, inner, conditions, q.outputs[s.Column])
+		return pushdown.Column(l.scalar(node, q, inner, conditions, q.outputs[s.Column]))
 	}
 	stayUnless(s.Constant || !q.isGrouped())
 	if s.Test != nil {
-		stayUnless(onlyTruth || !sqlexpr.MayBeNull(l.ctx, s.Test))
 		for i := 0; !s.Constant && i < len(q.outputs); i++ {
 			l.output(&inner, q.outputs[i])
 		}
@@ -284,7 +287,7 @@ func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth
 	}
 	mark := l.plan.AddSlot(schema.Type{Kind: schema.Int, Bits: 8, Boolean: true})
 	*node = l.match(*node, inner, conditions, mark)
-	return mark
+	return pushdown.Column(mark)
 }
 
 // scalar is for a subquery that has at most one row for each outer one: an aggregate, or a row that a unique key finds.

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -21,30 +20,32 @@ type window struct {
 	reads []sql.Expression
 }
 
-// windowFunction builds one from as many arguments as it takes, and gives an expression of its type.
+// windowFunction completes a call from as many arguments as it takes, and gives an expression of its type.
 type windowFunction struct {
 	least, most int
-	build       func(b *binder, args []sql.Expression) (executor.WindowFunction, sql.Expression)
+	build       func(b *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression
 }
 
-func numbering(f executor.WindowFunction, typ sql.Type) *windowFunction {
-	return &windowFunction{build: func(*binder, []sql.Expression) (executor.WindowFunction, sql.Expression) {
-		return f, expression.NewLiteral(typ.Zero(), typ)
+func numbering(typ sql.Type) *windowFunction {
+	return &windowFunction{build: func(*binder, *executor.WindowCall, []sql.Expression) sql.Expression {
+		return expression.NewLiteral(typ.Zero(), typ)
 	}}
 }
 
 func nth(n int) *windowFunction {
-	return &windowFunction{1, 1, func(_ *binder, args []sql.Expression) (executor.WindowFunction, sql.Expression) {
-		return executor.Nth(args[0], n), args[0]
+	return &windowFunction{1, 1, func(_ *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression {
+		call.Args, call.N = args, n
+		return args[0]
 	}}
 }
 
 func lead(direction int) *windowFunction {
-	return &windowFunction{1, 3, func(b *binder, args []sql.Expression) (executor.WindowFunction, sql.Expression) {
+	return &windowFunction{1, 3, func(b *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression {
 		args = append(args, []sql.Expression{one, expression.NewLiteral(nil, types.Null)}[len(args)-1:]...)
 		values := sqlexpr.TypeParameters(b.ctx, args[0], args[2])
 		convert := sqlexpr.Merger(b.ctx, values)
-		return executor.Lead(convert(values[0]), direction*int(b.count(args[1])), convert(values[1])), convert(values[0])
+		call.Args, call.N = []sql.Expression{convert(values[0]), convert(values[1])}, direction*int(b.count(args[1]))
+		return call.Args[0]
 	}}
 }
 
@@ -57,20 +58,22 @@ func (b *binder) positive(e sql.Expression) int {
 }
 
 var windowFunctions = map[string]*windowFunction{
-	"row_number":   numbering(executor.RowNumber, types.Uint64),
-	"rank":         numbering(executor.Rank(false), types.Uint64),
-	"dense_rank":   numbering(executor.Rank(true), types.Uint64),
-	"percent_rank": numbering(executor.PercentRank(), types.Float64),
-	"cume_dist":    numbering(executor.CumeDist(), types.Float64),
+	"row_number":   numbering(types.Uint64),
+	"rank":         numbering(types.Uint64),
+	"dense_rank":   numbering(types.Uint64),
+	"percent_rank": numbering(types.Float64),
+	"cume_dist":    numbering(types.Float64),
 	"first_value":  nth(0),
 	"last_value":   nth(-1),
 	"lag":          lead(-1),
 	"lead":         lead(1),
-	"nth_value": {2, 2, func(b *binder, args []sql.Expression) (executor.WindowFunction, sql.Expression) {
-		return executor.Nth(args[0], b.positive(args[1])-1), args[0]
+	"nth_value": {2, 2, func(b *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression {
+		call.Args, call.N = args[:1], b.positive(args[1])-1
+		return args[0]
 	}},
-	"ntile": {1, 1, func(b *binder, args []sql.Expression) (executor.WindowFunction, sql.Expression) {
-		return executor.Ntile(b.positive(args[0])), expression.NewLiteral(uint64(0), types.Uint64)
+	"ntile": {1, 1, func(b *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression {
+		call.N = b.positive(args[0])
+		return expression.NewLiteral(uint64(0), types.Uint64)
 	}},
 }
 
@@ -82,7 +85,7 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	if s.clause != inSelect && s.clause != inOrderBy || s.inAggregate {
 		refuse(erMisplacedWindow, "You cannot use the window function '%s' in this context", name)
 	}
-	w := window{Window: &executor.Window{Name: name}}
+	w := window{Window: &executor.Window{WindowCall: executor.WindowCall{Name: name}}}
 	args := b.callArguments(s, e)
 	w.reads = b.finishAll(k, args)
 	var result sql.Expression
@@ -92,13 +95,13 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 			args[i] = sqlexpr.Rounded(b.ctx, arg)
 		}
 		result = b.function(name, args)
-		w.Function = executor.Over(b.finish(k, result).(executor.Function), !strings.HasPrefix(name, "json_"))
+		w.Aggregate = b.finish(k, result).(executor.Function)
 	case f == nil:
 		fail(sql.ErrSyntaxError.New(name + " is no window function"))
 	case len(args) < f.least || len(args) > f.most:
 		fail(sql.ErrInvalidArgumentNumber.New(name, f.most, len(args)))
 	default:
-		w.Function, result = f.build(b, slices.Clone(w.reads))
+		result = f.build(b, &w.WindowCall, slices.Clone(w.reads))
 	}
 	b.define(s, &w, inherit(k.namedWindows, ast.WindowDef(*e.Over), 0))
 	if b.readsWindow(k, w.reads...) {
