@@ -133,9 +133,10 @@ func (p *pile) rank(l *pileLane, pause func() error) (ranks []int64) {
 	order.sort(items)
 	ranks = integers.Get(len(words))
 	sorted := allCells.Get(len(words))[:0]
-	for _, item := range items {
+	for i, item := range items {
+		// Equal words end the sort with equal windows, so the text of most others need not be fetched.
 		word := words[item&mask]
-		if n := len(sorted); n == 0 || !bytes.Equal(sorted[n-1].In(p.text), word.In(p.text)) {
+		if i == 0 || item^items[i-1] > mask || !bytes.Equal(sorted[len(sorted)-1].In(p.text), word.In(p.text)) {
 			sorted = append(sorted, word)
 		}
 		ranks[item&mask] = int64(len(sorted) - 1)
