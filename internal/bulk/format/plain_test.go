@@ -23,7 +23,7 @@ func mostlyPlain(r *rand.Rand, width, size, rarity int) string {
 			value := strings.Repeat("7", r.IntN(longest+1))
 			switch {
 			case r.IntN(rarity) == 0:
-				odd := pick(`"`, `""`, "\n", "\r", "\r\r", ",", `\`, "^", `\N`, "NULL", "\x1a", byteOrderMark, "é", " ", "id")
+				odd := pick(`"`, `""`, "\n", "\r", "\r\r", ",", `\`, "^", `\N`, "NULL", "\x1a", byteOrderMark, "\x00", "é", " ", "id")
 				value = pick(odd, odd+value, value+odd, `"`+value+odd+`"`, `"`+odd+value+`"`, `"`+value+`"`+odd)
 			case r.IntN(6) == 0:
 				value = `"` + value + pick("", "", ",") + `"`
@@ -48,12 +48,13 @@ func TestPlainRecordsHaveTheSplittersFields(t *testing.T) {
 	w := window{text: newText(64 << 10)}
 	for range 600 {
 		dialect := syntax{
-			delimiter: ',', newline: '\n', quote: pick(`"`, `"`, `"`, "\x00")[0], escape: pick("\x00", "\x00", `\`, "^")[0],
+			delimiter: pick(",", ",", "\t", "|")[0], newline: '\n', quote: pick(`"`, `"`, `"`, "\x00")[0], escape: pick("\x00", "\x00", `\`, "^")[0],
 			keepReturns: r.IntN(4) == 0, sequences: sequences(r.IntN(3)),
 			nulls: nulls{marker: pick("", "", "NULL", `\N`), only: r.IntN(3) == 0, quotedEmpty: r.IntN(3) == 0},
 		}
 		width := 1 + r.IntN(20)
-		data := append(w.text[columns.Slack:columns.Slack], mostlyPlain(r, width, r.IntN(40<<10), 10<<r.IntN(8))...)
+		text := mostlyPlain(r, width, r.IntN(40<<10), 10<<r.IntN(8))
+		data := append(w.text[columns.Slack:columns.Slack], strings.ReplaceAll(text, ",", string(rune(dialect.delimiter)))...)
 		var g grid
 		var s splitter
 		cutter := newCutter(dialect)
@@ -80,6 +81,16 @@ func TestPlainRecordsHaveTheSplittersFields(t *testing.T) {
 		}
 	}
 	require.Greater(t, taken, 50_000)
+}
+
+// Nothing but delimiters fills every list of a stretch.
+func TestAStretchOfEmptyFieldsIsCut(t *testing.T) {
+	for _, names := range []string{"id,a", "id,a,b,c,d,e,f"} {
+		row := "1" + strings.Repeat(",", strings.Count(names, ",")) + "\n"
+		content := names + "\n" + strings.Repeat(row, 9000) + strings.Repeat(row[1:], 20_000) + row
+		in, dir := input{name: "empty.csv", content: content, columns: strings.ReplaceAll(names, ",", " ")}, t.TempDir()
+		lanestest.Agree(t, func() *transcript { return in.read(t, dir) })
+	}
 }
 
 func TestAFileReadsTheSameWithoutAssembly(t *testing.T) {
