@@ -1,0 +1,168 @@
+package promises
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func during(from, to int, outcome Outcome) Request {
+	return Request{Sent: time.Unix(int64(from), 0), Back: time.Unix(int64(to), 0), Outcome: outcome, Rows: 10}
+}
+
+func seeing(from, to int, ids ...int) Snapshot {
+	snapshot := Snapshot{Request: during(from, to, Done), Batches: map[int]Tally{}}
+	for _, id := range ids {
+		snapshot.Batches[id] = Tally{10, id}
+	}
+	return snapshot
+}
+
+func storyOf(rivalry Rivalry, first int, steps ...Step) *Story {
+	batches := []Batch{{ID: first, Tally: Tally{10, first}}, {ID: first + 1, Tally: Tally{10, first + 1}}}
+	return &Story{rivalry, batches, steps}
+}
+
+// The stories of soundTable.
+const (
+	contested = iota
+	twice
+	indexed
+	corrected
+)
+
+func soundTable() *Table {
+	return &Table{
+		Stories: []*Story{
+			contested: storyOf(OneCode, 1,
+				Step{Request: during(1, 5, Done), Verb: Add, Batch: 1},
+				Step{Request: during(1, 6, Violation), Verb: Add, Batch: 2}),
+			twice: storyOf(NoRivalry, 3,
+				Step{Request: during(1, 5, Unknown), Verb: Add, Batch: 1, Once: true},
+				Step{Request: during(6, 7, Attached), Verb: Add, Batch: 1, Once: true},
+				Step{Request: during(6, 7, Reloaded), Verb: Add, Batch: 1}),
+			indexed: storyOf(OneTag, 5,
+				Step{Request: during(10, 11, Done), Verb: Add, Batch: 1},
+				Step{Request: during(10, 12, Done), Verb: Constrain},
+				Step{Request: during(10, 13, Violation), Verb: Add, Batch: 2}),
+			corrected: storyOf(AllKeys, 7,
+				Step{Request: during(20, 21, Done), Verb: Add, Batch: 1},
+				Step{Request: during(22, 23, Done), Verb: Replace, Batch: 2},
+				Step{Request: during(26, 27, Done), Verb: Undo, Batch: 2, Restores: 1},
+				Step{Request: during(30, 31, Done), Verb: Delete}),
+		},
+		Snapshots: []Snapshot{
+			seeing(2, 4), seeing(2, 4, 1), seeing(8, 9, 1, 3), seeing(24, 25, 1, 3, 5, 8), seeing(28, 29, 1, 3, 5, 7),
+			seeing(32, 33, 1, 3, 5),
+		},
+	}
+}
+
+// deletionBesideImport has a DELETE that ends after an import, and leaves its rows.
+func deletionBesideImport(job string) *Table {
+	deletion := during(3, 9, Done)
+	deletion.Job = job
+	return &Table{
+		Stories: []*Story{storyOf(NoRivalry, 1,
+			Step{Request: during(1, 2, Done), Verb: Add, Batch: 1},
+			Step{Request: during(4, 5, Done), Verb: Add, Batch: 2},
+			Step{Request: deletion, Verb: Delete})},
+		Snapshots: []Snapshot{seeing(6, 7, 1, 2), seeing(10, 11, 2)},
+	}
+}
+
+func requireVerdict(t *testing.T, record Record, want Verdict) {
+	var verdicts []Verdict
+	for _, finding := range record.Judge() {
+		verdicts = append(verdicts, finding.Verdict)
+	}
+	require.Contains(t, verdicts, want)
+}
+
+func TestDoctoredTablesAreCaught(t *testing.T) {
+	require.Empty(t, soundTable().Judge())
+	require.Empty(t, deletionBesideImport("").Judge())
+	answer := func(story, step int, outcome Outcome) func(*Table) {
+		return func(r *Table) { r.Stories[story].Steps[step].Outcome = outcome }
+	}
+	read := func(snapshot Snapshot) func(*Table) {
+		return func(r *Table) { r.Snapshots = append(r.Snapshots, snapshot) }
+	}
+	for verdict, doctorings := range map[Verdict]map[string]func(*Table){
+		Partial: {
+			"a row is missing":      func(r *Table) { r.Snapshots[2].Batches[1] = Tally{9, 1} },
+			"a value has changed":   func(r *Table) { r.Snapshots[2].Batches[1] = Tally{10, 2} },
+			"rows that nobody sent": read(seeing(40, 41, 1, 3, 5, 99)),
+		},
+		Impossible: {
+			"both rivals win":               answer(contested, 1, Done),
+			"a refused import is stored":    answer(contested, 0, Retry),
+			"a label loads twice":           func(r *Table) { answer(twice, 0, Done)(r); answer(twice, 1, Done)(r) },
+			"an index over a duplicate":     answer(indexed, 2, Done),
+			"an index fails for no cause":   answer(indexed, 1, Violation),
+			"a snapshot loses an import":    read(seeing(40, 41, 3, 5)),
+			"an import shows before it ran": read(seeing(8, 9, 1, 3, 5)),
+			"an undo brings nothing back":   read(seeing(28, 29, 1, 3, 5)),
+			"deleted rows come back":        read(seeing(40, 41, 1, 3, 5, 7)),
+			"a DELETE miscounts":            func(r *Table) { r.Stories[corrected].Steps[3].Rows = 9 },
+			"a DELETE job spares a new row": func(r *Table) { *r = *deletionBesideImport("7") },
+			"both rivals lose":              func(r *Table) { r.Snapshots = nil; answer(contested, 0, Violation)(r) },
+			"a constraint over a bad row":   func(r *Table) { r.Stories[indexed].Rivalry = Heavy },
+		},
+		Miscounted: {
+			"an import miscounts": func(r *Table) { r.Stories[contested].Steps[0].Rows = 9 },
+			"a bad file loads":    func(r *Table) { r.Stories[contested].Batches[0].Broken = true },
+		},
+		Forked:     {"two readers disagree on the order": read(seeing(2, 4, 3))},
+		Mixed:      {"a second read differs": func(r *Table) { r.Snapshots[1].Again = r.Snapshots[2].Batches }},
+		Unsound:    {"CHECK TABLE fails": func(r *Table) { r.Flaws = []string{"Corrupt"} }},
+		Unexpected: {"an unknown error": answer(contested, 1, Surprise)},
+		GaveUp:     {"a job is aborted": answer(contested, 1, Aborted)},
+		Late:       {"starved": func(r *Table) { r.Stories[indexed].Steps[1].Request = during(10, 131, Done) }},
+	} {
+		for name, doctor := range doctorings {
+			t.Run(name, func(t *testing.T) {
+				record := soundTable()
+				doctor(record)
+				requireVerdict(t, record, verdict)
+			})
+		}
+	}
+}
+
+func soundTickets() *Tickets {
+	return &Tickets{
+		Takes: []Take{
+			{during(1, 2, Done), "a", 1, []int{0, 0}}, {during(1, 3, Unknown), "b", 2, []int{1, 1}},
+			{during(1, 3, Retry), "c", 2, []int{1}},
+		},
+		Audits: []Audit{{during(4, 5, Done), []int{2, 2, 2}}},
+		Ledger: map[string]int{"a": 1, "b": 2}, Counter: 2,
+	}
+}
+
+func TestDoctoredTicketsAreCaught(t *testing.T) {
+	require.Empty(t, soundTickets().Judge())
+	for verdict, doctorings := range map[Verdict]map[string]func(*Tickets){
+		LostUpdate: {
+			"two get one number":         func(r *Tickets) { r.Takes[1].Number, r.Ledger["b"] = 1, 1 },
+			"the counter lags":           func(r *Tickets) { r.Counter = 1 },
+			"a confirmed commit is gone": func(r *Tickets) { r.Takes[2].Outcome = Done },
+			"a refused commit is stored": func(r *Tickets) { r.Takes[1].Outcome = Retry },
+		},
+		Mixed: {
+			"a waiter keeps an old read":  func(r *Tickets) { r.Takes[2].Reads = []int{0, 1} },
+			"an audit sees half a commit": func(r *Tickets) { r.Audits[0].Reads = []int{2, 1, 2} },
+		},
+		Impossible: {"an audit is stale": func(r *Tickets) { r.Audits[0].Reads = []int{0, 0, 0} }},
+	} {
+		for name, doctor := range doctorings {
+			t.Run(name, func(t *testing.T) {
+				record := soundTickets()
+				doctor(record)
+				requireVerdict(t, record, verdict)
+			})
+		}
+	}
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package promises
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/faults/netns"
+)
+
+var (
+	duration = flag.Duration("promises", 0, "begin new rounds and faults for this long")
+	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
+	lanes    = flag.Int("lanes", 2, "tables that are loaded at once in each cluster")
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *duration > 0 {
+		if err := netns.Enter(); err != nil {
+			log.Fatal(err)
+		}
+	}
+	os.Exit(m.Run())
+}
+
+// TestPromisesHold runs two clusters. One keeps the past, and the other collects and merges it at once.
+func TestPromisesHold(t *testing.T) {
+	if *duration == 0 {
+		t.Skip("runs only with -promises DURATION")
+	}
+	for i, name := range []string{"remembering", "forgetting"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(t, startCluster(t, name == "remembering"), 2**seed+uint64(i))
+		})
+	}
+}
+
+func check(t *testing.T, c *cluster, seed uint64) {
+	folder, err := os.MkdirTemp("", "promises-")
+	require.NoError(t, err)
+	report := &report{t: t, folder: folder, counts: map[string]int{}}
+	defer report.finish(c)
+
+	end := time.Now().Add(*duration)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	repeat := func(lane int, play func(*cluster, string, *rand.Rand) Record) {
+		clients.Go(func() {
+			for round := 0; time.Now().Before(end); round++ {
+				name := fmt.Sprintf("lane%d_round%d", lane, round)
+				report.judge(name, play(c, name, rand.New(rand.NewPCG(seed, uint64(lane<<32+round)))))
+			}
+		})
+	}
+	repeat(0, playTickets)
+	for lane := range *lanes {
+		repeat(lane+1, playTable)
+	}
+	c.strikeUntil(t, end, rand.New(rand.NewPCG(seed, seed)), report)
+}
+
+// report judges each round as it ends, and keeps the evidence of those that break a promise.
+type report struct {
+	t      *testing.T
+	folder string
+
+	mu      sync.Mutex
+	counts  map[string]int
+	longest Request
+}
+
+func (r *report) count(what string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.counts[what]++
+}
+
+func (r *report) judge(name string, record Record) {
+	r.count("rounds")
+	for _, request := range record.Requests() {
+		verb, _, _ := strings.Cut(request.Text, " ")
+		r.count("requests")
+		r.count(fmt.Sprintf("request %s: %s", verb, request.Outcome))
+		r.mu.Lock()
+		if request.Back.Sub(request.Sent) > r.longest.Back.Sub(r.longest.Sent) {
+			r.longest = request
+		}
+		r.mu.Unlock()
+	}
+	found := record.Judge()
+	shown := map[Verdict]int{}
+	for _, finding := range found {
+		r.count("finding: " + string(finding.Verdict))
+		shown[finding.Verdict]++
+		if shown[finding.Verdict] <= 3 {
+			r.t.Errorf("%s: %s: %s", name, finding.Verdict, finding.Evidence)
+		}
+	}
+	if len(found) > 0 {
+		text, err := json.MarshalIndent(record, "", " ")
+		assert.NoError(r.t, err)
+		assert.NoError(r.t, os.WriteFile(filepath.Join(r.folder, name+".json"), text, 0o600))
+	}
+}
+
+func (r *report) finish(c *cluster) {
+	var lines []string
+	for _, what := range slices.Sorted(maps.Keys(r.counts)) {
+		lines = append(lines, fmt.Sprintf("%7d %s", r.counts[what], what))
+	}
+	r.t.Logf("\n%s\nlongest: %s", strings.Join(lines, "\n"), r.longest)
+	for _, verb := range []string{"IMPORT", "SELECT"} {
+		assert.Positive(r.t, r.counts["request "+verb+": done"], "no %s succeeded, so the run shows nothing", verb)
+	}
+	if !r.t.Failed() {
+		assert.NoError(r.t, os.Remove(r.folder))
+		return
+	}
+	for _, member := range c.Local.Members {
+		path := filepath.Join(r.folder, member.Name+".log")
+		assert.NoError(r.t, os.WriteFile(path, []byte(c.Log(member.Name)), 0o600))
+	}
+	r.t.Log("the records and logs are in", r.folder)
+}

@@ -1,0 +1,138 @@
+//go:build linux
+
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+)
+
+// tallies are queries that must all give each batch's tally. The last three have large stages.
+var tallies = []string{
+	"SELECT batch, COUNT(*) n, SUM(id + kg) s FROM %s GROUP BY batch",
+	"SELECT batch, COUNT(*) n, SUM(id + kg) s FROM %s FORCE INDEX (by_batch) WHERE batch > 0 GROUP BY batch",
+	"SELECT batch, SUM(n) n, SUM(s) s FROM " +
+		"(SELECT MIN(batch) batch, COUNT(*) n, SUM(id + kg) s FROM %s GROUP BY note) g GROUP BY batch",
+	"SELECT a.batch, COUNT(*) n, SUM(a.id + b.kg) s FROM %[1]s a JOIN %[1]s b ON a.note = b.note GROUP BY a.batch",
+	"SELECT batch, MAX(place) n, SUM(id + kg) s FROM " +
+		"(SELECT batch, id, kg, ROW_NUMBER() OVER (PARTITION BY batch ORDER BY id) place FROM %s) w GROUP BY batch",
+}
+
+func talliesOf(a answer) map[int]Tally {
+	batches := map[int]Tally{}
+	for _, record := range a.records {
+		batches[number(record["batch"])] = Tally{number(record["n"]), number(record["s"])}
+	}
+	return batches
+}
+
+func (r *round) keepSnapshot(snapshot Snapshot) {
+	if snapshot.Outcome != Done {
+		r.note(answer{Request: snapshot.Request})
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Snapshots = append(r.record.Snapshots, snapshot)
+}
+
+// read takes one snapshot. Most are by the cheapest query, so that they come often.
+func (r *round) read(random *rand.Rand) {
+	query := pick(random, tallies[0], tallies[0], pick(random, tallies...))
+	switch way := random.IntN(8); {
+	case way == 0:
+		var first, second answer
+		whole := r.transact("REPEATABLE READ", func(send func(string) answer) {
+			first = send(fmt.Sprintf(tallies[0], r.name))
+			time.Sleep(upTo(random, time.Second))
+			second = send(fmt.Sprintf(query, r.name))
+		})
+		if whole.Outcome == Done {
+			whole.Back = first.Back
+		}
+		r.keepSnapshot(Snapshot{whole.Request, talliesOf(first), talliesOf(second)})
+	case way == 1 && r.remembers:
+		r.readPast(random)
+	default:
+		a := r.send(fmt.Sprintf(query, r.name))
+		r.keepSnapshot(Snapshot{Request: a.Request, Batches: talliesOf(a)})
+	}
+}
+
+// readPast records a read AS OF a time as if it had been made then.
+func (r *round) readPast(random *rand.Rand) {
+	const slack = 15 * time.Millisecond // the manual allows 10
+	r.mu.Lock()
+	created := r.record.Others[0].Back.Add(slack)
+	r.mu.Unlock()
+	at := created.Add(upTo(random, max(time.Since(created), 1)))
+	a := r.send(fmt.Sprintf(tallies[0], r.name+" AS OF TIMESTAMP '"+at.UTC().Format("2006-01-02 15:04:05.000")+"'"))
+	a.tolerate("nearest")
+	if a.Outcome == Done {
+		a.Text, a.Sent, a.Back = "past "+a.Text, at.Add(-slack), at.Add(slack)
+	}
+	r.keepSnapshot(Snapshot{Request: a.Request, Batches: talliesOf(a)})
+}
+
+// readFields compares every field with its file. A restored table must be a snapshot from during its backup.
+func (r *round) readFields(table string, backup Request) {
+	a := r.insist("SELECT " + columns + " FROM " + table)
+	if a.Outcome == Done && backup.Text != "" {
+		a.Sent, a.Back = backup.Sent, backup.Back
+	}
+	batches, wrong, names := map[int]Tally{}, 0, strings.Split(columns, ", ")
+	for _, record := range a.records {
+		batch, id := number(record["batch"]), number(record["id"])
+		batches[batch] = Tally{batches[batch].Rows + 1, batches[batch].Sum + id + number(record["kg"])}
+		place := id % span
+		if r.interleaved {
+			place = id / span
+		}
+		for i, field := range r.row(batch, r.batches[batch], place) {
+			if record[names[i]] != field && wrong == 0 {
+				r.flaw("%s has %v, where %s should be %q", table, record, names[i], field)
+				wrong++
+			}
+		}
+	}
+	r.keepSnapshot(Snapshot{Request: a.Request, Batches: batches})
+}
+
+// backUp makes a chain of backups until the round ends, or until it no longer knows how many there are.
+func (r *round) backUp(random *rand.Rand, ended <-chan struct{}) (chain []Request) {
+	for pause(ended, upTo(random, 4*time.Second)) {
+		a := r.follow(r.send(fmt.Sprintf("BACKUP TABLE %s TO 'file://%s' WITH detached", r.name, r.path("backups"))))
+		r.note(a)
+		if a.Outcome == Unknown {
+			break
+		}
+		if a.Outcome == Done {
+			chain = append(chain, a.Request)
+		}
+	}
+	return chain
+}
+
+// restore brings one backup of the chain back, most often the last.
+func (r *round) restore(random *rand.Rand, chain []Request) {
+	if len(chain) == 0 {
+		return
+	}
+	folder := "'file://" + r.path("backups") + "'"
+	listed := r.must("SHOW BACKUPS IN " + folder).records
+	if len(listed) < len(chain) {
+		r.flaw("%d backups succeeded, but the folder has %v", len(chain), listed)
+		return
+	}
+	i, table := pick(random, len(chain)-1, random.IntN(len(chain))), r.name+"_restored"
+	a := r.follow(r.send(fmt.Sprintf("RESTORE TABLE test.%s AS test.%s FROM %s WITH backup = %s, detached",
+		r.name, table, folder, listed[i]["backup_id"])))
+	r.note(a)
+	if a.Outcome == Done {
+		r.readFields(table, chain[i])
+		r.checkTable(table)
+		r.must("DROP TABLE IF EXISTS " + table)
+	}
+}
