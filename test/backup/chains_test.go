@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -152,4 +154,52 @@ func TestAColumnThatWasBeingAddedComesThroughTheNextBackup(t *testing.T) {
 	require.NoError(t, <-built)
 	c.do("BACKUP DATABASE $db TO 'file://b'", "RESTORE DATABASE $db AS later FROM 'file://b'")
 	require.Equal(t, c.contents(), c.in(2, "later").contents())
+}
+
+// With a retention of one second, the marks of all but the latest loads are too old to be written again.
+func TestLabelsAndLoadedFilesComeThroughAChain(t *testing.T) {
+	c := withHooks(t)
+	const backUp, standing = "BACKUP TABLE t TO 'file://b'", "IMPORT INTO t FROM 'file://in/*.csv' WITH skip_loaded"
+	var loads []string
+	load := func() string {
+		n := len(loads)
+		url := c.WriteFile(fmt.Sprint("in/", n, ".csv"), night(10*n, 10*n+10))
+		loads = append(loads, fmt.Sprintf("IMPORT INTO t FROM '%s' WITH label = '%d'", url, n))
+		return loads[n]
+	}
+	for n := range 300 {
+		c.WriteFile(fmt.Sprint("in/old-", n, ".csv"), night(-n-1, -n))
+	}
+	c.do("SET GLOBAL version_retention_seconds = 1", "CREATE TABLE t (id INT, code TEXT, kg DOUBLE)", standing)
+	c.do(load())
+	then := c.now()
+	require.Eventually(t, func() bool {
+		_, err := c.db.Exec("SELECT 1 FROM " + asOf("keyed", then))
+		return err != nil
+	}, patience, 50*time.Millisecond)
+	c.do("SET GLOBAL version_retention_seconds = DEFAULT", backUp, load(), backUp, backUp)
+	var sizes []int64
+	for _, path := range c.files("b") {
+		if info, err := os.Stat(path); err == nil && strings.Contains(path, "/history-") {
+			sizes = append(sizes, info.Size())
+		}
+	}
+	require.Len(t, sizes, 2)
+	require.Less(t, 20*slices.Min(sizes), slices.Max(sizes))
+
+	publish := c.Hook("before-publish", "node-2")
+	late := c.in(2, c.database).row(load() + ", detached")
+	publish.Reached()
+	c.do(backUp)
+	publish.Release()
+	c.succeeds(late)
+	wrong := c.row(load())
+	c.do(backUp, undo(wrong), backUp, "DROP TABLE t", "RESTORE TABLE t FROM 'file://b' WITH backup = 5")
+	for _, statement := range loads {
+		require.Equal(t, "1", c.row(statement)["attached"])
+	}
+	require.Equal(t, "0", c.row(standing)["rows"])
+	c.do("DROP TABLE t", "RESTORE TABLE t FROM 'file://b'")
+	require.Equal(t, "0", c.row(loads[3])["attached"])
+	require.Equal(t, "0", c.row(standing)["rows"])
 }

@@ -35,6 +35,7 @@ first_night() {
 	rm -r night
 }
 
+first_id() { sql "SELECT MIN(id) FROM bench.shipments" | grep -oE '[0-9]+'; }
 sums="SELECT CONCAT_WS(':', 'sums', COUNT(*), SUM(id), SUM(CAST(charge AS DECIMAL(18,2))), COUNT(note), SUM(CHAR_LENGTH(note))) AS s FROM"
 found() { grep -oE 'sums:[0-9:.]+'; }
 peak_memory() { for pid in $pids; do grep VmHWM "/proc/$pid/status"; done | sort -k2 -n | tail -n 1; }

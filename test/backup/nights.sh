@@ -20,10 +20,11 @@ for night in $(seq 2 99); do
 	sql "$load" >/dev/null
 	rm -r night
 done
+first=$(first_id)
 mkdir backup
 back_up full-backup
 back_up incremental-of-nothing
-sql "UPDATE bench.shipments SET note = 'changed' WHERE id IN ($(seq -s, 1 $((rows / 10)) $((99 * rows))))" >/dev/null
+sql "UPDATE bench.shipments SET note = 'changed' WHERE id IN ($(seq -s, "$first" $((rows / 10)) $((first + 99 * rows - 1))))" >/dev/null
 back_up incremental-of-990-rows
 before=$(sql "$sums bench.shipments" | found)
 make_night 100
@@ -32,7 +33,7 @@ back_up incremental-of-a-night
 want=$(sql "$sums bench.shipments" | found)
 timed undo-night "UNDO IMPORT JOB $(last_job import)"
 [ "$(sql "$sums bench.shipments" | found)" = "$before" ]
-timed delete-night "DELETE FROM bench.shipments WHERE id <= $rows"
+timed delete-night "DELETE FROM bench.shipments WHERE id < $((first + rows))"
 timed undo-delete "UNDO IMPORT JOB $(last_job delete)"
 [ "$(sql "$sums bench.shipments" | found)" = "$before" ]
 timed restore-full "RESTORE DATABASE bench AS first FROM 'file://backup' WITH backup = 1"

@@ -18,6 +18,38 @@ type History struct {
 	Summary loaded.Summary `cbor:",omitzero"`
 	// Entries has a list of loaded.Entry in each frame.
 	Entries File `cbor:",omitzero"`
+	// Earlier are files of earlier backups, which Entries adds to.
+	Earlier []File `cbor:",omitempty"`
+}
+
+func (h History) files() []File { return withFile(h.Earlier, h.Entries) }
+
+func (t Table) labelFiles() []File { return withFile(t.EarlierLabels, t.Labels) }
+
+func withFile(files []File, last File) []File {
+	if last == (File{}) {
+		return files
+	}
+	return append(slices.Clip(files), last)
+}
+
+// IsEmpty reports whether the table has loaded nothing, and knows that.
+func (h History) IsEmpty() bool { return h.Summary == loaded.Summary{} && len(h.files()) == 0 }
+
+// FollowLoads makes t's labels and history add to those of an earlier record.
+func (t *Table) FollowLoads(earlier Table) {
+	t.EarlierLabels, t.History.Earlier = earlier.labelFiles(), earlier.History.files()
+}
+
+// CheckLoads reads the files of its labels and its history, and keeps nothing.
+func (t Table) CheckLoads(ctx context.Context, place source.Place, moved func()) error {
+	for _, file := range slices.Concat(t.labelFiles(), t.History.files()) {
+		if err := file.Check(ctx, place); err != nil {
+			return err
+		}
+		moved()
+	}
+	return nil
 }
 
 // WriteLabels stores the jobs that a table's labels attach to.
@@ -66,12 +98,12 @@ func (w *Writer) addEncoded(list any) error {
 
 // ReadLabels visits what WriteLabels stored, in the same groups each time.
 func (t Table) ReadLabels(ctx context.Context, place source.Place, visit func([]fence.Job) error) error {
-	return readLists(ctx, place, t.Labels, visit)
+	return readLists(ctx, place, t.labelFiles(), visit)
 }
 
 // Read visits what WriteHistory stored.
 func (h History) Read(ctx context.Context, place source.Place, visit func(loaded.Entry) error) (loaded.Summary, error) {
-	return h.Summary, readLists(ctx, place, h.Entries, func(entries []loaded.Entry) (err error) {
+	return h.Summary, readLists(ctx, place, h.files(), func(entries []loaded.Entry) (err error) {
 		for i := 0; i < len(entries) && err == nil; i++ {
 			err = visit(entries[i])
 		}
@@ -79,12 +111,15 @@ func (h History) Read(ctx context.Context, place source.Place, visit func(loaded
 	})
 }
 
-func readLists[T any](ctx context.Context, place source.Place, file File, visit func([]T) error) error {
-	return file.Read(ctx, place, func(frame []byte) error {
-		var list []T
-		if wire.Unmarshal(frame, &list) != nil {
-			return damaged(place, file.Name, "cannot be decoded")
-		}
-		return visit(list)
-	})
+func readLists[T any](ctx context.Context, place source.Place, files []File, visit func([]T) error) (err error) {
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = files[i].Read(ctx, place, func(frame []byte) error {
+			var list []T
+			if wire.Unmarshal(frame, &list) != nil {
+				return damaged(place, files[i].Name, "cannot be decoded")
+			}
+			return visit(list)
+		})
+	}
+	return err
 }

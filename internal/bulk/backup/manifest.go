@@ -114,8 +114,10 @@ type Table struct {
 	// Labels has a list of fence.Job in each frame.
 	Labels  File    `cbor:",omitzero"`
 	History History `cbor:",omitzero"`
-	// Rekeyed is loaded.History.Rekeyed. While it and the LastLoad stay the same, so do the two above.
-	Rekeyed bool `cbor:",omitempty"`
+	// EarlierLabels are files of earlier backups, which Labels adds to.
+	EarlierLabels []File `cbor:",omitempty"`
+	// LastNote is as in loaded.History. A later backup can add to the History only while that stays the same.
+	LastNote mvcc.Timestamp `cbor:",omitempty"`
 	// Parts are in the order of their shards, and then of their keys.
 	Parts []Part
 	// Earlier has the records of earlier backups, oldest first, whose parts its own supersede key by key.

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -179,41 +181,85 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 	if t.NextID, err = b.Catalog.NextIDAfter(ctx, at, table); err != nil {
 		return p, err
 	}
-	if t.Rekeyed, err = b.historyOf(table.ID).Rekeyed(ctx, at); err != nil {
+	if t.LastNote, err = b.historyOf(table.ID).LastNote(ctx, at); err != nil {
 		return p, err
 	}
-	if entry, found := base.tables[table.ID]; found {
-		earlier, err := entry.Read(ctx, b.place)
-		if err != nil && !backup.IsDamage(err) {
-			return p, err
-		}
-		if err == nil && t.Follow(earlier, entry.Table) {
-			p.Since = &shard.Since{Snapshot: earlier.Definition.Snapshot(base.Snapshot), Settled: base.Settled}
-		}
-		if p.Since != nil && earlier.Definition.LastLoad == table.LastLoad && earlier.Rekeyed == t.Rekeyed {
-			t.Labels, t.History = earlier.Labels, earlier.History
-			return p, nil
-		}
+	entry, found := base.tables[table.ID]
+	if !found {
+		return p, b.writeLoads(ctx, t, nil)
 	}
-	return p, b.writeLoads(ctx, t)
+	earlier, err := entry.Read(ctx, b.place)
+	if err != nil && !backup.IsDamage(err) {
+		return p, err
+	}
+	if err != nil || !t.Follow(earlier, entry.Table) {
+		return p, b.writeLoads(ctx, t, nil)
+	}
+	p.Since = &shard.Since{Snapshot: earlier.Definition.Snapshot(base.Snapshot), Settled: base.Settled}
+	changed, err := b.Catalog.HistoryChanged(ctx, table.ID, base.Snapshot)
+	switch {
+	case err != nil:
+		return p, err
+	case changed || earlier.LastNote != t.LastNote:
+		return p, b.writeLoads(ctx, t, nil)
+	case earlier.Definition.LastLoad == table.LastLoad:
+		t.History.Summary = earlier.History.Summary
+	default:
+		err = b.writeLoads(ctx, t, p.Since)
+	}
+	t.FollowLoads(earlier)
+	return p, err
 }
 
-// writeLoads stores a table's labels and its loaded files.
-func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table) error {
+// writeLoads stores a table's labels and its loaded files: all of them, or those since an earlier snapshot.
+func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shard.Since) error {
 	at, table := b.state.Contents.Snapshot, t.Definition
-	jobs, err := b.Catalog.LabelledJobsAt(ctx, at, table.ID)
+	jobs, err := b.Catalog.LabelledJobsAt(ctx, at, cmp.Or(since, new(shard.Since)).Snapshot.At, table.ID)
 	if err != nil {
 		return err
 	}
 	if t.Labels, err = b.writer.WriteLabels(ctx, jobs); err != nil {
 		return err
 	}
+	export := loaded.History.Export
+	if since != nil {
+		growth, err := b.growthOf(ctx, table, since.Settled, jobs)
+		if err != nil {
+			return err
+		}
+		export = func(h loaded.History, ctx context.Context, at mvcc.Timestamp, visit func(loaded.Entry) error) (loaded.Summary, error) {
+			return h.ExportGrowth(ctx, at, growth, visit)
+		}
+	}
 	return b.historyOf(table.ID).PersistMoving(ctx, func(history loaded.History, step func()) (err error) {
 		t.History, err = b.writer.WriteHistory(ctx, func(add func(loaded.Entry) error) (loaded.Summary, error) {
-			return history.Export(ctx, at, stepping(step, add))
+			return export(history, ctx, at, stepping(step, add))
 		})
 		return err
 	})
+}
+
+// growthOf asks the shards of a table's history for what was written after a timestamp.
+func (b *backingUp) growthOf(
+	ctx context.Context, table *schema.Table, since mvcc.Timestamp, labelled []catalog.Job,
+) (loaded.Growth, error) {
+	growth := loaded.Growth{Labels: map[string]uint64{}}
+	for _, job := range labelled {
+		growth.Labels[job.Label] = job.ID
+	}
+	at := b.state.Contents.Snapshot
+	err := tableWork[int, []loaded.Record]{
+		table: table, items: loaded.Shards(table), unit: b.fleet.Hosted,
+		call: func(ctx context.Context, addr string, order worker.Order, shard int) ([]loaded.Record, error) {
+			req := worker.RecentHistoryRequest{Order: order, At: at, Since: since, Shard: shard}
+			return worker.RecentHistory.Call(ctx, b.Client, addr, req)
+		},
+		done: func(_ int, records []loaded.Record) error {
+			growth.Records = append(growth.Records, records...)
+			return nil
+		},
+	}.do(ctx, b.coordinator)
+	return growth, err
 }
 
 func stepping(step func(), add func(loaded.Entry) error) func(loaded.Entry) error {

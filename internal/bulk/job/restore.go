@@ -232,10 +232,8 @@ func (r *restoring) checkTable(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	for _, file := range []backup.File{table.Labels, table.History.Entries} {
-		if err := file.Check(ctx, r.place); err != nil {
-			return err
-		}
+	if err := table.CheckLoads(ctx, r.place, r.progress.beat); err != nil {
+		return err
 	}
 	all, entries, err := table.Slices(ctx, r.place, r.progress.beat)
 	if err != nil {
@@ -288,7 +286,7 @@ func (c *coordinator) runRestorePart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	history, remembers := c.historyOf(p.Table.ID), stored.History != backup.History{}
+	history, remembers := c.historyOf(p.Table.ID), !stored.History.IsEmpty()
 	err = history.PersistMoving(ctx, func(history loaded.History, step func()) error {
 		return history.Adopt(ctx, c.job.ID, func(add func(loaded.Entry) error) (loaded.Summary, error) {
 			return stored.History.Read(ctx, place, stepping(step, add))

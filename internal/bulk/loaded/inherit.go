@@ -103,48 +103,57 @@ func (h History) PersistMoving(ctx context.Context, attempt func(quiet History, 
 }
 
 // Export visits the table's history and labels as of a timestamp that the safe point has not passed.
-func (h History) Export(ctx context.Context, at mvcc.Timestamp, visit func(Entry) error) (summary Summary, err error) {
-	tx, err := h.Txns.BeginAt(ctx, at)
-	if err != nil {
-		return summary, err
-	}
-	defer tx.Rollback()
-	r, err := h.reader(tx)
-	if err != nil {
-		return summary, err
-	}
-	labels, err := h.Catalog.LabelsAt(ctx, at, h.Table)
-	if err != nil {
-		return summary, err
-	}
-	for label, job := range labels {
-		if err := visit(Entry{Digest: byLabel(label), Job: job}); err != nil {
-			return summary, err
+func (h History) Export(ctx context.Context, at mvcc.Timestamp, visit func(Entry) error) (summary Summary, _ error) {
+	err := h.viewAt(ctx, at, func(r *reader) error {
+		labels, err := h.Catalog.LabelsAt(ctx, at, h.Table)
+		if err != nil {
+			return err
 		}
-	}
-	converted, former, err := h.formerRecords(ctx, r)
-	if err != nil {
-		return summary, err
-	}
-	err = r.eachFormerDigest(ctx, former, func(f formerRecord, d Digest) error {
-		if !f.published {
-			return nil
+		if err := visitLabels(labels, visit); err != nil {
+			return err
 		}
-		return visit(Entry{Digest: d, Job: f.Job})
+		var former []formerRecord
+		if summary, former, err = h.summarize(ctx, r); err != nil {
+			return err
+		}
+		err = r.eachFormerDigest(ctx, former, func(f formerRecord, d Digest) error {
+			if !f.published {
+				return nil
+			}
+			return visit(Entry{Digest: d, Job: f.Job})
+		})
+		visitMarks := r.entriesOf(ctx, visit)
+		for offset := 0; offset < min(r.shards, 1<<shardBits) && err == nil; offset++ {
+			err = scan(ctx, r, r.rangeOf(offset, kindDigest, nil), visitMarks)
+		}
+		return err
 	})
-	if err != nil {
-		return summary, err
-	}
-	unknownUntil, err := r.unknownUntil(ctx)
-	if err != nil {
-		return summary, err
-	}
-	return Summary{UnknownUntil: unknownUntil, Converted: converted || len(former) > 0}, r.eachEntry(ctx, visit)
+	return summary, err
 }
 
-func (r *reader) eachEntry(ctx context.Context, visit func(Entry) error) error {
+func visitLabels(labels map[string]uint64, visit func(Entry) error) error {
+	for label, job := range labels {
+		if err := visit(Entry{Digest: byLabel(label), Job: job}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// summarize also returns the records of earlier releases that have not been converted.
+func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRecord, error) {
+	converted, former, err := h.formerRecords(ctx, r)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	unknownUntil, err := r.unknownUntil(ctx)
+	return Summary{UnknownUntil: unknownUntil, Converted: converted || len(former) > 0}, former, err
+}
+
+// entriesOf returns a function that visits the entries of one digest's marks.
+func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(digest []byte, marks []mark) error {
 	rekeyed := map[uint64]bool{} // by job
-	visitMarks := func(digest []byte, marks []mark) error {
+	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
 			return err
 		}
@@ -165,12 +174,6 @@ func (r *reader) eachEntry(ctx context.Context, visit func(Entry) error) error {
 		}
 		return nil
 	}
-	for offset := range min(r.shards, 1<<shardBits) {
-		if err := scan(ctx, r, r.rangeOf(offset, kindDigest, nil), visitMarks); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Adopt marks with a job the entries that export passes to add. They count once that job has been sealed and

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 
 	"bulkhead/internal/base/pool"
@@ -8,6 +9,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/backup"
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
@@ -21,6 +23,8 @@ import (
 const (
 	// BackUp writes one shard of the recipe's table to a backup.
 	BackUp = wire.Method[BackUpRequest, []backup.Part]("bulk.backup")
+	// RecentHistory returns the records of the recipe's table's loaded files that one shard has got since a timestamp.
+	RecentHistory = wire.Method[RecentHistoryRequest, []loaded.Record]("bulk.recenthistory")
 	// CheckSlice reads a slice of a backup of the recipe's table, and keeps nothing.
 	CheckSlice = wire.Method[CheckSliceRequest, CheckedSlice]("bulk.checkslice")
 )
@@ -34,6 +38,13 @@ type BackUpRequest struct {
 	Shard int
 	// Since, unless nil, is the snapshot of the backup that this one follows.
 	Since *shard.Since `cbor:",omitempty"`
+}
+
+// RecentHistoryRequest names a shard's snapshot.
+type RecentHistoryRequest struct {
+	Order
+	At, Since mvcc.Timestamp
+	Shard     int
 }
 
 // CheckSliceRequest names a slice of the backup at a URL.
@@ -85,6 +96,20 @@ func (s *session) backUp(ctx context.Context, req BackUpRequest) ([]backup.Part,
 		})
 	}
 	return writer.WriteChanges(ctx, s.planned, req.Shard, changes, deletions, moved)
+}
+
+func (s *session) recentHistory(ctx context.Context, req RecentHistoryRequest) (records []loaded.Record, _ error) {
+	table := s.planned.Schema
+	scan := s.wholeShard(ctx, table, req.At, req.Shard)
+	scan.Lo, scan.Hi = codec.IndexBounds(req.Shard, table.ID, schema.LoadedFilesID)
+	since := shard.Since{Snapshot: mvcc.Snapshot{At: req.Since}, Settled: req.Since, NoDeletions: true}
+	err := s.Store.ScanChanges(ctx, scan, since, func(key, payload []byte, live bool) error {
+		if live {
+			records = append(records, loaded.Record{Key: bytes.Clone(key[codec.PrefixLen:]), Value: bytes.Clone(payload)})
+		}
+		return nil
+	})
+	return records, err
 }
 
 // wholeShard is the scan of all of a table's rows on a shard, at the job's pace.

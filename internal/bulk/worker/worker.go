@@ -81,6 +81,7 @@ func New(config Config) (*Worker, error) {
 	Delays.Handle(w.Server, w.pulses.delays)
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	BackUp.Handle(w.Server, inSession(w, unlessSlow((*session).backUp)))
+	RecentHistory.Handle(w.Server, inSession(w, unlessSlow((*session).recentHistory)))
 	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
 	Export.Handle(w.Server, inSession(w, unlessSlow((*session).export)))
 	Hash.Handle(w.Server, w.hash)

@@ -60,10 +60,15 @@ func (c *Catalog) StageLabels(ctx context.Context, hold Hold, table schema.Table
 	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.StageLabels(tx, hold, table, target, jobs) })
 }
 
-// LabelledJobsAt returns the jobs that a table's labels attached to at a pinned timestamp.
-func (c *Catalog) LabelledJobsAt(ctx context.Context, at mvcc.Timestamp, table schema.TableID) (jobs []Job, err error) {
-	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { jobs = fence.LabelledJobs(tx, table) })
+// LabelledJobsAt is fence.LabelledJobs at a pinned timestamp, for the jobs that an earlier one, or 0, does not see.
+func (c *Catalog) LabelledJobsAt(ctx context.Context, at, since mvcc.Timestamp, table schema.TableID) (jobs []Job, err error) {
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { jobs = fence.LabelledJobs(tx, table, since.Revision()) })
 	return jobs, err
+}
+
+// HistoryChanged is fence.HistoryChanged.
+func (c *Catalog) HistoryChanged(ctx context.Context, table schema.TableID, since mvcc.Timestamp) (bool, error) {
+	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.HistoryChanged(tx, table, since.Revision()), nil })
 }
 
 // UsersAt returns the record of accounts at a pinned timestamp.

@@ -15,6 +15,8 @@ type Since struct {
 	// Settled lies below every version that Snapshot does not see. That may be far below Snapshot.At, since a load can
 	// take its version before a snapshot and be published after it. The higher it is, the less is read.
 	Settled mvcc.Timestamp
+	// NoDeletions is for a reader that can miss deleted keys. Its Snapshot may lie below the safe point.
+	NoDeletions bool `cbor:",omitempty"`
 }
 
 // Changes visits the keys whose newest version in a cursor's snapshot is one that an earlier snapshot does not see.
@@ -30,6 +32,9 @@ func (c *Cursor) Changes(since Since) (*Changes, error) {
 	span := c.read.Spans[0]
 	c.iter.Since(span.Lo, since.Snapshot, since.Settled)
 	c.iter.Within(span.Lo, span.Hi)
+	if since.NoDeletions {
+		return &Changes{c: c, since: since.Snapshot}, nil
+	}
 	c.state.mu.RLock()
 	defer c.state.mu.RUnlock()
 	// A safe point only rises, so it was no higher when the cursor took its view.

@@ -71,15 +71,26 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 	}
 }
 
-// LabelledJobs returns the jobs that a table's labels attach to.
-func LabelledJobs(tx *kv.Tx, table schema.TableID) (jobs []Job) {
+// LabelledJobs returns the jobs that a table's labels attach to, of those that were published after a revision.
+func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
 	losses := ReadLosses(tx)
-	for _, job := range kv.List[Job](tx, labelsOf(table)) {
+	for _, entry := range tx.PeekSince(labelsOf(table), since) {
+		var job Job
+		tx.Decode(entry, &job)
 		if job.State == Succeeded && !losses.LostJob(table, job.ID) {
 			jobs = append(jobs, job)
 		}
 	}
 	return jobs
+}
+
+// historyChangedKey is written by a publication that does more to a table's labels and loaded files than to add its own
+// under its own claim. An undo takes some away, and a job that began again may have marked its files long before.
+func historyChangedKey(table schema.TableID) string { return pastPrefix + "history/" + number(table) }
+
+// HistoryChanged reports whether there has been such a publication since a revision that the safe point has not passed.
+func HistoryChanged(tx *kv.Tx, table schema.TableID, since int64) bool {
+	return tx.WrittenAt(historyChangedKey(table)) > since
 }
 
 // HighestID is no less than any AUTO_INCREMENT value that a table has given out.

@@ -36,6 +36,9 @@ func (l PastLoad) Before() mvcc.Timestamp { return l.Version - 1 }
 
 // logLoad is part of a publication. That of an undo also frees the label of the job that it takes back.
 func logLoad(tx *kv.Tx, job Job, p Publication) error {
+	if p.Undoes != nil || len(job.Abandoned) > 0 {
+		tx.Put(historyChangedKey(job.Table), true)
+	}
 	if p.Undoes != nil {
 		return markUndone(tx, *p.Undoes, job.ID)
 	}

@@ -106,6 +106,12 @@ func (tx *Tx) Scan(prefix string) []Entry {
 // Peek is Scan for entries whose later changes need not fail the commit.
 func (tx *Tx) Peek(prefix string) []Entry { return tx.query(Span{Key: prefix, Prefix: true}) }
 
+// PeekSince is Peek for the entries that were written after a revision. The others' values are not fetched.
+func (tx *Tx) PeekSince(prefix string, revision int64) []Entry {
+	entries := tx.ask(Query{Span: Span{Key: prefix, Prefix: true}, Known: revision})
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Revision <= revision })
+}
+
 // Seek is Peek for the first entry under a prefix whose key, without the prefix, is not below from.
 func (tx *Tx) Seek(prefix, from string) (_ Entry, found bool) {
 	entries := tx.ask(Query{Span: Span{Key: prefix, Prefix: true}, From: prefix + from})

@@ -1,0 +1,97 @@
+package loaded
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Between two snapshots, what Export gives usually only grows, by the marks and labels of the jobs that were
+// published. It also changes with LastNote, and with what fence.HistoryChanged reports.
+
+// LastNote returns the version of the last load whose rows may have got other keys, as of a timestamp that the Floor
+// has not passed.
+func (h History) LastNote(ctx context.Context, at mvcc.Timestamp) (last mvcc.Timestamp, _ error) {
+	err := persist(ctx, func() error {
+		return h.viewAt(ctx, at, func(r *reader) error {
+			for _, note := range []Note{Moved, Rekeyed} {
+				notes := r.rangeOf(0, byte(note), nil)
+				notes.Reverse = true
+				key, _, err := r.tx.Scan(notes).Next(ctx)
+				if err == nil {
+					last = max(last, mvcc.Timestamp(binary.BigEndian.Uint64(key[codec.PrefixLen+1:])))
+				} else if !errors.Is(err, io.EOF) {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	return last, err
+}
+
+func (h History) viewAt(ctx context.Context, at mvcc.Timestamp, use func(*reader) error) error {
+	tx, err := h.Txns.BeginAt(ctx, at)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback()
+	r, err := h.reader(tx)
+	if err != nil {
+		return err
+	}
+	return use(r)
+}
+
+// Shards lists those that a table's history lies on.
+func Shards(t *schema.Table) (shards []int) {
+	for offset := range min(t.Shards, 1<<shardBits) {
+		shards = append(shards, keyspace{t.ID, t.Shards}.shard(offset))
+	}
+	return shards
+}
+
+// Record is a key of a table's history, without its prefix, and its value.
+type Record struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value []byte
+}
+
+// Growth is what a history has gained since an earlier snapshot.
+type Growth struct {
+	// Records include all that were written since the first claim of a job that had not been published by then.
+	Records []Record
+	// Labels has the jobs that were published since.
+	Labels map[string]uint64
+}
+
+// ExportGrowth is Export for that alone. It may repeat some entries that the earlier snapshot had.
+func (h History) ExportGrowth(ctx context.Context, at mvcc.Timestamp, g Growth, visit func(Entry) error) (summary Summary, _ error) {
+	err := h.viewAt(ctx, at, func(r *reader) (err error) {
+		if err := visitLabels(g.Labels, visit); err != nil {
+			return err
+		}
+		visitMarks := r.entriesOf(ctx, visit)
+		for _, record := range g.Records {
+			if record.Key[0] != kindDigest {
+				continue
+			}
+			var marks []mark
+			if err := wire.Unmarshal(record.Value, &marks); err != nil {
+				return err
+			}
+			if err := visitMarks(record.Key[1:], marks); err != nil {
+				return err
+			}
+		}
+		summary, _, err = h.summarize(ctx, r)
+		return err
+	})
+	return summary, err
+}
