@@ -53,12 +53,6 @@ func pack512(words, values []int64, least int64, down, up uint)
 //go:noescape
 func unpack512(values, first, second []int64, at, down, shift uint, least int64)
 
-//go:noescape
-func storeTiles512(data []byte, t *tile, n int) (done int)
-
-//go:noescape
-func loadTiles512(data []byte, t *tile, n int) (done int)
-
 // SetBits has, for each byte, the positions of the bits that it has. With it assembly packs the marked lanes of a vector.
 var SetBits = func() (positions [256][8]uint8) {
 	for bits := range positions {

@@ -22,5 +22,3 @@ func rebaseWide([]int64, int64, uint)         { panic("unreachable") }
 func bounds512([]int64) (least, most, differing int64) { panic("unreachable") }
 func pack512(_, _ []int64, _ int64, _, _ uint)         { panic("unreachable") }
 func unpack512(_, _, _ []int64, _, _, _ uint, _ int64) { panic("unreachable") }
-func storeTiles512([]byte, *tile, int) int             { panic("unreachable") }
-func loadTiles512([]byte, *tile, int) int              { panic("unreachable") }

@@ -51,7 +51,9 @@ func (b *buckets) add(words records, n int) {
 			done++
 		}
 	}
-	lanes.ScatterRecords(b.records, at, words)
+	for k := range words {
+		lanes.Scatter(b.records[k:], at, words[k])
+	}
 }
 
 // place finds where records go, given their first words, until one needs a new chunk.
@@ -117,5 +119,7 @@ func (b *buckets) gather(words records, items []uint64, mask uint64) {
 	for i, item := range items {
 		at[i] = uint32(item&mask) * stride
 	}
-	lanes.GatherRecords(words, b.records, at)
+	for k := range words {
+		lanes.Gather(words[k], b.records[k:], at)
+	}
 }

@@ -150,3 +150,18 @@ func (x *field) unpack(values []int64, words records) {
 	}
 	lanes.Unpack(values, words[x.at/64], words[(x.at+x.width-1)/64], x.at%64, x.width, uint(x.shift), x.least)
 }
+
+// store writes record i at data[at[i]], in size bytes. Its last word goes first, since that
+// ends where the record does, and so its lowest bytes may overlap the word before.
+func store(data []byte, at []uint32, words records, size int) {
+	for k := len(words) - 1; k >= 0; k-- {
+		lanes.Store(data[min(8*k, size-8):], at, words[k])
+	}
+}
+
+// load reads n records that follow each other. The bits after their last lanes hold anything.
+func load(words records, data []byte, n, size int) {
+	for k := range words {
+		lanes.Load(words[k][:n], data[min(8*k, size-8):], size)
+	}
+}

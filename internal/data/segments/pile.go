@@ -318,7 +318,7 @@ func (p *pile) fill(parts []Part, sources map[*Codebook]*source, pause func() er
 		literals := appendCell(&p.text, text)
 		for left > 0 {
 			n := min(left, columns.BatchLen-filled)
-			lanes.LoadRecords(words, data, n, size)
+			load(words, data, n, size)
 			literal = literal[:0]
 			for k, from := range s.lanes {
 				x, values := &f.fields[k], p.values[from.position][filled:filled+n]

@@ -364,7 +364,7 @@ func (w *Writer) place(data []byte) {
 			words = w.repack(words, b.entries)
 		}
 		advance(at[:b.entries], to, w.entries, uint32(size))
-		lanes.StoreRecords(data, at[:b.entries], words, size)
+		store(data, at[:b.entries], words, size)
 		// An entry's literals stay together, so that a reader can stop after any.
 		for i := 0; i < b.entries && len(literal) > 0; i++ {
 			for k, l := range literal {
