@@ -19,4 +19,4 @@ had the middle column at or below the first in all four CSV shapes. So only the 
 17% of the read to under 5%. For `collated.csv` they went from 20% in 0.5.0 to 21%, and two profiles taken at once gave 9.66 and 9.65 s for the whole read.
 
 **What is left**, of the read: cutting fields 31%, converting 27%, building rows 12%, their digest 12%, the kernel 4%. The prototype finds quoted stretches with
-a prefix XOR, and converts straight from the list of separators, with no cells between. That is the next thing to try. It was not built.
+a prefix XOR, and converts straight from the list of separators, with no cells between. [A later round](row-kernels.md) built the first of those.
