@@ -4,7 +4,7 @@
 
 The goal was 0.65 of `0592e59`'s CPU for two nights, and 10, 15 and 15 times PostgreSQL for the first night, the second and the index.
 **All four were missed.** Two nights take about 0.94 of the CPU, and their wall time has hardly moved.
-The stages that were changed lost about 170 ns a row of 1,340. Meanwhile the release added about 45 for the history of files, and 15 for the bounds of runs.
+The stages that were changed lost about 135 ns a row of 1,340. Meanwhile the release added about 45 for the history of files.
 
 ## Method
 
@@ -32,7 +32,9 @@ judged by the functions that it replaces. `GODEBUG=cpu.avx512f=off,cpu.avx512bw=
 
 The last four rows are 530 ns in which no row is looked at. With them as they are, 0.65 would leave 340 for all the others, which now take 710.
 
-On 32 cores of a Zen 3, whose host withheld a tenth of the time, `bulkhead bench run` gave these, in turn:
+Without `perf`, three such pairs gave 0.96, 0.96 and 0.99 of the CPU with AVX-512, and 0.98, 0.95 and 0.96 without. The first night had nearly all of that gain.
+
+On 32 cores of a Zen 3, whose host often kept them waiting, `bulkhead bench run` gave these, in turn:
 
 | | CPU s, two nights | A, s | B, s | Index, s |
 |---|---|---|---|---|
@@ -79,7 +81,7 @@ One key of another pattern still sends its whole shard down the slow way. So do 
 
 ## Other shapes
 
-One run of each beside `0592e59`, at `40322e72` and without AVX-512, in CPU seconds for two small nights. All were checked. None is slower, and several gain nothing.
+One run of each beside `0592e59`, at `40322e72` and without AVX-512, in CPU seconds for two small nights. All were checked. No shape's nights are slower, and several gain nothing. The index took 0.1 to 0.5 s more in each.
 
 | | Text key | UUID | Composite | Long prefix | Collated | Free text | Wide | Gzip | Parquet | TSV | Two files |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
