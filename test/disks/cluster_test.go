@@ -65,7 +65,8 @@ var (
 func startCluster(t *testing.T) *cluster {
 	c := &cluster{disks: map[string]*loopdisk.Disk{}}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Nodes: len(nodes), Metas: len(metas), Memory: "200MiB", Hooks: true, FindsSlowNodes: true, Env: []string{"GOMAXPROCS=2"},
+		StagesFiles: true,
+		Nodes:       len(nodes), Metas: len(metas), Memory: "200MiB", Hooks: true, FindsSlowNodes: true, Env: []string{"GOMAXPROCS=2"},
 		Arrange: func(m *local.Member) {
 			c.disks[m.Name] = newDisk(t)
 			m.Machine, m.DataDir = m.Name, filepath.Join(c.disks[m.Name].Dir, "data")

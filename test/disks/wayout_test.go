@@ -112,7 +112,8 @@ func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, dir stri
 	needDisks(t)
 	disk := newDisk(t)
 	c := &cluster{Cluster: testcluster.Start(t, testcluster.Options{
-		Nodes: 1, Metas: len(metas), Memory: "200MiB",
+		StagesFiles: true,
+		Nodes:       1, Metas: len(metas), Memory: "200MiB",
 		Arrange: func(m *local.Member) { m.DataDir = filepath.Join(disk.Dir, m.Name) },
 	})}
 	c.dbs = []*sql.DB{c.DB(1)}

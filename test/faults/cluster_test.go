@@ -45,7 +45,8 @@ func startCluster(t *testing.T, nodes int) *cluster {
 		shards = foreignShards
 	}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Nodes: nodes, Metas: 3, Shards: shards, Memory: "200MiB", Hooks: true, FindsSlowNodes: true,
+		StagesFiles: true,
+		Nodes:       nodes, Metas: 3, Shards: shards, Memory: "200MiB", Hooks: true, FindsSlowNodes: true,
 		FileRoot: c.store.bucketDir, Env: append(testcluster.S3Env(c.store.url), "GOMAXPROCS=2"),
 		Arrange: func(m *local.Member) {
 			host, err := netns.NewHost()

@@ -27,7 +27,7 @@ func TestJudgeCatchesASabotagedCluster(t *testing.T) {
 		"rows show late":                                 {[]string{"no-link-before-read", "before-link", "before-upkeep-link"}, load(workload.RacedNight), check.AllOrNothing},
 		"an import ignores the table":                    {[]string{"no-conflict-check"}, load(history.DoomedNight), check.OneWins},
 		"an insert ignores the table":                    {[]string{"no-vacancy-check"}, clash, check.OneWins},
-		"writes ignore a replacing import":               {[]string{"no-staged-key-refusal"}, writeDuringReplace, check.Corrects},
+		"writes ignore a replacing import":               {[]string{"no-staged-key-refusal", "no-sharing"}, writeDuringReplace, check.Corrects},
 		"a write takes another row's entry":              {[]string{"no-entry-owner-check"}, shareDuringBuild, check.OneWins},
 		"an import keeps a table that has lost its name": {[]string{"no-name-compare", "no-generation-compare"}, swap, check.JobsEnd},
 	} {

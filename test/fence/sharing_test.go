@@ -234,3 +234,27 @@ func TestBatchesPassAnExpiryUnlessItWouldRemoveTheirRows(t *testing.T) {
 	f.rows = append(slices.DeleteFunc(f.rows, func(r row) bool { return r.zone < 40 }), old, fresh, again)
 	f.requireLoaded()
 }
+
+func TestCorrectionsRunBesideANightAndTakeTurnsAtOneRow(t *testing.T) {
+	f, held, night := heldNight(t, "before-publish")
+	const replace = " WITH on_duplicate = 'replace'"
+	f.on(2).exec(f.batch(newRow(5000), newRow(5001)))
+	f.on(2).exec(f.batch(row{5000, "second", "second", 2}) + replace)
+
+	// This one has read row 5001, and the next must not replace it unbeknown to it.
+	reading := f.Hook("before-publish", "node-2")
+	first := f.on(2).background(f.batch(row{5001, "early", "early", 3}) + replace)
+	reading.Reached()
+	f.rows[0].code = "corrected"
+	last := row{5001, "late", "late", 4}
+	second := f.on(3).background(f.batch(last, f.rows[0]) + replace)
+	f.awaitJob("5", func(job map[string]string) bool { return job["waiting_for"] != "" })
+	reading.Release()
+	succeeds(t, first)
+	f.awaitWait("5", "1")
+	held.Release()
+	succeeds(t, night)
+	require.Equal(t, "2", succeeds(t, second)["replaced_rows"])
+	f.rows = append(f.rows, row{5000, "second", "second", 2}, last)
+	f.requireLoaded()
+}

@@ -44,7 +44,8 @@ func startWithMetas(t testing.TB, metas int) *cluster {
 	require.NoError(t, syscall.Mount("tmpfs", disk, "tmpfs", 0, ""))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Metas: metas, Env: []string{"GOMAXPROCS=2"}, Hooks: true, FindsSlowNodes: true,
+		StagesFiles: true,
+		Metas:       metas, Env: []string{"GOMAXPROCS=2"}, Hooks: true, FindsSlowNodes: true,
 		Arrange: func(m *local.Member) {
 			host, err := netns.NewHost()
 			require.NoError(t, err)

@@ -158,7 +158,9 @@ func (w *world) night(first int) string {
 }
 
 // correction is a night that needs its table to itself.
-func (w *world) correction(first int) string { return w.night(first) + " WITH on_duplicate = 'skip'" }
+func (w *world) correction(first int) string {
+	return w.night(first) + fmt.Sprintf(" WITH replace_where = 'id >= %d'", first)
+}
 
 // holdImport starts an import on node 1, and returns once it has stopped at the hook.
 func (w *world) holdImport(hook string) (job string, release func()) {

@@ -25,6 +25,10 @@ var constraints = []Mutation{
 
 // These guards back up others, or need a rare order of steps. A scripted test beside each shows what it stops.
 var scripted = []Mutation{
+	{"no-wait-for-a-rival-that-passed", fenceDir + "sharing.go", "rival.addRival(tx, job.ID)", "if !MUTATED { rival.addRival(tx, job.ID) }"},
+	{"no-restart-after-a-rival", fenceDir + "sharing.go", "job.Draft != 0", "job.Draft != 0 && !MUTATED"},
+	{"no-conflict-with-a-new-version", fenceDir + "sharing.go", "if j.SharesTable() {", "if j.SharesTable() && !MUTATED {"},
+	{"no-conflict-with-a-slice", fenceDir + "sharing.go", "&builder) {", "&builder) && !MUTATED {"},
 	{"no-late-step-check", fenceDir + "build.go", "job.Version != after", "job.Version != after && !MUTATED"},
 	{"no-late-slice-check", fenceDir + "build.go", "!job.Stages(version)", "!job.Stages(version) && !MUTATED"},
 	{"no-generation-for-the-check", fenceDir + "build.go", "if step.Kind == Check {", "if step.Kind == Check && !MUTATED {"},

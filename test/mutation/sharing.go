@@ -4,7 +4,10 @@ package mutation
 var sharing = []Mutation{
 	{"no-wait-for-sharers", fenceDir + "queue.go", "(!t.Shares || o.closed)", "(!t.Shares && !MUTATED || o.closed)"},
 	{"no-end-of-passing", fenceDir + "queue.go", "&& waitsAnyway(other)", "&& (waitsAnyway(other) || MUTATED)"},
-	{"no-single-removal", fenceDir + "queue.go", "t.Removes && table.Removing != nil", "t.Removes && table.Removing != nil && !MUTATED"},
+	{"no-single-removal", fenceDir + "queue.go", "(t.Removes || t.Corrects)", "(t.Removes && !MUTATED || t.Corrects)"},
+	{"no-wait-for-a-removal", fenceDir + "queue.go", "|| t.Corrects)", "|| t.Corrects && !MUTATED)"},
+	{"no-wait-for-a-correction", fenceDir + "queue.go", "return sharer.Corrects", "return sharer.Corrects && !MUTATED"},
+	{"no-rivals-of-drafts", "storage/shard/shared.go", "range other.guarded() {", "range other.guarded() {\nif other.Draft && MUTATED { break }"},
 	{"no-draining-of-sharers", fenceDir + "queue.go", "|| draining ||", "|| draining && !MUTATED ||"},
 	{"no-wait-for-sharers-to-check", fenceDir + "build.go", "step.Kind == Slice\n", "step.Kind == Slice || MUTATED\n"},
 	{"no-version-at-publication", fenceDir + "sharing.go", "\tj.StagedAs, j.Version =", "if MUTATED { return nil }\n\tj.StagedAs, j.Version ="},
@@ -16,10 +19,14 @@ var sharing = []Mutation{
 	{"no-link-of-shared-loads", "storage/shard/load.go", "|| !passes(l)", "|| !passes(l) && !MUTATED"},
 	{"no-marker-of-ended-loads", "storage/shard/shared.go", "marker != nil", "marker != nil && !MUTATED"},
 	{"no-restamp-at-link", "storage/shard/shared.go", ".Kept = true", ".Kept = !MUTATED"},
+	{"no-hashes-of-inline-keys", "storage/shard/inline.go", "return found, err", "return found && !MUTATED, err"},
+	{"no-overlap-of-inline-keys", "storage/shard/inline.go", "return len(ours) > 0", "return !MUTATED && len(ours) > 0"},
 	{"no-search-for-rivals", "storage/shard/shared.go", "if overlaps {", "if overlaps && !MUTATED {"},
 }
 
-// The simulation has no files, so TestOfTwoImportsOfOneFileOneWins notices this one.
-var rivalFiles = []Mutation{
+// These are for tests on real processes, since the simulation has no files and plays the coordinator itself.
+var coordination = []Mutation{
+	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.
+	{"no-sharing", "bulk/job/sharing.go", "return spec.From == nil", "return !MUTATED && spec.From == nil"},
 	{"no-search-for-rival-files", "bulk/loaded/find.go", "if r != nil &&", "if r != nil && !MUTATED &&"},
 }

@@ -102,6 +102,7 @@ type built struct {
 func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 	load := shard.Load{Job: c.job.ID, Epoch: c.job.Epoch, Table: c.job.Table, Version: c.job.Version, IndexBuild: !c.plan.WritesRows()}
 	load.Shared, load.Draft, load.KeepsDraft = c.job.Shared, c.plan.Pass == plan.DraftPass, e.keeps[id]
+	load.Inline = load.Shared && c.plan.Removes == nil && c.statement.onDuplicate == "" && c.job.ID%3 > 0
 	winner, err := s.prepared(id, load.ID())
 	if err != nil {
 		return b, err
@@ -164,8 +165,12 @@ func (c *coordinator) stage(s server, id int, entries, deletions []entry, load *
 		}
 		path := filepath.Join(s.dir, string(rune('a'+i)))
 		s.must(os.WriteFile(path, f.Bytes(), 0o600))
-		for _, n := range s.nodes {
-			s.must(n.keep(file, f.Bytes()))
+		if load.Inline {
+			load.Contents = append(load.Contents, f.Bytes())
+		} else {
+			for _, n := range s.nodes {
+				s.must(n.keep(file, f.Bytes()))
+			}
 		}
 		position, _ := c.plan.Table.Index(f.index)
 		staged = append(staged, shard.LoadFile{Index: f.index, Unique: c.plan.Table.Indexes[position].Unique, Deletes: f.deletes, File: file})

@@ -82,12 +82,22 @@ func (c *coordinator) stageDraft() (err error) {
 		return nil
 	}
 	if c.job.Draft == 0 && c.statement.drafted != c.job.Version {
-		draft := *c // a request that comes late is still the draft's
-		draft.plan = whole.Draft()
-		if err := draft.stageAndVerify(); err != nil {
-			return err
+		for again := true; again; {
+			draft := *c // a request that comes late is still the draft's
+			draft.plan = whole.Draft()
+			if err := draft.stageAndVerify(); err != nil {
+				return err
+			}
+			c.rivals = draft.rivals
+			if again, err = c.contend(); err != nil {
+				return err
+			}
 		}
 		c.statement.drafted = max(c.statement.drafted, c.job.Version)
+	}
+	c.rivals = nil
+	if _, err := c.contend(); err != nil {
+		return err
 	}
 	var job fence.Job
 	revision, err := c.update("restamp", func(tx *kv.Tx) (err error) {

@@ -29,8 +29,9 @@ type fenceState struct {
 	jobs      map[uint64]fence.Job
 	unsettled []fence.Job
 	queue     []fence.Ticket
-	// queuedAt has the revision at which each ticket joined the queue.
+	// queuedAt and sharedAt have the revisions at which each ticket joined the queue, and each job the sharers.
 	queuedAt  map[string]int64
+	sharedAt  map[uint64]int64
 	safePoint fence.SafePoints
 }
 
@@ -46,7 +47,12 @@ func (a *actor) readFence(revision int64) fenceState {
 	a.must(err)
 	a.checkLoadsPass(state)
 	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoints}
-	f.queuedAt = map[string]int64{}
+	f.queuedAt, f.sharedAt = map[string]int64{}, map[uint64]int64{}
+	for _, job := range f.unsettled {
+		if job.SharesTable() {
+			f.sharedAt[job.ID] = cmp.Or(a.fence.sharedAt[job.ID], revision)
+		}
+	}
 	for _, ticket := range f.queue {
 		f.queuedAt[ticket.ID] = cmp.Or(a.fence.queuedAt[ticket.ID], revision)
 	}

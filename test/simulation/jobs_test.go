@@ -71,6 +71,7 @@ func (a *actor) submit(s *statement) uint64 {
 	if asked.Shared = s.canShare() && a.chance(0.85); s.removes != nil && len(s.rows) == 0 && s.canShare() {
 		asked.Kind = fence.Delete
 	}
+	asked.Corrects = s.onDuplicate != ""
 	var job fence.Job
 	var attached bool
 	_, err := a.update("submit", func(tx *kv.Tx) (err error) {

@@ -132,7 +132,15 @@ func (a *actor) rewriteRuns(n *node, oneIn uint64) {
 				a.count("run merged")
 				a.merged[indexVersion{string(run.Prefix()), run.Version()}] = true
 				picked.Merge = append(picked.Merge, run)
+			} else if i >= len(stack.Settled) && run.Version().IsLoad() && lot%5 > 1 && oneIn > 1 {
+				a.count("recent run merged")
+				a.merged[indexVersion{string(run.Prefix()), run.Version()}] = true // a later merge may take its version off
+				picked.MergeRecent = append(picked.MergeRecent, run)
 			}
+		}
+		if oneIn > 1 && salt%2 == 0 && len(stack.Lists) > 1 {
+			a.count("lists merged")
+			picked.MergeLists = stack.Lists
 		}
 		return picked
 	}))

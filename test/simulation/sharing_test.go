@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/codec"
@@ -12,9 +14,9 @@ import (
 	"bulkhead/internal/storage/shard"
 )
 
-// canShare reports whether the statement only adds rows, or only removes some.
+// canShare reports whether the statement is an import with no condition, or a DELETE.
 func (s *statement) canShare() bool {
-	return s.change == nil && s.onDuplicate == "" && (s.removes == nil || len(s.rows) == 0)
+	return s.change == nil && (s.removes == nil || s.onDuplicate == "" && len(s.rows) == 0)
 }
 
 // someTwins sends imports together that want each other's keys and values, so that they wait in circles.
@@ -24,9 +26,9 @@ func (a *actor) someTwins() {
 		rows[i] = row{a.fresh(), a.fresh(), a.fresh()}
 	}
 	for range 2 + a.rand.IntN(3) {
-		s := &statement{twins: rows}
+		s := &statement{twins: rows, onDuplicate: pick(a.rand, "", "", plan.Replace, plan.Skip)}
 		for _, i := range a.rand.Perm(len(rows))[:2] {
-			s.rows = append(s.rows, pick(a.rand, rows[i], row{a.fresh(), rows[i][aColumn], a.fresh()}))
+			s.rows = append(s.rows, pick(a.rand, rows[i], row{rows[i][idColumn], a.fresh(), a.fresh()}, row{a.fresh(), rows[i][aColumn], a.fresh()}))
 		}
 		a.spawn(func(a *actor) { a.submit(s) })
 	}
@@ -83,6 +85,11 @@ func (c *coordinator) publishAmongRivals() error {
 			if !fault.Is(err, fault.Conflict) {
 				return err
 			}
+		}
+		if hold := c.job.Hold(); c.job.Draft != 0 {
+			c.count("correction began again")
+			_, err := c.update("restart", func(tx *kv.Tx) error { return fence.Restart(tx, hold) })
+			return cmp.Or[error](err, fault.New(fault.Fenced, "the job begins again"))
 		}
 		c.count("keys checked again")
 		if err := c.noteRemoval(); err != nil {
@@ -184,6 +191,6 @@ func (a *actor) checkSharing(was, is fenceState, claimed bool) {
 // It has none while a sharer that was there before it still is.
 func (f fenceState) mayPass(waiter fence.Ticket) bool {
 	return waiter.Job != 0 && slices.ContainsFunc(f.unsettled, func(j fence.Job) bool {
-		return j.SharesTable() && j.Version.Revision() <= f.queuedAt[waiter.ID]
+		return j.SharesTable() && f.sharedAt[j.ID] <= f.queuedAt[waiter.ID]
 	})
 }

@@ -58,7 +58,7 @@ var mustHappen = []string{
 	"load published beside a build", "load gave way", "build waited for a load", "build ended beside a load",
 	"build paused", "build taken over with slices done", "check found a duplicate",
 	"delete succeeded", "load overtook another", "import waited for a rival", "import passed a rival that waited for it", "twin lost",
-	"import met a removal", "load passed a waiter that the sharers kept waiting",
+	"import met a removal", "correction began again", "load passed a waiter that the sharers kept waiting",
 }
 
 func TestSchedules(t *testing.T) {

@@ -41,9 +41,11 @@ type Options struct {
 	Mutable  bool // as Hooks, and the rows of package mutation are hooks too
 	// FindsSlowNodes is for a cluster with hooks. Without it, a busy machine takes no job from the node that holds it at one.
 	FindsSlowNodes bool
-	Arrange        func(*local.Member)
-	Binary         string           // default: a build of this checkout
-	Fill           func(dir string) // puts data or credentials into the cluster's folder before it starts
+	// StagesFiles has all but the tiniest imports stage files, as a night does. Otherwise small ones come through the logs.
+	StagesFiles bool
+	Arrange     func(*local.Member)
+	Binary      string           // default: a build of this checkout
+	Fill        func(dir string) // puts data or credentials into the cluster's folder before it starts
 }
 
 // Cluster is a running cluster. Its methods fail the test that it is bound to.
@@ -65,6 +67,9 @@ func Start(t testing.TB, options Options) *Cluster {
 }
 
 func launch(dir string, options Options) (*local.Cluster, error) {
+	if options.StagesFiles && !options.Hooks && !options.Mutable {
+		options.Hooks, options.FindsSlowNodes = true, true
+	}
 	binary, err := options.build()
 	if err != nil {
 		return nil, err
@@ -100,6 +105,11 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 	}
 	if (options.Hooks || options.Mutable) && !options.FindsSlowNodes {
 		if err := setForGood(cluster, "no-slow-verdict"); err != nil {
+			return cluster, err
+		}
+	}
+	if options.StagesFiles {
+		if err := setForGood(cluster, "few-inline-loads"); err != nil {
 			return cluster, err
 		}
 	}

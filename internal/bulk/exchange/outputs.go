@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/segments"
 )
 
@@ -74,6 +75,18 @@ type Draft struct {
 	outputs *Outputs
 	blocks  []*block
 	bytes   int64
+	shards  placement.ShardSet
+}
+
+// smallOutput is the size up to which an output may well miss some of thousands of shards.
+const smallOutput = 1 << 20
+
+// Shards is as in plan.Result.
+func (d *Draft) Shards() placement.ShardSet {
+	if d.bytes > smallOutput {
+		return nil
+	}
+	return d.shards
 }
 
 // NewDraft starts an output. Close must follow.
@@ -82,6 +95,15 @@ func (o *Outputs) NewDraft() *Draft { return &Draft{outputs: o} }
 // Add takes over a segment.
 func (d *Draft) Add(stream int, segment *segments.Segment) error {
 	d.bytes += int64(len(segment.Data))
+	if d.bytes <= smallOutput {
+		var start uint32
+		for shard, end := range segment.Ends {
+			if end > start {
+				d.shards.Add(shard)
+			}
+			start = end
+		}
+	}
 	b, err := d.outputs.keep(stream, segment)
 	d.blocks = append(d.blocks, b)
 	return err

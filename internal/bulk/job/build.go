@@ -26,10 +26,13 @@ type shardWork struct {
 // early, with no error, if tasks must run again first.
 func (l *load) build(ctx context.Context) error {
 	l.progress.enter(phaseBuild)
-	sources := l.results.Sources()
+	sources, mayFill := l.results.Sources(), l.results.MayFill()
+	if l.plan.Options.DryRun { // each shard's part of its draft needs a keeper, even if it is empty
+		mayFill = func(int) bool { return l.totals.Bytes > 0 }
+	}
 	var todo []shardWork
 	for shard, staged := range l.staged {
-		if l.staged[shard] = staged || l.totals.Bytes == 0 && !l.keepsDraft(shard); !l.staged[shard] {
+		if l.staged[shard] = staged || !mayFill(shard) && !l.keepsDraft(shard); !l.staged[shard] {
 			todo = append(todo, shardWork{shard, l.rechecking})
 		}
 	}

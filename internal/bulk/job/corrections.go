@@ -39,6 +39,9 @@ func (c *coordinator) stageDraft(ctx context.Context, p *plan.Plan) (err error) 
 		if err := l.encodeBuildAndStage(ctx); err != nil {
 			return err
 		}
+		if err := l.outwaitRivals(ctx); err != nil {
+			return err
+		}
 		// A coordinator that takes over will not read the files again.
 		p.Drafted = l.endDraft()
 		if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
@@ -50,6 +53,10 @@ func (c *coordinator) stageDraft(ctx context.Context, p *plan.Plan) (err error) 
 		if err := c.savePlan(ctx, p); err != nil {
 			return err
 		}
+	}
+	// If an earlier coordinator waited after it had read the stored rows, this has the job begin again.
+	if _, err := c.contend(ctx, nil); err != nil {
+		return err
 	}
 	c.progress.within(draftShare, 1)
 	testhook.Wait(ctx, "after-draft")

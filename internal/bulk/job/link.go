@@ -33,7 +33,7 @@ func (s *Service) logOutcome(ctx context.Context, job catalog.Job, version mvcc.
 	// The shards of one group of nodes go together, and so share their syncs.
 	order := make([]int, len(linked))
 	for shard := range order {
-		order[shard] = shard
+		order[shard], linked[shard] = shard, !job.MayHaveStaged(shard)
 	}
 	slices.SortFunc(order, func(a, b int) int {
 		return cmp.Compare(slices.Min(layout.Shards[a].Target), slices.Min(layout.Shards[b].Target))

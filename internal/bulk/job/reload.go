@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -126,7 +127,8 @@ func (g *reloadGuard) judgeAgain(ctx context.Context, l *load) error {
 // answer may change, so it is kept: the shards may already have the rows that an earlier coordinator chose.
 func (g *reloadGuard) skipLoaded(ctx context.Context, filter uint64) error {
 	p := g.plan
-	if g.job.Shared && p.SkippedAt == g.job.Version {
+	claimed := cmp.Or(g.job.Draft, g.job.Version)
+	if g.job.Shared && p.SkippedAt == claimed {
 		return nil
 	}
 	skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter})
@@ -138,7 +140,7 @@ func (g *reloadGuard) skipLoaded(ctx context.Context, filter uint64) error {
 	if !g.job.Shared {
 		return nil
 	}
-	p.SkippedAt = g.job.Version
+	p.SkippedAt = claimed
 	return g.savePlan(ctx, p)
 }
 

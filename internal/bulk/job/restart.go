@@ -34,19 +34,19 @@ func (c *coordinator) runOrBeginAgain(ctx context.Context, run func(context.Cont
 	if again, failure := c.outlastsRefusal(ctx, err); failure != nil {
 		return failure
 	} else if again {
-		return c.beginAgain(ctx, "another job has changed what is in its way", err)
+		return c.beginAgain(ctx, "another job has changed what is in its way")
 	}
 	if !fault.Is(err, fault.Corrupt) || !c.mayBeginAgain() {
 		return err
 	}
-	return c.beginAgain(ctx, "it began before an upgrade", err)
+	return c.beginAgain(ctx, "it began before an upgrade")
 }
 
-func (c *coordinator) beginAgain(ctx context.Context, because string, failure error) error {
+func (c *coordinator) beginAgain(ctx context.Context, because string) error {
 	if err := c.Catalog.Restart(ctx, c.hold); err != nil {
 		return err
 	}
-	return fault.New(fault.Fenced, "job %d reads its input again, since %s: %v", c.job.ID, because, failure)
+	return fault.New(fault.Fenced, "job %d reads its input again, since %s", c.job.ID, because)
 }
 
 func (c *coordinator) mayBeginAgain() bool {

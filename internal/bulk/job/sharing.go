@@ -10,7 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 )
 
-// Imports that only add the rows of files share their table, with each other and with one DELETE. Each stages its
+// Most imports of files share their table, with each other and with one DELETE. Each stages its
 // files as if it were alone. It meets a rival only where another wants one of its keys or files, or is removing rows
 // like one of its own. The catalog then says which of the two goes first, and the other checks again after it.
 
@@ -21,7 +21,7 @@ const briefBytes = 64 << 20
 // version, and need them to stand still.
 func sharesTable(spec plan.Spec) bool {
 	o := spec.Options
-	return spec.From == nil && spec.Removes == nil && o.OnDuplicate == "" && !o.MarkLoaded && !o.DryRun
+	return spec.From == nil && spec.Removes == nil && !o.MarkLoaded && !o.DryRun
 }
 
 // publishAmongRivals is step 7 for an import whose keys and files have been checked once.
@@ -40,10 +40,25 @@ func (l *load) publishAmongRivals(ctx context.Context, guard *reloadGuard, p cat
 				return err
 			}
 		}
+		if l.job.Draft != 0 {
+			return l.beginAgain(ctx, "a rival may have changed the rows that it corrects")
+		}
 		if err := l.checkKeysAgain(ctx); err != nil {
 			return err
 		}
 		if err := guard.judgeAgain(ctx, l); err != nil {
+			return err
+		}
+	}
+}
+
+// outwaitRivals returns once no other job can be published with one of a draft's keys before this one.
+func (l *load) outwaitRivals(ctx context.Context) error {
+	for {
+		if again, err := l.contend(ctx, l.built.Rivals); !again || err != nil {
+			return err
+		}
+		if err := l.checkKeysAgain(ctx); err != nil {
 			return err
 		}
 	}

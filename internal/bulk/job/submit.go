@@ -82,7 +82,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	spec.Sent = statement.Sent
 	spec.NoteOrder(statement.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: statement.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
-	job.Shared = sharesTable(spec)
+	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
 	if options.DryRun {
 		job.Kind = catalog.DryRun
 	}

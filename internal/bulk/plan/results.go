@@ -59,6 +59,8 @@ type Result struct {
 	Producer Producer
 	Bytes    int64 // of the output
 	Longest  int   // of its rows
+	// Shards are those that a small output has entries for. A large one may have some for any.
+	Shards placement.ShardSet `cbor:",omitempty"`
 
 	// Rows digests the rows as the worker encoded them. An index build only counts them.
 	Rows verify.Digest

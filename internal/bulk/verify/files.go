@@ -18,7 +18,9 @@ import (
 
 // File is a staged SST.
 type File struct {
-	Path string
+	// Path and Content are as in packed.File.
+	Path    string
+	Content []byte
 	// Hash is the xxh3-128 of its bytes, under which it will be published.
 	Hash [16]byte
 	// Deletes is set for a run of deletions.
@@ -72,7 +74,7 @@ type span struct{ first, last []byte }
 
 func (r *readBack) file(ctx context.Context, file File) (span, error) {
 	var index int
-	run, hash, err := packed.ReadBack(file.Path, func(run *packed.Run) (_ columns.Layout, err error) {
+	run, hash, err := packed.ReadBack(packed.File{Path: file.Path, Content: file.Content}, func(run *packed.Run) (_ columns.Layout, err error) {
 		index, err = r.indexOf(run)
 		return r.codec.Layout(index), err
 	}, func(batch *columns.Batch) error {

@@ -88,6 +88,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 
 func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 	b := &builder{session: s, req: req, draft: s.newDraft(ctx), dir: filepath.Join(s.dir, fmt.Sprintf("shard-%d-%x", req.Shard, rand.Uint64()))}
+	b.draft.inline = req.isInline()
 	recipe := req.Recipe
 	config := build.Config{
 		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version,
@@ -199,7 +200,8 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	var files []verify.File
 	for _, file := range b.draft.files {
 		if !file.as.Aside { // the next pass reads those back
-			files = append(files, verify.File{Path: file.Path(), Hash: file.File().Hash, Deletes: file.as.Deletes})
+			written := file.written()
+			files = append(files, verify.File{Path: written.Path, Content: written.Content, Hash: file.File().Hash, Deletes: file.as.Deletes})
 		}
 	}
 	if b.draft.report.Report, err = verify.Files(ctx, claimed, b.req.Shard, b.req.Version, files); err != nil {

@@ -193,7 +193,7 @@ func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, report []
 	defer entries.Close()
 	entries.Memory = c.segmentMemory()
 	for i := 0; i < len(files) && len(unique) > 0; i++ {
-		err := packed.ReadColumns(files[i].Path, c.table.Layout(0), c.table.Fields(0, want), func(rows *columns.Batch) error {
+		err := packed.ReadColumns(packed.File{Path: files[i].Path}, c.table.Layout(0), c.table.Fields(0, want), func(rows *columns.Batch) error {
 			c.noteLongest(rows)
 			return cmp.Or(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), entries.Add(rows, c.shard, streams))
 		})
@@ -323,7 +323,7 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, narrow func(*columns.Batch) error) error {
 	var hasher verify.Hasher
 	layout := func(*packed.Run) (columns.Layout, error) { return c.table.Layout(0), nil }
-	_, hash, err := packed.ReadBack(file.Path, layout, func(rows *columns.Batch) error {
+	_, hash, err := packed.ReadBack(packed.File{Path: file.Path}, layout, func(rows *columns.Batch) error {
 		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), narrow(rows)); err != nil || rows.Len == 0 {
 			return err
 		}

@@ -75,7 +75,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	} else if err := partitioner.Flush(out); err != nil {
 		return result, err
 	}
-	result.Bytes = out.Seal(result.Output())
+	result.Bytes, result.Shards = out.Seal(result.Output()), out.Shards()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.finished[result.Output()] = finishedTask{a, result}

@@ -38,7 +38,7 @@ func (s *session) reportOf(ctx context.Context, shard int, load *store.Load) (lo
 	for _, file := range load.Files {
 		index, _ := table.Schema.Index(file.Index)
 		var cutter columns.Cutter
-		err := s.Store.ScanStaged(ctx, shard, load.Table, file, func(key, payload []byte) error {
+		err := s.Store.ScanStaged(shard, load, file, func(key, payload []byte) error {
 			cutter.Add(key[codec.PrefixLen:], payload)
 			return tally.Have(index, cutter.Cut(table.Layout(index)))
 		})

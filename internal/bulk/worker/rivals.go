@@ -51,7 +51,7 @@ func (s *session) meetsCondition(ctx context.Context, shard int, load *store.Loa
 		if file.Index != schema.PrimaryID {
 			continue
 		}
-		if err := s.Store.ScanStaged(ctx, shard, load.Table, file, judge); errors.Is(err, errMeets) {
+		if err := s.Store.ScanStaged(shard, load, file, judge); errors.Is(err, errMeets) {
 			return true, nil
 		} else if err != nil {
 			return false, err

@@ -1,16 +1,20 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/store"
@@ -31,7 +35,8 @@ type draft struct {
 	detach func() bool
 	files  []stagedFile
 	report loggedReport
-	keeps  bool // see store.Load's KeepsDraft
+	// keeps and inline are store.Load's KeepsDraft and Inline.
+	keeps, inline bool
 }
 
 func (s *session) newDraft(building context.Context) *draft {
@@ -53,7 +58,45 @@ func (s *session) keepDraft(d *draft) (id uint64) {
 
 type stagedFile struct {
 	as store.LoadFile
-	*replica.FileWriter
+	fileWriter
+}
+
+// fileWriter is a replica.FileWriter or an inlineFile.
+type fileWriter interface {
+	io.WriteCloser
+	File() replica.File
+	Path() string
+	Durable(context.Context) error
+}
+
+// written says where the closed file can be read.
+func (f stagedFile) written() packed.File {
+	if inline, is := f.fileWriter.(*inlineFile); is {
+		return packed.File{Content: inline.Bytes()}
+	}
+	return packed.File{Path: f.Path()}
+}
+
+// inlineFile stays in memory, until the prepare takes it to the replicas.
+type inlineFile struct{ bytes.Buffer }
+
+func (*inlineFile) Close() error                  { return nil }
+func (*inlineFile) Path() string                  { return "" }
+func (*inlineFile) Durable(context.Context) error { return nil }
+
+func (f *inlineFile) File() replica.File {
+	return replica.File{Hash: xxh3.Hash128(f.Bytes()).Bytes(), Size: int64(f.Len())}
+}
+
+// A shared import is inline if its tasks' outputs take at most so many bytes in all, and on each shard.
+const inlineBytes, inlineShardBytes = 12 << 20, 1 << 20
+
+func (r BuildRequest) isInline() bool {
+	limit := min(inlineBytes, inlineShardBytes*int64(r.Recipe.Table.Shards))
+	if testhook.On("few-inline-loads") {
+		limit = 96 << 10
+	}
+	return r.Shared && r.Recipe.Removes == nil && r.Recipe.Options.OnDuplicate == "" && r.Bytes <= limit
 }
 
 // pacedFile holds a file's bytes to the rate limit.
@@ -85,7 +128,10 @@ func (b *builder) create(ctx context.Context, as store.LoadFile) (io.WriteCloser
 		}
 		return pacedFile{file, pace}, nil
 	}
-	file := b.Store.Host().CreateFile(b.draft.ctx, b.req.Shard)
+	var file fileWriter = new(inlineFile)
+	if !b.draft.inline {
+		file = b.Store.Host().CreateFile(b.draft.ctx, b.req.Shard)
+	}
 	b.draft.files = append(b.draft.files, stagedFile{as, file})
 	return pacedFile{file, pace}, nil
 }
@@ -116,6 +162,9 @@ func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err
 		}
 		file.as.File = file.File()
 		load.Files = append(load.Files, file.as)
+		if d.inline {
+			load.Inline, load.Contents = true, append(load.Contents, file.written().Content)
+		}
 	}
 	testhook.Wait(ctx, "before-prepare")
 	if _, err := withShard(ctx, shardPatience, func(ctx context.Context) (store.Load, error) { return s.Store.Prepare(ctx, req.Shard, load) }); err != nil {

@@ -89,7 +89,7 @@ func (b *builder) keepToUnproven(ctx context.Context, claimed *schema.Table) err
 		}
 		for _, file := range b.draft.files {
 			if file.as.Index == schema.PrimaryID && !file.as.Deletes {
-				err = cmp.Or(err, packed.ReadColumns(file.Path(), table.Layout(0), breaking.Fields(nil), judge))
+				err = cmp.Or(err, packed.ReadColumns(file.written(), table.Layout(0), breaking.Fields(nil), judge))
 			}
 		}
 		if err != nil {

@@ -60,6 +60,14 @@ func (s *ShardSet) Add(shard int) {
 	(*s)[shard/8] |= 1 << (shard % 8)
 }
 
+// AddAll puts another set's shards into the set.
+func (s *ShardSet) AddAll(other ShardSet) {
+	*s = append(*s, make(ShardSet, max(len(other)-len(*s), 0))...)
+	for i, bits := range other {
+		(*s)[i] |= bits
+	}
+}
+
 // Has reports whether a shard is in the set.
 func (s ShardSet) Has(shard int) bool { return shard/8 < len(s) && s[shard/8]&(1<<(shard%8)) != 0 }
 

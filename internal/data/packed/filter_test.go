@@ -30,10 +30,10 @@ func TestOnlyDenseStretchesHaveEmptyFilters(t *testing.T) {
 		}
 	}
 	require.NoError(t, w.Close())
-	_, _, err = ReadBack(file.Name(), func(*Run) (columns.Layout, error) { return target.Layout, nil }, func(*columns.Batch) error { return nil })
+	_, _, err = ReadBack(File{Path: file.Name()}, func(*Run) (columns.Layout, error) { return target.Layout, nil }, func(*columns.Batch) error { return nil })
 	require.NoError(t, err)
 
-	sst, err := openHashed(file.Name())
+	sst, err := openHashed(File{Path: file.Name()})
 	require.NoError(t, err)
 	defer sst.Close()
 	empty, last := 0, []byte(nil)

@@ -10,12 +10,12 @@ import (
 	"bulkhead/internal/data/pages"
 )
 
-// ReadBack visits the pages of the file at path in order, and returns its run and the xxh3-128 of the
+// ReadBack visits the pages of a file in order, and returns its run and the xxh3-128 of the
 // very bytes that they came from. It fails with fault.Corrupt unless the file is one run, in which a reader
 // will find each entry by its key and through its filters. Begin comes first, with a run that
 // knows only its prefix and version, and gives the layout of the batches.
-func ReadBack(path string, begin func(*Run) (columns.Layout, error), visit func(*columns.Batch) error) (_ *Run, hash [16]byte, err error) {
-	sst, err := openHashed(path)
+func ReadBack(file File, begin func(*Run) (columns.Layout, error), visit func(*columns.Batch) error) (_ *Run, hash [16]byte, err error) {
+	sst, err := openHashed(file)
 	if err != nil {
 		return nil, hash, err
 	}
@@ -54,8 +54,8 @@ func ReadBack(path string, begin func(*Run) (columns.Layout, error), visit func(
 }
 
 // ReadColumns visits the pages of a file that has been read back before, with the fields of their payloads that only marks.
-func ReadColumns(path string, layout columns.Layout, only pages.Fields, visit func(*columns.Batch) error) (err error) {
-	sst, err := openHashed(path)
+func ReadColumns(file File, layout columns.Layout, only pages.Fields, visit func(*columns.Batch) error) (err error) {
+	sst, err := openHashed(file)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func writeRun(t *testing.T, spoil func(*Writer)) string {
 }
 
 func readBack(path string) (entries int, run *Run, hash [16]byte, err error) {
-	run, hash, err = ReadBack(path, func(*Run) (columns.Layout, error) { return testTarget.Layout, nil }, func(batch *columns.Batch) error {
+	run, hash, err = ReadBack(File{Path: path}, func(*Run) (columns.Layout, error) { return testTarget.Layout, nil }, func(batch *columns.Batch) error {
 		entries += batch.Len
 		return nil
 	})

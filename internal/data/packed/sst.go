@@ -35,8 +35,21 @@ type loneSST struct {
 	err         error
 }
 
-func openHashed(path string) (*hashedSST, error) {
-	f, err := vfs.Default.Open(path)
+// File is a load's file: the one at Path, or else its Content.
+type File struct {
+	Path    string
+	Content []byte
+}
+
+func (f File) open() (vfs.File, error) {
+	if f.Path == "" {
+		return vfs.NewMemFile(f.Content), nil
+	}
+	return vfs.Default.Open(f.Path)
+}
+
+func openHashed(file File) (*hashedSST, error) {
+	f, err := file.open()
 	if err != nil {
 		return nil, err
 	}

@@ -15,12 +15,20 @@ func (r Run) MarkUnpacked(batch *pebble.Batch) (*Run, error) {
 
 // StoreUnpacked adds the run of a file of deletions to a batch, which must have their plain copies.
 func (it *Iter) StoreUnpacked(batch *pebble.Batch) (*Run, error) {
+	run, err := it.Store(batch)
+	if err != nil {
+		return nil, err
+	}
+	return run.MarkUnpacked(batch)
+}
+
+// Store adds the records of a file to a batch, and returns its run. It must come after Within.
+func (it *Iter) Store(batch *pebble.Batch) (*Run, error) {
 	for valid := it.records.First(); valid; valid = it.records.Next() {
 		value, err := it.records.ValueAndErr()
 		if err = errors.Join(err, batch.Set(it.records.Key(), value, nil)); err != nil {
 			return nil, err
 		}
 	}
-	run, err := it.runs.Of(it.prefix)[0][0].MarkUnpacked(batch)
-	return run, errors.Join(err, it.records.Error())
+	return it.runs.Of(it.prefix)[0][0], it.records.Error()
 }

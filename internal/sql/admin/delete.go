@@ -71,11 +71,11 @@ func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
 }
 
 // TableHasJob reports whether this node knows of a job on the table that has not settled.
-// An import that shares the table does not count, since a DELETE would not wait for it.
+// An import that only adds rows does not count, since a DELETE would not wait for it.
 func (j *DeleteJob) TableHasJob() bool {
 	jobs, _ := j.admin.Catalog.Unsettled()
 	return slices.ContainsFunc(jobs, func(other catalog.Job) bool {
-		adds := other.Shared && other.Kind == catalog.Import
+		adds := other.Shared && other.Kind == catalog.Import && !other.Corrects
 		return !other.Paused && !adds && strings.EqualFold(other.Name().Database, j.table.Database) && strings.EqualFold(other.Name().Table, j.table.Table)
 	})
 }

@@ -130,6 +130,10 @@ type Load struct {
 	Report []byte
 	// Shared marks a load that is prepared beside others of its table. Its End gives the version of its entries.
 	Shared bool `cbor:",omitempty"`
+	// Inline marks a load that only adds rows, and whose prepare has the Contents of its Files: see inline.go.
+	Inline   bool     `cbor:",omitempty"`
+	Contents [][]byte `cbor:",omitempty"`
+	inline   *inlineFiles
 	// Draft marks a job's sorted input, which is not published as it is. It keeps writers off its
 	// keys while the job compares them with the store, and makes its real load at a later version.
 	Draft bool `cbor:",omitempty"`
@@ -161,6 +165,9 @@ func (l *Load) ID() LoadID { return LoadID{l.Table, l.Version} }
 
 // Attached returns the files that go with the load's prepare.
 func (l *Load) Attached() []replica.File {
+	if l.Inline {
+		return nil
+	}
 	var files []replica.File
 	for _, f := range l.guarded() {
 		files = append(files, f.File)

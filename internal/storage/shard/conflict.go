@@ -105,7 +105,8 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
 		if f.unique() && !f.Deletes && err == nil {
-			err = v.intersect(ctx, v.m.filePath(shard, f.File), IndexSpan(shard, load.Table, f.Index), deleted, found, load.collides)
+			open := func() (*packed.Iter, error) { return v.m.openLoadFile(shard, load, f) }
+			err = v.intersect(ctx, open, IndexSpan(shard, load.Table, f.Index), deleted, found, load.collides)
 		}
 	}
 	return err
@@ -138,14 +139,14 @@ func (c *Cursor) Taken(ctx context.Context, path string, deletions []string, lim
 	found := &findings{limit: limit}
 	deleted, err := c.m.openDeletions(deletions)
 	if err == nil {
-		err = c.intersect(ctx, path, c.read.Spans[0], deleted, found, c.sees)
+		err = c.intersect(ctx, c.m.opener(path), c.read.Spans[0], deleted, found, c.sees)
 	}
 	return found.keys, errors.Join(err, deleted.close())
 }
 
 // Shared visits, in order, the entries that Taken would name. It too needs a new cursor.
 func (c *Cursor) Shared(ctx context.Context, path string, visit func(key, payload []byte) error) error {
-	return c.intersect(ctx, path, c.read.Spans[0], nil, &findings{limit: 1}, func(iter *packed.Iter) (bool, error) {
+	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{limit: 1}, func(iter *packed.Iter) (bool, error) {
 		if live, err := c.sees(iter); !live || err != nil {
 			return false, err
 		}
@@ -170,9 +171,16 @@ func (f *findings) full() bool     { return len(f.keys) >= f.limit }
 // iterator at the key's newest version, and may move it on.
 type judge func(*packed.Iter) (bool, error)
 
+// opener opens a load's file.
+type opener func() (*packed.Iter, error)
+
+func (m *Machine) opener(path string) opener {
+	return func() (*packed.Iter, error) { return m.openStaged(path) }
+}
+
 // intersect finds the keys of a load's file, of the given index, that collide with the store's. Those that it also deletes don't.
-func (v *storeView) intersect(ctx context.Context, path string, index Span, deleted deletedKeys, found *findings, collides judge) (err error) {
-	f, err := v.m.openStaged(path)
+func (v *storeView) intersect(ctx context.Context, open opener, index Span, deleted deletedKeys, found *findings, collides judge) (err error) {
+	f, err := open()
 	if err != nil {
 		return err
 	}

@@ -40,13 +40,12 @@ func (c *Cursor) Count(ctx context.Context) (total int64, err error) {
 	return total, c.iter.Error()
 }
 
-// ScanFile visits the entries that a load's file has in a span.
-func (m *Machine) ScanFile(path string, span Span, visit func(userKey, payload []byte) error) error {
-	f, err := m.openStaged(path)
+// ScanFile visits the entries in a file of a load that Prepared has returned.
+func (m *Machine) ScanFile(shard int, load *Load, file LoadFile, visit func(userKey, payload []byte) error) error {
+	f, err := m.openRepaired(shard, load, file)
 	if err != nil {
 		return err
 	}
-	f.Within(span.Lo, span.Hi)
 	for valid := f.First(); valid && err == nil; valid = f.Next() {
 		var v version
 		if v, err = versionAt(f); err == nil {

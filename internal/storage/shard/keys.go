@@ -20,6 +20,7 @@ const (
 	kindCommit  = 'c' // + table: the timestamp of the last commit that changed its rows
 	kindEnded   = 'e' // + version: that shared load has ended
 	kindHeader  = 'h' // the header
+	kindInline  = 'i' // + version: the files of that inline load
 	kindLocks   = 'l' // + start timestamp + entry index: the locks of one prewrite
 	kindLinked  = 'm' // + load version: the load's files are in the store
 	kindGarbage = 'q' // + table + commit timestamp + user key: that version made older ones garbage

@@ -51,7 +51,7 @@ func (h *header) preparedAs(id LoadID) *prepared {
 // inPlaceOf returns the load itself if it is prepared, or else one that it cannot be prepared beside.
 func (h *header) inPlaceOf(load *Load) *prepared {
 	return cmp.Or(h.preparedAs(load.ID()), h.find(func(l *Load) bool {
-		return l.ID().series() == load.ID().series() && (!l.Shared || !load.Shared)
+		return l.ID().series() == load.ID().series() && (!l.Shared || !load.Shared || l.Job == load.Job)
 	}))
 }
 
@@ -111,6 +111,9 @@ func (c *change) prepare(load *Load) (Result, error) {
 	winner := prepared{Load: *load, Epoch: load.Epoch}
 	switch {
 	case first == nil:
+		if load.Inline {
+			c.keepInline(&winner.Load)
+		}
 	case first.Load.Version == load.Version:
 		winner.Load = first.Load
 	case first.Load.Draft && first.Load.Job == load.Job:
@@ -128,6 +131,9 @@ func (c *change) end(e *End) error {
 	h := c.state.header
 	if p := h.preparedAs(e.Load); p != nil {
 		load := &p.Load
+		if load.Inline {
+			c.delete(inlineKey(c.state.id, load.Version))
+		}
 		if load.Shared {
 			c.set(endedKey(c.state.id, load.Version), nil)
 			load = load.publishedAs(e.Version)
@@ -151,6 +157,9 @@ func (c *change) end(e *End) error {
 // applied index, so a marker goes in with the files and tells a replay of this
 // entry that they are there. It also deletes its inputs, so it gets hard links.
 func (c *change) link(load *Load) (err error) {
+	if load.Inline {
+		return c.linkInline(load)
+	}
 	if small, err := c.isSmallCorrection(load); err != nil {
 		return err
 	} else if small {

@@ -243,7 +243,7 @@ func (m *Machine) load(s *state) error {
 			return err
 		}
 	}
-	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s)); err != nil {
+	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s)); err != nil {
 		return err
 	}
 	return walk(m.db, kindSpan(s.id, kindLocks), func(_, value []byte) (bool, error) {

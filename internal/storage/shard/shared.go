@@ -44,7 +44,7 @@ func (l Load) publishedAs(version mvcc.Timestamp) *Load {
 	return &l
 }
 
-// Overlapping returns the other prepared loads that add or delete a unique key which a shared load adds.
+// Overlapping returns the other prepared loads that guard a unique key which a shared load adds, or has in its draft.
 func (m *Machine) Overlapping(ctx context.Context, shard int, id LoadID) (overlapping []Load, _ error) {
 	s := m.shard(shard)
 	s.mu.RLock()
@@ -77,44 +77,32 @@ func (s *state) hasPrepared(id LoadID) bool {
 }
 
 func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (bool, error) {
-	if err := m.repair(shard, append(own.Attached(), other.Attached()...)); err != nil {
+	if may, err := mayOverlap(own, other); !may || err != nil {
 		return false, err
 	}
-	for _, ours := range own.Files {
-		for _, theirs := range other.Files {
+	shareKey := func(ours, theirs LoadFile) (_ bool, err error) {
+		a, err := m.openRepaired(shard, own, ours)
+		if err != nil {
+			return false, err
+		}
+		defer func() { err = errors.Join(err, a.Close()) }()
+		b, err := m.openRepaired(shard, other, theirs)
+		if err != nil {
+			return false, err
+		}
+		found := &findings{limit: 1}
+		err = merge(a, b, found, func(*packed.Iter) (bool, error) { return true, nil })
+		return found.full(), errors.Join(err, b.Close(), yield.Pause(ctx))
+	}
+	for _, ours := range own.guarded() {
+		for _, theirs := range other.guarded() {
 			if !ours.unique() || ours.Deletes || ours.Index != theirs.Index {
 				continue
 			}
-			if err := yield.Pause(ctx); err != nil {
-				return false, err
-			}
-			index := IndexSpan(shard, own.Table, ours.Index)
-			found, err := m.shareKey(index, m.filePath(shard, ours.File), m.filePath(shard, theirs.File))
-			if found || err != nil {
+			if found, err := shareKey(ours, theirs); found || err != nil {
 				return found, err
 			}
 		}
 	}
 	return false, nil
-}
-
-// shareKey reports whether two staged files of one index have a key in common.
-func (m *Machine) shareKey(index Span, paths ...string) (_ bool, err error) {
-	var files []*packed.Iter
-	defer func() {
-		for _, f := range files {
-			err = errors.Join(err, f.Close())
-		}
-	}()
-	for _, path := range paths {
-		f, err := m.openStaged(path)
-		if err != nil {
-			return false, err
-		}
-		f.Within(index.Lo, index.Hi)
-		files = append(files, f)
-	}
-	found := &findings{limit: 1}
-	err = merge(files[0], files[1], found, func(*packed.Iter) (bool, error) { return true, nil })
-	return found.full(), err
 }

@@ -18,6 +18,16 @@ func (m *Machine) openStaged(path string) (*packed.Iter, error) {
 	return packed.OpenFile(m.options, f)
 }
 
+// openRepaired is openLoadFile for a caller that needs only this file.
+func (m *Machine) openRepaired(shard int, load *Load, f LoadFile) (*packed.Iter, error) {
+	if !load.Inline {
+		if err := m.repair(shard, []replica.File{f.File}); err != nil {
+			return nil, err
+		}
+	}
+	return m.openLoadFile(shard, load, f)
+}
+
 // staged looks keys up in a shard's prepared files, opening each when it is first needed.
 type staged struct {
 	m     *Machine
@@ -36,16 +46,16 @@ func (s *staged) close() (err error) {
 
 // find returns the payload of a staged unique key, which is valid until the next call.
 func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err error) {
+	if may, err := load.mayHave(key); !may || err != nil {
+		return nil, false, err
+	}
 	for _, lf := range load.guarded() {
 		if lf.Index != codec.IndexOf(key) || !lf.unique() {
 			continue
 		}
 		f := s.open[lf.File]
 		if f == nil {
-			if err := s.m.repair(s.shard, []replica.File{lf.File}); err != nil {
-				return nil, false, err
-			}
-			if f, err = s.m.openStaged(s.m.filePath(s.shard, lf.File)); err != nil {
+			if f, err = s.m.openRepaired(s.shard, load, lf); err != nil {
 				return nil, false, err
 			}
 			if s.open == nil {

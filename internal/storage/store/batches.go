@@ -8,8 +8,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/pages"
-	"bulkhead/internal/data/schema"
-	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -69,11 +67,8 @@ func (s *Store) ScanBatches(ctx context.Context, scan LocalScan, layout columns.
 }
 
 // ScanStaged visits the entries in this replica's copy of a prepared file.
-func (s *Store) ScanStaged(ctx context.Context, id int, table schema.TableID, file LoadFile, visit func(userKey, payload []byte) error) error {
-	if err := s.host.RepairFiles(ctx, id, []replica.File{file.File}); err != nil {
-		return err
-	}
-	return s.machine.ScanFile(s.host.FilePath(id, file.File), shard.IndexSpan(id, table, file.Index), visit)
+func (s *Store) ScanStaged(id int, load *Load, file LoadFile, visit func(userKey, payload []byte) error) error {
+	return s.machine.ScanFile(id, load, file, visit)
 }
 
 // IndexBytes is about the room that a scan's index takes on this node's replica.

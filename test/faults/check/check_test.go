@@ -260,7 +260,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		check.ChangesWait: {
 			"a migration passed the holder": with(at(15, h.Op{Kind: h.Migrate, Value: "extra"})),
 			"a correction held the table beside an import": func(s *h.History) {
-				s.Corrections.Jobs = []h.Correction{{OnDuplicate: "replace"}}
+				s.Corrections.Jobs = []h.Correction{{Removes: &h.Condition{}}}
 				correcting := h.Job{ID: 9, Night: h.FirstCorrection, State: h.Running, Phase: "encode"}
 				with(poll(12, base, running, correcting), poll(16, base, running, correcting))(s)
 			},

@@ -141,21 +141,27 @@ func (c *checker) onlyRefused(night int) bool {
 	return len(sent) > 0 && !slices.ContainsFunc(sent, func(op history.Op) bool { return op.Outcome != history.Refused })
 }
 
-// mayShare reports whether two jobs may have the table together: imports that only add the rows of files, and one DELETE.
+// mayShare reports whether two jobs may have the table together: imports of files with no condition, and
+// one DELETE beside those that only add rows.
 func (c *checker) mayShare(a, b history.Job) bool {
-	kind := func(job history.Job) (adds, deletes bool) {
-		if job.Night < history.FirstCorrection {
-			return job.Night > 0, false
-		}
-		if job.Night-history.FirstCorrection >= len(c.Corrections.Jobs) {
-			return false, true
-		}
-		correction := c.Corrections.Jobs[job.Night-history.FirstCorrection]
-		return correction == history.Correction{}, correction.Delete
+	if a.Night == 0 || b.Night == 0 {
+		return false
 	}
-	aAdds, aDeletes := kind(a)
-	bAdds, bDeletes := kind(b)
-	return aAdds && (bAdds || bDeletes) || aDeletes && bAdds
+	first, second := c.correctionOf(a), c.correctionOf(b)
+	imports := func(job history.Correction) bool { return job.Removes == nil && !job.FromTable && !job.Delete }
+	var adds history.Correction
+	return imports(first) && imports(second) || first.Delete && second == adds || second.Delete && first == adds
+}
+
+func (c *checker) correctionOf(job history.Job) history.Correction {
+	switch n := job.Night - history.FirstCorrection; {
+	case n < 0:
+		return history.Correction{}
+	case n >= len(c.Corrections.Jobs): // the DELETE that cuts the edited night, in a round with no corrections
+		return history.Correction{Delete: true}
+	default:
+		return c.Corrections.Jobs[n]
+	}
 }
 
 // changesWait looks for a schema change, or another job, inside the time that a job held the table.

@@ -121,7 +121,8 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 func Restamp(tx *kv.Tx, hold Hold) (Job, error) {
 	job, err := held(tx, hold)
 	if err == nil && job.Claimed && job.Draft == 0 {
-		job.Draft, job.Version = job.Version, 0
+		job.Draft = job.Version
+		job.takeVersion(tx)
 		tx.Put(activeKey(job.ID), job)
 	}
 	return job, err

@@ -95,7 +95,7 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 
 // summary is what a label keeps of its job, beyond the history.
 func (j Job) summary() Job {
-	j.Spec, j.Access, j.Timeline, j.Confirms = nil, Access{}, nil, nil
+	j.Spec, j.Access, j.Timeline, j.Confirms, j.Staged = nil, Access{}, nil, nil, nil
 	return j
 }
 
@@ -205,7 +205,7 @@ func Jobs(tx *kv.Tx) []Job {
 }
 
 func archive(tx *kv.Tx, job Job) {
-	job.Spec, job.Access, job.Former, job.Confirms = nil, Access{}, nil, nil
+	job.Spec, job.Access, job.Former, job.Confirms, job.Staged = nil, Access{}, nil, nil, nil
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)
 }

@@ -84,6 +84,10 @@ type Job struct {
 	// is the version of its claim, and Version that of its entries.
 	Shared   bool           `cbor:",omitempty"`
 	StagedAs mvcc.Timestamp `cbor:",omitempty"`
+	// Corrects marks a sharer that reads the stored rows which have its keys, and so cannot run beside a DELETE.
+	Corrects bool `cbor:",omitempty"`
+	// Staged is as in the Publication of a sharer, until it is settled.
+	Staged placement.ShardSet `cbor:",omitempty"`
 	// Rivals are the sharers that must leave the table before this one checks its keys again and publishes.
 	Rivals []uint64 `cbor:",omitempty"`
 	// Confirms are the table's recent imports at the claim. If the job seals a record, it marks theirs as published.

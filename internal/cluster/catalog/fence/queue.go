@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
 )
 
 // Ticket is a place in the queue for some names, whichever tables have them meanwhile.
@@ -30,8 +31,9 @@ type Ticket struct {
 	Shares bool `cbor:",omitempty"`
 	// Brief is as in Claim.
 	Brief bool `cbor:",omitempty"`
-	// Removes marks a sharer that removes rows, as only one can at a time.
-	Removes bool `cbor:",omitempty"`
+	// Removes marks a DELETE, and Corrects is as in Job.
+	Removes  bool `cbor:",omitempty"`
+	Corrects bool `cbor:",omitempty"`
 	// Patient marks a waiter that lets brief loads pass while one of the jobs in Behind still shares the table. Those
 	// are the sharers that it found when it joined the queue. So it waits for them, and then for a few brief loads.
 	Patient bool     `cbor:",omitempty"`
@@ -71,7 +73,8 @@ func jobTicket(job uint64) string { return "job-" + number(job) }
 func (j Job) ticket(since time.Time) Ticket {
 	passes := j.ReservesTable() || j.Kind != IndexBuild && !j.GaveWay
 	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
-	t.Shares, t.Removes, t.Patient = j.Shared, j.Kind == Delete, j.AdmitsLoads || j.Shared
+	t.Shares, t.Removes, t.Corrects = j.Shared, j.Kind == Delete, j.Corrects
+	t.Patient = j.AdmitsLoads || j.Kind != IndexBuild
 	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
 	if j.ReservesTable() {
 		t.Place = 1
@@ -107,10 +110,20 @@ func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
 			table, _ := getTable(tx, id)
 			// The index of a build that has failed goes with the last sharer, so there must be a last.
 			draining := o.builder == 0 && table.IsUnfinished()
-			o.closed = len(o.sharers) >= maxSharers || draining || t.Removes && table.Removing != nil
+			o.closed = len(o.sharers) >= maxSharers || draining || t.readsRowsBeside(tx, table, o.sharers)
 		}
 	}
 	return o
+}
+
+// readsRowsBeside reports whether the ticket's job and a sharer could each change rows that the other has read.
+// Two corrections meet as rivals if they do. A DELETE stages its keys only after it has read their rows.
+func (t Ticket) readsRowsBeside(tx *kv.Tx, table *schema.Table, sharers []uint64) bool {
+	corrects := func(id uint64) bool {
+		sharer, _ := activeJob(tx, id)
+		return sharer.Corrects
+	}
+	return (t.Removes || t.Corrects) && table.Removing != nil || t.Removes && slices.ContainsFunc(sharers, corrects)
 }
 
 // blockerIn is blocker for a queue and the jobs that have the ticket's tables.
@@ -133,7 +146,7 @@ func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
 		return slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
 	}
 	if t.Brief {
-		queue = t.without(queue, func(other Ticket) bool { return !other.Brief && waitsAnyway(other) })
+		queue = t.without(queue, func(other Ticket) bool { return (!other.Brief || other.Corrects) && waitsAnyway(other) })
 	}
 	if ahead := t.Ahead(queue); ahead != nil {
 		return &Blocker{Job: ahead.Job, What: ahead.What}

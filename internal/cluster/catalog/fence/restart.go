@@ -47,7 +47,8 @@ func beginAgain(tx *kv.Tx, job Job) {
 	}
 	job.Abandoned = append(job.Abandoned, job.Version)
 	job.Epoch++
-	job.Version, job.Draft, job.FirstID, job.Progress, job.Rivals = 0, 0, 0, Progress{}, nil
+	job.Draft, job.FirstID, job.Progress, job.Rivals = 0, 0, Progress{}, nil
+	job.takeVersion(tx)
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())

@@ -52,6 +52,14 @@ func (j Job) unlock(tx *kv.Tx) {
 	}
 }
 
+// takeVersion has the write give a claimed job a later version. That fails any publication under way: see stampShared.
+func (j *Job) takeVersion(tx *kv.Tx) {
+	j.Version = 0
+	if j.SharesTable() {
+		tx.Put(sharersKey(j.Table), Sharers(tx, j.Table))
+	}
+}
+
 func (j Job) lockKey() string {
 	if j.AdmitsLoads {
 		return reservationKey(j.Table)
@@ -85,12 +93,16 @@ func (j *Job) stampShared(tx *kv.Tx, table *schema.Table, p Publication) error {
 	if tx.Get(reservationKey(j.Table), &builder) {
 		activeJob(tx, builder)
 	}
+	j.Staged = p.Staged
 	j.StagedAs, j.Version = j.Version, mvcc.At(tx.Revision()+1, 0)
 	return nil
 }
 
 // StagedVersion is the version by which the shards know the job's load.
 func (j Job) StagedVersion() mvcc.Timestamp { return cmp.Or(j.StagedAs, j.Version) }
+
+// MayHaveStaged reports whether a shard must log the outcome of a job that has ended.
+func (j Job) MayHaveStaged(shard int) bool { return j.StagedAs == 0 || j.Staged.Has(shard) }
 
 // Contend orders a sharer and its rivals. It makes the job wait for each, unless that rival is already waiting for the
 // job, perhaps by way of others. It returns the job, which must call Outwait if it has any Rivals, and those of the
@@ -141,7 +153,8 @@ func (j Job) awaits(tx *kv.Tx, other uint64, sharers []uint64) bool {
 }
 
 // Outwait returns a rival that the job must still wait for. The caller repeats it until there is none. The job may
-// publish only if it has checked its keys and its files again after that.
+// publish only if it has checked its keys and its files again after that. One that has already read the rows that it
+// corrects begins again, as by Restart, since a rival may have changed them.
 func Outwait(tx *kv.Tx, hold Hold) (*Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil || len(job.Rivals) == 0 {
@@ -149,6 +162,10 @@ func Outwait(tx *kv.Tx, hold Hold) (*Blocker, error) {
 	}
 	if blocker := job.rivalAmong(Sharers(tx, job.Table)); blocker != nil {
 		return blocker, nil
+	}
+	if job.Draft != 0 {
+		beginAgain(tx, job)
+		return nil, nil
 	}
 	job.Rivals = nil
 	tx.Put(activeKey(job.ID), job)

@@ -1,0 +1,98 @@
+//go:build testhooks
+
+package fence
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/test/mutation"
+)
+
+func (w *world) share() Hold {
+	job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
+	require.NoError(w, err)
+	require.True(w, w.claim(job.Hold()).Job.Claimed)
+	return job.Hold()
+}
+
+// contend reports whether the job must wait.
+func (w *world) contend(hold, rival Hold) bool {
+	w.must(func(tx *kv.Tx) error { _, _, err := Contend(tx, hold, []uint64{rival.Job}); return err })
+	return len(w.job(hold).Rivals) > 0
+}
+
+// outwait reports whether the job has no more to wait for.
+func (w *world) outwait(hold Hold) bool {
+	var blocker *Blocker
+	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { blocker, err = Outwait(tx, hold); return err })
+	require.NoError(w, err)
+	return blocker == nil
+}
+
+func (w *world) restamp(hold Hold) {
+	w.must(func(tx *kv.Tx) error { _, err := Restamp(tx, hold); return err })
+}
+
+// publishAround has something happen between a publication's snapshot and its commit.
+func (w *world) publishAround(hold Hold, meanwhile func()) {
+	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) error {
+		err := Publish(tx, hold, Publication{}, now)
+		meanwhile()
+		meanwhile = func() {}
+		return err
+	})
+	require.NoError(w, err)
+}
+
+// Each script reports whether the harm was done.
+func TestWhatTheGuardsOfSharersStop(t *testing.T) {
+	if mutation.Rerun(t) {
+		return
+	}
+	for guard, script := range map[string]func(*world) bool{
+		"no-wait-for-a-rival-that-passed": func(w *world) bool { // two that want one key both go on
+			first, between, last := w.share(), w.share(), w.share()
+			require.True(w, w.contend(first, between))
+			require.True(w, w.contend(between, last))
+			require.False(w, w.contend(last, first))
+			require.NoError(w, w.cancel(between))
+			return w.outwait(first)
+		},
+		"no-restart-after-a-rival": func(w *world) bool { // a correction goes on with rows that have changed
+			correction, rival := w.share(), w.share()
+			w.restamp(correction)
+			require.True(w, w.contend(correction, rival))
+			require.NoError(w, w.publish(rival, Publication{}))
+			require.True(w, w.outwait(correction))
+			return w.job(correction).Epoch == correction.Epoch
+		},
+		"no-conflict-with-a-new-version": func(w *world) bool { // a job reads at a version that a later publication lies below
+			correction, load := w.share(), w.share()
+			w.publishAround(load, func() { w.restamp(correction) })
+			return w.table().LastLoad <= w.job(correction).Version
+		},
+		"no-conflict-with-a-slice": func(w *world) bool { // a slice's entries outlast a later deletion
+			build, _ := w.build()
+			load, first := w.share(), w.job(build)
+			require.NoError(w, w.commitSlice(first))
+			w.publishAround(load, func() {
+				w.create("other")
+				w.must(func(tx *kv.Tx) error {
+					_, err := BeginStep(tx, build, first.Version, Step{Kind: Slice, Until: 2}, now)
+					return err
+				})
+			})
+			return w.table().LastLoad < w.job(build).Version
+		},
+	} {
+		t.Run(guard, func(t *testing.T) {
+			require.False(t, script(newWorld(t)))
+			defer testhook.Set(guard)()
+			require.True(t, script(newWorld(t)))
+		})
+	}
+}
