@@ -210,13 +210,24 @@ func fewer(runs []*packed.Run) []*packed.Run {
 	return mostAlike(widestMerge, byAge(runs), bySize(runs))
 }
 
+// mostUnpacked is the entries from which a load with deletions stays packed, however many there are. Unpacked, its
+// rows would take three times the room for good, whereas reads are slower only until it has been purged.
+const mostUnpacked = 1 << 20
+
 // tooManyCorrections is for loads with deletions that come faster than they are purged.
 func tooManyCorrections(loads [][]*packed.Run) []*packed.Run {
 	small := slices.DeleteFunc(slices.Clone(loads), func(load []*packed.Run) bool { return entries(load) >= smallLoad })
 	if runs := slices.Concat(small...); depth(runs) > maxSmallCorrections {
 		return runs
 	}
-	return nil
+	if depth(slices.Concat(loads...)) <= maxRecentLanes {
+		return nil
+	}
+	smallest := slices.MinFunc(loads, func(a, b []*packed.Run) int { return cmp.Compare(entries(a), entries(b)) })
+	if entries(smallest) >= mostUnpacked {
+		return nil
+	}
+	return smallest
 }
 
 // bySize returns the runs of each load or earlier merge, the smallest first.

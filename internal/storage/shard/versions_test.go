@@ -75,6 +75,21 @@ func TestSmallCorrectionsLeaveFewRunsWhileTheyWait(t *testing.T) {
 	require.Zero(t, r.count(dataSpan(testShard)), "no tombstone is left")
 }
 
+func TestADayOfLargerCorrectionsLeavesAReadFewRuns(t *testing.T) {
+	pick := func(loads int, size int64) (corrections [][]*packed.Run, unpacked []*packed.Run) {
+		for i := range int64(loads) {
+			corrections = append(corrections, []*packed.Run{claimedRun(t, mvcc.At(i+1, 0), []byte{0}, []byte{0xFF}, size+i)})
+		}
+		return corrections, PickRewrites(Stack{Corrections: corrections}).Unpack
+	}
+	_, unpacked := pick(maxRecentLanes, smallLoad)
+	require.Empty(t, unpacked)
+	corrections, unpacked := pick(maxRecentLanes+1, smallLoad)
+	require.Equal(t, corrections[0], unpacked)
+	_, unpacked = pick(maxRecentLanes+1, mostUnpacked)
+	require.Empty(t, unpacked)
+}
+
 func TestADayOfBatchesStaysPackedAndShallow(t *testing.T) {
 	for name, c := range map[string]struct {
 		loads, atOnce int
