@@ -52,10 +52,13 @@ func (s *server) roomToStart() headroom.Reserve {
 	return headroom.Fixed(needed - min(needed, sizeOf(s.ballastPath())))
 }
 
+// roomToSpare is enough for this meta to start without its ballast, and for another on the same disk after it.
+func (s *server) roomToSpare() uint64 { return s.neededToStart() + leastRoom }
+
 // takeBallast makes or grows the file if the disk has room to spare. A meta can do without it.
 func (s *server) takeBallast() {
 	size := s.neededToStart() - roomBesideBallast
-	if sizeOf(s.ballastPath()) >= size || headroom.Fixed(mostRoom+size).Check(s.Dir) != nil {
+	if sizeOf(s.ballastPath()) >= size || headroom.Fixed(s.roomToSpare()+size).Check(s.Dir) != nil {
 		return
 	}
 	if file, err := os.OpenFile(s.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
@@ -64,9 +67,10 @@ func (s *server) takeBallast() {
 }
 
 // awaitRoom returns once etcd has room to start. It deletes the ballast only when that is both needed and enough.
+// A meta that kept its own, and started on the room that another had just freed, would leave that one waiting.
 func (s *server) awaitRoom(ctx context.Context) error {
 	err := s.roomToStart().Await(ctx, s.Dir)
-	if err == nil && headroom.Fixed(s.neededToStart()).Check(s.Dir) != nil {
+	if err == nil && headroom.Fixed(s.roomToSpare()).Check(s.Dir) != nil {
 		err = os.RemoveAll(s.ballastPath())
 	}
 	if err != nil {
