@@ -20,6 +20,9 @@
 
 Only the chosen options were built, in 786116ef.
 
+A tester's script expected give-ups and a DROP alone to revive a lost group. That would make the give-ups final, while `give-up --undo` can still save the other tables' rows.
+So the script needs `accept-loss` added, as its own notes allow, and then holds.
+
 ## The last two seconds
 
 Nodes record their logs' positions every 2 s, which misses an import that was published just before two disks died. With positions alone, a test that holds those records back saw one of two shards, or both, serve without the night.

@@ -11,4 +11,4 @@ A node that began below that reserve had a second trap: as a leader it could not
 
 **Cost.** None known. A replica that misses entries meanwhile may need a snapshot, and so 10% free, as any other. Two ways round that failed and were taken out: to let the first MiB through, though a snapshot streams the data and not only its files' names, and to go down to 4.5%, where snapshots that arrive together starve each other. The old test can still fail that way, if the dip comes before the new node's snapshots.
 
-**Test.** `TestAddedNodeGivesRoomToALogThatHasNone`.
+**Test.** `TestAddedNodeGivesRoomToALogThatHasNone`. A hook spends the log's last MiB, which would otherwise carry the whole move.
