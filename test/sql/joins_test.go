@@ -23,11 +23,7 @@ func (c client) fetches(want, statement string) int {
 }
 
 func TestJoinsStopLookingUpOnceATableIsCheaper(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Hooks: true})
-	cluster.Hook("patient-count") // or on a busy machine a table's size stays unknown
-	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)
-	c.do("CREATE TABLE customers (id INT PRIMARY KEY, tier INT)", "CREATE TABLE bills (id INT PRIMARY KEY, customer INT, night INT, n INT, KEY (customer), KEY (night))")
+	c := connect(t, "CREATE TABLE customers (id INT PRIMARY KEY, tier INT)", "CREATE TABLE bills (id INT PRIMARY KEY, customer INT, night INT, n INT, KEY (customer), KEY (night))")
 	c.fill("customers", 1000, "n, n % 2")
 	c.fill("bills", 6000, "n, n % 500 + 1, n > 1000, n")
 	const lookups = 127

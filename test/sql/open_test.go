@@ -35,8 +35,7 @@ func TestALongDocumentIsCopiedByUpdateAndUpsert(t *testing.T) {
 // A lookup fetches its customer anew for each bill, and a hash table each customer once.
 func TestAJoinAfterALockStopsLookingUp(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true})
-	cluster.Hook("patient-count") // or on a busy machine a table's size stays unknown
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)
 	c.do("CREATE TABLE customers (id INT PRIMARY KEY, tier INT)", "CREATE TABLE bills (id INT PRIMARY KEY, customer INT, n INT)")
 	const customers, bills = 200, 1000

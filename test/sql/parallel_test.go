@@ -54,6 +54,9 @@ var largeQueries = []string{
 	"SELECT SUM(total), SUM(gap), MAX(mean) FROM (SELECT SUM(charge) OVER w total, id - LAG(id, 2) OVER w gap, AVG(charge) OVER (PARTITION BY at) mean " +
 		"FROM s WHERE # WINDOW w AS (PARTITION BY customer ORDER BY at, id)) t",
 	"SELECT COUNT(*), SUM(customer NOT IN (SELECT id FROM c)), SUM(customer NOT IN (SELECT NULLIF(id, 8) FROM c)) FROM s WHERE #",
+	"SELECT COUNT(*), MAX(k) FROM (SELECT k FROM (SELECT customer k FROM s UNION SELECT discount FROM c UNION ALL SELECT id FROM c) u WHERE # " +
+		"GROUP BY k HAVING COUNT(*) > 1) d",
+	"SELECT COUNT(*), COUNT(s.id), SUM(charge) FROM c LEFT JOIN s ON customer = c.id AND charge > 900 + discount WHERE #",
 	"SELECT id, tracking FROM s WHERE # ORDER BY charge * -1, at DESC LIMIT 30000, 20",
 }
 
@@ -65,8 +68,10 @@ func TestLargeQueriesRunOnAllNodes(t *testing.T) {
 	var answers []string
 	for _, text := range largeQueries {
 		statement, want := strings.ReplaceAll(text, "#", "TRUE"), c.query(strings.ReplaceAll(text, "#", "RAND() < 2"))
-		assert.Less(t, c.fetches(want, statement), billed/10, statement)
-		assert.NotContains(t, c.query("EXPLAIN ANALYZE "+statement), "Left to the client's node")
+		assert.Less(t, c.fetches(want, statement), 32_000, statement) // by when a query has proved large
+		plan := c.query("EXPLAIN ANALYZE " + statement)
+		assert.Contains(t, plan, "Stage: scan s", statement)
+		assert.NotContains(t, plan, "Left to the client's node", statement)
 		answers = append(answers, want)
 	}
 	cluster.Hook("spill-all")

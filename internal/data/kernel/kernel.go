@@ -202,6 +202,8 @@ func (k *Kernel) function(name string, args []*Kernel) {
 		k.coalesce(args)
 	case name == "if" || name == "case":
 		k.firstTrue(args)
+	case name == "merged" && k.Kind == Text && have(args, Text):
+		k.apply(func() bool { k.Text = args[0].Text; return true }, args)
 	case args[0].Kind == Clock:
 		k.apply(k.clockFunction(name, args), args)
 	case k.Kind == Text:

@@ -178,7 +178,7 @@ func (k *Kernel) exactFunction(name string, args []*Kernel) body {
 		return func() bool { k.Digits, k.Scale = -a.Digits, a.Scale; return true }
 	case "abs":
 		return func() bool { k.Digits, k.Scale = abs(a.Digits), a.Scale; return true }
-	case "rounded":
+	case "rounded", "merged":
 		return func() bool { return k.rescale(&a.Value, scale) }
 	case "round":
 		return func() bool { return placesOf(args) >= int64(scale) && k.rescale(&a.Value, scale) }

@@ -72,6 +72,8 @@ type stream struct {
 	rows  *Rows
 	input *written
 	merge *grouping
+	// parts, if set, take the place of the input. Each is a stage of its own, which goes on with the steps.
+	parts []stream
 	steps []step
 	// broadcast is about the memory of its broadcast tables.
 	broadcast int64
@@ -200,7 +202,15 @@ const (
 
 // write runs a stream as a stage. Rows with the same keys end in the same bucket.
 func (x *execution) write(s stream, slots, keys []int) (*written, error) {
+	defer func() {
+		for _, build := range s.builds {
+			build.drop()
+		}
+	}()
 	slots = union(slots, keys)
+	if s.parts != nil {
+		return x.writeParts(s, slots, keys)
+	}
 	t := x.task(s, slots)
 	t.Output = shape{Slots: slots, Keys: keys, Buckets: 1}
 	if len(keys) > 0 {
@@ -218,9 +228,6 @@ func (x *execution) write(s stream, slots, keys []int) (*written, error) {
 		err = st.reduce(t)
 		s.input.drop()
 	}
-	for _, build := range s.builds {
-		build.drop()
-	}
 	if err != nil {
 		return nil, err
 	} else if x.Strict && len(x.warnings) > 0 { // the gateway reads the rows itself, and meets the warning
@@ -229,6 +236,25 @@ func (x *execution) write(s stream, slots, keys []int) (*written, error) {
 	st.result.joinInline()
 	x.stages = append(x.stages, st.describe(t))
 	return st.result, nil
+}
+
+func (x *execution) writeParts(s stream, slots, keys []int) (*written, error) {
+	all := &written{drop: func() {}}
+	for _, part := range s.parts {
+		part.steps, part.isResult = slices.Concat(part.steps, s.steps), s.isResult
+		own, err := x.write(part, slots, keys)
+		if err != nil {
+			return nil, err
+		}
+		all.counts.add(own.counts)
+		all.relation = relation{own.shape, append(all.Pieces, own.Pieces...), all.counts.Rows, all.counts.Bytes}
+		dropEarlier := all.drop
+		all.drop = func() {
+			dropEarlier()
+			own.drop()
+		}
+	}
+	return all, nil
 }
 
 // joinInline makes one piece of those that are inline, since each task of the next stage gets them all.

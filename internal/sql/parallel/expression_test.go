@@ -84,6 +84,10 @@ func TestNodesGiveWhatTheRowEvaluatorGives(t *testing.T) {
 		if err != nil {
 			continue
 		}
+		if seed%7 == 0 { // as in a UNION with a column
+			at := random.IntN(len(table.Columns))
+			bound = sqlexpr.Merger(w.ctx, []sql.Expression{bound, sqltype.Field(at, table.Columns[at])})(bound)
+		}
 		described, ok := pushdown.Describe(w.ctx, table, bound, func(e sql.Expression) (pushdown.Expr, bool) {
 			field, ok := e.(*expression.GetField)
 			if !ok {

@@ -147,6 +147,9 @@ func (g *grouper) isFull() bool {
 	return !g.room.fits(size) && g.table.len() > fewGroups
 }
 
+// isWorth reports whether the groups are enough fewer than the rows that they were made of.
+func (g *grouper) isWorth(rows int) bool { return rows >= g.table.len()+g.table.len()/16 }
+
 // drain gives all the groups to next, and forgets them.
 func (g *grouper) drain(final bool, next consumer) error {
 	for from := 0; from < g.table.len(); from += batchLen {
@@ -218,8 +221,8 @@ func (w *worker) partialGroups(spec *grouping, next consumer) consumer {
 			return err
 		}
 		taken += n
-		full, groups := g.isFull(), g.table.len()
-		if (full || groups >= trialGroups) && taken < groups+groups/16 {
+		full := g.isFull()
+		if (full || g.table.len() >= trialGroups) && !g.isWorth(taken) {
 			untried = untriedRows
 		} else if !full {
 			return nil
@@ -240,16 +243,22 @@ func (w *worker) newMerger(spec *grouping, next consumer) *merger {
 	return &merger{w.newGrouper(spec, tableBuffers*w.service.buffer()), w.newRowReader(spec.fills()), next}
 }
 
-// merge returns how many rows the input had.
-func (m *merger) merge(input blocks, depth int) (rows int64, err error) {
+// merge takes an input of about so many rows, and returns how many it had.
+func (m *merger) merge(input blocks, expected int64, depth int) (rows int64, err error) {
 	var aside split
+	taken, merges := 0, true
 	rows, err = m.reader.readAll(input, func(n int) error {
+		if !merges {
+			return aside.add(n)
+		}
+		taken += n
 		if err := m.add(n); err != nil || !m.isFull() || depth == deepestSplit {
 			return err
 		}
 		if aside.writer == nil {
-			aside = m.newSplit(shape{Slots: m.fills(), Keys: m.Keys}, depth)
+			aside = m.newSplit(shape{Slots: m.fills(), Keys: m.Keys}, bucketsFor(expected, taken), depth)
 		}
+		taken, merges = 0, m.isWorth(taken)
 		return m.drain(false, aside.add)
 	})
 	if aside.writer != nil {
@@ -271,8 +280,8 @@ func (m *merger) mergeAside(aside split, depth int) error {
 	if err == nil {
 		err = aside.seal()
 	}
-	for bucket := 0; err == nil && bucket < splitInto; bucket++ {
-		_, err = m.merge(aside.bucket(m.ctx, bucket), depth)
+	for bucket := 0; err == nil && bucket < aside.count; bucket++ {
+		_, err = m.merge(aside.bucket(m.ctx, bucket), aside.rowsEach(), depth)
 	}
 	return err
 }

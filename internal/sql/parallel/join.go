@@ -24,6 +24,12 @@ func (x *execution) estimate(node Node) (rows int64, err error) {
 		return x.estimate(n.Input)
 	case *Match:
 		return x.estimate(n.Outer)
+	case *Append:
+		for i := 0; err == nil && i < len(n.Inputs); i++ {
+			var own int64
+			own, err = x.estimate(n.Inputs[i])
+			rows += own
+		}
 	case *Join:
 		for i := 0; err == nil && i < len(n.Inputs); i++ {
 			var own int64

@@ -104,7 +104,7 @@ func TestRowsComeBackFromTheDiskOrAreKnownToBeLost(t *testing.T) {
 	for _, c := range ordered {
 		w := load(t, c.typ, c.values...)
 		w.service.Spill = true
-		aside := w.newSplit(shape{Slots: []int{0}, Keys: []int{0}}, 0)
+		aside := w.newSplit(shape{Slots: []int{0}, Keys: []int{0}}, leastSplit, 0)
 		require.NoError(t, aside.add(len(c.values)))
 		require.NoError(t, aside.seal())
 		var want, got []string
@@ -112,7 +112,7 @@ func TestRowsComeBackFromTheDiskOrAreKnownToBeLost(t *testing.T) {
 			want = append(want, show(value))
 		}
 		readBack := func() error {
-			_, err := w.newRowReader([]int{0}).readAll(aside.out.read(t.Context(), buckets{0, splitInto}), func(n int) error {
+			_, err := w.newRowReader([]int{0}).readAll(aside.out.read(t.Context(), buckets{0, leastSplit}), func(n int) error {
 				for row := range n {
 					got = append(got, show(pushdown.Decode(c.typ, w.frame[0].Value(row))))
 				}

@@ -276,17 +276,26 @@ func (w *writer) flush() error {
 }
 
 const (
-	// splitInto is the buckets of rows that did not fit.
-	splitInto = 32
+	// Rows that did not fit are split into between so many buckets.
+	leastSplit, mostSplit = 8, 512
 	// deepestSplit is where splitting ends. By then, what does not fit has one key.
-	deepestSplit = 4
+	deepestSplit = 6
 )
+
+// bucketsFor returns into how many to split some rows, of which so many have filled the memory.
+func bucketsFor(rows int64, fitting int) int {
+	count := leastSplit
+	for count < mostSplit && int64(count*fitting) < 2*rows {
+		count *= 2
+	}
+	return count
+}
 
 // split is rows that a worker has put aside, to take them up a bucket at a time.
 type split struct{ *writer }
 
-func (w *worker) newSplit(s shape, depth int) split {
-	s.Buckets = splitInto
+func (w *worker) newSplit(s shape, count, depth int) split {
+	s.Buckets = count
 	return split{w.newWriter(&output{service: w.service, account: w.account}, s, depth+1)}
 }
 
@@ -299,6 +308,9 @@ func (s split) seal() error {
 }
 
 func (s split) bucket(ctx context.Context, i int) blocks { return s.out.read(ctx, buckets{i, i + 1}) }
+
+// rowsEach is about how many a bucket has.
+func (s split) rowsEach() int64 { return s.out.rows / int64(s.count) }
 
 func (w *worker) closeSplit(s split) {
 	w.spilled += s.out.spilled

@@ -96,6 +96,12 @@ type Compute struct {
 	Value pushdown.Expr
 }
 
+// Append gives the rows of all its inputs, which fill the same Slots.
+type Append struct {
+	Inputs []Node
+	Slots  []int
+}
+
 // Join is the product of its inputs, as far as it meets its conditions. Its order is chosen as it runs.
 type Join struct {
 	Inputs []JoinInput
@@ -174,6 +180,9 @@ func (s *Scan) Fills() []int { return union(s.Slots, []int{s.RowKey}) }
 
 // Fills implements Node.
 func (r *Rows) Fills() []int { return r.Slots }
+
+// Fills implements Node.
+func (a *Append) Fills() []int { return a.Slots }
 
 // Fills implements Node.
 func (f *Filter) Fills() []int { return f.Input.Fills() }

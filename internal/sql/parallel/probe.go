@@ -1,7 +1,6 @@
 package parallel
 
 import (
-	"errors"
 	"slices"
 
 	"bulkhead/internal/data/columns"
@@ -13,7 +12,7 @@ type probing struct {
 	Keys       []int
 	Build      relation
 	Conditions []pushdown.Expr
-	// Outer also gives the rows that have no match. Mark, unless it is -1, has each row given once, with whether it has any.
+	// Outer also gives the rows that have no match. Mark, unless it is -1, then has each row given once, with whether it has any.
 	Outer bool
 	Mark  int
 	// Partitioned says that the task's input is in the same buckets as Build. Otherwise each node holds all of Build.
@@ -43,15 +42,17 @@ func (s *step) matchedSlots() []int {
 	return union(s.Live, pushdown.Columns(s.Probe.Conditions...))
 }
 
-var errFull = errors.New("a table is full")
-
-// load replaces the table's rows, and returns how many the input had. It gives errFull once fits refuses their bytes.
-func (t *joinTable) load(w *worker, s shape, input blocks, fits func(bytes int) bool) (int64, error) {
+func (t *joinTable) empty() {
 	t.reset()
 	t.first, t.next, t.longest = t.first[:0], t.next[:0], 0
 	for i := range t.vectors {
 		truncate(&t.vectors[i])
 	}
+}
+
+// load replaces the table's rows, and returns how many the input had. It tells grown of its bytes after each batch.
+func (t *joinTable) load(w *worker, s shape, input blocks, grown func(bytes int) error) (int64, error) {
+	t.empty()
 	k := w.newKeys(s.Keys)
 	var ids []int32
 	return w.newRowReader(s.Slots).readAll(input, func(n int) error {
@@ -70,10 +71,7 @@ func (t *joinTable) load(w *worker, s shape, input blocks, fits func(bytes int) 
 		for i, slot := range t.slots {
 			t.appendColumn(&t.vectors[i], w.frame[slot])
 		}
-		if !fits(t.bytes() + bytesOf(t.vectors) + 6*(len(t.first)+len(t.next))) {
-			return errFull
-		}
-		return nil
+		return grown(t.bytes() + bytesOf(t.vectors) + 6*(len(t.first)+len(t.next)))
 	})
 }
 
@@ -119,6 +117,14 @@ func (w *worker) newProber(s *step, table *joinTable, next consumer) (*prober, e
 }
 
 func (p *prober) probe(n int) error {
+	if err := p.match(n); err != nil {
+		return err
+	}
+	return p.finish(n)
+}
+
+// match gives the pairs of a batch's rows, unless it only marks those, and sets matched.
+func (p *prober) match(n int) error {
 	p.keys.load(n)
 	p.table.find(p.keys, columns.Resize(&p.cursors, n))
 	p.open = p.open[:0]
@@ -137,6 +143,11 @@ func (p *prober) probe(n int) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// finish gives the rows that wait until all their matches are known.
+func (p *prober) finish(n int) error {
 	switch {
 	case p.Mark >= 0:
 		p.whole.restore()
@@ -206,47 +217,4 @@ func (p *prober) giveUnmatched() error {
 		p.frame[slot] = &p.nulls
 	}
 	return p.next(len(p.rows))
-}
-
-// bucketJoin is a partitioned probing, which has a table for one unit at a time.
-type bucketJoin struct {
-	*prober
-	room   *room
-	input  shape
-	reader *rowReader
-}
-
-// join returns how many rows both sides had.
-func (j *bucketJoin) join(build, input blocks, depth int) (rows int64, err error) {
-	fits := func(bytes int) bool {
-		return j.room.fits(bytes) || len(j.table.next) <= fewGroups || j.service.Spill && depth > 0
-	}
-	built, err := j.table.load(j.worker, j.Build.shape, build, fits)
-	if err == nil {
-		rows, err = j.reader.readAll(input, j.probe)
-		return built + rows, err
-	} else if !errors.Is(err, errFull) {
-		return 0, err
-	} else if depth == deepestSplit {
-		return 0, leftToGateway("a key of a join has more rows than fit in a node's memory")
-	}
-	var sides [2]split
-	for i, side := range [2]blocks{build, input} {
-		s := [2]shape{j.Build.shape, j.input}[i]
-		sides[i] = j.newSplit(s, depth)
-		defer j.closeSplit(sides[i])
-		read, err := j.newRowReader(s.Slots).readAll(side, sides[i].add)
-		if err != nil {
-			return 0, err
-		} else if err := sides[i].seal(); err != nil {
-			return 0, err
-		}
-		rows += read
-	}
-	for bucket := range splitInto {
-		if _, err := j.join(sides[0].bucket(j.ctx, bucket), sides[1].bucket(j.ctx, bucket), depth+1); err != nil {
-			return 0, err
-		}
-	}
-	return rows, nil
 }

@@ -98,6 +98,9 @@ type relation struct {
 	Rows, Bytes int64
 }
 
+// rowsIn is about how many some buckets have.
+func (r *relation) rowsIn(b buckets) int64 { return r.Rows * int64(b.To-b.From) / int64(r.Buckets) }
+
 // piece is one task's output. It is Inline, or a node holds it.
 type piece struct {
 	Inline *run

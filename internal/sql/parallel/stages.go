@@ -28,6 +28,12 @@ func (x *execution) plan(node Node, need []int) (s stream, err error) {
 		}
 		s, err = x.plan(n.Input, union(without(need, n.Slot), pushdown.Columns(n.Value)))
 		return s.compute(n.Slot, n.Value), err
+	case *Append:
+		s.parts = make([]stream, len(n.Inputs))
+		for i := 0; err == nil && i < len(s.parts); i++ {
+			s.parts[i], err = x.plan(n.Inputs[i], need)
+		}
+		return s, err
 	case *Join:
 		return x.planJoin(n, need)
 	case *Match:

@@ -3,7 +3,6 @@ package parallel
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"runtime/debug"
 	"slices"
@@ -205,13 +204,14 @@ func (w *worker) loadBroadcasts() error {
 		}
 		build, size := &s.Probe.Build, 0
 		w.tables[i] = s.newJoinTable()
-		rows, err := w.tables[i].load(w, build.shape, w.service.read(w.ctx, build, buckets{0, build.Buckets}), func(bytes int) bool {
+		rows, err := w.tables[i].load(w, build.shape, w.service.read(w.ctx, build, buckets{0, build.Buckets}), func(bytes int) error {
 			size = bytes
-			return room.fits(held+bytes) || bytes <= leastRoom
+			if !room.fits(held+bytes) && bytes > leastRoom {
+				return errNoRoom
+			}
+			return nil
 		})
-		if errors.Is(err, errFull) {
-			return errNoRoom
-		} else if err != nil {
+		if err != nil {
 			return err
 		} else if rows != build.Rows {
 			return miscounted(build.Rows, rows)
@@ -271,7 +271,9 @@ func (w *worker) connect() (doUnit func(int) error, err error) {
 		return func(unit int) error { return s.readShard(t.Shards[unit]) }, err
 	case t.Merge != nil:
 		m := w.newMerger(t.Merge, next)
-		return w.counting(func(b buckets) (int64, error) { return m.merge(w.service.read(w.ctx, t.Input, b), 0) }), nil
+		return w.counting(func(b buckets) (int64, error) {
+			return m.merge(w.service.read(w.ctx, t.Input, b), t.Input.rowsIn(b), 0)
+		}), nil
 	}
 	reader := w.newRowReader(t.Input.Slots)
 	return w.counting(func(b buckets) (int64, error) { return reader.readAll(w.service.read(w.ctx, t.Input, b), next) }), nil
@@ -290,7 +292,7 @@ func (w *worker) connectBuckets(s *step, next consumer) (func(int) error, error)
 	input := w.task.Input
 	j := &bucketJoin{p, w.newRoom(tableBuffers * w.service.buffer()), input.shape, w.newRowReader(input.Slots)}
 	return w.counting(func(b buckets) (int64, error) {
-		return j.join(w.service.read(w.ctx, &s.Probe.Build, b), w.service.read(w.ctx, input, b), 0)
+		return j.join(w.service.read(w.ctx, &s.Probe.Build, b), w.service.read(w.ctx, input, b), s.Probe.Build.rowsIn(b), 0)
 	}), err
 }
 

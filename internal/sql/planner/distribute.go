@@ -28,7 +28,7 @@ const (
 // distribution decides, each time that a query runs, whether all nodes do its work.
 //
 // Nothing tells how many rows a condition keeps. So the gateway begins by itself, and counts what that costs. Once it has
-// spent about what the nodes would, or is bound to, it stops and leaves the query to them. That is never more than a few
+// spent about what the nodes would, or is likely to, it stops and leaves the query to them. That is never more than a few
 // times slower than the better choice, and costs a small statement nothing.
 type distribution struct {
 	*binder
@@ -208,7 +208,7 @@ func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error
 type trial struct {
 	*distribution
 	ctx *sql.Context
-	// bound is what the gateway is sure to spend in all, and allowed what the nodes would. Each is 0 until it matters.
+	// bound is what the gateway is likely to spend in all, and allowed what the nodes would. Each is 0 until it matters.
 	spent, bound, allowed int64
 	isLarge, isOver       bool
 }
@@ -220,7 +220,7 @@ func (t *trial) spend(cost int) error {
 	}
 	t.spent += int64(cost)
 	if t.bound == 0 && (cost == 0 || t.spent >= sizeCost) {
-		t.bound = 1 + t.size(t.q.driver())
+		t.bound = 1 + t.expected(t.q)
 	}
 	if t.allowed == 0 && max(t.spent, t.bound) >= leastCost {
 		var total int64
@@ -244,15 +244,16 @@ func (t *trial) size(table *backend.Table) (rows int64) {
 	return rows
 }
 
-// driver returns a table whose every row the gateway's plan for a query goes through, or nil.
-func (q *query) driver() *backend.Table {
-	switch {
-	case q.combined != nil || q.from.first == nil || q.limit != nil && !q.isGrouped() && len(q.windows)+len(q.order) == 0:
-		return nil
-	case q.from.first.query != nil:
-		return q.from.first.query.driver()
-	case q.from.readsAll:
-		return q.from.first.table
+// expected guesses how many rows of its first table the gateway's plan for a query goes through. It is 0 if an index
+// or a LIMIT may make them few.
+func (t *trial) expected(q *query) int64 {
+	switch from := q.from; {
+	case from.first == nil || q.limit != nil && !q.isGrouped() && len(q.windows)+len(q.order) == 0:
+		return 0
+	case from.first.query != nil:
+		return t.expected(from.first.query)
+	case from.scanned > 0:
+		return int64(from.scanned * float64(t.size(from.first.table)))
 	}
-	return nil
+	return 0
 }

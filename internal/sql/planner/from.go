@@ -58,9 +58,10 @@ type relation struct {
 	names
 	members    []member
 	conditions []sql.Expression
-	// first is the table that its plan begins with, or nil. With readsAll, no index spares any of that.
-	first    *source
-	readsAll bool
+	// first is the table that its plan begins with, or nil. scanned is a guess at the share of its rows that
+	// the plan goes through, or 0 if an index finds them.
+	first   *source
+	scanned float64
 }
 
 // member is a table, or the inner side of an outer join, whose conditions include those of its ON.

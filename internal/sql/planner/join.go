@@ -46,8 +46,10 @@ func (b *binder) planJoin(r *relation, needs joinNeeds) (op executor.Operator, s
 			op = &executor.Join{Outer: op, Inner: inner}
 		} else {
 			op, sorted = b.planStep(s, needs)
-			scan, isScan := op.(*backend.Scan)
-			r.first, r.readsAll = s.source, isScan && !scan.Narrowed && (!sorted || !needs.few)
+			r.first = s.source
+			if scan, ok := op.(*backend.Scan); ok && !scan.Narrowed && (!sorted || !needs.few) {
+				r.scanned = share(slices.DeleteFunc(slices.Clone(s.conditions), hasQuery)) // those are checked here
+			}
 		}
 	}
 	if op == nil {

@@ -123,7 +123,10 @@ func (l *lowering) canCompute(t schema.Type) bool {
 
 // block gives a query's rows up to a level, but for its outputs and its order. It also returns the keys of its groups.
 func (l *lowering) block(q *query, upTo level) (node parallel.Node, keys []int) {
-	stayUnless(q.combined == nil)
+	if q.combined != nil {
+		stayUnless(q.union != nil)
+		return l.union(q.union), nil
+	}
 	node = l.relation(q.from, q.from.conditions)
 	if upTo >= grouped && q.isGrouped() {
 		keys = l.slotsOf(&node, l.keys(q.groupBy))
@@ -153,6 +156,26 @@ func (l *lowering) table(q *query) parallel.Node {
 	node, _ := l.block(q, deduplicated)
 	for _, o := range q.outputs {
 		l.output(&node, o)
+	}
+	return node
+}
+
+func (l *lowering) union(u *union) parallel.Node {
+	if u.part != nil {
+		return l.tableOr(func() parallel.Node { return l.project(l.table(u.part), u.project) }, u.project, u.slots)
+	}
+	var node parallel.Node = &parallel.Append{Inputs: []parallel.Node{l.union(u.sides[0]), l.union(u.sides[1])}, Slots: u.slots}
+	if u.keys == nil {
+		return node
+	}
+	keys := l.slotsOf(&node, u.keys)
+	return &parallel.Group{Input: node, Keys: keys, Carried: u.slots}
+}
+
+func (l *lowering) project(node parallel.Node, p *executor.Project) parallel.Node {
+	for i, slot := range p.Slots {
+		value := l.expr(&node, p.Values[i])
+		node = &parallel.Compute{Input: node, Slot: l.declare(slot), Value: value}
 	}
 	return node
 }

@@ -126,7 +126,7 @@ func (l *lowering) source(t *source, conditions []sql.Expression) (input paralle
 	case t.table != nil:
 		input = l.stored(t, conditions)
 	case t.query != nil:
-		input.Node = l.tableOr(func() parallel.Node { return l.derived(t) }, t.plan, filled(t))
+		input.Node = l.tableOr(func() parallel.Node { return l.project(l.table(t.query), t.plan.(*executor.Project)) }, t.plan, filled(t))
 		input.Unique = l.groupKeys(t)
 	default:
 		input.Node = l.gatewayRows(t.plan, filled(t))
@@ -155,15 +155,6 @@ func (l *lowering) stored(t *source, conditions []sql.Expression) (input paralle
 		input.Unique = append(input.Unique, key)
 	}
 	return input
-}
-
-func (l *lowering) derived(t *source) parallel.Node {
-	node := l.table(t.query)
-	for i, slot := range t.plan.(*executor.Project).Slots {
-		value := l.expr(&node, t.plan.(*executor.Project).Values[i])
-		node = &parallel.Compute{Input: node, Slot: l.declare(slot), Value: value}
-	}
-	return node
 }
 
 // groupKeys returns the columns of a derived table that are the keys of its groups, if it has them all.

@@ -23,8 +23,10 @@ type query struct {
 	*block
 	// combined, if set, takes the place of the block's FROM clause.
 	combined executor.Operator
-	order    []executor.SortKey
-	limit    *executor.Limit // or nil
+	// union is what combined does, unless that is more than UNION of SELECTs.
+	union *union
+	order []executor.SortKey
+	limit *executor.Limit // or nil
 	// ignoresDuplicates says that its reader only asks whether it has a row.
 	ignoresDuplicates bool
 	// outer are the slots that it reads from the queries around it.

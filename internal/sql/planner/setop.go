@@ -54,7 +54,7 @@ func (c combination) adopt(part, other *query) {
 }
 
 // plan gives a part's rows in the combination's slots.
-func (c combination) plan(part *query) executor.Operator {
+func (c combination) plan(part *query) *executor.Project {
 	project := &executor.Project{Input: c.binder.plan(part), Slots: c.slots()}
 	for i, o := range part.outputs {
 		project.Values = append(project.Values, c.convert[i](o.field))
@@ -81,6 +81,16 @@ func operands(tree ast.SelectStatement, root bool) []ast.SelectStatement {
 	return []ast.SelectStatement{tree}
 }
 
+// union is a tree of UNIONs. A leaf has a part, with what gives its rows in the slots of the whole.
+type union struct {
+	slots []int
+	sides []*union
+	// keys is set unless it keeps duplicates.
+	keys    []sql.Expression
+	part    *query
+	project *executor.Project
+}
+
 func (b *binder) setOp(outside *scope, e *ast.SetOp) *query {
 	trees := operands(e, true)
 	parts := make([]*query, len(trees))
@@ -88,17 +98,28 @@ func (b *binder) setOp(outside *scope, e *ast.SetOp) *query {
 		parts[i] = b.query(outside, tree)
 	}
 	c := b.combine(parts)
-	var plan func(ast.SelectStatement) executor.Operator
-	plan = func(tree ast.SelectStatement) executor.Operator {
+	var plan func(ast.SelectStatement) (executor.Operator, *union)
+	plan = func(tree ast.SelectStatement) (executor.Operator, *union) {
 		if at := slices.Index(trees, tree); at >= 0 {
-			return c.plan(parts[at])
+			project := c.plan(parts[at])
+			return project, &union{slots: c.slots(), part: parts[at], project: project}
 		} else if enclosed, ok := tree.(*ast.ParenSelect); ok {
 			return plan(enclosed.Select)
 		}
 		e := tree.(*ast.SetOp)
-		return c.operator(e.Type, plan(e.Left), plan(e.Right))
+		left, leftUnion := plan(e.Left)
+		right, rightUnion := plan(e.Right)
+		op := c.operator(e.Type, left, right)
+		if leftUnion == nil || rightUnion == nil || !strings.HasPrefix(e.Type, ast.UnionStr) {
+			return op, nil
+		}
+		both := &union{slots: c.slots(), sides: []*union{leftUnion, rightUnion}}
+		if group, ok := op.(*executor.Group); ok {
+			both.keys = group.Keys
+		}
+		return op, both
 	}
-	c.combined = plan(e)
+	c.combined, c.union = plan(e)
 	b.close(c.query, &scope{parent: outside.parent, common: outside.common, block: c.block}, e.OrderBy, e.Limit)
 	return c.query
 }

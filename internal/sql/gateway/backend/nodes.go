@@ -3,7 +3,6 @@ package backend
 import (
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -45,27 +44,6 @@ func (t *Table) nodesScan(stored table.Table) *parallel.Scan {
 		Filter: pushdown.Filter{Table: t.stored}, Snapshot: stored.Txn.Snapshot(t.stored), Spans: table.Whole(0).Spans,
 		Slots: slices.Repeat([]int{-1}, len(t.stored.Columns)), RowKey: -1,
 	}
-}
-
-// sampledShards tell a table's size, since its rows are spread by hash.
-const sampledShards = 2
-
-// EstimateRows tells about how many rows the table has. A statement asks the shards only once.
-func (t *Table) EstimateRows(ctx *sql.Context) (int64, error) {
-	type key struct{ table schema.TableID }
-	estimate := session.Local(ctx, key{t.stored.ID}, func() func() (int64, error) {
-		return sync.OnceValues(func() (int64, error) {
-			tx, err := session.Reader(ctx)
-			if err != nil {
-				return 0, err
-			}
-			sample := *t.stored
-			sample.Shards = min(sample.Shards, sampledShards)
-			size, err := tx.EstimateSize(ctx, &sample)
-			return size.Scaled(t.stored.Shards, sample.Shards).Rows, err
-		})
-	})
-	return estimate()
 }
 
 // OnNodes returns what reads at least the scan's rows where they are. It is nil if they are few and an index finds them,

@@ -87,8 +87,6 @@ type layout struct {
 	stored *schema.Table
 	codec  *codec.Table
 	schema sql.PrimaryKeySchema
-	// counted is the number of rows when they were last counted, or nil.
-	counted atomic.Pointer[rowCount]
 	// estimated is the size when it was last asked for, or nil.
 	estimated atomic.Pointer[estimate]
 }

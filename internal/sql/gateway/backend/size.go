@@ -2,69 +2,61 @@ package backend
 
 import (
 	"context"
-	"time"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/parallel"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 )
 
-// Fetching the rows of an index's entries is slow next to a scan of the table on its nodes. There are no statistics,
-// so a statement that meets many entries counts them, and the table too as long as that is quick next to fetching them.
+// Fetching the rows of an index's entries is slow next to a scan of the table on its nodes. There are no statistics
+// of values, so a statement that meets many entries counts them.
 const (
 	// fewEntries are always fetched.
 	fewEntries = 4096
 	// The nodes scan about so many rows in the time of one fetch in a batch, and of one lookup by itself.
 	scannedPerFetch, scannedPerLookup = 300, 10_000
-	// countingTime is what the nodes may take to count a row.
-	countingTime = 20 * time.Nanosecond
-	// countKept is how long a table's count serves.
-	countKept = 10 * time.Minute
 )
 
-type rowCount struct {
-	rows int64
-	at   time.Time
-}
-
 // tableIsCheaper reports whether to scan the table in place of some spans of the scan's index.
-// An error means no: the fetches meet it again, unless it was the timeout.
-func (s *Scan) tableIsCheaper(ctx context.Context, stored table.Table, spans []table.Span) bool {
-	t := s.Table
-	entries, err := t.count(ctx, stored, s.index.position, spans)
-	if err != nil {
-		return false
+// An error means no: the fetches meet it again.
+func (s *Scan) tableIsCheaper(ctx *sql.Context, stored table.Table, spans []table.Span) bool {
+	rows, err := s.Table.EstimateRows(ctx)
+	if err != nil || rows < fewEntries*scannedPerFetch {
+		return err == nil
 	}
-	return t.isSmaller(ctx, stored, entries*scannedPerFetch)
+	entries, err := s.Table.count(ctx, stored, s.index.position, spans)
+	return err == nil && rows < entries*scannedPerFetch
 }
 
 // IsCheaperThan reports whether the nodes scan the table in less time than so many lookups take.
 func (t *Table) IsCheaperThan(ctx *sql.Context, lookups int) bool {
-	stored, err := t.reader(ctx)
-	return err == nil && t.isSmaller(ctx, stored, int64(lookups)*scannedPerLookup)
+	rows, err := t.EstimateRows(ctx)
+	return err == nil && rows < int64(lookups)*scannedPerLookup
 }
 
-// isSmaller gives up counting after about the time that a scan of so many rows takes.
-func (t *Table) isSmaller(ctx context.Context, stored table.Table, rows int64) bool {
-	counted := t.counted.Load()
-	if counted == nil || time.Since(counted.at) > countKept {
-		patience := 100*time.Millisecond + time.Duration(rows)*countingTime
-		if testhook.On("patient-count") {
-			patience = time.Minute
-		}
-		limited, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		found, err := t.count(limited, stored, 0, table.Whole(0).Spans)
-		if err != nil {
-			return false
-		}
-		counted = &rowCount{found, time.Now()}
-		t.counted.Store(counted)
-	}
-	return counted.rows < rows
+// sampledShards tell a table's size, since its rows are spread by hash.
+const sampledShards = 2
+
+// EstimateRows tells about how many rows the table has. A statement asks the shards only once.
+func (t *Table) EstimateRows(ctx *sql.Context) (int64, error) {
+	type key struct{ table schema.TableID }
+	estimate := session.Local(ctx, key{t.stored.ID}, func() func() (int64, error) {
+		return sync.OnceValues(func() (int64, error) {
+			tx, err := session.Reader(ctx)
+			if err != nil {
+				return 0, err
+			}
+			sample := *t.stored
+			sample.Shards = min(sample.Shards, sampledShards)
+			size, err := tx.EstimateSize(ctx, &sample)
+			return size.Scaled(t.stored.Shards, sample.Shards).Rows, err
+		})
+	})
+	return estimate()
 }
 
 func (t *Table) count(ctx context.Context, stored table.Table, index int, spans []table.Span) (int64, error) {
