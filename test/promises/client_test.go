@@ -92,7 +92,7 @@ func (a *answer) conclude(code int, message string) {
 		a.Outcome = Violation
 	case code == 1297 && endedJob.MatchString(message):
 		a.Outcome = Aborted
-	case code == 1213 || code == 1297:
+	case code == 1213 || code == 1297 || code == 1205 && strings.Contains(message, "paused"):
 		a.Outcome = Retry
 	case code == -1 || code == 1180:
 		a.Outcome = Unknown
@@ -126,6 +126,8 @@ func (a *answer) fail(kind, message string) {
 	switch kind {
 	case "duplicate":
 		a.Outcome = Violation
+	case "lock_wait":
+		a.conclude(1205, message)
 	case "unavailable":
 		a.Outcome = Aborted
 	}

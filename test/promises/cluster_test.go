@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 	"bulkhead/test/testcluster"
 )
 
-const nodes = 6
+const nodes, firstShards = 6, 8
 
 // cluster has three metas and three zones of two nodes, each in a network namespace of its own.
 type cluster struct {
@@ -32,9 +33,12 @@ type cluster struct {
 func startCluster(t *testing.T, remembers bool) *cluster {
 	c := &cluster{binary: testcluster.Binary(t), hosts: map[string]*netns.Host{}, remembers: remembers}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Nodes: nodes, Metas: 3, Zones: 3, Shards: 8, Memory: "400MiB", Env: []string{"GOMAXPROCS=2"},
-		Arrange: func(m *local.Member) { c.giveHost(t, m) },
+		Nodes: nodes, Metas: 3, Zones: 3, Shards: firstShards, Memory: "400MiB", Env: []string{"GOMAXPROCS=2"},
+		Mutable: *without != "", Arrange: func(m *local.Member) { c.giveHost(t, m) },
 	})
+	for guard := range strings.FieldsFuncSeq(*without, func(r rune) bool { return r == ',' }) {
+		c.Hook(guard)
+	}
 	for node := range nodes {
 		db := c.DB(node + 1)
 		db.SetMaxIdleConns(16)
@@ -159,8 +163,13 @@ func (c *cluster) loseZone(t *testing.T, victim string) func() {
 
 // strikeUntil causes one fault at a time. Some end before any lease can lapse, and some after.
 func (c *cluster) strikeUntil(t *testing.T, end time.Time, random *rand.Rand, report *report) {
-	for time.Now().Before(end) {
+	for shards := firstShards; time.Now().Before(end); {
 		c.awaitSafety(t)
+		if random.IntN(12) == 0 && shards < 20 { // tables that are made or restored from now on have more
+			shards += 3
+			c.set(t, "shards", shards)
+			c.awaitSafety(t)
+		}
 		time.Sleep(upTo(random, 3*time.Second))
 		fault, victim := pick(random, faults...), pick(random, c.Local.Members...)
 		for fault.role != "" && fault.role != victim.Role {

@@ -27,6 +27,7 @@ var (
 	duration = flag.Duration("promises", 0, "begin new rounds and faults for this long")
 	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
 	lanes    = flag.Int("lanes", 2, "tables that are loaded at once in each cluster")
+	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
 )
 
 func TestMain(m *testing.M) {

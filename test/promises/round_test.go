@@ -75,7 +75,9 @@ func playTable(c *cluster, name string, random *rand.Rand) Record {
 		})
 	}
 	var backups []Request
-	start(&bystanders, func(random *rand.Rand) { backups = r.backUp(random, told) })
+	if random.IntN(3) > 0 {
+		start(&bystanders, func(random *rand.Rand) { backups = r.backUp(random, told) })
+	}
 	tellers.Wait()
 	close(told)
 	bystanders.Wait()

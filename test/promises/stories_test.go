@@ -3,26 +3,19 @@
 package promises
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/go-sql-driver/mysql"
 )
 
 type plot func(*round, *rand.Rand)
 
 // plots chooses the stories of a round.
 func (r *round) plots(random *rand.Rand) (plots []plot) {
-	kinds := []plot{sendTwice, sendTwice, expire}
+	kinds := []plot{sendTwice, sendTwice, expire, expire, burst}
 	if !r.keyless {
-		kinds = append(kinds, contest, contest, contest, correct, correct)
+		kinds = append(kinds, contest, contest, contest, correct, correct, derive)
 	}
 	if r.remembers && !r.keyless {
 		kinds = append(kinds, regret, regret)
@@ -34,7 +27,7 @@ func (r *round) plots(random *rand.Rand) (plots []plot) {
 		migrate(OneTag, "ADD UNIQUE INDEX by_tag (tag)"), migrate(Heavy, "ADD CONSTRAINT light CHECK (kg < 1000)"),
 		migrate(Null, "MODIFY hub INT NOT NULL"), migrate(NoRivalry, "ADD COLUMN spare INT DEFAULT 7"),
 	} {
-		if random.IntN(5) < 2 {
+		if random.IntN(3) == 0 {
 			plots = append(plots, migration)
 		}
 	}
@@ -46,6 +39,15 @@ func size(random *rand.Rand) int { return pick(random, 1, 60, 900, 3000, 12_000,
 
 func (r *round) sendBatch(random *rand.Rand) {
 	r.newStory(random, NoRivalry, 1, 1+random.IntN(300)).load(0)
+}
+
+// burst sends more small batches than a shard leaves unmerged.
+func burst(r *round, random *rand.Rand) {
+	r.newStory(random, NoRivalry, 1, 1).together(6, func(t *teller, _ int) {
+		for range 5 {
+			r.sendBatch(t.random)
+		}
+	})
 }
 
 // contest has three inputs want one value. One of them may fail by itself, and must then not cost another its turn.
@@ -101,6 +103,7 @@ func correct(r *round, random *rand.Rand) {
 			func() answer { return t.importFiles(i+1, Replace, "on_duplicate = 'replace'") },
 			func() answer { return t.importFiles(i+1, AddIfFree, "on_duplicate = 'skip'") },
 			func() answer { return t.importFiles(i+1, Replace, fmt.Sprintf("replace_where = 'story = %d'", t.id)) },
+			func() answer { return t.replaceInTransaction(i + 1) },
 			func() answer { return t.load(i + 1) },
 			t.delete,
 		)()
@@ -126,6 +129,26 @@ func regret(r *round, random *rand.Rand) {
 	}
 }
 
+// derive turns a batch into the next by an UPDATE, or adds the next by an INSERT … SELECT. The largest are jobs.
+func derive(r *round, random *rand.Rand) {
+	t := r.newStory(random, pick(random, AllKeys, NoRivalry), 2, pick(random, 60, 3000, 150_000))
+	if t.importFiles(0, Add, "").Outcome != Done {
+		return
+	}
+	step := span
+	if r.interleaved {
+		step = 1
+	}
+	const note = "CONCAT(SUBSTRING_INDEX(note, ' of ', 1), ' of ', batch + 1)"
+	verb, text := Add, "INSERT INTO %[1]s ("+columns+") SELECT id + %[2]d, story, batch + 1, "+
+		"CONCAT('C', tag + %[2]d), tag + %[2]d, MOD(kg + 1, 1000), hub, "+note+" FROM %[1]s WHERE batch = %[3]d"
+	if t.story.Rivalry == AllKeys {
+		verb, text = Replace, "UPDATE %[1]s SET code = IF(MOD(hub, 2), CONCAT('C', tag + %[2]d), code), note = "+note+
+			", tag = tag + %[2]d, kg = MOD(kg + 1, 1000), batch = batch + 1 WHERE batch = %[3]d"
+	}
+	t.keep(Step{Verb: verb, Batch: 1 << 1}, t.send(fmt.Sprintf(text, t.name, step, t.id)))
+}
+
 // migrate races a migration with inputs that it would forbid.
 func migrate(rivalry Rivalry, clause string) plot {
 	return func(r *round, random *rand.Rand) {
@@ -136,155 +159,11 @@ func migrate(rivalry Rivalry, clause string) plot {
 		}
 		t.together(3, func(t *teller, i int) {
 			if i == 2 {
-				t.keep(Step{Verb: Constrain}, t.send("ALTER TABLE "+t.name+" "+clause))
+				t.alter(clause)
 			} else if i == 1 || !early {
 				time.Sleep(upTo(t.random, 2*time.Second))
 				t.load(i)
 			}
 		})
 	}
-}
-
-// teller is a client that takes a story's steps.
-type teller struct {
-	*round
-	id     int
-	story  *Story
-	random *rand.Rand
-}
-
-// together runs clients that begin at about the same time.
-func (t *teller) together(clients int, client func(t *teller, i int)) {
-	var group sync.WaitGroup
-	spread := pick(t.random, time.Millisecond, 100*time.Millisecond, time.Second)
-	for i := range clients {
-		own := &teller{t.round, t.id, t.story, fork(t.random)}
-		group.Go(func() {
-			time.Sleep(upTo(own.random, spread))
-			client(own, i)
-		})
-	}
-	group.Wait()
-}
-
-// settle repeats a step that is safe to repeat until its answer is definite.
-func (t *teller) settle(step func() answer) {
-	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
-		if outcome := step().Outcome; outcome != Retry && outcome != Unknown && outcome != Aborted {
-			return
-		}
-	}
-}
-
-func (t *teller) keep(step Step, a answer) answer {
-	a.tolerate("spoiled")
-	step.Request = a.Request
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.story.Steps = append(t.story.Steps, step)
-	return a
-}
-
-func (t *teller) pattern(batch int) string { return t.path(fmt.Sprint(t.id+batch, "/*.csv")) }
-
-func (t *teller) writeFile(batch int, name string, content []byte) {
-	path := strings.Replace(t.pattern(batch), "*", name, 1)
-	must(os.MkdirAll(filepath.Dir(path), 0o700))
-	must(os.WriteFile(path, content, 0o600))
-}
-
-func (t *teller) files(batch int) []string {
-	paths, err := filepath.Glob(t.pattern(batch))
-	must(err)
-	return paths
-}
-
-// load adds a batch in any of the ways that a client has.
-func (t *teller) load(batch int) answer {
-	switch files, way := t.files(batch), t.random.IntN(10); {
-	case way == 0:
-		return t.importLocal(batch)
-	case way == 1 && len(files) == 1:
-		return t.keep(Step{Verb: Add, Batch: 1 << batch}, t.send(t.loadData(files[0])))
-	case way == 2 && t.story.Batches[batch].Rows <= 3000:
-		return t.keep(Step{Verb: Add, Batch: 1 << batch}, t.transact("REPEATABLE READ", func(send func(string) answer) {
-			for _, file := range files {
-				send(t.loadData(file))
-			}
-		}))
-	}
-	return t.importFiles(batch, Add, pick(t.random, "", "label"))
-}
-
-func (t *teller) loadData(file string) string {
-	mysql.RegisterLocalFile(file)
-	return fmt.Sprintf("LOAD DATA LOCAL INFILE '%s' INTO TABLE %s FIELDS TERMINATED BY ',' IGNORE 1 LINES (%s) %s",
-		file, t.name, strings.Replace(columns, "hub", "@hub", 1), "SET hub = NULLIF(@hub, '')")
-}
-
-// importFiles sends an IMPORT, and waits for it or follows it. Now and then it cancels the job.
-func (t *teller) importFiles(batch int, verb Verb, option string) answer {
-	step := Step{Verb: verb, Batch: 1 << batch, Once: option == "label" || option == "skip_loaded"}
-	options := []string{"format = 'csv'"}
-	if option == "label" {
-		options = append(options, fmt.Sprintf("label = 'batch-%d'", t.id+batch))
-	} else if option != "" {
-		options = append(options, option)
-	}
-	detached := t.random.IntN(2) == 0
-	if detached {
-		options = append(options, "detached")
-	}
-	source := fmt.Sprintf("'file://%s/%d/*.csv'", t.name, t.id+batch)
-	a := t.send("IMPORT INTO " + t.name + " FROM " + source + " WITH " + strings.Join(options, ", "))
-	if detached && a.Job != "" && option != "label" && t.random.IntN(6) == 0 {
-		time.Sleep(upTo(t.random, time.Second))
-		t.send("CANCEL IMPORT JOB " + a.Job) // the job's row tells whether it came in time
-	}
-	return t.keep(step, t.follow(a))
-}
-
-// importLocal sends the files by the command, which may send them again and then attach to its own job.
-func (t *teller) importLocal(batch int) answer {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	args := []string{"import", "test." + t.name, "--local", "--json", "--label", fmt.Sprint("local-", t.id+batch)}
-	cmd := t.command(ctx, append(args, t.files(batch)...)...)
-	var complaint strings.Builder
-	cmd.Stderr = &complaint
-	a := answer{Request: Request{Text: "command " + strings.Join(args, " "), Sent: time.Now()}}
-	out, _ := cmd.Output() // the exit code tells
-	a.Back, a.Error = time.Now(), complaint.String()
-	var job struct {
-		Rows      int    `json:"rows"`
-		ErrorKind string `json:"error_kind"`
-	}
-	unreadable := json.Unmarshal(out, &job)
-	switch exit := cmd.ProcessState.ExitCode(); {
-	case exit == 0 && unreadable == nil:
-		a.Outcome, a.Rows, a.Error = Done, job.Rows, ""
-	case exit == 75 || ctx.Err() != nil:
-		a.Outcome = Unknown
-	case exit == 1 && job.ErrorKind != "":
-		a.fail(job.ErrorKind, a.Error)
-	default:
-		a.Outcome = Surprise
-	}
-	return t.keep(Step{Verb: Add, Batch: 1 << batch}, a)
-}
-
-func (t *teller) delete() answer {
-	mark := fmt.Sprint(span + t.random.IntN(span)) // by which its job is found, if it had one
-	a := t.send(fmt.Sprintf("DELETE FROM %s WHERE story IN (%d, %s)", t.name, t.id, mark))
-	for _, job := range t.must("SHOW IMPORT JOBS WHERE state = 'succeeded' AND source LIKE '%" + mark + "%'").records {
-		a.Job = job["job_id"]
-		a.Text = "job " + a.Text
-	}
-	return t.keep(Step{Verb: Delete}, a)
-}
-
-func (t *teller) undo(job string, batch, restores Set) answer {
-	a := t.follow(t.send("UNDO IMPORT JOB " + job + " WITH detached"))
-	a.tolerate("CHECK", "NOT NULL")
-	return t.keep(Step{Verb: Undo, Batch: batch, Restores: restores}, a)
 }
