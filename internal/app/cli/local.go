@@ -20,7 +20,7 @@ func shapeFlags(flags *pflag.FlagSet, config *local.Config) {
 	flags.IntVar(&config.Nodes, "nodes", 0, "number of nodes (default 3)")
 	flags.IntVar(&config.Metas, "meta", 0, "number of metas: 1, 3 or 5 (default 3)")
 	flags.IntVar(&config.Zones, "zones", 0, "deal the members out to this many zones (default none)")
-	flags.IntVar(&config.Shards, "shards", 0, "number of shards, fixed for good (default 2 to 8 per node, by its cores; at least 48)")
+	flags.IntVar(&config.Shards, "shards", 0, "a new cluster's shards (default 2 to 8 per node, by its cores; at least 48)")
 	flags.Var((*size)(&config.Memory), "memory", "memory of each node (default: the nodes share 60% of the machine's)")
 }
 
