@@ -55,15 +55,42 @@ runs that don't overlap are counted from their heads. A larger build still merge
 
 The sliced build's spread is too wide to show whether a restart costs under 10%.
 
+## Three times slower on a fleet
+
+On 24 one-core machines, an index on 270 million rows took 24 to 26 s and 370 CPU s, against 8.1 s and 94 in 0.5.0. Later slices took twice as long as the first.
+Three nodes with one core each and 24 million rows showed part of it: 11.6 and 13.1 CPU s against 5.6 to 6.9.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| A slice begins in the middle of a page. A worker whose first batch had under eight rows learnt no shape for its keys, and then every shard sorted them as text. With 48 workers that hits about every second slice. | First the partitioner held back such a batch (684ca511). The sort now rewrites an odd part (40322e72), which also serves imports, so the first fix went. | 11.6 to 13.1 CPU s became 7.5 to 8.3, with the first fix |
+| Each replica made the union filter again as slices came: 13% of the fleet's profile | No union covers the slices of a running build, and afterwards they count as one load. | Not timed: the small build has too few slices for a union |
+| Each slice costs the fleet about 0.6 s of waiting | Slices take at least 4 s, and a build that should be shorter and fits in memory is one slice. | Not timed. Such a build now loses all its work to a restart. |
+
+The count at the end is 17% of what is left. Half of it unpacks keys, so counting hashes in place of merging would save about 5%, and was not built.
+Cutting slices by the entry's key would need no count, but each slice would read the whole table.
+
+## A lost shard
+
+A long build first waited for a shard that had lost its majority. That broke the fourth promise, by which a job ends in two minutes and frees its table.
+
+| Design | Why not |
+|---|---|
+| Abort, and lose the slices | Hours of work for an outage of a minute |
+| Pause the job, and give its client an error | The job has neither resumed nor aborted, and its reservation holds up migrations. |
+| Abort, and leave the slices to an heir (chosen, fbd857c6) | |
+
+The failed job is an ordinary one, so no client or checker needed a new state. An unfinished unique index refuses writes, so a write that meets the heir's cancels it, as a migration does.
+
 ## What went wrong
 
 - Each step took its turn at the end of the queue. Beside five batches a second, a build of 63 million rows took 50 s in place of 6. Steps now go to the front.
 - An import trusted the unfinished unique index to notice a night that came twice, though the build had not read the first copy (fbd7f9d7).
 - The simulation found that a merge refuses two slices with different owners for one key. It now keeps the newer, as readers do.
-- With one link cut, each slice waited 4 s for the same unreachable node. Suspending that node took a small build from 27 to 39 s down to 6 s.
+- With one link cut, a small build took 10 to 43 s. Suspending the unreachable node was not enough, and neither were wider slices. Timing every attempt showed two more causes.
+  The replica on the near side of the cut has no leader, and held up each round until it was overtaken a second later. And a follower that answered a link for its leader made the router forget its detour, which cost 3 s a slice.
+  With both fixed (fbbebc93), 24 runs beside other load took 4 to 15 s.
 
 ## Left open
 
 - Rows that are loaded into a range before its slice get their entry twice, until a merge.
 - A build that finds a duplicate sorts the whole table once more to list them all, which needs 0.5.0's scratch space.
-- A slice begins only between two loads, so a build stands still during a night.

@@ -172,3 +172,24 @@ func TestAnUpdateJobIsUndone(t *testing.T) {
 	f.exec("UNDO IMPORT JOB 2")
 	f.holds(rows...)
 }
+
+func TestJobsOfStatementsOutlastANodeThatIsKilledInAnyStep(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, asJobs(t), parcels)
+	f.exec("CREATE TABLE u (n INT AUTO_INCREMENT PRIMARY KEY, id BIGINT, night INT, UNIQUE (id, night))")
+	f.load("", night(0, 0, 2000, "old"))
+	for round, hook := range []string{"after-claim", "before-build", "after-prepare"} {
+		for _, statement := range []string{"UPDATE t SET night = night + 1, code = UUID()", "INSERT INTO u (id, night) SELECT id, night FROM t"} {
+			held := f.Hook(hook)
+			done := f.begin(statement)
+			held.Reached()
+			f.Kill("node-2")
+			held.Release()
+			require.NoError(t, <-done, "%s at %s", statement, hook)
+			f.Restart("node-2")
+			f.check()
+		}
+		require.Equal(t, []string{fmt.Sprint(round+1, ",2000")}, f.lines("SELECT night, COUNT(DISTINCT code) FROM t GROUP BY 1"))
+		require.Equal(t, []string{fmt.Sprint(2000 * (round + 1))}, f.lines("SELECT COUNT(*) FROM u"))
+	}
+}

@@ -125,7 +125,11 @@ func (c Change) String() string {
 		if clause.Column != nil {
 			name = clause.Column.Name
 		}
-		parts[i] = strings.TrimSpace(strings.ToUpper(string(clause.Op)) + " " + name)
+		verb := strings.ToUpper(string(clause.Op))
+		if clause.Unique {
+			verb = "ADD UNIQUE INDEX"
+		}
+		parts[i] = strings.TrimSpace(verb + " " + name)
 		if len(clause.Columns) > 0 {
 			parts[i] += " (" + strings.Join(clause.Columns, ", ") + ")"
 		}

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/gateway/backend"
@@ -70,14 +71,17 @@ func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
-// TableHasJob reports whether this node knows of a job on the table that has not settled.
-// An import that only adds rows does not count, since a DELETE would not wait for it.
+// TableHasJob reports whether this node knows of an unsettled job on the table that a DELETE may have to wait for.
 func (j *DeleteJob) TableHasJob() bool {
 	jobs, _ := j.admin.Catalog.Unsettled()
 	return slices.ContainsFunc(jobs, func(other catalog.Job) bool {
-		adds := other.Shared && other.Kind == catalog.Import && !other.Corrects
-		return !other.Paused && !adds && strings.EqualFold(other.Name().Database, j.table.Database) && strings.EqualFold(other.Name().Table, j.table.Table)
+		return !letsDeletesPass(other) && strings.EqualFold(other.Database, j.table.Database) && strings.EqualFold(other.TableName, j.table.Table)
 	})
+}
+
+func letsDeletesPass(job catalog.Job) bool {
+	onlyAdds := job.Shared && job.Kind == catalog.Import && !job.Corrects
+	return onlyAdds || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
 }
 
 // Statement runs the job, and gives its count.
