@@ -58,6 +58,7 @@ func TestGroupsPastTheNodesMemorySpill(t *testing.T) {
 	c.do("IMPORT INTO b FROM '" + cluster.WriteFile("b.csv", csv) + "'")
 	c.gives("0,2 1,2", "SELECT ref, COUNT(*) FROM b GROUP BY ref HAVING COUNT(*) > 1 ORDER BY ref")
 	c.gives("359401,360000", "SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(*) n FROM a x, a y GROUP BY x.id * 599 + y.id) g")
+	c.gives("359401,360000", "SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(RAND()) n FROM a x, a y GROUP BY x.id * 599 + y.id) g") // on the client's node
 	// More rows than IN keeps.
 	c.gives("2,0", "SELECT SUM(id * 1000 IN (SELECT id FROM b)), SUM(id NOT IN (SELECT id FROM b)) FROM a WHERE id IN (1, 299, 300)")
 }

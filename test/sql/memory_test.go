@@ -26,8 +26,10 @@ func TestStatementPastTheNodesMemoryIsRefused(t *testing.T) {
 	c := onSmallNode(t)
 	c.do(accounts)
 	c.fill("a", 3000, "n, n, n")
-	c.fails(1038, "SELECT RANK() OVER (ORDER BY x.v + y.v) FROM a x, a y")
-	c.fails(1038, "SELECT COUNT(DISTINCT x.id * 10000 + y.id) FROM a x, a y")
+	// RAND keeps these on the client's node, where neither can spill.
+	c.fails(1038, "SELECT RANK() OVER (ORDER BY x.v + y.v), RAND() FROM a x, a y")
+	c.fails(1038, "SELECT COUNT(DISTINCT x.id * 10000 + y.id), RAND() FROM a x, a y")
+	c.gives("3000000", "SELECT COUNT(DISTINCT x.id * 10000 + y.id) FROM a x, a y WHERE y.id <= 1000")
 	c.gives("3000", "SELECT COUNT(*) FROM a")
 }
 

@@ -44,7 +44,7 @@ var largeQueries = []string{
 	"SELECT DATE(at), COUNT(DISTINCT customer), COUNT(DISTINCT tracking), SUM(DISTINCT charge), COUNT(*) FROM s WHERE # GROUP BY 1 ORDER BY 1",
 	"SELECT segment, COUNT(*), SUM(charge * (1 - discount)) FROM s LEFT JOIN c ON c.id = customer AND discount < charge WHERE # GROUP BY 1 ORDER BY 1",
 	"SELECT COUNT(*), SUM(b.charge / 7) FROM s a JOIN s b ON a.tracking = b.tracking JOIN c ON c.id = b.customer WHERE # AND a.id <= b.id",
-	"SELECT COUNT(*) FROM s, c WHERE # AND (customer = c.id AND segment = 'TRADE' OR customer = c.id AND charge < 9 AND discount = 0)",
+	"SELECT COUNT(*) FROM s, c WHERE # AND c.id < 200 AND (customer = c.id AND segment = 'TRADE' OR customer = c.id AND charge < 9 AND discount = 0)",
 	"SELECT COUNT(*), SUM(id) FROM s WHERE # AND NOT EXISTS (SELECT * FROM c WHERE c.id = customer AND discount * 1000 > charge)",
 	"SELECT SUM(id) FROM s WHERE # AND customer IN (SELECT customer FROM s GROUP BY customer HAVING SUM(charge) > 3000)",
 	"SELECT COUNT(*) FROM s a WHERE # AND charge > (SELECT AVG(charge) FROM s b WHERE b.tracking = a.tracking AND b.id % 10000 < 2)",

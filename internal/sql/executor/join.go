@@ -40,6 +40,8 @@ type Equalities struct{ Inner, Outer []sql.Expression }
 const (
 	// firstTry is how many lookups come before the first try at reading their table.
 	firstTry = 128
+	// triesPerRow is how many kept rows are tried in the time that one takes to come from a shard.
+	triesPerRow = 8
 	// mostOptional is the most rows that are kept only to save lookups.
 	mostOptional = 2_000_000
 )
@@ -65,6 +67,8 @@ type Probe struct {
 
 	table         *hashTable
 	runs, nextTry int
+	// tried counts the rows that it has taken from the table.
+	tried int
 }
 
 func (p *Probe) Explain() (string, []Operator) {
@@ -85,6 +89,12 @@ func (p *Probe) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 	at, _, err := p.table.find(ctx, p.Keys.Outer, frame)
 	for ; err == nil && at != 0; at = p.table.after(at) {
 		var ok bool
+		p.tried++
+		if p.tried%triesPerRow == 0 {
+			if err := SpendOnRow(ctx, p.tried/triesPerRow); err != nil {
+				return err
+			}
+		}
 		if err = p.table.restore(ctx, frame, at); err == nil {
 			ok, err = Holds(ctx, p.Varying, frame)
 		}

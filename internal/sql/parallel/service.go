@@ -181,8 +181,9 @@ func readBlock(from io.Reader) ([]byte, error) {
 	return block, nil
 }
 
-// pullsAhead is how many nodes are asked for their rows before those are needed. With hundreds, each has only a few.
-const pullsAhead = 4
+// While one node's rows are read, up to mostAhead others are asked, if all those rows are no more than aheadBytes.
+// Among hundreds of nodes each has so few that the round trips would take the time.
+const mostAhead, aheadBytes = 16, 256 << 10
 
 // read visits some buckets of a relation.
 func (s *Service) read(ctx context.Context, r *relation, b buckets) blocks {
@@ -190,9 +191,11 @@ func (s *Service) read(ctx context.Context, r *relation, b buckets) blocks {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		first := rand.IntN(len(r.Pieces) + 1) // or all nodes would ask the same one at once
+		each := r.Bytes * int64(b.To-b.From) / int64(r.Buckets*len(r.Pieces)+1)
+		ahead := int(min(mostAhead, aheadBytes/(each+1)))
 		var opened []blocks
 		for i := range r.Pieces {
-			for next := len(opened); next < min(i+pullsAhead, len(r.Pieces)); next++ {
+			for next := len(opened); next < min(i+1+ahead, len(r.Pieces)); next++ {
 				opened = append(opened, s.open(ctx, r.Pieces[(first+next)%len(r.Pieces)], b))
 			}
 			if err := opened[i](visit); err != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/sorting"
 )
 
@@ -159,6 +160,7 @@ const (
 
 func (s *sorter) spill() error {
 	s.spilled += int64(len(s.records))
+	memory.AwaitCollector()
 	spill, err := sorting.WriteSpill(s.service.Dir, spillBlock, s.sortInMemory)
 	if err == nil {
 		s.spills = append(s.spills, spill)

@@ -136,8 +136,8 @@ func (r *running) work(ctx context.Context, takesTurns bool) (err error) {
 			if err := turns.Acquire(ctx, 1); err != nil {
 				return err
 			}
-			memory.AwaitCollector()
 		}
+		memory.AwaitCollector()
 		hasTurn := takesTurns
 		err = r.withWorker(ctx, func(w *worker) error {
 			return w.doUnits(func() bool {

@@ -8,6 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/backend"
 )
@@ -183,7 +184,7 @@ const (
 
 var errLarge = errors.New("the query is left to the nodes")
 
-// tryHere runs the gateway's own plan, unless that proves large before its first row.
+// tryHere runs the gateway's own plan, unless that proves large, or too large for its memory, before its first row.
 func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error) (large bool, err error) {
 	if d.eager || d.Eager {
 		err := executor.Spend(ctx, 0) // the query around this one may be large too
@@ -201,7 +202,7 @@ func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error
 		t.isOver = true
 		return emit()
 	})
-	return t.isLarge, err
+	return t.isLarge || !t.isOver && errors.Is(err, memory.ErrTooLarge), err
 }
 
 // trial counts what the gateway spends on a query.
