@@ -140,6 +140,28 @@ func TestABackupWhoseBaseIsDroppedMeanwhileFails(t *testing.T) {
 	require.Equal(t, []string{"full"}, c.kinds("b"))
 }
 
+// The first coordinator has had the workers read the table's history, so they know the table as it was then.
+func TestATakeoverWithANewSnapshotHasTheLoadsSinceTheOldOne(t *testing.T) {
+	c := withHooks(t)
+	load := func(from int) string {
+		url := c.WriteFile(fmt.Sprint(from, ".csv"), night(from, from+500))
+		return "IMPORT INTO keyed FROM '" + url + "' WITH skip_loaded"
+	}
+	const backUp = "BACKUP DATABASE $db TO 'file://b'"
+	c.do(backUp, load(5000))
+	saving := c.Hook("before-snapshot-saved", "node-1")
+	job := c.row(backUp + " WITH detached")
+	coordinator := saving.Reached()
+	c = c.in(2, c.database)
+	c.do(load(6000), "ALTER TABLE keyed ADD COLUMN hub INT DEFAULT 4", "UPDATE keyed SET hub = 5 WHERE id < 10")
+	c.Kill(coordinator)
+	c.succeeds(job)
+	c.do("RESTORE DATABASE $db AS later FROM 'file://b'")
+	require.Equal(t, []string{"6000"}, c.lines("SELECT COUNT(*) FROM later.keyed"))
+	require.Equal(t, c.contents(), c.in(2, "later").contents())
+	require.Contains(t, c.kinds("b"), "incremental")
+}
+
 func TestAColumnThatWasBeingAddedComesThroughTheNextBackup(t *testing.T) {
 	c := withHooks(t)
 	check := c.Hook("before-index-check")

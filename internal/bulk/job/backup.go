@@ -141,6 +141,7 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 		b.state.Pending = append(b.state.Pending, pending)
 		b.progress.beat()
 	}
+	testhook.Wait(ctx, "before-snapshot-saved")
 	return b.save(ctx)
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
@@ -115,7 +117,13 @@ type tableWork[Item, Result any] struct {
 func (w tableWork[Item, Result]) do(ctx context.Context, c *coordinator) error {
 	layout, _ := c.Catalog.Map()
 	recipe := &plan.Recipe{Table: w.table, Input: plan.AnyKind{Kind: plan.OnlyRead{}}}
-	order := worker.Order{Hold: c.hold, Recipe: recipe, Encoding: uint64(w.table.ID)}
+	// A worker keeps the first recipe of each encoding, and a successor may have taken a later snapshot. The recipe's own
+	// Encoding would not tell them apart, since it leaves out which loads the table has.
+	definition, err := wire.Marshal(w.table)
+	if err != nil {
+		return err
+	}
+	order := worker.Order{Hold: c.hold, Recipe: recipe, Encoding: xxh3.Hash(definition)}
 	return schedule.Work[Item, Result]{
 		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.tasksAtOnce, Items: w.items,
 		Place: func(items []Item) (units []schedule.Unit) {
