@@ -12,5 +12,6 @@ On the unfixed binary, 1 of 12 further fault runs lost a row on one replica.
 
 **Test.** `TestShrinkingInPlaceKeepsEveryEntryThatIsNotMasked`.
 
-**Since then** every page that is rewritten in its place, by shrinking or by collection, is read back and compared with the old one by count and digest.
+**Since then** every page that is shrunk in place is read back, and compared with the old one by count and digest. A purge compares what it masks with its deletions in the same way.
+Collection compares only the count: the digest took a page from 62 to 110 µs, during which the shard's writes wait.
 The seeded model of runs also shrinks in place, beside masks, merges and the slices of index builds.

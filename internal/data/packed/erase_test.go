@@ -18,7 +18,7 @@ func TestARewrittenPageKeepsItsOtherEntriesAndTheirVersions(t *testing.T) {
 	}
 	e := &erasure{encoded: builder.Finish(builder.AppendVersions(nil, []int64{30, 10, 20})), stored: 3}
 	e.gone.add(1)
-	w := pageRewriter{rest: builder}
+	w := pageRewriter{rest: builder, readsBack: true}
 	rewritten, err := w.rewrite(e)
 	require.NoError(t, err)
 	versions, err := new(pages.Unpacker).Versions(nil, rewritten)
@@ -27,8 +27,13 @@ func TestARewrittenPageKeepsItsOtherEntriesAndTheirVersions(t *testing.T) {
 
 	builder.Add([]byte("0\x01"), nil)
 	builder.Add([]byte("1\x01"), nil)
-	e.encoded = builder.Finish(nil)
+	e.encoded, e.stored = builder.Finish(nil), 2
 	builder.Add([]byte("stray\x01"), nil) // stands for a bug in the copying
+	_, err = w.rewrite(e)
+	require.ErrorIs(t, err, errUnlike)
+
+	e.stored++ // so that the count is right, and only the digest can tell
+	builder.Add([]byte("stray\x01"), nil)
 	_, err = w.rewrite(e)
 	require.ErrorIs(t, err, errUnlike)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,13 @@ type mask [pages.MaxEntries / 8]byte
 func (m *mask) has(position uint32) bool { return m[position/8]>>(position%8)&1 == 1 }
 
 func (m *mask) add(position uint32) { m[position/8] |= 1 << (position % 8) }
+
+func (m *mask) count() (n int) {
+	for _, b := range m {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
 
 func (m *mask) encoded() []byte { return bytes.TrimRight(m[:], "\x00") }
 
@@ -95,7 +103,7 @@ func (m Masks) Pending() bool { return m.Since != 0 }
 // EraseMasked adds to a batch the first few pages of its one run's span, without their masked entries. It returns
 // the key to go on from, or nil.
 func (it *Iter) EraseMasked(batch *pebble.Batch, most int) (next []byte, err error) {
-	var eraser Eraser
+	eraser := Eraser{readsBack: true}
 	for valid := it.First(); valid && most > 0; most-- {
 		if p := it.sources[0].place; p.mask != (mask{}) {
 			eraser.notePage(p)

@@ -50,6 +50,12 @@ func SizeOf(encoded []byte) int {
 	return h.size
 }
 
+// LenOf is the Len of an encoded page, or 0 if it is damaged.
+func LenOf(encoded []byte) int {
+	h, _ := parseHeader(encoded)
+	return h.entries
+}
+
 // header is a page, taken apart but not decoded.
 type header struct {
 	entries, size              int
