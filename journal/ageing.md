@@ -46,12 +46,11 @@ Without corrections the final code (`13c88de3`) took 0.51, 0.32 and 1.04 s for i
 
 0.5.0 ran this DELETE as a transaction. At larger sizes it is a job, and the scan alone is the 7 s of the sum by date.
 
-Windows were kept. With a random key they matter most, since a load of 64 merged nights has the oldest day in every page. They have a price:
+Windows were kept. With a random key they matter most, since a load of 64 merged nights has the oldest day in every page. Their price is that a read looks in more runs.
 
-- A read looks in more runs, and reads 15% to 40% more bytes than in 0.5.0.
-- `TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow` had five bounds raised. A year of like nights has up to 24 runs, not 19, though it is rewritten 1.8 times, not 2.
-  Ten years are rewritten 3.6 times, not 2.9, and nights with small loads between them 2.75 times, not 2. An import may ask 11 filters, not 10.
-  The new case of 10,000 batches puts a key into 15.8 union filters in turn, where the bound was 15.
+At first they also broke five bounds of `TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow`: ten years were rewritten 3.6 times, and a year had 24 runs. Merging up to 16 neighbours once 14 windows overlap
+(`4d1302b2`) meets all the bounds of 0.5.0 again, with 2.75 times and 22 runs. Widths of 12, 14, 20 and 24 each missed one or did no better. An index that has masks still merges eight, since a long window is copied more often while it empties.
+That test has no masks, so a table that expires rows for ten years may still be rewritten 3.6 times.
 
 ## What each change gained
 
@@ -83,20 +82,68 @@ with 1% of late rows, the bounds of almost every page would include the oldest d
 A skipped entry cannot uncover an older value, because a tombstone or a deletion always lies between the two, and those are never skipped. The seeded model in
 `internal/storage/shard` fails at once if they are. A DELETE's recount skips alike, so it is no witness for the bounds. The read-back of each file checks those.
 
+## Larger nights
+
+These runs had 100 nights of 400,000 rows, on a machine with 3 to 15 times more work than cores. The same step's CPU time then varies by a third, so the shares of a profile say more than the totals.
+
+**The purge** took 1.0 s of a night's 2.9, where a first import takes 0.65. Of that, 0.37 went to asking every unique filter, and 0.55 to decoding the oldest window. Neither shrinks with the night.
+
+| Option | Verdict |
+|---|---|
+| Stop once every deletion has found its entry | An index build's slices and loads may hold the same entry in windows that are far apart. Not built. |
+| Rule out runs by the bounds of the primary keys in their entries | Wrong while a failing build has two rows with one value, and no help with random keys. Not built. |
+| Purge every fourth night, each load by itself | 4.0 s each time, so no gain. |
+| **Purge every fourth night, like loads together** (`ca86aead`) | 2.0 s each time, or 0.5 a night. A read has up to three more runs of deletions, and masks must go four days sooner. |
+
+**Reads backwards** (`7b082f50`) leave a run closed until its bounds say that its turn has come. By customer, that took a cold read from 595 to 438 kB, and from 5.8 to 3.7 ms of CPU.
+
+| Cold reads after five nights of expiry: CPU ms, kB | By id | By tracking number | By customer |
+|---|--:|--:|--:|
+| 0.5.0 | 1.6, 32 | 3.3, 119 | 6.4, 393 |
+| `7b082f50` | 1.6, 24 | 2.2, 133 | 3.7, 438 |
+| `ca86aead`, later, with three nights of deletions waiting and a busier machine | 2.2, 28 | 4.2, 150 | 5.4, 438 |
+
+| `steady.py` at `ca86aead`: CPU s a night | `--rows 400000` | `--rows 300000 --nights 24 --random-key --late --corrections` |
+|---|--:|--:|
+| A first import | 0.63 | 0.48 |
+| Import, DELETE, upkeep | 0.87, 0.43, 1.56 | 0.91, 2.89, 4.27 |
+| Those, in first imports | 4.6 | 17 |
+| Last night's sum by date, against by id | 1.2 | 1.2 |
+| Disk at most | 1.06 | 1.13 |
+| Cold reads: CPU ms | 2.1, 3.8, 8.1 | 4.3, 5.2, 12.9 |
+| The same in kB | 34, 196, 565 | 397, 350, 966 |
+
+The 4.6 is no better than the 4.3 to 4.5 from before the purge changed, though the profile shows half a second less. The two were not run in turn, and the machine was busier for the later one.
+0.5.0 took 26 first imports on the first of these workloads.
+
+The script that measured 0.5.0's ageing was run at `52051434` with 100 nights of a million rows, which is 19 times the node's memory. A first import took 1.6 s of CPU, and the last 25 nights took 5.1 each with their upkeep.
+A DELETE by date took 1.4 s. A purge took 3.8, and CHECK TABLE 974 ns a row. Cold reads took 5.8, 12 and 40 ms, of which 2.3, 4.4 and 14 were CPU. The count and three sums were right.
+
 ## 2,500 nights
 
-With nights of 4,000 rows, the mean import over 2,500 nights took 0.082 s of CPU, against 0.080 for the first three, and upkeep 0.028. Cold reads then took 1.5, 2.3 and 7.3 ms of CPU.
-That run was too small to meet the limits on files and on the scrub's pace, which are unchanged.
+A fleet's node stores 11.25 million rows a night in 24 replicas. On night 2,500 a shard has 1.17 billion rows, and the node 1.4 TB.
 
-## Room for versions
+| Limit | Arithmetic | Now |
+|---|---|---|
+| Files of a copy, a DELETE or a build's slice | 1.17 G × 95 B is 830 files of 128 MiB. The bound was 64. | 1,024, which lasts 2,900 nights |
+| Filters in memory | They wait for their file's end: 128 MiB ÷ 20 B × 2.5 B is 17 MB. | Bounded with the files. It was 2.2 GB. |
+| Open files | 24 × (2,500 + 2 × 1,800) is 146,000. | 8,192 is only a cache's size. |
+| Heads and Pebble's list of files | 146,000 × about 1 kB, by estimate | 150 MB, outside any budget |
+| An idle round of upkeep | 5 ms for an index of 2,500 runs (`BenchmarkIdleLook`), × 72 × 4 goroutines in 3 s, is half a core. | An unchanged index is judged once a minute. |
+| The scrub | 1.4 TB at 16 MiB/s is 23 hours, and comparing takes as long. A restart begins it again. | Its pace rises so that the files take six hours. |
+| CHECK TABLE | A shard is 14 minutes. | [Pieces](check-table.md) of seconds |
+| The catalog | It keeps the last jobs, and a table's last 110,000 labels. Loaded files are on the shards. | Nothing grows with the nights but 2,500 labels. |
+| Numbers | 44 bits of revisions, 31 of files and 31 of a union's blocks, of which it needs 800,000 | Far off |
 
-A mask is a record beside its page, addressed by position. A merged run could keep its entries' versions in the same way, and drop those records once they are a day old, with no rewrite.
-Its head already has the period of its loads, so a reader that is newer would not open them. None of this is built: loads still wait to settle before they are merged.
+One shard on a node of 256 MiB took 2,500 nights of 34,000 rows, which are too large to be merged for being small. It ended with 85 million rows in 5,255 files and a peak of 240 MB, and passed CHECK TABLE.
+An idle node took 0.8% of a core, as on night 100. Cold reads took 1.5, 3.1 and 7.0 ms of CPU.
+But a night with its upkeep rose from 0.15 to 0.37 s, and reads 140 MB to check its keys. A DELETE took 0.14 s, and its purge 0.74. That run was too small for the first six limits above.
 
 ## What is left
 
-- The goal was three imports' CPU for a night with its expiry and upkeep. The purge is now the largest part. It decodes the keys of the whole oldest window each night, and reads every filter of a unique index.
-- Beyond 128 nights windows grow to 64 nights, and later to 512. One that is expiring is rewritten every 21 days, so that deleted rows leave in time: about 12 rewrites of each entry at 512.
-  Corrections all over a table likewise rewrite all of it every 21 days.
+- The goal was three imports' CPU for a night with its expiry and upkeep. With a random key, the DELETE's scan and the purge go through the oldest window's rows entry by entry.
+- The check of an import's keys and the purge both read filters in proportion to the table. On night 2,500 a fleet's node would read 70 GB for each purge.
+- Beyond 112 nights windows grow to 64 nights or more. One that is expiring is rewritten every 17 days, so that deleted rows leave in time: about 15 rewrites of each entry at 512.
+  Corrections all over a table likewise rewrite all of it every 17 days.
 - Collecting an updated row still rewrites its page, and the flushed file spans the runs between the pages. Masks could serve there too.
-- MIN, MAX and COUNT do not use the heads. CHECK TABLE is no faster, shows no progress, and does not check bounds.
+- MIN, MAX and COUNT do not use the heads. CHECK TABLE does not check bounds.
