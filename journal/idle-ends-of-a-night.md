@@ -81,5 +81,16 @@ So at this size the gap to the floor is processor time, and not the schedule.
 
 The run also showed that the sliced build took three times as long as 0.5.0's, which 32 cores had hidden.
 
-The next question is what the cheaper rows and the changes to the build gain there, and whether batches and large queries keep their pace across machines.
-For large machines it is how long a floor takes that fills their links, and how far the night is from that.
+The next question was what the cheaper rows and the changes to the build gain there, and whether batches and large queries keep their pace across machines.
+On another 24 machines, whose floor was 7.9 s, in this order:
+
+| | Nights, s | Their CPU, s | Index, s | Three sums, s | CHECK TABLE, s |
+|---|---|---|--:|--:|--:|
+| 0.5.0 | 18.9, 18.4, 18.1 | 202, 191, 189 | 9.8 | 11.5 | 9.3 |
+| 329e8067 | 17.6, 16.3, 17.4 | 176, 155, 169 | 15.2 | 2.9 | 15.7 |
+| The same, on a third cluster | 16.5, 15.5, 15.3 | | | | |
+
+That is 1.9 to 2.2 floors, against a goal of 1.5. On both fleets a later cluster was faster than an earlier one, whichever binary it ran, so these runs show no gain beyond that.
+Over the 270 million rows, the top customers took 2.7 s and the search for duplicate tracking numbers 9.6 s. [The season](season.md#on-a-fleet) failed there.
+
+Large machines have not been run. The question for them is how long a floor takes that fills their links, and how far the night is from that.

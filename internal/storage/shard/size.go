@@ -38,24 +38,42 @@ func (c *Cursor) EstimateSize(ctx context.Context) (Size, error) {
 			size.Rows += run.Entries - run.Erased
 		}
 	}
-	live, deleted, plainBytes, err := c.countPlain(ctx, rows)
+	live, deleted, err := c.countPlain(ctx, rows)
 	if err != nil {
 		return size, err
 	}
 	// A deletion that has no loaded row beneath it has already left its own row out of the count.
 	size.Rows = max(size.Rows-deleted, 0) + live
-	packedBytes, packedErr := c.m.diskUsage(rows.packed())
+	if size.DataBytes, err = c.m.bytesOf(rows); err != nil {
+		return size, err
+	}
 	indexes := Span{rows.Hi, codec.AppendPrefix(nil, codec.ShardOf(rows.Lo), codec.TableOf(rows.Lo)+1, 0)}
-	indexBytes, indexErr := c.m.diskUsage(indexes, indexes.packed())
-	size.DataBytes, size.IndexBytes = packedBytes+plainBytes, indexBytes
-	return size, errors.Join(packedErr, indexErr)
+	size.IndexBytes, err = c.m.bytesOf(indexes)
+	return size, err
 }
 
-// countPlain goes by each key's newest version. It adds up their bytes too, since the newest are in no file yet.
-func (c *Cursor) countPlain(ctx context.Context, span Span) (live, deleted int64, bytes uint64, err error) {
+// leastFiled is the size of a span's files from which they stand for all of it.
+const leastFiled = 256 << 10
+
+// bytesOf measures a span's plain entries and its runs. It reads a small one, whose newest writes are in no file yet.
+func (m *Machine) bytesOf(span Span) (total uint64, err error) {
+	if total, err = m.diskUsage(span, span.packed()); err != nil || total >= leastFiled {
+		return total, err
+	}
+	total = 0
+	add := func(key, value []byte) (bool, error) {
+		total += uint64(len(key) + len(value))
+		return true, nil
+	}
+	err = errors.Join(walk(m.db, span, add), walk(m.db, span.packed(), add))
+	return total, err
+}
+
+// countPlain goes by each key's newest version.
+func (c *Cursor) countPlain(ctx context.Context, span Span) (live, deleted int64, err error) {
 	iter, err := packed.NewIter(c.m.db, nil)
 	if err != nil {
-		return 0, 0, 0, err
+		return 0, 0, err
 	}
 	iter.Within(span.Lo, span.Hi)
 	for valid := iter.First(); valid && err == nil; valid = iter.NextKey() {
@@ -65,10 +83,9 @@ func (c *Cursor) countPlain(ctx context.Context, span Span) (live, deleted int64
 		} else {
 			deleted++
 		}
-		bytes += uint64(len(iter.Key()) + iter.Size())
 		if err == nil && (live+deleted)%1024 == 0 {
 			err = yield.Pause(ctx)
 		}
 	}
-	return live, deleted, bytes, errors.Join(err, iter.Close())
+	return live, deleted, errors.Join(err, iter.Close())
 }
