@@ -3,8 +3,13 @@
 package promises
 
 import (
+	"bytes"
+	"encoding/csv"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -55,6 +60,8 @@ func (r *round) read(random *rand.Rand) {
 		r.keepSnapshot(Snapshot{whole.Request, talliesOf(first), talliesOf(second)})
 	case way == 1 && r.remembers:
 		r.readPast(random)
+	case way == 2 && random.IntN(4) == 0:
+		r.export(random)
 	default:
 		a := r.send(fmt.Sprintf(query, r.name))
 		r.keepSnapshot(Snapshot{Request: a.Request, Batches: talliesOf(a)})
@@ -82,6 +89,41 @@ func (r *round) readFields(table string, backup Request) {
 	if a.Outcome == Done && backup.Text != "" {
 		a.Sent, a.Back = backup.Sent, backup.Back
 	}
+	r.keepFields(a)
+}
+
+// export reads the files of an export as a client would.
+func (r *round) export(random *rand.Rand) {
+	folder := r.path(fmt.Sprint("export-", random.Int()))
+	a := r.follow(r.send("EXPORT INTO 'file://" + folder + "/' FROM TABLE " + r.name + " WITH detached"))
+	if a.Outcome != Done {
+		r.note(a)
+		return
+	}
+	paths, err := filepath.Glob(filepath.Join(folder, "*.csv"))
+	must(err)
+	a.records = nil
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		must(err)
+		lines, err := csv.NewReader(bytes.NewReader(content)).ReadAll()
+		must(err)
+		for _, line := range lines[1:] {
+			record := map[string]string{}
+			for i, name := range lines[0] {
+				record[name] = line[i]
+			}
+			a.records = append(a.records, record)
+		}
+	}
+	r.keepFields(a)
+}
+
+// keepFields records all of the table's rows as a snapshot.
+func (r *round) keepFields(a answer) {
+	r.mu.Lock()
+	origins := maps.Clone(r.batches)
+	r.mu.Unlock()
 	batches, wrong, names := map[int]Tally{}, 0, strings.Split(columns, ", ")
 	for _, record := range a.records {
 		batch, id := number(record["batch"]), number(record["id"])
@@ -90,9 +132,9 @@ func (r *round) readFields(table string, backup Request) {
 		if r.interleaved {
 			place = id / span
 		}
-		for i, field := range r.row(batch, r.batches[batch], place) {
+		for i, field := range r.row(batch, origins[batch], place) {
 			if record[names[i]] != field && wrong == 0 {
-				r.flaw("%s has %v, where %s should be %q", table, record, names[i], field)
+				r.flaw("%s has %v, where %s should be %q", a.Request, record, names[i], field)
 				wrong++
 			}
 		}

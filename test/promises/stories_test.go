@@ -129,9 +129,14 @@ func regret(r *round, random *rand.Rand) {
 	}
 }
 
-// derive turns a batch into the next by an UPDATE, or adds the next by an INSERT … SELECT. The largest are jobs.
+// derive turns a batch into the next by an UPDATE, or adds the next by an INSERT … SELECT.
+// Its UPDATEs are small, since one that changes a unique value takes a round trip for each row.
 func derive(r *round, random *rand.Rand) {
-	t := r.newStory(random, pick(random, AllKeys, NoRivalry), 2, pick(random, 60, 3000, 150_000))
+	rivalry, rows := pick(random, AllKeys, NoRivalry), pick(random, 60, 600)
+	if rivalry == NoRivalry && random.IntN(3) == 0 {
+		rows = 150_000
+	}
+	t := r.newStory(random, rivalry, 2, rows)
 	if t.importFiles(0, Add, "").Outcome != Done {
 		return
 	}
