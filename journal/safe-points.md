@@ -9,11 +9,11 @@ Loads that could not settle were unpacked from the seventeenth on, and nothing p
 
 | Part | Rule |
 |---|---|
-| The floor | It is the old safe point, below every transaction and job. It keeps etcd's history and the outcomes of transactions, which span tables. |
+| The floor | It is the old safe point, below every transaction and job. It keeps etcd's history and the outcomes of transactions, which span tables. It follows a retention time of two minutes at most. |
 | A table's safe point | It passes no job or pin on that table. The catalog stores a default and the few exceptions. |
 | A transaction's pin | It names the tables used so far, and grows. A consistent snapshot holds all. |
 | A copy | It holds all tables until its coordinator has named the source. So does one that 0.5.0 began. |
-| A durable pin | It copies its tables' definitions into records, and then holds neither the floor nor etcd's history. |
+| A durable pin | It holds neither the floor nor etcd's history. It first copied its tables' definitions, which now come from [their log](the-past.md). |
 | A shard | It has a garbage queue for each table, and raises a table's safe point only as far as it has something to collect. |
 
 An old transaction that turns to another table is judged by the shards. If the table has not changed since the transaction began, they have not raised its safe point, and it reads on.
@@ -23,7 +23,7 @@ Otherwise it gets 1213. A shard remembers a dropped table's safe point until the
 
 | Option | Why not |
 |---|---|
-| A record of the old definition at every change of a table | Each publication changes the definition. Five batches a second would store about 1 GB a day, and DROP DATABASE would need room in a full catalog. Reads of the past will need a smaller form. |
+| A record of the old definition at every change of a table | Each publication changes the definition. Five batches a second would store about 1 GB a day, and DROP DATABASE would need room in a full catalog. Reads of the past have [a smaller form](the-past.md). |
 | Tables' safe points in the shard's header | Each prepare rewrites the header, and under a pin of months it would grow with every TRUNCATE. |
 | A batch from each table's queue in one Collect | A replica that replays 0.5.0's log after the upgrade must take the same entries as one that applied it before. So a Collect merges the queues, oldest first. |
 
