@@ -113,6 +113,10 @@ func summary(job sqlclient.Job) string {
 	if job.Kind == "delete" {
 		return fmt.Sprintf("Job %d deleted %s in %.1f s.", job.ID, counted(job.DeletedRows, "row"), job.Seconds())
 	}
+	if job.Kind == "undo" {
+		return fmt.Sprintf("Job %d undid the earlier job in %.1f s. It deleted %s and brought back %s.",
+			job.ID, job.Seconds(), counted(job.DeletedRows, "row"), counted(job.Rows, "row"))
+	}
 	verb := map[string]string{
 		"dry_run": "checked, and did not store,", "index_build": "indexed",
 		"backup": "backed up", "restore": "restored", "export": "exported",

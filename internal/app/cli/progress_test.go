@@ -19,3 +19,8 @@ func TestProgressCountsTheRowsThatWereReadDuringTheListing(t *testing.T) {
 		assert.Equal(t, "job 7 encode, 150,000,000 rows"+want, progressText(job))
 	}
 }
+
+func TestAnUndoSaysWhatWentAndWhatCameBack(t *testing.T) {
+	job := sqlclient.Job{ID: 23, Kind: "undo", State: "succeeded", Rows: 1, ReplacedRows: 1, DeletedRows: 2000}
+	assert.Equal(t, "Job 23 undid the earlier job in 0.0 s. It deleted 2,000 rows and brought back 1 row.", summary(job))
+}
