@@ -1,5 +1,7 @@
 # Running filters and aggregates on the nodes
 
+The filters are still as described here. [Stages](large-queries.md) have replaced the aggregates and the ranking.
+
 ## Problem
 
 Every load is checked by `SELECT COUNT(*), SUM(charge), SUM(customer_id), SUM(CRC32(tracking_number))`. With all rows
