@@ -34,8 +34,8 @@ const (
 	triesToHit = 4
 	// Every so many seeds also have a trial with a builder that has no replica, and one with a merge. Neither shares a factor with the number of its kinds.
 	foreignEvery, mergeEvery = 9, 17
-	// The same goes for a trial with a sliced index build.
-	slicedEvery = 8
+	// The same goes for a trial with a sliced index build, and one with an inline import.
+	slicedEvery, inlineEvery = 8, 8
 )
 
 func TestMain(m *testing.M) {
@@ -66,7 +66,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	selected := regexp.MustCompile(*only)
 	queues := map[int]chan scenario{}
 	for _, nodes := range append([]int{foreignNodes}, clusterSizes...) {
-		queues[nodes] = make(chan scenario, 4**faults+2**variantSeeds)
+		queues[nodes] = make(chan scenario, 5**faults+2**variantSeeds)
 	}
 	var scenarios []scenario
 	// Backwards, since the last kinds take longest.
@@ -78,6 +78,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 		if seed%mergeEvery == 0 {
 			scenarios = append(scenarios, drawMerge(seed))
+		}
+		if seed%inlineEvery == 1 {
+			scenarios = append(scenarios, drawInline(seed))
 		}
 		if seed%slicedEvery == 0 {
 			scenarios = append(scenarios, drawSliced(seed))

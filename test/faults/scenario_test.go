@@ -130,6 +130,23 @@ func drawSliced(seed uint64) scenario {
 	return scenario{seed, k, pick(random, clusterSizes), workload.IndexBuild, at, victim, variant{name: "sliced index build", sliced: true}}
 }
 
+// The last two send a replica a snapshot that has the prepared load's files.
+var inlineKinds = []string{
+	"kill of all members", "pause, wake around the takeover", "partition", "restart with an empty disk", "restart with an old disk",
+}
+
+// drawInline strikes an import that has no files but those in the shards' logs and state.
+func drawInline(seed uint64) scenario {
+	random := rand.New(rand.NewPCG(seed, 5))
+	k := kindNamed(inlineKinds[seed%uint64(len(inlineKinds))])
+	victim := pick(random, []role{leader, coordinator})
+	if !slices.Contains(k.roles, victim) {
+		victim = k.roles[0]
+	}
+	at := pick(random, []phase{prepared, verified, unlinked})
+	return scenario{seed, k, pick(random, clusterSizes), workload.RacedNight, at, victim, variant{name: "inline import", inline: true}}
+}
+
 // possible is false of a clock jump where the hook for it is not built.
 func (s scenario) possible() bool {
 	return runtime.GOARCH == "amd64" || !strings.HasPrefix(s.kind.name, "clock")

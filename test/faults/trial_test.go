@@ -131,6 +131,9 @@ func (t *trial) begin() {
 	if config.Corrections && t.seed%4 == 2 { // which of two input rows wins must not depend on how they are sorted
 		t.setForNow("bulk_sort_memory", 16384)
 	}
+	if t.variant.inline {
+		t.AllowInlineLoads()
+	}
 	if t.variant.sliced {
 		t.Hook("small-slices")
 	}

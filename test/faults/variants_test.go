@@ -34,6 +34,8 @@ type variant struct {
 	large bool
 	// sliced index builds take all of their slices, however small.
 	sliced bool
+	// inline imports are small enough to come through the shards' logs, as they do outside these trials.
+	inline bool
 	// transformed imports have SET and WHERE.
 	transformed bool
 	phases      []phase

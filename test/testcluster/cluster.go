@@ -109,7 +109,7 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 		}
 	}
 	if options.StagesFiles {
-		if err := setForGood(cluster, "few-inline-loads"); err != nil {
+		if err := setForGood(cluster, fewInlineLoads); err != nil {
 			return cluster, err
 		}
 	}

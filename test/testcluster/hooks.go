@@ -45,6 +45,16 @@ func setIn(dir string, names ...string) (err error) {
 	return err
 }
 
+// AllowInlineLoads undoes Options.StagesFiles until the end of the test.
+func (c *Cluster) AllowInlineLoads() {
+	for _, m := range c.Local.Members {
+		require.NoError(c.t, os.Remove(filepath.Join(hookDir(c.Local.Dir(), m), fewInlineLoads)))
+	}
+	c.t.Cleanup(func() { require.NoError(c.t, setForGood(c.Local, fewInlineLoads)) })
+}
+
+const fewInlineLoads = "few-inline-loads"
+
 // Hook sets a hook on the named members, or on all, until Release or the end of the test.
 func (c *Cluster) Hook(name string, members ...string) *Hook {
 	c.t.Helper()
