@@ -48,6 +48,10 @@ func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *sche
 		return got.Since.Add(claim.Wait + testhook.Duration("archived-queue"))
 	}
 	err := c.takeTurn(ctx, deadline, nil, func() (*fence.Blocker, error) {
+		// If each waiter asked the metas at each change, a backlog would keep them too busy to clear it.
+		if blocker := c.mirror.state.Load().SureBlocker(hold); blocker != nil && got.Blocker != nil {
+			return blocker, nil
+		}
 		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
 			got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 			return err

@@ -85,7 +85,10 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 	if earlier, found := loadedUnderLabel(tx, job, table); found || !job.labelled() {
 		return earlier, found
 	}
-	for _, other := range kv.List[Job](tx, activePrefix) {
+	// The commit need not fail whenever some job moves on. A new one fails it anyway, by taking the next id.
+	for _, entry := range tx.Peek(activePrefix) {
+		var other Job
+		tx.Decode(entry, &other)
 		if !other.Ended() && other.labelled() && other.Label == job.Label && other.Name().overlaps(job.Name()) {
 			return other, true
 		}

@@ -154,6 +154,18 @@ func (s *State) Blocker(id uint64) *Blocker {
 	return blocker
 }
 
+// SureBlocker is Blocker for a queued job whose claim would surely be refused in this state, and otherwise nil.
+// One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
+func (s *State) SureBlocker(hold Hold) *Blocker {
+	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == hold.Job && t.PassesBuild })
+	if i < 0 || !slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Hold() == hold }) {
+		return nil
+	}
+	o := s.occupancy(s.Queue[i].Names...)
+	o.closed = len(o.sharers) >= maxSharers
+	return s.Queue[i].blockerIn(s.Queue, o)
+}
+
 func (s *State) occupancy(names ...Name) (o occupancy) {
 	for _, job := range s.Jobs {
 		switch {
