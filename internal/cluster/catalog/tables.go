@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -116,6 +117,13 @@ func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Dur
 	})
 }
 
+// restBehind keeps a waiter that is far back from trying at every change. Each try reads the whole queue, so
+// together they would take the elected meta's time from the jobs at the front, and the queue would only grow.
+func restBehind(waiters int) time.Duration {
+	const eager, perWaiter, longest = 2, 40 * time.Millisecond, 10 * time.Second
+	return min(time.Duration(max(waiters-eager, 0))*perWaiter, longest)
+}
+
 // takeTurn tries until nothing blocks, again each time that the fence changes, and at each poll.
 // The deadline is asked once a try has been blocked.
 func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
@@ -135,6 +143,9 @@ func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls
 		case <-expired:
 			return fault.New(fault.LockWait, "lock wait timeout exceeded: the table is held by %s; try again", blocker)
 		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if !wait.Sleep(ctx, restBehind(blocker.Waiters)) {
 			return context.Cause(ctx)
 		}
 	}

@@ -25,7 +25,7 @@ func TestIndexAddedWhileListingRefusesTheClaim(t *testing.T) {
 	require.Equal(t, 1, got.Job.Replans)
 	require.Len(t, got.Table.Indexes, 2)
 
-	require.Equal(t, &Blocker{Job: load.Job, What: "import"}, w.migrate("later", w.comment("x")), "the job keeps its place while it plans again")
+	require.Equal(t, &Blocker{Job: load.Job, What: "import", Waiters: 1}, w.migrate("later", w.comment("x")), "the job keeps its place while it plans again")
 	require.True(t, w.claim(load).Job.Claimed)
 }
 

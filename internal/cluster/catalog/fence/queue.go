@@ -59,6 +59,8 @@ func (l Lease) lapsedFor(node placement.Node) bool {
 type Blocker struct {
 	Job  uint64
 	What string
+	// Waiters is how many are queued for the same tables ahead of the one that is blocked.
+	Waiters int
 }
 
 func (b Blocker) String() string {
@@ -95,7 +97,11 @@ func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
 	t.displaceHeirs(tx)
 	queue := kv.List[Ticket](tx, ticketPrefix)
-	return t.blockerIn(queue, t.occupancy(tx))
+	blocker := t.blockerIn(queue, t.occupancy(tx))
+	if blocker != nil {
+		blocker.Waiters = len(t.allAhead(queue))
+	}
+	return blocker
 }
 
 func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
@@ -161,16 +167,23 @@ func (t Ticket) without(queue []Ticket, passes func(Ticket) bool) []Ticket {
 
 // Ahead returns a ticket of the queue that is served before t, or nil.
 func (t Ticket) Ahead(queue []Ticket) *Ticket {
+	if ahead := t.allAhead(queue); len(ahead) > 0 {
+		return &ahead[0]
+	}
+	return nil
+}
+
+func (t Ticket) allAhead(queue []Ticket) (ahead []Ticket) {
 	if i := slices.IndexFunc(queue, func(other Ticket) bool { return other.ID == t.ID }); i >= 0 {
 		t.Place = queue[i].Place
 	}
 	for _, other := range queue {
 		shares := slices.ContainsFunc(t.Names, func(name Name) bool { return name.overlaps(other.Names...) })
 		if shares && (t.Place == 0 || other.Place < t.Place) {
-			return &other
+			ahead = append(ahead, other)
 		}
 	}
-	return nil
+	return ahead
 }
 
 // wait joins the queue, or keeps the place. Places differ, since blocker scanned
