@@ -64,4 +64,15 @@ The suspects are that each batch's publication gives open writers 1213, that uni
 Two earlier runs of 0.5.0 are warnings. With nights of 500,000 rows its expiry took 124 s, probably as a transaction and not a job, so the size of a night can change what is measured.
 And when the load average was 130 to 200, each of its jobs took 17 to 22 s.
 
-It has not been run on a fleet. A test runs it on one machine from files that it names only by their URLs.
+## On a fleet
+
+329e8067 ran on 24 one-core nodes and three one-core metas, with four nights of 90 million rows, five batches a second, and 250 reads and 250 writes a second. **It did not end in 400 s.**
+The elected meta's core was full ten seconds after the first batch, and stayed so while the nodes were half idle. The night took 64 s, against 15 alone, and its corrections 91.
+Of 450 batches, about 150 were published in that time. The final checks were not reached.
+
+Six nodes on one machine showed the same at 25 batches a second. Each waiter tried again at every change of the fence, and each try read the whole queue. So a backlog fed itself.
+A waiter now rests for 40 ms for each one ahead of it, past the first two. In one run of each, on a busy machine, the meta's CPU fell from 2.9 cores to 1.35,
+and all 400 batches were published in 49 s, where 164 had not been when the earlier run was stopped at 60 s.
+
+That only damps the collapse, and has not been run on a fleet. The queue still drains at about ten batches a second, since a transition makes a call for each key that it reads,
+and starts again whenever another job has written one. The next step is to serve those reads from the node's copy of the catalog, or to run the transitions on the meta, one after the other.
