@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug under "Known issues" in the README.
+// Package knownbug marks a test as expected to fail, for a bug among the manual's known issues.
 package knownbug
 
 import "testing"
@@ -10,5 +10,5 @@ func Open(t testing.TB, name string, check func() error) {
 	if err := check(); err != nil {
 		t.Skipf("expected failure, %s: %v", name, err)
 	}
-	t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of the README", name)
+	t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of the known issues", name)
 }
