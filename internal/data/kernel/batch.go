@@ -27,8 +27,8 @@ type batch struct {
 // mostBits keeps a magnitude below ten to the power of mostDigits.
 const mostBits = 59
 
-// Numbers returns the Digits that Eval would give each of the first n rows, and their Scale, if all are Known and it can
-// find them quickly. They are valid until the next call. k may be nil.
+// Numbers returns the Digits that Eval would give each of the first n rows, and their Scale, if all are Known and it
+// can find them quickly. They are valid until the next call. k may be nil.
 func (k *Kernel) Numbers(n int) (digits []int64, scale int, ok bool) {
 	if k == nil || k.batch == nil || k.Kind != Exact && k.Kind != Clock || !k.batch.run(n) {
 		return nil, 0, false
@@ -131,7 +131,8 @@ func (k *Kernel) vectorize(e sql.Expression, args []*Kernel) *batch {
 		}
 	case sql.FunctionExpression:
 		name := strings.ToLower(e.FunctionName())
-		rounds := name == "round" && (len(args) == 1 || args[1].isConstant && args[1].batch != nil) && placesOf(args) >= int64(k.typeScale())
+		rounds := name == "round" && (len(args) == 1 || args[1].isConstant && args[1].batch != nil) &&
+			placesOf(args) >= int64(k.typeScale())
 		if k.Kind == Exact && (name == "rounded" || rounds) {
 			return a.at(k.typeScale())
 		}

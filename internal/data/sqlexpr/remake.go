@@ -89,7 +89,8 @@ func Alike(ctx *sql.Context, original, remade sql.Expression) bool {
 	}
 	if a, ok := original.(*call); ok {
 		b := remade.(*call)
-		if a.name != b.name || a.format != b.format || a.hidden != b.hidden || a.digits != b.digits || a.charset != b.charset {
+		if a.name != b.name || a.format != b.format || a.hidden != b.hidden || a.digits != b.digits ||
+			a.charset != b.charset {
 			return false
 		}
 	}

@@ -59,7 +59,8 @@ type measured struct {
 	took       time.Duration
 }
 
-// measure has an operator, and all that it holds, count what they do. It finds those by their type, so that none can be forgotten.
+// measure has an operator, and all that it holds, count what they do. It finds those by their type, so that none can
+// be forgotten.
 func measure(op Operator) Operator {
 	measureWithin(reflect.Indirect(reflect.ValueOf(op)))
 	if _, ok := op.(Transparent); ok {

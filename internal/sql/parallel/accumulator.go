@@ -84,7 +84,8 @@ func (c *counter) result(to *vector, from, end int, _ bool) error {
 type adder struct {
 	*worker
 	state
-	// sums has the terms that have the sum's own scale, as far as they fit. Each group's others are in its total, if it has one.
+	// sums has the terms that have the sum's own scale, as far as they fit. Each group's others are in its total, if it
+	// has one.
 	sums   []smallSum
 	totals []*exact.Total
 	made   int
@@ -193,7 +194,8 @@ func (a *doubleAdder) result(to *vector, from, end int, final bool) error {
 		} else if final {
 			push(to, total.Count == 0, codec.FloatValue(sum+lost).Int, nil)
 		} else {
-			push(to, total.Count == 0, codec.FloatValue(sum).Int, binary.LittleEndian.AppendUint64(bytes[:0], math.Float64bits(lost)))
+			push(to, total.Count == 0, codec.FloatValue(sum).Int,
+				binary.LittleEndian.AppendUint64(bytes[:0], math.Float64bits(lost)))
 		}
 	}
 	return nil

@@ -20,7 +20,8 @@ func (j *bucketJoin) isFull(bytes int) bool {
 	return !j.room.fits(bytes) && len(j.table.next) > fewGroups
 }
 
-// join takes a build of about so many rows, and returns how many both sides had. If the build does not fit, it splits both.
+// join takes a build of about so many rows, and returns how many both sides had. If the build does not fit, it splits
+// both.
 func (j *bucketJoin) join(build, input blocks, expected int64, depth int) (rows int64, err error) {
 	built, err := j.table.load(j.worker, j.Build.shape, build, func(bytes int) error {
 		if j.isFull(bytes) {
@@ -59,8 +60,8 @@ func (j *bucketJoin) join(build, input blocks, expected int64, depth int) (rows 
 	return rows, nil
 }
 
-// joinInParts is for keys with so many rows that no split would help. It reads the input once for each part of the build
-// that fits. The input is a bucket of a split, and so has its rows in the same order each time.
+// joinInParts is for keys with so many rows that no split would help. It reads the input once for each part of the
+// build that fits. The input is a bucket of a split, and so has its rows in the same order each time.
 func (j *bucketJoin) joinInParts(build, input blocks) error {
 	var matched roaring64.Bitmap
 	readInput := func(visit func(first uint64, n int) error) error {

@@ -192,7 +192,8 @@ func (x *execution) task(s stream, slots []int) *task {
 const (
 	// bucketCount bounds the nodes that take part in a later stage. More buckets would each get too little of a run.
 	bucketCount = 256
-	// inlineBytes is how much of a stage's output may travel with its reports. The gateway does the next stage of so little alone.
+	// inlineBytes is how much of a stage's output may travel with its reports. The gateway does the next stage of so
+	// little alone.
 	inlineBytes = 256 << 10
 	// leastInline is how much one task may send so, however many there are.
 	leastInline = 4 << 10
@@ -411,6 +412,7 @@ func (s *stage) describe(t *task) string {
 		}
 	}
 	c := s.result.counts
-	return fmt.Sprintf("Stage: %s (tasks=%d, read=%d, rows=%d, size=%s, spilled=%s, time=%s)", strings.Join(slices.Compact(did), ", "),
-		s.tasks, c.Read, c.Rows, humanize.IBytes(uint64(c.Bytes)), humanize.IBytes(uint64(c.Spilled)), time.Since(s.began).Round(time.Microsecond))
+	return fmt.Sprintf("Stage: %s (tasks=%d, read=%d, rows=%d, size=%s, spilled=%s, time=%s)",
+		strings.Join(slices.Compact(did), ", "), s.tasks, c.Read, c.Rows,
+		humanize.IBytes(uint64(c.Bytes)), humanize.IBytes(uint64(c.Spilled)), time.Since(s.began).Round(time.Microsecond))
 }

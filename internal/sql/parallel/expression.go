@@ -25,7 +25,8 @@ func (w *worker) newEvaluator(e pushdown.Expr) (*evaluator, error) {
 	if err != nil {
 		return nil, leftToGateway("%v", err)
 	}
-	return &evaluator{worker: w, bound: bound, kernel: kernel.Compile(w.ctx, bound, w.frame), reads: union(pushdown.Columns(e))}, nil
+	return &evaluator{worker: w, bound: bound, kernel: kernel.Compile(w.ctx, bound, w.frame),
+		reads: union(pushdown.Columns(e))}, nil
 }
 
 // box returns a row in the engine's form.
@@ -124,7 +125,8 @@ func (e *evaluator) pushQuickly(v *vector, t *schema.Type, row int) bool {
 		push(v, true, 0, nil)
 	case k.Kind == kernel.Exact && t.Kind == schema.Decimal:
 		pushValue(v, pushdown.Decimal(k.Digits, k.Scale, t.Scale))
-	case k.Kind == kernel.Exact && k.Scale == 0 && pushdown.Holds(t, k.Digits), k.Kind == kernel.Clock && t.Kind == schema.DateTime:
+	case k.Kind == kernel.Exact && k.Scale == 0 && pushdown.Holds(t, k.Digits),
+		k.Kind == kernel.Clock && t.Kind == schema.DateTime:
 		push(v, false, k.Digits, nil)
 	case k.Kind == kernel.Clock && t.Kind == schema.Date && k.Digits%microsPerDay == 0:
 		push(v, false, k.Digits/microsPerDay, nil)
@@ -152,7 +154,8 @@ func (w *worker) newConditions(all []pushdown.Expr) (c conditions, _ error) {
 	return c, nil
 }
 
-// keep returns those of some rows that meet all, in the same memory. A condition sees only rows that met those before it.
+// keep returns those of some rows that meet all, in the same memory. A condition sees only rows that met those before
+// it.
 func (c conditions) keep(rows []int32) (_ []int32, err error) {
 	for i := 0; err == nil && len(rows) > 0 && i < len(c); i++ {
 		rows, err = c[i].keep(rows)
@@ -244,7 +247,8 @@ func (w *worker) compute(c *computing, next consumer) (consumer, error) {
 
 // isStoredAlike reports whether each codec.Value of one type means the same in another.
 func isStoredAlike(a, b *schema.Type) bool {
-	return a.Kind == b.Kind && a.Bits == b.Bits && a.Unsigned == b.Unsigned && (a.Kind != schema.Decimal || a.Scale == b.Scale)
+	return a.Kind == b.Kind && a.Bits == b.Bits && a.Unsigned == b.Unsigned &&
+		(a.Kind != schema.Decimal || a.Scale == b.Scale)
 }
 
 // feed gives the gateway's own rows to next.

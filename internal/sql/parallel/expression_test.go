@@ -27,24 +27,30 @@ var expressions = flag.Uint64("expressions", 6000, "how many seeded expressions 
 // newTestWorker has a slot for each column.
 func newTestWorker(t *testing.T, settings *pushdown.Settings, columns ...schema.Column) *worker {
 	service := &Service{Config: Config{Dir: t.TempDir()}, memory: 1 << 20, workers: 1}
-	r := &running{service: service, task: &task{Frame: &schema.Table{Columns: columns}}, account: memory.NewBudget(1 << 30).NewGuest()}
+	r := &running{service: service, task: &task{Frame: &schema.Table{Columns: columns}},
+		account: memory.NewBudget(1 << 30).NewGuest()}
 	ctx, err := settings.NewContext(t.Context())
 	require.NoError(t, err)
 	return &worker{running: r, ctx: ctx, frame: make([]*vector, len(columns))}
 }
 
-// outerForms are put around what randexpr draws: those with kernels for whole batches, and functions that travel by their recipes.
+// outerForms are put around what randexpr draws: those with kernels for whole batches, and functions that travel by
+// their recipes.
 var outerForms = []string{
-	"{N}", "{T}", "{C}", "{D}", "{N}", "{C}", "i * d + {N}", "ROUND(d * 0.19 - i, 2)", "ROUND(d)", "(1 - d) * (d + i) * d", "i * i * i * i",
-	"d > i OR NOT day < at", "i IN (1, 2, 2.5) AND d <= 2.5", "day = '2027-01-05 00:00:00'", "day > '2027-01-04 12:00:00'", "at <= DATE '2027-01-05'",
-	"@s IN ('a', 'aab')", "@s = ''", "{T} LIKE '%a%b%'", "{T} NOT LIKE 'a_'", "u + i > d", "({C}) IS TRUE", "({C}) IS FALSE", "({C}) XOR ({C})",
-	"CRC32({T})", "EXTRACT(YEAR FROM {D})", "EXTRACT(DAY FROM {T})", "EXTRACT(HOUR FROM {D})", "EXTRACT(YEAR_MONTH FROM {D})",
-	"GREATEST({N}, {N})", "LEAST({T}, {T})", "LEAST({D}, {T})", "GREATEST({N}, {T})", "LOCATE({T}, {T})", "STRCMP({T}, {T})", "FIELD({T}, {T}, {N})",
-	"FIND_IN_SET({T}, {T})", "INSTR(c, {T})", "MD5({N})", "HEX({N})", "HEX({T})", "SIGN({T})", "TRUNCATE({N}, 1)", "POW({N}, 2)", "FORMAT({N}, 2)",
-	"{N} & {N}", "UNIX_TIMESTAMP({D})", "FROM_UNIXTIME({N})", "DATEDIFF({D}, {T})", "TIMESTAMPDIFF(HOUR, {D}, {D})", "LAST_DAY({D})", "WEEK({D})",
-	"TIME({D})", "TIME_TO_SEC({D})", "TIMEDIFF({D}, {D})", "CAST({D} AS TIME)", "CAST({N} AS CHAR(3))", "CAST({T} AS BINARY)", "CAST({T} AS DATETIME)",
-	"CAST({T} AS DOUBLE)", "{D} + INTERVAL {N} MONTH", "{T} - INTERVAL 1 DAY", "{T} REGEXP 'a.'", "SUBSTRING_INDEX({T}, ' ', i)", "ELT(i, {T}, {N})",
-	"JSON_LENGTH(JSON_ARRAY({N}, {T}))", "JSON_UNQUOTE(JSON_EXTRACT(JSON_OBJECT('k', {D}), '$.k'))", "STR_TO_DATE({T}, '%Y')", "{D} BETWEEN {D} AND {T}",
+	"{N}", "{T}", "{C}", "{D}", "{N}", "{C}", "i * d + {N}", "ROUND(d * 0.19 - i, 2)", "ROUND(d)",
+	"(1 - d) * (d + i) * d", "i * i * i * i", "d > i OR NOT day < at", "i IN (1, 2, 2.5) AND d <= 2.5",
+	"day = '2027-01-05 00:00:00'", "day > '2027-01-04 12:00:00'", "at <= DATE '2027-01-05'", "@s IN ('a', 'aab')",
+	"@s = ''", "{T} LIKE '%a%b%'", "{T} NOT LIKE 'a_'", "u + i > d", "({C}) IS TRUE", "({C}) IS FALSE",
+	"({C}) XOR ({C})", "CRC32({T})", "EXTRACT(YEAR FROM {D})", "EXTRACT(DAY FROM {T})", "EXTRACT(HOUR FROM {D})",
+	"EXTRACT(YEAR_MONTH FROM {D})", "GREATEST({N}, {N})", "LEAST({T}, {T})", "LEAST({D}, {T})", "GREATEST({N}, {T})",
+	"LOCATE({T}, {T})", "STRCMP({T}, {T})", "FIELD({T}, {T}, {N})", "FIND_IN_SET({T}, {T})", "INSTR(c, {T})",
+	"MD5({N})", "HEX({N})", "HEX({T})", "SIGN({T})", "TRUNCATE({N}, 1)", "POW({N}, 2)", "FORMAT({N}, 2)", "{N} & {N}",
+	"UNIX_TIMESTAMP({D})", "FROM_UNIXTIME({N})", "DATEDIFF({D}, {T})", "TIMESTAMPDIFF(HOUR, {D}, {D})",
+	"LAST_DAY({D})", "WEEK({D})", "TIME({D})", "TIME_TO_SEC({D})", "TIMEDIFF({D}, {D})", "CAST({D} AS TIME)",
+	"CAST({N} AS CHAR(3))", "CAST({T} AS BINARY)", "CAST({T} AS DATETIME)", "CAST({T} AS DOUBLE)",
+	"{D} + INTERVAL {N} MONTH", "{T} - INTERVAL 1 DAY", "{T} REGEXP 'a.'", "SUBSTRING_INDEX({T}, ' ', i)",
+	"ELT(i, {T}, {N})", "JSON_LENGTH(JSON_ARRAY({N}, {T}))",
+	"JSON_UNQUOTE(JSON_EXTRACT(JSON_OBJECT('k', {D}), '$.k'))", "STR_TO_DATE({T}, '%Y')", "{D} BETWEEN {D} AND {T}",
 }
 
 func spell(random randexpr.Source) string {
@@ -62,8 +68,10 @@ func TestNodesGiveWhatTheRowEvaluatorGives(t *testing.T) {
 	text := schema.Type{Kind: schema.Text, Length: 40}
 	table := &schema.Table{Name: "t"}
 	for i, typ := range []schema.Type{
-		text, text, {Kind: schema.Int, Bits: 32}, {Kind: schema.Int, Bits: 64, Unsigned: true}, {Kind: schema.Decimal, Precision: 12, Scale: 3},
-		doubleType, {Kind: schema.Text, Length: 20, Collation: "utf8mb4_0900_ai_ci", Revised: true}, {Kind: schema.Date}, {Kind: schema.DateTime, Scale: 3},
+		text, text, {Kind: schema.Int, Bits: 32}, {Kind: schema.Int, Bits: 64, Unsigned: true},
+		{Kind: schema.Decimal, Precision: 12, Scale: 3},
+		doubleType, {Kind: schema.Text, Length: 20, Collation: "utf8mb4_0900_ai_ci", Revised: true}, {Kind: schema.Date},
+		{Kind: schema.DateTime, Scale: 3},
 	} {
 		table.Columns = append(table.Columns, schema.Column{Name: randexpr.Names[i], Type: typ, Nullable: true})
 		table.Visible = append(table.Visible, i)
@@ -71,7 +79,8 @@ func TestNodesGiveWhatTheRowEvaluatorGives(t *testing.T) {
 	var workers []*worker
 	for _, settings := range []pushdown.Settings{
 		{Zone: "SYSTEM", Connection: *sqltype.ConnectionOf(sql.NewEmptyContext())},
-		{Zone: "Europe/Berlin", Connection: schema.Connection{Collation: "utf8mb4_general_ci", Mode: "TRADITIONAL,NO_UNSIGNED_SUBTRACTION"}},
+		{Zone: "Europe/Berlin", Connection: schema.Connection{Collation: "utf8mb4_general_ci",
+			Mode: "TRADITIONAL,NO_UNSIGNED_SUBTRACTION"}},
 	} {
 		settings.Now = time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
 		workers = append(workers, newTestWorker(t, &settings, table.Columns...))

@@ -78,7 +78,8 @@ func (w *worker) newGrouper(spec *grouping, most int) *grouper {
 			g.collated = append(g.collated, i)
 		}
 	}
-	g.kept, g.views, g.results = make([]vector, len(g.carried)), make([]vector, len(w.frame)), make([]vector, len(spec.States))
+	g.kept, g.views, g.results = make([]vector, len(g.carried)), make([]vector, len(w.frame)),
+		make([]vector, len(spec.States))
 	for _, s := range spec.States {
 		g.accumulators = append(g.accumulators, w.newAccumulator(s))
 	}

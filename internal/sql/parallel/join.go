@@ -67,7 +67,8 @@ func (x *execution) planJoin(j *Join, need []int) (stream, error) {
 		t.fills, t.rows = append(t.fills, input.Fills()), append(t.rows, rows)
 	}
 	for _, pair := range j.Equal {
-		t.pending = append(t.pending, joinCondition{pushdown.Apply("Equals", pushdown.Column(pair[0]), pushdown.Column(pair[1])), true})
+		t.pending = append(t.pending, joinCondition{pushdown.Apply("Equals", pushdown.Column(pair[0]),
+			pushdown.Column(pair[1])), true})
 	}
 	for _, condition := range j.Conditions {
 		t.pending = append(t.pending, joinCondition{Expr: condition})
@@ -215,7 +216,8 @@ func (x *execution) planMatch(m *Match, need []int) (stream, error) {
 	if err != nil {
 		return outer, err
 	}
-	return x.probe(outer, need, rows, build, probing{Keys: m.OuterKeys, Conditions: m.Conditions, Outer: true, Mark: m.Mark})
+	return x.probe(outer, need, rows, build, probing{Keys: m.OuterKeys, Conditions: m.Conditions, Outer: true,
+		Mark: m.Mark})
 }
 
 const (

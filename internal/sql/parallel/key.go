@@ -27,7 +27,9 @@ type keys struct {
 }
 
 func (w *worker) newKeys(slots []int) *keys {
-	k := &keys{rowLayout: w.layout(slots), frame: w.frame, own: make([]vector, len(slots)), values: make([]*vector, len(slots))}
+	k := &keys{
+		rowLayout: w.layout(slots), frame: w.frame, own: make([]vector, len(slots)), values: make([]*vector, len(slots)),
+	}
 	for _, slot := range slots {
 		k.types = append(k.types, w.typeOf(slot))
 	}

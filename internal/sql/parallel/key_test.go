@@ -22,7 +22,10 @@ func fixed(scale int) schema.Type {
 	return schema.Type{Kind: schema.Decimal, Precision: 65, Scale: scale}
 }
 
-var unsignedType, textType = schema.Type{Kind: schema.Int, Bits: 64, Unsigned: true}, schema.Type{Kind: schema.Text, Length: 999}
+var (
+	unsignedType = schema.Type{Kind: schema.Int, Bits: 64, Unsigned: true}
+	textType     = schema.Type{Kind: schema.Text, Length: 999}
+)
 
 // load returns a worker whose only slot has the values.
 func load(t *testing.T, typ schema.Type, values ...any) *worker {
@@ -44,9 +47,11 @@ func TestKeysAreTheSameOnlyWhereValuesAreEqual(t *testing.T) {
 	midnight := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
 	for _, classes := range [][][]typed{{
 		{{countType, int64(0)}, {fixed(2), decimal("0.00")}, {fixed(2), decimal("-0.0")}, {unsignedType, uint64(0)}},
-		{{countType, int64(100)}, {fixed(2), decimal("100.00")}, {fixed(0), decimal("1E2")}, {fixed(30), decimal("100.000000000000000000000000000000")}},
+		{{countType, int64(100)}, {fixed(2), decimal("100.00")}, {fixed(0), decimal("1E2")},
+			{fixed(30), decimal("100.000000000000000000000000000000")}},
 		{{fixed(1), decimal("1.5")}, {fixed(4), decimal("1.500000000")}, {fixed(2), decimal("1.5000000000000000000000")}},
-		{{countType, int64(15)}}, {{fixed(2), decimal("0.15")}}, {{countType, int64(-1)}}, {{countType, nil}, {fixed(2), nil}},
+		{{countType, int64(15)}}, {{fixed(2), decimal("0.15")}}, {{countType, int64(-1)}},
+		{{countType, nil}, {fixed(2), nil}},
 		{{unsignedType, uint64(math.MaxUint64)}, {fixed(1), decimal("18446744073709551615.0")}},
 		{{fixed(1), decimal("1844674407370955161.5")}},
 		{{countType, int64(math.MinInt64)}, {fixed(1), decimal("-9223372036854775808.0")}},
@@ -56,7 +61,8 @@ func TestKeysAreTheSameOnlyWhereValuesAreEqual(t *testing.T) {
 		{{schema.Type{Kind: schema.Date}, midnight}, {schema.Type{Kind: schema.DateTime}, midnight}},
 		{{schema.Type{Kind: schema.DateTime, Scale: 6}, midnight.Add(time.Microsecond)}},
 	}, {
-		{{textType, ""}, {schema.Type{Kind: schema.Binary}, []byte{}}}, {{textType, nil}}, {{textType, "\x00"}}, {{textType, " "}},
+		{{textType, ""}, {schema.Type{Kind: schema.Binary}, []byte{}}}, {{textType, nil}}, {{textType, "\x00"}},
+		{{textType, " "}},
 	}} {
 		var table keyTable
 		for number, class := range classes {
@@ -75,14 +81,18 @@ var ordered = []struct {
 	typ    schema.Type
 	values []any
 }{
-	{countType, []any{nil, int64(math.MinInt64), int64(-257), int64(-256), int64(-255), int64(-1), int64(0), int64(255), int64(256), int64(math.MaxInt64)}},
+	{countType, []any{nil, int64(math.MinInt64), int64(-257), int64(-256), int64(-255), int64(-1), int64(0), int64(255),
+		int64(256), int64(math.MaxInt64)}},
 	{unsignedType, []any{nil, uint64(0), uint64(math.MaxInt64), uint64(math.MaxInt64 + 1), uint64(math.MaxUint64)}},
 	{doubleType, []any{nil, -math.MaxFloat64, -1.5, -5e-324, 0.0, 5e-324, 1.0, math.MaxFloat64}},
 	{fixed(2), []any{
-		nil, decimal("-99999999999999999999999.00"), decimal("-92233720368547758.09"), decimal("-92233720368547758.07"), decimal("-2.5"), decimal("-2.49"),
-		decimal("0.00"), decimal("2"), decimal("2.01"), decimal("2.100000000"), decimal("92233720368547758.07"), decimal("92233720368547758.08"),
+		nil, decimal("-99999999999999999999999.00"), decimal("-92233720368547758.09"), decimal("-92233720368547758.07"),
+		decimal("-2.5"), decimal("-2.49"),
+		decimal("0.00"), decimal("2"), decimal("2.01"), decimal("2.100000000"), decimal("92233720368547758.07"),
+		decimal("92233720368547758.08"),
 	}},
-	{textType, []any{nil, "", "\x00", "\x00\x00", "\x00a", "\x01", "a", "a\x00", "ab", string(bytes.Repeat([]byte("z"), 244)), string(bytes.Repeat([]byte("z"), 245))}},
+	{textType, []any{nil, "", "\x00", "\x00\x00", "\x00a", "\x01", "a", "a\x00", "ab",
+		string(bytes.Repeat([]byte("z"), 244)), string(bytes.Repeat([]byte("z"), 245))}},
 }
 
 func TestSortKeysAreInTheOrderOfTheirValues(t *testing.T) {

@@ -34,7 +34,8 @@ func (r *run) start(bucket int) uint32 {
 	return r.Ends[bucket-1]
 }
 
-// output is the rows that a task has written on one node. They stay in memory while there is room, and the rest go to a file.
+// output is the rows that a task has written on one node. They stay in memory while there is room, and the rest go to
+// a file.
 type output struct {
 	service  *Service
 	account  *memory.Account
@@ -223,7 +224,9 @@ type writer struct {
 
 func (w *worker) newWriter(out *output, s shape, depth int) *writer {
 	room := w.newRoom(min(w.service.buffer(), 4*longestRun))
-	return &writer{rowLayout: w.layout(s.Slots), out: out, keys: w.newKeys(s.Keys), room: room, count: s.Buckets, depth: depth}
+	return &writer{
+		rowLayout: w.layout(s.Slots), out: out, keys: w.newKeys(s.Keys), room: room, count: s.Buckets, depth: depth,
+	}
 }
 
 func (w *writer) add(n int) error {

@@ -220,7 +220,9 @@ func (g *Group) Fills() []int {
 
 // union gives each slot once, in order. It leaves out -1, which stands for none.
 func union(lists ...[]int) []int {
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...)))), func(slot int) bool { return slot < 0 })
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...)))), func(slot int) bool {
+		return slot < 0
+	})
 }
 
 func without(slots []int, others ...int) []int {

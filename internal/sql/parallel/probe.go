@@ -12,7 +12,8 @@ type probing struct {
 	Keys       []int
 	Build      relation
 	Conditions []pushdown.Expr
-	// Outer also gives the rows that have no match. Mark, unless it is -1, then has each row given once, with whether it has any.
+	// Outer also gives the rows that have no match. Mark, unless it is -1, then has each row given once, with whether it
+	// has any.
 	Outer bool
 	Mark  int
 	// Partitioned says that the task's input is in the same buckets as Build. Otherwise each node holds all of Build.

@@ -28,7 +28,9 @@ type scanner struct {
 }
 
 func (w *worker) newScanner(scan *Scan, next consumer) (_ *scanner, err error) {
-	s := &scanner{worker: w, Scan: scan, codec: codec.New(scan.Filter.Table), vectors: make([]vector, len(scan.Slots)), next: next}
+	s := &scanner{
+		worker: w, Scan: scan, codec: codec.New(scan.Filter.Table), vectors: make([]vector, len(scan.Slots)), next: next,
+	}
 	for _, slot := range scan.Slots {
 		s.want = append(s.want, slot >= 0)
 	}

@@ -215,7 +215,9 @@ func (s *Service) open(ctx context.Context, p piece, b buckets) blocks {
 	} else if out, ok := s.held.Load(p.ID); ok && !s.Spill {
 		return out.(*output).read(ctx, b)
 	}
-	answer := sync.OnceValues(func() (io.ReadCloser, error) { return pullRows.Open(ctx, s.Client, p.Addr, pullRequest{p.ID, b}) })
+	answer := sync.OnceValues(func() (io.ReadCloser, error) {
+		return pullRows.Open(ctx, s.Client, p.Addr, pullRequest{p.ID, b})
+	})
 	go answer() //nolint:errcheck // pull asks again
 	return func(visit func([]byte) error) error { return pull(ctx, p, answer, visit) }
 }

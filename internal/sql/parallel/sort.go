@@ -106,7 +106,8 @@ func (s *sorter) addRow(row int) error {
 	}
 	var head [16]byte
 	copy(head[:], s.records[at:])
-	s.entries = append(s.entries, entry{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), uint32(at), uint32(len(s.records))})
+	s.entries = append(s.entries, entry{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), uint32(at),
+		uint32(len(s.records))})
 	return nil
 }
 
@@ -184,7 +185,9 @@ func (s *sorter) drain() (err error) {
 		spills := s.spills
 		s.spills, s.records, s.entries = nil, nil, nil
 		err = sorting.Merge(s.ctx, sorting.Config{
-			Dir: s.service.Dir, Memory: func() int64 { return int64(2 * (s.room.held + leastRoom)) }, MaxOpen: func() int { return mostOpen },
+			Dir:     s.service.Dir,
+			Memory:  func() int64 { return int64(2 * (s.room.held + leastRoom)) },
+			MaxOpen: func() int { return mostOpen },
 		}, spills, take)
 	}
 	if err != nil && !errors.Is(err, enough) {

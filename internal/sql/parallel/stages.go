@@ -9,7 +9,8 @@ import (
 	"bulkhead/internal/sql/pushdown"
 )
 
-// plan runs the stages that a node of the plan needs finished, and returns the one that gives its rows, with the needed slots.
+// plan runs the stages that a node of the plan needs finished, and returns the one that gives its rows, with the
+// needed slots.
 func (x *execution) plan(node Node, need []int) (s stream, err error) {
 	switch n := node.(type) {
 	case *Scan:
@@ -115,8 +116,9 @@ func (x *execution) sumType(argument int) schema.Type {
 	return schema.Type{Kind: schema.Decimal, Precision: types.DecimalTypeMaxPrecision, Scale: t.Scale}
 }
 
-// The last digits of a sum of DOUBLEs depend on the order of its terms. MySQL adds them in the order of the index that it
-// reads, which the nodes cannot. fewDoubles take the gateway about a tenth of a second to add so. See journal/dialect.md.
+// The last digits of a sum of DOUBLEs depend on the order of its terms. MySQL adds them in the order of the index that
+// it reads, which the nodes cannot. fewDoubles take the gateway about a tenth of a second to add so. See
+// journal/dialect.md.
 const fewDoubles = 100_000
 
 func (x *execution) group(s stream, spec *grouping) (stream, error) {
@@ -143,7 +145,8 @@ func (x *execution) deduplicate(s stream, spec *grouping, distinct [][]int) (str
 				copies[[2]int{set, slot}] = slot
 			} else if !known {
 				copied := x.AddSlot(x.Frame.Columns[slot].Type)
-				s, owned[set], copies[[2]int{set, slot}] = s.compute(copied, pushdown.Column(slot)), append(owned[set], copied), copied
+				s = s.compute(copied, pushdown.Column(slot))
+				owned[set], copies[[2]int{set, slot}] = append(owned[set], copied), copied
 			}
 			own = append(own, copies[[2]int{set, slot}])
 		}

@@ -17,7 +17,8 @@ import (
 	"bulkhead/internal/sql/pushdown"
 )
 
-// task is one node's part of a stage. Its input is a Scan of some Shards, some Units of a relation, or the gateway's rows.
+// task is one node's part of a stage. Its input is a Scan of some Shards, some Units of a relation, or the gateway's
+// rows.
 type task struct {
 	Settings *pushdown.Settings
 	Frame    *schema.Table
@@ -84,7 +85,8 @@ type counts struct {
 }
 
 func (c *counts) add(other counts) {
-	*c = counts{c.Read + other.Read, c.Rows + other.Rows, c.Bytes + other.Bytes, c.Spilled + other.Spilled, c.Doubles + other.Doubles}
+	*c = counts{c.Read + other.Read, c.Rows + other.Rows, c.Bytes + other.Bytes, c.Spilled + other.Spilled,
+		c.Doubles + other.Doubles}
 }
 
 // running is a task under way.
@@ -104,7 +106,9 @@ type running struct {
 
 // run does a task, whose output the caller must close. Only a guest's workers take turns with those of other tasks.
 func (s *Service) run(ctx context.Context, t *task, guest bool) (report, *output, error) {
-	r := &running{service: s, task: t, account: cmp.Or(t.account, s.Budget.NewGuest()), tables: make([]*joinTable, len(t.Steps))}
+	r := &running{
+		service: s, task: t, account: cmp.Or(t.account, s.Budget.NewGuest()), tables: make([]*joinTable, len(t.Steps)),
+	}
 	r.out = &output{service: s, account: r.account, isResult: t.IsResult}
 	err := r.withWorker(ctx, func(w *worker) error {
 		if err := w.loadBroadcasts(); err != nil {
@@ -128,7 +132,8 @@ func (s *Service) run(ctx context.Context, t *task, guest bool) (report, *output
 
 func (r *running) units() int { return max(len(r.task.Shards)+len(r.task.Units), 1) }
 
-// work does units until none is left. While other tasks wait for a turn, it ends its worker after each, to free that memory.
+// work does units until none is left. While other tasks wait for a turn, it ends its worker after each, to free that
+// memory.
 func (r *running) work(ctx context.Context, takesTurns bool) (err error) {
 	turns := r.service.turns
 	for err == nil && r.taken.Load() < int64(r.units()) {
@@ -204,13 +209,14 @@ func (w *worker) loadBroadcasts() error {
 		}
 		build, size := &s.Probe.Build, 0
 		w.tables[i] = s.newJoinTable()
-		rows, err := w.tables[i].load(w, build.shape, w.service.read(w.ctx, build, buckets{0, build.Buckets}), func(bytes int) error {
-			size = bytes
-			if !room.fits(held+bytes) && bytes > leastRoom {
-				return errNoRoom
-			}
-			return nil
-		})
+		rows, err := w.tables[i].load(w, build.shape, w.service.read(w.ctx, build, buckets{0, build.Buckets}),
+			func(bytes int) error {
+				size = bytes
+				if !room.fits(held+bytes) && bytes > leastRoom {
+					return errNoRoom
+				}
+				return nil
+			})
 		if err != nil {
 			return err
 		} else if rows != build.Rows {
@@ -276,7 +282,8 @@ func (w *worker) connect() (doUnit func(int) error, err error) {
 		}), nil
 	}
 	reader := w.newRowReader(t.Input.Slots)
-	return w.counting(func(b buckets) (int64, error) { return reader.readAll(w.service.read(w.ctx, t.Input, b), next) }), nil
+	return w.counting(func(b buckets) (int64, error) { return reader.readAll(w.service.read(w.ctx, t.Input, b), next) }),
+		nil
 }
 
 func (w *worker) counting(read func(buckets) (rows int64, _ error)) func(unit int) error {

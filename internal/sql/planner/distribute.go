@@ -28,9 +28,9 @@ const (
 
 // distribution decides, each time that a query runs, whether all nodes do its work.
 //
-// Nothing tells how many rows a condition keeps. So the gateway begins by itself, and counts what that costs. Once it has
-// spent about what the nodes would, or is likely to, it stops and leaves the query to them. That is never more than a few
-// times slower than the better choice, and costs a small statement nothing.
+// Nothing tells how many rows a condition keeps. So the gateway begins by itself, and counts what that costs. Once it
+// has spent about what the nodes would, or is likely to, it stops and leaves the query to them. That is never more
+// than a few times slower than the better choice, and costs a small statement nothing.
 type distribution struct {
 	*binder
 	q *query
@@ -78,10 +78,13 @@ func (d *distribution) joinsQuery() bool {
 	})
 }
 
-// carriesOnlyKeys reports whether it makes no difference which row stands for a group. If it does, MySQL takes the first.
+// carriesOnlyKeys reports whether it makes no difference which row stands for a group. If it does, MySQL takes the
+// first.
 func (d *distribution) carriesOnlyKeys() bool {
 	keys := executor.Slots(d.q.groupBy...)
-	return !d.q.isGrouped() || !slices.ContainsFunc(d.needed(d.q), func(slot int) bool { return !slices.Contains(keys, slot) })
+	return !d.q.isGrouped() || !slices.ContainsFunc(d.needed(d.q), func(slot int) bool {
+		return !slices.Contains(keys, slot)
+	})
 }
 
 func subqueriesOf(expressions ...sql.Expression) (found []*executor.Subquery) {

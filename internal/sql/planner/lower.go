@@ -58,7 +58,8 @@ func (d *distribution) lower(ctx *sql.Context, frame sql.Row, upTo level) (_ par
 			}
 		}
 		l.plan.Order = l.sortKeys(&root, q.order)
-		if d.scan != nil && len(q.order) > 0 && !q.isGrouped() && !q.distinct && l.isScanned(root) { // so that pages fit together
+		if d.scan != nil && len(q.order) > 0 && !q.isGrouped() && !q.distinct &&
+			l.isScanned(root) { // so that pages fit together
 			l.scans[0].RowKey = l.plan.AddSlot(backend.BytesType)
 			ties = []int{l.scans[0].RowKey}
 		}
@@ -164,7 +165,9 @@ func (l *lowering) union(u *union) parallel.Node {
 	if u.part != nil {
 		return l.tableOr(func() parallel.Node { return l.project(l.table(u.part), u.project) }, u.project, u.slots)
 	}
-	var node parallel.Node = &parallel.Append{Inputs: []parallel.Node{l.union(u.sides[0]), l.union(u.sides[1])}, Slots: u.slots}
+	var node parallel.Node = &parallel.Append{
+		Inputs: []parallel.Node{l.union(u.sides[0]), l.union(u.sides[1])}, Slots: u.slots,
+	}
 	if u.keys == nil {
 		return node
 	}
@@ -229,7 +232,8 @@ func (l *lowering) group(q *query, node parallel.Node, keys []int) parallel.Node
 	for _, a := range q.aggregates {
 		lowered := parallel.Aggregate{Func: funcOf(a.Function), Slot: l.declare(a.Slot), Argument: -1}
 		stayUnless(lowered.Func != "")
-		if argument := sqlexpr.Picked(a.Function.(sql.Expression).Children()[0]); lowered.Func != parallel.Count || argument != one {
+		if argument := sqlexpr.Picked(a.Function.(sql.Expression).Children()[0]); lowered.Func != parallel.Count ||
+			argument != one {
 			lowered.Argument = l.slotOf(&node, argument)
 		}
 		lowered.Distinct = l.slotsOf(&node, a.Distinct)
@@ -308,7 +312,8 @@ func (l *lowering) expr(node *parallel.Node, e sql.Expression) pushdown.Expr {
 	return described
 }
 
-// constant works out what is the same for all rows. If that fails or warns, the gateway's plan decides whether any row meets it.
+// constant works out what is the same for all rows. If that fails or warns, the gateway's plan decides whether any row
+// meets it.
 func (l *lowering) constant(e sql.Expression) (pushdown.Expr, bool) {
 	if !sqlexpr.IsValue(e) {
 		return pushdown.Expr{}, false

@@ -43,10 +43,13 @@ func (l *lowering) joins(e sql.Expression) bool {
 
 // isCorrelated reports whether an expression has a subquery whose rows depend on the row.
 func (l *lowering) isCorrelated(e sql.Expression) bool {
-	return slices.ContainsFunc(subqueriesOf(e), func(s *executor.Subquery) bool { return !s.Constant && len(l.varying(s)) > 0 })
+	return slices.ContainsFunc(subqueriesOf(e), func(s *executor.Subquery) bool {
+		return !s.Constant && len(l.varying(s)) > 0
+	})
 }
 
-// relation gives the rows of some members that meet some conditions. Correlated subqueries come last, when fewest are left.
+// relation gives the rows of some members that meet some conditions. Correlated subqueries come last, when fewest are
+// left.
 func (l *lowering) relation(r *relation, conditions []sql.Expression) parallel.Node {
 	last, pending := partition(splitAll(l.ctx, conditions), l.isCorrelated)
 	for _, condition := range pending {
@@ -126,7 +129,8 @@ func (l *lowering) source(t *source, conditions []sql.Expression) (input paralle
 	case t.table != nil:
 		input = l.stored(t, conditions)
 	case t.query != nil:
-		input.Node = l.tableOr(func() parallel.Node { return l.project(l.table(t.query), t.plan.(*executor.Project)) }, t.plan, filled(t))
+		input.Node = l.tableOr(func() parallel.Node { return l.project(l.table(t.query), t.plan.(*executor.Project)) },
+			t.plan, filled(t))
 		input.Unique = l.groupKeys(t)
 	default:
 		input.Node = l.gatewayRows(t.plan, filled(t))
@@ -162,7 +166,9 @@ func (l *lowering) groupKeys(t *source) [][]int {
 	project := t.plan.(*executor.Project)
 	var slots []int
 	for _, key := range t.query.groupBy {
-		at := slices.IndexFunc(project.Values, func(e sql.Expression) bool { return l.columnOf(key) != nil && l.columnOf(e) == l.columnOf(key) })
+		at := slices.IndexFunc(project.Values, func(e sql.Expression) bool {
+			return l.columnOf(key) != nil && l.columnOf(e) == l.columnOf(key)
+		})
 		if at < 0 {
 			return nil
 		}
@@ -203,7 +209,8 @@ func (l *lowering) conditions(slots []int, all []sql.Expression) (described []pu
 }
 
 // join checks those of some conditions that its inputs decide without another join, and returns the others.
-func (l *lowering) join(inputs []parallel.JoinInput, conditions []sql.Expression, partial bool) (_ parallel.Node, others []sql.Expression) {
+func (l *lowering) join(inputs []parallel.JoinInput, conditions []sql.Expression, partial bool) (_ parallel.Node,
+	others []sql.Expression) {
 	stayUnless(len(inputs) > 0)
 	j := &parallel.Join{Inputs: inputs, Partial: partial}
 	fills := j.Fills()
@@ -225,12 +232,14 @@ func (l *lowering) join(inputs []parallel.JoinInput, conditions []sql.Expression
 }
 
 // keysBetween has two nodes compute the sides of the equalities between them, and returns the other conditions.
-func (l *lowering) keysBetween(a, b *parallel.Node, conditions []sql.Expression) (aKeys, bKeys []int, others []sql.Expression) {
+func (l *lowering) keysBetween(a, b *parallel.Node, conditions []sql.Expression) (aKeys, bKeys []int,
+	others []sql.Expression) {
 	aFills, bFills := (*a).Fills(), (*b).Fills()
 	isOf := func(e sql.Expression, fills []int) bool { return len(l.varying(e)) > 0 && l.decidedBy(fills)(e) }
 	for _, condition := range conditions {
 		var left, right sql.Expression
-		if equals, ok := condition.(*expression.Equals); ok && !l.joins(condition) && sqlexpr.Hashable(l.ctx, equals.Left(), equals.Right()) {
+		if equals, ok := condition.(*expression.Equals); ok && !l.joins(condition) &&
+			sqlexpr.Hashable(l.ctx, equals.Left(), equals.Right()) {
 			if left, right = equals.Left(), equals.Right(); !isOf(left, aFills) {
 				left, right = right, left
 			}
@@ -282,13 +291,16 @@ func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth
 }
 
 // scalar is for a subquery that has at most one row for each outer one: an aggregate, or a row that a unique key finds.
-func (l *lowering) scalar(node *parallel.Node, q *query, inner parallel.Node, conditions []sql.Expression, o *output) int {
+func (l *lowering) scalar(node *parallel.Node, q *query, inner parallel.Node, conditions []sql.Expression,
+	o *output) int {
 	if !q.isGrouped() {
 		stayUnless(len(q.from.tables) == 1 && q.from.tables[0].table != nil)
 		l.output(&inner, o)
 		m, t := l.match(*node, inner, conditions, -1), q.from.tables[0]
 		stayUnless(slices.ContainsFunc(t.table.UniqueKeys(), func(ordinals []int) bool {
-			return !slices.ContainsFunc(ordinals, func(ordinal int) bool { return !slices.Contains(m.InnerKeys, t.columns[ordinal].slot) })
+			return !slices.ContainsFunc(ordinals, func(ordinal int) bool {
+				return !slices.Contains(m.InnerKeys, t.columns[ordinal].slot)
+			})
 		}))
 		*node = m
 		return l.declare(o.slot)
@@ -299,7 +311,9 @@ func (l *lowering) scalar(node *parallel.Node, q *query, inner parallel.Node, co
 	m.Inner, *node = group, m
 	for _, a := range group.Aggregates {
 		if a.Func == parallel.Count { // which is 0 of no rows
-			*node = &parallel.Compute{Input: *node, Slot: a.Slot, Value: pushdown.Apply("ifnull()", pushdown.Column(a.Slot), pushdown.Integer(0))}
+			*node = &parallel.Compute{
+				Input: *node, Slot: a.Slot, Value: pushdown.Apply("ifnull()", pushdown.Column(a.Slot), pushdown.Integer(0)),
+			}
 		}
 	}
 	l.output(node, o)

@@ -12,10 +12,11 @@ import (
 	"bulkhead/internal/sql/table"
 )
 
-// Extreme returns what reads one row from an end of the primary key, if a grouping of the scan is only the MIN or MAX of
-// that key's first column. Otherwise it returns nil.
+// Extreme returns what reads one row from an end of the primary key, if a grouping of the scan is only the MIN or MAX
+// of that key's first column. Otherwise it returns nil.
 func (s *Scan) Extreme(group *executor.Group) executor.Operator {
-	if len(s.Conditions)+len(group.Keys)+len(group.Slots) > 0 || len(group.Aggregates) != 1 || s.index.position != 0 || s.Table.access.Lock {
+	if len(s.Conditions)+len(group.Keys)+len(group.Slots) > 0 || len(group.Aggregates) != 1 || s.index.position != 0 ||
+		s.Table.access.Lock {
 		return nil
 	}
 	_, isMin := group.Aggregates[0].Function.(*aggregation.Min)

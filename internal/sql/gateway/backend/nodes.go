@@ -28,7 +28,8 @@ func (t *Table) StoredType(ordinal int) (_ schema.Type, ok bool) {
 	return t.stored.Columns[position].Type, !t.isZoned(position)
 }
 
-// A row that comes to the gateway is the unit of executor.Spend. To ask one shard costs keyCost, and to ask all rangeCost.
+// A row that comes to the gateway is the unit of executor.Spend. To ask one shard costs keyCost, and to ask all
+// rangeCost.
 const keyCost, rangeCost = 200, 1000
 
 func (s *Scan) openingCost() int {
@@ -46,8 +47,8 @@ func (t *Table) nodesScan(stored table.Table) *parallel.Scan {
 	}
 }
 
-// OnNodes returns what reads at least the scan's rows where they are. It is nil if they are few and an index finds them,
-// or if only the gateway can read them.
+// OnNodes returns what reads at least the scan's rows where they are. It is nil if they are few and an index finds
+// them, or if only the gateway can read them.
 func (s *Scan) OnNodes(ctx *sql.Context, frame sql.Row) (*parallel.Scan, error) {
 	stored, err := s.Table.reader(ctx)
 	if err != nil {

@@ -28,7 +28,8 @@ func (s *Scan) KeepFirst(by []executor.SortKey, count int) bool {
 	isOdd := func(position int) bool {
 		return s.Table.isZoned(position) || s.Table.stored.Columns[position].Type.Kind == schema.JSON
 	}
-	if positions, ok := s.sortedColumns(by); ok && count <= mostTop && !s.Table.access.Lock && !slices.ContainsFunc(positions, isOdd) {
+	if positions, ok := s.sortedColumns(by); ok && count <= mostTop && !s.Table.access.Lock &&
+		!slices.ContainsFunc(positions, isOdd) {
 		s.top = &top{positions: positions, count: count}
 		for _, key := range by {
 			s.top.descending = append(s.top.descending, key.Descending)
@@ -40,7 +41,8 @@ func (s *Scan) KeepFirst(by []executor.SortKey, count int) bool {
 // mostTop is the most rows that are worth fetching by their keys.
 const mostTop = 4096
 
-// firstRows has the nodes find the first rows of a path, and returns the path to just those. If they cannot, it returns the whole.
+// firstRows has the nodes find the first rows of a path, and returns the path to just those. If they cannot, it
+// returns the whole.
 // Equal rows go by their keys, so pages fit together.
 func (s *Scan) firstRows(ctx *sql.Context, stored table.Table, path table.Path, frame sql.Row) (table.Path, error) {
 	filter, ok := s.pushed(ctx, frame)
@@ -48,7 +50,9 @@ func (s *Scan) firstRows(ctx *sql.Context, stored table.Table, path table.Path, 
 		return path, nil
 	}
 	// The slots are the table's own positions, as the filter has them.
-	q := parallel.Query{Settings: filter.Settings, Frame: &schema.Table{Columns: slices.Clone(s.Table.stored.Columns)}, First: s.top.count}
+	q := parallel.Query{
+		Settings: filter.Settings, Frame: &schema.Table{Columns: slices.Clone(s.Table.stored.Columns)}, First: s.top.count,
+	}
 	q.Account = session.Of(ctx).Account()
 	scan := s.Table.nodesScan(stored)
 	for _, position := range slices.Concat(s.top.positions, pushdown.Columns(filter.Conditions...)) {
@@ -63,7 +67,9 @@ func (s *Scan) firstRows(ctx *sql.Context, stored table.Table, path table.Path, 
 		key := parallel.SortKey{Slot: position, Descending: s.top.descending[i]}
 		if t := s.Table.stored.Columns[position].Type; t.Kind == schema.Text && t.Collation != "" {
 			key.Slot = q.AddSlot(BytesType)
-			q.Root = &parallel.Compute{Input: q.Root, Slot: key.Slot, Value: pushdown.Apply(t.Weights()+"()", pushdown.Column(position))}
+			q.Root = &parallel.Compute{
+				Input: q.Root, Slot: key.Slot, Value: pushdown.Apply(t.Weights()+"()", pushdown.Column(position)),
+			}
 		}
 		q.Order = append(q.Order, key)
 	}
