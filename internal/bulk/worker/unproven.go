@@ -25,7 +25,7 @@ func (c *checker) prove() error {
 	}
 	table := codec.New(t.AsConstrained())
 	for _, constraint := range t.Unproven.Constraints {
-		breaking, err := encode.NewSelection(table, constraint.BrokenBy)
+		breaking, err := encode.NewBreach(table, constraint)
 		if err != nil {
 			return err
 		}
@@ -34,10 +34,8 @@ func (c *checker) prove() error {
 			continue
 		}
 		err = c.store.ScanBatches(c.ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
-			return breaking.Each(rows, func(broken *columns.Batch, _ int) error {
-				if broken.Len == 0 {
-					return nil
-				} else if key := table.DescribePrimaryOf(broken, 0); key != "" {
+			return breaking.Find(rows, func(broken *columns.Batch) error {
+				if key := table.DescribePrimaryOf(broken, 0); key != "" {
 					return fault.AboutStored(constraint.Violation("the row with primary key " + key))
 				}
 				return constraint.Violation("a row")
@@ -72,17 +70,12 @@ func (b *builder) keepToUnproven(ctx context.Context, claimed *schema.Table) err
 	}
 	table := codec.New(claimed.AsConstrained())
 	for _, constraint := range claimed.Unproven.Constraints {
-		breaking, err := encode.NewSelection(table, constraint.BrokenBy)
+		breaking, err := encode.NewBreach(table, constraint)
 		if err != nil {
 			return err
 		}
 		judge := func(rows *columns.Batch) error {
-			broken := false
-			err := breaking.Each(rows, func(matches *columns.Batch, _ int) error {
-				broken = broken || matches.Len > 0
-				return nil
-			})
-			if broken || err != nil {
+			if breaking.Find(rows, func(*columns.Batch) error { return errEnough }) != nil {
 				return fault.New(fault.SchemaChanged, "a row breaks the %s, which is being added", constraint).WithCode(codeCheckViolated)
 			}
 			return yield.Pause(ctx)

@@ -22,6 +22,8 @@ type Constraint struct {
 	// Name is the CHECK's or the column's.
 	Name    string `json:"name"`
 	NotNull bool   `json:"not_null,omitempty"`
+	// Check is the expression of a CHECK.
+	Check string `json:"check,omitempty"`
 	// BrokenBy picks the rows that break it.
 	BrokenBy Condition `json:"broken_by"`
 }
@@ -58,19 +60,20 @@ func (t *Table) HasCheck(c Check) bool {
 // unproven returns what final demands of the rows and old does not, or nil. Its conditions have the given settings.
 func unproven(old, final *Table, settings Condition) *Unproven {
 	u := Unproven{Columns: slices.Clone(final.Columns), Visible: final.Visible}
-	add := func(name string, notNull bool, brokenBy string) {
-		settings.Expression = brokenBy
-		u.Constraints = append(u.Constraints, Constraint{Name: name, NotNull: notNull, BrokenBy: settings})
+	add := func(c Constraint, brokenBy string) {
+		c.BrokenBy = settings
+		c.BrokenBy.Expression = brokenBy
+		u.Constraints = append(u.Constraints, c)
 	}
 	for position, was := range old.Columns {
 		if is := final.Columns[position]; was.Nullable && !is.Nullable && !is.Dropped {
 			u.Columns[position].Nullable = true // or the test for NULL could be folded away
-			add(is.Name, true, "`"+strings.ReplaceAll(is.Name, "`", "``")+"` IS NULL")
+			add(Constraint{Name: is.Name, NotNull: true}, "`"+strings.ReplaceAll(is.Name, "`", "``")+"` IS NULL")
 		}
 	}
 	for _, check := range final.Checks {
 		if !old.HasCheck(check) {
-			add(check.Name, false, "NOT ("+check.Expression+")")
+			add(Constraint{Name: check.Name, Check: check.Expression}, "NOT ("+check.Expression+")")
 		}
 	}
 	if u.Constraints == nil {
