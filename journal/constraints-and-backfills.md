@@ -15,6 +15,9 @@ The job is an index build with nothing to fill. Its claim makes the constraint *
 | Loads that publish after the scan | They are judged as above | Holding the table during the scan stops batches for as long as that takes. Scanning only what has changed needs a second kind of scan. |
 | A statement that also renames or adds a column | The unproven constraint carries the final columns, and rows are decoded with those | Refusing it would refuse Django's `ADD COLUMN … CHECK (n >= 0)`. |
 
+The scan first gave each row to the engine as `NOT (check)`, and took 1.1 times an import's time. It now asks the imports' kernels and stored tests whether a whole batch is sound (e038a42b).
+On 6 million rows two CHECKs went from 16.1 and 9.9 CPU s to 0.9 each, in one run, where the import took 10.
+
 The simulation does not add constraints. Its steps are those of a build, and `test/fence` shows the two new guards by their mutations.
 
 ## UPDATE and INSERT … SELECT (16dc7cfc)
@@ -29,5 +32,6 @@ Both are `FROM TABLE` with a condition on the source, and an UPDATE also removes
 ## Left open
 
 - An UPDATE holds its rows still until it ends, so a backfill of all rows makes every write wait. Slices would not be atomic. It needs the hidden table of an online rewrite, whose writers apply SET themselves.
+- An UPDATE of all rows takes 2.7 times their import, against a goal of 2. It shuffles and sorts rows that stay on their shard, and their deletions too, and writes indexes that it does not change.
 - An UPDATE could share the table with batches, as a DELETE does.
 - A job reads one table. Joins, grouping and CREATE TABLE … SELECT need a task that takes its rows from a stage of a large query.

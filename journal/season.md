@@ -61,6 +61,11 @@ The index on 40 million rows is probably quick enough to be one slice. In severa
 So at five batches a second, slices do not yet pay: the build takes twice as long, and batches wait about as long as before. The cause has not been found.
 The suspects are that each batch's publication gives open writers 1213, that union filters are made again for each slice, and that runs which have not settled are no longer unpacked, so each check opens more.
 
+Once imports shared the table (16dc7cfc), the same season was worse in all three runs. With no job running, inserts' 99th percentile was 0.19 to 0.35 s against 0.07 to 0.18. Beside the expiry it was 2 to 17 s against 0.2.
+The index had not ended after 14 to 20 s, when the client was stopped, against 3.6 to 5.0 s. Three seconds of one node's profile during the build had 18 to 21 CPU s: applying log entries took 3.7 to 4.7,
+merges 1.2 to 5.0, batches' checks of keys 0.9 to 3.0 and union filters 0.5 to 1.6. The build's own scan got 1.5 at most. So the machine is full of the batches' work and their upkeep, which 0.5.0 put off until after the build,
+and bulk work rests while statements are late. Small imports have since gone through the logs, and the season has not been run that way on one machine.
+
 Two earlier runs of 0.5.0 are warnings. With nights of 500,000 rows its expiry took 124 s, probably as a transaction and not a job, so the size of a night can change what is measured.
 And when the load average was 130 to 200, each of its jobs took 17 to 22 s.
 
