@@ -70,5 +70,7 @@ So a batch costs by the shards that its rows reach, much as a transaction does, 
 - **The goal of 2 s for 99% of batches is not shown.** On 32 idle cores the season saturated at 16dc7cfc. On 24 one-core machines at 329e8067 the elected meta ran at 98%, and only 155 of 450 batches were published in five minutes.
   One cause was that every queued job ran its claim again at every change of any job. It now goes by its node's copy of the queue. That has not been timed on a fleet.
   A batch still makes about ten catalog writes, and each read of a transition is a call of its own. The next steps are to fetch a transition's keys in one call, and to leave out a small job's phase reports and its saved plan.
+- One season ran on eight cores at a load average of 100, with the inline files (`--nights 6 --rows 2000000 --files 400 --batches 200 --reads 100 --writes 100`). The batches' 99th percentile was 0.2 s alone,
+  1.1 s beside the night, 0.9 s beside its corrections and 12.9 s beside the expiry, which took 41 s. The cause of that was not found. It was stopped before the index was built.
 - 50,000 batches were not run on a cluster.
 - The cost of [the record of loaded files](is-it-already-loaded.md#what-it-costs) is still not flat. Each new mark is sought in the store four times by its prewrite. A key for each digest and job would need no such check.
