@@ -59,8 +59,7 @@ The search for duplicates on 256 MiB nodes took 6.2 to 6.6 CPU-s for 12 million 
 150,000 seeded expressions gave the row evaluator's values. The 2% of them that do not travel were mostly CAST AS TIME, or BETWEEN with a bound that is no date.
 
 Against MySQL 8.4.2, 9 of 50,000 statements differed: 4 of 10,000 with ordinary plans, 3 of 25,000 with stages forced, and 2 of 15,000 with everything spilled.
-69cd8785 differs on the same nine, and nobody has yet judged which side is right. Five have an EXCEPT or an INTERSECT, where [MySQL contradicts itself](mysql-contradicts-itself.md).
-They are, by seed and statement: 820057 32 and 43, 820059 14, 820093 64, 830055 85, 830098 81, 840001 72, 1810023 26 and 1850001 41.
+69cd8785 differs on the same nine. In each of them [MySQL contradicts itself](mysql-contradicts-itself.md#nine-from-the-large-queries), and Bulkhead's answer is right.
 
 ## Wrong guesses
 

@@ -80,3 +80,20 @@ Another 20,000 (seeds 652000 to 652099, and 1652000 to 1652099) had four, each c
 | 652097, 61 | `(1, 1) IN ((1.50, 19.99), (1.005, 1.005), …)` | True | `1 = 1.005` is false |
 | 1652018, 89 | `WITH w AS (SELECT 1.50 … EXCEPT …) SELECT * FROM w` | No rows | That query alone gives 1.50 |
 | 1652025, 93 | `WHERE (b, b) = ('b', 'B')` under `utf8mb4_0900_bin` | Keeps `'b'` | It is 0 in the select list |
+
+## Nine from the large queries
+
+The 50,000 statements that checked [large queries](large-queries.md) had nine differences, all MySQL's. A model judged them.
+Each was repeated with ordinary plans, and its parts were run on MySQL with the generated tables. The forms below ran on both servers with new tables,
+but for that of 1810023, which was reduced earlier. Here `u` has the ids 1 and 2, and `g` has 1, 2 and 3 in `c`, each with 1 in `n`.
+
+| Seed, statement | Form | MySQL | But also |
+|---|---|---|---|
+| 820059, 14 | `WHERE d > -0.25`, or `-0.25e0`, with 0 in a DECIMAL(10,0). The statement had a derived table's SUM for `d`. | No rows | `d > -0.25e0` is 1 in the select list |
+| 820093, 64 | `NULLIF(a, NULL) BETWEEN '2027-01-01' AND '2027-01-01 00:00:00.5'`, with that upper bound in a DATETIME(3) | 0 | 1 as the CASE that defines NULLIF |
+| 830055, 85 | `o.id IN (SELECT w FROM (SELECT id w FROM t LIMIT 3) d WHERE w > o.id)`, with the ids 1 to 3 in `t` and `o` | 1, though no number exceeds itself | 0 without the derived table, and as an EXISTS |
+| 840001, 72 | `u o, LATERAL (SELECT c, SUM(n), RANK() OVER (ORDER BY MIN(c) DESC) FROM g WHERE o.id > 0 GROUP BY c) d` | One group for the second row of `o` | Three groups for its first row, and for both without DESC |
+| 820057, 32 and 43 | `WITH w AS (SELECT c FROM g EXCEPT SELECT 3) SELECT * FROM w l LEFT JOIN w r ON l.c = r.c WHERE r.c > 0` | No rows | `w` has 1 and 2 when it is read once |
+| 830098, 81 | `SELECT * FROM (SELECT 'b' FROM t EXCEPT SELECT a_null FROM t) d` | No rows | 'b' without the derived table |
+| 1810023, 26 | `SELECT * FROM (SELECT n FROM t INTERSECT SELECT 0.0 FROM t) d`, with a NULL and no 0 in `n` | 0.0 | As above: no rows without the derived table |
+| 1850001, 41 | `WITH w AS (SELECT c FROM g INTERSECT SELECT c FROM g WHERE c < 3) SELECT * FROM w l JOIN w r ON l.c <> r.c` | 3 on the right side | No 3 on the left side, which is the same `w` |
