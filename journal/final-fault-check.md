@@ -1,3 +1,80 @@
+# The check of 0.6
+
+This release lets imports share a table, and adds backups, the past, row queues and queries on all nodes. Each came with tests by its own author, and those try one feature at a time.
+So a model that wrote none of that code wrote [`test/promises`](../docs/testing.md#a-second-opinion) from the manual. It races them all on one table, in the release build, while members fail.
+It found one loss of data, [in backups](#a-backup-that-was-taken-over-lost-imports), which is fixed.
+
+## How it judges
+
+A table's rows come in batches, and only the few batches of one *story* can be in each other's way. So each story has a model of three fields, and Porcupine looks for an order of its steps and of all reads.
+One model of the whole table was not built: with 16 imports open, the search could try every subset of them. A separate rule requires that snapshots agree on the order of different stories' batches.
+
+| Promise | Checked by |
+|---|---|
+| Of imports that want one key, file or label, exactly one wins | Three at once, by IMPORT, LOAD DATA, `import --local` or a transaction. One may be spoiled or cancelled. A refusal needs a rival that is stored. |
+| A snapshot has all of an import or none, and never loses it | Each batch's count and sum in every read; every field at the end, and CHECK TABLE |
+| Corrections and DELETE jobs act at one moment | Races on the same rows, and the DELETE's count |
+| A new unique index, CHECK or NOT NULL is exact, and is not starved | Imports that it would forbid, pauses, and batches that keep coming until it ends |
+| A large query is never partial | A GROUP BY of one group a row, a join and a window must each give the same tallies |
+| Backups, exports and AS OF are snapshots | A restored table or an export counts as a read during its job, and AS OF as one within 15 ms of its time |
+| UNDO and UNDROP | A correction and an import are undone and the label used again; the last read may follow an UNDROP |
+| Waiting for a row loses no update, and mixes no snapshots | Six clients take numbers from one row, and keep a second row equal to it |
+
+31 doctored records must each be caught. With `-without no-search-for-rivals,no-unproven-load-check,no-search-for-rival-files,no-removal-spared`, 5 of 14 rounds failed, with doubled files and duplicate keys.
+A shorter run of 6 rounds had not noticed those guards, and neither run tells them apart.
+
+## Results
+
+Each run had two clusters on 8 cores that other tests also used, at load averages of 120 to 200 on 32 cores. A request is a statement, a transaction or a command.
+A first run of 60 s is left out: its client took a failed job's row for a success.
+
+| Product | Seed | Rounds | Requests | Faults | Wrong answers | Longest request, s |
+|---|--:|--:|--:|--:|---|--:|
+| `1d6e7b5f` | 2 | 34 | 4,926 | 23 | None, once [the model was mended](#what-else-it-showed) | 32 |
+| `3a5de54b` | 3 | 57 | 9,457 | 49 | None | 23 |
+| `13f6a42f` | 4 | 44 | 6,837 | 41 | None | 47 |
+| `52051434` | 5 | 30 | 4,741 | 32 | **A restore lacked two imports** | 85 |
+| `5378bd6c` | 6 | 37 | 7,077 | 45 | **A restore had 17 of an import's 174 rows** | 52 |
+| `7c004974` | 7 | 53 | 8,309 | 47 | None | 47 |
+| `47663af6` | 5 | 57 | 8,912 | 48 | None | 60 |
+MORE
+
+No job gave up, and none of these requests took 2 minutes. The check does not judge the promise's 30 s, since most jobs also wait for others.
+
+## A backup that was taken over lost imports
+
+A backup asked the workers about a table's history before it had saved its snapshot. If its coordinator was lost just then, the successor took a later snapshot, but the workers kept the table's earlier definition.
+They left out the imports that had been published in between, while the manifest said that those were in. So no later backup of the chain had them either, and RESTORE and CHECK TABLE both succeeded.
+
+It showed in three runs, one of them the short one without guards. The first guess was the new path of small imports, since only such were missing. The backups' row counts showed instead that exactly those between
+the two coordinators' starts were. `7c004974` keys a worker's session by the whole definition. No release had the bug.
+
+## What else it showed
+
+- A DELETE that runs as a transaction now commits across an import's publication, and leaves that import's rows. The model called this impossible three times; the logs showed two of those DELETEs to be transactions, and the third was not looked up.
+  It is snapshot isolation, so the model now allows it, but not to a job.
+- Only 7 of 45 DELETEs in one run became jobs, though most were large, since a running backup or build made the table count as busy. `b1e81a18` changed that.
+- An UPDATE that changes a unique value takes a round trip for each row, as in 0.5.0. For 3,000 rows that was 4.9 s, against 0.34 s for another column, and 105 s once beside a lost zone. The check's UPDATEs have since been smaller.
+
+## Not checked
+
+- Two faults at once, old or full disks, flipped bits, slow links and clock jumps, which `test/faults` and `test/disks` try. Tables of over about 500,000 rows, and object stores.
+- That a lost zone's replicas were rebuilt: only the answers meanwhile, and that `status` says safe afterwards. Five replicas, rolling upgrades and `accept-loss`.
+- An UPDATE as a job, the undo of a DELETE, FROM TABLE, SET and WHERE, backups of databases or the cluster, a restored table's labels, DROP BACKUPS, and privileges.
+
+## Changed fault tests, read a second time
+
+| Change since `69cd8785` | Verdict |
+|---|---|
+| The checker and the simulation let imports, and one DELETE, hold a table together | Looser by just what the manual now allows. Migrations and other jobs are still excluded, and twin imports are new. |
+| The simulation lets a transaction commit across a publication, and the mutation of that guard is gone | It follows the product. The rules on lost updates, phantoms and duplicates still judge such a commit. |
+| The simulation lets any load pass a job that waits for an older sharer | Looser than the manual, which allows it only up to 64 MiB. |
+| Fault, disk, link and replication tests set `StagesFiles` | As strict for staged files, but those trials send only the tiniest imports through the logs. This check uses the default. |
+| The sabotage of a replacing import also turns sharing off | It still shows that the checker notices, but no longer on the default path. |
+| A long build fails in an outage, and leaves a paused job | Stricter: promise 4 holds as released. DROP TABLE and CANCEL during that outage are no longer tried. |
+| A key that came and went fails only a job that holds its table; the UPDATE past a transaction's limit has a LIMIT | As strict, for documented changes. |
+| A build's time no longer excuses the loads that passed it; two known bugs must not show; the simulation must notice one more guard; the way out of full disks has no overdraft | Stricter |
+
 # The check of 0.4's final code
 
 The last product commit is `2fc5c65`. The check ran on `083165c`, found a broken promise, and ran again after the fix (`3440c53`).
