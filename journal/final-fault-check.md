@@ -2,7 +2,7 @@
 
 This release lets imports share a table, and adds backups, the past, row queues and queries on all nodes. Each came with tests by its own author, and those try one feature at a time.
 So a model that wrote none of that code wrote [`test/promises`](../docs/testing.md#a-second-opinion) from the manual. It races them all on one table, in the release build, while members fail.
-It found one loss of data, [in backups](#a-backup-that-was-taken-over-lost-imports), which is fixed.
+It found one loss of data, [in backups](#a-backup-that-was-taken-over-lost-imports), which is fixed, and one wrong flag, which is not.
 
 ## How it judges
 
@@ -37,7 +37,8 @@ A first run of 60 s is left out: its client took a failed job's row for a succes
 | `5378bd6c` | 6 | 37 | 7,077 | 45 | **A restore had 17 of an import's 174 rows** | 52 |
 | `7c004974` | 7 | 53 | 8,309 | 47 | None | 47 |
 | `47663af6` | 5 | 57 | 8,912 | 48 | None | 60 |
-MORE
+| `f84695e0`, one cluster | 5 | 11 | 1,901 | 7 | None | 13 |
+| `e038a42b` | 10 | 47 | 8,013 | 48 | **A label's only import said `attached`**, with the right rows | 52 |
 
 No job gave up, and none of these requests took 2 minutes. The check does not judge the promise's 30 s, since most jobs also wait for others.
 
@@ -53,6 +54,8 @@ the two coordinators' starts were. `7c004974` keys a worker's session by the who
 
 - A DELETE that runs as a transaction now commits across an import's publication, and leaves that import's rows. The model called this impossible three times; the logs showed two of those DELETEs to be transactions, and the third was not looked up.
   It is snapshot isolation, so the model now allows it, but not to a job.
+- An import's reply says `attached` = 1 for its own job, if its node pauses after recording that job and another takes it over. `fence.Submit` has one flag for both cases, as in 0.5.0. It is not fixed, and can fail a run again.
+- One read got 1038 with "try again", as the manual allows when others hold a node's memory. The client called that unexpected, and now retries.
 - Only 7 of 45 DELETEs in one run became jobs, though most were large, since a running backup or build made the table count as busy. `b1e81a18` changed that.
 - An UPDATE that changes a unique value takes a round trip for each row, as in 0.5.0. For 3,000 rows that was 4.9 s, against 0.34 s for another column, and 105 s once beside a lost zone. The check's UPDATEs have since been smaller.
 
@@ -69,8 +72,9 @@ the two coordinators' starts were. `7c004974` keys a worker's session by the who
 | The checker and the simulation let imports, and one DELETE, hold a table together | Looser by just what the manual now allows. Migrations and other jobs are still excluded, and twin imports are new. |
 | The simulation lets a transaction commit across a publication, and the mutation of that guard is gone | It follows the product. The rules on lost updates, phantoms and duplicates still judge such a commit. |
 | The simulation lets any load pass a job that waits for an older sharer | Looser than the manual, which allows it only up to 64 MiB. |
-| Fault, disk, link and replication tests set `StagesFiles` | As strict for staged files, but those trials send only the tiniest imports through the logs. This check uses the default. |
+| Fault, disk, link and replication tests set `StagesFiles` | As strict for staged files. The default path of small imports has only the five trials of `ba72d246`, and this check. |
 | The sabotage of a replacing import also turns sharing off | It still shows that the checker notices, but no longer on the default path. |
+| A rate-limited build's rivals are sent once it has ended (`60ea8f93`) | As strict as 0.5.0 for the build's time, but these rivals no longer wait through the fault. Beside them the build had taken 60 s, against a limit of 47; it was not timed beside them with no fault. |
 | A long build fails in an outage, and leaves a paused job | Stricter: promise 4 holds as released. DROP TABLE and CANCEL during that outage are no longer tried. |
 | A key that came and went fails only a job that holds its table; the UPDATE past a transaction's limit has a LIMIT | As strict, for documented changes. |
 | A build's time no longer excuses the loads that passed it; two known bugs must not show; the simulation must notice one more guard; the way out of full disks has no overdraft | Stricter |

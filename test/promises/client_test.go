@@ -94,6 +94,8 @@ func (a *answer) conclude(code int, message string) {
 		a.Outcome = Aborted
 	case code == 1213 || code == 1297 || code == 1205 && strings.Contains(message, "paused"):
 		a.Outcome = Retry
+	case code == 1038 && strings.HasSuffix(message, "try again"): // other statements hold the node's memory
+		a.Outcome = Retry
 	case code == -1 || code == 1180:
 		a.Outcome = Unknown
 	case strings.Contains(message, "skip_loaded"):
