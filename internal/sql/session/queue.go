@@ -63,6 +63,9 @@ func (s *Session) queue(ctx *sql.Context, ended *statement) error {
 			s.NoteRow([]byte(key))
 		}
 	}
+	if len(s.noted) == 0 { // a KILL must not fail a statement that has settled, such as RELEASE SAVEPOINT
+		return nil
+	}
 	outcome := s.takeNoted(ctx)
 	switch {
 	case ctx.Err() != nil:
