@@ -113,8 +113,24 @@ func Survey(ctx context.Context, client *wire.Client, addrs []string) ([]Status,
 		return nil, fault.New(fault.Unavailable, "no meta answers at %s", strings.Join(addrs, ", "))
 	}
 	metas := slices.SortedFunc(maps.Values(byName), func(a, b Status) int { return strings.Compare(a.Name, b.Name) })
+	discountOutsiders(metas)
 	tryVoters(ctx, client, metas)
 	return metas, nil
+}
+
+// discountOutsiders corrects a meta that lost its vote while it was paused or cut off. For a moment it still believes that it has one.
+func discountOutsiders(metas []Status) {
+	var outsiders []string
+	for _, meta := range metas {
+		if meta.Quorate {
+			outsiders = append(outsiders, meta.Outsiders...)
+		}
+	}
+	for i, meta := range metas {
+		if slices.Contains(outsiders, meta.Name) {
+			metas[i].Quorate, metas[i].Elected = false, false
+		}
+	}
 }
 
 // tryVoters has the voters try their processors, and each other. Two followers use their link only in an election, and notice no cut before.
