@@ -95,7 +95,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	// The statement may have fitted the table when it first ran.
 	job.Database, job.TableName = statement.Table.Database, statement.Table.Name
 	earlier, attached, err := s.Catalog.Attach(ctx, job)
-	if earlier.Attached = attached; err == nil && !attached {
+	if err == nil && !attached {
 		err = mistake
 	}
 	return earlier, err
@@ -183,6 +183,5 @@ func (s *Service) start(job catalog.Job, spec plan.Spec, record func(catalog.Job
 	if err == nil && !attached {
 		s.drive(job, false)
 	}
-	job.Attached = attached && job.Label != ""
 	return job, err
 }

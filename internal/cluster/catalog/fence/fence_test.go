@@ -314,4 +314,5 @@ func TestJobTakenOverBeforeItsSubmitIsAnsweredIsNotTheSubmitters(t *testing.T) {
 	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, job.Hold(), 2); return err })
 	w.must(submit)
 	require.True(t, attached)
+	require.False(t, job.Attached, "no earlier statement's label led to it")
 }

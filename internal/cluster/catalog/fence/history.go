@@ -74,6 +74,7 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 		return Job{}, false, fault.New(fault.BadInput, "label '%s' belongs to job %d, which has another source or other options", job.Label, earlier.ID)
 	}
 	job, err = FindJob(tx, earlier.ID)
+	job.Attached = true
 	return job, true, err
 }
 

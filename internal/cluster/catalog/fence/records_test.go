@@ -23,6 +23,7 @@ func TestLabelAndListingOutliveTheHistory(t *testing.T) {
 		stored, attached, err := w.trySubmit(job)
 		require.NoError(t, err)
 		require.Equal(t, wantAttached, attached)
+		require.Equal(t, wantAttached, stored.Attached)
 		return stored
 	}
 	require.NoError(t, w.abort(submit(night, false).Hold()))
