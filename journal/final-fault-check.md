@@ -54,7 +54,7 @@ the two coordinators' starts were. `7c004974` keys a worker's session by the who
 
 - A DELETE that runs as a transaction now commits across an import's publication, and leaves that import's rows. The model called this impossible three times; the logs showed two of those DELETEs to be transactions, and the third was not looked up.
   It is snapshot isolation, so the model now allows it, but not to a job.
-- An import's reply says `attached` = 1 for its own job, if its node pauses after recording that job and another takes it over. `fence.Submit` has one flag for both cases, as in 0.5.0. It is not fixed, and can fail a run again.
+- An import's reply says `attached` = 1 for its own job, if its node pauses after recording that job and another takes it over. `fence.Submit` had one flag for both cases, as in 0.5.0. Now only the path that finds a label sets `Job.Attached`.
 - One read got 1038 with "try again", as the manual allows when others hold a node's memory. The client called that unexpected, and now retries.
 - Only 7 of 45 DELETEs in one run became jobs, though most were large, since a running backup or build made the table count as busy. `b1e81a18` changed that.
 - An UPDATE that changes a unique value takes a round trip for each row, as in 0.5.0. For 3,000 rows that was 4.9 s, against 0.34 s for another column, and 105 s once beside a lost zone. The check's UPDATEs have since been smaller.

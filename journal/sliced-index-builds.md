@@ -98,3 +98,16 @@ The failed job is an ordinary one, so no client or checker needed a new state. A
 - Rows that are loaded into a range before its slice get their entry twice, until a merge.
 - A build that finds a duplicate sorts the whole table once more to list them all, which needs 0.5.0's scratch space.
 - A build ends only after the imports beside it, and under `bulk_rate_limit` they share its bytes. In one fault trial that made it take 60 s in place of 16.
+
+## Against 0.5.0 on an idle sandbox
+
+`631bd75e` and `0592e59` ran the main job in turn, three times each, with seed 827. Other work shared the host in the later runs, which slowed both. Seconds:
+
+| | `0592e59` | `631bd75e` |
+|---|---|---|
+| First night | 1.76, 1.79, 2.80 | 1.69, 2.29, 2.33 |
+| Second night | 1.74, 1.83, 2.92 | 1.80, 2.61, 2.30 |
+| Index build | 0.80, 0.83, 1.38 | 1.10, 1.88, 1.58 |
+| Sums | 1.35 to 2.92 | 0.20 to 0.41 |
+
+The nights show no gain within that noise. The build is slower in every pair, and misses its goal of 1.2 times the old time.
