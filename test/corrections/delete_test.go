@@ -19,7 +19,7 @@ func (f *fixture) deleteJobs() (jobs []map[string]string) {
 func TestADeleteBecomesAJobOnlyIfItMust(t *testing.T) {
 	t.Parallel()
 	const rows = 400_000 // of five entries each
-	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Hooks: true, StagesFiles: true}), parcels+", KEY (note), KEY (note, night)")
+	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Hooks: true}), parcels+", KEY (note), KEY (note, night)")
 	f.load("", night(1, 0, rows, "first"))
 	f.load("", night(2, rows, rows+1000, "second"))
 	require.EqualValues(t, 100, f.exec("DELETE FROM t WHERE id < 100"))

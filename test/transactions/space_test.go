@@ -44,7 +44,7 @@ func (f *fixture) shrinksTo(size int64) {
 func TestSpaceComesBack(t *testing.T) {
 	t.Parallel()
 	const rows, tableSize = 40000, 40000 * 260
-	f := on(t, testcluster.Start(t, testcluster.Options{StagesFiles: true}), "SET GLOBAL version_retention_seconds = 3")
+	f := on(t, testcluster.Start(t, testcluster.Options{}), "SET GLOBAL version_retention_seconds = 3")
 	var text strings.Builder
 	text.WriteString("id,code\n")
 	for id := range rows {

@@ -20,41 +20,61 @@ func (m *Machine) compactSparse(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var stored, dead uint64
 	remnants := map[string][]pebble.SSTableInfo{}
 	for _, table := range slices.Concat(levels...) {
+		stored += table.Size
 		if table.Virtual {
 			remnants[m.pathOf(table)] = append(remnants[m.pathOf(table)], table)
 		}
 	}
+	var due []sparseFile
 	for _, path := range slices.Sorted(maps.Keys(remnants)) {
-		spans, failure := m.worthRewriting(path, remnants[path])
-		for i := 0; i < len(spans) && failure == nil; i++ {
-			failure = m.rewriteSpan(ctx, spans[i])
+		file, failure := m.worthRewriting(path, remnants[path])
+		due, dead, err = append(due, file), dead+file.dead, errors.Join(err, failure)
+	}
+	if dead*reclaimShare < stored { // small files matter only if together they are much of the store
+		due = slices.DeleteFunc(due, func(file sparseFile) bool { return file.dead < reclaimFloor })
+	}
+	for _, file := range due {
+		var failure error
+		for i := 0; i < len(file.remnants) && failure == nil; i++ {
+			failure = m.rewriteSpan(ctx, file.remnants[i])
 		}
 		err = errors.Join(err, failure)
 	}
 	return err
 }
 
-// worthRewriting returns the spans of a file's remnants, if its dead part outweighs them and the other files that would go along.
-func (m *Machine) worthRewriting(path string, remnants []pebble.SSTableInfo) (spans []Span, _ error) {
+// sparseFile is what still lives in a file, and the bytes of the rest.
+type sparseFile struct {
+	remnants []Span
+	dead     uint64
+}
+
+// leastDead is more than a file's index and footer, which the sizes of its remnants leave out.
+const leastDead = 4 << 10
+
+// worthRewriting returns nothing, unless a file's dead part outweighs its remnants and the files that would go along.
+func (m *Machine) worthRewriting(path string, remnants []pebble.SSTableInfo) (sparseFile, error) {
 	file, err := m.fs.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil // a compaction has replaced it
+		return sparseFile{}, nil // a compaction has replaced it
 	} else if err != nil {
-		return nil, err
+		return sparseFile{}, err
 	}
+	var spans []Span
 	size, live := uint64(file.Size()), uint64(0)
 	for _, table := range remnants {
 		spans, live = append(spans, spanOf(table)), live+table.Size
 	}
-	if size < live+max(live, reclaimFloor) {
-		return nil, nil
+	if size < live+max(live, leastDead) {
+		return sparseFile{}, nil
 	}
 	if cost, err := m.diskUsage(spans...); err != nil || cost > reclaimShare*(size-live) {
-		return nil, err
+		return sparseFile{}, err
 	}
-	return spans, nil
+	return sparseFile{spans, size - live}, nil
 }
 
 // spanOf returns the user keys that a file reaches over.

@@ -83,6 +83,18 @@ func TestDroppedIndexGivesBackAFileThatItShares(t *testing.T) {
 	}
 }
 
+func TestSmallDeadPartsGoIfTheyAreMuchOfTheStore(t *testing.T) {
+	r := newRig(t)
+	noise := make([]byte, reclaimFloor/8)
+	_, _ = rand.Read(noise)
+	r.write(put("kept", "1"), Mutation{Op: Put, Key: codec.AppendPrefix(nil, testShard, testTable, unique-1), Value: noise})
+	require.NoError(t, errors.Join(r.compact(t.Context(), dataSpan(testShard)), r.compact(t.Context(), allState())))
+	full := r.fileBytes()
+	r.do(Command{Collect: &Collect{Safe: r.now(), Drop: []Index{{testTable, unique - 1}}}})
+	require.NoError(t, r.Reclaim(t.Context()))
+	require.Less(t, r.fileBytes(), full/10)
+}
+
 func TestStoreOpensThoughTheFirstPageOfEachRunIsDamaged(t *testing.T) {
 	r := newRig(t)
 	r.write(put("kept", "1"))
