@@ -8,7 +8,7 @@
 | A library for Avro? | `twmb/avro` for schemas, codecs and Iceberg's manifests | Rows are walked by hand, since a file is cut at its blocks and each value is only to be spelt. With `roaring` for deletions, the binary grew by about 2%. |
 | Refuse deletions, or read them? | Read those by position | Databricks and Athena write them by default. A bitmap for each file is cheap. Equality deletes need a join, and are refused. |
 | Where do a file's columns come from? | The table's schema, by id or stored name | By the file's own names, a column that was dropped and added again would get its old values, and a later one the target's default in place of NULL. |
-| Which Iceberg metadata is current? | The highest, unless that is in doubt | Only a catalog knows. A tie is a failed commit, and another UUID among the lowest is a table that was made in the same folder. |
+| Which Iceberg metadata is current? | The highest, only where the folder shows its commit | Hadoop's tables commit by a rename, and a version hint follows a commit. Otherwise a crashed writer's file is like any other, so the first version, which took the highest anyway, could load uncommitted rows. Another UUID among the lowest is a table that was made in the same folder. |
 | `skip_loaded`? | Refused | After a compaction it would load old rows again, with no sign. |
 
 ## Checked against other readers

@@ -26,7 +26,9 @@ import (
 // files has contents by their names.
 type files map[string]string
 
-// writersFiles returns those that testdata/lakes/make.py had the formats' own writers make.
+const icebergHint = "iceberg/metadata/version-hint.text"
+
+// writersFiles returns those that testdata/lakes/make.py had the formats' own writers make, and an icebergHint.
 func writersFiles(t *testing.T) files {
 	packed, err := os.ReadFile("testdata/lakes/lakes.tar.gz")
 	require.NoError(t, err)
@@ -37,7 +39,7 @@ func writersFiles(t *testing.T) files {
 		header, err := archive.Next()
 		if err != nil {
 			require.ErrorIs(t, err, io.EOF)
-			return all
+			return with(all, icebergHint, "6")
 		}
 		content, err := io.ReadAll(archive)
 		require.NoError(t, err)
@@ -87,6 +89,16 @@ func TestLakeTablesLoadAsTheirWritersLeftThem(t *testing.T) {
 		c.refused(importOf(url+"/**/*.parquet", ""), options)
 		c.refused(importOf(c.url("own=1"), options), "is no ")
 	}
+}
+
+func TestACatalogsIcebergTableLoadsByItsMetadataFile(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), lakeShipments)
+	folder := c.place("in", with(writersFiles(t), icebergHint, "")) + "/iceberg"
+	newest := folder + "/metadata/00006-4d7353f6-51c5-4f41-bfc8-659145292868.metadata.json"
+	c.refused(importOf(folder, "format = 'iceberg'"), "only its catalog knows", newest)
+	c.load(newest, "format = 'iceberg'")
+	require.Equal(t, lakeRows["iceberg"], c.lines("SELECT * FROM t ORDER BY id"))
 }
 
 func TestLakeTablesLoadFromAStoreThroughTheLossOfTheirCoordinator(t *testing.T) {
@@ -230,7 +242,7 @@ func avroOf(t *testing.T, schema string, records ...map[string]any) string {
 
 func TestIcebergsDeletions(t *testing.T) {
 	t.Parallel()
-	const home, metadata = "s3a://moved/t/", "metadata/00001-a.metadata.json"
+	const home, metadata = "s3a://moved/t/", "metadata/v1.metadata.json"
 	type position struct {
 		Path     string `parquet:"file_path"`
 		Position int64  `parquet:"pos"`

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -64,7 +65,8 @@ func (r *reader) readMetadata(ctx context.Context, url string) (*icebergMetadata
 	return &m, r.read(ctx, files[0], func(in io.Reader) error { return json.NewDecoder(in).Decode(&m) })
 }
 
-// newestMetadata stands in for a catalog. It refuses a folder in which the highest number may be a failed commit's, or a dropped table's.
+// newestMetadata stands in for a catalog. It refuses a folder in which the highest number may be a failed commit's,
+// or a dropped table's.
 func (r *reader) newestMetadata(ctx context.Context, place source.Place) (*icebergMetadata, error) {
 	names, err := place.List(ctx, icebergLog)
 	if err != nil {
@@ -102,7 +104,45 @@ func (r *reader) newestMetadata(ctx context.Context, place source.Place) (*icebe
 			return nil, unclear(names[0], names[i])
 		}
 	}
-	return newest, nil
+	return newest, r.checkCommitted(ctx, place, names)
+}
+
+// checkCommitted looks for proof that the first and newest of a folder's metadata files was committed.
+// Hadoop's tables commit by renaming a file to v1, v2 and so on. Any other catalog writes the file first, and then
+// commits elsewhere, so that only a version hint can show it.
+func (r *reader) checkCommitted(ctx context.Context, place source.Place, names []string) error {
+	isCatalogs := func(name string) bool { return !strings.HasPrefix(name, "v") }
+	if !slices.ContainsFunc(names, isCatalogs) {
+		return nil
+	}
+	hint, err := r.readVersionHint(ctx)
+	if err != nil {
+		return err
+	}
+	version, _, _ := strings.Cut(names[0], "-")
+	spellings := []string{names[0], metadataEnding.ReplaceAllString(names[0], ""), fmt.Sprint(number(version))}
+	if isCatalogs(names[0]) && slices.Contains(spellings, hint) {
+		return nil
+	}
+	return fault.New(fault.BadInput, "only its catalog knows whether the newest metadata file of %s was committed: "+
+		"give the URL that the catalog has as its metadata location, which is most likely %s",
+		r.root, place.URL(icebergLog+names[0]))
+}
+
+// readVersionHint returns "" if the table has none.
+func (r *reader) readVersionHint(ctx context.Context) (string, error) {
+	files, err := r.lookUp(ctx, source.Named{URL: icebergLog + "version-hint.text"})
+	if fault.Is(err, fault.FilesMissing) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	var hint strings.Builder
+	err = r.read(ctx, files[0], func(in io.Reader) error {
+		_, err := io.Copy(&hint, in)
+		return err
+	})
+	return strings.TrimSpace(hint.String()), err
 }
 
 func (m *icebergMetadata) fields() []icebergField {
