@@ -60,6 +60,17 @@ func TestLoadDataGivesTheSameRowsAsAJobAndInATransaction(t *testing.T) {
 		{name: "empty", clauses: "INTO TABLE t", rows: "1|a|0"},
 		{name: "bad row", content: "h\n2,b,1\n3,c,x\n", clauses: asCSV, rows: "1|a|0", refusal: "line 3, column n"},
 		{name: "short row", content: "h\n2,b\n", clauses: asCSV, rows: "1|a|0", refusal: "2 fields"},
+		{name: "other separator", content: "h\n2;b;1\n", clauses: asCSV, rows: "1|a|0", refusal: "separator of fields"},
+		{name: "other character set", content: "h\n2,\xe5,1\n", clauses: asCSV, rows: "1|a|0", refusal: "CHARACTER SET"},
+		{name: "CRLF", content: "h\r\n2,b\r\n", clauses: asCSV + " (id, note)", rows: "1|a|0", refusal: "carriage return"},
+		{
+			name: "a value's own return", content: "2\tb\r\n3\tc\n", affected: 2, rows: "1|a|0 2|b\r|9 3|c|9",
+			clauses: `INTO TABLE t LINES TERMINATED BY '\n' (id, note)`,
+		},
+		{
+			name: "from Excel", content: "\ufeff\"2\",b\r\n", affected: 1, rows: "1|a|0 2|b|9",
+			clauses: `INTO TABLE t FIELDS TERMINATED BY ',' ENCLOSED BY '"' LINES TERMINATED BY '\r\n' (id, note)`,
+		},
 		{name: "duplicate", content: "h\n2,b,1\n1,c,1\n", clauses: asCSV, rows: "1|a|0", refusal: "1062"},
 		{name: "ignore", content: "h\n1,x,1\n2,b,1\n2,c,1\n3,d,x\n4,e,-1\n", clauses: "IGNORE " + asCSV, affected: 1, rows: "1|a|0 2|b|1"},
 		{name: "replace", content: "h\n1,x,1\n2,b,1\n2,c,1\n", clauses: "REPLACE " + asCSV, affected: 5, rows: "1|x|1 2|c|1"},

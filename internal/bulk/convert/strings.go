@@ -14,7 +14,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-var errNotUTF8 = errors.New("is not valid UTF-8: name the file's character set with the option encoding")
+var errNotUTF8 = errors.New("is not valid UTF-8: name the file's character set " +
+	"with the option encoding, or LOAD DATA's CHARACTER SET")
 
 const whiteSpace = " \t\n\v\f\r"
 

@@ -80,5 +80,6 @@ func (r *Reader) wrongEncoding(text []byte) string {
 	if r.top.charset.transcoded && r.dialect.Encoding == "" {
 		return excerpt(text) + " is not valid UTF-16, or holds U+FFFD, which stands for what is not: mend it, or save the file as UTF-8"
 	}
-	return fmt.Sprintf("%s is not valid %s: give the file's encoding, as in encoding = 'windows-1252'", excerpt(text), cmp.Or(r.dialect.Encoding, "UTF-8"))
+	return fmt.Sprintf("%s is not valid %s: give the file's encoding, as in encoding = 'windows-1252', "+
+		"or LOAD DATA's CHARACTER SET latin1", excerpt(text), cmp.Or(r.dialect.Encoding, "UTF-8"))
 }

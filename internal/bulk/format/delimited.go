@@ -232,7 +232,7 @@ func (r *Reader) wrongWidth(got int, l *layout) string {
 		return fmt.Sprintf("the row has %s, but there are %d columns to fill: check the column list, and if values hold line breaks or delimiters, "+
 			"have Hive escape them and give the escape option", count, want)
 	} else if r.dialect.NoHeader {
-		return fmt.Sprintf("the row has %s, but there are %d columns to fill: check the column list and the delimiter option", count, want)
+		return fmt.Sprintf("the row has %s, but there are %d columns to fill: check the column list and the separator of fields", count, want)
 	}
 	return fmt.Sprintf("the row has %s, but the header has %d", count, want)
 }

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -47,12 +49,10 @@ func (l *Load) name() string { return path.Base(strings.ReplaceAll(l.file, `\`, 
 
 func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, error) {
 	if l.received == nil {
-		fields := len(l.request.columns)
-		if fields == 0 {
-			fields = len(t.Visible)
-		}
+		fields, syntax := cmp.Or(len(l.request.columns), len(t.Visible)), l.syntax
+		syntax.KeepsReturns = syntax.KeepsReturns || l.endsInBytes(t)
 		file, err := clientOf(call).receive(call, l.file, l.name(), func(out io.Writer, in io.Reader) error {
-			return l.syntax.Respell(out, in, fields)
+			return syntax.Respell(out, in, fields)
 		})
 		if err != nil {
 			return file, err
@@ -60,6 +60,17 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 		l.received = &file
 	}
 	return *l.received, nil
+}
+
+// endsInBytes reports whether the last field fills a binary column, whose values may end in any byte.
+func (l *Load) endsInBytes(t *schema.Table) bool {
+	last := t.Columns[t.Visible[len(t.Visible)-1]].Name
+	if listed := l.request.columns; len(listed) > 0 {
+		last = listed[len(listed)-1]
+	}
+	return slices.ContainsFunc(t.Columns, func(c schema.Column) bool {
+		return strings.EqualFold(c.Name, last) && c.Type.Kind == schema.Binary
+	})
 }
 
 // AsJob runs the load as an import, in a transaction of its own.

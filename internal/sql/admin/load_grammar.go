@@ -124,6 +124,7 @@ func readSyntax(t *tokens, s *infile.Syntax) {
 			t.next()
 			t.need("BY")
 			*part = t.bytes()
+			s.KeepsReturns = s.KeepsReturns || part == &s.LineEnd
 		}
 	}
 	if t.take("FIELDS") || t.take("COLUMNS") {

@@ -20,6 +20,8 @@ type Syntax struct {
 	// Quote and Escape are one byte, or empty.
 	Quote, Escape string
 	IgnoredLines  uint64
+	// KeepsReturns allows some rows to end in a carriage return before a LineEnd of LF. If all do, the file has CRLF.
+	KeepsReturns bool
 }
 
 // Default is the syntax of a statement with none of the clauses.
@@ -31,6 +33,8 @@ const (
 	longestMark = 1 << 10
 	// null is how the result spells NULL.
 	null = `\N`
+	// byteOrderMark is UTF-8's.
+	byteOrderMark = "\xef\xbb\xbf"
 	// none is no byte.
 	none = -1
 )
@@ -75,6 +79,9 @@ func (s Syntax) Respell(out io.Writer, in io.Reader, fields int) error {
 	if c := int(s.FieldEnd[0]); len(s.FieldEnd) == 1 && c != r.quote && c != r.escape && c != int(s.LineEnd[0]) {
 		r.plain[c] = '\t'
 	}
+	if r.take(byteOrderMark) { // a quote after it still opens a field
+		r.text = append(r.text, byteOrderMark...)
+	}
 	for ; r.lines < s.IgnoredLines && r.has(1); r.lines++ {
 		r.skipLine()
 		r.text = append(r.text, '\n')
@@ -83,6 +90,10 @@ func (s Syntax) Respell(out io.Writer, in io.Reader, fields int) error {
 	for ; r.err == nil && r.findRow(); r.lines++ {
 		r.row(fields)
 		r.spill()
+	}
+	if r.returns > 0 && r.returns == r.rowEnds {
+		r.err = cmp.Or[error](r.err, fault.New(fault.BadInput,
+			`every row ends in a carriage return and a line feed: give LINES TERMINATED BY '\r\n'`))
 	}
 	if r.err == nil {
 		_, r.err = out.Write(r.text)
@@ -111,6 +122,8 @@ type respeller struct {
 	at     int
 	ended  bool
 	lines  uint64
+	// rowEnds counts the rows' terminators, and returns those that come after a carriage return.
+	rowEnds, returns uint64
 
 	out io.Writer
 	// text has yet to be written.
@@ -178,6 +191,29 @@ func (r *respeller) failOnLineEnd() {
 		`give LINES TERMINATED BY '\n', '\r\n' or '\r', as the file has it`, r.lines+1, r.LineEnd))
 }
 
+func (r *respeller) takeRowEnd() bool {
+	taken := r.take(r.LineEnd)
+	if taken {
+		r.rowEnds++
+	}
+	return taken
+}
+
+// checkBreak is for a line break that is about to become a part of an unquoted value.
+func (r *respeller) checkBreak() {
+	switch {
+	case strings.Trim(r.LineEnd, "\r\n") != "":
+	case !r.has(2) && r.rowEnds == 0: // all the file's lines have made one row
+		r.failOnLineEnd()
+	case r.LineEnd == "\n" && bytes.HasPrefix(r.window[r.at:], []byte("\r\n")):
+		r.returns++
+		if !r.KeepsReturns && r.err == nil {
+			r.err = fault.New(fault.BadInput, "line %d ends in a carriage return and a line feed: "+
+				`give LINES TERMINATED BY '\r\n', or '\n' if the return belongs to the last value`, r.lines+1)
+		}
+	}
+}
+
 func (r *respeller) findRow() bool {
 	for r.LineStart != "" && r.has(1) && !r.take(r.LineStart) {
 		r.at++
@@ -192,7 +228,7 @@ func (r *respeller) row(fields int) {
 		if n == 0 && !r.field() {
 			break
 		}
-		if read += max(n, 1); read == fields && (!r.has(1) || r.take(r.LineEnd)) {
+		if read += max(n, 1); read == fields && (!r.has(1) || r.takeRowEnd()) {
 			break
 		}
 		r.text = append(r.text, '\t')
@@ -248,14 +284,14 @@ func (r *respeller) field() (more bool) {
 			}
 			r.at, marked = r.at+2, marked || c == 'N'
 			r.put(c)
-		case !quoted && r.take(r.LineEnd):
+		case !quoted && r.takeRowEnd():
 			closed = true
 		case !quoted && r.take(r.FieldEnd):
 			closed, more = true, true
 		case quoted && r.take(r.Quote):
 			if r.take(r.Quote) {
 				r.put(r.Quote[0])
-			} else if !r.has(1) || r.take(r.LineEnd) {
+			} else if !r.has(1) || r.takeRowEnd() {
 				closed = true
 			} else if more = r.take(r.FieldEnd); more {
 				closed = true
@@ -265,6 +301,9 @@ func (r *respeller) field() (more bool) {
 				r.put(r.Quote[0])
 			}
 		case r.has(1):
+			if !quoted && r.isBreak() {
+				r.checkBreak()
+			}
 			r.put(r.window[r.at])
 			r.at++
 		}

@@ -28,7 +28,8 @@ func TestFieldsAreThoseThatMySQLReads(t *testing.T) {
 		text, want string
 	}{
 		{Default, "a\\\tb\t\\N\n\\NN\tNULL", `a\tb|\N;NN|NULL;`},
-		{Default, "a\tb\r\n\\0\\Z\t\\\\\\", `a|b\r;\0\Z|\\\\;`},
+		{Default, "a\tb\\r\n\\0\\Z\t\\\\\\", `a|b\r;\0\Z|\\\\;`},
+		{Syntax{FieldEnd: ",", LineEnd: "\n", KeepsReturns: true}, "a,b\r\nc\r,d\n", `a|b\r;c\r|d;`},
 		{csv, `"a,""b""",NULL` + "\r\n" + `"NULL","\N"`, `a,"b"|\N;NULL|\N;`},
 		{csv, `a"b,"c"d` + "\r\n" + `e"`, `a"b|c"d\r\ne;`},
 		{csv, "a,b,\r\nc,\r\nd,e,", "a|b;c|;d|e;"},
@@ -70,7 +71,8 @@ func TestTheShortcutChangesNothing(t *testing.T) {
 		}
 		parts := rapid.SliceOf(rapid.SampledFrom([]string{"a", "a", "NULL", s.FieldEnd, s.LineEnd, "\r", "\t", `\`, `a"`})).Draw(t, "parts")
 		if s.Check() == nil {
-			respelt(t, s, strings.Join(parts, ""), 2)
+			s.KeepsReturns = true // with a first row that ends plainly, no line break is refused
+			respelt(t, s, "a"+strings.Repeat(s.LineEnd, 2)+strings.Join(parts, ""), 2)
 		}
 	})
 }
@@ -90,9 +92,21 @@ func TestOtherLineBreaksSwallowNoRows(t *testing.T) {
 	for text, s := range map[string]Syntax{
 		"1,\"a\"\r\n2,\"b\"": {FieldEnd: ",", LineEnd: "\n", Quote: `"`},
 		"1,\"a\"\n2,\"b\"":   {FieldEnd: ",", LineEnd: "\r\n", Quote: `"`},
+		"1,a\n2,b\n":         {FieldEnd: ",", LineEnd: "\r\n"},
+		"1,a\r2,b\r":         {FieldEnd: ",", LineEnd: "\n"},
 		"id,a\n1,a\n":        {FieldEnd: ",", LineEnd: "\r\n", IgnoredLines: 1},
 		"id,a\r1,a\r":        {FieldEnd: ",", LineEnd: "\n", IgnoredLines: 1},
 	} {
 		require.ErrorContains(t, s.Respell(io.Discard, strings.NewReader(text), 2), "line 1 ends in another line break")
+	}
+}
+
+func TestCarriageReturnsOfLineEndsAreNeverStored(t *testing.T) {
+	for text, keeps := range map[string]bool{
+		"1,a\r\n2,b\r\n": true, "1,a\r\n2,b": true, "1,\\N\r\n": true, "1,a,\r\n": true, "1,a\n2,b\r\n": false,
+	} {
+		s := Syntax{FieldEnd: ",", LineEnd: "\n", Escape: `\`, KeepsReturns: keeps}
+		err := s.Respell(io.Discard, iotest.OneByteReader(strings.NewReader(text)), 2)
+		require.ErrorContains(t, err, `a carriage return and a line feed: give LINES TERMINATED BY '\r\n'`)
 	}
 }
