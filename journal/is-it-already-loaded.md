@@ -69,7 +69,11 @@ The next gain would be one key for an object instead of two, with its first name
   A sum made while the tasks read comes too late for `skip_loaded`, and a file's pieces are cut differently each time. So where no key would notice, each file's first
   64 KiB are hashed. That proves that two files differ, but not that they are equal, so a match is refused and never skipped. It costs one small read a file.
 
+- A touched file after a restored dump. A time later than the restore passed for proof. Now nothing does until `mark_loaded` has said which files the dump holds.
+  To look for each new file's rows in the table instead would scan all of it every night, and would miss rows that were updated.
+- An undo of the first of two copies. The second had left out the marks that the first had made. A mark for each copy was tried first, and made the history of a table that is copied to and fro 3.8 times as large.
+  So the first copy's record lists the later ones. While one of those stands, its marks count as doubtful: the file is refused, and never skipped. The mark into which a file's oldest loads are folded had the same hole.
+
 ## What is left
 
-- After a restore, an old file that is touched later passes for new, once some import has succeeded.
 - If an accepted loss takes a job's `Seal`, the job before it no longer counts either. Its files are then treated as after a restore.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -184,4 +185,42 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}
 	c.requireCount(files + rounds)
+}
+
+// Ten copies are more than a job lists as its repeaters.
+func TestUndoingCopiesForgetsNoFileWhoseRowsAreLeft(t *testing.T) {
+	for _, copies := range []int{2, 10} {
+		c := connect(t, shared.Get(t), keyless, "CREATE TABLE aside LIKE t")
+		url := c.write("a.csv", numbered(0, 5))
+		c.job("IMPORT INTO aside FROM '%s'", url)
+		var jobs []string
+		for range copies {
+			jobs = append(jobs, c.job("IMPORT INTO t FROM TABLE aside WITH reload")["job_id"])
+		}
+		for i, job := range jobs {
+			if i != 1 {
+				c.run("UNDO IMPORT JOB " + job)
+			}
+		}
+		c.refused(importOf(url, ""), "a.csv", "reload")
+		c.requireCount(5)
+		if copies == 2 {
+			c.run("UNDO IMPORT JOB " + jobs[1])
+			require.Equal(t, "5", c.load(url, "skip_loaded")["rows"])
+		}
+	}
+}
+
+// Ten loads are more than a file has marks.
+func TestUndoingAllLoadsOfAFileButOneDoesNotForgetIt(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	url := c.write("a.csv", numbered(0, 5))
+	var jobs []string
+	for range 10 {
+		jobs = append(jobs, c.load(url, "reload")["job_id"])
+	}
+	for _, job := range slices.Delete(jobs, 1, 2) {
+		c.run("UNDO IMPORT JOB " + job)
+	}
+	c.refused(importOf(url, ""), "a.csv", "reload")
 }

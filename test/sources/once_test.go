@@ -206,8 +206,16 @@ func TestARestoredTableAsksAboutOlderFiles(t *testing.T) {
 	c.run("CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh)
 	dumped, missed := c.writeAt(-time.Hour, "1.csv", numbered(1, 2)), c.writeAt(-time.Hour, "2.csv", numbered(2, 3))
 	c.refused(importOf(dumped, ""), "restore")
-	c.load(c.writeAt(time.Hour, "3.csv", numbered(3, 4)), "")
+	later := c.writeAt(time.Hour, "3.csv", numbered(3, 4))
+	c.refused(importOf(later, ""), "restore", "reload", "mark_loaded")
+	c.load(later, "reload")
+	c.writeAt(time.Hour, "1.csv", numbered(1, 2)) // touched
+	for _, options := range []string{"", "skip_loaded", "dry_run"} {
+		c.refused(importOf(dumped, options), "restore", "reload", "mark_loaded")
+	}
 	c.load(dumped, "mark_loaded")
+	c.refused(importOf(c.writeAt(2*time.Hour, "1.csv", numbered(1, 2)), ""), "already loaded")
+	c.run("DROP TABLE old", "CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh)
 	c.refused(nightly, missed)
 	c.load(missed, "reload")
 	c.writeAt(time.Hour, "4.csv", numbered(4, 5))

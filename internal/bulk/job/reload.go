@@ -88,7 +88,7 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 		return g.findBesideSharers(ctx)
 	})
 	if len(g.input.Files) > 0 { // a copy must first see which keys it generates
-		g.background.Go(func() error { return g.history.Seal(ctx, job, loaded.Outcome{}) })
+		g.background.Go(func() error { return g.history.Seal(ctx, job, loaded.Outcome{Declares: p.Options.MarkLoaded}) })
 	}
 	return g, nil
 }

@@ -25,8 +25,7 @@ type Entry struct {
 
 // Summary is what a history knows beside its entries.
 type Summary struct {
-	// UnknownUntil is a time, in nanoseconds since 1970. The table may hold older files that have no entry.
-	UnknownUntil int64 `cbor:",omitempty"`
+	Gap
 	// Converted is set if some entries are from a release before 0.6.
 	Converted bool `cbor:",omitempty"`
 }
@@ -146,8 +145,8 @@ func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRec
 	if err != nil {
 		return Summary{}, nil, err
 	}
-	unknownUntil, err := r.unknownUntil(ctx)
-	return Summary{UnknownUntil: unknownUntil, Converted: converted || len(former) > 0}, former, err
+	gap, err := r.gap(ctx)
+	return Summary{Gap: gap, Converted: converted || len(former) > 0}, former, err
 }
 
 // entriesOf returns a function that visits the entries of one digest's marks.
@@ -203,7 +202,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 			return err
 		}
 		own := r.records[job]
-		own.UnknownUntil = max(own.UnknownUntil, summary.UnknownUntil)
+		own.Gap = own.join(summary.Gap)
 		return r.put(r.jobKey(job), own)
 	})
 }

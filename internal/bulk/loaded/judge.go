@@ -32,7 +32,7 @@ func (a Attempt) keysRefuse() bool { return a.KeysNotice && (!a.SkipsLoaded || !
 //   - the load's rows kept their primary keys, and the range of those keys is now empty; or
 //   - the load's rows kept their unique keys, and get the same ones again, so any that remain will collide.
 //
-// A file that is older than the table's history has no such proof, unless the keys would notice it.
+// A file that a Gap in the history may hide has no such proof, unless the keys would notice it.
 func (h History) Judge(ctx context.Context, found Found, attempt Attempt) error {
 	// The usual case needs no call: the input is new, and the keys would have refused any row that the table has.
 	isNew := !slices.ContainsFunc(found.marks, func(marks []mark) bool { return len(marks) > 0 })
@@ -69,7 +69,7 @@ func (j *judge) judgeCopy(ctx context.Context) error {
 }
 
 func (j *judge) judgeFiles(ctx context.Context) error {
-	unknownUntil, err := j.unknownUntil(ctx)
+	gap, err := j.gap(ctx)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (j *judge) judgeFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		unknown, err := j.isUnknown(ctx, file, unknownUntil)
+		unknown, err := j.isUnknown(ctx, file, gap)
 		if err != nil {
 			return err
 		}
@@ -99,7 +99,7 @@ func (j *judge) judgeFiles(ctx context.Context) error {
 		case lookalike != 0:
 			refusal = func(context.Context) error { return j.loadedLookalike(file, lookalike) }
 		case unknown:
-			refusal = func(context.Context) error { return j.predatesHistory(file, unknownUntil) }
+			refusal = func(context.Context) error { return j.predatesHistory(file, gap) }
 		case names[inode] != "":
 			refusal = func(context.Context) error { return j.listedTwice(names[inode], file.URL) }
 		default:
@@ -167,13 +167,8 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 }
 
 // isUnknown reports whether a file may be in the table although the history cannot say so.
-func (j *judge) isUnknown(ctx context.Context, file source.Object, until int64) (bool, error) {
-	if until == 0 || j.keysRefuse() {
-		return false, nil
-	}
-	// Files are often restored together with the table, and get new times. So their times count for
-	// skip_loaded, whose pattern is expected to match old files, only once some import has been accepted.
-	if file.Modified > until && (!j.SkipsLoaded || j.table.LastImport != 0) {
+func (j *judge) isUnknown(ctx context.Context, file source.Object, gap Gap) (bool, error) {
+	if !gap.hides(file.Modified) || j.keysRefuse() {
 		return false, nil
 	}
 	return j.isOccupied(ctx)
@@ -220,7 +215,7 @@ func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64
 	}
 	switch sameName := j.counting(slices.Concat(named...)); {
 	case slices.ContainsFunc(sameName, j.isLost):
-		return fault.New(fault.BadInput, "job %d loaded %s into %s%s, but some of its rows may have been lost since: "+
+		return fault.New(fault.BadInput, "job %d loaded %s into %s%s, but some of its rows may have been lost or undone since: "+
 			"load it again with replace_where, or delete the rows that are left and add the option reload", job, file.URL, j.table.Name, others)
 	case len(sameName) > 0 && !slices.ContainsFunc(sameName, j.isCoveredBy):
 		return fault.New(fault.BadInput, "job %d already loaded %s into %s under another WHERE%s, so the table may have some of its rows: %s",
@@ -241,9 +236,14 @@ func (j *judge) loadedLookalike(file source.Object, job uint64) error {
 		"It may be the same file with another ETag, and %s: %s", job, file.URL, j.table.Name, j.risk(), remedies)
 }
 
-func (j *judge) predatesHistory(file source.Object, until int64) error {
+func (j *judge) predatesHistory(file source.Object, gap Gap) error {
+	until, remedy := time.Unix(0, gap.UnknownUntil).UTC().Format(time.DateTime), remedies
+	if !gap.Declared {
+		remedy = "first import all the files that it holds with the option mark_loaded, " +
+			"or add the option reload to load this one anyway"
+	}
 	return fault.New(fault.BadInput, "table %s does not know which files it loaded before %s UTC, as after a restore, "+
-		"and may already hold %s: %s", j.table.Name, time.Unix(0, until).UTC().Format(time.DateTime), file.URL, remedies)
+		"and may already hold %s: %s", j.table.Name, until, file.URL, remedy)
 }
 
 func (j *judge) listedTwice(first, second string) error {

@@ -80,6 +80,8 @@ type mark struct {
 	Origin uint64 `cbor:"3,keyasint,omitempty"`
 	// Lost is set if Origin's rows may have been lost before they were copied.
 	Lost bool `cbor:"5,keyasint,omitempty"`
+	// Folded is set if the mark stands for later jobs too. Their rows may be left when Job has been undone.
+	Folded bool `cbor:"6,keyasint,omitempty"`
 }
 
 // record is what the history knows of a job.
@@ -88,14 +90,15 @@ type record struct {
 	Published bool `cbor:",omitempty"`
 	// UndoneBy is the last job that set out to take this one back. It has done so if it has been published.
 	UndoneBy uint64 `cbor:",omitempty"`
+	// Repeaters are the first maxMarks copies that left out a mark because this job's said the same.
+	Repeaters []uint64 `cbor:",omitempty"`
 	// Keys, if known, spans the primary keys of the job's rows. NoRows is set if its input had none.
 	Keys   *txn.Span `cbor:",omitempty"`
 	NoRows bool      `cbor:",omitempty"`
 	// ChangedKeys is set for a copy that may have given rows other keys than its source had.
 	ChangedKeys bool `cbor:",omitempty"`
-	// UnknownUntil is a time, in nanoseconds since 1970. The table may hold older files of which it has no mark.
-	UnknownUntil int64 `cbor:",omitempty"`
-	// LossSeen is the time of the table's last accepted loss before the job. UnknownUntil allows for it.
+	Gap
+	// LossSeen is the time of the table's last accepted loss before the job. The Gap allows for it.
 	LossSeen int64 `cbor:",omitempty"`
 }
 

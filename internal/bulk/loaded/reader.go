@@ -117,17 +117,19 @@ func (r *reader) readRecords(ctx context.Context, marks []mark) error {
 	if err != nil {
 		return err
 	}
-	var undos []mark
+	var later []mark
 	for i, record := range records {
 		if recent, found := r.recent(jobs[i]); found {
 			record.complete(recent.Keys)
 		}
 		r.records[jobs[i]] = record
 		if record.UndoneBy != 0 {
-			undos = append(undos, mark{Job: record.UndoneBy})
+			for _, job := range append([]uint64{record.UndoneBy}, record.Repeaters...) {
+				later = append(later, mark{Job: job})
+			}
 		}
 	}
-	return r.readRecords(ctx, undos)
+	return r.readRecords(ctx, later)
 }
 
 // recent finds a job among the table's recent imports.
@@ -139,13 +141,25 @@ func (r *reader) recent(job uint64) (schema.Import, bool) {
 	return schema.Import{}, false
 }
 
-// counts reports whether the mark's job has been published, or may have been, and has not been undone.
+// counts reports whether the mark's job has been published, or may have been, and no undo has taken all its rows.
 // Its record must have been read.
 func (r *reader) counts(m mark) bool {
-	if undo := r.records[m.Job].UndoneBy; undo != 0 && r.isPublished(undo) {
-		return false
+	if r.isUndone(m.Job) {
+		return m.Folded || m.Origin != 0 && r.mayBeRepeated(m.Job)
 	}
 	return r.isPublished(m.Job) || r.tx.View().Losses.LostJob(r.id, m.Job)
+}
+
+// mayBeRepeated reports whether a later copy that still stands may rely on the job's marks.
+func (r *reader) mayBeRepeated(job uint64) bool {
+	repeaters := r.records[job].Repeaters
+	stands := func(job uint64) bool { return r.counts(mark{Job: job}) }
+	return len(repeaters) == maxMarks || slices.ContainsFunc(repeaters, stands)
+}
+
+func (r *reader) isUndone(job uint64) bool {
+	undo := r.records[job].UndoneBy
+	return undo != 0 && r.isPublished(undo)
 }
 
 func (r *reader) isPublished(job uint64) bool {
@@ -153,8 +167,11 @@ func (r *reader) isPublished(job uint64) bool {
 	return isRecent || r.records[job].Published
 }
 
-// isLost reports whether only some of the mark's rows may be left, after a loss that the operator has accepted.
-func (r *reader) isLost(m mark) bool { return m.Lost || r.tx.View().Losses.LostJob(r.id, m.Job) }
+// isLost reports whether only some of the mark's rows may be left: after a loss that the operator has accepted,
+// or if it counts although its job has been undone.
+func (r *reader) isLost(m mark) bool {
+	return m.Lost || r.tx.View().Losses.LostJob(r.id, m.Job) || r.isUndone(m.Job)
+}
 
 // lossAt is when the table last lost data, which may include a part of its history, or 0.
 func (r *reader) lossAt() int64 {
@@ -174,21 +191,6 @@ func (r *reader) readingOf(m mark) uint64 {
 		return 0
 	}
 	return m.Reading
-}
-
-// unknownUntil is as in record, for the table as it is now.
-func (r *reader) unknownUntil(ctx context.Context) (int64, error) {
-	if r.table.LastImport == 0 {
-		return max(r.table.RestoredAt, r.lossAt()), nil
-	}
-	if err := r.readRecords(ctx, []mark{{Job: r.table.LastImport}}); err != nil {
-		return 0, err
-	}
-	last := r.records[r.table.LastImport]
-	if last.LossSeen != r.lossAt() {
-		return max(last.UnknownUntil, r.lossAt()), nil
-	}
-	return last.UnknownUntil, nil
 }
 
 // hasRows reports whether the table has a row in the spans of primary keys, or anywhere if there are none.

@@ -84,8 +84,10 @@ func (r *reader) addMarks(ctx context.Context, digests []Digest, added []mark, h
 		if !again {
 			marks = slices.DeleteFunc(stored[i], func(m mark) bool { return hasEnded(m.Job) && !r.counts(m) })
 		}
-		if !r.repeats(marks, added[i]) {
+		if same := r.findSame(marks, added[i]); same < 0 {
 			changed[d] = append(r.compact(marks), added[i])
+		} else if err := r.noteRepeater(marks[same].Job, added[i].Job); err != nil {
+			return err
 		}
 	}
 	for d, marks := range changed {
@@ -96,17 +98,28 @@ func (r *reader) addMarks(ctx context.Context, digests []Digest, added []mark, h
 	return nil
 }
 
-// repeats reports whether a mark would say nothing new, as when a table is copied to and fro.
-func (r *reader) repeats(marks []mark, added mark) bool {
-	return slices.ContainsFunc(marks, func(m mark) bool {
-		if added.Origin != 0 && r.counts(m) {
+// findSame returns the position of a mark that says all that another would, as when a table is copied to and fro, or -1.
+func (r *reader) findSame(marks []mark, added mark) int {
+	return slices.IndexFunc(marks, func(m mark) bool {
+		if added.Origin != 0 && r.counts(m) && !r.isUndone(m.Job) {
 			if r.readingOf(m) == 0 { // it already proves the least
 				m.Reading = added.Reading
 			}
-			m.Job = added.Job
+			m.Job, m.Folded = added.Job, false
 		}
 		return m == added
 	})
+}
+
+// noteRepeater keeps an undo of a job from taking away a mark on which a later one relies.
+func (r *reader) noteRepeater(job, repeater uint64) error {
+	earlier := r.records[job]
+	if job == repeater || len(earlier.Repeaters) == maxMarks || slices.Contains(earlier.Repeaters, repeater) {
+		return nil
+	}
+	earlier.Repeaters = append(earlier.Repeaters, repeater)
+	r.records[job] = earlier
+	return r.put(r.jobKey(job), earlier)
 }
 
 // compact makes room for a mark. It folds the two oldest that count into one, which proves only what both did.
@@ -117,20 +130,22 @@ func (r *reader) compact(marks []mark) []mark {
 	}
 	slices.SortStableFunc(counting, func(a, b mark) int { return cmp.Compare(r.records[a.Job].Version, r.records[b.Job].Version) })
 	folded := counting[0]
-	folded.Origin = cmp.Or(folded.Origin, folded.Job)
-	if counting[1].Reading != folded.Reading {
+	folded.Origin, folded.Folded = cmp.Or(folded.Origin, folded.Job), true
+	if r.readingOf(counting[1]) != folded.Reading {
 		folded.Reading = 0
 	}
 	folded.Filter = min(folded.Filter, counting[1].Filter) // either is true of the input, and 0 says most
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
 }
 
-// Outcome is what a copy or an undo knows of its rows once it has staged them. Other jobs have the zero Outcome.
+// Outcome is what sets a job apart from a plain import of files, which has the zero Outcome.
 type Outcome struct {
 	// ChangedKeys is set for a copy that may give rows other keys than its source has.
 	ChangedKeys bool
 	// Undoes is the job whose marks no longer count once this one is published, or 0.
 	Undoes uint64
+	// Declares is set by mark_loaded.
+	Declares bool
 }
 
 // Seal writes the record of a job that has claimed the table, and confirms those of the table's recent imports.
@@ -163,7 +178,7 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	if err := r.readRecords(ctx, append(recent, mark{Job: job.ID})); err != nil {
 		return err
 	}
-	unknownUntil, err := r.unknownUntil(ctx)
+	gap, err := r.gap(ctx)
 	if err != nil {
 		return err
 	}
@@ -192,13 +207,14 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 		}
 	}
 	own.LossSeen = r.lossAt()
-	if unknownUntil > own.UnknownUntil {
+	if gap != (Gap{}) {
 		occupied, err := r.hasRows(ctx)
 		if err != nil {
 			return err
 		}
 		if occupied { // an empty table holds no unknown file
-			own.UnknownUntil = unknownUntil
+			gap.Declared = gap.Declared || outcome.Declares
+			own.Gap = own.join(gap)
 		}
 	}
 	return r.put(r.jobKey(job.ID), own)
