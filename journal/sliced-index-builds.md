@@ -93,11 +93,27 @@ The failed job is an ordinary one, so no client or checker needed a new state. A
   The replica on the near side of the cut has no leader, and held up each round until it was overtaken a second later. And a follower that answered a link for its leader made the router forget its detour, which cost 3 s a slice.
   With both fixed (fbbebc93), 24 runs beside other load took 4 to 15 s.
 
+## A build that waited for the imports beside it
+
+In one fault trial a build runs under `bulk_rate_limit` while its coordinator keeps crashing, and a night and two small imports arrive. It must end within 47 s of the fault, and alone it takes 16.
+It took 57 to 60 s. 60ea8f93 blamed the rule that no index is published under an import, and eased the trial. That commit is reverted, since the rule was only one of three causes.
+
+| Change, each on top of the last | Seconds, one run each |
+|---|--:|
+| None | 57 |
+| A long import reads its files before it claims the table | 54 |
+| Jobs take turns at the limit, where tasks did. Those without a claim get a quarter of a turn. | 59 |
+| Under a limit, one job's tasks hold at most a quarter of the working memory | 22 |
+
+The night's tasks had held all of a node's memory while they waited for the limit, so no other job's work got as far as the limit. An import of 100 KB took 12 s.
+
+Two other designs were not built. Publishing under an import that writes the index would break the fence's rule. Taking the table back from such an import would break the third promise.
+So a build's end still waits for an import that has read all its input, and for one that came before the build had claimed the table.
+
 ## Left open
 
 - Rows that are loaded into a range before its slice get their entry twice, until a merge.
 - A build that finds a duplicate sorts the whole table once more to list them all, which needs 0.5.0's scratch space.
-- A build ends only after the imports beside it, and under `bulk_rate_limit` they share its bytes. In one fault trial that made it take 60 s in place of 16.
 
 ## Against 0.5.0 on an idle sandbox
 

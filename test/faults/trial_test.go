@@ -172,18 +172,17 @@ func (t *trial) disturb() history.Fault {
 		fault.Node = t.number(t.victim)
 	}
 	t.t.Logf("%v struck %s; job %d is coordinated by %s", fault.Start, t.victim, t.jobID, t.coordinator)
-	deadline := fault.Start.Add(check.EndWithin)
-	switch {
-	case t.alone:
-	case t.variant.long && t.job == workload.IndexBuild:
-		// A build ends only after the imports beside it, and they would share its rate limit.
-		// Their time would then count as the fault's delay. The other builds' trials have that overlap.
-		t.aside.Go(func() {
-			t.awaitEnd(deadline)
-			t.sendOtherJobs()
-		})
-	default:
-		t.sendOtherJobs()
+	if !t.alone {
+		t.background.Go(func() { _ = t.round.Load(t.ctx, t.rival()) }) // Finish reports a job that keeps failing
+	}
+	if !t.alone && t.seed%2 == 1 {
+		t.aside.Go(func() { t.check(t.round.LoadTwins(t.ctx)) })
+	}
+	if t.number(t.victim) > 0 && !t.alone { // a job that begins on the member at fault
+		t.sendAside(t.victim, history.DoomedNight)
+	}
+	if t.variant.corrects() && !t.alone {
+		t.aside.Go(func() { t.check(t.round.Copy(t.ctx)) })
 	}
 	t.background.Go(func() { t.round.DropIndex(t.ctx) })
 	t.release()
@@ -197,6 +196,7 @@ func (t *trial) disturb() history.Fault {
 		})
 	}
 
+	deadline := fault.Start.Add(check.EndWithin)
 	switch lasts := t.kind.lasts; {
 	case lasts[1] > 0:
 		time.Sleep(time.Duration(lasts[0]*1000+t.random.IntN((lasts[1]-lasts[0])*1000)) * time.Millisecond)
@@ -237,20 +237,6 @@ func (t *trial) loadsRivalFirst() bool {
 		return t.seed%2 == 0
 	}
 	return t.random.IntN(2) == 0
-}
-
-// sendOtherJobs submits those that compete with the trial's job.
-func (t *trial) sendOtherJobs() {
-	t.background.Go(func() { _ = t.round.Load(t.ctx, t.rival()) }) // Finish reports a job that keeps failing
-	if t.seed%2 == 1 {
-		t.aside.Go(func() { t.check(t.round.LoadTwins(t.ctx)) })
-	}
-	if t.number(t.victim) > 0 { // a job that begins on the member at fault
-		t.sendAside(t.victim, history.DoomedNight)
-	}
-	if t.variant.corrects() {
-		t.aside.Go(func() { t.check(t.round.Copy(t.ctx)) })
-	}
 }
 
 // reachPhase submits the job, and returns once it is in its phase and the victim is known.

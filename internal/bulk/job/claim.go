@@ -26,7 +26,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			return err
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
-		claim.Brief = p.Bytes <= briefBytes
+		claim.Brief = c.isBrief(p)
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}
@@ -43,6 +43,13 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 	}
 	testhook.Wait(ctx, "after-claim")
 	return nil
+}
+
+// isBrief reports whether an import's input takes only a second or two.
+func (c *coordinator) isBrief(p *plan.Plan) bool {
+	const briefBytes = 64 << 20
+	perSecond := c.Catalog.Settings().RateLimit * int64(len(c.participants.active))
+	return p.Bytes <= briefBytes && (perSecond <= 0 || p.Bytes <= 2*perSecond)
 }
 
 func (c *coordinator) savePlan(ctx context.Context, p *plan.Plan) error {

@@ -36,10 +36,7 @@ func (l *load) encode(ctx context.Context) error {
 		if len(todo) == 0 {
 			break
 		}
-		feed := make(chan []plan.Assignment, 1)
-		feed <- todo
-		close(feed)
-		if err := l.runTasks(ctx, l.order, feed, l.acceptTask(ctx)); err != nil {
+		if err := l.runTasks(ctx, l.order, feedOf(todo), l.acceptTask(ctx)); err != nil {
 			return err
 		}
 	}
@@ -67,6 +64,14 @@ func (l *load) acceptTask(ctx context.Context) func(plan.Result) error {
 		}
 		return nil
 	}
+}
+
+// feedOf brings some tasks, and no more.
+func feedOf(tasks []plan.Assignment) <-chan []plan.Assignment {
+	feed := make(chan []plan.Assignment, 1)
+	feed <- tasks
+	close(feed)
+	return feed
 }
 
 // runTasks runs those that the feed brings, until it is closed and they are done.

@@ -13,7 +13,7 @@ import (
 //  1. Plan: note the table's generation, list the files, and cut them into tasks.
 //  2. Claim: take the table if its generation is still that one; otherwise re-plan.
 //  3. Encode: workers turn tasks into segments, and keep them. Each shard's owner collects its parts
-//     meanwhile. With many files this begins during the listing: see readAhead.
+//     meanwhile. With many files this begins during the listing: see readAhead, and also readBesideBuild.
 //  4. Build: the owner, or a node that would be done sooner, pulls what it lacks and sorts it into SSTs.
 //  5. Stage: it copies them to the replicas and logs them. A replica that has caught up checks their keys.
 //  6. Verify: the digests of the files must match each other, and those of the tasks.
@@ -26,6 +26,9 @@ import (
 func (c *coordinator) runImport(ctx context.Context) error {
 	p, err := c.planImport(ctx)
 	if err != nil {
+		return err
+	}
+	if err := c.readBesideBuild(ctx, p); err != nil {
 		return err
 	}
 	if err := c.claim(ctx, p, func(t *schema.Table) error { return c.replan(ctx, p, t) }); err != nil {

@@ -58,18 +58,8 @@ func (c *coordinator) stageAndVerify(ctx context.Context, p *plan.Plan) (*load, 
 // costs one more round, of its own tasks and of the shards not yet staged.
 func (l *load) encodeBuildAndStage(ctx context.Context) error {
 	l.progress.enter(phaseEncode)
-	early, err := l.ahead.finish(l.plan)
-	if err != nil {
+	if err := l.acceptEarlierResults(ctx); err != nil {
 		return err
-	}
-	if l.resumed {
-		for _, results := range askAll(ctx, l.Service, worker.Inventory, l.order) {
-			early = append(results, early...)
-		}
-	}
-	for _, result := range early {
-		l.results.Accept(result)
-		l.meter.finish(result)
 	}
 	for fruitless := 0; ; {
 		if err := l.encode(ctx); err != nil {
@@ -87,4 +77,22 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 			return fault.New(fault.Unavailable, "workers were lost %d times during the build", fruitless)
 		}
 	}
+}
+
+// acceptEarlierResults takes those of the tasks that ran before the claim, or under another coordinator.
+func (l *load) acceptEarlierResults(ctx context.Context) error {
+	early, err := l.ahead.finish(l.plan)
+	if err != nil {
+		return err
+	}
+	if l.resumed {
+		for _, results := range askAll(ctx, l.Service, worker.Inventory, l.order) {
+			early = append(results, early...)
+		}
+	}
+	for _, result := range early {
+		l.results.Accept(result)
+		l.meter.finish(result)
+	}
+	return nil
 }

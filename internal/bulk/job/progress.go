@@ -18,6 +18,7 @@ import (
 // The phases that SHOW IMPORT JOBS names. Staging overlaps building, shard by shard.
 const (
 	phasePlan    = "plan"
+	phaseRead    = "read"
 	phaseClaim   = "claim"
 	phaseEncode  = "encode"
 	phaseBuild   = "build"

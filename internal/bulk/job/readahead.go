@@ -86,10 +86,10 @@ func (r *readAhead) follow(watch context.Context, recipe plan.Recipe) {
 	pass := &reading{encoding: recipe.Encoding(), feed: make(chan []plan.Assignment), stop: stop, ended: make(chan struct{})}
 	go func() {
 		defer close(pass.ended)
-		bad := 0
+		maybeBad := badInputWatch(recipe.Options)
 		pass.err = r.runTasks(ctx, r.orderFor(&recipe, 0), pass.feed, func(result plan.Result) error {
 			pass.results = append(pass.results, result)
-			if bad += len(result.BadRows); result.Failure != nil || bad > recipe.Options.Tolerance() {
+			if maybeBad(result) {
 				return schedule.Drain // only the whole plan can tell which faults to believe
 			}
 			return nil
@@ -97,6 +97,15 @@ func (r *readAhead) follow(watch context.Context, recipe plan.Recipe) {
 	}()
 	r.reading = pass
 	pass.add(r.tasks, r.listed)
+}
+
+// badInputWatch returns a function that takes each result, and reports whether those so far would fail the job.
+func badInputWatch(options plan.Options) func(plan.Result) bool {
+	bad := 0
+	return func(result plan.Result) bool {
+		bad += len(result.BadRows)
+		return result.Failure != nil || bad > options.Tolerance()
+	}
 }
 
 func (r *readAhead) discard() {

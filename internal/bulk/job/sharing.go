@@ -14,9 +14,6 @@ import (
 // files as if it were alone. It meets a rival only where another wants one of its keys or files, or is removing rows
 // like one of its own. The catalog then says which of the two goes first, and the other checks again after it.
 
-// briefBytes of input take a second or two.
-const briefBytes = 64 << 20
-
 // sharesTable reports whether an import can run beside others. The rest read the table's rows or history at their
 // version, and need them to stand still.
 func sharesTable(spec plan.Spec) bool {

@@ -31,6 +31,7 @@ func (p *Plan) Skip(skip func(source.Object) bool) {
 	before := p.Files
 	p.sumUp()
 	p.SkippedFiles += before - p.Files
+	p.LateSkips += before - p.Files
 }
 
 // sumUp sets what follows from the tasks' files.

@@ -50,6 +50,9 @@ type Recipe struct {
 	// Secret keeps others from working out what UUID() and RAND() give. A plan from before 0.6.0 has none.
 	Secret string `cbor:",omitempty"`
 
+	// LateSkips counts the files that Skip took out of the tasks, whose earlier outputs must then not be used.
+	LateSkips int `cbor:",omitempty"`
+
 	// Removes picks the stored rows that go.
 	Removes *schema.Condition `cbor:",omitempty"`
 	Pass    Pass              `cbor:",omitempty"`

@@ -55,7 +55,13 @@ type task struct {
 
 // shuffle runs a task whose entries go to the builders, and keeps its output until the job ends.
 func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task, context.Context) (plan.Result, error)) (result plan.Result, err error) {
-	release, err := s.reserve(ctx, int64(2*s.segmentMemory()+readerMemory))
+	memory := int64(2*s.segmentMemory() + readerMemory)
+	end, err := s.shareOf(req.Order).begin(ctx, memory)
+	if err != nil {
+		return result, err
+	}
+	defer end()
+	release, err := s.reserve(ctx, memory)
 	if err != nil {
 		return result, err
 	}
@@ -106,11 +112,12 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 
 // addRows partitions the rows of the job's input.
 func (t *task) addRows(ctx context.Context) (plan.Result, error) {
+	testhook.Wait(ctx, "before-input")
 	var count uint64
 	return t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
 		count += uint64(len(rows.Places) + rows.Filtered)
 		t.meter.note(count, rows.Consumed)
-		if err := t.pace(ctx, rows.Size); err != nil {
+		if err := t.paceBy(ctx, t.shareOf(t.req.Order), rows.Size); err != nil {
 			return err
 		} else if err := yield.Pause(ctx); err != nil || rows.Len == 0 {
 			return err

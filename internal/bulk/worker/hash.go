@@ -24,7 +24,7 @@ func (w *Worker) hash(ctx context.Context, req HashRequest) (hashes []uint64, er
 		if !req.Paced {
 			return nil
 		}
-		return w.throttle(ctx, bytes, func() { pulse.advance(1) })
+		return w.unclaimed.admit(ctx, bytes, func() { pulse.advance(1) })
 	}
 	files := w.Sources.NewOpener()
 	defer files.Close()

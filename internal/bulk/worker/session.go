@@ -40,6 +40,7 @@ type session struct {
 	producer plan.Producer
 	dir      string
 	outputs  *exchange.Outputs
+	share    *share
 	*pulse
 
 	lastMissing atomic.Pointer[failedPull]
@@ -97,6 +98,7 @@ func (w *Worker) enter(order Order) *session {
 			producer:  plan.Producer{Node: w.Node, Session: rand.Uint64()},
 			planned:   codec.New(order.Recipe.Table),
 			shuffled:  order.Recipe.Shuffled(),
+			share:     w.limit.newShare(jobTurn),
 			drafts:    map[uint64]*draft{},
 			finished:  map[plan.OutputID]finishedTask{},
 			advances:  map[*meter]Advance{},

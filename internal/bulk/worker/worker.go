@@ -13,7 +13,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/headroom"
@@ -43,14 +42,15 @@ type Config struct {
 // Worker serves the calls of this package.
 type Worker struct {
 	Config
-	kept     *exchange.Budget
-	waves    *exchange.Budget    // a part of the other half
-	working  *semaphore.Weighted // bytes of the other half
-	building atomic.Int64        // shards that share the sort memory
-	checking *semaphore.Weighted // shards
-	limiter  *rate.Limiter
-	link     *slowlink.Monitor
-	pulses   pulses
+	kept      *exchange.Budget
+	waves     *exchange.Budget    // a part of the other half
+	working   *semaphore.Weighted // bytes of the other half
+	building  atomic.Int64        // shards that share the sort memory
+	checking  *semaphore.Weighted // shards
+	limit     *rateLimit
+	unclaimed *share
+	link      *slowlink.Monitor
+	pulses    pulses
 
 	mu       sync.Mutex
 	sessions map[sessionKey]*session
@@ -67,10 +67,11 @@ func New(config Config) (*Worker, error) {
 		waves:    &exchange.Budget{Limit: config.Memory / waveShare},
 		working:  semaphore.NewWeighted(config.Memory / 2),
 		checking: semaphore.NewWeighted(int64(config.Store.ScansAtOnce())),
-		limiter:  rate.NewLimiter(rate.Inf, paceStep),
+		limit:    newRateLimit(func() int64 { return config.Catalog.Settings().RateLimit }, config.Memory/8),
 		link:     config.Store.Host().Link(),
 		sessions: map[sessionKey]*session{},
 	}
+	w.unclaimed = w.limit.newShare(unclaimedTurn)
 	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).runTask)))
 	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
 	Stage.Handle(w.Server, inSession(w, unlessSlow((*session).stage)))
@@ -105,34 +106,6 @@ func (s *session) reserve(ctx context.Context, bytes int64) (release func(), err
 		return nil, err
 	}
 	return sync.OnceFunc(func() { s.working.Release(bytes) }), nil
-}
-
-// paceStep is small enough that a change of the limit is felt at once.
-const paceStep = 32 << 10
-
-// pace counts bytes as progress of the job, and holds them to the node's rate limit.
-func (s *session) pace(ctx context.Context, bytes int) error {
-	s.advance(uint64(bytes))
-	return s.throttle(ctx, bytes, func() { s.advance(1) })
-}
-
-// throttle holds bytes to the node's rate limit, and calls moved after each step that it let through.
-func (w *Worker) throttle(ctx context.Context, bytes int, moved func()) error {
-	for ; bytes > 0; bytes -= paceStep {
-		limit := w.Catalog.Settings().RateLimit
-		if limit <= 0 {
-			break
-		}
-		w.limiter.SetLimit(rate.Limit(limit))
-		waited := delay.Begin(ctx, delay.RateLimit)
-		err := w.limiter.WaitN(ctx, min(bytes, paceStep))
-		waited()
-		if err != nil {
-			return err
-		}
-		moved()
-	}
-	return ctx.Err()
 }
 
 // yielding returns the context of work that gives way to statements.
