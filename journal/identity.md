@@ -41,7 +41,7 @@ Dropping them at every founding would be simpler, but would break jobs' streams 
 A give-up first asks the other metas and the nodes whether they reach the meta, and given-up metas stop once they see the others serve. A lease from most nodes would stop the far side of
 a complete cut too. It was rejected, since the catalog would then also stop beside dead nodes, which can only be given up through it.
 
-`TestMetasThatWereGivenUpBehindACutServeNothing` is marked as expected to fail. Two metas behind a cut see exactly what they would if the third were down, and must serve then.
+Two metas behind a cut see exactly what they would if the third were down, and must serve then. [A later design](last-moments.md#a-second-catalog) leaves them no node to serve.
 
 ## A catalog that is a moment old
 

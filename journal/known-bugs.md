@@ -14,8 +14,8 @@ A model listed them from the journal, the manual and the tests' skip lists. The 
 | 13, 14 | A wrong replica and its copy | [Fixed for lost rows, where an index can tell](bugs/wrong-replica-and-its-copy-outvote-the-right-one.md). Open without one, and for an old copy that lacks only updates or deletes. |
 | 15 | The scrub's blind spots | [Fixed](bugs/scrub-starves-and-misses-cached-blocks.md) for jobs and cached blocks. Its comparison still misses locks, old versions and filters. |
 | 16, 20 | Two disks of three forget a write; damage with no good copy | No fix: no copy of the write is left. A [lone node's old folder](bugs/putting-back-a-nodes-folder-empties-a-unique-index.md) is now noticed. |
-| 17 | A catalog that is a moment old | [Fixed](bugs/catalog-that-is-a-moment-old-goes-unnoticed.md): some node now refuses it. [Old copies of all of a shard's nodes](bugs/old-copies-of-all-of-a-shards-nodes-go-unnoticed.md) are noticed too, but for the last 2 s before a crash. |
-| 18 | A given-up meta that still runs | [No fix behind a cut](identity.md#metas-that-were-given-up-and-still-run), but the two catalogs no longer share a shard. A test shows it. |
+| 17 | A catalog that is a moment old | [Fixed](bugs/catalog-that-is-a-moment-old-goes-unnoticed.md): some node now refuses it. [Old copies of all of a shard's nodes](bugs/old-copies-of-all-of-a-shards-nodes-go-unnoticed.md) are noticed too. |
+| 18 | A given-up meta that still runs | [Refused while a node is silent](last-moments.md#a-second-catalog). |
 | 19 | Holes in a meta's checksums | [The cut log and the members' records are fixed](bugs/holes-in-a-metas-checksums.md). Inner pages are still checked only at a start. |
 | 21 | Exports that load other values | No fix: [the bytes cannot tell](what-a-file-cannot-tell.md). |
 | 22 | A local file with the same size and time | [Fixed](bugs/file-rewritten-with-its-size-and-time-counts-as-loaded.md). |

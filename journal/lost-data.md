@@ -31,7 +31,7 @@ So the publishing write now records which shards staged files, one bit each, and
 A wrong guess came first: that every shard logs every load, so that `Table.LastLoad` would do. A shard with no rows of a load logs only its end, and a cluster would have called itself lost after a power cut.
 
 A shard also stops if a given-up node had cut its only survivor off (3e2ddbe0), since nothing can show what came after.
-Otherwise a statement that is confirmed in those seconds can still go unnoticed. Only a write outside the shard for each commit would show it.
+Statements in those seconds were [covered later](last-moments.md).
 
 ## Who may be outvoted
 

@@ -6,4 +6,4 @@
 - **Fix:** A commit, a schema change, a claim and a job's end wait until the revision is [noted on a disk](../identity.md#a-catalog-that-is-a-moment-old): the node's own, or after 250 ms another's.
 - **Cost:** Two syncs on a node for the first such statement at each new revision. A node whose disk hangs asks two others.
 - **Test:** `TestCatalogThatIsOnlyAMomentOldIsNoticed` in test/meta. It used to put back an old note by hand, and now holds the periodic one at a hook.
-- **Open:** A node that had seen less still serves that catalog, since the metas don't remember a refusal. No fix was tried: it would not help a node that starts first. `TestNodeThatHasSeenLessRefusesACatalogThatAnotherHasRefused` is expected to fail.
+- **Later:** A node that had seen less still served that catalog, until [the catalog recorded objections](../last-moments.md#a-catalog-that-is-a-moment-old).

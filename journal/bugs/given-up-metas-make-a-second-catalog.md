@@ -2,6 +2,6 @@
 
 **Found by** a model.
 
-**Open.** It is what remains of a wider bug, whose [account](../identity.md#metas-that-were-given-up-and-still-run) has the cause and what was tried.
+**Fixed** by [a refusal and a roll call](../last-moments.md#a-second-catalog).
 
-**Test.** `TestMetasThatWereGivenUpBehindACutServeNothing`, expected to fail.
+**Tests.** `TestMetasThatWereGivenUpBehindACutServeNothing` and `TestTheLastMetaServesNobodyWhileANodeMayFollowTheOthers`.

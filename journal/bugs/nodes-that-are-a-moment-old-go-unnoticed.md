@@ -2,6 +2,6 @@
 
 **Found by** a model.
 
-**Open.** It is what remains of a wider bug, whose [account](../identity.md#shards-that-are-old) has the cause and what was tried.
+**Fixed** by [marks](../a-second-fault.md#marks-outside-the-folder), and after a power cut by [telling a meta](../last-moments.md).
 
-**Test.** `TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused`, expected to fail.
+**Tests.** `TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused` and `TestTheLastStatementBeforeAPowerCutIsMissed`.

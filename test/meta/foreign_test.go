@@ -1,19 +1,15 @@
 package meta
 
 import (
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -133,9 +129,8 @@ func TestSecondCatalogOfMetasThatWereGivenUpIsKept(t *testing.T) {
 	c.mustWrite() // which tells both that the first is committed
 	c.Pause("meta-2", "meta-3")
 	c.Launch("meta-1")
-	for _, name := range []string{"meta-2", "meta-3"} {
-		require.Eventually(t, func() bool { return c.catalog.GiveUpMeta(t.Context(), name) == nil }, patience, 50*time.Millisecond)
-	}
+	c.giveUp("meta-2")
+	c.mustChange("give-up-meta", "meta-3", "--yes", "--silent-nodes-are-off")
 	c.await("the last one goes on alone", func(metas []catalog.MetaStatus) bool { return metas[0].Elected })
 	c.Stop("meta-2", "meta-3")
 	c.Launch("meta-2")
@@ -144,15 +139,8 @@ func TestSecondCatalogOfMetasThatWereGivenUpIsKept(t *testing.T) {
 
 // snapshotDisk is copyDisks for a meta that runs on, in the same era.
 func (c *cluster) snapshotDisk(name string) (restore func()) {
-	c.Pause(name)
+	c.Freeze(name)
 	defer c.Resume(name)
-	require.Eventually(c.t, func() bool {
-		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", c.Member(name).PID))
-		return !slices.ContainsFunc(threads, func(path string) bool {
-			stat, _ := os.ReadFile(path)
-			return !strings.Contains(string(stat), ") T ")
-		})
-	}, patience, 10*time.Millisecond)
 	return c.copyDisks(name)
 }
 
@@ -201,15 +189,31 @@ func TestNodeThatHasSeenLessRefusesACatalogThatAnotherHasRefused(t *testing.T) {
 		c.mustWrite()
 	}
 	c.exec("CREATE DATABASE latest")
-	c.Kill("node-1")
+	c.Kill("node-1", "meta-1")
+	putNewestBack := c.copyDisks("meta-1")
 	restore()
 	c.Launch("meta-1", "node-1")
 	require.ErrorContains(t, c.Local.Await(t.Context(), c.Member("node-1")), "the catalog is behind")
+	c.Kill("meta-1")
+	c.Launch("meta-1")
 	c.Launch("node-2")
-	knownbug.Open(t, "catalog-that-is-a-moment-old-goes-unnoticed", func() error {
-		if c.Local.Await(t.Context(), c.Member("node-2")) == nil {
-			return errors.New("it serves a catalog that lacks a confirmed database")
-		}
-		return nil
-	})
+	require.ErrorContains(t, c.Local.Await(t.Context(), c.Member("node-2")), "which node-1 has seen")
+
+	putNewestBack()
+	c.Restart("meta-1", "node-1", "node-2")
+	c.requireWhole()
+}
+
+func TestRunningNodesAreAskedBeforeAnOldCatalogServes(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	restore := c.snapshotDisk("meta-1")
+	c.exec("CREATE DATABASE later")
+	restore()
+	c.Launch("meta-1")
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		err := c.touch() // as a node that has seen less
+		assert.Error(t, err)
+		require.ErrorContains(collect, err, "which node-1 has seen")
+	}, patience, time.Millisecond)
 }

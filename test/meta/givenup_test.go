@@ -1,39 +1,51 @@
 package meta
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/metarpc"
-	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
 )
 
-// giveUpBehindACut has meta-1 go on alone while the others are paused, and returns a client of those.
-func (c *cluster) giveUpBehindACut() (behindTheCut *catalog.Catalog) {
-	t := c.t
+func (c *cluster) giveUp(name string) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(collect *assert.CollectT) {
+		require.NoError(collect, c.catalog.GiveUpMeta(c.t.Context(), name))
+	}, patience, 50*time.Millisecond)
+}
+
+// cutOffTheOthers pauses them, and restarts meta-1. That has all that the node, which is stopped, has seen.
+func (c *cluster) cutOffTheOthers() {
 	c.Stop("node-1")
-	behindTheCut = c.connect(catalog.Config{Client: c.config.Client, Dir: t.TempDir(), Metas: c.config.Metas[1:]})
+	c.Kill("meta-1")
+	c.Launch("meta-1")
+	c.awaitSafe()
 	c.Kill("meta-1")
 	c.Pause("meta-2", "meta-3")
 	c.Launch("meta-1")
-	for _, name := range []string{"meta-2", "meta-3"} {
-		require.Eventually(t, func() bool { return c.catalog.GiveUpMeta(t.Context(), name) == nil }, patience, 50*time.Millisecond)
-	}
-	c.await("the last one goes on alone", func(metas []catalog.MetaStatus) bool { return metas[0].Elected })
-	survivors := c.connect(catalog.Config{Client: c.config.Client, Dir: t.TempDir(), Metas: c.config.Metas[:1]})
-	require.NoError(t, survivors.CreateDatabase(t.Context(), catalog.Database{Name: "confirmed"}))
-	return behindTheCut
+}
+
+// goOnAlone gives up the others, and has the node confirm a write.
+func (c *cluster) goOnAlone() {
+	c.Launch("node-1")
+	c.giveUp("meta-2")
+	c.giveUp("meta-3")
+	require.NoError(c.t, c.Local.Await(c.t.Context(), c.Member("node-1")))
+	c.exec("CREATE DATABASE confirmed")
 }
 
 func TestMetasThatWereGivenUpBehindACutStopOnceItHeals(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3)
-	c.giveUpBehindACut()
+	c.cutOffTheOthers()
+	c.goOnAlone()
 	c.Resume("meta-2", "meta-3")
 	c.await("they have joined it, or wait for the operator", func(metas []catalog.MetaStatus) bool {
 		return metas[0].Elected && !slices.ContainsFunc(metas, func(m catalog.MetaStatus) bool {
@@ -59,20 +71,39 @@ func TestAMetaThatOnlyANodeReachesCannotBeGivenUp(t *testing.T) {
 func TestMetasThatWereGivenUpBehindACutServeNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3)
-	behindTheCut := c.giveUpBehindACut()
+	c.cutOffTheOthers()
+	c.giveUp("meta-2")
+	require.ErrorContains(t, c.catalog.GiveUpMeta(t.Context(), "meta-3"), "nothing is heard of node-1")
+	metas := c.await("meta-1 answers", func(metas []catalog.MetaStatus) bool { return metas[0].Live })
+	require.Equal(t, []string{"meta-2"}, metas[0].GivenUp)
+
+	c.goOnAlone()
+	c.Kill("node-1")
 	c.Pause("meta-1")
 	c.Resume("meta-2", "meta-3")
+	c.Launch("node-1")
+	require.ErrorContains(t, c.Local.Await(t.Context(), c.Member("node-1")), "the catalog is behind")
+	c.Wipe("node-1")
+	c.Launch("node-1")
+	c.awaitLog("node-1", "they may have gone on with meta-1")
+}
 
-	knownbug.Open(t, "given-up-metas-make-a-second-catalog", func() error {
-		for range 3 {
-			if _, view, err := behindTheCut.Now(t.Context()); err == nil {
-				if _, found := view.Database("confirmed"); !found {
-					return errors.New("they serve a catalog that lacks a confirmed write")
-				}
-			}
-		}
-		return nil
+func TestTheLastMetaServesNobodyWhileANodeMayFollowTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, testcluster.Options{Metas: 3, Nodes: 1, Shards: 2, Hooks: true})
+	c.cutOffTheOthers()
+	founding := c.Hook("before-etcd", "meta-1")
+	c.Launch("node-1")
+	c.giveUp("meta-2")
+	c.giveUp("meta-3")
+	c.Freeze("node-1")
+	founding.Release()
+	c.await("it waits for the node", func(metas []catalog.MetaStatus) bool {
+		return strings.Contains(metas[0].Refusal, "waits for node-1")
 	})
+	require.ErrorContains(t, c.touch(), "waits for node-1")
+	c.Resume("node-1")
+	require.Eventually(t, func() bool { return c.touch() == nil }, patience, 50*time.Millisecond)
 }
 
 func (c *cluster) awaitGivenUp(name string, by ...int) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
@@ -196,28 +195,22 @@ func TestCatalogFromOldCopiesIsRefused(t *testing.T) {
 	restore()
 	c.Launch(c.names...)
 
-	// The running node warns a newcomer, if it answers within a second.
+	// The running node refuses it, and so does a newcomer.
+	_, err := c.DB(1).Exec("CREATE DATABASE later")
+	require.ErrorContains(t, err, "the catalog is behind")
 	old := c.config
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		c.config.Dir = t.TempDir()
-		admitted, err := c.tryConnect(c.config)
-		if err == nil {
-			assert.NoError(t, admitted.Close())
-		}
-		require.ErrorContains(collect, err, "refuses this catalog: the catalog is behind")
-	}, patience, 100*time.Millisecond)
-
-	// One that no node can warn takes the catalog past every revision that the nodes have seen.
 	c.config.Dir = t.TempDir()
-	c.Pause("node-1")
+	_, err = c.tryConnect(c.config)
+	require.ErrorContains(t, err, "the catalog is behind")
+
+	// Once that node has forgotten, the newcomer takes the catalog past every revision that was seen.
+	c.Wipe("node-1")
+	c.Restart("node-1")
 	c.catalog = c.connect(c.config)
-	c.Resume("node-1")
 	for range 50 {
 		c.mustWrite()
 	}
-	_, err := c.tryConnect(old)
-	require.ErrorContains(t, err, "the catalog is behind")
-	_, err = c.DB(1).Exec("CREATE DATABASE later")
+	_, err = c.tryConnect(old)
 	require.ErrorContains(t, err, "the catalog is behind")
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/volatile"
 	"bulkhead/test/testcluster"
 )
 
@@ -20,11 +21,22 @@ var threeNodes = []string{"node-1", "node-2", "node-3"}
 // copyFolders stops the nodes to copy their folders, and returns the function that starts them on those copies.
 func (c *cluster) copyFolders(names ...string) (putBack func()) {
 	c.Stop(names...)
+	defer c.Restart(names...)
+	return c.copyStill(names)
+}
+
+// snapshotFolders is copyFolders for nodes that run on, in the same terms.
+func (c *cluster) snapshotFolders(names ...string) (putBack func()) {
+	c.Freeze(names...)
+	defer c.Resume(names...)
+	return c.copyStill(names)
+}
+
+func (c *cluster) copyStill(names []string) (putBack func()) {
 	copies := c.t.TempDir()
 	for _, name := range names {
 		require.NoError(c.t, os.CopyFS(filepath.Join(copies, name), os.DirFS(c.Member(name).DataDir)))
 	}
-	c.Restart(names...)
 	return func() {
 		c.Wipe(names...)
 		for _, name := range names {
@@ -188,6 +200,44 @@ func TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused(t *testing.T) 
 	putBack()
 	rows, lost := c.countOrLoss()
 	require.Error(t, lost, "%d of 120 rows are served", rows)
+}
+
+// cutPower kills nodes together, and empties what their machines kept in memory.
+func (c *cluster) cutPower(names ...string) {
+	c.Pause(names...)
+	c.Kill(names...)
+	for _, name := range names {
+		marks := volatile.Open(c.Member(name).DataDir)
+		require.NoError(c.t, marks.Clear())
+		marks.Close()
+	}
+}
+
+// The hooks hold back all that follows a commit's confirmation.
+func TestTheLastStatementBeforeAPowerCutIsMissed(t *testing.T) {
+	for _, metas := range []int{1, 3} {
+		t.Run(fmt.Sprint(metas, " metas"), func(t *testing.T) {
+			c := start(t, testcluster.Options{Metas: metas, Shards: 1, Hooks: true})
+			c.Hook("before-recording-logs", threeNodes...)
+			c.Hook("before-telling-all-metas", threeNodes...)
+			c.insertRows(1)
+			c.awaitRest(1)
+			putBack := c.snapshotFolders(threeNodes...)
+			c.exec(1, "DELETE FROM t LIMIT 1")
+			c.cutPower(threeNodes...)
+			c.Kill("meta-1") // its marks outlast that
+			c.Launch("meta-1")
+			putBack()
+			rows, lost := c.countOrLoss()
+			require.Error(t, lost, "%d rows are served, of which one was deleted", rows)
+
+			c.acceptLoss(1)
+			c.insertRows(1)
+			c.cutPower(threeNodes...)
+			c.Restart(threeNodes...)
+			c.verify(1)
+		})
+	}
 }
 
 // The hook keeps the catalog's record of the lost writes, as a restart within 2 s does.

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/stretchr/testify/require"
@@ -222,6 +223,21 @@ func (c *Cluster) Stop(names ...string) {
 func (c *Cluster) Pause(names ...string) {
 	c.t.Helper()
 	require.NoError(c.t, c.Local.Signal(c.members(names), syscall.SIGSTOP))
+}
+
+// Freeze is Pause that returns once every thread has stopped, so that the members' folders stand still.
+func (c *Cluster) Freeze(names ...string) {
+	c.Pause(names...)
+	runs := func(thread string) bool {
+		stat, _ := os.ReadFile(thread)
+		return !strings.Contains(string(stat), ") T ")
+	}
+	for _, m := range c.members(names) {
+		require.Eventually(c.t, func() bool {
+			threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", m.PID))
+			return !slices.ContainsFunc(threads, runs)
+		}, time.Minute, 10*time.Millisecond)
+	}
 }
 
 // Resume wakes paused members.

@@ -53,8 +53,9 @@ func giveUpMetaCommand() *cobra.Command {
 	cmd := confirm(&cobra.Command{Use: "give-up-meta META", Short: "Declare a meta lost for good"},
 		"The other metas stop waiting for it. "+
 			"If they go on without a majority, they lose the catalog changes that only it had.")
+	nodesOff := cmd.Flags().Bool(metarpc.SilentNodesFlag, false, "you have made sure that no node runs which the remaining metas cannot reach")
 	return metasCommand(cmd, func(c metasClient, name string) error {
-		if err := metarpc.Abandon(c.Context(), c.wire, c.addrs, name); err != nil {
+		if err := metarpc.Abandon(c.Context(), c.wire, c.addrs, name, *nodesOff); err != nil {
 			return err
 		}
 		c.PrintErrf("%s is given up.\n", plain(name))

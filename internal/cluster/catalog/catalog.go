@@ -21,6 +21,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -81,8 +82,9 @@ type Catalog struct {
 	metas  *router
 	mirror *mirror
 	keeper keeper
-	// confirmed is open once Reached has been called.
-	confirmed confirmed
+	herald herald
+	// confirmed outlasts the process once Reached has been called.
+	confirmed *confirmed.Marks
 	stamps    batch.Batcher[stampRequest, stamp]
 	// view is the newest that Now has read.
 	view atomic.Pointer[View]
@@ -113,7 +115,9 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(chan struct{}, 1), jobIDs: make(chan struct{}, 1)}
 	c.stamps.Serve = c.fetchStamps
 	c.current, c.outdated = context.WithCancelCause(context.Background())
+	c.confirmed = confirmed.New()
 	c.startKeeper()
+	c.startHerald()
 	c.view.Store(&View{})
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
 		return nil, err
@@ -128,6 +132,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	}
 	c.life, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.tasks.Go(c.follow)
+	c.tasks.Go(c.keepMetasTold)
 	c.tasks.Go(func() { metas.witness.keepSaved(c.life, c.mirror.nodes) })
 	return c, nil
 }

@@ -32,7 +32,11 @@ func (c *Catalog) NoteChecked(ctx context.Context, table schema.TableID, indexes
 
 // AcceptLoss has the cluster go on without data that it had confirmed: see fence.AcceptLoss.
 func (c *Catalog) AcceptLoss(ctx context.Context, shards []int, tables map[schema.TableID]fence.LostJobs) error {
-	return c.change(ctx, once(func(tx *kv.Tx) error { return fence.AcceptLoss(tx, shards, tables, time.Now()) }))
+	told, err := c.askMetas(ctx)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, once(func(tx *kv.Tx) error { return fence.AcceptLoss(tx, shards, told, tables, time.Now()) }))
 }
 
 // AcceptDispute ends a dispute that the operator has had decided: see fence.AcceptDispute.

@@ -122,6 +122,6 @@ func (c *Catalog) Metas(ctx context.Context) ([]MetaStatus, error) {
 // GiveUpMeta declares a meta lost for good: see metarpc.Abandon.
 func (c *Catalog) GiveUpMeta(ctx context.Context, name string) error {
 	return c.decide(ctx, func(ctx context.Context) error {
-		return metarpc.Abandon(ctx, c.metas.client, c.metas.all(), name)
+		return metarpc.Abandon(ctx, c.metas.client, c.metas.all(), name, false)
 	})
 }

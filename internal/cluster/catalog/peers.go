@@ -2,17 +2,18 @@ package catalog
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/placement"
 )
-
-const askWitness = wire.Method[struct{}, fence.Witness]("catalog.witness")
 
 // A new node asks so many of the others, for so long.
 const (
@@ -23,7 +24,9 @@ const (
 // Introduce makes this node, which has joined, known to the others. It then keeps connections only
 // with nodes that follow the same era of the catalog, and that no later process has replaced.
 func (c *Catalog) Introduce(server *wire.Server) {
-	askWitness.Handle(server, func(context.Context, struct{}) (fence.Witness, error) { return c.metas.witness.get(), nil })
+	metarpc.AskWitness.Handle(server, func(context.Context, struct{}) (metarpc.Testimony, error) {
+		return metarpc.Testimony{From: c.member.Load().Name, Seen: c.metas.witness.get()}, nil
+	})
 	metarpc.AnswerSightings(server, c.metas.client)
 	askToNote.Handle(server, c.noteForAnother)
 	me := c.member.Load()
@@ -46,13 +49,13 @@ func (c *Catalog) ReachedMetas(ctx context.Context) (names []string, all bool) {
 	return names, len(names) == len(addrs)
 }
 
-// consultNodes checks the catalog against what other nodes have seen. If none answers, the
-// node starts all the same, since it may be needed to give them up. It still reaches no shard of another era.
+// consultNodes checks the catalog against what other nodes have seen. If none answers, the node starts all the same,
+// since it may be needed to give them up, unless they may have gone on with a meta that is out of reach.
 func (c *Catalog) consultNodes(ctx context.Context) error {
 	m, _ := c.Map()
 	addrs := map[placement.NodeID]string{}
-	for _, shard := range m.Shards {
-		for _, id := range shard.Replicas {
+	for _, shard := range rand.Perm(len(m.Shards)) {
+		for _, id := range m.Shards[shard].Replicas {
 			if node := m.Nodes[id]; len(addrs) < consulted && !node.GivenUp {
 				addrs[id] = node.Addr
 			}
@@ -62,17 +65,36 @@ func (c *Catalog) consultNodes(ctx context.Context) error {
 	defer client.Close()
 	brief, cancel := context.WithTimeout(ctx, consultLimit)
 	defer cancel()
-	witnesses := wire.Survey(brief, client, askWitness, addrs, struct{}{})
+	witnesses := wire.Survey(brief, client, metarpc.AskWitness, addrs, struct{}{})
+	if len(witnesses) == 0 && c.metas.name != "" && len(m.Shards) > 0 && m.Shards[0].Born {
+		if err := c.checkNoRival(ctx); err != nil {
+			wait.Sleep(ctx, consultLimit)
+			return err
+		}
+	}
 	return c.update(ctx, func(tx *kv.Tx) error {
 		cluster, err := fence.ReadCluster(tx)
 		if err != nil {
 			return err
 		}
-		for id, seen := range witnesses {
-			if err := cluster.Admit(seen); err != nil {
+		for id, other := range witnesses {
+			if err := cluster.Admit(other.Seen); err != nil {
 				return fault.New(fault.Corrupt, "the node at %s refuses this catalog: %w", addrs[id], err)
 			}
 		}
 		return nil
 	})
+}
+
+// checkNoRival refuses if some meta may have given up the elected one.
+func (c *Catalog) checkNoRival(ctx context.Context) error {
+	metas, err := c.Metas(ctx)
+	for _, m := range metas {
+		gaveUp := func(other MetaStatus) bool { return other.Elected && slices.Contains(m.GivenUp, other.Name) }
+		if !m.Live && !slices.Contains(metarpc.GivenUp(metas), m.Name) || slices.ContainsFunc(metas, gaveUp) {
+			return fault.New(fault.Unavailable, "this node is new and reaches no other, and they may have gone on with %s: "+
+				"mend the network, start either, or give that meta up", m.Name)
+		}
+	}
+	return err
 }

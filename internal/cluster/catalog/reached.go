@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
@@ -28,23 +28,34 @@ const (
 // Reached returns, by shard, how far this node's earlier processes have held the committed log.
 // A node calls it once, before its store opens.
 func (c *Catalog) Reached(ctx context.Context) (positions map[int]placement.Position, err error) {
-	c.confirmed = confirmed{volatile.Open(filepath.Dir(c.metas.witness.path))}
+	c.confirmed = confirmed.Open(filepath.Dir(c.metas.witness.path))
 	err = untilReached(ctx, func() error {
 		return c.update(ctx, func(tx *kv.Tx) error {
 			cluster, err := fence.ReadCluster(tx)
-			positions = fence.RaiseReached(tx, c.lease(), c.confirmed.positions(cluster))
+			positions = fence.RaiseReached(tx, c.lease(), c.confirmed.All().In(cluster))
 			return err
 		})
 	})
 	if err == nil && c.confirmed.Clear() == nil {
-		c.confirmed.noteWitness(c.metas.witness.get())
+		c.confirmed.See(c.metas.witness.get())
 	}
 	return positions, err
 }
 
+// NoteConfirmed is called before a node answers that a shard's entry is committed.
+func (c *Catalog) NoteConfirmed(shard int, entry placement.Position) { c.confirmed.Raise(shard, entry) }
+
 // Evidence returns what else the shards are known to have held, with the positions of nodes that were given up.
 func (c *Catalog) Evidence(ctx context.Context, givenUp []placement.NodeID) (placement.Evidence, error) {
-	return result(ctx, c, func(tx *kv.Tx) (placement.Evidence, error) { return fence.ReadEvidence(tx, givenUp), nil })
+	told, err := c.askMetas(ctx)
+	if err != nil {
+		return placement.Evidence{}, err
+	}
+	return result(ctx, c, func(tx *kv.Tx) (placement.Evidence, error) {
+		evidence := fence.ReadEvidence(tx, givenUp)
+		evidence.Told = told
+		return evidence, nil
+	})
 }
 
 // RecordReached keeps the catalog's record current until ctx ends, and once more then.
@@ -62,7 +73,7 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 		})
 		if err == nil {
 			recorded = now
-			c.confirmed.noteWitness(c.metas.witness.get())
+			c.confirmed.See(c.metas.witness.get())
 		}
 		return err
 	}

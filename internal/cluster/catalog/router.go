@@ -35,6 +35,9 @@ var errNoMetas = fault.New(fault.Unavailable, "the catalog is out of reach: no m
 type router struct {
 	client  *wire.Client
 	witness *witness
+	name    string
+	// alone is as in the last metarpc.Reply.
+	alone atomic.Bool
 	// expected and joined count the cluster's nodes. They are 0 until a meta has answered.
 	expected, joined atomic.Int64
 
@@ -54,7 +57,7 @@ func newRouter(config Config) (*router, error) {
 	}
 	w, err := loadWitness(config.Dir)
 	return &router{
-		client: config.Client, addrs: config.Metas, witness: w,
+		client: config.Client, addrs: config.Metas, witness: w, name: config.Name,
 		current: config.Metas[0], failed: map[string]time.Time{}, moved: notify.NewNotifier(),
 	}, err
 }
@@ -90,7 +93,8 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			if next = (next + 1) % len(asked); !asked[meta] {
 				asked[meta] = true
 				go func() {
-					reply, err := method.Call(ctx, client, addrs[meta], metarpc.Request[Req]{Seen: r.witness.get(), Body: req})
+					request := metarpc.Request[Req]{From: r.name, Seen: r.witness.get(), Body: req}
+					reply, err := method.Call(ctx, client, addrs[meta], request)
 					answers <- answer{meta, reply, err}
 				}()
 				return
@@ -114,6 +118,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			switch {
 			case a.err == nil:
 				r.expected.Store(int64(a.reply.Nodes))
+				r.alone.Store(a.reply.Alone)
 				if newEra := r.witness.note(a.reply.Seen); newEra && a.reply.Alone {
 					r.client.DropPeers()
 				}

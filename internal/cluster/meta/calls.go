@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/liveness"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -26,8 +27,14 @@ func (s *server) handle(calls *wire.Server) {
 		if err := s.checkUnseen(ctx, name); err != nil {
 			return struct{}{}, err
 		}
+		if err := s.checkNodesPresent(ctx, name); err != nil {
+			return struct{}{}, err
+		}
 		return struct{}{}, s.giveUp(ctx, name, func() bool { return false })
 	})
+	metarpc.ExcuseSilentNodes.Handle(calls, s.excuseSilentNodes)
+	metarpc.TellConfirmed.Handle(calls, s.hearConfirmed)
+	askConfirmed.Handle(calls, func(context.Context, struct{}) (confirmed.News, error) { return s.confirmed.All(), nil })
 	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
 		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
 	})
@@ -45,6 +52,7 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.Timestamps, (*term).timestamps)
 	elected(s, calls, metarpc.Sync, (*term).sync)
 	elected(s, calls, metarpc.MomentAt, (*term).momentAt)
+	elected(s, calls, metarpc.GatherConfirmed, (*term).gatherConfirmed)
 	elected(s, calls, metarpc.Join, (*term).join)
 	elected(s, calls, metarpc.MarkBorn, (*term).markBorn)
 	elected(s, calls, metarpc.TakeIDs, (*term).takeIDs)
@@ -83,16 +91,20 @@ func atLeader[Req, Resp any](s *server, calls *wire.Server, method wire.Method[R
 // Relaying keeps a node working that can reach only some of the metas.
 func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method[Req, Resp], serve func(*term, context.Context, Req) (Resp, error)) {
 	method.Handle(calls, func(ctx context.Context, req metarpc.Request[Req]) (reply metarpc.Reply[Resp], _ error) {
+		if req.From != "" {
+			s.answers.note(req.From, req.Seen)
+		}
+		poll, isPoll := any(req.Body).(metarpc.Poll)
 		for {
 			session, err := s.running()
 			if err != nil {
 				return reply, err
 			}
-			if err := session.cluster.Admit(req.Seen); err != nil {
-				return reply, err
-			}
 			changed := session.changed.Receive()
 			if t := session.term.Load(); t != nil {
+				if err := t.admitCaller(ctx, req.From, req.Seen, isPoll); err != nil {
+					return reply, err
+				}
 				reply.Body, err = serve(t, ctx, req.Body)
 				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.peers()[s.Name]
 				reply.Nodes, reply.Alone = s.ExpectNodes, len(s.givenUp.list()) > 0
@@ -100,14 +112,16 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 			}
 			if leader := session.otherLeader(); leader != "" && !req.Relayed {
 				reply, err = relay(ctx, changed, func(ctx context.Context) (metarpc.Reply[Resp], error) {
-					if poll, ok := any(req.Body).(metarpc.Poll); !ok || !poll.Waits() {
+					if !isPoll || !poll.Waits() {
 						if err := s.relays.Acquire(ctx, 1); err != nil {
 							return reply, err
 						}
 						defer s.relays.Release(1)
 					}
 					client := s.client.Patient(metarpc.ExtraSilence(s.ExpectNodes))
-					return method.Call(ctx, client, leader, metarpc.Request[Req]{Seen: req.Seen, Relayed: true, Body: req.Body})
+					relayed := req
+					relayed.Relayed = true
+					return method.Call(ctx, client, leader, relayed)
 				})
 				if !fault.Is(err, fault.Unavailable) {
 					return reply, err

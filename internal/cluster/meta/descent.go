@@ -44,7 +44,7 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 			var node placement.Node
 			err := wire.Unmarshal(value, &node)
 			found.Unused, found.Nodes[node.Name] = false, node.Addr
-			if !node.Live {
+			if node.GivenUp {
 				delete(found.Nodes, node.Name)
 			}
 			return err

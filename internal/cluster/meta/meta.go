@@ -31,6 +31,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/placement"
 )
@@ -76,13 +77,17 @@ func (c *Config) complete() error {
 // server is one meta process.
 type server struct {
 	Config
-	client   *wire.Client
-	relays   *semaphore.Weighted
-	roster   atomic.Pointer[roster]
-	adopting sync.Mutex
-	givenUp  *givenUp
-	marker   *marker
-	process  string
+	client    *wire.Client
+	relays    *semaphore.Weighted
+	roster    atomic.Pointer[roster]
+	adopting  sync.Mutex
+	givenUp   *givenUp
+	marker    *marker
+	process   string
+	confirmed *confirmed.Marks
+	answers   answers
+	// stoppedNodes has the names of the silent nodes that the operator has vouched for.
+	stoppedNodes sync.Map
 	// unsettled has the names that this process was told to give up while it had no leader, each with a *lostMeta.
 	unsettled sync.Map
 	session   atomic.Pointer[session]
@@ -128,6 +133,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	defer s.client.Close()
 	defer s.marker.file.Close()
+	defer s.confirmed.Close()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
@@ -169,6 +175,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 		return nil, nil, err
 	}
 	s.marker, s.process = newMarker(cmp.Or(config.Home, config.Dir)), rand.Text()
+	s.confirmed = confirmed.Open(cmp.Or(config.Home, config.Dir) + shardMarks)
 	calls := wire.NewServer(tls)
 	s.handle(calls)
 	echo.Handle(calls, s.answerEcho)
@@ -216,6 +223,11 @@ func (s *server) status() metarpc.Status {
 	status.Full = status.Phase == metarpc.Waiting && s.lacksRoom()
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
+		if t := session.term.Load(); t != nil {
+			if err := t.roll.state.Load().refusal(); err != nil {
+				status.Refusal = err.Error()
+			}
+		}
 		status.Outsiders = session.outsiders()
 		status.Origin, status.Cluster = uint64(session.etcd.Cluster().ID()), session.cluster
 		status.Cluster.Version = max(status.Cluster.Version, compat.Version(session.version.Load()))

@@ -3,17 +3,20 @@ package meta
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
 // Metas that are given up while they run behind a cut cannot know it, and serve on if they are a majority. So a give-up
-// is refused if any member still reaches the meta, and given-up metas stop as soon as they meet those that went on.
+// is refused if any member still reaches the meta, or if a node may be with such a majority (see also rollcall.go).
+// Given-up metas stop as soon as they meet those that went on.
 
 // sightingTime is how long a give-up waits for the other members' word.
 const sightingTime = 2 * metarpc.LinkTimeout
@@ -40,7 +43,57 @@ func (s *server) checkUnseen(ctx context.Context, name string) error {
 	return nil
 }
 
-// knownNodes has the addresses of the nodes that hold their leases, as far as this meta has heard.
+// checkNodesPresent refuses to give up what may be a majority of the metas, unless every node is on this side of any cut.
+func (s *server) checkNodesPresent(ctx context.Context, name string) error {
+	givenUp := s.givenUp.list()
+	if slices.Contains(givenUp, name) || !s.mayHaveRival(fence.RollCall{}, append(givenUp, name)) || s.hasMajority(ctx) {
+		return nil
+	}
+	if silent := s.silentNodes(ctx); len(silent) > 0 {
+		return fault.New(fault.BadInput, "most metas would be given up, and they could still be serving behind a cut, since "+
+			"nothing is heard of %s: start those nodes or mend the network. If you have made sure that their machines are off, "+
+			"add --%s", listNodes(silent), metarpc.SilentNodesFlag)
+	}
+	return nil
+}
+
+func (s *server) hasMajority(ctx context.Context) bool {
+	session, err := s.running()
+	if err == nil {
+		err = session.reconfigure(ctx, func(context.Context) error { return nil })
+	}
+	return err == nil
+}
+
+func (s *server) silentNodes(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, presenceTime)
+	defer cancel()
+	return s.callNodes(ctx, s.neededNodes(), false)
+}
+
+func (s *server) excuseSilentNodes(ctx context.Context, none struct{}) (struct{}, error) {
+	silent := s.silentNodes(ctx)
+	if ctx.Err() != nil {
+		return none, ctx.Err()
+	}
+	slog.Warn("the operator vouches that the silent nodes are off", "nodes", silent)
+	for _, name := range silent {
+		s.stoppedNodes.Store(name, true)
+	}
+	return none, nil
+}
+
+// neededNodes is knownNodes without those that are vouched to be off.
+func (s *server) neededNodes() map[string]string {
+	nodes := maps.Clone(s.knownNodes())
+	maps.DeleteFunc(nodes, func(name, _ string) bool {
+		_, off := s.stoppedNodes.Load(name)
+		return off
+	})
+	return nodes
+}
+
+// knownNodes has the addresses of the nodes that are not given up, as far as this meta has heard.
 func (s *server) knownNodes() map[string]string {
 	session := s.session.Load()
 	if session == nil {
@@ -49,7 +102,7 @@ func (s *server) knownNodes() map[string]string {
 	addrs := map[string]string{}
 	if state, err := session.feed.state(); err == nil {
 		for _, node := range state.Map.Nodes {
-			if node.Live {
+			if !node.GivenUp {
 				addrs[node.Name] = node.Addr
 			}
 		}

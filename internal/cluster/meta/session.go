@@ -93,6 +93,9 @@ func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) er
 		}
 		return err
 	}
+	if err := session.dropForeignMarks(); err != nil {
+		return err
+	}
 	if err := s.marker.begin(session.currentMark()); err != nil {
 		return err
 	}

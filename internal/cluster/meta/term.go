@@ -36,12 +36,14 @@ type term struct {
 	joins  batch.Batcher[placement.Node, placement.NodeID]
 	births batch.Batcher[[]int, struct{}]
 	// markings raise marked, the revision up to which most metas have a mark.
-	markings batch.Batcher[int64, struct{}]
-	marked   atomic.Int64
-	clock    clock
-	leases   leases
-	lags     lags
-	polls    lastPolls
+	markings   batch.Batcher[int64, struct{}]
+	marked     atomic.Int64
+	gatherings batch.Batcher[struct{}, placement.Positions]
+	roll       rollCall
+	clock      clock
+	leases     leases
+	lags       lags
+	polls      lastPolls
 	// addedAt is a revision by which the map had all its shards, if it has ever grown.
 	addedAt atomic.Int64
 	// horizon is the catalog's fence.Horizon, or more.
@@ -75,6 +77,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 	t.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, requests) }
 	t.leases.nodes.Store(int64(s.ExpectNodes))
 	t.joins.Serve, t.births.Serve, t.markings.Serve = t.recordJoins, t.recordBirths, t.serveMarkings
+	t.gatherings.Serve = t.serveGatherings
 	t.joins.Rest = time.Duration(s.ExpectNodes) * restPerNode
 	t.births.Rest = t.joins.Rest
 	err := t.oracle.elect(ctx)
@@ -84,6 +87,9 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 			return nil
 		})
 	}
+	if err == nil {
+		err = t.openRoll()
+	}
 	if err != nil {
 		slog.Warn("could not begin a term", "error", err)
 		return
@@ -92,6 +98,11 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 	defer s.term.Store(nil)
 	s.changed.Notify()
 	slog.Info("this meta is elected")
+	if err := t.callRoll(); err != nil {
+		slog.Warn("could not finish asking the nodes what they have seen", "error", err)
+		return
+	}
+	controllers.Go(t.keepRoll)
 	t.startControllers(&controllers)
 	<-ctx.Done()
 	slog.Info("this meta is no longer elected")

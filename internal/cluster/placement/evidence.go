@@ -14,6 +14,8 @@ type Evidence struct {
 	Published []StagedLoad
 	// GivenUp has the last records of the nodes that were given up.
 	GivenUp map[NodeID]NodeRecord
+	// Told is what the metas have heard of the last commits.
+	Told Positions
 	// Accepted has the last loss that the operator accepted on each shard.
 	Accepted map[int]Acceptance
 }

@@ -18,3 +18,22 @@ func (p Position) Covers(entry Position) bool {
 	}
 	return p.Compare(entry) >= 0
 }
+
+// Positions has a committed entry for some shards.
+type Positions map[int]Position
+
+// Raise keeps the later of a shard's entries, and reports whether that is the new one.
+func (p Positions) Raise(shard int, entry Position) bool {
+	later := entry.Compare(p[shard]) > 0
+	if later {
+		p[shard] = entry
+	}
+	return later
+}
+
+// RaiseAll is Raise for each of the others.
+func (p Positions) RaiseAll(others Positions) {
+	for shard, entry := range others {
+		p.Raise(shard, entry)
+	}
+}

@@ -158,8 +158,10 @@ func (g *group) layOut(p payload, isNew bool) (unsynced []File, err error) {
 func (g *group) finishRun(entries []*pb.Entry, run []payload, commands []Entry, results []any) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if last := entries[len(entries)-1]; len(g.proposals) > 0 && g.host.config.Confirming != nil {
-		g.host.config.Confirming(g.shard, placement.Position{Term: last.GetTerm(), Index: last.GetIndex()})
+	last := entries[len(entries)-1]
+	g.lastApplied = placement.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+	if len(g.proposals) > 0 && g.host.config.Confirming != nil {
+		g.host.config.Confirming(g.shard, g.lastApplied)
 	}
 	for i, entry := range entries {
 		index := entry.GetIndex()

@@ -35,20 +35,21 @@ type group struct {
 	changed chan struct{} // closed at the next tick or change of leader; nil if nobody waits
 
 	// Standing. raft is nil until a survey lets the replica take part.
-	raft       *raft.RawNode
-	verdict    membership.Verdict
-	earlier    membership.Verdict  // the last on which it was adrift
-	consulted  []placement.NodeID  // asked too, because a report named them
-	joining    bool                // the verdict's term is being stored
-	trusted    bool                // caught up since then
-	reached    membership.Position // from Config.Reached, until it has caught up
-	found      membership.Found    // until it has caught up
-	fresh      bool                // the shard was added while this process ran
-	gap        bool                // the Machine's data ends before the log begins
-	foundLost  bool                // a survey has weighed this log, and found the shard lost even so
-	superseded bool                // the shard has gone on without what this replica may hold
-	leader     membership.ID
-	role       raft.StateType
+	raft        *raft.RawNode
+	verdict     membership.Verdict
+	earlier     membership.Verdict  // the last on which it was adrift
+	consulted   []placement.NodeID  // asked too, because a report named them
+	joining     bool                // the verdict's term is being stored
+	trusted     bool                // caught up since then
+	lastApplied membership.Position // by this process
+	reached     membership.Position // from Config.Reached, until it has caught up
+	found       membership.Found    // until it has caught up
+	fresh       bool                // the shard was added while this process ran
+	gap         bool                // the Machine's data ends before the log begins
+	foundLost   bool                // a survey has weighed this log, and found the shard lost even so
+	superseded  bool                // the shard has gone on without what this replica may hold
+	leader      membership.ID
+	role        raft.StateType
 
 	// Times, in ticks while awake.
 	awake      bool

@@ -116,6 +116,17 @@ func (h *Host) Leader(shard int) placement.NodeID {
 	return g.leader.Node()
 }
 
+// LastApplied is the last entry that this process has applied to a shard.
+func (h *Host) LastApplied(shard int) placement.Position {
+	g := h.group(shard)
+	if g == nil {
+		return placement.Position{}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lastApplied
+}
+
 // Leads reports whether this node believes that it leads the shard.
 func (h *Host) Leads(shard int) bool { return h.Leader(shard) == h.config.Node }
 

@@ -92,7 +92,7 @@ func (h *Host) surveyOnce(evidence *knownEvidence) (waiting bool) {
 		survey := membership.Survey{
 			Self: h.config.Node, Place: layout.Shards[g.shard], Nodes: layout.Nodes,
 			Reports: map[placement.NodeID]membership.Report{}, GivenUp: map[placement.NodeID]membership.Report{},
-			Loads: loads[g.shard], Accepted: evidence.Accepted[g.shard],
+			Loads: loads[g.shard], Told: evidence.Told[g.shard], Accepted: evidence.Accepted[g.shard],
 		}
 		for _, node := range survey.Place.Replicas {
 			if layout.Nodes[node].GivenUp {

@@ -27,7 +27,9 @@ func (s *Store) serve(server *wire.Server) {
 	handle(s, server, remote.SweepCall, s.sweep)
 	handle(s, server, remote.ProposeCall, func(ctx context.Context, p remote.Proposal) (remote.Led[shard.Result], error) {
 		defer memory.TakeTurnToPropose(proposalCopies * p.Command.ValueBytes())()
-		return lead(s, p.Shard, func() (shard.Result, error) { return s.propose(ctx, p) })
+		led, err := lead(s, p.Shard, func() (shard.Result, error) { return s.propose(ctx, p) })
+		led.Committed = s.host.LastApplied(p.Shard)
+		return led, err
 	})
 	handle(s, server, remote.StatusCall, func(ctx context.Context, q remote.Inquiry) (remote.Led[shard.Outcome], error) {
 		return lead(s, q.Txn.Primary, func() (shard.Outcome, error) { return s.status(ctx, q) })

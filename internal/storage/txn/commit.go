@@ -60,6 +60,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 	defer testhook.Wait(ctx, "after-decision")
 	err = p.Decided(c.shards.Propose(detached, decision))
 	t.committed = p.outcome.Commit
+	if err == nil {
+		c.catalog.Announce(p.shards)
+	}
 	return err
 }
 

@@ -36,7 +36,9 @@ type Client struct {
 
 // NewClient returns a client of the cluster that the catalog describes.
 func NewClient(c *catalog.Catalog, client *wire.Client) *Client {
-	return &Client{catalog: c, shards: remote.NewClient(c, client)}
+	shards := remote.NewClient(c, client)
+	shards.HearCommitted = c.HearCommitted
+	return &Client{catalog: c, shards: shards}
 }
 
 // OnShards routes any call that a replica can answer: see remote.Client.OnShards.

@@ -160,10 +160,10 @@ func NoteChecked(tx *kv.Tx, table schema.TableID, indexes []schema.IndexID) {
 }
 
 // AcceptLoss lets lost shards go on with what is left, and records what that costs the tables. Run it under Once.
-func AcceptLoss(tx *kv.Tx, shards []int, tables map[schema.TableID]LostJobs, now time.Time) error {
+func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, tables map[schema.TableID]LostJobs, now time.Time) error {
 	l := ReadLosses(tx)
 	cutPast(tx)
-	reached := furthestReached(tx)
+	reached := furthestReached(tx, told)
 	for _, shard := range shards {
 		place, err := findHeir(tx, shard)
 		if err != nil {

@@ -119,7 +119,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 func TestUndropIsRefusedOnceTheRowsMayBeGone(t *testing.T) {
 	for name, end := range map[string]func(*world){
 		"by age":    func(w *world) { w.advanceTo(w.present()) },
-		"by a loss": func(w *world) { w.mustOnce(func(tx *kv.Tx) error { return AcceptLoss(tx, nil, nil, now) }) },
+		"by a loss": func(w *world) { w.mustOnce(func(tx *kv.Tx) error { return AcceptLoss(tx, nil, nil, nil, now) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, before := newWorld(t), Name{"db", "before"}

@@ -48,9 +48,10 @@ func RaiseReached(tx *kv.Tx, lease Lease, found map[int]placement.Position) map[
 	return positions
 }
 
-// furthestReached returns, by shard, a position that covers all that any node has recorded.
-func furthestReached(tx *kv.Tx) map[int]placement.Position {
-	furthest := map[int]placement.Position{}
+// furthestReached returns, by shard, a position that covers all that any node has recorded, or told a meta.
+func furthestReached(tx *kv.Tx, told placement.Positions) placement.Positions {
+	furthest := placement.Positions{}
+	furthest.RaiseAll(told)
 	// The commit does not depend on these keys, or the other shards' records would keep it from ever succeeding.
 	for _, entry := range tx.Peek(reachedPrefix) {
 		var numbers map[int]uint64

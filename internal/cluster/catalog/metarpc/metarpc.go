@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
@@ -17,6 +18,8 @@ import (
 
 // Request wraps every call, so that a catalog that is foreign or behind serves none.
 type Request[T any] struct {
+	// From is the name of the node, if the caller is one.
+	From    string `cbor:",omitempty"`
 	Seen    fence.Witness
 	Relayed bool
 	Body    T
@@ -48,17 +51,34 @@ var (
 	Join       = Method[placement.Node, placement.NodeID]{"meta.join"}
 	MarkBorn   = Method[[]int, struct{}]{"meta.born"}
 	TakeIDs    = Method[fence.IDRequest, uint64]{"meta.ids"}
+	// GatherConfirmed returns what any meta that answers has been told by TellConfirmed.
+	GatherConfirmed = Method[struct{}, placement.Positions]{"meta.gather-confirmed"}
 )
 
 // The calls that each meta answers for itself, with or without a majority.
 var (
 	Describe = wire.Method[struct{}, Status]("meta.describe")
 	GiveUp   = wire.Method[string, struct{}]("meta.give-up")
+	// ExcuseSilentNodes takes the operator's word that the nodes which the meta does not hear from are stopped.
+	ExcuseSilentNodes = wire.Method[struct{}, struct{}]("meta.excuse-silent-nodes")
+	TellConfirmed     = wire.Method[confirmed.News, struct{}]("meta.tell-confirmed")
 	// TryLinks returns those of the named metas that this one cannot reach.
 	TryLinks = wire.Method[[]string, []string]("meta.try-links")
 	// RunsSteadily reports whether the meta gets its processor.
 	RunsSteadily = wire.Method[struct{}, bool]("meta.runs-steadily")
 )
+
+// SilentNodesFlag is the option of give-up-meta that calls ExcuseSilentNodes.
+const SilentNodesFlag = "silent-nodes-are-off"
+
+// AskWitness is answered by every node that has started.
+const AskWitness = wire.Method[struct{}, Testimony]("catalog.witness")
+
+// Testimony is what a node has seen.
+type Testimony struct {
+	From string
+	Seen fence.Witness
+}
 
 // Sight is answered by every member, with the name of the meta that it reaches at an address, if any.
 const Sight = wire.Method[string, string]("meta.sight")
@@ -148,6 +168,8 @@ type Status struct {
 	Phase Phase
 	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.
 	Quorate, Elected bool
+	// Refusal says why an elected meta serves nobody yet.
+	Refusal string `cbor:",omitempty"`
 	// Full says that it waits for room on its disk.
 	Full bool
 	// Foreign says that it waits because it holds a catalog that the others' does not continue.
@@ -198,7 +220,7 @@ type Copy struct {
 	Origin uint64
 	// Members has the id of each of etcd's members, by its URL.
 	Members map[string]uint64 `cbor:",omitempty"`
-	// Nodes has the addresses of the nodes that held their leases, by name. The meta keeps them to itself.
+	// Nodes has the addresses of the nodes that were not given up, by name. The meta keeps them to itself.
 	Nodes map[string]string `cbor:"-"`
 	// Unused says that no node has joined this catalog, as when metas have started without their disks.
 	Unused bool

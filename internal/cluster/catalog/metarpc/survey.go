@@ -63,6 +63,8 @@ func Explain(metas []Status) (lines []string) {
 			state = "waits for room on its disk"
 		case meta.Foreign:
 			state = ForeignCopy
+		case meta.Refusal != "":
+			state = "serves nobody: " + meta.Refusal
 		case !meta.Quorate:
 			state = "waits for the other metas"
 		}
@@ -155,7 +157,7 @@ func tryVoters(ctx context.Context, client *wire.Client, metas []Status) {
 
 // Abandon tells the metas that answer to stop counting on a lost one. If they
 // then carry on without a majority, they lose the writes that only it had.
-func Abandon(ctx context.Context, client *wire.Client, addrs []string, name string) error {
+func Abandon(ctx context.Context, client *wire.Client, addrs []string, name string, silentNodesAreOff bool) error {
 	metas, err := Survey(ctx, client, addrs)
 	if err != nil {
 		return err
@@ -168,10 +170,16 @@ func Abandon(ctx context.Context, client *wire.Client, addrs []string, name stri
 		return fault.New(fault.BadInput, "meta '%s' is running: stop it for good before you give it up", name)
 	}
 	for _, meta := range metas {
-		if meta.Live && meta.Peers[name] != "" {
-			_, refusal := GiveUp.Call(ctx, client, meta.Addr, name)
-			err = errors.Join(err, refusal)
+		if !meta.Live || meta.Peers[name] == "" {
+			continue
 		}
+		if silentNodesAreOff {
+			if _, err := ExcuseSilentNodes.Call(ctx, client, meta.Addr, struct{}{}); err != nil {
+				return err
+			}
+		}
+		_, refusal := GiveUp.Call(ctx, client, meta.Addr, name)
+		err = errors.Join(err, refusal)
 	}
 	return err
 }

@@ -17,8 +17,9 @@ func (c Config) SalvagedSince(place placement.Shard) bool {
 	return place.ConfIndex >= c.Version+salvageLeap/2
 }
 
-// recorded lists how far each node has told the catalog that it held the committed log.
-func (s Survey) recorded() (positions []Position) {
+// recorded lists how far each node has told the catalog that it held the committed log, and what the metas were told.
+func (s Survey) recorded() []Position {
+	positions := []Position{s.Told}
 	for _, record := range s.GivenUp {
 		positions = append(positions, record.Reached)
 	}

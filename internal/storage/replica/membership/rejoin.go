@@ -38,6 +38,7 @@ type Survey struct {
 
 	// The rest is this shard's part of the catalog's placement.Evidence, which was read before the reports.
 	Loads    []placement.Load
+	Told     Position
 	GivenUp  map[placement.NodeID]Report // with only Reached and Cutoffs
 	Accepted placement.Acceptance
 }

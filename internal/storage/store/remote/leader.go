@@ -15,6 +15,8 @@ type Led[T any] struct {
 	Refused bool `cbor:",omitempty"`
 	// Leader is the leader as far as this node knows.
 	Leader placement.NodeID
+	// Committed lies at or after the entry of a proposal.
+	Committed placement.Position
 }
 
 // onLeader makes a call that only the shard's leader serves, through a follower if the link to that is cut.
@@ -38,6 +40,9 @@ func onLeader[Req, Resp any](ctx context.Context, c *Client, shard int, method w
 		default:
 			c.endOutage(node.ID)
 			c.noteLeader(shard, leader)
+		}
+		if c.HearCommitted != nil {
+			c.HearCommitted(shard, led.Committed)
 		}
 		resp = led.Value
 		return nil

@@ -35,6 +35,9 @@ type Directory interface {
 
 // Client routes calls to shards. It is safe for concurrent use.
 type Client struct {
+	// HearCommitted, if set before the first call, is told how far each proposal has found its log committed.
+	HearCommitted func(shard int, entry placement.Position)
+
 	directory Directory
 	wire      *wire.Client
 	inquiries singleflight.Group

@@ -1,0 +1,279 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/notify"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// Metas that found the catalog again cannot tell that all their disks are old, nor that those which were given up serve
+// on behind a cut. The nodes can, so a new era begins with a roll call:
+//
+//  1. Nothing is served until the nodes have said what they have seen. If one has seen more, then or later, the
+//     catalog serves nobody until that node says otherwise.
+//  2. If the metas that were given up could be a majority, every node must answer, and must then have heard of the new
+//     era. Those metas refuse such a node, so they have nobody left to serve.
+
+const (
+	// rollCallTime, and metarpc.Leeway, is how long silent nodes are waited for if not all are needed.
+	rollCallTime = 3 * time.Second
+	// presenceTime lets a node that is starting, and so answers nobody, call each of the metas in turn.
+	presenceTime = 12 * time.Second
+)
+
+// answer is the last that a meta has heard of a node.
+type answer struct {
+	seen fence.Witness
+	at   time.Time
+}
+
+// answers has one for each node that has called or answered, by name.
+type answers struct {
+	mu   sync.Mutex
+	last map[string]answer
+}
+
+func (a *answers) note(node string, seen fence.Witness) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.last == nil {
+		a.last = map[string]answer{}
+	}
+	a.last[node] = answer{seen, time.Now()}
+}
+
+func (a *answers) since(began time.Time) map[string]fence.Witness {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	recent := map[string]fence.Witness{}
+	for node, last := range a.last {
+		if !last.at.Before(began) {
+			recent[node] = last.seen
+		}
+	}
+	return recent
+}
+
+// callNodes asks the nodes what they have seen, until all have answered or called, or ctx ends. It names those that
+// have not. A closed port shows that no node runs there only if closedCounts, since a firewall can feign one.
+func (s *server) callNodes(ctx context.Context, nodes map[string]string, closedCounts bool) (silent []string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	var closed sync.Map
+	for name, addr := range nodes {
+		go func() {
+			if reply, err := metarpc.AskWitness.Call(ctx, s.client, addr, struct{}{}); err == nil {
+				s.answers.note(reply.From, reply.Seen)
+			} else if closedCounts && errors.Is(err, syscall.ECONNREFUSED) {
+				closed.Store(name, true)
+			}
+		}()
+	}
+	for pause := time.Millisecond; ; pause = min(2*pause, retrySoon) {
+		heard := s.answers.since(began)
+		silent = slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(name string) bool {
+			_, answered := heard[name]
+			_, stopped := closed.Load(name)
+			return answered || stopped
+		})
+		if len(silent) == 0 || !wait.Sleep(ctx, pause) {
+			return silent
+		}
+	}
+}
+
+func listNodes(names []string) string {
+	const most = 10
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+}
+
+// rollCall is a term's.
+type rollCall struct {
+	state    atomic.Pointer[rollState]
+	changing sync.Mutex
+	changed  *notify.Notifier
+}
+
+// rollState is never modified.
+type rollState struct {
+	fence.RollCall
+	// polls says that the nodes may hear of the era, and open that they are served.
+	polls, open bool
+	awaited     []string
+}
+
+// refusal says why the catalog serves nobody, or is nil.
+func (r *rollState) refusal() error {
+	switch err := r.Check(); {
+	case err != nil || r.open:
+		return err
+	case len(r.awaited) > 0:
+		return fault.New(fault.Unavailable, "the catalog waits for %s, which may still follow the metas that were given up: "+
+			"start them, or repeat give-up-meta with --%s", listNodes(r.awaited), metarpc.SilentNodesFlag)
+	}
+	return fault.New(fault.Unavailable, "the catalog is asking the nodes what they have seen")
+}
+
+// changeRoll edits the state, and stores its record if edit reports a change of that.
+func (t *term) changeRoll(edit func(*rollState) bool) error {
+	t.roll.changing.Lock()
+	defer t.roll.changing.Unlock()
+	next := *t.roll.state.Load()
+	err := t.update(func(tx *kv.Tx) error {
+		next.RollCall = fence.ReadRollCall(tx)
+		if edit(&next) {
+			next.Store(tx)
+		}
+		return nil
+	})
+	if err == nil {
+		t.roll.state.Store(&next)
+		t.roll.changed.Notify()
+	}
+	return err
+}
+
+// openRoll comes before the term's first call.
+func (t *term) openRoll() error {
+	t.roll.changed = notify.NewNotifier()
+	t.roll.state.Store(&rollState{})
+	return t.changeRoll(func(r *rollState) bool {
+		r.open = r.Accepts(t.cluster) && !t.mayHaveRival(r.RollCall, t.givenUp.list())
+		return false
+	})
+}
+
+func (s *server) mayHaveRival(r fence.RollCall, givenUp []string) bool {
+	roster := s.roster.Load()
+	return r.MayHaveRival(len(roster.Peers)-len(roster.Added), givenUp)
+}
+
+// admitCaller returns once a call may be served.
+func (t *term) admitCaller(ctx context.Context, node string, seen fence.Witness, isPoll bool) error {
+	if err := t.weigh(node, seen); err != nil {
+		return err
+	}
+	if err := t.cluster.Admit(seen); err != nil || t.roll.state.Load().refusal() == nil {
+		return err
+	}
+	for held := time.After(holdCall); ; {
+		changed := t.roll.changed.Receive()
+		r := t.roll.state.Load()
+		if r.open || r.polls && isPoll || len(r.Objections) > 0 {
+			return r.Check()
+		}
+		select {
+		case <-changed:
+		case <-held:
+			return r.refusal()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// weigh records a node's objection, or that it no longer has one.
+func (t *term) weigh(node string, seen fence.Witness) error {
+	r := t.roll.state.Load()
+	if node == "" || r.Objection(t.cluster, node, seen) == r.Objections[node] {
+		return nil
+	}
+	if state, err := t.feed.state(); err != nil || r.Objections[node] == 0 && state.Map.Named(node).GivenUp {
+		return err
+	}
+	return t.changeRoll(func(r *rollState) bool {
+		r.Objections[node] = r.Objection(t.cluster, node, seen)
+		maps.DeleteFunc(r.Objections, func(_ string, revision int64) bool { return revision == 0 })
+		return true
+	})
+}
+
+// callRoll returns once the catalog serves.
+func (t *term) callRoll() error {
+	for began := time.Now(); !t.roll.state.Load().open; {
+		nodes, givenUp := t.neededNodes(), t.givenUp.list()
+		allNeeded := t.mayHaveRival(t.roll.state.Load().RollCall, givenUp)
+		state, err := t.feed.state()
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(nodes, func(name, _ string) bool { return !allNeeded && !state.Map.Named(name).Live })
+		round, cancel := context.WithTimeout(t.ctx, rollCallTime+metarpc.Leeway(len(nodes)))
+		t.callNodes(round, nodes, !allNeeded)
+		cancel()
+
+		heard := t.answers.since(began)
+		var silent, untold []string
+		for _, name := range slices.Sorted(maps.Keys(nodes)) {
+			seen, answered := heard[name]
+			if !answered {
+				silent = append(silent, name)
+			} else if err := t.weigh(name, seen); err != nil {
+				return err
+			}
+			if seen.Era != t.cluster.Witness(0).Era {
+				untold = append(untold, name)
+			}
+		}
+		err = t.changeRoll(func(r *rollState) bool {
+			r.polls, r.awaited = len(silent) == 0, silent
+			if r.polls {
+				r.awaited = untold
+			}
+			r.open = r.Check() == nil && (!allNeeded || len(untold) == 0)
+			if r.open && allNeeded {
+				r.Deserted = givenUp
+			}
+			return r.open && allNeeded
+		})
+		if err != nil {
+			return err
+		}
+		if !t.roll.state.Load().open {
+			wait.Sleep(t.ctx, retryEvery)
+		}
+	}
+	t.stoppedNodes.Clear() // the operator's word was for this once
+	return nil
+}
+
+// keepRoll records what spares the next term its roll call. Metas that are given up from now on leave by a majority's vote.
+func (t *term) keepRoll() {
+	for era := t.cluster.Witness(0).Era; t.ctx.Err() == nil; wait.Sleep(t.ctx, pollEvery) {
+		r, givenUp := t.roll.state.Load(), t.givenUp.list()
+		accepted := r.Accepted
+		if !r.Accepts(t.cluster) {
+			following := t.answers.since(time.Time{})
+			maps.DeleteFunc(following, func(_ string, seen fence.Witness) bool { return seen.Era != era })
+			if len(following) >= majority(len(t.knownNodes())) {
+				accepted = era
+			}
+		}
+		if accepted == r.Accepted && slices.Equal(givenUp, r.Deserted) {
+			continue
+		}
+		_ = t.changeRoll(func(r *rollState) bool { // the next turn tries again
+			r.Accepted, r.Deserted = accepted, givenUp
+			return true
+		})
+	}
+}
