@@ -191,6 +191,27 @@ func TestLoadDataNeedsOnlyInsert(t *testing.T) {
 	c.requireCount(5)
 }
 
+func TestOneSentFileFillsSeveralTablesThatTheAccountMayWrite(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE u LIKE t")
+	config, err := mysql.ParseDSN(c.cluster.DSN(1, c.name))
+	require.NoError(t, err)
+	config.User, config.Passwd = c.name, "secret"
+	c.run("CREATE USER "+c.name+" IDENTIFIED BY 'secret'", "GRANT LOCK TABLES ON "+c.name+".* TO "+c.name,
+		"GRANT INSERT ON t TO "+c.name)
+	user := *c
+	user.db = openWith(t, config)
+	user.db.SetMaxOpenConns(1)
+	send := fmt.Sprintf("SEND LOCAL INFILE '%s' AS 'a.csv' FOR TABLE t", clientFile(t, strings.NewReader(numbered(0, 5))))
+	_, err = user.db.ExecContext(t.Context(), send)
+	require.NoError(t, err)
+	const both = "IMPORT INTO t FROM 'local://a.csv' WHERE id < 2 ALSO INTO u FROM 'local://a.csv' WHERE id >= 2"
+	user.refused(both, "denied")
+	c.run("GRANT INSERT ON u TO " + c.name)
+	user.run(both)
+	require.Equal(t, []string{"2|3"}, c.lines("SELECT (SELECT COUNT(*) FROM t), (SELECT COUNT(*) FROM u)"))
+}
+
 func openWith(t *testing.T, config *mysql.Config) *sql.DB {
 	connector, err := mysql.NewConnector(config)
 	require.NoError(t, err)

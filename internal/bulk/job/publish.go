@@ -14,6 +14,9 @@ func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error 
 	testhook.Wait(ctx, "before-publish")
 	p.Progress, p.Staged = c.progress.now(), c.withFiles
 	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
+	if c.job.IsJoint() {
+		return c.Catalog.PublishJointly(ctx, c.hold, p)
+	}
 	return c.Catalog.Publish(ctx, c.job.Hold(), p)
 }
 

@@ -61,30 +61,9 @@ type Migration struct {
 // A mistake in the URL, options or columns is refused here, and makes no job. If an earlier job holds the label,
 // Import returns that one as Attached, or fault.BadInput if it had another source, columns or options.
 func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, error) {
-	url, from, err := statement.input()
+	job, spec, err := statement.job()
 	if err != nil {
-		return catalog.Job{}, err
-	}
-	options, err := plan.ParseOptions(statement.Options)
-	if err != nil {
-		return catalog.Job{}, err
-	}
-	spec := plan.Spec{URL: url, From: from, Columns: statement.Columns, Options: options, Transform: statement.Transform}
-	if len(statement.URLs) > 1 {
-		spec.URLs = statement.URLs
-	}
-	current, former, err := fingerprints(spec, statement.Options)
-	if err != nil {
-		return catalog.Job{}, err
-	}
-	spec.TimeZone, spec.LockWait, spec.KeepZeroID = statement.TimeZone, statement.LockWait, statement.KeepZeroID
-	spec.Removes, spec.Connection, spec.Rules = statement.Removes, statement.Connection, rules()
-	spec.Sent = statement.Sent
-	spec.NoteOrder(statement.Table)
-	job := catalog.Job{Kind: catalog.Import, Access: statement.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
-	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
-	if options.DryRun {
-		job.Kind = catalog.DryRun
+		return job, err
 	}
 	mistake := statement.check(spec)
 	if mistake == nil {
@@ -93,12 +72,40 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 		return catalog.Job{}, mistake
 	}
 	// The statement may have fitted the table when it first ran.
-	job.Database, job.TableName = statement.Table.Database, statement.Table.Name
-	earlier, attached, err := s.Catalog.Attach(ctx, job)
+	earlier, attached, err := s.Catalog.Attach(ctx, onTable(job, statement.Table))
 	if err == nil && !attached {
 		err = mistake
 	}
 	return earlier, err
+}
+
+func (i Import) job() (catalog.Job, plan.Spec, error) {
+	url, from, err := i.input()
+	if err != nil {
+		return catalog.Job{}, plan.Spec{}, err
+	}
+	options, err := plan.ParseOptions(i.Options)
+	if err != nil {
+		return catalog.Job{}, plan.Spec{}, err
+	}
+	spec := plan.Spec{URL: url, From: from, Columns: i.Columns, Options: options, Transform: i.Transform}
+	if len(i.URLs) > 1 {
+		spec.URLs = i.URLs
+	}
+	current, former, err := fingerprints(spec, i.Options)
+	if err != nil {
+		return catalog.Job{}, plan.Spec{}, err
+	}
+	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
+	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, rules()
+	spec.Sent = i.Sent
+	spec.NoteOrder(i.Table)
+	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
+	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
+	if options.DryRun {
+		job.Kind = catalog.DryRun
+	}
+	return job, spec, nil
 }
 
 // fingerprints returns what a label is bound to, and what it was before 0.5. Under MySQL's dialect the
@@ -167,14 +174,25 @@ func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, e
 }
 
 func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
+	record := func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.Submit(ctx, job) }
+	return s.start(onTable(job, t), spec, record)
+}
+
+func onTable(job catalog.Job, t *schema.Table) catalog.Job {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
-	return s.start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.Submit(ctx, job) })
+	return job
+}
+
+// complete makes a job ready for the catalog, with this node as its coordinator.
+func (s *Service) complete(job catalog.Job, spec plan.Spec) (_ catalog.Job, err error) {
+	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
+	job.Spec, err = wire.Marshal(spec)
+	return job, err
 }
 
 // start has record put a job in the catalog, and coordinates it unless record has attached to another.
 func (s *Service) start(job catalog.Job, spec plan.Spec, record func(catalog.Job) (catalog.Job, bool, error)) (_ catalog.Job, err error) {
-	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
-	if job.Spec, err = wire.Marshal(spec); err != nil {
+	if job, err = s.complete(job, spec); err != nil {
 		return job, err
 	}
 	s.submitting.RLock()

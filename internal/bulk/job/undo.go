@@ -14,21 +14,46 @@ import (
 	"bulkhead/internal/storage/shard"
 )
 
-// FindUndoable returns the load of a job, and its table as it is now.
-func (s *Service) FindUndoable(ctx context.Context, job uint64) (fence.PastLoad, *schema.Table, error) {
+// Undoable is a job's load, and its table as it is now.
+type Undoable struct {
+	Load  fence.PastLoad
+	Table *schema.Table
+}
+
+// FindUndoable returns the load of a job, and then those of its partners.
+func (s *Service) FindUndoable(ctx context.Context, job uint64) ([]Undoable, error) {
+	named, err := s.findLoad(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	all := []Undoable{named}
+	for _, id := range named.Load.Joint {
+		if id == job {
+			continue
+		}
+		partner, err := s.findLoad(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, partner)
+	}
+	return all, nil
+}
+
+func (s *Service) findLoad(ctx context.Context, job uint64) (none Undoable, _ error) {
 	load, err := s.Catalog.PastLoad(ctx, job)
 	if err != nil {
-		return load, nil, s.explainAge(ctx, job, err)
+		return none, s.explainAge(ctx, job, err)
 	}
 	_, view, err := s.Catalog.Now(ctx)
 	if err != nil {
-		return load, nil, err
+		return none, err
 	}
 	table, found := view.TableByID(load.Table)
 	if !found {
-		return load, nil, fault.New(fault.NotFound, "the table of job %d has been dropped or truncated since", job).WithCode(1146)
+		return none, fault.New(fault.NotFound, "the table of job %d has been dropped or truncated since", job).WithCode(1146)
 	}
-	return load, table, nil
+	return Undoable{load, table}, nil
 }
 
 // explainAge names the earliest time, if a job is too old to be undone.
@@ -44,15 +69,27 @@ func (s *Service) explainAge(ctx context.Context, job uint64, failure error) err
 		"the earliest time is '%s' UTC", job, earliest.UTC().Format("2006-01-02 15:04:05.999"))
 }
 
-// Undo starts a job as Import does. It takes the load back all at once when it publishes, and not at all if it fails.
+// Undo starts jobs as ImportAll does. They take the loads back all at once, and not at all if one fails.
 func (s *Service) Undo(
-	ctx context.Context, load fence.PastLoad, table *schema.Table, access catalog.Access, lockWait time.Duration,
-) (catalog.Job, error) {
-	if _, err := s.planUndo(ctx, load, table); err != nil {
-		return catalog.Job{}, s.explainAge(ctx, load.Job, err)
+	ctx context.Context, loads []Undoable, access catalog.Access, lockWait time.Duration,
+) (jobs []catalog.Job, _ error) {
+	for _, u := range loads {
+		if _, err := s.planUndo(ctx, u.Load, u.Table); err != nil {
+			return nil, s.explainAge(ctx, u.Load.Job, err)
+		}
+		job := catalog.Job{Kind: fence.Undo, Access: access, Source: fmt.Sprint("JOB ", u.Load.Job)}
+		spec := plan.Spec{Undoes: &u.Load, LockWait: lockWait, Rules: rules()}
+		if len(loads) == 1 {
+			job, err := s.submit(ctx, job, u.Table, spec)
+			return []catalog.Job{job}, err
+		}
+		job, err := s.complete(onTable(job, u.Table), spec)
+		if err != nil {
+			return nil, err
+		}
+		jobs = append(jobs, job)
 	}
-	job := catalog.Job{Kind: fence.Undo, Access: access, Source: fmt.Sprint("JOB ", load.Job)}
-	return s.submit(ctx, job, table, plan.Spec{Undoes: &load, LockWait: lockWait, Rules: rules()})
+	return s.startJoint(ctx, jobs)
 }
 
 func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *schema.Table) (*plan.Plan, error) {

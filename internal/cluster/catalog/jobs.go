@@ -42,7 +42,7 @@ func (c *Catalog) Attach(ctx context.Context, job Job) (stored Job, attached boo
 func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *schema.Table, error) {
 	var got fence.Claimed
 	deadline := func() time.Time {
-		if claim.Wait == 0 {
+		if claim.Wait == 0 || got.Since.IsZero() { // a job does not queue before its partners have their plans
 			return time.Time{}
 		}
 		return got.Since.Add(claim.Wait + testhook.Duration("archived-queue"))

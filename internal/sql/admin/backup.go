@@ -62,6 +62,16 @@ func (s scope) authorize(call *statement.Call, privileges ...sql.PrivilegeType) 
 
 // jobStatement makes a statement that submits a job, and waits for it unless the option detached is given. Submit gets the other options.
 func (a *Admin) jobStatement(name string, options map[string]string, submit func(*statement.Call, map[string]string) (catalog.Job, error)) ast.Statement {
+	return a.jointStatement(name, options, func(call *statement.Call, options map[string]string) ([]catalog.Job, error) {
+		job, err := submit(call, options)
+		return []catalog.Job{job}, err
+	})
+}
+
+// jointStatement is jobStatement for one that may have a job for each of several tables.
+func (a *Admin) jointStatement(
+	name string, options map[string]string, submit func(*statement.Call, map[string]string) ([]catalog.Job, error),
+) ast.Statement {
 	return statement.As(session.Defines, jobs.query(name, func(call *statement.Call) ([]catalog.Job, error) {
 		options := maps.Clone(options)
 		detached, err := takeSwitch(options, "detached")
@@ -69,10 +79,10 @@ func (a *Admin) jobStatement(name string, options map[string]string, submit func
 			return nil, err
 		}
 		submitted, err := submit(call, options)
-		if err == nil && !detached {
-			submitted, err = statement.Await(call, a.Catalog, submitted.ID, func() bool { return false })
+		if err != nil || detached {
+			return submitted, err
 		}
-		return []catalog.Job{submitted}, err
+		return a.awaitAll(call, submitted, func() bool { return false })
 	}))
 }
 

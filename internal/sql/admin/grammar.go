@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -16,7 +17,7 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 	t := newTokens(text, options)
 	switch {
 	case t.take("IMPORT"):
-		stmt = statement.As(session.Defines, a.importInto(readImport(t)))
+		stmt = statement.As(session.Defines, a.importInto(readImports(t)))
 	case t.take("LOAD"):
 		stmt = a.readLoad(t)
 	case t.take("SET"):
@@ -136,6 +137,32 @@ type importRequest struct {
 	set, where string
 	// hasVariables makes a session's variable of each @name that the column list lacks.
 	hasVariables bool
+}
+
+// wholeOptions are for all the tables of an import, whichever of them has them.
+var wholeOptions = []string{"label", "dry_run", "detached"}
+
+// readImports reads an import's first table, and those after ALSO.
+func readImports(t *tokens) (requests []importRequest) {
+	whole := map[string]string{}
+	for more := true; more; more = t.take("ALSO") {
+		r := readImport(t)
+		for _, name := range wholeOptions {
+			value, given := r.options[name]
+			if !given {
+				continue
+			}
+			if earlier, repeated := whole[name]; repeated && earlier != value && t.err == nil {
+				t.err = statement.SyntaxError("the option %s is for all the tables, but is given two values", name)
+			}
+			whole[name] = value
+		}
+		requests = append(requests, r)
+	}
+	for _, r := range requests {
+		maps.Copy(r.options, whole)
+	}
+	return requests
 }
 
 func readImport(t *tokens) (r importRequest) {

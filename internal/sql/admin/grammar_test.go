@@ -29,6 +29,16 @@ func TestImportGrammar(t *testing.T) {
 	}, request.options)
 }
 
+func TestAlsoIntoEndsAConditionThatAColumnCalledAlsoDoesNot(t *testing.T) {
+	tokens := newTokens("INTO a FROM 'x' WHERE also = also also /* c */ into b FROM TABLE also WITH dry_run, reload",
+		ast.ParserOptions{})
+	requests := readImports(tokens)
+	require.NoError(t, tokens.err)
+	require.Len(t, requests, 2)
+	require.Equal(t, " also = also", requests[0].where)
+	require.Equal(t, map[string]string{"dry_run": "true"}, requests[0].options)
+}
+
 func TestSyntaxErrorsSayWhatIsExpectedAndQuoteNothing(t *testing.T) {
 	for text, want := range map[string]string{
 		"IMPORT t FROM 'secret'":                         "expected INTO",

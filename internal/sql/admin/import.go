@@ -2,6 +2,7 @@ package admin
 
 import (
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,23 +20,34 @@ import (
 	"bulkhead/internal/sql/statement"
 )
 
-func (a *Admin) importInto(request importRequest) ast.Statement {
-	return statement.Query("IMPORT INTO", jobs.schema(), func(call *statement.Call) ([]sql.Row, error) {
-		submitted, err := a.runImport(call, request)
-		return jobs.rows(submitted), err
+func (a *Admin) importInto(requests []importRequest) ast.Statement {
+	return jobs.query("IMPORT INTO", func(call *statement.Call) ([]catalog.Job, error) {
+		return a.runImport(call, requests)
 	})
 }
 
-func (a *Admin) runImport(call *statement.Call, request importRequest) (catalog.Job, error) {
-	prepared, err := a.prepareImport(call, request)
-	if err != nil {
-		return catalog.Job{}, err
+func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []catalog.Job, err error) {
+	parts := make([]job.Import, len(requests))
+	for i, request := range requests {
+		if parts[i], err = a.prepareImport(call, request); err != nil {
+			return nil, err
+		}
 	}
-	if source.AreLocal(request.urls) {
-		prepared.Sent = clientOf(call).take(request.urls)
-		defer a.release(prepared.Sent...)
+	var sent []source.Object // one file may fill several tables
+	for i, part := range parts {
+		if !source.AreLocal(part.URLs) {
+			continue
+		}
+		sent = append(sent, clientOf(call).take(part.URLs)...)
+		for _, url := range part.URLs {
+			isNamed := func(file source.Object) bool { return file.URL == url }
+			if at := slices.IndexFunc(sent, isNamed); at >= 0 && !slices.Contains(parts[i].Sent, sent[at]) {
+				parts[i].Sent = append(parts[i].Sent, sent[at])
+			}
+		}
 	}
-	return a.submitImport(call, prepared, func() bool { return false })
+	defer a.release(sent...)
+	return a.submitImport(call, parts, func() bool { return false })
 }
 
 // prepareImport checks the privileges, and reads the statement in its session.
@@ -85,18 +97,43 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 	}, nil
 }
 
-// submitImport waits for the job unless it is detached. See statement.Await for cancels.
-func (a *Admin) submitImport(call *statement.Call, prepared job.Import, cancels func() bool) (catalog.Job, error) {
-	submitted, err := a.Bulk.Import(call, prepared)
-	if err == nil && submitted.Attached && submitted.Ended() {
-		err = a.checkNotLost(call, submitted)
+// submitImport waits for the jobs unless they are detached. See statement.Await for cancels.
+func (a *Admin) submitImport(call *statement.Call, parts []job.Import, cancels func() bool) ([]catalog.Job, error) {
+	submitted, err := a.Bulk.ImportAll(call, parts)
+	for _, earlier := range submitted {
+		if err == nil && earlier.Attached && earlier.Ended() {
+			err = a.checkNotLost(call, earlier)
+		}
 	}
-	if err != nil || prepared.Access.Detached {
+	if err != nil || parts[0].Access.Detached {
 		return submitted, err
 	}
-	ended, err := statement.Await(call, a.Catalog, submitted.ID, cancels)
-	ended.Attached = submitted.Attached
-	return ended, err
+	return a.awaitAll(call, submitted, cancels)
+}
+
+// awaitAll is statement.Await for the jobs of one statement. Partners have one outcome, but dry runs each their own.
+func (a *Admin) awaitAll(
+	call *statement.Call, submitted []catalog.Job, cancels func() bool,
+) (all []catalog.Job, failure error) {
+	for _, job := range submitted {
+		ended, err := statement.Await(call, a.Catalog, job.ID, cancels)
+		ended.Attached = job.Attached
+		all = append(all, ended)
+		if ended.Joint.EndedBy != 0 {
+			_, err = statement.Await(call, a.Catalog, ended.Joint.EndedBy, cancels)
+		}
+		switch {
+		case err == nil:
+		case job.Kind != catalog.DryRun:
+			return all, err
+		case failure == nil:
+			failure = err
+		default:
+			first := fault.From(failure)
+			failure = fault.New(first.Kind, "%v; %v", failure, err).WithCode(first.Code)
+		}
+	}
+	return all, failure
 }
 
 // authorizeImport asks for more than INSERT, since an import holds its table.

@@ -50,6 +50,7 @@ var jobs = result[catalog.Job]{
 	{"deleted_rows", types.Int64, func(j catalog.Job) any { return j.Progress.DeletedRows }},
 	{"filtered_rows", types.Int64, func(j catalog.Job) any { return j.Progress.FilteredRows }},
 	{"slowed_by", types.Text, func(j catalog.Job) any { return orNull(j.SlowedBy(time.Now())) }},
+	{"joint_id", types.Uint64, func(j catalog.Job) any { return orNull(j.Joint.ID()) }},
 }
 
 func failure(job catalog.Job) fault.Error {

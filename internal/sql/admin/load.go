@@ -14,6 +14,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
@@ -104,7 +105,12 @@ func (l *Load) runJob(call *statement.Call) (none catalog.Job, _ error) {
 	}
 	session.Of(call.Context).Account().SetIdle(true)
 	prepared.Sent = []source.Object{file}
-	ended, err := l.admin.submitImport(call, prepared, func() bool { return call.Killed() && !l.admin.Bulk.Stopping() })
+	cancels := func() bool { return call.Killed() && !l.admin.Bulk.Stopping() }
+	submitted, err := l.admin.submitImport(call, []job.Import{prepared}, cancels)
+	if len(submitted) == 0 {
+		return none, err
+	}
+	ended := submitted[0]
 	// A job settles only the primary key.
 	l.needsInserts = ended.State == catalog.Failed && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
 	return ended, err

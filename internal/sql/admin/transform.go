@@ -28,6 +28,9 @@ func (t *tokens) clause(keyword string, until int) string {
 	}
 	to := from
 	for depth := 0; t.kind != 0 && t.kind != ';' && t.kind != ast.LEX_ERROR && (t.kind != until || depth > 0); t.next() {
+		if depth == 0 && t.atAlsoInto() {
+			break
+		}
 		switch t.kind {
 		case '(':
 			depth++
@@ -42,6 +45,12 @@ func (t *tokens) clause(keyword string, until int) string {
 		t.fail("an expression after " + keyword)
 	}
 	return t.source[from:to]
+}
+
+// atAlsoInto looks ahead, since a column may be called "also".
+func (t *tokens) atAlsoInto() bool {
+	return t.kind == ast.ID && strings.EqualFold(t.text, "ALSO") &&
+		newTokens(t.source[t.position():], t.options).take("INTO")
 }
 
 // readTransform reads an import's SET and WHERE, and the inputs of its column list. It returns nil if there are none of the three.

@@ -14,25 +14,28 @@ import (
 func (a *Admin) readUndo(t *tokens) ast.Statement {
 	t.need("IMPORT", "JOB")
 	id := t.number("a job id")
-	return a.jobStatement("UNDO IMPORT JOB", readOptions(t), func(call *statement.Call, options map[string]string) (catalog.Job, error) {
+	submit := func(call *statement.Call, options map[string]string) ([]catalog.Job, error) {
 		if err := refuseOthers(options, "UNDO", "detached"); err != nil {
-			return catalog.Job{}, err
+			return nil, err
 		}
 		return a.undo(call, id)
-	})
+	}
+	return a.jointStatement("UNDO IMPORT JOB", readOptions(t), submit)
 }
 
 // undo needs what an import with replace_where does.
-func (a *Admin) undo(call *statement.Call, id uint64) (none catalog.Job, _ error) {
-	load, table, err := a.Bulk.FindUndoable(call, id)
+func (a *Admin) undo(call *statement.Call, id uint64) ([]catalog.Job, error) {
+	loads, err := a.Bulk.FindUndoable(call, id)
 	if err != nil {
-		return none, err
+		return nil, err
 	}
-	if err := call.Require(fence.NameOf(table), sql.PrivilegeType_Insert, sql.PrivilegeType_Delete); err != nil {
-		return none, err
+	for _, u := range loads {
+		if err := call.Require(fence.NameOf(u.Table), sql.PrivilegeType_Insert, sql.PrivilegeType_Delete); err != nil {
+			return nil, err
+		}
+		if err := call.Require(statement.Name{Database: u.Table.Database}, sql.PrivilegeType_LockTables); err != nil {
+			return nil, err
+		}
 	}
-	if err := call.Require(statement.Name{Database: table.Database}, sql.PrivilegeType_LockTables); err != nil {
-		return none, err
-	}
-	return a.Bulk.Undo(call, load, table, call.Access(), session.LockWait(call.Context))
+	return a.Bulk.Undo(call, loads, call.Access(), session.LockWait(call.Context))
 }

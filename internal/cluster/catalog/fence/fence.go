@@ -19,6 +19,7 @@ import (
 //
 // Schema changes pass the same queue and wait for the same claim: see Migrate. An index build
 // takes more steps between its claim and its publication: see build.go. Loads can share a claim: see sharing.go.
+// Loads of several tables can pass together: see joint.go.
 
 // Claim asks for a job's table.
 type Claim struct {
@@ -66,6 +67,9 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	if job.Claimed {
 		table, err := tableNamed(tx, job.Name())
 		return Claimed{Job: job, Table: table}, err
+	}
+	if waiting, err := job.admit(tx, now); waiting.Blocker != nil {
+		return waiting, err
 	}
 	ticket := job.ticket(now)
 	ticket.Brief = claim.Brief && ticket.Shares && !ticket.Removes
@@ -162,6 +166,8 @@ func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	switch {
 	case (job.Kind == IndexBuild) != (p.Final != nil):
 		err = fault.New(fault.Internal, "job %d cannot publish: an index build, and only that, needs the final table", job.ID)
+	case job.IsJoint() && !job.hasOffered():
+		err = fault.New(fault.Internal, "job %d cannot publish without its partners", job.ID)
 	case job.Kind == IndexBuild:
 		err = commitIndexes(tx, &job, p.Final, now)
 	case job.Kind != DryRun:
@@ -279,6 +285,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 		tx.Put(labelsOf(job.Table)+job.Label, job.summary())
 	}
 	tx.Delete(ticketPrefix + jobTicket(job.ID))
+	endJoint(tx, job, now)
 	releaseUnclaimed(tx, job, now)
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))

@@ -45,6 +45,7 @@ type Job struct {
 	Host, AccountID string `cbor:",omitempty"`
 	// Parent is the restore of which this import is a part, or 0.
 	Parent uint64 `cbor:",omitempty"`
+	Joint  Joint  `cbor:",omitzero"`
 	// Access is checked again at the claim. It goes when the job is settled.
 	Access Access
 	// Fingerprint sums up the source and options. A label's later submissions must match it.

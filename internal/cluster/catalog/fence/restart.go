@@ -25,6 +25,7 @@ func GiveWay(tx *kv.Tx, hold Hold) error {
 	}
 	release(tx, job)
 	job.Claimed, job.GaveWay = false, true
+	job.revokeAdmission(tx)
 	beginAgain(tx, job)
 	return nil
 }

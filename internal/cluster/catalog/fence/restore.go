@@ -50,6 +50,7 @@ func StageLabels(tx *kv.Tx, hold Hold, table schema.TableID, target Name, jobs [
 	for _, job := range jobs {
 		job.ID, job.Table, job.Database, job.TableName = nextJobID(tx), table, target.Database, target.Table
 		job.Claimed, job.Version, job.StagedAs, job.Draft, job.Abandoned = false, 0, 0, 0, nil
+		job.Joint = Joint{}
 		tx.Put(labelsOf(table)+job.Label, job)
 	}
 	return nil

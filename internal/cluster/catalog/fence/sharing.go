@@ -83,11 +83,8 @@ func holdersOf(tx *kv.Tx, table schema.TableID) []uint64 {
 // is the next after its snapshot. No other job of the table can take a version in between, since the commit depends on
 // the sharers and on the build's record.
 func (j *Job) stampShared(tx *kv.Tx, table *schema.Table, p Publication) error {
-	if len(j.Rivals) > 0 {
-		return fault.New(fault.Internal, "job %d cannot publish: it must wait for job %d", j.ID, j.Rivals[0])
-	}
-	if r := table.Removing; r != nil && r.Job != j.ID && r.Job != p.Spares {
-		return fault.New(fault.Conflict, "job %d cannot publish yet: job %d may be removing such rows", j.ID, r.Job)
+	if err := j.checkUnopposed(table, p); err != nil {
+		return err
 	}
 	var builder uint64
 	if tx.Get(reservationKey(j.Table), &builder) {
@@ -95,6 +92,16 @@ func (j *Job) stampShared(tx *kv.Tx, table *schema.Table, p Publication) error {
 	}
 	j.Staged = p.Staged
 	j.StagedAs, j.Version = j.Version, mvcc.At(tx.Revision()+1, 0)
+	return nil
+}
+
+func (j Job) checkUnopposed(table *schema.Table, p Publication) error {
+	if len(j.Rivals) > 0 {
+		return fault.New(fault.Internal, "job %d cannot publish: it must wait for job %d", j.ID, j.Rivals[0])
+	}
+	if r := table.Removing; r != nil && r.Job != j.ID && r.Job != p.Spares {
+		return fault.New(fault.Conflict, "job %d cannot publish yet: job %d may be removing such rows", j.ID, r.Job)
+	}
 	return nil
 }
 

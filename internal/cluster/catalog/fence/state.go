@@ -137,8 +137,10 @@ func replace[T any](records []T, entry kv.Entry, old func(T) bool) ([]T, error) 
 	return append(records, record), err
 }
 
-// Blocker returns what a job waits for, in the queue or as a sharer, or nil if it is not waiting.
-func (s *State) Blocker(id uint64) *Blocker {
+// Blocker returns what a job waits for, in the queue, as a sharer or as a partner, or nil if it is not waiting.
+func (s *State) Blocker(id uint64) *Blocker { return cmp.Or(s.tableBlocker(id), s.partnerBlocker(id)) }
+
+func (s *State) tableBlocker(id uint64) *Blocker {
 	if i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id && j.SharesTable() }); i >= 0 {
 		return s.Jobs[i].rivalAmong(s.occupancy(s.Jobs[i].Name()).sharers)
 	}

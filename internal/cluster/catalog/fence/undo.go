@@ -27,6 +27,8 @@ type PastLoad struct {
 	// Sealed is as in Provenance.
 	Sealed   bool   `cbor:",omitempty"`
 	UndoneBy uint64 `cbor:",omitempty"`
+	// Joint is Joint.Jobs. They are undone together.
+	Joint []uint64 `cbor:",omitempty"`
 }
 
 func (l PastLoad) key() string { return loadPrefix + number(l.Table) + "/" + number(l.Job) }
@@ -45,7 +47,7 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 	if job.Parent == 0 {
 		load := PastLoad{
 			Job: job.ID, Table: job.Table, Version: job.Version, Label: job.Label, Sealed: p.Provenance.Sealed,
-			Added: p.Progress.Rows, Removed: p.Progress.ReplacedRows + p.Progress.DeletedRows,
+			Added: p.Progress.Rows, Removed: p.Progress.ReplacedRows + p.Progress.DeletedRows, Joint: job.Joint.Jobs,
 		}
 		tx.Put(load.key(), load)
 	}
@@ -100,7 +102,7 @@ func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
 	case err != nil:
 		return load, errTooOld
 	case len(found) > 1 || job.Parent != 0:
-		return load, fault.New(fault.BadInput, "job %d is part of a load of several tables, which cannot be undone", id)
+		return load, fault.New(fault.BadInput, "job %d is part of a larger job, which cannot be undone", id)
 	case !slices.Contains([]Kind{Import, Delete, Update, Insert}, job.Kind):
 		return load, fault.New(fault.BadInput, "job %d is of the kind %s, which cannot be undone", id, job.Kind)
 	case job.State != Succeeded:

@@ -1,0 +1,76 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/cluster/catalog"
+)
+
+// An import of several tables has an ordinary job for each. The fence admits, publishes and ends them together.
+
+// ImportAll is Import for a statement with any number of ALSO INTO. All its parts have the same label and dry_run.
+func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job, error) {
+	if len(parts) == 1 {
+		job, err := s.Import(ctx, parts[0])
+		return []catalog.Job{job}, err
+	}
+	var jobs []catalog.Job
+	var mistake error
+	for _, part := range parts {
+		job, spec, err := part.job()
+		if err == nil {
+			job, err = s.complete(onTable(job, part.Table), spec)
+		}
+		if err != nil {
+			return nil, err
+		}
+		jobs, mistake = append(jobs, job), cmp.Or(mistake, part.check(spec))
+	}
+	joinFingerprints(jobs)
+	if mistake == nil {
+		return s.startJoint(ctx, jobs)
+	}
+	// The statement may have fitted the tables when it first ran.
+	for i, job := range jobs {
+		earlier, attached, err := s.Catalog.Attach(ctx, job)
+		if err != nil || !attached {
+			return nil, cmp.Or(err, mistake)
+		}
+		jobs[i] = earlier
+	}
+	return jobs, nil
+}
+
+// joinFingerprints binds each table's label to the whole statement, whatever the order of its parts.
+func joinFingerprints(jobs []catalog.Job) {
+	var all []string
+	for _, job := range jobs {
+		all = append(all, job.Fingerprint)
+	}
+	slices.Sort(all)
+	whole := sha256.Sum256([]byte(strings.Join(all, ",")))
+	for i := range jobs {
+		jobs[i].Fingerprint, jobs[i].FormerFingerprint = fmt.Sprintf("%s of %x", jobs[i].Fingerprint, whole), ""
+	}
+}
+
+// startJoint is start for jobs that are complete, and are to succeed or fail together.
+func (s *Service) startJoint(ctx context.Context, jobs []catalog.Job) ([]catalog.Job, error) {
+	s.submitting.RLock()
+	defer s.submitting.RUnlock()
+	jobs, err := s.Catalog.SubmitJoint(ctx, jobs)
+	if err != nil {
+		return nil, err
+	}
+	for _, job := range jobs {
+		if !job.Attached && job.Epoch == 1 {
+			s.drive(job, false)
+		}
+	}
+	return jobs, nil
+}

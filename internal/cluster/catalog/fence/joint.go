@@ -1,0 +1,262 @@
+package fence
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+// A joint load has one job for each of several tables. These partners run as any load does, each under its own
+// coordinator, epoch and staged version. Four writes are for all of them at once:
+//
+//  1. SubmitJoint records them.
+//  2. admit, once all have their plans and it is the turn of all, puts each at the head of its table's queue.
+//  3. The last Offer publishes them.
+//  4. Whatever else ends one of them ends all: see endJoint.
+//
+// They cannot deadlock. Before the admission they hold no table, and have one place in the order of all waiters.
+// After it they wait only for jobs of one table, since no two joint loads are admitted to the same table.
+
+// maxJointTables bounds the write that publishes them.
+const maxJointTables = 16
+
+// admittedPlace is behind only the step of a build, which waits for no other table.
+const admittedPlace = 2
+
+// Joint is a job's part in a joint load. Any other job has the zero Joint.
+type Joint struct {
+	// Jobs are all the partners, with this one, in the statement's order.
+	Jobs              []uint64
+	Planned, Admitted bool `cbor:",omitempty"`
+	// OfferedIn is the epoch that has made an Offer. A later one may stage its files again, and so must make its own.
+	OfferedIn uint64 `cbor:",omitempty"`
+	// EndedBy is the partner whose failure or cancellation has ended this job.
+	EndedBy uint64 `cbor:",omitempty"`
+}
+
+// ID names a joint load by its first job. It is 0 for the zero Joint.
+func (j Joint) ID() uint64 { return cmp.Or(j.Jobs...) }
+
+// IsJoint reports whether the job has partners.
+func (j Job) IsJoint() bool { return len(j.Joint.Jobs) > 0 }
+
+func (j Job) hasOffered() bool { return j.Joint.OfferedIn == j.Epoch }
+
+func offerKey(job uint64) string { return "offer/" + number(job) }
+
+// partners returns the other jobs of a running job's joint load. They are running too.
+func (j Job) partners(tx *kv.Tx) (partners []Job) {
+	for _, id := range j.Joint.Jobs {
+		if id != j.ID {
+			partner, _ := activeJob(tx, id)
+			partners = append(partners, partner)
+		}
+	}
+	return partners
+}
+
+// SubmitJoint is Submit for the jobs of a joint load. Either all are Attached or none is:
+// it is BadInput if their label leads to an earlier job for only some. Dry runs change nothing, so they stay apart.
+func SubmitJoint(tx *kv.Tx, token string, jobs []Job, now time.Time) ([]Job, error) {
+	if err := checkJoint(jobs); err != nil {
+		return nil, err
+	}
+	tokenOf := func(i int) string { return fmt.Sprint(token, "-", i) }
+	_, repeat := receipt(tx, tokenOf(0))
+	var stored []Job
+	var ids []uint64
+	for i, job := range jobs {
+		job, _, err := Submit(tx, tokenOf(i), job, now)
+		if err != nil {
+			return nil, err
+		}
+		stored, ids = append(stored, job), append(ids, job.ID)
+	}
+	earlier := slices.IndexFunc(stored, func(j Job) bool { return j.Attached })
+	fresh := slices.IndexFunc(stored, func(j Job) bool { return !j.Attached })
+	switch {
+	case earlier >= 0 && fresh >= 0:
+		return nil, fault.New(fault.BadInput,
+			"label '%s' belongs to job %d in table %s, but to none in %s: import only the tables that lack it",
+			stored[earlier].Label, stored[earlier].ID, jobs[earlier].Name(), jobs[fresh].Name())
+	case repeat || fresh < 0 || jobs[0].Kind == DryRun:
+		return stored, nil
+	}
+	for i := range stored {
+		stored[i].Joint.Jobs = ids
+		tx.Put(activeKey(ids[i]), stored[i])
+	}
+	return stored, nil
+}
+
+func checkJoint(jobs []Job) error {
+	if len(jobs) > maxJointTables {
+		return fault.NotSupported("an import of more than %d tables", maxJointTables)
+	}
+	var names []Name
+	for _, job := range jobs {
+		if job.Name().overlaps(names...) {
+			return fault.New(fault.BadInput, "Not unique table/alias: '%s'", job.TableName).WithCode(1066)
+		}
+		names = append(names, job.Name())
+	}
+	return nil
+}
+
+// admit begins the claim of a job that has partners. The answer has a Blocker until all are admitted.
+// Each then claims its table by a write of its own, since the shards tell loads apart by their versions.
+func (j *Job) admit(tx *kv.Tx, now time.Time) (Claimed, error) {
+	if !j.IsJoint() || j.Joint.Admitted {
+		return Claimed{}, nil
+	}
+	if !j.Joint.Planned {
+		j.Joint.Planned = true
+		tx.Put(activeKey(j.ID), *j)
+	}
+	all, answer := append(j.partners(tx), *j), Claimed{Job: *j}
+	// To queue now would hold up the table for as long as a partner lists its files.
+	if i := slices.IndexFunc(all, func(job Job) bool { return !job.Joint.Planned }); i >= 0 {
+		answer.Blocker = &Blocker{Job: all[i].ID}
+		return answer, nil
+	}
+	for _, job := range all {
+		if answer.Blocker = job.admissionBlocker(tx, now); answer.Blocker == nil {
+			continue
+		}
+		for _, waiter := range all {
+			answer.Since = waiter.ticket(now).wait(tx)
+		}
+		return answer, job.mayWaitFor(tx, answer.Blocker)
+	}
+	j.Joint.Admitted = true
+	for _, job := range all {
+		ticket := job.ticket(now)
+		job.Joint.Admitted, ticket.Place = true, admittedPlace
+		tx.Put(ticketPrefix+ticket.ID, ticket)
+		tx.Put(activeKey(job.ID), job)
+	}
+	return Claimed{}, nil
+}
+
+func (j Job) admissionBlocker(tx *kv.Tx, now time.Time) *Blocker {
+	ticket := j.ticket(now)
+	if blocker := ticket.blocker(tx); blocker != nil {
+		return blocker
+	}
+	// Two joint loads could be rivals in two tables, with a different one first in each.
+	for _, id := range ticket.occupancy(tx).sharers {
+		if sharer, _ := activeJob(tx, id); sharer.IsJoint() {
+			return &Blocker{Job: id}
+		}
+	}
+	return nil
+}
+
+// revokeAdmission is for a job that is to queue again. Its partners must too, or they would hold tables meanwhile.
+func (j *Job) revokeAdmission(tx *kv.Tx) {
+	j.Joint = Joint{Jobs: j.Joint.Jobs}
+	for _, partner := range j.partners(tx) {
+		partner.Joint = j.Joint
+		if partner.Claimed {
+			release(tx, partner)
+			partner.Claimed = false
+			beginAgain(tx, partner)
+		} else {
+			tx.Delete(ticketPrefix + jobTicket(partner.ID))
+			tx.Put(activeKey(partner.ID), partner)
+		}
+	}
+}
+
+// Offered is the answer to an offer. All the partners are published unless one of its fields is set.
+type Offered struct {
+	// Blocker is a partner that is not ready.
+	Blocker *Blocker
+	// Refusal is the Conflict that Publish would give. It is no error, since the write must withdraw the offer.
+	Refusal error
+}
+
+// Offer is Publish for a job that has partners. It keeps the publication until all of them have offered theirs, and then
+// makes them in one write. The caller repeats it while there is a Blocker, since a DELETE may come to stand in its way.
+func Offer(tx *kv.Tx, hold Hold, p Publication, now time.Time) (Offered, error) {
+	job, _ := activeJob(tx, hold.Job)
+	if job.check(hold) != nil { // Publish knows whether it has succeeded
+		return Offered{}, Publish(tx, hold, p, now)
+	}
+	if refusal := job.refusalOf(tx, p); refusal != nil {
+		if job.hasOffered() {
+			job.Joint.OfferedIn = 0
+			tx.Put(activeKey(job.ID), job)
+		}
+		return Offered{Refusal: refusal}, nil
+	}
+	if !job.hasOffered() {
+		job.Joint.OfferedIn = job.Epoch
+		tx.Put(activeKey(job.ID), job)
+		tx.Put(offerKey(job.ID), p)
+	}
+	all := append(job.partners(tx), job)
+	offers := make([]Publication, len(all))
+	for i, partner := range all {
+		if !partner.hasOffered() || !tx.Get(offerKey(partner.ID), &offers[i]) || partner.refusalOf(tx, offers[i]) != nil {
+			return Offered{Blocker: &Blocker{Job: partner.ID}}, nil
+		}
+	}
+	for i, partner := range all {
+		if err := Publish(tx, partner.Hold(), offers[i], now); err != nil {
+			return Offered{}, err
+		}
+	}
+	return Offered{}, nil
+}
+
+// refusalOf says what keeps a sharer from publishing now, if anything does.
+func (j Job) refusalOf(tx *kv.Tx, p Publication) error {
+	table, found := getTable(tx, j.Table)
+	if !j.Shared || !found {
+		return nil
+	}
+	return j.checkUnopposed(table, p)
+}
+
+// endJoint is part of the write that ends a job. Its partners don't get its error, which may quote its table's rows.
+func endJoint(tx *kv.Tx, job Job, now time.Time) {
+	if !job.IsJoint() {
+		return
+	}
+	tx.Delete(offerKey(job.ID))
+	if job.State == Succeeded || job.Joint.EndedBy != 0 {
+		return
+	}
+	cause := fault.New(job.Error.Kind, "its partner for table %s has ended as %s: see SHOW IMPORT JOB %d",
+		job.Name(), job.State, job.ID).WithCode(job.Error.Code)
+	for _, partner := range job.partners(tx) {
+		addReport(tx, &partner)
+		partner.Joint.EndedBy = job.ID
+		finish(tx, partner, job.State, cause, now)
+	}
+}
+
+// partnerBlocker returns the partner that a job waits for, or nil. That one waits for no partner itself, so a joint load
+// that is stuck has a job that counts as stalled.
+func (s *State) partnerBlocker(id uint64) *Blocker {
+	i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id && j.Joint.Planned && !j.Ended() })
+	if i < 0 {
+		return nil
+	}
+	job := s.Jobs[i]
+	for _, partner := range s.Jobs {
+		if partner.Joint.ID() != job.Joint.ID() {
+			continue
+		}
+		delaysAdmission := !job.Joint.Admitted && (!partner.Joint.Planned || s.tableBlocker(partner.ID) != nil)
+		if delaysAdmission || job.hasOffered() && !partner.hasOffered() {
+			return &Blocker{Job: partner.ID}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+// SubmitJoint is Submit for jobs that load several tables together. See fence.SubmitJoint.
+func (c *Catalog) SubmitJoint(ctx context.Context, jobs []Job) (stored []Job, err error) {
+	_, _, err = c.submit(ctx, func(tx *kv.Tx, token string) (_ Job, _ bool, err error) {
+		stored, err = fence.SubmitJoint(tx, token, jobs, time.Now())
+		return Job{}, false, err
+	})
+	return stored, err
+}
+
+// PublishJointly is Publish for a job that has partners. It waits until they are ready too.
+func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication) error {
+	var got fence.Offered
+	err := c.takeTurn(ctx, func() time.Time { return time.Time{} }, nil, func() (_ *fence.Blocker, err error) {
+		got, err = result(ctx, c, func(tx *kv.Tx) (fence.Offered, error) { return fence.Offer(tx, hold, p, time.Now()) })
+		return got.Blocker, cmp.Or(err, got.Refusal)
+	})
+	if err == nil {
+		_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
+	}
+	return err
+}
