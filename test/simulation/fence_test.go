@@ -195,8 +195,11 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 	} else if before.IsUnfinished() && !slices.ContainsFunc(was.unsettled, fence.Job.SharesTable) {
 		a.fail("liveness: an unfinished index has outlived its build and the loads beside it")
 	}
+	claimedByBrief := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool {
+		return job.Claimed && !was.jobs[job.ID].Claimed && a.isBrief(job)
+	})
 	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool {
-		if claimed && was.mayPass(t) && is.queuedAt[t.ID] != 0 {
+		if claimedByBrief && was.mayPass(t) && is.queuedAt[t.ID] != 0 {
 			a.count("load passed a waiter that the sharers kept waiting")
 			return false
 		}

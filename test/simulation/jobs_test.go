@@ -224,7 +224,7 @@ func (c *coordinator) claim() error {
 	}
 	for err == nil && !c.job.Claimed {
 		claim := fence.Claim{Table: c.plan.Table.ID, Generation: c.plan.Generation, Removes: c.plan.Removes}
-		claim.Brief = len(c.statement.rows) < 3
+		claim.Bytes = c.statement.bytes()
 		if !c.plan.WritesRows() {
 			claim.During, claim.Ranges = c.plan.Table, len(c.statement.bounds)+1
 		}

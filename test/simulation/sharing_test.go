@@ -187,7 +187,18 @@ func (a *actor) checkSharing(was, is fenceState, claimed bool) {
 	}
 }
 
-// mayPass reports whether a waiter has no claim to be served before a load that has just joined the sharers.
+// mostPassing is the manual's bound on the input of an import that passes a waiting job.
+const mostPassing = 64 << 20
+
+// bytes stands in for the size of the statement's files. Two rows are just within mostPassing, and three just beyond.
+func (s *statement) bytes() int64 { return mostPassing - 2 + int64(len(s.rows)) }
+
+// isBrief reports whether a job is one of those that may pass.
+func (a *actor) isBrief(job fence.Job) bool {
+	return job.Kind == fence.Import && job.Shared && a.statements[job.Source].bytes() <= mostPassing
+}
+
+// mayPass reports whether a waiter has no claim to be served before a brief import that has just joined the sharers.
 // It has none while a sharer that was there before it still is.
 func (f fenceState) mayPass(waiter fence.Ticket) bool {
 	return waiter.Job != 0 && slices.ContainsFunc(f.unsettled, func(j fence.Job) bool {

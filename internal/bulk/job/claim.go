@@ -26,7 +26,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			return err
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
-		claim.Brief = c.isBrief(p)
+		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}
@@ -47,9 +47,12 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 
 // isBrief reports whether an import's input takes only a second or two.
 func (c *coordinator) isBrief(p *plan.Plan) bool {
-	const briefBytes = 64 << 20
+	return catalog.Claim{Bytes: p.Bytes, Throttled: c.isThrottled(p)}.IsBrief()
+}
+
+func (c *coordinator) isThrottled(p *plan.Plan) bool {
 	perSecond := c.Catalog.Settings().RateLimit * int64(len(c.participants.active))
-	return p.Bytes <= briefBytes && (perSecond <= 0 || p.Bytes <= 2*perSecond)
+	return perSecond > 0 && p.Bytes > 2*perSecond
 }
 
 func (c *coordinator) savePlan(ctx context.Context, p *plan.Plan) error {

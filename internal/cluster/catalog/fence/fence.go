@@ -33,10 +33,17 @@ type Claim struct {
 	// Removes picks the rows that the job will remove. Writers keep off them until it ends.
 	Removes *schema.Condition
 	Permit  Permit
-	// Brief says that a sharer has little to load, and so would keep nobody waiting for long.
-	Brief bool
+	// Bytes is the size of a load's input. Throttled says that a rate limit will draw it out.
+	Bytes     int64
+	Throttled bool
 	// Wait limits the time in the queue, under all the job's coordinators together, unless it is zero.
 	Wait time.Duration
+}
+
+// IsBrief reports whether the input takes only a second or two.
+func (c Claim) IsBrief() bool {
+	const briefBytes = 64 << 20
+	return c.Bytes <= briefBytes && !c.Throttled
 }
 
 // Claimed is the answer to a claim. The job has the table unless Blocker or Stale is set.
@@ -72,7 +79,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return waiting, err
 	}
 	ticket := job.ticket(now)
-	ticket.Brief = claim.Brief && ticket.Shares && !ticket.Removes
+	ticket.Brief = claim.IsBrief() && ticket.Shares && !ticket.Removes
 	if blocker := ticket.blocker(tx); blocker != nil {
 		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}

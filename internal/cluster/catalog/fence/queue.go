@@ -29,7 +29,7 @@ type Ticket struct {
 	PassesBuild bool `cbor:",omitempty"`
 	// Shares marks a load that will share the table, or a slice of a build: neither waits for the sharers.
 	Shares bool `cbor:",omitempty"`
-	// Brief is as in Claim.
+	// Brief marks a sharer that has little to load, and so would keep nobody waiting for long.
 	Brief bool `cbor:",omitempty"`
 	// Removes marks a DELETE, and Corrects is as in Job.
 	Removes  bool `cbor:",omitempty"`
