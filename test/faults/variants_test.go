@@ -36,6 +36,8 @@ type variant struct {
 	sliced bool
 	// inline imports are small enough to come through the shards' logs, as they do outside these trials.
 	inline bool
+	// rows, if set, takes the place of nightRows.
+	rows int
 	// transformed imports have SET and WHERE.
 	transformed bool
 	phases      []phase
