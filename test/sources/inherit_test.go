@@ -160,7 +160,7 @@ func (c *client) recordBytes(name string) (size int) {
 }
 
 func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
-	const files, rounds = 4200, 5 // more than one transaction takes
+	const files, rounds, bytesEach = 4200, 5, 32 // more than one transaction takes
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE aside LIKE t")
 	for i := range files {
 		c.write(fmt.Sprintf("%d.csv", i), numbered(i, i+1))
@@ -169,7 +169,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	once := c.recordBytes("t")
 	c.lines("IMPORT INTO aside FROM TABLE t")
 	inherited := c.recordBytes("aside")
-	require.Less(t, max(once, inherited), 4*64/3*files, "four marks for each file")
+	require.LessOrEqual(t, max(once, inherited), files*bytesEach*11/10)
 	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	returned := c.recordBytes("t")
 	require.LessOrEqual(t, returned, once+inherited, "the import's own mark, and one that outlasts its keys")
@@ -181,6 +181,8 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	}
 	require.InEpsilon(t, inherited, c.recordBytes("aside"), 0.1)
 	require.InEpsilon(t, returned, c.recordBytes("t"), 0.1)
+	require.LessOrEqual(t, c.recordBytes("aside"), files*bytesEach*11/10)
+	require.LessOrEqual(t, c.recordBytes("t"), 2*files*bytesEach*11/10)
 	for _, table := range []string{"t", "aside"} {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}

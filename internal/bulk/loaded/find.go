@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -31,15 +30,12 @@ func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, 
 		return Found{}, err
 	}
 	if in.From != nil {
-		marks, err := h.lookUp(ctx, 1, func(int) []Digest { return in.digests() })
+		marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{byTable(in.From.ID)} })
 		return Found{Input: in, marks: marks}, err
 	}
 	marks, err := h.lookUp(ctx, len(in.Files), func(i int) []Digest {
 		file := in.Files[i]
-		digests := []Digest{in.byBytes(file)}
-		if strings.Contains(file.URL, "=") { // a migration may have changed which folders fill a column
-			digests = append(digests, byName(file)...)
-		}
+		digests := in.identities(file)
 		if converted {
 			digests = append(digests, formerDigests(file, in.Listing)...)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -104,16 +105,30 @@ func byName(o source.Object) (digests []Digest) {
 	return digests
 }
 
-// digests returns all that a job marks.
-func (in Input) digests() (digests []Digest) {
+// identities returns the digests by which Find recognizes a file.
+func (in Input) identities(o source.Object) []Digest {
+	if strings.Contains(o.URL, "=") { // a migration may have changed which folders fill a column
+		return append([]Digest{in.byBytes(o)}, byName(o)...)
+	}
+	return []Digest{in.byBytes(o)}
+}
+
+// readings returns all the digests that a job marks, with the Reading of each. Only under a file's identities can that
+// prove anything: the others serve skip_loaded, or tables whose keys would not notice a row.
+func (in Input) readings() map[Digest]uint64 {
 	if in.From != nil {
-		return []Digest{byTable(in.From.ID)}
+		return map[Digest]uint64{byTable(in.From.ID): in.Reading}
 	}
+	readings := map[Digest]uint64{}
 	for _, o := range in.Files {
-		digests = append(append(digests, in.byBytes(o)), byName(o)...)
-		digests = append(digests, in.byHead(o, o.NeedsSum())...)
+		for _, d := range append(byName(o), in.byHead(o, o.NeedsSum())...) {
+			readings[d] = 0
+		}
+		for _, d := range in.identities(o) {
+			readings[d] = in.Reading
+		}
 	}
-	return digests
+	return readings
 }
 
 // IsEmpty reports whether there is nothing to remember.

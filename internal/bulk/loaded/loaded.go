@@ -68,22 +68,6 @@ type History struct {
 	rivals *rivals
 }
 
-// mark says that a job has read an input.
-type mark struct {
-	// Job must have been published for the mark to count.
-	Job uint64 `cbor:"1,keyasint"`
-	// Reading and Filter are as in Input.
-	Reading uint64 `cbor:"2,keyasint,omitempty"`
-	Filter  uint64 `cbor:"4,keyasint,omitempty"`
-	// Origin is the job that read the input, if its rows have come by a copy or the mark stands for several jobs.
-	// Job's record then does not say where those rows are.
-	Origin uint64 `cbor:"3,keyasint,omitempty"`
-	// Lost is set if Origin's rows may have been lost before they were copied.
-	Lost bool `cbor:"5,keyasint,omitempty"`
-	// Folded is set if the mark stands for later jobs too. Their rows may be left when Job has been undone.
-	Folded bool `cbor:"6,keyasint,omitempty"`
-}
-
 // record is what the history knows of a job.
 type record struct {
 	Version   mvcc.Timestamp

@@ -3,6 +3,7 @@ package loaded
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -16,12 +17,11 @@ const maxMarks = 8
 
 // Save marks the input with a job. It may be repeated.
 func (h History) Save(ctx context.Context, job uint64, in Input) error {
-	digests := in.digests()
-	// In their order, each transaction commits to few shards.
-	slices.SortFunc(digests, compareDigests)
+	readings := in.readings()
 	return h.write(ctx, job, func(add func(Digest, mark) error) error {
-		for _, d := range slices.Compact(digests) {
-			if err := add(d, mark{Job: job, Reading: in.Reading, Filter: in.Filter}); err != nil {
+		// In their order, each transaction commits to few shards.
+		for _, d := range slices.SortedFunc(maps.Keys(readings), compareDigests) {
+			if err := add(d, mark{Job: job, Reading: readings[d], Filter: in.Filter}); err != nil {
 				return err
 			}
 		}
