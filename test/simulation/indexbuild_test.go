@@ -147,7 +147,8 @@ func (c *coordinator) blame(keys [][]byte) error {
 
 // pauseBuild stops a job for a while, as a user would.
 func (a *actor) pauseBuild(id uint64) {
-	for _, step := range []func(*kv.Tx, uint64) error{fence.Pause, fence.Resume} {
+	pause := func(tx *kv.Tx, id uint64) error { return fence.Pause(tx, id, clock) }
+	for _, step := range []func(*kv.Tx, uint64) error{pause, fence.Resume} {
 		token := a.token()
 		_, err := a.update("pause or resume", func(tx *kv.Tx) error {
 			_, err := fence.Once(tx, token, func() (uint64, error) { return 0, step(tx, id) })

@@ -16,7 +16,7 @@ type Scan func(visit func(*columns.Batch) error) error
 
 // Copy is Read for a task of FROM TABLE. A place's line is the number of its row in the scan.
 func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
-	c := &copying{from: from, source: codec.New(from.Table)}
+	c := &copying{from: from, source: codec.New(from.Table), derivedID: -1}
 	var err error
 	c.rows, err = newRows(recipe, table, a, func(rows Rows) error {
 		rows.SourceKey = c.sourceKey
@@ -29,6 +29,9 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 	c.copier, c.batchLen = from.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
 	if from.Updates {
 		c.updater = convert.NewUpdater(c.converter, recipe.Transform)
+	}
+	if from.Rewrites != nil {
+		c.derivedID, c.rowID = c.rowID, -1
 	}
 	c.begin(0)
 	err = scan(c.addBatch)
@@ -51,6 +54,8 @@ type copying struct {
 	copier   *convert.Copier
 	updater  *convert.Updater // or nil
 	batchLen int
+	// derivedID is the position of a hidden key that follows from the source's key, or -1.
+	derivedID int
 	// batch is the scan's current one, and before the number of rows that came before it.
 	batch  *columns.Batch
 	before int64
@@ -71,6 +76,9 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 			fits := c.copier.Batch(c.vectors, c.readVector, bad)
 			if fits && c.updater != nil {
 				c.result.Corrected.Replaced += c.updater.Finish(c.vectors, c.readColumn, bad)
+			}
+			if c.derivedID >= 0 {
+				c.source.DeriveRowIDs(&c.vectors[c.derivedID], &c.part)
 			}
 			return fits
 		})

@@ -3,6 +3,7 @@
 package encode
 
 import (
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/segments"
@@ -29,7 +30,7 @@ func NewStreams(table *codec.Table, indexes []int) *Streams {
 }
 
 // AnyShard is for rows that have not been placed yet.
-const AnyShard = -1
+const AnyShard = verify.AnyShard
 
 // Each calls visit with every stream's entries, which are valid only during the call. The rows lie on the given shard.
 func (s *Streams) Each(rows *columns.Batch, shard int, visit func(stream int, entries *columns.Batch, shards []uint16) error) error {

@@ -248,19 +248,27 @@ func (b *backingUp) growthOf(
 	for _, job := range labelled {
 		growth.Labels[job.Label] = job.ID
 	}
-	at := b.state.Contents.Snapshot
+	records, err := b.recentHistory(ctx, table, since, b.state.Contents.Snapshot)
+	growth.Records = records
+	return growth, err
+}
+
+// recentHistory returns the records of a table's loaded files that were written between two timestamps.
+func (c *coordinator) recentHistory(
+	ctx context.Context, table *schema.Table, since, at mvcc.Timestamp,
+) (all []loaded.Record, _ error) {
 	err := tableWork[int, []loaded.Record]{
-		table: table, items: loaded.Shards(table), unit: b.fleet.Hosted,
+		table: table, items: loaded.Shards(table), unit: c.fleet.Hosted,
 		call: func(ctx context.Context, addr string, order worker.Order, shard int) ([]loaded.Record, error) {
 			req := worker.RecentHistoryRequest{Order: order, At: at, Since: since, Shard: shard}
-			return worker.RecentHistory.Call(ctx, b.Client, addr, req)
+			return worker.RecentHistory.Call(ctx, c.Client, addr, req)
 		},
 		done: func(_ int, records []loaded.Record) error {
-			growth.Records = append(growth.Records, records...)
+			all = append(all, records...)
 			return nil
 		},
-	}.do(ctx, b.coordinator)
-	return growth, err
+	}.do(ctx, c)
+	return all, err
 }
 
 func stepping(step func(), add func(loaded.Entry) error) func(loaded.Entry) error {

@@ -146,6 +146,10 @@ func (c *coordinator) run(ctx context.Context) error {
 	switch c.job.Kind {
 	case catalog.IndexBuild:
 		return c.runIndexBuild(ctx)
+	case fence.Rewrite:
+		return c.runRewrite(ctx)
+	case fence.RewritePass:
+		return c.runRewritePass(ctx)
 	case catalog.DryRun:
 		return c.runDryRun(ctx)
 	case catalog.Delete:

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -108,20 +109,7 @@ func (c *coordinator) planIndexes(ctx context.Context) (*plan.Plan, error) {
 		return nil, err
 	}
 	defer release()
-	var shard worker.Surveyed
-	layout, _ := c.Catalog.Map()
-	err = schedule.Work[int, worker.Surveyed]{
-		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: []int{0}, Place: c.onReplicas, Failed: c.failedOffShards(layout),
-		Run: func(ctx context.Context, node placement.Node, id int, _ func()) (worker.Surveyed, error) {
-			testhook.Wait(ctx, "before-survey")
-			req := worker.SurveyRequest{Table: p.Table, Snapshot: t.Snapshot(now), Shard: id, Ranges: maxRanges}
-			return worker.Survey.Call(ctx, c.Client, node.Addr, req)
-		},
-		Done: func(_ int, found worker.Surveyed) ([]int, error) {
-			shard = found
-			return nil, nil
-		},
-	}.Do(ctx)
+	shard, err := c.survey(ctx, p.Table, t.Snapshot(now))
 	if fault.Is(err, fault.TooOld) { // the pin lapsed while this node was away
 		return c.planIndexes(ctx)
 	} else if err != nil {
@@ -131,6 +119,25 @@ func (c *coordinator) planIndexes(ctx context.Context) (*plan.Plan, error) {
 		p.Bounds = shard.Bounds
 	}
 	return p, c.checkRoom(ctx, "index build", t.Shards, shard.IndexBytes*uint64(t.Shards))
+}
+
+// survey sizes up the first shard of a table.
+func (c *coordinator) survey(ctx context.Context, t *schema.Table, snapshot mvcc.Snapshot) (worker.Surveyed, error) {
+	var shard worker.Surveyed
+	layout, _ := c.Catalog.Map()
+	err := schedule.Work[int, worker.Surveyed]{
+		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: []int{0}, Place: c.onReplicas, Failed: c.failedOffShards(layout),
+		Run: func(ctx context.Context, node placement.Node, id int, _ func()) (worker.Surveyed, error) {
+			testhook.Wait(ctx, "before-survey")
+			req := worker.SurveyRequest{Table: t, Snapshot: snapshot, Shard: id, Ranges: maxRanges}
+			return worker.Survey.Call(ctx, c.Client, node.Addr, req)
+		},
+		Done: func(_ int, found worker.Surveyed) ([]int, error) {
+			shard = found
+			return nil, nil
+		},
+	}.Do(ctx)
+	return shard, err
 }
 
 // isWorthSlicing is false for a build that should be over within one slice's time, and so has no progress worth keeping,

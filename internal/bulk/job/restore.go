@@ -158,7 +158,8 @@ func (r *restoring) fillTable(ctx context.Context, i int, entry backup.Entry) er
 		return r.Catalog.SubmitPart(ctx, r.hold, part)
 	})
 	for err == nil && !part.Ended() {
-		part, err = r.follow(ctx, i, part)
+		r.show(i, part.Progress.Fraction)
+		part, err = r.followPart(ctx, part)
 	}
 	if err != nil {
 		return err
@@ -193,16 +194,15 @@ func (r *restoring) finishTable(i int, rows int64) {
 	r.show(i, 1)
 }
 
-// follow returns a part once it has ended, or after a moment. A part that stalls is aborted like any job,
-// so the restore counts as moving for as long as it waits.
-func (r *restoring) follow(ctx context.Context, i int, part catalog.Job) (catalog.Job, error) {
-	r.show(i, part.Progress.Fraction)
+// followPart returns a part once it has ended, or after a moment. A part that stalls is aborted like any job,
+// so its parent counts as moving for as long as it waits.
+func (c *coordinator) followPart(ctx context.Context, part catalog.Job) (catalog.Job, error) {
 	moment, cancel := context.WithTimeout(ctx, 2*reportEvery)
 	defer cancel()
-	if ended, err := r.Catalog.Await(moment, part.ID); err == nil {
+	if ended, err := c.Catalog.Await(moment, part.ID); err == nil {
 		return ended, nil
 	}
-	latest, err := r.Catalog.Job(ctx, part.ID)
+	latest, err := c.Catalog.Job(ctx, part.ID)
 	if fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
 		return part, nil
 	}

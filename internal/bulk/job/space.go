@@ -36,7 +36,7 @@ func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err err
 			}
 			least = min(least, size)
 		}
-		if err = c.checkRoom(ctx, "import", p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
+		if err = c.checkRoom(ctx, string(c.job.Kind), p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
 			break
 		}
 	}

@@ -51,7 +51,7 @@ func (s *Service) findLoad(ctx context.Context, job uint64) (none Undoable, _ er
 	}
 	table, found := view.TableByID(load.Table)
 	if !found {
-		return none, fault.New(fault.NotFound, "the table of job %d has been dropped or truncated since", job).WithCode(1146)
+		return none, fault.New(fault.NotFound, "the table of job %d has been dropped, truncated or rewritten since", job).WithCode(1146)
 	}
 	return Undoable{load, table}, nil
 }

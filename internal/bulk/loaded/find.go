@@ -30,7 +30,7 @@ func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, 
 		return Found{}, err
 	}
 	if in.From != nil {
-		marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{byTable(in.From.ID)} })
+		marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{byTable(in.From)} })
 		return Found{Input: in, marks: marks}, err
 	}
 	marks, err := h.lookUp(ctx, len(in.Files), func(i int) []Digest {

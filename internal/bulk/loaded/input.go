@@ -83,8 +83,8 @@ func (in Input) lookalikes(o source.Object) []Digest {
 }
 
 // byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
-func byTable(id schema.TableID) Digest { return namelessDigest("table", int64(id)) }
-func byLabel(label string) Digest      { return namelessDigest("label "+label, 0) }
+func byTable(t *schema.Table) Digest { return namelessDigest("table", int64(t.FirstID())) }
+func byLabel(label string) Digest    { return namelessDigest("label "+label, 0) }
 
 func byVersion(o source.Object, detail string) Digest {
 	return digestOf(o.URL+"\x00"+o.Version+detail, o.Size)
@@ -117,7 +117,7 @@ func (in Input) identities(o source.Object) []Digest {
 // prove anything: the others serve skip_loaded, or tables whose keys would not notice a row.
 func (in Input) readings() map[Digest]uint64 {
 	if in.From != nil {
-		return map[Digest]uint64{byTable(in.From.ID): in.Reading}
+		return map[Digest]uint64{byTable(in.From): in.Reading}
 	}
 	readings := map[Digest]uint64{}
 	for _, o := range in.Files {

@@ -158,16 +158,21 @@ func (h History) Seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 				return err
 			}
 		}
-		// The snapshot is older than this check, so a later coordinator's record conflicts with this one or replaces it.
-		current, err := h.Catalog.Job(ctx, job.ID)
-		if err != nil {
+		if err := h.checkEpoch(ctx, job); err != nil {
 			return err
-		}
-		if current.Ended() || current.Epoch != job.Epoch {
-			return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
 		}
 		return r.seal(ctx, job, outcome)
 	})
+}
+
+// checkEpoch is part of a change. Its snapshot is older than this check, so what a later coordinator writes conflicts
+// with the change or replaces it.
+func (h History) checkEpoch(ctx context.Context, job catalog.Job) error {
+	current, err := h.Catalog.Job(ctx, job.ID)
+	if err == nil && (current.Ended() || current.Epoch != job.Epoch) {
+		return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
+	}
+	return err
 }
 
 func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) error {

@@ -22,6 +22,8 @@ type CopyRows struct {
 	// Where picks the rows of a statement, and is nil for an import. Updates is set if that writes them back in their place.
 	Where   *schema.Condition `cbor:",omitempty"`
 	Updates bool              `cbor:",omitempty"`
+	// Rewrites picks the rows of a rewrite's pass instead.
+	Rewrites *RewritePass `cbor:",omitempty"`
 }
 
 // copyOptions are those that do not speak of files.

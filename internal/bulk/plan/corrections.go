@@ -62,8 +62,11 @@ func (r *Recipe) SetsAside() bool {
 
 // MayDelete reports whether the job may remove stored rows.
 func (r *Recipe) MayDelete() bool {
-	_, undoes := r.Correction.Kind.(UndoLoad)
-	return r.Removes != nil || r.Options.OnDuplicate == Replace || undoes
+	switch r.Correction.Kind.(type) {
+	case UndoLoad, RemoveCopied:
+		return true
+	}
+	return r.Removes != nil || r.Options.OnDuplicate == Replace
 }
 
 // DeletionFiles bounds the files of deletions that one index has on one shard.

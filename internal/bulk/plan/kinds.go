@@ -24,14 +24,15 @@ type Kind interface {
 
 // kinds has the name under which each Kind is sent and stored, so a name never changes.
 var kinds = map[string]reflect.Type{
-	"read_files":   reflect.TypeFor[ReadFiles](),
-	"copy_rows":    reflect.TypeFor[CopyRows](),
-	"restore_rows": reflect.TypeFor[RestoreRows](),
-	"only_read":    reflect.TypeFor[OnlyRead](),
-	"scan_indexed": reflect.TypeFor[ScanIndexed](),
-	"remove_rows":  reflect.TypeFor[RemoveRows](),
-	"undo_load":    reflect.TypeFor[UndoLoad](),
-	"apply_draft":  reflect.TypeFor[ApplyDraft](),
+	"read_files":    reflect.TypeFor[ReadFiles](),
+	"copy_rows":     reflect.TypeFor[CopyRows](),
+	"restore_rows":  reflect.TypeFor[RestoreRows](),
+	"only_read":     reflect.TypeFor[OnlyRead](),
+	"scan_indexed":  reflect.TypeFor[ScanIndexed](),
+	"remove_rows":   reflect.TypeFor[RemoveRows](),
+	"remove_copied": reflect.TypeFor[RemoveCopied](),
+	"undo_load":     reflect.TypeFor[UndoLoad](),
+	"apply_draft":   reflect.TypeFor[ApplyDraft](),
 }
 
 // ReadFiles turns the pieces of files that the task lists into rows.

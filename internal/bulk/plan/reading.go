@@ -80,9 +80,7 @@ func (r *Recipe) CopiesKeys(from *CopyRows) bool {
 			return false
 		}
 		was, is := from.Table.Columns[from.Columns[i]].Type, r.Table.Columns[position].Type
-		// An integer or a text is copied whole or refused. Other values may be rounded.
-		exact := was.Kind == is.Kind && (is.Kind == schema.Int || is.Kind == schema.Text)
-		if !exact && was.String() != is.String() {
+		if !is.CopiesWhole(was) {
 			return false
 		}
 	}

@@ -14,8 +14,12 @@ func (p *Plan) Ranges() int { return len(p.Bounds) + 1 }
 
 // Slice returns the plan that reads an index build's ranges from one up to another, at a version.
 func (p *Plan) Slice(from, until int, version mvcc.Timestamp) *Plan {
-	edges := slices.Concat([][]byte{nil}, p.Bounds, [][]byte{nil})
 	slice := *p
-	slice.Input.Kind = ScanIndexed{Keys: KeyRange{edges[from], edges[until]}, Version: version}
+	slice.Input.Kind = ScanIndexed{Keys: keysBetween(p.Bounds, from, until), Version: version}
 	return &slice
+}
+
+func keysBetween(bounds [][]byte, from, until int) KeyRange {
+	edges := slices.Concat([][]byte{nil}, bounds, [][]byte{nil})
+	return KeyRange{edges[from], edges[until]}
 }

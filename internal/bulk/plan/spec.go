@@ -64,6 +64,9 @@ type Spec struct {
 	KeepZeroID bool `cbor:",omitempty"`
 	Options    Options
 
+	// RewritePass, with TimeZone and Connection, is one of those. The rewrite itself has a Change.
+	RewritePass *RewritePass `cbor:",omitempty"`
+
 	// Undoes is all that an undo has, beside LockWait and Rules.
 	Undoes *fence.PastLoad `cbor:",omitempty"`
 	// These belong to a backup, an export, a restore, and a restore's import of one table.

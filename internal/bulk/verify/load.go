@@ -13,6 +13,8 @@ type LoadTally struct {
 	shard   int
 	indexes []int
 	report  Report
+	// places is set for AnyShard. The shard is then that of each batch's first row.
+	places bool
 
 	hasher         Hasher
 	sums, ofRowKey sums
@@ -27,10 +29,13 @@ type LoadTally struct {
 	key, value []byte
 }
 
+// AnyShard is for rows that have not been placed yet. A tally of those can only Want.
+const AnyShard = -1
+
 // NewLoadTally returns one that finds what rows call for at the given index positions. Nil stands for all of the table's.
 func NewLoadTally(c *codec.Table, shard int, indexes []int) *LoadTally {
 	indexes = secondary(c.Schema, indexes)
-	return &LoadTally{table: c, shard: shard, indexes: indexes, insert: newDeriver(c, indexes)}
+	return &LoadTally{table: c, shard: shard, places: shard == AnyShard, indexes: indexes, insert: newDeriver(c, indexes)}
 }
 
 // Columns marks those of the table that Want reads.
@@ -87,7 +92,18 @@ func (t *LoadTally) sumEntries(index schema.Index, b *columns.Batch) {
 	}
 }
 
-func (t *LoadTally) shardTerm() uint64 { return mix(uint64(t.shard)^k1, k2) }
+func (t *LoadTally) shardTerm() uint64 { return termOf(t.shard) }
+
+func termOf(shard int) uint64 { return mix(uint64(shard)^k1, k2) }
+
+// tieToOwnShards moves the entries that stay with their rows from the first row's shard to their own.
+func (t *LoadTally) tieToOwnShards(index schema.Index) {
+	for i, shard := range t.shards {
+		if !index.Unique || len(t.nulls) > 0 && t.nulls[i] {
+			t.sums[i] += termOf(int(shard)) - t.shardTerm()
+		}
+	}
+}
 
 func (t *LoadTally) begin(index schema.Index, n int) {
 	var term uint64
@@ -114,6 +130,10 @@ func (t *LoadTally) noteNulls(index schema.Index, c *columns.Column) {
 
 // Want counts the entries that some rows of this shard call for. The rows need only their keys and Columns.
 func (t *LoadTally) Want(rows *columns.Batch) error {
+	if t.places {
+		t.table.Place(columns.Resize(&t.shards, rows.Len), t.joiner.Join(nil, rows.Key(), nil, rows.Len))
+		t.shard = int(t.shards[0])
+	}
 	expected, err := t.asInserted(rows)
 	if err != nil {
 		return err
@@ -127,6 +147,9 @@ func (t *LoadTally) Want(rows *columns.Batch) error {
 			t.noteNulls(index, &c)
 		}
 		t.addRowKeys(index, rows)
+		if t.places {
+			t.tieToOwnShards(index)
+		}
 		if t.sums[0] != expected[k] {
 			return damaged("the check of index %s disagrees with INSERT about the row with key %.64x", index.Name, t.key)
 		}

@@ -35,6 +35,8 @@ func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, 
 		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.scanIndexed(ctx, kind.Keys) })
 	case plan.RemoveRows:
 		return s.shuffle(ctx, req, (*task).removeRows)
+	case plan.RemoveCopied:
+		return s.shuffle(ctx, req, (*task).removeCopied)
 	case plan.UndoLoad:
 		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.undo(ctx, kind.Load) })
 	case plan.ApplyDraft:

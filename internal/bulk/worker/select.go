@@ -14,6 +14,9 @@ import (
 
 // scanSource visits the rows that a copy takes of one shard.
 func (s *session) scanSource(ctx context.Context, from plan.CopyRows, shard int, visit func(*columns.Batch) error) error {
+	if from.Rewrites != nil {
+		return s.scanUncopied(ctx, from, shard, visit)
+	}
 	table, needed := codec.New(from.Table), from.Needed()
 	if from.Where == nil {
 		return s.scanRows(ctx, table, from.At, shard, plan.KeyRange{}, needed, visit)

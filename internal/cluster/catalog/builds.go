@@ -65,7 +65,7 @@ func (c *Catalog) QueueToPublish(ctx context.Context, hold Hold) error {
 
 // Pause stops an index build, whoever runs it. It is fault.BadInput for a job that has ended, or that holds its table.
 func (c *Catalog) Pause(ctx context.Context, job uint64) error {
-	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.Pause(tx, job) }))
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.Pause(tx, job, time.Now()) }))
 }
 
 // Resume undoes Pause.

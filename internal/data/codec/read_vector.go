@@ -3,6 +3,8 @@ package codec
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/data/columns"
 )
 
@@ -34,6 +36,26 @@ func (c *Table) ReadVector(v *Vector, rows *columns.Batch, position int) {
 			f.readValue(&value, encoded)
 		}
 		v.Set(i, &value)
+	}
+}
+
+// DeriveRowIDs gives rows hidden keys that depend only on their own keys. Those that have hidden keys keep them.
+// The others get 125 bits of a hash, with an origin that no timestamp will reach.
+func (c *Table) DeriveRowIDs(v *Vector, rows *columns.Batch) {
+	_, hidden := c.Schema.RowIDColumn()
+	v.Reset(rows.Len)
+	columns.Resize(&v.Origins, rows.Len)
+	var key []byte
+	var id Value
+	for i := range rows.Len {
+		key = columns.AppendEntry(key[:0], rows.Key(), i)
+		if hidden {
+			c.indexes[0].fields[0].readKey(&id, key)
+		} else {
+			hash := xxh3.Hash128(key)
+			id = RowID(hash.Hi>>2|1<<62, hash.Lo>>1)
+		}
+		v.Origins[i], v.Ints[i] = int64(id.Origin), id.Int
 	}
 }
 

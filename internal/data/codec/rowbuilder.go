@@ -188,6 +188,8 @@ func markNulls(cells []columns.Cell, nulls []bool) {
 func (o *output) appendNumbers(v *Vector, n int, inKey bool) {
 	numbers, least := columns.Extend(&o.numbers, n), int64(math.MinInt64+1)
 	switch {
+	case o.origin && len(v.Origins) > 0:
+		copy(numbers, v.Origins)
 	case o.origin:
 		numbers[0] = int64(v.Origin)
 		repeatFirst(numbers)

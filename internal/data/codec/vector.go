@@ -13,6 +13,8 @@ type Vector struct {
 	Cells  []columns.Cell
 	Text   []byte
 	Origin uint64
+	// Origins, unless it is empty, has each row's own in place of Origin.
+	Origins []int64
 	// Longest is at least the length of every cell.
 	Longest int
 
@@ -26,6 +28,7 @@ func (v *Vector) Reset(n int) {
 	if v.Longest > oversized {
 		v.own = nil
 	}
+	v.Origins = v.Origins[:0]
 	v.Nulls, v.Cells, v.Text, v.Longest, v.borrowed = v.Nulls[:0], v.Cells[:0], nil, 0, false
 }
 
@@ -104,6 +107,9 @@ func (v *Vector) Value(i int) Value {
 	if v.IsNull(i) {
 		return Value{Null: true}
 	}
+	if len(v.Origins) > 0 {
+		return Value{Int: v.Ints[i], Origin: uint64(v.Origins[i])}
+	}
 	return Value{Int: v.Ints[i], Bytes: v.Bytes(i), Origin: v.Origin}
 }
 
@@ -119,6 +125,7 @@ func (v *Vector) Bytes(i int) []byte {
 func (v *Vector) Remove(positions []int) {
 	if len(positions) > 0 {
 		v.Ints, v.Nulls, v.Cells = removeAt(v.Ints, positions), removeAt(v.Nulls, positions), removeAt(v.Cells, positions)
+		v.Origins = removeAt(v.Origins, positions)
 	}
 }
 

@@ -32,10 +32,16 @@ const (
 	AddCheck     Op = "add check"     // Name (may be empty), Text, Columns (those that Text names)
 	DropCheck    Op = "drop check"    // Name
 	SetComment   Op = "set comment"   // Text
+
+	AddPrimaryKey Op = "add primary key" // Columns
+	SetCollation  Op = "set collation"   // Text
+	ConvertText   Op = "convert text"    // Text (the collation)
+	Force         Op = "force"
 )
 
 var knownOps = []Op{
 	AddIndex, DropIndex, RenameIndex, AddColumn, DropColumn, RenameColumn, ModifyColumn, SetDefault, AddCheck, DropCheck, SetComment,
+	AddPrimaryKey, SetCollation, ConvertText, Force,
 }
 
 // Clause is one part of a Change. Each Op lists the fields that it reads.
@@ -55,7 +61,7 @@ type Clause struct {
 }
 
 // Apply returns t with every clause applied, or the first error. It leaves
-// Generation alone. New indexes are empty until built, and new constraints unproven: see Building.
+// Generation alone. New indexes are empty until built, and new constraints unproven: see Building and Rewrites.
 //
 // As in MySQL, the clauses act at once. Each names an existing column or index as it was before
 // the statement, and only AFTER and the columns of a new index or CHECK go by the new names.
@@ -71,6 +77,8 @@ func (c Change) Apply(t *Table) (*Table, error) {
 		{[]Op{DropColumn}, a.changeColumn},
 		{[]Op{ModifyColumn, RenameColumn, SetDefault}, a.changeColumn},
 		{[]Op{AddColumn, ModifyColumn}, a.placeColumn},
+		{[]Op{SetCollation, ConvertText}, a.setCollation},
+		{[]Op{Force}, a.reviseWeights},
 		{[]Op{AddCheck}, a.addCheck},
 	} {
 		if err := c.each(stage.apply, stage.ops...); err != nil {
@@ -78,6 +86,10 @@ func (c Change) Apply(t *Table) (*Table, error) {
 		}
 	}
 	a.replaceDroppedKeyColumns()
+	if err := c.each(a.addPrimaryKey, AddPrimaryKey); err != nil {
+		return nil, err
+	}
+	a.setPrimaryKey(a.Indexes[0].Columns)
 	if err := c.each(a.addIndex, AddIndex); err != nil {
 		return nil, err
 	}
@@ -228,8 +240,10 @@ func (a alteration) changeIndex(c Clause) error {
 		return fault.New(fault.NotFound, "Key '%s' doesn't exist in table '%s'", c.Name, t.Name).WithCode(1176)
 	case !ok:
 		return cannotDrop(c.Name)
+	case i == 0 && c.Op == RenameIndex:
+		return fault.NotSupported("renaming the PRIMARY KEY")
 	case i == 0:
-		return fault.NotSupported("dropping or renaming the PRIMARY KEY")
+		return a.dropPrimaryKey()
 	case c.Op == RenameIndex:
 		t.Indexes[i].Name = c.NewName
 	default:
@@ -260,9 +274,6 @@ func (a alteration) changeColumn(c Clause) error {
 }
 
 func (t *Table) dropColumn(position int) error {
-	if slices.Contains(t.Indexes[0].Columns, position) {
-		return fault.NotSupported("DROP COLUMN of primary key column '%s'", t.Columns[position].Name)
-	}
 	t.Checks = slices.DeleteFunc(t.Checks, func(check Check) bool { return slices.Equal(check.Columns, []int{position}) })
 	if err := t.requireUnchecked(position); err != nil {
 		return err
@@ -285,11 +296,14 @@ func (a alteration) replaceDroppedKeyColumns() {
 				columns = append(columns, added)
 			}
 		}
-		if !slices.Equal(columns, index.Columns) {
-			index.ID, index.Columns = a.takeIndexID(), columns
+		if i > 0 && !slices.Equal(columns, index.Columns) {
+			index.ID = a.takeIndexID()
 		}
+		index.Columns = columns
 	}
-	a.Indexes = slices.DeleteFunc(a.Indexes, func(index Index) bool { return len(index.Columns) == 0 })
+	a.Indexes = slices.DeleteFunc(a.Indexes, func(index Index) bool {
+		return len(index.Columns) == 0 && index.ID != PrimaryID
+	})
 }
 
 func (t *Table) renameColumn(position int, name string) error {
@@ -302,17 +316,12 @@ func (t *Table) renameColumn(position int, name string) error {
 	return nil
 }
 
-// modifyColumn allows what leaves the bytes of every stored value the same.
 func (t *Table) modifyColumn(position int, c Clause) error {
 	old, next := t.Columns[position], *c.Column
-	next.Backfill, next.Type.Revised = old.Backfill, old.Type.Revised
-	next.Nullable = next.Nullable && !slices.Contains(t.Indexes[0].Columns, position)
-	switch {
-	case !next.Type.Widens(old.Type):
-		return fault.New(fault.Unsupported, "changing column '%s' from %s to %s is not supported: a column can only be widened", old.Name, old.Type, next.Type)
-	case next.AutoIncrement && !old.AutoIncrement:
-		return fault.NotSupported("adding AUTO_INCREMENT to column '%s'", old.Name)
+	if next.Type.Widens(old.Type) { // the stored values stay as they are
+		next.Backfill, next.Type.Revised = old.Backfill, old.Type.Revised
 	}
+	next.Nullable = next.Nullable && !slices.Contains(t.Indexes[0].Columns, position)
 	if err := t.renameColumn(position, next.Name); err != nil {
 		return err
 	}

@@ -94,19 +94,36 @@ func TestRefusedChanges(t *testing.T) {
 		"Duplicate key name":       {Op: AddIndex, Name: "BY_HUB", Columns: []string{"id"}},
 		"Key column 'x'":           {Op: AddIndex, Columns: []string{"x"}},
 		"Can't DROP 'x'":           {Op: DropIndex, Name: "x"},
-		"PRIMARY KEY":              {Op: DropIndex, Name: "primary"},
+		"PRIMARY KEY":              {Op: RenameIndex, Name: "primary", NewName: "x"},
+		"Multiple primary key":     {Op: AddPrimaryKey, Columns: []string{"hub"}},
 		"Duplicate column name":    {Op: RenameColumn, Name: "hub", NewName: "Code"},
-		"primary key column":       {Op: DropColumn, Name: "id"},
 		"Check constraint 'heavy'": {Op: RenameColumn, Name: "kg", NewName: "mass"},
 		"Unknown column 'x'":       {Op: AddColumn, Column: &Column{Name: "n", Type: integer}, After: "x"},
 		"does not know":            {Op: "from a later version"},
-		"only be widened":          modify("hub", Type{Kind: Text, Length: 9}, false),
 		"key was too long":         modify("hub", Type{Kind: Text, Length: 768}, false),
 	} {
 		_, err := Change{Clauses: []Clause{clause}}.Apply(parcels(t))
 		require.ErrorContains(t, err, message)
 		require.NotEqual(t, fault.Internal, fault.From(err).Kind)
 	}
+}
+
+func TestOnlyOtherBytesOrAnotherKeyRewriteATable(t *testing.T) {
+	old := parcels(t)
+	rewrites := func(clauses ...Clause) bool { return Change{Clauses: clauses}.Rewrites(old, apply(t, old, clauses...)) }
+	hub := func(length int64) Clause {
+		return Clause{Op: ModifyColumn, Name: "hub", Column: &Column{Name: "hub", Type: Type{Kind: Text, Length: length}}}
+	}
+	dropKey := Clause{Op: DropIndex, Name: "primary"}
+	require.False(t, rewrites(hub(11)))
+	require.False(t, rewrites(dropKey, Clause{Op: AddPrimaryKey, Columns: []string{"id"}}))
+	require.False(t, rewrites(Clause{Op: SetCollation, Text: "utf8mb4_bin"}))
+	require.False(t, rewrites(Clause{Op: ConvertText}))
+	require.True(t, rewrites(hub(9)))
+	require.True(t, rewrites(dropKey))
+	require.True(t, rewrites(Clause{Op: DropColumn, Name: "id"}))
+	require.True(t, rewrites(Clause{Op: ConvertText, Text: "utf8mb4_bin"}))
+	require.True(t, rewrites(Clause{Op: Force}))
 }
 
 func TestWidening(t *testing.T) {

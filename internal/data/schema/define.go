@@ -21,6 +21,8 @@ const (
 // PrimaryName is the name of a declared primary key.
 const PrimaryName = "PRIMARY"
 
+const rowIDName = "_rowid"
+
 // New describes a table with no secondary index and no id yet. With no
 // primary key it gets a hidden RowID column, after the declared ones.
 func New(database, name string, columns []Column, primaryKey []string) (*Table, error) {
@@ -32,14 +34,8 @@ func New(database, name string, columns []Column, primaryKey []string) (*Table, 
 	if err != nil {
 		return nil, err
 	}
-	if len(key) == 0 {
-		key = []int{len(t.Columns)}
-		t.Columns = append(t.Columns, Column{Name: "_rowid", Type: Type{Kind: RowID}})
-	}
-	for _, position := range key {
-		t.Columns[position].Nullable = false
-	}
-	t.Indexes = []Index{{ID: PrimaryID, Name: PrimaryName, Columns: key, Unique: true}}
+	t.Indexes = []Index{{ID: PrimaryID, Name: PrimaryName, Unique: true}}
+	t.setPrimaryKey(key)
 	return t, nil
 }
 

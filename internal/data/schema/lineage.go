@@ -21,6 +21,22 @@ type Lineage struct {
 	FormerNames []FormerName `json:"former_names,omitempty"`
 	// LastChange is the version of the newest load that a copy must not miss. One that stored nothing is not such a load.
 	LastChange mvcc.Timestamp `json:"last_change,omitempty"`
+	// FormerIDs are those that the table had before each of its rewrites, oldest first.
+	FormerIDs []TableID `json:"former_ids,omitempty"`
+}
+
+// Rewriting returns the lineage of the table that a rewrite has made of the one with an id, with its last load.
+func (l Lineage) Rewriting(id TableID, lastLoad mvcc.Timestamp) Lineage {
+	l.FormerIDs, l.LastChange = append(slices.Clip(l.FormerIDs), id), lastLoad
+	return l
+}
+
+// FirstID is the id with which the table was created. No rewrite changes it.
+func (t *Table) FirstID() TableID {
+	if former := t.Lineage.FormerIDs; len(former) > 0 {
+		return former[0]
+	}
+	return t.ID
 }
 
 // Source is a table as a copy read it.

@@ -46,7 +46,8 @@ type Table struct {
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
 	Removing *Removal `json:"removing,omitempty"`
-	// FrozenBy names a RENAME that is about to put a copy in the table's place. Nothing may commit to it meanwhile.
+	// FrozenBy names the turn of a RENAME or a rewrite that is about to put a copy in the table's place.
+	// Nothing may commit to it meanwhile.
 	FrozenBy string  `json:"frozen_by,omitempty"`
 	Lineage  Lineage `json:"lineage,omitzero"`
 

@@ -58,7 +58,7 @@ type Type struct {
 const OldWeights = " (0.4)"
 
 // HasOldWeights reports whether a column goes by weights that differ from MySQL's in a few characters.
-// Its stored keys and their shards come from them, so it keeps them for good.
+// Its stored keys and their shards come from them, so only a rewrite can change them.
 func (t Type) HasOldWeights() bool {
 	return t.Kind == Text && !t.Revised && (t.Collation == "utf8mb4_0900_ai_ci" || t.Collation == "utf8mb4_unicode_ci")
 }

@@ -14,7 +14,17 @@ import (
 )
 
 // readChange reads the clauses of one ALTER TABLE, CREATE INDEX or DROP INDEX on t.
-func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change schema.Change, err error) {
+func readChange(ctx *sql.Context, t *schema.Table, stmt alterStatement) (change schema.Change, err error) {
+	if change.Clauses, err = readCollationClause(t, stmt); err != nil {
+		return change, err
+	}
+	if len(change.Clauses) > 0 { // the statement's columns inherit it
+		t = t.Clone()
+		t.Collation = change.Clauses[0].Text
+	}
+	if stmt.Force {
+		change.Clauses = append(change.Clauses, schema.Clause{Op: schema.Force})
+	}
 	for _, part := range stmt.Statements {
 		clauses, err := readClause(ctx, t, part)
 		if err != nil {
@@ -28,14 +38,37 @@ func readChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change
 	return change, nil
 }
 
+// readCollationClause returns one clause for the statement's CHARACTER SET and COLLATE, or none.
+func readCollationClause(t *schema.Table, stmt alterStatement) ([]schema.Clause, error) {
+	var charset, collate string
+	for _, part := range stmt.Statements {
+		spec := part.AlterCollationSpec
+		if spec == nil {
+			continue
+		}
+		if charset != "" && spec.CharacterSet != "" || collate != "" && spec.Collation != "" {
+			return nil, fault.New(fault.BadInput, "Conflicting declarations of CHARACTER SET or COLLATE").WithCode(1302)
+		}
+		charset, collate = charset+spec.CharacterSet, collate+spec.Collation
+	}
+	if charset+collate == "" {
+		return nil, nil
+	}
+	collation, err := readCollation(charset, collate, t.Collation)
+	if stmt.Convert {
+		return []schema.Clause{{Op: schema.ConvertText, Text: collation}}, err
+	}
+	return []schema.Clause{{Op: schema.SetCollation, Text: collation}}, err
+}
+
 func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clause, error) {
 	switch {
 	case part.Action == ast.RenameStr:
 		return nil, fault.NotSupported("RENAME TO beside other clauses")
 	case part.AutoIncSpec != nil:
 		return nil, fault.NotSupported("AUTO_INCREMENT = n beside other clauses")
-	case part.AlterCollationSpec != nil:
-		return nil, fault.NotSupported("changing a table's CHARACTER SET or COLLATE")
+	case part.AlterCollationSpec != nil: // see readCollationClause
+		return nil, nil
 	case part.ColumnAction != "": // with its CHECK, if it has one
 		return readColumnClause(ctx, t, part)
 	case part.ConstraintAction != "":
@@ -54,7 +87,7 @@ func readClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schema.Clau
 	case part.Auth.AuthType == ast.AuthType_INDEX:
 		return nil, fault.NotSupported("ALTER INDEX ... VISIBLE or INVISIBLE")
 	default:
-		// The parser keeps nothing of ALGORITHM, LOCK, ENGINE, FORCE and the like. They change no result.
+		// The parser keeps nothing of ALGORITHM, LOCK, ENGINE and the like. They change no result.
 		return nil, nil
 	}
 }
@@ -70,10 +103,10 @@ func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schem
 		return []schema.Clause{clause}, nil
 	}
 	def := part.TableSpec.Columns[0]
-	if declaresPrimary(def) {
-		return nil, fault.NotSupported("adding a PRIMARY KEY")
-	}
 	inline := inlineIndexes(def)
+	if declaresPrimary(def) {
+		inline = append(inline, schema.Clause{Op: schema.AddPrimaryKey, Columns: []string{def.Name.String()}})
+	}
 	if def.Type.Constraint != nil {
 		check, err := readCheck(def.Type.Constraint)
 		if err != nil {
@@ -99,8 +132,11 @@ func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schem
 func readIndexClause(part *ast.DDL) ([]schema.Clause, error) {
 	spec := part.IndexSpec
 	switch {
+	case spec.Type == ast.PrimaryStr && spec.Action == ast.DropStr:
+		return []schema.Clause{{Op: schema.DropIndex, Name: schema.PrimaryName}}, nil
 	case spec.Type == ast.PrimaryStr:
-		return nil, fault.NotSupported("adding or dropping a PRIMARY KEY")
+		index, err := readIndex("", true, spec.Fields, spec.Options)
+		return []schema.Clause{{Op: schema.AddPrimaryKey, Columns: index.Columns}}, err
 	case spec.Type != "" && spec.Type != ast.UniqueStr:
 		return nil, fault.NotSupported("%s INDEX", strings.ToUpper(spec.Type))
 	case spec.Predicate != nil:

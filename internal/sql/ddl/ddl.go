@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -34,11 +35,7 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 	case *ast.DBDDL:
 		return exec(stmt, r.changeDatabase)
 	case *ast.AlterTable:
-		return statement.As(session.Defines, statement.Query("schema change", types.OkResultSchema,
-			func(call *statement.Call) ([]sql.Row, error) {
-				// As after MySQL's online changes, the reply says that no row was copied.
-				return []sql.Row{{types.OkResult{Info: session.RecordsInfo{}}}}, r.alterTable(call, stmt)
-			}))
+		return r.alter(alterStatement{AlterTable: stmt})
 	case *ast.DDL:
 		if stmt.Temporary { // which commits nothing in MySQL
 			return statement.As(session.Joins, exec(stmt, r.changeTables))
@@ -47,6 +44,20 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 		}
 	}
 	return stmt
+}
+
+// alterStatement is an ALTER TABLE, CREATE INDEX or DROP INDEX.
+type alterStatement struct {
+	*ast.AlterTable
+	sqlexpr.AlterWords
+}
+
+func (r *Runner) alter(stmt alterStatement) ast.Statement {
+	return statement.As(session.Defines, statement.Query("schema change", types.OkResultSchema,
+		func(call *statement.Call) ([]sql.Row, error) {
+			// As after MySQL's online changes, the reply says that no row was copied.
+			return []sql.Row{{types.OkResult{Info: session.RecordsInfo{}}}}, r.alterTable(call, stmt)
+		}))
 }
 
 func exec[S ast.Statement](stmt S, run func(*statement.Call, S) error) ast.Statement {

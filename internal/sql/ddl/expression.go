@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -132,6 +133,23 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 		}
 	}
 	return nil
+}
+
+// checkRewritten is checkExpressions for a table whose rows will all meet its CHECKs anew, and whose ENUMs may have
+// another collation.
+func checkRewritten(ctx *sql.Context, old, t *schema.Table) error {
+	for _, position := range t.Visible {
+		column := t.Columns[position]
+		if column.Type.Kind != schema.Enum {
+			continue
+		}
+		if _, err := types.CreateEnumType(slices.Clone(column.Type.Labels), sqltype.Collation(column.Type.Collation)); err != nil {
+			return fault.New(fault.BadInput, "Column '%s': %w", column.Name, err).WithCode(1291)
+		}
+	}
+	unchecked := old.Clone()
+	unchecked.Checks = nil
+	return checkExpressions(ctx, unchecked, t)
 }
 
 // restoresDefault excuses a dump's expression whose value does not fit. One such as ('2038-01-19 04:00:00') does in its

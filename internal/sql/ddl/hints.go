@@ -14,11 +14,30 @@ import (
 func (r *Runner) readHinted(text string, options ast.ParserOptions) (stmt ast.Statement, end int) {
 	plain, end := sqlexpr.CutHints(text, options)
 	if end == 0 {
-		return nil, 0
+		return r.readRewriting(text, options)
 	}
-	stmt, _, _, err := sqlexpr.Parser{Parser: sql.DefaultMySQLParser}.ParseWithOptions(context.Background(), plain, ';', false, options)
+	stmt, err := parse(plain, options)
 	if err != nil {
 		return nil, 0
 	}
 	return r.replace(stmt), end
+}
+
+// readRewriting parses an ALTER TABLE with FORCE or CONVERT TO, of which the engine's grammar keeps no sign.
+func (r *Runner) readRewriting(text string, options ast.ParserOptions) (_ ast.Statement, end int) {
+	words, end := sqlexpr.FindAlterWords(text, options)
+	if words == (sqlexpr.AlterWords{}) {
+		return nil, 0
+	}
+	stmt, _ := parse(text[:end], options)
+	if alter, ok := stmt.(*ast.AlterTable); ok {
+		return r.alter(alterStatement{alter, words}), end
+	}
+	return nil, 0
+}
+
+func parse(text string, options ast.ParserOptions) (ast.Statement, error) {
+	parser := sqlexpr.Parser{Parser: sql.DefaultMySQLParser}
+	stmt, _, _, err := parser.ParseWithOptions(context.Background(), text, ';', false, options)
+	return stmt, err
 }

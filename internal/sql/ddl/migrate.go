@@ -23,7 +23,7 @@ func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Dura
 	return r.Catalog.Migrate(call, m, call.Permit(), wait)
 }
 
-func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
+func (r *Runner) alterTable(call *statement.Call, stmt alterStatement) error {
 	parts := stmt.Statements
 	if len(parts) == 1 && parts[0].Action == ast.RenameStr {
 		return r.rename(call, parts[0])
@@ -32,7 +32,9 @@ func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
 	if err != nil {
 		return err
 	}
-	onlyIndexes := len(parts) > 0 && !slices.ContainsFunc(parts, func(part *ast.DDL) bool { return part.IndexSpec == nil })
+	onlyIndexes := len(parts) > 0 && !slices.ContainsFunc(parts, func(part *ast.DDL) bool {
+		return part.IndexSpec == nil || part.IndexSpec.Type == ast.PrimaryStr
+	})
 	privilege := sql.PrivilegeType_Alter
 	if onlyIndexes && call.Has(name, sql.PrivilegeType_Index) {
 		privilege = sql.PrivilegeType_Index
@@ -53,23 +55,23 @@ func (r *Runner) alterTable(call *statement.Call, stmt *ast.AlterTable) error {
 	}
 }
 
-// alterOnce makes a change with one catalog write or, if it adds indexes or constraints, returns the job that makes it.
+// alterOnce makes a change with one catalog write or, if it must read or write the rows, returns the job that makes it.
 // Earlier waiters may change what a statement means, and whether it is valid, so it is read at its turn.
 // Only a plain index build, which means the same on any table, waits as a job.
-func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.AlterTable, wait time.Duration) (build catalog.Job, err error) {
+func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt alterStatement, wait time.Duration) (build catalog.Job, err error) {
 	t, err := call.Table(name)
 	if err != nil {
 		return build, err
 	}
 	if !setsAutoIncrement(stmt) {
-		change, needsBuild, err := checkedChange(call.Context, t, stmt)
+		change, work, err := checkedChange(call.Context, t, stmt)
 		if fault.Is(err, fault.Unsupported) || err == nil && len(change.Clauses) == 0 {
 			return build, err
 		}
 		if heir, found := r.Bulk.HeirOf(t, change); found && r.Catalog.Resume(call, heir.ID) == nil {
 			return heir, nil
 		}
-		if err == nil && needsBuild && change.OnlyIndexes() {
+		if err == nil && work == fence.IndexBuild && change.OnlyIndexes() {
 			return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
 		}
 	}
@@ -80,11 +82,11 @@ func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt *ast.
 	return build, err
 }
 
-func setsAutoIncrement(stmt *ast.AlterTable) bool {
+func setsAutoIncrement(stmt alterStatement) bool {
 	return len(stmt.Statements) == 1 && stmt.Statements[0].AutoIncSpec != nil
 }
 
-func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt *ast.AlterTable, turn fence.Turn, wait time.Duration) (build catalog.Job, err error) {
+func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt alterStatement, turn fence.Turn, wait time.Duration) (build catalog.Job, err error) {
 	t, err := call.Table(name)
 	if err != nil {
 		return build, err
@@ -96,11 +98,16 @@ func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt *as
 		}
 		return build, r.Catalog.RaiseAutoIncrement(call, t, first)
 	}
-	change, needsBuild, err := checkedChange(call.Context, t, stmt)
+	change, work, err := checkedChange(call.Context, t, stmt)
 	if err != nil {
 		return build, err
-	} else if needsBuild {
-		return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait, Turn: turn})
+	}
+	migration := job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait, Turn: turn}
+	switch work {
+	case fence.IndexBuild:
+		return r.Bulk.BuildIndexes(call, migration)
+	case fence.Rewrite:
+		return r.Bulk.Rewrite(call, migration)
 	}
 	return build, r.migrate(call, fence.Alter(name, func(current *schema.Table) (schema.Change, error) {
 		if current.ID == t.ID && current.Generation == t.Generation {
@@ -111,16 +118,24 @@ func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt *as
 	}).In(turn), wait)
 }
 
-func checkedChange(ctx *sql.Context, t *schema.Table, stmt *ast.AlterTable) (change schema.Change, needsBuild bool, err error) {
+// checkedChange also returns the kind of job that the change needs, if it needs one.
+func checkedChange(
+	ctx *sql.Context, t *schema.Table, stmt alterStatement,
+) (change schema.Change, work fence.Kind, err error) {
 	if change, err = readChange(ctx, t, stmt); err != nil {
-		return change, false, err
+		return change, "", err
 	}
 	final, err := change.Apply(t)
 	if err != nil {
-		return change, false, err
+		return change, "", err
 	}
-	_, needsBuild = change.Building(t, final)
-	return change, needsBuild, checkExpressions(ctx, t, final)
+	if change.Rewrites(t, final) {
+		return change, fence.Rewrite, checkRewritten(ctx, t, final)
+	}
+	if _, needsBuild := change.Building(t, final); needsBuild {
+		work = fence.IndexBuild
+	}
+	return change, work, checkExpressions(ctx, t, final)
 }
 
 func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {

@@ -53,6 +53,24 @@ func (s *Store) ScanChanges(
 	})
 }
 
+// ScanSuperseded visits the rows of the earlier snapshot whose keys ScanChanges would.
+func (s *Store) ScanSuperseded(
+	ctx context.Context, scan LocalScan, since shard.Since, visit func(key, payload []byte) error,
+) error {
+	then := scan
+	then.Snapshot = since.Snapshot
+	return s.withCursor(ctx, codec.ShardOf(scan.Lo), then.read(), func(ctx context.Context, cursor *shard.Cursor) error {
+		earlier := cursor.Keys()
+		return s.ScanChanges(ctx, scan, since, func(key, _ []byte, _ bool) error {
+			row, err := rowIn(earlier, key, Row{})
+			if err != nil || !row.Live {
+				return err
+			}
+			return visit(key, row.Payload)
+		})
+	})
+}
+
 // Row is a key's payload in one snapshot, if the key is Live there.
 type Row struct {
 	Payload []byte

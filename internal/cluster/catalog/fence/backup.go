@@ -74,7 +74,7 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 // LabelledJobs returns the jobs that a table's labels attach to, of those that were published after a revision.
 func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
 	losses := ReadLosses(tx)
-	for _, entry := range tx.PeekSince(labelsOf(table), since) {
+	for _, entry := range tx.PeekSince(tableLabels(tx, table), since) {
 		var job Job
 		tx.Decode(entry, &job)
 		if job.State == Succeeded && !losses.LostJob(table, job.ID) {

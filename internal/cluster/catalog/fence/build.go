@@ -124,15 +124,16 @@ func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*Blocker, error) {
 	return blocker, nil
 }
 
-// Pause stops an index build until Resume. The build keeps its reservation and its committed slices, and gives up
+// Pause stops an index build or a rewrite until Resume. The build keeps its reservation and its committed slices, and gives up
 // the step under way and its place in the queue. It is BadInput for any other job. A repeat succeeds.
-func Pause(tx *kv.Tx, id uint64) error {
+func Pause(tx *kv.Tx, id uint64, now time.Time) error {
 	job, err := pausable(tx, id)
 	if err != nil || job.Paused {
 		return err
 	}
 	job.Epoch++ // fences the coordinator
 	job.Paused = true
+	cancelPass(tx, job, now)
 	if job.Build != nil {
 		job.Build.Step = Step{}
 	}
@@ -160,7 +161,7 @@ func pausable(tx *kv.Tx, id uint64) (Job, error) {
 		err = fault.New(fault.BadInput, "job %d has already ended: %s", id, job.State)
 	case !job.AdmitsLoads:
 		err = fault.New(fault.BadInput, "job %d cannot be paused or resumed, since it holds its table until it ends: "+
-			"only a statement that just adds and drops indexes and constraints can", id)
+			"only a rewrite, or a statement that just adds and drops indexes and constraints, can", id)
 	}
 	return job, err
 }

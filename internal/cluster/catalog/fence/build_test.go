@@ -99,14 +99,14 @@ func TestAPausedBuildKeepsItsSlicesAndItsReservation(t *testing.T) {
 	require.Nil(t, w.begin(build, Step{Kind: Slice, Until: 2}))
 	second := w.job(build)
 
-	w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job) })
+	w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job, time.Time{}) })
 	w.refused(w.commitSlice(second), fault.Fenced)
 	require.Equal(t, []Outcome{Committed, Aborted}, []Outcome{w.outcome(first), w.outcome(second)})
 	require.False(t, w.job(build).NeedsVersion())
 	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
 	load := w.submit(Import)
 	require.True(t, w.claim(load).Job.Claimed)
-	w.refused(w.apply(func(tx *kv.Tx) error { return Pause(tx, load.Job) }), fault.BadInput)
+	w.refused(w.apply(func(tx *kv.Tx) error { return Pause(tx, load.Job, time.Time{}) }), fault.BadInput)
 
 	w.must(func(tx *kv.Tx) error { return Resume(tx, build.Job) })
 	w.refused(w.commitSlice(second), fault.Fenced)

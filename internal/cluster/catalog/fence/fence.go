@@ -289,11 +289,12 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 		release(tx, job)
 	}
 	if job.labelled() && state == Succeeded {
-		tx.Put(labelsOf(job.Table)+job.Label, job.summary())
+		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
 	}
 	tx.Delete(ticketPrefix + jobTicket(job.ID))
 	endJoint(tx, job, now)
 	releaseUnclaimed(tx, job, now)
+	finishRewrite(tx, job, now)
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, PlanBlob}.prefix())

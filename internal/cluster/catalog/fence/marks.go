@@ -20,6 +20,14 @@ const archiveBuckets = 4096
 // bucket has jobs by the names of their marks.
 type bucket = map[string]uint64
 
+// tableLabels is labelsOf for a table that may have been rewritten. Its labels stay under its first id.
+func tableLabels(tx *kv.Tx, id schema.TableID) string {
+	if table, found := getTable(tx, id); found {
+		id = table.FirstID()
+	}
+	return labelsOf(id)
+}
+
 // bucketKey takes what labelsOf or listingsOf gives.
 func bucketKey(marks, name string) string {
 	return archivePrefix + marks + number(crc32.ChecksumIEEE([]byte(name))%archiveBuckets)
@@ -36,15 +44,18 @@ func loadedUnderLabel(tx *kv.Tx, job Job, table schema.TableID) (earlier Job, fo
 	if !job.labelled() {
 		return Job{}, false
 	}
-	if tx.Get(labelsOf(table)+job.Label, &earlier) && earlier.State == Succeeded {
+	labels := tableLabels(tx, table)
+	if tx.Get(labels+job.Label, &earlier) && earlier.State == Succeeded {
 		return earlier, true
 	}
-	id := archived(tx, labelsOf(table), job.Label)
+	id := archived(tx, labels, job.Label)
 	return Job{ID: id}, id != 0
 }
 
 // Labels returns the jobs that have succeeded on a table, by their labels.
-func Labels(tx *kv.Tx, table schema.TableID) map[string]uint64 { return allMarks(tx, labelsOf(table)) }
+func Labels(tx *kv.Tx, table schema.TableID) map[string]uint64 {
+	return allMarks(tx, tableLabels(tx, table))
+}
 
 // Listings returns the last job that published each listing into a table. Only releases before 0.6 recorded them.
 func Listings(tx *kv.Tx, table schema.TableID) map[string]uint64 {

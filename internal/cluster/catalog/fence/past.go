@@ -158,7 +158,9 @@ func ExpiredPast(tx *kv.Tx) (expired []kv.Entry) {
 func ForgetPast(tx *kv.Tx, entry kv.Entry) {
 	tx.Delete(entry.Key)
 	if strings.HasPrefix(entry.Key, droppedPrefix) {
-		forgetTable(tx, tableOfEntry(tx, entry))
+		var table dropped
+		tx.Decode(entry, &table)
+		forgetTable(tx, table)
 	}
 }
 

@@ -73,7 +73,7 @@ func (b Blocker) String() string {
 func jobTicket(job uint64) string { return "job-" + number(job) }
 
 func (j Job) ticket(since time.Time) Ticket {
-	passes := j.ReservesTable() || j.Kind != IndexBuild && !j.GaveWay
+	passes := j.ReservesTable() || j.Kind != IndexBuild && j.Kind != Rewrite && !j.GaveWay
 	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
 	t.Shares, t.Removes, t.Corrects = j.Shared, j.Kind == Delete, j.Corrects
 	t.Patient = j.AdmitsLoads || j.Kind != IndexBuild

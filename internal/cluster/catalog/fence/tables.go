@@ -84,7 +84,7 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 }
 
 // Alter changes the table that has the name at its turn, as read says of that table.
-// It is SchemaChanged if the change needs an index build. Read may be called more than once.
+// It is SchemaChanged if the change needs a job. Read may be called more than once.
 func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration {
 	return Migration{what: "ALTER TABLE", names: []Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
@@ -99,8 +99,8 @@ func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration
 		if err != nil {
 			return err
 		}
-		if _, needsBuild := change.Building(old, final); needsBuild {
-			return fault.New(fault.SchemaChanged, "this change to table %s needs an index build", old.Name)
+		if _, needsBuild := change.Building(old, final); needsBuild || change.Rewrites(old, final) {
+			return fault.New(fault.SchemaChanged, "this change to table %s needs a job", old.Name)
 		}
 		nextGeneration(tx, old, final)
 		return nil

@@ -63,9 +63,10 @@ func markUndone(tx *kv.Tx, load PastLoad, by uint64) error {
 	if load.Label == "" {
 		return nil
 	}
-	tx.Delete(labelsOf(load.Table) + load.Label)
+	labels := tableLabels(tx, load.Table)
+	tx.Delete(labels + load.Label)
 	var archived bucket
-	if key := bucketKey(labelsOf(load.Table), load.Label); tx.Get(key, &archived) && archived[load.Label] != 0 {
+	if key := bucketKey(labels, load.Label); tx.Get(key, &archived) && archived[load.Label] != 0 {
 		delete(archived, load.Label)
 		tx.Put(key, archived)
 	}

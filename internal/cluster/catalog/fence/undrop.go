@@ -1,19 +1,25 @@
 package fence
 
 import (
+	"cmp"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// dropped is the record of a table that DROP or TRUNCATE has removed. The shards keep the table's rows, and the
+// dropped is the record of a table that DROP, TRUNCATE or a rewrite has removed. The shards keep its rows, and the
 // catalog its labels and its counter, until the table's safe point has passed the write of this record.
 type dropped struct {
 	ID         schema.TableID
 	Name       Name
 	Generation uint64
 	Loss       *TableLoss `cbor:",omitempty"`
+	// FirstID is as in schema.Table.
+	FirstID schema.TableID `cbor:",omitempty"`
+	// Rewritten marks a table that lives on under another id. It is kept only for readers of the past.
+	Rewritten bool `cbor:",omitempty"`
 }
 
 func droppedKey(id schema.TableID) string { return droppedPrefix + number(id) }
@@ -27,10 +33,15 @@ func dropTables(tx *kv.Tx, ids []schema.TableID) {
 }
 
 func dropTable(tx *kv.Tx, t *schema.Table) {
-	record := dropped{ID: t.ID, Name: NameOf(t), Generation: t.Generation}
+	record := dropped{FirstID: t.FirstID()}
 	if loss, found := ReadLosses(tx).Tables[t.ID]; found {
 		record.Loss = &loss
 	}
+	retireTable(tx, t, record)
+}
+
+func retireTable(tx *kv.Tx, t *schema.Table, record dropped) {
+	record.ID, record.Name, record.Generation = t.ID, NameOf(t), t.Generation
 	logChange(tx, t.ID, 0)
 	tx.Put(droppedKey(t.ID), record)
 	removeTable(tx, t)
@@ -41,7 +52,7 @@ func discardTables(tx *kv.Tx, ids []schema.TableID) {
 	for _, id := range ids {
 		if t, found := getTable(tx, id); found {
 			removeTable(tx, t)
-			forgetTable(tx, id)
+			forgetTable(tx, dropped{ID: id})
 		}
 	}
 }
@@ -53,9 +64,11 @@ func removeTable(tx *kv.Tx, t *schema.Table) {
 	stampSchema(tx)
 }
 
-func forgetTable(tx *kv.Tx, id schema.TableID) {
-	tx.Delete(idsKey(id))
-	dropMarks(tx, id)
+func forgetTable(tx *kv.Tx, table dropped) {
+	tx.Delete(idsKey(table.ID))
+	if !table.Rewritten {
+		dropMarks(tx, cmp.Or(table.FirstID, table.ID))
+	}
 }
 
 // droppedAt returns the revision at which each table that has a dropped record was dropped.
@@ -115,7 +128,7 @@ func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
 	for _, entry := range tx.Scan(droppedPrefix) {
 		var record dropped
 		tx.Decode(entry, &record)
-		if record.Name.overlaps(name) && entry.Revision > revision {
+		if record.Name.overlaps(name) && !record.Rewritten && entry.Revision > revision {
 			last, revision = record, entry.Revision
 		}
 	}

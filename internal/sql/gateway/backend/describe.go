@@ -64,6 +64,14 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 	return d
 }
 
+// withShards adds how many a table lies on.
+func (d description) withShards(found sql.Table) description {
+	if t, ours := found.(*Table); ours {
+		d["create_options"] = fmt.Sprint("shards=", t.stored.Shards)
+	}
+	return d
+}
+
 // describer gives the values that replace the engine's in one of its rows.
 type describer = func(*sql.Context, sql.Row) (description, error)
 
@@ -107,7 +115,7 @@ func (b Builder) show(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter
 	if status, ok := node.(*plan.ShowTableStatus); ok {
 		describe = func(ctx *sql.Context, row sql.Row) (description, error) {
 			found, _, err := status.Database().GetTableInsensitive(ctx, row[0].(string))
-			return describeSize(ctx, found), err
+			return describeSize(ctx, found).withShards(found), err
 		}
 	}
 	if _, ok := node.(*plan.ShowCharset); ok {
@@ -144,11 +152,11 @@ func AmendInformationSchema() {
 		t := tables()
 		amendTable(t, func(catalog sql.Catalog) describer {
 			return func(ctx *sql.Context, row sql.Row) (description, error) {
-				if !wantsSizes(ctx) {
-					return unknownSize(), nil
-				}
 				found, _, _ := catalog.Table(ctx, row[1].(string), row[2].(string)) // one that may not be read has no size
-				return describeSize(ctx, found), nil
+				if !wantsSizes(ctx) {
+					return unknownSize().withShards(found), nil
+				}
+				return describeSize(ctx, found).withShards(found), nil
 			}
 		})
 		return t

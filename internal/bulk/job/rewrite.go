@@ -1,0 +1,352 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+const phaseCopy, phaseCatchUp = "copy", "catch_up"
+
+const (
+	// longestFreeze is how long a rewrite may keep writers and loads waiting. If its last pass takes longer, it lets
+	// them in and tries again. With their own retries they then wait under a second.
+	longestFreeze = 700 * time.Millisecond
+	// patientTries is how often it tries that way. After those it keeps loads out while it catches up, and writers for
+	// twice as long as a pass takes, so that it ends on any cluster.
+	patientTries = 8
+	// copyShare is the usual part of a rewrite's time that the copying of its ranges takes.
+	copyShare = 0.95
+	// indexesPerRewrite is about how many index builds a rewrite costs.
+	indexesPerRewrite = 3
+)
+
+// Rewrite starts a job as BuildIndexes does, for a change that stores every row anew.
+func (s *Service) Rewrite(ctx context.Context, m Migration) (catalog.Job, error) {
+	job := catalog.Job{Kind: fence.Rewrite, Access: m.Access, Source: m.Change.String(), Turn: m.Turn, AdmitsLoads: true}
+	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait, Rules: rules()})
+}
+
+// rewriting is a rewrite that has its hidden table.
+type rewriting struct {
+	*coordinator
+	plan   *plan.Plan
+	hidden *schema.Table
+}
+
+// runRewrite takes these steps. A coordinator that takes over goes on from the last pass. See fence/rewrite.go.
+//
+//  1. Claim: reserve the table. Cut it into ranges of primary keys, check that a copy will fit, and make the hidden table.
+//  2. Copy: each pass adds some ranges, and brings the earlier ones up to date.
+//  3. Check: count the rows of both tables.
+//  4. Catch up, by passes that only apply changes, until they are short.
+//  5. Publish: freeze the table, run one more pass, and swap. If that takes too long, thaw it and go back to step 4.
+func (c *coordinator) runRewrite(ctx context.Context) error {
+	p, err := c.claimForRewrite(ctx)
+	if err != nil {
+		return err
+	}
+	hidden, err := c.Catalog.BeginRewrite(ctx, c.hold, p.Table, p.Ranges())
+	if err != nil {
+		return err
+	}
+	r := &rewriting{coordinator: c, plan: p, hidden: hidden}
+	copied, err := r.copyRanges(ctx)
+	if err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "after-rewrite-copy")
+	if err := r.compareCounts(ctx, copied); err != nil {
+		return err
+	}
+	for try := 1; ; try++ {
+		err := r.catchUpAndSwap(ctx, try > patientTries)
+		if !fault.Is(err, fault.Conflict) {
+			return err
+		}
+		c.log.Info("the rewrite has not caught up yet", "try", try)
+	}
+}
+
+func (c *coordinator) claimForRewrite(ctx context.Context) (*plan.Plan, error) {
+	p, err := c.claimForStatement(ctx, func(t *schema.Table, _ mvcc.Timestamp) (*plan.Plan, error) {
+		if t.ID != c.job.Table || t.Generation != c.job.Generation {
+			return new(plan.Plan), fault.New(fault.SchemaChanged, "table %s has changed, so the statement must be read again", c.name)
+		}
+		return c.planRewrite(t, 0)
+	})
+	if err != nil || c.job.Build != nil {
+		return p, err
+	}
+	// The survey comes after the claim, since loads wait behind the job until then.
+	table, err := c.Catalog.TableAt(ctx, c.job.Table, c.job.Version)
+	if err != nil {
+		return nil, err
+	}
+	if p, err = c.planRewrite(table, c.job.Version); err != nil {
+		return nil, err
+	}
+	shard, err := c.survey(ctx, table, table.Snapshot(c.job.Version))
+	if err != nil {
+		return nil, err
+	}
+	if c.isWorthSlicing(indexesPerRewrite*shard.Keys*int64(table.Shards), 0) {
+		p.Bounds = shard.Bounds
+	}
+	if err := c.checkCopySpace(ctx, p); err != nil {
+		return nil, err
+	}
+	return p, c.savePlan(ctx, p)
+}
+
+// planRewrite returns the plan of a pass that would copy the whole table, as it is at a timestamp.
+func (c *coordinator) planRewrite(t *schema.Table, at mvcc.Timestamp) (*plan.Plan, error) {
+	final, err := c.spec.Change.Apply(t)
+	if err != nil {
+		return new(plan.Plan), err
+	}
+	layout, _ := c.Catalog.Map()
+	whole := plan.RewritePass{Source: t.ID, To: fence.Extent{Ranges: 1, Snapshot: t.Snapshot(at)}, Now: time.Now()}
+	return plan.Rewrite(c.specOf(whole), t, final.WithShards(layout.OpenShards()))
+}
+
+func (c *coordinator) specOf(pass plan.RewritePass) plan.Spec {
+	change := c.spec.Change
+	return plan.Spec{RewritePass: &pass, TimeZone: cmp.Or(change.TimeZone, "UTC"), Connection: change.Connection}
+}
+
+// copyRanges returns once the hidden table has them all.
+func (r *rewriting) copyRanges(ctx context.Context) (fence.Extent, error) {
+	r.progress.enter(phaseCopy)
+	state, err := r.awaitPass(ctx)
+	for width := 1; err == nil && state.Copied.Ranges < r.plan.Ranges(); {
+		from, began := state.Copied, time.Now()
+		until := min(from.Ranges+width, r.plan.Ranges())
+		state, err = r.runPass(ctx, from, until)
+		width = nextWidth(until-from.Ranges, time.Since(began))
+		testhook.Wait(ctx, "after-rewrite-pass")
+	}
+	return state.Copied, err
+}
+
+// runPass takes the hidden table to the first so many ranges as they are now.
+func (r *rewriting) runPass(ctx context.Context, from fence.Extent, ranges int) (state fence.Rewriting, _ error) {
+	at, table, err := r.tableNow(ctx, r.job.Table)
+	if err != nil {
+		return state, err
+	}
+	to := fence.Extent{Ranges: ranges, Snapshot: table.Snapshot(at)}
+	if to.Settled, err = r.Catalog.SettledAt(ctx, table.ID, at); err != nil {
+		return state, err
+	}
+	spec := r.specOf(plan.RewritePass{Source: table.ID, From: from, To: to, Bounds: r.plan.Bounds, Now: r.plan.Now})
+	pass := catalog.Job{Database: r.hidden.Database, TableName: r.hidden.Name}
+	_, err = r.start(pass, spec, func(pass catalog.Job) (catalog.Job, bool, error) {
+		return r.Catalog.SubmitPass(ctx, r.hold, pass, from, to)
+	})
+	if err != nil {
+		return state, err
+	}
+	return r.awaitPass(ctx)
+}
+
+func (r *rewriting) tableNow(ctx context.Context, id schema.TableID) (mvcc.Timestamp, *schema.Table, error) {
+	at, view, err := r.Catalog.Now(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	table, err := tableIn(view, id)
+	return at, table, err
+}
+
+// awaitPass returns the rewrite's state once no pass is running.
+func (r *rewriting) awaitPass(ctx context.Context) (fence.Rewriting, error) {
+	for {
+		state, err := r.Catalog.Rewriting(ctx, r.hold)
+		if err != nil {
+			return state, err
+		}
+		if state.Failed != 0 {
+			return state, r.failureOf(ctx, state.Failed)
+		}
+		pass := catalog.Job{ID: state.Pass, State: catalog.Running}
+		r.show(state, pass.Progress)
+		if pass.ID == 0 {
+			return state, nil
+		}
+		for !pass.Ended() {
+			if pass, err = r.followPart(ctx, pass); err != nil {
+				return state, err
+			}
+			r.show(state, pass.Progress)
+		}
+	}
+}
+
+func (r *rewriting) show(state fence.Rewriting, pass catalog.Progress) {
+	ranges, rows := float64(state.Copied.Ranges), state.Rows
+	if fresh := state.Next.Ranges - state.Copied.Ranges; fresh > 0 {
+		ranges, rows = ranges+pass.Fraction*float64(fresh), rows+pass.Rows
+	}
+	r.progress.update(func(p *catalog.Progress) { p.Rows = rows })
+	r.progress.finish(100*state.Passes + int(100*pass.Fraction))
+	r.progress.reach(copyShare * ranges / float64(r.plan.Ranges()))
+}
+
+// failureOf makes the error and the bad rows of a pass the rewrite's own. All of them quote the table.
+func (r *rewriting) failureOf(ctx context.Context, id uint64) error {
+	pass, err := r.Catalog.Job(ctx, id)
+	if err != nil {
+		return err
+	}
+	rows, err := r.Catalog.BadRows(ctx, id)
+	if err != nil || len(rows) == 0 {
+		return cmp.Or[error](err, pass.Error)
+	}
+	for i := range rows {
+		rows[i].File, rows[i].Redacted = r.name.String(), "the cause needs the SELECT privilege to be shown"
+	}
+	if err := r.Catalog.SaveBadRows(ctx, r.hold, rows); err != nil {
+		return err
+	}
+	if pass.Error.Kind != fault.Duplicate {
+		return fault.AboutStored(pass.Error)
+	}
+	return fault.AboutStored(fault.New(fault.Duplicate, "%s: see SHOW IMPORT ERRORS %d", rows[0].Cause, r.hold.Job))
+}
+
+// compareCounts is a witness of the passes that shares no step with them. Each has verified its own files.
+func (r *rewriting) compareCounts(ctx context.Context, copied fence.Extent) error {
+	r.progress.enter(phaseVerify)
+	at, hidden, err := r.tableNow(ctx, r.hidden.ID)
+	if err != nil {
+		return err
+	}
+	var want, have int64
+	both, ctx := errgroup.WithContext(ctx)
+	count := func(rows *int64, id schema.TableID, snapshot mvcc.Snapshot) {
+		both.Go(func() (err error) {
+			*rows, err = outlast(ctx, func() (int64, error) { return r.txns.CountRows(ctx, id, snapshot) })
+			return err
+		})
+	}
+	count(&want, r.job.Table, copied.Snapshot)
+	count(&have, hidden.ID, hidden.Snapshot(at))
+	if err := both.Wait(); err != nil || have == want {
+		return err
+	}
+	return notVerified(fmt.Errorf("the table has %d rows, but its new copy has %d", want, have))
+}
+
+// outlast asks the shards again after an outage. One that lasts too long ends ctx.
+func outlast[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	for {
+		answer, err := ask()
+		if !fault.Is(err, fault.Unavailable, fault.NotLeader) || !wait.Sleep(ctx, reportEvery) {
+			return answer, err
+		}
+	}
+}
+
+// catchUp returns a timestamp from after the call, up to which the hidden table has every change.
+func (r *rewriting) catchUp(ctx context.Context) (mvcc.Timestamp, error) {
+	state, err := r.awaitPass(ctx)
+	if err != nil {
+		return 0, err
+	}
+	at, table, err := r.tableNow(ctx, r.job.Table)
+	if err != nil {
+		return 0, err
+	}
+	if copied := state.Copied.Snapshot; table.LastLoad == copied.LastLoad {
+		changed, err := outlast(ctx, func() (bool, error) { return r.ChangedSince(ctx, table.ID, copied) })
+		if err != nil || !changed {
+			return at, err
+		}
+	}
+	state, err = r.runPass(ctx, state.Copied, state.Copied.Ranges)
+	return state.Copied.Snapshot.At, err
+}
+
+// closeIn catches up until that is quick or gets no quicker, and returns how long it took the last time.
+func (r *rewriting) closeIn(ctx context.Context) (time.Duration, error) {
+	var last time.Duration
+	for {
+		began := time.Now()
+		_, err := r.catchUp(ctx)
+		took := time.Since(began)
+		if err != nil || took < longestFreeze/2 || last != 0 && took > last*3/4 {
+			return took, err
+		}
+		last = took
+	}
+}
+
+var errBehind = fault.New(fault.Conflict, "the rewrite has not caught up with its table")
+
+// catchUpAndSwap is steps 4 and 5. It is fault.Conflict if they must be taken again.
+func (r *rewriting) catchUpAndSwap(ctx context.Context, insists bool) error {
+	r.progress.enter(phaseCatchUp)
+	took, err := r.closeIn(ctx)
+	if err != nil {
+		return err
+	}
+	if took > longestFreeze && !insists {
+		return errBehind
+	}
+	testhook.Wait(ctx, "before-rewrite-turn")
+	queued := time.Now()
+	turn, leave, err := r.Catalog.TakeLastTurn(ctx, r.hold)
+	defer leave()
+	if err != nil {
+		return err
+	}
+	limit := longestFreeze
+	if insists {
+		if took, err = r.closeIn(ctx); err != nil {
+			return err
+		}
+		limit = max(limit, 2*took)
+	} else if time.Since(queued) > 2*longestFreeze { // a long load has just ended, and its rows will take as long
+		return errBehind
+	}
+	if testhook.On("long-freeze") {
+		limit = time.Hour
+	}
+	defer time.AfterFunc(limit, leave).Stop()
+	return r.freezeAndSwap(ctx, turn)
+}
+
+func (r *rewriting) freezeAndSwap(ctx context.Context, turn fence.Turn) (err error) {
+	r.progress.enter(phasePublish)
+	if err := r.Catalog.FreezeRewritten(ctx, r.hold, turn); err != nil {
+		return err
+	}
+	swap := fence.RewriteSwap{Turn: turn}
+	if swap.CaughtUp, err = r.catchUp(ctx); err != nil {
+		return err
+	}
+	// An id that is given out after this belongs to a transaction that cannot commit.
+	at, table, err := r.tableNow(ctx, r.job.Table)
+	if err != nil {
+		return err
+	}
+	if swap.NextID, err = r.Catalog.NextIDAfter(ctx, at, table); err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "before-rewrite-swap")
+	return r.succeed(ctx, func(tx *kv.Tx) error { return fence.SwapRewritten(tx, r.hold, swap) })
+}

@@ -1,0 +1,56 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+)
+
+// RewritePass takes the hidden table of a rewrite from one extent of the source to a later one.
+type RewritePass struct {
+	Source   schema.TableID
+	From, To fence.Extent
+	// Bounds are as in Plan.
+	Bounds [][]byte `cbor:",omitempty"`
+	// Now is the same in every pass, since each must convert a row to the same values. A TIME takes its date from it.
+	Now time.Time
+}
+
+// IsFirst reports whether the hidden table is empty.
+func (p *RewritePass) IsFirst() bool { return p.From.Ranges == 0 }
+
+// Copied returns the keys that the earlier passes have copied. The pass reads only their changes.
+func (p *RewritePass) Copied() KeyRange { return keysBetween(p.Bounds, 0, p.From.Ranges) }
+
+// Fresh returns the keys that the pass is the first to copy, unless there are none.
+func (p *RewritePass) Fresh() (_ KeyRange, some bool) {
+	return keysBetween(p.Bounds, p.From.Ranges, p.To.Ranges), p.From.Ranges < p.To.Ranges
+}
+
+// RemoveCopied makes deletions for what the changed rows of one shard of the source had been converted to.
+type RemoveCopied struct {
+	wholeRows
+	perShard
+}
+
+// Rewrite plans the pass of a spec, given the source as it is in the pass's snapshot.
+func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
+	pass := spec.RewritePass
+	p := Copy(Recipe{
+		Table: hidden, Origin: pass.To.Snapshot.At, Columns: hidden.Visible,
+		TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: true, Now: pass.Now,
+	})
+	p.Input.Kind = CopyRows{Table: source.WithColumnsOf(hidden), At: p.Origin, Columns: p.Columns, Rewrites: pass}
+	p.Tasks = shardTasks(fence.NameOf(source).String(), source.Shards)
+	if !pass.IsFirst() {
+		p.Correction.Kind = RemoveCopied{}
+		for _, task := range slices.Clone(p.Tasks) {
+			task.ID += firstCorrection
+			p.Tasks = append(p.Tasks, task)
+		}
+	}
+	_, err := p.Converter()
+	return p, err
+}

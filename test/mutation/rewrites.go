@@ -1,0 +1,15 @@
+package mutation
+
+// test/rewrite shows that each of these guards is needed, and that verification notices each of the bugs.
+var rewrites = []Mutation{
+	{"no-freeze-for-a-rewrite", "storage/txn/protocol.go", `is.FrozenBy != ""`, `is.FrozenBy != "" && !MUTATED`},
+	{"no-thaw-check-at-the-swap", fenceDir + "rewrite.go", "!hasCommits ||", "!hasCommits && !MUTATED ||"},
+	{"no-load-check-in-a-catch-up", fenceDir + "rewrite.go", "!hasLoads ||", "!hasLoads && !MUTATED ||"},
+	{"no-load-check-in-a-catch-up", "bulk/job/rewrite.go", "== copied.LastLoad {", "== copied.LastLoad || MUTATED {"},
+	{"no-running-load-below-settled", fenceDir + "rewrite.go", "!job.AdmitsLoads {", "!job.AdmitsLoads && !MUTATED {"},
+	{"no-note-of-new-keys", "bulk/loaded/mirror.go", "note == Unchanged ||", "note == Unchanged || MUTATED ||"},
+	{"long-passes", fenceDir + "rewrite.go", "r.Passes++", "r.Passes++\nif MUTATED { job.Build.Took += time.Hour }"},
+	{"rewrite-misses-deletions", "storage/store/changes.go", "err != nil || !row.Live", "err != nil || !row.Live || MUTATED"},
+	{"rewrite-misplaces-deletions", "bulk/worker/rewrite.go", "return t.partitioner.Add(",
+		"if MUTATED { return t.partitioner.Add(rows.Batch, id, deletions) }\nreturn t.partitioner.Add("},
+}
