@@ -24,8 +24,7 @@ var load = []Mutation{
 	if fanIn >= len(s.spills) {`},
 	{"late-readers", "data/sorting/sorter.go", "count != s.total", "count != s.total && !MUTATED"},
 
-	{"short-scan", "storage/store/batches.go", "			size := cursor.Size()\n", "			size := cursor.Size()\nif MUTATED && cursor.Key()[len(cursor.Key())-1] > 200 { break }\n"},
-	{"short-scan", "storage/store/batches.go", "					err = pass(b)\n", "if err = pass(b); MUTATED { break }\n"},
+	{"short-scan", "storage/store/batches.go", "			if err := visit(batch);", "if MUTATED && batch.Len > 1 { batch.Remove([]int{batch.Len - 1}) }\nif err := visit(batch);"},
 	{"altered-entry", "data/codec/derive.go", "			return columns.Column{Field: field, Cells: keys.Cells", "if MUTATED { keys.Text[keys.Cells[n-1].End()-2] ^= 1 }\n return columns.Column{Field: field, Cells: keys.Cells"},
 	{"wrong-column", "data/codec/derive.go", "	column = len(primary.pageFields())", "if MUTATED && position == 2 { position = 1 }\n	column = len(primary.pageFields())"},
 	{"empty-filters", "data/packed/write.go", ".InsertBulk(w.hashes)\n", ".InsertBulk(w.hashes); if MUTATED { clear(filter) }\n"},

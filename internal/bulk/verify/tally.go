@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"bulkhead/internal/data/codec"
@@ -14,36 +13,26 @@ import (
 // shard, at a snapshot that is the same for every call.
 type Scan func(index schema.IndexID, visit func(key, payload []byte) error) error
 
-// ScanRows is Scan for the rows, in batches. They need only the given fields.
-type ScanRows func(fields pages.Fields, visit func(rows *columns.Batch) error) error
-
-// InBatches visits the rows of a scan as ScanRows does.
-func InBatches(layout columns.Layout, scan func(add func(key, payload []byte) error) error, visit func(*columns.Batch) error) error {
-	const cutBytes = 128 << 10
-	var cutter columns.Cutter
-	err := scan(func(key, payload []byte) error {
-		if cutter.Add(key[codec.PrefixLen:], payload); cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
-			return nil
-		}
-		return visit(cutter.Cut(layout))
-	})
-	if err != nil || cutter.Len() == 0 {
-		return err
-	}
-	return visit(cutter.Cut(layout))
-}
+// ScanBatches is Scan in batches of a layout. They need only the given fields of the payload, or all if that is nil.
+type ScanBatches func(index schema.IndexID, layout columns.Layout, fields pages.Fields, visit func(*columns.Batch) error) error
 
 // Stored reports on one shard of a live table, for the given index positions. Nil stands for all of
 // the table's. It shares no derivation with a load or with its verification, and its digests differ from a LoadTally's.
-func Stored(c *codec.Table, shard int, scanRows ScanRows, scan Scan, indexes []int) (r Report, err error) {
+func Stored(c *codec.Table, shard int, scan ScanBatches, indexes []int) (r Report, err error) {
 	t := newRowTally(c, shard, secondary(c.Schema, indexes))
-	if err := scanRows(t.fields, t.add); err != nil {
+	if err := scan(schema.PrimaryID, c.Layout(0), t.fields, t.add); err != nil {
 		return r, err
 	}
 	for _, position := range t.insert.indexes {
 		var have Digest
 		id := c.Schema.Indexes[position].ID
-		if err := scan(id, func(key, payload []byte) error { have.Add(key, payload); return nil }); err != nil {
+		err := scan(id, t.layouts[position], nil, func(entries *columns.Batch) error {
+			t.sums.reset(entries.Len, termOfShard(shard))
+			t.sums.addAll(entries.Columns, 0)
+			have.Merge(t.sums.digest())
+			return nil
+		})
+		if err != nil {
 			return r, err
 		}
 		mergeInto(&r.Want, id, t.want[position])
@@ -52,51 +41,90 @@ func Stored(c *codec.Table, shard int, scanRows ScanRows, scan Scan, indexes []i
 	return r, nil
 }
 
+// termOfShard makes an entry's sum depend on where it lies.
+func termOfShard(shard int) uint64 { return mix(uint64(shard)^k1, k2) }
+
 // rowTally digests the entries that batches of rows call for. INSERT's way, a row at a time, decides what those are.
-// It joins whole columns instead, which is four times as fast, wherever that gives the same for a batch's first row.
+// It sums whole columns instead, which is many times as fast, wherever that gives the same for a batch's first row.
 type rowTally struct {
 	table  *codec.Table
 	shard  int
 	insert *deriver
 	fields pages.Fields
-	// want and first are by index position.
+	// These are by index position.
+	layouts     []columns.Layout
 	want, first []Digest
+	inserted    []insertedEntries
 
 	// inKey has each indexed column of the table as keys spell it.
-	inKey        []columns.Column
-	spelled      []columns.Scratch
-	parts        []columns.Column
-	keys, rowKey columns.Joiner
-	key, value   []byte
+	inKey      []columns.Column
+	spelled    []columns.Scratch
+	parts      []columns.Column
+	keys       columns.Joiner
+	sums       sums
+	key, value []byte
+}
+
+// insertedEntries are some entries of one index, and the termOfShard of each.
+type insertedEntries struct {
+	columns.Cutter
+	sums sums
+}
+
+func (e *insertedEntries) add(key, payload []byte) {
+	e.Add(key[codec.PrefixLen:], payload)
+	e.sums = append(e.sums, termOfShard(codec.ShardOf(key)))
+}
+
+// digest empties it.
+func (e *insertedEntries) digest(layout columns.Layout) Digest {
+	all := e.sums
+	e.sums = e.sums[:0]
+	all.addAll(e.Cut(layout).Columns, 0)
+	return all.digest()
 }
 
 func newRowTally(c *codec.Table, shard int, indexes []int) *rowTally {
 	insert, width, n := newDeriver(c, indexes), len(c.Schema.Columns), len(c.Schema.Indexes)
-	return &rowTally{
-		table: c, shard: shard, insert: insert, fields: c.Fields(0, insert.indexed), want: make([]Digest, n), first: make([]Digest, n),
+	t := &rowTally{
+		table: c, shard: shard, insert: insert, fields: c.Fields(0, insert.indexed),
+		want: make([]Digest, n), first: make([]Digest, n), inserted: make([]insertedEntries, n),
 		inKey: make([]columns.Column, width), spelled: make([]columns.Scratch, width),
 	}
+	for position := range n {
+		t.layouts = append(t.layouts, c.Layout(position).WithRest()) // an entry that is too long must count too
+	}
+	return t
 }
 
 func (t *rowTally) add(rows *columns.Batch) error {
 	clear(t.first)
-	if err := t.addAsInserted(t.first, rows, 0); err != nil {
+	if err := t.addAsInserted(t.first, rows, 1); err != nil {
 		return err
 	}
 	before := slices.Clone(t.want)
-	if t.spellColumns(rows) && !slices.ContainsFunc(t.insert.indexes, func(index int) bool { return t.addJoined(index, rows) != t.first[index] }) {
+	differs := func(index int) bool { return t.addByColumn(index, rows) != t.first[index] }
+	if t.spellColumns(rows) && !slices.ContainsFunc(t.insert.indexes, differs) {
 		return nil
 	}
 	t.want = before
-	for i := range rows.Len {
-		if err := t.addAsInserted(t.want, rows, i); err != nil {
+	return t.addAsInserted(t.want, rows, rows.Len)
+}
+
+// addAsInserted adds the entries of the first n rows.
+func (t *rowTally) addAsInserted(to []Digest, rows *columns.Batch, n int) error {
+	for i := range n {
+		if err := t.insertRow(rows, i); err != nil {
 			return err
 		}
+	}
+	for _, position := range t.insert.indexes {
+		to[position].Merge(t.inserted[position].digest(t.layouts[position]))
 	}
 	return nil
 }
 
-func (t *rowTally) addAsInserted(to []Digest, rows *columns.Batch, i int) error {
+func (t *rowTally) insertRow(rows *columns.Batch, i int) error {
 	t.key = columns.AppendEntry(codec.AppendPrefix(t.key[:0], t.shard, t.table.Schema.ID, schema.PrimaryID), rows.Key(), i)
 	t.value = t.value[:0]
 	for field, wanted := range t.fields {
@@ -107,7 +135,7 @@ func (t *rowTally) addAsInserted(to []Digest, rows *columns.Batch, i int) error 
 			break // the row is older than the column
 		}
 	}
-	return t.insert.derive(t.key, t.value, func(index int, key, payload []byte) { to[index].Add(key, payload) })
+	return t.insert.derive(t.key, t.value, func(index int, key, payload []byte) { t.inserted[index].add(key, payload) })
 }
 
 // spellColumns sets inKey, unless a row is older than an indexed column.
@@ -141,44 +169,31 @@ func (t *rowTally) spell(position int, c *columns.Column, n int) columns.Column 
 		t.value = c.AppendField(t.value[:0], i)
 		spelled.Add(t.table.AppendInKey(spelled.Text, position, t.value))
 	}
-	return spelled.Column(columns.Terminated)
+	return spelled.Column(c.Field)
 }
 
-// addJoined adds the rows' entries in one index, and returns the digest of the first.
-func (t *rowTally) addJoined(position int, rows *columns.Batch) (first Digest) {
+// addByColumn adds the rows' entries in one index, and returns the digest of the first.
+func (t *rowTally) addByColumn(position int, rows *columns.Batch) (first Digest) {
 	index := t.table.Schema.Indexes[position]
 	t.parts = t.parts[:0]
 	for _, column := range index.Columns {
 		t.parts = append(t.parts, t.inKey[column])
 	}
-	if !index.Unique {
-		t.parts = append(t.parts, rows.Key()...)
-	}
-	t.key = codec.AppendPrefix(t.key[:0], t.shard, t.table.Schema.ID, index.ID)
-	keys, payloads := t.keys.Join(t.key, t.parts, nil, rows.Len), &columns.Column{}
+	t.sums.reset(rows.Len, termOfShard(t.shard))
+	t.sums.addAll(rows.Key(), len(t.parts))
 	if index.Unique {
-		payloads = t.rowKey.Join(nil, rows.Key(), nil, rows.Len)
-		for i, cell := range keys.Cells { // apart, or each hash would wait for this store
-			if key := cell.In(keys.Text); !t.hasNull(i) {
-				binary.BigEndian.PutUint16(key, t.table.ShardFor(key[codec.PrefixLen:]))
+		// Only an entry with a NULL lies on its row's shard, and has the row's key in its own.
+		keys := t.keys.Join(nil, t.parts, nil, rows.Len)
+		for i, cell := range keys.Cells {
+			if !t.hasNull(i) {
+				t.sums[i] = termOfShard(int(t.table.ShardFor(cell.In(keys.Text))))
 			}
 		}
+		t.sums.addAll(rows.Key(), len(t.layouts[position].Key))
 	}
-	var sum Digest
-	for i, cell := range keys.Cells {
-		key, payload := cell.In(keys.Text), []byte(nil)
-		if index.Unique {
-			if payload = payloads.Cells[i].In(payloads.Text); t.hasNull(i) {
-				t.key = append(append(t.key[:0], key...), payload...)
-				key = t.key
-			}
-		}
-		if sum.Add(key, payload); i == 0 {
-			first = sum
-		}
-	}
-	t.want[position].Merge(sum)
-	return first
+	t.sums.addAll(t.parts, 0)
+	t.want[position].Merge(t.sums.digest())
+	return t.sums[:1].digest()
 }
 
 func (t *rowTally) hasNull(row int) bool {

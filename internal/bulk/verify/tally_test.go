@@ -41,7 +41,7 @@ func TestJoinedColumnsGiveTheEntriesOfINSERT(t *testing.T) {
 		}}.Apply(table)
 		require.NoError(t, err)
 
-		c, want := codec.New(table.WithShards(4)), make([]Digest, 3)
+		c, want := codec.New(table.WithShards(4)), make([]insertedEntries, 3)
 		var cutter columns.Cutter
 		for cutter.Len() < 40 {
 			row := make([]codec.Value, len(table.Columns))
@@ -54,14 +54,15 @@ func TestJoinedColumnsGiveTheEntriesOfINSERT(t *testing.T) {
 			}
 			cutter.Add(key[codec.PrefixLen:], value)
 			for index := 1; index < len(want); index++ {
-				want[index].Add(c.AppendEntry(nil, nil, index, row, key))
+				want[index].add(c.AppendEntry(nil, nil, index, row, key))
 			}
 		}
 		rows, tally := cutter.Cut(c.Layout(0)), newRowTally(c, 1, []int{1, 2})
 		require.True(t, tally.spellColumns(rows))
-		tally.addJoined(1, rows)
-		tally.addJoined(2, rows)
-		require.Equal(t, want, tally.want, "seed %d", seed)
+		for index := 1; index < len(want); index++ {
+			tally.addByColumn(index, rows)
+			require.Equal(t, want[index].digest(tally.layouts[index]), tally.want[index], "seed %d", seed)
+		}
 	}
 }
 

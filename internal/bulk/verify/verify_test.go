@@ -78,16 +78,27 @@ func scanOf(shard map[string]string) Scan {
 	}
 }
 
-func batchesOf(c *codec.Table, scan Scan) ScanRows {
-	return func(_ pages.Fields, visit func(*columns.Batch) error) error {
-		return InBatches(c.Layout(0), func(add func(key, payload []byte) error) error { return scan(schema.PrimaryID, add) }, visit)
+func batchesOf(scan Scan) ScanBatches {
+	return func(index schema.IndexID, layout columns.Layout, _ pages.Fields, visit func(*columns.Batch) error) error {
+		var cutter columns.Cutter
+		err := scan(index, func(key, payload []byte) error {
+			cutter.Add(key[codec.PrefixLen:], payload)
+			if cutter.Len() < columns.BatchLen {
+				return nil
+			}
+			return visit(cutter.Cut(layout))
+		})
+		if err != nil || cutter.Len() == 0 {
+			return err
+		}
+		return visit(cutter.Cut(layout))
 	}
 }
 
 func (c *cluster) check(t *testing.T) (problems []string) {
 	var total Report
 	for id, shard := range c.shards {
-		report, err := Stored(c.codec, id, batchesOf(c.codec, scanOf(shard)), scanOf(shard), nil)
+		report, err := Stored(c.codec, id, batchesOf(scanOf(shard)), nil)
 		require.NoError(t, err)
 		total.Merge(report)
 	}

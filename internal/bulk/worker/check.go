@@ -101,7 +101,7 @@ func (c *checker) run() (err error) {
 	if c.req.Probe != nil {
 		c.Findings, err = verify.Look(c.table, c.scan, *c.req.Probe)
 	} else {
-		c.Report, err = verify.Stored(c.table, c.req.Shard, c.scanRows, c.scan, c.req.Indexes)
+		c.Report, err = verify.Stored(c.table, c.req.Shard, c.scanBatches, c.req.Indexes)
 	}
 	return err
 }
@@ -132,26 +132,22 @@ func (c *checker) scan(id schema.IndexID, visit func(key, payload []byte) error)
 	return c.store.ScanLocal(c.ctx, c.whole(id), visit)
 }
 
-// scanRows reads as a query does, unless it can take whole pages. An index build
-// takes those the same way, and would have lost the same rows, so they are then counted apart.
-func (c *checker) scanRows(fields pages.Fields, visit func(*columns.Batch) error) error {
-	if !c.covers(schema.PrimaryID) {
+// scanBatches also counts the rows apart, since an index build reads them the same way, and would have lost the same ones.
+func (c *checker) scanBatches(id schema.IndexID, layout columns.Layout, fields pages.Fields, visit func(*columns.Batch) error) error {
+	if !c.covers(id) {
 		return nil
 	}
-	rows, layout := c.whole(schema.PrimaryID), c.table.Layout(0)
-	if rows.Fields = fields; c.store.RunsOverlap(rows) {
-		return verify.InBatches(layout, func(add func(key, payload []byte) error) error { return c.store.ScanLocal(c.ctx, rows, add) }, visit)
+	scan := c.whole(id)
+	if id != schema.PrimaryID {
+		return c.store.ScanBatches(c.ctx, scan, layout, visit)
 	}
-	counted, err := c.store.CountLocal(c.ctx, store.LocalScan{Snapshot: rows.Snapshot, Lo: rows.Lo, Hi: rows.Hi})
-	if err != nil {
-		return err
-	}
-	var scanned int64
-	err = c.store.ScanBatches(c.ctx, rows, layout, func(rows *columns.Batch) error {
+	var scanned, counted int64
+	scan.Fields, scan.Recount = fields, &counted
+	err := c.store.ScanBatches(c.ctx, scan, layout, func(rows *columns.Batch) error {
 		scanned += int64(rows.Len)
 		return visit(rows)
 	})
-	if scanned != counted {
+	if err == nil && scanned != counted {
 		c.Problems = append(c.Problems, fmt.Sprintf("shard %d has %d rows, but its scan gave %d", c.req.Shard, counted, scanned))
 	}
 	return err

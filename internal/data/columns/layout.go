@@ -1,5 +1,7 @@
 package columns
 
+import "slices"
+
 // Field says how to find the end of one value. The constants are stored in pages.
 type Field = byte
 
@@ -18,3 +20,8 @@ func Numeric(field Field) bool { return field == Number || field == Instant }
 
 // Layout tells how keys and payloads split into fields. The zero Layout splits nothing.
 type Layout struct{ Key, Payload []Field }
+
+// WithRest returns a layout that any entry fits.
+func (l Layout) WithRest() Layout {
+	return Layout{Key: append(slices.Clip(l.Key), Rest), Payload: append(slices.Clip(l.Payload), Rest)}
+}

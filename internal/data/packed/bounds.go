@@ -24,7 +24,7 @@ func (it *Iter) Measure(ctx context.Context, run *Run) (*columns.Bounds, error) 
 		if err != nil {
 			return err
 		}
-		batch, err := unpacker.Unpack(encoded, withRest(layout), nil)
+		batch, err := unpacker.Unpack(encoded, layout.WithRest(), nil)
 		if err != nil {
 			return err
 		}

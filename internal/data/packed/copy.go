@@ -1,93 +1,72 @@
 package packed
 
 import (
-	"cmp"
+	"context"
 	"slices"
 
 	"bulkhead/internal/data/columns"
-	"bulkhead/internal/data/pages"
 )
 
-// withRest returns a layout that any entry fits.
-func withRest(layout columns.Layout) columns.Layout {
-	rest := []columns.Field{columns.Rest}
-	return columns.Layout{Key: slices.Concat(layout.Key, rest), Payload: slices.Concat(layout.Payload, rest)}
-}
-
-// Copier writes a run of entries that an Iter visits. The Iter only gives their order: their fields go from page to
-// page a column at a time, and no payload is ever joined.
+// Copier reads the newest entry of each key that an Iter's runs have in its span, for a run that takes their place.
 type Copier struct {
-	w      *Writer
-	layout columns.Layout
-	// batches has the page of each of the Iter's places, once an entry has been taken from it.
-	batches []*columns.Batch
-	lanes   []copiedLane
-	// picks are yet to be gathered. size is about the bytes of all entries that are not yet written.
-	picks    []columns.Pick
-	gatherer columns.Gatherer
-	size     int
-	// versions has those of the same entries, if the run is to keep them.
-	versions []int64
+	merger *Merger
+	copied Copied
 }
 
-type copiedLane struct {
-	unpacker pages.Unpacker
-	// loads is the place's count when its page was unpacked.
-	loads int
+// Copied is some entries on their way into a run.
+type Copied struct {
+	*columns.Batch
+	// Size is about their bytes.
+	Size int
+	// Versions and Hiding are only for a Versioned run. Hiding has the user keys that also have older versions.
+	Versions []int64
+	Hiding   [][]byte
 }
 
-// NewCopier takes over a writer of the given layout.
-func NewCopier(w *Writer, layout columns.Layout) *Copier {
-	c := &Copier{w: w, layout: withRest(layout)}
-	c.gatherer.Reset(c.layout)
+// NewCopier must come after Within, and lasts until the next.
+func (it *Iter) NewCopier(target Target) *Copier {
+	c := &Copier{merger: it.NewMerger(target.Layout.WithRest(), nil)}
+	c.merger.copies = true
+	if target.versioned {
+		c.merger.taken = c.noteVersions
+	}
+	if target.versioned && !target.unpacked {
+		c.merger.hiding = map[columns.Pick]bool{}
+	}
 	return c
 }
 
-// Take copies the packed entry that it is at. All calls must have the same Iter, within one index.
-func (c *Copier) Take(it *Iter) error {
-	const batchBytes = 128 << 10
-	if c.lanes == nil {
-		c.lanes, c.batches = make([]copiedLane, len(it.places)), make([]*columns.Batch, len(it.places))
-	}
-	p := it.sources[0].place
-	if c.batches[p.number] == nil || c.lanes[p.number].loads != p.loads {
-		if err := c.unpack(p); err != nil {
-			return err
+func (c *Copier) noteVersions(picks []columns.Pick) {
+	m := c.merger
+	for _, pick := range picks {
+		c.copied.Versions = append(c.copied.Versions, int64(m.lanes[pick.Batch].versionOf(int(pick.Entry))))
+		if len(m.hiding) > 0 && m.hiding[pick] {
+			c.copied.Hiding = append(c.copied.Hiding, c.keyOf(pick))
 		}
 	}
-	c.picks = append(c.picks, columns.Pick{Batch: uint16(p.number), Entry: uint16(p.kept[p.at])})
-	if c.w.run.Versioned {
-		c.versions = append(c.versions, int64(it.Version()))
-	}
-	c.size += p.page.Size() / p.page.Len()
-	if p.long { // it must not stay in memory for each lane
-		c.gather()
-		c.lanes[p.number], c.batches[p.number] = copiedLane{}, nil
-	}
-	if c.gatherer.Len()+len(c.picks) < columns.BatchLen && c.size < batchBytes {
-		return nil
-	}
-	return c.Flush()
 }
 
-func (c *Copier) unpack(p *place) (err error) {
-	c.gather()
-	lane := &c.lanes[p.number]
-	lane.loads = p.loads
-	c.batches[p.number], err = lane.unpacker.Unpack(p.stored(), c.layout, nil)
-	return cmp.Or(p.err, err)
+func (c *Copier) keyOf(pick columns.Pick) []byte {
+	return slices.Concat(c.merger.reader.prefix, c.merger.lanes[pick.Batch].key(int(pick.Entry)))
 }
 
-func (c *Copier) gather() {
-	c.gatherer.Add(c.batches, c.picks)
-	c.picks = c.picks[:0]
+// NextKey returns the user key of the first entry that is yet to be read, or nil.
+func (c *Copier) NextKey(ctx context.Context) ([]byte, error) {
+	if err := c.merger.refill(ctx); err != nil || len(c.merger.picks) == 0 {
+		return nil, err
+	}
+	return c.keyOf(c.merger.picks[0]), nil
 }
 
-// Flush passes all that was taken to the writer.
-func (c *Copier) Flush() error {
-	defer c.gatherer.Reset(c.layout)
-	c.gather()
-	versions := c.versions
-	c.size, c.versions = 0, c.versions[:0]
-	return c.w.addBatch(c.gatherer.Batch(), versions)
+// Read returns the next entries, of about so many bytes at most, or nil at the end. They are valid until the next call.
+func (c *Copier) Read(ctx context.Context, most int) (_ *Copied, err error) {
+	c.copied.Versions, c.copied.Hiding = c.copied.Versions[:0], nil
+	c.copied.Batch, c.copied.Size, err = c.merger.next(ctx, min(most, batchBytes))
+	if c.copied.Batch == nil {
+		return nil, err
+	}
+	return &c.copied, nil
 }
+
+// AddCopied is AddBatch for what a Copier of the writer's target has read.
+func (w *Writer) AddCopied(entries *Copied) error { return w.addBatch(entries.Batch, entries.Versions) }

@@ -18,7 +18,7 @@ type Cover struct {
 	pause     func() error
 	// masked has the pages that lose some of their entries, and emptied the stretches of pages that lose all.
 	masked         []maskedPage
-	emptied        []stretch
+	emptied        []pageRange
 	emptiedEntries int
 
 	// Entries is how many FindFrom has found, and bytes about what they take.
@@ -30,8 +30,8 @@ type Cover struct {
 
 type maskedPage struct{ bound, mask []byte }
 
-// stretch is the pages that are stored under keys from first to last.
-type stretch struct{ first, last []byte }
+// pageRange is the pages that are stored under keys from first to last.
+type pageRange struct{ first, last []byte }
 
 // NewCover returns one in which nothing has been found yet. It calls pause for each page that it reads.
 func NewCover(db *pebble.DB, run *Run, deletions []*Run, pause func() error) (*Cover, error) {
@@ -132,7 +132,7 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 	case followsWhole:
 		c.emptied[len(c.emptied)-1].last = bound
 	default:
-		c.emptied = append(c.emptied, stretch{bound, bound})
+		c.emptied = append(c.emptied, pageRange{bound, bound})
 	}
 	return whole
 }

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
-	"bulkhead/internal/data/pages"
 )
 
 // Digest stands for a set of entries, in whatever order and pages they lie.
@@ -44,31 +42,25 @@ func (d *digester) add(batch *columns.Batch, versions []int64) {
 	d.Entries += int64(batch.Len)
 }
 
-// Digest reads the entries that its runs have in the span, as a run of the target would have them. It takes one run
-// after another, and so shares no step with a merge of them.
+// Digest reads the entries that its runs have in the span, as a run of the target would have them. It takes one lane
+// after another, and so neither orders nor gathers entries as a merge does.
 func (it *Iter) Digest(ctx context.Context, target Target) (_ Digest, err error) {
 	var d digester
 	var part columns.Batch
 	var versions []int64
-	layout := withRest(target.Layout)
 	it.sources = it.sources[:0]
-	for _, p := range it.places {
-		var unpacker pages.Unpacker
-		for more := p.openFrom(p.lane.reaching(it.lo), it.lo, it.hi); more; {
-			batch, err := unpacker.Unpack(p.stored(), layout, nil)
-			if err = errors.Join(p.err, err, yield.Pause(ctx)); err != nil {
+	for _, l := range it.newColumnLanes(target.Layout.WithRest()) {
+		for more, _ := l.nextPage(); more; more, _ = l.nextPage() { // Error has the failure
+			batch, err := l.entries()
+			if err = errors.Join(err, yield.Pause(ctx)); err != nil {
 				return Digest{}, err
 			}
-			batch.Keep(p.kept)
-			end := sort.Search(p.page.Len(), func(i int) bool { return !below(p.page.Key(i), it.hi) })
-			first := min(p.page.Search(it.lo), end)
-			batch.Slice(&part, first, end)
+			batch.Slice(&part, l.at, l.end)
 			versions = versions[:0]
-			for i := first; i < end && target.versioned; i++ {
-				versions = append(versions, int64(p.versionOf(i)))
+			for i := l.at; i < l.end && target.versioned; i++ {
+				versions = append(versions, int64(l.versionOf(i)))
 			}
 			d.add(&part, versions)
-			more = below(p.bound, it.hi) && p.openFrom(p.run, append(p.bound, 0), it.hi)
 		}
 	}
 	return d.Digest, it.Error()
@@ -84,7 +76,7 @@ func (it *Iter) CheckedDigest(ctx context.Context, layout columns.Layout) (_ Dig
 	var versions []int64
 	check := &runCheck{
 		seen: Run{id: run.id}, filters: filterCheck{next: filtersOf(run, it.records)},
-		begin: func(*Run) (columns.Layout, error) { return withRest(layout), nil },
+		begin: func(*Run) (columns.Layout, error) { return layout.WithRest(), nil },
 		visit: func(batch *columns.Batch) error {
 			d.add(batch, versions)
 			return yield.Pause(ctx)

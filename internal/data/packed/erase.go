@@ -181,7 +181,7 @@ func (w *pageRewriter) digest(encoded []byte, gone *mask) (_ Digest, err error) 
 	if err != nil {
 		return Digest{}, err
 	}
-	batch, err := w.unpacker.Unpack(encoded, withRest(layout), nil)
+	batch, err := w.unpacker.Unpack(encoded, layout.WithRest(), nil)
 	if err != nil {
 		return Digest{}, err
 	}

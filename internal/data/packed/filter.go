@@ -101,7 +101,7 @@ func (p *place) askFilters() {
 	if p.asked != run {
 		p.asked, p.check.next, p.check.begun = run, filtersOf(run, p.records), false
 	}
-	if err := p.check.page(run.Prefix(), p.page.Keys(), p.page.Len()); errors.Is(err, ErrFilter) {
+	if err := p.check.page(run.Prefix(), p.keyColumns(), len(p.kept)); errors.Is(err, ErrFilter) {
 		p.denied(err)
 		p.denied = nil
 	} else {

@@ -33,6 +33,8 @@ type Iter struct {
 	reverse        bool
 	places         []*place
 	spare          sparePage
+	// bulkPlaces are those of the Mergers and Counters of its span.
+	bulkPlaces []*place
 	// sources are those with an entry left, in the order of their entries.
 	sources []source
 	key     []byte
@@ -103,6 +105,7 @@ func (it *Iter) Only(fields pages.Fields) { it.only = fields }
 
 // Within confines it to the user keys from lo up to hi, which must not span indexes.
 func (it *Iter) Within(lo, hi []byte) {
+	it.releaseBulkPlaces()
 	if it.sources = it.sources[:0]; it.plain != nil {
 		it.plain.SetBounds(mvcc.Bare(lo), mvcc.Bare(hi))
 	}
@@ -112,9 +115,14 @@ func (it *Iter) Within(lo, hi []byte) {
 	it.lo, it.hi = bytes.Clone(lo[codec.PrefixLen:]), nil
 	if rest, ok := bytes.CutPrefix(hi, it.prefix); ok {
 		it.hi = append([]byte{}, rest...)
-	} else if !bytes.Equal(hi, codec.AppendPrefix(nil, codec.ShardOf(lo), codec.TableOf(lo), codec.IndexOf(lo)+1)) {
+	} else if !bytes.Equal(hi, indexEnd(lo)) {
 		it.err = fault.New(fault.Internal, "a read from %.32x to %.32x leaves its index", lo, hi)
 	}
+}
+
+// indexEnd returns the first user key after the index that a key belongs to.
+func indexEnd(key []byte) []byte {
+	return codec.AppendPrefix(nil, codec.ShardOf(key), codec.TableOf(key), codec.IndexOf(key)+1)
 }
 
 func (it *Iter) enter(prefix []byte) {
@@ -147,7 +155,16 @@ func (it *Iter) openRecords() bool {
 	return it.records != nil
 }
 
+func (it *Iter) releaseBulkPlaces() {
+	for _, p := range it.bulkPlaces {
+		it.err = cmp.Or(it.err, p.err)
+		p.release()
+	}
+	it.bulkPlaces = nil
+}
+
 func (it *Iter) leave() {
+	it.releaseBulkPlaces()
 	it.err = it.Error()
 	for _, p := range it.places {
 		p.release()
@@ -224,8 +241,16 @@ func (it *Iter) compare(a, b source) int {
 	return order
 }
 
-// compareAge puts the newer of two entries of one key first.
-func compareAge(a, b source) int {
+func compareAge(a, b source) int { return age{a.version, a.deletes}.compare(age{b.version, b.deletes}) }
+
+// age tells the entries of one key apart. A load's deletion is older than its entry.
+type age struct {
+	version mvcc.Timestamp
+	deletes bool
+}
+
+// compare puts the newer first.
+func (a age) compare(b age) int {
 	switch {
 	case a.version != b.version || a.deletes == b.deletes:
 		return cmp.Compare(b.version, a.version)
@@ -353,6 +378,9 @@ func (it *Iter) Size() int {
 // Error returns the failure that ended it, if any.
 func (it *Iter) Error() error {
 	for _, p := range it.places {
+		it.err = cmp.Or(it.err, p.err)
+	}
+	for _, p := range it.bulkPlaces {
 		it.err = cmp.Or(it.err, p.err)
 	}
 	if it.err == nil && it.plain != nil {

@@ -2,11 +2,13 @@ package packed
 
 import (
 	"bytes"
+	"cmp"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
 )
@@ -14,9 +16,10 @@ import (
 // place is a reader's position in one lane. Its keys lack their prefix.
 type place struct {
 	lane Lane
-	// records is shared with other places, so every use begins with a seek.
-	records *pebble.Iterator
-	err     error
+	// records is shared with other places, unless it ownsRecords. So every use begins with a seek.
+	records     *pebble.Iterator
+	ownsRecords bool
+	err         error
 
 	// The page is that of lane[run] stored under bound, unless run is negative.
 	run     int
@@ -24,10 +27,13 @@ type place struct {
 	encoded []byte
 	page    pages.Page
 	at      int
-	// number is its position among its reader's places, and loads counts the pages that it has loaded.
-	number, loads int
-	// storedSize is the length of the page as it is encoded.
-	storedSize int
+	// layout, unless nil, has each page that is not long unpacked into batch. Then page stays closed.
+	layout *columns.Layout
+	batch  *columns.Batch
+	// number is its position among its reader's places, and loaded adds up the bytes of the pages that it has read.
+	number, loaded int
+	// storedSize is the length of the page as it is encoded, and entrySize about that of each whole entry.
+	storedSize, entrySize int
 	// long says that the page has only its keys, and that encoded is stale: see longPage.
 	long bool
 	// spare is shared with the reader's other places. It is nil for one that reads no payloads.
@@ -45,6 +51,8 @@ type place struct {
 	// reader, unless nil, has the constraints that unpacker checks.
 	reader   *Iter
 	unpacker pages.Unpacker
+	// everyVersion has it keep the entries that the reader's snapshot does not see.
+	everyVersion bool
 
 	only   pages.Fields
 	target []byte
@@ -64,7 +72,23 @@ func newPlace(lane Lane, records *pebble.Iterator, only pages.Fields) *place {
 	return p
 }
 
+// cloneRecords gives it an iterator of its own.
+func (p *place) cloneRecords() {
+	own, err := p.records.Clone(pebble.CloneOptions{})
+	if err == nil && p.ownsRecords {
+		err = p.records.Close()
+	}
+	if own != nil {
+		p.records, p.ownsRecords = own, true
+	}
+	p.err = cmp.Or(p.err, err)
+}
+
 func (p *place) release() {
+	if p.ownsRecords {
+		_ = p.records.Close() // each use has reported its failure
+	}
+	p.ownsRecords, p.everyVersion, p.layout, p.batch, p.loaded = false, false, nil, nil, 0
 	p.lane, p.records, p.spare, p.denied, p.asked, p.check.next = nil, nil, nil, nil, nil, nil
 	if p.masks != nil {
 		_ = p.masks.Close() // applyMask has reported any failure
@@ -80,9 +104,33 @@ func (p *place) open(run int, key []byte) bool {
 	return p.walkPages(run, key, p.records.SeekGE, p.records.Next)
 }
 
-// openBelow is open for the pages that are stored below key, going backwards.
-func (p *place) openBelow(run int, key []byte) bool {
-	return p.walkPages(run, key, p.records.SeekLT, p.records.Prev)
+// openBackFrom is open going backwards, and through the earlier runs too. It begins with the last page that is stored
+// below key or, if inclusive, with the one that may hold key. It stops at those that end below lo.
+func (p *place) openBackFrom(run int, key []byte, inclusive bool, lo []byte) bool {
+	// Records of other kinds count as in reach, since walkPages ends at them.
+	inReach := func() bool {
+		bound, isPage := p.lane[run].id.keyOf(p.records.Key(), kindPage)
+		return !isPage || bytes.Compare(bound, lo) >= 0
+	}
+	step := func() bool { return p.records.Prev() && inReach() }
+	seek := func(target []byte) bool {
+		if !inclusive && p.records.Valid() && bytes.Equal(p.records.Key(), target) {
+			return step()
+		}
+		if inclusive && p.records.SeekGE(target) {
+			if _, isPage := p.lane[run].id.keyOf(p.records.Key(), kindPage); isPage {
+				return true
+			}
+		}
+		return p.records.Error() == nil && p.records.SeekLT(target) && inReach()
+	}
+	for ; run >= 0 && bytes.Compare(p.lane[run].Last, lo) >= 0 && p.err == nil; run-- {
+		if p.walkPages(run, key, seek, step) {
+			return true
+		}
+		key, inclusive = p.lane[run].First, false
+	}
+	return false
 }
 
 func (p *place) walkPages(run int, key []byte, seek func([]byte) bool, step func() bool) bool {
@@ -114,13 +162,19 @@ func (p *place) load(run int) bool {
 		return false
 	}
 	pool.SweepAfter(len(value))
-	p.long, p.storedSize = pages.SizeOf(value) > longPage, len(value)
+	size := pages.SizeOf(value)
+	p.long, p.entrySize, p.batch = size > longPage, size/max(pages.LenOf(value), 1), nil
+	p.storedSize, p.loaded = len(value), p.loaded+len(value)
 	p.choose(p.lane[run], value)
 	switch {
 	case p.err != nil || len(p.kept) == 0:
 		return false
 	case p.long:
 		p.err = p.page.OpenKeys(value)
+	case p.layout != nil && p.lane[run].Deletes() && !p.lane[run].Unpacked: // only a merge of lists needs their payloads
+		p.batch, p.err = p.unpacker.Unpack(value, *p.layout, pages.Fields{})
+	case p.layout != nil:
+		p.batch, p.err = p.unpacker.Unpack(value, *p.layout, p.only)
 	default:
 		p.encoded = append(p.encoded[:0], value...)
 		p.err = p.page.Open(p.encoded)
@@ -129,13 +183,24 @@ func (p *place) load(run int) bool {
 		return false
 	}
 	p.run = run
-	p.loads++
-	p.page.Keep(p.kept)
-	p.page.Only(p.only)
+	if p.batch != nil {
+		p.batch.Keep(p.kept)
+	} else {
+		p.page.Keep(p.kept)
+		p.page.Only(p.only)
+	}
 	if p.denied != nil {
 		p.askFilters()
 	}
 	return true
+}
+
+// keyColumns returns columns whose cells, joined, are the page's keys.
+func (p *place) keyColumns() []columns.Column {
+	if p.batch != nil {
+		return p.batch.Key()
+	}
+	return p.page.Keys()
 }
 
 // covers reports whether key, if the lane has it, is on the page.
@@ -199,13 +264,9 @@ func (p *place) seekLT(lo, hi []byte) bool {
 
 // openBefore moves to the end of the last page that is stored below key.
 func (p *place) openBefore(run int, key, lo []byte) bool {
-	for ; run >= 0 && bytes.Compare(p.lane[run].Last, lo) >= 0 && p.err == nil; run-- {
-		if p.openBelow(run, key) {
-			p.at = p.page.Len() - 1
-			return true
-		}
-	}
-	return false
+	found := p.openBackFrom(run, key, false, lo)
+	p.at = p.page.Len() - 1
+	return found
 }
 
 func (p *place) prev(lo []byte) bool {

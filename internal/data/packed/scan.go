@@ -7,21 +7,8 @@ import (
 	"bulkhead/internal/data/columns"
 )
 
-// TakePage, going forwards at the first entry of a page, returns that page and the positions in it of the entries
-// that it would visit, and moves to the last.
-// If another entry lies among the page's, or the span ends within it, it returns nil and stays.
-func (it *Iter) TakePage() (encoded []byte, kept []uint32) {
-	p := it.atWholePage()
-	if p == nil {
-		return nil, nil
-	} else if encoded = p.stored(); p.err != nil { // Value will say so
-		return nil, nil
-	}
-	it.toPageEnd()
-	return encoded, p.kept
-}
-
-// atWholePage returns the place whose page TakePage would take, or nil.
+// atWholePage returns the place that it is at, going forwards, if that is at the first entry of a page. It returns nil if
+// another entry lies among the page's, or the span ends within it.
 func (it *Iter) atWholePage() *place {
 	p := it.sources[0].place
 	if p == nil || p.at != 0 {

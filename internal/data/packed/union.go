@@ -4,17 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/unionfilter"
@@ -82,22 +79,19 @@ func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err 
 	}
 	label, err := cbor.Marshal(members)
 	walk, walkErr := it.walkKeys(runs)
-	defer func() { err = errors.Join(err, walk.close()) }()
 	if err = cmp.Or(err, walkErr); err != nil {
 		return nil, err
 	}
 	edges = new(Keys)
 	note := func(key []byte) { edges.Bare = append(edges.Bare, slices.Concat(it.prefix, key, bareSuffix)) }
 	w := unionfilter.NewWriter(to, label)
-	for bound := []byte(nil); len(walk.open) > 0; {
+	for len(walk.open) > 0 {
 		for _, l := range walk.open {
-			note(l.key())
+			note(l.key(l.at))
 		}
-		for walk.hashes = walk.hashes[:0]; len(walk.open) > 0 && len(walk.hashes) < unionfilter.SegmentKeys; {
-			bound = append(bound[:0], walk.firstPageEnd()...)
-			if err := walk.takeUpTo(ctx, bound); err != nil {
-				return nil, err
-			}
+		bound, err := walk.take(ctx, unionfilter.SegmentKeys, nil)
+		if err != nil {
+			return nil, err
 		}
 		note(bound)
 		missing -= int64(len(walk.hashes))
@@ -123,123 +117,93 @@ func (u *Union) MustHave(ctx context.Context, keys *Keys) error {
 }
 
 // CheckUnion fails with ErrFilter if a union denies a key of a run that it covers, in the span that it is within.
-func (it *Iter) CheckUnion(ctx context.Context, u *Union) (err error) {
+func (it *Iter) CheckUnion(ctx context.Context, u *Union) error {
 	covered, _ := u.Split(slices.Concat(it.runs.Of(it.prefix)...))
 	walk, err := it.walkKeys(covered)
-	defer func() { err = errors.Join(err, walk.close()) }()
+	if err != nil {
+		return err
+	}
 	var segment unionfilter.Segment
-	for err == nil && len(walk.open) > 0 && below(walk.firstKey(), it.hi) {
+	for len(walk.open) > 0 {
 		from := bytes.Clone(walk.firstKey())
 		found, err := segment.Load(ctx, u.Filter, from)
+		for err == nil && found && len(walk.open) > 0 && bytes.Compare(walk.firstKey(), segment.Last) <= 0 {
+			const batchKeys = 16 << 10 // which stay in the cache
+			_, err = walk.take(ctx, batchKeys, append([]byte{}, segment.Last...))
+			segment.Expect(walk.hashes)
+		}
 		if err != nil {
 			return err
-		}
-		upTo := segment.Last
-		if !below(upTo, it.hi) {
-			upTo = it.hi
-		}
-		for reached := false; !reached; {
-			walk.hashes = walk.hashes[:0]
-			if reached, err = walk.takeBatch(ctx, upTo); err != nil {
-				return err
-			}
-			if !found || slices.ContainsFunc(walk.hashes, segment.Denies) {
-				return damaged("%w: one of those from %.64x", ErrFilter, from)
-			}
+		} else if !found || segment.DeniesAny() {
+			return damaged("%w: one of those from %.64x", ErrFilter, from)
 		}
 	}
-	return err
+	return nil
 }
 
-// keyWalk hashes the keys of some runs, a range at a time. It does not merge them.
+// keyWalk hashes the keys that some runs have in a span, a range at a time. It does not merge them.
 type keyWalk struct {
 	prefix []byte
-	// open are those of all that have keys left.
-	all, open []*hashedPlace
-	hashes    []uint64
-	joiner    columns.Joiner
-	unpaused  int
+	// open are the lanes that have keys left.
+	open   []*hashedLane
+	hashes []uint64
+	joiner columns.Joiner
 }
 
-// hashedPlace has the hashes of its page's keys.
-type hashedPlace struct {
-	*place
+// hashedLane has the hashes of its page's keys.
+type hashedLane struct {
+	*columnLane
 	hashes []uint64
 }
 
-// walkKeys returns a walk from the start of its span, which must be closed, also after an error.
 func (it *Iter) walkKeys(runs []*Run) (*keyWalk, error) {
 	w := &keyWalk{prefix: it.prefix}
-	for _, lane := range Arrange(runs) {
-		records, err := it.records.Clone(pebble.CloneOptions{}) // its own, so that it can read ahead
-		if err != nil {
-			return w, err
-		}
-		l := &hashedPlace{place: newPlace(lane, records, nil)}
-		if w.all = append(w.all, l); l.seekGE(it.lo, nil) {
-			w.open = append(w.open, l)
-			w.hashPage(l)
-		} else if l.err != nil {
-			return w, l.err
-		}
+	for _, p := range it.newBulkPlaces(Arrange(runs)) {
+		p.everyVersion = true
+		w.open = append(w.open, &hashedLane{columnLane: &columnLane{place: p}})
 	}
-	return w, nil
+	return w, cmp.Or(w.turnPages(), it.Error())
 }
 
-func (w *keyWalk) hashPage(l *hashedPlace) {
-	bare := w.joiner.Join(w.prefix[:codec.PrefixLen], l.page.Keys(), bareSuffix, l.page.Len())
-	l.hashes, w.unpaused = appendHashes(l.hashes[:0], bare.Text, bare.Cells), w.unpaused+l.page.Len()
-}
-
-func (l *hashedPlace) pageEnd() []byte { return l.page.Key(l.page.Len() - 1) }
-
-func (w *keyWalk) firstKey() []byte {
-	return slices.MinFunc(w.open, func(a, b *hashedPlace) int { return bytes.Compare(a.key(), b.key()) }).key()
-}
-
-func (w *keyWalk) firstPageEnd() []byte {
-	return slices.MinFunc(w.open, func(a, b *hashedPlace) int { return bytes.Compare(a.pageEnd(), b.pageEnd()) }).pageEnd()
-}
-
-// takeBatch is takeUpTo, but may stop short of bound. Asking for a whole segment's keys at once would take 25 MB.
-func (w *keyWalk) takeBatch(ctx context.Context, bound []byte) (reached bool, err error) {
-	const batchKeys = 32 << 10
-	for len(w.hashes) < batchKeys && err == nil {
-		if len(w.open) == 0 || bytes.Compare(w.firstPageEnd(), bound) >= 0 {
-			return true, w.takeUpTo(ctx, bound)
-		}
-		err = w.takeUpTo(ctx, bytes.Clone(w.firstPageEnd()))
-	}
-	return false, err
-}
-
-// takeUpTo appends the hashes of the keys that are left, up to and with bound.
-func (w *keyWalk) takeUpTo(ctx context.Context, bound []byte) (err error) {
-	const pauseKeys = 16 << 10
-	after := append(bound[:len(bound):len(bound)], 0)
-	w.open = slices.DeleteFunc(w.open, func(l *hashedPlace) (ended bool) {
-		for err == nil && bytes.Compare(l.pageEnd(), bound) <= 0 {
-			if w.hashes, l.at = append(w.hashes, l.hashes[l.at:]...), l.page.Len()-1; !l.next(nil) {
-				err = l.err
+// turnPages gives each lane a key to read, and drops those that have none.
+func (w *keyWalk) turnPages() (err error) {
+	w.open = slices.DeleteFunc(w.open, func(l *hashedLane) (ended bool) {
+		for l.at == l.end {
+			more, failure := l.nextPage()
+			if err = cmp.Or(err, failure); !more {
 				return true
 			}
-			if w.hashPage(l); w.unpaused >= pauseKeys {
-				w.unpaused, err = 0, yield.Pause(ctx)
-			}
-		}
-		if bytes.Compare(l.key(), bound) <= 0 {
-			end := l.page.Search(after)
-			w.hashes, l.at = append(w.hashes, l.hashes[l.at:end]...), end
+			bare := w.joiner.Join(w.prefix, l.keyColumns, bareSuffix, l.end)
+			l.hashes = appendHashes(l.hashes[:0], bare.Text, bare.Cells)
 		}
 		return false
 	})
 	return err
 }
 
-func (w *keyWalk) close() (err error) {
-	for _, l := range w.all {
-		err = errors.Join(err, l.records.Close())
-		l.release()
+func (w *keyWalk) firstKey() []byte {
+	first := slices.MinFunc(w.open, func(a, b *hashedLane) int { return bytes.Compare(a.key(a.at), b.key(b.at)) })
+	return first.key(first.at)
+}
+
+// take replaces hashes by those of about so many more keys, and returns the key that they go up to and include.
+// That is not above limit, unless limit is nil.
+func (w *keyWalk) take(ctx context.Context, keys int, limit []byte) (bound []byte, _ error) {
+	w.hashes = w.hashes[:0]
+	for len(w.open) > 0 && len(w.hashes) < keys {
+		l := slices.MinFunc(w.open, func(a, b *hashedLane) int { return bytes.Compare(a.last, b.last) })
+		if limit != nil && bytes.Compare(l.last, limit) > 0 {
+			bound = limit
+			break
+		}
+		bound, w.hashes, l.at = append(bound[:0], l.last...), append(w.hashes, l.hashes[l.at:]...), l.end
+		if err := cmp.Or(w.turnPages(), yield.Pause(ctx)); err != nil {
+			return nil, err
+		}
 	}
-	return err
+	for _, l := range w.open {
+		end := l.search(bound, 1)
+		w.hashes, l.at = append(w.hashes, l.hashes[l.at:end]...), end
+	}
+	return bound, w.turnPages()
 }

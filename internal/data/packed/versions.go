@@ -30,7 +30,7 @@ func (r *Run) Oldest() mvcc.Timestamp {
 }
 
 // SeenBy lets it leave out packed entries that a snapshot does not see. A snapshot then sees all or none of the entries
-// that it meets on a page, which TakePage, SkipPage and SkipBack rely on. It must come before Within.
+// that it meets on a page, which a Merger and a Counter rely on. It must come before Within.
 func (it *Iter) SeenBy(snapshot mvcc.Snapshot) { it.snapshot = &snapshot }
 
 // EveryCopy has it also visit the second copy of an entry, which a rewrite stores before it removes the first.
@@ -68,7 +68,7 @@ func (p *place) readVersions(run *Run, encoded []byte) (err error) {
 // leaveOutUnseen takes the entries out of kept that the reader's snapshot does not see.
 func (p *place) leaveOutUnseen(run *Run) {
 	snapshot := p.reader.snapshot
-	if !run.Versioned || snapshot == nil || snapshot.Sees(run.Version()) {
+	if !run.Versioned || p.everyVersion || snapshot == nil || snapshot.Sees(run.Version()) {
 		return
 	}
 	p.kept = slices.DeleteFunc(p.kept, func(position uint32) bool {

@@ -14,6 +14,9 @@ type Segment struct {
 	// Last is the highest key that it covers.
 	Last   []byte
 	blocks []block
+	// waiting has the hashes for each block, which is asked for many at once so that it is opened once and stays in the cache.
+	waiting [][]uint32
+	opened  opened
 }
 
 // Load replaces s by the segment that covers a key. It reports false if the key lies past the filter's last.
@@ -31,6 +34,9 @@ func (s *Segment) Load(ctx context.Context, f *Filter, key []byte) (found bool, 
 	}
 	s.Last = stored.Last
 	columns.Resize(&s.blocks, len(numbers))
+	for i, hashes := range columns.Resize(&s.waiting, stored.Blocks) {
+		s.waiting[i] = slices.Grow(hashes[:0], capacity)
+	}
 	err := f.readDense(ctx, numbers, func(number int, b *block) error {
 		if !b.whole(f.salt, number) {
 			return f.damaged()
@@ -44,9 +50,20 @@ func (s *Segment) Load(ctx context.Context, f *Filter, key []byte) (found bool, 
 	return true, err
 }
 
-// Denies reports whether Ask would leave out a key of the segment that has this hash.
-func (s *Segment) Denies(hash uint64) bool {
-	n := len(s.blocks) / 2
-	i := blockOf(hash, n)
-	return !has(&s.blocks[i], &s.blocks[n+i], hash)
+// Expect takes the hashes of some of the segment's keys.
+func (s *Segment) Expect(hashes []uint64) {
+	for _, hash := range hashes {
+		waiting := &s.waiting[blockOf(hash, len(s.waiting))]
+		*waiting = append(*waiting, uint32(hash))
+	}
+}
+
+// DeniesAny reports whether Ask would leave out one of the keys that have been expected since Load.
+func (s *Segment) DeniesAny() bool {
+	for i, hashes := range s.waiting {
+		if len(hashes) > 0 && !hasAll(&s.opened, &s.blocks[i], &s.blocks[len(s.waiting)+i], hashes) {
+			return true
+		}
+	}
+	return false
 }

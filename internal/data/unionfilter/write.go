@@ -46,6 +46,7 @@ type Writer struct {
 	starts  []int
 	grouped []uint64
 	out     []byte
+	opened  opened
 }
 
 // NewWriter takes a label that says what the filter covers.
@@ -67,7 +68,7 @@ func (w *Writer) Add(last []byte, hashes []uint64) error {
 		fill(b, twin, own)
 		b.seal(salt, w.blocks+i)
 		twin.seal(salt, w.blocks+n+i)
-		if slices.ContainsFunc(own, func(hash uint64) bool { return !has(b, twin, hash) }) {
+		if !hasAll(&w.opened, b, twin, own) {
 			return fault.New(fault.Internal, "a new filter denies a key up to %.64x", last)
 		}
 	}
@@ -75,16 +76,6 @@ func (w *Writer) Add(last []byte, hashes []uint64) error {
 	w.blocks += 2 * n
 	_, err := w.to.Write(out)
 	return err
-}
-
-func has(b, twin *block, hash uint64) bool {
-	from, to := b.ranks(bucketOf(hash))
-	for from = b.match(hash, from, to); from < to; from = b.match(hash, from+1, to) {
-		if twin.confirms(hash, from) {
-			return true
-		}
-	}
-	return false
 }
 
 // group puts the hashes in the order of n blocks, unless one would overflow.

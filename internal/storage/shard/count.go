@@ -1,43 +1,68 @@
 package shard
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
-	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/packed"
 )
 
-// Count returns how many keys the cursor visits in all, and ends it. It is the witness of a scan that must be
-// whole, so it shares no step with Next: it goes backwards, and takes whole pages at their word.
-func (c *Cursor) Count(ctx context.Context) (total int64, err error) {
-	var key []byte
+// Count returns how many keys the cursor visits in all, and ends it. It shares no step with Next: see packed.Counter.
+func (c *Cursor) Count(ctx context.Context) (total int64, _ error) {
 	for _, span := range c.spans {
 		c.iter.Within(span.Lo, span.Hi)
-		for valid, steps := c.iter.Last(), 0; valid; steps++ {
-			if skipped := c.iter.SkipBack(); skipped > 0 && c.read.Snapshot.Sees(c.iter.Version()) {
-				total += int64(skipped)
-			}
-			live := false
-			for key = append(key[:0], c.iter.Key()...); valid && bytes.Equal(c.iter.Key(), key); valid = c.iter.Next() {
-				if !c.read.Snapshot.Sees(c.iter.Version()) {
-					continue
-				}
-				if live, err = isLive(c.iter); err != nil {
-					return 0, err
-				}
-			}
-			if live {
-				total++
-			}
-			if steps%1024 == 0 {
-				if err := yield.Pause(ctx); err != nil {
-					return 0, err
-				}
-			}
+		keys, err := c.iter.NewCounter(decodePlain).CountUpTo(ctx, nil)
+		if err != nil {
+			return 0, err
 		}
+		total += keys
 	}
-	return total, c.iter.Error()
+	return total, nil
+}
+
+// Batches reads a span by column, in key order.
+type Batches struct {
+	merger *packed.Merger
+	// counter may be nil. It has found so many keys, and had caught up when the merger had loaded countedAt bytes.
+	counter   *packed.Counter
+	keys      int64
+	countedAt int
+}
+
+// Batches takes over a new cursor with one span. If counted is set, Count may follow.
+func (c *Cursor) Batches(layout columns.Layout, counted bool) *Batches {
+	c.iter.Within(c.spans[0].Lo, c.spans[0].Hi)
+	b := &Batches{merger: c.iter.NewMerger(layout, decodePlain)}
+	if counted {
+		b.counter = c.iter.NewCounter(decodePlain)
+	}
+	return b
+}
+
+// The count follows the scan so closely that it finds the pages in the store's cache. Each time, it opens a page of
+// each lane twice.
+const countEvery, countEveryPerLane = 512 << 10, 128 << 10
+
+// Next is that of packed.Merger.
+func (b *Batches) Next(ctx context.Context) (batch *columns.Batch, size int, err error) {
+	batch, size, err = b.merger.Next(ctx)
+	if batch != nil && b.counter != nil && b.merger.Loaded()-b.countedAt >= countEvery+countEveryPerLane*b.counter.Lanes() {
+		err = b.countUpTo(ctx, columns.AppendEntry([]byte{}, batch.Key(), batch.Len-1))
+	}
+	return batch, size, err
+}
+
+func (b *Batches) countUpTo(ctx context.Context, key []byte) error {
+	keys, err := b.counter.CountUpTo(ctx, key)
+	b.keys, b.countedAt = b.keys+keys, b.merger.Loaded()
+	return err
+}
+
+// Count is that of Cursor.
+func (b *Batches) Count(ctx context.Context) (int64, error) {
+	err := b.countUpTo(ctx, nil)
+	return b.keys, err
 }
 
 // ScanFile visits the entries in a file of a load that Prepared has returned.

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -83,6 +84,9 @@ func (m moment) check(r *rig, random *rand.Rand) error {
 		if err := m.checkSkipping(r, random, span, want); err != nil {
 			return err
 		}
+		if err := r.checkBatches(Read{Snapshot: m.snapshot, Spans: []Span{span}}, want); err != nil {
+			return err
+		}
 		c, err := r.Open(Read{Snapshot: m.snapshot, Spans: []Span{span}})
 		if err != nil {
 			return err
@@ -95,6 +99,41 @@ func (m moment) check(r *rig, random *rand.Rand) error {
 		}
 	}
 	return nil
+}
+
+// checkBatches reads a span by column, while a count follows in steps. Unless it is told what to want, it compares
+// with what the same cursor then gives entry by entry.
+func (r *rig) checkBatches(read Read, want []string) (err error) {
+	read.Reverse = false
+	c, err := r.Open(read)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+	batches := c.Batches(columns.Layout{Key: r.keyLayout, Payload: r.payloadLayout}.WithRest(), true)
+	var got []string
+	for {
+		batch, _, err := batches.Next(context.Background())
+		if err != nil {
+			return err
+		} else if batch == nil {
+			break
+		}
+		for i := range batch.Len {
+			got = append(got, string(columns.AppendEntry(append(columns.AppendEntry(nil, batch.Key(), i), '='), batch.Payload(), i)))
+		}
+		if len(got)%3 > 0 {
+			batches.countedAt = math.MinInt32
+		}
+	}
+	count, err := batches.Count(context.Background())
+	for told := want != nil; !told && c.Next(); {
+		want = append(want, string(c.Key()[codec.PrefixLen:])+"="+string(c.Payload()))
+	}
+	if err == nil && (!slices.Equal(want, got) || count != int64(len(want))) {
+		return fmt.Errorf("batches gave %d entries and counted %d, which are not the %d wanted", len(got), count, len(want))
+	}
+	return err
 }
 
 // modelValue begins with a number that readers skip by. Each change has a few, so that runs and pages differ.
@@ -125,6 +164,9 @@ func (m moment) checkSkipping(r *rig, random *rand.Rand, span Span, all []string
 	}
 	if read.Reverse {
 		slices.Reverse(got)
+	}
+	if err := r.checkBatches(read, nil); err != nil {
+		return err
 	}
 	for _, entry := range all {
 		if len(got) > 0 && got[0] == entry {

@@ -2,11 +2,14 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
@@ -19,7 +22,7 @@ type output interface {
 	made() mvcc.Timestamp
 	// versionFor is the version that the copy of an entry gets.
 	versionFor(source mvcc.Timestamp) mvcc.Timestamp
-	// create starts the file of one slice of the runs that iter reads.
+	// create starts the file of one slice of the runs that iter reads, from the entry that it is at.
 	create(iter *packed.Iter, files *scratchFiles) (sliceFile, error)
 	// alike is a quick way to tell that a slice's file has just the entries of the span that sources is within. If it
 	// reports false, they are compared one by one: a key that two runs have is rightly copied once.
@@ -27,8 +30,10 @@ type output interface {
 }
 
 type sliceFile interface {
-	// copyKey writes the key that iter is at, and moves it to the next.
-	copyKey(iter *packed.Iter) error
+	// copySome writes the next few keys, of about so many bytes at most. It writes none at the end.
+	copySome(ctx context.Context, most int) (keys, size int, _ error)
+	// nextKey returns the first key that it has not written, or nil.
+	nextKey(ctx context.Context) ([]byte, error)
 	// close syncs the file, and returns its run if it is one.
 	close() ([]*packed.Run, error)
 }
@@ -42,20 +47,41 @@ func (unpacking) made() mvcc.Timestamp { return 0 }
 
 func (unpacking) versionFor(source mvcc.Timestamp) mvcc.Timestamp { return source }
 
-func (unpacking) create(_ *packed.Iter, files *scratchFiles) (sliceFile, error) {
-	sst, err := files.create()
-	return &plainFile{sst: sst}, err
+func (unpacking) create(iter *packed.Iter, files *scratchFiles) (sliceFile, error) {
+	return newPlainFile(iter, files)
 }
 
 func (unpacking) alike(context.Context, *packed.Iter, *packed.Iter) (bool, error) { return false, nil }
 
 type plainFile struct {
+	source     *packed.Iter
 	sst        *sstable.Writer
 	key, value []byte
 }
 
+func newPlainFile(source *packed.Iter, files *scratchFiles) (*plainFile, error) {
+	sst, err := files.create()
+	return &plainFile{source: source, sst: sst}, err
+}
+
+func (f *plainFile) copySome(ctx context.Context, most int) (keys, size int, err error) {
+	for ; f.source.Valid() && size < most && keys < pauseEvery && err == nil; keys++ {
+		size += f.source.Size() - codec.PrefixLen
+		err = f.copyKey()
+	}
+	return keys, size, cmp.Or(err, yield.Pause(ctx))
+}
+
+func (f *plainFile) nextKey(context.Context) ([]byte, error) {
+	if !f.source.Valid() {
+		return nil, f.source.Error()
+	}
+	return bytes.Clone(f.source.Key()), nil
+}
+
 // copyKey leaves out a deletion whose load adds the key again, since that entry ends the older ones as well.
-func (f *plainFile) copyKey(iter *packed.Iter) error {
+func (f *plainFile) copyKey() error {
+	iter := f.source
 	for last := mvcc.Timestamp(0); ; {
 		if version := iter.Version(); version != last {
 			tag, payload, err := iter.Value()
@@ -104,12 +130,7 @@ func (m *merging) create(iter *packed.Iter, files *scratchFiles) (sliceFile, err
 	if err != nil {
 		return nil, err
 	}
-	w := packed.NewStoreWriter(f, *m.last)
-	file := runFile{w, packed.NewCopier(w, m.last.Layout)}
-	if m.keepsVersions && !iter.Deleted() {
-		return &versionedFile{runFile: file, files: files}, nil
-	}
-	return file, nil
+	return &runFile{source: iter, copier: iter.NewCopier(*m.last), w: packed.NewStoreWriter(f, *m.last), files: files}, nil
 }
 
 // alike compares digests, which takes a fraction of the time that merging the runs again would.
@@ -122,55 +143,55 @@ func (m *merging) alike(ctx context.Context, sources, written *packed.Iter) (boo
 	return got == want, err
 }
 
+// runFile takes the newest entry of each key. All that are settled are equal, and the newest deletion purges all that
+// the others do.
+//
+// A merge that keeps versions loses none. A run has one entry of a key, so any older ones become plain entries, in a
+// second file. They have been deleted since, and go when that deletion is purged or collected.
 type runFile struct {
-	w      *packed.Writer
+	source *packed.Iter
 	copier *packed.Copier
+	w      *packed.Writer
+	files  *scratchFiles
+	older  *plainFile
 }
 
-// copyKey takes the newest entry. All that are settled are equal, and the newest deletion purges all that the others do.
-func (f runFile) copyKey(iter *packed.Iter) error {
-	err := f.copier.Take(iter)
-	iter.NextKey()
-	return err
-}
-
-func (f runFile) close() ([]*packed.Run, error) {
-	if err := errors.Join(f.copier.Flush(), f.w.Close()); err != nil {
-		return nil, err
+func (f *runFile) copySome(ctx context.Context, most int) (keys, size int, _ error) {
+	entries, err := f.copier.Read(ctx, most)
+	if entries == nil {
+		return 0, 0, err
 	}
-	return []*packed.Run{f.w.Run()}, nil
-}
-
-// versionedFile loses no version. A run has one entry of a key, so any older ones become plain entries, in a second
-// file. They have been deleted since, and go when that deletion is purged or collected.
-type versionedFile struct {
-	runFile
-	files *scratchFiles
-	older sliceFile
-}
-
-func (f *versionedFile) copyKey(iter *packed.Iter) (err error) {
-	if !iter.HasOlder() {
-		return f.runFile.copyKey(iter)
+	for _, key := range entries.Hiding {
+		if err := f.copyOlder(key); err != nil {
+			return 0, 0, err
+		}
 	}
+	return entries.Len, entries.Size, f.w.AddCopied(entries)
+}
+
+func (f *runFile) copyOlder(key []byte) error {
 	if f.older == nil {
-		older, err := unpacking{}.create(iter, f.files)
+		older, err := newPlainFile(f.source, f.files)
 		if err != nil {
 			return err
 		}
 		f.older = older
 	}
-	if err := f.copier.Take(iter); err != nil || !iter.Next() {
-		return errors.Join(err, iter.Error())
+	if !f.source.SeekGE(key) || !f.source.Next() {
+		return f.source.Error()
 	}
-	return f.older.copyKey(iter)
+	return f.older.copyKey()
 }
 
-func (f *versionedFile) close() ([]*packed.Run, error) {
-	made, err := f.runFile.close()
+func (f *runFile) nextKey(ctx context.Context) ([]byte, error) { return f.copier.NextKey(ctx) }
+
+func (f *runFile) close() ([]*packed.Run, error) {
+	err := f.w.Close()
 	if f.older != nil {
-		_, olderErr := f.older.close()
-		err = errors.Join(err, olderErr)
+		err = errors.Join(err, f.older.sst.Close())
 	}
-	return made, err
+	if err != nil {
+		return nil, err
+	}
+	return []*packed.Run{f.w.Run()}, nil
 }

@@ -237,15 +237,6 @@ func (c *Cursor) unpack() {
 	_, c.payload, c.err = c.iter.Value()
 }
 
-// TakePage returns the page that begins with the current key of a forward, lazy cursor, and moves to that page's
-// last key. It gives nil and stays, unless the page's entries at the kept positions are just what Next would visit.
-func (c *Cursor) TakePage() (encoded []byte, kept []uint32) {
-	if !c.packed {
-		return nil, nil
-	}
-	return c.iter.TakePage()
-}
-
 // Err returns the failure that Close would.
 func (c *Cursor) Err() error { return c.err }
 

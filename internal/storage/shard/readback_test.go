@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -10,11 +11,11 @@ import (
 	"bulkhead/internal/data/packed"
 )
 
-// faultyCopy passes each source key to copyKey, which stands for a bug.
+// faultyCopy copies one key at a time, and leaves "b" to a function that stands for a bug.
 type faultyCopy struct {
 	output
 	sliceFile
-	bug func(file sliceFile, iter *packed.Iter) error
+	bug func(context.Context, sliceFile) error
 }
 
 func (f *faultyCopy) create(iter *packed.Iter, files *scratchFiles) (_ sliceFile, err error) {
@@ -22,31 +23,38 @@ func (f *faultyCopy) create(iter *packed.Iter, files *scratchFiles) (_ sliceFile
 	return f, err
 }
 
-func (f *faultyCopy) copyKey(iter *packed.Iter) error {
-	if slices.Equal(iter.Key(), key("b")) {
-		return f.bug(f.sliceFile, iter)
+func (f *faultyCopy) copySome(ctx context.Context, _ int) (keys, size int, _ error) {
+	if next, _ := f.nextKey(ctx); slices.Equal(next, key("b")) {
+		return 1, 1, f.bug(ctx, f.sliceFile)
 	}
-	return f.sliceFile.copyKey(iter)
+	return f.sliceFile.copySome(ctx, 1)
+}
+
+func skipKey(ctx context.Context, file sliceFile) (err error) {
+	if run, merged := file.(*runFile); merged {
+		_, err = run.copier.Read(ctx, 1)
+	} else {
+		file.(*plainFile).source.NextKey()
+	}
+	return err
+}
+
+func alterValue(ctx context.Context, file sliceFile) error {
+	if run, merged := file.(*runFile); merged {
+		return errors.Join(skipKey(ctx, file), run.w.Add([]byte("b"), []byte("3")))
+	}
+	_, value, _ := file.(*plainFile).source.Value()
+	value[0]++
+	return file.(*plainFile).copyKey()
 }
 
 func TestAFaultyRewriteKeepsItsRuns(t *testing.T) {
-	inject := func(bug func(sliceFile, *packed.Iter) error) func(*testing.T, *rewrite) {
+	inject := func(bug func(context.Context, sliceFile) error) func(*testing.T, *rewrite) {
 		return func(_ *testing.T, r *rewrite) { r.into = &faultyCopy{output: r.into, bug: bug} }
 	}
 	for name, bug := range map[string]func(*testing.T, *rewrite){
-		"skips a key": inject(func(_ sliceFile, iter *packed.Iter) error {
-			iter.NextKey()
-			return nil
-		}),
-		"alters a value": inject(func(file sliceFile, iter *packed.Iter) error {
-			_, value, _ := iter.Value()
-			value[0]++
-			if run, merged := file.(runFile); merged { // its copier would take the value from the page instead
-				defer iter.NextKey()
-				return errors.Join(run.copier.Flush(), run.w.Add([]byte("b"), value))
-			}
-			return file.copyKey(iter)
-		}),
+		"skips a key":    inject(skipKey),
+		"alters a value": inject(alterValue),
 		"stops early": func(t *testing.T, r *rewrite) {
 			r.slice = 1
 			_, err := r.step(t.Context())

@@ -10,7 +10,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
 )
@@ -164,15 +163,16 @@ func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*p
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	for size := 0; iter.Valid() && size < r.slice && err == nil; entries++ {
-		size += iter.Size() - codec.PrefixLen
-		if err = file.copyKey(iter); err == nil && entries%pauseEvery == 0 {
-			err = yield.Pause(ctx)
-		}
+	for room, keys := r.slice, 1; room > 0 && keys > 0 && err == nil; {
+		var size int
+		keys, size, err = file.copySome(ctx, room)
+		room, entries = room-size, entries+int64(keys)
+	}
+	if err == nil {
+		next, err = file.nextKey(ctx)
 	}
 	copied := r.left
-	if iter.Valid() {
-		next = slices.Clone(iter.Key())
+	if next != nil {
 		copied.Hi = next
 	}
 	made, closeErr := file.close()

@@ -9,7 +9,6 @@ import (
 
 	"bulkhead/internal/base/direct"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
 )
 
@@ -50,12 +49,4 @@ func (m *Machine) fileOf(ctx context.Context, run *packed.Run, tables []pebble.S
 		return nil // a compaction has replaced it
 	}
 	return f
-}
-
-// RunsOverlap reports whether any do, in the index that a key belongs to.
-func (m *Machine) RunsOverlap(key []byte) bool {
-	s := m.shard(codec.ShardOf(key))
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return len(s.runs.Of(key)) > 1
 }

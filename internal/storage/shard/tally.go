@@ -14,24 +14,12 @@ import (
 const lookupCost = 2048
 
 // Tally returns how many keys a new, lazy cursor visits in its one span, which is a whole index.
-// It is much faster than Count, but it is no independent witness of a scan.
+// It is often much faster than Count, but it is no independent witness of a scan.
 func (c *Cursor) Tally(ctx context.Context) (keys int64, _ error) {
 	if keys, known, err := c.tallyByHeads(ctx); known || err != nil {
 		return keys, err
 	}
-	for steps := 1; c.Next(); steps++ {
-		keys++
-		if c.packed {
-			keys += int64(c.iter.SkipPage())
-		}
-		if steps%pauseEvery != 0 {
-			continue
-		}
-		if err := yield.Pause(ctx); err != nil {
-			return 0, err
-		}
-	}
-	return keys, c.err
+	return c.Count(ctx)
 }
 
 // tallyByHeads adds up the sizes of the index's runs, and corrects that for each key that has plain entries.

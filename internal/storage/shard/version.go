@@ -33,17 +33,28 @@ func (v version) appendTo(dst []byte) []byte {
 // versionAt returns the value that iter is at.
 func versionAt(iter *packed.Iter) (version, error) {
 	tag, rest, err := iter.Value()
-	switch {
-	case err != nil:
+	if err != nil {
 		return version{}, err
-	case tag == mvcc.Live:
-		return version{live: true, payload: rest}, nil
-	case tag == tagHandover:
+	}
+	return decodeVersion(tag, rest), nil
+}
+
+func decodeVersion(tag byte, rest []byte) version {
+	switch tag {
+	case mvcc.Live:
+		return version{live: true, payload: rest}
+	case tagHandover:
 		size, n := binary.Uvarint(rest)
 		rest = rest[n:]
-		return version{live: true, releases: rest[:size], payload: rest[size:]}, nil
+		return version{live: true, releases: rest[:size], payload: rest[size:]}
 	}
-	return version{releases: rest}, nil
+	return version{releases: rest}
+}
+
+// decodePlain is a packed.PlainDecoder.
+func decodePlain(value []byte) (payload []byte, live bool) {
+	v := decodeVersion(value[0], value[1:])
+	return v.payload, v.live
 }
 
 // isLive is versionAt's live, which for a packed entry needs no payload.

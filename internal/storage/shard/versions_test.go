@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -47,8 +48,10 @@ func TestAMergeThatLosesAVersionKeepsItsRuns(t *testing.T) {
 	r.write(del("b", ""))
 	r.importAll(map[string]string{"b": "2"})
 	faulty := r.rewrites(mergeRecent)[0]
-	faulty.into = &faultyCopy{output: faulty.into, bug: func(file sliceFile, iter *packed.Iter) error {
-		return file.(*versionedFile).runFile.copyKey(iter)
+	faulty.into = &faultyCopy{output: faulty.into, bug: func(ctx context.Context, file sliceFile) error {
+		entries, err := file.(*runFile).copier.Read(ctx, 1)
+		require.NoError(t, err)
+		return file.(*runFile).w.AddCopied(entries)
 	}}
 	require.ErrorContains(t, faulty.run(t.Context()), "keeps its runs")
 	r.sees(before, "b=1")

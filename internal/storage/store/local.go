@@ -114,9 +114,6 @@ func (s *Store) CountLocal(ctx context.Context, scan LocalScan) (keys int64, err
 	return keys, err
 }
 
-// RunsOverlap reports whether a scan would have to merge runs. It may be out of date.
-func (s *Store) RunsOverlap(scan LocalScan) bool { return s.machine.RunsOverlap(scan.Lo) }
-
 // CheckUnions tells scan.Denied of this node's union filters that would hide a key of the index.
 func (s *Store) CheckUnions(ctx context.Context, scan LocalScan) error {
 	return s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
