@@ -41,7 +41,7 @@ func (it *Iter) newBulkPlaces(lanes []Lane) (made []*place) {
 			continue
 		}
 		p := newPlace(lane, it.records, it.only)
-		p.reader = it
+		p.reader, p.files = it, it.files
 		if entries >= longLane && longest <= longPage { // an iterator keeps its block, however long that is
 			p.cloneRecords()
 		}

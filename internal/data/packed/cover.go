@@ -34,13 +34,14 @@ type maskedPage struct{ bound, mask []byte }
 type pageRange struct{ first, last []byte }
 
 // NewCover returns one in which nothing has been found yet. It calls pause for each page that it reads.
-func NewCover(db *pebble.DB, run *Run, deletions []*Run, pause func() error) (*Cover, error) {
+func NewCover(db *pebble.DB, files Files, run *Run, deletions []*Run, pause func() error) (*Cover, error) {
 	iter, err := NewRunIter(db, Runs{}.With(run))
 	if err != nil {
 		return nil, err
 	}
 	iter.enter(run.Prefix())
 	c := &Cover{iter: iter, run: iter.places[0], pause: pause}
+	c.run.files = files
 	for _, lane := range Arrange(deletions) {
 		c.deletions = append(c.deletions, newPlace(lane, iter.records, nil))
 	}

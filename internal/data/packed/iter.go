@@ -27,6 +27,7 @@ type Iter struct {
 	snapshot       *mvcc.Snapshot
 	everyCopy      bool
 	denied         func(error)
+	files          Files
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte

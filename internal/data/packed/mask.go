@@ -24,6 +24,8 @@ type Masks struct {
 	Bytes   uint64 `cbor:"2,keyasint"`
 	// Since is when the first was masked, in Unix seconds.
 	Since int64 `cbor:"3,keyasint"`
+	// PagesIntact is set until a page is deleted for losing all its entries, or shrunk in its place.
+	PagesIntact bool `cbor:"4,keyasint,omitempty"`
 }
 
 // mask has a bit for each position in a stored page. It is stored without its trailing zeros.
@@ -79,8 +81,9 @@ func (c *Cover) WriteMasks(w RecordWriter, now int64) (*Run, error) {
 		return nil, err
 	}
 	run := *c.run.lane[0]
+	intact := run.Intact() && len(c.emptied) == 0
 	run.Erased += c.Entries
-	run.Masks = Masks{run.Masks.Entries + c.Entries, run.Masks.Bytes + c.bytes, cmp.Or(run.Masks.Since, now)}
+	run.Masks = Masks{run.Masks.Entries + c.Entries, run.Masks.Bytes + c.bytes, cmp.Or(run.Masks.Since, now), intact}
 	value, err := cbor.Marshal(run.Masks)
 	err = errors.Join(err, w.Set(run.id.appendKey(nil, kindMasks, nil), value))
 	for _, page := range c.masked {
@@ -118,9 +121,15 @@ func (it *Iter) EraseMasked(batch *pebble.Batch, most int) (next []byte, err err
 	return next, errors.Join(err, it.Error())
 }
 
-// MarkShrunk follows EraseMasked of all pages. It adds the change to a batch, and returns the run as it will then be.
-func (r Run) MarkShrunk(batch *pebble.Batch) (*Run, error) {
-	r.Masks = Masks{Entries: r.Masks.Entries}
+// MarkShrinking goes with EraseMasked. It adds the change to a batch, and returns the run as it will then be.
+func (r Run) MarkShrinking(batch *pebble.Batch) (*Run, error) {
+	r.Masks.PagesIntact = false
 	value, err := cbor.Marshal(r.Masks)
 	return &r, errors.Join(err, batch.Set(r.id.appendKey(nil, kindMasks, nil), value, nil))
+}
+
+// MarkShrunk is MarkShrinking, after EraseMasked of all pages.
+func (r Run) MarkShrunk(batch *pebble.Batch) (*Run, error) {
+	r.Masks = Masks{Entries: r.Masks.Entries}
+	return r.MarkShrinking(batch)
 }

@@ -20,6 +20,10 @@ type place struct {
 	records     *pebble.Iterator
 	ownsRecords bool
 	err         error
+	// files, unless nil, gives it the file of each run. That of fileOf is open, if there is one.
+	files  Files
+	file   *RunFile
+	fileOf *Run
 
 	// The page is that of lane[run] stored under bound, unless run is negative.
 	run     int
@@ -85,6 +89,8 @@ func (p *place) cloneRecords() {
 }
 
 func (p *place) release() {
+	p.closeFile()
+	p.files, p.fileOf = nil, nil
 	if p.ownsRecords {
 		_ = p.records.Close() // each use has reported its failure
 	}
@@ -101,28 +107,28 @@ func (p *place) key() []byte { return p.page.Key(p.at) }
 
 // open loads the first page of a run, from the one that may hold key on, that has an entry for the reader.
 func (p *place) open(run int, key []byte) bool {
-	return p.walkPages(run, key, p.records.SeekGE, p.records.Next)
+	return p.walkPages(run, key, (*pebble.Iterator).SeekGE, (*pebble.Iterator).Next)
 }
 
 // openBackFrom is open going backwards, and through the earlier runs too. It begins with the last page that is stored
 // below key or, if inclusive, with the one that may hold key. It stops at those that end below lo.
 func (p *place) openBackFrom(run int, key []byte, inclusive bool, lo []byte) bool {
 	// Records of other kinds count as in reach, since walkPages ends at them.
-	inReach := func() bool {
-		bound, isPage := p.lane[run].id.keyOf(p.records.Key(), kindPage)
+	inReach := func(records *pebble.Iterator) bool {
+		bound, isPage := p.lane[run].id.keyOf(records.Key(), kindPage)
 		return !isPage || bytes.Compare(bound, lo) >= 0
 	}
-	step := func() bool { return p.records.Prev() && inReach() }
-	seek := func(target []byte) bool {
-		if !inclusive && p.records.Valid() && bytes.Equal(p.records.Key(), target) {
-			return step()
+	step := func(records *pebble.Iterator) bool { return records.Prev() && inReach(records) }
+	seek := func(records *pebble.Iterator, target []byte) bool {
+		if !inclusive && records.Valid() && bytes.Equal(records.Key(), target) {
+			return step(records)
 		}
-		if inclusive && p.records.SeekGE(target) {
-			if _, isPage := p.lane[run].id.keyOf(p.records.Key(), kindPage); isPage {
+		if inclusive && records.SeekGE(target) {
+			if _, isPage := p.lane[run].id.keyOf(records.Key(), kindPage); isPage {
 				return true
 			}
 		}
-		return p.records.Error() == nil && p.records.SeekLT(target) && inReach()
+		return records.Error() == nil && records.SeekLT(target) && inReach(records)
 	}
 	for ; run >= 0 && bytes.Compare(p.lane[run].Last, lo) >= 0 && p.err == nil; run-- {
 		if p.walkPages(run, key, seek, step) {
@@ -133,30 +139,33 @@ func (p *place) openBackFrom(run int, key []byte, inclusive bool, lo []byte) boo
 	return false
 }
 
-func (p *place) walkPages(run int, key []byte, seek func([]byte) bool, step func() bool) bool {
+func (p *place) walkPages(
+	run int, key []byte, seek func(*pebble.Iterator, []byte) bool, step func(*pebble.Iterator) bool,
+) bool {
 	id := &p.lane[run].id
 	p.run, p.target = -1, id.appendKey(p.target[:0], kindPage, key)
 	if p.err != nil {
 		return false
 	}
-	for valid := seek(p.target); valid; valid = step() {
-		bound, isPage := id.keyOf(p.records.Key(), kindPage)
+	records := p.pagesOf(p.lane[run])
+	for valid := seek(records, p.target); valid; valid = step(records) {
+		bound, isPage := id.keyOf(records.Key(), kindPage)
 		if !isPage {
 			return false
 		}
 		p.bound = append(p.bound[:0], bound...)
-		if p.load(run) || p.err != nil {
+		if p.load(run, records) || p.err != nil {
 			return p.err == nil
 		}
 	}
-	p.err = p.records.Error()
+	p.err = records.Error()
 	return false
 }
 
 // load decodes the page that records is at, unless it has no entry for the reader.
-func (p *place) load(run int) bool {
+func (p *place) load(run int, records *pebble.Iterator) bool {
 	p.spare.forget(p)
-	value, err := p.records.ValueAndErr()
+	value, err := records.ValueAndErr()
 	if err != nil {
 		p.err = err
 		return false

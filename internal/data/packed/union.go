@@ -53,7 +53,7 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 // Covers reports whether it has all keys of a run. The id is not enough, since a later merge may use that again.
 func (u *Union) Covers(r *Run) bool {
 	m := u.members[r.id]
-	return m != nil && m.Entries == r.Entries && m.KeySum == r.KeySum && m.Erased <= r.Erased && bytes.Equal(m.First, r.First) && bytes.Equal(m.Last, r.Last)
+	return m != nil && m.writtenLike(r) && m.Erased <= r.Erased
 }
 
 // Split parts runs into those that it covers and the rest.

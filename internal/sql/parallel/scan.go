@@ -41,7 +41,7 @@ func (w *worker) newScanner(scan *Scan, next consumer) (_ *scanner, err error) {
 func (s *scanner) readShard(shard int) (err error) {
 	testhook.Wait(s.ctx, "before-query-scan")
 	index := s.Filter.Index
-	local := store.LocalScan{Snapshot: s.Snapshot, Fields: s.codec.Fields(index, s.want), Where: s.where}
+	local := store.LocalScan{Snapshot: s.Snapshot, Fields: s.codec.Fields(index, s.want), Where: s.where, Recurs: true}
 	for i := 0; err == nil && i < len(s.Spans); i++ {
 		local.Lo, local.Hi = table.Bounds(s.codec, shard, index, s.Spans[i])
 		if bytes.Compare(local.Lo, local.Hi) >= 0 {

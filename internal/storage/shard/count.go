@@ -11,7 +11,7 @@ import (
 // Count returns how many keys the cursor visits in all, and ends it. It shares no step with Next: see packed.Counter.
 func (c *Cursor) Count(ctx context.Context) (total int64, _ error) {
 	for _, span := range c.spans {
-		c.iter.Within(span.Lo, span.Hi)
+		c.passOver(span)
 		keys, err := c.iter.NewCounter(decodePlain).CountUpTo(ctx, nil)
 		if err != nil {
 			return 0, err
@@ -19,6 +19,14 @@ func (c *Cursor) Count(ctx context.Context) (total int64, _ error) {
 		total += keys
 	}
 	return total, nil
+}
+
+// passOver prepares for reading all of a span.
+func (c *Cursor) passOver(span Span) {
+	if !c.read.Recurs || !c.m.fitsCache(c.iter.Runs().Of(span.Lo)) {
+		c.iter.ReadFiles(c.m.newRunFiles(c.state))
+	}
+	c.iter.Within(span.Lo, span.Hi)
 }
 
 // Batches reads a span by column, in key order.
@@ -32,7 +40,7 @@ type Batches struct {
 
 // Batches takes over a new cursor with one span. If counted is set, Count may follow.
 func (c *Cursor) Batches(layout columns.Layout, counted bool) *Batches {
-	c.iter.Within(c.spans[0].Lo, c.spans[0].Hi)
+	c.passOver(c.spans[0])
 	b := &Batches{merger: c.iter.NewMerger(layout, decodePlain)}
 	if counted {
 		b.counter = c.iter.NewCounter(decodePlain)
@@ -40,9 +48,9 @@ func (c *Cursor) Batches(layout columns.Layout, counted bool) *Batches {
 	return b
 }
 
-// The count follows the scan so closely that it finds the pages in the store's cache. Each time, it opens a page of
+// The count follows the scan so closely that it finds the pages still in memory. Each time, it opens a page of
 // each lane twice.
-const countEvery, countEveryPerLane = 512 << 10, 128 << 10
+const countEvery, countEveryPerLane = 4 << 20, 512 << 10
 
 // Next is that of packed.Merger.
 func (b *Batches) Next(ctx context.Context) (batch *columns.Batch, size int, err error) {

@@ -201,7 +201,7 @@ func (p purge) newCleaning(ctx context.Context, run *packed.Run, covering []*pac
 	p.state.mu.RLock()
 	defer p.state.mu.RUnlock()
 	if c.run, err = p.current(run); err == nil {
-		c.cover, err = packed.NewCover(p.m.db, c.run, covering, func() error { return yield.Pause(ctx) })
+		c.cover, err = packed.NewCover(p.m.db, p.m.newRunFiles(p.state), c.run, covering, func() error { return yield.Pause(ctx) })
 	}
 	return c, err
 }

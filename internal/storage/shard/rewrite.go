@@ -151,7 +151,7 @@ func (r *rewrite) checkRoomForRest(path string, keys int64, next []byte) error {
 
 // copySlice writes and checks a file, and returns the runs in it, how many keys it has, and the key that the next begins at, or nil.
 func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*packed.Run, entries int64, next []byte, err error) {
-	iter, err := packed.NewRunIter(r.m.db, packed.Runs{}.With(r.due...))
+	iter, err := r.m.readRuns(r.state, r.due...)
 	if err != nil {
 		return nil, 0, nil, err
 	}

@@ -48,18 +48,23 @@ func (r *rewrite) eraseMasked(span Span) (next []byte, err error) {
 	iter.Within(span.Lo, span.Hi)
 	if next, err = iter.EraseMasked(batch, fewPages); err != nil {
 		return nil, err
-	} else if next != nil {
-		return next, batch.Commit(pebble.NoSync)
 	}
-	shrunk, err := runs[0].MarkShrunk(batch)
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+	mark := runs[0].MarkShrinking
+	if next == nil {
+		mark = runs[0].MarkShrunk
 	}
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.runs = s.runs.With(shrunk)
+	marked, err := mark(batch)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock() // so that a reader gets the new pages and the run that knows of them
+	defer s.mu.Unlock()
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return nil, err
+	}
+	s.runs = s.runs.With(marked)
+	if next == nil {
 		s.freed[indexOf(span.Lo)] += runs[0].Masks.Bytes
 	}
-	return nil, err
+	return next, nil
 }

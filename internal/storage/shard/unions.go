@@ -171,7 +171,7 @@ func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, p
 	index := indexOf(due[0].Prefix()).span(s.id)
 	s.mu.RLock()
 	due = s.runs.Current(due)
-	iter, err := packed.NewRunIter(m.db, packed.Runs{}.With(due...))
+	iter, err := m.readRuns(s, due...)
 	s.mu.RUnlock()
 	defer func() { err = errors.Join(err, iter.Close()) }()
 	if err != nil || len(due) == 0 {

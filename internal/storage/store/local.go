@@ -45,10 +45,11 @@ const paceBytes = 128 << 10
 type LocalScan struct {
 	Snapshot mvcc.Snapshot
 	Lo, Hi   []byte
-	// Fields, Where and Denied are as in shard.Read.
+	// Fields, Where, Denied and Recurs are as in shard.Read.
 	Fields pages.Fields
 	Where  []columns.Constraint
 	Denied func(error)
+	Recurs bool
 	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
 	Pace func(bytes int) error
 	// Recount, unless nil, is where ScanBatches puts how many keys it should have visited. It counts them by other
@@ -133,6 +134,6 @@ func (s *Store) HashStored(ctx context.Context, scan LocalScan) (hash uint64, er
 func (scan LocalScan) read() shard.Read {
 	return shard.Read{
 		Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}},
-		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied,
+		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied, Recurs: scan.Recurs,
 	}
 }

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"bulkhead/internal/data/packed"
+)
+
+// runFiles is the packed.Files for one view of one index.
+type runFiles struct {
+	m     *Machine
+	state *state
+	// tables are listed at the first use. current has the runs as they were just after that. A run is replaced
+	// whenever it changes, so one that is also in the view has the same pages there as in those tables.
+	tables  []pebble.SSTableInfo
+	current map[*packed.Run]bool
+}
+
+func (m *Machine) newRunFiles(s *state) *runFiles { return &runFiles{m: m, state: s} }
+
+// readRuns reads just some runs of one index, in long passes.
+func (m *Machine) readRuns(s *state, runs ...*packed.Run) (*packed.Iter, error) {
+	iter, err := packed.NewRunIter(m.db, packed.Runs{}.With(runs...))
+	iter.ReadFiles(m.newRunFiles(s))
+	return iter, err
+}
+
+func (f *runFiles) list(prefix []byte) {
+	area := indexOf(prefix).span(f.state.id).packed().stored()
+	levels, _ := f.m.db.SSTables(pebble.WithKeyRangeFilter(area.Start, area.End)) // without them, the store is read
+	// A file with one sequence number has one record under each key.
+	f.tables = slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
+		return t.Virtual || t.SmallestSeqNum != t.LargestSeqNum
+	})
+	f.current = map[*packed.Run]bool{}
+	for _, run := range f.state.runsOf(string(prefix)) {
+		f.current[run] = true
+	}
+}
+
+// Open leaves any failure to the store, which will meet it too unless a compaction has replaced the file.
+func (f *runFiles) Open(run *packed.Run) *packed.RunFile {
+	if f.current == nil {
+		f.list(run.Prefix())
+	}
+	lastPage, compare := run.PagesFrom(run.Last), f.m.options.Comparer.Compare
+	for i := range f.tables {
+		table := &f.tables[i]
+		if compare(table.Smallest.UserKey, lastPage) > 0 || compare(table.Largest.UserKey, lastPage) < 0 || !f.current[run] {
+			continue
+		}
+		path := f.m.pathOf(*table)
+		iter, err := f.m.openExternal(path)
+		if err != nil {
+			continue
+		} else if packed.Holds(iter, run) {
+			return &packed.RunFile{Iterator: iter, Failed: func(err error) { _ = f.m.report(path, err) }}
+		}
+		_ = iter.Close()
+	}
+	return nil
+}
+
+func (m *Machine) openExternal(path string) (*pebble.Iterator, error) {
+	file, err := m.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return pebble.NewExternalIter(m.options, nil, [][]sstable.ReadableFile{{file}})
+}
+
+// fitsCache reports whether the store's cache could keep an index, if that is as large on each of the node's shards.
+func (m *Machine) fitsCache(lanes []packed.Lane) bool {
+	const packing = 3 // about how many times smaller an entry is in its page
+	var size int64
+	for _, run := range slices.Concat(lanes...) {
+		size += run.Entries * int64(run.Longest) / packing
+	}
+	return size*int64(len(m.held())) < m.options.CacheSize
+}

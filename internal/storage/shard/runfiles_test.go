@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/data/packed"
+)
+
+// longRun is one load that is long enough to be read from its file.
+type longRun struct {
+	*rig
+	names   []string
+	entries map[string]string
+}
+
+func newLongRun(t *testing.T) longRun {
+	l := longRun{rig: newRig(t), entries: map[string]string{}}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 40_000 {
+		l.entries[fmt.Sprintf("%016x", random.Uint64())] = fmt.Sprint(random.Uint64())
+	}
+	l.names = slices.Sorted(maps.Keys(l.entries))
+	l.importAll(l.entries)
+	return l
+}
+
+func (l longRun) purgeEvery(step, from, to int) {
+	var gone []string
+	for i := from; i < to; i += step {
+		if l.entries[l.names[i]] != "" {
+			gone = append(gone, l.names[i])
+			delete(l.entries, l.names[i])
+		}
+	}
+	load := l.claim(false)
+	l.stageDeletions(load, gone...)
+	l.prepare(load)
+	l.publish(load)
+	l.end(load, true)
+	l.collectAll(l.now())
+	l.rewriteRuns(func(Stack) Rewrites { return Rewrites{} })
+}
+
+// pass returns how many blocks it has asked the store for.
+func (l longRun) pass() (blocks int64, _ error) {
+	var want []string
+	for _, name := range slices.Sorted(maps.Keys(l.entries)) {
+		want = append(want, name+"="+l.entries[name])
+	}
+	before := l.Metrics().BlockCache
+	err := l.checkBatches(Read{Snapshot: l.snapshot(), Spans: wholeIndex()}, want)
+	after := l.Metrics().BlockCache
+	return after.Hits + after.Misses - before.Hits - before.Misses, err
+}
+
+func TestAPassReadsARunsFileOnlyWhileThatHasItsPages(t *testing.T) {
+	for name, change := range map[string]func(longRun){
+		"collected": func(l longRun) {
+			l.write(del(l.names[30_001], ""))
+			delete(l.entries, l.names[30_001])
+			l.collectAll(l.now())
+		},
+		"emptied": func(l longRun) { l.purgeEvery(1, 20_000, 22_000) },
+		"partly shrunk": func(l longRun) {
+			shrink := l.rewrites(func(s Stack) Rewrites { return Rewrites{Shrink: withMasks(s)} })[0]
+			next, err := shrink.eraseMasked(wholeIndex()[0])
+			require.NoError(l.t, err)
+			require.NotNil(l.t, next)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLongRun(t)
+			l.purgeEvery(10, 0, len(l.names))
+			pastStore, err := l.pass()
+			require.NoError(t, err)
+			change(l)
+			throughStore, err := l.pass()
+			require.NoError(t, err)
+			require.Less(t, 2*pastStore, throughStore)
+			require.NoError(t, l.Sync())
+			l.crash()
+			_, err = l.pass()
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestNoFileIsReadForARunThatHasChangedSinceTheView(t *testing.T) {
+	l := newLongRun(t)
+	seen := l.lanes()[0][0]
+	open := func() *packed.RunFile { return l.newRunFiles(l.shard(testShard)).Open(seen) }
+	require.NoError(t, open().Close())
+	l.purgeEvery(10, 0, 100)
+	require.Nil(t, open())
+}
+
+func TestAPassReportsDamageInARunsFile(t *testing.T) {
+	l := newLongRun(t)
+	levels, err := l.db.SSTables()
+	require.NoError(t, err)
+	table := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return int(a.Size) - int(b.Size) })
+	f, err := l.fs.OpenReadWrite(l.pathOf(table), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = f.WriteAt([]byte("xxxxxxxx"), int64(table.Size/2))
+	require.NoError(t, err)
+	require.NoError(t, f.Close())
+	_, err = l.pass()
+	require.True(t, pebble.IsCorruptionError(err), err)
+	require.Positive(t, l.damage.Load())
+}
