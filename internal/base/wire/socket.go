@@ -105,9 +105,9 @@ func (s *socket) tryRead(fd uintptr) bool {
 	}
 	b := borrow(ahead)
 	places := [][]byte{s.direct, b.bytes[:cap(b.bytes)]}
-	n, err := readv(int(fd), places)
+	n, err := unix.Readv(int(fd), places)
 	for errors.Is(err, unix.EINTR) {
-		n, err = readv(int(fd), places)
+		n, err = unix.Readv(int(fd), places)
 	}
 	switch {
 	case n > len(s.direct):
@@ -156,7 +156,7 @@ func (s *socket) flush(hasTurn bool) {
 	}
 	if s.raw != nil {
 		_ = s.raw.Write(func(fd uintptr) bool { // drain meets any error again
-			n, _ := writev(int(fd), b.unsent)
+			n, _ := unix.Writev(int(fd), b.unsent)
 			b.skip(max(n, 0))
 			return true
 		})
