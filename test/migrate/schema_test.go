@@ -163,7 +163,9 @@ func TestIfExistsAndDatabases(t *testing.T) {
 	c.refuse("CREATE DATABASE "+name, 1007, name)
 	c.refuse("CREATE TABLE t (b INT)", 1050, "t")
 	c.exec("DROP DATABASE "+name, "DROP DATABASE IF EXISTS "+name)
-	c.refuse("CREATE TABLE t (b INT)", 1046, "")
+	for _, statement := range []string{"CREATE TABLE t (b INT)", "SELECT * FROM t", "DELETE FROM t", "SHOW TABLES"} {
+		c.refuse(statement, 1046, "No database selected: write the name as database.table")
+	}
 	c.refuse("DROP DATABASE "+name, 1008, name)
 }
 

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"database/sql"
 	"fmt"
 	"strings"
 	"sync"
@@ -147,4 +148,28 @@ func TestReadersSeeNoneOrAllAndNeverGoBack(t *testing.T) {
 	readers.Wait()
 	hook.Release()
 	require.NoError(t, <-load)
+}
+
+// Rows that appear after a DELETE's snapshot are phantoms, whether a statement or an import brings them.
+func TestADeleteTakesAnImportForAnyOtherWrite(t *testing.T) {
+	for level, code := range map[sql.IsolationLevel]int{sql.LevelRepeatableRead: 0, sql.LevelSerializable: erRetry} {
+		for _, imports := range []bool{false, true} {
+			f := on(t, shared.Get(t), createTable, "INSERT INTO t VALUES (2000, 'old')")
+			tx, err := f.dbs[0].BeginTx(t.Context(), &sql.TxOptions{Isolation: level})
+			require.NoError(t, err)
+			require.NoError(t, run(tx, "DELETE FROM t WHERE id > 0"))
+			if imports {
+				f.exec(f.importOf(1))
+			} else {
+				f.exec("INSERT INTO t VALUES (1, 'c1')")
+			}
+			if err := tx.Commit(); code == 0 {
+				require.NoError(t, err)
+				f.gives("SELECT id FROM t", "1")
+			} else {
+				require.Equal(t, code, testcluster.ErrorCode(err))
+				f.gives("SELECT id FROM t ORDER BY id", "1", "2000")
+			}
+		}
+	}
 }

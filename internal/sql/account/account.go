@@ -160,7 +160,6 @@ func (s *Set) withRoles(name Name) []Name {
 const (
 	erDatabaseDenied   = 1044
 	erAccessDenied     = 1045
-	erNoDatabase       = 1046
 	erNoSuchGrant      = 1141
 	erTableDenied      = 1142
 	erIllegalGrant     = 1144

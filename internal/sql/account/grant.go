@@ -93,7 +93,7 @@ func (d draft) level(kind ast.GrantObjectType, level ast.PrivilegeLevel) (on cat
 	case level == ast.PrivilegeLevel{Database: "*", TableRoutine: "*"}:
 		return cluster, nil
 	case on.Database == "":
-		return on, refusal(erNoDatabase, "No database selected")
+		return on, sql.ErrNoDatabaseSelected.New()
 	case strings.EqualFold(on.Database, sql.InformationSchemaDatabaseName):
 		return on, sql.ErrDatabaseAccessDeniedForUser.New(d.caller.Name, on.Database)
 	}

@@ -54,7 +54,6 @@ var engineCodes = []struct {
 	{sql.ErrDuplicateColumn, mysql.ERDupFieldName},
 	{sql.ErrColumnExists, mysql.ERDupFieldName},
 	{sql.ErrDuplicateKey, mysql.ERDupKeyName},
-	{sql.ErrNoDatabaseSelected, mysql.ERNoDb},
 	{sql.ErrTableAlreadyExists, mysql.ERTableExists},
 	{sql.ErrUnknownTable, mysql.ERBadTable},
 	{sql.ErrFunctionNotFound, mysql.ERSPDoesNotExist},
@@ -169,6 +168,9 @@ func classify(err error) (code int, message string) {
 	}
 	if errors.Is(err, context.Canceled) {
 		return mysql.ERQueryInterrupted, "Query execution was interrupted"
+	}
+	if sql.ErrNoDatabaseSelected.Is(err) {
+		return mysql.ERNoDb, "No database selected: write the name as database.table, run USE, or name a database when connecting"
 	}
 	if sql.ErrNoMemoryAvailable.Is(err) {
 		return mysql.EROutOfSortMemory, "the statement needs more than this node's --memory: sort, group or join fewer rows"

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -28,7 +27,7 @@ type Name = catalog.Name
 func (c *Call) Qualify(name ast.TableName) (Name, error) {
 	database := cmp.Or(name.DbQualifier.String(), c.GetCurrentDatabase())
 	if database == "" {
-		return Name{}, fault.New(fault.BadInput, "No database selected").WithCode(1046)
+		return Name{}, sql.ErrNoDatabaseSelected.New()
 	}
 	return Name{Database: database, Table: name.Name.String()}, nil
 }
