@@ -167,7 +167,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 
 func (n *node) serveSQL(ctx context.Context) error {
 	sql, err := gateway.New(ctx, gateway.Config{
-		Node: n.id, Catalog: n.catalog, Txns: txn.NewClient(n.catalog, n.client), Store: n.store, Bulk: n.bulk,
+		Node: n.id, Catalog: n.catalog, Store: n.store, Bulk: n.bulk,
+		Txns:   txn.NewClient(n.catalog, n.client).WithLocal(n.store),
 		Server: n.server, Client: n.client, TLS: pki.Public(n.tls), MaxStatement: n.memory.Statement, MaxRestored: n.memory.Restored, Memory: n.memory.SQL,
 		Observe: observeStatements(n.console.Registry),
 		Admin: admin.Config{

@@ -86,6 +86,7 @@ type Catalog struct {
 	// confirmed outlasts the process once Reached has been called.
 	confirmed *confirmed.Marks
 	stamps    batch.Batcher[stampRequest, stamp]
+	changes   changes
 	// view is the newest that Now has read.
 	view atomic.Pointer[View]
 	// member is this process, once it has joined.

@@ -22,6 +22,7 @@ type stamp struct {
 type stampRequest struct {
 	commits bool
 	locks   RowLocks
+	writes  []metarpc.Slot
 }
 
 // RowLocks is what CommitStamp tells the meta.
@@ -35,8 +36,10 @@ func (c *Catalog) Now(ctx context.Context) (mvcc.Timestamp, *View, error) {
 }
 
 // CommitStamp is Now for a commit, and records its locks. No commit between lastLocked and at has locked what it has written.
-func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks) (at, lastLocked mvcc.Timestamp, view *View, err error) {
-	s, err := c.stamps.Do(ctx, stampRequest{true, locks})
+// All its prewrites must be logged, and writes must have the slot of each: readers go by LastChange.
+func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks, writes []metarpc.Slot,
+) (at, lastLocked mvcc.Timestamp, view *View, err error) {
+	s, err := c.stamps.Do(ctx, stampRequest{true, locks, writes})
 	if err == nil {
 		err = c.keep(ctx, s.at.Revision())
 	}
@@ -44,10 +47,11 @@ func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks) (at, lastLock
 }
 
 func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
-	request := metarpc.StampRequest{Count: len(requests)}
+	request := metarpc.StampRequest{Count: len(requests), Known: c.changes.known}
 	hasLocks := slices.ContainsFunc(requests, func(r stampRequest) bool { return len(r.locks.Locked)+len(r.locks.Written) > 0 })
 	for _, r := range requests {
 		request.Commits = request.Commits || r.commits
+		request.Writes = append(request.Writes, r.writes...)
 		if hasLocks {
 			request.Locks = append(request.Locks, r.locks)
 		}
@@ -56,6 +60,7 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.changes.note(got.Changed, got.First+mvcc.Timestamp(len(requests)-1), c.Era())
 	view := c.view.Load()
 	if view.Stamp != got.Schema {
 		if view, err = fence.ReadView(c.life, c.metas, got.First.Revision(), view); err != nil {

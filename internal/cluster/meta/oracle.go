@@ -34,6 +34,7 @@ type oracle struct {
 	last    mvcc.Timestamp
 	// lockedAt has the last commit timestamp of a lock, by its hash.
 	lockedAt [lockSlots]mvcc.Timestamp
+	commits  metarpc.LastCommits
 	moments  moments
 }
 
@@ -74,6 +75,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 	for i, request := range requests {
 		stamps[i] = metarpc.Stamps{First: last + 1, Schema: writtenAt(1)}
 		last += mvcc.Timestamp(request.Count)
+		stamps[i].Changed = o.commits.Exchange(request, last)
 	}
 	if last.Revision() != got.Header.Revision {
 		// The counter has run out. The callers ask again, at the next revision.

@@ -130,3 +130,17 @@ func (r *reads) fail(err error) {
 }
 
 func (r *reads) idle() bool { return r.asked == nil && len(r.confirmed) == 0 }
+
+// Incarnation is a time in which a replica's state only moves forwards. It can be compared.
+type Incarnation struct{ raft *raft.RawNode }
+
+// Incarnation reports false unless this node's replica is sound, keeps up, and has a leader.
+func (h *Host) Incarnation(shard int) (_ Incarnation, ok bool) {
+	g := h.group(shard)
+	if g == nil {
+		return Incarnation{}, false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Incarnation{g.raft}, g.leader != 0 && g.fit()
+}

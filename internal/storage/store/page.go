@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// examinedPerEntry bounds the work of a page whose filter keeps little.
-	examinedPerEntry = 256
+	// examinedPerEntry bounds the work of a page whose filter keeps little, and examinedAtFirst that of a
+	// scan's first, where a LIMIT may want no more.
+	examinedPerEntry, examinedAtFirst = 256, 32
 	// leastShare keeps one early key from ending a page.
 	leastShare = 2
 	// A payload is withheld if it is longer than a shard's share of the page, and than shortPayload.
@@ -33,7 +34,8 @@ const (
 // Keys are spread by hash, so the key that one shard's share of the page reaches is about where the page ends.
 func (s *Store) page(ctx context.Context, req remote.PageRequest) (remote.Page, error) {
 	s.noteStatement(req.Range.Index)
-	if err := s.catchUp(ctx, req.Range.Shards); err != nil {
+	needAt := func(i int) need { return need{req.Snapshot.At, req.LastChanges[i]} }
+	if err := s.catchUpFor(ctx, req.Range.Shards, needAt); err != nil {
 		return remote.Page{}, err
 	}
 	p := &pager{store: s, req: req, order: remote.Order{Reverse: req.Range.Reverse}, left: req.Range.Shards}
@@ -120,6 +122,10 @@ func (p *pager) read(ctx context.Context, id int, horizon []byte, keep shard.Kee
 	defer done()
 	defer func() { err = errors.Join(err, cursor.Close()) }()
 	longest := max(p.req.Bytes/len(r.Shards), shortPayload)
+	mostExamined := entries * examinedAtFirst
+	if p.req.Long {
+		mostExamined = entries * examinedPerEntry
+	}
 	for kept, examined := 0, 1; cursor.Next(); examined++ {
 		if horizon != nil && p.order.Compare(cursor.Key(), horizon) > 0 {
 			part.Reached = horizon
@@ -139,7 +145,7 @@ func (p *pager) read(ctx context.Context, id int, horizon []byte, keep shard.Kee
 		if ok {
 			part.Entries, kept = framing.Append(part.Entries, cursor.Key(), payload), kept+1
 		}
-		if kept >= entries || len(part.Entries) > size || examined >= entries*examinedPerEntry {
+		if kept >= entries || len(part.Entries) > size || examined >= mostExamined {
 			part.Reached = bytes.Clone(cursor.Key())
 			break
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,7 +56,8 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 	for i, k := range keys {
 		shards[i] = codec.ShardOf(k.Key)
 	}
-	if err := s.catchUp(ctx, slices.Compact(slices.Sorted(slices.Values(shards)))); err != nil {
+	needAt := func(i int) need { return need{keys[i].Snapshot.At, keys[i].LastChange} }
+	if err := s.catchUpFor(ctx, shards, needAt); err != nil {
 		return nil, err
 	}
 	items := make([]remote.Item, len(keys))
@@ -70,10 +70,9 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 			if err != nil {
 				return err
 			}
-			if err := memory.CheckRow(ctx, len(items[i].Value)); err != nil { // before any wait, which would keep the row
+			if err := admitRow(ctx, items[i].Value); err != nil {
 				return err
 			}
-			memory.TakeTurn(answerCopies * len(items[i].Value))()
 		}
 		return nil
 	}
@@ -83,6 +82,15 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 		others.Go(func() error { return read(from, min(from+share, len(keys))) })
 	}
 	return items, cmp.Or(read(0, min(share, len(keys))), others.Wait())
+}
+
+// admitRow waits for the memory to pass on a value that has been read.
+func admitRow(ctx context.Context, value []byte) error {
+	if err := memory.CheckRow(ctx, len(value)); err != nil { // before any wait, which would keep the row
+		return err
+	}
+	memory.TakeTurn(answerCopies * len(value))()
+	return nil
 }
 
 func (s *Store) getForDump(ctx context.Context, keys []remote.Key) ([]remote.Item, error) {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
@@ -74,6 +73,7 @@ type Store struct {
 
 	outcomes  loadOutcomes
 	idleTimes idleTimes
+	barriers  barriers
 
 	// life ends when Close begins. users counts all that may touch the machine.
 	life    context.Context
@@ -173,13 +173,9 @@ func (s *Store) Metrics() *pebble.Metrics { return s.machine.Metrics() }
 // use runs work with the store held open. Close cancels it.
 func (s *Store) use(ctx context.Context, work func(context.Context) error) error {
 	errClosed := func() error { return fault.New(fault.Unavailable, "the node is shutting down") }
-	s.closing.RLock()
-	if s.life.Err() != nil {
-		s.closing.RUnlock()
+	if !s.enter() {
 		return errClosed()
 	}
-	s.users.Add(1)
-	s.closing.RUnlock()
 	defer s.users.Done()
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -192,16 +188,15 @@ func (s *Store) use(ctx context.Context, work func(context.Context) error) error
 	return s.elsewhere(err)
 }
 
-// catchUp returns once this node's replicas have applied all that was committed before the call.
-func (s *Store) catchUp(ctx context.Context, shards []int) error {
-	if len(shards) == 1 {
-		return s.host.ReadBarrier(ctx, shards[0])
+// enter adds a user, unless the store is closing.
+func (s *Store) enter() bool {
+	s.closing.RLock()
+	defer s.closing.RUnlock()
+	if s.life.Err() != nil {
+		return false
 	}
-	barriers, ctx := errgroup.WithContext(ctx)
-	for _, id := range shards {
-		barriers.Go(func() error { return s.host.ReadBarrier(ctx, id) })
-	}
-	return barriers.Wait()
+	s.users.Add(1)
+	return true
 }
 
 // propose logs a command, again after each thing that blocks it has ended.

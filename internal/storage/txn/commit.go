@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -37,7 +38,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err != nil || p == nil && t.locked.none() {
 		return err
 	} else if p == nil {
-		_, _, err := t.stamp(ctx, catalog.RowLocks{})
+		_, _, err := t.stamp(ctx, catalog.RowLocks{}, nil)
 		return err
 	}
 	fallSilent := c.keepAlive(ctx, p.Txn())
@@ -86,7 +87,7 @@ func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal
 			return decision, err
 		}
 	}
-	at, view, err := t.stamp(ctx, t.rowLocks(p))
+	at, view, err := t.stamp(ctx, t.rowLocks(p), p.slots())
 	testhook.Wait(ctx, "after-stamp")
 	if err == nil {
 		err = t.confirmBy(view)
@@ -112,8 +113,9 @@ func (t *Txn) CommitInBackground(ctx context.Context) error {
 }
 
 // stamp takes the commit timestamp, at which the locking reads must hold. So must the watched ones, if a rival has locked a written row.
-func (t *Txn) stamp(ctx context.Context, locks catalog.RowLocks) (mvcc.Timestamp, *catalog.View, error) {
-	at, lastLocked, view, err := t.client.catalog.CommitStamp(ctx, locks)
+func (t *Txn) stamp(ctx context.Context, locks catalog.RowLocks, writes []metarpc.Slot,
+) (mvcc.Timestamp, *catalog.View, error) {
+	at, lastLocked, view, err := t.client.catalog.CommitStamp(ctx, locks, writes)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -88,6 +89,19 @@ func NewProtocol(start mvcc.Timestamp, tables Tables, mutations []shard.Mutation
 
 // Txn names the transaction.
 func (p *Protocol) Txn() shard.Txn { return p.txn }
+
+// slots are those of the mutations, each once.
+func (p *Protocol) slots() (slots []metarpc.Slot) {
+	var listed [metarpc.Slots]bool
+	for id, mutations := range p.mutations {
+		for i := range mutations {
+			if slot := metarpc.SlotOf(codec.TableOf(mutations[i].Key), id.shard); !listed[slot] {
+				listed[slot], slots = true, append(slots, slot)
+			}
+		}
+	}
+	return slots
+}
 
 // Prewrites returns the commands that lock the keys. They can go in any order.
 func (p *Protocol) Prewrites() []remote.Proposal {

@@ -34,11 +34,13 @@ func (t *Txn) Scan(r Range) *Iterator {
 	snapshot, err := t.snapshotOf(r.Table)
 	t.tracked.noteRange()
 	locked := t.startReading(r)
+	stored := t.client.shards.Scan(r, snapshot)
+	stored.LastChange = func(id int) mvcc.Timestamp { return t.lastChange(snapshot.At, r.Table, id) }
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return &Iterator{
 		readAt: t.readAt, order: remote.Order{Reverse: r.Reverse}, own: t.writes.within(&r),
-		stored: t.client.shards.Scan(r, snapshot), err: err, locked: locked, pin: t.pin,
+		stored: stored, err: err, locked: locked, pin: t.pin,
 	}
 }
 

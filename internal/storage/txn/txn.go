@@ -41,6 +41,12 @@ func NewClient(c *catalog.Catalog, client *wire.Client) *Client {
 	return &Client{catalog: c, shards: shards}
 }
 
+// WithLocal lets a new client read from its own node's replicas. It returns c.
+func (c *Client) WithLocal(local remote.Local) *Client {
+	c.shards.Local = local
+	return c
+}
+
 // OnShards routes any call that a replica can answer: see remote.Client.OnShards.
 func (c *Client) OnShards(ctx context.Context, shards []int, visit func(ctx context.Context, addr string, shards []int) error) error {
 	return c.shards.OnShards(ctx, shards, visit)
@@ -54,6 +60,8 @@ type Txn struct {
 	start, readAt mvcc.Timestamp
 	view          *catalog.View
 	pin           *pin
+	// stamped is set if those came from the client's catalog, which then knows of the commits before them.
+	stamped bool
 	// Moving must be set before the first write, if Refresh may follow.
 	Moving bool
 	// recording is where this handle's reads go: locked after Locking, watched after Watching, or nil.
@@ -89,7 +97,9 @@ func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.begin(start, view), nil
+	t := c.begin(start, view)
+	t.stamped = true
+	return t, nil
 }
 
 // BeginAt starts a transaction that only reads, at an earlier timestamp which the safe point has not passed.
@@ -169,6 +179,13 @@ func (t *Txn) snapshotOf(id schema.TableID) (mvcc.Snapshot, error) {
 	return t.snapshot(table), t.view.Losses.Check(table)
 }
 
+func (t *Txn) lastChange(at mvcc.Timestamp, table schema.TableID, shard int) mvcc.Timestamp {
+	if !t.stamped {
+		return 0
+	}
+	return t.client.catalog.LastChange(at, table, shard)
+}
+
 // TablesOf finds tables in a view.
 func TablesOf(view *catalog.View) Tables {
 	return func(id schema.TableID) *schema.Table {
@@ -207,7 +224,9 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write) ([]Ite
 			return nil, err
 		}
 		t.tracked.noteKey(key)
-		asked, positions = append(asked, remote.Key{Key: key, Snapshot: snapshot}), append(positions, i)
+		lastChange := t.lastChange(snapshot.At, codec.TableOf(key), codec.ShardOf(key))
+		asked = append(asked, remote.Key{Key: key, Snapshot: snapshot, LastChange: lastChange})
+		positions = append(positions, i)
 	}
 	answers, err := t.fetch(ctx, asked)
 	if err != nil {

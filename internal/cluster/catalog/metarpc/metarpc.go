@@ -96,6 +96,9 @@ type StampRequest struct {
 	Locks []RowLocks
 	// Commits is set if one of them is for a commit.
 	Commits bool `cbor:",omitempty"`
+	// Writes are the slots of those commits, and Known is the last timestamp that the node has had.
+	Writes []Slot `cbor:",omitempty"`
+	Known  mvcc.Timestamp
 }
 
 // RowLocks names, by hashes, what a committing transaction has only locked, and what it has written.
@@ -107,6 +110,8 @@ type Stamps struct {
 	Schema int64
 	// LastLocked has, for each of the request's Locks, a timestamp after which none of its Written was Locked.
 	LastLocked []mvcc.Timestamp
+	// Changed has each slot with a commit after the request's Known, unless that was in an earlier revision than First.
+	Changed []Slot `cbor:",omitempty"`
 }
 
 // PollTime is the longest that a meta holds a Poll.

@@ -55,6 +55,8 @@ type Key struct {
 	_        struct{} `cbor:",toarray"`
 	Key      []byte
 	Snapshot mvcc.Snapshot
+	// LastChange is that of catalog.Catalog, or 0 if it is not known.
+	LastChange mvcc.Timestamp
 }
 
 // Item is what a key holds.
@@ -64,17 +66,34 @@ type Item struct {
 	Found bool
 }
 
+// Local is the store of a client's own node.
+type Local interface {
+	// GetHere reports false unless it can answer without waiting for any other member.
+	GetHere(context.Context, Key) (_ Item, ok bool)
+}
+
+// mostHere is how many keys a client tries to read by itself. More are better shared among the nodes.
+const mostHere = 16
+
 // Get returns an item for each key, with one call to each node.
 func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	positions := map[int][]int{}
+	items, positions := make([]Item, len(keys)), map[int][]int{}
 	for i, k := range keys {
-		id := codec.ShardOf(k.Key)
-		positions[id] = append(positions[id], i)
+		var found bool
+		if c.Local != nil && len(keys) <= mostHere {
+			items[i], found = c.Local.GetHere(ctx, k)
+		}
+		if !found {
+			id := codec.ShardOf(k.Key)
+			positions[id] = append(positions[id], i)
+		}
 	}
-	items := make([]Item, len(keys))
+	if len(positions) == 0 {
+		return items, ctx.Err()
+	}
 	return items, c.OnShards(ctx, slices.Collect(maps.Keys(positions)), func(ctx context.Context, addr string, shards []int) error {
 		var asked []int
 		var request []Key

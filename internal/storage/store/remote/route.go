@@ -37,6 +37,8 @@ type Directory interface {
 type Client struct {
 	// HearCommitted, if set before the first call, is told how far each proposal has found its log committed.
 	HearCommitted func(shard int, entry placement.Position)
+	// Local may be set before the first call.
+	Local Local
 
 	directory Directory
 	wire      *wire.Client

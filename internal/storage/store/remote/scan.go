@@ -18,10 +18,10 @@ import (
 	"bulkhead/internal/storage/shard"
 )
 
-// A scan's first round is small, so that LIMIT reads little, and the next ones
-// grow. These are for all nodes together.
+// A scan's first round is small, so that LIMIT reads little, but has about as many entries as cost the same as
+// its seeks. The next ones grow. These are for all nodes together.
 const (
-	firstRound    = 64
+	firstRound    = 512
 	RoundGrowth   = 8
 	maxRound      = 32 << 10
 	MaxRoundBytes = 4 << 20
@@ -93,6 +93,8 @@ func (r *Range) beyond(key []byte) []Span {
 type PageRequest struct {
 	Range    Range
 	Snapshot mvcc.Snapshot
+	// LastChanges has a Key.LastChange for each of the shards.
+	LastChanges []mvcc.Timestamp
 	// The page ends once it has this many entries, or bytes.
 	Entries, Bytes int
 	// Long is set once a scan has outlasted its first round, and is worth several cores.
@@ -146,6 +148,9 @@ func (u *upTo) Next() bool {
 // Scanner reads a range in order. It works in rounds of one call to each node,
 // and keeps nothing on them, so any round can go to other replicas.
 type Scanner struct {
+	// LastChange, if set before Next, gives a shard's Key.LastChange.
+	LastChange func(shard int) mvcc.Timestamp
+
 	client   *Client
 	left     Range
 	snapshot mvcc.Snapshot
@@ -216,7 +221,7 @@ func (s *Scanner) advance(ctx context.Context) error {
 		}
 	}
 	if next.Source == nil { // a failure ahead may have been that of an earlier context
-		if next = s.client.fetch(ctx, s.left, s.snapshot, s.entries); next.err != nil {
+		if next = s.fetch(ctx, s.left, s.entries); next.err != nil {
 			return next.err
 		}
 	}
@@ -227,14 +232,17 @@ func (s *Scanner) advance(ctx context.Context) error {
 		s.current.horizon = nil
 	} else if s.entries == maxRound {
 		s.ahead = make(chan round, 1)
-		go func(left Range, ahead chan<- round) { ahead <- s.client.fetch(ctx, left, s.snapshot, maxRound) }(s.left, s.ahead)
+		go func(left Range, ahead chan<- round) { ahead <- s.fetch(ctx, left, maxRound) }(s.left, s.ahead)
 	}
 	s.entries = min(s.entries*RoundGrowth, maxRound)
 	return nil
 }
 
-func (c *Client) fetch(ctx context.Context, r Range, snapshot mvcc.Snapshot, entries int) (fetched round) {
-	total := len(r.Shards)
+func (s *Scanner) fetch(ctx context.Context, r Range, entries int) (fetched round) {
+	c, total, size := s.client, len(r.Shards), MaxRoundBytes
+	if entries == firstRound {
+		size /= RoundGrowth
+	}
 	if r.Shards == nil {
 		total = c.Shards()
 	}
@@ -244,10 +252,13 @@ func (c *Client) fetch(ctx context.Context, r Range, snapshot mvcc.Snapshot, ent
 	fetched.err = c.OnShards(ctx, r.Shards, func(ctx context.Context, addr string, shards []int) error {
 		// Keys are spread by hash, so pages in proportion to shards reach about equally far.
 		request := PageRequest{
-			Range: r, Snapshot: snapshot, Long: entries > firstRound,
-			Entries: max(entries*len(shards)/total, FewestEntries), Bytes: max(MaxRoundBytes*len(shards)/total, 16<<10),
+			Range: r, Snapshot: s.snapshot, LastChanges: make([]mvcc.Timestamp, len(shards)), Long: entries > firstRound,
+			Entries: max(entries*len(shards)/total, FewestEntries), Bytes: max(size*len(shards)/total, 16<<10),
 		}
 		request.Range.Shards = shards
+		for i := 0; s.LastChange != nil && i < len(shards); i++ {
+			request.LastChanges[i] = s.LastChange(shards[i])
+		}
 		page, err := ScanCall.Call(ctx, c.wire, addr, request)
 		if err != nil {
 			return err

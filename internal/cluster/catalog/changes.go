@@ -1,0 +1,41 @@
+package catalog
+
+import (
+	"sync/atomic"
+
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// changes is what the elected meta has told this node of all nodes' commits.
+type changes struct {
+	// known is the node's last timestamp, of era. Only the batch that fetches timestamps uses them.
+	known mvcc.Timestamp
+	era   string
+	// last is this node's metarpc.LastCommits.
+	last [metarpc.Slots]atomic.Uint64
+}
+
+func (c *changes) note(slots []metarpc.Slot, known mvcc.Timestamp, era string) {
+	for slot := 0; era != c.era && slot < metarpc.Slots; slot++ {
+		c.last[slot].Store(uint64(known))
+	}
+	for _, slot := range slots {
+		c.last[slot].Store(uint64(known))
+	}
+	c.known, c.era = known, era
+}
+
+// LastChange takes a timestamp that this Catalog has given out, and returns one that is no later. A replica of
+// the shard has all that at sees of the table, if it has caught up since any timestamp from there on was given out.
+//
+// That holds because a commit is logged as locks before it takes its timestamp, and a load before the revision that
+// publishes it. A newly elected meta knows of no commits, but it begins a new revision.
+func (c *Catalog) LastChange(at mvcc.Timestamp, table schema.TableID, shard int) mvcc.Timestamp {
+	committed := mvcc.Timestamp(c.changes.last[metarpc.SlotOf(table, shard)].Load())
+	return max(mvcc.At(at.Revision(), 0), min(committed, at))
+}
+
+// Era names the founding of the catalog. Timestamps of different eras need not be in order.
+func (c *Catalog) Era() string { return c.metas.witness.get().Era }

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica"
+	"bulkhead/internal/storage/store/remote"
+)
+
+// barriers remembers how far this node's replicas are known to have caught up, so that
+// a read of keys which nobody has written since need not ask a majority again.
+type barriers struct {
+	mu  sync.Mutex
+	era string
+	// heard is the highest timestamp that a reader has shown. A barrier that begins now comes after it was given out.
+	heard  mvcc.Timestamp
+	shards map[int]*caughtUp
+}
+
+type caughtUp struct {
+	incarnation replica.Incarnation
+	// since is what had been heard when its last barrier began.
+	since mvcc.Timestamp
+	// missed is the last change for which GetHere had to decline, and warming is set while it has a barrier running.
+	missed  mvcc.Timestamp
+	warming bool
+}
+
+// need is what a reader asks of a replica, as remote.Key has it. If lastChange is 0, that is all confirmed writes.
+type need struct{ at, lastChange mvcc.Timestamp }
+
+// check reports whether a replica is known to meet a need. If not, pass records a barrier that began after the call.
+func (b *barriers) check(era string, id int, in replica.Incarnation, n need) (met bool, pass func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.shards == nil || b.era != era {
+		b.era, b.heard, b.shards = era, 0, map[int]*caughtUp{}
+	}
+	known := b.shards[id]
+	if known == nil || known.incarnation != in {
+		known = &caughtUp{incarnation: in}
+		b.shards[id] = known
+	}
+	b.heard = max(b.heard, n.at)
+	if known.since >= n.lastChange {
+		return true, nil
+	}
+	heard := b.heard
+	return false, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		known.since = max(known.since, heard)
+	}
+}
+
+// startWarming reports whether a barrier is worth running for later reads, as it is once two have missed one change.
+func (b *barriers) startWarming(id int, n need) (done func(), ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	known := b.shards[id]
+	if known == nil || known.warming {
+		return nil, false
+	}
+	known.warming, known.missed = known.missed == n.lastChange, n.lastChange
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		known.warming = false
+	}, known.warming
+}
+
+func (s *Store) meets(id int, n need) (met bool, pass func()) {
+	if n.lastChange != 0 {
+		if incarnation, ok := s.host.Incarnation(id); ok {
+			return s.barriers.check(s.catalog.Era(), id, incarnation, n)
+		}
+	}
+	return false, func() {}
+}
+
+// catchUp returns once this node's replicas have applied all that was committed before the call.
+func (s *Store) catchUp(ctx context.Context, shards []int) error {
+	return s.catchUpFor(ctx, shards, func(int) need { return need{} })
+}
+
+// catchUpFor returns once this node's replica of each shard meets the need at that position.
+func (s *Store) catchUpFor(ctx context.Context, shards []int, needAt func(position int) need) error {
+	behind := map[int]func(){}
+	for i, id := range shards {
+		if behind[id] != nil {
+			continue
+		} else if met, pass := s.meets(id, needAt(i)); !met {
+			behind[id] = pass
+		}
+	}
+	barrier := func(ctx context.Context, id int) error {
+		err := s.host.ReadBarrier(ctx, id)
+		if err == nil {
+			behind[id]()
+		}
+		return err
+	}
+	if len(behind) <= 1 {
+		for id := range behind {
+			return barrier(ctx, id)
+		}
+		return nil
+	}
+	barriers, ctx := errgroup.WithContext(ctx)
+	for id := range behind {
+		barriers.Go(func() error { return barrier(ctx, id) })
+	}
+	return barriers.Wait()
+}
+
+// GetHere implements remote.Local.
+func (s *Store) GetHere(ctx context.Context, key remote.Key) (item remote.Item, ok bool) {
+	id, n := codec.ShardOf(key.Key), need{key.Snapshot.At, key.LastChange}
+	incarnation, fit := s.host.Incarnation(id)
+	if !fit || n.lastChange == 0 || !s.enter() {
+		return item, false
+	}
+	defer s.users.Done()
+	met, pass := s.barriers.check(s.catalog.Era(), id, incarnation, n)
+	if met {
+		s.noteStatement(codec.IndexOf(key.Key))
+		value, found, err := s.machine.Get(ctx, key.Snapshot, key.Key)
+		return remote.Item{Value: value, Found: found}, err == nil && admitRow(ctx, value) == nil
+	}
+	if done, ok := s.barriers.startWarming(id, n); ok {
+		s.users.Go(func() {
+			defer done()
+			if s.host.ReadBarrier(s.life, id) == nil {
+				pass()
+			}
+		})
+	}
+	return item, false
+}
