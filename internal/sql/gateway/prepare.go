@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"weak"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -137,24 +138,56 @@ func fill(text string, value func(n int) string) (_ string, count int) {
 	return filled.String() + text[copied:], count
 }
 
-// bind gives a prepared statement its values. It is parsed anew, since planning changes the tree, and under the sql_mode that it was prepared in.
+// bind gives a prepared statement its values.
 func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (stmt Statement, err error) {
+	if p.Spelled {
+		text, _ := fill(p.Text, func(n int) string { return spell(values[n-1]) })
+		stmt, err = g.parsePrepared(ctx, p, text)
+		values = nil
+	} else {
+		stmt, err = g.treeOf(ctx, p)
+	}
+	stmt.prepared, stmt.Bindings = p, make(map[string]sqlparser.Expr, len(values))
+	for i, value := range values {
+		stmt.Bindings["v"+strconv.Itoa(i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
+	}
+	return stmt, err
+}
+
+// treeOf reuses the tree of a statement's last run, unless the engine plans it, which changes the tree.
+func (g *Gateway) treeOf(ctx *sql.Context, p *session.Prepared) (Statement, error) {
+	reusable := !session.Restores(ctx)
+	if tree := p.Tree.Value(); tree != nil && reusable {
+		return Statement{Text: tree.Text, Parsed: tree.Parsed, kept: tree}, checkEncoding(ctx, p.Text)
+	}
+	stmt, err := g.parsePrepared(ctx, p, p.Text)
+	if err == nil && reusable && planner.Plans(stmt.Parsed) {
+		stmt.kept = &session.Tree{Text: stmt.Text, Parsed: stmt.Parsed}
+	}
+	return stmt, err
+}
+
+// correct readies a statement's tree for planning, once. A prepared statement then keeps it.
+func (s Statement) correct() error {
+	if s.kept != nil && s.kept == s.prepared.Tree.Value() {
+		return nil
+	}
+	err := errors.Join(annotate(s.Parsed), sqlexpr.CorrectTree(s.Parsed))
+	if s.kept != nil && err == nil {
+		s.prepared.Tree = weak.Make(s.kept)
+	}
+	return err
+}
+
+// parsePrepared reads a statement's text under the sql_mode that it was prepared in.
+func (g *Gateway) parsePrepared(ctx *sql.Context, p *session.Prepared, text string) (stmt Statement, err error) {
 	if mode, _ := ctx.GetSessionVariable(ctx, "sql_mode"); mode != p.Mode { // the engine defines it
 		if err := ctx.SetSessionVariable(ctx, "sql_mode", p.Mode); err != nil {
 			return stmt, err
 		}
 		defer func() { err = errors.Join(err, ctx.SetSessionVariable(ctx, "sql_mode", mode)) }()
 	}
-	text := p.Text
-	if p.Spelled {
-		text, _ = fill(text, func(n int) string { return spell(values[n-1]) })
-		values = nil
-	}
 	stmt, _, err = g.Parse(ctx, text, false)
-	stmt.prepared, stmt.Bindings = p, make(map[string]sqlparser.Expr, len(values))
-	for i, value := range values {
-		stmt.Bindings[fmt.Sprint("v", i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
-	}
 	return stmt, err
 }
 

@@ -35,6 +35,7 @@ type Statement struct {
 	Parsed   sqlparser.Statement       // nil if Text holds only comments
 	Bindings map[string]sqlparser.Expr // the values of its placeholders
 	prepared *session.Prepared         // or nil
+	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
@@ -46,7 +47,7 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := errors.Join(annotate(target), sqlexpr.CorrectTree(target)); err != nil {
+	if err := stmt.correct(); err != nil {
 		return nil, nil, err
 	}
 	ctx = limitTime(ctx, stmt)

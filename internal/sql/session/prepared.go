@@ -1,6 +1,12 @@
 package session
 
-import "bulkhead/internal/base/fault"
+import (
+	"weak"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+)
 
 const (
 	// mostPrepared is MySQL's default for max_prepared_stmt_count.
@@ -16,6 +22,14 @@ type Prepared struct {
 	Parameters int
 	// Spelled is set if the values go into the text, because the statement's tree cannot hold placeholders.
 	Spelled bool
+	// Tree spares the next run its parsing. It is weak, so that idle statements hold no more memory than their text.
+	Tree weak.Pointer[Tree]
+}
+
+// Tree is a statement that is ready to be planned.
+type Tree struct {
+	Text   string
+	Parsed sqlparser.Statement
 }
 
 // PreparedSet has a session's prepared statements, by the name in lower case that PREPARE gave, or by the binary protocol's id.
