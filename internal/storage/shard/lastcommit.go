@@ -34,19 +34,34 @@ func (c *change) noteCommit(owner *lockOwner, commit mvcc.Timestamp) {
 				continue
 			}
 			noted = append(noted, table)
-			last, err := c.m.lastCommitTo(c.state.id, table)
-			c.note(err)
-			if commit > last {
-				c.set(lastCommitKey(c.state.id, table), binary.BigEndian.AppendUint64(nil, uint64(commit)))
-			}
+			c.raiseLastCommit(table, commit)
 		}
 	}
+}
+
+func (c *change) raiseLastCommit(table schema.TableID, commit mvcc.Timestamp) {
+	s := c.state
+	last, cached := s.lastCommits[table]
+	if !cached {
+		var err error
+		last, err = c.m.lastCommitTo(s.id, table)
+		c.note(err)
+	}
+	if commit <= last {
+		return
+	}
+	c.set(lastCommitKey(s.id, table), binary.BigEndian.AppendUint64(nil, uint64(commit)))
+	if s.lastCommits == nil {
+		s.lastCommits = map[schema.TableID]mvcc.Timestamp{}
+	}
+	c.mirror = append(c.mirror, func() { s.lastCommits[table] = commit })
 }
 
 // dropLastCommit forgets a table together with its rows.
 func (c *change) dropLastCommit(dropped Index) {
 	if dropped.Index == schema.PrimaryID {
 		c.delete(lastCommitKey(c.state.id, dropped.Table))
+		delete(c.state.lastCommits, dropped.Table)
 	}
 }
 

@@ -105,6 +105,10 @@ type state struct {
 	header  header
 	locks   *lockTable
 	safe    safePoints
+	// lastDecided is no lower than the start of any transaction that has a record, and lastCommits caches some of
+	// the tables' last commits. Only who applies uses them.
+	lastDecided mvcc.Timestamp
+	lastCommits map[schema.TableID]mvcc.Timestamp
 	// queueHeads has the first entry of each garbage queue that is not empty.
 	queueHeads map[schema.TableID]queueEntry
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
@@ -227,7 +231,7 @@ func (m *Machine) eachStored(visit func(shard int) error) error {
 // load replaces what s mirrors with what the store holds.
 func (m *Machine) load(s *state) error {
 	s.locks.discard()
-	s.applied, s.header, s.dead = 0, header{}, nil
+	s.applied, s.header, s.dead, s.lastCommits = 0, header{}, nil, nil
 	if err := m.loadRuns(s); err != nil {
 		return err
 	}
@@ -243,7 +247,7 @@ func (m *Machine) load(s *state) error {
 			return err
 		}
 	}
-	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s)); err != nil {
+	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s), m.loadLastDecided(s)); err != nil {
 		return err
 	}
 	return walk(m.db, kindSpan(s.id, kindLocks), func(_, value []byte) (bool, error) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -23,7 +24,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		return Result{Err: tooOld(p.Txn.Start, s.header.Safe)}, nil
 	}
 	if p.Txn.Primary == s.id {
-		if outcome, err := c.m.outcome(s.id, p.Txn.Start); err != nil || outcome.Decided {
+		if outcome, err := c.outcome(p.Txn.Start); err != nil || outcome.Decided {
 			return Result{Err: fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")}, err
 		}
 	}
@@ -105,7 +106,7 @@ func newestVersion(iter *packed.Iter, key []byte, snapshot mvcc.Snapshot) (ts mv
 // decide records a transaction's outcome, unless it has one, and resolves its locks here.
 func (c *change) decide(d *Decide) (Result, error) {
 	s := c.state
-	outcome, err := c.m.outcome(s.id, d.Start)
+	outcome, err := c.outcome(d.Start)
 	if err != nil || outcome.Decided {
 		return Result{Outcome: outcome}, err
 	}
@@ -120,6 +121,7 @@ func (c *change) decide(d *Decide) (Result, error) {
 		}
 	}
 	c.set(stateKey(s.id, kindRecord, uint64(d.Start)), encode(d))
+	s.lastDecided = max(s.lastDecided, d.Start)
 	c.resolve(Resolve{d.Start, d.Commit})
 	return Result{Outcome: Outcome{Decided: true, Commit: d.Commit}}, nil
 }
@@ -158,6 +160,27 @@ func (m *Machine) Outcome(primary int, start mvcc.Timestamp) (Outcome, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return m.outcome(primary, start)
+}
+
+// outcome spares the store the usual cases. A decision takes the primary's locks away, and keeps new ones out.
+func (c *change) outcome(start mvcc.Timestamp) (Outcome, error) {
+	if start > c.state.lastDecided || c.state.locks.owners[start] != nil {
+		return Outcome{}, nil
+	}
+	return c.m.outcome(c.state.id, start)
+}
+
+func (m *Machine) loadLastDecided(s *state) error {
+	iter, err := m.db.NewIter(kindSpan(s.id, kindRecord).options())
+	if err != nil {
+		return err
+	}
+	s.lastDecided = 0
+	if iter.Last() {
+		key, _ := mvcc.Decode(iter.Key())
+		s.lastDecided = mvcc.Timestamp(binary.BigEndian.Uint64(key[len(key)-8:]))
+	}
+	return iter.Close()
 }
 
 func (m *Machine) outcome(primary int, start mvcc.Timestamp) (Outcome, error) {
