@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/liveness"
 )
 
@@ -230,7 +231,7 @@ func (s *session) receiveMessage(st *stream, k kind, calls int) error {
 			s.expectData(st)
 		}
 		st.ended = k != kindUpload
-		go s.server.answer(st, calls)
+		goroutines.Go(func() { s.server.answer(st, calls) })
 	case kindReply:
 		s.remove(st)
 		st.cancel(answered{})

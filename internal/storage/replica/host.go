@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -212,10 +213,10 @@ func (h *Host) enter() bool {
 
 func (h *Host) spawn(task func()) {
 	if h.enter() {
-		go func() {
+		goroutines.Go(func() {
 			defer h.tasks.Done()
 			task()
-		}()
+		})
 	}
 }
 
