@@ -1,10 +1,12 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/zeebo/xxh3"
@@ -31,12 +33,18 @@ type places struct {
 	givenUp bool
 	// acrossTries is set for an autocommit statement, which keeps its place when a try is rolled back.
 	acrossTries bool
-	// committed is when the transaction did.
+	// committed is the transaction's commit timestamp, once it has one.
 	committed mvcc.Timestamp
+	// contested is the key of the statement that waited longest, and waited is how long.
+	contested []byte
+	waited    time.Duration
 }
 
 // NoteRow records the key of a stored row that the statement changes or locks.
 func (s *Session) NoteRow(key []byte) {
+	if len(s.noted) == 0 {
+		s.firstNoted = bytes.Clone(key)
+	}
 	if len(s.noted) <= mostQueuedAtOnce {
 		s.noted = append(s.noted, rowqueue.Row(xxh3.Hash(key)))
 	}
@@ -114,7 +122,12 @@ func (s *Session) takeNoted(ctx *sql.Context) rowqueue.Outcome {
 	defer cancel()
 	s.account.SetIdle(true)
 	defer s.account.SetIdle(false)
-	return s.catalog.TakeRows(limited, rowqueue.Request{Owner: s.places.owner, Rows: rows})
+	began := time.Now()
+	outcome := s.catalog.TakeRows(limited, rowqueue.Request{Owner: s.places.owner, Rows: rows})
+	if waited := time.Since(began); waited > s.places.waited {
+		s.places.contested, s.places.waited = s.firstNoted, waited
+	}
+	return outcome
 }
 
 // LeaveQueues passes the session's rows to their next writers.
@@ -126,8 +139,8 @@ func (s *Session) LeaveQueues() {
 }
 
 // leaveWithTransaction is LeaveQueues at a transaction's end.
-func (s *Session) leaveWithTransaction(committed mvcc.Timestamp) {
-	if s.places.committed = committed; !s.places.acrossTries {
+func (s *Session) leaveWithTransaction() {
+	if !s.places.acrossTries {
 		s.LeaveQueues()
 	}
 }

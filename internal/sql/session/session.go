@@ -57,8 +57,10 @@ type Session struct {
 	origin    origin
 	undone    bool
 	// noted has the rows that NoteRow was given in the latest try.
-	noted  []rowqueue.Row
-	places places
+	noted []rowqueue.Row
+	// firstNoted is the key of the first of those.
+	firstNoted []byte
+	places     places
 	// caughtUp says that the latest try has left a snapshot that is new enough for the next.
 	caughtUp bool
 	// next is what SET TRANSACTION chose for the transaction to come.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -95,10 +96,17 @@ func Commit(ctx *sql.Context) error {
 		return nil
 	}
 	s.end()
-	defer func() { s.leaveWithTransaction(t.CommittedAt()) }()
+	defer s.leaveWithTransaction()
 	defer t.Rollback() // in case a KILL comes before its turn
 	// Whoever takes a named lock after this check reads at a later time than the commit's.
 	t.BeforeDecision(s.checkLocks)
+	// The next writer gets ready meanwhile. Its read waits at the shard, which is the first to know the decision.
+	t.BeforeDecision(func(context.Context) error {
+		s.places.committed = t.Stamp()
+		s.LeaveQueues()
+		return nil
+	})
+	t.PreferPrimary(s.places.contested)
 	return s.account.Commit(ctx, t.CommitMemory(), t.Commit)
 }
 
@@ -122,7 +130,7 @@ func (s *Session) Rollback() {
 		s.txn.Rollback()
 	}
 	s.end()
-	s.leaveWithTransaction(0)
+	s.leaveWithTransaction()
 }
 
 // end also uses up what SET TRANSACTION chose, if the transaction has used a table.

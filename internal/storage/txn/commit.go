@@ -7,9 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -45,7 +47,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	defer fallSilent()
 	// A client that leaves must neither strand locks nor turn a commit into an unknown.
 	detached := context.WithoutCancel(ctx)
-	defer func() { go c.cleanUp(detached, p.Cleanup()) }()
+	defer goroutines.Go(func() { c.cleanUp(detached, p.Cleanup()) })
 
 	if err := c.proposeAll(ctx, p.Prewrites(), fallSilent); err != nil {
 		return err
@@ -60,15 +62,22 @@ func (t *Txn) Commit(ctx context.Context) error {
 	testhook.Wait(ctx, "before-decision")
 	defer testhook.Wait(ctx, "after-decision")
 	err = p.Decided(c.shards.Propose(detached, decision))
-	t.committed = p.outcome.Commit
 	if err == nil {
 		c.catalog.Announce(p.shards)
 	}
 	return err
 }
 
-// CommittedAt is when the transaction's writes became visible, or 0 if they are not known to have.
-func (t *Txn) CommittedAt() mvcc.Timestamp { return t.committed }
+// Stamp tells a step of BeforeDecision when the writes will become visible.
+func (t *Txn) Stamp() mvcc.Timestamp { return t.commitAt }
+
+// PreferPrimary has a key's shard decide the commit, if the transaction writes that key, which may be nil.
+// It is then free one round of the log sooner than the others.
+func (t *Txn) PreferPrimary(key []byte) {
+	if key != nil && t.WroteKey(key) {
+		t.primaryKey = key
+	}
+}
 
 // BeforeStamp adds a step that Commit takes once the writes are locked, and before any snapshot can see them. Its failure is the commit's.
 func (t *Txn) BeforeStamp(step func(context.Context) error) {
@@ -88,6 +97,7 @@ func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal
 		}
 	}
 	at, view, err := t.stamp(ctx, t.rowLocks(p), p.slots())
+	t.commitAt = at
 	testhook.Wait(ctx, "after-stamp")
 	if err == nil {
 		err = t.confirmBy(view)
@@ -145,10 +155,14 @@ func (t *Txn) Finish() (*Protocol, error) {
 		return nil, nil
 	}
 	p, err := NewProtocol(t.start, TablesOf(t.view), mutations, readAt...)
-	if err == nil {
-		p.blind, p.background, p.passed = t.blind, t.background, t.passed
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	p.blind, p.background, p.passed = t.blind, t.background, t.passed
+	if t.primaryKey != nil {
+		p.txn.Primary = codec.ShardOf(t.primaryKey)
+	}
+	return p, nil
 }
 
 func inFlight(size int) int { return min(size, max(leastInFlight, size/inFlightShare)) }
@@ -161,6 +175,14 @@ func (t *Txn) CommitMemory() int64 {
 }
 
 func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal, whenStuck func()) error {
+	propose := func(proposal remote.Proposal) error {
+		defer time.AfterFunc(stuckAfter, whenStuck).Stop()
+		_, err := c.shards.Propose(ctx, proposal)
+		return err
+	}
+	if len(proposals) == 1 {
+		return propose(proposals[0])
+	}
 	// One failure doesn't cancel the calls in flight: a lock that landed after the
 	// cleanup would stay until somebody met it.
 	calls, failed := errgroup.WithContext(context.Background())
@@ -179,11 +201,7 @@ func (c *Client) proposeAll(ctx context.Context, proposals []remote.Proposal, wh
 		if failed.Err() != nil && proposal.Command.Prewrite != nil {
 			break
 		}
-		calls.Go(func() error {
-			defer time.AfterFunc(stuckAfter, whenStuck).Stop()
-			_, err := c.shards.Propose(ctx, proposal)
-			return err
-		})
+		calls.Go(func() error { return propose(proposal) })
 	}
 	return calls.Wait()
 }

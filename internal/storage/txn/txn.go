@@ -79,8 +79,9 @@ type Txn struct {
 type progress struct {
 	// blind is set by BeginBlind, and stale while its view is not known to have been current.
 	blind, stale bool
-	// committed is set once Commit has succeeded.
-	committed mvcc.Timestamp
+	// commitAt is set once Commit has its timestamp, and primaryKey by PreferPrimary.
+	commitAt   mvcc.Timestamp
+	primaryKey []byte
 
 	mu     sync.Mutex
 	writes buffer
