@@ -58,6 +58,12 @@ func NewWriter(t Table) *Writer {
 
 // Expect reads at once all that the insertion of these rows will have to check.
 func (w *Writer) Expect(ctx context.Context, rows [][]codec.Value) error {
+	clear(w.known)
+	return w.ExpectToo(ctx, rows)
+}
+
+// ExpectToo is Expect, but keeps what was read ahead before.
+func (w *Writer) ExpectToo(ctx context.Context, rows [][]codec.Value) error {
 	var keys [][]byte
 	for _, row := range rows {
 		for index, record := range w.records(row) {
@@ -66,7 +72,7 @@ func (w *Writer) Expect(ctx context.Context, rows [][]codec.Value) error {
 			}
 		}
 	}
-	return w.ExpectKeys(ctx, keys)
+	return w.learn(ctx, keys)
 }
 
 // ExpectKeys reads at once the rows that Current will be asked for.

@@ -16,6 +16,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
@@ -79,8 +80,9 @@ func (all assignments) evaluate(ctx *sql.Context, row, columns sql.Row) (values 
 	return values, nil
 }
 
-// assign stores the values of assignments in a row, and returns the row if that changed it.
-func (e *editor) assign(ctx *sql.Context, before []codec.Value, all assignments, values sql.Row) (after []codec.Value, err error) {
+// assigned returns a copy of a row with the values of assignments.
+func (e *editor) assigned(ctx *sql.Context, before []codec.Value, all assignments, values sql.Row,
+) (after []codec.Value, err error) {
 	after = slices.Clone(before)
 	for i, a := range all {
 		position := e.stored.Visible[a.ordinal]
@@ -89,6 +91,14 @@ func (e *editor) assign(ctx *sql.Context, before []codec.Value, all assignments,
 		} else if after[position], err = e.encode(ctx, position, values[i]); err != nil {
 			return nil, err
 		}
+	}
+	return after, nil
+}
+
+// assign stores the values of assignments in a row, and returns the row if that changed it.
+func (e *editor) assign(ctx *sql.Context, before []codec.Value, all assignments, values sql.Row) (after []codec.Value, err error) {
+	if after, err = e.assigned(ctx, before, all, values); err != nil {
+		return nil, err
 	}
 	if changed, err := e.replace(ctx, before, after, all); changed || err != nil {
 		return after, err
@@ -270,7 +280,7 @@ func (u *updated) take(ctx *sql.Context, row sql.Row) (size int, err error) {
 func (u *updated) flush(ctx *sql.Context) error {
 	for i, key := range u.keys {
 		if i%batchRows == 0 {
-			if err := u.writer.ExpectKeys(ctx, u.keys[i:min(i+batchRows, len(u.keys))]); err != nil {
+			if err := u.readAhead(ctx, i, min(i+batchRows, len(u.keys))); err != nil {
 				return err
 			}
 		}
@@ -290,4 +300,31 @@ func (u *updated) flush(ctx *sql.Context) error {
 	}
 	u.keys, u.values = nil, nil
 	return nil
+}
+
+// readAhead reads some of the batch's rows at once, and then the unique keys that they will move to.
+func (u *updated) readAhead(ctx *sql.Context, from, to int) error {
+	if err := u.writer.ExpectKeys(ctx, u.keys[from:to]); err != nil || !u.assignsUniqueColumn() {
+		return err
+	}
+	var rows [][]codec.Value
+	for i := from; i < to; i++ {
+		row, err := u.writer.Current(ctx, u.keys[i])
+		if row != nil && err == nil {
+			row, err = u.assigned(ctx, row, u.assignments, u.values[i])
+		}
+		if row == nil || err != nil {
+			break // flush meets it in its turn
+		}
+		rows = append(rows, row)
+	}
+	return u.writer.ExpectToo(ctx, rows)
+}
+
+func (u *updated) assignsUniqueColumn() bool {
+	return slices.ContainsFunc(u.stored.Indexes, func(index schema.Index) bool {
+		return index.Unique && slices.ContainsFunc(u.assignments, func(a assignment) bool {
+			return slices.Contains(index.Columns, u.stored.Visible[a.ordinal])
+		})
+	})
 }
