@@ -87,6 +87,8 @@ type Catalog struct {
 	confirmed *confirmed.Marks
 	stamps    batch.Batcher[stampRequest, stamp]
 	changes   changes
+	latest    atomic.Pointer[stamp]
+	counters  [keptCounters]atomic.Pointer[counter]
 	// view is the newest that Now has read.
 	view atomic.Pointer[View]
 	// member is this process, once it has joined.

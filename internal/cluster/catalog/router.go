@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/pkg/v3/notify"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -92,11 +93,11 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			meta := next
 			if next = (next + 1) % len(asked); !asked[meta] {
 				asked[meta] = true
-				go func() {
+				goroutines.Go(func() {
 					request := metarpc.Request[Req]{From: r.name, Seen: r.witness.get(), Body: req}
 					reply, err := method.Call(ctx, client, addrs[meta], request)
 					answers <- answer{meta, reply, err}
-				}()
+				})
 				return
 			}
 		}

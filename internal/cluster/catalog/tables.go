@@ -10,7 +10,6 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -149,23 +148,4 @@ func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls
 			return context.Cause(ctx)
 		}
 	}
-}
-
-// ReserveAutoIncrement returns the first of count consecutive values, all greater than
-// above, than any reserved before, and than any that an import has published into t.
-// With a count of 0 it only notes an explicit value, and returns the next one.
-// Values come from the elected meta's memory, so they rise across all nodes.
-func (c *Catalog) ReserveAutoIncrement(ctx context.Context, t *schema.Table, count, above uint64) (first uint64, err error) {
-	return call(ctx, c.metas, metarpc.TakeIDs, fence.IDRequest{Table: t.ID, LastLoad: t.LastLoad, Count: count, Above: above}, hedgeAfter)
-}
-
-// RaiseAutoIncrement makes first the lowest value that t may still generate.
-func (c *Catalog) RaiseAutoIncrement(ctx context.Context, t *schema.Table, first uint64) error {
-	if _, ok := t.AutoIncrementColumn(); !ok || first <= 1 {
-		return nil
-	}
-	return c.decide(ctx, func(ctx context.Context) error {
-		_, err := c.ReserveAutoIncrement(ctx, t, 0, first-1)
-		return err
-	})
 }

@@ -35,6 +35,14 @@ func (c *Catalog) Now(ctx context.Context) (mvcc.Timestamp, *View, error) {
 	return s.at, s.view, err
 }
 
+// AtLeast is Now for a reader that only has to see a timestamp which some node has had. Others may get the same one.
+func (c *Catalog) AtLeast(ctx context.Context, at mvcc.Timestamp) (mvcc.Timestamp, *View, error) {
+	if s := c.latest.Load(); s != nil && s.at >= at {
+		return s.at, s.view, nil
+	}
+	return c.Now(ctx)
+}
+
 // CommitStamp is Now for a commit, and records its locks. No commit between lastLocked and at has locked what it has written.
 // All its prewrites must be logged, and writes must have the slot of each: readers go by LastChange.
 func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks, writes []metarpc.Slot,
@@ -78,6 +86,7 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 	for i, at := range got.LastLocked {
 		stamps[i].lastLocked = at
 	}
+	c.latest.Store(&stamps[len(stamps)-1])
 	return stamps, nil
 }
 

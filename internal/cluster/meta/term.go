@@ -175,8 +175,11 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 // takeIDs serves AUTO_INCREMENT values from memory, and writes the catalog once per block.
 func (t *term) takeIDs(ctx context.Context, request fence.IDRequest) (uint64, error) {
 	// The oracle proves that no successor, whose values are higher, had been elected when the call came.
-	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
+	now, err := t.timestamps(ctx, metarpc.StampRequest{})
+	if err != nil {
 		return 0, err
+	} else if request.View != 0 && request.View != now.Schema {
+		return 0, fault.New(fault.Conflict, "the schema or the accounts have changed")
 	}
 	t.idsMu.Lock()
 	defer t.idsMu.Unlock()
@@ -188,7 +191,7 @@ func (t *term) takeIDs(ctx context.Context, request fence.IDRequest) (uint64, er
 		return first, nil
 	}
 	var next fence.IDBlock
-	err := t.update(func(tx *kv.Tx) (err error) {
+	err = t.update(func(tx *kv.Tx) (err error) {
 		next, err = fence.ExtendIDs(tx, *block, request)
 		return err
 	})

@@ -33,13 +33,10 @@ func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 		return 0, fault.New(fault.Conflict, "a blind try cannot tell whether the row with the id %d is a duplicate", request.Above)
 	}
 	t, err := Txn(ctx)
-	if err == nil {
-		err = t.ConfirmView(ctx)
-	}
 	if err != nil {
 		return 0, err
 	}
-	first, err := s.catalog.ReserveAutoIncrement(ctx, request.Table, request.Count, request.Above)
+	first, err := s.catalog.ReserveAutoIncrementIn(ctx, t.UnconfirmedView(), request.Table, request.Count, request.Above)
 	if err == nil && s.statement.blind {
 		s.ids = append(s.ids, reservation{request, first})
 	}
@@ -49,18 +46,18 @@ func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 // RaiseIDs has a table's later AUTO_INCREMENT values pass that of a row which the statement has accepted.
 // A blind try knows that only when it commits. No snapshot may see the row sooner, or a REPLACE could be given its id.
 func RaiseIDs(ctx *sql.Context, table *schema.Table, id uint64) error {
-	if id == 0 {
+	s := Of(ctx)
+	if id == 0 || s.catalog.HasPassedID(table, id) {
 		return nil
 	}
-	s := Of(ctx)
+	view := s.txn.UnconfirmedView() // the grant may be gone
 	raise := func(ctx context.Context) error {
-		_, err := s.catalog.ReserveAutoIncrement(ctx, table, 0, id)
+		_, err := s.catalog.ReserveAutoIncrementIn(ctx, view, table, 0, id)
 		return err
 	}
 	if !s.statement.blind {
 		return raise(ctx)
 	}
-	s.txn.BeforeStamp(s.txn.ConfirmView) // the grant may be gone
 	s.txn.BeforeStamp(raise)
 	return nil
 }

@@ -82,7 +82,7 @@ func (s *Session) queue(ctx *sql.Context, ended *statement) error {
 		return errDeadlock
 	case outcome.LastCommit <= t.ReadAt():
 		return nil
-	case !ended.sending && t.CatchUp(ctx) == nil:
+	case !ended.sending && t.CatchUp(ctx, outcome.LastCommit) == nil:
 		s.caughtUp = true
 		return ErrOvertaken
 	}

@@ -61,6 +61,14 @@ func (t *Txn) ConfirmView(ctx context.Context) error {
 	return t.confirmBy(view)
 }
 
+// UnconfirmedView returns the Stamp of the View if ConfirmView would have to ask, and otherwise 0.
+func (t *Txn) UnconfirmedView() int64 {
+	if !t.stale {
+		return 0
+	}
+	return t.view.Stamp
+}
+
 // confirmBy compares whole views, since the statement also relied on names and grants.
 func (t *Txn) confirmBy(now *catalog.View) error {
 	if t.stale && now.Stamp != t.view.Stamp {

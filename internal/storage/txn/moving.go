@@ -84,11 +84,11 @@ func (t *Txn) ReadAt() mvcc.Timestamp { return t.readAt }
 // MayCatchUp reports whether CatchUp could succeed.
 func (t *Txn) MayCatchUp() bool { return t.Moving || t.tracked != nil && !t.tracked.earlier.unbounded }
 
-// CatchUp moves the transaction to a new snapshot, at which the caller must undo and repeat the running statement.
+// CatchUp moves the transaction to a snapshot with a later commit. The caller must undo and repeat the running statement.
 // Unless the transaction is Moving, it first checks that the earlier statements would read the same there, so that
 // it is then just like one that began later. After an error it stays where it was. It must not run beside other calls.
-func (t *Txn) CatchUp(ctx context.Context) error {
-	at, view, err := t.client.catalog.Now(ctx)
+func (t *Txn) CatchUp(ctx context.Context, commit mvcc.Timestamp) error {
+	at, view, err := t.client.catalog.AtLeast(ctx, commit)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ type IDRequest struct {
 	// LastLoad is the table's, as the caller sees it. A newer one voids the block.
 	LastLoad     mvcc.Timestamp
 	Count, Above uint64
+	// View, unless 0, is the Stamp that the present view must have.
+	View int64 `cbor:",omitempty"`
 }
 
 // IDBlock is the values in (Used, End], which only their holder gives out.
