@@ -1,7 +1,10 @@
 // Package goroutines reuses goroutines, for the sake of their grown stacks.
 package goroutines
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // mostIdle bounds the goroutines that wait for work. The collector shrinks their stacks.
 const mostIdle = 128
@@ -40,4 +43,12 @@ func keepWorking(work func()) {
 		idle.Unlock()
 		work = <-next
 	}
+}
+
+// Grow is for the first line of a coroutine, which cannot be reused. Its stack grows while there is little to copy.
+//
+//go:noinline
+func Grow() {
+	var room [9 << 10]byte
+	runtime.KeepAlive(&room)
 }

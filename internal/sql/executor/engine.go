@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/data/sqlexpr"
 )
 
@@ -70,6 +71,7 @@ func (t *JSONTable) Run(ctx *sql.Context, frame sql.Row, emit func() error) erro
 func Rows(ctx *sql.Context, plan Operator, width int, slots []int) sql.RowIter {
 	r := &rows{}
 	r.next, r.stop = iter.Pull(func(yield func(sql.Row) bool) {
+		goroutines.Grow()
 		frame := make(sql.Row, width)
 		r.err = runWhile(ctx, plan, frame, func() (bool, error) { return yield(save(frame, slots)), nil })
 		if errors.Is(r.err, io.EOF) { // which would pass for the end of the rows

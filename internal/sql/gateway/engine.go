@@ -69,7 +69,7 @@ func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, ro
 	}
 	sql.IncrementStatusVariable(ctx, "Questions", 1)
 	ctx.ClearWarnings()
-	node, err := g.planner.Plan(ctx, stmt.Parsed, g.planner.Parameters(ctx, stmt.Bindings))
+	node, err := g.planner.Plan(ctx, stmt.Parsed, stmt.Bindings)
 	if err == nil {
 		schema, rows, _, err = g.engine.PrepQueryPlanForExecution(ctx, stmt.Text, node, &sql.QueryFlags{})
 	}

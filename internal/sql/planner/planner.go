@@ -57,10 +57,10 @@ func Plans(stmt ast.Statement) bool {
 
 // Plan returns a node for the engine to run once. It leaves stmt as it is, which has been through sqlexpr.CorrectTree.
 // The parameters are the values of its placeholders. Without them, only the node's schema is of use.
-func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[string]sql.Expression) (node sql.Node, err error) {
+func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) (node sql.Node, err error) {
 	b := &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
 	if len(parameters) > 0 {
-		b.builder.SetBindingsWithExpr(parameters)
+		b.builder.SetBindings(parameters)
 	}
 	defer recoverFailure(&err)
 	return b.statement(stmt), nil
@@ -221,14 +221,4 @@ func (n *rowsNode) WithChildren(*sql.Context, ...sql.Node) (sql.Node, error) { r
 
 func (n *rowsNode) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
 	return executor.Rows(ctx, n.plan, *n.width, n.slots), nil
-}
-
-// Parameters builds the values of a statement's placeholders.
-func (p Planner) Parameters(ctx *sql.Context, bindings map[string]ast.Expr) map[string]sql.Expression {
-	if len(bindings) == 0 {
-		return nil
-	}
-	builder := planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)
-	builder.SetBindings(bindings)
-	return builder.BindCtx().Bindings
 }
