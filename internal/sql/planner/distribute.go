@@ -36,7 +36,7 @@ type distribution struct {
 	q *query
 	// scan is set if the gateway's plan for the FROM clause is only that.
 	scan *backend.Scan
-	// eager is set if the nodes need only one stage, and are no worse unless an index finds few rows.
+	// eager is set if the nodes need only one stage, and are no worse unless the scan is short.
 	eager bool
 	// most is the highest level that the nodes may try in the present run.
 	most level
@@ -179,8 +179,6 @@ func (d *distributedPart) runOnNodes(ctx *sql.Context, frame sql.Row, emit func(
 const (
 	// leastCost is about what the nodes take for a query of several stages, in rows that come to the gateway.
 	leastCost = 30_000
-	// stageCost is that of a single stage.
-	stageCost = 2000
 	// sizeCost is a few times what it takes to ask for a table's size.
 	sizeCost = 2000
 	// scannedPerRow is how many rows the nodes scan in the time of one such row.
@@ -191,14 +189,11 @@ var errLarge = errors.New("the query is left to the nodes")
 
 // tryHere runs the gateway's own plan, unless that proves large, or too large for its memory, before its first row.
 func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error) (large bool, err error) {
-	if d.eager && !d.scan.Narrowed || d.Eager {
+	if d.eager && !d.scan.IsShort(ctx, frame) || d.Eager {
 		err := executor.Spend(ctx, 0) // the query around this one may be large too
 		return err == nil, err
 	}
 	t := &trial{distribution: d.distribution, ctx: ctx}
-	if d.eager {
-		t.bound, t.allowed = 1, stageCost
-	}
 	err = d.Operator.Run(executor.WithMeter(ctx, t.spend), frame, func() error {
 		streams := !d.q.isGrouped() && len(d.q.windows)+len(d.q.order) == 0
 		if streams && d.q.isResult && d.q.limit == nil {

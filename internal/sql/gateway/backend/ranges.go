@@ -23,6 +23,8 @@ type interval struct {
 	table.Span
 	// only is set if it holds a single value.
 	only *codec.Value
+	// least and most, unless nil, are the values from which Lo and Hi were made.
+	least, most *codec.Value
 }
 
 // box has an interval for each of an index's columns.
@@ -57,6 +59,31 @@ func (i index) path(ctx *sql.Context, r restriction, frame sql.Row) table.Path {
 	slices.SortFunc(path.Keys, table.CompareKeys)
 	path.Keys, path.Spans = slices.CompactFunc(path.Keys, bytes.Equal), nil
 	return path
+}
+
+// shortScan is about how many rows come to the gateway for the price of a stage on all nodes.
+const shortScan = 1000
+
+// IsShort reports whether the scan surely finds few rows, since it has few values of a unique index to look at.
+func (s *Scan) IsShort(ctx *sql.Context, frame sql.Row) bool {
+	if !s.Narrowed || !s.index.IsUnique() {
+		return false
+	}
+	total := 0.0
+	for _, b := range s.index.boxes(ctx, s.restriction, frame) {
+		values := 1.0
+		for n, part := range b {
+			switch {
+			case part.only != nil && !part.only.Null:
+			case part.only != nil || part.least == nil || part.most == nil || s.index.columnType(n).Kind != schema.Int:
+				return false
+			default:
+				values *= float64(uint64(part.most.Int-part.least.Int)) + 1
+			}
+		}
+		total += values
+	}
+	return total <= shortScan
 }
 
 func (i index) boxes(ctx *sql.Context, r restriction, frame sql.Row) (found []box) {
@@ -119,10 +146,10 @@ func (b box) within(other box) (_ box, ok bool) {
 	b = slices.Clone(b)
 	for n, limit := range other {
 		if bytes.Compare(limit.Lo, b[n].Lo) > 0 {
-			b[n].Lo = limit.Lo
+			b[n].Lo, b[n].least = limit.Lo, limit.least
 		}
 		if b[n].Hi == nil || limit.Hi != nil && bytes.Compare(limit.Hi, b[n].Hi) < 0 {
-			b[n].Hi = limit.Hi
+			b[n].Hi, b[n].most = limit.Hi, limit.most
 		}
 		if b[n].only == nil {
 			b[n].only = limit.only
@@ -143,7 +170,7 @@ func (i index) key(n int, value codec.Value) []byte {
 
 func (i index) point(n int, value codec.Value) interval {
 	key := i.key(n, value)
-	return interval{table.Span{Lo: key, Hi: codec.After(key)}, &value}
+	return interval{table.Span{Lo: key, Hi: codec.After(key)}, &value, &value, &value}
 }
 
 // interval holds the values of the nth column that may stand in a relation to a value. It returns false if none does.
@@ -170,11 +197,13 @@ func (i index) interval(ctx *sql.Context, n int, r restriction, value any) (_ in
 		low, high = widened(low, i.columnType(n).Weights(), false), widened(high, i.columnType(n).Weights(), true)
 	}
 	if hasLow && low.beyond == 0 {
+		notNull.least = &low.value
 		if notNull.Lo = i.key(n, low.value); low.exact && r.relation == above {
 			notNull.Lo = codec.After(notNull.Lo)
 		}
 	}
 	if hasHigh && high.beyond == 0 {
+		notNull.most = &high.value
 		if notNull.Hi = i.key(n, high.value); !high.exact || r.relation != below {
 			notNull.Hi = codec.After(notNull.Hi)
 		}

@@ -1,0 +1,26 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/storage/replica"
+)
+
+func TestABarrierCountsOnlyForWhatWasHeardBeforeIt(t *testing.T) {
+	var b barriers
+	meets := func(era string, shard int, n need) bool {
+		met, _ := b.check(era, shard, replica.Incarnation{}, n)
+		return met
+	}
+	met, pass := b.check("first", 0, replica.Incarnation{}, need{at: 10, lastChange: 5})
+	require.False(t, met)
+	require.False(t, meets("first", 1, need{at: 20, lastChange: 15}))
+	require.False(t, meets("first", 0, need{at: 10, lastChange: 5}), "the barrier is still running")
+	pass()
+	require.True(t, meets("first", 0, need{at: 20, lastChange: 10}))
+	require.False(t, meets("first", 0, need{at: 20, lastChange: 11}))
+	require.False(t, meets("first", 1, need{at: 10, lastChange: 5}))
+	require.False(t, meets("second", 0, need{at: 10, lastChange: 5}))
+}
