@@ -44,11 +44,6 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 		testhook.Wait(ctx, "before-check-piece")
 	}
 	err = c.run()
-	for _, index := range req.Table.Indexes {
-		if req.Probe == nil && index.Unique && !index.WriteOnly && c.covers(index.ID) && err == nil {
-			err = w.Store.CheckUnions(c.ctx, c.whole(index.ID))
-		}
-	}
 	if req.Constraints && c.covers(schema.PrimaryID) && err == nil {
 		err = c.countViolations()
 	}

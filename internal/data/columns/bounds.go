@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"bulkhead/internal/data/lanes"
 )
@@ -182,12 +183,15 @@ func (b *Bounds) Allows(constraints []Constraint) bool {
 func (c *Column) Within(wanted Interval, positions []uint32) []uint32 {
 	kept := positions[:0]
 	if c.Numbers != nil && c.Cells == nil {
-		for _, i := range positions {
-			if rank := c.Numbers[i]; wanted.Least <= rank && rank <= wanted.Most {
-				kept = append(kept, i)
-			}
+		if wanted.Least > wanted.Most {
+			return kept
 		}
-		return kept
+		n, width := 0, uint64(wanted.Most-wanted.Least)
+		for _, i := range positions { // a branch would be guessed wrong
+			_, outside := bits.Sub64(width, uint64(c.Numbers[i]-wanted.Least), 0)
+			positions[n], n = i, n+1-int(outside)
+		}
+		return positions[:n]
 	}
 	for _, i := range positions {
 		if c.Rank(int(i)).Overlaps(wanted) {

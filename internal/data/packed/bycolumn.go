@@ -158,7 +158,7 @@ func (l *columnLane) nextPage() (more bool, _ error) {
 	if it.hi != nil {
 		l.end = l.search(it.hi, 0)
 	}
-	if !p.everyVersion && !it.sees(l.versionOf(0)) { // it sees all or none
+	if !it.sees(l.versionOf(0)) { // it sees all or none
 		l.at = l.end
 	}
 	return true, p.err

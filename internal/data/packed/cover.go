@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/pages"
 )
 
 // Cover is the entries of a run whose keys some newer deletions have. It reads the store as it was when it was made.
@@ -16,6 +18,7 @@ type Cover struct {
 	run       *place
 	deletions []*place
 	pause     func() error
+	finder    keyFinder
 	// masked has the pages that lose some of their entries, and emptied the stretches of pages that lose all.
 	masked         []maskedPage
 	emptied        []pageRange
@@ -87,27 +90,10 @@ func (p *place) skipTo(key []byte) bool {
 // are so by one lane, which it then tries first, and leaves the others unread.
 func (c *Cover) markPage(followsWhole bool) (whole bool) {
 	page, gone, found := &c.run.page, c.run.mask, 0
+	c.finder.reset(page)
 	for k := 0; k < len(c.deletions) && !whole; k++ {
 		d := c.deletions[k]
-		for i, passed, valid := 0, 0, d.skipTo(page.Key(0)); valid && i < page.Len(); {
-			switch order := bytes.Compare(page.Key(i), d.key()); {
-			case order == 0:
-				if position := c.run.kept[i]; !gone.has(position) && c.run.versionOf(i) < d.version() {
-					gone.add(position)
-					found++
-					c.deleted.addKey(d.key())
-				}
-				i, passed, valid = i+1, 0, d.next(nil)
-			case order < 0 && passed > -stepsBeforeSearch:
-				i, passed = i+1, min(passed, 0)-1
-			case order < 0:
-				i = page.Search(d.key())
-			case passed < stepsBeforeSearch:
-				passed, valid = max(passed, 0)+1, d.next(nil)
-			default:
-				valid = d.seekGE(page.Key(i), nil)
-			}
-		}
+		found += c.markDeleted(d, &gone)
 		if whole = found == page.Len(); whole {
 			c.deletions[0], c.deletions[k] = d, c.deletions[0]
 		}
@@ -119,7 +105,7 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 	copy(stored[:], gone.encoded())
 	for i, position := range c.run.kept {
 		if stored.has(position) {
-			c.hidden.addKey(page.Key(i))
+			c.hidden.addKey(c.finder.key(i))
 		}
 	}
 	c.Entries += int64(found)
@@ -138,8 +124,68 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 	return whole
 }
 
-// stepsBeforeSearch is how many keys one side passes in a row before a search is cheaper.
+// markDeleted adds the entries of the open page that one lane of deletions covers to a mask, and counts them.
+func (c *Cover) markDeleted(d *place, gone *mask) (found int) {
+	f := &c.finder
+	last := f.key(len(f.words) - 1)
+	for i, missed, valid := 0, 0, d.skipTo(f.key(0)); valid; {
+		key := d.key()
+		if bytes.Compare(key, last) > 0 {
+			break
+		}
+		at, there := f.find(i, key)
+		if position := c.run.kept[at]; there && !gone.has(position) && c.run.versionOf(at) < d.version() {
+			gone.add(position)
+			found++
+			c.deleted.addKey(key)
+		}
+		if there || at > i {
+			i, missed = at, 0
+		}
+		missed++
+		if missed <= stepsBeforeSearch {
+			valid = d.next(nil)
+		} else {
+			valid = d.seekGE(f.key(i), nil)
+		}
+	}
+	return found
+}
+
+// stepsBeforeSearch is how many deletions may fall between two entries before a search is cheaper.
 const stepsBeforeSearch = 8
+
+// keyFinder finds ascending keys in a page. It passes over the others by one word of each, as a stretchSorter would.
+type keyFinder struct {
+	joiner columns.Joiner
+	keys   *columns.Column
+	shared uint32
+	words  []uint64
+}
+
+func (f *keyFinder) reset(page *pages.Page) {
+	f.keys = f.joiner.Join(nil, page.Keys(), nil, page.Len())
+	f.shared = uint32(len(commonPrefix(f.key(0), f.key(page.Len()-1))))
+	words := columns.Resize(&f.words, page.Len())
+	for i, cell := range f.keys.Cells {
+		words[i] = wordAfter(f.keys.Text, cell, f.shared)
+	}
+}
+
+func (f *keyFinder) key(i int) []byte { return f.keys.Cells[i].In(f.keys.Text) }
+
+// find returns the first entry from one on that is not below a key, which must lie between the page's first and last.
+func (f *keyFinder) find(from int, key []byte) (at int, there bool) {
+	word, _ := columns.Head(key[f.shared:])
+	for at = from; f.words[at] < word; {
+		at++
+	}
+	for ; ; at++ {
+		if order := bytes.Compare(f.key(at), key); order >= 0 {
+			return at, order == 0
+		}
+	}
+}
 
 // Check fails unless what was found has, by count and digest, the keys of the deletions that found it.
 func (c *Cover) Check() error {

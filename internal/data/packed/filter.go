@@ -24,13 +24,39 @@ type filterCheck struct {
 	filter, bound []byte
 	begun         bool
 
+	keys hashedPage
+	last []byte
+}
+
+// hashedPage is the keys of a page, which are joined and hashed when first needed.
+type hashedPage struct {
+	prefix  []byte
+	columns []columns.Column
+	entries int
+
 	joiner columns.Joiner
-	hashes []uint64
-	last   []byte
+	bare   *columns.Column
+	hashed []uint64
+}
+
+func (p *hashedPage) hashes() []uint64 {
+	if p.bare == nil {
+		p.bare = p.joiner.Join(p.prefix, p.columns, bareSuffix, p.entries)
+		p.hashed = appendHashes(p.hashed[:0], p.bare.Text, p.bare.Cells)
+	}
+	return p.hashed
+}
+
+// key must come after hashes.
+func (p *hashedPage) key(i int) []byte {
+	bare := p.bare.Cells[i].In(p.bare.Text)
+	return bare[codec.PrefixLen : len(bare)-len(bareSuffix)]
 }
 
 // page takes the keys of the run's pages, in order.
 func (c *filterCheck) page(prefix []byte, key []columns.Column, entries int) (err error) {
+	keys := &c.keys
+	keys.prefix, keys.columns, keys.entries, keys.bare = prefix, key, entries, nil
 	if c.ended() {
 		return nil
 	} else if c.begun && len(c.filter) == 0 {
@@ -38,12 +64,9 @@ func (c *filterCheck) page(prefix []byte, key []columns.Column, entries int) (er
 			return nil
 		}
 	}
-	bare := c.joiner.Join(prefix, key, bareSuffix, entries)
-	keyOf := func(cell columns.Cell) []byte {
-		return bare.Text[cell.At+codec.PrefixLen : int(cell.End())-len(bareSuffix)]
-	}
-	for cells := bare.Cells; len(cells) > 0; {
-		for !c.begun || c.bound != nil && bytes.Compare(keyOf(cells[0]), c.bound) > 0 {
+	hashes := keys.hashes()
+	for from := 0; from < entries; {
+		for !c.begun || c.bound != nil && bytes.Compare(keys.key(from), c.bound) > 0 {
 			if c.filter, c.bound, err = c.next(); err != nil {
 				return err
 			}
@@ -52,17 +75,16 @@ func (c *filterCheck) page(prefix []byte, key []columns.Column, entries int) (er
 		if c.ended() { // a reader then looks at the page
 			return nil
 		}
-		n := 1 + sort.Search(len(cells)-1, func(i int) bool { return bytes.Compare(keyOf(cells[i+1]), c.bound) > 0 })
-		if c.hashes = appendHashes(c.hashes[:0], bare.Text, cells[:n]); c.hashes[0] != (mvcc.Filter{}).Hash(cells[0].In(bare.Text)) {
-			return damaged("%w: a reader hashes %.64x otherwise", ErrFilter, keyOf(cells[0]))
+		if hashes[from] != (mvcc.Filter{}).Hash(keys.bare.Cells[from].In(keys.bare.Text)) {
+			return damaged("%w: a reader hashes %.64x otherwise", ErrFilter, keys.key(from))
 		}
+		isLater := func(i int) bool { return bytes.Compare(keys.key(from+1+i), c.bound) > 0 }
 		filter := bloom.MakeSplitBlockFilter(c.filter)
-		for i, hash := range c.hashes {
-			if len(filter) > 0 && !filter.Check(hash) {
-				return damaged("%w: %.64x", ErrFilter, keyOf(cells[i]))
+		for to := from + 1 + sort.Search(entries-from-1, isLater); from < to; from++ {
+			if len(filter) > 0 && !filter.Check(hashes[from]) {
+				return damaged("%w: %.64x", ErrFilter, keys.key(from))
 			}
 		}
-		cells = cells[n:]
 	}
 	return nil
 }
@@ -107,6 +129,7 @@ func (p *place) askFilters() {
 	} else {
 		p.err = err
 	}
+	p.reader.unions.expect(run, &p.check.keys)
 }
 
 func filtersOf(run *Run, records *pebble.Iterator) func() (filter, bound []byte, err error) {

@@ -27,6 +27,7 @@ type Iter struct {
 	snapshot       *mvcc.Snapshot
 	everyCopy      bool
 	denied         func(error)
+	unions         unionChecks
 	files          Files
 
 	// prefix is that of the index, and lo and hi are without it.

@@ -35,6 +35,15 @@ func (m *mask) has(position uint32) bool { return m[position/8]>>(position%8)&1 
 
 func (m *mask) add(position uint32) { m[position/8] |= 1 << (position % 8) }
 
+// without filters positions in place. It takes no branch, which would be guessed wrong.
+func (m *mask) without(positions []uint32) []uint32 {
+	n := 0
+	for _, position := range positions {
+		positions[n], n = position, n+int(^m[position/8]>>(position%8)&1)
+	}
+	return positions[:n]
+}
+
 func (m *mask) count() (n int) {
 	for _, b := range m {
 		n += bits.OnesCount8(b)
@@ -65,7 +74,7 @@ func (p *place) applyMask(run *Run) (err error) {
 	}
 	value, err := p.masks.ValueAndErr()
 	copy(p.mask[:], value)
-	p.kept = slices.DeleteFunc(p.kept, p.mask.has)
+	p.kept = p.mask.without(p.kept)
 	return err
 }
 

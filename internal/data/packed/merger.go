@@ -62,7 +62,13 @@ func (it *Iter) NewMerger(layout columns.Layout, decode PlainDecoder) *Merger {
 
 // Next returns a batch that is valid until the next call, or nil at the end. Size is about the bytes of its whole entries.
 func (m *Merger) Next(ctx context.Context) (_ *columns.Batch, size int, _ error) {
-	return m.next(ctx, batchBytes)
+	batch, size, err := m.next(ctx, batchBytes)
+	if err != nil {
+		return nil, 0, err
+	} else if batch == nil {
+		return nil, 0, m.reader.unions.askUntil(ctx, 0)
+	}
+	return batch, size, m.reader.unions.askUntil(ctx, mostWaiting)
 }
 
 func (m *Merger) next(ctx context.Context, most int) (_ *columns.Batch, size int, _ error) {

@@ -55,8 +55,6 @@ type place struct {
 	// reader, unless nil, has the constraints that unpacker checks.
 	reader   *Iter
 	unpacker pages.Unpacker
-	// everyVersion has it keep the entries that the reader's snapshot does not see.
-	everyVersion bool
 
 	only   pages.Fields
 	target []byte
@@ -94,7 +92,7 @@ func (p *place) release() {
 	if p.ownsRecords {
 		_ = p.records.Close() // each use has reported its failure
 	}
-	p.ownsRecords, p.everyVersion, p.layout, p.batch, p.loaded = false, false, nil, nil, 0
+	p.ownsRecords, p.layout, p.batch, p.loaded = false, nil, nil, 0
 	p.lane, p.records, p.spare, p.denied, p.asked, p.check.next = nil, nil, nil, nil, nil, nil
 	if p.masks != nil {
 		_ = p.masks.Close() // applyMask has reported any failure

@@ -70,14 +70,24 @@ func (s *stretchSorter) sharedPrefix() uint32 {
 	shared := s.lanes[s.parts[0].lane].key(s.parts[0].from)
 	for _, part := range s.parts {
 		for _, i := range [...]int{part.from, part.to - 1} {
-			key, n := s.lanes[part.lane].key(i), 0
-			for n < min(len(key), len(shared)) && key[n] == shared[n] {
-				n++
-			}
-			shared = shared[:n]
+			shared = commonPrefix(shared, s.lanes[part.lane].key(i))
 		}
 	}
 	return uint32(len(shared))
+}
+
+func commonPrefix(a, b []byte) []byte {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
+}
+
+// wordAfter returns the eight bytes of a key that follow so many, padded with zeros. The key lies in a column's Text.
+func wordAfter(text []byte, key columns.Cell, skipped uint32) uint64 {
+	beyondKey := ^uint64(0) >> (8 * (key.Len - skipped))
+	return binary.BigEndian.Uint64(columns.Window(text, key.At+skipped)[:]) &^ beyondKey
 }
 
 func (s *stretchSorter) makeWords(numberMask uint64) {
@@ -87,8 +97,7 @@ func (s *stretchSorter) makeWords(numberMask uint64) {
 		keys, first := s.lanes[part.lane].joinedKeys(), len(s.words)
 		words := columns.Extend(&s.words, part.to-part.from)
 		for i, cell := range keys.Cells[part.from:part.to] {
-			beyondKey := ^uint64(0) >> (8 * (cell.Len - shared))
-			words[i] = binary.BigEndian.Uint64(columns.Window(keys.Text, cell.At+shared)[:])&^(beyondKey|numberMask) | uint64(first+i)
+			words[i] = wordAfter(keys.Text, cell, shared)&^numberMask | uint64(first+i)
 		}
 		s.ends = append(s.ends, len(s.words))
 	}

@@ -89,7 +89,7 @@ func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err 
 		for _, l := range walk.open {
 			note(l.key(l.at))
 		}
-		bound, err := walk.take(ctx, unionfilter.SegmentKeys, nil)
+		bound, err := walk.take(ctx, unionfilter.SegmentKeys)
 		if err != nil {
 			return nil, err
 		}
@@ -116,31 +116,6 @@ func (u *Union) MustHave(ctx context.Context, keys *Keys) error {
 	return err
 }
 
-// CheckUnion fails with ErrFilter if a union denies a key of a run that it covers, in the span that it is within.
-func (it *Iter) CheckUnion(ctx context.Context, u *Union) error {
-	covered, _ := u.Split(slices.Concat(it.runs.Of(it.prefix)...))
-	walk, err := it.walkKeys(covered)
-	if err != nil {
-		return err
-	}
-	var segment unionfilter.Segment
-	for len(walk.open) > 0 {
-		from := bytes.Clone(walk.firstKey())
-		found, err := segment.Load(ctx, u.Filter, from)
-		for err == nil && found && len(walk.open) > 0 && bytes.Compare(walk.firstKey(), segment.Last) <= 0 {
-			const batchKeys = 16 << 10 // which stay in the cache
-			_, err = walk.take(ctx, batchKeys, append([]byte{}, segment.Last...))
-			segment.Expect(walk.hashes)
-		}
-		if err != nil {
-			return err
-		} else if !found || segment.DeniesAny() {
-			return damaged("%w: one of those from %.64x", ErrFilter, from)
-		}
-	}
-	return nil
-}
-
 // keyWalk hashes the keys that some runs have in a span, a range at a time. It does not merge them.
 type keyWalk struct {
 	prefix []byte
@@ -159,7 +134,6 @@ type hashedLane struct {
 func (it *Iter) walkKeys(runs []*Run) (*keyWalk, error) {
 	w := &keyWalk{prefix: it.prefix}
 	for _, p := range it.newBulkPlaces(Arrange(runs)) {
-		p.everyVersion = true
 		w.open = append(w.open, &hashedLane{columnLane: &columnLane{place: p}})
 	}
 	return w, cmp.Or(w.turnPages(), it.Error())
@@ -181,21 +155,11 @@ func (w *keyWalk) turnPages() (err error) {
 	return err
 }
 
-func (w *keyWalk) firstKey() []byte {
-	first := slices.MinFunc(w.open, func(a, b *hashedLane) int { return bytes.Compare(a.key(a.at), b.key(b.at)) })
-	return first.key(first.at)
-}
-
 // take replaces hashes by those of about so many more keys, and returns the key that they go up to and include.
-// That is not above limit, unless limit is nil.
-func (w *keyWalk) take(ctx context.Context, keys int, limit []byte) (bound []byte, _ error) {
+func (w *keyWalk) take(ctx context.Context, keys int) (bound []byte, _ error) {
 	w.hashes = w.hashes[:0]
 	for len(w.open) > 0 && len(w.hashes) < keys {
 		l := slices.MinFunc(w.open, func(a, b *hashedLane) int { return bytes.Compare(a.last, b.last) })
-		if limit != nil && bytes.Compare(l.last, limit) > 0 {
-			bound = limit
-			break
-		}
 		bound, w.hashes, l.at = append(bound[:0], l.last...), append(w.hashes, l.hashes[l.at:]...), l.end
 		if err := cmp.Or(w.turnPages(), yield.Pause(ctx)); err != nil {
 			return nil, err

@@ -68,7 +68,7 @@ func (p *place) readVersions(run *Run, encoded []byte) (err error) {
 // leaveOutUnseen takes the entries out of kept that the reader's snapshot does not see.
 func (p *place) leaveOutUnseen(run *Run) {
 	snapshot := p.reader.snapshot
-	if !run.Versioned || p.everyVersion || snapshot == nil || snapshot.Sees(run.Version()) {
+	if !run.Versioned || snapshot == nil || snapshot.Sees(run.Version()) {
 		return
 	}
 	p.kept = slices.DeleteFunc(p.kept, func(position uint32) bool {

@@ -107,12 +107,12 @@ type probe struct {
 // compared with the segments' bounds. Every block is checked as it is read: a damaged one gives ErrUnreadable, never an answer.
 func (p *Prober) Ask(ctx context.Context, hashes []uint64, key func(int) []byte) (maybe []int, err error) {
 	p.probes, p.twins = p.probes[:0], p.twins[:0]
-	for from, segments := 0, p.footer.Segments; from < len(hashes); {
-		i, _ := slices.BinarySearchFunc(segments, key(from), func(s segment, key []byte) int { return bytes.Compare(s.Last, key) })
-		if segments = segments[i:]; len(segments) == 0 {
+	for from := 0; from < len(hashes); {
+		i := p.segmentOf(key(from))
+		if i == len(p.footer.Segments) {
 			break
 		}
-		s := segments[0]
+		s := p.footer.Segments[i]
 		if s.First != p.last.First {
 			clear(p.kept)
 			p.copies = p.copies[:0]

@@ -40,6 +40,9 @@ type Batches struct {
 
 // Batches takes over a new cursor with one span. If counted is set, Count may follow.
 func (c *Cursor) Batches(layout columns.Layout, counted bool) *Batches {
+	if c.read.Denied != nil {
+		c.askUnions()
+	}
 	c.passOver(c.spans[0])
 	b := &Batches{merger: c.iter.NewMerger(layout, decodePlain)}
 	if counted {

@@ -110,7 +110,7 @@ func (r *rig) checkBatches(read Read, want []string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
-	batches := c.Batches(columns.Layout{Key: r.keyLayout, Payload: r.payloadLayout}.WithRest(), true)
+	batches := c.Batches(r.layout(), true)
 	var got []string
 	for {
 		batch, _, err := batches.Next(context.Background())

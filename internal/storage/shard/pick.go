@@ -95,7 +95,7 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 		return nil
 	}
 	windows, later := splitWindows(settled)
-	if due := alike(bySize(later)); depth(due) >= fanIn {
+	if due := nextWindow(later); due != nil {
 		return due
 	}
 	if due := alike(loads[:countSmall(loads)]); due != nil {
@@ -113,6 +113,22 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 		return mostAlike(width, byAge(settled)[1:], bySize(later))
 	}
 	return nil
+}
+
+// nextWindow takes no more of the oldest loads than make a merge worthwhile, though more may be waiting. A scan or a
+// DELETE of one night reads all of its window.
+func nextWindow(later []*packed.Run) []*packed.Run {
+	if depth(alike(bySize(later))) < fanIn {
+		return nil
+	}
+	var oldest []*packed.Run
+	for _, load := range byAge(later) {
+		oldest = append(oldest, load...)
+		if due := alike(bySize(oldest)); depth(due) >= fanIn && entries(due) >= fanIn*smallLoad {
+			return due
+		}
+	}
+	return alike(bySize(later))
 }
 
 // interrupted returns what a merge had copied when it was cut short, together with its sources. Such a copy begins

@@ -220,6 +220,11 @@ func (r *rig) stageFile(load *Load, kind int, fill func(add func(name, payload s
 	load.Files = append(load.Files, file)
 }
 
+// layout is one that every entry fits.
+func (r *rig) layout() columns.Layout {
+	return columns.Layout{Key: r.keyLayout, Payload: r.payloadLayout}.WithRest()
+}
+
 type synced struct{ vfs.File }
 
 func (f synced) Close() error { return errors.Join(f.Sync(), f.File.Close()) }

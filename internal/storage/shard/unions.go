@@ -16,7 +16,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/unionfilter"
 )
 
 // A conflict check would ask a filter of every night that is not merged. So a replica keeps union filters of its unique
@@ -198,20 +197,12 @@ func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, p
 	return union, union.MustHave(ctx, edges)
 }
 
-// CheckUnions tells denied of each union filter that would hide a key of the index of a new cursor's one span, and removes it.
-func (c *Cursor) CheckUnions(ctx context.Context, denied func(error)) error {
-	index := c.read.Spans[0]
-	c.iter.Within(index.Lo, index.Hi)
-	for _, union := range c.m.unions.of(index.Lo) {
-		switch err := c.iter.CheckUnion(ctx, union); {
-		case errors.Is(err, packed.ErrFilter):
-			denied(err)
-			fallthrough
-		case errors.Is(err, unionfilter.ErrUnreadable):
-			c.m.unions.discard(union, err)
-		case err != nil:
-			return err
+// askUnions has a scan by column tell Denied of each union filter that would hide one of its keys, and remove that.
+func (c *Cursor) askUnions() {
+	c.iter.AskUnions(c.m.unions.of(c.spans[0].Lo), func(union *packed.Union, err error) {
+		if errors.Is(err, packed.ErrFilter) {
+			c.read.Denied(err)
 		}
-	}
-	return nil
+		c.m.unions.discard(union, err)
+	})
 }

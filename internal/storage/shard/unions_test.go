@@ -50,9 +50,14 @@ func (r *rig) requireFound(below int, stored func(n int) bool) {
 }
 
 func (r *rig) checkUnions() (denied error) {
-	c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+	c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex(), Denied: func(err error) { denied = err }})
 	require.NoError(r.t, err)
-	require.NoError(r.t, c.CheckUnions(context.Background(), func(err error) { denied = err }))
+	batches := c.Batches(r.layout(), false)
+	for more := true; more; {
+		batch, _, err := batches.Next(context.Background())
+		require.NoError(r.t, err)
+		more = batch != nil
+	}
 	require.NoError(r.t, c.Close())
 	return denied
 }

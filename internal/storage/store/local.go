@@ -115,13 +115,6 @@ func (s *Store) CountLocal(ctx context.Context, scan LocalScan) (keys int64, err
 	return keys, err
 }
 
-// CheckUnions tells scan.Denied of this node's union filters that would hide a key of the index.
-func (s *Store) CheckUnions(ctx context.Context, scan LocalScan) error {
-	return s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
-		return cursor.CheckUnions(ctx, scan.Denied)
-	})
-}
-
 // HashStored hashes this node's replica of an index without decoding it. Replicas with the same hash read the same.
 func (s *Store) HashStored(ctx context.Context, scan LocalScan) (hash uint64, err error) {
 	err = s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
