@@ -4,8 +4,6 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"bulkhead/internal/data/columns"
 )
 
 // Pebble allocates each block that it reads, and keeps it in its cache. For one pass over a long run, that costs more
@@ -26,8 +24,8 @@ type RunFile struct {
 }
 
 const (
-	// leastInFile is the entries from which a run is worth opening its file.
-	leastInFile = 32 * columns.BatchLen
+	// leastInFile is the bytes of entries from which a run is worth opening its file.
+	leastInFile = 256 << 10
 	// longPass is the bytes that a place reads through the store, before it takes itself for part of a long pass.
 	longPass = 64 << 10
 )
@@ -38,6 +36,11 @@ func (it *Iter) ReadFiles(files Files) { it.files = files }
 // Intact reports whether none of its pages has been rewritten or deleted.
 func (r *Run) Intact() bool {
 	return r.Erased == 0 || r.Erased == r.Masks.Entries && r.Masks.PagesIntact
+}
+
+func (r *Run) worthItsFile() bool {
+	const leastEntry = 16 // since the oldest heads lack Longest
+	return r.Entries*int64(max(r.Longest, leastEntry)) >= leastInFile && r.Intact()
 }
 
 // Holds reports whether a file has all that a run was written with. The id is not enough: a later merge may use that
@@ -68,7 +71,7 @@ func (p *place) pagesOf(run *Run) *pebble.Iterator {
 	if p.files != nil && p.fileOf != run && p.loaded >= longPass {
 		p.closeFile()
 		p.fileOf = run
-		if run.Entries >= leastInFile && run.Longest <= longPage && run.Intact() {
+		if run.worthItsFile() && run.Longest <= longPage {
 			p.file = p.files.Open(run)
 		}
 	}

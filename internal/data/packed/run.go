@@ -139,6 +139,11 @@ func (r *Run) Records() pebble.KeyRange {
 	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindMask+1, nil)}
 }
 
+// PagesAndFilters returns the stored keys of its records up to its head.
+func (r *Run) PagesAndFilters() pebble.KeyRange {
+	return pebble.KeyRange{Start: r.PagesFrom(nil), End: r.id.appendKey(nil, kindHead, nil)}
+}
+
 // PagesFrom returns the stored key at which its pages for a key, without its prefix, and all later ones begin.
 func (r *Run) PagesFrom(key []byte) []byte { return r.id.appendKey(nil, kindPage, key) }
 

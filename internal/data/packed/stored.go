@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/zeebo/xxh3"
 
@@ -18,7 +19,7 @@ import (
 // HashStored hashes all that decides what a snapshot reads of the index that it is within, and decodes no page.
 // Stores with the same hash read the same. Others may too, since each merges and collects by itself.
 //
-// fileOf returns the SST that is all of a run and nothing else, or nil. That is read past the store and its cache.
+// fileOf returns a file that Holds an Intact run, or nil. That is read past the store and its cache.
 func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf func(*Run) sstable.ReadableFile) (uint64, error) {
 	if it.sources = it.sources[:0]; it.Error() != nil {
 		return 0, it.Error()
@@ -53,13 +54,7 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 			}
 			return h.add(ctx, age, key[len(run.id):], value)
 		}
-		var err error
-		if f := fileOf(run); f != nil {
-			err = eachInFile(f, add)
-		} else {
-			err = it.eachRecord(run, add)
-		}
-		if err != nil {
+		if err := it.eachStored(run, fileOf, add); err != nil {
 			return 0, err
 		}
 	}
@@ -78,11 +73,28 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 	return h.Sum64(), it.Error()
 }
 
-func (it *Iter) eachRecord(run *Run, visit func(key, value []byte) error) error {
+// eachStored visits a run's records. Its head and those that follow may have changed, and so come from the store.
+func (it *Iter) eachStored(run *Run, fileOf func(*Run) sstable.ReadableFile, visit func(key, value []byte) error) error {
+	var file sstable.ReadableFile
+	if run.worthItsFile() {
+		file = fileOf(run)
+	}
+	unchanged := run.PagesAndFilters()
+	if file == nil {
+		return it.eachRecord(run, unchanged.Start, visit)
+	}
+	if err := eachInFile(file, unchanged, visit); err != nil {
+		return err
+	}
+	return it.eachRecord(run, unchanged.End, visit)
+}
+
+// eachRecord visits those of a run from a stored key on.
+func (it *Iter) eachRecord(run *Run, from []byte, visit func(key, value []byte) error) error {
 	if !it.openRecords() { // a reader needs none, if all runs are unpacked
 		return it.err
 	}
-	for more := it.records.SeekGE(run.Records().Start); more && bytes.HasPrefix(it.records.Key(), run.id[:]); more = it.records.Next() {
+	for more := it.records.SeekGE(from); more && bytes.HasPrefix(it.records.Key(), run.id[:]); more = it.records.Next() {
 		value, err := it.records.ValueAndErr()
 		if err = cmp.Or(err, visit(it.records.Key(), value)); err != nil {
 			return err
@@ -91,18 +103,21 @@ func (it *Iter) eachRecord(run *Run, visit func(key, value []byte) error) error 
 	return it.records.Error()
 }
 
-func eachInFile(f sstable.ReadableFile, visit func(key, value []byte) error) (err error) {
-	sst, err := openLone(f)
+func eachInFile(f sstable.ReadableFile, keys pebble.KeyRange, visit func(key, value []byte) error) (err error) {
+	options := &pebble.Options{Comparer: mvcc.Comparer, Merger: pebble.DefaultMerger}
+	bounds := &pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End}
+	iter, err := pebble.NewExternalIter(options, bounds, [][]sstable.ReadableFile{{f}})
 	if err != nil {
-		return err
+		_ = f.Close() // unless Pebble has
+		return corrupt(err)
 	}
-	defer func() { err = errors.Join(err, sst.Close()) }()
-	for key, value, ok := sst.Next(); ok; key, value, ok = sst.Next() {
-		if err := visit(key, value); err != nil {
-			return err
+	for more := iter.First(); more && err == nil; more = iter.Next() {
+		var value []byte
+		if value, err = iter.ValueAndErr(); err == nil {
+			err = visit(iter.Key(), value)
 		}
 	}
-	return sst.Err()
+	return corrupt(errors.Join(err, iter.Close()))
 }
 
 type recordHash struct {

@@ -31,37 +31,57 @@ func (m *Machine) readRuns(s *state, runs ...*packed.Run) (*packed.Iter, error) 
 func (f *runFiles) list(prefix []byte) {
 	area := indexOf(prefix).span(f.state.id).packed().stored()
 	levels, _ := f.m.db.SSTables(pebble.WithKeyRangeFilter(area.Start, area.End)) // without them, the store is read
-	// A file with one sequence number has one record under each key.
-	f.tables = slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
-		return t.Virtual || t.SmallestSeqNum != t.LargestSeqNum
-	})
+	f.tables = slices.Concat(levels...)
 	f.current = map[*packed.Run]bool{}
 	for _, run := range f.state.runsOf(string(prefix)) {
 		f.current[run] = true
 	}
 }
 
-// Open leaves any failure to the store, which will meet it too unless a compaction has replaced the file.
+// Open implements packed.Files.
 func (f *runFiles) Open(run *packed.Run) *packed.RunFile {
+	iter, path := f.find(run)
+	if iter == nil {
+		return nil
+	}
+	return &packed.RunFile{Iterator: iter, Failed: func(err error) { _ = f.m.report(path, err) }}
+}
+
+// find leaves any failure to the store, which will meet it too unless a compaction has replaced the file.
+func (f *runFiles) find(run *packed.Run) (_ *pebble.Iterator, path string) {
 	if f.current == nil {
 		f.list(run.Prefix())
 	}
-	lastPage, compare := run.PagesFrom(run.Last), f.m.options.Comparer.Compare
+	table := f.soleTable(run.PagesAndFilters())
+	// A file with one sequence number has one record under each key.
+	if table == nil || table.Virtual || table.SmallestSeqNum != table.LargestSeqNum || !f.current[run] {
+		return nil, ""
+	}
+	path = f.m.pathOf(*table)
+	iter, err := f.m.openExternal(path)
+	if err != nil {
+		return nil, ""
+	} else if !packed.Holds(iter, run) {
+		_ = iter.Close()
+		return nil, ""
+	}
+	return iter, path
+}
+
+// soleTable returns nil unless just one table reaches into a range. Another should have nothing there, but if it does,
+// CHECK TABLE must read what a statement would.
+func (f *runFiles) soleTable(keys pebble.KeyRange) (sole *pebble.SSTableInfo) {
+	compare := f.m.options.Comparer.Compare
 	for i := range f.tables {
 		table := &f.tables[i]
-		if compare(table.Smallest.UserKey, lastPage) > 0 || compare(table.Largest.UserKey, lastPage) < 0 || !f.current[run] {
+		if compare(table.Largest.UserKey, keys.Start) < 0 || compare(table.Smallest.UserKey, keys.End) >= 0 {
 			continue
+		} else if sole != nil {
+			return nil
 		}
-		path := f.m.pathOf(*table)
-		iter, err := f.m.openExternal(path)
-		if err != nil {
-			continue
-		} else if packed.Holds(iter, run) {
-			return &packed.RunFile{Iterator: iter, Failed: func(err error) { _ = f.m.report(path, err) }}
-		}
-		_ = iter.Close()
+		sole = table
 	}
-	return nil
+	return sole
 }
 
 func (m *Machine) openExternal(path string) (*pebble.Iterator, error) {

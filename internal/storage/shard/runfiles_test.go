@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -115,4 +116,27 @@ func TestAPassReportsDamageInARunsFile(t *testing.T) {
 	_, err = l.pass()
 	require.True(t, pebble.IsCorruptionError(err), err)
 	require.Positive(t, l.damage.Load())
+}
+
+// Every import that shares its table is stamped, by a record in a file of its own.
+func TestAStampedRunIsHashedPastTheCache(t *testing.T) {
+	l := newLongRun(t)
+	files := scratchFiles{m: l.Machine}
+	stamped := *l.lanes()[0][0]
+	require.NoError(t, files.addRecord(stamped.Restamp(stamped.Version())))
+	require.NoError(t, l.db.Ingest(t.Context(), files.paths))
+	before := l.Metrics().BlockCache.Size
+	c, err := l.Open(Read{Snapshot: l.snapshot(), Spans: wholeIndex()})
+	require.NoError(t, err)
+	_, err = c.HashStored(t.Context())
+	require.NoError(t, errors.Join(err, c.Close()))
+	require.Less(t, l.Metrics().BlockCache.Size-before, int64(100<<10))
+}
+
+func TestAPassMissesAPageThatTheStoreHasLost(t *testing.T) {
+	l := newLongRun(t)
+	run := l.lanes()[0][0]
+	require.NoError(t, errors.Join(l.db.Delete(run.PagesFrom(run.Last), nil), l.db.Flush()))
+	_, err := l.pass()
+	require.ErrorContains(t, err, "which are not the 40000 wanted")
 }

@@ -2,9 +2,7 @@ package shard
 
 import (
 	"context"
-	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"bulkhead/internal/base/direct"
@@ -16,37 +14,25 @@ import (
 func (c *Cursor) HashStored(ctx context.Context) (uint64, error) {
 	index := c.read.Spans[0]
 	c.iter.Within(index.Lo, index.Hi)
-	area := index.packed().stored()
-	levels, err := c.m.db.SSTables(pebble.WithKeyRangeFilter(area.Start, area.End))
-	if err != nil {
-		return 0, err
-	}
-	tables := slices.Concat(levels...)
-	hash, err := c.iter.HashStored(ctx, c.read.Snapshot, func(run *packed.Run) sstable.ReadableFile { return c.m.fileOf(ctx, run, tables) })
+	files := c.m.newRunFiles(c.state)
+	hash, err := c.iter.HashStored(ctx, c.read.Snapshot, func(run *packed.Run) sstable.ReadableFile {
+		return files.openDirect(ctx, run)
+	})
 	if fault.Is(err, fault.Corrupt) { // the store must meet the damage itself, to report it
 		return c.iter.HashStored(ctx, c.read.Snapshot, func(*packed.Run) sstable.ReadableFile { return nil })
 	}
 	return hash, err
 }
 
-// fileOf opens the file that a run was stored as, if nothing has changed or joined that since.
-func (m *Machine) fileOf(ctx context.Context, run *packed.Run, tables []pebble.SSTableInfo) sstable.ReadableFile {
-	records, compare := run.Records(), m.options.Comparer.Compare
-	var own *pebble.SSTableInfo
-	for i, t := range tables {
-		if compare(t.Largest.UserKey, records.Start) < 0 || compare(t.Smallest.UserKey, records.End) >= 0 {
-			continue
-		} else if own != nil || t.Virtual || compare(t.Smallest.UserKey, records.Start) < 0 || compare(t.Largest.UserKey, records.End) >= 0 {
-			return nil
-		}
-		own = &tables[i]
-	}
-	if own == nil || run.Erased > 0 {
+// openDirect is Open for one who reads a file once, and so passes the page cache too.
+func (f *runFiles) openDirect(ctx context.Context, run *packed.Run) sstable.ReadableFile {
+	iter, path := f.find(run)
+	if iter == nil || iter.Close() != nil {
 		return nil
 	}
-	f, err := direct.Open(ctx, m.fs, m.pathOf(*own))
+	file, err := direct.Open(ctx, f.m.fs, path)
 	if err != nil {
 		return nil // a compaction has replaced it
 	}
-	return f
+	return file
 }
