@@ -94,3 +94,6 @@ That is 1.9 to 2.2 floors, against a goal of 1.5. On both fleets a later cluster
 Over the 270 million rows, the top customers took 2.7 s and the search for duplicate tracking numbers 9.6 s. [The season](season.md#on-a-fleet) failed there.
 
 Large machines have not been run. The question for them is how long a floor takes that fills their links, and how far the night is from that.
+
+A second question is what the kernel does for 6 s on a one-core machine, and how much of that the floor does too. Loopback has neither the tunnel nor the hypervisor's share.
+Six nodes of each size answer both, with a whole-system profile of the floor and of a night.
