@@ -97,3 +97,6 @@ Large machines have not been run. The question for them is how long a floor take
 
 A second question is what the kernel does for 6 s on a one-core machine, and how much of that the floor does too. Loopback has neither the tunnel nor the hypervisor's share.
 Six nodes of each size answer both, with a whole-system profile of the floor and of a night.
+
+Six machines cannot show the coordinator's core, the cost of a hundred peers, or the slowest of many machines. The question for 96, with a trace line for each step of each unit:
+in which seconds do machines idle, and which of those grow with the fleet?
