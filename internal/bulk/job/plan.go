@@ -52,7 +52,6 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	}
 	cutter := &plan.Cutter{Dialect: c.spec.Options.Dialect, Workers: c.participants.workers}
 	asked := false
-	var held []source.Object
 	readAhead := func(files int) {
 		if !asked && files >= readAheadFrom {
 			asked, c.ahead = true, c.startReadAhead(ctx, recipe)
@@ -64,14 +63,14 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() || slices.ContainsFunc(page.Objects, export.Wrote) {
 			return
 		}
-		if held = append(held, page.Objects...); page.Files < readAheadPerTask*c.participants.workers {
+		cutter.Listed(page.Objects)
+		if page.Files < readAheadPerTask*c.participants.workers {
 			return
 		}
 		if readAhead(page.Files); c.ahead != nil {
-			tasks, _ := cutter.Early(held) // the whole listing will give the same error
+			tasks, _ := cutter.Early(c.ahead.wanted()) // the whole listing will give the same error
 			c.ahead.add(tasks, false)
 		}
-		held = nil
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/base/wait"
@@ -18,6 +19,8 @@ const (
 	// readAheadPerTask is how many files a listing must have for each task that can run at once. With fewer the tasks
 	// are small, and in a fleet the calls for them take the coordinator's time from the listing.
 	readAheadPerTask = 12
+	// readAheadDepth is how many tasks are kept ready for each that can run at once. They must last until the next page.
+	readAheadDepth = 4
 	// tableWatch is how soon a migration during the listing is noticed, and so bounds the work that it wastes.
 	tableWatch = 100 * time.Millisecond
 )
@@ -26,7 +29,7 @@ const (
 // so a migration can get in meanwhile. Outputs are kept under the recipe's Encoding, and a migration that changes
 // it starts the reading again. The results count only if the job then claims a table with that very encoding.
 //
-// Its methods do nothing on a nil readAhead.
+// Its methods add and finish do nothing on a nil readAhead.
 type readAhead struct {
 	*coordinator
 	ctx     context.Context
@@ -45,6 +48,7 @@ type reading struct {
 	stop     context.CancelFunc
 	ended    chan struct{}
 	results  []plan.Result
+	done     atomic.Int64 // as many as those, for use before it has ended
 	err      error
 }
 
@@ -89,6 +93,7 @@ func (r *readAhead) follow(watch context.Context, recipe plan.Recipe) {
 		maybeBad := badInputWatch(recipe.Options)
 		pass.err = r.runTasks(ctx, r.orderFor(&recipe, 0), pass.feed, func(result plan.Result) error {
 			pass.results = append(pass.results, result)
+			pass.done.Add(1)
 			if maybeBad(result) {
 				return schedule.Drain // only the whole plan can tell which faults to believe
 			}
@@ -125,6 +130,17 @@ func (r *reading) add(tasks []plan.Task, last bool) {
 	if last {
 		close(r.feed)
 	}
+}
+
+// wanted is how many more tasks would keep the nodes busy.
+func (r *readAhead) wanted() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := len(r.tasks)
+	if r.reading != nil {
+		waiting -= int(r.reading.done.Load())
+	}
+	return readAheadDepth*r.participants.workers - waiting
 }
 
 // add brings more tasks, which are the last once the listing has ended.

@@ -32,7 +32,7 @@ func TestCompressedFilesMakeAsManyTasksAsTheirText(t *testing.T) {
 
 func TestTasksGrowWithTheFleetAndEndShort(t *testing.T) {
 	objects := night(80_000, ".csv", 1<<20)
-	few, many := cutAll(t, 33, objects), cutAll(t, 800, slices.Concat(objects, objects, objects))
+	few, many := cutAll(t, 33, objects), cutAll(t, 3200, night(240_000, ".csv", 12<<20))
 	require.LessOrEqual(t, few[0].Bytes(), int64(largestTask))
 	require.Greater(t, many[0].Bytes(), int64(3*largestTask))
 	require.True(t, !many[0].Short && many[len(many)-2].Short)
@@ -53,7 +53,8 @@ func TestEarlyTasksCoverEveryByteOnceInFileOrder(t *testing.T) {
 		}
 		cutter, pages, known := &Cutter{Workers: 4}, slices.Collect(slices.Chunk(listed, 50)), map[int]Task{}
 		for _, i := range r.Perm(len(pages))[:r.IntN(len(pages)+1)] {
-			early, err := cutter.Early(pages[i])
+			cutter.Listed(pages[i])
+			early, err := cutter.Early(r.IntN(3) * 30)
 			require.NoError(t, err)
 			for _, task := range early {
 				known[task.ID] = task
@@ -77,4 +78,19 @@ func TestEarlyTasksCoverEveryByteOnceInFileOrder(t *testing.T) {
 		}
 		require.Equal(t, len(objects), next)
 	}
+}
+
+func TestAQuickListingLeavesMostFilesToLargeTasks(t *testing.T) {
+	objects, cutter := night(19_200, ".csv", 2400<<10), &Cutter{Workers: 190}
+	wanted := 4 * cutter.Workers
+	for page := range slices.Chunk(objects, 1000) {
+		cutter.Listed(page)
+		early, err := cutter.Early(wanted)
+		require.NoError(t, err)
+		wanted -= len(early)
+	}
+	require.LessOrEqual(t, wanted, 0)
+	all, _, err := cutter.All(objects)
+	require.NoError(t, err)
+	require.Less(t, len(all), 18*cutter.Workers)
 }

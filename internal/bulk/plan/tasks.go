@@ -11,7 +11,9 @@ import (
 
 const (
 	smallestTask = 512 << 10
-	largestTask  = 8 << 20
+	largestTask  = 32 << 20
+	// largestEarlyTask is less, since the input may turn out to be much smaller than was guessed.
+	largestEarlyTask = 8 << 20
 	// Tasks may be larger by growthPerWorker, so that a coordinator's calls a second don't grow with the fleet.
 	growthPerWorker = 40 << 10
 	// tasksPerWorker keeps the last task short against the whole.
@@ -48,9 +50,9 @@ func (t Task) Bytes() (n int64) {
 	return n
 }
 
-// Size estimates the task's work, as a share of the largest that a small cluster gets.
+// Size estimates the task's work, as a share of the largest early one in a small cluster.
 func (t Task) Size() float64 {
-	return float64(max(t.Bytes()+int64(len(t.Pieces))*fileCost, smallestTask)) / largestTask
+	return float64(max(t.Bytes()+int64(len(t.Pieces))*fileCost, smallestTask)) / largestEarlyTask
 }
 
 // Cutter cuts files into tasks for a cluster that runs so many at once. It can begin while they are still being listed.
@@ -59,7 +61,8 @@ type Cutter struct {
 	Workers int
 
 	early  []Task
-	weight int64 // of the files that they were cut from
+	pages  [][]source.Object // that are listed and not yet cut
+	weight int64             // of all files that are listed
 	next   int
 }
 
@@ -71,18 +74,30 @@ func (c *Cutter) weigh(objects []source.Object) (total int64) {
 }
 
 // size picks the format.Weight of one task.
-func (c *Cutter) size(total int64) int64 {
+func (c *Cutter) size(total, largest int64) int64 {
 	workers := int64(max(c.Workers, 1))
-	return min(max(total/(tasksPerWorker*workers), smallestTask), max(largestTask, workers*growthPerWorker))
+	return min(max(total/(tasksPerWorker*workers), smallestTask), max(largest, workers*growthPerWorker))
 }
 
-// Early cuts one page of a listing. In a fleet its tasks are no smaller than short ones, or the calls for them would hold up the listing.
-func (c *Cutter) Early(page []source.Object) ([]Task, error) {
+// Listed takes one page of a listing that is under way.
+func (c *Cutter) Listed(page []source.Object) {
 	page = slices.SortedFunc(slices.Values(page), func(a, b source.Object) int { return strings.Compare(a.URL, b.URL) })
-	c.weight += c.weigh(page)
-	tasks, err := c.cut(page, max(c.size(c.weight*listingGrowth), int64(c.Workers)*growthPerWorker/shortBy))
+	c.pages, c.weight = append(c.pages, page), c.weight+c.weigh(page)
+}
+
+// Early cuts listed pages until it has as many tasks as are wanted. The rest wait for All, which knows what size suits.
+// In a fleet its tasks are no smaller than short ones, or the calls for them would hold up the listing.
+func (c *Cutter) Early(wanted int) (tasks []Task, _ error) {
+	size := max(c.size(c.weight*listingGrowth, largestEarlyTask), int64(c.Workers)*growthPerWorker/shortBy)
+	for ; len(c.pages) > 0 && len(tasks) < wanted; c.pages = c.pages[1:] {
+		more, err := c.cut(c.pages[0], size, 0)
+		if err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, more...)
+	}
 	c.early = append(c.early, tasks...)
-	return tasks, err
+	return tasks, nil
 }
 
 // All returns the tasks of a whole listing, in file order, and those of them that Early has not returned.
@@ -93,7 +108,7 @@ func (c *Cutter) All(objects []source.Object) (all, fresh []Task, err error) {
 		url := task.Pieces[0].Object.URL
 		beginning[url] = append(beginning[url], task)
 	}
-	size, from := c.size(c.weigh(objects)), 0
+	size, from := c.size(c.weigh(objects), largestTask), 0
 	for at := 0; at <= len(objects); {
 		var early []Task
 		if at < len(objects) {
@@ -103,7 +118,7 @@ func (c *Cutter) All(objects []source.Object) (all, fresh []Task, err error) {
 				continue
 			}
 		}
-		between, err := c.cut(objects[from:at], size)
+		between, err := c.cut(objects[from:at], size, c.weigh(objects[from:at])/shortShare)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -122,13 +137,13 @@ func (t Task) begins(objects []source.Object) bool {
 		slices.EqualFunc(t.Pieces, objects[:len(t.Pieces)], func(p format.Piece, o source.Object) bool { return p.Object == o })
 }
 
-func (c *Cutter) cut(objects []source.Object, size int64) (tasks []Task, err error) {
+// cut makes short tasks once the files that are left weigh shortFrom.
+func (c *Cutter) cut(objects []source.Object, size, shortFrom int64) (tasks []Task, err error) {
 	begin := func(short bool) {
 		tasks = append(tasks, Task{ID: c.next, Short: short})
 		c.next++
 	}
-	left := c.weigh(objects)
-	shortFrom, room := left/shortShare, int64(0) // room is what the last task has, if that holds whole files
+	left, room := c.weigh(objects), int64(0) // room is what the last task has, if that holds whole files
 	for _, object := range objects {
 		cost, short := format.Weight(object, c.Dialect)+fileCost, left <= shortFrom && size/shortBy >= smallestTask
 		left -= cost
