@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -138,4 +139,27 @@ func TestFlippedBitOnDiskIsNoticed(t *testing.T) {
 		require.True(t, fault.Is(err, fault.Corrupt), "byte %d: %v", at, err)
 		spilled[at] ^= 4
 	}
+}
+
+func TestAnInboxForwardsOnlyTheShardsThatItCollected(t *testing.T) {
+	o, want := fill(t, 1<<30)
+	owned, goOn := []int{1, 3}, func(int) error { return nil }
+	var network bytes.Buffer
+	require.NoError(t, o.Send(&network, []plan.OutputID{0, 1}, owned))
+	owner := NewInbox(&Budget{Limit: 1 << 30}, owned)
+	_, err := owner.Collect(&network, goOn)
+	require.NoError(t, err)
+
+	got := map[partition][]string{}
+	for _, shard := range allShards {
+		require.NoError(t, owner.Forward(&network, shard))
+		guest := NewInbox(&Budget{Limit: 1 << 30}, []int{shard})
+		_, err := guest.Collect(&network, goOn)
+		require.NoError(t, err)
+		lacking, err := guest.Deliver([]plan.OutputID{0, 2}, shard, collectInto(t, got))
+		require.NoError(t, err)
+		require.Equal(t, slices.Contains(owned, shard), len(lacking) == 1)
+		require.NoError(t, o.Deliver(lacking, []int{shard}, collectInto(t, got)))
+	}
+	require.Equal(t, want, got)
 }

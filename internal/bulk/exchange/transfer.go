@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 
 	"bulkhead/internal/base/pool"
@@ -25,41 +27,89 @@ var (
 	receivers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 4<<10) }} // a part that is larger passes it by
 )
 
-// Send is Deliver to another node.
-func (o *Outputs) Send(w io.Writer, ids []plan.OutputID, shards []int) error {
+// sender writes one transfer. Its bufio.Writer keeps the first error for Flush.
+type sender struct {
+	*bufio.Writer
+	codebooks map[*segments.Codebook]int
+}
+
+func newSender(w io.Writer) sender {
 	out := senders.Get().(*bufio.Writer)
 	out.Reset(w)
-	defer func() { out.Reset(nil); senders.Put(out) }()
-	// A bufio.Writer keeps its first error for Flush.
-	number := func(n uint64) { _, _ = out.Write(binary.AppendUvarint(out.AvailableBuffer(), n)) }
-	counted := func(b []byte) { number(uint64(len(b))); _, _ = out.Write(b) }
-	codebooks := map[*segments.Codebook]int{}
+	return sender{out, map[*segments.Codebook]int{}}
+}
+
+func (s sender) release() {
+	s.Reset(nil)
+	senders.Put(s.Writer)
+}
+
+func (s sender) number(n uint64) { _, _ = s.Write(binary.AppendUvarint(s.AvailableBuffer(), n)) }
+
+func (s sender) counted(b []byte) {
+	s.number(uint64(len(b)))
+	_, _ = s.Write(b)
+}
+
+func (s sender) beginOutput(id plan.OutputID, segments int) {
+	s.number(uint64(id))
+	s.number(uint64(segments))
+}
+
+func (s sender) beginSegment(stream int, codebook *segments.Codebook, frame []byte) {
+	s.number(uint64(stream))
+	if n, sent := s.codebooks[codebook]; sent {
+		s.number(uint64(n))
+	} else {
+		s.number(uint64(len(s.codebooks)))
+		s.counted(codebook.Bytes())
+		s.codebooks[codebook] = len(s.codebooks)
+	}
+	s.counted(frame)
+}
+
+// Send is Deliver to another node.
+func (o *Outputs) Send(w io.Writer, ids []plan.OutputID, shards []int) error {
+	out := newSender(w)
+	defer out.release()
 	var buffer []byte
 	for _, id := range ids {
 		blocks, err := o.output(id)
 		if err != nil {
 			return err
 		}
-		number(uint64(id))
-		number(uint64(len(blocks)))
+		out.beginOutput(id, len(blocks))
 		for _, b := range blocks {
-			number(uint64(b.stream))
-			if n, sent := codebooks[b.codebook]; sent {
-				number(uint64(n))
-			} else {
-				number(uint64(len(codebooks)))
-				counted(b.codebook.Bytes())
-				codebooks[b.codebook] = len(codebooks)
-			}
-			counted(b.frame)
+			out.beginSegment(b.stream, b.codebook, b.frame)
 			for _, shard := range shards {
 				data, err := o.part(b, shard, &buffer)
 				if err != nil {
 					return err
 				}
-				counted(data)
+				out.counted(data)
 				pool.SweepAfter(len(data))
 			}
+		}
+	}
+	return out.Flush()
+}
+
+// Forward sends all that the inbox has of one shard, as Send would.
+func (in *Inbox) Forward(w io.Writer, shard int) error {
+	if !slices.Contains(in.shards, shard) { // its outputs would seem to have nothing for that shard
+		return nil
+	}
+	in.mu.Lock()
+	outputs := maps.Clone(in.outputs)
+	in.mu.Unlock()
+	out := newSender(w)
+	defer out.release()
+	for id, all := range outputs {
+		entries := slices.DeleteFunc(slices.Clone(all), func(e Entries) bool { return e.Shard != shard })
+		out.beginOutput(id, len(entries))
+		for _, e := range entries {
+			out.beginSegment(e.Stream, e.Codebook, e.Frame)
+			out.counted(e.Data)
 		}
 	}
 	return out.Flush()

@@ -98,6 +98,7 @@ func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWo
 	}
 	req := worker.BuildRequest{
 		Order: o.order, Shard: work.shard, Owned: o.participants.owned[node.ID], Round: o.round,
+		Owner: o.participants.owners[work.shard],
 		Bytes: o.totals.Bytes, Longest: o.totals.Longest, Snapshot: o.snapshot, KeepsDraft: o.keepsDraft(work.shard), ShunsSlow: o.shunsSlow,
 	}
 	if _, has := o.briefed.Load(node.ID); !has {

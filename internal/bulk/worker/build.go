@@ -48,7 +48,8 @@ type builder struct {
 
 // build is step 4 of an import for one shard, and the reading back of step 6.
 func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err error) {
-	if _, err := s.manifest(req); err != nil {
+	sources, err := s.manifest(req)
+	if err != nil {
 		return built, err
 	}
 	claimed, err := s.claimedTable(ctx)
@@ -69,6 +70,9 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	s.building.Add(1)
 	defer s.building.Add(-1)
 	wave, leave := s.joinWave(req)
+	if req.Owner != s.Node && wave == nil {
+		wave, leave = s.collectFromOwner(ctx, req, len(sources))
+	}
 	defer leave()
 	b := s.newBuilder(ctx, req)
 	defer func() { b.close(built.Draft != 0) }()

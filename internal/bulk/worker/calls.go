@@ -79,8 +79,9 @@ type EncodeRequest struct {
 type BuildRequest struct {
 	Order
 	Shard int
-	// Owned is as in EncodeRequest.
+	// Owned is as in EncodeRequest. Owner is the node that has collected for this shard.
 	Owned []int
+	Owner placement.NodeID
 	// Manifest is an encoded []plan.Source. It is large, so it is left out for a node that is known to have this round's.
 	Manifest []byte
 	Round    int
@@ -212,6 +213,8 @@ type pullRequest struct {
 	Shards        []int
 	Outputs       []plan.OutputID
 	After         int
+	// Collected asks instead for what the worker has collected from the others, for one shard.
+	Collected bool `cbor:",omitempty"`
 }
 
 // draftRequest asks for the files that a dry run's DraftPass has built for a shard.

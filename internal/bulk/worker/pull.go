@@ -188,7 +188,9 @@ func (w *Worker) servePull(ctx context.Context, req pullRequest, out io.Writer) 
 	s.calls.Add(1)
 	w.mu.Unlock()
 	defer s.calls.Done()
-	if len(req.Outputs) == 0 {
+	if req.Collected {
+		return s.forward(out, req.Shards[0])
+	} else if len(req.Outputs) == 0 {
 		req.Outputs = s.outputs.Since(req.After)
 	}
 	return s.outputs.Send(out, req.Outputs, req.Shards)
