@@ -100,3 +100,5 @@ Six nodes of each size answer both, with a whole-system profile of the floor and
 
 Six machines cannot show the coordinator's core, the cost of a hundred peers, or the slowest of many machines. The question for 96, with a trace line for each step of each unit:
 in which seconds do machines idle, and which of those grow with the fleet?
+
+The next question for 96 machines is what each change that followed gains by itself: larger tasks, an earlier start, guests that ask the owner, and collecting on busy machines too.

@@ -64,9 +64,6 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 			return
 		}
 		cutter.Listed(page.Objects)
-		if page.Files < readAheadPerTask*c.participants.workers {
-			return
-		}
 		if readAhead(page.Files); c.ahead != nil {
 			tasks, _ := cutter.Early(c.ahead.wanted()) // the whole listing will give the same error
 			c.ahead.add(tasks, false)

@@ -16,9 +16,6 @@ import (
 const (
 	// readAheadFrom is the number of files from which listing and claiming take long enough to matter.
 	readAheadFrom = 500
-	// readAheadPerTask is how many files a listing must have for each task that can run at once. With fewer the tasks
-	// are small, and in a fleet the calls for them take the coordinator's time from the listing.
-	readAheadPerTask = 12
 	// readAheadDepth is how many tasks are kept ready for each that can run at once. They must last until the next page.
 	readAheadDepth = 4
 	// tableWatch is how soon a migration during the listing is noticed, and so bounds the work that it wastes.
