@@ -264,6 +264,11 @@ func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
 	require.Less(t, building.took-building.least, 2.3, "in virtual seconds")
 }
 
+func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {
+	encoding := meanOf(3, night{nodes: 399, shardsPerNode: 1, lapses: 0.03}, func(n *night) phase { return n.encode(t) })
+	require.Less(t, encoding.took-encoding.least, 0.9, "in virtual seconds")
+}
+
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
 func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {

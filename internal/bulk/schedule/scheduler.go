@@ -58,6 +58,8 @@ const (
 	// and than any unit that has finished: on a crowded machine the mean lags.
 	overdueSlack = time.Second
 	assumedMean  = 2 * time.Second
+	// A task that has run for less than leastTrail would end before a second attempt had its first bytes.
+	leastTrail = 250 * time.Millisecond
 )
 
 type unit struct {
@@ -394,7 +396,7 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 		if u.done || len(u.attempts) != 1 {
 			continue
 		}
-		if a := u.attempts[0]; a.since.Before(due) || s.node(a.node).Slow || s.hasLapsed(u, mean, now) {
+		if a := u.attempts[0]; a.since.Before(due) || s.node(a.node).Slow || s.hasLapsed(u, mean, now) || s.trails(u, now) {
 			ids = append(ids, id)
 		}
 	}
@@ -408,9 +410,17 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 // must then have slowed down. That is worth a second attempt sooner, but only if the second has another machine.
 func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 	n, age := s.node(u.attempts[0].node), now.Sub(u.attempts[0].since)
-	ownMachines := len(s.free) == len(s.order)
-	return ownMachines && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*handicap)
+	return s.onOwnMachines() && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*handicap)
 }
+
+// trails reports whether a task has taken longer than the fleet usually needs for one of its size. Unlike
+// a build, which sends copies, its second attempt costs only a machine that had nothing to do.
+func (s *Scheduler) trails(u *unit, now time.Time) bool {
+	isTask, usual := u.Hosts == nil && u.Owner == 0, s.forecast.pace.of(u.size())
+	return isTask && s.onOwnMachines() && usual > 0 && now.Sub(u.attempts[0].since) > max(usual, leastTrail)
+}
+
+func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }
 
 // again is the one rule for running a unit twice: an idle node takes the oldest that is overdue.
 func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
