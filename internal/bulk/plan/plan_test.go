@@ -36,7 +36,7 @@ func TestTasksGrowWithTheFleetAndEndShort(t *testing.T) {
 	require.LessOrEqual(t, few[0].Bytes(), int64(largestTask))
 	require.Greater(t, many[0].Bytes(), int64(3*largestTask))
 	require.True(t, !many[0].Short && many[len(many)-2].Short)
-	require.Less(t, many[len(many)-2].Bytes(), many[0].Bytes()/3)
+	require.Less(t, many[len(many)-2].Bytes(), many[0].Bytes()*2/5)
 }
 
 func TestEarlyTasksCoverEveryByteOnceInFileOrder(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	// A listing that is under way is taken to be so many times as large as it is so far.
 	listingGrowth = 4
 	// One part in shortShare of the input goes into tasks that are shortBy times smaller.
-	shortShare, shortBy = 6, 4
+	shortShare, shortBy = 12, 3
 	// fileCost weighs opening a file, in bytes read.
 	fileCost = 16 << 10
 )
