@@ -18,18 +18,20 @@ import (
 
 const (
 	// goodPull is the size of a pull that is well worth its call.
-	goodPull = 128 << 10
+	goodPull = 384 << 10
 	// smallPull is the size below which a call costs more than the memory for its bytes.
 	smallPull = 256 << 10
-	// leastRound keeps a few nodes from pulling after every task.
-	leastRound = 8 << 20
+	// leastRound keeps a few nodes from pulling after every task, and mostRound lets hundreds pull at all.
+	leastRound, mostRound = 8 << 20, 96 << 20
 	// spareShare is how much of its time a machine must have been idle for a round.
 	spareShare = 0.25
 )
 
-// collector fills a session's inbox from the other workers. While tasks run it does so in rounds, whenever this node's own outputs suggest
-// that the others have enough to send and its machine has had time to spare. On a machine that is busy with reading, the memory of
-// an inbox costs more than the overlap gains. Nothing depends on it: a build pulls whatever is lacking.
+// collector fills a session's inbox from the other workers. While tasks run it does so in rounds, whenever this
+// node's own outputs suggest that the others have enough to send. Nothing depends on it: a build pulls what is lacking.
+//
+// Among a few nodes a round also needs time to spare, or the memory of an inbox costs more than the overlap gains.
+// In a fleet a busy machine collects too. It then gets fewer tasks, which is cheaper than losing shards to guests.
 type collector struct {
 	*session
 	inbox *exchange.Inbox
@@ -75,7 +77,7 @@ func (c *collector) duringTask(peers []placement.NodeID) (ended func()) {
 }
 
 func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
-	width, round := make(chan struct{}, pullsAtOnce), max(int64(len(peers))*goodPull, leastRound)
+	width, round := make(chan struct{}, pullsAtOnce), min(max(int64(len(peers))*goodPull, leastRound), mostRound)
 	callAll := func(call func(context.Context, placement.NodeID)) {
 		// Each node begins after itself, so that few pairs dial each other at once.
 		for i, first := 1, slices.Index(peers, c.Node); i < len(peers) && !c.stopped.Load() && ctx.Err() == nil; i++ {
@@ -86,7 +88,8 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 			})
 		}
 	}
-	if round > leastRound { // in a fleet the handshakes take seconds, and the build should not begin with them
+	isFleet := round > leastRound
+	if isFleet { // its handshakes take seconds, and the build should not begin with them
 		callAll(func(ctx context.Context, id placement.NodeID) {
 			_, _ = c.collect(ctx, id, pullRequest{After: math.MaxInt32})
 		})
@@ -98,7 +101,8 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 			return
 		}
 		if sealed := c.outputs.Bytes(); sealed-last >= round {
-			if last = sealed; meter.idleShare() >= spareShare {
+			last = sealed
+			if isFleet || meter.idleShare() >= spareShare {
 				callAll(c.collectNew)
 			}
 		}

@@ -22,7 +22,7 @@ const (
 // The collector may be nil. Its entries last until leave is called.
 func (s *session) collectFromOwner(ctx context.Context, req BuildRequest, sources int) (_ *collector, leave func()) {
 	bytes := req.Bytes / int64(s.recipe.Table.Shards)
-	pays := sources >= manySources && bytes < int64(sources)*2*smallPull || testhook.On("guests-ask-owners")
+	pays := sources >= manySources && bytes < int64(sources)*smallPull/2 || testhook.On("guests-ask-owners")
 	if layout, _ := s.Catalog.Map(); !pays || !layout.Nodes[req.Owner].Prompt() {
 		return nil, func() {}
 	}
