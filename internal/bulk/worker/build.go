@@ -87,6 +87,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	} else if err != nil {
 		return built, err
 	}
+	testhook.Wait(ctx, "after-gather")
 	return b.finish(ctx, claimed)
 }
 

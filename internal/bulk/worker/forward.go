@@ -36,7 +36,8 @@ func (s *session) collectFromOwner(ctx context.Context, req BuildRequest, source
 }
 
 // forward is the owner's side of collectFromOwner.
-func (s *session) forward(out io.Writer, shard int) error {
+func (s *session) forward(ctx context.Context, out io.Writer, shard int) error {
+	testhook.Wait(ctx, "before-forward")
 	s.mu.Lock()
 	c := s.collector
 	s.mu.Unlock()

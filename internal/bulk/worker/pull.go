@@ -189,7 +189,7 @@ func (w *Worker) servePull(ctx context.Context, req pullRequest, out io.Writer) 
 	w.mu.Unlock()
 	defer s.calls.Done()
 	if req.Collected {
-		return s.forward(out, req.Shards[0])
+		return s.forward(ctx, out, req.Shards[0])
 	} else if len(req.Outputs) == 0 {
 		req.Outputs = s.outputs.Since(req.After)
 	}
