@@ -19,7 +19,20 @@ either stops that write or finds the new version and ends. A meta that goes back
 The first design had each shard adopt the version through its log, so that its replicas switch at one index. It was not built. Once the version is raised every member can read the new entries,
 so it is enough that an entry's effect follows from the entry alone. The price is that a change to an old command needs a new field.
 
-The test's second binary is this source with seven lines changed through the compiler's overlay, so the product has no switch for it. It adds a log command's field, a catalog field and a store format.
+## What follows the version
 
-**Left to the release that needs it.** Nothing in 0.6.0 has two formats, so the store's format byte, a snapshot's and `plan.Rules` have no gate yet. A newer minor version of etcd would raise its own storage version
+At first each writer was to ask for the version by hand. One forgotten question would have stopped every old member, and the store's format, a snapshot's and a job's rules asked nothing.
+
+| What | How it follows |
+|---|---|
+| A field of a record, command, job or plan | It has a `since` tag. Storing a value that sets it fails until the upgrade is finished. The walk by reflection runs only during an upgrade. |
+| The store's format, and a snapshot's | `compat.Steps` gives the one to write. A binary reads all up to its newest. |
+| A job's rules | They are those of the version at its submission, and travel in its recipe. So `upgrade finish` need not wait for jobs. |
+
+The active version is one number for the process. Passing it down would have reached every layer, for a fact that no two parts of a process may disagree on.
+A node that lags learns it from any record that has a later field, or it could not rewrite that record. Jobs, plans and filters are now decoded strictly too, since a skipped option would make other rows.
+
+The test's second binary is this source, changed through the compiler's overlay, so the product has no switch for it. It differs in all three rows above. Each release refills an emptied node of the other by snapshot.
+
+**Left to the release that needs it.** Nothing notices a new field that has no tag, except an old member's strict decoding. A newer minor version of etcd would raise its own storage version
 once all metas run it, and `meta/inspect.go` takes another one for damage. Such a release needs more work, or a full stop.

@@ -14,29 +14,44 @@ import (
 	"bulkhead/test/testcluster"
 )
 
+var (
+	isNext  = fmt.Sprint("versions.Active() > ", compat.Newest)
+	nextTag = fmt.Sprintf("`cbor:\"99,keyasint,omitempty\" since:\"%d\"`", compat.Newest+1)
+)
+
+const importCompat = "import (\nversions \"bulkhead/internal/base/compat\""
+
+// The next release sets its new field for this rate limit, and its new command for this value, without asking the version.
+const ungatedLimit, ungatedValue = "7777777", "ungated"
+
 // nextRelease is how the next release's source differs, in files of internal/. From its cluster version on it writes
-// a log command, a catalog field and a store that this release refuses.
+// a log command, a catalog field, a store and snapshots that this release refuses, and its imports have other rules.
 var nextRelease = []struct{ file, old, new string }{
 	{"base/compat/compat.go", fmt.Sprint("Newest Version = ", compat.Newest), fmt.Sprint("Newest Version = ", compat.Newest+1)},
-	{"storage/shard/command.go", "type Command struct {", "type Command struct {\nNext bool `cbor:\"99,keyasint,omitempty\"`"},
-	{"cluster/catalog/fence/settings.go", "type Settings struct {", "type Settings struct {\nNext bool `cbor:\",omitempty\"`"},
-	{"storage/shard/machine.go", "stored[0] != format:", "stored[0] != format && stored[0] != format+1:"},
-	{"storage/shard/machine.go", "func (m *Machine) checkFormat(", `
-		func (m *Machine) Raise() error { return m.db.Set(mvcc.Bare([]byte(formatKey)), []byte{format + 1}, pebble.NoSync) }
-		func (m *Machine) checkFormat(`},
-	{"storage/store/store.go", "encoded := p.Command.Encode()", fmt.Sprintf(`
-		if s.catalog.Version() > %d {
-			p.Command.Next = s.machine.Raise() == nil
+	{"storage/shard/format.go", "Steps[byte]{", fmt.Sprint("Steps[byte]{", compat.Newest+1, ": 99, ")},
+	{"storage/shard/format.go", "if newest :=", `println(what, "is of format", format[0]); if newest :=`},
+	{"storage/shard/snapshot.go", "pending := []byte{formats", `println("sending a snapshot from the next release"); pending := []byte{formats`},
+	{"bulk/plan/rules.go", "Steps[int]{", fmt.Sprint("Steps[int]{", compat.Newest+1, ": 99, ")},
+	{"bulk/plan/plan.go", "Encoding() uint64 {", `Encoding() uint64 { println("a job follows rules", r.Rules)`},
+	{"storage/shard/command.go", "import (", importCompat + "\ntext \"bytes\""},
+	{"storage/shard/command.go", "type Command struct {", "type Command struct {\nNext bool " + nextTag},
+	{"storage/shard/command.go", "// Encode returns", `
+		func (c Command) IsNext() bool { return ` + isNext + ` || text.Contains(c.Encode(), []byte("` + ungatedValue + `")) }
+		// Encode returns`},
+	{"storage/store/store.go", "if err := s.catalog.Permit(", `
+		if p.Command.Next = p.Command.IsNext(); p.Command.Next {
 			println("next release: a new command")
 		}
-		encoded := p.Command.Encode()`, compat.Newest)},
-	{"cluster/catalog/settings.go", "fence.ChangeSettings(tx, edit)", fmt.Sprintf(`
+		if err := s.catalog.Permit(`},
+	{"cluster/catalog/fence/settings.go", "type Settings struct {", "type Settings struct {\nNext bool " + nextTag},
+	{"cluster/catalog/settings.go", "import (", importCompat},
+	{"cluster/catalog/settings.go", "fence.ChangeSettings(tx, edit)", `
 		fence.ChangeSettings(tx, func(s *Settings) {
 			edit(s)
-			if s.Next = c.Version() > %d; s.Next {
+			if s.Next = ` + isNext + ` || s.RateLimit == ` + ungatedLimit + `; s.Next {
 				println("next release: a new field")
 			}
-		})`, compat.Newest)},
+		})`},
 }
 
 func buildNextRelease(t *testing.T) string {

@@ -25,6 +25,11 @@ type rolling struct {
 
 const nightRows = 3000
 
+var signsOfTheNext = []string{
+	"next release: a new command", "next release: a new field",
+	"the store is of format 99", "the snapshot is of format 99", "a job follows rules 99",
+}
+
 func (c *rolling) cli(args ...string) (string, error) {
 	out, err := exec.Command(testcluster.Binary(c.t), append(args, "--dir", c.Local.Dir())...).CombinedOutput()
 	return string(out), err
@@ -42,8 +47,18 @@ func (c *rolling) run(statement string) {
 	require.NoError(c.t, err)
 }
 
-// restart holds a night back by the rate limit until the member has been replaced.
-func (c *rolling) restart(name, binary string) {
+func (c *rolling) restart(name, binary string) { c.replace(name, binary, c.Stop) }
+
+func (c *rolling) replace(name, binary string, stop func(...string)) {
+	c.duringANight(func() {
+		stop(name)
+		c.Member(name).Binary = binary
+		c.Restart(name)
+	})
+}
+
+// duringANight holds the night back by the rate limit until the step is done.
+func (c *rolling) duringANight(step func()) {
 	night := []byte("id,tracking\n")
 	for id := c.rows; id < c.rows+nightRows; id++ {
 		night = fmt.Appendf(night, "%d,TR-%[1]d\n", id)
@@ -52,9 +67,7 @@ func (c *rolling) restart(name, binary string) {
 	load := fmt.Sprintf("IMPORT INTO test.parcels FROM '%s' WITH label = '%d'", c.WriteFile(fmt.Sprint(c.rows, ".csv"), night), c.rows)
 	c.run("SET GLOBAL bulk_rate_limit = 2000")
 	c.run(load + ", detached")
-	c.Stop(name)
-	c.Member(name).Binary = binary
-	c.Restart(name)
+	step()
 	c.run("SET GLOBAL bulk_rate_limit = DEFAULT")
 	c.run(load)
 	c.run(fmt.Sprintf("REPLACE INTO test.parcels VALUES (%d, 'TR-%[1]d')", c.rows-1))
@@ -80,25 +93,46 @@ func TestMembersAreUpgradedOneAtATimeAndCanGoBackUntilTheFinish(t *testing.T) {
 	c.run("CREATE TABLE test.parcels (id INT PRIMARY KEY, tracking VARCHAR(16) UNIQUE)")
 	c.says("no upgrade is under way", "upgrade", "finish")
 
-	for _, name := range []string{"meta-1", "node-1", "meta-2", "node-2", "meta-3"} {
+	c.run("CREATE TABLE test.filler (id INT PRIMARY KEY, text MEDIUMTEXT)")
+	for began := time.Now(); !strings.Contains(c.Log("node-1"), "the snapshot is of format"); {
+		require.Less(t, time.Since(began), 2*time.Minute, "the old release refills the new, once a log has been cut")
+		c.run("REPLACE INTO test.filler VALUES (1, REPEAT(UUID(), 40000))")
+		c.replace("node-1", next, c.Wipe)
+	}
+	for _, name := range []string{"meta-1", "meta-2", "node-2", "meta-3"} {
 		c.restart(name, next)
 	}
 	c.says("Still to upgrade: node 'node-3'.", "upgrade", "status")
 	c.says("cannot be finished until these run the new release: node 'node-3'", "upgrade", "finish")
+	c.replace("node-3", this, c.Wipe)
+	require.Contains(t, c.logs(), "sending a snapshot from the next release", "which refills the old")
 	c.restart("node-3", next)
 	c.says("Every member runs the new release", "upgrade", "status")
 	for _, name := range []string{"node-1", "meta-1"} {
 		c.restart(name, this)
 	}
 	c.says("cannot be finished until these run the new release: meta 'meta-1', node 'node-1'", "upgrade", "finish")
-	require.NotContains(t, c.logs(), "next release:")
+	for _, sign := range signsOfTheNext {
+		require.NotContains(t, c.logs(), sign)
+	}
 
 	c.restart("meta-1", next)
 	c.restart("node-1", next)
-	c.says(fmt.Sprint("The cluster is at version ", compat.Newest+1), "upgrade", "finish")
+	ungated := []string{"SET GLOBAL bulk_rate_limit = " + ungatedLimit, "REPLACE INTO test.parcels VALUES (0, '" + ungatedValue + "')"}
+	for _, statement := range ungated {
+		_, err := c.DB(1).Exec(statement)
+		require.ErrorContains(t, err, "run bulkhead upgrade finish first")
+	}
+	c.duringANight(func() { c.says(fmt.Sprint("The cluster is at version ", compat.Newest+1), "upgrade", "finish") })
+	require.NotContains(t, c.logs(), "rules 99", "the night keeps its rules")
+	for _, statement := range ungated {
+		c.run(statement)
+	}
+	c.replace("node-2", next, c.Wipe)
 	c.restart("node-2", next)
-	require.Contains(t, c.logs(), "next release: a new command")
-	require.Contains(t, c.logs(), "next release: a new field")
+	for _, sign := range signsOfTheNext {
+		require.Contains(t, c.logs(), sign)
+	}
 
 	for _, name := range []string{"node-3", "meta-3"} {
 		for _, spoil := range []func(...string){c.Stop, c.Wipe} { // its folder refuses the old release, or else the cluster

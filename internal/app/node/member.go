@@ -33,7 +33,7 @@ type process struct {
 	tls     *tls.Config
 	console *console.Server
 	tasks   *errgroup.Group
-	// raise labels the folder with the cluster's version.
+	// raise has the process follow the cluster's version, and labels the folder with it.
 	raise func(compat.Version) error
 }
 
@@ -61,7 +61,10 @@ func (m Member) run(ctx context.Context, role string, body func(context.Context,
 	slog.Info("starting", "role", role, "version", m.Version, "listen", m.Listen, "http", m.HTTP)
 	tasks, life := errgroup.WithContext(ctx)
 	p := process{tls: config, console: console.New(role, m.Version, password), tasks: tasks}
-	p.raise = func(version compat.Version) error { return datadir.Raise(m.Dir, role, m.Name, version) }
+	p.raise = func(version compat.Version) error {
+		compat.Reach(version)
+		return datadir.Raise(m.Dir, role, m.Name, version)
+	}
 	tasks.Go(func() error { return p.console.Serve(life, listener, pki.Public(config)) })
 	tasks.Go(func() error { return body(life, p) })
 	if err := tasks.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

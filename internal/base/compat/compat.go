@@ -5,8 +5,9 @@
 // Every member behaves as that version, so nothing is written that another member cannot read.
 //
 // A release that adds a command, a field or a format raises Newest and leaves Oldest at its predecessor's Newest.
-// It always reads the new thing, and writes it only once Catalog.Version allows. Replicas see that at different
-// moments, so what a log entry does must follow from the entry alone. test/upgrade builds such a release.
+// It always reads the new thing, and writes it only once Active allows: a field gets a tag that Permit goes by, and a
+// format or a rule another of its Steps. Replicas learn of a version at different moments, so what a log entry does
+// must follow from the entry alone. test/upgrade builds such a release.
 package compat
 
 import "bulkhead/internal/base/fault"

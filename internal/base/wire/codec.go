@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/base/compat"
 )
 
 var (
@@ -52,9 +54,23 @@ func Encode(mode cbor.UserBufferEncMode, head []byte, v any) ([]byte, error) {
 // Unmarshal decodes b into v. The result shares no memory with b.
 func Unmarshal(b []byte, v any) error { return decoding.Unmarshal(b, v) }
 
-// UnmarshalStrict is Unmarshal that refuses a field which v lacks. It is for log commands and catalog records.
+// UnmarshalStrict is Unmarshal that refuses a field which v lacks. It is for log commands, records and plans.
 // A member that skipped a field would apply a command differently from the others, or erase the field from a record.
-func UnmarshalStrict(b []byte, v any) error { return strictDecoding.Unmarshal(b, v) }
+func UnmarshalStrict(b []byte, v any) error {
+	if err := strictDecoding.Unmarshal(b, v); err != nil {
+		return err
+	}
+	compat.Observe(v)
+	return nil
+}
+
+// MarshalStrict is Marshal that refuses what some member's UnmarshalStrict might.
+func MarshalStrict(v any) ([]byte, error) {
+	if err := compat.Permit(v); err != nil {
+		return nil, err
+	}
+	return Marshal(v)
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {

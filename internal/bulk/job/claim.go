@@ -56,7 +56,7 @@ func (c *coordinator) isThrottled(p *plan.Plan) bool {
 }
 
 func (c *coordinator) savePlan(ctx context.Context, p *plan.Plan) error {
-	encoded, err := wire.Marshal(p)
+	encoded, err := wire.MarshalStrict(p)
 	if err != nil {
 		return err
 	}

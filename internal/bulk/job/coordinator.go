@@ -135,7 +135,7 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 
 func (c *coordinator) run(ctx context.Context) error {
 	testhook.Wait(ctx, "before-plan")
-	if err := wire.Unmarshal(c.job.Spec, &c.spec); err != nil {
+	if err := wire.UnmarshalStrict(c.job.Spec, &c.spec); err != nil {
 		return err
 	}
 	if c.spec.Restore != nil { // or its dry run

@@ -14,7 +14,7 @@ func rules() int {
 	if testhook.On("earlier-rules") {
 		return 0
 	}
-	return plan.Rules
+	return plan.Rules.Active()
 }
 
 // runOrBeginAgain runs a job that stages a load. If an earlier release has staged part of it by other rules,
@@ -50,7 +50,7 @@ func (c *coordinator) beginAgain(ctx context.Context, because string) error {
 }
 
 func (c *coordinator) mayBeginAgain() bool {
-	return c.spec.Rules != plan.Rules && c.job.Abandoned == nil
+	return c.spec.Rules != plan.FollowedRules(c.spec.Rules) && c.job.Abandoned == nil
 }
 
 // isAbandoned reports whether the job has begun again since it staged a draft.

@@ -154,7 +154,7 @@ func (r *restoring) fillTable(ctx context.Context, i int, entry backup.Entry) er
 		return err
 	}
 	part := catalog.Job{Kind: catalog.Import, Database: staged.Database, TableName: staged.Name, Source: r.spec.URL}
-	part, err = r.start(part, plan.Spec{URL: r.spec.URL, RestoreTable: &entry, Rules: plan.Rules}, func(part catalog.Job) (catalog.Job, bool, error) {
+	part, err = r.start(part, plan.Spec{URL: r.spec.URL, RestoreTable: &entry, Rules: plan.Rules.Active()}, func(part catalog.Job) (catalog.Job, bool, error) {
 		return r.Catalog.SubmitPart(ctx, r.hold, part)
 	})
 	for err == nil && !part.Ended() {

@@ -120,7 +120,7 @@ func fingerprints(spec plan.Spec, given map[string]string) (current, former stri
 	earlier := spec
 	earlier.Options.Dialect = spec.Options.Dialect.AsFormerlyDerived(given)
 	former = sum(earlier)
-	if spec.Options.Dialect.Exporter != format.MySQL || rules() != plan.Rules {
+	if spec.Options.Dialect.Exporter != format.MySQL || rules() == 0 {
 		return former, former, err
 	}
 	current = "0.5 " + sum(spec)
@@ -186,7 +186,7 @@ func onTable(job catalog.Job, t *schema.Table) catalog.Job {
 // complete makes a job ready for the catalog, with this node as its coordinator.
 func (s *Service) complete(job catalog.Job, spec plan.Spec) (_ catalog.Job, err error) {
 	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
-	job.Spec, err = wire.Marshal(spec)
+	job.Spec, err = wire.MarshalStrict(spec)
 	return job, err
 }
 

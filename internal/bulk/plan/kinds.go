@@ -125,7 +125,7 @@ func (k *AnyKind) UnmarshalCBOR(encoded []byte) error {
 		return fault.New(fault.Unsupported, "this release has no task of the kind %q", named.Name)
 	}
 	fields := reflect.New(kind)
-	if err := wire.Unmarshal(named.Fields, fields.Interface()); err != nil {
+	if err := wire.UnmarshalStrict(named.Fields, fields.Interface()); err != nil {
 		return err
 	}
 	k.Kind = fields.Elem().Interface().(Kind)

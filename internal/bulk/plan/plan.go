@@ -38,6 +38,7 @@ type Recipe struct {
 	Correction AnyKind
 
 	// These say how the input's values become rows.
+	Rules     int `cbor:",omitempty"`
 	Columns   []int
 	Transform *convert.Transform `cbor:",omitempty"`
 	Options   Options
@@ -64,7 +65,7 @@ type Recipe struct {
 func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	r := Recipe{Table: t, Options: spec.Options, TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: spec.KeepZeroID, Now: now, Removes: spec.Removes}
 	r.Input.Kind = ReadFiles{}
-	r.Secret = rand.Text()
+	r.Secret, r.Rules = rand.Text(), FollowedRules(spec.Rules)
 	if r.Removes != nil { // the input is held to the very condition that picks the stored rows
 		r.Now = time.UnixMicro(r.Removes.Now)
 	}

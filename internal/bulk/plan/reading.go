@@ -17,7 +17,7 @@ import (
 func (r *Recipe) Reading(typed bool) (uint64, error) {
 	dialect := r.Options.Dialect
 	dialect.IgnoreUnknownColumns = false
-	settings := map[string]any{"rules": Rules, "dialect": dialect, "zero id": r.KeepZeroID}
+	settings := map[string]any{"rules": FollowedRules(r.Rules), "dialect": dialect, "zero id": r.KeepZeroID}
 	// A column that is added at the end changes no key. A list of columns may, and so may columns that have moved.
 	if !slices.Equal(r.Columns, r.Table.Visible) || !slices.IsSorted(r.Columns) {
 		settings["columns"] = r.Columns

@@ -27,13 +27,10 @@ const MaxBadRows = 100_000
 // MaxDuplicates is how many duplicate keys a job lists. It counts them all, unless one shard has this many.
 const MaxDuplicates = 1000
 
-// Rules rises with each release that makes other rows of the same files, defaults or condition.
-const Rules = 3
-
 // Spec is a statement as it was submitted: all that a coordinator needs to plan it.
 type Spec struct {
 	LockWait time.Duration
-	// Rules are those of the release that took the statement.
+	// Rules are those of the cluster when it took the statement.
 	Rules int `cbor:",omitempty"`
 
 	// Change belongs to an index build, and the rest to an import.

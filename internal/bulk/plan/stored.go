@@ -27,7 +27,7 @@ type storedPlan struct {
 // One from before format 2 has no Origin: its hidden keys begin with the job's version.
 func Decode(encoded []byte) (*Plan, error) {
 	var stored storedPlan
-	if err := wire.Unmarshal(encoded, &stored); err != nil {
+	if err := wire.UnmarshalStrict(encoded, &stored); err != nil {
 		return nil, err
 	}
 	p := &stored.Plan
@@ -45,10 +45,10 @@ func Decode(encoded []byte) (*Plan, error) {
 func (s *storedPlan) decodeTasks() error {
 	switch s.Format {
 	case formatVersion:
-		return wire.Unmarshal(s.Tasks, &s.Plan.Tasks)
+		return wire.UnmarshalStrict(s.Tasks, &s.Plan.Tasks)
 	case 1:
 		var tasks [][]format.Piece
-		err := wire.Unmarshal(s.Tasks, &tasks)
+		err := wire.UnmarshalStrict(s.Tasks, &tasks)
 		for id, pieces := range tasks {
 			s.Plan.Tasks = append(s.Plan.Tasks, Task{ID: id, Pieces: pieces})
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/batch"
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
@@ -125,6 +126,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
 		return nil, err
 	}
+	compat.Reach(c.mirror.state.Load().Map.Version)
 	if noted == (fence.Witness{}) {
 		if err := untilReached(ctx, func() error { return c.consultNodes(ctx) }); err != nil {
 			return nil, err

@@ -9,8 +9,17 @@ import (
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
-// Version is the active cluster version, or an earlier one. A member may write whatever that version allows.
-func (c *Catalog) Version() compat.Version { return c.mirror.state.Load().Map.Version }
+// Permit is compat.Permit for what another node has sent, which may have heard of a later version.
+func (c *Catalog) Permit(ctx context.Context, value any) error {
+	if compat.Permit(value) == nil {
+		return nil
+	}
+	if err := c.refresh(ctx); err != nil {
+		return err
+	}
+	compat.Reach(c.mirror.state.Load().Map.Version)
+	return compat.Permit(value)
+}
 
 // FollowVersion calls raised with the active version, and with each later one, until ctx ends.
 // It is fault.Unsupported for one that this binary does not know.

@@ -38,7 +38,7 @@ func (f Filter) Want() []bool {
 // CompileFilter is what a node's store calls for a scan that carries an encoded Filter.
 func CompileFilter(encoded []byte) (shard.Keep, []columns.Constraint, error) {
 	var f Filter
-	if err := wire.Unmarshal(encoded, &f); err != nil {
+	if err := wire.UnmarshalStrict(encoded, &f); err != nil {
 		return nil, nil, err
 	}
 	e, err := newEvaluator(context.Background(), f)

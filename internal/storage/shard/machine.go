@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"bulkhead/internal/base/batch"
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -29,10 +28,6 @@ import (
 	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
 )
-
-// format is the version of the stored state, and of the commands that change it.
-// Format 1 had no runs, and format 2 no loads that delete.
-const format = 3
 
 // Config says where a Machine keeps its data.
 type Config struct {
@@ -163,26 +158,6 @@ func (m *Machine) Close() error { return m.db.Close() }
 
 // Metrics returns the store's own figures.
 func (m *Machine) Metrics() *pebble.Metrics { return m.db.Metrics() }
-
-func (m *Machine) checkFormat() error {
-	key := []byte(formatKey)
-	stored, err := m.get(key)
-	switch {
-	case err != nil:
-		return err
-	case stored == nil, len(stored) == 1 && stored[0] < format:
-		if stored != nil && stored[0] < firstWithOrigins {
-			err = m.eachStored(m.doubtOrigin)
-		}
-		if err != nil {
-			return err
-		}
-		return m.db.Set(mvcc.Bare(key), []byte{format}, pebble.Sync)
-	case len(stored) != 1 || stored[0] != format:
-		return fault.New(fault.Unsupported, "the store has format %d, and this binary knows only %d", stored, format)
-	}
-	return nil
-}
 
 // get returns a copy of a state key's value, or nil.
 func (m *Machine) get(userKey []byte) ([]byte, error) {

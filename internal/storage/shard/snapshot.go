@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
 )
@@ -65,7 +64,7 @@ func (m *Machine) Snapshot(shard int) (replica.Snapshot, error) {
 }
 
 func (s *snapshot) Write(w io.Writer) error {
-	pending := []byte{format}
+	pending := []byte{formats.Active()}
 	for i, iter := range s.parts {
 		for valid := iter.First(); valid; valid = iter.Next() {
 			value, err := iter.ValueAndErr()
@@ -136,10 +135,12 @@ func (m *Machine) Receive(shard int, index uint64, r io.Reader) (replica.Incomin
 }
 
 func (in *incoming) read(r *bufio.Reader) error {
-	if sent, err := r.ReadByte(); err != nil {
+	sent, err := r.ReadByte()
+	if err != nil {
 		return err
-	} else if sent != format {
-		return fault.New(fault.Unsupported, "the snapshot has format %d, and this binary knows only %d", sent, format)
+	}
+	if err := checkKnown("the snapshot", []byte{sent}); err != nil {
+		return err
 	}
 	applied := mvcc.Bare(stateKey(in.state.id, kindApplied))
 	for _, span := range snapshotSpans(in.state.id) {
@@ -163,7 +164,7 @@ func (in *incoming) read(r *bufio.Reader) error {
 			return err
 		}
 	}
-	_, err := io.Copy(io.Discard, r) // the sender's verdict comes with the end of the stream
+	_, err = io.Copy(io.Discard, r) // the sender's verdict comes with the end of the stream
 	return err
 }
 
@@ -236,7 +237,7 @@ func (in *incoming) Close() error { return in.files.remove() }
 // Drop implements replica.Machine. It installs a snapshot of nothing, and then
 // cuts the plain entries out of the files that they share with other shards.
 func (m *Machine) Drop(shard int) error {
-	in, err := m.Receive(shard, 0, bytes.NewReader([]byte{format, 0, 0, 0}))
+	in, err := m.Receive(shard, 0, bytes.NewReader([]byte{formats.Active(), 0, 0, 0}))
 	if err != nil {
 		return err
 	}

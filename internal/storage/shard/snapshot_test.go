@@ -76,7 +76,7 @@ func TestDroppedShardServesNothing(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	r := newRig(t)
-	require.NoError(t, r.db.Set(mvcc.Bare([]byte(formatKey)), []byte{format + 1}, pebble.Sync))
+	require.NoError(t, r.db.Set(mvcc.Bare([]byte(formatKey)), []byte{formats.Active() + 1}, pebble.Sync))
 	require.True(t, fault.Is(r.checkFormat(), fault.Unsupported))
 }
 

@@ -201,6 +201,9 @@ func (s *Store) enter() bool {
 
 // propose logs a command, again after each thing that blocks it has ended.
 func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Result, err error) {
+	if err := s.catalog.Permit(ctx, p.Command); err != nil {
+		return result, err
+	}
 	var files []replica.File
 	var writer mvcc.Timestamp
 	switch command := p.Command; {

@@ -136,7 +136,7 @@ func (tx *Tx) Decode(entry Entry, v any) { tx.Fail(Decode(entry, v)) }
 
 // Put sets a key to v, encoded.
 func (tx *Tx) Put(key string, v any) {
-	value, err := wire.Marshal(v)
+	value, err := wire.MarshalStrict(v)
 	tx.Fail(err)
 	tx.writes[Span{Key: key}] = value
 }

@@ -1,0 +1,10 @@
+package plan
+
+import "bulkhead/internal/base/compat"
+
+// Rules rise with each cluster version that makes other rows of the same files, defaults or condition. A job keeps
+// those that it was submitted under, so that nodes of two releases make the same rows.
+var Rules = compat.Steps[int]{5: 3}
+
+// FollowedRules returns the rules by which this binary runs a job that names some. It lacks those before compat.Oldest.
+func FollowedRules(named int) int { return max(named, Rules.At(compat.Oldest)) }
