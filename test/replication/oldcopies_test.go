@@ -204,7 +204,6 @@ func TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused(t *testing.T) 
 
 // cutPower kills nodes together, and empties what their machines kept in memory.
 func (c *cluster) cutPower(names ...string) {
-	c.Pause(names...)
 	c.Kill(names...)
 	for _, name := range names {
 		marks := volatile.Open(c.Member(name).DataDir)

@@ -207,9 +207,10 @@ func writeFile(t testing.TB, path string, content []byte) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 }
 
-// Kill ends members with SIGKILL.
+// Kill ends members with SIGKILL. All are paused first, so that none lives to see another's port close.
 func (c *Cluster) Kill(names ...string) {
 	c.t.Helper()
+	c.Pause(names...)
 	require.NoError(c.t, c.Local.Kill(c.members(names)...))
 }
 
