@@ -30,6 +30,7 @@ Each statement ran on MySQL, as a job, and in a transaction: 45 by hand, for eac
 The two ways always gave the same rows. Beside the differences in the [manual](../docs/local-files.md#differences-from-mysql), MySQL has two oddities at a file's very end that were not copied:
 it drops extra fields there with no warning, and keeps the last value's quotes if the escape is the quote.
 Files with other line breaks than the statement's made both systems take many rows for one value, or for the ignored header, so those are now refused.
+So are rows that end in CRLF, whose returns both stored. To strip those would differ from MySQL with no sign, and INTO OUTFILE leaves a value's own last return unescaped.
 One find was a fault: a last line of one empty field and a terminator was dropped as blank. It is now a row.
 
 ## In a transaction

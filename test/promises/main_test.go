@@ -74,6 +74,7 @@ func check(t *testing.T, c *cluster, seed uint64) {
 	for lane := range *lanes {
 		repeat(lane+1, playTable)
 	}
+	repeat(*lanes+1, playInvoices)
 	c.strikeUntil(t, end, rand.New(rand.NewPCG(seed, seed)), report)
 }
 
