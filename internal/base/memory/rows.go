@@ -22,6 +22,9 @@ var total atomic.Int64
 // SetTotal gives CheckRow the node's memory.
 func SetTotal(bytes int64) { total.Store(bytes) }
 
+// Total returns what SetTotal was given, or 0.
+func Total() int64 { return total.Load() }
+
 // LongestRow is the longest that CheckRow lets any statement have on a node with so much memory.
 func LongestRow(total int64) int64 { return total / rowShare }
 

@@ -114,7 +114,19 @@ type laneGroup struct {
 }
 
 // laneProber has an iterator for pages and one for filters, so that each can read ahead.
-type laneProber struct{ pages, filters *place }
+// They are made when first needed, and most lanes of small runs need neither.
+type laneProber struct {
+	pages, filters *place
+	store          *pebble.Iterator
+}
+
+// equip reports whether one of its places has an iterator.
+func (l laneProber) equip(p *place) bool {
+	if p.records == nil && p.err == nil {
+		p.records, p.err = l.store.Clone(pebble.CloneOptions{IterOptions: recordBounds()})
+	}
+	return p.err == nil
+}
 
 // sparseKeys is the entries of a lane for each key asked, from which it is faster to read only the filters that
 // are needed. Below it about a quarter are, and one long read costs less than so many short ones.
@@ -123,12 +135,10 @@ const sparseKeys = 4 * filterKeys
 // NewProber probes what it would read of the index from lo up to hi, and leaves it as it is.
 func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union, error)) (_ *Prober, err error) {
 	p := &Prober{prefix: lo[:codec.PrefixLen:codec.PrefixLen], unreadable: unreadable}
-	clone := func(bounds *pebble.IterOptions) *pebble.Iterator {
-		iter, failure := it.plain.Clone(pebble.CloneOptions{IterOptions: bounds})
-		err = errors.Join(err, failure)
-		return iter
-	}
-	if p.Plain = clone(&pebble.IterOptions{LowerBound: mvcc.Bare(lo), UpperBound: mvcc.Bare(hi)}); err != nil {
+	p.Plain, err = it.plain.Clone(pebble.CloneOptions{
+		IterOptions: &pebble.IterOptions{LowerBound: mvcc.Bare(lo), UpperBound: mvcc.Bare(hi)},
+	})
+	if err != nil {
 		return nil, err
 	}
 	group := func(union *Union, runs []*Run) {
@@ -137,7 +147,7 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 			g.asker = union.NewProber()
 		}
 		for _, lane := range Arrange(runs) {
-			g.lanes = append(g.lanes, laneProber{newPlace(lane, clone(recordBounds()), nil), newPlace(lane, clone(recordBounds()), nil)})
+			g.lanes = append(g.lanes, laneProber{newPlace(lane, nil, nil), newPlace(lane, nil, nil), p.Plain})
 		}
 		if len(runs) > 0 {
 			p.groups, p.lanes = append(p.groups, g), append(p.lanes, g.lanes...)
@@ -150,9 +160,6 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 		group(union, covered)
 	}
 	group(nil, rest)
-	if err != nil {
-		return nil, errors.Join(err, p.Close())
-	}
 	return p, nil
 }
 
@@ -227,10 +234,16 @@ func (l laneProber) appendShared(shared [][]byte, keys *Keys) [][]byte {
 			from = upTo(lane[run].First, 0)
 			continue
 		}
+		if lane[run].heldFilters() == nil && !l.equip(l.filters) {
+			break
+		}
 		filter, bound := l.filters.filter(lane[run], keys.key(from))
 		for to := upTo(bound, 1); from < to && l.filters.err == nil; from++ {
 			if len(filter) > 0 && !(mvcc.Filter{}).Has(filter, keys.Hashes[from]) {
 				continue
+			}
+			if !l.equip(l.pages) {
+				return shared
 			}
 			if l.pages.seekGE(keys.key(from), keys.Bare[from][codec.PrefixLen:]) {
 				shared = append(shared, keys.Bare[from])
@@ -250,6 +263,9 @@ func (l laneProber) appendShared(shared [][]byte, keys *Keys) [][]byte {
 
 // stopReadingAhead replaces an iterator of its own. Pebble takes seeks within 256 KiB for a scan, and reads all between them.
 func (p *place) stopReadingAhead() {
+	if p.records == nil {
+		return
+	}
 	fresh, err := p.records.Clone(pebble.CloneOptions{})
 	if err == nil {
 		err, p.records = p.records.Close(), fresh
@@ -291,6 +307,9 @@ func (p *place) mayHave(key []byte, hash uint64) bool {
 // filter returns the run's filter for key, or nil if it has none, and the last key that this covers. Both are valid until a seek.
 // An empty filter denies nothing.
 func (p *place) filter(r *Run, key []byte) (filter, bound []byte) {
+	if held := p.heldFiltersOf(r); held != nil {
+		return filterAmong(*held, r, key)
+	}
 	if p.err != nil {
 		return nil, r.Last
 	}

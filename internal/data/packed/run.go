@@ -69,6 +69,8 @@ type Run struct {
 	Masks Masks `cbor:"-"`
 	// unreadable is set for one that only stands in for others.
 	unreadable error
+	// filters is nil if they are never held in memory.
+	filters *filterSlot
 	// First and Last bound its keys, which lack their prefix.
 	First []byte `cbor:"1,keyasint"`
 	Last  []byte `cbor:"2,keyasint"`
@@ -194,7 +196,7 @@ func (r *Run) readNextRecord(iter *pebble.Iterator) error {
 
 // seekHead moves from any record of a run to its head, and reads that.
 func seekHead(iter *pebble.Iterator) (*Run, error) {
-	r := &Run{}
+	r := &Run{filters: new(filterSlot)}
 	copy(r.id[:], iter.Key())
 	if head := r.id.appendKey(nil, kindHead, nil); !iter.SeekGE(head) || !bytes.Equal(iter.Key(), head) {
 		return nil, cmp.Or(iter.Error(), damaged("run %x has no head", r.id))

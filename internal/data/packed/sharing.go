@@ -32,7 +32,7 @@ func (it *Iter) Sharing(ctx context.Context, candidates []*Run) (sharing []*Run,
 	if err != nil {
 		return nil, errors.Join(err, forPages.Close())
 	}
-	prober := laneProber{newPlace(nil, forPages, nil), newPlace(nil, forFilters, nil)}
+	prober := laneProber{pages: newPlace(nil, forPages, nil), filters: newPlace(nil, forFilters, nil)}
 	defer func() { err = errors.Join(err, prober.close()) }()
 	candidates = slices.Clone(candidates)
 	var keys Keys

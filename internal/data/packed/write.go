@@ -71,7 +71,10 @@ func NewStoreWriter(w objstorage.Writable, t Target) *Writer {
 	options := mvcc.WriterOptions()
 	options.BlockSize, options.Compression, options.FilterPolicy = mvcc.RunBlockSize, sstable.NoCompression, nil
 	return &Writer{
-		run:  Run{id: newRunID(t.Prefix, t.Version, t.File), Merged: t.merged, Versioned: t.versioned, Unpacked: t.unpacked},
+		run: Run{
+			id: newRunID(t.Prefix, t.Version, t.File), filters: new(filterSlot),
+			Merged: t.merged, Versioned: t.versioned, Unpacked: t.unpacked,
+		},
 		sst:  sstable.NewWriter(w, options),
 		page: pages.NewBuilder(t.Layout), filtered: t.Filtered, shards: t.Shards, bare: bytes.Clone(t.Prefix),
 	}

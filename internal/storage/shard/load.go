@@ -220,17 +220,24 @@ func (m *Machine) ingestLinks(inputs [][]string) ([]struct{}, error) {
 type scratchFiles struct {
 	m     *Machine
 	paths []string
+	// inMemory is set if they will probably not be ingested.
+	inMemory bool
 }
 
 func (s *scratchFiles) newPath() string {
-	path := s.m.fs.PathJoin(s.m.scratch, strconv.FormatUint(s.m.scratchFiles.Add(1), 10))
+	name := strconv.FormatUint(s.m.scratchFiles.Add(1), 10)
+	path := s.m.fs.PathJoin(s.m.scratch, name)
+	if s.inMemory {
+		path = inMemory + name
+	}
 	s.paths = append(s.paths, path)
 	return path
 }
 
 // createFile starts a file, which finishing syncs.
 func (s *scratchFiles) createFile() (objstorage.Writable, error) {
-	f, err := s.m.fs.Create(s.newPath(), vfs.WriteCategoryUnspecified)
+	path := s.newPath()
+	f, err := s.m.fsOf(path).Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -258,7 +265,7 @@ func (s *scratchFiles) addRecord(key, value []byte) error {
 // remove deletes those that Ingest has not.
 func (s *scratchFiles) remove() (err error) {
 	for _, path := range s.paths {
-		err = errors.Join(err, s.m.fs.RemoveAll(path))
+		err = errors.Join(err, s.m.fsOf(path).RemoveAll(path))
 	}
 	return err
 }

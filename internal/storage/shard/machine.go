@@ -62,6 +62,7 @@ type Machine struct {
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
+	memoryFS     vfs.FS
 	// sweepFailedAt is in Unix seconds.
 	sweepFailedAt atomic.Int64
 
@@ -140,7 +141,7 @@ func Open(c Config) (*Machine, error) {
 	fs := c.Options.FS
 	m := &Machine{
 		node: c.Node, db: db, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
-		now: c.Now, eraseAfter: c.EraseAfter,
+		now: c.Now, eraseAfter: c.EraseAfter, memoryFS: vfs.NewMem(),
 		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks

@@ -72,12 +72,18 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 	if len(rewrites) == 0 && len(o.runs) >= manyRuns {
 		m.tending.noteIdle(prefix, o.look)
 	}
+	var due []*packed.Run
 	for _, r := range rewrites {
+		due = append(due, r.due...)
+	}
+	var smallErr error
+	for _, r := range rewrites {
+		r.between = func() { smallErr = m.survey(s, prefix).mergeSmall(ctx, slices.Concat(due, r.made)) }
 		if ctx.Err() == nil {
 			err = errors.Join(err, r.run(ctx))
 		}
 	}
-	return err
+	return errors.Join(err, smallErr)
 }
 
 // prefixes lists the indexes that have runs.

@@ -15,7 +15,7 @@ const (
 	// nights is so rewritten twice, and leaves a read about 20 runs to look in at most.
 	fanIn = 8
 	// smallLoad is the entries below which a load is merged just to save its file.
-	smallLoad = 1 << 15
+	smallLoad = packed.SmallRun
 	// maxSettledLanes and maxRecentLanes bound the pages that a read opens.
 	maxSettledLanes, maxRecentLanes = 24, 16
 	// maxSmallCorrections bounds those of the small loads that have deletions.

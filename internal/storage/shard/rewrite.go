@@ -35,6 +35,8 @@ type rewrite struct {
 	// made are the runs that it has stored, and copied counts the keys.
 	made   []*packed.Run
 	copied int64
+	// between, unless nil, is called between two slices.
+	between func()
 }
 
 func (o *overview) newRewrite(due []*packed.Run, into output) *rewrite {
@@ -55,13 +57,17 @@ func (r *rewrite) run(ctx context.Context) error {
 		}
 		need += r.into.growth() * size / uint64(run.Entries) * uint64(run.Entries-run.Erased)
 	}
-	need += r.m.tending.begin(string(r.due[0].Prefix()), tended{room: need, made: r.into.made()})
-	for ; ; need = 0 {
+	prefix, own := string(r.due[0].Prefix()), tended{room: need, made: r.into.made()}
+	for need += r.m.tending.begin(prefix, own); ; need = 0 {
 		if err := r.checkRoom(need); err != nil {
 			return err
 		}
 		if over, err := r.step(ctx); over || err != nil {
 			return err
+		}
+		if r.between != nil && r.left.Lo != nil {
+			r.between()
+			r.m.tending.begin(prefix, own)
 		}
 	}
 }
@@ -109,11 +115,14 @@ func (r *rewrite) step(ctx context.Context) (over bool, err error) {
 	if gone {
 		return true, nil
 	}
-	files := scratchFiles{m: r.m}
+	files := scratchFiles{m: r.m, inMemory: r.isSmall()}
 	defer func() { err = errors.Join(err, files.remove()) }()
 	made, entries, next, err := r.copySlice(ctx, &files)
-	if err == nil && next != nil {
+	if err == nil && next != nil && !files.inMemory {
 		err = r.checkRoomForRest(files.paths[0], entries, next)
+	}
+	if err == nil && files.inMemory && len(files.paths) > 1 {
+		err = files.moveToDisk()
 	}
 	if err != nil {
 		return false, err
@@ -190,6 +199,9 @@ func (r *rewrite) store(paths []string, made []*packed.Run, erased int64) (liste
 	if now, gone := r.erased(); gone || now != erased {
 		return nil, nil
 	}
+	if r.isSmall() && len(paths) == 1 {
+		return func() error { return nil }, r.storeSmall(paths[0], made)
+	}
 	// Ingest is durable at once, so the safe point and the entries that erased what the copy lacks must be.
 	if err := r.m.Sync(); err != nil {
 		return nil, err
@@ -232,6 +244,9 @@ func (r *rewrite) remove(runs []*packed.Run) (err error) {
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
+	}
+	if r.isSmall() { // they are in memtables, or in files that are soon compacted
+		dead = nil
 	}
 	if err == nil {
 		s.runs, s.dead = s.runs.Without(gone...).With(unpacked...), append(s.dead, dead...)

@@ -11,7 +11,7 @@ import (
 
 // openStaged reads a load's file. It is a run, or plain if format 1 prepared it.
 func (m *Machine) openStaged(path string) (*packed.Iter, error) {
-	f, err := m.fs.Open(path)
+	f, err := m.fsOf(path).Open(path)
 	if err != nil {
 		return nil, err
 	}

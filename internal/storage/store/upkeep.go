@@ -19,6 +19,9 @@ import (
 // link what they meet. A round with nothing to do sends nothing and wakes no shard.
 const upkeepEvery = 3 * time.Second
 
+// mergeSmallEvery lets a few batches come in between.
+const mergeSmallEvery = time.Second
+
 // upkeep links loads that nobody has met, and collects garbage, on the shards that this node leads.
 func (s *Store) upkeep() {
 	ticker := time.NewTicker(upkeepEvery)
@@ -58,13 +61,14 @@ func (s *Store) startRewriting() {
 	const coresPerMerge, memoryPerMerge = 2, 64 << 20
 	for range max(min(s.cores/coresPerMerge, int(s.memory/memoryPerMerge), maxMerges), 1) {
 		s.users.Go(func() {
-			s.repeat("old loads could not be merged or unpacked", func(ctx context.Context) error {
+			s.repeat(upkeepEvery, "old loads could not be merged or unpacked", func(ctx context.Context) error {
 				return s.machine.RewriteRuns(ctx, shard.PickRewrites)
 			})
 		})
 	}
+	s.users.Go(func() { s.repeat(mergeSmallEvery, "small loads could not be merged", s.machine.MergeSmallRuns) })
 	s.users.Go(func() {
-		s.repeat("old loads could not be given a filter", func(ctx context.Context) error {
+		s.repeat(upkeepEvery, "old loads could not be given a filter", func(ctx context.Context) error {
 			return s.machine.UniteFilters(ctx, shard.LeastUnitedEntries, s.tablesUnderBuild()...)
 		})
 	})
@@ -84,8 +88,8 @@ func (s *Store) tablesUnderBuild() (tables []schema.TableID) {
 const maxMerges = 4
 
 // repeat runs rounds of bulk work until the store closes.
-func (s *Store) repeat(failure string, round func(context.Context) error) {
-	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, upkeepEvery); {
+func (s *Store) repeat(every time.Duration, failure string, round func(context.Context) error) {
+	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, every); {
 		if err := round(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn(failure+", which will be tried again", "error", err)
 			wait.Sleep(ctx, time.Minute)
