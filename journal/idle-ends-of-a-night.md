@@ -93,12 +93,4 @@ On another 24 machines, whose floor was 7.9 s, in this order:
 That is 1.9 to 2.2 floors, against a goal of 1.5. On both fleets a later cluster was faster than an earlier one, whichever binary it ran, so these runs show no gain beyond that.
 Over the 270 million rows, the top customers took 2.7 s and the search for duplicate tracking numbers 9.6 s. [The season](season.md#on-a-fleet) failed there.
 
-Large machines have not been run. The question for them is how long a floor takes that fills their links, and how far the night is from that.
-
-A second question is what the kernel does for 6 s on a one-core machine, and how much of that the floor does too. Loopback has neither the tunnel nor the hypervisor's share.
-Six nodes of each size answer both, with a whole-system profile of the floor and of a night.
-
-Six machines cannot show the coordinator's core, the cost of a hundred peers, or the slowest of many machines. The question for 96, with a trace line for each step of each unit:
-in which seconds do machines idle, and which of those grow with the fleet?
-
-The next question for 96 machines is what each change that followed gains by itself: larger tasks, an earlier start, guests that ask the owner, and collecting on busy machines too.
+[Six and 96 machines](a-night-on-96-machines.md) were traced next.
