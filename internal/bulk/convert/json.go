@@ -10,7 +10,7 @@ import (
 
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqljson"
 )
 
 // doubleDigits is how many digits a double always keeps.
@@ -21,7 +21,7 @@ const longestDouble = 2048
 
 // document is JSON, which is stored in MySQL's normal form.
 type document struct {
-	sqlexpr.Normalizer
+	sqljson.Normalizer
 	exact bool
 	// long holds the numbers of the last document that may have more than doubleDigits.
 	long [][]byte

@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqljson"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Addend converts the argument of SUM or AVG to a number.
@@ -142,8 +144,8 @@ type jsonCollector struct {
 }
 
 func (c *jsonCollector) add(ctx *sql.Context, values []any) error {
-	value := jsonOf(values[len(values)-1])
-	if c.size += sizeOf(value); !fits(ctx, "JSON aggregate", c.size) {
+	value := sqljson.ValueOf(values[len(values)-1])
+	if c.size += sqljson.SizeOf(value); !fits(ctx, "JSON aggregate", c.size) {
 		return fault.New(fault.BadInput, "Result of a JSON aggregate was larger than max_allowed_packet").WithCode(ErrPacketOverflow)
 	} else if len(values) == 1 {
 		c.cells = append(c.cells, value)
@@ -151,9 +153,9 @@ func (c *jsonCollector) add(ctx *sql.Context, values []any) error {
 	} else if values[0] == nil {
 		return errNullKey
 	}
-	key, err := stringOf(ctx, values[0])
+	key, err := sqlvalue.StringOf(ctx, values[0])
 	if old, ok := c.members[key]; ok {
-		c.size -= sizeOf(old)
+		c.size -= sqljson.SizeOf(old)
 	} else {
 		c.size += len(key)
 	}
@@ -218,7 +220,7 @@ func groupConcat(ctx *sql.Context, args []sql.Expression) (sql.Expression, error
 		order[i] = key.Type(ctx)
 	}
 	c := newCollection("group_concat", slices.Concat(args[:2], texts, keys), typ, func() collector {
-		return &concatenation{typ: typ, count: count, equal: equal, order: order, directions: roles[1+count:], limit: integerOf(nil, limit), seen: map[string]bool{}}
+		return &concatenation{typ: typ, count: count, equal: equal, order: order, directions: roles[1+count:], limit: sqlvalue.IntegerOf(nil, limit), seen: map[string]bool{}}
 	})
 	c.texts = texts
 	return c, err
@@ -255,7 +257,7 @@ func (c *concatenation) keep(p part) {
 	c.partBytes += cellBytes + len(p.text)
 	for _, key := range p.keys {
 		bytes, _ := key.([]byte)
-		c.partBytes += cellBytes + sizeOf(key) + len(bytes)
+		c.partBytes += cellBytes + sqljson.SizeOf(key) + len(bytes)
 	}
 }
 
@@ -269,7 +271,7 @@ func (c *concatenation) add(ctx *sql.Context, values []any) error {
 	}
 	var text, identity string
 	for i, value := range values[:c.count] {
-		piece, err := stringOf(ctx, value)
+		piece, err := sqlvalue.StringOf(ctx, value)
 		if err != nil {
 			return err
 		} else if text += piece; c.equal != nil {
@@ -297,7 +299,7 @@ func (c *concatenation) sort(ctx *sql.Context) (err error) {
 	slices.SortStableFunc(c.parts, func(a, b part) (side int) {
 		for i := 0; side == 0 && err == nil && i < len(c.order); i++ {
 			if a.keys[i] == nil || b.keys[i] == nil {
-				side = truth(a.keys[i] != nil) - truth(b.keys[i] != nil)
+				side = sqlvalue.Truth(a.keys[i] != nil) - sqlvalue.Truth(b.keys[i] != nil)
 			} else {
 				side, err = c.order[i].Compare(ctx, a.keys[i], b.keys[i])
 			}

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Arithmetic makes the operator op, which is + - * / % or div.
@@ -93,9 +95,9 @@ func (a *arithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		var x, y apd.BigInt
 		return a.onIntegers(bigOf(&x, left), bigOf(&y, right))
 	case a.typ == types.Float64:
-		return a.onDoubles(doubleOf(ctx, left), doubleOf(ctx, right))
+		return a.onDoubles(sqlvalue.DoubleOf(ctx, left), sqlvalue.DoubleOf(ctx, right))
 	default:
-		return a.onDecimals(decimalOf(ctx, left), decimalOf(ctx, right))
+		return a.onDecimals(sqlvalue.DecimalOf(ctx, left), sqlvalue.DecimalOf(ctx, right))
 	}
 }
 
@@ -103,11 +105,11 @@ func isZero(value any) bool {
 	if number, ok := value.(*apd.Decimal); ok {
 		return number.IsZero()
 	}
-	return doubleOf(nil, value) == 0
+	return sqlvalue.DoubleOf(nil, value) == 0
 }
 
 func bigOf(into *apd.BigInt, value any) *apd.BigInt {
-	bits, negative := bitsOf(nil, value)
+	bits, negative := sqlvalue.BitsOf(nil, value)
 	if negative {
 		return into.SetInt64(int64(bits))
 	}
@@ -132,11 +134,11 @@ func (a *arithmetic) onIntegers(x, y *apd.BigInt) (any, error) {
 	case a.typ == types.Int64 && result.IsInt64():
 		return result.Int64(), nil
 	case a.typ == types.Int64:
-		return nil, outOfRange("BIGINT", a)
+		return nil, sqlvalue.OutOfRange("BIGINT", a)
 	case result.IsUint64() || result.Sign() == 0:
 		return result.Uint64(), nil
 	default:
-		return nil, outOfRange("BIGINT UNSIGNED", a)
+		return nil, sqlvalue.OutOfRange("BIGINT UNSIGNED", a)
 	}
 }
 
@@ -154,7 +156,7 @@ func (a *arithmetic) onDoubles(x, y float64) (any, error) {
 		x /= y
 	}
 	if math.IsInf(x, 0) {
-		return nil, outOfRange("DOUBLE", a)
+		return nil, sqlvalue.OutOfRange("DOUBLE", a)
 	}
 	return x, nil
 }
@@ -179,7 +181,7 @@ func (a *arithmetic) onDecimals(x, y *apd.Decimal) (_ any, err error) {
 		result = Quotient(x, y)
 	default:
 		scale := int(max(-x.Exponent, -y.Exponent, 0))
-		dividend, divisor := signedDigits(padded(x, scale)), signedDigits(padded(y, scale))
+		dividend, divisor := signedDigits(sqlvalue.Padded(x, scale)), signedDigits(sqlvalue.Padded(y, scale))
 		if a.Op == "div" {
 			return a.onIntegers(dividend, divisor)
 		}
@@ -187,9 +189,9 @@ func (a *arithmetic) onDecimals(x, y *apd.Decimal) (_ any, err error) {
 	}
 	room := mostDigits - wholeGroups(int(result.NumDigits())+int(result.Exponent))
 	if err != nil || room < 0 {
-		return nil, outOfRange("DECIMAL", a)
+		return nil, sqlvalue.OutOfRange("DECIMAL", a)
 	}
-	return toScale(result, min(max(int(-result.Exponent), int(a.typ.(sql.DecimalType).Scale())), room), apd.RoundDown), nil
+	return sqlvalue.ToScale(result, min(max(int(-result.Exponent), int(a.typ.(sql.DecimalType).Scale())), room), apd.RoundDown), nil
 }
 
 func signedDigits(number *apd.Decimal) *apd.BigInt {
@@ -203,8 +205,8 @@ func signedDigits(number *apd.Decimal) *apd.BigInt {
 func Quotient(x, y *apd.Decimal) *apd.Decimal {
 	left, right := int(max(-x.Exponent, 0)), int(max(-y.Exponent, 0))
 	scale := QuotientScale(left, right)
-	dividend := signedDigits(padded(x, scale+right))
-	return toScale(apd.NewWithBigInt(dividend.Quo(dividend, signedDigits(padded(y, right))), int32(-scale)), scale, apd.RoundDown)
+	dividend := signedDigits(sqlvalue.Padded(x, scale+right))
+	return sqlvalue.ToScale(apd.NewWithBigInt(dividend.Quo(dividend, signedDigits(sqlvalue.Padded(y, right))), int32(-scale)), scale, apd.RoundDown)
 }
 
 // QuotientScale is how many places Quotient gives, for a dividend and a divisor with so many.
@@ -221,7 +223,7 @@ func negate(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if isWhole(typ) {
 		typ = types.Int64
 		if value, ok := constant(ctx, e); ok {
-			if bits, negative := bitsOf(nil, value); bits > 1<<63 || negative {
+			if bits, negative := sqlvalue.BitsOf(nil, value); bits > 1<<63 || negative {
 				typ = Fixed(0)
 			}
 		}

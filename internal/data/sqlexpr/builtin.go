@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // builtin defines a function. The engine still counts its arguments.
@@ -75,7 +77,7 @@ func operator(format string, typ sql.Type, run body, operands ...sql.Expression)
 			return int64(result), nil
 		case float64:
 			if math.IsInf(result, 0) {
-				return nil, outOfRange("DOUBLE", c)
+				return nil, sqlvalue.OutOfRange("DOUBLE", c)
 			} else if math.IsNaN(result) {
 				return nil, nil
 			}
@@ -116,9 +118,9 @@ type arguments struct {
 }
 
 func (a *arguments) has(i int) bool             { return i < len(a.values) }
-func (a *arguments) double(i int) float64       { return doubleOf(a.ctx, a.values[i]) }
-func (a *arguments) decimal(i int) *apd.Decimal { return decimalOf(a.ctx, a.values[i]) }
-func (a *arguments) integer(i int) int          { return integerOf(a.ctx, a.values[i]) }
+func (a *arguments) double(i int) float64       { return sqlvalue.DoubleOf(a.ctx, a.values[i]) }
+func (a *arguments) decimal(i int) *apd.Decimal { return sqlvalue.DecimalOf(a.ctx, a.values[i]) }
+func (a *arguments) integer(i int) int          { return sqlvalue.IntegerOf(a.ctx, a.values[i]) }
 
 func (a *arguments) integerOr(i, otherwise int) int {
 	if !a.has(i) {
@@ -129,7 +131,7 @@ func (a *arguments) integerOr(i, otherwise int) int {
 
 // text reads an argument that asText converted.
 func (a *arguments) text(i int) string {
-	if text, err := stringOf(a.ctx, a.values[i]); err == nil {
+	if text, err := sqlvalue.StringOf(a.ctx, a.values[i]); err == nil {
 		return text
 	}
 	return fmt.Sprint(a.values[i])
@@ -137,7 +139,7 @@ func (a *arguments) text(i int) string {
 
 // instant reads an argument that asInstant converted.
 func (a *arguments) instant(i int) time.Time {
-	at, _, _ := readInstant(a.ctx, a.values[i])
+	at, _, _ := sqlvalue.ReadInstant(a.ctx, a.values[i])
 	return at
 }
 
@@ -151,13 +153,13 @@ func (a *arguments) undated() bool {
 
 // duration reads an argument that asDuration converted.
 func (a *arguments) duration(i int) time.Duration {
-	d, _ := durationOf(a.ctx, a.values[i])
+	d, _ := sqlvalue.DurationOf(a.ctx, a.values[i])
 	return d
 }
 
 // exactly returns a number in the result's type, which is an integer or a DECIMAL.
 func (a *arguments) exactly(number *apd.Decimal) any {
-	number = padded(number, 0)
+	number = sqlvalue.Padded(number, 0)
 	switch digits := signedDigits(number); {
 	case types.IsDecimal(a.call.typ):
 		return number
@@ -166,7 +168,7 @@ func (a *arguments) exactly(number *apd.Decimal) any {
 	case a.call.typ == types.Int64 && digits.IsInt64():
 		return digits.Int64()
 	default:
-		return outOfRange("BIGINT", a.call)
+		return sqlvalue.OutOfRange("BIGINT", a.call)
 	}
 }
 
@@ -182,7 +184,7 @@ func (a *arguments) fits(count, each int) bool {
 
 // wrongValue gives NULL for a first argument that the function cannot read, with the warning that strict mode refuses.
 func (a *arguments) wrongValue() any {
-	a.ctx.Warn(mysql.ErrWrongValueForType, "Incorrect value: '%.128v' for function %s", scalar(a.values[0]), a.call.name)
+	a.ctx.Warn(mysql.ErrWrongValueForType, "Incorrect value: '%.128v' for function %s", sqlvalue.Scalar(a.values[0]), a.call.name)
 	return nil
 }
 
@@ -196,7 +198,7 @@ func fits(ctx *sql.Context, function string, size int) bool {
 		return true
 	}
 	_, setting, _ := sql.SystemVariables.GetGlobal("max_allowed_packet")
-	limit := integerOf(nil, setting)
+	limit := sqlvalue.IntegerOf(nil, setting)
 	if size > limit {
 		ctx.Warn(ErrPacketOverflow, "Result of %s() was larger than max_allowed_packet (%d) - truncated", function, limit)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // TypeName gives a type's name in lower case, and for REAL that of the type that sql_mode has it stand for.
@@ -42,7 +43,7 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 		if digits == nil {
 			return otherwise
 		}
-		return atoi(string(digits.Val))
+		return sqlvalue.Atoi(string(digits.Val))
 	}
 	format := "convert(%s, " + sqlparser.String(to) + ")"
 	kind := TypeName(ctx, to.Type)
@@ -62,7 +63,7 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 	case "float":
 		return operator(format, types.Float32, func(a *arguments) any {
 			if math.Abs(a.double(0)) > math.MaxFloat32 {
-				return outOfRange("DOUBLE", a.call)
+				return sqlvalue.OutOfRange("DOUBLE", a.call)
 			}
 			return float32(a.double(0))
 		}, asReadable(ctx, e)), nil
@@ -74,17 +75,17 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 		}
 		return castToString(ctx, format, e, kind == "binary" || strings.EqualFold(to.Charset, "binary"), size(to.Length, -1)), nil
 	case "date":
-		return operator(format, types.Date, func(a *arguments) any { return midnight(a.instant(0)) }, asInstant(ctx, e)), nil
+		return operator(format, types.Date, func(a *arguments) any { return sqlvalue.Midnight(a.instant(0)) }, asInstant(ctx, e)), nil
 	case "datetime":
-		scale := min(size(to.Length, 0), microDigits)
+		scale := min(size(to.Length, 0), sqlvalue.MicroDigits)
 		return operator(format, datetime(scale), func(a *arguments) any {
-			if at := a.instant(0).Round(lastDigit(scale)).UTC(); inCalendar(at) {
+			if at := a.instant(0).Round(sqlvalue.LastDigit(scale)).UTC(); sqlvalue.InCalendar(at) {
 				return at
 			}
 			return nil
 		}, asInstant(ctx, e)), nil
 	case "time":
-		c := roundTime(asLabel(ctx, e), min(size(to.Length, 0), microDigits))
+		c := roundTime(asLabel(ctx, e), min(size(to.Length, 0), sqlvalue.MicroDigits))
 		c.hidden, c.format = false, format
 		return c, nil
 	case "year":
@@ -98,8 +99,8 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 
 // castToInteger keeps the bits of an integer, or of text. A fraction that is too large becomes the largest integer.
 func castToInteger(ctx *sql.Context, value any, unsigned bool) any {
-	bits, negative := bitsOf(ctx, value)
-	switch scalar(value).(type) {
+	bits, negative := sqlvalue.BitsOf(ctx, value)
+	switch sqlvalue.Scalar(value).(type) {
 	case float64:
 		if !negative {
 			bits = min(bits, math.MaxInt64)
@@ -121,9 +122,9 @@ func castToDecimal(format string, e sql.Expression, precision, scale int) (sql.E
 	if err != nil {
 		return nil, err
 	}
-	largest := new(apd.BigInt).Sub(tenTo(precision), apd.NewBigInt(1))
+	largest := new(apd.BigInt).Sub(sqlvalue.TenTo(precision), apd.NewBigInt(1))
 	return operator(format, typ, func(a *arguments) any {
-		number := toScale(a.decimal(0), scale, apd.RoundHalfUp)
+		number := sqlvalue.ToScale(a.decimal(0), scale, apd.RoundHalfUp)
 		if number.Coeff.Cmp(largest) <= 0 {
 			return number
 		}
@@ -169,14 +170,14 @@ func castToYear(a *arguments) any {
 	if isTemporal(a.call.args[0].Type(a.ctx)) {
 		return int16(a.instant(0).Year())
 	}
-	text, isText := scalar(a.values[0]).(string)
+	text, isText := sqlvalue.Scalar(a.values[0]).(string)
 	switch year := a.integer(0); {
-	case isText && integerPrefix.FindStringSubmatch(text)[1] == "":
+	case isText && sqlvalue.IntegerPrefix.FindStringSubmatch(text)[1] == "":
 		return nil
 	case year == 0 && !isText || year > 1900 && year <= 2155:
 		return int16(year)
 	case year >= 0 && year < 100:
-		return int16(fullYear(year))
+		return int16(sqlvalue.FullYear(year))
 	default:
 		return nil
 	}

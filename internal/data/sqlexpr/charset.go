@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // All that reads a text takes it for UTF-8. So text in another character set serves only as bytes, or if it is ASCII.
@@ -71,7 +72,7 @@ func encodedIn(ctx *sql.Context, e sql.Expression, set string) sql.Expression {
 		return e
 	}
 	c := wrap(foreignText, e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		if !isASCII(text) || slices.Contains(unlikeASCII, set) {
 			return nil, fault.NotSupported("the use of %s text that is not ASCII, other than as bytes,", set)
 		}
@@ -95,7 +96,7 @@ func decoded(e sql.Expression) sql.Expression {
 		return e
 	}
 	return wrap("decoded", c.args[0], types.LongText, func(ctx *sql.Context, value any) (any, error) {
-		encoded, err := stringOf(ctx, value)
+		encoded, err := sqlvalue.StringOf(ctx, value)
 		text, valid := encoder.Decode([]byte(encoded))
 		if valid {
 			return string(text), err
@@ -130,7 +131,7 @@ func foreignBytes(_ *sql.Context, e sql.Expression) sql.Expression {
 		return e
 	}
 	return wrap("foreign bytes", c.args[0], types.LongBlob, func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		return []byte(text), err
 	})
 }
@@ -138,7 +139,7 @@ func foreignBytes(_ *sql.Context, e sql.Expression) sql.Expression {
 // onlyASCII refuses the text that a CAST to a foreign set would change.
 func onlyASCII(e sql.Expression, set string) sql.Expression {
 	return wrap("only ascii", e, types.LongText, func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		if !isASCII(text) {
 			return nil, fault.NotSupported("CAST to %s of text that is not ASCII", set)
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // columnCoercibility is the rank of a column's collation. A COLLATE clause has a lower one, and a constant a higher.
@@ -33,13 +33,6 @@ func collationOf(ctx *sql.Context, operands ...sql.Expression) string {
 		return order + schema.OldWeights
 	}
 	return order
-}
-
-var neutralCollation = regexp.MustCompile(`(?i)^utf8(mb[34])?_(bin|(general|general_mysql500|tolower|unicode|unicode_520)_ci|0900_\w+)$`)
-
-// ofLanguage tells the name of a collation that has contractions or expansions of its own, which the engine lacks.
-func ofLanguage(name string) bool {
-	return strings.HasPrefix(strings.ToLower(name), "utf8") && !neutralCollation.MatchString(name)
 }
 
 // orderOf returns a collation's name for codec.OrderKey, or "" if that has none.
@@ -168,7 +161,7 @@ func collated(ctx *sql.Context, e sql.Expression, collation string, use purpose)
 
 func collationKey(e sql.Expression, collation string) sql.Expression {
 	return wrap(collation, e, types.LongBlob, func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		return string(codec.OrderKey(collation, []byte(text))), err
 	})
 }
@@ -192,7 +185,7 @@ func (o orderedText) Compare(ctx context.Context, a, b any) (int, error) {
 	if hasNull, order := types.CompareNulls(a, b); hasNull {
 		return order, nil
 	}
-	x, xErr := stringOf(ctx, a)
-	y, yErr := stringOf(ctx, b)
+	x, xErr := sqlvalue.StringOf(ctx, a)
+	y, yErr := sqlvalue.StringOf(ctx, b)
 	return bytes.Compare(codec.OrderKey(o.collation, []byte(x)), codec.OrderKey(o.collation, []byte(y))), errors.Join(xErr, yErr)
 }

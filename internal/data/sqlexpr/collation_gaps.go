@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // The engine gives each character one weight. Under the collations that no column can have, that is wrong for some
@@ -32,7 +34,7 @@ func gapOf(ctx *sql.Context, collation string, use purpose) *regexp.Regexp {
 	switch {
 	case use == forOrder && strings.HasPrefix(collation, "utf8mb4_0900_as_"):
 		return accentGap
-	case ofLanguage(collation) && collation == ctx.GetCollation().Name():
+	case sqltree.IsLanguageCollation(collation) && collation == ctx.GetCollation().Name():
 		return languageGap
 	default:
 		return nil
@@ -46,7 +48,7 @@ func refusingGaps(ctx *sql.Context, e sql.Expression, collation string, use purp
 		return e
 	}
 	return wrap("comparable", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		if found := gap.FindString(text); found != "" {
 			return nil, fault.NotSupported("comparing text with '%s' under %s", found, collation)
 		}

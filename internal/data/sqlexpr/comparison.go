@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqljson"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // alike converts the sides of a comparison to the one kind in which MySQL compares them. Where that gives the same
@@ -99,22 +101,22 @@ func fit(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 	switch {
 	case types.IsEnum(to) && isText(from):
 		labels, label := to.(sql.EnumType), fmt.Sprint(value) // the engine would take '2' for the second
-		if isColumn && isA[*expression.Literal](e) && labels.IndexOf(label) > 0 && (atoi(label) == 0 || slices.Contains(labels.Values(), label)) {
+		if isColumn && isA[*expression.Literal](e) && labels.IndexOf(label) > 0 && (sqlvalue.Atoi(label) == 0 || slices.Contains(labels.Values(), label)) {
 			return e
 		}
 	case types.IsTime(to) && !isTemporal(from) && (isColumn || isString(from)):
-		if at, _, ok := readInstant(ctx, value); ok {
-			return expression.NewLiteral(at, datetime(microDigits))
-		} else if isString(from) && !types.IsZeroTimestampStr(fmt.Sprint(scalar(value))) {
+		if at, _, ok := sqlvalue.ReadInstant(ctx, value); ok {
+			return expression.NewLiteral(at, datetime(sqlvalue.MicroDigits))
+		} else if isString(from) && !types.IsZeroTimestampStr(fmt.Sprint(sqlvalue.Scalar(value))) {
 			return wrap("no instant", e, to, func(*sql.Context, any) (any, error) {
-				return nil, fault.New(fault.BadInput, "Incorrect %s value: '%.128s'", to.Type(), scalar(value)).WithCode(ErrWrongValue)
+				return nil, fault.New(fault.BadInput, "Incorrect %s value: '%.128s'", to.Type(), sqlvalue.Scalar(value)).WithCode(ErrWrongValue)
 			})
 		}
 	case types.IsTimespan(to) && !isTemporal(from) && isColumn:
-		if d, ok := durationOf(ctx, value); ok {
-			return expression.NewLiteral(timespan(d), types.Time)
+		if d, ok := sqlvalue.DurationOf(ctx, value); ok {
+			return expression.NewLiteral(sqlvalue.Timespan(d), types.Time)
 		}
-	case types.IsYear(to) && isColumn && math.Mod(doubleOf(nil, value), 1) != 0: // MySQL rounds it, except in a list
+	case types.IsYear(to) && isColumn && math.Mod(sqlvalue.DoubleOf(nil, value), 1) != 0: // MySQL rounds it, except in a list
 		return refused(ctx, e, "a comparison of a YEAR column with a fraction")
 	case isNumber(to):
 		return fitNumber(value, to, isColumn)
@@ -126,16 +128,16 @@ func fit(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 const doubleDigits = 15
 
 func fitNumber(value any, to sql.Type, isColumn bool) sql.Expression {
-	if text, ok := scalar(value).(string); ok && len(numericPrefix.FindString(text)) < len(text) {
+	if text, ok := sqlvalue.Scalar(value).(string); ok && len(sqlvalue.NumericPrefix.FindString(text)) < len(text) {
 		return nil // each row is to raise the warning on which a write fails
 	} else if types.IsFloat(to) {
-		return expression.NewLiteral(doubleOf(nil, value), types.Float64)
+		return expression.NewLiteral(sqlvalue.DoubleOf(nil, value), types.Float64)
 	}
-	number, _ := new(apd.Decimal).Reduce(decimalOf(nil, value))
-	number = padded(number, 0)
+	number, _ := new(apd.Decimal).Reduce(sqlvalue.DecimalOf(nil, value))
+	number = sqlvalue.Padded(number, 0)
 	digits := signedDigits(number)
-	text, isText := scalar(value).(string)
-	_, isDouble := scalar(value).(float64)
+	text, isText := sqlvalue.Scalar(value).(string)
+	_, isDouble := sqlvalue.Scalar(value).(float64)
 	exact, isDecimal := to.(sql.DecimalType)
 	switch whole := number.Exponent == 0; {
 	case (isText || isDouble) && !isColumn && (isDecimal || !whole || number.NumDigits() > doubleDigits):
@@ -143,7 +145,7 @@ func fitNumber(value any, to sql.Type, isColumn bool) sql.Expression {
 	case types.IsYear(to) && whole && digits.IsInt64() && digits.CmpAbs(apd.NewBigInt(math.MaxInt16)) < 0:
 		year := int(digits.Int64())
 		if isColumn && year < 100 && (year > 0 || year == 0 && isText && len(text) != len("0000")) {
-			year = fullYear(year)
+			year = sqlvalue.FullYear(year)
 		}
 		if year == 0 || year > 1900 && year <= 2155 {
 			return expression.NewLiteral(int16(year), types.Year)
@@ -151,7 +153,7 @@ func fitNumber(value any, to sql.Type, isColumn bool) sql.Expression {
 		return nil
 	case types.IsYear(to) || number.NumDigits() > types.DecimalTypeMaxPrecision || number.Exponent < -types.DecimalTypeMaxScale:
 		return nil
-	case isDouble && (isDecimal && exact.Precision() > doubleDigits || !isDecimal && math.Abs(doubleOf(nil, value)) >= exactFloats):
+	case isDouble && (isDecimal && exact.Precision() > doubleDigits || !isDecimal && math.Abs(sqlvalue.DoubleOf(nil, value)) >= sqljson.ExactFloats):
 		return nil
 	case whole && types.IsUnsigned(to) && digits.IsUint64():
 		return expression.NewLiteral(digits.Uint64(), types.Uint64)
@@ -165,8 +167,8 @@ func fitNumber(value any, to sql.Type, isColumn bool) sql.Expression {
 // warning has a constant's value, and warns of it each time, so that a write fails.
 func warning(e sql.Expression, format string) sql.Expression {
 	c := wrap("warning", e, types.Float64, func(ctx *sql.Context, value any) (any, error) {
-		ctx.Warn(mysql.ERTruncatedWrongValue, format, scalar(value))
-		return doubleOf(nil, value), nil
+		ctx.Warn(mysql.ERTruncatedWrongValue, format, sqlvalue.Scalar(value))
+		return sqlvalue.DoubleOf(nil, value), nil
 	})
 	c.acts = true
 	return c
@@ -211,8 +213,8 @@ func asComparedInstant(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if types.IsTime(e.Type(ctx)) {
 		return e
 	}
-	return wrap("compared instant", asLabel(ctx, e), datetime(microDigits), func(ctx *sql.Context, value any) (any, error) {
-		if at, _, ok := instantOf(ctx, value); ok {
+	return wrap("compared instant", asLabel(ctx, e), datetime(sqlvalue.MicroDigits), func(ctx *sql.Context, value any) (any, error) {
+		if at, _, ok := sqlvalue.InstantOf(ctx, value); ok {
 			return at, nil
 		}
 		return types.ZeroTime, nil

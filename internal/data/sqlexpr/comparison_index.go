@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // convertSides gives the sides the form in which an index holds them.
@@ -72,9 +73,9 @@ func refusingOddDate(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return e
 	}
 	return wrap("plain date", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
-		written, isDate := readClock(strings.TrimSpace(text))
-		if isDate && text != strings.TrimSuffix(written.at.Format(time.DateTime), " 00:00:00") {
+		text, err := sqlvalue.StringOf(ctx, value)
+		written, isDate := sqlvalue.ReadClock(strings.TrimSpace(text))
+		if isDate && text != strings.TrimSuffix(written.At.Format(time.DateTime), " 00:00:00") {
 			return nil, fault.NotSupported("the spelling '%.64s' in an IN of dates and text (use CAST)", text)
 		}
 		return value, err
@@ -116,15 +117,15 @@ func asRange(ctx *sql.Context, e sql.Expression) sql.Expression {
 	}
 	switch e.(type) {
 	case *expression.Equals, *expression.Between:
-		return expression.NewAnd(from(first), before(last.Add(day)))
+		return expression.NewAnd(from(first), before(last.Add(sqlvalue.Day)))
 	case *expression.GreaterThanOrEqual:
 		return from(first)
 	case *expression.GreaterThan:
-		return from(first.Add(day))
+		return from(first.Add(sqlvalue.Day))
 	case *expression.LessThan:
 		return before(first)
 	case *expression.LessThanOrEqual:
-		return before(first.Add(day))
+		return before(first.Add(sqlvalue.Day))
 	default:
 		return nil
 	}
@@ -134,7 +135,7 @@ func asRange(ctx *sql.Context, e sql.Expression) sql.Expression {
 func constantDay(ctx *sql.Context, e sql.Expression) (at time.Time) {
 	if literal, ok := e.(*expression.Literal); ok {
 		text, _ := asText(ctx, literal).Eval(ctx, nil) // what fails is no day
-		if at, _ = time.Parse(time.DateOnly, fmt.Sprint(text)); at.Year() < 1000 || at.Add(day).Year() > 9999 {
+		if at, _ = time.Parse(time.DateOnly, fmt.Sprint(text)); at.Year() < 1000 || at.Add(sqlvalue.Day).Year() > 9999 {
 			return time.Time{}
 		}
 	}

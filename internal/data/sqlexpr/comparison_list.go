@@ -6,6 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 func correctComparison(ctx *sql.Context, e expression.Comparer) (sql.Expression, error) {
@@ -65,7 +67,7 @@ func bytewise(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if collationOf(ctx, e) == "" {
 		return e
 	}
-	return wrap("bytewise", e, types.LongBlob, func(ctx *sql.Context, value any) (any, error) { return stringOf(ctx, value) })
+	return wrap("bytewise", e, types.LongBlob, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.StringOf(ctx, value) })
 }
 
 func signsDiffer(ctx *sql.Context, sides []sql.Expression) bool {

@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqljson"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // The functions of this file convert an operand to the kind that its place asks for. Each leaves one of that kind as it is.
@@ -19,7 +21,7 @@ import (
 func asItIs(_ *sql.Context, e sql.Expression) sql.Expression { return e }
 
 func converted(e sql.Expression, typ sql.Type) sql.Expression {
-	return wrap("converted", e, typ, func(ctx *sql.Context, value any) (any, error) { return convert(ctx, value, typ) })
+	return wrap("converted", e, typ, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.Convert(ctx, value, typ) })
 }
 
 // Constant is the literal of a value that has been worked out. Its bytes count as their text, and not as a hexadecimal constant's number.
@@ -41,15 +43,15 @@ func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	case isNumber(t):
 		return e
 	case types.IsDateType(t):
-		return wrap("numeric", e, types.Int64, func(_ *sql.Context, value any) (any, error) { return int64(integerOf(nil, value) / 1e6), nil })
+		return wrap("numeric", e, types.Int64, func(_ *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(nil, value) / 1e6), nil })
 	case types.IsTime(t) && Scale(ctx, e) == 0:
-		return wrap("numeric", e, types.Int64, func(_ *sql.Context, value any) (any, error) { return int64(integerOf(nil, value)), nil })
+		return wrap("numeric", e, types.Int64, func(_ *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(nil, value)), nil })
 	case types.IsTime(t):
 		return converted(e, Fixed(Scale(ctx, e)))
 	case types.IsTimespan(t): // the result's places would be those of the TIME, which its type does not tell
 		return refused(ctx, retyped(e, types.Float64), "arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)")
 	default:
-		return wrap("numeric", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return doubleOf(ctx, value), nil })
+		return wrap("numeric", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.DoubleOf(ctx, value), nil })
 	}
 }
 
@@ -74,14 +76,14 @@ func asDouble(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if e = asReadable(ctx, e); e.Type(ctx) == types.Float64 {
 		return e
 	}
-	return wrap("double", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return doubleOf(ctx, value), nil })
+	return wrap("double", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.DoubleOf(ctx, value), nil })
 }
 
 func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if e = asReadable(ctx, e); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
 		return e
 	}
-	return wrap("integer", e, types.Int64, func(ctx *sql.Context, value any) (any, error) { return int64(integerOf(ctx, value)), nil })
+	return wrap("integer", e, types.Int64, func(ctx *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(ctx, value)), nil })
 }
 
 // asBits is the operand of a bit operation.
@@ -95,7 +97,9 @@ func asBits(ctx *sql.Context, e sql.Expression) sql.Expression {
 // AsCondition is for what asks whether a value is true.
 func AsCondition(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); types.IsJSON(t) { // all but the number 0 are
-		return wrap("truth", e, types.Boolean, func(_ *sql.Context, value any) (any, error) { return jsonOrder(jsonOf(value)) != jsonOrder(0), nil })
+		return wrap("truth", e, types.Boolean, func(_ *sql.Context, value any) (any, error) {
+			return sqljson.OrderKey(sqljson.ValueOf(value)) != sqljson.OrderKey(0), nil
+		})
 	} else if !isTemporal(t) && !isBytes(t) && !choosesHex(e) {
 		return e
 	}
@@ -119,9 +123,9 @@ func asInstant(ctx *sql.Context, e sql.Expression) sql.Expression {
 }
 
 func instantOrNull(ctx *sql.Context, value any) (any, error) {
-	if at, _, ok := instantOf(ctx, value); ok {
+	if at, _, ok := sqlvalue.InstantOf(ctx, value); ok {
 		return at, nil
-	} else if text := fmt.Sprint(scalar(value)); partialDate.MatchString(text) || text == "0" {
+	} else if text := fmt.Sprint(sqlvalue.Scalar(value)); partialDate.MatchString(text) || text == "0" {
 		return nil, checkZeroDate(ctx)
 	}
 	return nil, nil
@@ -135,7 +139,7 @@ func asMonth(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return asInstant(ctx, e)
 	}
 	return wrap("month", asLabel(ctx, e), datetime(secondScale(ctx, e)), func(ctx *sql.Context, value any) (any, error) {
-		if text := fmt.Sprint(scalar(value)); dayZero.MatchString(text) {
+		if text := fmt.Sprint(sqlvalue.Scalar(value)); dayZero.MatchString(text) {
 			value = dayZero.ReplaceAllString(text, "${1}${3}01${2}${4}")
 		}
 		return instantOrNull(ctx, value)
@@ -158,12 +162,12 @@ func asFields(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return e
 	}
 	return wrap("fields", asLabel(ctx, e), datetime(secondScale(ctx, e)), func(ctx *sql.Context, value any) (any, error) {
-		_, isText := scalar(value).(string)
-		if at, _, ok := instantOf(ctx, value); ok {
+		_, isText := sqlvalue.Scalar(value).(string)
+		if at, _, ok := sqlvalue.InstantOf(ctx, value); ok {
 			return at, nil
 		} else if !isText && isZero(value) {
 			return types.ZeroTime, nil
-		} else if text := fmt.Sprint(scalar(value)); partialDate.MatchString(text) && strings.ContainsAny(text, "123456789") {
+		} else if text := fmt.Sprint(sqlvalue.Scalar(value)); partialDate.MatchString(text) && strings.ContainsAny(text, "123456789") {
 			return nil, fault.NotSupported("a date whose month or day is 0")
 		}
 		return nil, nil
@@ -183,8 +187,8 @@ const roundedTime = "rounded time "
 
 func roundTime(e sql.Expression, scale int) *call {
 	return wrap(fmt.Sprint(roundedTime, scale), e, types.Time, func(ctx *sql.Context, value any) (any, error) {
-		if d, ok := durationOf(ctx, value); ok {
-			return timespan(d.Round(lastDigit(scale))), nil
+		if d, ok := sqlvalue.DurationOf(ctx, value); ok {
+			return sqlvalue.Timespan(d.Round(sqlvalue.LastDigit(scale))), nil
 		}
 		return nil, nil
 	})
@@ -197,13 +201,13 @@ func secondScale(ctx *sql.Context, e sql.Expression) int {
 	t := e.Type(ctx)
 	if isText(t) {
 		if text, ok := constant(ctx, e); ok {
-			return min(len(append(fraction.FindStringSubmatch(fmt.Sprint(text)), "", "")[1]), microDigits)
+			return min(len(append(fraction.FindStringSubmatch(fmt.Sprint(text)), "", "")[1]), sqlvalue.MicroDigits)
 		}
 	}
 	if isString(t) || types.IsFloat(t) || types.IsJSON(t) {
-		return microDigits
+		return sqlvalue.MicroDigits
 	}
-	return min(Scale(ctx, e), microDigits)
+	return min(Scale(ctx, e), sqlvalue.MicroDigits)
 }
 
 // asType converts one of the expressions that mergedType was given to the type that it returned.
@@ -228,14 +232,14 @@ func valueAs(ctx *sql.Context, value any, typ sql.Type) (any, error) {
 	case value == nil || isTemporal(typ) || types.IsJSON(typ) || types.IsYear(typ):
 		return value, nil
 	case isBytes(typ):
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		return []byte(text), err
 	case isText(typ):
-		return stringOf(ctx, value)
+		return sqlvalue.StringOf(ctx, value)
 	case types.IsDecimal(typ):
-		return decimalOf(ctx, value), nil
+		return sqlvalue.DecimalOf(ctx, value), nil
 	default:
-		return convert(ctx, scalar(value), typ)
+		return sqlvalue.Convert(ctx, sqlvalue.Scalar(value), typ)
 	}
 }
 
@@ -247,7 +251,7 @@ func Rounded(ctx *sql.Context, e sql.Expression) sql.Expression {
 	}
 	scale := Scale(ctx, e)
 	return wrap("rounded", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
-		return toScale(decimalOf(ctx, value), scale, apd.RoundHalfUp), nil
+		return sqlvalue.ToScale(sqlvalue.DecimalOf(ctx, value), scale, apd.RoundHalfUp), nil
 	})
 }
 
@@ -257,7 +261,9 @@ func Padded(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return e
 	}
 	scale := Scale(ctx, e)
-	return wrap("padded", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) { return padded(decimalOf(ctx, value), scale), nil })
+	return wrap("padded", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
+		return sqlvalue.Padded(sqlvalue.DecimalOf(ctx, value), scale), nil
+	})
 }
 
 func mayHaveSpareDigits(t sql.Type) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // choiceFunctions are those that return one of their arguments, in the type that holds them all.
@@ -32,7 +33,7 @@ func coalesce(ctx *sql.Context, args []sql.Expression) *call {
 			if value, err := arg.Eval(ctx, row); err != nil {
 				return nil, err
 			} else if value != nil && types.IsDecimal(typ) {
-				return convert(ctx, value, typ)
+				return sqlvalue.Convert(ctx, value, typ)
 			} else if value != nil {
 				return valueAs(ctx, value, typ)
 			}
@@ -56,7 +57,7 @@ func firstTrue(ctx *sql.Context, args []sql.Expression) *call {
 		for len(args) > 1 {
 			if holds, err := args[0].Eval(ctx, row); err != nil {
 				return nil, err
-			} else if holds != nil && doubleOf(ctx, holds) != 0 {
+			} else if holds != nil && sqlvalue.DoubleOf(ctx, holds) != 0 {
 				args = args[1:2]
 			} else {
 				args = args[2:]
@@ -135,7 +136,9 @@ func extreme(sign int) definition {
 		args = TypeParameters(ctx, args...)
 		typ, as := mergedType(ctx, args...), asItIs
 		order := func(a *arguments, i, j int) int { return a.decimal(i).Cmp(a.decimal(j)) }
-		result := func(a *arguments, i int) (any, error) { return convert(a.ctx, scalar(a.values[i]), typ) }
+		result := func(a *arguments, i int) (any, error) {
+			return sqlvalue.Convert(a.ctx, sqlvalue.Scalar(a.values[i]), typ)
+		}
 		switch given := nonNull(ctx, args); {
 		case hasType(ctx, given, types.IsTime):
 			dates := slices.DeleteFunc(given, func(e sql.Expression) bool { return !isTemporal(e.Type(ctx)) })

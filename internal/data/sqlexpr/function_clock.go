@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -39,9 +40,9 @@ func readingClock(name string) constructor {
 			return nil, sql.ErrInvalidArgumentNumber.New(name, most, len(args))
 		} else if len(args) == 1 {
 			digits, ok := args[0].(*expression.Literal)
-			if !ok || !isWhole(digits.Typ) || integerOf(nil, digits.Value()) < 0 {
+			if !ok || !isWhole(digits.Typ) || sqlvalue.IntegerOf(nil, digits.Value()) < 0 {
 				return nil, sql.ErrSyntaxError.New(name + " takes a number of digits")
-			} else if c.scale = integerOf(nil, digits.Value()); c.scale > microDigits {
+			} else if c.scale = sqlvalue.IntegerOf(nil, digits.Value()); c.scale > sqlvalue.MicroDigits {
 				return nil, fault.New(fault.BadInput, "Too-big precision %d specified for '%s'. Maximum is 6.", c.scale, name).WithCode(1426)
 			}
 		}
@@ -75,13 +76,13 @@ func (c *clock) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 		instant = time.Now()
 	}
 	if !strings.HasPrefix(c.name, "utc_") {
-		zone = sessionZone(ctx)
+		zone = sqlvalue.SessionZone(ctx)
 	}
-	switch at := timezone.Clock(instant.Truncate(lastDigit(c.scale)), zone); {
+	switch at := timezone.Clock(instant.Truncate(sqlvalue.LastDigit(c.scale)), zone); {
 	case types.IsDateType(c.typ):
-		return midnight(at), nil
+		return sqlvalue.Midnight(at), nil
 	case types.IsTimespan(c.typ):
-		return timespan(at.Sub(midnight(at))), nil
+		return sqlvalue.Timespan(at.Sub(sqlvalue.Midnight(at))), nil
 	default:
 		return at, nil
 	}

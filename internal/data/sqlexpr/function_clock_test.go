@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -20,6 +21,6 @@ func TestNowIsTheStatementsInstantAroundAClockChange(t *testing.T) {
 		ctx.SetQueryTime(instant)
 		shown, err := now.Eval(ctx, nil)
 		require.NoError(t, err)
-		require.Equal(t, instant, timezone.Instant(shown.(time.Time), sessionZone(ctx)))
+		require.Equal(t, instant, timezone.Instant(shown.(time.Time), sqlvalue.SessionZone(ctx)))
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 func encodingFunctions() map[string]builtin {
@@ -83,13 +85,13 @@ func addressNumber(text string) any {
 	var number uint64
 	parts := strings.Split(text, ".")
 	for i, part := range parts {
-		if atoi(part) > math.MaxUint8 {
+		if sqlvalue.Atoi(part) > math.MaxUint8 {
 			return nil
 		} else if i < len(parts)-1 {
-			number |= uint64(atoi(part)) << (24 - 8*i)
+			number |= uint64(sqlvalue.Atoi(part)) << (24 - 8*i)
 		}
 	}
-	return number | uint64(atoi(parts[len(parts)-1]))
+	return number | uint64(sqlvalue.Atoi(parts[len(parts)-1]))
 }
 
 // uncompress reads no more than the length with which its argument starts.

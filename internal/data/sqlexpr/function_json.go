@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqljson"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 func jsonFunctions() map[string]builtin {
@@ -33,7 +35,7 @@ func jsonFunctions() map[string]builtin {
 			}
 			return jsonType(a.json(0))
 		}},
-		"json_depth":         at(types.Int64, func(v any) any { return depthOf(v) }),
+		"json_depth":         at(types.Int64, func(v any) any { return sqljson.DepthOf(v) }),
 		"json_contains_path": {takes: takes{asGivenDocument, asText}, gives: anInteger, body: jsonContainsPath},
 		"json_search":        {takes: takes{asGivenDocument, asText}, gives: aDocument, seesNull: true, body: jsonSearch},
 		"json_length": {takes: takes{asGivenDocument, asText}, gives: anInteger, body: func(a *arguments) any {
@@ -43,10 +45,10 @@ func jsonFunctions() map[string]builtin {
 			}
 			if _, ok := found.(sql.JSONWrapper); !ok {
 				return found
-			} else if isScalar(jsonOf(found)) {
+			} else if sqljson.IsScalar(sqljson.ValueOf(found)) {
 				return 1
 			}
-			return len(childrenOf(jsonOf(found)))
+			return len(sqljson.ChildrenOf(sqljson.ValueOf(found)))
 		}},
 		"json_keys": at(types.JSON, func(v any) any {
 			object, ok := v.(map[string]any)
@@ -54,26 +56,26 @@ func jsonFunctions() map[string]builtin {
 				return nil
 			}
 			keys := []any{}
-			for _, key := range keysOf(object) {
+			for _, key := range sqljson.KeysOf(object) {
 				keys = append(keys, key)
 			}
 			return types.JSONDocument{Val: keys}
 		}),
 		"json_contains": {takes: takes{asGivenDocument, asGivenDocument, asText}, gives: anInteger, body: func(a *arguments) any {
-			return a.atPath(2, func(v any) any { return truth(contains(v, a.json(1))) })
+			return a.atPath(2, func(v any) any { return sqlvalue.Truth(contains(v, a.json(1))) })
 		}},
-		"json_overlaps": {takes: takes{asGivenDocument}, gives: anInteger, body: func(a *arguments) any { return truth(overlaps(a.json(0), a.json(1))) }},
+		"json_overlaps": {takes: takes{asGivenDocument}, gives: anInteger, body: func(a *arguments) any { return sqlvalue.Truth(overlaps(a.json(0), a.json(1))) }},
 		"json_valid": {takes: takes{asItIs}, gives: anInteger, seesNull: true, body: func(a *arguments) any {
 			t := a.call.args[0].Type(a.ctx)
 			if a.values[0] == nil && (isText(t) || isBytes(t) || types.IsJSON(t) || t == types.Null) {
 				return nil
 			}
-			return truth(types.IsJSON(t) || isText(t) && json.Valid([]byte(a.text(0))))
+			return sqlvalue.Truth(types.IsJSON(t) || isText(t) && json.Valid([]byte(a.text(0))))
 		}},
 		"json_pretty": {takes: takes{asGivenDocument}, gives: always(jsonTextType), body: func(a *arguments) any {
 			var pretty bytes.Buffer
 			text, err := printJSON(a.ctx, a.json(0))
-			if err != nil || !a.fits(depthOf(a.json(0)), bytes.Count(text, []byte(","))) || json.Indent(&pretty, text, "", "  ") != nil {
+			if err != nil || !a.fits(sqljson.DepthOf(a.json(0)), bytes.Count(text, []byte(","))) || json.Indent(&pretty, text, "", "  ") != nil {
 				return nil
 			}
 			return pretty.String()
@@ -108,8 +110,8 @@ func jsonFunctions() map[string]builtin {
 		"json_replace":      editing(2, setting(false, true)),
 		"json_remove":       editing(1, remove),
 		"json_array_insert": editing(2, insertCell),
-		"json_array_append": editing(2, func(document any, path jsonPath, value any) any {
-			return path.change(document, func(old any) any { return slices.Concat(asArray(old), []any{value}) })
+		"json_array_append": editing(2, func(document any, path sqljson.Path, value any) any {
+			return path.Change(document, func(old any) any { return slices.Concat(asArray(old), []any{value}) })
 		}),
 	}
 }
@@ -122,20 +124,13 @@ var (
 	errWildcard = fault.New(fault.BadInput, "In this situation, path expressions may not contain the * and ** tokens or an array range.").WithCode(3149)
 )
 
-func truth(holds bool) int {
-	if holds {
-		return 1
-	}
-	return 0
-}
-
-func (a *arguments) json(i int) any { return jsonOf(a.values[i]) }
+func (a *arguments) json(i int) any { return sqljson.ValueOf(a.values[i]) }
 
 // document returns a result that may be larger or deeper than the arguments.
 func (a *arguments) document(value any) any {
-	if depthOf(value) > deepestJSON {
+	if sqljson.DepthOf(value) > sqljson.MaxDepth {
 		return fault.New(fault.BadInput, "The JSON document exceeds the maximum depth.").WithCode(3157)
-	} else if !a.fits(1, sizeOf(value)) {
+	} else if !a.fits(1, sqljson.SizeOf(value)) {
 		return nil
 	}
 	return types.JSONDocument{Val: value}
@@ -149,19 +144,19 @@ func (a *arguments) atPath(i int, f func(any) any) any {
 	path, err := a.path(i)
 	if err != nil {
 		return err
-	} else if path.many() {
+	} else if path.Many() {
 		return errWildcard
-	} else if found := path.find(a.json(0)); len(found) > 0 {
+	} else if found := path.Find(a.json(0)); len(found) > 0 {
 		return f(found[0])
 	}
 	return nil
 }
 
 // path remembers the last path of a call, which is nearly always a constant.
-func (a *arguments) path(i int) (jsonPath, error) {
+func (a *arguments) path(i int) (sqljson.Path, error) {
 	type parsed struct {
 		text string
-		path jsonPath
+		path sqljson.Path
 	}
 	if last, ok := a.call.memo.Load().(parsed); ok && last.text == a.text(i) {
 		return last.path, nil
@@ -174,8 +169,8 @@ func (a *arguments) path(i int) (jsonPath, error) {
 }
 
 // parseBoundedPath refuses a path that could take exponential time.
-func parseBoundedPath(text string) (jsonPath, error) {
-	path, err := parsePath(text)
+func parseBoundedPath(text string) (sqljson.Path, error) {
+	path, err := sqljson.ParsePath(text)
 	if err == nil && strings.Count(text, "**") > 1 {
 		err = fault.NotSupported("more than one ** in a JSON path")
 	}
@@ -189,7 +184,7 @@ func jsonExtract(a *arguments) any {
 		if err != nil {
 			return err
 		}
-		found, many = append(found, path.find(a.json(0))...), many || path.many()
+		found, many = append(found, path.Find(a.json(0))...), many || path.Many()
 	}
 	if len(found) == 0 {
 		return nil
@@ -207,11 +202,11 @@ func jsonContainsPath(a *arguments) any {
 	for i := 2; a.has(i); i++ {
 		if path, err := a.path(i); err != nil {
 			return err
-		} else if found := len(path.find(a.json(0))) > 0; found != all {
-			return truth(found)
+		} else if found := len(path.Find(a.json(0))) > 0; found != all {
+			return sqlvalue.Truth(found)
 		}
 	}
-	return truth(all)
+	return sqlvalue.Truth(all)
 }
 
 func asUnquoted(ctx *sql.Context, e sql.Expression) sql.Expression {
@@ -261,7 +256,7 @@ func jsonUnquote(a *arguments) any {
 	text := a.text(0)
 	if len(text) > 1 && text[0] == '"' && text[len(text)-1] == '"' {
 		if err := json.Unmarshal([]byte(text), &text); err != nil {
-			return invalidJSON(err)
+			return sqljson.InvalidJSON(err)
 		}
 	}
 	return text
@@ -299,7 +294,7 @@ func jsonType(value any) any {
 			return "UNSIGNED INTEGER"
 		}
 	case float64:
-		if v != math.Trunc(v) || math.Abs(v) >= longNumber {
+		if v != math.Trunc(v) || math.Abs(v) >= sqljson.LongNumber {
 			return "DOUBLE"
 		} else if v > math.MaxUint32 {
 			return "UNSIGNED INTEGER"
@@ -324,23 +319,23 @@ func contains(target, candidate any) bool {
 		}
 		return ok
 	case []any:
-		scalars, composite := keySet(t), slices.DeleteFunc(slices.Clone(t), isScalar)
+		scalars, composite := keySet(t), slices.DeleteFunc(slices.Clone(t), sqljson.IsScalar)
 		return !slices.ContainsFunc(asArray(candidate), func(wanted any) bool {
 			_, wantsArray := wanted.([]any)
-			return (!isScalar(wanted) || !scalars[jsonOrder(wanted)]) && !slices.ContainsFunc(composite, func(have any) bool {
+			return (!sqljson.IsScalar(wanted) || !scalars[sqljson.OrderKey(wanted)]) && !slices.ContainsFunc(composite, func(have any) bool {
 				_, isArray := have.([]any)
 				return (isArray || !wantsArray) && contains(have, wanted)
 			})
 		})
 	default:
-		return jsonOrder(target) == jsonOrder(candidate)
+		return sqljson.OrderKey(target) == sqljson.OrderKey(candidate)
 	}
 }
 
 func keySet(cells []any) map[string]bool {
 	set := map[string]bool{}
 	for _, value := range cells {
-		set[jsonOrder(value)] = true
+		set[sqljson.OrderKey(value)] = true
 	}
 	return set
 }
@@ -348,18 +343,18 @@ func keySet(cells []any) map[string]bool {
 func overlaps(left, right any) bool {
 	if one, ok := left.(map[string]any); ok {
 		if other, ok := right.(map[string]any); ok {
-			return slices.ContainsFunc(keysOf(one), func(key string) bool {
+			return slices.ContainsFunc(sqljson.KeysOf(one), func(key string) bool {
 				value, ok := other[key]
-				return ok && jsonOrder(value) == jsonOrder(one[key])
+				return ok && sqljson.OrderKey(value) == sqljson.OrderKey(one[key])
 			})
 		}
 	}
 	have := keySet(asArray(left))
-	return slices.ContainsFunc(asArray(right), func(value any) bool { return have[jsonOrder(value)] })
+	return slices.ContainsFunc(asArray(right), func(value any) bool { return have[sqljson.OrderKey(value)] })
 }
 
 // edit returns a changed copy of a document, or an error.
-type edit func(document any, path jsonPath, value any) any
+type edit func(document any, path sqljson.Path, value any) any
 
 // editing is a function that takes a document, and then a path, or a path and a value, for each change.
 func editing(width int, change edit) builtin {
@@ -372,7 +367,7 @@ func editing(width int, change edit) builtin {
 			path, err := a.path(i)
 			if err != nil {
 				return err
-			} else if path.many() {
+			} else if path.Many() {
 				return errWildcard
 			}
 			document = change(document, path, a.json(i+width-1))
@@ -385,18 +380,18 @@ func editing(width int, change edit) builtin {
 }
 
 func setting(adds, replaces bool) edit {
-	return func(document any, path jsonPath, value any) any {
-		if exists := len(path.find(document)) > 0; exists && replaces {
-			return path.change(document, func(any) any { return value })
+	return func(document any, path sqljson.Path, value any) any {
+		if exists := len(path.Find(document)) > 0; exists && replaces {
+			return path.Change(document, func(any) any { return value })
 		} else if exists || !adds {
 			return document
 		}
-		return path.inParent(document, func(parent any, last leg) any {
-			if last.kind == oneCell {
+		return path.InParent(document, func(parent any, last sqljson.Leg) any {
+			if last.Kind == sqljson.OneCell {
 				return withCell(asArray(parent), last, value)
 			} else if object, ok := parent.(map[string]any); ok {
 				object = maps.Clone(object)
-				object[last.key] = value
+				object[last.Key] = value
 				return object
 			}
 			return parent
@@ -404,15 +399,15 @@ func setting(adds, replaces bool) edit {
 	}
 }
 
-func withCell(cells []any, at leg, value any) []any {
-	return slices.Insert(slices.Clone(cells), max(min(cellAt(at.first, len(cells)), len(cells)), 0), value)
+func withCell(cells []any, at sqljson.Leg, value any) []any {
+	return slices.Insert(slices.Clone(cells), max(min(sqljson.CellAt(at.First, len(cells)), len(cells)), 0), value)
 }
 
-func insertCell(document any, path jsonPath, value any) any {
-	if len(path) == 0 || path[len(path)-1].kind != oneCell {
+func insertCell(document any, path sqljson.Path, value any) any {
+	if len(path) == 0 || path[len(path)-1].Kind != sqljson.OneCell {
 		return fault.New(fault.BadInput, "A path expression is not a path to a cell in an array.").WithCode(3165)
 	}
-	return path.inParent(document, func(parent any, last leg) any {
+	return path.InParent(document, func(parent any, last sqljson.Leg) any {
 		if cells, ok := parent.([]any); ok {
 			return withCell(cells, last, value)
 		}
@@ -420,17 +415,17 @@ func insertCell(document any, path jsonPath, value any) any {
 	})
 }
 
-func remove(document any, path jsonPath, _ any) any {
+func remove(document any, path sqljson.Path, _ any) any {
 	if len(path) == 0 {
 		return fault.New(fault.BadInput, "The path expression '$' is not allowed in this context.").WithCode(3153)
 	}
-	return path.inParent(document, func(parent any, last leg) any {
+	return path.InParent(document, func(parent any, last sqljson.Leg) any {
 		cells, _ := parent.([]any)
-		if object, ok := parent.(map[string]any); ok && last.kind == oneMember {
+		if object, ok := parent.(map[string]any); ok && last.Kind == sqljson.OneMember {
 			object = maps.Clone(object)
-			delete(object, last.key)
+			delete(object, last.Key)
 			return object
-		} else if at := cellAt(last.first, len(cells)); last.kind == oneCell && at >= 0 && at < len(cells) {
+		} else if at := sqljson.CellAt(last.First, len(cells)); last.Kind == sqljson.OneCell && at >= 0 && at < len(cells) {
 			return slices.Delete(slices.Clone(cells), at, at+1)
 		}
 		return parent

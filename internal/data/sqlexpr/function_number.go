@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 func numberFunctions() map[string]builtin {
@@ -25,7 +26,7 @@ func numberFunctions() map[string]builtin {
 			if a.call.typ == types.Float64 {
 				return math.Abs(a.double(0))
 			}
-			return a.exactly(padded(new(apd.Decimal).Abs(a.decimal(0)), Scale(a.ctx, a.call)))
+			return a.exactly(sqlvalue.Padded(new(apd.Decimal).Abs(a.decimal(0)), Scale(a.ctx, a.call)))
 		}},
 		"sign":         {takes: takes{asReadable}, gives: anInteger, body: func(a *arguments) any { return a.decimal(0).Sign() }},
 		"round":        rounding(apd.RoundHalfUp, math.RoundToEven),
@@ -75,7 +76,7 @@ func sameKind(ctx *sql.Context, args []sql.Expression) sql.Type { return widened
 var precise = apd.BaseContext.WithPrecision(25)
 
 func allDigits(x float64) *apd.Decimal {
-	number, _ := new(apd.Decimal).Reduce(decimalOf(nil, strconv.FormatFloat(x, 'e', int(precise.Precision), 64)))
+	number, _ := new(apd.Decimal).Reduce(sqlvalue.DecimalOf(nil, strconv.FormatFloat(x, 'e', int(precise.Precision), 64)))
 	return number
 }
 
@@ -87,7 +88,7 @@ func logarithm(x, base float64) float64 {
 		_, _ = precise.Ln(&divisor, allDigits(base))
 		_, _ = precise.Quo(&result, &result, &divisor)
 	}
-	return doubleOf(nil, &result)
+	return sqlvalue.DoubleOf(nil, &result)
 }
 
 func exponential(x float64) float64 {
@@ -97,7 +98,7 @@ func exponential(x float64) float64 {
 	} else if _, err := precise.Exp(&result, allDigits(x)); err != nil {
 		return rough
 	}
-	return doubleOf(nil, &result)
+	return sqlvalue.DoubleOf(nil, &result)
 }
 
 func power(a *arguments) any {
@@ -109,7 +110,7 @@ func power(a *arguments) any {
 	} else if _, err := precise.Pow(&result, allDigits(a.double(0)), allDigits(a.double(1))); err != nil {
 		return rough
 	}
-	return doubleOf(nil, &result)
+	return sqlvalue.DoubleOf(nil, &result)
 }
 
 // seeded gives RAND(seed) MySQL's numbers. A constant seed starts one sequence for the statement, and any other one for each row.
@@ -149,7 +150,7 @@ func rounding(exact apd.Rounder, approximate func(float64) float64) builtin {
 		} else if len(args) == 1 {
 			return Fixed(0)
 		} else if places, ok := constant(ctx, args[1]); ok {
-			return Fixed(max(min(integerOf(nil, places), Scale(ctx, args[0])), 0))
+			return Fixed(max(min(sqlvalue.IntegerOf(nil, places), Scale(ctx, args[0])), 0))
 		}
 		return sameKind(ctx, args)
 	}, body: func(a *arguments) any {
@@ -159,7 +160,7 @@ func rounding(exact apd.Rounder, approximate func(float64) float64) builtin {
 		} else if typ, ok := a.call.typ.(sql.DecimalType); ok {
 			scale = int(typ.Scale())
 		}
-		return a.exactly(padded(toScale(a.decimal(0), min(places, scale), exact), scale))
+		return a.exactly(sqlvalue.Padded(sqlvalue.ToScale(a.decimal(0), min(places, scale), exact), scale))
 	}}
 }
 
@@ -265,7 +266,7 @@ var separators = map[string][2]string{
 }
 
 func formatNumber(a *arguments) any {
-	places, value, locale := max(min(a.integer(1), types.DecimalTypeMaxScale), 0), scalar(a.values[0]), "en_US"
+	places, value, locale := max(min(a.integer(1), types.DecimalTypeMaxScale), 0), sqlvalue.Scalar(a.values[0]), "en_US"
 	if a.has(2) {
 		locale = a.text(2)
 	}
@@ -276,8 +277,8 @@ func formatNumber(a *arguments) any {
 	if x, ok := value.(float64); ok {
 		value = roundDouble(x, places, math.RoundToEven)
 	}
-	number := toScale(decimalOf(nil, value), places, apd.RoundHalfUp)
-	text := humanize.BigComma(toScale(number, 0, apd.RoundDown).Coeff.MathBigInt())
+	number := sqlvalue.ToScale(sqlvalue.DecimalOf(nil, value), places, apd.RoundHalfUp)
+	text := humanize.BigComma(sqlvalue.ToScale(number, 0, apd.RoundDown).Coeff.MathBigInt())
 	if text = strings.ReplaceAll(text, ",", marks[0]); places > 0 {
 		_, fraction, _ := strings.Cut(number.Text('f'), ".")
 		text += marks[1] + fraction

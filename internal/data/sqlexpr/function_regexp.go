@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 func regexpFunctions() map[string]builtin {
@@ -19,7 +20,7 @@ func regexpFunctions() map[string]builtin {
 		}},
 		"regexp_instr": {takes: takes{asText, asText, asInteger, asInteger, asInteger, asText}, gives: anInteger, body: func(a *arguments) any {
 			return a.searchFrom(5, true, func(text string, match []int) any {
-				return a.integerOr(2, 1) + a.unitsOf(0).count(text[:match[truth(a.integerOr(4, 0) != 0)]])
+				return a.integerOr(2, 1) + a.unitsOf(0).count(text[:match[sqlvalue.Truth(a.integerOr(4, 0) != 0)]])
 			}, 0)
 		}},
 		"regexp_substr": {takes: takes{asText, asText, asInteger, asInteger, asText}, gives: stringOfArgs(0), body: func(a *arguments) any {
@@ -224,7 +225,7 @@ func regexpReplace(a *arguments) any {
 		}
 		size := len(result)
 		with := groupReference.ReplaceAllStringFunc(a.text(2), func(token string) string {
-			switch group := 2 * atoi(token[1:]); {
+			switch group := 2 * sqlvalue.Atoi(token[1:]); {
 			case token[0] == '\\':
 				return token[1:]
 			case token == "$" || group >= len(match):

@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 func textFunctions() map[string]builtin {
@@ -270,10 +271,10 @@ func asHexed(ctx *sql.Context, e sql.Expression) sql.Expression {
 }
 
 func hexadecimal(a *arguments) any {
-	if text, ok := scalar(a.values[0]).(string); ok {
+	if text, ok := sqlvalue.Scalar(a.values[0]).(string); ok {
 		return fmt.Sprintf("%X", text)
 	}
-	bits, _ := bitsOf(nil, a.values[0])
+	bits, _ := sqlvalue.BitsOf(nil, a.values[0])
 	return fmt.Sprintf("%X", bits)
 }
 

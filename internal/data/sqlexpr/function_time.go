@@ -13,6 +13,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -46,13 +47,13 @@ func timeFunctions() map[string]builtin {
 		"to_days":        datePart(dayNumber),
 		"dayname":        ofInstant(types.LongText, func(at time.Time) any { return counted(at).Weekday().String() }),
 		"monthname":      ofInstant(types.LongText, func(at time.Time) any { return at.Month().String() }),
-		"date":           ofInstant(types.Date, func(at time.Time) any { return midnight(at) }),
+		"date":           ofInstant(types.Date, func(at time.Time) any { return sqlvalue.Midnight(at) }),
 		"hour":           timePart(func(d time.Duration) time.Duration { return d.Abs() / time.Hour }),
 		"minute":         timePart(func(d time.Duration) time.Duration { return d.Abs() % time.Hour / time.Minute }),
 		"second":         timePart(func(d time.Duration) time.Duration { return d.Abs() % time.Minute / time.Second }),
 		"microsecond":    timePart(func(d time.Duration) time.Duration { return d.Abs() % time.Second / time.Microsecond }),
 		"time_to_sec":    timePart(func(d time.Duration) time.Duration { return d / time.Second }),
-		"time":           {takes: takes{asDuration}, gives: always(types.Time), body: func(a *arguments) any { return timespan(a.duration(0)) }},
+		"time":           {takes: takes{asDuration}, gives: always(types.Time), body: func(a *arguments) any { return sqlvalue.Timespan(a.duration(0)) }},
 		"timediff":       {takes: takes{asLabel}, gives: always(types.Time), body: timeDiff},
 		"last_day": {takes: takes{asMonth}, gives: always(types.Date), body: func(a *arguments) any {
 			return lastDay(a.instant(0).Year(), a.instant(0).Month())
@@ -80,7 +81,7 @@ func timeFunctions() map[string]builtin {
 				return errYearZero
 			}
 			at := a.instant(0)
-			return formatTime(a.text(1), &at, at.Sub(midnight(at)))
+			return formatTime(a.text(1), &at, at.Sub(sqlvalue.Midnight(at)))
 		}},
 		"time_format": {takes: takes{asDuration, asText}, gives: aText, body: func(a *arguments) any { return formatTime(a.text(1), nil, a.duration(0)) }},
 		"str_to_date": {takes: takes{asText}, gives: parsedType, body: strToDate},
@@ -95,7 +96,7 @@ func timeFunctions() map[string]builtin {
 			if len(args) > 1 {
 				return types.LongText
 			} else if isText(args[0].Type(ctx)) {
-				return datetime(microDigits)
+				return datetime(sqlvalue.MicroDigits)
 			}
 			return datetime(secondScale(ctx, args[0]))
 		}, body: fromUnixTime},
@@ -125,8 +126,8 @@ var errYearZero = fault.NotSupported("this function of a date in the year 0")
 
 // counted is the instant that is as far from later years for Go as at is for MySQL.
 func counted(at time.Time) time.Time {
-	if at.Year() == 0 && at.YearDay() < leapDay {
-		return at.Add(day)
+	if at.Year() == 0 && at.YearDay() < sqlvalue.LeapDay {
+		return at.Add(sqlvalue.Day)
 	}
 	return at
 }
@@ -144,7 +145,7 @@ func timestamp(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) 
 	c := builtin{takes: takes{asInstant, asTimeAlone}, gives: instantOfArgs, body: func(a *arguments) any {
 		if !a.has(1) {
 			return a.instant(0)
-		} else if at := a.instant(0).Add(a.duration(1)); inCalendar(at) {
+		} else if at := a.instant(0).Add(a.duration(1)); sqlvalue.InCalendar(at) {
 			return at
 		}
 		return nil
@@ -162,7 +163,7 @@ func asTimeAlone(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return refused(ctx, e, "TIMESTAMP() of two dates and times")
 	}
 	return roundTime(wrap("time alone", asLabel(ctx, e), t, func(_ *sql.Context, value any) (any, error) {
-		if dateAndTime.MatchString(fmt.Sprint(scalar(value))) {
+		if sqlvalue.DateAndTime.MatchString(fmt.Sprint(sqlvalue.Scalar(value))) {
 			return nil, nil
 		}
 		return value, nil
@@ -190,7 +191,7 @@ func instantOfArgs(ctx *sql.Context, args []sql.Expression) sql.Type {
 // knownScale returns the digits of a second of a TIME that roundTime made, and otherwise 0.
 func knownScale(e sql.Expression) int {
 	if c, ok := e.(*call); ok && strings.HasPrefix(c.name, roundedTime) {
-		return atoi(c.name[len(roundedTime):])
+		return sqlvalue.Atoi(c.name[len(roundedTime):])
 	}
 	return 0
 }
@@ -199,7 +200,7 @@ func knownScale(e sql.Expression) int {
 const epochDay = 719528
 
 func dayNumber(at time.Time) int {
-	return epochDay + int(midnight(counted(at)).Unix()/codec.SecondsPerDay)
+	return epochDay + int(sqlvalue.Midnight(counted(at)).Unix()/codec.SecondsPerDay)
 }
 
 func quarter(at time.Time) int { return (int(at.Month()) + 2) / 3 }
@@ -243,18 +244,18 @@ func timeDiff(a *arguments) any {
 	var dated [2]bool
 	isDate := func(i int) bool { return types.IsDateType(a.call.args[i].Type(a.ctx)) }
 	for i, value := range a.values {
-		text, number := temporalText(value)
+		text, number := sqlvalue.TemporalText(value)
 		if number != nil {
 			text = number.Text('f')
 		}
 		var ok bool
-		if dated[i] = dateAndTime.MatchString(text); isDate(1-i) && !isDate(i) && !dateAlone.MatchString(text) {
+		if dated[i] = sqlvalue.DateAndTime.MatchString(text); isDate(1-i) && !isDate(i) && !sqlvalue.DateAlone.MatchString(text) {
 			return nil // a DATE goes only with another
 		} else if dated[i] = dated[i] || isDate(1-i); dated[i] {
-			sides[i], _, ok = instantOf(a.ctx, value)
+			sides[i], _, ok = sqlvalue.InstantOf(a.ctx, value)
 		} else {
 			var d time.Duration
-			d, ok = durationOf(a.ctx, value)
+			d, ok = sqlvalue.DurationOf(a.ctx, value)
 			sides[i] = sides[i].Add(d)
 		}
 		if !ok {
@@ -264,7 +265,7 @@ func timeDiff(a *arguments) any {
 	if dated[0] != dated[1] {
 		return nil
 	}
-	return timespan(max(min(sides[0].Sub(sides[1]), longestTime), -longestTime))
+	return sqlvalue.Timespan(max(min(sides[0].Sub(sides[1]), sqlvalue.LongestTime), -sqlvalue.LongestTime))
 }
 
 // lastUnixTime is the last second that MySQL converts between zones, in the year 3001.
@@ -288,25 +289,25 @@ func unixTimestamp(a *arguments) any {
 	if !a.has(0) {
 		return a.ctx.QueryTime().Unix()
 	}
-	at, _, ok := instantOf(a.ctx, a.values[0])
+	at, _, ok := sqlvalue.InstantOf(a.ctx, a.values[0])
 	if !types.IsTimestampType(a.call.args[0].Type(a.ctx)) {
 		at = at.UTC() // MySQL reads anything else as the earlier of two such times, even text with an offset
 	}
-	instant := timezone.Instant(at, sessionZone(a.ctx))
+	instant := timezone.Instant(at, sqlvalue.SessionZone(a.ctx))
 	if !ok || !inUnixRange(instant) {
 		instant = time.Unix(0, 0)
 	}
-	return a.exactly(toScale(apd.New(instant.UnixMicro(), -microDigits), Scale(a.ctx, a.call), apd.RoundDown))
+	return a.exactly(sqlvalue.ToScale(apd.New(instant.UnixMicro(), -sqlvalue.MicroDigits), Scale(a.ctx, a.call), apd.RoundDown))
 }
 
 func fromUnixTime(a *arguments) any {
-	micros := toScale(a.decimal(0), microDigits, apd.RoundHalfUp)
+	micros := sqlvalue.ToScale(a.decimal(0), sqlvalue.MicroDigits, apd.RoundHalfUp)
 	if micros.Negative || micros.Cmp(apd.New(lastUnixTime+1, 0)) >= 0 {
 		return nil
 	}
-	at := timezone.Clock(time.UnixMicro(micros.Coeff.Int64()), sessionZone(a.ctx)).UTC()
+	at := timezone.Clock(time.UnixMicro(micros.Coeff.Int64()), sqlvalue.SessionZone(a.ctx)).UTC()
 	if a.has(1) {
-		return formatTime(a.text(1), &at, at.Sub(midnight(at)))
+		return formatTime(a.text(1), &at, at.Sub(sqlvalue.Midnight(at)))
 	}
 	return at
 }
@@ -331,9 +332,9 @@ func extract(ctx *sql.Context, unit string, e sql.Expression) sql.Expression {
 		} else if a.undated() {
 			return 0
 		}
-		if text := fmt.Sprint(scalar(value)); dateAndTime.MatchString(text) {
+		if text := fmt.Sprint(sqlvalue.Scalar(value)); sqlvalue.DateAndTime.MatchString(text) {
 			var ok bool
-			if value, _, ok = instantOf(a.ctx, value); !ok {
+			if value, _, ok = sqlvalue.InstantOf(a.ctx, value); !ok {
 				return nil
 			}
 		}
@@ -349,7 +350,7 @@ func extract(ctx *sql.Context, unit string, e sql.Expression) sql.Expression {
 				return quarter(at)
 			}
 		}
-		d, ok := durationOf(a.ctx, value)
+		d, ok := sqlvalue.DurationOf(a.ctx, value)
 		if !ok {
 			return nil
 		}

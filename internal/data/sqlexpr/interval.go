@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // The fields of a time, in the order of fieldNames.
@@ -54,7 +56,7 @@ func intervalReader(unit string) (func(*arguments) (int, bool), rewrite) {
 	switch {
 	case unit == "SECOND":
 		return func(a *arguments) (int, bool) {
-			micros := signedDigits(toScale(a.decimal(1), microDigits, apd.RoundDown))
+			micros := signedDigits(sqlvalue.ToScale(a.decimal(1), sqlvalue.MicroDigits, apd.RoundDown))
 			return int(micros.Int64()), micros.CmpAbs(apd.NewBigInt(longestInterval)) < 0
 		}, asReadable
 	case len(fields) == 1:
@@ -71,9 +73,9 @@ func intervalReader(unit string) (func(*arguments) (int, bool), rewrite) {
 		for i, digits := range parts { // those that are left out are the first
 			field := fields[len(fields)-len(parts)+i]
 			if field == microField {
-				digits += "000000"[min(len(digits), microDigits):]
+				digits += "000000"[min(len(digits), sqlvalue.MicroDigits):]
 			}
-			count := integerOf(nil, digits)
+			count := sqlvalue.IntegerOf(nil, digits)
 			if count > longestInterval/fieldSizes[field] {
 				return 0, false
 			}
@@ -95,7 +97,7 @@ func shift(ctx *sql.Context, from sql.Expression, by *expression.Interval, back 
 	fields, scale := intervalFields(unit), 0
 	last := fields[len(fields)-1]
 	if last == microField {
-		scale = microDigits
+		scale = sqlvalue.MicroDigits
 	} else if unit == "SECOND" {
 		scale = secondScale(ctx, by.Child)
 	}
@@ -117,12 +119,12 @@ func shift(ctx *sql.Context, from sql.Expression, by *expression.Interval, back 
 			amount = -amount
 		}
 		if types.IsTimespan(typ) {
-			if micros := int(a.duration(0).Microseconds()) + amount; ok && max(micros, -micros) <= int(longestTime.Microseconds()) {
+			if micros := int(a.duration(0).Microseconds()) + amount; ok && max(micros, -micros) <= int(sqlvalue.LongestTime.Microseconds()) {
 				return types.Timespan(micros)
 			}
 			return overflow(a.ctx)
 		}
-		at, timed, valid := instantOf(a.ctx, a.values[0])
+		at, timed, valid := sqlvalue.InstantOf(a.ctx, a.values[0])
 		if !valid {
 			return nil
 		}
@@ -156,12 +158,12 @@ func overflow(ctx *sql.Context) any {
 func moved(at time.Time, amount int, months bool) (time.Time, bool) {
 	if !months {
 		at = time.UnixMicro(at.UnixMicro() + int64(amount)).UTC()
-		return at, inCalendar(at)
+		return at, sqlvalue.InCalendar(at)
 	} else if max(amount, -amount) > 12*10000 {
 		return at, false
 	}
 	end := lastDay(at.Year(), at.Month()+time.Month(amount))
-	return end.AddDate(0, 0, min(at.Day()-end.Day(), 0)).Add(at.Sub(midnight(at))), inCalendar(end)
+	return end.AddDate(0, 0, min(at.Day()-end.Day(), 0)).Add(at.Sub(sqlvalue.Midnight(at))), sqlvalue.InCalendar(end)
 }
 
 // shifting is DATE_ADD or DATE_SUB. ADDDATE and SUBDATE also take a number of days.

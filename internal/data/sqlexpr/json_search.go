@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqljson"
 )
 
 // place is where a value stands in a document: at a key or a position of its parent.
@@ -62,7 +63,7 @@ func placesIn(value any, found []*place) []*place {
 	if p, ok := value.(*place); ok {
 		return append(found, p)
 	}
-	for _, child := range childrenOf(value) {
+	for _, child := range sqljson.ChildrenOf(value) {
 		found = placesIn(child, found)
 	}
 	return found
@@ -94,7 +95,7 @@ func jsonSearch(a *arguments) any {
 		if err != nil {
 			return err
 		}
-		searched = append(searched, path.find(document)...)
+		searched = append(searched, path.Find(document)...)
 	}
 	found, seen, size := []any{}, map[*place]bool{}, 0
 	for _, p := range placesIn(searched, nil) {

@@ -15,6 +15,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqljson"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // JSONTable gives the rows of a JSON_TABLE. The engine's has paths of its own, and multiplies nested ones.
@@ -27,7 +29,7 @@ type JSONTable struct {
 
 // jsonRows are the rows at a path: the table's own, or those of a NESTED PATH.
 type jsonRows struct {
-	path    jsonPath
+	path    sqljson.Path
 	columns []jsonColumn
 	nested  []*jsonRows
 	// first and end bound the places of its columns, the nested ones too.
@@ -36,7 +38,7 @@ type jsonRows struct {
 
 type jsonColumn struct {
 	*plan.JSONTableColOpts
-	path  jsonPath
+	path  sqljson.Path
 	place int
 	scale int
 }
@@ -55,7 +57,7 @@ func timeScales(written *sqlparser.JSONTableSpec) (scales []int) {
 		case c.Spec != nil:
 			scales = append(scales, timeScales(c.Spec)...)
 		case strings.EqualFold(c.Type.Type, "time") && c.Type.Length != nil:
-			scales = append(scales, min(atoi(string(c.Type.Length.Val)), microDigits))
+			scales = append(scales, min(sqlvalue.Atoi(string(c.Type.Length.Val)), sqlvalue.MicroDigits))
 		default:
 			scales = append(scales, 0)
 		}
@@ -90,7 +92,7 @@ func (t *JSONTable) rowsAt(path string, columns []plan.JSONTableCol) (_ *jsonRow
 func (t *JSONTable) Each(ctx *sql.Context, frame sql.Row, emit func(sql.Row) error) error {
 	document, err := t.document.Eval(ctx, frame)
 	if err == nil && document != nil {
-		_, err = t.root.each(ctx, jsonOf(document), make(sql.Row, t.width), emit)
+		_, err = t.root.each(ctx, sqljson.ValueOf(document), make(sql.Row, t.width), emit)
 	}
 	return err
 }
@@ -98,7 +100,7 @@ func (t *JSONTable) Each(ctx *sql.Context, frame sql.Row, emit func(sql.Row) err
 // each gives the rows of each nested path in turn, with NULLs for the others. A value that has none gives one row.
 func (r *jsonRows) each(ctx *sql.Context, parent any, row sql.Row, emit func(sql.Row) error) (matched bool, err error) {
 	defer clear(row[r.first:r.end])
-	values := r.path.find(parent)
+	values := r.path.Find(parent)
 	for n, value := range values {
 		if err := ctx.Err(); err != nil {
 			return false, err
@@ -128,10 +130,10 @@ func (c jsonColumn) value(ctx *sql.Context, parent any, ordinal int) (any, error
 	if c.ForOrd {
 		return c.convert(ctx, int64(ordinal))
 	}
-	found := c.path.find(parent)
+	found := c.path.Find(parent)
 	switch {
 	case c.Exists:
-		return c.convert(ctx, int64(truth(len(found) > 0)))
+		return c.convert(ctx, int64(sqlvalue.Truth(len(found) > 0)))
 	case len(found) == 0 && c.ErrorOnEmpty:
 		return nil, fault.New(fault.BadInput, "Missing value for JSON_TABLE column '%s'", c.Name).WithCode(3665)
 	case len(found) == 0:
@@ -152,7 +154,7 @@ func (c jsonColumn) fallback(ctx *sql.Context, e sql.Expression) (any, error) {
 	if err != nil || value == nil {
 		return nil, err
 	}
-	if document, err := ParseJSON(fmt.Append(nil, scalar(value))); err == nil {
+	if document, err := sqljson.Parse(fmt.Append(nil, sqlvalue.Scalar(value))); err == nil {
 		value = document.Val
 	}
 	return c.convert(ctx, value)
@@ -164,7 +166,7 @@ func (c jsonColumn) convert(ctx *sql.Context, value any) (any, error) {
 		return nil, nil
 	case types.IsJSON(c.Type):
 		return types.JSONDocument{Val: value}, nil
-	case !isScalar(value):
+	case !sqljson.IsScalar(value):
 		return nil, fault.New(fault.BadInput, "Can't store an array or an object in the scalar JSON_TABLE column '%s'", c.Name).WithCode(3666)
 	}
 	value, ok := c.read(ctx, value)
@@ -176,7 +178,7 @@ func (c jsonColumn) convert(ctx *sql.Context, value any) (any, error) {
 		err = sql.ErrValueOutOfRange.New(value, c.Type)
 	}
 	if number, ok := converted.(*apd.Decimal); ok && types.IsDecimal(c.Type) {
-		converted = padded(number, int(c.Type.(sql.DecimalType).Scale()))
+		converted = sqlvalue.Padded(number, int(c.Type.(sql.DecimalType).Scale()))
 	}
 	return converted, err
 }
@@ -192,11 +194,11 @@ func (c jsonColumn) read(ctx *sql.Context, value any) (_ any, ok bool) {
 	_, isBool := value.(bool)
 	switch t := c.Type; {
 	case types.IsTime(t):
-		at, _, ok := readInstant(withoutWarnings(ctx), value)
+		at, _, ok := sqlvalue.ReadInstant(withoutWarnings(ctx), value)
 		return at, ok
 	case types.IsTimespan(t):
-		d, ok := durationOf(withoutWarnings(ctx), value)
-		return timespan(d.Round(lastDigit(c.scale))), ok && !isBool
+		d, ok := sqlvalue.DurationOf(withoutWarnings(ctx), value)
+		return sqlvalue.Timespan(d.Round(sqlvalue.LastDigit(c.scale))), ok && !isBool
 	case isString && isWhole(t):
 		return strings.TrimSpace(text), jsonInteger.MatchString(text)
 	case isString && types.IsDecimal(t):
@@ -212,7 +214,7 @@ func (c jsonColumn) read(ctx *sql.Context, value any) (_ any, ok bool) {
 			return string([]rune(text)[:min(most, utf8.RuneCountInString(text))]), true // spaces may be cut
 		}
 	case isBool && types.IsYear(t):
-		return scalar(value), true
+		return sqlvalue.Scalar(value), true
 	}
 	if f, ok := value.(float64); ok && isWhole(c.Type) {
 		return math.RoundToEven(f), true

@@ -7,14 +7,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
-const (
-	// microDigits is how many digits a second can have.
-	microDigits = 6
-	// QuotientDigits is how many more places a quotient has than its dividend.
-	QuotientDigits = 4
-)
+// QuotientDigits is how many more places a quotient has than its dividend.
+const QuotientDigits = 4
 
 func isText(t sql.Type) bool     { return types.IsTextOnly(t) }
 func isBytes(t sql.Type) bool    { return types.IsText(t) && !isText(t) && types.IsBinaryType(t) }
@@ -31,7 +29,7 @@ func Fixed(scale int) sql.Type {
 }
 
 func datetime(scale int) sql.Type {
-	return types.MustCreateDatetimeType(sqltypes.Datetime, min(scale, microDigits))
+	return types.MustCreateDatetimeType(sqltypes.Datetime, min(scale, sqlvalue.MicroDigits))
 }
 
 // Scale returns how many digits e's values show after the point.

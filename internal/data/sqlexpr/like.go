@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Match is LIKE. The engine's own takes exponential time, ignores KILL, and reads binary strings as text.
@@ -32,7 +34,7 @@ func (m *Match) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		value, err := side.Eval(ctx, row)
 		if err != nil || value == nil {
 			return nil, err
-		} else if texts[i], err = stringOf(ctx, value); err != nil {
+		} else if texts[i], err = sqlvalue.StringOf(ctx, value); err != nil {
 			return nil, err
 		}
 	}
@@ -41,7 +43,7 @@ func (m *Match) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		value, err := m.Escape.Eval(ctx, row)
 		if err != nil {
 			return nil, err
-		} else if text, _ := stringOf(ctx, value); utf8.RuneCountInString(text) > 1 {
+		} else if text, _ := sqlvalue.StringOf(ctx, value); utf8.RuneCountInString(text) > 1 {
 			return nil, sql.ErrInvalidArgument.New("ESCAPE")
 		} else if text != "" {
 			p.escape, _ = utf8.DecodeRuneInString(text)

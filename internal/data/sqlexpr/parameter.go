@@ -2,7 +2,6 @@ package sqlexpr
 
 import (
 	"encoding/hex"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -14,13 +13,13 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-)
 
-var wholeNumeral = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,2})?\s*$`)
+	"bulkhead/internal/data/sqlvalue"
+)
 
 // exactConstant spells a number without an exponent, which would make it a DOUBLE.
 func exactConstant(text string) *sqlparser.SQLVal {
-	number := padded(decimalOf(nil, text), 0)
+	number := sqlvalue.Padded(sqlvalue.DecimalOf(nil, text), 0)
 	if number.Exponent == 0 {
 		return sqlparser.NewIntVal(number.Append(nil, 'f'))
 	}
@@ -30,8 +29,8 @@ func exactConstant(text string) *sqlparser.SQLVal {
 // isTime tells a date or time that CAST leaves as it is. Any other stays text, which is refused where it would be stored.
 func isTime(typ query.Type, text string) bool {
 	if typ == sqltypes.Time {
-		d, clean, ok := parseDuration(text)
-		return ok && clean && d.Abs() <= longestTime
+		d, clean, ok := sqlvalue.ParseDuration(text)
+		return ok && clean && d.Abs() <= sqlvalue.LongestTime
 	}
 	_, err := time.Parse(time.DateOnly, text[:len(time.DateOnly)])
 	if typ == sqltypes.Datetime {
@@ -50,12 +49,12 @@ func Parameter(value sqltypes.Value) sqlparser.Expr {
 		return sqlparser.NewIntVal(text)
 	case value.IsFloat():
 		return sqlparser.NewFloatVal(text)
-	case typ == sqltypes.Decimal && wholeNumeral.Match(text):
+	case typ == sqltypes.Decimal && sqlvalue.WholeNumeral.Match(text):
 		return exactConstant(string(text))
 	case (typ == sqltypes.Date || typ == sqltypes.Datetime || typ == sqltypes.Time) && isTime(typ, string(text)):
 		to := &sqlparser.ConvertType{Type: typ.String()}
 		if afterPoint.Match(text) {
-			to.Length = sqlparser.NewIntVal([]byte(strconv.Itoa(microDigits)))
+			to.Length = sqlparser.NewIntVal([]byte(strconv.Itoa(sqlvalue.MicroDigits)))
 		}
 		var operand sqlparser.Expr = sqlparser.NewStrVal(text)
 		if typ == sqltypes.Datetime {
@@ -75,14 +74,14 @@ func VariableValue(ctx *sql.Context, name string) (sqltypes.Value, error) {
 	if err != nil || value == nil {
 		return sqltypes.NULL, err
 	} else if types.IsFloat(typ) {
-		return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, doubleOf(nil, value), 'e', -1, 64)), nil
+		return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, sqlvalue.DoubleOf(nil, value), 'e', -1, 64)), nil
 	} else if number, ok := value.(*apd.Decimal); ok {
 		return sqltypes.MakeTrusted(sqltypes.Decimal, number.Append(nil, 'f')), nil
 	}
 	if value, err = asText(ctx, expression.NewLiteral(value, typ)).Eval(ctx, nil); err != nil {
 		return sqltypes.NULL, err
 	}
-	text, err := stringOf(ctx, value)
+	text, err := sqlvalue.StringOf(ctx, value)
 	kind := sqltypes.VarChar
 	switch {
 	case isWhole(typ):

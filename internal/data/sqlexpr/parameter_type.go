@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Many drivers send numbers and times as text, and MySQL gives a ? the type of what stands beside it.
@@ -183,7 +185,7 @@ func timesOfDay(ctx *sql.Context, sides []sql.Expression) []sql.Expression {
 		if !isInstantParameter(e) {
 			return e
 		}
-		return roundTime(e, microDigits)
+		return roundTime(e, sqlvalue.MicroDigits)
 	})
 }
 
@@ -281,10 +283,10 @@ func withParameters(ctx *sql.Context, e sql.Expression, read func(*sql.Context, 
 }
 
 func numberLiteral(_ *sql.Context, text string) sql.Expression {
-	if !wholeNumeral.MatchString(text) {
+	if !sqlvalue.WholeNumeral.MatchString(text) {
 		return nil
 	}
-	number := padded(decimalOf(nil, text), 0)
+	number := sqlvalue.Padded(sqlvalue.DecimalOf(nil, text), 0)
 	if n, err := number.Int64(); err == nil && number.Exponent == 0 {
 		return expression.NewLiteral(n, types.Int64)
 	} else if number.NumDigits() > types.DecimalTypeMaxPrecision || -number.Exponent > types.DecimalTypeMaxScale {
@@ -322,20 +324,20 @@ func yearLiteral(_ *sql.Context, text string) sql.Expression {
 	if err != nil || year < 0 || year >= 100 && year <= 1900 || year > 2155 {
 		return nil
 	} else if year < 100 && text != "0000" {
-		year = fullYear(year)
+		year = sqlvalue.FullYear(year)
 	}
 	return expression.NewLiteral(int16(year), types.Year)
 }
 
 func doubleLiteral(_ *sql.Context, text string) sql.Expression {
-	if !wholeNumeral.MatchString(text) {
+	if !sqlvalue.WholeNumeral.MatchString(text) {
 		return nil
 	}
-	return expression.NewLiteral(doubleOf(nil, text), types.Float64)
+	return expression.NewLiteral(sqlvalue.DoubleOf(nil, text), types.Float64)
 }
 
 func instantLiteral(ctx *sql.Context, text string) sql.Expression {
-	switch at, timed, ok := readInstant(ctx, text); {
+	switch at, timed, ok := sqlvalue.ReadInstant(ctx, text); {
 	case !ok:
 		return nil
 	case !timed:
@@ -343,7 +345,7 @@ func instantLiteral(ctx *sql.Context, text string) sql.Expression {
 	case at.Nanosecond() == 0:
 		return expression.NewLiteral(at, datetime(0))
 	default:
-		return expression.NewLiteral(at, datetime(microDigits))
+		return expression.NewLiteral(at, datetime(sqlvalue.MicroDigits))
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // A word is a text parameter that is no numeral. It has GREATEST and LEAST compare all their arguments as text,
@@ -35,7 +37,7 @@ func markWord(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
 		return marked, nil
 	}
 	if literal, ok := e.(*expression.Literal); ok && isText(literal.Typ) && !isUntyped(e) {
-		if text, ok := literal.Value().(string); ok && len(text) <= wordLength && !wholeNumeral.MatchString(text) {
+		if text, ok := literal.Value().(string); ok && len(text) <= wordLength && !sqlvalue.WholeNumeral.MatchString(text) {
 			return expression.NewLiteral(text, types.MustCreateString(sqltypes.VarChar, wordLength, literal.Typ.(sql.StringType).Collation())), nil
 		}
 	}
@@ -49,7 +51,7 @@ func isWord(e sql.Expression) bool {
 	}
 	typ, ok := literal.Typ.(sql.StringType)
 	text, _ := literal.Value().(string)
-	return ok && typ.Type() == sqltypes.VarChar && (typ.Length() == wordLength || isUntyped(e)) && !wholeNumeral.MatchString(text)
+	return ok && typ.Type() == sqltypes.VarChar && (typ.Length() == wordLength || isUntyped(e)) && !sqlvalue.WholeNumeral.MatchString(text)
 }
 
 // isNoTime reports whether e is a text parameter with no time of day in it.
@@ -59,7 +61,7 @@ func isNoTime(ctx *sql.Context, e sql.Expression) bool {
 		return false
 	}
 	text, _ := literal.Value().(string)
-	_, timed, isInstant := readInstant(ctx, text)
+	_, timed, isInstant := sqlvalue.ReadInstant(ctx, text)
 	return (!isInstant || !timed) && durationLiteral(ctx, text) == nil
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqltext"
+	"bulkhead/internal/data/sqltree"
 )
 
 // Parser respells the text where the engine's parser departs from MySQL's.
@@ -31,7 +33,7 @@ func (p Parser) ParseSimple(text string) (sqlparser.Statement, error) {
 func (p Parser) ParseWithOptions(
 	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
 ) (stmt sqlparser.Statement, parsed, rest string, err error) {
-	if text, err = Respell(text, options); err != nil {
+	if text, err = sqltext.Respell(text, options); err != nil {
 		return nil, "", "", err
 	}
 	if text, err = castTypedLiterals(text, options); err != nil {
@@ -40,7 +42,7 @@ func (p Parser) ParseWithOptions(
 	if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options); err != nil {
 		older := useOlderSyntax(splitAddedColumns(encloseDefaults(text, options)))
 		if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, older, delimiter, multi, options); err != nil {
-			if quoted := quoteKeywordNames(older, options); quoted != older {
+			if quoted := sqltext.QuoteKeywordNames(older, options); quoted != older {
 				stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, quoted, delimiter, multi, options)
 			}
 		}
@@ -73,21 +75,21 @@ func Restoring(ctx context.Context) context.Context {
 
 // finish refuses what the parser has dropped or nothing would heed, and restores what it has forgotten.
 func (p Parser) finish(ctx context.Context, stmt sqlparser.Statement, text string, options sqlparser.ParserOptions) error {
-	if err := cmp.Or(vet(stmt, ctx.Value(restoresKey{}) != nil), vetHints(text, options)); err != nil {
+	if err := cmp.Or(sqltree.Vet(stmt, ctx.Value(restoresKey{}) != nil), sqltree.VetHints(text, options)); err != nil {
 		return err
 	}
 	switch stmt.(type) {
 	case *sqlparser.DBDDL:
-		return vetProtection(text, options)
+		return sqltree.VetProtection(text, options)
 	case *sqlparser.DDL, *sqlparser.AlterTable:
-		if err := vetDefinition(text, options, func(other string) bool {
+		if err := sqltree.VetDefinition(text, options, func(other string) bool {
 			_, _, err := p.Parser.ParseOneWithOptions(ctx, other, options)
 			return err == nil
-		}); err != nil && isListed(stmt) {
+		}); err != nil && sqltree.IsListed(stmt) {
 			return err
 		}
 	}
-	return markQuoted(stmt, text, options)
+	return sqltree.MarkQuoted(stmt, text, options)
 }
 
 // ParseOneWithOptions implements sql.Parser.
@@ -122,11 +124,11 @@ var missingForms = []struct {
 // missingForm names what keeps a statement from being parsed, if it can.
 func missingForm(text string, options sqlparser.ParserOptions) string {
 	var tokens strings.Builder
-	for t := range statementTokens(text, options) {
-		if t.kind == stringToken || t.kind == nameToken {
+	for t := range sqltext.StatementTokens(text, options) {
+		if t.Kind == sqltext.StringToken || t.Kind == sqltext.NameToken {
 			tokens.WriteString("? ")
-		} else if t.kind != commentToken {
-			tokens.WriteString(strings.ToLower(t.text) + " ")
+		} else if t.Kind != sqltext.CommentToken {
+			tokens.WriteString(strings.ToLower(t.Text) + " ")
 		}
 	}
 	for _, form := range missingForms {
@@ -193,19 +195,19 @@ func splitAddedColumns(text string) string {
 // encloseDefaults spells DEFAULT(a) as (DEFAULT(`a`)). The engine's grammar takes it neither as an operand nor of a keyword.
 func encloseDefaults(text string, options sqlparser.ParserOptions) string {
 	var enclosed strings.Builder
-	var last [4]token
+	var last [4]sqltext.Token
 	copied := 0
-	for t := range statementTokens(text, options) {
-		if t.is("create") || t.is("alter") {
+	for t := range sqltext.StatementTokens(text, options) {
+		if t.Is("create") || t.Is("alter") {
 			return text
 		}
-		last = [4]token{last[1], last[2], last[3], t}
-		if name := last[2]; last[0].is("default") && last[1].text == "(" && t.text == ")" {
-			if name.kind == wordToken {
-				name.text = "`" + name.text + "`"
+		last = [4]sqltext.Token{last[1], last[2], last[3], t}
+		if name := last[2]; last[0].Is("default") && last[1].Text == "(" && t.Text == ")" {
+			if name.Kind == sqltext.WordToken {
+				name.Text = "`" + name.Text + "`"
 			}
-			enclosed.WriteString(text[copied:last[0].at] + "(DEFAULT(" + name.text + "))")
-			copied = t.at + 1
+			enclosed.WriteString(text[copied:last[0].At] + "(DEFAULT(" + name.Text + "))")
+			copied = t.At + 1
 		}
 	}
 	return enclosed.String() + text[copied:]

@@ -2,12 +2,9 @@ package sqlexpr
 
 import (
 	"bytes"
-	"context"
-	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -15,6 +12,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"bulkhead/internal/data/sqljson"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Printable returns a type that prints t's values as MySQL does.
@@ -77,54 +77,7 @@ func (d document) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value,
 }
 
 func printJSON(ctx *sql.Context, value any) ([]byte, error) {
-	return types.JsonToMySqlBytes(ctx, types.JSONDocument{Val: withScalars(value, shownNumber)})
-}
-
-// StoredJSON is the text that ParseStoredJSON reads back.
-func StoredJSON(ctx context.Context, document sql.JSONWrapper) ([]byte, error) {
-	if parsed, ok := document.(types.JSONDocument); ok {
-		document = types.JSONDocument{Val: withScalars(parsed.Val, storedNumber)}
-	}
-	return types.JsonToMySqlBytes(ctx, document)
-}
-
-// storedNumber gives a large DOUBLE an exponent, without which it would be read back as an integer.
-func storedNumber(value any) any {
-	if f, ok := value.(float64); ok && math.Abs(f) >= longNumber && f == math.Trunc(f) {
-		return json.RawMessage(withExponent(f))
-	}
-	return value
-}
-
-// shownNumber spells very large and very small numbers as MySQL does.
-func shownNumber(value any) any {
-	if f, ok := value.(float64); ok && f != 0 && math.Abs(f) < 1e-15 {
-		return json.RawMessage(withExponent(f))
-	}
-	return storedNumber(value)
-}
-
-// withScalars copies a JSON value, and changes each of its scalars.
-func withScalars(value any, change func(any) any) any {
-	switch v := value.(type) {
-	case []any:
-		cells := make([]any, len(v))
-		for i, cell := range v {
-			cells[i] = withScalars(cell, change)
-		}
-		return cells
-	case map[string]any:
-		members := make(map[string]any, len(v))
-		for name, member := range v {
-			members[name] = withScalars(member, change)
-		}
-		return members
-	}
-	return change(value)
-}
-
-func withExponent(number float64) string {
-	return strings.Replace(strconv.FormatFloat(number, 'e', -1, 64), "e+", "e", 1)
+	return types.JsonToMySqlBytes(ctx, types.JSONDocument{Val: sqljson.WithScalars(value, sqljson.ShownNumber)})
 }
 
 // floatDigits is how many digits MySQL prints of a FLOAT.
@@ -143,8 +96,8 @@ func (f floating) SQL(ctx *sql.Context, _ []byte, value any) (sqltypes.Value, er
 		number, _ = strconv.ParseFloat(strconv.FormatFloat(number, 'e', floatDigits-1, 32), 64)
 	}
 	text := strconv.FormatFloat(number, 'f', -1, 64)
-	if size := math.Abs(number); size != 0 && size < 1e-15 || size >= longNumber && number == math.Trunc(number) {
-		text = withExponent(number)
+	if size := math.Abs(number); size != 0 && size < 1e-15 || size >= sqljson.LongNumber && number == math.Trunc(number) {
+		text = sqlvalue.WithExponent(number)
 	}
 	return sqltypes.MakeTrusted(f.Type(), []byte(text)), nil
 }
@@ -158,7 +111,7 @@ func (f fixedPoint) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Valu
 		if typ := f.engineType.(sql.DecimalType); typ.Precision() == types.DecimalTypeMaxPrecision {
 			scale = min(scale, int(typ.Scale()))
 		}
-		return sqltypes.MakeTrusted(sqltypes.Decimal, toScale(number, scale, apd.RoundHalfUp).Append(dest, 'f')), nil
+		return sqltypes.MakeTrusted(sqltypes.Decimal, sqlvalue.ToScale(number, scale, apd.RoundHalfUp).Append(dest, 'f')), nil
 	}
 	return f.engineType.SQL(ctx, dest, value)
 }
@@ -171,11 +124,11 @@ func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
 		to = types.CreateLongText(enum.Collation())
 	} else if types.IsJSON(from) {
 		return wrap("text", e, jsonTextType, func(ctx *sql.Context, value any) (any, error) {
-			text, err := printJSON(ctx, jsonOf(value))
+			text, err := printJSON(ctx, sqljson.ValueOf(value))
 			return string(text), err
 		})
 	} else if isWhole(from) && !types.IsYear(from) {
-		return wrap("text", e, to, func(_ *sql.Context, value any) (any, error) { return fmt.Sprint(scalar(value)), nil })
+		return wrap("text", e, to, func(_ *sql.Context, value any) (any, error) { return fmt.Sprint(sqlvalue.Scalar(value)), nil })
 	} else if !isTemporal(from) && !isNumber(from) {
 		return e
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // MySQL shows PI() to six places, and what is made of it and exact numbers to as many as they call for.
@@ -156,7 +158,7 @@ func (p toPlaces) SQL(_ *sql.Context, _ []byte, value any) (sqltypes.Value, erro
 	if value == nil {
 		return sqltypes.NULL, nil
 	}
-	text := strconv.FormatFloat(doubleOf(nil, value), 'f', p.places, 64)
+	text := strconv.FormatFloat(sqlvalue.DoubleOf(nil, value), 'f', p.places, 64)
 	return sqltypes.MakeTrusted(p.Type(), []byte(text)), nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // These functions tell a query's operators how MySQL keeps, merges and compares values.
@@ -86,13 +87,13 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 func mergedAs(e sql.Expression, typ sql.Type, places int) *call {
 	converted := wrap(merged, e, typ, func(ctx *sql.Context, value any) (any, error) {
 		if exact, ok := typ.(sql.DecimalType); ok {
-			return toScale(decimalOf(ctx, value), int(exact.Scale()), apd.RoundHalfUp), nil
+			return sqlvalue.ToScale(sqlvalue.DecimalOf(ctx, value), int(exact.Scale()), apd.RoundHalfUp), nil
 		} else if places > 0 {
-			return roundDouble(doubleOf(ctx, value), places, math.RoundToEven), nil
+			return roundDouble(sqlvalue.DoubleOf(ctx, value), places, math.RoundToEven), nil
 		} else if at, ok := value.(time.Time); ok && types.IsDateType(typ) { // a recursive query's later rows may have more than its type
-			return midnight(at), nil
+			return sqlvalue.Midnight(at), nil
 		} else if stamp, isStamp := typ.(sql.DatetimeType); ok && isStamp {
-			return at.Round(lastDigit(stamp.Precision())), nil
+			return at.Round(sqlvalue.LastDigit(stamp.Precision())), nil
 		}
 		return valueAs(ctx, value, typ)
 	})
@@ -169,7 +170,7 @@ func Hashable(ctx *sql.Context, left, right sql.Expression) bool {
 // ordered keeps a value, and gives it a type that compares as its Key does.
 func ordered(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if isZoned(ctx, e) {
-		return retyped(e, orderedTimestamp{e.Type(ctx).(sql.DatetimeType), sessionZone(ctx)})
+		return retyped(e, orderedTimestamp{e.Type(ctx).(sql.DatetimeType), sqlvalue.SessionZone(ctx)})
 	}
 	text, ok := e.Type(ctx).(types.StringType)
 	if !ok || collationOf(ctx, e) == "" {

@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Spell prints a tree as text that Read takes for the same. Where own, which may be nil, returns true, it has printed the node itself.
@@ -88,7 +90,7 @@ func ExactText(ctx *sql.Context, column sql.Expression, row sql.Row) (string, er
 	if value, err := column.Eval(ctx, row); err != nil {
 		return "", err
 	} else if number, ok := value.(float32); ok { // which prints with six digits
-		column = expression.NewLiteral(doubleOf(nil, strconv.FormatFloat(float64(number), 'e', -1, 32)), types.Float64)
+		column = expression.NewLiteral(sqlvalue.DoubleOf(nil, strconv.FormatFloat(float64(number), 'e', -1, 32)), types.Float64)
 	}
 	text := asText(ctx, column)
 	if c, ok := text.(*call); ok {
@@ -98,5 +100,5 @@ func ExactText(ctx *sql.Context, column sql.Expression, row sql.Row) (string, er
 	if err != nil {
 		return "", err
 	}
-	return stringOf(ctx, value)
+	return sqlvalue.StringOf(ctx, value)
 }

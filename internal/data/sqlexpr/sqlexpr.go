@@ -11,6 +11,6 @@
 // [Printable] then gives its values MySQL's text.
 //
 // A function is a builtin (builtin.go, function_*.go) that names a conversion for each argument (conversion.go). The conversions
-// read values by MySQL's rules (value.go, value_time.go, json.go). No result may be longer than max_allowed_packet.
+// read values by MySQL's rules (packages sqlvalue and sqljson). No result may be longer than max_allowed_packet.
 // MySQL's answers are in test/sql/testdata.
 package sqlexpr

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 var (
@@ -100,13 +101,13 @@ func parsedType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	value, ok := constant(ctx, args[1])
 	switch format := strings.ReplaceAll(fmt.Sprint(value), "%%", ""); {
 	case !ok:
-		return datetime(microDigits)
+		return datetime(sqlvalue.MicroDigits)
 	case !timeSpecifier.MatchString(format):
 		return types.Date
 	case !dateSpecifier.MatchString(format):
 		return types.Time
 	case strings.Contains(format, "%f"):
-		return datetime(microDigits)
+		return datetime(sqlvalue.MicroDigits)
 	default:
 		return datetime(0)
 	}
@@ -124,7 +125,7 @@ type parsedTime struct {
 var numberSpecifiers = map[byte]struct{ field, digits int }{
 	'Y': {yearField, 4}, 'y': {yearField, 2}, 'm': {monthField, 2}, 'c': {monthField, 2}, 'd': {dayField, 2}, 'e': {dayField, 2}, 'D': {dayField, 2},
 	'H': {hourField, 2}, 'k': {hourField, 2}, 'h': {hourField, 2}, 'I': {hourField, 2}, 'l': {hourField, 2},
-	'i': {minuteField, 2}, 's': {secondField, 2}, 'S': {secondField, 2}, 'f': {microField, microDigits}, 'j': {fieldCount, 3},
+	'i': {minuteField, 2}, 's': {secondField, 2}, 'S': {secondField, 2}, 'f': {microField, sqlvalue.MicroDigits}, 'j': {fieldCount, 3},
 }
 
 // read takes what one specifier stands for from the start of text.
@@ -134,7 +135,7 @@ func (p *parsedTime) read(specifier byte, text string) (rest string, ok bool) {
 	isLetter := func(r rune) bool { return r|0x20 >= 'a' && r|0x20 <= 'z' }
 	if number, ok := numberSpecifiers[specifier]; ok {
 		digits := text[:min(len(text)-len(skip(isDigit)), number.digits)]
-		value, rest := atoi(digits), text[len(digits):]
+		value, rest := sqlvalue.Atoi(digits), text[len(digits):]
 		switch {
 		case specifier == 'j':
 			p.yearDay = value
@@ -142,9 +143,9 @@ func (p *parsedTime) read(specifier byte, text string) (rest string, ok bool) {
 		case specifier == 'D':
 			rest = rest[min(len("th"), len(rest)):]
 		case specifier == 'f':
-			value = int(fractionOf(digits).Microseconds())
+			value = int(sqlvalue.FractionOf(digits).Microseconds())
 		case number.field == yearField && len(digits) <= 2:
-			value = fullYear(value)
+			value = sqlvalue.FullYear(value)
 		}
 		p.fields[number.field], p.twelveHour = value, p.twelveHour || strings.IndexByte("hIl", specifier) >= 0
 		return rest, digits != ""
@@ -201,7 +202,7 @@ func strToDate(a *arguments) any {
 		a.ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect datetime value: '%.128s'", a.text(0))
 	}
 	if types.IsTimespan(a.call.typ) {
-		return timespan(at.Sub(midnight(at)))
+		return sqlvalue.Timespan(at.Sub(sqlvalue.Midnight(at)))
 	}
 	return at
 }
@@ -219,5 +220,5 @@ func (p *parsedTime) clock(timeOnly bool) (time.Time, bool) {
 		date := time.Date(f[yearField], time.January, max(p.yearDay, 1), 0, 0, 0, 0, time.UTC)
 		f[yearField], f[monthField], f[dayField] = date.Year(), int(date.Month()), date.Day()
 	}
-	return clockAt(f[yearField], f[monthField], f[dayField], f[hourField], f[minuteField], f[secondField], time.Duration(f[microField])*time.Microsecond)
+	return sqlvalue.ClockAt(f[yearField], f[monthField], f[dayField], f[hourField], f[minuteField], f[secondField], time.Duration(f[microField])*time.Microsecond)
 }

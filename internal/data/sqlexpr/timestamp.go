@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -15,7 +16,7 @@ import (
 
 // isZoned reports whether e is a TIMESTAMP whose readings are not its instants.
 func isZoned(ctx *sql.Context, e sql.Expression) bool {
-	return types.IsTimestampType(e.Type(ctx)) && sessionZone(ctx) != time.UTC
+	return types.IsTimestampType(e.Type(ctx)) && sqlvalue.SessionZone(ctx) != time.UTC
 }
 
 const instantCall = "instant of a TIMESTAMP"
@@ -25,8 +26,8 @@ func byInstant(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if !isZoned(ctx, e) {
 		return e
 	}
-	zone := sessionZone(ctx)
-	return wrap(instantCall, e, datetime(microDigits), func(_ *sql.Context, value any) (any, error) {
+	zone := sqlvalue.SessionZone(ctx)
+	return wrap(instantCall, e, datetime(sqlvalue.MicroDigits), func(_ *sql.Context, value any) (any, error) {
 		if clock, ok := value.(time.Time); ok {
 			return timezone.Instant(clock, zone), nil
 		}
@@ -51,7 +52,7 @@ func (o orderedTimestamp) Compare(ctx context.Context, a, b any) (int, error) {
 // CompareTimes orders two values of a type.
 func CompareTimes(ctx *sql.Context, typ sql.Type, x, y time.Time) int {
 	if timezone.Repeated(x) != timezone.Repeated(y) && types.IsTimestampType(typ) {
-		zone := sessionZone(ctx)
+		zone := sqlvalue.SessionZone(ctx)
 		x, y = timezone.Instant(x, zone), timezone.Instant(y, zone)
 	}
 	return x.Compare(y)

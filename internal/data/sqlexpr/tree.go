@@ -3,10 +3,12 @@ package sqlexpr
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqltree"
 )
 
 // CorrectTree is for a statement that is about to be planned. It may be repeated on a prepared one.
-func CorrectTree(stmt sqlparser.Statement) error { return Walk(correctSyntax, stmt) }
+func CorrectTree(stmt sqlparser.Statement) error { return sqltree.Walk(correctSyntax, stmt) }
 
 // correctSyntax mends what the engine would lose when it reads a statement's tree.
 func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {

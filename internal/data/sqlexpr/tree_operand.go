@@ -12,6 +12,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // operandsOf returns the places in a node that hold an expression whose type matters.
@@ -123,7 +126,7 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			return onceBuilt(e, correctOperator)
 		}
 	case *sqlparser.ColName:
-		if IsVariable(written) && !strings.HasPrefix(written.Name.String(), "@@") {
+		if sqltree.IsVariable(written) && !strings.HasPrefix(written.Name.String(), "@@") {
 			return onceBuilt(e, correctOperator)
 		}
 	case *sqlparser.ComparisonExpr:
@@ -190,7 +193,7 @@ func correctOperator(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 	case *expression.Literal: // the engine makes a constant such as 200 unsigned, and what comes of it
 		if !types.IsUnsigned(e.Typ) {
 			break
-		} else if bits, _ := bitsOf(nil, e.Value()); bits <= math.MaxInt64 {
+		} else if bits, _ := sqlvalue.BitsOf(nil, e.Value()); bits <= math.MaxInt64 {
 			return expression.NewLiteral(int64(bits), types.Int64), nil
 		}
 	case *expression.UserVar: // it has the engine's type for the value that was set
@@ -271,7 +274,7 @@ func materialized(query sqlparser.SelectStatement) bool {
 		return false
 	}
 	return len(selected.From) == 0 || len(selected.GroupBy) > 0 || selected.Limit != nil || selected.Having != nil || selected.QueryOpts.Distinct ||
-		Contains(selected.SelectExprs, func(node sqlparser.SQLNode) bool {
+		sqltree.Contains(selected.SelectExprs, func(node sqlparser.SQLNode) bool {
 			call, ok := node.(*sqlparser.FuncExpr)
 			return ok && (call.IsAggregate() || call.Over != nil)
 		})
@@ -295,7 +298,7 @@ func dropSpareDigits(query sqlparser.SelectStatement) {
 
 // divides reports whether an expression that has not been wrapped yet has a quotient or an average.
 func divides(e sqlparser.Expr) (found bool) {
-	_ = Walk(func(node sqlparser.SQLNode) (bool, error) {
+	_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.BinaryExpr:
 			found = found || n.Operator == sqlparser.DivStr

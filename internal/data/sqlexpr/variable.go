@@ -3,6 +3,8 @@ package sqlexpr
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // VariableText is text on its way into a user variable. The engine would guess its type from the value alone, so the session unpacks it.
@@ -28,7 +30,7 @@ func AsVariable(ctx *sql.Context, e sql.Expression) sql.Expression {
 	}
 	typ := types.CreateLongText(collation)
 	return wrap(name, e, typ, func(ctx *sql.Context, value any) (any, error) {
-		text, err := stringOf(ctx, value)
+		text, err := sqlvalue.StringOf(ctx, value)
 		return VariableText{text, typ}, err
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 )
 
 // functionsOnly is a catalog with no tables, in which an expression means what it does in a statement.
@@ -110,12 +111,12 @@ func (b *binder) replacement(tree ast.Expr) ast.Expr {
 			return sqlexpr.Substitute(call, b.replacement)
 		}
 	case *ast.UnaryExpr:
-		if b.dropsBinary && e.Operator == ast.BinaryStr && !sqlexpr.Contains(e.Expr, isColumn) {
+		if b.dropsBinary && e.Operator == ast.BinaryStr && !sqltree.Contains(e.Expr, isColumn) {
 			return sqlexpr.Substitute(e.Expr, b.replacement)
 		}
 	case ast.InjectedExpr: // as sqlexpr has wrapped a CAST
 		cast, ok := sqlexpr.Written(e).(*ast.ConvertExpr)
-		if ok && b.dropsBinary && strings.EqualFold(cast.Type.Type, "binary") && cast.Type.Length == nil && !sqlexpr.Contains(cast.Expr, isColumn) {
+		if ok && b.dropsBinary && strings.EqualFold(cast.Type.Type, "binary") && cast.Type.Length == nil && !sqltree.Contains(cast.Expr, isColumn) {
 			return sqlexpr.Substitute(cast.Expr, b.replacement)
 		}
 	case *ast.ColName:

@@ -15,7 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqljson"
 )
 
 // Encode returns the stored form of v, which the Convert method of ToEngine(t)
@@ -45,7 +45,7 @@ func Encode(ctx context.Context, t schema.Type, v any) (codec.Value, error) {
 		unit := time.Duration(math.Pow10(9 - t.Scale))
 		return codec.Value{Int: v.AsTimeDuration().Round(unit).Microseconds()}, expect(t, v, schema.Time)
 	case sql.JSONWrapper:
-		text, err := sqlexpr.StoredJSON(ctx, v)
+		text, err := sqljson.Stored(ctx, v)
 		if err != nil {
 			return codec.Value{}, err
 		}
@@ -95,7 +95,7 @@ func encodeDecimal(t schema.Type, d *apd.Decimal) (codec.Value, error) {
 // Convert returns the stored form of any engine value, as strict mode converts it to t.
 func Convert(ctx *sql.Context, t schema.Type, v any) (codec.Value, error) {
 	if text, ok := v.(string); ok && t.Kind == schema.JSON {
-		document, err := sqlexpr.ParseJSON([]byte(text))
+		document, err := sqljson.Parse([]byte(text))
 		if err != nil {
 			return codec.Value{}, err
 		}
@@ -179,7 +179,7 @@ func decodeInt(t schema.Type, i int64) any {
 
 // decodeJSON leaves damaged text unparsed, so that it fails where it is used.
 func decodeJSON(text []byte) any {
-	document, err := sqlexpr.ParseStoredJSON(text)
+	document, err := sqljson.ParseStored(text)
 	if err != nil {
 		return types.NewLazyJSONDocument(bytes.Clone(text))
 	}

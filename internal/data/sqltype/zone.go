@@ -5,7 +5,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -15,7 +15,7 @@ func Zone(name string) (*time.Location, error) { return timezone.Load(name) }
 // Load is DecodeIn for a value of any length. It refuses a document that the node has too little memory to parse.
 func Load(t schema.Type, v codec.Value, zone *time.Location) (any, error) {
 	if t.Kind == schema.JSON {
-		if err := sqlexpr.CheckDocument(v.Bytes); err != nil {
+		if err := sqljson.CheckDocument(v.Bytes); err != nil {
 			return nil, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -32,7 +33,7 @@ func conditionOf(ctx *sql.Context, table statement.Name, e ast.Expr, placeholder
 				return true
 			}
 		case *ast.ColName:
-			if !sqlexpr.IsVariable(n) {
+			if !sqltree.IsVariable(n) {
 				err = cmp.Or(err, spellColumn(out, table, n))
 			} else if showing {
 				err = cmp.Or(err, showVariable(ctx, out, n))

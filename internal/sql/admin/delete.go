@@ -15,7 +15,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -54,7 +54,7 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 	}
 	deletion.where, err = conditionOf(ctx, known, where, placeholders)
 	deletion.needs = []sql.PrivilegeType{sql.PrivilegeType_Delete}
-	if sqlexpr.Contains(where, isColumn) {
+	if sqltree.Contains(where, isColumn) {
 		deletion.needs = append(deletion.needs, sql.PrivilegeType_Select)
 	}
 	return deletion, err
@@ -62,7 +62,7 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 
 func isColumn(node ast.SQLNode) bool {
 	name, is := node.(*ast.ColName)
-	return is && name != nil && !sqlexpr.IsVariable(name)
+	return is && name != nil && !sqltree.IsVariable(name)
 }
 
 // IsNeeded reports whether a sample shows so many rows that a job is the better way. It uses no session.

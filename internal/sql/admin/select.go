@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -202,7 +203,7 @@ func (j *SelectJob) resultOf(ctx *sql.Context, record catalog.Job) types.OkResul
 
 func (j *SelectJob) prepareUpdate(call *statement.Call) (s job.Selection, err error) {
 	needs := []sql.PrivilegeType{sql.PrivilegeType_Update}
-	readsColumn := func(e ast.Expr) bool { return sqlexpr.Contains(e, isColumn) }
+	readsColumn := func(e ast.Expr) bool { return sqltree.Contains(e, isColumn) }
 	if slices.ContainsFunc(j.expressions(), readsColumn) || j.update.Where != nil && readsColumn(j.update.Where.Expr) {
 		needs = append(needs, sql.PrivilegeType_Select)
 	}

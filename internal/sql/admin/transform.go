@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -72,7 +73,7 @@ func (a *Admin) readTransform(ctx *sql.Context, table *schema.Table, r importReq
 		s.session, s.listed = ctx, transform.List
 	}
 	for _, item := range update.Exprs {
-		if sqlexpr.IsVariable(item.Name) {
+		if sqltree.IsVariable(item.Name) {
 			return nil, statement.SyntaxError("SET assigns to columns, and %s is a field of the input", item.Name.Name)
 		}
 		s.spell(item.Name) // which checks its table's name
@@ -147,7 +148,7 @@ type speller struct {
 }
 
 func (s *speller) isSessionVariable(n *ast.ColName) bool {
-	return s.session != nil && sqlexpr.IsVariable(n) &&
+	return s.session != nil && sqltree.IsVariable(n) &&
 		!slices.ContainsFunc(s.listed, func(name string) bool { return strings.EqualFold(name, inputName(n.Name.String())) })
 }
 
@@ -158,7 +159,7 @@ func (s *speller) spell(tree ast.Expr) (e convert.Expression) {
 			return e
 		}
 	case *ast.ColName:
-		e.IsInput = sqlexpr.IsVariable(node) && !s.isSessionVariable(node)
+		e.IsInput = sqltree.IsVariable(node) && !s.isSessionVariable(node)
 	}
 	e.Text = sqlexpr.Spell(tree, func(out *ast.TrackedBuffer, node ast.SQLNode) bool {
 		spelt, err := s.spellNode(&e, out, node)
@@ -203,13 +204,13 @@ func (s *speller) spellNode(e *convert.Expression, out *ast.TrackedBuffer, node 
 func (s *speller) spellName(out *ast.TrackedBuffer, n *ast.ColName) (string, error) {
 	name := n.Name.String()
 	switch {
-	case !sqlexpr.IsVariable(n) && !strings.HasPrefix(name, convert.InputPrefix):
+	case !sqltree.IsVariable(n) && !strings.HasPrefix(name, convert.InputPrefix):
 		return name, spellColumn(out, statement.Name{Database: s.table.Database, Table: s.table.Name}, n)
 	case strings.HasPrefix(ast.String(n), "@@"):
 		return name, fault.NotSupported("%s in an import's SET or WHERE", ast.String(n))
-	case sqlexpr.IsVariable(n) && !n.Qualifier.IsEmpty():
+	case sqltree.IsVariable(n) && !n.Qualifier.IsEmpty():
 		return name, statement.SyntaxError("%s has a dot, so write it as @`%s`", ast.String(n), strings.TrimPrefix(ast.String(n), "@"))
-	case !sqlexpr.IsVariable(n) || !isInput(s.table, inputName(name)):
+	case !sqltree.IsVariable(n) || !isInput(s.table, inputName(name)):
 		return name, errColumnLikeInput(ast.String(n))
 	}
 	out.WriteString(sqlexpr.QuoteName(inputName(name)))

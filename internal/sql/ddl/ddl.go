@@ -14,7 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -49,7 +49,7 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 // alterStatement is an ALTER TABLE, CREATE INDEX or DROP INDEX.
 type alterStatement struct {
 	*ast.AlterTable
-	sqlexpr.AlterWords
+	sqltext.AlterWords
 }
 
 func (r *Runner) alter(stmt alterStatement) ast.Statement {

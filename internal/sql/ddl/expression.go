@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -31,7 +32,7 @@ var errGroupFunction = fault.New(fault.BadInput, "Invalid use of group function"
 // inspect lists the columns that e names. It refuses what cannot be worked out
 // from one row, and the functions in refused.
 func inspect(e ast.Expr, where string, refused []string) (columns []string, err error) {
-	err = sqlexpr.Walk(func(node ast.SQLNode) (bool, error) {
+	err = sqltree.Walk(func(node ast.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *ast.Subquery:
 			return false, fault.NotSupported("a subquery in %s", where)

@@ -7,12 +7,13 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 )
 
 // readHinted parses CREATE INDEX and DROP INDEX with a closing ALGORITHM or
 // LOCK, which the engine's grammar lacks. Every build is online, so they are dropped.
 func (r *Runner) readHinted(text string, options ast.ParserOptions) (stmt ast.Statement, end int) {
-	plain, end := sqlexpr.CutHints(text, options)
+	plain, end := sqltext.CutHints(text, options)
 	if end == 0 {
 		return r.readRewriting(text, options)
 	}
@@ -25,8 +26,8 @@ func (r *Runner) readHinted(text string, options ast.ParserOptions) (stmt ast.St
 
 // readRewriting parses an ALTER TABLE with FORCE or CONVERT TO, of which the engine's grammar keeps no sign.
 func (r *Runner) readRewriting(text string, options ast.ParserOptions) (_ ast.Statement, end int) {
-	words, end := sqlexpr.FindAlterWords(text, options)
-	if words == (sqlexpr.AlterWords{}) {
+	words, end := sqltext.FindAlterWords(text, options)
+	if words == (sqltext.AlterWords{}) {
 		return nil, 0
 	}
 	stmt, _ := parse(text[:end], options)

@@ -18,7 +18,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
@@ -89,7 +89,7 @@ func (c *connection) serve() {
 
 // mayEndTransaction takes the start of a command that was refused unread. Such a COMMIT or ROLLBACK must not leave its transaction open.
 func mayEndTransaction(start []byte) bool {
-	return start[0] == mysql.ComQuery && slices.Contains([]string{"", "commit", "rollback"}, sqlexpr.FirstWord(string(start[1:])))
+	return start[0] == mysql.ComQuery && slices.Contains([]string{"", "commit", "rollback"}, sqltext.FirstWord(string(start[1:])))
 }
 
 func writeTimeout(ctx *sql.Context) time.Duration {

@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
 )
 
@@ -22,7 +22,7 @@ func onlyAdds(stmt sqlparser.Statement) bool {
 	if !plain {
 		return false
 	}
-	_ = sqlexpr.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
+	_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
 		_, reads := node.(*sqlparser.Subquery)
 		plain = plain && !reads
 		return plain, nil
@@ -59,7 +59,7 @@ func ignores(stmt sqlparser.Statement) bool {
 // annotate attaches FOR UPDATE and index hints, which the engine parses and then drops, to the
 // table references that they apply to. It may be repeated on a prepared statement.
 func annotate(stmt sqlparser.Statement) error {
-	return sqlexpr.Walk(func(node sqlparser.SQLNode) (bool, error) {
+	return sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.Select:
 			if n != nil && n.Lock != nil {
@@ -86,7 +86,7 @@ func lockTables(from sqlparser.TableExprs, lock *sqlparser.Lock) error {
 	if strings.Contains(lock.Type, "skip locked") {
 		return fault.NotSupported("SKIP LOCKED")
 	}
-	return sqlexpr.Walk(func(node sqlparser.SQLNode) (bool, error) {
+	return sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.Subquery:
 			return false, nil

@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/time/rate"
 
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
 )
 
@@ -41,7 +41,7 @@ func (s Statement) isAudited() bool {
 	case *sqlparser.Kill:
 		return true
 	case sqlparser.InjectedStatement:
-		return !slices.Contains([]string{"show", "check", "start", "explain"}, sqlexpr.FirstWord(s.Text))
+		return !slices.Contains([]string{"show", "check", "start", "explain"}, sqltext.FirstWord(s.Text))
 	default:
 		return false
 	}
@@ -76,7 +76,7 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 func (c *connection) loggerOf(ctx *sql.Context, stmt Statement) *slog.Logger {
 	account := ctx.Client()
 	return slog.With("user", account.User+"@"+account.Address, "from", c.conn.RemoteAddr().String(), "connection", c.conn.ConnectionID,
-		"database", ctx.GetCurrentDatabase(), "statement", sqlexpr.Masked(stmt.Text, sql.LoadSqlMode(ctx).ParserOptions()))
+		"database", ctx.GetCurrentDatabase(), "statement", sqltext.Masked(stmt.Text, sql.LoadSqlMode(ctx).ParserOptions()))
 }
 
 // logRefusedLogin is called as a connection ends. One that never named a user, such as a load balancer's probe, is no login.

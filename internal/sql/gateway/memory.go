@@ -12,7 +12,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
 )
 
@@ -45,7 +45,7 @@ func (g *Gateway) treeShare(length int) int64 {
 // checkTree refuses a statement of so many short values that parsing it would take the node past its memory.
 func (g *Gateway) checkTree(text string, options sqlparser.ParserOptions) error {
 	most := largestTree * g.config.Memory
-	if most == 0 || sqlexpr.MostTreeSize(text) <= most || sqlexpr.TreeSize(text, options) <= most {
+	if most == 0 || sqltext.MostTreeSize(text) <= most || sqltext.TreeSize(text, options) <= most {
 		return nil
 	}
 	return fault.New(fault.BadInput, "the statement has too many values for this node's --memory: split it, or use IMPORT INTO").WithCode(mysql.EROutOfSortMemory)
@@ -136,7 +136,7 @@ func (c *connection) admitCommand(length int) error {
 // makeRoom reserves memory for a statement's tree, beyond what is reserved already, and marks the session as running until done is called.
 func (g *Gateway) makeRoom(ctx *sql.Context, text string, reserved int64) (done func(), err error) {
 	account, size := session.Of(ctx).Account(), max(g.treeShare(len(text))-reserved, 0)
-	if size > 0 && sqlexpr.EndsTransaction(text) { // if it were refused, the next BEGIN would commit
+	if size > 0 && sqltext.EndsTransaction(text) { // if it were refused, the next BEGIN would commit
 		size = 0
 	}
 	account.SetRunning(true)

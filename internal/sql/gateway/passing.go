@@ -5,7 +5,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
 )
 
@@ -40,7 +40,7 @@ func passesOver(stmt sqlparser.Statement, column string) bool {
 	default:
 		return false
 	}
-	return !sqlexpr.Contains(stmt, func(node sqlparser.SQLNode) bool {
+	return !sqltree.Contains(stmt, func(node sqlparser.SQLNode) bool {
 		switch n := node.(type) {
 		case *sqlparser.ColName:
 			return n.Name.EqualString(column) && !slices.Contains(unread, node)
@@ -52,7 +52,7 @@ func passesOver(stmt sqlparser.Statement, column string) bool {
 }
 
 func names(tree sqlparser.SQLNode, column string) bool {
-	return sqlexpr.Contains(tree, func(node sqlparser.SQLNode) bool {
+	return sqltree.Contains(tree, func(node sqlparser.SQLNode) bool {
 		name, ok := node.(*sqlparser.ColName)
 		return ok && name.Name.EqualString(column)
 	})

@@ -21,6 +21,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/planner"
@@ -45,7 +46,7 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 		return nil, nil, err
 	}
 	stmt, _, err := g.Parse(ctx, text, false)
-	if errors.Is(err, sqlexpr.ErrTooDeep) {
+	if errors.Is(err, sqltext.ErrTooDeep) {
 		return nil, nil, err
 	}
 	if _, loads := stmt.Parsed.(*admin.LoadData); loads {

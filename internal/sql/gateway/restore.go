@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
 )
 
@@ -23,7 +23,7 @@ func (c *connection) restoreInParts(text string, refusal error) error {
 	if !tooLarge(refusal) || !session.Restores(c.session) || !session.Autocommit(c.session) {
 		return refusal
 	}
-	head, rows := sqlexpr.CutRows(text, sql.LoadSqlMode(c.session).ParserOptions())
+	head, rows := sqltext.CutRows(text, sql.LoadSqlMode(c.session).ParserOptions())
 	if len(rows) < 2 {
 		return refusal
 	}

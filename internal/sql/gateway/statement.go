@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
@@ -191,7 +192,7 @@ func (keepQueryListed) EndQuery(*sql.Context) {}
 // Parse reads one statement, and with multi returns the text that follows it.
 func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Statement, rest string, err error) {
 	options := sql.LoadSqlMode(ctx).ParserOptions()
-	if err := cmp.Or(checkEncoding(ctx, text), g.checkTree(text, options)); err != nil && !sqlexpr.EndsTransaction(text) {
+	if err := cmp.Or(checkEncoding(ctx, text), g.checkTree(text, options)); err != nil && !sqltext.EndsTransaction(text) {
 		return stmt, "", err
 	}
 	if session.Restores(ctx) {
@@ -204,7 +205,7 @@ func (g *Gateway) Parse(ctx *sql.Context, text string, multi bool) (stmt Stateme
 	if _, classified := errors.AsType[*fault.Error](err); err != nil && !classified {
 		err = sql.ErrSyntaxError.New(err.Error())
 	}
-	if err == nil && sqlexpr.QuotesWildcard(text, options) {
+	if err == nil && sqltext.QuotesWildcard(text, options) {
 		return Statement{}, "", fault.NotSupported("a privilege on a database or table whose name is * or empty")
 	}
 	return stmt, rest, err

@@ -8,7 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 )
 
@@ -81,7 +81,7 @@ func (b *binder) definition(t *commonTable) *query {
 func (t *commonTable) isNamedIn(tree ast.SelectStatement) bool { return t.namesIn(tree) > 0 }
 
 func (t *commonTable) namesIn(tree ast.SQLNode) (count int) {
-	_ = sqlexpr.Walk(func(node ast.SQLNode) (bool, error) { // the visitor returns no error
+	_ = sqltree.Walk(func(node ast.SQLNode) (bool, error) { // the visitor returns no error
 		if reference, ok := node.(*ast.AliasedTableExpr); ok {
 			if name, ok := reference.Expr.(ast.TableName); ok && name.DbQualifier.IsEmpty() && strings.EqualFold(name.Name.String(), t.As.String()) {
 				count++

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
 )
 
@@ -54,7 +55,7 @@ func (b *binder) defaultOf(s *scope, name *ast.ColName) sql.Expression {
 
 // withDefaults binds each DEFAULT(column) in a value of an INSERT, which can name nothing else of its table.
 func (b *binder) withDefaults(e *ast.Insert, value ast.Expr) ast.Expr {
-	if !sqlexpr.Contains(value, namesDefault) {
+	if !sqltree.Contains(value, namesDefault) {
 		return value
 	}
 	_, s := b.open(&scope{}, targetOf(e), nil)

@@ -14,6 +14,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/statement"
 )
@@ -39,7 +40,7 @@ func (b *binder) replacement(s *scope, tree ast.Expr) ast.Expr {
 	case *ast.SQLVal:
 		return e
 	case *ast.ColName:
-		if !sqlexpr.IsVariable(e) {
+		if !sqltree.IsVariable(e) {
 			return built(b.resolve(s, e))
 		}
 	case *ast.SubstrExpr:

@@ -21,6 +21,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/parallel"
 )
@@ -45,7 +46,7 @@ func Plans(stmt ast.Statement) bool {
 		return Plans(s.Statement)
 	case *ast.Insert:
 		_, selects := s.Rows.(ast.SelectStatement)
-		return selects || s.With != nil || len(s.OnDup) > 0 || needsQuery(s) || sqlexpr.Contains(s, func(node ast.SQLNode) bool {
+		return selects || s.With != nil || len(s.OnDup) > 0 || needsQuery(s) || sqltree.Contains(s, func(node ast.SQLNode) bool {
 			return namesDefault(node) || namesColumn(node)
 		})
 	case *ast.Set:

@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 )
 
@@ -203,7 +204,7 @@ func (b *binder) selectItem(s *scope, item ast.SelectExpr) {
 }
 
 func outputName(e *ast.AliasedExpr, raw sql.Expression) string {
-	if name, ok := bare(e.Expr).(*ast.ColName); ok && e.As.IsEmpty() && !sqlexpr.IsVariable(name) {
+	if name, ok := bare(e.Expr).(*ast.ColName); ok && e.As.IsEmpty() && !sqltree.IsVariable(name) {
 		return name.Name.String()
 	}
 	if named, ok := raw.(*expression.Alias); ok && e.As.IsEmpty() { // NAME_CONST

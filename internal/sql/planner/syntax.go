@@ -7,6 +7,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 )
 
 var substitute, built = sqlexpr.Substitute, sqlexpr.Built
@@ -15,12 +16,12 @@ var substitute, built = sqlexpr.Substitute, sqlexpr.Built
 func (b *binder) scalar(tree ast.Expr) sql.Expression { return must(sqlexpr.Build(b.builder, tree)) }
 
 func hasSubquery(tree ast.SQLNode) bool {
-	return sqlexpr.Contains(tree, func(node ast.SQLNode) bool { _, is := node.(*ast.Subquery); return is })
+	return sqltree.Contains(tree, func(node ast.SQLNode) bool { _, is := node.(*ast.Subquery); return is })
 }
 
 // needsQuery reports whether a tree has a subquery, an aggregate or a window. The engine would read the last two from a row that is not there.
 func needsQuery(tree ast.SQLNode) bool {
-	return sqlexpr.Contains(tree, func(node ast.SQLNode) bool {
+	return sqltree.Contains(tree, func(node ast.SQLNode) bool {
 		switch n := node.(type) {
 		case *ast.Subquery, *ast.GroupConcatExpr:
 			return true

@@ -13,6 +13,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/backend"
 )
@@ -270,7 +271,7 @@ func (b *binder) selectedFor(e *ast.Insert, query ast.SelectStatement, arms []as
 		return &ast.ParenSelect{Select: b.selectedFor(e, q.Select, arms)}
 	}
 	written, ok := query.(*ast.Select)
-	if !ok || !sqlexpr.Contains(written.SelectExprs, isPlaceholder) {
+	if !ok || !sqltree.Contains(written.SelectExprs, isPlaceholder) {
 		return query
 	}
 	_, s := b.open(&scope{}, targetOf(e), nil)
@@ -289,7 +290,7 @@ func (b *binder) selectedFor(e *ast.Insert, query ast.SelectStatement, arms []as
 			at += len(targets) - len(written.SelectExprs)
 		}
 		value, ok := item.(*ast.AliasedExpr)
-		if ok && at >= 0 && at < len(targets) && targets[at] != nil && sqlexpr.Contains(item, isPlaceholder) && !needsQuery(item) {
+		if ok && at >= 0 && at < len(targets) && targets[at] != nil && sqltree.Contains(item, isPlaceholder) && !needsQuery(item) {
 			if types.IsYear(targets[at].Type) && selectsText(arms, i) { // the parameter stays as it was written
 				continue
 			}

@@ -9,7 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 )
 
@@ -56,7 +56,7 @@ func (b *binder) refuseOwnColumns(e *ast.Insert, value ast.Expr) {
 	if _, constant := value.(*ast.SQLVal); constant {
 		return
 	}
-	fail(sqlexpr.Walk(func(node ast.SQLNode) (bool, error) {
+	fail(sqltree.Walk(func(node ast.SQLNode) (bool, error) {
 		if name, _ := node.(*ast.ColName); namesColumn(node) {
 			if _, s := b.open(&scope{}, targetOf(e), nil); s.column(name) != nil {
 				return false, fault.NotSupported("a value of an INSERT that reads the column '%s'", name.Name)
@@ -69,5 +69,5 @@ func (b *binder) refuseOwnColumns(e *ast.Insert, value ast.Expr) {
 
 func namesColumn(node ast.SQLNode) bool {
 	name, ok := node.(*ast.ColName)
-	return ok && name != nil && !sqlexpr.IsVariable(name)
+	return ok && name != nil && !sqltree.IsVariable(name)
 }

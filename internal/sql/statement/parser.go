@@ -7,7 +7,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 )
 
 // Parser wraps another parser. Either hook may be nil.
@@ -35,7 +35,7 @@ func (p Parser) ParseWithOptions(
 	ctx context.Context, query string, delimiter rune, multi bool, options ast.ParserOptions,
 ) (stmt ast.Statement, parsed, remainder string, err error) {
 	if p.Read != nil {
-		if query, err = sqlexpr.Respell(query, options); err != nil {
+		if query, err = sqltext.Respell(query, options); err != nil {
 			return nil, "", "", err
 		}
 		text := sql.RemoveSpaceAndDelimiter(query, delimiter)

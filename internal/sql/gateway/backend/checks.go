@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 )
@@ -74,7 +75,7 @@ func (t *Table) dependsOnZone(condition string) (depends bool, err error) {
 			return !found || !t.isTimestamp(position)
 		})
 	}
-	err = sqlexpr.Walk(func(node ast.SQLNode) (bool, error) {
+	err = sqltree.Walk(func(node ast.SQLNode) (bool, error) {
 		switch e := node.(type) {
 		case *ast.ComparisonExpr:
 			return !timestamps(e.Left, e.Right), nil

@@ -12,7 +12,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 )
@@ -46,7 +46,7 @@ func (p Passage) With(ctx context.Context) context.Context {
 // isHuge reports whether a document is too large to parse and then send, for which its tree counts several times.
 func isHuge(text []byte) bool {
 	const copies = 3
-	return memory.CheckDocument(copies*sqlexpr.DocumentSize(text)) != nil
+	return memory.CheckDocument(copies*sqljson.DocumentSize(text)) != nil
 }
 
 // staysText reports whether a value is a document that the statement has no need to parse, and should not.
@@ -119,7 +119,7 @@ func (d *documents) reserve(ctx *sql.Context, rows ...[]codec.Value) error {
 			if d.table.staysText(ctx, position, row[position]) {
 				continue
 			}
-			size := sqlexpr.DocumentSize(row[position].Bytes)
+			size := sqljson.DocumentSize(row[position].Bytes)
 			if err := memory.CheckDocument(size); err != nil {
 				return err
 			}
@@ -131,14 +131,14 @@ func (d *documents) reserve(ctx *sql.Context, rows ...[]codec.Value) error {
 
 // parse is for a document that has stayed text, and then goes to a column of another type.
 func (t *Table) parse(ctx *sql.Context, text []byte) (any, error) {
-	size := sqlexpr.DocumentSize(text)
+	size := sqljson.DocumentSize(text)
 	if err := memory.CheckDocument(size); err != nil {
 		return nil, err
 	}
 	if err := t.documents(ctx, t, func(int) bool { return false }).raise(ctx, size); err != nil {
 		return nil, err
 	}
-	return sqlexpr.ParseStoredJSON(text)
+	return sqljson.ParseStored(text)
 }
 
 func (d *documents) raise(ctx *sql.Context, need int) error {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
 )
@@ -33,7 +33,7 @@ type sizesWanted struct{}
 func wantsSizes(ctx *sql.Context) bool {
 	const columns = "table_rows avg_row_length data_length index_length"
 	options := sql.LoadSqlMode(ctx).ParserOptions()
-	return session.Local(ctx, sizesWanted{}, func() bool { return sqlexpr.MayRead(ctx.Query(), options, columns) })
+	return session.Local(ctx, sizesWanted{}, func() bool { return sqltext.MayRead(ctx.Query(), options, columns) })
 }
 
 // describeSize takes the place of the engine's zeros. A size that is not known is NULL.

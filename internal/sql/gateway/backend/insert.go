@@ -12,7 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
 )
@@ -227,7 +227,7 @@ func (i *insertion) keepEqualDocuments(ctx *sql.Context, existing []codec.Value,
 		position := i.stored.Visible[a.ordinal]
 		old[n] = i.scanned(i.passing, position, existing[position])
 		stored, err := i.encode(ctx, position, values[n])
-		equal := unparsed(old[n]) == nil && unparsed(values[n]) == nil && sqlexpr.EqualDocuments(old[n], values[n])
+		equal := unparsed(old[n]) == nil && unparsed(values[n]) == nil && sqljson.EqualDocuments(old[n], values[n])
 		if !equal && (err != nil || stored.Null != existing[position].Null ||
 			!stored.Null && (stored.Int != existing[position].Int || !bytes.Equal(stored.Bytes, existing[position].Bytes))) {
 			return

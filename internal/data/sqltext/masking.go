@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltext
 
 import (
 	"regexp"
@@ -19,16 +19,16 @@ func Masked(text string, options sqlparser.ParserOptions) string {
 	var (
 		out  strings.Builder
 		m    masker
-		last token
+		last Token
 	)
-	for t := range tokensOf(text, options) {
-		if t.kind == commentToken {
+	for t := range Tokens(text, options) {
+		if t.Kind == CommentToken {
 			continue
 		}
-		if out.Len() > 0 && t.at > last.at+len(last.text) {
+		if out.Len() > 0 && t.At > last.At+len(last.Text) {
 			out.WriteByte(' ')
 		}
-		spelled := t.text
+		spelled := t.Text
 		if m.hides(last, t) {
 			spelled = "?"
 		}
@@ -49,19 +49,19 @@ type masker struct {
 	ofAccounts, ofFiles, keepsNumbers bool
 }
 
-func (m *masker) hides(last, t token) bool {
+func (m *masker) hides(last, t Token) bool {
 	m.follow(last, t)
 	switch {
-	case t.kind == stringToken:
+	case t.Kind == StringToken:
 		return !m.keepsString(last, t)
-	case t.kind == wordToken && '0' <= t.text[0] && t.text[0] <= '9':
+	case t.Kind == WordToken && '0' <= t.Text[0] && t.Text[0] <= '9':
 		return !m.keepsNumbers || m.ofAccounts
 	default:
 		return false
 	}
 }
 
-func (m *masker) follow(last, t token) {
+func (m *masker) follow(last, t Token) {
 	m.seen++
 	switch {
 	case m.seen == 1:
@@ -71,19 +71,19 @@ func (m *masker) follow(last, t token) {
 	case m.seen == 2 && t.isAny("user role password") && last.isAny("create alter drop rename set"):
 		m.ofAccounts = true
 	case m.seen == 2 && t.isAny("global backups"):
-		m.keepsNumbers, m.ofFiles = last.is("set"), last.is("drop")
-	case t.isAny("select where values") || t.text[0] == '@' && !m.ofAccounts:
+		m.keepsNumbers, m.ofFiles = last.Is("set"), last.Is("drop")
+	case t.isAny("select where values") || t.Text[0] == '@' && !m.ofAccounts:
 		m.keepsNumbers = false
-		m.ofFiles = m.ofFiles && !t.is("where")
+		m.ofFiles = m.ofFiles && !t.Is("where")
 	}
 }
 
-func (m *masker) keepsString(last, t token) bool {
+func (m *masker) keepsString(last, t Token) bool {
 	switch {
 	case m.ofAccounts:
-		return last.isAny("user role exists to from for grant revoke") || last.text == "," || last.text == "@"
-	case m.ofFiles && (last.isAny("from to in into") || last.text == ","):
-		return plainURL.MatchString(t.text)
+		return last.isAny("user role exists to from for grant revoke") || last.Text == "," || last.Text == "@"
+	case m.ofFiles && (last.isAny("from to in into") || last.Text == ","):
+		return plainURL.MatchString(t.Text)
 	default:
 		return m.seen <= 4 && last.isAny("node meta")
 	}

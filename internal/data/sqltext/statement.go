@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltext
 
 import (
 	"slices"
@@ -10,9 +10,9 @@ import (
 // FirstWord returns a text's first token that is no comment, in lower case, or "" if it has none. It does not copy a long text.
 func FirstWord(text string) string {
 	const longestKeyword = 32
-	for t := range tokensOf(text, sqlparser.ParserOptions{}) {
-		if t.kind != commentToken && t.text != ";" {
-			return strings.ToLower(t.text[:min(len(t.text), longestKeyword)])
+	for t := range Tokens(text, sqlparser.ParserOptions{}) {
+		if t.Kind != CommentToken && t.Text != ";" {
+			return strings.ToLower(t.Text[:min(len(t.Text), longestKeyword)])
 		}
 	}
 	return ""
@@ -22,9 +22,9 @@ func FirstWord(text string) string {
 func EndsTransaction(text string) bool {
 	const mostWords = 7 // COMMIT WORK AND NO CHAIN NO RELEASE
 	words := 0
-	for t := range statementTokens(text, sqlparser.ParserOptions{}) {
+	for t := range StatementTokens(text, sqlparser.ParserOptions{}) {
 		switch {
-		case t.kind == commentToken || t.text == ";" && words > 0:
+		case t.Kind == CommentToken || t.Text == ";" && words > 0:
 		case words == 0 && t.isAny("commit rollback") || words > 0 && words < mostWords && t.isAny("work and no chain release"):
 			words++
 		default:
@@ -40,8 +40,8 @@ func QuotesWildcard(text string, options sqlparser.ParserOptions) bool {
 		return false
 	}
 	var inLevel bool
-	for t := range statementTokens(text, options) {
-		if inLevel = t.is("on") || inLevel && !t.isAny("to from"); inLevel && t.kind == nameToken && slices.Contains([]string{"", "*"}, strings.Trim(t.text, t.text[:1])) {
+	for t := range StatementTokens(text, options) {
+		if inLevel = t.Is("on") || inLevel && !t.isAny("to from"); inLevel && t.Kind == NameToken && slices.Contains([]string{"", "*"}, strings.Trim(t.Text, t.Text[:1])) {
 			return true
 		}
 	}
@@ -50,10 +50,10 @@ func QuotesWildcard(text string, options sqlparser.ParserOptions) bool {
 
 // MayRead reports whether a statement could read one of the columns: it names one, or takes all of a table's.
 func MayRead(text string, options sqlparser.ParserOptions, columns string) bool {
-	var last token
-	for t := range tokensOf(text, options) {
-		name := token{kind: wordToken, text: strings.Trim(t.text, "`\"")}
-		if t.text == "*" && last.text != "(" || t.isAny("natural table") || name.isAny(columns) {
+	var last Token
+	for t := range Tokens(text, options) {
+		name := Token{Kind: WordToken, Text: strings.Trim(t.Text, "`\"")}
+		if t.Text == "*" && last.Text != "(" || t.isAny("natural table") || name.isAny(columns) {
 			return true
 		}
 		last = t

@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltree
 
 import ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -137,8 +137,8 @@ var refusedFields = map[string]string{
 	"ColumnType.ResolvedType":            "this type",
 }
 
-// isListed reports whether a statement is one of those that heeded covers. Others, such as CREATE VIEW and GRANT, are judged where they run.
-func isListed(stmt ast.Statement) bool {
+// IsListed reports whether a statement is one of those that heeded covers. Others, such as CREATE VIEW and GRANT, are judged where they run.
+func IsListed(stmt ast.Statement) bool {
 	switch s := stmt.(type) {
 	case *ast.DDL:
 		return s.ViewSpec == nil && len(s.FromViews) == 0 && s.TriggerSpec == nil && s.ProcedureSpec == nil && s.EventSpec == nil && s.User.IsEmpty()

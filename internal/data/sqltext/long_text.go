@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltext
 
 import "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -8,10 +8,10 @@ const listedTokenBytes, tokenBytes = 120, 384
 // TreeSize is about the memory that a text's first statement takes once it is planned, beside its strings.
 func TreeSize(text string, options sqlparser.ParserOptions) (bytes int64) {
 	each := int64(tokenBytes)
-	for t := range statementTokens(text, options) {
-		if bytes += each; t.is("values") {
+	for t := range StatementTokens(text, options) {
+		if bytes += each; t.Is("values") {
 			each = listedTokenBytes
-		} else if t.is("select") {
+		} else if t.Is("select") {
 			each = tokenBytes
 		}
 	}
@@ -23,29 +23,29 @@ func MostTreeSize(text string) int64 { return int64(len(text)) * tokenBytes }
 
 // CutRows divides an INSERT of constants, as a dump has it, into what comes before the rows, and each row. Any other text has no rows.
 func CutRows(text string, options sqlparser.ParserOptions) (head string, rows []string) {
-	var previous token
+	var previous Token
 	start := 0 // of the open row
-	for t := range tokensOf(text, options) {
+	for t := range Tokens(text, options) {
 		switch {
-		case t.kind == commentToken:
+		case t.Kind == CommentToken:
 			continue
-		case previous.text == "" && !t.isAny("insert replace"), t.is("select"), previous.text == ";":
+		case previous.Text == "" && !t.isAny("insert replace"), t.Is("select"), previous.Text == ";":
 			return "", nil
 		case head == "":
-			if t.is("values") {
-				head = text[:t.at+len(t.text)]
+			if t.Is("values") {
+				head = text[:t.At+len(t.Text)]
 			}
-		case start > 0 && t.text == ")":
-			rows, start = append(rows, text[start:t.at+1]), 0
-		case start > 0 && t.text != "(":
-		case start == 0 && t.text == "(" && previous.text != ")":
-			start = t.at
-		case previous.text != ")" || t.text != "," && t.text != ";":
+		case start > 0 && t.Text == ")":
+			rows, start = append(rows, text[start:t.At+1]), 0
+		case start > 0 && t.Text != "(":
+		case start == 0 && t.Text == "(" && previous.Text != ")":
+			start = t.At
+		case previous.Text != ")" || t.Text != "," && t.Text != ";":
 			return "", nil
 		}
 		previous = t
 	}
-	if previous.text != ")" && previous.text != ";" || start > 0 {
+	if previous.Text != ")" && previous.Text != ";" || start > 0 {
 		return "", nil
 	}
 	return head, rows

@@ -1,4 +1,4 @@
-package sqlexpr
+package sqljson
 
 import (
 	"fmt"
@@ -57,13 +57,13 @@ func TestNormalizerAgreesWithTheEngine(t *testing.T) {
 			continue
 		}
 		got, err := n.Normalize(text)
-		document, invalid := ParseJSON(text)
+		document, invalid := Parse(text)
 		if invalid != nil {
 			require.Error(t, err, "%s", text)
 			continue
 		}
 		require.NoError(t, err, "%s", text)
-		want, err := StoredJSON(t.Context(), document)
+		want, err := Stored(t.Context(), document)
 		require.NoError(t, err)
 		require.Equal(t, string(want), string(got), "%s", text)
 	}

@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltree
 
 import (
 	"cmp"
@@ -11,17 +11,18 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqltext"
 )
 
-// vet refuses a parsed statement of which some part would be ignored. It balances its ANDs and ORs.
-func vet(stmt sqlparser.Statement, restores bool) error {
-	listed := isListed(stmt)
+// Vet refuses a parsed statement of which some part would be ignored. It balances its ANDs and ORs.
+func Vet(stmt sqlparser.Statement, restores bool) error {
+	listed := IsListed(stmt)
 	return walk(stmt, 0, func(part any, depth int) (bool, error) {
 		switch n := part.(type) {
 		case *sqlparser.SQLVal:
 			return false, nil
 		case *sqlparser.CollateExpr:
-			if ofLanguage(n.Collation) && !restores {
+			if IsLanguageCollation(n.Collation) && !restores {
 				return false, fault.NotSupported("COLLATE %s, which has a language's own rules,", n.Collation)
 			}
 		case *sqlparser.AndExpr:
@@ -29,8 +30,8 @@ func vet(stmt sqlparser.Statement, restores bool) error {
 		case *sqlparser.OrExpr:
 			balance(n, func(e *sqlparser.OrExpr) (l, r *sqlparser.Expr) { return &e.Left, &e.Right })
 		}
-		if depth > deepestTree {
-			return false, ErrTooDeep
+		if depth > sqltext.DeepestTree {
+			return false, sqltext.ErrTooDeep
 		} else if v := reflect.Indirect(reflect.ValueOf(part)); listed && v.Kind() == reflect.Struct {
 			return true, checkFields(v)
 		}
@@ -72,16 +73,16 @@ var (
 	aboutPlans = regexp.MustCompile(`(?i)^(optimizer_\w+|\w+_(buffer|table|mem|block)_size|eq_range_index_dive_limit|max_seeks_for_key|\w+_engine)$`)
 )
 
-// vetHints refuses those that would change an answer. The parser takes them for comments.
-func vetHints(text string, options sqlparser.ParserOptions) error {
+// VetHints refuses those that would change an answer. The parser takes them for comments.
+func VetHints(text string, options sqlparser.ParserOptions) error {
 	if !strings.Contains(text, "/*+") {
 		return nil
 	}
-	for t := range tokensOf(text, options) {
-		if !strings.HasPrefix(t.text, "/*+") {
+	for t := range sqltext.Tokens(text, options) {
+		if !strings.HasPrefix(t.Text, "/*+") {
 			continue
 		}
-		for _, hint := range setVarHint.FindAllStringSubmatch(t.text, -1) {
+		for _, hint := range setVarHint.FindAllStringSubmatch(t.Text, -1) {
 			if !aboutPlans.MatchString(hint[1]) {
 				return fault.NotSupported("the hint SET_VAR(%.64s) (use SET)", hint[1])
 			}
@@ -116,24 +117,24 @@ func checkFields(node reflect.Value) error {
 // droppedClauses are those of CREATE TABLE and ALTER TABLE of which the parser may keep nothing, though they change results.
 var droppedClauses = []string{"NOT ENFORCED", "PARTITION BY", "ALTER IGNORE", "DISCARD TABLESPACE", "IMPORT TABLESPACE", "SYSTEM VERSIONING"}
 
-// vetDefinition looks for what the parser drops. parses tells whether another text is a statement.
-func vetDefinition(text string, options sqlparser.ParserOptions, parses func(string) bool) error {
-	var previous token
+// VetDefinition looks for what the parser drops. parses tells whether another text is a statement.
+func VetDefinition(text string, options sqlparser.ParserOptions, parses func(string) bool) error {
+	var previous sqltext.Token
 	quoted := text
-	for t := range tokensOf(text, options) {
-		if t.kind == commentToken {
+	for t := range sqltext.Tokens(text, options) {
+		if t.Kind == sqltext.CommentToken {
 			continue
-		} else if clause := strings.ToUpper(previous.text + " " + t.text); slices.Contains(droppedClauses, clause) {
+		} else if clause := strings.ToUpper(previous.Text + " " + t.Text); slices.Contains(droppedClauses, clause) {
 			return fault.NotSupported("%s", clause)
-		} else if previous = t; t.is("invisible") {
-			at := t.at + len(quoted) - len(text)
-			quoted = quoted[:at] + "`" + t.text + "`" + quoted[at+len(t.text):]
+		} else if previous = t; t.Is("invisible") {
+			at := t.At + len(quoted) - len(text)
+			quoted = quoted[:at] + "`" + t.Text + "`" + quoted[at+len(t.Text):]
 		}
 	}
 	if quoted != text && !parses(quoted) { // as it would if the word were a name
 		return fault.NotSupported("an INVISIBLE column or index")
 	}
-	return vetProtection(text, options)
+	return VetProtection(text, options)
 }
 
 // quotedMark is the schema, which MySQL's names lack, of a name that only its quotes tell from a variable's.
@@ -144,17 +145,17 @@ func IsVariable(name *sqlparser.ColName) bool {
 	return name.Qualifier.SchemaQualifier != quotedMark && strings.HasPrefix(cmp.Or(name.Qualifier.Name.String(), name.Name.String()), "@")
 }
 
-// markQuoted marks the columns such as `@timestamp`. The parser forgets their quotes.
-func markQuoted(stmt sqlparser.Statement, text string, options sqlparser.ParserOptions) error {
+// MarkQuoted marks the columns such as `@timestamp`. The parser forgets their quotes.
+func MarkQuoted(stmt sqlparser.Statement, text string, options sqlparser.ParserOptions) error {
 	if !strings.Contains(text, "`@") && !strings.Contains(text, `"@`) {
 		return nil
 	}
 	quoted, bare := map[string]bool{}, map[string]bool{}
-	for t := range tokensOf(text, options) {
-		if quote := t.text[:1]; t.kind == nameToken && len(t.text) > 2 && t.text[1] == '@' {
-			quoted[strings.ToLower(strings.ReplaceAll(t.text[1:len(t.text)-1], quote+quote, quote))] = true
-		} else if t.kind == wordToken && t.text[0] == '@' {
-			bare[strings.ToLower(t.text)] = true
+	for t := range sqltext.Tokens(text, options) {
+		if quote := t.Text[:1]; t.Kind == sqltext.NameToken && len(t.Text) > 2 && t.Text[1] == '@' {
+			quoted[strings.ToLower(strings.ReplaceAll(t.Text[1:len(t.Text)-1], quote+quote, quote))] = true
+		} else if t.Kind == sqltext.WordToken && t.Text[0] == '@' {
+			bare[strings.ToLower(t.Text)] = true
 		}
 	}
 	return Walk(func(node sqlparser.SQLNode) (bool, error) {
@@ -167,4 +168,11 @@ func markQuoted(stmt sqlparser.Statement, text string, options sqlparser.ParserO
 		}
 		return true, nil
 	}, stmt)
+}
+
+var neutralCollation = regexp.MustCompile(`(?i)^utf8(mb[34])?_(bin|(general|general_mysql500|tolower|unicode|unicode_520)_ci|0900_\w+)$`)
+
+// IsLanguageCollation tells the name of a collation that has contractions or expansions of its own, which the engine lacks.
+func IsLanguageCollation(name string) bool {
+	return strings.HasPrefix(strings.ToLower(name), "utf8") && !neutralCollation.MatchString(name)
 }

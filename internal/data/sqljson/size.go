@@ -1,4 +1,4 @@
-package sqlexpr
+package sqljson
 
 import "bulkhead/internal/base/memory"
 

@@ -1,4 +1,5 @@
-package sqlexpr
+// Package sqltree walks a parsed statement, and refuses the clauses that Bulkhead would otherwise ignore.
+package sqltree
 
 import (
 	"reflect"

@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltext
 
 import (
 	"strings"
@@ -19,42 +19,42 @@ func Respell(text string, options sqlparser.ParserOptions) (string, error) {
 	}
 	var respelled strings.Builder
 	copied, chains := 0, chains{{}}
-	replace := func(t token, with string) {
-		respelled.WriteString(text[copied:t.at])
+	replace := func(t Token, with string) {
+		respelled.WriteString(text[copied:t.At])
 		respelled.WriteString(with)
-		copied = t.at + len(t.text)
+		copied = t.At + len(t.Text)
 	}
-	var beforeLast, last token
+	var beforeLast, last Token
 	var namesAccounts bool // in which @'host' is no variable
-	for t := range statementTokens(text, options) {
-		if t.kind != commentToken {
-			namesAccounts = namesAccounts || last.text == "" && t.isAny("create alter drop rename grant revoke show") || last.is("set") && t.isAny("password role default")
+	for t := range StatementTokens(text, options) {
+		if t.Kind != CommentToken {
+			namesAccounts = namesAccounts || last.Text == "" && t.isAny("create alter drop rename grant revoke show") || last.Is("set") && t.isAny("password role default")
 		}
 		switch {
-		case last.is("@") && t.at == last.at+1 && (t.kind == stringToken || t.kind == nameToken) && !namesAccounts:
-			name, closed := strings.CutSuffix(t.text[1:], t.text[:1])
-			if strings.ContainsAny(name, "\\`"+t.text[:1]) {
+		case last.Is("@") && t.At == last.At+1 && (t.Kind == StringToken || t.Kind == NameToken) && !namesAccounts:
+			name, closed := strings.CutSuffix(t.Text[1:], t.Text[:1])
+			if strings.ContainsAny(name, "\\`"+t.Text[:1]) {
 				return "", fault.NotSupported("a quote or a backslash in the name of a variable")
 			} else if closed {
 				replace(t, "`"+name+"`") // it would take @'a' for a variable without a name, and an alias
 			}
-		case t.is("timestamp") && last.is("of") && beforeLast.is("as"):
+		case t.Is("timestamp") && last.Is("of") && beforeLast.Is("as"):
 			replace(t, " ") // it would take the word only before a string
-		case t.is("n") && strings.HasPrefix(text[t.at+1:], "'") && last.text != "." && last.text != "@":
+		case t.Is("n") && strings.HasPrefix(text[t.At+1:], "'") && last.Text != "." && last.Text != "@":
 			replace(t, " _utf8mb3 ") // it would take N'a' for a column and an alias
-		case t.kind == stringToken && (strings.Contains(t.text, `\%`) || strings.Contains(t.text, `\_`)):
-			replace(t, wildcards.Replace(t.text)) // it would drop the backslash, so that LIKE 'a\%' would match 'ab'
-		case t.kind == wordToken && len(t.text) > 2 && t.text[:2] == "0b" && strings.Trim(t.text[2:], "01") == "" && last.text != "." && last.text != "@":
-			replace(t, "b'"+t.text[2:]+"'") // it would take it for a name
-		case t.kind == commentToken && (strings.HasPrefix(t.text, "/*!") || strings.HasPrefix(t.text, "/*M!")):
-			replace(t, "/* "+t.text[3:]) // it would run what is for MariaDB or a later version
-		case (t.text == "-" || t.text == "/") && strings.HasPrefix(text[t.at+1:], t.text):
-			replace(t, t.text+" ") // it would take 1--2 and 1//2 for comments, and drop the rest of the line
+		case t.Kind == StringToken && (strings.Contains(t.Text, `\%`) || strings.Contains(t.Text, `\_`)):
+			replace(t, wildcards.Replace(t.Text)) // it would drop the backslash, so that LIKE 'a\%' would match 'ab'
+		case t.Kind == WordToken && len(t.Text) > 2 && t.Text[:2] == "0b" && strings.Trim(t.Text[2:], "01") == "" && last.Text != "." && last.Text != "@":
+			replace(t, "b'"+t.Text[2:]+"'") // it would take it for a name
+		case t.Kind == CommentToken && (strings.HasPrefix(t.Text, "/*!") || strings.HasPrefix(t.Text, "/*M!")):
+			replace(t, "/* "+t.Text[3:]) // it would run what is for MariaDB or a later version
+		case (t.Text == "-" || t.Text == "/") && strings.HasPrefix(text[t.At+1:], t.Text):
+			replace(t, t.Text+" ") // it would take 1--2 and 1//2 for comments, and drop the rest of the line
 		}
 		if len(text) > longestChain && chains.add(t) > longestChain {
 			return "", ErrTooDeep
 		}
-		if t.kind != commentToken && t.text != ";" {
+		if t.Kind != CommentToken && t.Text != ";" {
 			beforeLast, last = last, t
 		}
 	}
@@ -76,15 +76,15 @@ func unwrapComments(text string, options sqlparser.ParserOptions) (string, error
 			gaps, inside = append(gaps, [2]int{from, to}), opening > closing
 		}
 	}
-	var last token
-	for t := range statementTokens(text, options) {
-		pass(last.at+len(last.text), t.at)
-		last, misread = t, misread || inside && strings.Contains(t.text, "*/")
+	var last Token
+	for t := range StatementTokens(text, options) {
+		pass(last.At+len(last.Text), t.At)
+		last, misread = t, misread || inside && strings.Contains(t.Text, "*/")
 	}
 	if !misread {
 		return text, nil
-	} else if last.text != ";" {
-		pass(last.at+len(last.text), len(text))
+	} else if last.Text != ";" {
+		pass(last.At+len(last.Text), len(text))
 	}
 	if inside {
 		return "", fault.New(fault.BadInput, "syntax error: a /*! comment has no end").WithCode(1064)
@@ -104,8 +104,8 @@ var ErrTooDeep = fault.New(fault.BadInput, "The statement has too long a chain o
 const (
 	// longestChain bounds the tokens on any path through a statement, and so the depth of the tree that the parser walks.
 	longestChain = 200_000
-	// deepestTree bounds that tree once its ANDs and ORs are balanced. Planning takes time by the square of it.
-	deepestTree = 10_000
+	// DeepestTree bounds that tree once its ANDs and ORs are balanced. Planning takes time by the square of it.
+	DeepestTree = 10_000
 )
 
 // chain counts the tokens that may be above one another inside one pair of parentheses, or one CASE.
@@ -121,23 +121,23 @@ type chain struct {
 type chains []chain
 
 // add returns the length of the longest path through a token.
-func (all *chains) add(t token) int {
+func (all *chains) add(t Token) int {
 	c := &(*all)[len(*all)-1]
 	switch {
-	case t.kind == commentToken:
-	case t.text == "(" || t.is("case"):
-		*all = append(*all, chain{isCase: t.text != "(", outside: c.outside + c.lasting + c.own + 1})
+	case t.Kind == CommentToken:
+	case t.Text == "(" || t.Is("case"):
+		*all = append(*all, chain{isCase: t.Text != "(", outside: c.outside + c.lasting + c.own + 1})
 		c = &(*all)[len(*all)-1]
-	case len(*all) > 1 && (t.text == ")" || c.isCase && t.is("end")):
+	case len(*all) > 1 && (t.Text == ")" || c.isCase && t.Is("end")):
 		length := c.lasting + c.longest + 1
 		*all = (*all)[:len(*all)-1]
 		c = &(*all)[len(*all)-1]
 		c.inner = max(c.inner, length)
-	case t.text == "," || t.text == ";" || c.isCase && t.is("when"):
+	case t.Text == "," || t.Text == ";" || c.isCase && t.Is("when"):
 		c.own, c.inner = 0, 0
-	case t.kind == wordToken && t.text[0] > '9' && (t.isAny("union intersect except begin do loop repeat") || t.is("then") && !c.isCase):
+	case t.Kind == WordToken && t.Text[0] > '9' && (t.isAny("union intersect except begin do loop repeat") || t.Is("then") && !c.isCase):
 		c.lasting++
-	case t.kind != wordToken || t.text[0] > '9':
+	case t.Kind != WordToken || t.Text[0] > '9':
 		c.own++
 	}
 	c.longest = max(c.longest, c.own+c.inner)

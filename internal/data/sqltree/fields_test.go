@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltree
 
 import (
 	"reflect"

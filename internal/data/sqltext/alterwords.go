@@ -1,4 +1,4 @@
-package sqlexpr
+package sqltext
 
 import "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -10,18 +10,18 @@ type AlterWords struct {
 
 // FindAlterWords looks at the first statement of a text, and returns where that ends if it is an ALTER.
 func FindAlterWords(text string, options sqlparser.ParserOptions) (words AlterWords, end int) {
-	var last token
-	for t := range statementTokens(text, options) {
+	var last Token
+	for t := range StatementTokens(text, options) {
 		switch {
-		case t.kind == commentToken:
+		case t.Kind == CommentToken:
 			continue
-		case last.text == "" && !t.is("alter"):
+		case last.Text == "" && !t.Is("alter"):
 			return words, 0
-		case t.text == ";":
-			return words, t.at + 1
+		case t.Text == ";":
+			return words, t.At + 1
 		}
-		words.Force = words.Force || t.is("force") && last.text != "."
-		words.Convert = words.Convert || t.is("to") && last.is("convert")
+		words.Force = words.Force || t.Is("force") && last.Text != "."
+		words.Convert = words.Convert || t.Is("to") && last.Is("convert")
 		last = t
 	}
 	return words, len(text)

@@ -1,4 +1,4 @@
-package sqlexpr_test
+package sqltext_test
 
 import (
 	"strings"
@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 )
 
 func TestMaskedKeepsWhatWasActedOn(t *testing.T) {
@@ -24,7 +24,7 @@ func TestMaskedKeepsWhatWasActedOn(t *testing.T) {
 		"IMPORT INTO t FROM 's3://x/2027-01-0?/*.csv', 'file:///in/a.csv'",
 		"DROP BACKUPS IN 's3://x/all'",
 	} {
-		require.Equal(t, statement, sqlexpr.Masked(statement, sqlparser.ParserOptions{}))
+		require.Equal(t, statement, sqltext.Masked(statement, sqlparser.ParserOptions{}))
 	}
 }
 
@@ -42,13 +42,13 @@ func TestMaskedHidesPasswordsAndValues(t *testing.T) {
 		"IMPORT INTO t FROM 's3://x/a?secret=pw' WHERE u IN ('s3://y')":  "IMPORT INTO t FROM ? WHERE u IN (?)",
 		"SELECT 'never closed":                                           "SELECT ?",
 	} {
-		require.Equal(t, want, sqlexpr.Masked(statement, sqlparser.ParserOptions{}))
+		require.Equal(t, want, sqltext.Masked(statement, sqlparser.ParserOptions{}))
 	}
 }
 
 func TestMaskedIsShortAndStaysText(t *testing.T) {
 	for _, statement := range []string{"SELECT " + strings.Repeat("1, ", 1e5), "SELECT `x" + strings.Repeat("é", 1e5) + "`"} {
-		masked := sqlexpr.Masked(statement, sqlparser.ParserOptions{})
+		masked := sqltext.Masked(statement, sqlparser.ParserOptions{})
 		require.Less(t, len(masked), 2010)
 		require.True(t, utf8.ValidString(masked) && strings.HasSuffix(masked, "…"), masked)
 	}
@@ -62,6 +62,6 @@ func TestMayRead(t *testing.T) {
 		"SELECT n, t.* FROM t":                          true,
 		"SELECT n FROM t NATURAL JOIN u":                true,
 	} {
-		require.Equal(t, want, sqlexpr.MayRead(statement, sqlparser.ParserOptions{}, "rows size"), statement)
+		require.Equal(t, want, sqltext.MayRead(statement, sqlparser.ParserOptions{}, "rows size"), statement)
 	}
 }

@@ -1,4 +1,4 @@
-package sqlexpr
+package sqljson
 
 import (
 	"bytes"
@@ -33,10 +33,10 @@ func (n *Normalizer) Normalize(text []byte) ([]byte, error) {
 	n.in, n.out, n.members, n.names = *bytes.NewBuffer(text), n.out[:0], n.members[:0], n.names[:0]
 	n.decoder.Reset(&n.in, jsontext.AllowDuplicateNames(true))
 	if err := n.value(); err != nil {
-		return nil, invalidJSON(err)
+		return nil, InvalidJSON(err)
 	}
 	if _, err := n.decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return nil, invalidJSON(errors.New("more text follows the document"))
+		return nil, InvalidJSON(errors.New("more text follows the document"))
 	}
 	return n.out, nil
 }
@@ -99,7 +99,7 @@ func (n *Normalizer) number(raw []byte) error {
 	if err != nil {
 		return err
 	}
-	printed, err := StoredJSON(context.Background(), types.JSONDocument{Val: value})
+	printed, err := Stored(context.Background(), types.JSONDocument{Val: value})
 	n.out = append(n.out, printed...)
 	return err
 }

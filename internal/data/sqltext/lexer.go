@@ -1,4 +1,6 @@
-package sqlexpr
+// Package sqltext reads a statement as tokens, before any parser sees it. It respells what the parser would
+// misread, and masks the values that a log must not have.
+package sqltext
 
 import (
 	"iter"
@@ -11,29 +13,29 @@ type tokenKind int
 
 const (
 	markToken    tokenKind = iota // one byte of punctuation
-	wordToken                     // a keyword, a bare name, a number or a variable
-	stringToken                   // with its quotes
-	nameToken                     // a quoted name
-	commentToken                  // one that no server runs, or that this one must not
+	WordToken                     // a keyword, a bare name, a number or a variable
+	StringToken                   // with its quotes
+	NameToken                     // a quoted name
+	CommentToken                  // one that no server runs, or that this one must not
 )
 
-type token struct {
-	kind tokenKind
-	text string
-	at   int
+type Token struct {
+	Kind tokenKind
+	Text string
+	At   int
 }
 
-func (t token) is(word string) bool {
-	return len(t.text) == len(word) && t.kind == wordToken && strings.EqualFold(t.text, word)
+func (t Token) Is(word string) bool {
+	return len(t.Text) == len(word) && t.Kind == WordToken && strings.EqualFold(t.Text, word)
 }
 
 // newestVersion is the last of MySQL 8.4, as a comment such as /*!80016 … */ spells it.
-const newestVersion = 80499
+const newestVersion = "80499"
 
-// tokensOf splits a text as MySQL does. The engine's tokenizer finds more comments than that, and recurses on some input.
+// Tokens splits a text as MySQL does. The engine's tokenizer finds more comments than that, and recurses on some input.
 // What is inside a /*! comment that runs counts as plain text, and its ends as space.
-func tokensOf(text string, options sqlparser.ParserOptions) iter.Seq[token] {
-	return func(yield func(token) bool) {
+func Tokens(text string, options sqlparser.ParserOptions) iter.Seq[Token] {
+	return func(yield func(Token) bool) {
 		for at, end := 0, len(text); at < len(text); {
 			if at == end {
 				at, end = at+len("*/"), len(text)
@@ -50,7 +52,7 @@ func tokensOf(text string, options sqlparser.ParserOptions) iter.Seq[token] {
 			if text[at] == '@' && at > 0 && (isWordByte(text[at-1]) || strings.IndexByte("'\"`", text[at-1]) >= 0) {
 				kind, size = markToken, 1 // of user@host
 			}
-			if !yield(token{kind, text[at : at+size], at}) {
+			if !yield(Token{kind, text[at : at+size], at}) {
 				return
 			}
 			at += size
@@ -65,7 +67,7 @@ func runningComment(text string, options sqlparser.ParserOptions) (start, end in
 		return 0, 0
 	}
 	version := text[3 : len(text)-len(strings.TrimLeft(text[3:], "0123456789"))]
-	if !strings.Contains(text[3:], "*/") || version != "" && (len(version) != 5 || atoi(version) > newestVersion) {
+	if !strings.Contains(text[3:], "*/") || version != "" && (len(version) != 5 || version > newestVersion) {
 		return 0, 0
 	}
 	start = 3 + len(version)
@@ -85,9 +87,9 @@ func nextToken(text string, options sqlparser.ParserOptions) (kind tokenKind, si
 	}
 	switch first := text[0]; {
 	case first == '`' || first == '"' && options.AnsiQuotes:
-		return nameToken, quotedSize(text, false)
+		return NameToken, quotedSize(text, false)
 	case first == '\'' || first == '"':
-		return stringToken, quotedSize(text, true)
+		return StringToken, quotedSize(text, true)
 	case first == '@' || isWordByte(first):
 		system := strings.HasPrefix(text, "@@") // the engine takes dots and quotes into its name
 		for size = 1; size < len(text) && (isWordByte(text[size]) || system && (size == 1 || strings.IndexByte(".'\"`", text[size]) >= 0)); {
@@ -96,11 +98,11 @@ func nextToken(text string, options sqlparser.ParserOptions) (kind tokenKind, si
 		if first == '@' && strings.HasPrefix(text[size:], "`") {
 			size = upTo(size+1, "`")
 		}
-		return wordToken, size
+		return WordToken, size
 	case first == '#' || strings.HasPrefix(text, "--") && (len(text) == 2 || text[2] <= ' '):
-		return commentToken, upTo(1, "\n")
+		return CommentToken, upTo(1, "\n")
 	case strings.HasPrefix(text, "/*"):
-		return commentToken, upTo(2, "*/")
+		return CommentToken, upTo(2, "*/")
 	default:
 		return markToken, 1
 	}
@@ -121,17 +123,17 @@ func quotedSize(text string, escapes bool) int {
 	return len(text)
 }
 
-// statementTokens are those of a text's first statement, with its semicolon. A stored program has more, so it takes the whole text.
-func statementTokens(text string, options sqlparser.ParserOptions) iter.Seq[token] {
-	return func(yield func(token) bool) {
+// StatementTokens are those of a text's first statement, with its semicolon. A stored program has more, so it takes the whole text.
+func StatementTokens(text string, options sqlparser.ParserOptions) iter.Seq[Token] {
+	return func(yield func(Token) bool) {
 		var started, defines, program bool
-		for t := range tokensOf(text, options) {
-			if !started && t.kind != commentToken && t.text != ";" {
-				started, defines = true, t.is("create") || t.is("alter")
+		for t := range Tokens(text, options) {
+			if !started && t.Kind != CommentToken && t.Text != ";" {
+				started, defines = true, t.Is("create") || t.Is("alter")
 			}
-			defines = defines && !t.is("table")
-			program = program || defines && (t.is("procedure") || t.is("trigger") || t.is("event"))
-			if !yield(t) || t.text == ";" && started && !program {
+			defines = defines && !t.Is("table")
+			program = program || defines && (t.Is("procedure") || t.Is("trigger") || t.Is("event"))
+			if !yield(t) || t.Text == ";" && started && !program {
 				return
 			}
 		}
@@ -141,14 +143,14 @@ func statementTokens(text string, options sqlparser.ParserOptions) iter.Seq[toke
 // CutHints finds the ALGORITHM and LOCK clauses that close a CREATE INDEX or DROP INDEX, which the engine's grammar lacks.
 // It returns the statement without them and where it ends, or 0 if a text's first statement has none.
 func CutHints(text string, options sqlparser.ParserOptions) (plain string, end int) {
-	var all []token
+	var all []Token
 	end = len(text)
-	for t := range statementTokens(text, options) {
+	for t := range StatementTokens(text, options) {
 		switch {
-		case t.text == ";":
-			end = t.at + 1
-		case t.kind == commentToken:
-		case len(all) == 0 && !t.is("create") && !t.is("drop"), len(all) == 1 && !t.is("index") && !t.is("unique"):
+		case t.Text == ";":
+			end = t.At + 1
+		case t.Kind == CommentToken:
+		case len(all) == 0 && !t.Is("create") && !t.Is("drop"), len(all) == 1 && !t.Is("index") && !t.Is("unique"):
 			return "", 0
 		default:
 			all = append(all, t)
@@ -157,12 +159,12 @@ func CutHints(text string, options sqlparser.ParserOptions) (plain string, end i
 	kept := len(all)
 	for kept > 3 && all[kept-1].isAny("default instant inplace copy none shared exclusive") {
 		name := kept - 2
-		if all[name].text == "=" {
+		if all[name].Text == "=" {
 			name--
 		}
 		if !all[name].isAny("algorithm lock") {
 			break
-		} else if kept = name; all[kept-1].text == "," {
+		} else if kept = name; all[kept-1].Text == "," {
 			kept--
 		}
 	}
@@ -171,14 +173,14 @@ func CutHints(text string, options sqlparser.ParserOptions) (plain string, end i
 	}
 	blanked := []byte(text[:end]) // so that a /*! comment around them keeps its ends
 	for _, t := range all[kept:] {
-		copy(blanked[t.at:], strings.Repeat(" ", len(t.text)))
+		copy(blanked[t.At:], strings.Repeat(" ", len(t.Text)))
 	}
 	return string(blanked), end
 }
 
-func (t token) isAny(words string) bool {
+func (t Token) isAny(words string) bool {
 	for word := range strings.FieldsSeq(words) {
-		if t.is(word) {
+		if t.Is(word) {
 			return true
 		}
 	}
