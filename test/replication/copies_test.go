@@ -67,23 +67,23 @@ func TestAWrongReplicaAndItsCopyOutvoteNobody(t *testing.T) {
 	c.verify(wrong)
 }
 
-// lostBeforeOrigins takes the rows from some replicas, and makes all stores those of release 0.3.0, which recorded no copies.
-func (c *cluster) lostBeforeOrigins(wrong ...int) {
+// lostBeforeLineages takes the rows from some replicas, and makes all stores those of release 0.3.0, which recorded no copies.
+func (c *cluster) lostBeforeLineages(wrong ...int) {
 	for _, node := range wrong {
 		c.loseRun(node, 0)
 	}
-	c.forgetOrigins()
+	c.forgetLineages()
 }
 
-func (c *cluster) forgetOrigins() {
+func (c *cluster) forgetLineages() {
 	for node := 1; node <= 3; node++ {
 		c.editStore(node, func(db *pebble.DB) error { return db.Set(mvcc.Bare([]byte("\xFF\x01")), []byte{2}, pebble.Sync) })
 	}
 }
 
-func TestACopyFromBeforeOriginsOutvotesNobody(t *testing.T) {
+func TestACopyFromBeforeLineagesOutvotesNobody(t *testing.T) {
 	c, _, _ := oneShard(t)
-	c.lostBeforeOrigins(1, 2)
+	c.lostBeforeLineages(1, 2)
 	c.scrubOften()
 	c.awaitStatus(3, func(t *assert.CollectT, r health.Report) {
 		require.Equal(t, []string{"the replicas of shard 0 differ in test.t, and none has a majority"}, r.Problems)
@@ -96,9 +96,9 @@ func TestACopyFromBeforeOriginsOutvotesNobody(t *testing.T) {
 	c.verify(1)
 }
 
-func TestALoneWrongReplicaFromBeforeOriginsIsOutvoted(t *testing.T) {
+func TestALoneWrongReplicaFromBeforeLineagesIsOutvoted(t *testing.T) {
 	c, _, _ := oneShard(t)
-	c.lostBeforeOrigins(1)
+	c.lostBeforeLineages(1)
 	c.scrubOften()
 	c.awaitRebuilt(3, 1)
 	c.Kill("node-3")
@@ -122,13 +122,13 @@ func (c *cluster) loseLastWrite(node int) {
 	})
 }
 
-func TestACopyFromBeforeOriginsThatLacksADeleteOutvotesNobody(t *testing.T) {
+func TestACopyFromBeforeLineagesThatLacksADeleteOutvotesNobody(t *testing.T) {
 	c, _, _ := oneShard(t)
 	c.exec(1, "DELETE FROM t WHERE id = ?", firstImported)
 	require.Equal(t, checkedOK, c.checkTable(3)) // so every replica has applied it
 	c.loseLastWrite(1)
 	c.loseLastWrite(2)
-	c.forgetOrigins()
+	c.forgetLineages()
 	require.NotContains(t, c.checkTable(3), "node-3 differed")
 	c.requireDisputed()
 
@@ -140,7 +140,7 @@ func TestACopyFromBeforeOriginsThatLacksADeleteOutvotesNobody(t *testing.T) {
 }
 
 // A quarantine empties the whole node, and so would take the rows of t with it.
-func TestACopyFromBeforeOriginsDoesNotOutvoteInOneTableWhoHasMoreOfAnother(t *testing.T) {
+func TestACopyFromBeforeLineagesDoesNotOutvoteInOneTableWhoHasMoreOfAnother(t *testing.T) {
 	c, _, _ := oneShard(t)
 	c.exec(1, "CREATE TABLE rates (id INT PRIMARY KEY, v INT)")
 	c.exec(1, "INSERT INTO rates VALUES (1, 1)")
@@ -148,7 +148,7 @@ func TestACopyFromBeforeOriginsDoesNotOutvoteInOneTableWhoHasMoreOfAnother(t *te
 	c.exec(1, "CHECK TABLE rates") // so every replica has applied it
 	c.loseLastWrite(1)
 	c.loseLastWrite(2)
-	c.lostBeforeOrigins(1, 2)
+	c.lostBeforeLineages(1, 2)
 
 	found, err := testcluster.Query(t.Context(), c.DB(3), "CHECK TABLE rates")
 	require.NoError(t, err)
@@ -161,7 +161,7 @@ func TestACopyFromBeforeOriginsDoesNotOutvoteInOneTableWhoHasMoreOfAnother(t *te
 
 func TestADamagedNodeIsKeptWhileItHasRowsThatACopyAndItsSourceLack(t *testing.T) {
 	c, _, _ := oneShard(t)
-	c.lostBeforeOrigins(1, 2)
+	c.lostBeforeLineages(1, 2)
 	c.flip(c.glob(3, manifestFiles), inTheMiddle)
 	c.scrubOften()
 	c.awaitProblem(1, "is not rebuilt yet: it has more entries than the other replicas")
@@ -169,8 +169,8 @@ func TestADamagedNodeIsKeptWhileItHasRowsThatACopyAndItsSourceLack(t *testing.T)
 	c.awaitRebuilt(1, 3)
 }
 
-// Release 0.4 raised the format of older stores and noted no origins, so these are as it leaves them.
-func TestACopyFromBeforeOriginsOutvotesNobodyAfterTheNextRelease(t *testing.T) {
+// Release 0.4 raised the format of older stores and noted no lineages, so these are as it leaves them.
+func TestACopyFromBeforeLineagesOutvotesNobodyAfterTheNextRelease(t *testing.T) {
 	c, _, _ := oneShard(t)
 	c.loseRun(1, 0)
 	c.loseRun(2, 0)
@@ -186,7 +186,7 @@ func TestACopyFromBeforeOriginsOutvotesNobodyAfterTheNextRelease(t *testing.T) {
 func disputeWithoutAnIndex(t *testing.T) *cluster {
 	c, _, _ := oneShard(t)
 	c.exec(1, "ALTER TABLE t DROP INDEX code")
-	c.lostBeforeOrigins(1, 2)
+	c.lostBeforeLineages(1, 2)
 	require.Contains(t, c.checkTable(3), "error Corrupt")
 	return c
 }

@@ -20,7 +20,7 @@ const shedAfter = 2 * time.Second
 type throttle struct {
 	mu      sync.Mutex
 	tickets uint64
-	queue   []turn // by ticket
+	queue   []waiter // by ticket
 	// timer is set while there is a queue.
 	timer  *time.Timer
 	pause  time.Duration
@@ -29,7 +29,7 @@ type throttle struct {
 	open sync.Map
 }
 
-type turn struct {
+type waiter struct {
 	ticket uint64
 	come   chan struct{}
 }
@@ -66,9 +66,9 @@ func (t *throttle) do(ctx context.Context, address string, request func() error)
 }
 
 func (t *throttle) await(ctx context.Context, ticket uint64) error {
-	mine := turn{ticket, make(chan struct{})}
+	mine := waiter{ticket, make(chan struct{})}
 	t.mu.Lock()
-	at, _ := slices.BinarySearchFunc(t.queue, ticket, func(other turn, ticket uint64) int { return int(other.ticket - ticket) })
+	at, _ := slices.BinarySearchFunc(t.queue, ticket, func(other waiter, ticket uint64) int { return int(other.ticket - ticket) })
 	if t.queue = slices.Insert(t.queue, at, mine); t.timer == nil {
 		t.probeLater()
 	}
@@ -79,7 +79,7 @@ func (t *throttle) await(ctx context.Context, ticket uint64) error {
 	case <-ctx.Done():
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.queue = slices.DeleteFunc(t.queue, func(other turn) bool { return other == mine })
+		t.queue = slices.DeleteFunc(t.queue, func(other waiter) bool { return other == mine })
 		return ctx.Err()
 	}
 }

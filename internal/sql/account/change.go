@@ -28,8 +28,8 @@ func IsChange(stmt ast.Statement) bool {
 	}
 }
 
-// draft is a private copy of the accounts, and the caller as it was before the statement.
-type draft struct {
+// edit is a private copy of the accounts, and the caller as it was before the statement.
+type edit struct {
 	*Set
 	caller   *Caller
 	database string
@@ -42,35 +42,35 @@ func Change(data []byte, by *Caller, database string, stmt ast.Statement) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if err := (draft{s, s.Caller(by.Name, by.ID), database}).apply(stmt); err != nil {
+	if err := (edit{s, s.Caller(by.Name, by.ID), database}).apply(stmt); err != nil {
 		return nil, err
 	}
 	return s.encode()
 }
 
-func (d draft) apply(stmt ast.Statement) error {
-	if err := d.caller.Error(); err != nil {
+func (e edit) apply(stmt ast.Statement) error {
+	if err := e.caller.Error(); err != nil {
 		return err
 	}
 	switch stmt := stmt.(type) {
 	case *ast.CreateUser:
-		return d.createUsers(stmt)
+		return e.createUsers(stmt)
 	case *ast.CreateRole:
-		return d.createRoles(stmt)
+		return e.createRoles(stmt)
 	case *ast.DDL:
-		return d.alterUser(stmt)
+		return e.alterUser(stmt)
 	case *ast.DropUser:
-		return d.drop("DROP USER", sql.PrivilegeType_CreateUser, stmt.AccountNames, stmt.IfExists)
+		return e.drop("DROP USER", sql.PrivilegeType_CreateUser, stmt.AccountNames, stmt.IfExists)
 	case *ast.DropRole:
-		return d.drop("DROP ROLE", sql.PrivilegeType_DropRole, stmt.Roles, stmt.IfExists)
+		return e.drop("DROP ROLE", sql.PrivilegeType_DropRole, stmt.Roles, stmt.IfExists)
 	case *ast.GrantPrivilege:
-		return d.grant(stmt)
+		return e.grant(stmt)
 	case *ast.RevokePrivilege:
-		return d.revoke(stmt)
+		return e.revoke(stmt)
 	case *ast.GrantRole:
-		return d.grantRoles(stmt)
+		return e.grantRoles(stmt)
 	case *ast.RevokeRole:
-		return d.revokeRoles(stmt)
+		return e.revokeRoles(stmt)
 	case *ast.RenameUser:
 		return fault.NotSupported("RENAME USER")
 	default:
@@ -79,22 +79,22 @@ func (d draft) apply(stmt ast.Statement) error {
 }
 
 // manages requires a global privilege, or CREATE USER.
-func (d draft) manages(privilege sql.PrivilegeType) error {
-	if d.caller.Has(cluster, sql.PrivilegeType_CreateUser) {
+func (e edit) manages(privilege sql.PrivilegeType) error {
+	if e.caller.Has(cluster, sql.PrivilegeType_CreateUser) {
 		return nil
 	}
-	return d.caller.Require(cluster, privilege)
+	return e.caller.Require(cluster, privilege)
 }
 
 func failed(operation string, name Name) error {
 	return refusal(erCannotUser, "Operation %s failed for %s", operation, name)
 }
 
-func (d draft) createUsers(stmt *ast.CreateUser) error {
+func (e edit) createUsers(stmt *ast.CreateUser) error {
 	if option := unsupportedOption(stmt); option != "" {
 		return fault.NotSupported("%s", option)
 	}
-	if err := d.manages(sql.PrivilegeType_CreateUser); err != nil {
+	if err := e.manages(sql.PrivilegeType_CreateUser); err != nil {
 		return err
 	}
 	for _, given := range stmt.Users {
@@ -105,7 +105,7 @@ func (d draft) createUsers(stmt *ast.CreateUser) error {
 		if err := setPassword(user, given.Auth1); err != nil {
 			return err
 		}
-		if err := d.add("CREATE USER", given.AccountName, user, stmt.Attribute, stmt.IfNotExists); err != nil {
+		if err := e.add("CREATE USER", given.AccountName, user, stmt.Attribute, stmt.IfNotExists); err != nil {
 			return err
 		}
 	}
@@ -131,8 +131,8 @@ func unsupportedOption(stmt *ast.CreateUser) string {
 }
 
 // A role is a locked account.
-func (d draft) createRoles(stmt *ast.CreateRole) error {
-	if err := d.manages(sql.PrivilegeType_CreateRole); err != nil {
+func (e edit) createRoles(stmt *ast.CreateRole) error {
+	if err := e.manages(sql.PrivilegeType_CreateRole); err != nil {
 		return err
 	}
 	for _, given := range stmt.Roles {
@@ -140,19 +140,19 @@ func (d draft) createRoles(stmt *ast.CreateRole) error {
 		if err := setPassword(role, nil); err != nil {
 			return err
 		}
-		if err := d.add("CREATE ROLE", given, role, "", stmt.IfNotExists); err != nil {
+		if err := e.add("CREATE ROLE", given, role, "", stmt.IfNotExists); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d draft) add(operation string, given ast.AccountName, user *mysql_db.User, metadata string, ifNotExists bool) error {
-	name := d.resolve(given)
+func (e edit) add(operation string, given ast.AccountName, user *mysql_db.User, metadata string, ifNotExists bool) error {
+	name := e.resolve(given)
 	switch {
-	case d.users[name] != nil && ifNotExists:
+	case e.users[name] != nil && ifNotExists:
 		return nil
-	case d.users[name] != nil:
+	case e.users[name] != nil:
 		return failed(operation, name)
 	case utf8.RuneCountInString(name.User) > longestUser || len(name.Host) > longestHost:
 		return refusal(erNameTooLong, "%s is too long: a user's name may have %d characters, and a host %d", name, longestUser, longestHost)
@@ -162,21 +162,21 @@ func (d draft) add(operation string, given ast.AccountName, user *mysql_db.User,
 		return refusal(erBadAttribute, "The user attribute must be a valid JSON object")
 	}
 	user.User, user.Host, user.Attributes, user.PrivilegeSet = name.User, name.Host, new(string(encoded)), mysql_db.NewPrivilegeSet()
-	d.users[name] = user
+	e.users[name] = user
 	return nil
 }
 
-func (d draft) alterUser(stmt *ast.DDL) error {
+func (e edit) alterUser(stmt *ast.DDL) error {
 	if stmt.AccountLimits != nil || stmt.Authentication == nil || *stmt.Authentication == (ast.Authentication{}) {
 		return fault.NotSupported("ALTER USER other than to set a password")
 	}
-	name := d.resolve(stmt.User)
-	if name != d.caller.Name || name.User == "" { // anyone may be the anonymous user
-		if err := d.manages(sql.PrivilegeType_CreateUser); err != nil {
+	name := e.resolve(stmt.User)
+	if name != e.caller.Name || name.User == "" { // anyone may be the anonymous user
+		if err := e.manages(sql.PrivilegeType_CreateUser); err != nil {
 			return err
 		}
 	}
-	if user := d.users[name]; user != nil {
+	if user := e.users[name]; user != nil {
 		return setPassword(user, stmt.Authentication)
 	} else if !stmt.IfExists {
 		return failed("ALTER USER", name)
@@ -184,23 +184,23 @@ func (d draft) alterUser(stmt *ast.DDL) error {
 	return nil
 }
 
-func (d draft) drop(operation string, privilege sql.PrivilegeType, names []ast.AccountName, ifExists bool) error {
-	if err := d.manages(privilege); err != nil {
+func (e edit) drop(operation string, privilege sql.PrivilegeType, names []ast.AccountName, ifExists bool) error {
+	if err := e.manages(privilege); err != nil {
 		return err
 	}
 	for _, given := range names {
-		name := d.resolve(given)
-		switch user := d.users[name]; {
+		name := e.resolve(given)
+		switch user := e.users[name]; {
 		case user == nil && !ifExists:
 			return failed(operation, name)
 		case user != nil && !user.Locked:
-			if err := d.manages(sql.PrivilegeType_CreateUser); err != nil {
+			if err := e.manages(sql.PrivilegeType_CreateUser); err != nil {
 				return err
 			}
 		}
-		delete(d.users, name)
-		delete(d.roles, name)
-		for _, roles := range d.roles {
+		delete(e.users, name)
+		delete(e.roles, name)
+		for _, roles := range e.roles {
 			delete(roles, name)
 		}
 	}

@@ -82,11 +82,11 @@ func removeAt(held mysql_db.PrivilegeSet, on catalog.Name, privileges []sql.Priv
 }
 
 // level reads what follows ON.
-func (d draft) level(kind ast.GrantObjectType, level ast.PrivilegeLevel) (on catalog.Name, err error) {
+func (e edit) level(kind ast.GrantObjectType, level ast.PrivilegeLevel) (on catalog.Name, err error) {
 	if level.TableRoutine != "*" {
 		on.Table = level.TableRoutine
 	}
-	on.Database = cmp.Or(level.Database, d.database)
+	on.Database = cmp.Or(level.Database, e.database)
 	switch {
 	case kind != ast.GrantObjectType_Any && kind != ast.GrantObjectType_Table:
 		return on, fault.NotSupported("a privilege on a routine")
@@ -95,7 +95,7 @@ func (d draft) level(kind ast.GrantObjectType, level ast.PrivilegeLevel) (on cat
 	case on.Database == "":
 		return on, sql.ErrNoDatabaseSelected.New()
 	case strings.EqualFold(on.Database, sql.InformationSchemaDatabaseName):
-		return on, sql.ErrDatabaseAccessDeniedForUser.New(d.caller.Name, on.Database)
+		return on, sql.ErrDatabaseAccessDeniedForUser.New(e.caller.Name, on.Database)
 	}
 	return on, nil
 }
@@ -155,12 +155,12 @@ func listed(given []ast.Privilege, on catalog.Name) (privileges []sql.PrivilegeT
 }
 
 // mayPass requires what it takes to grant or revoke privileges: to hold them, and GRANT OPTION.
-func (d draft) mayPass(on catalog.Name, privileges []sql.PrivilegeType) error {
-	return cmp.Or(d.caller.Require(on, sql.PrivilegeType_GrantOption), d.caller.Require(on, privileges...))
+func (e edit) mayPass(on catalog.Name, privileges []sql.PrivilegeType) error {
+	return cmp.Or(e.caller.Require(on, sql.PrivilegeType_GrantOption), e.caller.Require(on, privileges...))
 }
 
-func (d draft) grant(stmt *ast.GrantPrivilege) error {
-	on, err := d.level(stmt.ObjectType, stmt.PrivilegeLevel)
+func (e edit) grant(stmt *ast.GrantPrivilege) error {
+	on, err := e.level(stmt.ObjectType, stmt.PrivilegeLevel)
 	switch {
 	case err != nil:
 		return err
@@ -171,38 +171,38 @@ func (d draft) grant(stmt *ast.GrantPrivilege) error {
 	}
 	on = literally(on)
 	privileges, err := listed(stmt.Privileges, on)
-	if err := cmp.Or(err, d.mayPass(on, privileges)); err != nil {
+	if err := cmp.Or(err, e.mayPass(on, privileges)); err != nil {
 		return err
 	}
 	if stmt.WithGrantOption {
 		privileges = append(privileges, sql.PrivilegeType_GrantOption)
 	}
-	grantees, err := d.existing(stmt.To, false, erGrantCreatesUser)
+	grantees, err := e.existing(stmt.To, false, erGrantCreatesUser)
 	for _, to := range grantees {
-		addAt(d.users[to].PrivilegeSet, on, privileges)
+		addAt(e.users[to].PrivilegeSet, on, privileges)
 	}
 	return err
 }
 
-func (d draft) revoke(stmt *ast.RevokePrivilege) error {
-	on, err := d.level(stmt.ObjectType, stmt.PrivilegeLevel)
+func (e edit) revoke(stmt *ast.RevokePrivilege) error {
+	on, err := e.level(stmt.ObjectType, stmt.PrivilegeLevel)
 	if err != nil {
 		return err
 	}
 	if on == cluster && isAll(stmt.Privileges) {
-		return d.revokeEverything(stmt)
+		return e.revokeEverything(stmt)
 	}
 	on = literally(on)
 	privileges, err := listed(stmt.Privileges, on)
-	if err := cmp.Or(err, d.mayPass(on, privileges)); err != nil {
+	if err := cmp.Or(err, e.mayPass(on, privileges)); err != nil {
 		return err
 	}
 	if isAll(stmt.Privileges) {
 		privileges = append(privileges, sql.PrivilegeType_GrantOption)
 	}
-	grantees, err := d.existing(stmt.From, stmt.IgnoreUnknownUser, erNoSuchGrant)
+	grantees, err := e.existing(stmt.From, stmt.IgnoreUnknownUser, erNoSuchGrant)
 	for _, from := range grantees {
-		held := d.users[from].PrivilegeSet
+		held := e.users[from].PrivilegeSet
 		found := on == cluster || stmt.IfExists || len(heldAt(held, on)) > 0
 		removeAt(held, on, privileges)
 		if code := erNoSuchGrant; !found {
@@ -216,13 +216,13 @@ func (d draft) revoke(stmt *ast.RevokePrivilege) error {
 }
 
 // revokeEverything takes an account's privileges at every level. As in MySQL, it keeps its roles.
-func (d draft) revokeEverything(stmt *ast.RevokePrivilege) error {
-	if err := d.manages(sql.PrivilegeType_CreateUser); err != nil {
+func (e edit) revokeEverything(stmt *ast.RevokePrivilege) error {
+	if err := e.manages(sql.PrivilegeType_CreateUser); err != nil {
 		return err
 	}
-	grantees, err := d.existing(stmt.From, stmt.IgnoreUnknownUser, erNoSuchGrant)
+	grantees, err := e.existing(stmt.From, stmt.IgnoreUnknownUser, erNoSuchGrant)
 	for _, from := range grantees {
-		d.users[from].PrivilegeSet = mysql_db.NewPrivilegeSet()
+		e.users[from].PrivilegeSet = mysql_db.NewPrivilegeSet()
 	}
 	return err
 }

@@ -8,9 +8,9 @@ import (
 )
 
 // existing resolves names. It leaves out one that has no account if it may, and else refuses it with the code.
-func (d draft) existing(given []ast.AccountName, mayLack bool, code int) (names []Name, err error) {
+func (e edit) existing(given []ast.AccountName, mayLack bool, code int) (names []Name, err error) {
 	for _, one := range given {
-		if name := d.resolve(one); d.users[name] != nil {
+		if name := e.resolve(one); e.users[name] != nil {
 			names = append(names, name)
 		} else if !mayLack {
 			return nil, refusal(code, "There is no account %s", name)
@@ -20,44 +20,44 @@ func (d draft) existing(given []ast.AccountName, mayLack bool, code int) (names 
 }
 
 // administered resolves roles that the caller may grant and revoke.
-func (d draft) administered(given []ast.AccountName, mayLack bool) ([]Name, error) {
-	if slices.ContainsFunc(given, func(role ast.AccountName) bool { return !d.caller.administers[d.resolve(role)] }) {
-		if err := d.caller.Require(cluster, sql.PrivilegeType_Super); err != nil {
+func (e edit) administered(given []ast.AccountName, mayLack bool) ([]Name, error) {
+	if slices.ContainsFunc(given, func(role ast.AccountName) bool { return !e.caller.administers[e.resolve(role)] }) {
+		if err := e.caller.Require(cluster, sql.PrivilegeType_Super); err != nil {
 			return nil, err
 		}
 	}
-	return d.existing(given, mayLack, erUnknownAccount)
+	return e.existing(given, mayLack, erUnknownAccount)
 }
 
-func (d draft) grantRoles(stmt *ast.GrantRole) error {
-	roles, err := d.administered(stmt.Roles, false)
+func (e edit) grantRoles(stmt *ast.GrantRole) error {
+	roles, err := e.administered(stmt.Roles, false)
 	if err != nil {
 		return err
 	}
-	grantees, err := d.existing(stmt.To, false, erUnknownAccount)
+	grantees, err := e.existing(stmt.To, false, erUnknownAccount)
 	for _, to := range grantees {
 		for _, role := range roles {
-			if slices.Contains(d.withRoles(role), to) {
+			if slices.Contains(e.withRoles(role), to) {
 				return refusal(erRoleLoop, "Granting %s to %s would make a loop", role, to)
 			}
-			d.addRole(role, to, stmt.WithAdminOption)
+			e.addRole(role, to, stmt.WithAdminOption)
 		}
 	}
 	return err
 }
 
-func (d draft) revokeRoles(stmt *ast.RevokeRole) error {
-	roles, err := d.administered(stmt.Roles, stmt.IfExists)
+func (e edit) revokeRoles(stmt *ast.RevokeRole) error {
+	roles, err := e.administered(stmt.Roles, stmt.IfExists)
 	if err != nil {
 		return err
 	}
-	grantees, err := d.existing(stmt.From, stmt.IgnoreUnknownUser, erUnknownAccount)
+	grantees, err := e.existing(stmt.From, stmt.IgnoreUnknownUser, erUnknownAccount)
 	for _, from := range grantees {
 		for _, role := range roles {
-			if _, granted := d.roles[from][role]; !granted && !stmt.IfExists {
+			if _, granted := e.roles[from][role]; !granted && !stmt.IfExists {
 				return refusal(erRoleNotGranted, "%s is not granted to %s", role, from)
 			}
-			delete(d.roles[from], role)
+			delete(e.roles[from], role)
 		}
 	}
 	return err

@@ -45,9 +45,9 @@ func (f *Findings) merge(other Findings) {
 
 // CompareTable has every replica read all of its part of a table at one snapshot, at full speed, and compares their
 // digests. It quarantines a replica that is outvoted. One that is away is listed in the findings, and is no error.
-// Where no majority decides, it asks the witness.
-func (s *Scrubber) CompareTable(ctx context.Context, id schema.TableID, witness Witness) (Findings, error) {
-	c := s.newComparison(witness)
+// Where no majority decides, it asks the check of the indexes.
+func (s *Scrubber) CompareTable(ctx context.Context, id schema.TableID, checkIndexes IndexCheck) (Findings, error) {
+	c := s.newComparison(checkIndexes)
 	c.arbitrates = true
 	shards := make([]int, len(c.layout.Shards))
 	for i := range shards {
@@ -143,14 +143,14 @@ type comparison struct {
 	silent sync.Map
 	// dispensable has the verdict of checkDispensable on each node.
 	dispensable sync.Map
-	// witness, if set, is asked about disputes. It may confirm a majority, and overrule one only if arbitrates is set.
-	witness    Witness
-	arbitrates bool
+	// checkIndexes, if set, is asked about disputes. It may confirm a majority, and overrule one only if arbitrates is set.
+	checkIndexes IndexCheck
+	arbitrates   bool
 }
 
-func (s *Scrubber) newComparison(witness Witness) *comparison {
+func (s *Scrubber) newComparison(checkIndexes IndexCheck) *comparison {
 	layout, _ := s.Catalog.Map()
-	return &comparison{Scrubber: s, layout: layout, witness: witness}
+	return &comparison{Scrubber: s, layout: layout, checkIndexes: checkIndexes}
 }
 
 // storedAlike reports whether the replicas hold an index in the same bytes, which saves decoding it. It leaves out a
@@ -168,7 +168,7 @@ func (c *comparison) storedAlike(
 	return len(failures) < len(hashes) && len(slices.Compact(slices.Collect(maps.Values(hashes)))) == 1, failures
 }
 
-// compare completes the digests that are known of an extent, and judges them. sound is nil until a witness has been asked.
+// compare completes the digests that are known of an extent, and judges them. sound is nil until a check of the indexes has been asked.
 func (c *comparison) compare(ctx context.Context, table *schema.Table, e extent, digests map[placement.NodeID]digest, sound soundness) Findings {
 	replicas := c.layout.Shards[e.shard()].Replicas
 	failures := c.gather(ctx, e, replicas, digests)
@@ -192,8 +192,8 @@ func (c *comparison) prevails(ctx context.Context, id int, majority digest, dige
 	others := differingFrom(majority, digests)
 	agreeing := slices.DeleteFunc(slices.Sorted(maps.Keys(digests)), func(node placement.NodeID) bool { return digests[node] != majority })
 	outnumber := func(inDoubt bool) bool {
-		witnesses, _ := c.witnesses(ctx, id, agreeing, inDoubt) // without an answer it is 0
-		return witnesses > len(c.layout.Shards[id].Replicas)-len(agreeing)
+		independent, _ := c.independent(ctx, id, agreeing, inDoubt) // without an answer it is 0
+		return independent > len(c.layout.Shards[id].Replicas)-len(agreeing)
 	}
 	hasMore := func(node placement.NodeID) bool { return digests[node].Entries > majority.Entries }
 	if outnumber(true) {

@@ -32,7 +32,7 @@ func TestOnlyAMajorityOfAllReplicasOutvotesOne(t *testing.T) {
 	}
 }
 
-func TestCopiesOfOneReplicaAreOneWitness(t *testing.T) {
+func TestCopiesOfOneReplicaHaveOneVote(t *testing.T) {
 	type origins = [][]placement.NodeID
 	require.Equal(t, 2, independent(origins{{1}, {2}}))
 	require.Equal(t, 1, independent(origins{{1}, {1, 2}}), "a replica and its copy")

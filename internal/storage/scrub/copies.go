@@ -16,53 +16,53 @@ import (
 // A shard that still has all its replicas is compared before one is copied. And a copy votes
 // as one with its source until a pass has found it equal to all the others.
 
-const originCall = wire.Method[int, []placement.NodeID]("scrub.origin")
+const lineageCall = wire.Method[int, []placement.NodeID]("scrub.origin")
 
-func (s *Scrubber) answerOrigin(ctx context.Context, id int) ([]placement.NodeID, error) {
-	origin, err := s.Store.Origin(ctx, id)
-	return append(origin.Nodes, s.Node), err
+func (s *Scrubber) answerLineage(ctx context.Context, id int) ([]placement.NodeID, error) {
+	lineage, err := s.Store.Lineage(ctx, id)
+	return append(lineage.Nodes, s.Node), err
 }
 
-// witnesses counts how many of a shard's replicas on these nodes are independent of each other.
-// Those whose origin is unknown count as one only if they are in doubt.
-func (c *comparison) witnesses(ctx context.Context, id int, nodes []placement.NodeID, inDoubt bool) (int, error) {
+// independent counts how many of a shard's replicas on these nodes are independent of each other.
+// Those whose lineage is unknown count as one only if they are in doubt.
+func (c *comparison) independent(ctx context.Context, id int, nodes []placement.NodeID, inDoubt bool) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, leastPatience)
 	defer cancel()
-	origins := make([][]placement.NodeID, len(nodes))
+	lineages := make([][]placement.NodeID, len(nodes))
 	for i, node := range nodes {
 		var err error
-		if origins[i], err = originCall.Call(ctx, c.Client, c.layout.Nodes[node].Addr, id); err != nil {
+		if lineages[i], err = lineageCall.Call(ctx, c.Client, c.layout.Nodes[node].Addr, id); err != nil {
 			return 0, err
 		}
-		origins[i] = slices.DeleteFunc(origins[i], func(node placement.NodeID) bool { return node == shard.UnknownNode && !inDoubt })
+		lineages[i] = slices.DeleteFunc(lineages[i], func(node placement.NodeID) bool { return node == shard.UnknownNode && !inDoubt })
 	}
-	return independent(origins), nil
+	return independent(lineages), nil
 }
 
-// independent counts the origins that share no node with one that was counted. The shortest go first, since they exclude fewest.
-func independent(origins [][]placement.NodeID) (count int) {
-	slices.SortStableFunc(origins, func(a, b []placement.NodeID) int { return len(a) - len(b) })
+// independent counts the lineages that share no node with one that was counted. The shortest go first, since they exclude fewest.
+func independent(lineages [][]placement.NodeID) (count int) {
+	slices.SortStableFunc(lineages, func(a, b []placement.NodeID) int { return len(a) - len(b) })
 	var counted []placement.NodeID
-	for _, origin := range origins {
-		if !slices.ContainsFunc(origin, func(node placement.NodeID) bool { return slices.Contains(counted, node) }) {
-			counted, count = append(counted, origin...), count+1
+	for _, lineage := range lineages {
+		if !slices.ContainsFunc(lineage, func(node placement.NodeID) bool { return slices.Contains(counted, node) }) {
+			counted, count = append(counted, lineage...), count+1
 		}
 	}
 	return count
 }
 
-// copies returns the origins of the node's replicas that are unconfirmed copies.
-func (s *Scrubber) copies(ctx context.Context) (map[int]shard.Origin, error) {
+// copies returns the lineages of the node's replicas that are unconfirmed copies.
+func (s *Scrubber) copies(ctx context.Context) (map[int]shard.Lineage, error) {
 	layout, _ := s.Catalog.Map()
-	copies := map[int]shard.Origin{}
+	copies := map[int]shard.Lineage{}
 	for id, place := range layout.Shards {
 		if !slices.Contains(place.Replicas, s.Node) {
 			continue
 		}
-		if origin, err := s.Store.Origin(ctx, id); err != nil {
+		if lineage, err := s.Store.Lineage(ctx, id); err != nil {
 			return nil, err
-		} else if len(origin.Nodes) > 0 {
-			copies[id] = origin
+		} else if len(lineage.Nodes) > 0 {
+			copies[id] = lineage
 		}
 	}
 	return copies, nil

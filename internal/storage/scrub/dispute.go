@@ -43,10 +43,10 @@ func (c *comparison) settle(ctx context.Context, id schema.TableID, shards []int
 		return found, nil
 	}
 	defer wait.Nudge(c.disputeFound)
-	if err := c.retry(ctx, id, open, nil, &found); err != nil || len(found.disputedShards) == 0 || c.witness == nil {
+	if err := c.retry(ctx, id, open, nil, &found); err != nil || len(found.disputedShards) == 0 || c.checkIndexes == nil {
 		return found, err
 	}
-	sound, err := c.witness(ctx, id, found.disputedShards)
+	sound, err := c.checkIndexes(ctx, id, found.disputedShards)
 	if err == nil {
 		err = c.retry(ctx, id, found.disputedShards, sound, &found)
 	}
@@ -92,10 +92,10 @@ func fullest(digests map[placement.NodeID]digest) (best digest) {
 
 // WatchDisputes compares disputed shards again until ctx ends, so that a table comes back by itself once its
 // replicas agree. It rests while there is no dispute, and looks at a start and when this node finds one.
-func (s *Scrubber) WatchDisputes(ctx context.Context, witness Witness) error {
+func (s *Scrubber) WatchDisputes(ctx context.Context, checkIndexes IndexCheck) error {
 	for {
 		began := time.Now()
-		open, err := s.recheckDisputes(ctx, witness)
+		open, err := s.recheckDisputes(ctx, checkIndexes)
 		s.update(func(p *Progress) { p.Disputed = open })
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("the disputed shards could not be compared, which will be tried again", "error", err)
@@ -114,7 +114,7 @@ func (s *Scrubber) WatchDisputes(ctx context.Context, witness Witness) error {
 	}
 }
 
-func (s *Scrubber) recheckDisputes(ctx context.Context, witness Witness) (open []string, _ error) {
+func (s *Scrubber) recheckDisputes(ctx context.Context, checkIndexes IndexCheck) (open []string, _ error) {
 	_, view, err := s.Catalog.Now(ctx)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (s *Scrubber) recheckDisputes(ctx context.Context, witness Witness) (open [
 		if len(shards) == 0 {
 			continue
 		}
-		found, err := s.newComparison(witness).settle(ctx, id, shards, Findings{})
+		found, err := s.newComparison(checkIndexes).settle(ctx, id, shards, Findings{})
 		if err != nil && !fault.Is(err, fault.NotFound) {
 			return open, err
 		}

@@ -83,7 +83,7 @@ func New(config Config) *Scrubber {
 		disputeFound: make(chan struct{}, 1), sourceComparedAt: map[int]time.Time{},
 	}
 	digestCall.Handle(config.Server, s.answer)
-	originCall.Handle(config.Server, s.answerOrigin)
+	lineageCall.Handle(config.Server, s.answerLineage)
 	config.Store.Host().BeforeCopy(s.checkSource)
 	return s
 }
@@ -105,7 +105,7 @@ func (s *Scrubber) update(change func(*Progress)) {
 
 // Run makes passes until ctx ends. A pass that a restart cuts short begins again.
 // Between whole passes it compares only the replicas that this node has copied.
-func (s *Scrubber) Run(ctx context.Context, witness Witness) error {
+func (s *Scrubber) Run(ctx context.Context, checkIndexes IndexCheck) error {
 	for lastWhole := time.Now(); ; {
 		whole, err := s.awaitDue(ctx, lastWhole)
 		if err != nil {
@@ -113,7 +113,7 @@ func (s *Scrubber) Run(ctx context.Context, witness Witness) error {
 		}
 		s.update(func(p *Progress) { p.Running, p.Done = true, 0 })
 		damaged := s.Store.Damage().Files()
-		found, err := s.pass(ctx, whole, witness)
+		found, err := s.pass(ctx, whole, checkIndexes)
 		if problems := found.all(); err == nil && len(problems) > 0 {
 			err = errors.New(problems[0])
 		}
@@ -157,7 +157,7 @@ func wholeDue(record damage.Record, lastWhole time.Time, interval time.Duration)
 
 // pass compares each table on the shards that the node has copied. A whole one first reads the files,
 // which counts as half of its progress, and takes the node's own shards too.
-func (s *Scrubber) pass(ctx context.Context, whole bool, witness Witness) (all Findings, _ error) {
+func (s *Scrubber) pass(ctx context.Context, whole bool, checkIndexes IndexCheck) (all Findings, _ error) {
 	s.waited = 0
 	var shards []int
 	stored := float64(s.Store.Metrics().Total().TablesSize + 1)
@@ -185,7 +185,7 @@ func (s *Scrubber) pass(ctx context.Context, whole bool, witness Witness) (all F
 	}
 	shards = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(shards, maps.Keys(copies)))))
 	for i, id := range shards {
-		c := s.newComparison(witness)
+		c := s.newComparison(checkIndexes)
 		alike := slices.Contains(c.layout.Shards[id].Replicas, s.Node)
 		for j, table := range tables {
 			found, failure := c.compareSlowly(ctx, table.ID, id)
@@ -195,8 +195,8 @@ func (s *Scrubber) pass(ctx context.Context, whole bool, witness Witness) (all F
 			err, alike = cmp.Or(err, failure), alike && failure == nil && len(found.all()) == 0
 			s.update(func(p *Progress) { p.Done = 0.5 + float64(i*len(tables)+j+1)/float64(len(shards)*len(tables))/2 })
 		}
-		if origin, copied := copies[id]; copied && alike {
-			err = cmp.Or(err, s.Store.Confirm(ctx, id, origin))
+		if lineage, copied := copies[id]; copied && alike {
+			err = cmp.Or(err, s.Store.Confirm(ctx, id, lineage))
 		}
 	}
 	return all, err

@@ -87,9 +87,9 @@ func (c *comparison) doubtedBeside(ctx context.Context, node placement.NodeID) (
 		if len(others) == 0 || !slices.Contains(place.Replicas, node) {
 			continue
 		}
-		if witnesses, err := c.witnesses(ctx, id, others, true); err != nil {
+		if independent, err := c.independent(ctx, id, others, true); err != nil {
 			return nil, err
-		} else if witnesses < 2 {
+		} else if independent < 2 {
 			shards = append(shards, id)
 		}
 	}

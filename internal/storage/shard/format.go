@@ -31,8 +31,8 @@ func (m *Machine) checkFormat() error {
 			return err
 		}
 	}
-	if stored != nil && stored[0] < firstWithOrigins {
-		if err := m.eachStored(m.doubtOrigin); err != nil {
+	if stored != nil && stored[0] < firstWithLineages {
+		if err := m.eachStored(m.doubtLineage); err != nil {
 			return err
 		}
 	}

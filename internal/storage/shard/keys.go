@@ -25,7 +25,7 @@ const (
 	kindLinked  = 'm' // + load version: the load's files are in the store
 	kindGarbage = 'q' // + table + commit timestamp + user key: that version made older ones garbage
 	kindRecord  = 'r' // + start timestamp: the outcome of a transaction whose primary this is
-	kindOrigin  = 's' // the nodes of this replica's Origin, which alone is not replicated. It must be the last kind.
+	kindLineage = 's' // the nodes of this replica's Lineage, which alone is not replicated. It must be the last kind.
 )
 
 const (

@@ -31,7 +31,7 @@ import (
 
 // Config says where a Machine keeps its data.
 type Config struct {
-	// Node is named in the Origin of copies.
+	// Node is named in the Lineage of copies.
 	Node placement.NodeID
 	Dir  string
 	// Options come from mvcc.StoreOptions.

@@ -26,8 +26,8 @@ const snapshotFileSize = 64 << 20
 // snapshot holds iterators, since unlike a Pebble snapshot they outlive an excise.
 type snapshot struct {
 	parts []*pebble.Iterator
-	// origin is the last entry of the state, in place of the sender's own.
-	origin []byte
+	// lineage is the last entry of the state, in place of the sender's own.
+	lineage []byte
 }
 
 // statePart is the state's place among the parts.
@@ -42,17 +42,17 @@ func (m *Machine) Snapshot(shard int) (replica.Snapshot, error) {
 	held := m.shard(shard)
 	held.mu.RLock()                 // or it could miss a run that a purge is replacing
 	whole, err := m.db.NewIter(nil) // its clones see one moment, so an entry being unpacked is in some part
-	origin, originErr := m.origin(held)
+	lineage, originErr := m.lineage(held)
 	held.mu.RUnlock()
 	if err != nil {
 		return nil, err
 	} else if originErr != nil {
 		return nil, errors.Join(originErr, whole.Close())
 	}
-	s := &snapshot{origin: appendField(appendField(nil, mvcc.Bare(originKey(shard))), origin.through(m.node))}
+	s := &snapshot{lineage: appendField(appendField(nil, mvcc.Bare(lineageKey(shard))), lineage.through(m.node))}
 	for i, span := range snapshotSpans(shard) {
 		if i == statePart {
-			span.Hi = originKey(shard)
+			span.Hi = lineageKey(shard)
 		}
 		iter, err := whole.Clone(pebble.CloneOptions{IterOptions: span.options()})
 		if err != nil {
@@ -82,7 +82,7 @@ func (s *snapshot) Write(w io.Writer) error {
 			return err
 		}
 		if i == statePart {
-			pending = append(pending, s.origin...)
+			pending = append(pending, s.lineage...)
 		}
 		pending = appendField(pending, nil)
 	}

@@ -108,15 +108,15 @@ func (s *Store) Put(shard int, data []byte) (File, error) {
 	if _, condition := s.use(k); condition >= hashed && s.sealed(k) {
 		return k.File, nil
 	}
-	draft, err := s.newDraft(shard, true)
+	partial, err := s.newPartialFile(shard, true)
 	if err != nil {
 		return File{}, err
 	}
-	defer draft.discard()
-	if err := draft.write(data); err != nil {
+	defer partial.discard()
+	if err := partial.write(data); err != nil {
 		return File{}, err
 	}
-	return draft.finish()
+	return partial.finish()
 }
 
 // raise brings a file up to the wanted condition.

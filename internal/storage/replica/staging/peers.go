@@ -59,15 +59,15 @@ func (r incoming) Read(p []byte) (int, error) {
 
 // receive names the file by what arrived, so one damaged on the way is simply not the one wanted.
 func (s *Store) receive(ctx context.Context, req putRequest, body io.Reader) (none struct{}, _ error) {
-	draft, err := s.newDraft(req.Shard, true)
+	partial, err := s.newPartialFile(req.Shard, true)
 	if err != nil {
 		return none, err
 	}
-	defer draft.discard()
-	if err := draft.readFrom(incoming{body, s, req.From}); err != nil {
+	defer partial.discard()
+	if err := partial.readFrom(incoming{body, s, req.From}); err != nil {
 		return none, err
 	}
-	f, err := draft.finish()
+	f, err := partial.finish()
 	if err != nil || f.Small() { // a small file is made durable by its entry
 		return none, err
 	}
@@ -183,18 +183,18 @@ func (s *Store) fetchFromFirst(ctx context.Context, peers []placement.Node, k ke
 
 func (s *Store) takeCopy(body io.ReadCloser, k key) error {
 	defer body.Close()
-	draft, err := s.newDraft(k.Shard, true)
+	partial, err := s.newPartialFile(k.Shard, true)
 	if err != nil {
 		return err
 	}
-	defer draft.discard()
-	if err := draft.readFrom(body); err != nil {
+	defer partial.discard()
+	if err := partial.readFrom(body); err != nil {
 		return err
 	}
-	if draft.content() != k.File {
+	if partial.content() != k.File {
 		return fault.New(fault.Corrupt, "the copy does not match its hash")
 	}
-	_, err = draft.finish()
+	_, err = partial.finish()
 	return err
 }
 

@@ -117,9 +117,9 @@ const (
 )
 
 type record struct {
-	// work admits one check, sync or fetch at a time, and naming one draft to take the name.
+	// work admits one check, sync or fetch at a time, and naming one partial file to take the name.
 	work, naming sync.Mutex
-	arrived      chan struct{} // a draft has taken the name
+	arrived      chan struct{} // a partial file has taken the name
 
 	// Store.mu guards the rest.
 	condition condition

@@ -30,7 +30,7 @@ type route struct {
 	shunnedUntil time.Time
 }
 
-// stream carries a file to one peer. It reads the draft as that grows, so the writer never waits for
+// stream carries a file to one peer. It reads the partial file as that grows, so the writer never waits for
 // a peer, nor one peer for another. Failing is harmless: the peer fetches the file when it meets the entry.
 type stream struct {
 	peer   placement.Node
@@ -38,7 +38,7 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	draft   *os.File
+	partial *os.File
 	sent    atomic.Int64
 	written atomic.Int64
 	whole   atomic.Pointer[File] // once all is written
@@ -46,8 +46,8 @@ type stream struct {
 	landed  atomic.Bool // the peer has synced the file
 }
 
-// openStream starts to send the draft, and later gives done the result. It returns nil if the peer is not worth trying.
-func (s *Store) openStream(d *draft, peer placement.Node, done chan<- error) *stream {
+// openStream starts to send the partial file, and later gives done the result. It returns nil if the peer is not worth trying.
+func (s *Store) openStream(d *partialFile, peer placement.Node, done chan<- error) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	way := s.routes[peer.ID]
@@ -58,7 +58,7 @@ func (s *Store) openStream(d *draft, peer placement.Node, done chan<- error) *st
 	if !peer.Live || time.Now().Before(way.shunnedUntil) {
 		return nil
 	}
-	st := &stream{peer: peer, shard: d.shard, draft: d.file, grown: make(chan struct{}, 1)}
+	st := &stream{peer: peer, shard: d.shard, partial: d.file, grown: make(chan struct{}, 1)}
 	st.ctx, st.cancel = context.WithCancel(s.ctx)
 	s.streams[st] = true
 	d.readers.Go(func() {
@@ -104,7 +104,7 @@ func (st *stream) grow(size int64) {
 	wait.Nudge(st.grown)
 }
 
-// complete says that the draft will grow no more.
+// complete says that the partial file will grow no more.
 func (st *stream) complete(f File) {
 	st.whole.Store(&f)
 	wait.Nudge(st.grown)
@@ -114,7 +114,7 @@ func (st *stream) Read(p []byte) (int, error) {
 	for {
 		whole := st.whole.Load() != nil
 		if ready := st.written.Load() - st.sent.Load(); ready > 0 {
-			n, err := st.draft.ReadAt(p[:min(int64(len(p)), ready)], st.sent.Load())
+			n, err := st.partial.ReadAt(p[:min(int64(len(p)), ready)], st.sent.Load())
 			st.sent.Add(int64(n))
 			if err != nil {
 				return n, fault.New(fault.Corrupt, "cannot read a staged file back: %v", err)

@@ -25,7 +25,7 @@ type Writer struct {
 
 	mu      sync.Mutex // against the end of ctx
 	buffer  []byte
-	draft   *draft
+	partial *partialFile
 	streams []*stream
 	err     error
 
@@ -33,10 +33,10 @@ type Writer struct {
 	copies   chan error // how each replica's copy ended
 	file     File
 	path     string
-	// keepsDraft reports, once, that ctx has not yet discarded the completed draft.
-	keepsDraft func() bool
-	durable    chan struct{}
-	failure    error
+	// keepsPartial reports, once, that ctx has not yet discarded the completed partial file.
+	keepsPartial func() bool
+	durable      chan struct{}
+	failure      error
 }
 
 // Create starts a file. If ctx ends before Close, the file is dropped everywhere.
@@ -68,23 +68,23 @@ func (w *Writer) Write(p []byte) (int, error) {
 }
 
 func (w *Writer) flush() error {
-	if w.draft == nil {
+	if w.partial == nil {
 		if err := w.open(); err != nil {
 			return err
 		}
 	}
-	if err := w.draft.write(w.buffer); err != nil {
+	if err := w.partial.write(w.buffer); err != nil {
 		return err
 	}
 	w.buffer = w.buffer[:0]
 	for _, st := range w.streams {
-		st.grow(w.draft.size)
+		st.grow(w.partial.size)
 	}
 	return nil
 }
 
 func (w *Writer) open() (err error) {
-	if w.draft, err = w.store.newDraft(w.shard, w.holds); err != nil {
+	if w.partial, err = w.store.newPartialFile(w.shard, w.holds); err != nil {
 		return err
 	}
 	peers := w.store.config.Peers(w.shard)
@@ -93,7 +93,7 @@ func (w *Writer) open() (err error) {
 		w.replicas++
 	}
 	for _, peer := range peers {
-		if st := w.store.openStream(w.draft, peer, w.copies); st != nil {
+		if st := w.store.openStream(w.partial, peer, w.copies); st != nil {
 			w.streams = append(w.streams, st)
 		} else {
 			w.copies <- fault.New(fault.Unavailable, "%s takes no staged files at present", peer.Name)
@@ -111,8 +111,8 @@ func (w *Writer) abort(cause error) {
 	for _, st := range w.streams {
 		st.cancel()
 	}
-	if w.draft != nil {
-		w.draft.discard()
+	if w.partial != nil {
+		w.partial.discard()
 	}
 }
 
@@ -138,7 +138,7 @@ func (w *Writer) finish() (err error) {
 	if err := s.checkRoom(headroom.ForFiles()); err != nil {
 		return err
 	}
-	if w.holds && w.draft == nil && len(w.buffer) <= smallFile { // the leader takes it from here, for the entry
+	if w.holds && w.partial == nil && len(w.buffer) <= smallFile { // the leader takes it from here, for the entry
 		w.file, err = s.Put(w.shard, w.buffer)
 		w.keepHere()
 		close(w.durable)
@@ -147,8 +147,8 @@ func (w *Writer) finish() (err error) {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	if w.file, w.path = w.draft.content(), w.draft.file.Name(); w.holds {
-		if _, err := w.draft.finish(); err != nil {
+	if w.file, w.path = w.partial.content(), w.partial.file.Name(); w.holds {
+		if _, err := w.partial.finish(); err != nil {
 			return err
 		}
 		w.keepHere()
@@ -157,7 +157,7 @@ func (w *Writer) finish() (err error) {
 	for _, st := range w.streams {
 		st.complete(w.file)
 	}
-	w.keepsDraft = context.AfterFunc(w.ctx, w.draft.discard)
+	w.keepsPartial = context.AfterFunc(w.ctx, w.partial.discard)
 	go func() {
 		w.awaitMajority()
 		w.keepOnPeers()
@@ -211,8 +211,8 @@ func (w *Writer) Durable(ctx context.Context) error {
 	if err := w.awaitDurable(ctx); err != nil {
 		return err
 	}
-	if w.draft != nil && w.keepsDraft() {
-		w.draft.discard()
+	if w.partial != nil && w.keepsPartial() {
+		w.partial.discard()
 	}
 	return w.failure
 }

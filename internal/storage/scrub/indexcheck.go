@@ -9,11 +9,11 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Witness says of each node that has all the given shards whether the table's indexes
+// IndexCheck says of each node that has all the given shards whether the table's indexes
 // match its rows, if those shards are read there. It leaves out a node that it could not read.
-type Witness func(ctx context.Context, table schema.TableID, shards []int) (sound map[placement.NodeID]bool, _ error)
+type IndexCheck func(ctx context.Context, table schema.TableID, shards []int) (sound map[placement.NodeID]bool, _ error)
 
-// soundness is what a Witness has said.
+// soundness is what a check of the indexes has said.
 type soundness = map[placement.NodeID]bool
 
 // arbitrate returns the digest of the sound replicas, and the others that gave another. It finds none wrong

@@ -22,12 +22,12 @@ const (
 	sector = 4096
 	// cachedTail is how much of a received file's end stays in memory. Linking it reads that.
 	cachedTail = 32 << 10
-	// scratchFolder holds the drafts of shards that have no replica here.
+	// scratchFolder holds the partial files of shards that have no replica here.
 	scratchFolder = "scratch"
 )
 
-// draft is a file being written, whose name is not yet known.
-type draft struct {
+// partialFile is a file being written, whose name is not yet known.
+type partialFile struct {
 	store *Store
 	shard int
 	file  *os.File
@@ -43,7 +43,7 @@ type draft struct {
 	named     bool
 }
 
-func (s *Store) newDraft(shard int, lasting bool) (*draft, error) {
+func (s *Store) newPartialFile(shard int, lasting bool) (*partialFile, error) {
 	dir := filepath.Join(s.config.Dir, scratchFolder)
 	if lasting {
 		if err := s.makeFolder(shard); err != nil {
@@ -57,53 +57,53 @@ func (s *Store) newDraft(shard int, lasting bool) (*draft, error) {
 	if err != nil {
 		return nil, headroom.Classify(err)
 	}
-	return &draft{store: s, shard: shard, file: file, hash: xxh3.New(), lasting: lasting, writeback: &writeback{fd: int(file.Fd())}}, nil
+	return &partialFile{store: s, shard: shard, file: file, hash: xxh3.New(), lasting: lasting, writeback: &writeback{fd: int(file.Fd())}}, nil
 }
 
 // write appends through the page cache, for a file that will be read at once.
-func (d *draft) write(p []byte) error {
-	if err := d.append(p); err != nil {
+func (pf *partialFile) write(p []byte) error {
+	if err := pf.append(p); err != nil {
 		return err
 	}
-	if d.lasting && d.size-d.queued >= extentSize {
-		d.queueRest()
+	if pf.lasting && pf.size-pf.queued >= extentSize {
+		pf.queueRest()
 	}
 	return nil
 }
 
-func (d *draft) append(p []byte) error {
+func (pf *partialFile) append(p []byte) error {
 	// A small file is part of a committed entry, and refusing it would stop the shard.
 	reserve := headroom.ForLog()
-	if d.size+int64(len(p)) > smallFile {
-		reserve = d.store.config.Reserve(d.shard)
+	if pf.size+int64(len(p)) > smallFile {
+		reserve = pf.store.config.Reserve(pf.shard)
 	}
-	if err := d.store.checkRoom(reserve); err != nil {
+	if err := pf.store.checkRoom(reserve); err != nil {
 		return err
 	}
-	_, _ = d.hash.Write(p)
-	n, err := d.file.Write(p)
-	d.size += int64(n)
+	_, _ = pf.hash.Write(p)
+	n, err := pf.file.Write(p)
+	pf.size += int64(n)
 	return headroom.Classify(err)
 }
 
-func (d *draft) queueRest() {
-	d.store.disk.enqueue(extent{d.writeback, d.queued, d.size - d.queued})
-	d.queued = d.size
+func (pf *partialFile) queueRest() {
+	pf.store.disk.enqueue(extent{pf.writeback, pf.queued, pf.size - pf.queued})
+	pf.queued = pf.size
 }
 
 // readFrom writes all of r past the page cache, where the file system allows. Most
 // copies are not read for long, and a fresh page costs several times the copy into it.
-func (d *draft) readFrom(r io.Reader) error {
-	buffer := d.store.direct.get()
+func (pf *partialFile) readFrom(r io.Reader) error {
+	buffer := pf.store.direct.get()
 	if buffer != nil {
-		defer d.store.direct.put(buffer)
+		defer pf.store.direct.put(buffer)
 	}
-	if buffer == nil || direct.Set(d.writeback.fd, true) != nil {
+	if buffer == nil || direct.Set(pf.writeback.fd, true) != nil {
 		cached := pool.Get(bufferSize)
 		defer pool.Put(cached)
-		return drain(r, cached, d.write, d.write)
+		return drain(r, cached, pf.write, pf.write)
 	}
-	return drain(r, buffer, d.writeDirect, d.writeLast)
+	return drain(r, buffer, pf.writeDirect, pf.writeLast)
 }
 
 // drain gives each full buffer of r to write, and the rest to last.
@@ -130,36 +130,36 @@ func fill(r io.Reader, p []byte) (n int, err error) {
 	return n, err
 }
 
-func (d *draft) writeDirect(p []byte) (err error) {
+func (pf *partialFile) writeDirect(p []byte) (err error) {
 	if len(p) > 0 {
-		d.store.disk.inTurn(func() { err = d.append(p) })
-		d.queued = d.size
+		pf.store.disk.inTurn(func() { err = pf.append(p) })
+		pf.queued = pf.size
 	}
 	return err
 }
 
 // writeLast ends the direct writes, which cannot take part of a sector.
-func (d *draft) writeLast(p []byte) error {
+func (pf *partialFile) writeLast(p []byte) error {
 	whole := max(len(p)-cachedTail, 0) / sector * sector
-	if err := d.writeDirect(p[:whole]); err != nil {
+	if err := pf.writeDirect(p[:whole]); err != nil {
 		return err
 	}
-	if err := direct.Set(d.writeback.fd, false); err != nil {
+	if err := direct.Set(pf.writeback.fd, false); err != nil {
 		return err
 	}
-	return d.write(p[whole:])
+	return pf.write(p[whole:])
 }
 
-func (d *draft) content() File { return File{d.hash.Sum128().Bytes(), d.size} }
+func (pf *partialFile) content() File { return File{pf.hash.Sum128().Bytes(), pf.size} }
 
 // finish gives the file its name. It is not yet synced.
-func (d *draft) finish() (File, error) {
-	s, k := d.store, key{d.shard, d.content()}
+func (pf *partialFile) finish() (File, error) {
+	s, k := pf.store, key{pf.shard, pf.content()}
 	// The file's sync takes its tail along, which saves a wait for the device but jumps the queue.
-	if d.size-d.queued > smallFile && s.disk.rationed() {
-		d.queueRest()
+	if pf.size-pf.queued > smallFile && s.disk.rationed() {
+		pf.queueRest()
 	}
-	if err := seal(d.file.Name()); err != nil {
+	if err := seal(pf.file.Name()); err != nil {
 		return File{}, headroom.Classify(err)
 	}
 	// A good copy may already be synced and acknowledged, and must not be replaced by one that is not.
@@ -169,26 +169,26 @@ func (d *draft) finish() (File, error) {
 	if _, condition := s.use(k); (condition >= hashed && s.sealed(k)) || s.check(k) == nil {
 		return k.File, nil
 	}
-	if err := os.Rename(d.file.Name(), s.path(k)); err != nil {
+	if err := os.Rename(pf.file.Name(), s.path(k)); err != nil {
 		return File{}, headroom.Classify(err)
 	}
-	d.named = true
+	pf.named = true
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r.condition, r.writeback = hashed, d.writeback
+	r.condition, r.writeback = hashed, pf.writeback
 	wait.Nudge(r.arrived)
 	return k.File, nil
 }
 
-// discard removes whatever finish has not taken. It must be called once in either case. Streams can still read the draft.
-func (d *draft) discard() {
-	if !d.named {
-		d.writeback.dropped.Store(true)
-		_ = os.Remove(d.file.Name()) // or else at the next start
+// discard removes whatever finish has not taken. It must be called once in either case. Streams can still read the partial file.
+func (pf *partialFile) discard() {
+	if !pf.named {
+		pf.writeback.dropped.Store(true)
+		_ = os.Remove(pf.file.Name()) // or else at the next start
 	}
 	go func() {
-		d.writeback.pending.Wait()
-		d.readers.Wait()
-		_ = d.file.Close() // a failed write shows in the writeback or the fsync
+		pf.writeback.pending.Wait()
+		pf.readers.Wait()
+		_ = pf.file.Close() // a failed write shows in the writeback or the fsync
 	}()
 }

@@ -6,16 +6,16 @@ import (
 	"bulkhead/internal/storage/shard"
 )
 
-// Origin is shard.Machine.Origin.
-func (s *Store) Origin(ctx context.Context, id int) (origin shard.Origin, err error) {
+// Lineage is shard.Machine.Lineage.
+func (s *Store) Lineage(ctx context.Context, id int) (lineage shard.Lineage, err error) {
 	err = s.use(ctx, func(context.Context) error {
-		origin, err = s.machine.Origin(id)
+		lineage, err = s.machine.Lineage(id)
 		return err
 	})
-	return origin, err
+	return lineage, err
 }
 
 // Confirm is shard.Machine.Confirm.
-func (s *Store) Confirm(ctx context.Context, id int, compared shard.Origin) error {
+func (s *Store) Confirm(ctx context.Context, id int, compared shard.Lineage) error {
 	return s.use(ctx, func(context.Context) error { return s.machine.Confirm(id, compared) })
 }
