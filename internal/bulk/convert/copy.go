@@ -78,9 +78,27 @@ func (c *copiedColumn) keeps(v *codec.Value) bool {
 	case to.Kind == schema.Int:
 		return v.Int >= 0 && uint64(v.Int) <= to.Largest()
 	case to.Kind == schema.Text:
-		return !to.Fixed && int64(len(v.Bytes)) <= to.Length
+		return (!to.Fixed || c.from.Fixed) && int64(len(v.Bytes)) <= to.Length
+	case to.Kind == schema.Decimal:
+		return len(v.Bytes) == 0 && c.rescales(&v.Int)
 	}
 	return false
+}
+
+// rescales gives a DECIMAL the column's scale, unless that would round it or it might not fit.
+func (c *copiedColumn) rescales(number *int64) bool {
+	more, fewer := max(c.Type.Scale-c.from.Scale, 0), max(c.from.Scale-c.Type.Scale, 0)
+	room := min(c.Type.Precision, int64Digits) - more
+	if room < 0 || fewer > int64Digits {
+		return false
+	}
+	unit, limit := int64(powersOfTen[fewer]), int64(powersOfTen[room])
+	kept := *number / unit
+	if kept*unit != *number || kept <= -limit || kept >= limit {
+		return false
+	}
+	*number = kept * int64(powersOfTen[more])
+	return true
 }
 
 func (c *copiedColumn) convert(ctx *sql.Context, stored codec.Value) (codec.Value, error) {
