@@ -37,6 +37,8 @@ type Season struct {
 	Quiet time.Duration
 	// Overlap builds the index beside the other jobs, and not after them.
 	Overlap bool
+	// Alter, if set, has the clauses of an ALTER TABLE that takes the place of the index build.
+	Alter string
 }
 
 // SeasonResult is what a Season adds to a Result.
@@ -209,10 +211,10 @@ func (s *season) runJobs(ctx context.Context) error {
 		if err := s.runNightly(ctx); err != nil {
 			return err
 		}
-		return s.step(ctx, "index", s.buildIndex)
+		return s.migrate(ctx)
 	}
 	jobs, ctx := errgroup.WithContext(ctx)
-	jobs.Go(func() error { return s.step(ctx, "index", s.buildIndex) })
+	jobs.Go(func() error { return s.migrate(ctx) })
 	wait.Sleep(ctx, headStart)
 	jobs.Go(func() error { return s.runNightly(ctx) })
 	return jobs.Wait()
@@ -279,8 +281,14 @@ func (s *season) expire(ctx context.Context) (job sqlclient.Job, err error) {
 	return job, err
 }
 
-func (s *season) buildIndex(ctx context.Context) (sqlclient.Job, error) {
-	return sqlclient.Job{}, sqlclient.Exec(ctx, s.db, shipments.CreateIndex)
+func (s *season) migrate(ctx context.Context) error {
+	name, statement := "index", shipments.CreateIndex
+	if s.Alter != "" {
+		name, statement = "alter", "ALTER TABLE shipments "+s.Alter
+	}
+	return s.step(ctx, name, func(ctx context.Context) (sqlclient.Job, error) {
+		return sqlclient.Job{}, sqlclient.Exec(ctx, s.db, statement)
+	})
 }
 
 func (s *season) nextBatch(partners nodes) statement {

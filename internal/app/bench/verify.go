@@ -45,7 +45,8 @@ func (r *run) verify(ctx context.Context) error {
 	r.result.CheckSeconds = round(time.Since(start).Seconds())
 	fmt.Fprintf(r.Log, "sums in %.2f s, CHECK TABLE in %.2f s\n", r.result.SumSeconds, r.result.CheckSeconds)
 
-	if err := refusesDuplicates(ctx, r.db, !r.Corrections); err != nil {
+	hasIndex := !r.Corrections && (r.Season == nil || r.Season.Alter == "")
+	if err := refusesDuplicates(ctx, r.db, hasIndex); err != nil {
 		return err
 	}
 	r.result.DuplicatesRefused = true
