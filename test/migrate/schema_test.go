@@ -56,7 +56,6 @@ func TestWhatIsNotSupportedIsRefusedByName(t *testing.T) {
 		"CREATE VIEW t AS SELECT 1":                                              "VIEW",
 		"CREATE TRIGGER t BEFORE INSERT ON parcels FOR EACH ROW SET NEW.kg = 1":  "TRIGGER",
 		"ALTER TABLE parcels ADD CONSTRAINT f FOREIGN KEY (kg) REFERENCES t (a)": "FOREIGN KEY",
-		"ALTER TABLE parcels ADD n CHAR(36) DEFAULT (UUID())":                    "differs from row to row",
 		"ALTER TABLE parcels ALTER INDEX by_kg INVISIBLE":                        "INVISIBLE",
 		"CREATE INDEX i ON parcels ((kg + 1))":                                   "expression",
 	} {

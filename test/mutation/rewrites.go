@@ -11,5 +11,5 @@ var rewrites = []Mutation{
 	{"long-passes", fenceDir + "rewrite.go", "r.Passes++", "r.Passes++\nif MUTATED { job.Build.Took += time.Hour }"},
 	{"rewrite-misses-deletions", "storage/store/changes.go", "err != nil || !row.Live", "err != nil || !row.Live || MUTATED"},
 	{"rewrite-misplaces-deletions", "bulk/worker/rewrite.go", "return t.partitioner.Add(",
-		"if MUTATED { return t.partitioner.Add(rows.Batch, id, deletions) }\nreturn t.partitioner.Add("},
+		"if MUTATED { return t.partitioner.Add(copies, id, deletions) }\nreturn t.partitioner.Add("},
 }

@@ -1,10 +1,13 @@
 package rewrite
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
 )
 
 // Each change runs on a quiet table, and again with all rows deleted, replaced and inserted after the copy.
@@ -87,6 +90,41 @@ func TestARowThatDoesNotFitFailsTheJobAndChangesNothing(t *testing.T) {
 				w.want("SELECT * FROM t ORDER BY k", rows...)
 				w.exec("DELETE FROM t WHERE k <> 'a'", "ALTER TABLE t "+c.change)
 			}
+		})
+	}
+}
+
+func TestEachRowGetsAValueOfItsOwn(t *testing.T) {
+	long := "VARCHAR(80) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY"
+	for _, c := range []struct{ key, change string }{
+		{"TEXT", "ADD id INT AUTO_INCREMENT PRIMARY KEY FIRST"},
+		{long, "DROP PRIMARY KEY, ADD id BIGINT AUTO_INCREMENT UNIQUE"},
+		{long, "ADD id CHAR(36) NOT NULL DEFAULT (UUID()), ADD KEY (id)"},
+		{"TEXT, id INT", "MODIFY id INT AUTO_INCREMENT PRIMARY KEY"},
+	} {
+		t.Run(c.change, func(t *testing.T) {
+			w := newWorld(t)
+			lines := []string{"k,n"}
+			for n := range 1000 {
+				lines = append(lines, fmt.Sprintf("%d%s,%[1]d", n, strings.Repeat("x", n%60)))
+			}
+			w.exec("CREATE TABLE t (k "+c.key+", n INT, KEY (n))", w.load("rows", lines...))
+			w.Hook("small-slices")
+			copied := w.Hook("before-rewrite-turn")
+			first := w.Hook("after-rewrite-pass")
+			finish := w.background("ALTER TABLE t " + c.change)
+			for _, hook := range []*testcluster.Hook{first, copied} {
+				hook.Reached()
+				w.exec("DELETE FROM t WHERE n % 10 = 0", "UPDATE t SET n = n + 1 WHERE n % 3 = 0")
+				lines = w.lines("SELECT k, n FROM t ORDER BY k")
+				hook.Release()
+			}
+			require.NoError(t, finish())
+			w.want("SELECT k, n FROM t ORDER BY k", lines...)
+			w.exec("INSERT INTO t (k, n) VALUES ('new', 0)", "ALTER TABLE t ADD again DOUBLE DEFAULT (RAND())")
+			w.want("SELECT COUNT(*) - COUNT(DISTINCT id), COUNT(*) - COUNT(DISTINCT again) FROM t", "0 0")
+			require.Len(t, w.lines("SHOW COLUMNS FROM t"), 4)
+			w.check()
 		})
 	}
 }

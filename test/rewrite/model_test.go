@@ -3,6 +3,7 @@ package rewrite
 import (
 	"context"
 	"database/sql"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +24,8 @@ var modelChanges = []string{
 	"MODIFY amount DECIMAL(14,4) NOT NULL", "MODIFY amount VARCHAR(20) NOT NULL", "MODIFY amount DECIMAL(9,1) NOT NULL",
 	"MODIFY id DECIMAL(12,0) NOT NULL, FORCE", "MODIFY id BIGINT NOT NULL, FORCE",
 	"MODIFY code VARCHAR(30) COLLATE utf8mb4_0900_ai_ci", "MODIFY code VARBINARY(30)",
-	"DROP PRIMARY KEY, ADD PRIMARY KEY (zone, id)", "DROP PRIMARY KEY, ADD PRIMARY KEY (id)", "DROP PRIMARY KEY",
+	"DROP PRIMARY KEY, ADD PRIMARY KEY (zone, id)", "DROP PRIMARY KEY, ADD PRIMARY KEY (id)", "DROP PRIMARY KEY; FORCE; ADD PRIMARY KEY (id, zone)",
+	"ADD number BIGINT AUTO_INCREMENT UNIQUE; DROP COLUMN number",
 }
 
 const modelQuery = "SELECT id, code, zone, CAST(CAST(amount AS DECIMAL(14,4)) AS SIGNED) FROM t ORDER BY id"
@@ -73,7 +75,7 @@ func (c *client) write(ctx context.Context) error {
 		return c.insist(ctx, fmt.Sprint("DELETE FROM t WHERE id = ", id))
 	}
 	values := strings.ReplaceAll("'"+strings.ReplaceAll(c.draw(id), ",", "','")+"'", "''", "NULL")
-	return c.insist(ctx, "REPLACE INTO t VALUES ("+values+")")
+	return c.insist(ctx, "REPLACE INTO t (id, code, zone, amount) VALUES ("+values+")")
 }
 
 // load imports some rows of a span of ids, in one of the ways that an import can meet stored rows.
@@ -98,24 +100,21 @@ func (c *client) load(ctx context.Context) error {
 	return c.insist(ctx, c.world.load(name, lines...)+" WITH label = '"+name+"'"+option)
 }
 
-// migrate makes one of the modelChanges. A change of key that is sent again after a fault may find itself done.
+// migrate makes one of the modelChanges. One that is sent again after a fault may find itself done.
 func (c *client) migrate(ctx context.Context) error {
-	change := modelChanges[c.random.IntN(len(modelChanges))]
-	steps := []string{change}
-	if change == "DROP PRIMARY KEY" {
-		steps = append(steps, "FORCE", "ADD PRIMARY KEY (id, zone)")
-	}
-	for _, step := range steps {
+	for step := range strings.SplitSeq(modelChanges[c.random.IntN(len(modelChanges))], "; ") {
 		err := c.insist(ctx, "ALTER TABLE t "+step)
-		if code := testcluster.ErrorCode(err); err != nil && code != 1091 && code != 1068 {
+		if err != nil && !slices.Contains([]int{1060, 1068, 1091}, testcluster.ErrorCode(err)) {
 			return err
 		}
 	}
 	return nil
 }
 
+var seeds = flag.Uint64("seeds", 2, "how many seeds the model runs")
+
 func TestRewritesAmongWritersImportsAndFaultsMatchAModel(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runModel(ownWorld(t), seed) })
 	}
 }

@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"crypto/sha256"
 	"errors"
 
 	"bulkhead/internal/base/fault"
@@ -9,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
 )
 
 // Scan visits one shard's rows of a table. They must come in key order, since generated ids follow from their places.
@@ -77,8 +79,8 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 			if fits && c.updater != nil {
 				c.result.Corrected.Replaced += c.updater.Finish(c.vectors, c.readColumn, bad)
 			}
-			if c.derivedID >= 0 {
-				c.source.DeriveRowIDs(&c.vectors[c.derivedID], &c.part)
+			if c.from.Rewrites != nil {
+				c.deriveFromKeys()
 			}
 			return fits
 		})
@@ -94,6 +96,32 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 	}
 	c.before += int64(batch.Len)
 	return err
+}
+
+// deriveFromKeys fills the columns of a rewrite's hidden table that follow from the source's primary key.
+func (c *copying) deriveFromKeys() {
+	if c.derivedID >= 0 {
+		c.source.DeriveRowIDs(&c.vectors[c.derivedID], &c.part)
+	}
+	position, _, traced := c.table.Schema.Trace()
+	if !traced {
+		return
+	}
+	var key []byte
+	for i := range c.part.Len {
+		key = columns.AppendEntry(key[:0], c.part.Key(), i)
+		c.vectors[position].Set(i, new(TraceOf(key)))
+	}
+}
+
+// TraceOf returns what a traced table holds for a key of its source, which lacks its prefix.
+// Short keys stay as they are, since they pack better than hashes.
+func TraceOf(key []byte) codec.Value {
+	if len(key) < schema.TraceLength {
+		return codec.Value{Bytes: key}
+	}
+	hash := sha256.Sum256(key)
+	return codec.Value{Bytes: hash[:schema.TraceLength]}
 }
 
 func (c *copying) readVector(field int, v *codec.Vector) {

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -120,11 +121,13 @@ func (c *coordinator) planRewrite(t *schema.Table, at mvcc.Timestamp) (*plan.Pla
 	}
 	layout, _ := c.Catalog.Map()
 	whole := plan.RewritePass{Source: t.ID, To: fence.Extent{Ranges: 1, Snapshot: t.Snapshot(at)}, Now: time.Now()}
-	return plan.Rewrite(c.specOf(whole), t, final.WithShards(layout.OpenShards()))
+	whole.MadeUp = c.spec.Change.MadeUp(final)
+	return plan.Rewrite(c.specOf(whole), t, c.spec.Change.Hidden(t, final).WithShards(layout.OpenShards()))
 }
 
 func (c *coordinator) specOf(pass plan.RewritePass) plan.Spec {
 	change := c.spec.Change
+	pass.Secret = rand.Text()
 	return plan.Spec{RewritePass: &pass, TimeZone: cmp.Or(change.TimeZone, "UTC"), Connection: change.Connection}
 }
 
@@ -152,9 +155,10 @@ func (r *rewriting) runPass(ctx context.Context, from fence.Extent, ranges int) 
 	if to.Settled, err = r.Catalog.SettledAt(ctx, table.ID, at); err != nil {
 		return state, err
 	}
-	spec := r.specOf(plan.RewritePass{Source: table.ID, From: from, To: to, Bounds: r.plan.Bounds, Now: r.plan.Now})
+	next := *r.plan.Source().Rewrites
+	next.From, next.To, next.Bounds = from, to, r.plan.Bounds
 	pass := catalog.Job{Database: r.hidden.Database, TableName: r.hidden.Name}
-	_, err = r.start(pass, spec, func(pass catalog.Job) (catalog.Job, bool, error) {
+	_, err = r.start(pass, r.specOf(next), func(pass catalog.Job) (catalog.Job, bool, error) {
 		return r.Catalog.SubmitPass(ctx, r.hold, pass, from, to)
 	})
 	if err != nil {

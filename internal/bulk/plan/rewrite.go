@@ -16,6 +16,9 @@ type RewritePass struct {
 	Bounds [][]byte `cbor:",omitempty"`
 	// Now is the same in every pass, since each must convert a row to the same values. A TIME takes its date from it.
 	Now time.Time
+	// MadeUp is as in schema.Change. Secret is as in Recipe, and is each pass's own, or two would draw the same values.
+	MadeUp []int `cbor:",omitempty"`
+	Secret string
 }
 
 // IsFirst reports whether the hidden table is empty.
@@ -38,11 +41,15 @@ type RemoveCopied struct {
 // Rewrite plans the pass of a spec, given the source as it is in the pass's snapshot.
 func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 	pass := spec.RewritePass
+	source = source.WithColumnsOf(hidden)
+	isMadeUp := func(position int) bool {
+		return position >= len(source.Columns) || slices.Contains(pass.MadeUp, position)
+	}
 	p := Copy(Recipe{
-		Table: hidden, Origin: pass.To.Snapshot.At, Columns: hidden.Visible,
-		TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: true, Now: pass.Now,
+		Table: hidden, Origin: pass.To.Snapshot.At, Columns: slices.DeleteFunc(slices.Clone(hidden.Visible), isMadeUp),
+		TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: true, Now: pass.Now, Secret: pass.Secret,
 	})
-	p.Input.Kind = CopyRows{Table: source.WithColumnsOf(hidden), At: p.Origin, Columns: p.Columns, Rewrites: pass}
+	p.Input.Kind = CopyRows{Table: source, At: p.Origin, Columns: p.Columns, Rewrites: pass}
 	p.Tasks = shardTasks(fence.NameOf(source).String(), source.Shards)
 	if !pass.IsFirst() {
 		p.Correction.Kind = RemoveCopied{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
@@ -12,10 +13,12 @@ import (
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
+	"bulkhead/internal/storage/txn"
 )
 
 // A pass of a rewrite has two tasks for each shard of the source. One converts the rows that the hidden table lacks.
-// The other converts the earlier values of the changed rows once more, and so knows what to delete without reading it.
+// The other converts the earlier values of the changed rows once more, and so knows what to delete without reading it,
+// unless the table is traced.
 
 // scanUncopied visits the rows of one shard that a pass adds: those that have changed, and then those of its new ranges.
 func (s *session) scanUncopied(ctx context.Context, from plan.CopyRows, id int, visit func(*columns.Batch) error) error {
@@ -52,11 +55,10 @@ func (s *session) changesOf(ctx context.Context, from plan.CopyRows, id int) (st
 	return scan, shard.Since{Snapshot: last.Snapshot, Settled: last.Settled}
 }
 
-func (t *task) removeCopied(ctx context.Context) (plan.Result, error) {
+func (t *task) removeCopied(ctx context.Context) (result plan.Result, err error) {
 	from := *t.recipe.Source()
 	id, _ := t.req.Recipe.Correction.Host(t.req.Assignment.Task)
-	superseded := func(visit func(*columns.Batch) error) error {
-		rows := codec.New(from.Table).NewBatcher(visit)
+	superseded := func(rows *codec.Batcher) error {
 		scan, since := t.changesOf(ctx, from, id)
 		err := t.Store.ScanSuperseded(ctx, scan, since, func(key, payload []byte) error {
 			return rows.Add(key[codec.PrefixLen:], payload)
@@ -67,15 +69,67 @@ func (t *task) removeCopied(ctx context.Context) (plan.Result, error) {
 		return rows.Flush()
 	}
 	removal, deletions := encode.NewRemoval(t.planned, encode.AnyShard), laterStreams{t.out, len(t.shuffled)}
-	result, err := encode.Copy(superseded, from, t.recipe, t.planned, t.req.Assignment, func(rows encode.Rows) error {
-		if err := removal.Reduce(rows.Batch); err != nil {
+	remove := func(copies *columns.Batch) error {
+		if err := removal.Reduce(copies); err != nil {
 			return err
 		}
-		return t.partitioner.Add(rows.Batch, encode.AnyShard, deletions)
-	})
+		return t.partitioner.Add(copies, encode.AnyShard, deletions)
+	}
+
+	source := codec.New(from.Table)
+	if _, index, traced := t.recipe.Table.Trace(); traced {
+		txns, copies := txn.NewClient(t.Catalog, t.Client), t.planned.NewBatcher(remove)
+		err = superseded(source.NewBatcher(func(rows *columns.Batch) error {
+			return t.readCopies(ctx, txns, index, rows, copies)
+		}))
+	} else {
+		scan := func(visit func(*columns.Batch) error) error { return superseded(source.NewBatcher(visit)) }
+		result, err = encode.Copy(scan, from, t.recipe, t.planned, t.req.Assignment, func(rows encode.Rows) error {
+			return remove(rows.Batch)
+		})
+	}
 	if err != nil {
 		return result, err
 	}
 	result.Rows, result.Corrected.Removed = verify.Digest{}, removal.Report()
 	return result, t.partitioner.Flush(deletions)
+}
+
+// readCopies finds, by the index of a traced table, the rows that came from some of the source's.
+// Only the pass itself changes that table, so any snapshot will do.
+func (t *task) readCopies(ctx context.Context, txns *txn.Client, index int, rows *columns.Batch, to *codec.Batcher) error {
+	tx, err := txns.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback()
+	var entryKeys, rowKeys [][]byte
+	for i := range rows.Len {
+		trace := encode.TraceOf(columns.AppendEntry(nil, rows.Key(), i))
+		entryKeys = append(entryKeys, t.planned.AppendKey(nil, index, []codec.Value{trace}))
+	}
+	err = eachValue(ctx, tx, entryKeys, func(key, value []byte) error {
+		rowKey, err := t.planned.RowKeyOf(nil, index, key, value)
+		rowKeys = append(rowKeys, rowKey)
+		return err
+	})
+	if err == nil {
+		err = eachValue(ctx, tx, rowKeys, func(key, value []byte) error { return to.Add(key[codec.PrefixLen:], value) })
+	}
+	if err != nil {
+		return err
+	}
+	return to.Flush()
+}
+
+// eachValue fails unless all of the keys have one.
+func eachValue(ctx context.Context, tx *txn.Txn, keys [][]byte, visit func(key, value []byte) error) error {
+	items, err := tx.BatchGet(ctx, keys)
+	for i := 0; i < len(items) && err == nil; i++ {
+		if !items[i].Found {
+			return fault.New(fault.Corrupt, "verification failed: the new table lacks a row that was copied to it")
+		}
+		err = visit(keys[i], items[i].Value)
+	}
+	return err
 }

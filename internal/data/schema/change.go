@@ -24,7 +24,7 @@ const (
 	AddIndex     Op = "add index"     // Name (may be empty), Columns, Unique, Text (comment)
 	DropIndex    Op = "drop index"    // Name
 	RenameIndex  Op = "rename index"  // Name, NewName
-	AddColumn    Op = "add column"    // Column, First or After
+	AddColumn    Op = "add column"    // Column, Varies, First or After
 	DropColumn   Op = "drop column"   // Name
 	RenameColumn Op = "rename column" // Name, NewName
 	ModifyColumn Op = "modify column" // Name, Column, First or After
@@ -58,6 +58,8 @@ type Clause struct {
 	// Optional is IF EXISTS or IF NOT EXISTS on an index.
 	Optional  bool `json:"optional,omitempty"`
 	NoDefault bool `json:"no_default,omitempty"`
+	// Varies says that each stored row gets a value of its own in a new column, which so has no Backfill.
+	Varies bool `json:"varies,omitempty"`
 }
 
 // Apply returns t with every clause applied, or the first error. It leaves

@@ -16,7 +16,7 @@ func (c Change) Rewrites(old, final *Table) bool {
 			return true
 		}
 	}
-	forced := slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op == Force })
+	forced := slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op == Force || c.Varies })
 	return forced || !slices.Equal(old.Indexes[0].Columns, final.Indexes[0].Columns)
 }
 
@@ -39,9 +39,10 @@ func (t Type) CopiesWhole(old Type) bool {
 func (t *Table) WithColumnsOf(final *Table) *Table {
 	wider := t.Clone()
 	for _, added := range final.Columns[len(t.Columns):] {
-		if added.Type.Kind != RowID { // which comes last
-			wider.Columns = append(wider.Columns, added)
+		if added.Type.Kind == RowID || added.Name == traceName { // these follow all of the statement's
+			break
 		}
+		wider.Columns = append(wider.Columns, added)
 	}
 	return wider
 }

@@ -124,7 +124,7 @@ func readColumnClause(ctx *sql.Context, t *schema.Table, part *ast.DDL) ([]schem
 	}
 	if part.ColumnAction == ast.AddStr {
 		clause.Op = schema.AddColumn
-		column.Backfill, err = backfill(ctx, column)
+		column.Backfill, clause.Varies, err = backfill(ctx, column)
 	}
 	return append([]schema.Clause{clause}, inline...), err
 }

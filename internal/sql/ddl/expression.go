@@ -169,26 +169,27 @@ func printsOtherwise(old, next schema.Type) bool {
 	return old.Scale != next.Scale || old.Kind == schema.Float && old.Bits != next.Bits
 }
 
-// backfill returns what the rows that exist will hold in a new column.
-func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
+// backfill returns what the rows that exist will hold in a new column, unless that varies from row to row.
+func backfill(ctx *sql.Context, column schema.Column) (_ []byte, varies bool, _ error) {
 	var v codec.Value
 	switch kind := column.Type.Kind; {
 	case column.AutoIncrement:
-		return nil, fault.NotSupported("ADD COLUMN with AUTO_INCREMENT")
+		return nil, true, nil
 	case column.Default != "":
 		own, err := sqltype.NewSession(session.TimeZone(ctx), ctx.QueryTime(), sqltype.ConnectionOf(ctx))
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		v, random, err := evalDefault(own, column)
-		if err = sqltype.Judge(own, err); random {
-			err = fault.NotSupported("ADD COLUMN with a DEFAULT that differs from row to row")
+		err = sqltype.Judge(own, err)
+		if random {
+			return nil, true, err
 		}
-		return codec.Encode(column.Type, v), err
+		return codec.Encode(column.Type, v), false, err
 	case column.Nullable:
-		return nil, nil
+		return nil, false, nil
 	case kind.HasDate():
-		return nil, fault.NotSupported("ADD COLUMN %s NOT NULL without a DEFAULT", column.Type)
+		return nil, false, fault.NotSupported("ADD COLUMN %s NOT NULL without a DEFAULT", column.Type)
 	case kind == schema.Enum:
 		v.Int = 1
 	case kind == schema.JSON:
@@ -196,7 +197,7 @@ func backfill(ctx *sql.Context, column schema.Column) ([]byte, error) {
 	case kind == schema.Binary && column.Type.Fixed:
 		v.Bytes = make([]byte, column.Type.Length)
 	}
-	return codec.Encode(column.Type, v), nil
+	return codec.Encode(column.Type, v), false, nil
 }
 
 // readCheck reads a constraint that a statement adds.

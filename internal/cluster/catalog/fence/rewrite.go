@@ -258,7 +258,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	// Its history of loaded files is a copy of the old one's, which these fields complete.
 	hidden.LastImport, hidden.LastImportKeys, hidden.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
 	hidden.Lineage = old.Lineage.Rewriting(old.ID, hidden.LastLoad)
-	named := hidden.Clone()
+	named := hidden.Untraced()
 	named.Database = old.Database
 	tx.Delete(nameKey(NameOf(hidden)))
 	retireTable(tx, old, dropped{Rewritten: true})
