@@ -361,3 +361,21 @@ func TestACopyThatGaveWayReadsItsSourceAgain(t *testing.T) {
 	b.rows = append(b.rows, row{5000, "a", "twice", 1}, row{5001, "b", "once", 1})
 	b.requireExact()
 }
+
+func TestWritesSupersedeASliceThatWasBuiltAhead(t *testing.T) {
+	f := start(t, testcluster.Options{}, 2000)
+	f.exec("IMPORT INTO t FROM '" + f.write(4, f.WriteFile) + "'")
+	f.Hook("small-slices")
+	b := &build{fixture: f, id: "2", held: f.Hook("before-slice-commit")}
+	waiting := f.Hook("slice-built-ahead")
+	b.await = f.background(addIndex)
+	b.held.Reached()
+	waiting.Reached()
+	waiting.Release()
+	// The second slice has read these rows, and will be linked long after they have changed.
+	b.exec("UPDATE t SET ref = CONCAT('moved', id) WHERE id BETWEEN 200 AND 599")
+	for id := 200; id < 600; id++ {
+		b.row(id).ref = fmt.Sprint("moved", id)
+	}
+	b.requireExact()
+}

@@ -88,7 +88,7 @@ func (a *actor) observe(revision int64) {
 		before, known := was.jobs[id]
 		job := is.jobs[id]
 		a.checkProgress(before, job)
-		if before.ReservesTable() && job.Version != before.Version && slices.ContainsFunc(was.unsettled, fence.Job.HoldsTable) {
+		if before.ReservesTable() && newestVersion(job) != newestVersion(before) && slices.ContainsFunc(was.unsettled, fence.Job.HoldsTable) {
 			a.fail("one fence: job %d began a step while a load held the table", id)
 		}
 		if !known || job.State == before.State && job.Claimed == before.Claimed {

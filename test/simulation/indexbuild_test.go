@@ -33,6 +33,9 @@ func (c *coordinator) buildIndexes() error {
 		if err := c.begin(fence.Step{Kind: fence.Slice, Until: c.job.Build.Done + 1}); err != nil {
 			return err
 		}
+		if err := c.beginNext(); err != nil {
+			return err
+		}
 		slice := *c // a request that comes late is still this slice's
 		if err := slice.stageAndVerify(); err != nil {
 			return err
@@ -80,6 +83,23 @@ func (c *coordinator) begin(step fence.Step) error {
 		c.job.FillVersion(revision)
 	}
 	return nil
+}
+
+// beginNext mostly gives the following slice its version ahead of time.
+func (c *coordinator) beginNext() error {
+	job, next := c.job, c.job
+	if job.Build.Step.Until == job.Build.Ranges || c.chance(0.25) {
+		return nil
+	}
+	c.sleep(c.rand.IntN(50))
+	_, err := c.update("begin the next slice", func(tx *kv.Tx) (err error) {
+		next, err = fence.BeginNextSlice(tx, job.Hold(), job.Version, job.Build.Step.Until+1)
+		return err
+	})
+	if err == nil {
+		c.job = next
+	}
+	return err
 }
 
 // commitSlice leaves the slice unlinked, so that writers and the next slice meet it.
@@ -173,4 +193,12 @@ func (a *actor) checkProgress(before, job fence.Job) {
 	case job.Epoch > before.Epoch && job.Build.Done > 0:
 		a.count("build taken over with slices done")
 	}
+}
+
+// newestVersion is the last that a job has taken, which may be that of a slice which runs ahead.
+func newestVersion(job fence.Job) mvcc.Timestamp {
+	if job.Build == nil {
+		return job.Version
+	}
+	return max(job.Version, job.Build.Step.Next.Version)
 }

@@ -113,6 +113,9 @@ func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWo
 		return built, built.Missing.Err()
 	}
 	release()
+	if err := o.awaitTurnToStage(ctx); err != nil {
+		return built, err
+	}
 	stage.Draft = built.Draft
 	return worker.Stage.Call(ctx, o.Client, node.Addr, stage)
 }

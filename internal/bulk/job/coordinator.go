@@ -52,10 +52,12 @@ type coordinator struct {
 	rounds int
 	// slowRounds has those in which a slow node's outputs were given up.
 	slowRounds map[int]bool
+	// mayStage, for a slice of an index build, is closed once the slice before it is committed.
+	mayStage chan struct{}
 	// resumed is set if workers may hold finished tasks of an earlier try.
 	resumed bool
 	// unreached has the addresses of the nodes that a call has missed, and missed is nudged at each.
-	unreached sync.Map
+	unreached *sync.Map
 	missed    chan struct{}
 }
 
@@ -75,7 +77,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	defer cancel(nil)
 	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, missed: make(chan struct{}, 1), slowRounds: map[int]bool{}}
 	c.fleet, c.meter = s.newFleet(), &taskMeter{progress: c.progress}
-	c.participants = s.participantsOf(c.fleet)
+	c.participants, c.unreached = s.participantsOf(c.fleet), new(sync.Map)
 	if job.Progress.HandOvers > 0 && len(job.Former) > 0 { // what cut that node off would hold up each unit that it got
 		c.fleet.Suspend(job.Former[len(job.Former)-1].Node, time.Now())
 	}

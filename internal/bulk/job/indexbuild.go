@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"time"
@@ -24,9 +25,6 @@ const (
 	maxRanges = 8
 	// leastSlicedRows is the size below which a table is indexed in one slice, however low the rate limit is.
 	leastSlicedRows = 8192
-	// leastSliceTime keeps the fixed cost of a slice, which is half a second in a fleet, small beside its work.
-	// A quick build takes several ranges at a time.
-	leastSliceTime = 4 * time.Second
 	// slicesShare is the usual part of a build's time that its slices take. The check takes the rest.
 	slicesShare = 0.8
 )
@@ -35,7 +33,7 @@ const (
 //
 //  1. Plan: cut the table into ranges of primary keys, and check that the indexes will fit.
 //  2. Claim: add the indexes as write-only, and the constraints as unproven. Writers and loads keep to them from then on.
-//  3. For each slice: encode, build, stage and verify the entries of its rows as an import would. Then commit and link them.
+//  3. For each slice: encode, build, stage and verify the entries of its rows as an import would. Then commit and link them. See slices.go.
 //  4. Check: count the rows and the entries of each index, and prove the constraints, at one snapshot. See indexcheck.go.
 //  5. Publish: make the indexes readable, once no load holds the table.
 func (c *coordinator) runIndexBuild(ctx context.Context) error {
@@ -115,9 +113,7 @@ func (c *coordinator) planIndexes(ctx context.Context) (*plan.Plan, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if c.isWorthSlicing(shard.Keys*int64(t.Shards), shard.IndexBytes*uint64(t.Shards)) {
-		p.Bounds = shard.Bounds
-	}
+	p.Bounds = thinned(shard.Bounds, c.rangesFor(shard, t.Shards))
 	return p, c.checkRoom(ctx, "index build", t.Shards, shard.IndexBytes*uint64(t.Shards))
 }
 
@@ -140,21 +136,47 @@ func (c *coordinator) survey(ctx context.Context, t *schema.Table, snapshot mvcc
 	return shard, err
 }
 
-// isWorthSlicing is false for a build that should be over within one slice's time, and so has no progress worth keeping,
-// unless its entries would spill to disk. Its index then has runs that don't overlap, which are quicker to check and to read.
-func (c *coordinator) isWorthSlicing(rows int64, indexBytes uint64) bool {
-	const coreTimePerRow = 600 * time.Nanosecond
-	const memoryPerByte = 4 // tasks' outputs are twice the size of the index, and may take half of the memory
-	switch {
-	case testhook.On("small-slices"):
-		return true
-	case c.Catalog.Settings().RateLimit > 0:
-		return rows >= leastSlicedRows
-	case int64(indexBytes)*memoryPerByte > c.Memory*int64(len(c.participants.active)):
-		return true
+// rangesFor returns into how many ranges a build cuts a table, going by one shard. If slices would cost more than its
+// progress is worth, it has only as many as keep its entries from spilling to disk. Fewer are quicker to check and to read.
+func (c *coordinator) rangesFor(shard worker.Surveyed, shards int) int {
+	rows, nodes := shard.Keys*int64(shards), len(c.participants.active)
+	if c.isSlowedDown(rows) || c.timeFor(rows) > maxRanges*leastSliceTime(nodes, shards) {
+		return maxRanges
 	}
+	return rangesThatFit(int64(shard.IndexBytes)*int64(shards), c.Memory*int64(nodes))
+}
+
+// timeFor estimates how long the nodes take to make and store so many entries.
+func (c *coordinator) timeFor(entries int64) time.Duration {
+	const coreTimePerEntry = 600 * time.Nanosecond
 	cores := max(c.participants.workers-len(c.participants.active), 1) // a node has one worker more than cores
-	return time.Duration(rows)*coreTimePerRow/time.Duration(cores) > leastSliceTime
+	return time.Duration(entries) * coreTimePerEntry / time.Duration(cores)
+}
+
+// isSlowedDown reports whether so many entries may take far longer than timeFor says.
+func (c *coordinator) isSlowedDown(entries int64) bool {
+	return testhook.On("small-slices") || c.Catalog.Settings().RateLimit > 0 && entries >= leastSlicedRows
+}
+
+// rangesThatFit returns the fewest ranges whose entries stay in the nodes' memory.
+func rangesThatFit(indexBytes, memory int64) int {
+	const memoryPerByte = 4 // tasks' outputs are twice the size of the index, and may take half of the memory
+	switch need := indexBytes * memoryPerByte; {
+	case need <= memory:
+		return 1
+	case need <= 2*memory: // two slices are under way at a time
+		return maxRanges / 2
+	}
+	return maxRanges
+}
+
+// thinned returns as many of some bounds as make so many ranges of about equal size.
+func thinned(bounds [][]byte, ranges int) (kept [][]byte) {
+	ranges = min(ranges, len(bounds)+1)
+	for i := 1; i < ranges; i++ {
+		kept = append(kept, bounds[i*(len(bounds)+1)/ranges-1])
+	}
+	return kept
 }
 
 // onReplicas places work that reads shards.
@@ -181,42 +203,11 @@ func (b *indexBuild) fill(ctx context.Context) error {
 	if b.job.Build.Step.Kind == fence.Search {
 		return b.explain(ctx, b.plan.Table.UnfinishedIndexes())
 	}
-	awaitLinks := b.linkCommitted(ctx)
-	for width := 1; b.job.Build.Done < b.job.Build.Ranges; {
-		if at := b.job.Build; at.Step.Kind != fence.Slice {
-			if err := b.begin(ctx, fence.Step{Kind: fence.Slice, Until: min(at.Done+width, at.Ranges)}); err != nil {
-				return err
-			}
-		}
-		at, began := b.job.Build, time.Now()
-		rows, err := b.stageSlice(ctx)
-		if err != nil {
-			return err
-		}
-		slice := fence.StagedSlice{Rows: rows, Took: time.Since(began), Shards: b.withFiles}
-		if testhook.On("long-slices") {
-			slice.Took = time.Hour
-		}
-		width = nextWidth(at.Step.Until-at.Done, slice.Took)
-		if err := awaitLinks(); err != nil {
-			return err
-		}
-		testhook.Wait(ctx, "before-slice-commit")
-		if b.job, err = b.Catalog.CommitSlice(ctx, b.job, slice); err != nil {
-			return err
-		}
-		testhook.Wait(ctx, "after-slice-commit")
-		awaitLinks = b.linkCommitted(ctx)
+	err := b.commitSlices(ctx)
+	if fault.Is(err, fault.Duplicate) && b.job.Build.Ranges > 1 {
+		return cmp.Or(b.search(ctx), err)
 	}
-	return awaitLinks()
-}
-
-// nextWidth is how many ranges fit in leastSliceTime, at the pace of the last slice.
-func nextWidth(ranges int, took time.Duration) int {
-	if testhook.On("small-slices") {
-		return 1
-	}
-	return max(int(time.Duration(ranges)*leastSliceTime/max(took, time.Millisecond)), 1)
+	return err
 }
 
 func (b *indexBuild) begin(ctx context.Context, step fence.Step) (err error) {
@@ -228,27 +219,13 @@ func (b *indexBuild) begin(ctx context.Context, step fence.Step) (err error) {
 
 // suspendSilent gives no work for a while to the nodes that this one is known not to reach.
 // Otherwise each step would wait for them again.
-func (b *indexBuild) suspendSilent() {
-	layout, _ := b.Catalog.Map()
+func (c *coordinator) suspendSilent() {
+	layout, _ := c.Catalog.Map()
 	for _, node := range layout.Nodes {
-		if node.Live && b.Client.Liveness(node.Addr).Silent() {
-			b.fleet.Suspend(node.ID, time.Now())
+		if node.Live && c.Client.Liveness(node.Addr).Silent() {
+			c.fleet.Suspend(node.ID, time.Now())
 		}
 	}
-}
-
-// stageSlice returns how many rows the slice that is under way has.
-func (b *indexBuild) stageSlice(ctx context.Context) (rows int64, err error) {
-	at := b.job.Build
-	b.progress.within(b.shareOf(at.Done), b.shareOf(at.Step.Until))
-	b.progress.continueFrom(b.unitsIn(at.Done), at.Rows)
-	rows, err = b.stage(ctx, at.Done, at.Step.Until)
-	if fault.Is(err, fault.Duplicate) && at.Step.Until-at.Done < at.Ranges {
-		if all := b.search(ctx); all != nil {
-			return 0, all
-		}
-	}
-	return rows, err
 }
 
 // shareOf is the part of the job's time that the slices of so many ranges take.
@@ -261,32 +238,3 @@ func (b *indexBuild) shareOf(ranges int) float64 {
 
 // unitsIn is how many tasks and shards so many ranges stand for.
 func (b *indexBuild) unitsIn(ranges int) int { return 2 * b.plan.Table.Shards * ranges }
-
-// stage runs the steps of a load for some ranges, at the job's version.
-func (b *indexBuild) stage(ctx context.Context, from, until int) (rows int64, _ error) {
-	// The change may add only constraints. With IF NOT EXISTS, the table may also have the index already.
-	if len(b.plan.Shuffled()) == 0 {
-		return 0, nil
-	}
-	b.meter.reset()
-	l, err := b.stageAndVerify(ctx, b.plan.Slice(from, until, b.job.Version))
-	if err != nil {
-		return 0, err
-	}
-	return int64(l.totals.Rows.Count), nil
-}
-
-// linkCommitted has the shards link the last committed slice while the next is being read.
-func (b *indexBuild) linkCommitted(ctx context.Context) (await func() error) {
-	job, done := b.job, make(chan struct{})
-	go func() {
-		defer close(done)
-		if job.Build.Committed != 0 {
-			b.logOutcome(ctx, job, job.Build.Committed, func() error { return nil })
-		}
-	}()
-	return func() error {
-		<-done
-		return ctx.Err()
-	}
-}

@@ -98,8 +98,10 @@ func askShards[Answer any](
 	order := b.orderFor(&b.plan.Slice(0, b.plan.Ranges(), b.job.Version).Recipe, b.job.Version)
 	req.At = order.Version
 	layout, _ := b.Catalog.Map()
+	// With only as many slots as cores, the last few shards would be read while most cores were idle.
+	slots := func(cores int) int { return 2 * b.buildsAtOnce(cores) }
 	return schedule.Work[int, Answer]{
-		Fleet: b.fleet, Map: b.Catalog.Map, Slots: b.buildsAtOnce, Items: shards, Place: b.onReplicas, Failed: b.failedOffShards(layout),
+		Fleet: b.fleet, Map: b.Catalog.Map, Slots: slots, Items: shards, Place: b.onReplicas, Failed: b.failedOffShards(layout),
 		Run: func(ctx context.Context, node placement.Node, shard int, _ func()) (Answer, error) {
 			one := req
 			one.Shard = shard
@@ -121,7 +123,7 @@ func (b *indexBuild) search(ctx context.Context) error {
 		}
 	}
 	b.progress.continueFrom(b.unitsIn(b.job.Build.Ranges+1), 0)
-	_, err := b.stage(ctx, 0, b.job.Build.Ranges)
+	_, err := b.stageEntries(ctx, b.plan.Search(b.job.Version))
 	if fault.Is(err, fault.NoSpace) {
 		return nil
 	}

@@ -127,6 +127,25 @@ func (p *progress) continueFrom(units int, rows int64) {
 	p.unitsBefore, p.rowsBefore, p.units, p.current.Rows = units, rows, 0, 0
 }
 
+// adopt takes over the progress of the slice that is under way, and returns its phase.
+func (p *progress) adopt(slice *progress) (phase string) {
+	slice.mu.Lock()
+	now, units := slice.current, slice.units
+	slice.current.Mark = 0
+	slice.mu.Unlock()
+	if now.Mark > 0 {
+		p.update(func(own *catalog.Progress) {
+			p.units, own.OutputFiles, own.FileBound = units, now.OutputFiles, now.FileBound
+		})
+	}
+	p.show(now.Rows, 0)
+	p.reach(now.Fraction)
+	if now.Phase != "" && now.Phase != p.now().Phase {
+		p.enter(now.Phase)
+	}
+	return now.Phase
+}
+
 // show sets what has been read. A task that runs again would raise that for ever, so it leaves the mark alone.
 func (p *progress) show(rows, bytes int64) {
 	p.mu.Lock()

@@ -104,7 +104,7 @@ func (c *coordinator) claimForRewrite(ctx context.Context) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.isWorthSlicing(indexesPerRewrite*shard.Keys*int64(table.Shards), 0) {
+	if c.isWorthSlicing(indexesPerRewrite * shard.Keys * int64(table.Shards)) {
 		p.Bounds = shard.Bounds
 	}
 	if err := c.checkCopySpace(ctx, p); err != nil {

@@ -48,6 +48,8 @@ type ScanIndexed struct {
 	Keys KeyRange `cbor:",omitzero"`
 	// Version is the slice's. It keeps the outputs of a slice that is read again apart from those of the first try.
 	Version mvcc.Timestamp `cbor:",omitempty"`
+	// Recounts has the rows counted again by other means. A slice leaves that to its build's check.
+	Recounts bool `cbor:",omitempty"`
 }
 
 // Fills lists the indexes that are being built.

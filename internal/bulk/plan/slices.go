@@ -23,3 +23,10 @@ func keysBetween(bounds [][]byte, from, until int) KeyRange {
 	edges := slices.Concat([][]byte{nil}, bounds, [][]byte{nil})
 	return KeyRange{edges[from], edges[until]}
 }
+
+// Search returns the plan that reads the whole table to find out why an index build cannot succeed.
+func (p *Plan) Search(version mvcc.Timestamp) *Plan {
+	search := *p
+	search.Input.Kind = ScanIndexed{Version: version, Recounts: true}
+	return &search
+}

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,12 +27,34 @@ type Fleet struct {
 	barred []placement.NodeID
 	// used has the nodes that have been given a unit.
 	used sync.Map
+	// origin is the fleet that it was forked from, or nil.
+	origin *Fleet
 }
 
 // HasUsed reports whether the node has been given a unit. Any goroutine may call it.
 func (f *Fleet) HasUsed(node placement.NodeID) bool {
 	_, used := f.used.Load(node)
 	return used
+}
+
+func (f *Fleet) use(node placement.NodeID) {
+	f.used.Store(node, true)
+	if f.origin != nil {
+		f.origin.use(node)
+	}
+}
+
+// Fork returns a copy for another goroutine of the same job. The nodes that it uses count as used by f too.
+func (f *Fleet) Fork() *Fleet {
+	fork := &Fleet{
+		Backoffs: Backoffs{maps.Clone(f.of), maps.Clone(f.balked)}, Coordinator: f.Coordinator, origin: f,
+		layout: f.layout, members: slices.Clone(f.members), active: f.active, barred: slices.Clone(f.barred),
+		incarnations: map[placement.NodeID][]uint64{},
+	}
+	for node, seen := range f.incarnations {
+		fork.incarnations[node] = slices.Clone(seen)
+	}
+	return fork
 }
 
 func (f *Fleet) bar(node placement.NodeID, now time.Time) {

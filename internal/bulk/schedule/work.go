@@ -170,7 +170,7 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 	for _, a := range attempts {
 		ctx, cancel := context.WithCancel(r.ctx)
 		r.cancels[a] = cancel
-		r.Fleet.used.Store(a.Node, true)
+		r.Fleet.use(a.Node)
 		node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
 		go func() {
 			result, err := r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })

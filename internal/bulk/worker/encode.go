@@ -32,7 +32,7 @@ func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, 
 	case plan.ReadFiles, plan.CopyRows, plan.RestoreRows:
 		return s.shuffle(ctx, req, (*task).addRows)
 	case plan.ScanIndexed:
-		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.scanIndexed(ctx, kind.Keys) })
+		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.scanIndexed(ctx, kind) })
 	case plan.RemoveRows:
 		return s.shuffle(ctx, req, (*task).removeRows)
 	case plan.RemoveCopied:
@@ -130,7 +130,7 @@ func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 
 // scanIndexed is an index build's task. It reads the indexed columns of the rows that were committed before the
 // slice began, partitions their entries, and finds by other means what entries they call for.
-func (t *task) scanIndexed(ctx context.Context, keys plan.KeyRange) (result plan.Result, err error) {
+func (t *task) scanIndexed(ctx context.Context, kind plan.ScanIndexed) (result plan.Result, err error) {
 	table, err := t.claimedTable(ctx)
 	if err != nil {
 		return result, err
@@ -138,7 +138,11 @@ func (t *task) scanIndexed(ctx context.Context, keys plan.KeyRange) (result plan
 	testhook.Wait(ctx, "before-index-scan")
 	shard := t.req.Assignment.ID
 	tally := verify.NewLoadTally(table, shard, t.recipe.Fills(table.Schema))
-	err = t.scanRows(ctx, table, t.req.Version, shard, keys, tally.Columns(), func(rows *columns.Batch) error {
+	scan := t.newRowScan(ctx, table, t.req.Version, shard, kind.Keys, tally.Columns())
+	if !kind.Recounts {
+		scan.Recount = nil
+	}
+	err = scan.each(ctx, t.Store, func(rows *columns.Batch) error {
 		result.Rows.Count += uint64(rows.Len)
 		t.meter.note(result.Rows.Count, 0)
 		if err := tally.Want(rows); err != nil {

@@ -37,7 +37,19 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 // scanRows visits a range of a shard's rows at a timestamp, with the columns that want marks.
 // It fails unless they are as many as the store counts by other means.
 func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Timestamp, shard int, keys plan.KeyRange, want []bool, visit func(*columns.Batch) error) error {
-	backfiller := table.NewBackfiller(want)
+	return s.newRowScan(ctx, table, at, shard, keys, want).each(ctx, s.Store, visit)
+}
+
+// rowScan reads some columns of a range of a shard's rows.
+type rowScan struct {
+	store.LocalScan
+	table *codec.Table
+	want  []bool
+}
+
+func (s *session) newRowScan(
+	ctx context.Context, table *codec.Table, at mvcc.Timestamp, shard int, keys plan.KeyRange, want []bool,
+) rowScan {
 	scan := store.LocalScan{
 		Snapshot: table.Schema.Snapshot(at), Fields: table.Fields(0, want),
 		Pace: func(n int) error { return s.pace(ctx, n) },
@@ -47,18 +59,23 @@ func (s *session) scanRows(ctx context.Context, table *codec.Table, at mvcc.Time
 		scan.Hi = slices.Concat(scan.Lo, keys.Hi)
 	}
 	scan.Lo = slices.Concat(scan.Lo, keys.Lo)
-	var scanned, counted int64
-	scan.Recount = &counted
-	err := s.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
+	scan.Recount = new(int64)
+	return rowScan{scan, table, want}
+}
+
+func (r rowScan) each(ctx context.Context, from *store.Store, visit func(*columns.Batch) error) error {
+	backfiller := r.table.NewBackfiller(r.want)
+	var scanned int64
+	err := from.ScanBatches(ctx, r.LocalScan, r.table.Layout(0), func(rows *columns.Batch) error {
 		return backfiller.Each(rows, func(rows *columns.Batch) error {
 			scanned += int64(rows.Len)
 			return visit(rows)
 		})
 	})
-	if err != nil {
+	if err != nil || r.Recount == nil {
 		return err
 	}
-	return confirmScan(shard, counted, scanned)
+	return confirmScan(codec.ShardOf(r.Lo), *r.Recount, scanned)
 }
 
 func confirmScan(shard int, counted, scanned int64) error {

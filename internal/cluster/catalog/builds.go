@@ -29,6 +29,17 @@ func (c *Catalog) BeginStep(ctx context.Context, job Job, step fence.Step) (Job,
 	return got.Job, c.keepAllSeen(ctx)
 }
 
+// BeginNextSlice returns the job with a version for the slice after the present one, if it can have that at once.
+func (c *Catalog) BeginNextSlice(ctx context.Context, job Job, until int) (Job, error) {
+	next, err := result(ctx, c, func(tx *kv.Tx) (Job, error) {
+		return fence.BeginNextSlice(tx, job.Hold(), job.Version, until)
+	})
+	if err != nil {
+		return job, err
+	}
+	return next, nil
+}
+
 // CommitSlice keeps the slice that the job has staged and verified, and returns the job as it is then.
 func (c *Catalog) CommitSlice(ctx context.Context, job Job, slice fence.StagedSlice) (Job, error) {
 	next, err := result(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.CommitSlice(tx, job.Hold(), job.Version, slice) })

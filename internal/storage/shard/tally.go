@@ -14,7 +14,7 @@ import (
 const lookupCost = 2048
 
 // Tally returns how many keys a new, lazy cursor visits in its one span, which is a whole index.
-// It is often much faster than Count, but it is no independent witness of a scan.
+// It is often much faster than Count, and like it shares no step with a scan. An index build relies on that.
 func (c *Cursor) Tally(ctx context.Context) (keys int64, _ error) {
 	if keys, known, err := c.tallyByHeads(ctx); known || err != nil {
 		return keys, err

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,16 +36,46 @@ func TestTallyCountsWhatAScanVisits(t *testing.T) {
 	} {
 		step()
 		snapshots = append(snapshots, r.snapshot())
-		for _, snapshot := range snapshots {
-			read := Read{Snapshot: snapshot, Spans: wholeIndex(), Lazy: true}
-			visited, err := r.scan(read)
-			require.NoError(t, err)
-			cursor, err := r.Open(read)
-			require.NoError(t, err)
-			keys, err := cursor.Tally(t.Context())
-			require.NoError(t, err)
-			require.NoError(t, cursor.Close())
-			require.EqualValues(t, len(visited), keys)
+		r.requireTallies(snapshots)
+	}
+}
+
+func TestTallyCountsTheKeysOfRunsThatOverlap(t *testing.T) {
+	for seed := range uint64(4) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		someName := func() string { return fmt.Sprintf("INV-%05d", random.IntN(40_000)) }
+		var snapshots []mvcc.Snapshot
+		for step := range 10 {
+			entries := map[string]string{}
+			for range 1 + random.IntN(8000) {
+				entries[someName()] = "1"
+			}
+			load := r.claim(false)
+			if step%4 == 3 {
+				r.stageDeletions(load, slices.Compact(slices.Sorted(slices.Values([]string{someName(), someName(), someName()})))...)
+			} else {
+				r.stage(load, entries)
+			}
+			r.prepare(load)
+			r.publish(load)
+			r.end(load, true)
+			r.write(put(fmt.Sprint(someName(), "+", step), "2"), del(someName(), "1"))
+			snapshots = append(snapshots, r.snapshot())
 		}
+		r.requireTallies(snapshots)
+	}
+}
+
+func (r *rig) requireTallies(snapshots []mvcc.Snapshot) {
+	for _, snapshot := range snapshots {
+		read := Read{Snapshot: snapshot, Spans: wholeIndex(), Lazy: true}
+		visited, err := r.scan(read)
+		require.NoError(r.t, err)
+		cursor, err := r.Open(read)
+		require.NoError(r.t, err)
+		keys, err := cursor.Tally(context.Background())
+		require.NoError(r.t, err)
+		require.NoError(r.t, cursor.Close())
+		require.EqualValues(r.t, len(visited), keys)
 	}
 }

@@ -36,6 +36,14 @@ type Step struct {
 	Kind StepKind
 	// Until, for a Slice, is how many ranges are done once it is committed.
 	Until int
+	// Next is the slice that follows this one, if it has begun. It may stage nothing until this one is committed.
+	Next NextSlice `cbor:",omitzero"`
+}
+
+// NextSlice is the version and the Until of a slice that runs ahead.
+type NextSlice struct {
+	Version mvcc.Timestamp
+	Until   int
 }
 
 // StepKind says what a Step does.
@@ -82,6 +90,25 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 	return Claimed{Job: job}, nil
 }
 
+// BeginNextSlice gives a version to the slice after the one with the given version, unless it would have to wait for
+// a load. The safe point stays below it, since that is held below the earlier slice's. A repeat does nothing.
+func BeginNextSlice(tx *kv.Tx, hold Hold, after mvcc.Timestamp, until int) (Job, error) {
+	job, err := held(tx, hold)
+	if err != nil || !job.isAtSlice(after) || job.Build.Step.Next.Version != 0 {
+		return job, err
+	}
+	if job.AdmitsLoads && tx.Get(claimKey(job.Table), nil) {
+		return job, nil
+	}
+	job.Build.Step.Next = NextSlice{Version: mvcc.Before(tx.Revision() + 1), Until: until}
+	tx.Put(activeKey(job.ID), job)
+	return job, nil
+}
+
+func (j Job) isAtSlice(version mvcc.Timestamp) bool {
+	return j.Stages(version) && j.Build.Step.Kind == Slice
+}
+
 // buildBlocker is nil if it is a claimed build's turn, as it always is for one that holds its table.
 func (j Job) buildBlocker(tx *kv.Tx, ticket Ticket) *Blocker {
 	if !j.AdmitsLoads {
@@ -99,15 +126,19 @@ type StagedSlice struct {
 }
 
 // CommitSlice keeps the slice with the given version for good, and lets shards link it. The caller must have
-// verified it, and know that every shard has linked the slice before. A repeat does nothing.
+// verified it, and know that every shard has linked the slice before. A slice that ran ahead becomes the job's step.
+// A repeat does nothing.
 func CommitSlice(tx *kv.Tx, hold Hold, version mvcc.Timestamp, slice StagedSlice) (Job, error) {
 	job, err := held(tx, hold)
-	if err != nil || !job.Stages(version) || job.Build.Step.Kind != Slice {
+	if err != nil || !job.isAtSlice(version) {
 		return job, err
 	}
 	b := job.Build
 	job.Build = &Build{Ranges: b.Ranges, Done: b.Step.Until, Rows: b.Rows + slice.Rows, Took: b.Took + slice.Took, Committed: version}
 	noteStaged(tx, stagedSliceKey(job.Table), job, slice.Shards)
+	if next := b.Step.Next; next.Version != 0 {
+		job.Version, job.Build.Step = next.Version, Step{Kind: Slice, Until: next.Until}
+	}
 	tx.Put(activeKey(job.ID), job)
 	return job, nil
 }
@@ -135,6 +166,7 @@ func Pause(tx *kv.Tx, id uint64, now time.Time) error {
 	job.Paused = true
 	cancelPass(tx, job, now)
 	if job.Build != nil {
+		job.Version = max(job.Version, job.Build.Step.Next.Version) // so that workers drop that slice too
 		job.Build.Step = Step{}
 	}
 	tx.Delete(ticketPrefix + jobTicket(id))

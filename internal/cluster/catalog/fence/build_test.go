@@ -209,3 +209,30 @@ func TestAnHeirIsInNoMigrationsWay(t *testing.T) {
 	require.NoError(t, w.abort(build))
 	require.Zero(t, w.job(build).Heir, "it would fail again")
 }
+
+func (w *world) beginNext(slice Job) NextSlice {
+	w.must(func(tx *kv.Tx) error { _, err := BeginNextSlice(tx, slice.Hold(), slice.Version, 2); return err })
+	return w.job(slice.Hold()).Build.Step.Next
+}
+
+func TestASliceThatRunsAheadBecomesTheStepOnceTheOneBeforeIsCommitted(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	first, load := w.job(build), w.submit(Import)
+	w.claim(load)
+	require.Zero(t, w.beginNext(first), "a load that holds the table would be published below the slice's version")
+	require.NoError(t, w.publish(load, Publication{}))
+
+	second := first
+	second.Version = w.beginNext(first).Version
+	require.Greater(t, second.Version, w.table().LastLoad)
+	require.Equal(t, second.Version, w.beginNext(first).Version)
+	require.False(t, w.job(build).HasLeft(second.Version))
+	require.NoError(t, w.commitSlice(second))
+	require.Zero(t, w.job(build).Build.Done)
+
+	require.NoError(t, w.commitSlice(first))
+	require.Equal(t, []Outcome{Committed, Pending}, []Outcome{w.outcome(first), w.outcome(second)})
+	require.Equal(t, Step{Kind: Slice, Until: 2}, w.job(build).Build.Step)
+	require.Zero(t, w.beginNext(first), "a late repeat")
+}
