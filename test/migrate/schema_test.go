@@ -39,7 +39,6 @@ func TestWhatIsNotSupportedIsRefusedByName(t *testing.T) {
 	for statement, name := range map[string]string{
 		"CREATE TABLE t (a INT, FOREIGN KEY (a) REFERENCES parcels (id))":        "FOREIGN KEY",
 		"CREATE TABLE t (a INT REFERENCES parcels (id))":                         "FOREIGN KEY",
-		"CREATE TABLE t (a INT, b INT AS (a + 1))":                               "GENERATED",
 		"CREATE TABLE t (a TEXT, FULLTEXT KEY (a))":                              "FULLTEXT",
 		"CREATE TABLE t (a VARCHAR(9), UNIQUE KEY (a(3)))":                       "prefix",
 		"CREATE TABLE t (a VARCHAR(9) COLLATE utf8mb4_0900_as_cs)":               "utf8mb4_0900_as_cs",
@@ -57,7 +56,6 @@ func TestWhatIsNotSupportedIsRefusedByName(t *testing.T) {
 		"CREATE TRIGGER t BEFORE INSERT ON parcels FOR EACH ROW SET NEW.kg = 1":  "TRIGGER",
 		"ALTER TABLE parcels ADD CONSTRAINT f FOREIGN KEY (kg) REFERENCES t (a)": "FOREIGN KEY",
 		"ALTER TABLE parcels ALTER INDEX by_kg INVISIBLE":                        "INVISIBLE",
-		"CREATE INDEX i ON parcels ((kg + 1))":                                   "expression",
 	} {
 		t.Run(statement, func(t *testing.T) { requireError(t, c.try(statement), 1235, name) })
 	}

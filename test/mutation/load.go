@@ -27,10 +27,12 @@ var load = []Mutation{
 	{"short-scan", "storage/store/batches.go", "			if err := visit(batch);", "if MUTATED && batch.Len > 1 { batch.Remove([]int{batch.Len - 1}) }\nif err := visit(batch);"},
 	{"altered-entry", "data/codec/derive.go", "			return columns.Column{Field: field, Cells: keys.Cells", "if MUTATED { keys.Text[keys.Cells[n-1].End()-2] ^= 1 }\n return columns.Column{Field: field, Cells: keys.Cells"},
 	{"wrong-column", "data/codec/derive.go", "	column = len(primary.pageFields())", "if MUTATED && position == 2 { position = 1 }\n	column = len(primary.pageFields())"},
+	{"wrongly-generated", "data/codec/generated.go", "vectors[position].Set(", "if MUTATED && row == n-1 { g.value.Int++ }\nvectors[position].Set("},
 	{"empty-filters", "data/packed/write.go", ".InsertBulk(w.hashes)\n", ".InsertBulk(w.hashes); if MUTATED { clear(filter) }\n"},
 
 	// These take a check out, to show that CHECK TABLE would still find what got past it.
 	{"unread-filters", "data/packed/readback.go", "batch.Key(), batch.Len); err != nil {", "batch.Key(), batch.Len); err != nil && !MUTATED {"},
+	{"no-generated-check", "bulk/verify/files.go", "r.generator != nil", "r.generator != nil && !MUTATED"},
 	{"no-verdict", "bulk/job/verify.go", "	if err != nil {\n		return notVerified(", "if err != nil && !MUTATED { return notVerified("},
 	{"no-index-check", "bulk/job/indexcheck.go", "len(differing) > 0", "len(differing) > 0 && !MUTATED"},
 }

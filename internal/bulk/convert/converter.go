@@ -37,6 +37,8 @@ type Settings struct {
 	// Transform is SET and WHERE, or nil. Inputs are the fields that it reads.
 	Transform *Transform
 	Inputs    []Input
+	// Updates is set if the fields are the table's own stored rows, which have their generated columns.
+	Updates bool
 }
 
 // NoColumn is the position of a field that fills none, and NoField the field of a column that gets its default.
@@ -103,6 +105,9 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 	if err != nil {
 		return nil, err
 	}
+	if err := refuseGenerated(t, settings); err != nil {
+		return nil, err
+	}
 	c := &Converter{table: t, spelling: spelling, behindFilter: settings.Transform.behindFilter()}
 	if c.expressions, err = newExpressions(t, settings, spelling.zone); err != nil {
 		return nil, err
@@ -130,6 +135,9 @@ func (c *Converter) addLoaded(settings Settings, position, field int) {
 		return
 	}
 	definition := c.table.Columns[position]
+	if definition.Generated != nil && !settings.Updates {
+		return
+	}
 	definition.Nullable = definition.Nullable || settings.Transform.Assigns(definition.Name) // SET may replace a NULL
 	c.loaded = append(c.loaded, c.newColumn(settings, definition, position, field))
 }

@@ -76,13 +76,18 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 		err = c.add(lines, func(first int, bad []*convert.BadValue) bool {
 			batch.Slice(&c.part, from+first, from+first+len(bad))
 			fits := c.copier.Batch(c.vectors, c.readVector, bad)
+			var changed int64
 			if fits && c.updater != nil {
-				c.result.Corrected.Replaced += c.updater.Finish(c.vectors, c.readColumn, bad)
+				changed = c.updater.Finish(c.vectors, c.readColumn, bad)
 			}
 			if c.from.Rewrites != nil {
 				c.deriveFromKeys()
 			}
-			return fits
+			if !fits || !c.generate(bad) {
+				return false
+			}
+			c.result.Corrected.Replaced += changed
+			return true
 		})
 	}
 	for i := known; i < len(c.result.BadRows); i++ {

@@ -27,8 +27,8 @@ func (r *rows) judge(bad []*convert.BadValue) error {
 			return err
 		}
 	}
-	if r.auto < 0 {
-		return nil
+	if err := r.checkPending(bad); err != nil || r.auto < 0 {
+		return err
 	}
 	unsigned := r.recipe.Table.Columns[r.auto].Type.Unsigned
 	for i, id := range r.vectors[r.auto].Ints {

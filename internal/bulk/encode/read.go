@@ -91,6 +91,7 @@ type rows struct {
 	assignment plan.Assignment
 	reader     *format.Reader
 	converter  *convert.Converter
+	generator  *codec.Generator // or nil
 	visit      func(Rows) error
 	// Positions of the hidden key and the AUTO_INCREMENT column, or -1.
 	rowID, auto int
@@ -99,6 +100,8 @@ type rows struct {
 	vectors []codec.Vector
 	bad     [format.BatchLen]*convert.BadValue
 	refused [format.BatchLen]int
+	// awaitMigration has the rows in the vectors for which a pending generated column has no value.
+	awaitMigration []int
 	// filtered counts the rows that WHERE has left out since the last flush.
 	filtered int
 	builder  *codec.RowBuilder
@@ -115,6 +118,7 @@ func newRows(recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit f
 	r := &rows{
 		recipe: recipe, table: table, assignment: a, converter: converter, visit: visit, builder: table.NewRowBuilder(),
 		rowID: -1, auto: -1, piece: -1, vectors: make([]codec.Vector, len(recipe.Table.Columns)),
+		generator: table.NewGenerator(),
 	}
 	if position, ok := recipe.Table.RowIDColumn(); ok {
 		r.rowID = position
@@ -131,9 +135,9 @@ func (r *rows) Rows(fields *format.Batch) error {
 	}
 	return r.add(fields.Lines, func(first int, bad []*convert.BadValue) bool {
 		if len(bad) < len(fields.Lines) {
-			return r.converter.Batch(r.vectors, fields.Row(first), bad)
+			return r.converter.Batch(r.vectors, fields.Row(first), bad) && r.generate(bad)
 		}
-		return r.converter.Batch(r.vectors, fields, bad)
+		return r.converter.Batch(r.vectors, fields, bad) && r.generate(bad)
 	})
 }
 
@@ -223,7 +227,7 @@ func (r *rows) checkSizes(bad []*convert.BadValue) error {
 		for index := 1; index < len(r.table.Schema.Indexes) && err == nil; index++ {
 			err = r.table.CheckSize(r.table.AppendEntry(key[len(key):], value[:0], index, row, key))
 			if err != nil && r.table.Schema.Indexes[index].WriteOnly {
-				if err = r.tooLongForUnfinishedIndex(); err != nil {
+				if err = r.refusedByUnfinished("a key is too long for an index that is being built"); err != nil {
 					return err
 				}
 			}

@@ -128,7 +128,7 @@ type Removal struct {
 func NewRemoval(table *codec.Table, shard int) *Removal {
 	r := &Removal{tally: verify.NewLoadTally(table, shard, nil)}
 	r.backfiller = table.NewBackfiller(r.Columns())
-	for i, indexed := range table.Fields(0, r.Columns()) {
+	for i, indexed := range table.OwnFields(r.Columns()) {
 		var made columns.Scratch
 		made.Reset()
 		for n := 0; n < columns.BatchLen && !indexed; n++ {
@@ -144,7 +144,9 @@ func (r *Removal) Columns() []bool { return r.tally.Columns() }
 
 // Reduce changes a batch of stored rows into their deletions.
 func (r *Removal) Reduce(rows *columns.Batch) error {
-	r.backfiller.Fill(rows)
+	if err := r.backfiller.Fill(rows); err != nil {
+		return err
+	}
 	if err := r.tally.Want(rows); err != nil {
 		return err
 	}

@@ -2,18 +2,19 @@ package encode
 
 import "bulkhead/internal/base/fault"
 
-const codeKeyTooLong = 1071
+// codeUnfinished is MySQL's for a key that is too long, which is the usual cause.
+const codeUnfinished = 1071
 
-// tooLongForUnfinishedIndex stops a task, since only the outcome of the index's build can tell whether the row is bad.
+// refusedByUnfinished stops a task, since only the outcome of a running migration can tell whether the row is bad.
 // A dry run does not wait for that, and takes the row.
-func (r *rows) tooLongForUnfinishedIndex() error {
+func (r *rows) refusedByUnfinished(cause string) error {
 	if r.recipe.Options.DryRun {
 		return nil
 	}
-	return fault.New(fault.SchemaChanged, "a key is too long for an index that is being built").WithCode(codeKeyTooLong)
+	return fault.New(fault.SchemaChanged, "%s", cause).WithCode(codeUnfinished)
 }
 
-// IsTooLongForUnfinishedIndex reports whether a task stopped at a row whose key is too long only for a write-only index.
-func IsTooLongForUnfinishedIndex(err error) bool {
-	return fault.Is(err, fault.SchemaChanged) && fault.From(err).Code == codeKeyTooLong
+// IsRefusedByUnfinished reports whether a task stopped at a row that only a write-only index or a pending column refuses.
+func IsRefusedByUnfinished(err error) bool {
+	return fault.Is(err, fault.SchemaChanged) && fault.From(err).Code == codeUnfinished
 }

@@ -41,7 +41,7 @@ func (c *coordinator) readBesideBuild(ctx context.Context, p *plan.Plan) error {
 	}
 	c.ahead, c.resumed = nil, true
 	c.meter.reset()
-	if encode.IsTooLongForUnfinishedIndex(err) { // the index may be gone by the time of the claim
+	if encode.IsRefusedByUnfinished(err) { // the index may be gone by the time of the claim
 		return nil
 	}
 	return err

@@ -178,10 +178,14 @@ func (l *load) refuseDuplicates(ctx context.Context) error {
 func duplicatesQuery(t *schema.Table, index int) string {
 	var names, known []string
 	for _, position := range t.Indexes[index].Columns {
-		if !t.Pending(position) { // all rows would have the same value there
-			name := sqlexpr.QuoteName(t.Columns[position].Name)
-			names, known = append(names, name), append(known, name+" IS NOT NULL")
+		column := t.Columns[position]
+		name := sqlexpr.QuoteName(column.Name)
+		if t.Pending(position) && column.Generated == nil { // all rows would have the same value there
+			continue
+		} else if t.Pending(position) {
+			name = "(" + column.Generated.Expression + ")"
 		}
+		names, known = append(names, name), append(known, name+" IS NOT NULL")
 	}
 	table := sqlexpr.QuoteName(t.Database) + "." + sqlexpr.QuoteName(t.Name)
 	if names == nil {

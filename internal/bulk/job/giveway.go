@@ -23,7 +23,7 @@ func (c *coordinator) mustGiveWay(ctx context.Context, failure error) bool {
 	if !c.job.Claimed {
 		return false
 	}
-	if errors.Is(failure, errUnfinishedIndex) || encode.IsTooLongForUnfinishedIndex(failure) || worker.BreaksUnprovenConstraint(failure) {
+	if errors.Is(failure, errUnfinishedIndex) || encode.IsRefusedByUnfinished(failure) || worker.BreaksUnprovenConstraint(failure) {
 		return true
 	}
 	// Stored rows may share a value of an unfinished unique index. Their deletions then fail verification.

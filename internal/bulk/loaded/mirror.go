@@ -86,7 +86,8 @@ func (r *reader) mirror(record Record) error {
 func (h History) NoteRewrite(ctx context.Context, source, hidden *schema.Table) error {
 	note := Unchanged
 	for _, position := range source.IdentifyingColumns() {
-		if !hidden.Columns[position].Type.CopiesWhole(source.Columns[position].Type) {
+		isCopied := hidden.Columns[position].Type.CopiesWhole(source.Columns[position].Type)
+		if !isCopied || schema.MayRegenerate(source, hidden, position) {
 			note = Rekeyed
 		}
 	}

@@ -32,7 +32,7 @@ func (r *Recipe) fields() (fields []field) {
 		for at, name := range r.listedInputs {
 			fields = slices.Insert(fields, at, field{name: name, position: convert.NoColumn})
 		}
-		for _, position := range r.Table.Visible {
+		for _, position := range r.Table.Writable() {
 			if !slices.Contains(r.Columns, position) {
 				fields = append(fields, field{name: r.Table.Columns[position].Name, position: position, folderOnly: true})
 			}
@@ -95,7 +95,7 @@ func (r *Recipe) inputs() (positions []int, inputs []convert.Input) {
 // storedIn returns the position of the column that takes a field as it is, or convert.NoColumn.
 // Readers spell some values for their column, as they do a JSON string for a JSON column.
 func (r *Recipe) storedIn(f field) int {
-	if f.position != convert.NoColumn && !r.Transform.Replaces(f.name) {
+	if f.position != convert.NoColumn && !r.computes(f) {
 		return f.position
 	}
 	if readers := r.Transform.Readers(convert.InputPrefix + f.name); f.isInput && len(readers) == 1 {
@@ -108,10 +108,15 @@ func (r *Recipe) storedIn(f field) int {
 	return convert.NoColumn
 }
 
+// computes reports whether a field's column gets another value in its place.
+func (r *Recipe) computes(f field) bool {
+	return r.Transform.Replaces(f.name) || r.Table.Columns[f.position].Generated != nil
+}
+
 // Target tells the file readers which columns to look for. A unique key's column
 // is required, since without it every row would get NULL there, which never collides.
 func (r *Recipe) Target() format.Target {
-	target := format.Target{Known: visibleNames(r.Table), Lake: r.Lake}
+	target := format.Target{Known: namesOf(r.Table, r.Table.Visible), Lake: r.Lake}
 	for _, name := range r.listedInputs {
 		target.Known = append(target.Known, name)
 	}
@@ -121,7 +126,7 @@ func (r *Recipe) Target() format.Target {
 			column = targetColumn(r.Table, position)
 		}
 		column.Name, column.FolderOnly, column.Required = f.name, f.folderOnly, column.Required && !f.folderOnly
-		column.Input, column.Computed = f.isInput, !f.isInput && f.position != convert.NoColumn && r.Transform.Replaces(f.name)
+		column.Input, column.Computed = f.isInput, !f.isInput && f.position != convert.NoColumn && r.computes(f)
 		target.Columns = append(target.Columns, column)
 	}
 	return target
@@ -143,7 +148,7 @@ func targetColumn(t *schema.Table, position int) format.TargetColumn {
 func (r *Recipe) fills(position int) bool {
 	name := r.Table.Columns[position].Name
 	if !r.Transform.Assigns(name) {
-		return slices.Contains(r.Columns, position)
+		return slices.Contains(r.Columns, position) && r.Table.Columns[position].Generated == nil
 	}
 	_, reads := r.Transform.Behind(name)
 	return !r.Transform.Varies(name) && !slices.ContainsFunc(reads, func(read string) bool {

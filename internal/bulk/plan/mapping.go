@@ -10,10 +10,10 @@ import (
 	"bulkhead/internal/data/sqltype"
 )
 
-// mapColumns returns the positions of the columns that an import fills: the named ones, or all.
+// mapColumns returns the positions of the columns that an import fills: the named ones, or all that it can.
 func mapColumns(t *schema.Table, names []string) ([]int, error) {
 	if len(names) == 0 {
-		return t.Visible, nil
+		return t.Writable(), nil
 	}
 	columns := make([]int, 0, len(names))
 	for _, name := range names {
@@ -34,22 +34,22 @@ func mapColumns(t *schema.Table, names []string) ([]int, error) {
 // NoteOrder is for the table that a statement finds.
 func (s *Spec) NoteOrder(t *schema.Table) {
 	if len(s.Columns) == 0 && s.Options.Dialect.NoHeader {
-		s.Order = visibleNames(t)
+		s.Order = namesOf(t, t.Writable())
 	}
 }
 
 // checkOrder allows for columns that were added at the end. After any other change the file may be in either order,
 // since that may have been waiting before the import came. The error does not ask for a retry, which would pick one.
 func (s *Spec) checkOrder(t *schema.Table) error {
-	if now := visibleNames(t); len(now) < len(s.Order) || !slices.EqualFunc(s.Order, now[:len(s.Order)], strings.EqualFold) {
+	if now := namesOf(t, t.Writable()); len(now) < len(s.Order) || !slices.EqualFunc(s.Order, now[:len(s.Order)], strings.EqualFold) {
 		return fault.New(fault.BadInput, "the columns of table %s changed their order or names after an import with no header was submitted: list the columns in the files' order", t.Name)
 	}
 	return nil
 }
 
-func visibleNames(t *schema.Table) []string {
-	names := make([]string, len(t.Visible))
-	for i, position := range t.Visible {
+func namesOf(t *schema.Table, positions []int) []string {
+	names := make([]string, len(positions))
+	for i, position := range positions {
 		names[i] = t.Columns[position].Name
 	}
 	return names
@@ -79,9 +79,9 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 		}
 	}
 	if byHeader {
-		p.Columns = current.Visible
+		p.Columns = current.Writable()
 	}
-	p.Options.Dialect.ColumnsAdded = len(spec.Order) > 0 && len(current.Visible) > len(p.Columns)
+	p.Options.Dialect.ColumnsAdded = len(spec.Order) > 0 && len(current.Writable()) > len(p.Columns)
 	p.Table, p.Generation = current, current.Generation
 	if p.Removes == nil {
 		return nil

@@ -92,7 +92,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 		Transform: r.Transform, Inputs: inputs,
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),
-		Secret: r.Secret,
+		Secret: r.Secret, Updates: r.updates(),
 	})
 }
 

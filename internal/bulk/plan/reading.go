@@ -19,7 +19,7 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 	dialect.IgnoreUnknownColumns = false
 	settings := map[string]any{"rules": FollowedRules(r.Rules), "dialect": dialect, "zero id": r.KeepZeroID}
 	// A column that is added at the end changes no key. A list of columns may, and so may columns that have moved.
-	if !slices.Equal(r.Columns, r.Table.Visible) || !slices.IsSorted(r.Columns) {
+	if !slices.Equal(r.Columns, r.Table.Writable()) || !slices.IsSorted(r.Columns) {
 		settings["columns"] = r.Columns
 	}
 	for _, position := range r.Table.IdentifyingColumns() {
@@ -76,7 +76,7 @@ func (r *Recipe) Filter() (uint64, error) {
 func (r *Recipe) CopiesKeys(from *CopyRows) bool {
 	for _, position := range r.Table.IdentifyingColumns() {
 		i := slices.Index(r.Columns, position)
-		if i < 0 || !slices.Contains(from.Table.IdentifyingColumns(), from.Columns[i]) {
+		if i < 0 || r.Table.Columns[position].Generated != nil || !slices.Contains(from.Table.IdentifyingColumns(), from.Columns[i]) {
 			return false
 		}
 		was, is := from.Table.Columns[from.Columns[i]].Type, r.Table.Columns[position].Type

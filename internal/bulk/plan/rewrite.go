@@ -46,7 +46,7 @@ func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 		return position >= len(source.Columns) || slices.Contains(pass.MadeUp, position)
 	}
 	p := Copy(Recipe{
-		Table: hidden, Origin: pass.To.Snapshot.At, Columns: slices.DeleteFunc(slices.Clone(hidden.Visible), isMadeUp),
+		Table: hidden, Origin: pass.To.Snapshot.At, Columns: slices.DeleteFunc(hidden.Writable(), isMadeUp),
 		TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: true, Now: pass.Now, Secret: pass.Secret,
 	})
 	p.Input.Kind = CopyRows{Table: source, At: p.Origin, Columns: p.Columns, Rewrites: pass}

@@ -43,8 +43,13 @@ func (r *Recipe) selectFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) 
 
 // required is the condition that the load's new rows must meet. Those of an UPDATE may leave theirs.
 func (r *Recipe) required() *schema.Condition {
-	if from := r.Source(); from != nil && from.Updates {
+	if r.updates() {
 		return nil
 	}
 	return r.Removes
+}
+
+func (r *Recipe) updates() bool {
+	from := r.Source()
+	return from != nil && from.Updates
 }

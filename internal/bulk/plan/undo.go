@@ -41,6 +41,9 @@ func newConstraint(now, then *schema.Table) string {
 		}
 	}
 	for position, column := range now.Columns {
+		if position >= len(then.Columns) && column.Generated != nil && !column.Dropped {
+			return "the expression of " + column.Name
+		}
 		couldBeNull := column.Backfill == nil
 		if position < len(then.Columns) {
 			couldBeNull = then.Columns[position].Nullable

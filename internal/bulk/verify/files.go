@@ -43,7 +43,7 @@ func Files(ctx context.Context, c *codec.Table, shard int, version mvcc.Timestam
 }
 
 func readAll(ctx context.Context, c *codec.Table, shard int, version mvcc.Timestamp, files []File) (Report, error) {
-	r := readBack{codec: c, shard: shard, version: version, tally: NewLoadTally(c, shard, nil)}
+	r := readBack{codec: c, shard: shard, version: version, tally: NewLoadTally(c, shard, nil), generator: c.NewGenerator()}
 	spans := make([]span, len(files))
 	for i, file := range files {
 		var err error
@@ -63,10 +63,11 @@ func readAll(ctx context.Context, c *codec.Table, shard int, version mvcc.Timest
 }
 
 type readBack struct {
-	codec   *codec.Table
-	shard   int
-	version mvcc.Timestamp
-	tally   *LoadTally
+	codec     *codec.Table
+	shard     int
+	version   mvcc.Timestamp
+	tally     *LoadTally
+	generator *codec.Generator // or nil
 }
 
 // span is the range of a file's user keys.
@@ -78,6 +79,11 @@ func (r *readBack) file(ctx context.Context, file File) (span, error) {
 		index, err = r.indexOf(run)
 		return r.codec.Layout(index), err
 	}, func(batch *columns.Batch) error {
+		if r.generator != nil && index == 0 && !file.Deletes {
+			if err := r.checkGenerated(batch); err != nil {
+				return err
+			}
+		}
 		return cmp.Or(r.tally.Have(index, batch), yield.Pause(ctx))
 	})
 	if err != nil {

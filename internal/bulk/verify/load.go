@@ -194,7 +194,7 @@ func (t *LoadTally) keyColumn(rows *columns.Batch, position int) columns.Column 
 func (t *LoadTally) asInserted(rows *columns.Batch) (expected []uint64, err error) {
 	t.key = columns.AppendEntry(codec.AppendPrefix(t.key[:0], t.shard, t.table.Schema.ID, schema.PrimaryID), rows.Key(), 0)
 	t.value = t.value[:0]
-	for i, wanted := range t.table.Fields(0, t.Columns()) {
+	for i, wanted := range t.table.OwnFields(t.Columns()) {
 		if !wanted {
 			t.value = append(t.value, codec.Null)
 			continue

@@ -47,6 +47,9 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 	if req.Constraints && c.covers(schema.PrimaryID) && err == nil {
 		err = c.countViolations()
 	}
+	if req.Constraints && c.covers(schema.PrimaryID) && err == nil {
+		err = c.checkGenerated()
+	}
 	return c.Checked, err
 }
 

@@ -139,6 +139,7 @@ func (t *task) scanIndexed(ctx context.Context, kind plan.ScanIndexed) (result p
 	shard := t.req.Assignment.ID
 	tally := verify.NewLoadTally(table, shard, t.recipe.Fills(table.Schema))
 	scan := t.newRowScan(ctx, table, t.req.Version, shard, kind.Keys, tally.Columns())
+	scan.proves = true
 	if !kind.Recounts {
 		scan.Recount = nil
 	}

@@ -91,6 +91,9 @@ func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (ve
 	testhook.Wait(ctx, "before-index-check")
 	counts := verify.Counts{}
 	err := s.withChecker(ctx, req.Check, func(c *checker) (err error) {
+		if err := c.proveGenerated(); err != nil {
+			return err
+		}
 		if err := c.prove(); err != nil || len(req.Check.Indexes) == 0 {
 			return err
 		}

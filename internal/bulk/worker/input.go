@@ -45,6 +45,8 @@ type rowScan struct {
 	store.LocalScan
 	table *codec.Table
 	want  []bool
+	// proves is as in codec.Backfiller.
+	proves bool
 }
 
 func (s *session) newRowScan(
@@ -60,11 +62,12 @@ func (s *session) newRowScan(
 	}
 	scan.Lo = slices.Concat(scan.Lo, keys.Lo)
 	scan.Recount = new(int64)
-	return rowScan{scan, table, want}
+	return rowScan{LocalScan: scan, table: table, want: want}
 }
 
 func (r rowScan) each(ctx context.Context, from *store.Store, visit func(*columns.Batch) error) error {
 	backfiller := r.table.NewBackfiller(r.want)
+	backfiller.Proves = r.proves
 	var scanned int64
 	err := from.ScanBatches(ctx, r.LocalScan, r.table.Layout(0), func(rows *columns.Batch) error {
 		return backfiller.Each(rows, func(rows *columns.Batch) error {

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/packed"
@@ -56,11 +57,9 @@ func keyColumns(t *schema.Table) []bool {
 	return marked
 }
 
-const codeCheckViolated = 3819
-
 // BreaksUnprovenConstraint reports whether a load has failed for a constraint that may never be published.
 func BreaksUnprovenConstraint(err error) bool {
-	return fault.Is(err, fault.SchemaChanged) && fault.From(err).Code == codeCheckViolated
+	return fault.Is(err, fault.SchemaChanged) && fault.From(err).Code == verify.CodeUnproven
 }
 
 // keepToUnproven reads a load's rows once more, if the table has unproven constraints.
@@ -76,7 +75,7 @@ func (b *builder) keepToUnproven(ctx context.Context, claimed *schema.Table) err
 		}
 		judge := func(rows *columns.Batch) error {
 			if breaking.Find(rows, func(*columns.Batch) error { return errEnough }) != nil {
-				return fault.New(fault.SchemaChanged, "a row breaks the %s, which is being added", constraint).WithCode(codeCheckViolated)
+				return fault.New(fault.SchemaChanged, "a row breaks the %s, which is being added", constraint).WithCode(verify.CodeUnproven)
 			}
 			return yield.Pause(ctx)
 		}

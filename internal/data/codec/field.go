@@ -32,6 +32,9 @@ type field struct {
 	absent []byte
 	// fixed is what every new row holds, whatever the caller gives, while SQL does not show the column.
 	fixed *Value
+	// generated is set for a column that a row which lacks it works out instead, from those that reads lists.
+	generated bool
+	reads     []int
 }
 
 func newField(t schema.Type) field {

@@ -30,6 +30,11 @@ func (c *Table) Fields(index int, want []bool) pages.Fields {
 	if index != 0 || want == nil {
 		return nil
 	}
+	return c.OwnFields(c.withSources(want))
+}
+
+// OwnFields is Fields for rows that lack no column, and so need none of those that a generated one reads.
+func (c *Table) OwnFields(want []bool) pages.Fields {
 	fields := make(pages.Fields, len(c.stored)) // a hidden key, which is two, is never among them
 	for i := range c.stored {
 		fields[i] = want[c.stored[i].position]

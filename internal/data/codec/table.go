@@ -2,6 +2,7 @@ package codec
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -28,6 +29,9 @@ type Table struct {
 	// stored are the fields of a row's value: all that its key doesn't give back.
 	stored  []field
 	indexes []indexLayout
+	// generated has the positions of such columns, and generators some that work on one row at a time.
+	generated  []int
+	generators sync.Pool
 }
 
 type indexLayout struct {
@@ -42,7 +46,7 @@ func New(t *schema.Table) *Table {
 	if t.Shards <= 0 { // every key would silently go to the first shard
 		panic("codec: table " + t.Name + " has no shard count")
 	}
-	c := &Table{Schema: t}
+	c := &Table{Schema: t, generated: t.GeneratedColumns()}
 	fields := make([]field, len(t.Columns))
 	c.fields = fields
 	for position, column := range t.Columns {
@@ -53,6 +57,8 @@ func New(t *schema.Table) *Table {
 		}
 		if column.Dropped {
 			f.fixed = &Value{Null: true}
+		} else if column.Generated != nil {
+			f.generated, f.reads = true, column.Generated.Columns
 		} else if t.Pending(position) {
 			f.fixed = new(Value)
 			f.readValue(f.fixed, f.absent)
@@ -164,7 +170,7 @@ func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
 	if _, err := c.decodeKey(0, key, setter(row, want)); err != nil {
 		return err
 	}
-	stored := c.stored
+	stored, whole := c.stored, value
 	for want != nil && len(stored) > 0 && !want[stored[len(stored)-1].position] {
 		stored = stored[:len(stored)-1]
 	}
@@ -177,6 +183,11 @@ func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
 				return c.damaged(key)
 			}
 			encoded, value = value[:n], value[n:]
+		} else if f.generated && (want == nil || want[f.position]) {
+			if err := c.generateAbsent(&row[f.position], f, key, whole); err != nil {
+				return err
+			}
+			continue
 		}
 		if want == nil || want[f.position] {
 			f.readValue(&row[f.position], encoded)

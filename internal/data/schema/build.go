@@ -6,8 +6,8 @@ import (
 )
 
 // Building returns the table that readers and writers use while a job takes old to final, as c has made it: old, with
-// final's new columns pending, its new indexes write-only and its new constraints unproven. Without new indexes or
-// constraints no job is needed.
+// final's new columns pending, its new indexes write-only and its new constraints unproven. Without new indexes,
+// constraints or generated columns no job is needed.
 func (c Change) Building(old, final *Table) (during *Table, needsBuild bool) {
 	during = old.Clone()
 	during.Columns = append(during.Columns, final.Columns[len(old.Columns):]...)
@@ -19,11 +19,14 @@ func (c Change) Building(old, final *Table) (during *Table, needsBuild bool) {
 		}
 	}
 	during.Unproven = unproven(old, final, Condition{TimeZone: cmp.Or(c.TimeZone, "UTC"), Connection: c.Connection})
-	return during, needsBuild || during.Unproven != nil
+	generates := slices.ContainsFunc(final.Columns[len(old.Columns):], func(c Column) bool { return c.Generated != nil })
+	return during, needsBuild || during.Unproven != nil || generates
 }
 
-// IsUnfinished reports whether t has indexes or constraints that their job has not published.
-func (t *Table) IsUnfinished() bool { return t.Unproven != nil || len(t.UnfinishedIndexes()) > 0 }
+// IsUnfinished reports whether t has indexes, constraints or generated columns that their job has not published.
+func (t *Table) IsUnfinished() bool {
+	return t.Unproven != nil || len(t.UnfinishedIndexes()) > 0 || len(t.PendingGenerated()) > 0
+}
 
 // UnfinishedIndexes returns the positions of t's write-only indexes.
 func (t *Table) UnfinishedIndexes() (positions []int) {

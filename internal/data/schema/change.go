@@ -21,7 +21,7 @@ type Change struct {
 type Op string
 
 const (
-	AddIndex     Op = "add index"     // Name (may be empty), Columns, Unique, Text (comment)
+	AddIndex     Op = "add index"     // Name (may be empty), Columns, Expressions, Unique, Text (comment)
 	DropIndex    Op = "drop index"    // Name
 	RenameIndex  Op = "rename index"  // Name, NewName
 	AddColumn    Op = "add column"    // Column, Varies, First or After
@@ -51,10 +51,12 @@ type Clause struct {
 	NewName string   `json:"new_name,omitempty"`
 	Text    string   `json:"text,omitempty"`
 	Columns []string `json:"columns,omitempty"`
-	Unique  bool     `json:"unique,omitempty"`
-	Column  *Column  `json:"column,omitempty"`
-	First   bool     `json:"first,omitempty"`
-	After   string   `json:"after,omitempty"`
+	// Expressions has the hidden column of each of an index's Columns that is an expression, by its place among them.
+	Expressions map[int]*Column `json:"expressions,omitempty"`
+	Unique      bool            `json:"unique,omitempty"`
+	Column      *Column         `json:"column,omitempty"`
+	First       bool            `json:"first,omitempty"`
+	After       string          `json:"after,omitempty"`
 	// Optional is IF EXISTS or IF NOT EXISTS on an index.
 	Optional  bool `json:"optional,omitempty"`
 	NoDefault bool `json:"no_default,omitempty"`
@@ -95,6 +97,9 @@ func (c Change) Apply(t *Table) (*Table, error) {
 	if err := c.each(a.addIndex, AddIndex); err != nil {
 		return nil, err
 	}
+	if err := a.settleGenerated(); err != nil {
+		return nil, err
+	}
 	if err := a.validate(); err != nil {
 		return nil, err
 	}
@@ -117,7 +122,13 @@ func (c Change) each(apply func(Clause) error, ops ...Op) error {
 
 // OnlyIndexes reports whether a change means the same on any table. A column takes its table's collation.
 func (c Change) OnlyIndexes() bool {
-	return !slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op != AddIndex && c.Op != DropIndex })
+	return !slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op != AddIndex && c.Op != DropIndex }) &&
+		!c.HasExpressions()
+}
+
+// HasExpressions reports whether a change adds an index on an expression, whose type follows from the table's columns.
+func (c Change) HasExpressions() bool {
+	return slices.ContainsFunc(c.Clauses, func(c Clause) bool { return len(c.Expressions) > 0 })
 }
 
 // AdmitsLoads reports whether loads can go on while a job makes the change to t: its columns keep their names and types.
@@ -126,6 +137,9 @@ func (c Change) AdmitsLoads(t *Table) bool {
 		if position, ok := t.Column(c.Name); ok && c.Op == ModifyColumn {
 			was, is := t.Columns[position], *c.Column
 			return is.Name != was.Name || !is.Type.Widens(was.Type) || !was.Type.Widens(is.Type) || c.First || c.After != ""
+		}
+		if c.Op == AddColumn {
+			return c.Column.Generated == nil
 		}
 		return !slices.Contains([]Op{AddIndex, DropIndex, AddCheck, DropCheck}, c.Op)
 	})
@@ -186,12 +200,14 @@ func (t *Table) addIndex(c Clause) error {
 	if _, taken := t.IndexNamed(c.Name); taken && c.Optional {
 		return nil
 	}
-	columns, err := t.keyColumns(c.Columns)
+	columns, err := t.keyParts(c)
 	if err != nil {
 		return err
 	}
 	name := c.Name
-	if name == "" {
+	if name == "" && c.Expressions[0] != nil {
+		name = t.freeIndexName("functional_index")
+	} else if name == "" {
 		name = t.freeIndexName(t.Columns[columns[0]].Name)
 	}
 	t.Indexes = append(t.Indexes, Index{ID: t.takeIndexID(), Name: name, Columns: columns, Unique: c.Unique, Comment: c.Text})

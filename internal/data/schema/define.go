@@ -131,7 +131,9 @@ func (t *Table) validateIndex(index Index) error {
 		case column.Type.Large:
 			return fault.New(fault.BadInput, "BLOB/TEXT column '%s' cannot be used in a key: use VARCHAR or VARBINARY", column.Name).WithCode(1170)
 		}
-		length += column.Type.maxBytes()
+		if !column.IsKeyExpression() { // which declares no length, so each value is measured
+			length += column.Type.maxBytes()
+		}
 	}
 	if length > MaxKeyLength {
 		return fault.New(fault.BadInput, "Specified key was too long; max key length is %d bytes", MaxKeyLength).WithCode(1071)

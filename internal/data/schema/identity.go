@@ -6,7 +6,8 @@ import "slices"
 func (t *Table) MayGenerateKey() bool {
 	_, hidden := t.RowIDColumn()
 	return hidden || slices.ContainsFunc(t.Indexes[0].Columns, func(position int) bool {
-		return t.Columns[position].AutoIncrement || t.Columns[position].Default != ""
+		column := t.Columns[position]
+		return column.AutoIncrement || column.Default != "" || column.Generated != nil
 	})
 }
 

@@ -17,7 +17,7 @@ func (c Change) Rewrites(old, final *Table) bool {
 		}
 	}
 	forced := slices.ContainsFunc(c.Clauses, func(c Clause) bool { return c.Op == Force || c.Varies })
-	return forced || !slices.Equal(old.Indexes[0].Columns, final.Indexes[0].Columns)
+	return forced || regenerates(old, final) || !slices.Equal(old.Indexes[0].Columns, final.Indexes[0].Columns)
 }
 
 // KeepsKeys reports whether a rewrite gives every row the very primary key that it had.
@@ -25,7 +25,8 @@ func KeepsKeys(old, final *Table) bool {
 	key := old.Indexes[0].Columns
 	return slices.Equal(key, final.Indexes[0].Columns) && !slices.ContainsFunc(key, func(position int) bool {
 		was, is := old.Columns[position].Type, final.Columns[position].Type
-		return !is.Widens(was) && (is.Kind != Int || was.Kind != Int) || is.Weights() != was.Weights()
+		return !is.Widens(was) && (is.Kind != Int || was.Kind != Int) || is.Weights() != was.Weights() ||
+			MayRegenerate(old, final, position)
 	})
 }
 
@@ -42,6 +43,7 @@ func (t *Table) WithColumnsOf(final *Table) *Table {
 		if added.Type.Kind == RowID || added.Name == traceName { // these follow all of the statement's
 			break
 		}
+		added.Generated = nil // it is worked out from the converted row
 		wider.Columns = append(wider.Columns, added)
 	}
 	return wider

@@ -79,8 +79,10 @@ type Column struct {
 	NoDefault bool `json:"no_default,omitempty"`
 	// Backfill is the encoded value of rows written before the column was added; nil is NULL.
 	Backfill []byte `json:"backfill,omitempty"`
-	Dropped  bool   `json:"dropped,omitempty"`
-	Comment  string `json:"comment,omitempty"`
+	// Generated is nil for a column that writers give its values.
+	Generated *Generated `json:"generated,omitempty"`
+	Dropped   bool       `json:"dropped,omitempty"`
+	Comment   string     `json:"comment,omitempty"`
 }
 
 // Index is a key over columns. Unique indexes are sharded by their own value;
@@ -225,8 +227,11 @@ func (t *Table) AutoIncrementColumn() (position int, ok bool) {
 }
 
 // Pending reports whether a running migration is adding the column. Until that
-// publishes, every row holds the column's Backfill.
+// publishes, every row holds the column's Backfill, or the value that it generates.
 func (t *Table) Pending(position int) bool {
 	column := t.Columns[position]
+	if column.IsKeyExpression() {
+		return !column.Dropped && !t.isIndexed(position)
+	}
 	return !column.Dropped && column.Type.Kind != RowID && !slices.Contains(t.Visible, position)
 }

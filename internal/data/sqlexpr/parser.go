@@ -40,7 +40,7 @@ func (p Parser) ParseWithOptions(
 		return nil, "", "", err
 	}
 	if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options); err != nil {
-		older := useOlderSyntax(splitAddedColumns(encloseDefaults(text, options)))
+		older := useOlderSyntax(splitAddedColumns(encloseDefaults(sqltext.EncloseKeyParts(text, options), options)))
 		if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, older, delimiter, multi, options); err != nil {
 			if quoted := sqltext.QuoteKeywordNames(older, options); quoted != older {
 				stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, quoted, delimiter, multi, options)

@@ -50,7 +50,7 @@ func (l *Load) name() string { return path.Base(strings.ReplaceAll(l.file, `\`, 
 
 func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, error) {
 	if l.received == nil {
-		fields, syntax := cmp.Or(len(l.request.columns), len(t.Visible)), l.syntax
+		fields, syntax := cmp.Or(len(l.request.columns), len(t.Writable())), l.syntax
 		syntax.KeepsReturns = syntax.KeepsReturns || l.endsInBytes(t)
 		file, err := clientOf(call).receive(call, l.file, l.name(), func(out io.Writer, in io.Reader) error {
 			return syntax.Respell(out, in, fields)
@@ -65,7 +65,10 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 
 // endsInBytes reports whether the last field fills a binary column, whose values may end in any byte.
 func (l *Load) endsInBytes(t *schema.Table) bool {
-	last := t.Columns[t.Visible[len(t.Visible)-1]].Name
+	var last string
+	for _, position := range t.Writable() {
+		last = t.Columns[position].Name
+	}
 	if listed := l.request.columns; len(listed) > 0 {
 		last = listed[len(listed)-1]
 	}

@@ -130,6 +130,9 @@ func (s *insertingSink) row(i int) []codec.Value {
 		row[position].Null = true
 	}
 	for _, position := range s.recipe.Table.Visible {
+		if s.recipe.Table.Columns[position].Generated != nil {
+			continue
+		}
 		row[position] = s.vectors[position].Value(i)
 		row[position].Bytes = bytes.Clone(row[position].Bytes)
 	}

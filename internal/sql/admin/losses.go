@@ -185,9 +185,5 @@ func (a *Admin) mendTable(call *statement.Call, loss health.Loss) error {
 }
 
 func rebuildClauses(t *schema.Table, index schema.Index) []schema.Clause {
-	add := schema.Clause{Op: schema.AddIndex, Name: index.Name, Unique: index.Unique, Text: index.Comment}
-	for _, position := range index.Columns {
-		add.Columns = append(add.Columns, t.Columns[position].Name)
-	}
-	return []schema.Clause{{Op: schema.DropIndex, Name: index.Name}, add}
+	return []schema.Clause{{Op: schema.DropIndex, Name: index.Name}, t.Redefinition(index)}
 }

@@ -136,6 +136,9 @@ func readIndexClause(part *ast.DDL) ([]schema.Clause, error) {
 		return []schema.Clause{{Op: schema.DropIndex, Name: schema.PrimaryName}}, nil
 	case spec.Type == ast.PrimaryStr:
 		index, err := readIndex("", true, spec.Fields, spec.Options)
+		if index.Expressions != nil {
+			return nil, errExpressionInPrimaryKey
+		}
 		return []schema.Clause{{Op: schema.AddPrimaryKey, Columns: index.Columns}}, err
 	case spec.Type != "" && spec.Type != ast.UniqueStr:
 		return nil, fault.NotSupported("%s INDEX", strings.ToUpper(spec.Type))

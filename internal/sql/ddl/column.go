@@ -54,6 +54,9 @@ func readColumn(ctx *sql.Context, def *ast.ColumnDefinition, tableCollation stri
 	if column.Type, err = readType(declared, tableCollation); err != nil {
 		return column, err
 	}
+	if column.Generated, err = readGeneratedColumn(declared); err != nil {
+		return column, err
+	}
 	if declared.Comment != nil {
 		column.Comment = string(declared.Comment.Val)
 	}
@@ -72,8 +75,6 @@ func readColumn(ctx *sql.Context, def *ast.ColumnDefinition, tableCollation stri
 
 func unsupportedAttribute(t ast.ColumnType) string {
 	switch {
-	case t.GeneratedExpr != nil:
-		return "GENERATED ALWAYS AS"
 	case t.ForeignKeyDef != nil:
 		return "FOREIGN KEY (REFERENCES)"
 	case t.KeyOpt == keySpatial || t.SRID != nil:
@@ -152,7 +153,12 @@ func readIndex(name string, unique bool, fields []*ast.IndexField, options []*as
 	clause := schema.Clause{Op: schema.AddIndex, Name: name, Unique: unique}
 	for _, field := range fields {
 		if field.Expression != nil {
-			return clause, fault.NotSupported("an index on an expression")
+			hidden, err := readKeyExpression(field.Expression)
+			if err != nil {
+				return clause, err
+			}
+			clause.AddExpression(hidden)
+			continue
 		}
 		// A plain index on a prefix may cover the whole column instead. A unique one means something else.
 		if field.Length != nil && unique {

@@ -125,7 +125,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 		}
 		clauses = append(clauses, check)
 	}
-	if def.table, err = (schema.Change{Clauses: clauses}).Apply(t); err != nil {
+	if def.table, err = apply(schema.Change{Clauses: clauses}, t); err != nil {
 		return def, err
 	}
 	return def, checkExpressions(ctx, &schema.Table{}, def.table)
@@ -156,7 +156,9 @@ func readKeys(spec *ast.TableSpec) (primaryKey []string, indexes []schema.Clause
 		if err != nil {
 			return nil, nil, err
 		}
-		if info.Primary {
+		if info.Primary && index.Expressions != nil {
+			return nil, nil, errExpressionInPrimaryKey
+		} else if info.Primary {
 			primaryKey, primaries = index.Columns, primaries+1
 		} else {
 			indexes = append(indexes, index)

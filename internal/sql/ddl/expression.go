@@ -133,7 +133,7 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 			}
 		}
 	}
-	return nil
+	return checkGenerated(t)
 }
 
 // checkRewritten is checkExpressions for a table whose rows will all meet its CHECKs anew, and whose ENUMs may have

@@ -125,7 +125,7 @@ func checkedChange(
 	if change, err = readChange(ctx, t, stmt); err != nil {
 		return change, "", err
 	}
-	final, err := change.Apply(t)
+	final, err := apply(change, t)
 	if err != nil {
 		return change, "", err
 	}

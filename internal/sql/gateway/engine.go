@@ -27,6 +27,7 @@ func newEngine(provider *backend.Provider, parser sql.Parser) *sqle.Engine {
 		batch.Rules = slices.DeleteFunc(slices.Clone(batch.Rules), func(r analyzer.Rule) bool { return slices.Contains(droppedRules, r.Id.String()) })
 	}
 	backend.ListChecks(a.Catalog.InfoSchema)
+	backend.ListKeyExpressions(a.Catalog.InfoSchema)
 	backend.NameDefaultCollation(a.Catalog.InfoSchema)
 	return sqle.New(a, &sqle.Config{VersionPostfix: "bulkhead"})
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"sync"
 
 	"bulkhead/internal/base/fault"
@@ -55,4 +56,16 @@ func bindUnproven(t *schema.Table) (*unproven, error) {
 		u.breaking = append(u.breaking, breaking)
 	}
 	return u, nil
+}
+
+// Generate sets a new row's generated columns. It must come before the row is given to any other method.
+func (w *Writer) Generate(ctx context.Context, row []codec.Value) error {
+	switch failure := w.Codec.Generate(row); {
+	case failure == nil:
+		return nil
+	case failure.Pending:
+		return w.refusedByUnfinished(ctx, fault.New(fault.Conflict, "%v; it is being added to table %s", failure, w.Codec.Schema.Name))
+	default:
+		return fault.New(fault.BadInput, "%v", failure).WithCode(failure.Code())
+	}
 }

@@ -203,7 +203,9 @@ func (w *Writer) exclusive(index int, row []codec.Value) bool {
 		return !generated
 	}
 	// A column that is still being added has its default, whatever row says.
-	isNull := func(position int) bool { return row[position].Null && !s.Pending(position) }
+	isNull := func(position int) bool {
+		return row[position].Null && (s.Columns[position].Generated != nil || !s.Pending(position))
+	}
 	return s.Indexes[index].Unique && !slices.ContainsFunc(s.Indexes[index].Columns, isNull)
 }
 

@@ -3,7 +3,6 @@ package backend
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/apd/v3"
@@ -16,8 +15,6 @@ import (
 	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/sql/session"
 )
-
-const erInvalidJSONForCast = 3156
 
 // assigner converts values for one column as MySQL's strict mode does.
 type assigner struct {
@@ -68,7 +65,7 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 	if isDumpedZero(ctx, column.Type.Kind, text) {
 		return zeroOf(column.Type), nil
 	}
-	code := refusalCode(column.Type.Kind, err)
+	code := convert.RefusalCode(column.Type.Kind, err)
 	if text != nil {
 		err = fmt.Errorf("%.64q %w", text, err)
 	}
@@ -105,6 +102,10 @@ func (a assigner) assignRequired(ctx *sql.Context, value any) (any, error) {
 	isOmitted, isEnum := value == omitted{}, column.Type.Kind == schema.Enum
 	var refusal *fault.Error
 	switch {
+	case a.isGenerated() && (isOmitted || session.Restores(ctx)): // some programs dump such values
+		return nil, nil
+	case a.isGenerated():
+		return nil, a.table.stored.NotWritable(a.position)
 	case isOmitted && isEnum && !column.Nullable:
 		return uint16(1), nil
 	case isOmitted && !isEnum && (column.NoDefault || !column.Nullable):
@@ -125,23 +126,4 @@ func (a assigner) assignRequired(ctx *sql.Context, value any) (any, error) {
 		return nil, nil
 	}
 	return zeroOf(column.Type), nil
-}
-
-func refusalCode(kind schema.Kind, err error) int {
-	switch {
-	case errors.Is(err, convert.ErrJSONScalar):
-		return erInvalidJSONForCast
-	case kind.HasDate() || kind == schema.Time:
-		return mysql.ERTruncatedWrongValue
-	case kind == schema.JSON:
-		return mysql.ERInvalidJSONText
-	case kind == schema.Enum:
-		return mysql.ERWarnDataTruncated
-	case errors.Is(err, convert.ErrOutOfRange):
-		return mysql.ERWarnDataOutOfRange
-	case errors.Is(err, convert.ErrTooLong):
-		return mysql.ERDataTooLong
-	default:
-		return mysql.ERTruncatedWrongValueForField
-	}
 }

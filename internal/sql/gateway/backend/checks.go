@@ -1,18 +1,15 @@
 package backend
 
 import (
-	"regexp"
 	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
-	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 )
@@ -28,9 +25,6 @@ type check struct {
 	withoutBinary sql.Expression
 }
 
-// withOffset finds a time that is read as the session's clock at that instant.
-var withOffset = regexp.MustCompile(`\d[+-]\d\d:\d\d`)
-
 // enforce binds the table's CHECKs. A restore's have a session of their own, whose warnings fail nothing:
 // IGNORE or an earlier release has stored rows on which they warn.
 func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
@@ -44,7 +38,7 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	for _, stored := range e.stored.Checks {
 		c := check{Check: stored, restores: restores}
 		if c.condition, err = sqltype.BindCondition(ctx, e.stored, stored.Expression); err == nil && restores {
-			if c.dependsOnZone, err = e.dependsOnZone(stored.Expression); err == nil {
+			if c.dependsOnZone, err = sqltype.DependsOnZone(e.stored, stored.Expression); err == nil {
 				c.byOldWeights, err = sqltype.BindCondition(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression)
 			}
 		}
@@ -59,47 +53,13 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	return nil
 }
 
-// dependsOnZone is false for a condition that only compares its TIMESTAMPs with each other, or asks whether they are NULL.
-func (t *Table) dependsOnZone(condition string) (depends bool, err error) {
-	tree, err := sqlexpr.Read(condition)
-	if err != nil {
-		return false, err
-	}
-	timestamps := func(operands ...ast.Expr) bool {
-		return !slices.ContainsFunc(operands, func(e ast.Expr) bool {
-			column, named := e.(*ast.ColName)
-			if !named {
-				return true
-			}
-			position, found := t.stored.Column(column.Name.String())
-			return !found || !t.isTimestamp(position)
-		})
-	}
-	err = sqltree.Walk(func(node ast.SQLNode) (bool, error) {
-		switch e := node.(type) {
-		case *ast.ComparisonExpr:
-			return !timestamps(e.Left, e.Right), nil
-		case *ast.RangeCond:
-			return !timestamps(e.Left, e.From, e.To), nil
-		case *ast.IsExpr:
-			return !timestamps(e.Expr), nil
-		case *ast.ColName:
-			depends = depends || timestamps(e)
-		case *ast.FuncExpr:
-			depends = depends || e.Name.EqualString("from_unixtime")
-		}
-		return true, nil
-	}, tree)
-	return depends || withOffset.MatchString(condition), err
-}
-
 // mayHavePassed reports whether a row that breaks a CHECK could have met it where it was dumped.
 func (e *editor) mayHavePassed(ctx *sql.Context, c check, stored []codec.Value, row sql.Row) bool {
 	var instants []int64
 	for _, position := range c.Columns {
 		if value := stored[position]; !value.Null && e.isTimestamp(position) {
 			instants = append(instants, value.Int)
-		} else if e.stored.Columns[position].Type.Kind == schema.Text && withOffset.Match(value.Bytes) {
+		} else if e.stored.Columns[position].Type.Kind == schema.Text && sqltype.WithOffset.Match(value.Bytes) {
 			return true
 		}
 	}

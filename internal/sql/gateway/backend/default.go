@@ -106,7 +106,7 @@ func (b *boundDefault) value(ctx *sql.Context, c schema.Column, zone *time.Locat
 	}
 	v, err := b.Value(ctx)
 	if err != nil && !fault.Is(err, fault.Unsupported) {
-		err = fault.New(fault.BadInput, "Incorrect default for column '%s': %w", c.Name, err).WithCode(refusalCode(c.Type.Kind, err))
+		err = fault.New(fault.BadInput, "Incorrect default for column '%s': %w", c.Name, err).WithCode(convert.RefusalCode(c.Type.Kind, err))
 	}
 	if err != nil {
 		return nil, err

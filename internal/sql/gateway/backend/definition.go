@@ -30,7 +30,7 @@ func showCreate(ctx *sql.Context, n *plan.ShowCreateTable) (sql.RowIter, error) 
 	}
 	lines = append(lines, t.keyDefinitions()...)
 	for _, check := range t.stored.Checks {
-		lines = append(lines, fmt.Sprintf("CONSTRAINT %s CHECK (%s)", sqlexpr.QuoteName(check.Name), checkText(check)))
+		lines = append(lines, fmt.Sprintf("CONSTRAINT %s CHECK (%s)", sqlexpr.QuoteName(check.Name), shownText(check.Expression)))
 	}
 	options := "ENGINE=InnoDB"
 	if _, ok := t.stored.AutoIncrementColumn(); ok {
@@ -57,6 +57,9 @@ func (t *Table) columnDefinition(ctx *sql.Context, ordinal int) string {
 	text := sqlexpr.QuoteName(c.Name) + " " + typeText(c.Type)
 	if (c.Type.Kind == schema.Text || c.Type.Kind == schema.Enum) && c.Type.Collation != t.stored.Collation {
 		text += " COLLATE " + sqltype.Collation(c.Type.Collation).Name()
+	}
+	if g := c.Generated; g != nil {
+		text += " GENERATED ALWAYS AS (" + shownText(g.Expression) + ") " + generatedKind(g)
 	}
 	if !c.Nullable {
 		text += " NOT NULL"
@@ -109,17 +112,22 @@ func (t *Table) keyDefinitions() (lines []string) {
 		}
 		names := make([]string, len(index.Columns))
 		for i, position := range index.Columns {
-			names[i] = sqlexpr.QuoteName(t.stored.Columns[position].Name)
+			if column := t.stored.Columns[position]; column.IsKeyExpression() {
+				names[i] = "(" + shownText(column.Generated.Expression) + ")"
+			} else {
+				names[i] = sqlexpr.QuoteName(column.Name)
+			}
 		}
 		lines = append(lines, key+" ("+strings.Join(names, ",")+")"+commentClause(" ", index.Comment))
 	}
 	return lines
 }
 
-func checkText(check schema.Check) string {
-	tree, err := sqlexpr.Read(check.Expression)
+// shownText spells a stored expression as MySQL does.
+func shownText(expression string) string {
+	tree, err := sqlexpr.Read(expression)
 	if err != nil {
-		return check.Expression
+		return expression
 	}
 	return spellEnclosed(tree)
 }
@@ -178,7 +186,7 @@ func (t *Table) GetChecks(ctx *sql.Context) (checks []sql.CheckDefinition, err e
 		return nil, nil
 	}
 	for _, check := range t.stored.Checks {
-		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: checkText(check), Enforced: true})
+		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: shownText(check.Expression), Enforced: true})
 	}
 	return checks, nil
 }

@@ -48,6 +48,9 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 		extra = append(extra, "on update CURRENT_TIMESTAMP"+digits)
 	}
 	d := description{"key": key, "default": value, "extra": strings.TrimSpace(strings.Join(extra, " "))}
+	if g := stored.Generated; g != nil {
+		d["extra"], d["generation_expression"] = generatedKind(g)+" GENERATED", shownText(g.Expression)
+	}
 	switch stored.Type.Kind {
 	case schema.Time:
 		d["type"], d["datetime_precision"] = "time"+digits, stored.Type.Scale
@@ -87,8 +90,11 @@ func amend(ctx *sql.Context, listed sql.RowIter, columns sql.Schema, describe de
 			return nil, err
 		}
 		for at, column := range columns {
-			if value, ok := d[strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(column.Name), "column_"), "table_")]; ok {
-				row[at] = value
+			name := strings.ToLower(column.Name)
+			for _, key := range []string{name, strings.TrimPrefix(strings.TrimPrefix(name, "column_"), "table_")} {
+				if value, ok := d[key]; ok {
+					row[at] = value
+				}
 			}
 		}
 	}

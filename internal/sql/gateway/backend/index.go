@@ -10,10 +10,13 @@ import (
 )
 
 // GetIndexes lists the indexes for the engine to describe. It reads none of them: see Scan.
-func (t *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {
+func (t *Table) GetIndexes(ctx *sql.Context) ([]sql.Index, error) {
 	indexes := make([]sql.Index, len(t.readable))
 	for i, position := range t.readable {
 		indexes[i] = t.index(position)
+		if ctx != nil && ctx.Value(listingKeyParts{}) != nil {
+			indexes[i] = withStandIns{t.index(position)}
+		}
 	}
 	return indexes, nil
 }
@@ -50,7 +53,11 @@ func (i index) CoversColumns([]string) bool                { return false }
 func (i index) Expressions() []string {
 	names := make([]string, len(i.stored.Columns))
 	for n, position := range i.stored.Columns {
-		names[n] = i.table.Name() + "." + i.table.stored.Columns[position].Name
+		if column := i.table.stored.Columns[position]; column.IsKeyExpression() {
+			names[n] = shownText(column.Generated.Expression)
+		} else {
+			names[n] = i.table.Name() + "." + column.Name
+		}
 	}
 	return names
 }

@@ -151,6 +151,11 @@ func (i *insertion) flush(ctx *sql.Context) error {
 			row.values[position] = codec.RowID(uint64(i.writer.Txn.Snapshot(i.stored).At), i.provider.rowIDs.Add(1))
 		}
 	}
+	for _, row := range i.batch {
+		if err := i.writer.Generate(ctx, row.values); err != nil {
+			return err
+		}
+	}
 	expected := 0 // how many rows' keys have been read ahead
 	for n, row := range i.batch {
 		if ok, err := i.check(ctx, row.values); err != nil {

@@ -4,7 +4,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/sql/session"
 )
 
@@ -22,7 +21,7 @@ func (d database) pastTable(ctx *sql.Context, name string, how access) (sql.Tabl
 	if !found {
 		return nil, false, nil
 	}
-	t, err := newTable(ctx, d.provider, &layout{stored: stored, codec: codec.New(stored), schema: engineSchema(stored)}, how)
+	t, err := newTable(ctx, d.provider, newLayout(stored), how)
 	if err != nil {
 		return nil, false, err
 	}

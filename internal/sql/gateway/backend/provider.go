@@ -84,11 +84,16 @@ func (p *Provider) AllDatabases(ctx *sql.Context) (all []sql.Database) {
 
 // layout is what all statements on one generation of a table share.
 type layout struct {
-	stored *schema.Table
-	codec  *codec.Table
-	schema sql.PrimaryKeySchema
+	stored         *schema.Table
+	codec          *codec.Table
+	schema         sql.PrimaryKeySchema
+	keyExpressions []keyExpression
 	// estimated is the size when it was last asked for, or nil.
 	estimated atomic.Pointer[estimate]
+}
+
+func newLayout(t *schema.Table) *layout {
+	return &layout{stored: t, codec: codec.New(t), schema: engineSchema(t), keyExpressions: keyExpressionsOf(t)}
 }
 
 func (p *Provider) layout(t *schema.Table) *layout {
@@ -100,6 +105,6 @@ func (p *Provider) layout(t *schema.Table) *layout {
 	if len(p.layouts) == maxLayouts {
 		clear(p.layouts)
 	}
-	p.layouts[t.ID] = &layout{stored: t, codec: codec.New(t), schema: engineSchema(t)}
+	p.layouts[t.ID] = newLayout(t)
 	return p.layouts[t.ID]
 }

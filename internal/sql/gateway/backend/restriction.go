@@ -100,10 +100,18 @@ func (s *Scan) compared(ctx *sql.Context, left sql.Expression, how relation, rig
 func (s *Scan) leaf(ctx *sql.Context, column sql.Expression, how relation, value sql.Expression) restriction {
 	column, collation := sqlexpr.Collated(column)
 	value, _ = sqlexpr.Collated(value)
-	position, ok := s.position(sqlexpr.Compared(ctx, column))
-	if !ok {
-		return restriction{}
+	var all restriction
+	for _, position := range s.keyPositions(ctx, sqlexpr.Compared(ctx, column)) {
+		all.parts = append(all.parts, s.ofColumn(ctx, position, collation, how, value))
 	}
+	if len(all.parts) == 1 {
+		return all.parts[0]
+	}
+	return all
+}
+
+func (s *Scan) ofColumn(ctx *sql.Context, position int, collation string, how relation, value sql.Expression) restriction {
+	var ok bool
 	stored, typ, isEquality := s.Table.stored.Columns[position].Type, value.Type(ctx), how == equals || how == equalsOrNull
 	isText := types.IsText(typ)
 	switch stored.Kind {
@@ -151,6 +159,9 @@ func (s *Scan) inSubquery(ctx *sql.Context, in *executor.Subquery) (r restrictio
 	for i := 0; in.Constant && i < len(in.Keys.Outer); i++ {
 		part := s.leaf(ctx, in.Keys.Outer[i], equals, in.Keys.Inner[i])
 		part.subquery = in
+		for n := range part.parts {
+			part.parts[n].subquery = in
+		}
 		r.parts = append(r.parts, part)
 	}
 	return r

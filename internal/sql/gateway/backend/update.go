@@ -73,7 +73,7 @@ func (all assignments) evaluate(ctx *sql.Context, row, columns sql.Row) (values 
 		if values[i], err = a.column.assignRequired(ctx, values[i]); err != nil {
 			return nil, err
 		}
-		if columns != nil {
+		if columns != nil && !a.column.isGenerated() {
 			columns[a.ordinal] = values[i]
 		}
 	}
@@ -85,6 +85,9 @@ func (e *editor) assigned(ctx *sql.Context, before []codec.Value, all assignment
 ) (after []codec.Value, err error) {
 	after = slices.Clone(before)
 	for i, a := range all {
+		if a.column.isGenerated() {
+			continue
+		}
 		position := e.stored.Visible[a.ordinal]
 		if at, ok := values[i].(time.Time); ok && e.decode(position, before[position]) == any(at) {
 			after[position] = before[position] // keeps the instant of an ambiguous local time
@@ -114,6 +117,9 @@ func (e *editor) replace(ctx *sql.Context, before, after []codec.Value, all assi
 		return false, nil
 	}
 	if err := e.stampUpdate(ctx, after, all); err != nil {
+		return false, err
+	}
+	if err := e.writer.Generate(ctx, after); err != nil {
 		return false, err
 	}
 	if ok, err := e.check(ctx, after); !ok {

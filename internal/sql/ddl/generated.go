@@ -1,0 +1,135 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltype"
+)
+
+// readGenerated reads the expression of a generated column or of an index.
+func readGenerated(e ast.Expr, where string) (*schema.Generated, error) {
+	names, err := inspect(e, where, changing)
+	g := &schema.Generated{Expression: sqlexpr.Spell(withoutParentheses(e), nil)}
+	for _, name := range names {
+		if !slices.ContainsFunc(g.Names, func(known string) bool { return strings.EqualFold(known, name) }) {
+			g.Names = append(g.Names, name)
+		}
+	}
+	return g, err
+}
+
+func withoutParentheses(e ast.Expr) ast.Expr {
+	if enclosed, ok := sqlexpr.Written(e).(*ast.ParenExpr); ok {
+		return withoutParentheses(enclosed.Expr)
+	}
+	return e
+}
+
+// readGeneratedColumn returns nil for an ordinary column.
+func readGeneratedColumn(declared ast.ColumnType) (*schema.Generated, error) {
+	if declared.GeneratedExpr == nil {
+		return nil, nil
+	}
+	if declared.Default != nil || declared.OnUpdate != nil || declared.Autoincrement {
+		return nil, fault.New(fault.BadInput, "Incorrect usage of DEFAULT, ON UPDATE or AUTO_INCREMENT and generated column").WithCode(1221)
+	}
+	g, err := readGenerated(declared.GeneratedExpr, "a generated column")
+	g.Stored = bool(declared.Stored)
+	return g, err
+}
+
+// readKeyExpression returns the hidden column for a part of an index. It has no type until apply.
+func readKeyExpression(e ast.Expr) (schema.Column, error) {
+	if _, isColumn := sqlexpr.Written(withoutParentheses(e)).(*ast.ColName); isColumn {
+		return schema.Column{}, fault.New(fault.BadInput,
+			"Functional index on a column is not allowed. Consider using a regular index instead.").WithCode(3762)
+	}
+	g, err := readGenerated(e, "an index")
+	g.Hidden = true
+	return schema.Column{Name: "(" + g.Expression + ")", Nullable: true, Generated: g}, err
+}
+
+var errExpressionInPrimaryKey = fault.New(fault.BadInput, "The primary key cannot be a functional index").WithCode(3756)
+
+// apply is Change.Apply. It first gives the expressions of the change's indexes their types, which depend on the result.
+func apply(change schema.Change, t *schema.Table) (*schema.Table, error) {
+	final, err := change.Apply(t)
+	if err != nil || !change.HasExpressions() {
+		return final, err
+	}
+	for _, clause := range change.Clauses {
+		for _, hidden := range clause.Expressions {
+			if hidden.Type, err = keyType(final, hidden); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return change.Apply(t)
+}
+
+// keyType returns a type that holds every value of an expression, even once its columns have been widened.
+func keyType(t *schema.Table, hidden *schema.Column) (schema.Type, error) {
+	ctx := sqltype.GeneratingSession()
+	e, err := sqltype.Bind(ctx, t, hidden.Generated.Expression)
+	if err != nil {
+		return schema.Type{}, unusable(hidden, err)
+	}
+	typ, err := sqltype.FromEngine(sqlexpr.ColumnType(ctx, e))
+	if err != nil {
+		return typ, unusable(hidden, err)
+	}
+	return widest(typ)
+}
+
+func widest(t schema.Type) (schema.Type, error) {
+	switch t.Kind {
+	case schema.Int:
+		t.Bits, t.Boolean = 64, false
+	case schema.Decimal:
+		t.Precision = types.DecimalTypeMaxPrecision
+	case schema.Enum, schema.Text:
+		t = schema.Type{Kind: schema.Text, Length: codec.MaxKeySize - 1, Collation: t.Collation}
+	case schema.Binary:
+		t = schema.Type{Kind: schema.Binary, Length: codec.MaxKeySize - 1}
+	case schema.DateTime, schema.Time:
+		t.Scale = types.MaxDatetimePrecision
+	case schema.JSON:
+		return t, fault.New(fault.BadInput,
+			"Cannot create a functional index on a function that returns a JSON or GEOMETRY value.").WithCode(3753)
+	default:
+	}
+	return t.Revise(), nil
+}
+
+func unusable(column *schema.Column, cause error) error {
+	if fault.Is(cause, fault.Unsupported) {
+		return cause
+	}
+	return fault.New(fault.BadInput, "the expression of %s cannot be used: %w", column.Name, cause).WithCode(3102)
+}
+
+// checkGenerated refuses an expression that would fail on every row, or give a session's own answer.
+func checkGenerated(t *schema.Table) error {
+	for _, position := range t.GeneratedColumns() {
+		column := &t.Columns[position]
+		if _, _, err := sqltype.BindGenerated(t, column.Generated); err != nil {
+			return unusable(column, err)
+		}
+		zoned, err := sqltype.DependsOnZone(t, column.Generated.Expression)
+		if err != nil {
+			return err
+		}
+		if zoned || column.Type.Kind == schema.Timestamp {
+			return fault.NotSupported("generating %s, whose value would depend on the session's time zone (use DATETIME),", column.Name)
+		}
+	}
+	return nil
+}
