@@ -24,6 +24,7 @@ import (
 type expressions struct {
 	table   *schema.Table
 	session *sql.Context
+	taken   *spareSession
 	now     time.Time
 	secret  string
 	zone    *time.Location
@@ -44,9 +45,10 @@ type check struct {
 
 func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e *expressions, err error) {
 	e = &expressions{table: t, now: settings.Now, secret: settings.Secret, zone: zone, row: make(sql.Row, len(t.Columns))}
-	if e.session, err = sqltype.NewSession(settings.TimeZone, settings.Now, settings.Connection); err != nil {
+	if e.taken, err = takeSession(settings); err != nil {
 		return nil, err
 	}
+	e.session = e.taken.Context
 	for i := range t.Checks {
 		c := check{Check: &t.Checks[i]}
 		c.condition, err = sqltype.BindCondition(e.session, t, c.Expression)

@@ -54,6 +54,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 		return plan.Result{}, err
 	}
 	defer r.builder.Close()
+	defer r.converter.Close()
 	target := recipe.Target()
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
 	target.DefaultBytes = r.converter.DefaultBytes()
@@ -178,18 +179,9 @@ func (r *rows) addFilled(lines []int64) error {
 	if err := r.judge(bad); err != nil {
 		return err
 	}
-	refused := r.refused[:0]
-	for i, line := range lines {
-		if bad[i] == nil {
-			r.places = append(r.places, Place{r.piece, line})
-			continue
-		}
-		if bad[i] == convert.Filtered {
-			r.filtered++
-		} else if err := r.BadRow(r.piece, line, bad[i].Column, bad[i].Cause); err != nil {
-			return err
-		}
-		refused, bad[i] = append(refused, i), nil
+	refused, err := r.notePlaces(lines, bad)
+	if err != nil {
+		return err
 	}
 	for i := range r.vectors {
 		if i != r.rowID { // the rows that stay are numbered with no gap
@@ -206,6 +198,31 @@ func (r *rows) addFilled(lines []int64) error {
 		return nil
 	}
 	return r.flush()
+}
+
+// notePlaces notes those of the rows that stay, and returns the positions of the others. It clears bad.
+func (r *rows) notePlaces(lines []int64, bad []*convert.BadValue) (refused []int, _ error) {
+	if !slices.ContainsFunc(bad, func(b *convert.BadValue) bool { return b != nil }) {
+		places, piece := columns.Extend(&r.places, len(lines)), r.piece
+		for i, line := range lines {
+			places[i] = Place{piece, line}
+		}
+		return nil, nil
+	}
+	refused = r.refused[:0]
+	for i, line := range lines {
+		if bad[i] == nil {
+			r.places = append(r.places, Place{r.piece, line})
+			continue
+		}
+		if bad[i] == convert.Filtered {
+			r.filtered++
+		} else if err := r.BadRow(r.piece, line, bad[i].Column, bad[i].Cause); err != nil {
+			return nil, err
+		}
+		refused, bad[i] = append(refused, i), nil
+	}
+	return refused, nil
 }
 
 // checkSizes makes the entries of rows, one of which may have a key or a value that is too long.

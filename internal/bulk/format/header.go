@@ -113,7 +113,8 @@ func (h headerSearch) lines(syntax syntax, limit int) func(yield func(candidate)
 }
 
 func (h headerSearch) score(c *candidate) {
-	var seen []string
+	seen := make([]string, 0, 32) // on the stack
+	c.names = slices.Grow(c.names, len(h.split.fields))
 	for _, field := range h.split.fields {
 		name := string(h.charset.decode(field.Text))
 		c.names = append(c.names, name)

@@ -34,14 +34,14 @@ func (r *Reader) innerMarks(l *layout, top []byte) innerMarks {
 // innerEnds is innerMarks for Ctrl-Z, which stays behind when a joined file's header is cut off.
 func (r *Reader) innerEnds(l *layout, top []byte, final bool) innerMarks {
 	endsInCtrlZ := bytes.HasSuffix(top, []byte(ctrlZ))
-	mayBeOfDOS := bytes.IndexByte(top, '\r') >= 0 || endsInCtrlZ
+	mayBeOfDOS := func() bool { return endsInCtrlZ || bytes.IndexByte(top, '\r') >= 0 }
 	mayBePadded := l.padding.ctrlZ && (endsInCtrlZ || !final) // raw bytes are doubted only then
 	switch first := l.slots[0]; {
 	case r.dialect.Exporter != "" || r.isRaw(first) && !mayBePadded || slices.Contains([]byte{l.delimiter, l.quote, l.escape}, ctrlZ[0]):
 		return marksAreText
 	case first < 0 || r.columns.Columns[first].Kind != schema.Text && !r.isRaw(first):
 		return marksStartFiles
-	case !mayBeOfDOS || hasCtrlZInValues(top, l.newline):
+	case !mayBeOfDOS() || hasCtrlZInValues(top, l.newline):
 		return marksAreText
 	}
 	return marksAreInDoubt

@@ -68,7 +68,7 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 		}
 		result.padded = r.dialect.Delimiter == 0 && isPadded(result, &r.split, top, final)
 		if header = &result.mapping; r.dialect.RepeatedHeader != loadLines {
-			result.copies = newHeaderCopies(&result.mapping, r.columns.Known)
+			result.copies = r.copiesOf(header)
 		}
 	}
 	if doubt := doubts[result.delimiter]; doubt != nil {

@@ -157,6 +157,27 @@ func (p *plainCutter) cut(from int) bool {
 	return true
 }
 
+// notePassing takes in one step the first records of a run that need no judging and cannot fill the batch. It returns the others.
+func (r *Reader) notePassing(stops []stop, end int64) []stop {
+	s, g, base := &r.split, &r.grid, r.plain.base
+	if r.screen.plain <= base || g.size+plainStretch >= batchBytes {
+		return stops
+	}
+	n := r.screen.passing(s.data[base:r.screen.plain], s.end-base, int(end)-base, stops[:len(stops)-1])
+	if n == 0 {
+		return stops
+	}
+	lines, first := columns.Extend(&g.lines, n), r.extent.Lines+1
+	for i := range lines {
+		lines[i] = first + int64(i)
+	}
+	next := base + stops[n-1].end()
+	g.size += next - s.end
+	r.extent.Lines += int64(n)
+	s.end = next
+	return stops[n:]
+}
+
 // sendPlain sends the plain records that come next and start before end, as long as they are usual.
 func (r *Reader) sendPlain(l *layout, end int64, hasUnnamed bool) error {
 	s, g, p := &r.split, &r.grid, &r.plain
@@ -165,6 +186,7 @@ func (r *Reader) sendPlain(l *layout, end int64, hasUnnamed bool) error {
 		if len(stops) == 0 {
 			return nil
 		}
+		stops = r.notePassing(stops, end)
 		s.skipTo(s.end)
 		for _, stop := range stops {
 			if int64(s.end) >= end {

@@ -19,11 +19,23 @@ type headerCopies struct {
 	telling int
 	// namesAreValues is set once the file is seen to have names among its values.
 	namesAreValues bool
+	// header is what it was made for.
+	header mapping
+}
+
+// copiesOf uses the last file's again if the header is the same, as it mostly is.
+func (r *Reader) copiesOf(header *mapping) *headerCopies {
+	last := r.top.copies
+	if last == nil || !slices.Equal(last.header.names, header.names) || !slices.Equal(last.header.slots, header.slots) {
+		return newHeaderCopies(header, r.columns.Known)
+	}
+	last.namesAreValues = false
+	return last
 }
 
 func newHeaderCopies(header *mapping, table []string) *headerCopies {
 	imported := slices.DeleteFunc(slices.Clone(header.slots), func(slot int) bool { return slot < 0 })
-	h := &headerCopies{telling: min(len(imported), 3)}
+	h := &headerCopies{telling: min(len(imported), 3), header: *header}
 	for _, name := range slices.Concat(header.names, table) {
 		folded := foldName(name)
 		h.known = append(h.known, folded)

@@ -42,9 +42,27 @@ func (c *screen) survey(r *Reader, l *layout, data []byte) {
 
 // passes reports true only if isUsual would, of the splitter's record.
 func (c *screen) passes(s *splitter) bool {
+	return s.end <= c.plain && s.breaks == 0 && c.passesLine(s.data[s.start:s.end])
+}
+
+// passesLine is passes for a record of one line, within plain.
+func (c *screen) passesLine(record []byte) bool {
 	const yearLen = 4
-	record := s.data[s.start:s.end]
-	return s.end <= c.plain && s.breaks == 0 && c.starts[record[0]] && (!c.hasHeader || len(record) > yearLen && isDigit(record[yearLen]))
+	return c.starts[record[0]] && (!c.hasHeader || len(record) > yearLen && isDigit(record[yearLen]))
+}
+
+// passing counts the first records of a run that pass and start before end. They begin at from in the stretch.
+//
+//go:noinline
+func (c *screen) passing(stretch []byte, from, end int, stops []stop) int {
+	for i, stop := range stops {
+		next := stop.end()
+		if from >= end || next > len(stretch) || !c.passesLine(stretch[from:next]) {
+			return i
+		}
+		from = next
+	}
+	return len(stops)
 }
 
 func isDigit(c byte) bool { return c-'0' <= 9 }

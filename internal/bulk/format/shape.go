@@ -12,11 +12,14 @@ const sampledRows = 100
 // header's or, with none, the target's without and with those that folders fill.
 // Each is also listed with a delimiter at the end of every row.
 func (m *matcher) shapes(header *mapping) []mapping {
-	plain := []mapping{m.inOrder(true), m.inOrder(false)}
+	var plain []mapping
 	if header != nil {
 		plain = []mapping{*header}
-	} else if n := len(plain[0].slots); n == 0 || n == len(plain[1].slots) {
-		plain = plain[1:]
+	} else {
+		plain = []mapping{m.inOrder(true), m.inOrder(false)}
+		if n := len(plain[0].slots); n == 0 || n == len(plain[1].slots) {
+			plain = plain[1:]
+		}
 	}
 	var all []mapping
 	for _, shape := range plain {
