@@ -103,7 +103,8 @@ type Column struct {
 	Parts Parts
 }
 
-// Parts describes cells that each have a head, and perhaps digits after it. It spares a page finding that out again.
+// Parts describes cells that each have a head, and perhaps digits and a tail after it.
+// It spares a page finding that out again.
 type Parts struct {
 	// Lanes has a code for each head, which is below MostCodes: two are equal if the heads are, and only then. It goes on with the
 	// values that Alphabet.Read gives for FirstWord of the digits, and then for WordLen at a time. It is nil if nothing is known.
@@ -111,7 +112,8 @@ type Parts struct {
 	// First is the position of the first cell in each lane.
 	First    int
 	Alphabet int
-	Digits   uint32
+	// Tail is the length of what follows the digits.
+	Digits, Tail uint32
 }
 
 // MostCodes bounds the codes of heads.

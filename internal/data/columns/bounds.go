@@ -64,7 +64,12 @@ func (c *Column) interval(n int) Interval {
 	if many := lanes.Eights(n); c.Field == Counted && c.Cells != nil && many > 0 {
 		all.Least, all.Most, done = ranks512(c.Text, c.Cells[:many])
 	}
-	if c.Field == Counted && c.Cells != nil && LensOf(c.Cells[done:]).Least > 1 { // none is NULL or lacks the field
+	lens := LensOf(c.Cells[done:])
+	switch {
+	case c.Field != Counted || c.Cells == nil:
+	case lens.Least > 8 && lens.Most <= 1+maxSmall:
+		return all.union(intervalOfLong(c.Text, c.Cells[done:n]))
+	case lens.Least > 1: // none is NULL or lacks the field
 		for _, cell := range c.Cells[done:n] {
 			rank := rankOfCounted(c.Text, cell)
 			all.Least, all.Most = min(all.Least, rank), max(all.Most, rank)
@@ -75,6 +80,19 @@ func (c *Column) interval(n int) Interval {
 		all = all.union(c.Rank(i))
 	}
 	return all
+}
+
+// intervalOfLong is for Counted cells that each have a length of one byte, and at least eight more.
+//
+//go:noinline
+func intervalOfLong(text []byte, cells []Cell) Interval {
+	least, most := uint64(math.MaxUint64), uint64(0)
+	for _, cell := range cells {
+		at := int(cell.At) + 1
+		head := binary.BigEndian.Uint64(text[at : at+8 : at+8])
+		least, most = min(least, head), max(most, head)
+	}
+	return Interval{Least: int64(least ^ 1<<63), Most: int64(most ^ 1<<63)}
 }
 
 // Bounds has an interval for each field of some entries. Nothing is known of the fields past the end of its lists.

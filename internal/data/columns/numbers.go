@@ -66,6 +66,30 @@ func JoinInstant(integer, fraction int64) (number int64, ok bool) {
 	return number, i == integer && f == fraction
 }
 
+// SplitInstants sets the integers of some numbers, and reports whether none has a fraction.
+func SplitInstants(integers, numbers []int64) (whole bool) {
+	_, _, differing := lanes.Bounds(numbers)
+	if all := numbers[0] | differing; all < 0 || all&(1<<fractionBits-1) != 0 {
+		var fractions int64
+		for i, number := range numbers {
+			integer, fraction := SplitInstant(number)
+			integers[i], fractions = integer, fractions|fraction
+		}
+		return fractions == 0
+	}
+	lanes.Unpack(integers, numbers, numbers, 0, 64-fractionBits, 1, 0)
+	return true
+}
+
+// JoinWholeInstants is JoinInstant for some integers, with no fractions.
+func JoinWholeInstants(numbers, integers []int64) (ok bool) {
+	least, most, differing := lanes.Bounds(integers)
+	_, leastFits := JoinInstant(least, 0)
+	_, mostFits := JoinInstant(most, 0)
+	lanes.Unpack(numbers, integers, integers, 0, 64, fractionBits-1, 0)
+	return leastFits && mostFits && differing&1 == 0
+}
+
 // ParseNumbers gives a numeric column that has only Cells its Numbers, in the memory given. It overwrites Cells.
 func (c *Column) ParseNumbers(numbers []int64) {
 	cells, text, odd := c.Cells, c.Text, false

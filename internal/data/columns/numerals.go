@@ -120,6 +120,15 @@ func (a *Alphabet) Write(text []byte, stride, n uint32, values []int64) {
 	}
 }
 
+// Repeat sets every stride'th byte of text.
+//
+//go:noinline
+func Repeat(text []byte, b byte, stride uint) {
+	for i := uint(0); i < uint(len(text)); i += stride {
+		text[i] = b
+	}
+}
+
 // PutHeads copies each head so that it ends at its place in text, and makes its cell take in the rest bytes after that.
 // The places lie stride apart, from at on. It may overwrite the Slack bytes before each.
 func PutHeads(text []byte, heads []Cell, at, stride, rest uint32) {

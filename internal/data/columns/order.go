@@ -18,32 +18,62 @@ func (b *Batch) Unordered() int {
 		room = make([]int32, b.Len)
 	}
 	tied := b.Columns[0].inDoubt(room[:b.Len]) // with the entry before, in the columns so far
-	var before, after []byte
 	for k := 0; k < b.Keys && len(tied) > 0; k++ {
-		c, n := &b.Columns[k], 0
-		for _, i := range tied {
-			var descends, equal bool
-			if c.Cells == nil && c.Numbers != nil {
-				descends, equal = c.Numbers[i-1] > c.Numbers[i], c.Numbers[i-1] == c.Numbers[i]
-			} else if c.Numbers == nil && c.Cells != nil {
-				order := bytes.Compare(c.Cells[i-1].In(c.Text), c.Cells[i].In(c.Text))
-				descends, equal = order > 0, order == 0
-			} else {
-				before, after = c.AppendField(before[:0], int(i-1)), c.AppendField(after[:0], int(i))
-				order := bytes.Compare(before, after)
-				descends, equal = order > 0, order == 0
-			}
-			if descends {
-				return int(i)
-			}
-			if tied[n] = i; equal {
-				n++
-			}
+		var descent int32
+		if c := &b.Columns[k]; c.Cells == nil && c.Numbers != nil {
+			tied, descent = settleNumbers(c.Numbers, tied)
+		} else {
+			tied, descent = c.settle(tied)
 		}
-		tied = tied[:n]
+		if descent > 0 {
+			return int(descent)
+		}
 	}
 	if len(tied) > 0 {
 		return int(tied[0])
+	}
+	return 0
+}
+
+// settle keeps the positions whose fields equal those before them, unless it meets one that is lower.
+func (c *Column) settle(positions []int32) (tied []int32, descent int32) {
+	var before, after []byte
+	tied = positions[:0]
+	for _, i := range positions {
+		if c.Numbers == nil && c.Cells != nil {
+			before, after = c.Cells[i-1].In(c.Text), c.Cells[i].In(c.Text)
+		} else {
+			before, after = c.AppendField(before[:0], int(i-1)), c.AppendField(after[:0], int(i))
+		}
+		switch order := bytes.Compare(before, after); {
+		case order > 0:
+			return nil, i
+		case order == 0:
+			tied = append(tied, i)
+		}
+	}
+	return tied, 0
+}
+
+// settleNumbers is settle with no jump that the processor could not guess.
+//
+//go:noinline
+func settleNumbers(numbers []int64, positions []int32) (tied []int32, descent int32) {
+	n := 0
+	for _, i := range positions {
+		before, after := numbers[i-1], numbers[i]
+		if before > after {
+			return nil, i
+		}
+		positions[n] = i
+		n += oneIf(before == after)
+	}
+	return positions[:n], 0
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
 	}
 	return 0
 }
@@ -53,10 +83,10 @@ func (c *Column) inDoubt(doubts []int32) []int32 {
 	n, found := len(doubts), 0
 	switch {
 	case c.Cells == nil && c.Numbers != nil:
+		before := c.Numbers[0]
 		for i, v := range c.Numbers[1:n] {
-			if doubts[found] = int32(i + 1); v <= c.Numbers[i] {
-				found++
-			}
+			doubts[found] = int32(i + 1)
+			found, before = found+oneIf(v <= before), v
 		}
 	case c.Numbers == nil && c.Cells != nil:
 		var hiBefore, loBefore uint64

@@ -22,6 +22,11 @@ func shiftWide(dst, cells []Cell, by Cell, atEnd bool)
 //go:noescape
 func putHeadsWide(text []byte, heads []Cell, at, stride, rest uint32) (done int)
 
+// countEqualShort stops early at a cell that lacks Slack from its start. It needs only SSE2.
+//
+//go:noescape
+func countEqualShort(text []byte, cells []Cell, word *[Slack]byte, size uint32) (done int)
+
 // hashShort is xxh3.Hash for as long as cells have 4 to 64 bytes, for which the library's call costs as much as the hash.
 //
 //go:noescape

@@ -257,6 +257,46 @@ done:
 	MOVQ AX, done+64(FP)
 	RET
 
+// SAME clears the bytes of X1 in which a cell differs. Without its length, a cell is its place only if that length was right.
+#define SAME(at) MOVQ at(SI)(AX*8), BX; XORQ R10, BX; CMPQ BX, R8; JA done; MOVOU (DI)(BX*1), X2; PCMPEQB X0, X2; PAND X2, X1
+
+// func countEqualShort(text []byte, cells []Cell, word *[Slack]byte, size uint32) (done int)
+TEXT ·countEqualShort(SB), NOSPLIT, $0-72
+	MOVQ    text_base+0(FP), DI
+	MOVQ    text_len+8(FP), R8
+	SUBQ    $16, R8
+	MOVL    R8, R8
+	MOVQ    cells_base+24(FP), SI
+	MOVQ    word+48(FP), AX
+	MOVOU   (AX), X0
+	PCMPEQB X1, X1
+	MOVL    size+56(FP), CX
+	MOVQ    CX, R10
+	SHLQ    $32, R10
+	MOVL    $-1, R11
+	SHLL    CX, R11              // a bit for each byte past the word
+	XORQ    AX, AX
+	MOVQ    cells_len+32(FP), R9
+	ANDQ    $-4, R9
+	JZ      done
+
+four:
+	SAME(0)
+	SAME(8)
+	SAME(16)
+	SAME(24)
+	PMOVMSKB X1, BX
+	ORL      R11, BX
+	INCL     BX
+	JNZ      done
+	ADDQ     $4, AX
+	CMPQ     AX, R9
+	JB       four
+
+done:
+	MOVQ AX, done+64(FP)
+	RET
+
 // func concatWide(dst []byte, at uint32, joined []Cell, strips []Strip, a *affixes) (done int)
 TEXT ·concatWide(SB), NOSPLIT, $0-96
 	MOVQ   dst_base+0(FP), DI

@@ -17,3 +17,5 @@ func hashShort([]uint64, []byte, []Cell) int { return 0 }
 func read512(_ *Alphabet, _ []byte, _ []Cell, _, _ uint64, _, _ []int64) { panic("unreachable") }
 func ranks512([]byte, []Cell) (least, most int64, done int)              { panic("unreachable") }
 func hash512([]uint64, []byte, []Cell) int                               { panic("unreachable") }
+
+func countEqualShort([]byte, []Cell, *[Slack]byte, uint32) int { return 0 }

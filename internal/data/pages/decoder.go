@@ -233,8 +233,7 @@ func (d *decoder) column(n, depth int) {
 	case asNumeral:
 		heads := len(d.strips)
 		d.column(n, depth+1)
-		d.numeral(n, d.strips[max(heads, len(d.strips)-d.entries):])
-		d.column(n, depth+1)
+		d.numeral(n, max(heads, len(d.strips)-d.entries), depth)
 	default:
 		d.fail()
 	}
@@ -295,28 +294,53 @@ func interleave(positions, marks []int64, unmarked int64) []int64 {
 	return positions
 }
 
-// numeral spells digits. If the strip of heads has only short cells, they share it, which saves joining the two.
-func (d *decoder) numeral(n int, heads []cell) {
+// numeral spells digits, and reads their tails. The last strip of heads, if there is one, begins at the given place.
+// Short heads and a short constant tail share the digits' strip, which saves joining them.
+func (d *decoder) numeral(n, headsAt, depth int) {
 	which, digits := int(d.byte()), uint32(d.byte())
 	if which >= len(columns.Alphabets) || digits > maxDigits || d.failed {
 		d.fail()
 		return
 	}
+	words := make([][]int64, 0, maxDigits/columns.WordLen)
+	for left := digits; left > 0; left -= columns.FirstWord(left) {
+		words = append(words, d.integers(n))
+	}
+	tail, hasTail := d.shortConstant()
 	var room uint32 // for a head
+	heads := d.strips[headsAt:]
 	if len(heads) > 0 && columns.LensOf(heads[:n]).Most <= columns.Slack {
 		room = columns.Slack
 	}
-	at, stride := uint32(len(d.text)), room+digits
+	at, size := uint32(len(d.text)), digits+tail.Len
+	stride := room + size
 	text := columns.Extend(&d.text, n*int(stride)+2*columns.Slack)[room:]
-	for left := digits; left > 0; left -= columns.FirstWord(left) {
-		columns.Alphabets[which].Write(text[digits-left:], stride, columns.FirstWord(left), d.integers(n))
+	left := digits
+	for _, values := range words {
+		columns.Alphabets[which].Write(text[digits-left:], stride, columns.FirstWord(left), values)
+		left -= columns.FirstWord(left)
+	}
+	for k, b := range tail.In(d.text) {
+		columns.Repeat(text[int(digits)+k:n*int(stride)], b, uint(stride))
 	}
 	if room > 0 {
-		columns.PutHeads(d.text, heads[:n], at+room, stride, digits)
-		return
+		columns.PutHeads(d.text, heads[:n], at+room, stride, size)
+	} else {
+		strip := d.strip(n)
+		for i := range strip {
+			strip[i] = cell{At: at + uint32(i)*size, Len: size}
+		}
 	}
-	strip := d.strip(n)
-	for i := range strip {
-		strip[i] = cell{At: at + uint32(i)*digits, Len: digits}
+	if !hasTail {
+		d.column(n, depth+1)
 	}
+}
+
+// shortConstant reads the next column only if all its cells are the same few bytes, such as a terminator.
+func (d *decoder) shortConstant() (_ cell, ok bool) {
+	const longest = 2
+	if len(d.rest) < 2 || d.rest[0] != asConstant || d.rest[1] > longest {
+		return cell{}, false
+	}
+	return d.literal(int64(d.bytes(2)[1])), true
 }

@@ -41,23 +41,7 @@ func allEqual(raw []byte, cells []cell, given []int64) bool {
 		_, _, differing := lanes.Bounds(given)
 		return differing == 0
 	}
-	first := cells[0]
-	if first.Len > columns.Slack {
-		for _, c := range cells {
-			if !bytes.Equal(c.In(raw), first.In(raw)) {
-				return false
-			}
-		}
-		return true
-	}
-	want, mask := printOf(raw, first), shortMasks[first.Len]
-	for _, c := range cells {
-		b := columns.Window(raw, c.At)
-		if c.Len != first.Len || binary.LittleEndian.Uint64(b[:])&mask.a != want.a || binary.LittleEndian.Uint64(b[8:])&mask.b != want.b {
-			return false
-		}
-	}
-	return true
+	return columns.CountEqual(raw, cells, cells[0].In(raw)) == len(cells)
 }
 
 const (

@@ -45,12 +45,17 @@ func (e *encoder) pack(fields []columns.Column) {
 	}
 	for i := range fields {
 		c := &fields[i]
-		if e.raw = c.Text; c.Numbers != nil {
+		e.raw = c.Text
+		inAll := false
+		if c.Numbers != nil {
 			e.numeric(c)
+			inAll = c.InAll()
 		} else if c.Cells != nil {
-			e.nullable(c.Cells, c.Parts)
+			lens := columns.LensOf(c.Cells)
+			e.nullable(c.Cells, lens, c.Parts)
+			inAll = lens.Least > 0
 		}
-		e.endField(c.Field != columns.Rest && c.InAll())
+		e.endField(c.Field != columns.Rest && inAll)
 	}
 	e.raw = nil
 }
@@ -88,13 +93,11 @@ func (e *encoder) numeric(c *columns.Column) {
 		e.numbers(c.Numbers)
 		return
 	}
-	values := append(e.ints.take(len(c.Numbers))[:0], c.Numbers...)
-	var fractions int64
+	values, whole := e.ints.take(len(c.Numbers)), true
 	if c.Field == columns.Instant {
-		for i, v := range values {
-			integer, fraction := columns.SplitInstant(v)
-			values[i], fractions = integer, fractions|fraction
-		}
+		whole = columns.SplitInstants(values, c.Numbers)
+	} else {
+		copy(values, c.Numbers)
 	}
 	if c.Cells == nil {
 		e.numbers(values)
@@ -115,7 +118,7 @@ func (e *encoder) numeric(c *columns.Column) {
 			e.column(others, 1)
 		}
 	}
-	if fractions != 0 {
+	if !whole {
 		e.fractions(c)
 	}
 }
@@ -154,8 +157,8 @@ func (e *encoder) numbers(values []int64) {
 }
 
 // nullable writes a column of text. It sets NULLs apart, which would hide what the others have in common.
-func (e *encoder) nullable(cells []cell, parts columns.Parts) {
-	if lens := columns.LensOf(cells); lens.Least > 1 || lens.Most <= 1 {
+func (e *encoder) nullable(cells []cell, lens columns.Lens, parts columns.Parts) {
+	if lens.Least > 1 || lens.Most <= 1 {
 		e.described(cells, parts, 0)
 		return
 	}
@@ -225,7 +228,7 @@ func (e *encoder) described(cells []cell, parts columns.Parts, depth int) {
 func (e *encoder) numeral(cells []cell, known columns.Parts, n numeral, depth int) bool {
 	words := make([][]int64, 0, maxDigits/columns.WordLen)
 	var heads columns.Parts
-	if n == (numeral{known.Alphabet, known.Digits, 0}) {
+	if n == (numeral{known.Alphabet, known.Digits, known.Tail}) {
 		for _, values := range known.Lanes[1:] {
 			words = append(words, append(e.ints.take(len(cells))[:0], values[known.First:][:len(cells)]...))
 		}

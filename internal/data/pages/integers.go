@@ -75,6 +75,19 @@ func cheapest(values []int64, stride int, base int64, shift int) framing {
 	return best
 }
 
+// manyAreWidest is a quick way to what cheapest mostly finds: over a quarter of its sample need all the bits that any value does.
+func manyAreWidest(values []int64, stride int, least int64, bits int) bool {
+	if bits >= 63 {
+		return false
+	}
+	var count, n int64
+	for i, half := uint(0), least+1<<(bits-1)-1; i < uint(len(values)); i += uint(stride) {
+		count -= (half - values[i]) >> 63
+		n++
+	}
+	return count > n/4
+}
+
 // atLeast counts the values from limit up, and returns the bits of the others.
 //
 //go:noinline
@@ -98,7 +111,7 @@ func (e *encoder) frame(values []int64, flags byte, stride int) {
 	shift := bits.TrailingZeros64(uint64(differing)) & shiftMask
 	widest := bits.Len64(uint64((top - base) >> shift))
 	width := widest
-	if stride > 0 && differing != 0 {
+	if stride > 0 && differing != 0 && (base != least || !manyAreWidest(values, stride, base, shift+widest)) {
 		width = cheapest(values, stride, base, shift).width
 	}
 
@@ -154,8 +167,11 @@ func (d *decoder) frame(values []int64, flags byte) {
 	case width == 0 || len(packed) == 0:
 		clear(values)
 	default:
-		d.padded = append(append(d.padded[:0], packed...), make([]byte, bitpack.PaddingInt64)...)
-		bitpack.Unpack(values, d.padded, width)
+		if cap(packed)-len(packed) < bitpack.PaddingInt64 { // which it may read, but does not use
+			d.padded = slices.Grow(append(d.padded[:0], packed...), bitpack.PaddingInt64)
+			packed = d.padded
+		}
+		bitpack.Unpack(values, packed[:len(packed)+bitpack.PaddingInt64], width)
 	}
 	if flags&patched != 0 {
 		n := d.count(len(values))

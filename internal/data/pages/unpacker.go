@@ -102,14 +102,11 @@ func (u *Unpacker) column(d *decoder, c *columns.Column) {
 
 // setNumbers reports false for integers that are no whole Instants.
 func (u *Unpacker) setNumbers(c *columns.Column, values []int64) bool {
-	numbers := append(u.numbers.take(len(values))[:0], values...)
-	if c.Field == columns.Instant {
-		for i, v := range numbers {
-			var ok bool
-			if numbers[i], ok = columns.JoinInstant(v, 0); !ok {
-				return false
-			}
-		}
+	numbers := u.numbers.take(len(values))
+	if c.Field != columns.Instant {
+		copy(numbers, values)
+	} else if !columns.JoinWholeInstants(numbers, values) {
+		return false
 	}
 	c.Numbers = numbers
 	return true

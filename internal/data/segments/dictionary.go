@@ -70,6 +70,11 @@ func (d *dictionary) code(codes []int64, text []byte, cells []columns.Cell, mark
 	}
 	done := 0
 	if marks == nil && longest > 1 {
+		// A prefix, a separator or a terminator is mostly the lane's only word.
+		if d.filled == 1 && columns.CountEqual(text, cells, d.words[1].In(*d.text)) == len(cells) {
+			lanes.Fill(codes[:len(cells)], 1)
+			return 0
+		}
 		done, literals = d.codeEights(codes, text, cells)
 	}
 	for i := done; i < len(cells); i++ {

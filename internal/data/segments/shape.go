@@ -143,7 +143,7 @@ func spell(cells []columns.Cell, c *pileColumn, values []block, text []byte, at 
 	}
 }
 
-// parts describes the cells that spell makes of values, if each is a word and then digits.
+// parts describes the cells that spell makes of values, if each is a word, digits and perhaps a tail.
 func (c *pileColumn) parts(values []block) (parts columns.Parts) {
 	heads := min(len(c.shape), firstLane)
 	l := c.lanes[heads]
@@ -152,6 +152,10 @@ func (c *pileColumn) parts(values []block) (parts columns.Parts) {
 	}
 	parts.Lanes = append(parts.Lanes, values[heads][:])
 	for k, p := range c.shape {
+		if !p.Digits && k > 0 && k == len(c.shape)-1 {
+			parts.Tail = p.Len
+			break
+		}
 		if !p.Digits || k > 0 && (p.Len != columns.WordLen || int(p.Alphabet) != parts.Alphabet) {
 			return columns.Parts{}
 		}
@@ -162,6 +166,10 @@ func (c *pileColumn) parts(values []block) (parts columns.Parts) {
 
 //go:noinline
 func putWords(text []byte, at, stride uint32, words []columns.Cell, codes []int64) {
+	if _, _, differing := lanes.Bounds(codes); differing == 0 && words[codes[0]].Len == 1 { // a separator or a terminator
+		columns.Repeat(text[at:][:len(codes)*int(stride)-int(stride)+1], text[words[codes[0]].At], uint(stride))
+		return
+	}
 	for _, code := range codes {
 		word := words[code]
 		*columns.Window(text, at) = *columns.Window(text, word.At)

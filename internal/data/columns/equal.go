@@ -1,0 +1,15 @@
+package columns
+
+import "bytes"
+
+// CountEqual counts the first cells that have the bytes of word.
+func CountEqual(text []byte, cells []Cell, word []byte) (n int) {
+	if len(word) <= Slack && len(text) >= Slack {
+		var padded [Slack]byte
+		n = countEqualShort(text, cells, &padded, uint32(copy(padded[:], word)))
+	}
+	for n < len(cells) && bytes.Equal(cells[n].In(text), word) {
+		n++
+	}
+	return n
+}
