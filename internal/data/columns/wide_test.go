@@ -59,13 +59,13 @@ func compareNumerals(t *testing.T) {
 }
 
 func TestTheIntervalOfManyTextsIsThatOfEach(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(6000) { // the second half has no short text
 		r := rand.New(rand.NewPCG(seed, 0))
 		var made Scratch
 		made.Reset()
 		n, longest, odd := 1+r.IntN(40), []int{3, 12, 200}[r.IntN(3)], r.IntN(2) == 0
 		for range n {
-			text, size := made.Text, r.IntN(longest)
+			text, size := made.Text, r.IntN(longest)+int(seed/3000)*7
 			switch {
 			case odd && r.IntN(3) == 0:
 				text = append(text, nullTag)
