@@ -17,8 +17,8 @@ type order struct {
 	pause  func() error
 	// unpaused counts the items that have been sorted since the last pause.
 	unpaused int
-	// window gives items that are tied so far the next bits of their keys, and reports whether more follow.
-	window func(items []uint64, round uint) (more bool)
+	// window gives items that are tied so far the next bits of their keys. It returns the round of those that follow, or 0.
+	window func(items []uint64, round uint) (next uint)
 }
 
 // newOrder returns one that sorts up to most items at a time, whose positions are below end.
@@ -42,12 +42,7 @@ func positions(items []uint64, first int) {
 func (o *order) sort(items []uint64) { o.sortRound(items, 0) }
 
 func (o *order) sortRound(items []uint64, round uint) {
-	if o.window(items, round) {
-		round++
-	} else {
-		round = 0
-	}
-	o.radixSort(items, round)
+	o.radixSort(items, o.window(items, round))
 }
 
 const (

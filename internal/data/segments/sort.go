@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cockroachdb/crlib/crbytes"
+
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/lanes"
@@ -53,7 +55,7 @@ func visit(ctx context.Context, layout columns.Layout, parts []Part, ordered boo
 	chunks, most := p.chunks()
 	order := newOrder(most, p.end(), pause)
 	defer order.release()
-	order.window = func(items []uint64, round uint) bool { return p.keyWindow(items, order.low, round) }
+	order.window = func(items []uint64, round uint) uint { return p.keyWindow(items, order.low, round) }
 	out := output{pile: p, ordered: ordered, cells: make([][columns.BatchLen]columns.Cell, len(p.columns))}
 	for _, c := range p.columns {
 		out.parts = append(out.parts, c.parts(p.values[c.first:]))
@@ -120,14 +122,16 @@ func (p *pile) rank(l *pileLane, pause func() error) (ranks []int64) {
 	defer order.release()
 	defer allItems.Put(items)
 	step, mask := (64-order.low)/8, order.mask()
-	order.window = func(items []uint64, round uint) (more bool) {
+	order.window = func(items []uint64, round uint) (next uint) {
+		round += sharedLen(p.text, words, items, mask, round*step, step) / step
+		more := false
 		for i, item := range items {
 			word := words[item&mask]
 			word.Take(uint32(round * step))
 			window := binary.BigEndian.Uint64(p.text[word.At:]) &^ (^uint64(0) >> (8 * min(uint(word.Len), step)))
 			items[i], more = window|item&mask, more || uint(word.Len) > step
 		}
-		return more
+		return roundAfter(round, more)
 	}
 	positions(items, 0)
 	order.sort(items)
@@ -144,6 +148,24 @@ func (p *pile) rank(l *pileLane, pause func() error) (ranks []int64) {
 	l.dictionary.words, l.none = words[:copy(words, sorted)], ranks[none]
 	allCells.Put(sorted)
 	return ranks
+}
+
+// sharedLen measures what the items' words have in common after their first bytes, or is 0 if that is under least.
+// Each round of a sort fetches every word from memory, so a long prefix is best passed in one.
+func sharedLen(text []byte, words []columns.Cell, items []uint64, mask uint64, after, least uint) uint {
+	rest := func(item uint64) []byte {
+		word := words[item&mask]
+		word.Take(uint32(after))
+		return word.In(text)
+	}
+	shared := rest(items[0])
+	for _, item := range items[1:] {
+		shared = shared[:crbytes.CommonPrefix(shared, rest(item))]
+		if uint(len(shared)) < least {
+			return 0
+		}
+	}
+	return uint(len(shared))
 }
 
 // renumber changes one lane of every record. They must be in one bucket.
@@ -175,7 +197,7 @@ func (p *pile) renumber(x *field, codes []int64, pause func() error) {
 }
 
 // keyWindow gives each item the next bits of its record's key.
-func (p *pile) keyWindow(items []uint64, low, round uint) (more bool) {
+func (p *pile) keyWindow(items []uint64, low, round uint) (next uint) {
 	at := p.bits + round*(64-low)
 	stride, mask := uint64(p.stride), uint64(1)<<low-1
 	width := min(64-low, p.keyBits-at)
@@ -190,7 +212,14 @@ func (p *pile) keyWindow(items []uint64, low, round uint) (more bool) {
 			items[i] = (uint64(records[record])<<up|uint64(records[record+1])>>(64-up))&wanted | item&mask
 		}
 	}
-	return at+width < p.keyBits
+	return roundAfter(round, at+width < p.keyBits)
+}
+
+func roundAfter(round uint, more bool) uint {
+	if more {
+		return round + 1
+	}
+	return 0
 }
 
 // output makes batches of the records that were gathered.
