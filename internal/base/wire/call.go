@@ -105,7 +105,7 @@ func (c *call) Read(p []byte) (int, error) {
 		return 0, c.caller.Err()
 	}
 	if c.awaitData() {
-		return c.read(p)
+		return c.read(p), nil
 	}
 	if err := c.outcome(); err != nil {
 		return 0, err

@@ -45,6 +45,7 @@ func NewClient(config *tls.Config) *Client {
 	config = config.Clone()
 	config.NextProtos = offered
 	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all members have one name
+	config.DynamicRecordSizingDisabled = true
 	cores := runtime.GOMAXPROCS(0)
 	p := &pool{tls: config, windows: newWindows(), dials: make(chan struct{}, dialsAtOnce), lanesPerPeer: min(cores/coresPerLane, mostLanes)}
 	p.spareLanes.Store(int64(cores))

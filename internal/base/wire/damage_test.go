@@ -73,7 +73,7 @@ func TestAChangedByteNeverReachesAReader(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for trial := range 120 {
-		// The first trials hit each byte of a short stream, whose reply has arrived before it is read.
+		// The first trials hit each byte of a short stream.
 		size, at := 40, trial
 		if trial >= 80 {
 			size, at = len(rows), random.IntN(len(rows))

@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"io"
+)
 
 const (
 	maxFrame = 256 << 10
@@ -12,8 +15,10 @@ const (
 type kind byte
 
 const (
+	// kindHello is each end's first frame, and holds a hello.
+	kindHello kind = iota
 	// These three start a call. They hold the length of its name, the name and the request.
-	kindCall kind = iota
+	kindCall
 	kindUpload
 	kindDownload
 	// kindReply and kindFailure end a call, with its response or its fault.Error.
@@ -33,7 +38,6 @@ const (
 )
 
 // header begins a frame: kind (1), call (8), size of the payload (4).
-// It is a record of its own, so that a stream's payload can stay sealed until its reader has a place for it.
 type header struct {
 	kind kind
 	// call is odd if the end that dialled made it.
@@ -47,6 +51,17 @@ func (h header) appendTo(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, byte(h.kind)), h.call), uint32(h.size))
 }
 
-func parseHeader(b []byte) header {
-	return header{kind(b[0]), binary.BigEndian.Uint64(b[1:]), int(binary.BigEndian.Uint32(b[9:]))}
+func readHeader(r io.Reader, b *[headerSize]byte) (header, error) {
+	_, err := io.ReadFull(r, b[:])
+	return header{kind(b[0]), binary.BigEndian.Uint64(b[1:]), int(binary.BigEndian.Uint32(b[9:]))}, err
+}
+
+type hello struct {
+	// Addr is set by a dialler that takes calls on this connection. It is where others would dial it.
+	Addr string
+	// Replaces says that the dialler has given up on the connection that the two had.
+	Replaces bool
+	// Window is how much of each stream may be sent to this end before any credit.
+	Window   int
+	Identity Identity
 }

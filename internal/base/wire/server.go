@@ -50,6 +50,7 @@ func NewServer(config *tls.Config) *Server {
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.NextProtos = offered
 	config.SetSessionTicketKeys([][32]byte{ticketKey(config.Certificates[0])})
+	config.DynamicRecordSizingDisabled = true
 	s := &Server{tls: config, windows: newWindows(), roster: new(roster), serving: make(chan struct{}), held: map[any]func(){}}
 	s.ctx, s.close = context.WithCancel(context.Background())
 	return s

@@ -2,14 +2,19 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
@@ -17,6 +22,7 @@ import (
 )
 
 const (
+	handshakeLimit = 15 * time.Second
 	// A connection with calls on it is closed once mostMissed checks in a row have heard nothing, which frees the
 	// handlers of a caller that is gone. If its peer is heard on another meanwhile, this one alone is cut, and
 	// package liveness will not end its calls. Then mostStuck are enough.
@@ -26,13 +32,15 @@ const (
 )
 
 var (
-	errHungUp = errors.New("it closed the connection")
-	errClosed = errors.New("this member closed the connection")
+	errHungUp  = errors.New("it closed the connection")
+	errClosed  = errors.New("this member closed the connection")
+	errVersion = errors.New("it runs another version")
 )
 
 // session is one connection, and the calls on it in both directions.
 type session struct {
 	socket  *socket
+	tls     *tls.Conn
 	windows *windows
 	// server answers the other end's calls. It is nil if this end takes none.
 	server   *Server
@@ -48,9 +56,8 @@ type session struct {
 	reads   atomic.Int64
 	wroteAt atomic.Int64 // since born
 
-	// The socket's lock guards what sends. Only the reading goroutine uses what receives.
-	sending, receiving *keys
-	sent, received     scratch
+	writing sync.Mutex
+	scratch [256]byte
 
 	mu            sync.Mutex
 	streams       map[uint64]*stream
@@ -61,10 +68,57 @@ type session struct {
 	retired       bool
 }
 
-// scratch keeps a frame's small parts off the heap.
-type scratch struct {
-	seal   seal
-	header [headerSize + tagSize]byte
+var otherVersions sync.Map
+
+// noteVersion logs such a member once a minute. Most callers just take it for one that is down.
+func noteVersion(addr string, dialled bool) {
+	if !dialled { // a caller's port says nothing
+		addr, _, _ = net.SplitHostPort(addr)
+	}
+	pace, _ := otherVersions.LoadOrStore(addr, &rate.Sometimes{Interval: time.Minute})
+	pace.(*rate.Sometimes).Do(func() { slog.Warn("a member runs another version", "address", addr) })
+}
+
+// handshake sets up a connection, which it closes on failure. The session reads nothing more until run.
+func handshake(ctx context.Context, conn net.Conn, config *tls.Config, dialled bool, ours hello, windows *windows, roster *roster) (_ *session, err error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	defer func() {
+		if err == nil && !stop() || err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("no handshake: %w", ctx.Err())
+		}
+	}()
+	s := &session{windows: windows, dialled: dialled, born: time.Now(), streams: map[uint64]*stream{}}
+	if s.socket, err = newSocket(conn); err != nil {
+		return nil, err
+	}
+	if dialled {
+		s.tls, s.lastCall = tls.Client(s.socket, config), 1
+	} else {
+		s.tls = tls.Server(s.socket, config)
+	}
+	if err := s.tls.Handshake(); err != nil { //nolint:noctx // ctx closes the connection
+		return nil, err
+	}
+	if !slices.Contains(spoken, s.tls.ConnectionState().NegotiatedProtocol) {
+		noteVersion(conn.RemoteAddr().String(), dialled)
+		return nil, errVersion
+	}
+	s.socket.open = true
+	ours.Window, ours.Identity = windows.first(), roster.identity()
+	s.send(kindHello, 0, must(Marshal(ours)))
+	_, greeting, err := s.readFrame(new([headerSize]byte))
+	if err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.socket.onRead = s.noteHeard
+	if err := Unmarshal(greeting.bytes, &s.theirs); err != nil {
+		return nil, err
+	}
+	s.replaces = ours.Replaces || s.theirs.Replaces
+	return s, roster.admit(s)
 }
 
 func (s *session) noteHeard() {
@@ -74,7 +128,7 @@ func (s *session) noteHeard() {
 	}
 }
 
-// close says no goodbye, which would wait on a paused peer. The frames already show a cut.
+// close skips TLS's goodbye, which would wait on a paused peer. The frames already show a cut.
 func (s *session) close(cause error) {
 	s.cancel(cause)
 	_ = s.socket.Close()
@@ -87,16 +141,18 @@ func (s *session) close(cause error) {
 
 // queue encrypts a frame, to go with the next flush.
 func (s *session) queue(k kind, call uint64, payload []byte) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	s.wroteAt.Store(int64(time.Since(s.born)))
-	s.socket.enqueue(headerSize+len(payload)+2*tagSize, func(dst []byte) []byte {
-		s.sent.seal = s.sending.next(headerSize)
-		dst = s.sent.seal.close(dst, header{k, call, len(payload)}.appendTo(s.sent.header[:0]))
-		if len(payload) == 0 {
-			return dst
-		}
-		s.sent.seal = s.sending.next(len(payload))
-		return s.sent.seal.close(dst, payload)
-	})
+	head := header{k, call, len(payload)}.appendTo(s.scratch[:0])
+	// The socket takes every write, and a broken connection shows in the reader.
+	if len(head)+len(payload) <= len(s.scratch) {
+		_, _ = s.tls.Write(append(head, payload...))
+		return
+	}
+	s.socket.reserve(len(payload))
+	_, _ = s.tls.Write(head)
+	_, _ = s.tls.Write(payload)
 }
 
 // send never blocks. It is for small frames.
@@ -136,8 +192,9 @@ func (s *session) sendMessage(ctx context.Context, k kind, call uint64, message 
 
 // run reads frames until the connection ends. It never waits for a handler or a caller.
 func (s *session) run() {
+	var scratch [headerSize]byte
 	for {
-		h, payload, err := s.readFrame()
+		h, payload, err := s.readFrame(&scratch)
 		if err == nil {
 			err = s.receive(h, payload)
 		}
@@ -151,37 +208,24 @@ func (s *session) run() {
 	}
 }
 
-// readFrame leaves the payload sealed.
-func (s *session) readFrame() (h header, _ *buffer, _ error) {
-	record := s.received.header[:]
-	if _, err := io.ReadFull(s.socket, record); err != nil {
-		return h, nil, err
-	}
-	s.received.seal = s.receiving.next(headerSize)
-	plain, err := s.received.seal.open(record[:0], record)
+func (s *session) readFrame(scratch *[headerSize]byte) (header, *buffer, error) {
+	h, err := readHeader(s.tls, scratch)
 	if err != nil {
 		return h, nil, err
 	}
-	h = parseHeader(plain)
-	switch {
-	case h.size == 0:
-		return h, borrow(0), nil
-	case h.size > maxFrame:
+	if h.size > maxFrame {
 		return h, nil, fmt.Errorf("it sent a frame of %d bytes", h.size)
 	}
-	size := h.size + tagSize
-	b := borrow(size)
-	for len(b.bytes) < size {
-		n, err := s.socket.Read(b.bytes[len(b.bytes):size])
-		if err != nil {
+	b := borrow(h.size)
+	for len(b.bytes) < h.size {
+		n, err := s.tls.Read(b.bytes[len(b.bytes):h.size])
+		if b.bytes = b.bytes[:len(b.bytes)+n]; err != nil && len(b.bytes) < h.size {
 			return h, nil, err
 		}
-		b.bytes = b.bytes[:len(b.bytes)+n]
-		if h.size >= leastBurst && time.Since(s.born)-time.Duration(s.wroteAt.Load()) > acknowledgeEvery {
+		if h.size >= leastBurst && len(s.socket.unread) == 0 && time.Since(s.born)-time.Duration(s.wroteAt.Load()) > acknowledgeEvery {
 			s.send(kindPong, 0, nil)
 		}
 	}
-	b.seal = s.receiving.next(h.size)
 	return h, b, nil
 }
 
@@ -195,9 +239,6 @@ func (s *session) receive(h header, payload *buffer) error {
 		return nil
 	}
 	defer payload.release()
-	if err := payload.open(); err != nil {
-		return err
-	}
 	if st == nil && !ours && (h.kind == kindPart || h.kind == kindCall || h.kind == kindUpload || h.kind == kindDownload) {
 		st = newStream(context.Background())
 		s.add(st, h.call)

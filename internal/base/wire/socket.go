@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -16,20 +15,13 @@ import (
 // keepAlive keeps a firewall from forgetting an idle connection, and ends one whose other machine is gone.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: 10 * time.Second, Count: 3}
 
-const (
-	// readAhead is the most that one call reads for small frames.
-	readAhead = 32 << 10
-	// A read of leastDirect bytes goes straight to its place. It takes along only about the next header.
-	leastDirect = 8 << 10
-)
-
-// socket reads what has arrived in few calls. It queues what is to be sent, and never blocks a sender.
+// socket lies under crypto/tls, which would make a system call for each record of 16 KiB. It
+// reads whatever has arrived in one call. Once open, it queues what is written, and never blocks a writer.
 type socket struct {
 	net.Conn
 	raw syscall.RawConn // nil unless Conn is plain TCP
 
 	// Only the reading goroutine uses these.
-	direct   []byte // what the read under way has yet to fill, if it is a long one
 	arrived  *buffer
 	unread   []byte
 	readErr  error
@@ -43,6 +35,7 @@ type socket struct {
 	backlog atomic.Int64
 
 	mu       sync.Mutex
+	open     bool
 	queue    []*buffer
 	hasTurn  bool // the queue holds the frame of bulk
 	flushing bool
@@ -71,9 +64,13 @@ func (s *socket) Read(p []byte) (int, error) {
 		return n, err
 	}
 	if len(s.unread) == 0 {
-		if n, err := s.fill(p); n > 0 || err != nil {
-			return n, err
+		if err := s.raw.Read(s.readOnce); err != nil {
+			return 0, err
 		}
+		if s.readErr != nil {
+			return 0, s.readErr
+		}
+		s.onRead()
 	}
 	n := copy(p, s.unread)
 	if s.unread = s.unread[n:]; len(s.unread) == 0 {
@@ -83,58 +80,50 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// fill waits for bytes, and returns how many have gone straight to p. The others are unread.
-func (s *socket) fill(p []byte) (n int, err error) {
-	if len(p) < leastDirect {
-		p = nil
-	}
-	s.direct = p
-	err = s.raw.Read(s.readOnce)
-	n, s.direct = len(p)-len(s.direct), nil
-	if err = cmp.Or(err, s.readErr); err == nil {
-		s.onRead()
-	}
-	return n, err
-}
-
 // tryRead reports false if there is nothing to read yet.
 func (s *socket) tryRead(fd uintptr) bool {
-	ahead := readAhead
-	if len(s.direct) > 0 {
-		ahead = 0
-	}
-	b := borrow(ahead)
-	places := [][]byte{s.direct, b.bytes[:cap(b.bytes)]}
-	n, err := unix.Readv(int(fd), places)
+	b := borrow(maxFrame)
+	n, err := unix.Read(int(fd), b.bytes[:cap(b.bytes)])
 	for errors.Is(err, unix.EINTR) {
-		n, err = unix.Readv(int(fd), places)
+		n, err = unix.Read(int(fd), b.bytes[:cap(b.bytes)])
 	}
 	switch {
-	case n > len(s.direct):
-		s.direct, s.arrived, s.unread = nil, b, b.bytes[:n-len(s.direct)]
-		return true
 	case n > 0:
-		s.direct = s.direct[n:]
+		s.arrived, s.unread = b, b.bytes[:n]
+		return true
 	case err == nil:
 		s.readErr = io.EOF
 	case !errors.Is(err, unix.EAGAIN):
 		s.readErr = err
 	}
 	b.release()
-	return n > 0 || s.readErr != nil
+	return s.readErr != nil
 }
 
-// enqueue has write append up to size bytes to the queue. Calls of write take turns.
-func (s *socket) enqueue(size int, write func(dst []byte) []byte) {
+// reserve makes room for the records of a frame in one piece.
+func (s *socket) reserve(payload int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.tail(payload)
+}
+
+func (s *socket) tail(size int) *buffer {
 	if n := len(s.queue); n == 0 || cap(s.queue[n-1].bytes)-len(s.queue[n-1].bytes) < size {
 		s.queue = append(s.queue, borrow(size))
 	}
-	tail := s.queue[len(s.queue)-1]
-	before := len(tail.bytes)
-	tail.bytes = write(tail.bytes)
-	s.backlog.Add(int64(len(tail.bytes) - before))
+	return s.queue[len(s.queue)-1]
+}
+
+func (s *socket) Write(record []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.open {
+		return s.Conn.Write(record)
+	}
+	b := s.tail(len(record))
+	b.bytes = append(b.bytes, record...)
+	s.backlog.Add(int64(len(record)))
+	return len(record), nil
 }
 
 // congested reports whether more waits than one frame of bulk explains.

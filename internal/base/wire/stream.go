@@ -55,8 +55,6 @@ type stream struct {
 
 	// Only the stream's reader uses these. It has read offset bytes of arrived[0], and owes credit for unpaid.
 	offset, window, unpaid int
-	// forged outlasts any answer, which may have come before the frame was opened.
-	forged error
 }
 
 // answered is why a call ended if the handler returned.
@@ -116,40 +114,22 @@ func (st *stream) awaitData() bool {
 	}
 }
 
-// take moves the next bytes of the first frame to p, and reports whether they were its last.
-func (st *stream) take(p []byte, b *buffer) (n int, emptied bool, _ error) {
-	if b.isSealed() && len(b.bytes)-tagSize <= len(p) {
-		plain, err := b.seal.open(p[:0], b.bytes)
-		return len(plain), err == nil, err
-	}
-	if err := b.open(); err != nil {
-		return 0, false, err
-	}
-	n = copy(p, b.bytes[st.offset:])
-	st.offset += n
-	return n, st.offset == len(b.bytes), nil
-}
-
 // read takes what has arrived, and gives credit once half of the window is used.
-func (st *stream) read(p []byte) (n int, _ error) {
+func (st *stream) read(p []byte) (n int) {
 	st.mu.Lock()
-	for n < len(p) && len(st.arrived) > 0 && st.forged == nil {
+	for n < len(p) && len(st.arrived) > 0 {
 		b := st.arrived[0]
 		st.mu.Unlock()
-		taken, emptied, err := st.take(p[n:], b)
-		n, st.forged = n+taken, err
+		copied := copy(p[n:], b.bytes[st.offset:])
+		n += copied
 		st.mu.Lock()
-		if emptied {
+		if st.offset += copied; st.offset == len(b.bytes) {
 			st.arrived[0], st.arrived, st.offset = nil, st.arrived[1:], 0
 			b.release()
 		}
 	}
 	ended := st.ended
 	st.mu.Unlock()
-	if st.forged != nil {
-		st.session.close(st.forged)
-		return n, fault.New(fault.Unavailable, "%w: %v", ErrUnreachable, st.forged)
-	}
 	if st.unpaid += n; st.unpaid >= st.window/2 && !ended && st.ctx.Err() == nil {
 		left := st.window - st.unpaid
 		st.window, st.unpaid = max(st.session.windows.share(), left), 0
@@ -157,7 +137,7 @@ func (st *stream) read(p []byte) (n int, _ error) {
 			st.session.send(kindCredit, st.id, binary.BigEndian.AppendUint32(nil, uint32(st.window-left)))
 		}
 	}
-	return n, nil
+	return n
 }
 
 // takeCredit waits for some, and returns 0 once the call has ended.
@@ -191,7 +171,7 @@ func (u uploaded) Read(p []byte) (int, error) {
 	case !some:
 		return 0, io.EOF
 	}
-	return u.read(p)
+	return u.read(p), nil
 }
 
 // streamWriter sends a stream.
