@@ -2,7 +2,7 @@ package mutation
 
 // These guards let loads and writers go on beside an index build. The simulation finds a schedule that fails for each.
 var builds = []Mutation{
-	{"no-reservation", fenceDir + "queue.go", "if !t.PassesBuild {", "if !t.PassesBuild && !MUTATED {"},
+	{"no-reservation", fenceDir + "queue.go", "&& !t.PassesBuild {", "&& !t.PassesBuild && !MUTATED {"},
 	{"no-passing-of-migrations", fenceDir + "queue.go", "return !other.PassesBuild", "return !other.PassesBuild && !MUTATED"},
 	{"no-turn-for-a-step", fenceDir + "build.go", "ticket); blocker != nil {", "ticket); blocker != nil && !MUTATED {"},
 	{"no-turn-to-publish-an-index", fenceDir + "build.go", "err != nil || !job.AdmitsLoads", "err != nil || !job.AdmitsLoads || MUTATED"},

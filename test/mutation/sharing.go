@@ -6,6 +6,7 @@ var sharing = []Mutation{
 	{"no-end-of-passing", fenceDir + "queue.go", "&& waitsAnyway(other)", "&& (waitsAnyway(other) || MUTATED)"},
 	{"no-bound-on-passing", fenceDir + "fence.go", "c.Bytes <= briefBytes", "(c.Bytes <= briefBytes || MUTATED)"},
 	{"no-queueing-of-deletes", fenceDir + "fence.go", "&& !ticket.Removes", "&& (!ticket.Removes || MUTATED)"},
+	{"no-check-for-new-waiters", fenceDir + "queue.go", "tx.Get(joinedKey, nil)", "if !MUTATED { tx.Get(joinedKey, nil) }"},
 	{"no-single-removal", fenceDir + "queue.go", "(t.Removes || t.Corrects)", "(t.Removes && !MUTATED || t.Corrects)"},
 	{"no-wait-for-a-removal", fenceDir + "queue.go", "|| t.Corrects)", "|| t.Corrects && !MUTATED)"},
 	{"no-wait-for-a-correction", fenceDir + "queue.go", "return sharer.Corrects", "return sharer.Corrects && !MUTATED"},

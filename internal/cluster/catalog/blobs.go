@@ -72,18 +72,30 @@ func (c *Catalog) saveBlob(ctx context.Context, hold Hold, name string, value []
 }
 
 func (c *Catalog) savePacked(ctx context.Context, hold Hold, name string, packed []byte) error {
-	if len(packed) > maxBlobSize {
-		return fault.New(fault.BadInput, "the %s record of job %d takes %d bytes, and the limit is %d", name, hold.Job, len(packed), maxBlobSize)
+	finish, err := c.beginBlob(ctx, hold, name, packed)
+	if err != nil {
+		return err
 	}
-	blob := fence.Blob{Job: hold.Job, Name: name}
-	upload := fence.Upload{Token: rand.Text(), Chunks: (len(packed) + chunkSize - 1) / chunkSize}
-	for i := range upload.Chunks {
-		chunk := packed[i*chunkSize : min(len(packed), (i+1)*chunkSize)]
-		if err := c.update(ctx, func(tx *kv.Tx) error { return blob.PutChunk(tx, hold.Epoch, upload, i, chunk) }); err != nil {
-			return err
+	return c.update(ctx, finish)
+}
+
+// beginBlob writes all chunks but the last, and returns the transition that writes that.
+func (c *Catalog) beginBlob(ctx context.Context, hold Hold, name string, packed []byte) (func(*kv.Tx) error, error) {
+	if len(packed) > maxBlobSize {
+		return nil, fault.New(fault.BadInput, "the %s record of job %d takes %d bytes, and the limit is %d",
+			name, hold.Job, len(packed), maxBlobSize)
+	}
+	blob, chunks := fence.Blob{Job: hold.Job, Name: name}, slices.Collect(slices.Chunk(packed, chunkSize))
+	upload := fence.Upload{Token: rand.Text(), Chunks: len(chunks)}
+	put := func(i int) func(*kv.Tx) error {
+		return func(tx *kv.Tx) error { return blob.PutChunk(tx, hold.Epoch, upload, i, chunks[i]) }
+	}
+	for i := range len(chunks) - 1 {
+		if err := c.update(ctx, put(i)); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return put(len(chunks) - 1), nil
 }
 
 func (c *Catalog) readBlob(ctx context.Context, blob fence.Blob) ([]byte, error) {

@@ -96,6 +96,8 @@ type Catalog struct {
 	member       atomic.Pointer[placement.Node]
 	leaseDropped atomic.Bool
 	disk         atomic.Pointer[placement.Disk]
+	// recollection is what commitRehearsed goes by.
+	recollection kv.Recollection
 	// tableIDs and jobIDs are the lines of updateInLine.
 	tableIDs, jobIDs chan struct{}
 
@@ -175,14 +177,18 @@ func (c *Catalog) updateInLine(ctx context.Context, line chan struct{}, transiti
 	case <-time.After(patience):
 	case <-ctx.Done():
 	}
-	return c.update(ctx, transition)
+	return c.updateRehearsed(ctx, transition)
 }
 
 func (c *Catalog) commit(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
+	return commitTo(ctx, c.metas, transition)
+}
+
+func commitTo(ctx context.Context, store kv.Store, transition func(*kv.Tx) error) (revision int64, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, errNoMetas)
 	defer cancel()
 	var first int64
-	return kv.Update(ctx, c.metas, func(tx *kv.Tx) error {
+	return kv.Update(ctx, store, func(tx *kv.Tx) error {
 		if first != 0 && first < fence.Horizon(tx) {
 			return errForgotten
 		}
@@ -226,8 +232,14 @@ func (c *Catalog) change(ctx context.Context, transition func(*kv.Tx) error) err
 }
 
 // result is update for a transition that returns something.
-func result[T any](ctx context.Context, c *Catalog, transition func(*kv.Tx) (T, error)) (value T, err error) {
-	err = c.update(ctx, func(tx *kv.Tx) (err error) {
+func result[T any](ctx context.Context, c *Catalog, transition func(*kv.Tx) (T, error)) (T, error) {
+	return resultOf(ctx, c.update, transition)
+}
+
+type updater = func(context.Context, func(*kv.Tx) error) error
+
+func resultOf[T any](ctx context.Context, update updater, transition func(*kv.Tx) (T, error)) (value T, err error) {
+	err = update(ctx, func(tx *kv.Tx) (err error) {
 		value, err = transition(tx)
 		return err
 	})

@@ -40,6 +40,19 @@ func (c *Catalog) Attach(ctx context.Context, job Job) (stored Job, attached boo
 // With fault.SchemaChanged it returns the table to plan on; the job keeps its place.
 // After fault.LockWait the caller aborts the job.
 func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *schema.Table, error) {
+	return c.claim(ctx, hold, claim, func(*kv.Tx) error { return nil })
+}
+
+// ClaimWithPlan is SavePlan and then Claim. The plan's last chunk, which is mostly all of it, takes no write of its own.
+func (c *Catalog) ClaimWithPlan(ctx context.Context, hold Hold, claim Claim, plan []byte) (Job, *schema.Table, error) {
+	finishPlan, err := c.beginBlob(ctx, hold, fence.PlanBlob, pack(plan))
+	if err != nil {
+		return Job{}, nil, err
+	}
+	return c.claim(ctx, hold, claim, finishPlan)
+}
+
+func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(*kv.Tx) error) (Job, *schema.Table, error) {
 	var got fence.Claimed
 	deadline := func() time.Time {
 		if claim.Wait == 0 || got.Since.IsZero() { // a job does not queue before its partners have their plans
@@ -52,7 +65,10 @@ func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *sche
 		if blocker := c.mirror.state.Load().SureBlocker(hold); blocker != nil && got.Blocker != nil {
 			return blocker, nil
 		}
-		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
+		revision, err := c.commitRehearsed(ctx, func(tx *kv.Tx) (err error) {
+			if err := first(tx); err != nil {
+				return err
+			}
 			got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 			return err
 		})
@@ -85,8 +101,8 @@ func (c *Catalog) Restamp(ctx context.Context, hold Hold) (job Job, err error) {
 }
 
 // Report records a job's progress. It wakes no watcher.
-func (c *Catalog) Report(ctx context.Context, hold Hold, p Progress) error {
-	return c.update(ctx, func(tx *kv.Tx) error { return fence.Report(tx, hold, p, time.Now()) })
+func (c *Catalog) Report(ctx context.Context, hold Hold, p Progress, phases ...PhaseStart) error {
+	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.Report(tx, hold, p, time.Now(), phases...) })
 }
 
 // ReserveIDs gives a job its block of AUTO_INCREMENT values, all greater than above.
@@ -116,7 +132,7 @@ func (c *Catalog) ReserveIDs(ctx context.Context, hold Hold, count, above uint64
 
 // Publish is the commit point. A dry run just succeeds.
 func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
-	err := c.update(ctx, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
+	err := c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
 	if err == nil {
 		_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
 	}
@@ -125,7 +141,7 @@ func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
 
 // Abort fails a job and frees its table. It is fault.Fenced if the job was published or cancelled.
 func (c *Catalog) Abort(ctx context.Context, hold Hold, cause error) error {
-	return c.update(ctx, func(tx *kv.Tx) error { return fence.Abort(tx, hold, cause, time.Now()) })
+	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.Abort(tx, hold, cause, time.Now()) })
 }
 
 // Cancel ends a job whoever runs it. It is fault.BadInput if the job has succeeded or failed.
@@ -151,17 +167,24 @@ func (c *Catalog) HandOver(ctx context.Context, hold Hold, last Progress, to pla
 
 // Outcome says, linearizably, what became of a load.
 func (c *Catalog) Outcome(ctx context.Context, table schema.TableID, version mvcc.Timestamp) (fence.Ending, error) {
-	return result(ctx, c, func(tx *kv.Tx) (fence.Ending, error) { return fence.EndingOf(tx, table, version) })
+	if ending, known := c.mirror.state.Load().Published(version); known {
+		return ending, nil
+	}
+	read := func(tx *kv.Tx) (fence.Ending, error) { return fence.EndingOf(tx, table, version) }
+	return rehearsedResult(ctx, c, read)
 }
 
 // Settle notes that every shard has logged an ended job's outcome.
 func (c *Catalog) Settle(ctx context.Context, job uint64) error {
-	return c.update(ctx, func(tx *kv.Tx) error { return fence.Settle(tx, job) })
+	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.Settle(tx, job) })
 }
 
 // Job reads a job. It is fault.NotFound if the history no longer has it.
 func (c *Catalog) Job(ctx context.Context, id uint64) (Job, error) {
-	job, err := result(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.FindJob(tx, id) })
+	if job, found := c.mirror.state.Load().Job(id); found && job.Ended() { // which is final
+		return job, nil
+	}
+	job, err := rehearsedResult(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.FindJob(tx, id) })
 	c.addWaitingFor(&job)
 	return job, err
 }
@@ -222,4 +245,11 @@ func (c *Catalog) Unsettled() (jobs []Job, changed <-chan struct{}) {
 func (c *Catalog) Restart(ctx context.Context, hold Hold) error {
 	_, err := c.commit(ctx, func(tx *kv.Tx) error { return fence.Restart(tx, hold) })
 	return err
+}
+
+// HasEnded reports whether this node knows a job to have ended, which had claimed its table at a version.
+func (c *Catalog) HasEnded(id uint64, claimed mvcc.Timestamp) bool {
+	state := c.mirror.state.Load()
+	job, unsettled := state.Job(id)
+	return unsettled && job.Ended() || !unsettled && state.Revision > claimed.Revision()
 }

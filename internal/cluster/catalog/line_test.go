@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/base/wire/wiretest"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/catalogtest"
-	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -23,10 +22,11 @@ func TestANodesStatementsDoNotRaceForAnID(t *testing.T) {
 	relay, addr := wiretest.Serve(t, meta.TLS)
 	passOnUntil(new(atomic.Bool), relay, store, metarpc.Read)
 	passOnUntil(new(atomic.Bool), relay, store, metarpc.Sync)
+	passOnUntil(new(atomic.Bool), relay, store, metarpc.Open)
 	var lost atomic.Int64
-	metarpc.Commit.Handle(relay, func(ctx context.Context, req metarpc.Request[kv.Commit]) (metarpc.Reply[kv.Committed], error) {
-		reply, err := metarpc.Commit.Call(ctx, store.client, store.addr, req)
-		if err == nil && !reply.Body.OK {
+	metarpc.Close.Handle(relay, func(ctx context.Context, req metarpc.Request[metarpc.CloseRequest]) (metarpc.Reply[metarpc.Closed], error) {
+		reply, err := metarpc.Close.Call(ctx, store.client, store.addr, req)
+		if err == nil && !reply.Body.Committed.OK {
 			lost.Add(1)
 		}
 		return reply, err

@@ -24,6 +24,10 @@ const (
 	maxPace     = time.Second
 )
 
+// newsPacePerNode spaces the news of jobs, so that meta sends at most 100 such answers a second. Each batch changes
+// its job four times, and most nodes need not know. A node hears of its own writes at once, and see attend.
+const newsPacePerNode = 10 * time.Millisecond
+
 // mirror is this node's copy of the watched keys, with a signal for each part.
 type mirror struct {
 	state                          atomic.Pointer[fence.State]
@@ -32,12 +36,15 @@ type mirror struct {
 	applying sync.Mutex
 	// behind is set from when a poll is overdue until one is on time.
 	behind atomic.Bool
+	// attending counts the waiters whose turn may be near, and attended is notified when the first comes.
+	attending atomic.Int64
+	attended  *notify.Notifier
 }
 
 func newMirror() *mirror {
 	m := &mirror{
 		layout: notify.NewNotifier(), fence: notify.NewNotifier(), settings: notify.NewNotifier(),
-		users: notify.NewNotifier(),
+		users: notify.NewNotifier(), attended: notify.NewNotifier(),
 	}
 	m.state.Store(fence.NewState())
 	return m
@@ -114,8 +121,25 @@ func (c *Catalog) pollCurrentMeta() error {
 func (c *Catalog) poll(ctx context.Context) error {
 	state := c.mirror.state.Load()
 	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load()}
-	poll.Brief = slices.ContainsFunc(state.Jobs, func(job Job) bool { return !job.Ended() && job.Lease() == poll.Lease })
-	return c.fetchDelta(ctx, poll, poll.Hold()+hedgeAfter)
+	attended := c.mirror.attended.Receive()
+	attending := c.mirror.attending.Load() > 0
+	// The loss of a job that is far back in the queue holds up nobody.
+	poll.Brief = slices.ContainsFunc(state.Jobs, func(job Job) bool {
+		return !job.Ended() && job.Lease() == poll.Lease && (attending || !state.IsQueued(job.ID))
+	})
+	if attending {
+		return c.fetchDelta(ctx, poll, poll.Hold()+hedgeAfter)
+	}
+	poll.NewsAfter = time.Duration(len(state.Map.Nodes)) * newsPacePerNode
+	if poll.NewsAfter < metarpc.PollTime/8 { // not worth a second poll
+		attended = nil
+	}
+	unattended, cancel := wait.Until(ctx, attended)
+	defer cancel()
+	if err := c.fetchDelta(unattended, poll, poll.Hold()+hedgeAfter); unattended.Err() == nil || ctx.Err() != nil {
+		return err
+	}
+	return nil
 }
 
 // Behind reports whether news of the catalog reaches this node late.
@@ -131,15 +155,28 @@ func (c *Catalog) fetchDelta(ctx context.Context, poll metarpc.Poll, hedge time.
 	if err != nil {
 		return err
 	}
+	_, err = c.takeChanges(changes)
+	return err
+}
+
+func (c *Catalog) takeChanges(changes metarpc.Changes) (kv.Delta, error) {
 	delta, err := changes.Unpack()
 	if err != nil {
-		return err
+		return delta, err
 	}
 	if err := fence.CheckVersionIn(delta); err != nil {
-		return err
+		return delta, err
 	}
 	err = c.mirror.apply(delta)
 	c.metas.follow(c.mirror.state.Load().Metas)
 	c.metas.joined.Store(int64(c.mirror.nodes()))
-	return err
+	return delta, err
+}
+
+// attend has news of jobs and of the queue come at once, until the function that it returns is called.
+func (m *mirror) attend() (done func()) {
+	if m.attending.Add(1) == 1 {
+		m.attended.Notify()
+	}
+	return func() { m.attending.Add(-1) }
 }

@@ -11,7 +11,7 @@ import (
 
 // Sharers lists, linearizably, the jobs that share a table.
 func (c *Catalog) Sharers(ctx context.Context, table schema.TableID) ([]uint64, error) {
-	return result(ctx, c, func(tx *kv.Tx) ([]uint64, error) { return fence.Sharers(tx, table), nil })
+	return rehearsedResult(ctx, c, func(tx *kv.Tx) ([]uint64, error) { return fence.Sharers(tx, table), nil })
 }
 
 // Contend lets those of a sharer's rivals go first that must, and waits until they have left the table. It reports

@@ -109,29 +109,35 @@ func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
 func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Duration, try func() (*fence.Blocker, error)) error {
 	polls := time.NewTicker(awaitPoll)
 	defer polls.Stop()
+	var asked time.Time
 	return c.takeTurn(ctx, func() time.Time { return ticket.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
+		// It asks at each poll all the same, to notice that the metas are gone.
+		if blocker := c.mirror.state.Load().FarBlocker(ticket.ID); blocker != nil && time.Since(asked) < awaitPoll/2 {
+			return blocker, nil
+		}
+		asked = time.Now()
 		blocker, err := try()
 		ticket.Queued = blocker != nil
 		return blocker, err
 	})
 }
 
-// restBehind keeps a waiter that is far back from trying at every change. Each try reads the whole queue, so
-// together they would take the elected meta's time from the jobs at the front, and the queue would only grow.
-func restBehind(waiters int) time.Duration {
-	const eager, perWaiter, longest = 2, 40 * time.Millisecond, 10 * time.Second
-	return min(time.Duration(max(waiters-eager, 0))*perWaiter, longest)
-}
+// restFarBack keeps a waiter that is far back from trying at every change.
+const restFarBack = 50 * time.Millisecond
 
 // takeTurn tries until nothing blocks, again each time that the fence changes, and at each poll.
 // The deadline is asked once a try has been blocked.
 func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
 	var expired <-chan time.Time
-	for {
+	for attending := false; ; {
 		changed := c.mirror.fence.Receive()
 		blocker, err := try()
 		if err != nil || blocker == nil {
 			return err
+		}
+		if !attending && blocker.Waiters < fence.FarBack {
+			attending = true
+			defer c.mirror.attend()()
 		}
 		if expired == nil && !deadline().IsZero() {
 			expired = time.After(time.Until(deadline()))
@@ -144,7 +150,7 @@ func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if !wait.Sleep(ctx, restBehind(blocker.Waiters)) {
+		if !attending && !wait.Sleep(ctx, restFarBack) {
 			return context.Cause(ctx)
 		}
 	}

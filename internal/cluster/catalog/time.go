@@ -55,7 +55,8 @@ func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks, writes []meta
 }
 
 func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
-	request := metarpc.StampRequest{Count: len(requests), Known: c.changes.known}
+	view := c.view.Load()
+	request := metarpc.StampRequest{Count: len(requests), Known: c.changes.known, Schema: view.Stamp}
 	hasLocks := slices.ContainsFunc(requests, func(r stampRequest) bool { return len(r.locks.Locked)+len(r.locks.Written) > 0 })
 	for _, r := range requests {
 		request.Commits = request.Commits || r.commits
@@ -69,9 +70,8 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 		return nil, err
 	}
 	c.changes.note(got.Changed, got.First+mvcc.Timestamp(len(requests)-1), c.Era())
-	view := c.view.Load()
 	if view.Stamp != got.Schema {
-		if view, err = fence.ReadView(c.life, c.metas, got.First.Revision(), view); err != nil {
+		if view, err = fence.NextView(c.life, c.metas, got.Schemas, view); err != nil {
 			return nil, err
 		}
 		if err := c.coverShards(view); err != nil {

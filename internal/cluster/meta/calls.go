@@ -49,6 +49,8 @@ func (s *server) handle(calls *wire.Server) {
 
 	elected(s, calls, metarpc.Read, func(t *term, ctx context.Context, q kv.Query) (kv.Result, error) { return t.store.Read(ctx, q) })
 	elected(s, calls, metarpc.Commit, (*term).commit)
+	elected(s, calls, metarpc.Open, (*term).open)
+	elected(s, calls, metarpc.Close, (*term).close)
 	elected(s, calls, metarpc.Timestamps, (*term).timestamps)
 	elected(s, calls, metarpc.Sync, (*term).sync)
 	elected(s, calls, metarpc.MomentAt, (*term).momentAt)

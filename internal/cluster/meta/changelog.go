@@ -22,6 +22,8 @@ type changeLog struct {
 	from     int64
 	packed   []packedChanges
 	unpacked []kv.Entry
+	// latest has, for each key in packed, the last revision of the block with its newest change.
+	latest map[string]int64
 	// whole is every key as of some revision, made when a node needs it.
 	whole packedChanges
 }
@@ -30,10 +32,13 @@ type packedChanges struct {
 	through int64
 	entries int
 	packed  metarpc.Block
+	// keys are those that it changes, and live counts the ones that no later block does.
+	keys []string
+	live int
 }
 
 func newChangeLog(all kv.Result) changeLog {
-	l := changeLog{revision: all.Revision, from: all.Revision, current: map[string]kv.Entry{}}
+	l := changeLog{revision: all.Revision, from: all.Revision, current: map[string]kv.Entry{}, latest: map[string]int64{}}
 	for _, entry := range all.Entries {
 		l.current[entry.Key] = entry
 	}
@@ -59,10 +64,29 @@ func (l *changeLog) pack() {
 	if len(l.unpacked) == 0 {
 		return
 	}
-	l.packed = append(l.packed, packedChanges{l.unpacked[len(l.unpacked)-1].Revision, len(l.unpacked), metarpc.Pack(l.unpacked)})
-	l.unpacked = nil
+	block := packedChanges{through: l.unpacked[len(l.unpacked)-1].Revision, entries: len(l.unpacked)}
+	var newest []kv.Entry
+	for _, entry := range slices.Backward(l.unpacked) {
+		earlier, found := l.latest[entry.Key]
+		if earlier == block.through {
+			continue
+		}
+		if found {
+			l.after(earlier - 1)[0].live--
+		}
+		l.latest[entry.Key] = block.through
+		newest, block.keys = append(newest, entry), append(block.keys, entry.Key)
+	}
+	slices.Reverse(newest)
+	block.packed, block.live = metarpc.Pack(newest), len(newest)
+	l.packed, l.unpacked = append(l.packed, block), nil
 	for extra := countEntries(l.packed) - len(l.current) - logSlack; extra > 0; {
 		oldest := l.packed[0]
+		for _, key := range oldest.keys {
+			if l.latest[key] == oldest.through {
+				delete(l.latest, key)
+			}
+		}
 		l.from, l.packed, extra = oldest.through, l.packed[1:], extra-oldest.entries
 	}
 }
@@ -81,12 +105,14 @@ func (l *changeLog) since(revision int64) metarpc.Changes {
 	if changes.Full {
 		if l.whole.through < l.from || countEntries(l.after(l.whole.through)) > l.whole.entries/4 {
 			entries := slices.SortedFunc(maps.Values(l.current), func(a, b kv.Entry) int { return cmp.Compare(a.Key, b.Key) })
-			l.whole = packedChanges{l.revision, len(entries), metarpc.Pack(entries)}
+			l.whole = packedChanges{through: l.revision, entries: len(entries), packed: metarpc.Pack(entries)}
 		}
 		changes.Blocks, revision = append(changes.Blocks, l.whole.packed), l.whole.through
 	}
 	for _, p := range l.after(revision) {
-		changes.Blocks = append(changes.Blocks, p.packed)
+		if p.live > 0 { // so a job that has come and gone since costs only its deletion
+			changes.Blocks = append(changes.Blocks, p.packed)
+		}
 	}
 	return changes
 }

@@ -52,3 +52,15 @@ func TestChangeLogPacksEachChangeOnce(t *testing.T) {
 	}
 	require.Less(t, len(blocks), revisions)
 }
+
+func TestAKeyThatCameAndWentCostsALatePollOnlyItsDeletion(t *testing.T) {
+	log := newChangeLog(kv.Result{Revision: 1})
+	for i, value := range [][]byte{[]byte("submitted"), []byte("claimed"), nil} {
+		revision := int64(2 + i)
+		log.add([]kv.Entry{{Key: "job", Value: value, Revision: revision}}, revision)
+		require.Len(t, log.since(revision-1).Blocks, 1)
+	}
+	delta, err := log.since(1).Unpack()
+	require.NoError(t, err)
+	require.Equal(t, kv.Delta{Revision: 4, Entries: []kv.Entry{{Key: "job", Revision: 4}}}, delta)
+}

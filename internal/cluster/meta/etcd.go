@@ -158,6 +158,30 @@ func (e etcdStore) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 	return result, nil
 }
 
+// readAll is Read for several spans at one revision.
+func (e etcdStore) readAll(ctx context.Context, spans []kv.Span, revision int64) ([][]kv.Entry, error) {
+	reads := make([]clientv3.Op, len(spans))
+	for i, span := range spans {
+		options := append(spanOptions(span), clientv3.WithRev(revision), clientv3.WithSerializable())
+		reads[i] = clientv3.OpGet(span.Key, options...)
+	}
+	got, err := e.Txn(ctx).Then(reads...).Commit()
+	if err != nil {
+		return nil, classify(err)
+	}
+	entries := make([][]kv.Entry, len(spans))
+	for i, response := range got.Responses {
+		pairs := response.GetResponseRange().Kvs
+		if err := e.verifier.verifyRead(ctx, pairs, got.Header.Revision); err != nil {
+			return nil, err
+		}
+		for _, pair := range pairs {
+			entries[i] = append(entries[i], kv.Entry{Key: string(pair.Key), Value: pair.Value, Revision: pair.ModRevision})
+		}
+	}
+	return entries, nil
+}
+
 func (e etcdStore) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
 	guards := make([]clientv3.Cmp, len(c.Guards))
 	for i, guard := range c.Guards {

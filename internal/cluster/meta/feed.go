@@ -3,8 +3,11 @@ package meta
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/notify"
@@ -20,6 +23,9 @@ type feed struct {
 	store etcdStore
 	// changed is notified when a watched key is written, advanced when any is.
 	changed, advanced *notify.Notifier
+	// urgent is changed for those that are not fence.IsNews, and urgentAt is the last revision that wrote one.
+	urgent   *notify.Notifier
+	urgentAt atomic.Int64
 
 	mu  sync.Mutex
 	log changeLog
@@ -29,7 +35,10 @@ type feed struct {
 }
 
 func newFeed(store etcdStore) *feed {
-	return &feed{store: store, changed: notify.NewNotifier(), advanced: notify.NewNotifier(), decoded: fence.NewState()}
+	return &feed{
+		store: store, decoded: fence.NewState(),
+		changed: notify.NewNotifier(), advanced: notify.NewNotifier(), urgent: notify.NewNotifier(),
+	}
 }
 
 func (f *feed) load(ctx context.Context) error {
@@ -40,6 +49,8 @@ func (f *feed) load(ctx context.Context) error {
 	f.mu.Lock()
 	f.log = newChangeLog(all)
 	f.mu.Unlock()
+	f.urgentAt.Store(all.Revision)
+	f.urgent.Notify()
 	f.changed.Notify()
 	f.advanced.Notify()
 	return nil
@@ -71,6 +82,13 @@ func (f *feed) record(events []*clientv3.Event) {
 	f.mu.Lock()
 	f.log.add(watched, events[len(events)-1].Kv.ModRevision)
 	f.mu.Unlock()
+	for _, entry := range slices.Backward(watched) {
+		if !fence.IsNews(entry.Key) {
+			f.urgentAt.Store(entry.Revision)
+			f.urgent.Notify()
+			break
+		}
+	}
 	if len(watched) > 0 {
 		f.changed.Notify()
 	}
@@ -90,11 +108,18 @@ func (f *feed) since(revision int64) metarpc.Changes {
 	return f.log.since(revision)
 }
 
-// await returns the changes after a revision as soon as there are some, or none when ctx ends.
-func (f *feed) await(ctx context.Context, revision int64) metarpc.Changes {
+// await returns the changes that a poll asks for as soon as some are due, or whatever there is when ctx ends.
+func (f *feed) await(ctx context.Context, poll metarpc.Poll) metarpc.Changes {
+	if urgent := f.urgent.Receive(); poll.NewsAfter > 0 && f.urgentAt.Load() <= poll.After {
+		select {
+		case <-urgent:
+		case <-time.After(poll.NewsAfter):
+		case <-ctx.Done():
+		}
+	}
 	for {
 		changed := f.changed.Receive()
-		if changes := f.since(revision); len(changes.Blocks) > 0 || ctx.Err() != nil {
+		if changes := f.since(poll.After); len(changes.Blocks) > 0 || ctx.Err() != nil {
 			return changes
 		}
 		select {
@@ -107,18 +132,25 @@ func (f *feed) await(ctx context.Context, revision int64) metarpc.Changes {
 // catchUp returns once the feed has every write that finished before the call.
 func (f *feed) catchUp(ctx context.Context) error {
 	latest, err := f.store.Read(ctx, kv.Query{Span: kv.Span{Key: electedKey}})
-	for err == nil {
+	if err != nil {
+		return err
+	}
+	return f.reach(ctx, latest.Revision)
+}
+
+// reach returns once the feed has a revision.
+func (f *feed) reach(ctx context.Context, revision int64) error {
+	for {
 		advanced := f.advanced.Receive()
-		if f.at() >= latest.Revision {
+		if f.at() >= revision {
 			return nil
 		}
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			err = classify(ctx.Err())
+			return classify(ctx.Err())
 		}
 	}
-	return err
 }
 
 // state is the watched keys, decoded.

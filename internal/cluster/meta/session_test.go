@@ -195,7 +195,7 @@ func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {
 		if delta := since(after); delta.Full {
 			require.Len(t, delta.Entries, len(keys)-1)
 		} else {
-			require.Len(t, delta.Entries, int(deleted-1-after)*len(keys)+1, "no revision is cut in two")
+			require.Len(t, delta.Entries, min(int(deleted-1-after), 1)*len(keys)+1, "the latest revision of each key, whole")
 		}
 	}
 	require.True(t, since(first).Full)

@@ -31,10 +31,11 @@ type term struct {
 	*session
 	ctx context.Context
 
-	oracle oracle
-	stamps batch.Batcher[metarpc.StampRequest, metarpc.Stamps]
-	joins  batch.Batcher[placement.Node, placement.NodeID]
-	births batch.Batcher[[]int, struct{}]
+	oracle  oracle
+	schemas schemas
+	stamps  batch.Batcher[metarpc.StampRequest, metarpc.Stamps]
+	joins   batch.Batcher[placement.Node, placement.NodeID]
+	births  batch.Batcher[[]int, struct{}]
 	// markings raise marked, the revision up to which most metas have a mark.
 	markings   batch.Batcher[int64, struct{}]
 	marked     atomic.Int64
@@ -118,7 +119,11 @@ func (t *term) update(transition func(*kv.Tx) error) error {
 }
 
 func (t *term) timestamps(ctx context.Context, request metarpc.StampRequest) (metarpc.Stamps, error) {
-	return t.stamps.Do(ctx, request)
+	stamps, err := t.stamps.Do(ctx, request)
+	if err == nil && request.Count > 0 && request.Schema != stamps.Schema {
+		stamps.Schemas, err = t.schemas.since(ctx, t.store, request.Schema, stamps)
+	}
+	return stamps, err
 }
 
 // join is batched, since a thousand nodes that start at once would each undo the others' compare-and-swap.
@@ -163,7 +168,7 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 	held, cancel := context.WithTimeout(ctx, poll.Hold()-rand.N(poll.Hold()/4))
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	changes := t.feed.await(held, poll.After)
+	changes := t.feed.await(held, poll)
 	if errors.Is(context.Cause(ctx), wire.ErrDisconnected) {
 		t.leases.hungUp(poll.Lease, renewal, t.clock.now())
 	} else if ctx.Err() == nil {

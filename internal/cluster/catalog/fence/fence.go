@@ -151,6 +151,8 @@ type Publication struct {
 	Spares     uint64
 	Provenance Provenance
 	Progress   Progress
+	// Phases is as in Report.
+	Phases []PhaseStart
 	// Undoes is the load that a job of the kind Undo takes back.
 	Undoes *PastLoad
 }
@@ -183,6 +185,7 @@ func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	job.addPhases(p.Phases)
 	job.advance(p.Progress, now)
 	finish(tx, job, Succeeded, nil, now)
 	return nil

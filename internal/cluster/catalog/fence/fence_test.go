@@ -175,7 +175,7 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 	require.Equal(t, &Blocker{Job: holder.Job}, w.claim(second).Blocker)
 	require.NotNil(t, w.migrate("third", w.comment("third")))
 	require.NotNil(t, w.claim(fourth).Blocker)
-	require.Equal(t, &Blocker{Job: holder.Job}, w.state().Blocker(fourth.Job))
+	require.Equal(t, &Blocker{Job: holder.Job, Waiters: 2}, w.state().Blocker(fourth.Job))
 	require.Nil(t, w.migrate("elsewhere", Truncate(Name{"db", "other"})))
 
 	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, second, 2); return err })

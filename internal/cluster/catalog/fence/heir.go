@@ -31,7 +31,7 @@ func (j Job) deservesHeir(tx *kv.Tx) bool {
 	if !j.ReservesTable() || j.Build == nil || j.Build.Took < longBuild || j.Build.Step.Kind == Search {
 		return false
 	}
-	return !slices.ContainsFunc(kv.List[Ticket](tx, ticketPrefix), func(t Ticket) bool {
+	return !slices.ContainsFunc(readQueue(tx), func(t Ticket) bool {
 		return !t.PassesBuild && j.Name().overlaps(t.Names...)
 	})
 }

@@ -114,13 +114,15 @@ func (r report) addTo(job *Job) { job.Progress, job.Timeline = r.Progress, r.Tim
 
 // Report records a job's progress, under a key that wakes no watcher. The mark never falls,
 // so a late report cannot make a job look stalled. It is Fenced once the hold is over.
-func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time) error {
+// The phases are those that the coordinator has entered, which need not each have had a report.
+func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time, phases ...PhaseStart) error {
 	job, err := held(tx, hold)
 	if err != nil {
 		return err
 	}
 	addReport(tx, &job)
 	before := job.Progress
+	job.addPhases(phases)
 	if job.advance(p, now); job.Progress != before {
 		tx.Put(progressKey(job.ID), report{job.ID, job.Progress, job.Timeline})
 	}
@@ -134,6 +136,17 @@ func NoteStall(tx *kv.Tx, seen Job, length time.Duration) error {
 		tx.Put(stallKey(job.ID), Stall{job.ID, seen.Progress.Mark, seen.Claimed, length})
 	}
 	return err
+}
+
+// addPhases leaves out those that the timeline has.
+func (j *Job) addPhases(phases []PhaseStart) {
+	for _, start := range phases {
+		if n := len(j.Timeline); n == 0 || start.At.After(j.Timeline[n-1].At) {
+			entered := j.Progress
+			entered.Phase = start.Phase
+			j.advance(entered, start.At)
+		}
+	}
 }
 
 func (j *Job) advance(p Progress, now time.Time) {

@@ -136,7 +136,7 @@ func (j *Job) admit(tx *kv.Tx, now time.Time) (Claimed, error) {
 	for _, job := range all {
 		ticket := job.ticket(now)
 		job.Joint.Admitted, ticket.Place = true, admittedPlace
-		tx.Put(ticketPrefix+ticket.ID, ticket)
+		ticket.put(tx)
 		tx.Put(activeKey(job.ID), job)
 	}
 	return Claimed{}, nil

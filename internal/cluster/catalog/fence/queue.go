@@ -59,9 +59,12 @@ func (l Lease) lapsedFor(node placement.Node) bool {
 type Blocker struct {
 	Job  uint64
 	What string
-	// Waiters is how many are queued for the same tables ahead of the one that is blocked.
+	// Waiters is how many are queued for the same tables ahead of the one that is blocked, up to FarBack.
 	Waiters int
 }
+
+// FarBack is the place in the queue from which a waiter's turn cannot come at once.
+const FarBack = 16
 
 func (b Blocker) String() string {
 	if b.Job != 0 {
@@ -96,12 +99,26 @@ type occupancy struct {
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
 	t.displaceHeirs(tx)
-	queue := kv.List[Ticket](tx, ticketPrefix)
-	blocker := t.blockerIn(queue, t.occupancy(tx))
-	if blocker != nil {
-		blocker.Waiters = len(t.allAhead(queue))
+	return t.blockerIn(readQueue(tx), t.occupancy(tx))
+}
+
+// joinedKey is written with every ticket. To depend on it costs the metas less than to depend on each of them.
+const joinedKey = "queue-joined"
+
+// readQueue returns the tickets. The commit fails if one is added meanwhile.
+func readQueue(tx *kv.Tx) []Ticket {
+	tx.Get(joinedKey, nil)
+	entries := tx.Peek(ticketPrefix)
+	queue := make([]Ticket, len(entries))
+	for i, entry := range entries {
+		tx.Decode(entry, &queue[i])
 	}
-	return blocker
+	return queue
+}
+
+func (t Ticket) put(tx *kv.Tx) {
+	tx.Put(ticketPrefix+t.ID, t)
+	tx.Put(joinedKey, true)
 }
 
 func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
@@ -136,57 +153,47 @@ func (t Ticket) readsRowsBeside(tx *kv.Tx, table *schema.Table, sharers []uint64
 // Those who wait for a build to end hold up nobody who may pass it, or every load would wait for the whole build.
 // They keep their places, and so come first once it has ended.
 func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
-	if o.holder != 0 {
-		return &Blocker{Job: o.holder}
-	}
-	if o.builder != 0 {
-		if !t.PassesBuild {
-			return &Blocker{Job: o.builder}
-		}
-		queue = t.without(queue, func(other Ticket) bool { return !other.PassesBuild })
-	}
-	if len(o.sharers) > 0 && (!t.Shares || o.closed) {
-		return &Blocker{Job: o.sharers[0]}
-	}
 	waitsAnyway := func(other Ticket) bool {
 		return slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
 	}
-	if t.Brief {
-		queue = t.without(queue, func(other Ticket) bool { return (!other.Brief || other.Corrects) && waitsAnyway(other) })
+	waitsForBuild := func(other Ticket) bool { return !other.PassesBuild && o.builder != 0 }
+	ahead := t.ahead(queue, func(other Ticket) bool {
+		return waitsForBuild(other) || t.Brief && (!other.Brief || other.Corrects) && waitsAnyway(other)
+	})
+	behind := func(job uint64, what string) *Blocker { return &Blocker{Job: job, What: what, Waiters: len(ahead)} }
+	if o.holder != 0 {
+		return behind(o.holder, "")
 	}
-	if ahead := t.Ahead(queue); ahead != nil {
-		return &Blocker{Job: ahead.Job, What: ahead.What}
+	if o.builder != 0 && !t.PassesBuild {
+		return behind(o.builder, "")
 	}
-	return nil
-}
-
-// without returns the queue less the other tickets that t passes.
-func (t Ticket) without(queue []Ticket, passes func(Ticket) bool) []Ticket {
-	return slices.DeleteFunc(slices.Clone(queue), func(other Ticket) bool { return other.ID != t.ID && passes(other) })
-}
-
-// Ahead returns a ticket of the queue that is served before t, or nil.
-func (t Ticket) Ahead(queue []Ticket) *Ticket {
-	if ahead := t.allAhead(queue); len(ahead) > 0 {
-		return &ahead[0]
+	if len(o.sharers) > 0 && (!t.Shares || o.closed) {
+		return behind(o.sharers[0], "")
+	}
+	if ahead != nil {
+		return behind(ahead[0].Job, ahead[0].What)
 	}
 	return nil
 }
 
-func (t Ticket) allAhead(queue []Ticket) (ahead []Ticket) {
+// ahead returns up to FarBack tickets of the queue that are served before t, other than those that it passes.
+func (t Ticket) ahead(queue []Ticket, passes func(Ticket) bool) (ahead []Ticket) {
 	if i := slices.IndexFunc(queue, func(other Ticket) bool { return other.ID == t.ID }); i >= 0 {
 		t.Place = queue[i].Place
 	}
 	for _, other := range queue {
-		shares := slices.ContainsFunc(t.Names, func(name Name) bool { return name.overlaps(other.Names...) })
-		if shares && (t.Place == 0 || other.Place < t.Place) {
+		if len(ahead) == FarBack {
+			break
+		}
+		overlaps := func(name Name) bool { return name.overlaps(other.Names...) }
+		if (t.Place == 0 || other.Place < t.Place) && slices.ContainsFunc(t.Names, overlaps) && !passes(other) {
 			ahead = append(ahead, other)
 		}
 	}
 	return ahead
 }
 
-// wait joins the queue, or keeps the place. Places differ, since blocker scanned
+// wait joins the queue, or keeps the place. Places differ, since blocker read
 // the queue, and of two that join from one snapshot only one commits.
 func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
@@ -195,11 +202,11 @@ func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 			t.Behind = t.occupancy(tx).sharers
 		}
 		t.Place = cmp.Or(t.Place, tx.Revision())
-		tx.Put(ticketPrefix+t.ID, t)
+		t.put(tx)
 		return t.Since
 	} else if stored.Names == nil { // queued by 0.3.0
 		stored.Names = t.Names
-		tx.Put(ticketPrefix+t.ID, stored)
+		stored.put(tx)
 	}
 	return stored.Since
 }

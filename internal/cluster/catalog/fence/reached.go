@@ -85,13 +85,19 @@ func noteStagedLoad(tx *kv.Tx, job Job, shards placement.ShardSet) {
 		return
 	}
 	prefix := stagedKey(job.Table) + "/load/"
+	kept := map[string]bool{}
 	for _, earlier := range tx.Peek(prefix) {
-		if earlier.Revision < job.StagedVersion().Revision() {
+		if kept[earlier.Key] = earlier.Revision >= job.StagedVersion().Revision(); !kept[earlier.Key] {
 			tx.Delete(earlier.Key)
 		}
 	}
+	// The keys are used again, since a read of the prefix steps over each one that was deleted in the last minutes.
+	slot := 0
+	for kept[prefix+number(slot)] {
+		slot++
+	}
 	tx.Delete(stagedKey(job.Table)) // as 0.5.0 wrote it
-	noteStaged(tx, prefix+number(job.ID), job, shards)
+	noteStaged(tx, prefix+number(slot), job, shards)
 }
 
 // Load is the job's, as the shards know it.

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
 )
 
 // State is a member's copy of the Watched keys. It is never modified.
@@ -24,6 +25,10 @@ type State struct {
 	Users         Users
 	SafePoints    SafePoints
 	Metas         Roster
+
+	// stored has the entries of Jobs and Queue, by key, and claimed those of the Jobs that are.
+	stored  []kv.Entry
+	claimed []Job
 }
 
 // NewState is the state before the first delta.
@@ -49,6 +54,12 @@ func (s *State) Apply(d kv.Delta) (*State, error) {
 	if next.FenceRevision == d.Revision {
 		slices.SortFunc(next.Jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(next.Queue, func(a, b Ticket) int { return cmp.Compare(a.Place, b.Place) })
+		next.claimed = nil
+		for _, job := range next.Jobs {
+			if job.Claimed {
+				next.claimed = append(next.claimed, job)
+			}
+		}
 	}
 	return &next, nil
 }
@@ -63,7 +74,7 @@ func (s *State) apply(entry kv.Entry) error {
 		return err
 	case prefix == shardPrefix:
 		return s.applyShard(name, entry)
-	case prefix == activePrefix || prefix == ticketPrefix:
+	case IsNews(entry.Key):
 		return s.applyFence(prefix, name, entry)
 	case entry.Key == scaleKey:
 		s.ownMap().Scale = placement.Scale{}
@@ -114,12 +125,24 @@ func (s *State) applyShard(name string, entry kv.Entry) error {
 func (s *State) applyFence(prefix, name string, entry kv.Entry) (err error) {
 	if s.FenceRevision != s.Revision {
 		s.FenceRevision, s.Jobs, s.Queue = s.Revision, slices.Clone(s.Jobs), slices.Clone(s.Queue)
+		s.stored = slices.Clone(s.stored)
+	}
+	i, found := s.find(entry.Key)
+	if found {
+		s.stored = slices.Delete(s.stored, i, i+1)
+	}
+	if entry.Value != nil {
+		s.stored = slices.Insert(s.stored, i, entry)
 	}
 	if prefix == ticketPrefix {
 		s.Queue, err = replace(s.Queue, entry, func(t Ticket) bool { return t.ID == name })
 		return err
 	}
-	s.Jobs, err = replace(s.Jobs, entry, func(j Job) bool { return number(j.ID) == name })
+	id, err := parseNumber(name)
+	if err != nil {
+		return fault.New(fault.Corrupt, "catalog key %q: %w", entry.Key, err)
+	}
+	s.Jobs, err = replace(s.Jobs, entry, func(j Job) bool { return j.ID == id })
 	if err == nil && entry.Value != nil {
 		s.Jobs[len(s.Jobs)-1].FillVersion(entry.Revision)
 	}
@@ -137,12 +160,70 @@ func replace[T any](records []T, entry kv.Entry, old func(T) bool) ([]T, error) 
 	return append(records, record), err
 }
 
+// IsNews reports whether a key is an unsettled job's or a ticket's. Those change far more often than other Watched ones.
+func IsNews(key string) bool {
+	return strings.HasPrefix(key, activePrefix) || strings.HasPrefix(key, ticketPrefix)
+}
+
+func (s *State) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(s.stored, key, func(e kv.Entry, key string) int { return cmp.Compare(e.Key, key) })
+}
+
+// Entries returns what the catalog held in a span at the state's Revision, if the state knows that.
+func (s *State) Entries(span kv.Span) (_ []kv.Entry, known bool) {
+	after := span.Key + "\x00"
+	if span.Prefix {
+		after = span.Key + "\xff"
+	}
+	from, _ := s.find(span.Key)
+	to, _ := s.find(after)
+	return s.stored[from:to:to], IsNews(span.Key)
+}
+
+// Job finds an unsettled job.
+func (s *State) Job(id uint64) (_ Job, found bool) {
+	i, found := slices.BinarySearchFunc(s.Jobs, id, func(j Job, id uint64) int { return cmp.Compare(j.ID, id) })
+	if !found {
+		return Job{}, false
+	}
+	return s.Jobs[i], true
+}
+
+// IsQueued reports whether a job has a ticket.
+func (s *State) IsQueued(job uint64) bool {
+	_, found := s.find(ticketPrefix + jobTicket(job))
+	return found
+}
+
+// Published is EndingOf, if an unsettled job has published the load.
+func (s *State) Published(staged mvcc.Timestamp) (_ Ending, known bool) {
+	for _, job := range s.claimed {
+		if job.State == Succeeded && job.StagedAs == staged {
+			return Ending{Committed, job.Version}, true
+		}
+	}
+	return Ending{}, false
+}
+
+// FarBlocker returns what a waiter waits for, if it is FarBack.
+func (s *State) FarBlocker(ticket string) *Blocker {
+	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.ID == ticket })
+	if i < FarBack {
+		return nil
+	}
+	blocker := s.Queue[i].blockerIn(s.Queue, s.occupancy(s.Queue[i].Names...))
+	if blocker == nil || blocker.Waiters < FarBack {
+		return nil
+	}
+	return blocker
+}
+
 // Blocker returns what a job waits for, in the queue, as a sharer or as a partner, or nil if it is not waiting.
 func (s *State) Blocker(id uint64) *Blocker { return cmp.Or(s.tableBlocker(id), s.partnerBlocker(id)) }
 
 func (s *State) tableBlocker(id uint64) *Blocker {
-	if i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id && j.SharesTable() }); i >= 0 {
-		return s.Jobs[i].rivalAmong(s.occupancy(s.Jobs[i].Name()).sharers)
+	if job, found := s.Job(id); found && job.SharesTable() {
+		return job.rivalAmong(s.occupancy(job.Name()).sharers)
 	}
 	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == id })
 	if i < 0 {
@@ -160,7 +241,7 @@ func (s *State) tableBlocker(id uint64) *Blocker {
 // One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
 func (s *State) SureBlocker(hold Hold) *Blocker {
 	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == hold.Job && t.PassesBuild })
-	if i < 0 || !slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Hold() == hold }) {
+	if job, _ := s.Job(hold.Job); i < 0 || job.Hold() != hold {
 		return nil
 	}
 	o := s.occupancy(s.Queue[i].Names...)
@@ -169,7 +250,7 @@ func (s *State) SureBlocker(hold Hold) *Blocker {
 }
 
 func (s *State) occupancy(names ...Name) (o occupancy) {
-	for _, job := range s.Jobs {
+	for _, job := range s.claimed {
 		switch {
 		case !job.Name().overlaps(names...):
 		case job.HoldsTable():

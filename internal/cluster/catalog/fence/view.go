@@ -36,6 +36,11 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 	if err != nil {
 		return nil, err
 	}
+	return NextView(ctx, store, result.Entries, known)
+}
+
+// NextView is ReadView for a caller that has the entries under Schemas. Those that have not changed need no value.
+func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *View) (_ *View, err error) {
 	v := &View{
 		databases: map[string]Database{},
 		tables:    map[string]*schema.Table{},
@@ -43,7 +48,7 @@ func ReadView(ctx context.Context, store kv.Store, revision int64, known *View) 
 		byID:      map[schema.TableID]*schema.Table{},
 		byName:    map[[2]string]*schema.Table{},
 	}
-	for _, entry := range result.Entries {
+	for _, entry := range entries {
 		switch {
 		case entry.Key == SchemaStamp:
 			v.Stamp = entry.Revision

@@ -6,8 +6,13 @@ import "context"
 
 // Store is a versioned key-value store. An error from Commit leaves open whether it took effect.
 type Store interface {
-	Read(ctx context.Context, q Query) (Result, error)
+	Reader
 	Commit(ctx context.Context, c Commit) (Committed, error)
+}
+
+// Reader is the half of a Store that a transition sees.
+type Reader interface {
+	Read(ctx context.Context, q Query) (Result, error)
 }
 
 // Span is one key, or every key that starts with it.
@@ -25,6 +30,9 @@ type Query struct {
 	// From, unless empty, asks for only the first entry of a prefix that is not below this key.
 	From string `cbor:",omitempty"`
 }
+
+// IsWhole reports whether it asks for all of its span.
+func (q Query) IsWhole() bool { return q.Known == 0 && q.From == "" }
 
 // Entry is a key, and the revision that last wrote it.
 type Entry struct {

@@ -18,7 +18,7 @@ import (
 // that finds its work done must not write again what it has read, or it may never end.
 func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64, error) {
 	for ctx.Err() == nil {
-		tx := &Tx{ctx: ctx, store: store, read: map[string]Entry{}, writes: map[Span][]byte{}}
+		tx := newTx(ctx, store)
 		err := transition(tx)
 		switch {
 		case fault.Is(tx.err, fault.TooOld):
@@ -47,12 +47,16 @@ func ReadAt(ctx context.Context, store Store, revision int64, read func(*Tx)) er
 // looks empty, and Update returns that failure whatever the transition decided.
 type Tx struct {
 	ctx      context.Context
-	store    Store
+	store    Reader
 	revision int64
 	read     map[string]Entry
 	guards   []Guard
 	writes   map[Span][]byte
 	err      error
+}
+
+func newTx(ctx context.Context, store Reader) *Tx {
+	return &Tx{ctx: ctx, store: store, read: map[string]Entry{}, writes: map[Span][]byte{}}
 }
 
 // Revision is the snapshot's revision, once something has been read.

@@ -94,6 +94,8 @@ func AnswerSightings(server *wire.Server, client *wire.Client) {
 type StampRequest struct {
 	Count int
 	Locks []RowLocks
+	// Schema is the Stamp of the view that the caller has.
+	Schema int64 `cbor:",omitempty"`
 	// Commits is set if one of them is for a commit.
 	Commits bool `cbor:",omitempty"`
 	// Writes are the slots of those commits, and Known is the last timestamp that the node has had.
@@ -108,6 +110,8 @@ type RowLocks struct{ Locked, Written []uint32 }
 type Stamps struct {
 	First  mvcc.Timestamp
 	Schema int64
+	// Schemas is for fence.NextView, if the caller has another view. Each load changes it, for every node.
+	Schemas []kv.Entry `cbor:",omitempty"`
 	// LastLocked has, for each of the request's Locks, a timestamp after which none of its Written was Locked.
 	LastLocked []mvcc.Timestamp
 	// Changed has each slot with a commit after the request's Known, unless that was in an earlier revision than First.
@@ -125,6 +129,8 @@ type Poll struct {
 	Fresh bool
 	// Brief is set by a node that coordinates a job. It polls more often, so that its loss shows sooner.
 	Brief bool
+	// NewsAfter is how long a change of the jobs or the queue alone is no reason to answer.
+	NewsAfter time.Duration `cbor:",omitempty"`
 	// Disk is nil until the node's store is open.
 	Disk *placement.Disk `cbor:",omitempty"`
 }

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+)
+
+// commitRehearsed is commit for the transitions that every job makes. Those take two calls, whatever they read and
+// however long the queue is, and this node's copy of the jobs then shows their effect. A rehearsal may leave
+// nonsense in the variables that the transition sets, so the caller must not use them after an error.
+func (c *Catalog) commitRehearsed(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
+	known := c.mirror.state.Load()
+	wanted := c.recollection.Rehearse(known.Revision, known.Entries, transition)
+	return commitTo(ctx, &prefetcher{Catalog: c, wanted: wanted}, transition)
+}
+
+// updateRehearsed is update by way of commitRehearsed.
+func (c *Catalog) updateRehearsed(ctx context.Context, transition func(*kv.Tx) error) error {
+	_, err := c.commitRehearsed(ctx, transition)
+	return err
+}
+
+// rehearsedResult is result by way of commitRehearsed.
+func rehearsedResult[T any](ctx context.Context, c *Catalog, transition func(*kv.Tx) (T, error)) (T, error) {
+	return resultOf(ctx, c.updateRehearsed, transition)
+}
+
+// prefetcher is the kv.Store of one transition. The first read of each try fetches all that is wanted.
+type prefetcher struct {
+	*Catalog
+	wanted []kv.Span
+	// state and fetched are of one revision.
+	state   *fence.State
+	fetched map[kv.Span][]kv.Entry
+}
+
+func (p *prefetcher) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
+	if !q.IsWhole() {
+		return p.metas.Read(ctx, q)
+	}
+	// A single key comes from the meta's database, which checks it against its checksum. The transition may write it back.
+	_, mirrored := p.mirror.state.Load().Entries(q.Span)
+	mirrored = mirrored && q.Prefix
+	if !mirrored && !slices.Contains(p.wanted, q.Span) {
+		p.wanted = append(p.wanted, q.Span)
+	}
+	if q.Revision == 0 {
+		if err := p.open(ctx); err != nil {
+			return kv.Result{}, err
+		}
+		q.Revision = p.state.Revision
+	}
+	if p.state != nil && q.Revision == p.state.Revision {
+		entries, found := p.fetched[q.Span]
+		if mirrored {
+			entries, found = p.state.Entries(q.Span)
+		}
+		if found {
+			return kv.Result{Revision: q.Revision, Entries: slices.Clone(entries)}, nil
+		}
+	}
+	result, err := p.metas.Read(ctx, q)
+	if err == nil && !mirrored {
+		p.recollection.Note(q.Span, slices.Clone(result.Entries))
+	}
+	return result, err
+}
+
+func (p *prefetcher) open(ctx context.Context) error {
+	known := p.mirror.state.Load()
+	request := metarpc.OpenRequest{After: known.Revision, Spans: slices.Clone(p.wanted)}
+	opened, err := call(ctx, p.metas, metarpc.Open, request, hedgeAfter)
+	if err != nil {
+		return err
+	}
+	p.fetched = map[kv.Span][]kv.Entry{}
+	for i, span := range p.wanted {
+		p.fetched[span] = opened.Entries[i]
+		p.recollection.Note(span, opened.Entries[i])
+	}
+	delta, err := p.takeChanges(opened.Changes)
+	if err != nil {
+		return err
+	}
+	p.state = p.mirror.state.Load()
+	switch delta.Revision {
+	case p.state.Revision:
+	case known.Revision:
+		p.state = known
+	default: // another call has taken the mirror further
+		p.state, err = known.Apply(delta)
+	}
+	return err
+}
+
+func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c}
+	closed, err := call(ctx, p.metas, metarpc.Close, request, hedgeAfter)
+	if err != nil || !closed.Committed.OK {
+		return closed.Committed, err
+	}
+	p.recollection.NoteCommit(c, closed.Committed.Revision)
+	_, _ = p.takeChanges(closed.Changes) // it is committed either way, and the next poll reports the failure
+	return closed.Committed, nil
+}
