@@ -87,6 +87,10 @@ func Fork(ctx context.Context) context.Context {
 	return ctx
 }
 
+// Exempt returns the context for work that never waits, since it is no more than a large statement's, or since
+// statements would only get slower meanwhile.
+func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, turnKey{}, nil) }
+
 type progressKey struct{}
 
 // WithProgress returns a context whose every Pause calls moved, from any goroutine.

@@ -20,6 +20,24 @@ func (s *Service) buildsAtOnce(cores int) int { return max(s.workers(cores)-1, 1
 type shardWork struct {
 	shard    int
 	prepared bool
+	// others are built in the same call, if the load is inline.
+	others []int
+}
+
+func (w shardWork) shards() []int { return append([]int{w.shard}, w.others...) }
+
+// byOwner joins the work of the shards that have one owner.
+func (l *load) byOwner(todo []shardWork) (joined []shardWork) {
+	positions := map[placement.NodeID]int{}
+	for _, work := range todo {
+		owner := l.participants.owners[work.shard]
+		if i, found := positions[owner]; found {
+			joined[i].others = append(joined[i].others, work.shard)
+		} else {
+			positions[owner], joined = len(joined), append(joined, work)
+		}
+	}
+	return joined
 }
 
 // build is steps 4 and 5, for the shards that are not yet staged. It returns
@@ -33,7 +51,7 @@ func (l *load) build(ctx context.Context) error {
 	var todo []shardWork
 	for shard, staged := range l.staged {
 		if l.staged[shard] = staged || !mayFill(shard) && !l.keepsDraft(shard); !l.staged[shard] {
-			todo = append(todo, shardWork{shard, l.rechecking})
+			todo = append(todo, shardWork{shard: shard, prepared: l.rechecking})
 		}
 	}
 	manifest, err := wire.Marshal(sources)
@@ -43,19 +61,17 @@ func (l *load) build(ctx context.Context) error {
 	isTiedToKeepers := l.plan.Drafted != nil && len(l.keepers) > 0 // to run those tasks again would take as much from them
 	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds, shunsSlow: len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers}
 	l.rounds++
+	if orders.request().IsInline() && !l.rechecking {
+		todo = l.byOwner(todo)
+	}
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go l.showBuild(ctx, layout, l.totals.Bytes)
-	err = schedule.Work[shardWork, worker.Built]{
+	err = schedule.Work[shardWork, []worker.Built]{
 		Fleet: l.fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce,
 		Items: todo, Place: l.placeShards, Run: orders.run, Failed: l.pullFailed(layout),
-		Done: func(work shardWork, built worker.Built) ([]shardWork, error) {
-			if built.Unchecked {
-				return []shardWork{{work.shard, true}}, nil
-			}
-			return nil, l.accept(work.shard, built)
-		},
+		Done: l.acceptAll,
 	}.Do(ctx)
 	// Whatever else went wrong, a duplicate is final.
 	if l.duplicates.total > 0 && !l.plan.Options.DryRun && ctx.Err() == nil && (err != nil || !slices.Contains(l.staged, false)) {
@@ -91,33 +107,67 @@ type buildOrders struct {
 	briefed   sync.Map // the nodes that are known to have it
 }
 
-func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, release func()) (worker.Built, error) {
+// request is what the round's builds have in common.
+func (o *buildOrders) request() worker.BuildRequest {
+	return worker.BuildRequest{
+		Order: o.order, Round: o.round, Bytes: o.totals.Bytes, Longest: o.totals.Longest,
+		Snapshot: o.snapshot, ShunsSlow: o.shunsSlow,
+	}
+}
+
+// run returns the outcome of each of the work's shards.
+func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, release func()) ([]worker.Built, error) {
 	stage := worker.StageRequest{Order: o.order, Shard: work.shard}
 	if work.prepared {
-		return worker.CheckKeys.Call(ctx, o.Client, node.Addr, stage)
+		return only(worker.CheckKeys.Call(ctx, o.Client, node.Addr, stage))
 	}
-	req := worker.BuildRequest{
-		Order: o.order, Shard: work.shard, Owned: o.participants.owned[node.ID], Round: o.round,
-		Owner: o.participants.owners[work.shard],
-		Bytes: o.totals.Bytes, Longest: o.totals.Longest, Snapshot: o.snapshot, KeepsDraft: o.keepsDraft(work.shard), ShunsSlow: o.shunsSlow,
-	}
-	if _, has := o.briefed.Load(node.ID); !has {
-		req.Manifest = o.manifest
-	}
-	built, err := worker.Build.Call(ctx, o.Client, node.Addr, req)
+	all, err := o.send(ctx, node, work)
 	if err != nil {
 		o.briefed.Delete(node.ID)
-		return built, err
+		return nil, err
 	}
-	if o.briefed.Store(node.ID, true); built.Draft == 0 {
-		return built, built.Missing.Err()
+	o.briefed.Store(node.ID, true)
+	for _, built := range all {
+		if built.Missing != nil {
+			return nil, built.Missing.Err()
+		}
+	}
+	if all[0].Draft == 0 {
+		return all, nil
 	}
 	release()
 	if err := o.awaitTurnToStage(ctx); err != nil {
-		return built, err
+		return nil, err
 	}
-	stage.Draft = built.Draft
-	return worker.Stage.Call(ctx, o.Client, node.Addr, stage)
+	stage.Draft = all[0].Draft
+	return only(worker.Stage.Call(ctx, o.Client, node.Addr, stage))
+}
+
+func (o *buildOrders) send(ctx context.Context, node placement.Node, work shardWork) ([]worker.Built, error) {
+	req := o.request()
+	req.Shard, req.Owned, req.KeepsDraft = work.shard, o.participants.owned[node.ID], o.keepsDraft(work.shard)
+	req.Owner = o.participants.owners[work.shard]
+	if _, has := o.briefed.Load(node.ID); !has {
+		req.Manifest = o.manifest
+	}
+	if req.IsInline() {
+		return worker.BuildInline.Call(ctx, o.Client, node.Addr, worker.InlineRequest{BuildRequest: req, Shards: work.shards()})
+	}
+	return only(worker.Build.Call(ctx, o.Client, node.Addr, req))
+}
+
+func only(built worker.Built, err error) ([]worker.Built, error) { return []worker.Built{built}, err }
+
+// acceptAll returns the checks of keys that are still to make.
+func (l *load) acceptAll(work shardWork, all []worker.Built) (checks []shardWork, _ error) {
+	for i, shard := range work.shards() {
+		if all[i].Unchecked {
+			checks = append(checks, shardWork{shard: shard, prepared: true})
+		} else if err := l.accept(shard, all[i]); err != nil {
+			return nil, err
+		}
+	}
+	return checks, nil
 }
 
 var errDuplicate = errors.New("there are too many duplicates to count")

@@ -21,8 +21,8 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if !p.WritesRows() && p.Table.ID != c.job.Table && !c.spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.job.Name())
 		}
-		// The plan is saved first, so that a claimed job always has the one that it claimed with.
-		if err := c.savePlan(ctx, p); err != nil {
+		encoded, err := wire.Marshal(p)
+		if err != nil {
 			return err
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
@@ -30,7 +30,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}
-		job, table, err := c.Catalog.Claim(ctx, c.job.Hold(), claim)
+		job, table, err := c.Catalog.ClaimWithPlan(ctx, c.job.Hold(), claim, encoded)
 		if fault.Is(err, fault.SchemaChanged) {
 			c.log.Info("re-planning", "generation", table.Generation)
 			err = replan(table)

@@ -81,6 +81,9 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	if job.Progress.HandOvers > 0 && len(job.Former) > 0 { // what cut that node off would hold up each unit that it got
 		c.fleet.Suspend(job.Former[len(job.Former)-1].Node, time.Now())
 	}
+	if c.mayBeBatch() && job.Epoch == 1 {
+		c.progress.quiet = c.batchReportEvery()
+	}
 	reporting, stopReports := context.WithCancel(ctx)
 	defer stopReports()
 	go func() {

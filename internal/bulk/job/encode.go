@@ -97,6 +97,8 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 					unit = c.correctorOf(shard)
 				} else if hosted {
 					unit = c.fleet.Hosted(shard)
+				} else if order.Batch {
+					unit = schedule.Unit{Owner: c.readerOf(len(units), len(todo)), Portable: true}
 				}
 				units = append(units, unit)
 			}

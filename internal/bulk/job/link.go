@@ -1,13 +1,9 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
@@ -29,32 +25,18 @@ func (s *Service) link(ctx context.Context, id uint64) {
 // logOutcome has every shard log that of one of a job's loads, and then finishes. It tries until all that is done, or reports that ctx has ended.
 func (s *Service) logOutcome(ctx context.Context, job catalog.Job, version mvcc.Timestamp, finish func() error) bool {
 	layout, _ := s.Catalog.Map()
-	linked := make([]bool, len(layout.Shards))
-	// The shards of one group of nodes go together, and so share their syncs.
-	order := make([]int, len(linked))
-	for shard := range order {
-		order[shard], linked[shard] = shard, !job.MayHaveStaged(shard)
-	}
-	slices.SortFunc(order, func(a, b int) int {
-		return cmp.Compare(slices.Min(layout.Shards[a].Target), slices.Min(layout.Shards[b].Target))
-	})
-	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
-		var group errgroup.Group
-		group.SetLimit(min(callsAtOnce, 4*len(layout.Nodes)))
-		for _, shard := range order {
-			if linked[shard] {
-				continue
-			}
-			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-				defer cancel()
-				err := s.Store.Link(ctx, shard, job.Table, version)
-				linked[shard] = err == nil
-				return err
-			})
+	var left []int
+	for shard := range layout.Shards {
+		if job.MayHaveStaged(shard) {
+			left = append(left, shard)
 		}
-		err := group.Wait()
-		if !slices.Contains(linked, false) {
+	}
+	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
+		var err error
+		linking, cancel := context.WithTimeout(ctx, 30*time.Second)
+		left, err = s.Store.LinkAll(linking, left, job.Table, version)
+		cancel()
+		if len(left) == 0 {
 			err = finish()
 		}
 		if err == nil || ctx.Err() != nil {

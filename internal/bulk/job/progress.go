@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,8 +49,12 @@ type progress struct {
 	units      int
 	redoCounts time.Time
 	// redoer is set once this coordinator's redone work counts.
-	redoer   bool
-	entered  chan struct{}
+	redoer  bool
+	entered chan struct{}
+	// phases are the latest that this coordinator has entered.
+	phases []catalog.PhaseStart
+	// quiet, unless 0, is the time before each report of a job that may be a batch.
+	quiet    time.Duration
 	from, to float64
 	// unitsBefore and rowsBefore are those of an index build's earlier slices.
 	unitsBefore int
@@ -165,8 +170,25 @@ func (p *progress) measure(input *plan.Plan) {
 func (p *progress) enter(phase string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	const kept = 16
+	if p.current.Phase != phase {
+		p.phases = append(p.phases[max(len(p.phases)-kept, 0):], catalog.PhaseStart{Phase: phase, At: time.Now()})
+	}
 	p.current.Phase = phase
 	wait.Nudge(p.entered)
+}
+
+func (p *progress) latestPhases() []catalog.PhaseStart {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.phases)
+}
+
+// isDue reports whether a change is worth a report, if the last was at the given time.
+func (p *progress) isDue(last time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.current.Bytes > batchBytes || time.Since(last) >= p.quiet
 }
 
 func (p *progress) now() catalog.Progress {
@@ -182,18 +204,20 @@ func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
 	var reported catalog.Progress
-	for {
+	for last := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.entered:
 		case <-ticker.C:
 		}
-		if current := p.now(); current != reported {
-			if err := c.Report(ctx, hold, current); fault.Is(err, fault.Fenced) {
+		// In this order, no phase is later than the current one.
+		phases, current := p.latestPhases(), p.now()
+		if current != reported && p.isDue(last) {
+			if err := c.Report(ctx, hold, current, phases...); fault.Is(err, fault.Fenced) {
 				return err
 			} else if err == nil {
-				reported = current
+				reported, last = current, time.Now()
 			}
 		}
 	}
@@ -222,6 +246,9 @@ func (c *coordinator) watchPulse(ctx context.Context) {
 func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64) {
 	pulse := func() (uint64, error) {
 		return worker.Heartbeat.Call(ctx, l.Client, layout.Nodes[l.participants.owners[0]].Addr, l.hold.Job)
+	}
+	if l.order.Batch {
+		return
 	}
 	first, err := pulse()
 	for err == nil && wait.Sleep(ctx, reportEvery) {

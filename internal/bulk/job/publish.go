@@ -12,7 +12,7 @@ import (
 func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error {
 	c.progress.enter(phasePublish)
 	testhook.Wait(ctx, "before-publish")
-	p.Progress, p.Staged = c.progress.now(), c.withFiles
+	p.Progress, p.Phases, p.Staged = c.progress.now(), c.progress.latestPhases(), c.withFiles
 	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
 	if c.job.IsJoint() {
 		return c.Catalog.PublishJointly(ctx, c.hold, p)
@@ -23,8 +23,8 @@ func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error 
 // abort needs only the catalog. If even that is out of reach, the job is adopted later.
 func (c *coordinator) abort(ctx context.Context, cause error) {
 	cause = c.makeRoom(ctx, cause)
-	c.log.Warn("aborting", "cause", fault.From(cause).Kind)   // the message may quote the user's data
-	_ = c.Catalog.Report(ctx, c.job.Hold(), c.progress.now()) // only for the record
+	c.log.Warn("aborting", "cause", fault.From(cause).Kind)                                 // the message may quote the user's data
+	_ = c.Catalog.Report(ctx, c.job.Hold(), c.progress.now(), c.progress.latestPhases()...) // only for the record
 	if err := c.Catalog.Abort(ctx, c.job.Hold(), cause); err != nil && ctx.Err() == nil {
 		c.log.Warn("cannot abort", "error", err)
 	}

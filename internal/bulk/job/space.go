@@ -45,11 +45,11 @@ func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err err
 
 // checkRoom is for one copy of a load that takes so many bytes on the first so many shards.
 func (s *Service) checkRoom(ctx context.Context, what string, shards int, size uint64) error {
-	const worthAsking = 256 << 10
-	if size < worthAsking {
+	const worthAsking, worthAskingEach = 256 << 10, 64 << 10
+	layout, _ := s.Catalog.Map()
+	if size < max(worthAsking, worthAskingEach*uint64(len(layout.Nodes))) {
 		return nil
 	}
-	layout, _ := s.Catalog.Map()
 	used := &placement.Map{Nodes: layout.Nodes, Shards: layout.Shards[:shards]}
 	return refuseWithoutRoom(what, used, askAll(ctx, s, worker.Space, struct{}{}), size)
 }

@@ -65,7 +65,12 @@ func (c *coordinator) sumBlocks(ctx context.Context, blocks []source.Block) (map
 	layout, _ := c.Catalog.Map()
 	err := schedule.Work[worker.HashRequest, []uint64]{
 		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: hashRequests(c.job.ID, blocks),
-		Place: func(calls []worker.HashRequest) []schedule.Unit { return make([]schedule.Unit, len(calls)) },
+		Place: func(calls []worker.HashRequest) (units []schedule.Unit) {
+			for i := range calls {
+				units = append(units, schedule.Unit{Owner: c.readerOf(i, len(calls)), Portable: true})
+			}
+			return units
+		},
 		Run: func(ctx context.Context, node placement.Node, req worker.HashRequest, _ func()) ([]uint64, error) {
 			return worker.Hash.Call(ctx, c.Client, node.Addr, req)
 		},

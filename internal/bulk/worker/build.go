@@ -62,13 +62,15 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	}
 	testhook.Wait(ctx, "before-build")
 	perShard := rowCopies * int64(req.Longest)
-	release, err := s.reserve(ctx, max(leastBuildMemory, perShard))
+	release, err := s.reserve(ctx, max(req.buildMemory(), perShard))
 	if err != nil {
 		return built, err
 	}
 	defer release()
-	s.building.Add(1)
-	defer s.building.Add(-1)
+	if !req.IsInline() { // or a batch would make the night beside it spill
+		s.building.Add(1)
+		defer s.building.Add(-1)
+	}
 	wave, leave := s.joinWave(req)
 	if req.Owner != s.Node && wave == nil {
 		wave, leave = s.collectFromOwner(ctx, req, len(sources))
@@ -91,9 +93,17 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	return b.finish(ctx, claimed)
 }
 
+func (r BuildRequest) buildMemory() int64 {
+	const buffers = 1 << 20
+	if r.IsInline() {
+		return min(buffers+rowCopies*r.Bytes/int64(r.Recipe.Table.Shards), leastBuildMemory)
+	}
+	return leastBuildMemory
+}
+
 func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 	b := &builder{session: s, req: req, draft: s.newDraft(ctx), dir: filepath.Join(s.dir, fmt.Sprintf("shard-%d-%x", req.Shard, rand.Uint64()))}
-	b.draft.inline = req.isInline()
+	b.draft.inline = req.IsInline()
 	recipe := req.Recipe
 	config := build.Config{
 		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version,

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/plan"
@@ -34,13 +35,14 @@ type session struct {
 	// recipe is the first that came. Later ones differ in nothing that the outputs depend on.
 	recipe *plan.Recipe
 	// version is that of the first order, and 0 if that came before the claim.
-	version  mvcc.Timestamp
-	planned  *codec.Table
-	shuffled []int // the index position of each stream
-	producer plan.Producer
-	dir      string
-	outputs  *exchange.Outputs
-	share    *share
+	version    mvcc.Timestamp
+	generation uint64 // likewise
+	planned    *codec.Table
+	shuffled   []int // the index position of each stream
+	producer   plan.Producer
+	dir        string
+	outputs    *exchange.Outputs
+	share      *share
 	*pulse
 
 	lastMissing atomic.Pointer[failedPull]
@@ -81,6 +83,9 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		defer context.AfterFunc(s.ended, cancel)()
 		ctx, ended := w.workingFor(ctx, s.pulse)
 		defer ended()
+		if req.order().Batch {
+			ctx = yield.Exempt(ctx)
+		}
 		if resp, err = handle(s, ctx, req); err != nil && s.ended.Err() != nil {
 			err = fault.New(fault.Fenced, "job %d has ended", s.job) // which its coordinator may not know yet
 		}
@@ -95,14 +100,15 @@ func (w *Worker) enter(order Order) *session {
 	if w.sessions[key] == nil {
 		s := &session{
 			Worker: w, sessionKey: key, recipe: order.Recipe, version: order.Version, pulse: w.pulses.of(key.job),
-			producer:  plan.Producer{Node: w.Node, Session: rand.Uint64()},
-			planned:   codec.New(order.Recipe.Table),
-			shuffled:  order.Recipe.Shuffled(),
-			share:     w.limit.newShare(jobTurn),
-			drafts:    map[uint64]*draft{},
-			finished:  map[plan.OutputID]finishedTask{},
-			advances:  map[*meter]Advance{},
-			manifests: map[manifestKey][]plan.Source{},
+			generation: order.Generation,
+			producer:   plan.Producer{Node: w.Node, Session: rand.Uint64()},
+			planned:    codec.New(order.Recipe.Table),
+			shuffled:   order.Recipe.Shuffled(),
+			share:      w.limit.newShare(jobTurn),
+			drafts:     map[uint64]*draft{},
+			finished:   map[plan.OutputID]finishedTask{},
+			advances:   map[*meter]Advance{},
+			manifests:  map[manifestKey][]plan.Source{},
 		}
 		s.dir = filepath.Join(w.Dir, fmt.Sprintf("job-%d-%x", key.job, s.producer.Session))
 		s.outputs = exchange.NewOutputs(w.kept, s.dir+".outputs")
@@ -116,7 +122,11 @@ func (w *Worker) enter(order Order) *session {
 func (s *session) admit(ctx context.Context, hold catalog.Hold) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.epoch == 0 {
+	if s.generation != 0 && s.Catalog.HasEnded(s.job, s.version) {
+		s.drop()
+		return fault.New(fault.Fenced, "job %d has ended", s.job)
+	}
+	if s.epoch == 0 && s.generation == 0 {
 		if _, err := s.runningJob(ctx); err != nil {
 			return err
 		}
@@ -147,6 +157,12 @@ func (s *session) claimedTable(ctx context.Context) (*codec.Table, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.claimed != nil {
+		return s.claimed, nil
+	}
+	// A generation's definition never changes, so any view that has the claim's will do.
+	if table, found := s.Catalog.LastView().TableByID(s.recipe.Table.ID); found && table.Generation == s.generation {
+		s.claimed = codec.New(table)
+		s.dropOthers()
 		return s.claimed, nil
 	}
 	_, view, err := s.Catalog.Now(ctx)
@@ -215,6 +231,11 @@ func (w *Worker) Run(ctx context.Context) {
 			var err error
 			if i := slices.IndexFunc(jobs, func(j catalog.Job) bool { return j.ID == id }); i >= 0 {
 				job = jobs[i]
+			} else if claimed := w.claimOf(id); claimed != 0 {
+				if w.Catalog.HasEnded(id, claimed) {
+					w.forget(id)
+				}
+				continue
 			} else {
 				job, err = w.Catalog.Job(ctx, id) // the list may lag behind a job that has only just begun
 			}
@@ -233,6 +254,18 @@ func (w *Worker) Run(ctx context.Context) {
 		case <-again:
 		}
 	}
+}
+
+// claimOf returns a version at which a job has had its table, or 0.
+func (w *Worker) claimOf(job uint64) (version mvcc.Timestamp) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.sessions {
+		if s.job == job && s.generation != 0 {
+			version = max(version, s.version)
+		}
+	}
+	return version
 }
 
 // forget frees all that the node kept for a job.

@@ -91,7 +91,8 @@ func (f *inlineFile) File() replica.File {
 // A shared import is inline if its tasks' outputs take at most so many bytes in all, and on each shard.
 const inlineBytes, inlineShardBytes = 12 << 20, 1 << 20
 
-func (r BuildRequest) isInline() bool {
+// IsInline reports whether the load's files go through the shards' logs.
+func (r BuildRequest) IsInline() bool {
 	limit := min(inlineBytes, inlineShardBytes*int64(r.Recipe.Table.Shards))
 	if testhook.On("few-inline-loads") {
 		limit = 96 << 10

@@ -75,6 +75,7 @@ func New(config Config) (*Worker, error) {
 	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).runTask)))
 	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
 	Stage.Handle(w.Server, inSession(w, unlessSlow((*session).stage)))
+	BuildInline.Handle(w.Server, inSession(w, unlessSlow((*session).buildInline)))
 	CheckKeys.Handle(w.Server, inSession(w, (*session).checkKeys))
 	Locate.Handle(w.Server, inSession(w, (*session).locate))
 	Inventory.Handle(w.Server, inSession(w, unlessSlow((*session).inventory)))

@@ -251,5 +251,5 @@ func (c *Catalog) Restart(ctx context.Context, hold Hold) error {
 func (c *Catalog) HasEnded(id uint64, claimed mvcc.Timestamp) bool {
 	state := c.mirror.state.Load()
 	job, unsettled := state.Job(id)
-	return unsettled && job.Ended() || !unsettled && state.Revision > claimed.Revision()
+	return unsettled && job.Ended() || !unsettled && state.Revision >= claimed.Revision()
 }

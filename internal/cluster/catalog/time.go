@@ -90,6 +90,9 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 	return stamps, nil
 }
 
+// LastView returns the newest tables that Now has read on this node. They may be of any age.
+func (c *Catalog) LastView() *View { return c.view.Load() }
+
 // ListingsAt is Loaded for all of a table's listings, as of a timestamp that the safe point has not passed.
 func (c *Catalog) ListingsAt(ctx context.Context, at mvcc.Timestamp, table schema.TableID) (jobs map[string]uint64, err error) {
 	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { jobs = fence.Listings(tx, table) })

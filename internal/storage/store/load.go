@@ -101,9 +101,11 @@ func (s *Store) Link(ctx context.Context, id int, table schema.TableID, version 
 // end logs an outcome once, however many statements meet the load together.
 func (s *Store) end(ctx context.Context, id int, end shard.End) error {
 	_, err := shared(ctx, &s.outcomes.flights, fmt.Sprint(id, end), func() (any, error) {
-		load, err := s.Prepared(s.life, id, end.Load.Table, end.Load.Version)
-		if load == nil {
-			return nil, err
+		if !s.HasPrepared(id, end.Load.Table, end.Load.Version) {
+			load, err := s.Prepared(s.life, id, end.Load.Table, end.Load.Version)
+			if load == nil {
+				return nil, err
+			}
 		}
 		return s.host.Propose(s.life, id, shard.Command{End: &end}.Encode(), nil)
 	})

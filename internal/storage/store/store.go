@@ -60,6 +60,7 @@ type Store struct {
 	machine *shard.Machine
 	host    *replica.Host
 	remote  *remote.Client
+	client  *wire.Client
 	gate    *yield.Gate
 	memory  int64
 	cores   int
@@ -90,7 +91,8 @@ func Open(c Config) (*Store, error) {
 	}
 	s := &Store{
 		node: c.Node, dir: c.Dir, damage: watch, catalog: c.Catalog, remote: remote.NewClient(c.Catalog, c.Client),
-		gate: yield.NewGate(), memory: c.Memory, cores: runtime.GOMAXPROCS(0), peersIndependent: c.PeersIndependent,
+		client: c.Client, gate: yield.NewGate(),
+		memory: c.Memory, cores: runtime.GOMAXPROCS(0), peersIndependent: c.PeersIndependent,
 	}
 	s.longRows, s.cursors = semaphore.NewWeighted(c.Memory), semaphore.NewWeighted(max(c.Memory/codec.MaxRowSize, 2))
 	s.life, s.stop = context.WithCancel(context.Background())

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -66,7 +67,11 @@ func (s *Store) startRewriting() {
 			})
 		})
 	}
-	s.users.Go(func() { s.repeat(mergeSmallEvery, "small loads could not be merged", s.machine.MergeSmallRuns) })
+	s.users.Go(func() {
+		s.repeat(mergeSmallEvery, "small loads could not be merged", func(ctx context.Context) error {
+			return s.machine.MergeSmallRuns(yield.Exempt(ctx))
+		})
+	})
 	s.users.Go(func() {
 		s.repeat(upkeepEvery, "old loads could not be given a filter", func(ctx context.Context) error {
 			return s.machine.UniteFilters(ctx, shard.LeastUnitedEntries, s.tablesUnderBuild()...)

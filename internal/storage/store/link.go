@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store/remote"
+)
+
+const endCall = wire.Method[endRequest, struct{}]("store.end")
+
+// endRequest has some shards log a load's outcome.
+type endRequest struct {
+	Shards []int
+	End    shard.End
+}
+
+// LinkAll is Link for several shards, with one call to each node. It returns those that may not have logged the outcome.
+func (s *Store) LinkAll(ctx context.Context, ids []int, table schema.TableID, version mvcc.Timestamp) ([]int, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	end, err := s.outcome(ctx, shard.LoadID{Table: table, Version: version})
+	if err != nil {
+		return ids, err
+	}
+	var linked sync.Map
+	err = s.remote.OnShards(ctx, ids, func(ctx context.Context, addr string, ids []int) error {
+		if _, err := endCall.Call(ctx, s.client, addr, endRequest{ids, end}); err != nil {
+			return err
+		}
+		for _, id := range ids {
+			linked.Store(id, true)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(slices.Clone(ids), func(id int) bool {
+		_, done := linked.Load(id)
+		return done
+	}), err
+}
+
+// endAll passes on the outcome for the shards that this node does not lead.
+func (s *Store) endAll(ctx context.Context, req endRequest) (struct{}, error) {
+	var group errgroup.Group
+	for _, id := range req.Shards {
+		group.Go(func() error {
+			if s.host.Leads(id) {
+				return s.end(ctx, id, req.End)
+			}
+			_, err := s.remote.Propose(ctx, remote.Proposal{Shard: id, Command: shard.Command{End: &req.End}})
+			return err
+		})
+	}
+	return struct{}{}, group.Wait()
+}
