@@ -97,7 +97,9 @@ func NewRunIter(db *pebble.DB, runs Runs) (*Iter, error) {
 	return &Iter{records: records, runs: runs}, err
 }
 
-func recordBounds() *pebble.IterOptions { return &pebble.IterOptions{LowerBound: mvcc.Bare(Area(nil))} }
+var firstRecord = mvcc.Bare(Area(nil))
+
+func recordBounds() *pebble.IterOptions { return &pebble.IterOptions{LowerBound: firstRecord} }
 
 // Runs returns the runs that it reads.
 func (it *Iter) Runs() Runs { return it.runs }
@@ -187,7 +189,7 @@ func (it *Iter) First() bool {
 func (it *Iter) keySeeker() func(*place) bool {
 	it.key = append(it.key[:codec.PrefixLen], it.hi...)
 	hash := mvcc.Filter{}.Hash(it.key)
-	return func(p *place) bool { return p.mayHave(it.lo, hash) && p.seekGE(it.lo, it.hi) }
+	return func(p *place) bool { return p.seekKey(it.lo, it.hi, hash) }
 }
 
 // SeekGE is like First, from a user key of the span on.

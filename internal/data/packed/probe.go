@@ -292,16 +292,28 @@ func (l laneProber) close() (err error) {
 	return err
 }
 
-// mayHave reports whether key is worth seeking in the lane.
-func (p *place) mayHave(key []byte, hash uint64) bool {
-	run := p.lane.reaching(key)
-	if p.err != nil || run == len(p.lane) || bytes.Compare(key, p.lane[run].First) < 0 {
+// seekKey is seekGE for a span of one key, and asks the filter first.
+func (p *place) seekKey(key, after []byte, hash uint64) bool {
+	i := p.lane.reaching(key)
+	if p.err != nil || i == len(p.lane) || bytes.Compare(key, p.lane[i].First) < 0 {
 		return false
-	} else if p.covers(key) {
-		return true
 	}
-	filter, _ := p.filter(p.lane[run], key)
-	return len(filter) == 0 || mvcc.Filter{}.Has(filter, hash)
+	if p.covers(key) {
+		return p.seekGE(key, after)
+	}
+	run := p.lane[i]
+	passes := func() bool {
+		filter, _ := p.filter(run, key)
+		return len(filter) == 0 || mvcc.Filter{}.Has(filter, hash)
+	}
+	if run.heldFilters() != nil && !passes() {
+		return false
+	}
+	// Without an end, each seek would open the next file in every level of the store.
+	own := run.Records()
+	p.records.SetBounds(own.Start, own.End)
+	defer p.records.SetBounds(firstRecord, nil)
+	return passes() && p.seekGE(key, after)
 }
 
 // filter returns the run's filter for key, or nil if it has none, and the last key that this covers. Both are valid until a seek.
