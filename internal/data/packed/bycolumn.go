@@ -32,17 +32,13 @@ func (it *Iter) seenLanes() (lanes []Lane) {
 func (it *Iter) newBulkPlaces(lanes []Lane) (made []*place) {
 	for _, lane := range lanes {
 		lane = slices.DeleteFunc(lane, func(run *Run) bool { return bytes.Compare(run.Last, it.lo) < 0 || !below(run.First, it.hi) })
-		var entries int64
-		var longest int
-		for _, run := range lane {
-			entries, longest = entries+run.Entries, max(longest, run.Longest)
-		}
-		if entries == 0 {
+		if len(lane) == 0 {
 			continue
 		}
 		p := newPlace(lane, it.records, it.only)
 		p.reader, p.files = it, it.files
-		if entries >= longLane && longest <= longPage { // an iterator keeps its block, however long that is
+		isLong := func(run *Run) bool { return run.Longest > longPage }
+		if lane.entries() >= longLane && !slices.ContainsFunc(lane, isLong) { // an iterator keeps its block, however long that is
 			p.cloneRecords()
 		}
 		made = append(made, p)

@@ -66,7 +66,7 @@ func (r *Run) writtenLike(other *Run) bool {
 		bytes.Equal(r.First, other.First) && bytes.Equal(r.Last, other.Last)
 }
 
-// pagesOf returns the iterator through which it reads the pages of one of its runs.
+// pagesOf returns the iterator through which it reads the pages and filters of one of its runs.
 func (p *place) pagesOf(run *Run) *pebble.Iterator {
 	if p.files != nil && p.fileOf != run && p.loaded >= longPass {
 		p.closeFile()

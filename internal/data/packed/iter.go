@@ -35,6 +35,11 @@ type Iter struct {
 	reverse        bool
 	places         []*place
 	spare          sparePage
+	// holder is the last run that FirstIn was given, and the number of its place.
+	holder struct {
+		run  *Run
+		lane int
+	}
 	// bulkPlaces are those of the Mergers and Counters of its span.
 	bulkPlaces []*place
 	// sources are those with an entry left, in the order of their entries.
@@ -173,7 +178,7 @@ func (it *Iter) leave() {
 	for _, p := range it.places {
 		p.release()
 	}
-	it.places, it.spare.of = it.places[:0], nil
+	it.places, it.spare.of, it.holder.run = it.places[:0], nil, nil
 }
 
 // First moves to the span's first entry, and sets the direction forwards.

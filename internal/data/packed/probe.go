@@ -38,11 +38,15 @@ func (it *Iter) ReadKeys(k *Keys, size int) {
 			it.toPageEnd()
 			continue
 		}
-		start := len(k.text)
-		k.text = mvcc.AppendBare(append(k.text, it.prefix...), it.sources[0].key)
-		k.cells = append(k.cells, columns.Cell{At: uint32(start), Len: uint32(len(k.text) - start)})
+		k.add(it.prefix, it.sources[0].key)
 	}
 	k.set(k.text, k.cells)
+}
+
+func (k *Keys) add(prefix, key []byte) {
+	start := len(k.text)
+	k.text = mvcc.AppendBare(append(k.text, prefix...), key)
+	k.cells = append(k.cells, columns.Cell{At: uint32(start), Len: uint32(len(k.text) - start)})
 }
 
 func (k *Keys) addPage(prefix []byte, page *pages.Page) {
@@ -104,6 +108,9 @@ type Prober struct {
 	// unreadable is told of a union, which is then not asked again.
 	unreadable func(*Union, error)
 	passed     Keys
+	// newest has, for each key, the newest packed entry that has been found.
+	newest []packedEntry
+	hits   []Hit
 }
 
 // laneGroup is lanes that are asked only for the keys that pass their union, if they have one.
@@ -183,45 +190,95 @@ func (p *Prober) Reach(key []byte) (first []byte, err error) {
 	return first, p.Plain.Error()
 }
 
-// AppendPacked appends those of the keys that a run has.
-func (p *Prober) AppendPacked(ctx context.Context, shared [][]byte, keys *Keys) ([][]byte, error) {
-	for i := range p.groups {
-		passed, err := p.pass(ctx, &p.groups[i], keys)
-		if err != nil {
-			return nil, err
-		}
-		for _, l := range p.groups[i].lanes {
-			if shared = l.appendShared(shared, passed); l.pages.err != nil || l.filters.err != nil {
-				return nil, errors.Join(l.pages.err, l.filters.err)
-			}
-		}
-	}
-	return shared, nil
+// Hit is a key that an index has.
+type Hit struct {
+	Bare []byte
+	// Run, unless nil, has the only packed entry of the key that matters.
+	Run *Run
 }
 
-// pass returns the keys that a group may have, which are valid until the next call.
-func (p *Prober) pass(ctx context.Context, g *laneGroup, keys *Keys) (*Keys, error) {
+type packedEntry struct {
+	run     *Run
+	version mvcc.Timestamp
+}
+
+func (e packedEntry) age() age { return age{e.version, e.run.Deletes()} }
+
+// Hits returns, in order, those of the keys that a run has or that are among the plain ones. They are valid until the
+// next call.
+//
+// A version that decides hides all older ones from the caller. If that is a key's newest, and a deletion, the key is
+// left out. So loading a deleted night again looks up none of its keys.
+func (p *Prober) Hits(ctx context.Context, keys *Keys, plain [][]byte, decides func(mvcc.Timestamp) bool) ([]Hit, error) {
+	p.newest, p.hits = p.newest[:0], p.hits[:0]
+	for i := range p.groups {
+		if err := p.findNewest(ctx, &p.groups[i], keys); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(plain, bytes.Compare)
+	plain = slices.CompactFunc(plain, bytes.Equal)
+	for i := 0; i < len(keys.Bare) && len(plain)+len(p.newest) > 0; i++ {
+		hit, isPlain := Hit{Bare: keys.Bare[i]}, len(plain) > 0 && bytes.Equal(plain[0], keys.Bare[i])
+		if isPlain {
+			plain = plain[1:]
+		}
+		isPacked := len(p.newest) > 0 && p.newest[i].run != nil
+		if isPacked && decides(p.newest[i].version) {
+			hit.Run = p.newest[i].run
+		}
+		if isPlain || isPacked && (hit.Run == nil || !hit.Run.Deletes()) {
+			p.hits = append(p.hits, hit)
+		}
+	}
+	return p.hits, nil
+}
+
+func (p *Prober) findNewest(ctx context.Context, g *laneGroup, keys *Keys) error {
+	passed, positions, err := p.pass(ctx, g, keys)
+	for _, l := range g.lanes {
+		if err != nil {
+			break
+		}
+		err = l.eachShared(passed, func(i int, run *Run) (more bool) {
+			if positions != nil {
+				i = positions[i]
+			}
+			if len(p.newest) == 0 { // most imports never get here
+				clear(columns.Resize(&p.newest, len(keys.Bare)))
+			}
+			found := packedEntry{run, l.pages.version()}
+			if p.newest[i].run == nil || found.age().compare(p.newest[i].age()) < 0 {
+				p.newest[i] = found
+			}
+			return true
+		})
+	}
+	return err
+}
+
+// pass returns the keys that a group may have, which are valid until the next call, and their positions unless that is all.
+func (p *Prober) pass(ctx context.Context, g *laneGroup, keys *Keys) (_ *Keys, positions []int, _ error) {
 	if g.union == nil {
-		return keys, nil
+		return keys, nil, nil
 	}
 	maybe, err := g.asker.Ask(ctx, keys.Hashes, keys.key)
 	if errors.Is(err, unionfilter.ErrUnreadable) {
 		p.unreadable(g.union, err)
 		g.union = nil
-		return keys, nil
+		return keys, nil, nil
 	}
 	p.passed.Bare, p.passed.Hashes = p.passed.Bare[:0], p.passed.Hashes[:0]
 	for _, i := range maybe {
 		p.passed.Bare, p.passed.Hashes = append(p.passed.Bare, keys.Bare[i]), append(p.passed.Hashes, keys.Hashes[i])
 	}
-	return &p.passed, err
+	return &p.passed, maybe, err
 }
 
-func (l laneProber) appendShared(shared [][]byte, keys *Keys) [][]byte {
-	lane, entries := l.pages.lane, int64(0)
-	for _, run := range lane {
-		entries += run.Entries
-	}
+// eachShared visits the position of each key that the lane has, while pages is at it. If visit wants no more, it goes
+// on with the next run.
+func (l laneProber) eachShared(keys *Keys, visit func(i int, in *Run) (more bool)) error {
+	lane, entries := l.pages.lane, l.pages.lane.entries()
 	for from := 0; from < len(keys.Bare) && l.pages.err == nil && l.filters.err == nil; {
 		// upTo returns the first key from here on that compares to bound as order, or higher.
 		upTo := func(bound []byte, order int) int {
@@ -242,11 +299,11 @@ func (l laneProber) appendShared(shared [][]byte, keys *Keys) [][]byte {
 			if len(filter) > 0 && !(mvcc.Filter{}).Has(filter, keys.Hashes[from]) {
 				continue
 			}
-			if !l.equip(l.pages) {
-				return shared
-			}
-			if l.pages.seekGE(keys.key(from), keys.Bare[from][codec.PrefixLen:]) {
-				shared = append(shared, keys.Bare[from])
+			if l.equip(l.pages) && l.pages.seekGE(keys.key(from), keys.Bare[from][codec.PrefixLen:]) {
+				if !visit(from, lane[run]) {
+					from = upTo(lane[run].Last, 1)
+					break
+				}
 			} else if len(filter) > 0 {
 				l.pages.stopReadingAhead()
 			}
@@ -258,7 +315,7 @@ func (l laneProber) appendShared(shared [][]byte, keys *Keys) [][]byte {
 	if l.pages.run >= 0 && l.pages.long { // or each lane's iterator would keep its block
 		l.pages.stopReadingAhead()
 	}
-	return shared
+	return errors.Join(l.pages.err, l.filters.err)
 }
 
 // stopReadingAhead replaces an iterator of its own. Pebble takes seeks within 256 KiB for a scan, and reads all between them.
@@ -325,14 +382,17 @@ func (p *place) filter(r *Run, key []byte) (filter, bound []byte) {
 	if p.err != nil {
 		return nil, r.Last
 	}
-	if p.target = r.id.appendKey(p.target[:0], kindFilter, key); p.records.SeekGE(p.target) {
-		if bound, ok := r.id.keyOf(p.records.Key(), kindFilter); ok {
-			if filter, p.err = p.records.ValueAndErr(); filter == nil {
+	records := p.pagesOf(r)
+	p.target = r.id.appendKey(p.target[:0], kindFilter, key)
+	if records.SeekGE(p.target) {
+		if bound, ok := r.id.keyOf(records.Key(), kindFilter); ok {
+			if filter, p.err = records.ValueAndErr(); filter == nil {
 				filter = []byte{}
 			}
+			p.loaded += len(filter)
 			return filter, bound
 		}
 	}
-	p.err = p.records.Error()
+	p.err = records.Error()
 	return nil, r.Last
 }

@@ -306,3 +306,11 @@ func (l Lane) reaching(key []byte) int {
 	i, _ := slices.BinarySearchFunc(l, key, func(r *Run, key []byte) int { return bytes.Compare(r.Last, key) })
 	return i
 }
+
+// entries is how many its runs were written with.
+func (l Lane) entries() (n int64) {
+	for _, run := range l {
+		n += run.Entries
+	}
+	return n
+}

@@ -68,6 +68,17 @@ func (it *Iter) Newest(snapshot mvcc.Snapshot) bool {
 	return it.start(false, it.plain != nil && it.plain.First(), func(p *place) bool { return slices.Contains(found, p) })
 }
 
+// FirstIn is First for a span of one key, but leaves out all runs but one.
+func (it *Iter) FirstIn(run *Run) bool {
+	if it.holder.run != run {
+		it.holder.run, it.holder.lane = run, slices.IndexFunc(it.places, func(p *place) bool {
+			i := p.lane.reaching(run.Last)
+			return i < len(p.lane) && p.lane[i] == run
+		})
+	}
+	return it.start(false, it.plain.First(), func(p *place) bool { return p.number == it.holder.lane && p.seekGE(it.lo, it.hi) })
+}
+
 // surfaceEvery is about how many pages a reader passes over in one step.
 const surfaceEvery = 64
 

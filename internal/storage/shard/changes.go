@@ -47,6 +47,13 @@ func (c *Cursor) Keys() *Changes {
 	return &Changes{c: c}
 }
 
+// KeysDeletedBy is Keys for a snapshot just before a load. It may leave out those that the load has not deleted.
+func (c *Cursor) KeysDeletedBy(ctx context.Context, load mvcc.Timestamp) (*Changes, error) {
+	c.iter.ReadFiles(c.m.newRunFiles(c.state))
+	err := c.iter.OnlyDeletedBy(ctx, c.read.Spans[0].Lo, load)
+	return c.Keys(), err
+}
+
 // Next moves to the next changed key. Once it returns false, the cursor's Close tells a failure from the end.
 func (ch *Changes) Next() bool {
 	if !ch.started {

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
@@ -106,7 +107,7 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
 		if f.unique() && !f.Deletes && err == nil {
 			open := func() (*packed.Iter, error) { return v.m.openLoadFile(shard, load, f) }
-			err = v.intersect(ctx, open, IndexSpan(shard, load.Table, f.Index), deleted, found, load.collides)
+			err = v.intersect(ctx, open, IndexSpan(shard, load.Table, f.Index), deleted, found, verdict{load.collides, load.follows})
 		}
 	}
 	return err
@@ -115,11 +116,13 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 // collides judges a staged key by the newest version in the store. Even a
 // tombstone collides if it is newer than the import: it would bury the new row. A shared load will be newer than any.
 func (l *Load) collides(iter *packed.Iter) (bool, error) {
-	if ts := iter.Version(); ts >= l.Version && !l.Shared {
+	if ts := iter.Version(); !l.follows(ts) {
 		return ts > l.Version, nil // the load's own version, if it is just being linked
 	}
 	return isLive(iter)
 }
+
+func (l *Load) follows(version mvcc.Timestamp) bool { return version < l.Version || l.Shared }
 
 // SpanOf returns the index that the run at path belongs to.
 func (m *Machine) SpanOf(path string) (span Span, err error) {
@@ -139,19 +142,20 @@ func (c *Cursor) Taken(ctx context.Context, path string, deletions []string, lim
 	found := &findings{limit: limit}
 	deleted, err := c.m.openDeletions(deletions)
 	if err == nil {
-		err = c.intersect(ctx, c.m.opener(path), c.read.Spans[0], deleted, found, c.sees)
+		err = c.intersect(ctx, c.m.opener(path), c.read.Spans[0], deleted, found, verdict{c.sees, c.read.Snapshot.Sees})
 	}
 	return found.keys, errors.Join(err, deleted.close())
 }
 
 // Shared visits, in order, the entries that Taken would name. It too needs a new cursor.
 func (c *Cursor) Shared(ctx context.Context, path string, visit func(key, payload []byte) error) error {
-	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{limit: 1}, func(iter *packed.Iter) (bool, error) {
+	visitLive := func(iter *packed.Iter) (bool, error) {
 		if live, err := c.sees(iter); !live || err != nil {
 			return false, err
 		}
 		return false, visit(c.key, c.payload)
-	})
+	}
+	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{limit: 1}, verdict{visitLive, c.read.Snapshot.Sees})
 }
 
 func (c *Cursor) sees(iter *packed.Iter) (bool, error) {
@@ -171,6 +175,12 @@ func (f *findings) full() bool     { return len(f.keys) >= f.limit }
 // iterator at the key's newest version, and may move it on.
 type judge func(*packed.Iter) (bool, error)
 
+// verdict is a judge, and the versions that decide for it: it looks at no older one, and lets such a deletion pass.
+type verdict struct {
+	collides judge
+	decides  func(mvcc.Timestamp) bool
+}
+
 // opener opens a load's file.
 type opener func() (*packed.Iter, error)
 
@@ -179,36 +189,47 @@ func (m *Machine) opener(path string) opener {
 }
 
 // intersect finds the keys of a load's file, of the given index, that collide with the store's. Those that it also deletes don't.
-func (v *storeView) intersect(ctx context.Context, open opener, index Span, deleted deletedKeys, found *findings, collides judge) (err error) {
+func (v *storeView) intersect(ctx context.Context, open opener, index Span, deleted deletedKeys, found *findings, by verdict) (err error) {
 	f, err := open()
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, v.iter.Error(), f.Close()) }()
 	f.Within(index.Lo, index.Hi)
-	return v.probe(ctx, f, index, deleted.of(index.Lo), func(shared [][]byte) (bool, error) {
-		if err := yield.Pause(ctx); err != nil {
-			return false, err
-		}
-		return v.judgeEach(shared, found, collides)
-	})
+	return v.probe(ctx, f, index, deleted.of(index.Lo), found, by)
 }
 
-func (v *storeView) judgeEach(bare [][]byte, found *findings, collides judge) (more bool, err error) {
-	for _, key := range bare {
-		key = key[:len(key)-1]
-		hit := seekKey(v.iter, key)
-		if hit {
-			hit, err = collides(v.iter)
+// judgeHits judges those of some keys that a run has, or that are among the plain ones.
+func (v *storeView) judgeHits(
+	ctx context.Context, prober *packed.Prober, keys *packed.Keys, plain [][]byte, found *findings, by verdict,
+) error {
+	hits, err := prober.Hits(ctx, keys, plain, by.decides)
+	if err = cmp.Or(err, yield.Pause(ctx)); err != nil {
+		return err
+	}
+	for _, hit := range hits {
+		key := hit.Bare[:len(hit.Bare)-1]
+		collides := v.seekIn(hit.Run, key)
+		if collides {
+			collides, err = by.collides(v.iter)
 		}
 		if err = errors.Join(err, v.iter.Error()); err != nil || found.full() {
-			return false, err
+			return err
 		}
-		if hit {
+		if collides {
 			found.add(key)
 		}
 	}
-	return !found.full(), nil
+	return nil
+}
+
+// seekIn is seekKey for one run, or for all if that is nil.
+func (v *storeView) seekIn(run *packed.Run, key []byte) bool {
+	if run == nil {
+		return seekKey(v.iter, key)
+	}
+	v.iter.Within(key, keySpan(key).Hi)
+	return v.iter.FirstIn(run)
 }
 
 // stepsBeforeSeek is how many keys one side of a merge passes before a seek is cheaper.

@@ -75,15 +75,11 @@ func (c *Cursor) WithLookup(ctx context.Context, use func(Lookup) error) (err er
 		}
 		keys.Set(index.Lo, entries)
 		shared, err := seekShared(prober.Plain, keys.Bare)
-		if err == nil {
-			shared, err = prober.AppendPacked(ctx, shared, &keys)
-		}
 		if err != nil {
 			return nil, err
 		}
-		slices.SortFunc(shared, bytes.Compare)
 		live := findings{limit: entries.Len + 1}
-		_, err = c.judgeEach(slices.CompactFunc(shared, bytes.Equal), &live, c.sees)
+		err = c.judgeHits(ctx, prober, &keys, shared, &live, verdict{c.sees, c.read.Snapshot.Sees})
 		positions = positions[:0]
 		for _, key := range live.keys {
 			at, _ := slices.BinarySearchFunc(keys.Bare, key, bytes.Compare)

@@ -51,8 +51,8 @@ func (v *storeView) newProber(index Span) (*packed.Prober, error) {
 	return v.iter.NewProber(index.Lo, index.Hi, v.m.unions.of(index.Lo), v.m.unions.discard)
 }
 
-// probe visits, in order and in batches, the keys of f that the store has, with some exceptions. f must be within the index.
-func (v *storeView) probe(ctx context.Context, f *packed.Iter, index Span, except deletedKeys, visit func(bare [][]byte) (more bool, err error)) (err error) {
+// probe judges the keys of f that the store has, with some exceptions. f must be within the index.
+func (v *storeView) probe(ctx context.Context, f *packed.Iter, index Span, except deletedKeys, found *findings, by verdict) (err error) {
 	prober, err := v.newProber(index)
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func (v *storeView) probe(ctx context.Context, f *packed.Iter, index Span, excep
 		keyChunks.Put(keys)
 		err = errors.Join(err, plain.closeFiles(), prober.Close())
 	}()
-	for more := f.First(); more && f.Valid() && err == nil; {
+	for f.First(); f.Valid() && !found.full() && err == nil; {
 		first, failure := prober.Reach(f.Key())
 		if failure != nil || first == nil || !f.SeekGE(first) { // rising ids end here
 			return failure
@@ -77,11 +77,7 @@ func (v *storeView) probe(ctx context.Context, f *packed.Iter, index Span, excep
 		if shared, err = plain.shared(keys); err != nil {
 			return err
 		}
-		if shared, err = prober.AppendPacked(ctx, shared, keys); err != nil {
-			return err
-		}
-		slices.SortFunc(shared, bytes.Compare)
-		more, err = visit(slices.CompactFunc(shared, bytes.Equal))
+		err = v.judgeHits(ctx, prober, keys, shared, found, by)
 	}
 	return err
 }

@@ -93,3 +93,26 @@ func TestSmallImportReadsFiltersAndNotPages(t *testing.T) {
 	require.LessOrEqual(t, reads.Load(), int64(nights*(filters+others)))
 	require.Positive(t, reads.Load())
 }
+
+func TestADeletedNightLoadsAgainWithoutALookupForEachKey(t *testing.T) {
+	const below, nights = 40_000, 4
+	r := newRig(t)
+	for night := range nights {
+		r.linkKeys(below, below, func(n int) bool { return n%nights == night })
+	}
+	var first []string
+	for n := 0; n < below; n += nights {
+		first = append(first, fmt.Sprintf("%07d", n))
+	}
+	deletion := r.claim(false)
+	r.stageDeletions(deletion, first[1:]...)
+	r.publishAll(deletion)
+	r.write(put(first[1], "inserted"))
+	r.importAll(map[string]string{first[2]: "imported", first[3]: "imported"})
+	r.write(del(first[3], ""))
+
+	again := r.prepareKeys(below, below, func(n int) bool { return n%nights == 0 })
+	before := r.Metrics().BlockCache.Hits
+	require.Equal(t, first[:3], r.conflicts(again))
+	require.Less(t, r.Metrics().BlockCache.Hits-before, int64(len(first)/10))
+}

@@ -164,12 +164,11 @@ func (p purge) findCovering(ctx context.Context, runs []*packed.Run) (map[*packe
 			})
 		}
 		candidates := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return len(mayCover(run)) == 0 })
-		iter, err := packed.NewRunIter(p.m.db, packed.Runs{}.With(deletions...))
+		iter, err := p.m.readRuns(p.state)
 		if err != nil {
 			return nil, err
 		}
-		iter.Within(p.left.Lo, p.left.Hi)
-		covered, err := iter.Sharing(ctx, candidates)
+		covered, err := iter.Sharing(ctx, deletions, candidates)
 		if err = errors.Join(err, iter.Close()); err != nil {
 			return nil, err
 		}

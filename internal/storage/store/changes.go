@@ -102,7 +102,11 @@ func (s *Store) ScanLoad(
 				}
 				l := loadScan{LocalScan: scan, loaded: loaded, later: later}
 				if removes {
-					l.earlier = beforeLoad.Keys()
+					earlier, err := beforeLoad.KeysDeletedBy(ctx, version)
+					if err != nil {
+						return err
+					}
+					l.earlier = earlier
 				}
 				return l.run(ctx, visit)
 			})
