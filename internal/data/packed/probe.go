@@ -117,7 +117,8 @@ type Prober struct {
 type laneGroup struct {
 	union *Union
 	asker *unionfilter.Prober
-	lanes []laneProber
+	// lanes has those of each of the union's own groups.
+	lanes [][]laneProber
 }
 
 // laneProber has an iterator for pages and one for filters, so that each can read ahead.
@@ -153,11 +154,22 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 		if union != nil {
 			g.asker = union.NewProber()
 		}
-		for _, lane := range Arrange(runs) {
-			g.lanes = append(g.lanes, laneProber{newPlace(lane, nil, nil), newPlace(lane, nil, nil), p.Plain})
+		var grouped [][]*Run
+		for _, run := range runs {
+			i := union.groupOf(run)
+			for len(grouped) <= i {
+				grouped, g.lanes = append(grouped, nil), append(g.lanes, nil)
+			}
+			grouped[i] = append(grouped[i], run)
+		}
+		for i, runs := range grouped {
+			for _, lane := range Arrange(runs) {
+				g.lanes[i] = append(g.lanes[i], laneProber{newPlace(lane, nil, nil), newPlace(lane, nil, nil), p.Plain})
+			}
+			p.lanes = append(p.lanes, g.lanes[i]...)
 		}
 		if len(runs) > 0 {
-			p.groups, p.lanes = append(p.groups, g), append(p.lanes, g.lanes...)
+			p.groups = append(p.groups, g)
 		}
 	}
 	rest := slices.Concat(it.runs.Read(lo)...)
@@ -235,19 +247,43 @@ func (p *Prober) Hits(ctx context.Context, keys *Keys, plain [][]byte, decides f
 }
 
 func (p *Prober) findNewest(ctx context.Context, g *laneGroup, keys *Keys) error {
-	passed, positions, err := p.pass(ctx, g, keys)
-	for _, l := range g.lanes {
-		if err != nil {
-			break
+	if g.union == nil {
+		return p.findIn(slices.Concat(g.lanes...), keys, nil)
+	}
+	matches, err := g.asker.Ask(ctx, keys.Hashes, keys.key)
+	if errors.Is(err, unionfilter.ErrUnreadable) {
+		p.unreadable(g.union, err)
+		g.union = nil
+		return p.findNewest(ctx, g, keys)
+	}
+	for i := 0; i < len(g.lanes) && err == nil; i++ {
+		n := sort.Search(len(matches), func(k int) bool { return matches[k].Group > i })
+		if n > 0 {
+			err, matches = p.findIn(g.lanes[i], keys, matches[:n]), matches[n:]
 		}
-		err = l.eachShared(passed, func(i int, run *Run) (more bool) {
-			if positions != nil {
-				i = positions[i]
+	}
+	return err
+}
+
+// findIn asks some lanes for the keys that have matched, or for all if that is nil.
+func (p *Prober) findIn(lanes []laneProber, keys *Keys, matches []unionfilter.Match) (err error) {
+	asked := keys
+	if matches != nil {
+		asked = &p.passed
+		asked.Bare, asked.Hashes = asked.Bare[:0], asked.Hashes[:0]
+		for _, match := range matches {
+			asked.Bare, asked.Hashes = append(asked.Bare, keys.Bare[match.Key]), append(asked.Hashes, keys.Hashes[match.Key])
+		}
+	}
+	for k := 0; k < len(lanes) && err == nil; k++ {
+		err = lanes[k].eachShared(asked, func(i int, run *Run) (more bool) {
+			if matches != nil {
+				i = matches[i].Key
 			}
 			if len(p.newest) == 0 { // most imports never get here
 				clear(columns.Resize(&p.newest, len(keys.Bare)))
 			}
-			found := packedEntry{run, l.pages.version()}
+			found := packedEntry{run, lanes[k].pages.version()}
 			if p.newest[i].run == nil || found.age().compare(p.newest[i].age()) < 0 {
 				p.newest[i] = found
 			}
@@ -255,24 +291,6 @@ func (p *Prober) findNewest(ctx context.Context, g *laneGroup, keys *Keys) error
 		})
 	}
 	return err
-}
-
-// pass returns the keys that a group may have, which are valid until the next call, and their positions unless that is all.
-func (p *Prober) pass(ctx context.Context, g *laneGroup, keys *Keys) (_ *Keys, positions []int, _ error) {
-	if g.union == nil {
-		return keys, nil, nil
-	}
-	maybe, err := g.asker.Ask(ctx, keys.Hashes, keys.key)
-	if errors.Is(err, unionfilter.ErrUnreadable) {
-		p.unreadable(g.union, err)
-		g.union = nil
-		return keys, nil, nil
-	}
-	p.passed.Bare, p.passed.Hashes = p.passed.Bare[:0], p.passed.Hashes[:0]
-	for _, i := range maybe {
-		p.passed.Bare, p.passed.Hashes = append(p.passed.Bare, keys.Bare[i]), append(p.passed.Hashes, keys.Hashes[i])
-	}
-	return &p.passed, maybe, err
 }
 
 // eachShared visits the position of each key that the lane has, while pages is at it. If visit wants no more, it goes

@@ -19,9 +19,10 @@ import (
 
 // Union is a filter of the keys of several runs of one index. It names them, so it is
 // right for any view of any store, and a run that it does not cover is asked by itself.
+// It also tells which group of its runs may have a key. A group is one lane, unless there are very many.
 type Union struct {
 	*unionfilter.Filter
-	members map[runID]*Run
+	members map[runID]*groupedHead
 	// Keys is how many it was made of.
 	Keys int64
 	// Prefix is that of its runs.
@@ -31,7 +32,12 @@ type Union struct {
 type member struct {
 	_    struct{} `cbor:",toarray"`
 	ID   runID
-	Head *Run
+	Head *groupedHead
+}
+
+type groupedHead struct {
+	Run
+	Group int `cbor:"-1,keyasint,omitempty"`
 }
 
 // OpenUnion opens what WriteUnion wrote.
@@ -41,7 +47,7 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 		return nil, err
 	}
 	var members []member
-	u := &Union{Filter: filter, members: map[runID]*Run{}}
+	u := &Union{Filter: filter, members: map[runID]*groupedHead{}}
 	err = wire.Unmarshal(filter.Label(), &members)
 	for _, m := range members {
 		m.Head.id = m.ID
@@ -54,6 +60,14 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 func (u *Union) Covers(r *Run) bool {
 	m := u.members[r.id]
 	return m != nil && m.writtenLike(r) && m.Erased <= r.Erased
+}
+
+// groupOf is for a run that it Covers. Without a union, all runs are one group.
+func (u *Union) groupOf(r *Run) int {
+	if u == nil {
+		return 0
+	}
+	return u.members[r.id].Group
 }
 
 // Split parts runs into those that it covers and the rest.
@@ -73,18 +87,21 @@ func (u *Union) Split(runs []*Run) (covered, rest []*Run) {
 func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err error) {
 	var members []member
 	var missing int64
-	runs := slices.Concat(it.runs.Of(it.prefix)...)
-	for _, r := range runs {
-		members, missing = append(members, member{ID: r.id, Head: r}), missing+r.Entries-r.Erased
+	lanes := Arrange(slices.Concat(it.runs.Of(it.prefix)...))
+	for i, lane := range lanes {
+		for _, r := range lane {
+			members = append(members, member{ID: r.id, Head: &groupedHead{*r, i % unionfilter.MaxGroups}})
+			missing += r.Entries - r.Erased
+		}
 	}
 	label, err := cbor.Marshal(members)
-	walk, walkErr := it.walkKeys(runs)
+	walk, walkErr := it.walkKeys(lanes)
 	if err = cmp.Or(err, walkErr); err != nil {
 		return nil, err
 	}
 	edges = new(Keys)
 	note := func(key []byte) { edges.Bare = append(edges.Bare, slices.Concat(it.prefix, key, bareSuffix)) }
-	w := unionfilter.NewWriter(to, label)
+	w := unionfilter.NewWriter(to, label, min(len(lanes), unionfilter.MaxGroups))
 	for len(walk.open) > 0 {
 		for _, l := range walk.open {
 			note(l.key(l.at))
@@ -109,8 +126,12 @@ func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err 
 
 // MustHave fails with ErrFilter if it denies one of the keys.
 func (u *Union) MustHave(ctx context.Context, keys *Keys) error {
-	maybe, err := u.NewProber().Ask(ctx, keys.Hashes, keys.key)
-	if err == nil && len(maybe) < len(keys.Hashes) {
+	matches, err := u.NewProber().Ask(ctx, keys.Hashes, keys.key)
+	passed := make([]bool, len(keys.Hashes))
+	for _, match := range matches {
+		passed[match.Key] = true
+	}
+	if err == nil && slices.Contains(passed, false) {
 		return damaged("%w: one of those from %.64x", ErrFilter, keys.key(0))
 	}
 	return err
@@ -128,13 +149,15 @@ type keyWalk struct {
 // hashedLane has the hashes of its page's keys.
 type hashedLane struct {
 	*columnLane
+	group  int
 	hashes []uint64
 }
 
-func (it *Iter) walkKeys(runs []*Run) (*keyWalk, error) {
+// walkKeys must be within a whole index.
+func (it *Iter) walkKeys(lanes []Lane) (*keyWalk, error) {
 	w := &keyWalk{prefix: it.prefix}
-	for _, p := range it.newBulkPlaces(Arrange(runs)) {
-		w.open = append(w.open, &hashedLane{columnLane: &columnLane{place: p}})
+	for i, p := range it.newBulkPlaces(lanes) {
+		w.open = append(w.open, &hashedLane{columnLane: &columnLane{place: p}, group: i % unionfilter.MaxGroups})
 	}
 	return w, cmp.Or(w.turnPages(), it.Error())
 }
@@ -149,6 +172,7 @@ func (w *keyWalk) turnPages() (err error) {
 			}
 			bare := w.joiner.Join(w.prefix, l.keyColumns, bareSuffix, l.end)
 			l.hashes = appendHashes(l.hashes[:0], bare.Text, bare.Cells)
+			unionfilter.InGroup(l.hashes, l.group)
 		}
 		return false
 	})

@@ -12,6 +12,7 @@ type unionChecks struct {
 	all []unionCheck
 	// failed is told of a union that denies a key or cannot be read, which is then not asked again.
 	failed func(*Union, error)
+	hashes []uint64
 }
 
 type unionCheck struct {
@@ -31,7 +32,9 @@ func (it *Iter) AskUnions(unions []*Union, failed func(*Union, error)) {
 func (u *unionChecks) expect(run *Run, page *hashedPage) {
 	for _, c := range u.all {
 		if c.Covers(run) {
-			c.Expect(page.hashes(), page.key)
+			u.hashes = append(u.hashes[:0], page.hashes()...)
+			unionfilter.InGroup(u.hashes, c.groupOf(run))
+			c.Expect(u.hashes, page.key)
 		}
 	}
 }

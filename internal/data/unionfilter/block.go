@@ -2,7 +2,10 @@
 //
 // A file is segments, each for a range of keys, so that sorted keys go through it in order. Within a segment a key's
 // hash picks a block. The block has a byte of each hash, and stops 350 of 351 absent keys. A twin block has another byte
-// for the rest, and is read only for them. So many keys read 11.3 bits for each stored one, and one in 90,000 passes.
+// for the rest, and is read only for them. So many keys read 11.3 bits for each stored one, and one in 90,000 passes
+// for each group.
+//
+// A key's group is added to its byte in the twin. That takes no room, and tells which of the runs may have the key.
 package unionfilter
 
 import (
@@ -107,8 +110,18 @@ func (b *block) match(hash uint64, from, to uint) uint {
 	return from
 }
 
-// confirms is for a twin, at a rank that its block has matched.
-func (b *block) confirms(hash uint64, rank uint) bool { return b[printsAt+rank] == byte(hash) }
+// MaxGroups bounds the groups of a filter.
+const MaxGroups = 64
+
+// InGroup changes hashes into what a Writer and a Check take for the keys of a group.
+func InGroup(hashes []uint64, group int) {
+	for i, hash := range hashes {
+		hashes[i] = hash&^0xFF | uint64(byte(hash)+byte(group))
+	}
+}
+
+// groupAt is for a twin, at a rank that its block has matched. If the key is another, it gives any byte.
+func (b *block) groupAt(hash uint64, rank uint) int { return int(b[printsAt+rank] - byte(hash)) }
 
 // checksum also depends on the block's file and place, so that one which was written elsewhere fails it.
 func (b *block) checksum(salt uint64, number int) uint64 {

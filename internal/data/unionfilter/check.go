@@ -31,7 +31,7 @@ func (f *Filter) NewCheck() *Check { return &Check{filter: f, segments: map[int]
 // Waiting is how many keys are yet to be asked for.
 func (c *Check) Waiting() int { return c.waiting }
 
-// Expect takes the hashes of some keys that ascend.
+// Expect takes the hashes of some keys that ascend: see InGroup.
 func (c *Check) Expect(hashes []uint64, key func(int) []byte) {
 	c.waiting += len(hashes)
 	stored := c.filter.footer.Segments

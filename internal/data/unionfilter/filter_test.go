@@ -3,6 +3,7 @@ package unionfilter
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -27,7 +28,7 @@ func randomHashes(seed uint64, n int) []uint64 {
 
 func encode(t *testing.T, label string, hashes []uint64, perSegment int) []byte {
 	var file bytes.Buffer
-	w := NewWriter(&file, []byte(label))
+	w := NewWriter(&file, []byte(label), 1)
 	for from := 0; from < len(hashes); from += perSegment {
 		to := min(from+perSegment, len(hashes))
 		require.NoError(t, w.Add(keyAt(to-1), hashes[from:to]))
@@ -76,6 +77,37 @@ func TestEveryKeyPassesAndFewOthers(t *testing.T) {
 	require.Less(t, maybe, n/40_000)
 }
 
+func TestAFilterNamesTheGroupsOfEachKey(t *testing.T) {
+	const n = 200 * MaxGroups
+	hashes := randomHashes(1, n)
+	stored := append(slices.Clone(hashes), hashes[1]) // which is in the first group too
+	for i := range n {
+		InGroup(stored[i:i+1], i%MaxGroups)
+	}
+	fs := vfs.NewMem()
+	file, err := fs.Create("f", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	w := NewWriter(file, nil, MaxGroups)
+	require.NoError(t, errors.Join(w.Add(keyAt(n), stored), w.Finish(), file.Close()))
+	f, err := Open(fs, "f")
+	require.NoError(t, err)
+
+	matches, err := f.NewProber().Ask(t.Context(), hashes, keyAt)
+	require.NoError(t, err)
+	require.Less(t, len(matches), n+n/200)
+	groups := make([]uint64, n)
+	for _, match := range matches {
+		groups[match.Key] |= 1 << match.Group
+	}
+	require.EqualValues(t, 0b11, groups[1])
+	for i, hash := range hashes {
+		alone, err := f.Groups(hash, keyAt(i))
+		require.NoError(t, err)
+		require.Equal(t, groups[i], alone)
+		require.NotZero(t, alone>>(i%MaxGroups)&1)
+	}
+}
+
 func TestDamageNeverGivesAnAnswer(t *testing.T) {
 	hashes := randomHashes(1, 9000)
 	whole, random := encode(t, "a", hashes, 4500), rand.New(rand.NewPCG(3, 0))
@@ -98,11 +130,11 @@ func TestDamageNeverGivesAnAnswer(t *testing.T) {
 }
 
 func TestHashesThatNoBlockCanHoldAreRefused(t *testing.T) {
-	require.ErrorContains(t, NewWriter(io.Discard, nil).Add(nil, make([]uint64, capacity+1)), "share their hashes")
+	require.ErrorContains(t, NewWriter(io.Discard, nil, 1).Add(nil, make([]uint64, capacity+1)), "share their hashes")
 }
 
 func BenchmarkAdd(b *testing.B) {
-	hashes, w := randomHashes(1, SegmentKeys), NewWriter(io.Discard, nil)
+	hashes, w := randomHashes(1, SegmentKeys), NewWriter(io.Discard, nil, 1)
 	for b.Loop() {
 		require.NoError(b, w.Add(nil, hashes))
 	}

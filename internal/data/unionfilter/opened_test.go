@@ -11,7 +11,7 @@ import (
 func probed(b, twin *block, hash uint64) bool {
 	from, to := b.ranks(bucketOf(hash))
 	for from = b.match(hash, from, to); from < to; from = b.match(hash, from+1, to) {
-		if twin.confirms(hash, from) {
+		if twin.groupAt(hash, from) == 0 {
 			return true
 		}
 	}

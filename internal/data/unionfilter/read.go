@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
@@ -89,6 +90,9 @@ type Prober struct {
 	copies []block
 
 	probes, twins []probe
+	// found has each match as a word, which sorts faster.
+	found   []uint64
+	matches []Match
 	// sorted has probes by block. Those of the block lowest+i are from starts[i] up to starts[i+1].
 	sorted []probe
 	starts []int32
@@ -103,10 +107,14 @@ type probe struct {
 	hash, twin uint32
 }
 
-// Ask returns, in order, the positions of the keys that the filter may have. Keys ascend, and key is only
+// Match is the position of a key, and a group that may have it.
+type Match struct{ Key, Group int }
+
+// Ask returns the keys that the filter may have, by group and then in order. They are valid until the next call.
+// Keys ascend, and key is only
 // compared with the segments' bounds. Every block is checked as it is read: a damaged one gives ErrUnreadable, never an answer.
-func (p *Prober) Ask(ctx context.Context, hashes []uint64, key func(int) []byte) (maybe []int, err error) {
-	p.probes, p.twins = p.probes[:0], p.twins[:0]
+func (p *Prober) Ask(ctx context.Context, hashes []uint64, key func(int) []byte) (_ []Match, err error) {
+	p.probes, p.twins, p.found = p.probes[:0], p.twins[:0], p.found[:0]
 	for from := 0; from < len(hashes); {
 		i := p.segmentOf(key(from))
 		if i == len(p.footer.Segments) {
@@ -133,12 +141,57 @@ func (p *Prober) Ask(ctx context.Context, hashes []uint64, key func(int) []byte)
 		return nil, err
 	}
 	err = p.visit(ctx, p.twins, func(b *block, q *probe) {
-		if b.confirms(uint64(q.hash), uint(q.twin)) {
-			maybe = append(maybe, int(q.key))
+		if group := b.groupAt(uint64(q.hash), uint(q.twin)); group <= p.footer.LastGroup {
+			p.found = append(p.found, uint64(group)<<32|uint64(q.key))
 		}
 	})
-	slices.Sort(maybe)
-	return slices.Compact(maybe), err
+	slices.Sort(p.found)
+	p.matches = p.matches[:0]
+	for _, found := range slices.Compact(p.found) {
+		p.matches = append(p.matches, Match{int(uint32(found)), int(found >> 32)})
+	}
+	return p.matches, err
+}
+
+// Groups is Ask for one key. It returns a bit for each group that may have it.
+func (f *Filter) Groups(hash uint64, key []byte) (groups uint64, err error) {
+	i := f.segmentOf(key)
+	if i == len(f.footer.Segments) {
+		return 0, nil
+	}
+	file, err := f.fs.Open(f.path, vfs.RandomReadsOption)
+	if err != nil {
+		return 0, err
+	}
+	pair := blockPairs.Get().(*[2]block)
+	defer func() {
+		blockPairs.Put(pair)
+		err = errors.Join(err, file.Close())
+	}()
+	s, b, twin := f.footer.Segments[i], &pair[0], &pair[1]
+	number := s.First + blockOf(hash, s.Blocks)
+	if err := f.readBlock(file, number, b); err != nil {
+		return 0, err
+	}
+	from, to := b.ranks(bucketOf(hash))
+	if b.match(hash, from, to) == to {
+		return 0, nil
+	}
+	err = f.readBlock(file, number+s.Blocks, twin)
+	for from = b.match(hash, from, to); from < to; from = b.match(hash, from+1, to) {
+		groups |= 1 << twin.groupAt(hash, from)
+	}
+	return groups, err
+}
+
+var blockPairs = sync.Pool{New: func() any { return new([2]block) }}
+
+func (f *Filter) readBlock(file vfs.File, number int, into *block) error {
+	_, err := file.ReadAt(into[:], int64(number)*blockSize)
+	if err == nil && !into.whole(f.salt, number) {
+		return f.damaged()
+	}
+	return err
 }
 
 // visit reads each block that the probes need once.

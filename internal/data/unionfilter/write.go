@@ -26,6 +26,8 @@ type footer struct {
 	Format   int       `cbor:"1,keyasint"`
 	Label    []byte    `cbor:"2,keyasint"`
 	Segments []segment `cbor:"3,keyasint"`
+	// LastGroup is 0 in the files of 0.5, whose keys are all in one.
+	LastGroup int `cbor:"4,keyasint,omitempty"`
 }
 
 // segment has the keys above the previous one's Last. Its Blocks begin at the file's First, and their twins follow them.
@@ -50,8 +52,8 @@ type Writer struct {
 }
 
 // NewWriter takes a label that says what the filter covers.
-func NewWriter(to io.Writer, label []byte) *Writer {
-	return &Writer{to: to, footer: footer{Format: format, Label: label}}
+func NewWriter(to io.Writer, label []byte, groups int) *Writer {
+	return &Writer{to: to, footer: footer{Format: format, Label: label, LastGroup: groups - 1}}
 }
 
 // Add writes the hashes of all keys above the previous segment's, up to last. It asks the blocks for each before it writes them.

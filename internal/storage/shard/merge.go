@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 )
 
 // Pebble never merges runs, since each has keys of its own, so a replica does.
@@ -31,6 +32,8 @@ type Stack struct {
 	Overdue []*packed.Run
 	// Bytes is about what all the runs take. It is set only if some have masks.
 	Bytes uint64
+	// Unfiltered is set for an index that is not unique.
+	Unfiltered bool
 }
 
 // mergeable returns the recent runs that a merge can take: all but the slices of index builds.
@@ -180,8 +183,14 @@ func (o *overview) describe() Stack {
 	}
 	stack := o.stack(others)
 	stack.Corrections, stack.Lists = corrections, lists
+	stack.Unfiltered = !slices.ContainsFunc(o.runs, mayBeFiltered)
 	o.describeMasks(&stack)
 	return stack
+}
+
+// mayBeFiltered allows for primary keys that count up, whose filters are empty.
+func mayBeFiltered(run *packed.Run) bool {
+	return run.KeySum != 0 || codec.IndexOf(run.Prefix()) == schema.PrimaryID
 }
 
 func (o *overview) describeMasks(stack *Stack) {

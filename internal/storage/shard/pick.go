@@ -36,6 +36,9 @@ func PickRewrites(stack Stack) Rewrites {
 		MergeLists:  tooManyLists(stack.Lists),
 		Unpack:      slices.Concat(unpack, tooManyCorrections(stack.Corrections)),
 	}
+	if picked.Merge == nil && stack.Unfiltered {
+		picked.Merge = likeWindows(sound(stack.Settled))
+	}
 	merged := slices.Concat(picked.Merge, picked.MergeRecent)
 	picked.Shrink = slices.DeleteFunc(sound(toShrink(stack)), func(run *packed.Run) bool { return slices.Contains(merged, run) })
 	return picked
@@ -111,6 +114,27 @@ func toMerge(settled []*packed.Run) []*packed.Run {
 	}
 	if depth(settled) > maxSettledLanes {
 		return mostAlike(width, byAge(settled)[1:], bySize(later))
+	}
+	return nil
+}
+
+// unfilteredFanIn is how many windows of like size an index without filters keeps apart. A read by such an index opens
+// a page in every window, on every shard.
+const unfilteredFanIn = 4
+
+// likeWindows returns so many neighbours in time, if they overlap and are of about one size. It leaves out the oldest
+// once that has begun to expire.
+func likeWindows(settled []*packed.Run) []*packed.Run {
+	windows, _ := splitWindows(settled)
+	if len(windows) > 0 && slices.ContainsFunc(windows[0], func(run *packed.Run) bool { return run.Masks.Entries > 0 }) {
+		windows = windows[1:]
+	}
+	for ; len(windows) >= unfilteredFanIn; windows = windows[1:] {
+		due := slices.Concat(windows[:unfilteredFanIn]...)
+		largest := entries(bySize(due)[unfilteredFanIn-1])
+		if entries(due) > (unfilteredFanIn-1)*largest && depth(due) >= unfilteredFanIn {
+			return due
+		}
 	}
 	return nil
 }

@@ -81,6 +81,43 @@ func TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow(t *testing.T) {
 	}
 }
 
+// mergeNights adds so many nights at once, and returns the runs after all merges that are due and how many nights those wrote.
+func mergeNights(t *testing.T, stack Stack, nights int) (_ []*packed.Run, written int64) {
+	const night = 1_000_000
+	for range nights {
+		version := mvcc.At(entries(stack.Settled)/night+1, 0)
+		stack.Settled = append(stack.Settled, claimedRun(t, version, []byte{0}, []byte{0xFF}, night))
+	}
+	version := packed.PeriodOf(stack.Settled).Newest
+	for due := PickRewrites(stack).Merge; due != nil; due = PickRewrites(stack).Merge {
+		version++
+		merged := claimedRun(t, version, []byte{0}, []byte{0xFF}, entries(due))
+		merged.Merged, written = new(packed.PeriodOf(due)), written+merged.Entries/night
+		stack.Settled = append(slices.DeleteFunc(stack.Settled, func(r *packed.Run) bool { return slices.Contains(due, r) }), merged)
+	}
+	return stack.Settled, written
+}
+
+func TestNightsThatSettleTogetherStillMakeShortWindows(t *testing.T) {
+	runs, written := mergeNights(t, Stack{}, 10*fanIn)
+	require.Len(t, runs, 10)
+	require.EqualValues(t, 10*fanIn, written)
+}
+
+func TestAnIndexWithoutFiltersKeepsFewerWindows(t *testing.T) {
+	const nights = 365
+	var runs []*packed.Run
+	var opened, rewritten int64
+	for range nights {
+		var written int64
+		runs, written = mergeNights(t, Stack{Settled: runs, Unfiltered: true}, 1)
+		opened, rewritten = opened+int64(len(runs)), rewritten+written
+	}
+	t.Logf("%.1f runs on average, and %.2f rewrites of an entry", float64(opened)/nights, float64(rewritten)/nights)
+	require.Less(t, opened, int64(8*nights))
+	require.Less(t, rewritten, int64(3*nights))
+}
+
 // unionsInMemory follows pickUnion, with no files.
 type unionsInMemory struct {
 	covers      []cover

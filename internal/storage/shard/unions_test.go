@@ -135,7 +135,7 @@ func TestAUnionThatIsWholeButWrongIsFoundByTheCheck(t *testing.T) {
 	union := r.unions.of(key(""))[0]
 	r.overwrite(union.Path(), func([]byte) []byte {
 		var file bytes.Buffer
-		w := unionfilter.NewWriter(&file, union.Label())
+		w := unionfilter.NewWriter(&file, union.Label(), 4)
 		require.NoError(t, errors.Join(w.Add(union.Bounds()[0], []uint64{1}), w.Finish()))
 		return file.Bytes()
 	})
