@@ -66,7 +66,7 @@ func New(config Config) (*Worker, error) {
 		kept:     &exchange.Budget{Limit: config.Memory / 2},
 		waves:    &exchange.Budget{Limit: config.Memory / waveShare},
 		working:  semaphore.NewWeighted(config.Memory / 2),
-		checking: semaphore.NewWeighted(int64(config.Store.ScansAtOnce())),
+		checking: semaphore.NewWeighted(int64(config.Store.ChecksAtOnce())),
 		limit:    newRateLimit(func() int64 { return config.Catalog.Settings().RateLimit }, config.Memory/8),
 		link:     config.Store.Host().Link(),
 		sessions: map[sessionKey]*session{},

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +42,28 @@ func TestReclaimLeavesLoadsAlone(t *testing.T) {
 	compactions := r.Metrics().Compact
 	// Pebble drops the tombstones in the shard's own state by itself, sooner or later.
 	require.Zero(t, compactions.Count-compactions.TombstoneDensityCount)
+}
+
+func TestWhileBatchesComeSpaceIsReclaimedSeldomButSurely(t *testing.T) {
+	for name, ends := range map[string]bool{"the batches end": true, "they go on": false} {
+		t.Run(name, func(t *testing.T) {
+			r, now := newRig(t), time.Unix(1e9, 0)
+			r.Machine.now = func() time.Time { return now }
+			r.importRandom(20000)
+			require.NoError(t, r.ReclaimUnlessBusy(t.Context()))
+			full, flushes := r.fileBytes(), r.flusher.begun.Load()
+			r.do(Command{Collect: &Collect{Safe: r.now(), Drop: []Index{{testTable, unique}}}})
+			r.inflow.seen.Store(true)
+			require.NoError(t, r.ReclaimUnlessBusy(t.Context()))
+			require.Equal(t, flushes, r.flusher.begun.Load())
+			if !ends {
+				now = now.Add(busyReclaimEvery)
+				r.inflow.seen.Store(true)
+			}
+			require.NoError(t, r.ReclaimUnlessBusy(t.Context()))
+			require.Less(t, r.fileBytes(), full/10)
+		})
+	}
 }
 
 // Collection goes from shard to shard, so each flush overlaps only the last.

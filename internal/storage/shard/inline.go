@@ -127,6 +127,7 @@ func (m *Machine) openLoadFile(shard int, load *Load, f LoadFile) (file *packed.
 // linkInline leaves the store with the records that ingesting the files would.
 func (c *change) linkInline(load *Load) error {
 	c.keepRewritesOut() // as in link
+	c.m.inflow.seen.Store(true)
 	var runs []*packed.Run
 	for _, f := range load.Files {
 		file, err := c.m.openLoadFile(c.state.id, load, f)

@@ -69,6 +69,7 @@ type Machine struct {
 	unions  unions
 	tending tending
 	flusher flusher
+	inflow  inflow
 	links   batch.Batcher[[]string, struct{}]
 
 	mu     sync.Mutex

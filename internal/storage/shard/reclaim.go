@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"bulkhead/internal/data/codec"
 )
@@ -20,6 +22,32 @@ const (
 // do only under further writes. It changes no replicated state.
 func (m *Machine) Reclaim(ctx context.Context) error {
 	return errors.Join(m.exciseDead(ctx), m.compactSparse(ctx), m.compactFreed(ctx), m.compactRewritten(ctx), m.flatten(ctx), m.sweep(ctx))
+}
+
+// busyReclaimEvery is how long disk space may wait while batches keep coming.
+const busyReclaimEvery = 30 * time.Second
+
+// inflow tells whether runs keep coming through the memtable.
+type inflow struct {
+	seen atomic.Bool
+	// reclaimedAt is in Unix seconds.
+	reclaimedAt int64
+}
+
+// ReclaimUnlessBusy is Reclaim for one caller that comes every few seconds.
+//
+// Each excise or compaction that is asked for flushes the memtable, and while batches come, a flush writes a file for
+// every index of every shard. Pebble then compacts by itself, so only what it would never do is done, and seldom.
+func (m *Machine) ReclaimUnlessBusy(ctx context.Context) error {
+	busy := m.inflow.seen.Swap(false)
+	if busy && !m.hasPassed(m.inflow.reclaimedAt, busyReclaimEvery) {
+		return nil
+	}
+	defer func() { m.inflow.reclaimedAt = m.now().Unix() }()
+	if !busy {
+		return m.Reclaim(ctx)
+	}
+	return errors.Join(m.exciseDead(ctx), m.compactSparse(ctx), m.compactFreed(ctx), m.flatten(ctx), m.sweep(ctx))
 }
 
 // exciseDead cuts dropped indexes and rewritten runs out of the store, which rewrites nothing.

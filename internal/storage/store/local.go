@@ -33,6 +33,9 @@ func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use fun
 // block read becomes garbage, and a small node's collector cannot keep up with every core.
 func (s *Store) ScansAtOnce() int { return min(max(int(s.memory/memoryPerScan), 1), s.cores) }
 
+// ChecksAtOnce is ScansAtOnce for scans that also ask the filters, and so hold twice as much.
+func (s *Store) ChecksAtOnce() int { return min(max(int(s.memory/(2*memoryPerScan)), 1), s.cores) }
+
 const memoryPerScan = 8 << 20
 
 // visitCopies counts a row as an expression decodes and converts it, and the next row's blocks.

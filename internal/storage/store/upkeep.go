@@ -50,7 +50,7 @@ func (s *Store) upkeep() {
 // reclaim has a goroutine of its own, so that space comes back while other shards are still being collected.
 func (s *Store) reclaim() {
 	for ctx := s.life; wait.Sleep(ctx, upkeepEvery); {
-		if err := s.machine.Reclaim(ctx); err != nil && ctx.Err() == nil {
+		if err := s.machine.ReclaimUnlessBusy(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("disk space could not be given back, which will be tried again", "error", err)
 		}
 	}
