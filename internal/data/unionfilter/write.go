@@ -18,7 +18,7 @@ const SegmentKeys = 1 << 19
 
 // A file ends with a footer in CBOR, and a trailer: the footer's checksum and length.
 const (
-	format     = 1
+	format     = 2
 	trailerLen = 16
 )
 
@@ -26,7 +26,7 @@ type footer struct {
 	Format   int       `cbor:"1,keyasint"`
 	Label    []byte    `cbor:"2,keyasint"`
 	Segments []segment `cbor:"3,keyasint"`
-	// LastGroup is 0 in the files of 0.5, whose keys are all in one.
+	// LastGroup is 0 in format 1, whose keys are all in one.
 	LastGroup int `cbor:"4,keyasint,omitempty"`
 }
 
