@@ -5,6 +5,7 @@ package promises
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -30,13 +31,46 @@ type answer struct {
 	Request
 	records []map[string]string
 	code    int
+	id      int // that an INSERT generated
 }
 
 // session is one connection to a node.
 type session struct {
 	node string
-	conn *sql.Conn
+	conn connection
 }
+
+type connection interface {
+	ExecContext(ctx context.Context, text string, args ...any) (sql.Result, error)
+	QueryContext(ctx context.Context, text string, args ...any) (*sql.Rows, error)
+	Close() error
+}
+
+// preparing has the server prepare each query when it is first sent.
+type preparing struct {
+	*sql.DB
+	statements map[string]*sql.Stmt
+}
+
+func (p *preparing) QueryContext(ctx context.Context, text string, args ...any) (*sql.Rows, error) {
+	if p.statements[text] == nil {
+		statement, err := p.PrepareContext(ctx, text)
+		if err != nil {
+			return nil, err
+		}
+		p.statements[text] = statement
+	}
+	return p.statements[text].QueryContext(ctx, args...)
+}
+
+func (p *preparing) Close() (err error) {
+	for _, statement := range p.statements {
+		err = errors.Join(err, statement.Close())
+	}
+	return err
+}
+
+func nodeName(node int) string { return fmt.Sprint("node-", node+1) }
 
 // connect tries random nodes until one answers, so a request that is recorded was really sent.
 func (c *cluster) connect() session {
@@ -46,7 +80,7 @@ func (c *cluster) connect() session {
 		conn, err := c.pools[node].Conn(ctx)
 		cancel()
 		if err == nil {
-			return session{fmt.Sprint("node-", node+1), conn}
+			return session{nodeName(node), conn}
 		}
 	}
 	panic("no node takes a connection")
@@ -59,7 +93,7 @@ func (s session) send(text string) answer {
 	var err error
 	switch verb, _, _ := strings.Cut(text, " "); verb {
 	case "DELETE", "INSERT", "LOAD", "UPDATE":
-		a.Rows, err = s.exec(ctx, text)
+		a.Rows, a.id, err = s.exec(ctx, text)
 	default:
 		var result testcluster.Result
 		result, err = testcluster.Query(ctx, s.conn, text)
@@ -73,13 +107,14 @@ func (s session) send(text string) answer {
 	return a
 }
 
-func (s session) exec(ctx context.Context, text string) (int, error) {
+func (s session) exec(ctx context.Context, text string) (rows, id int, err error) {
 	result, err := s.conn.ExecContext(ctx, text)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	rows, err := result.RowsAffected()
-	return int(rows), err
+	affected, uncounted := result.RowsAffected()
+	generated, err := result.LastInsertId()
+	return int(affected), int(generated), errors.Join(uncounted, err)
 }
 
 // conclude reads an error's number as the manual does.

@@ -106,7 +106,7 @@ func (b *billing) bill(random *rand.Rand) {
 	bill.Text = "joint " + bill.Text
 	if a.Outcome == Done && b.remembers && random.IntN(5) == 0 {
 		undo := b.send("UNDO IMPORT JOB " + pick(random, a.records...)["job_id"])
-		undo.tolerate("the table of job", "another table has taken the name") // it has been rewritten
+		undo.tolerate(rewritten...)
 		bill.Undo = undo.Request
 	}
 	b.locked(func() { b.record.Bills[number] = bill })

@@ -112,6 +112,7 @@ func TestDoctoredTablesAreCaught(t *testing.T) {
 		},
 		Miscounted: {
 			"an import miscounts": func(r *Table) { r.Stories[contested].Steps[0].Rows = 9 },
+			"COUNT(*) is off":     func(r *Table) { r.Snapshots[2].Counts = []int{20, 21} },
 			"a bad file loads":    func(r *Table) { r.Stories[contested].Batches[0].Broken = true },
 		},
 		Forked:     {"two readers disagree on the order": read(seeing(2, 4, 3))},
@@ -160,6 +161,38 @@ func TestDoctoredTicketsAreCaught(t *testing.T) {
 		for name, doctor := range doctorings {
 			t.Run(name, func(t *testing.T) {
 				record := soundTickets()
+				doctor(record)
+				requireVerdict(t, record, verdict)
+			})
+		}
+	}
+}
+
+func soundMeters() *Meters {
+	return &Meters{
+		Raises:   []Reading{{during(1, 2, Done), 0, 1}, {during(3, 4, Unknown), 0, 2}, {during(5, 6, Retry), 0, 3}},
+		Readings: []Reading{{during(1, 2, Done), 0, 0}, {during(7, 8, Done), 0, 1}, {during(9, 10, Done), 0, 2}},
+		IDs:      []Reading{{during(1, 4, Done), 0, 2}, {during(2, 3, Done), 0, 1}, {during(7, 8, Done), 0, 10}},
+		Chosen:   []Reading{{during(5, 6, Done), 0, 9}},
+	}
+}
+
+func TestDoctoredMetersAreCaught(t *testing.T) {
+	require.Empty(t, soundMeters().Judge())
+	for verdict, doctorings := range map[Verdict]map[string]func(*Meters){
+		Stale: {
+			"a confirmed write is missed": func(r *Meters) { r.Readings[1].Value = 0 },
+			"a read goes back":            func(r *Meters) { r.Readings[1].Value, r.Readings[2].Value = 2, 1 },
+			"an id is below a chosen one": func(r *Meters) { r.IDs[2].Value = 3 },
+		},
+		Impossible: {
+			"a refused write is read":     func(r *Meters) { r.Readings[2].Value = 3 },
+			"a write shows before it ran": func(r *Meters) { r.Readings[0].Value = 2 },
+		},
+	} {
+		for name, doctor := range doctorings {
+			t.Run(name, func(t *testing.T) {
+				record := soundMeters()
 				doctor(record)
 				requireVerdict(t, record, verdict)
 			})

@@ -40,20 +40,31 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// TestPromisesHold runs two clusters. One keeps the past, and the other collects and merges it at once.
+// TestPromisesHold runs three clusters. One keeps the past, and one collects and merges it at once. The third has
+// few jobs, since each change of the catalog makes every replica ask the others before its next read.
 func TestPromisesHold(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("runs only with -promises DURATION")
 	}
+	busy := slices.Concat([]game{playTickets}, slices.Repeat([]game{playTable}, *lanes), []game{playInvoices, playMeters})
 	for i, name := range []string{"remembering", "forgetting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			check(t, startCluster(t, name == "remembering"), 2**seed+uint64(i))
+			check(t, startCluster(t, name == "remembering"), 2**seed+uint64(i), busy...)
 		})
 	}
+	t.Run("quiet", func(t *testing.T) {
+		t.Parallel()
+		c := startCluster(t, true)
+		c.pace = 30 * time.Millisecond
+		check(t, c, ^*seed, playTickets, playMeters)
+	})
 }
 
-func check(t *testing.T, c *cluster, seed uint64) {
+// A game plays one round on tables of its own.
+type game func(c *cluster, name string, random *rand.Rand) Record
+
+func check(t *testing.T, c *cluster, seed uint64, games ...game) {
 	folder, err := os.MkdirTemp("", "promises-")
 	require.NoError(t, err)
 	report := &report{t: t, folder: folder, counts: map[string]int{}}
@@ -62,7 +73,7 @@ func check(t *testing.T, c *cluster, seed uint64) {
 	end := time.Now().Add(*duration)
 	var clients sync.WaitGroup
 	defer clients.Wait()
-	repeat := func(lane int, play func(*cluster, string, *rand.Rand) Record) {
+	for lane, play := range games {
 		clients.Go(func() {
 			for round := 0; time.Now().Before(end); round++ {
 				name := fmt.Sprintf("lane%d_round%d", lane, round)
@@ -70,12 +81,7 @@ func check(t *testing.T, c *cluster, seed uint64) {
 			}
 		})
 	}
-	repeat(0, playTickets)
-	for lane := range *lanes {
-		repeat(lane+1, playTable)
-	}
-	repeat(*lanes+1, playInvoices)
-	c.strikeUntil(t, end, rand.New(rand.NewPCG(seed, seed)), report)
+	striker{c, t, rand.New(rand.NewPCG(seed, seed)), report}.strikeUntil(end)
 }
 
 // report judges each round as it ends, and keeps the evidence of those that break a promise.
@@ -86,6 +92,30 @@ type report struct {
 	mu      sync.Mutex
 	counts  map[string]int
 	longest Request
+	// outages are the times in which two members were out. The last has no end while it lasts.
+	outages []outage
+}
+
+type outage struct{ from, to time.Time }
+
+// allowAborts lets jobs give up until its result is called. They must still end in time.
+func (r *report) allowAborts() (end func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.outages = append(r.outages, outage{from: time.Now()})
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.outages[len(r.outages)-1].to = time.Now()
+	}
+}
+
+func (r *report) excuses(f Finding) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return f.Verdict == GaveUp && slices.ContainsFunc(r.outages, func(o outage) bool {
+		return f.Aborted.Back.After(o.from) && (o.to.IsZero() || f.Aborted.Sent.Before(o.to))
+	})
 }
 
 func (r *report) count(what string) {
@@ -106,7 +136,7 @@ func (r *report) judge(name string, record Record) {
 		}
 		r.mu.Unlock()
 	}
-	found := record.Judge()
+	found := slices.DeleteFunc(record.Judge(), r.excuses)
 	shown := map[Verdict]int{}
 	for _, finding := range found {
 		r.count("finding: " + string(finding.Verdict))

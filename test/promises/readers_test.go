@@ -49,15 +49,19 @@ func (r *round) read(random *rand.Rand) {
 	switch way := random.IntN(8); {
 	case way == 0:
 		var first, second answer
+		var counts []int
 		whole := r.transact("REPEATABLE READ", func(send func(string) answer) {
 			first = send(fmt.Sprintf(tallies[0], r.name))
 			time.Sleep(upTo(random, time.Second))
 			second = send(fmt.Sprintf(query, r.name))
+			for _, way := range []string{"", " WHERE id >= 0", " FORCE INDEX (by_batch) WHERE batch > 0"} {
+				counts = append(counts, numbers(send("SELECT COUNT(*) n FROM "+r.name+way), "n")...)
+			}
 		})
 		if whole.Outcome == Done {
 			whole.Back = first.Back
 		}
-		r.keepSnapshot(Snapshot{whole.Request, talliesOf(first), talliesOf(second)})
+		r.keepSnapshot(Snapshot{whole.Request, talliesOf(first), talliesOf(second), counts})
 	case way == 1 && r.remembers:
 		r.readPast(random)
 	case way == 2 && random.IntN(4) == 0:
@@ -94,13 +98,13 @@ func (r *round) readFields(table string, backup Request) {
 
 // export reads the files of an export as a client would.
 func (r *round) export(random *rand.Rand) {
-	folder := r.path(fmt.Sprint("export-", random.Int()))
-	a := r.follow(r.send("EXPORT INTO 'file://" + folder + "/' FROM TABLE " + r.name + " WITH detached"))
+	folder := fmt.Sprint("export-", random.Int(), "/")
+	a := r.follow(r.send("EXPORT INTO " + r.url(folder) + " FROM TABLE " + r.name + " WITH detached"))
 	if a.Outcome != Done {
 		r.note(a)
 		return
 	}
-	paths, err := filepath.Glob(filepath.Join(folder, "*.csv"))
+	paths, err := filepath.Glob(r.path(folder + "*.csv"))
 	must(err)
 	a.records = nil
 	for _, path := range paths {
@@ -145,7 +149,7 @@ func (r *round) keepFields(a answer) {
 // backUp makes a chain of backups until the round ends, or until it no longer knows how many there are.
 func (r *round) backUp(random *rand.Rand, ended <-chan struct{}) (chain []Request) {
 	for pause(ended, upTo(random, 4*time.Second)) {
-		a := r.follow(r.send(fmt.Sprintf("BACKUP TABLE %s TO 'file://%s' WITH detached", r.name, r.path("backups"))))
+		a := r.follow(r.send(fmt.Sprintf("BACKUP TABLE %s TO %s WITH detached", r.name, r.url("backups"))))
 		r.note(a)
 		if a.Outcome == Unknown {
 			break
@@ -162,7 +166,7 @@ func (r *round) restore(random *rand.Rand, chain []Request) {
 	if len(chain) == 0 {
 		return
 	}
-	folder := "'file://" + r.path("backups") + "'"
+	folder := r.url("backups")
 	listed := r.must("SHOW BACKUPS IN " + folder).records
 	if len(listed) < len(chain) {
 		r.flaw("%d backups succeeded, but the folder has %v", len(chain), listed)

@@ -33,8 +33,9 @@ type Request struct {
 	Rows       int    `json:",omitempty"` // that it says it stored or removed
 }
 
+const clock = "15:04:05.000"
+
 func (r Request) String() string {
-	const clock = "15:04:05.000"
 	return fmt.Sprintf("%s to %s on %s: %s: %s (job %q, %d rows) %s",
 		r.Sent.Format(clock), r.Back.Format(clock), r.Node, r.Text, r.Outcome, r.Job, r.Rows, r.Error)
 }
@@ -46,6 +47,7 @@ type Verdict string
 const (
 	Partial    Verdict = "part of a batch"
 	Impossible Verdict = "no order explains the answers"
+	Stale      Verdict = "stale read"
 	Forked     Verdict = "snapshots in two orders"
 	Mixed      Verdict = "mixed snapshot"
 	Miscounted Verdict = "wrong count of rows"
@@ -60,12 +62,14 @@ const (
 type Finding struct {
 	Verdict  Verdict
 	Evidence string
+	// Aborted is the request whose job gave up.
+	Aborted Request
 }
 
 type findings []Finding
 
 func (f *findings) add(verdict Verdict, format string, args ...any) {
-	*f = append(*f, Finding{verdict, fmt.Sprintf(format, args...)})
+	*f = append(*f, Finding{Verdict: verdict, Evidence: fmt.Sprintf(format, args...)})
 }
 
 // Deadline is the time in which a job or a migration must end.
@@ -77,7 +81,7 @@ func (f *findings) judgeAlone(r Request) {
 	case Surprise:
 		f.add(Unexpected, "%s", r)
 	case Aborted:
-		f.add(GaveUp, "%s", r)
+		*f = append(*f, Finding{GaveUp, r.String(), r})
 	}
 	if r.Back.Sub(r.Sent) > Deadline {
 		f.add(Late, "%s", r)

@@ -27,6 +27,8 @@ type round struct {
 	name        string
 	keyless     bool
 	interleaved bool // the batches' keys alternate, instead of lying in ranges
+	inBucket    bool // its inputs, backups and exports go through the S3 server
+	rewrites    bool
 
 	mu      sync.Mutex
 	record  Table
@@ -42,6 +44,7 @@ type origin struct {
 func playTable(c *cluster, name string, random *rand.Rand) Record {
 	r := &round{
 		cluster: c, name: name, keyless: random.IntN(6) == 0, interleaved: random.IntN(2) == 0,
+		inBucket: random.IntN(2) == 0, rewrites: random.IntN(2) == 0,
 		record: Table{Name: name}, batches: map[int]origin{},
 	}
 	keys := ", PRIMARY KEY (id), UNIQUE KEY by_code (code)"
@@ -132,6 +135,14 @@ func (r *round) flaw(format string, args ...any) {
 }
 
 func (r *round) path(name string) string { return filepath.Join(r.Local.FileRoot, r.name, name) }
+
+// url is that of a path, in quotes.
+func (r *round) url(name string) string {
+	if r.inBucket {
+		return fmt.Sprintf("'s3://%s/%s/%s'", bucketName, r.name, name)
+	}
+	return fmt.Sprintf("'file://%s/%s'", r.name, name)
+}
 
 // row gives the fields of a batch's row, with NULL as an empty one. Rivals meet in their first rows.
 func (r *round) row(batch int, from origin, i int) []string {

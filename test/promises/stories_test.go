@@ -15,7 +15,7 @@ type plot func(*round, *rand.Rand)
 func (r *round) plots(random *rand.Rand) (plots []plot) {
 	kinds := []plot{sendTwice, sendTwice, expire, expire, burst}
 	if !r.keyless {
-		kinds = append(kinds, contest, contest, contest, correct, correct, derive)
+		kinds = append(kinds, contest, contest, contest, correct, correct, derive, derive)
 	}
 	if r.remembers && !r.keyless {
 		kinds = append(kinds, regret, regret)
@@ -30,6 +30,9 @@ func (r *round) plots(random *rand.Rand) (plots []plot) {
 		if random.IntN(3) == 0 {
 			plots = append(plots, migration)
 		}
+	}
+	if r.rewrites {
+		plots = append(plots, rewrite, rewrite)
 	}
 	return plots
 }
@@ -130,12 +133,9 @@ func regret(r *round, random *rand.Rand) {
 }
 
 // derive turns a batch into the next by an UPDATE, or adds the next by an INSERT … SELECT.
-// Its UPDATEs are small, since one that changes a unique value takes a round trip for each row.
+// The largest are too large for a transaction, and so run as jobs.
 func derive(r *round, random *rand.Rand) {
-	rivalry, rows := pick(random, AllKeys, NoRivalry), pick(random, 60, 600)
-	if rivalry == NoRivalry && random.IntN(3) == 0 {
-		rows = 150_000
-	}
+	rivalry, rows := pick(random, AllKeys, NoRivalry), pick(random, 60, 600, 6000, 150_000, 150_000)
 	t := r.newStory(random, rivalry, 2, rows)
 	if t.importFiles(0, Add, "").Outcome != Done {
 		return
@@ -154,10 +154,25 @@ func derive(r *round, random *rand.Rand) {
 	t.keep(Step{Verb: verb, Batch: 1 << 1}, t.send(fmt.Sprintf(text, t.name, step, t.id)))
 }
 
+// rewrite changes how rows are stored, but neither how their fields print nor which of them collide.
+func rewrite(r *round, random *rand.Rand) {
+	clauses := []string{
+		"MODIFY kg DECIMAL(9,0) NOT NULL", "MODIFY id DECIMAL(20,0) NOT NULL", "MODIFY batch MEDIUMINT NOT NULL",
+		"CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_0900_ai_ci", "FORCE",
+	}
+	if !r.keyless {
+		clauses = append(clauses, "DROP PRIMARY KEY, ADD PRIMARY KEY (story, id)", "DROP PRIMARY KEY, ADD PRIMARY KEY (id, story)")
+	}
+	migrate(NoRivalry, pick(random, clauses...))(r, random)
+}
+
 // migrate races a migration with inputs that it would forbid.
 func migrate(rivalry Rivalry, clause string) plot {
 	return func(r *round, random *rand.Rand) {
 		t := r.newStory(random, rivalry, 2, size(random))
+		if r.rewrites && random.IntN(2) == 0 {
+			clause += ", FORCE"
+		}
 		early := random.IntN(2) == 0 && rivalry == OneTag
 		if early {
 			t.load(0)

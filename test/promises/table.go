@@ -82,6 +82,7 @@ type Snapshot struct {
 	Request
 	Batches map[int]Tally
 	Again   map[int]Tally // what a second read of the same transaction gave
+	Counts  []int         // what COUNT(*) gave in that transaction
 }
 
 // Requests implements Record.
@@ -123,13 +124,18 @@ func (t *Table) judgeWholeness(found *findings) {
 		}
 	}
 	for _, snapshot := range t.Snapshots {
+		rows := 0
 		for id, tally := range snapshot.Batches {
+			rows += tally.Rows
 			if tally != whole[id] {
 				found.add(Partial, "batch %d is %+v, but was read as %+v by %s", id, whole[id], tally, snapshot.Request)
 			}
 		}
 		if snapshot.Again != nil && !maps.Equal(snapshot.Batches, snapshot.Again) {
 			found.add(Mixed, "%v and then %v in %s", snapshot.Batches, snapshot.Again, snapshot.Request)
+		}
+		if differ(append(snapshot.Counts, rows)) {
+			found.add(Miscounted, "%d rows were counted as %v in %s", rows, snapshot.Counts, snapshot.Request)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -62,9 +61,7 @@ func (t *teller) keep(step Step, a answer) answer {
 func (t *teller) pattern(batch int) string { return t.path(fmt.Sprint(t.id+batch, "/*.csv")) }
 
 func (t *teller) writeFile(batch int, name string, content []byte) {
-	path := strings.Replace(t.pattern(batch), "*", name, 1)
-	must(os.MkdirAll(filepath.Dir(path), 0o700))
-	must(os.WriteFile(path, content, 0o600))
+	t.bucket.put(fmt.Sprintf("%s/%d/%s.csv", t.name, t.id+batch, name), content)
 }
 
 func (t *teller) files(batch int) []string {
@@ -120,7 +117,7 @@ func (t *teller) importFiles(batch int, verb Verb, option string) answer {
 	if detached {
 		options = append(options, "detached")
 	}
-	source := fmt.Sprintf("'file://%s/%d/*.csv'", t.name, t.id+batch)
+	source := t.url(fmt.Sprint(t.id+batch, "/*.csv"))
 	a := t.send("IMPORT INTO " + t.name + " FROM " + source + " WITH " + strings.Join(options, ", "))
 	if detached && a.Job != "" && option != "label" && t.random.IntN(6) == 0 {
 		time.Sleep(upTo(t.random, time.Second))
@@ -165,8 +162,8 @@ func (t *teller) alter(clause string) {
 	if wait := upTo(t.random, 6*time.Second); wait < 2*time.Second {
 		operator.Go(func() {
 			time.Sleep(wait)
-			const builds = "SHOW IMPORT JOBS WHERE kind = 'index_build' AND state = 'running' AND table_name = "
-			for _, job := range t.send(builds + "'" + t.name + "'").records {
+			const builds = "SHOW IMPORT JOBS WHERE kind IN ('index_build', 'rewrite') AND state = 'running'"
+			for _, job := range t.send(builds + " AND table_name = '" + t.name + "'").records {
 				t.insist("PAUSE IMPORT JOB " + job["job_id"]) // it may have ended since
 				time.Sleep(wait)
 				t.insist("RESUME IMPORT JOB " + job["job_id"])
@@ -187,8 +184,14 @@ func (t *teller) delete() answer {
 	return t.keep(Step{Verb: Delete}, a)
 }
 
+// rewritten is how UNDO refuses a job from before a rewrite.
+var rewritten = []string{"the table of job", "another table has taken the name"}
+
 func (t *teller) undo(job string, batch, restores Set) answer {
 	a := t.follow(t.send("UNDO IMPORT JOB " + job + " WITH detached"))
 	a.tolerate("CHECK", "NOT NULL")
+	if t.rewrites {
+		a.tolerate(rewritten...)
+	}
 	return t.keep(Step{Verb: Undo, Batch: batch, Restores: restores}, a)
 }
