@@ -1,0 +1,10 @@
+package mutation
+
+// Each of these gives clients a stale or a wrong answer, which test/promises must notice under -without.
+var reads = []Mutation{
+	{"no-second-barrier", "storage/store/barrier.go", "known.since >= n.lastChange",
+		"known.since >= n.lastChange || known.since != 0 && MUTATED"},
+	{"no-news-of-commits", "cluster/catalog/metarpc/slots.go", "at > request.Known", "at > request.Known && !MUTATED"},
+	{"no-raise-for-a-chosen-id", "cluster/catalog/ids.go", "id < known.next", "(id < known.next || MUTATED)"},
+	{"count-of-hidden-keys", "data/packed/count.go", "if loserIsLive {", "if loserIsLive && !MUTATED {"},
+}
