@@ -11,6 +11,12 @@ import (
 
 type plot func(*round, *rand.Rand)
 
+// uniqueTags are migrations that all forbid two rows with one tag.
+var uniqueTags = []string{
+	"ADD UNIQUE INDEX by_tag (tag)", "ADD UNIQUE INDEX by_tag (tag)", "ADD UNIQUE INDEX by_tag ((CONCAT('T', tag)))",
+	"ADD twice BIGINT AS (2 * tag) STORED, ADD UNIQUE INDEX by_tag (twice)",
+}
+
 // plots chooses the stories of a round.
 func (r *round) plots(random *rand.Rand) (plots []plot) {
 	kinds := []plot{sendTwice, sendTwice, expire, expire, burst}
@@ -23,11 +29,11 @@ func (r *round) plots(random *rand.Rand) (plots []plot) {
 	for range 4 + random.IntN(4) {
 		plots = append(plots, pick(random, kinds...))
 	}
-	for _, migration := range []plot{
-		migrate(OneTag, "ADD UNIQUE INDEX by_tag (tag)"), migrate(Heavy, "ADD CONSTRAINT light CHECK (kg < 1000)"),
+	for i, migration := range []plot{
+		migrate(OneTag, pick(random, uniqueTags...)), migrate(Heavy, "ADD CONSTRAINT light CHECK (kg < 1000)"),
 		migrate(Null, "MODIFY hub INT NOT NULL"), migrate(NoRivalry, "ADD COLUMN spare INT DEFAULT 7"),
 	} {
-		if random.IntN(3) == 0 {
+		if chance := random.IntN(3); chance == 0 || chance == 1 && i == 0 {
 			plots = append(plots, migration)
 		}
 	}
