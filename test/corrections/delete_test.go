@@ -25,7 +25,8 @@ func TestADeleteBecomesAJobOnlyIfItMust(t *testing.T) {
 	require.EqualValues(t, 100, f.exec("DELETE FROM t WHERE id < 100"))
 	require.Empty(t, f.deleteJobs())
 
-	require.ErrorContains(t, f.try("DELETE FROM t WHERE night = 1 LIMIT 1000000"), "cannot run as a job either")
+	f.exec("CREATE TABLE u (id INT PRIMARY KEY)")
+	require.ErrorContains(t, f.try("DELETE t, u FROM t LEFT JOIN u USING (id)"), "cannot run as a job either")
 	before := f.storedBytes()
 	require.EqualValues(t, rows-100, f.exec("DELETE FROM t WHERE night < ?", 2))
 	require.Equal(t, "0 0 0 399900", counts(f.deleteJobs()[0]))

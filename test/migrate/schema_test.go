@@ -50,7 +50,6 @@ func TestWhatIsNotSupportedIsRefusedByName(t *testing.T) {
 		"CREATE TABLE t (a INT, CHECK (a > 0) NOT ENFORCED)":                     "NOT ENFORCED",
 		"CREATE TABLE t (a INT, b INT DEFAULT (a + 1))":                          "DEFAULT",
 		"CREATE TABLE t (a INT) PARTITION BY HASH (a) PARTITIONS 2":              "PARTITION",
-		"CREATE TABLE t AS SELECT * FROM parcels":                                "SELECT",
 		"CREATE TEMPORARY TABLE t (a INT)":                                       "TEMPORARY",
 		"CREATE VIEW t AS SELECT 1":                                              "VIEW",
 		"CREATE TRIGGER t BEFORE INSERT ON parcels FOR EACH ROW SET NEW.kg = 1":  "TRIGGER",

@@ -147,6 +147,10 @@ func (c *coordinator) run(ctx context.Context) error {
 		return c.runRestore(ctx)
 	} else if c.spec.RestoreTable != nil {
 		return c.runRestorePart(ctx)
+	} else if c.spec.Creates != nil {
+		return c.runCreate(ctx)
+	} else if c.spec.Changes != nil {
+		return c.runOrBeginAgain(ctx, c.runChanges)
 	}
 	switch c.job.Kind {
 	case catalog.IndexBuild:

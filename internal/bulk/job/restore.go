@@ -175,8 +175,8 @@ func (r *restoring) fillTable(ctx context.Context, i int, entry backup.Entry) er
 	return err
 }
 
-func (r *restoring) countRows(ctx context.Context, id schema.TableID) (int64, error) {
-	at, view, err := r.Catalog.Now(ctx)
+func (c *coordinator) countRows(ctx context.Context, id schema.TableID) (int64, error) {
+	at, view, err := c.Catalog.Now(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -184,7 +184,7 @@ func (r *restoring) countRows(ctx context.Context, id schema.TableID) (int64, er
 	if err != nil {
 		return 0, err
 	}
-	return r.txns.CountRows(ctx, id, table.Snapshot(at))
+	return c.txns.CountRows(ctx, id, table.Snapshot(at))
 }
 
 func (r *restoring) finishTable(i int, rows int64) {

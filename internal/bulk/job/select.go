@@ -18,7 +18,7 @@ import (
 
 // Selection is an UPDATE or an INSERT ... SELECT that is too large for a transaction.
 type Selection struct {
-	// From is the table of the SELECT, or nil for an UPDATE.
+	// From is the table of the SELECT, or nil for an UPDATE. A Table with no ID is to be created.
 	Table, From *schema.Table
 	Where       schema.Condition
 	// Set reads the columns of an UPDATE by their names, and those of From as inputs.
@@ -50,7 +50,8 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	if err != nil {
 		return catalog.Job{}, err
 	}
-	return s.submit(ctx, job, w.Table, spec)
+	job.Shared = noteFor(spec, w.Table) == loaded.Unchanged
+	return s.submitWrite(ctx, job, w.Table, spec)
 }
 
 // String names the columns of an UPDATE, and its condition.
@@ -73,11 +74,7 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 	if err := c.readSourceAt(ctx, p, c.job.Version); err != nil {
 		return err
 	}
-	claimed, err := c.table(ctx) // the plan's may be from before the last load
-	if err != nil {
-		return err
-	}
-	l, err := c.stageAndVerify(ctx, p.Correcting())
+	l, err := c.stageWrite(ctx, p.Correcting())
 	if err != nil {
 		return err
 	}
@@ -86,7 +83,7 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 		return notVerified(fmt.Errorf("the UPDATE removes %d rows, but writes %d", removed, written))
 	}
 	if written > 0 {
-		if err := c.historyOf(p.Table.ID).Note(ctx, noteFor(p.Source().Updates, claimed, p.Transform)); err != nil {
+		if err := c.leaveNote(ctx, noteFor(c.spec, p.Table)); err != nil {
 			return err
 		}
 	}
@@ -95,13 +92,14 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 			p.ReplacedRows, p.DuplicateRows = p.Rows, p.Rows-found.Replaced
 		}
 	})
-	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
+	return l.publishWrite(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
 }
 
 // noteFor says whether the statement may give loaded rows other keys, after which their files could load again.
-func noteFor(updates bool, t *schema.Table, set *convert.Transform) loaded.Note {
-	if !updates {
+func noteFor(spec plan.Spec, t *schema.Table) loaded.Note {
+	t = loaded.AsLoaded(t)
+	if spec.Removes == nil {
 		return loaded.NoteFor(t, nil, []codec.Value{}, true)
 	}
-	return loaded.NoteForUpdate(t, func(c schema.Column) bool { return set.Assigns(c.Name) || c.OnUpdate != "" })
+	return loaded.NoteForUpdate(t, func(c schema.Column) bool { return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" })
 }

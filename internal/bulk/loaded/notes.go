@@ -99,3 +99,10 @@ func (r *reader) notesSince(ctx context.Context, load mvcc.Timestamp) (moved, re
 	rekeyed, err = r.hasNote(ctx, Rekeyed, load)
 	return false, rekeyed, err
 }
+
+// AsLoaded returns the table for the notes of a job, which may find a load where its statement found none.
+func AsLoaded(t *schema.Table) *schema.Table {
+	loaded := *t
+	loaded.LastLoad = max(t.LastLoad, 1)
+	return &loaded
+}

@@ -31,6 +31,7 @@ var kinds = map[string]reflect.Type{
 	"scan_indexed":  reflect.TypeFor[ScanIndexed](),
 	"remove_rows":   reflect.TypeFor[RemoveRows](),
 	"remove_copied": reflect.TypeFor[RemoveCopied](),
+	"apply_changes": reflect.TypeFor[ApplyChanges](),
 	"undo_load":     reflect.TypeFor[UndoLoad](),
 	"apply_draft":   reflect.TypeFor[ApplyDraft](),
 }

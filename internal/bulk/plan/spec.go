@@ -42,6 +42,11 @@ type Spec struct {
 	// Selects picks the rows of From that an UPDATE or an INSERT ... SELECT reads.
 	Selects *schema.Condition `cbor:",omitempty"`
 
+	// Changes takes the place of Selects if the statement has worked out its rows itself. Their file is in Sent.
+	Changes *Changes `cbor:",omitempty"`
+	// Creates is the table of a CREATE TABLE ... SELECT. The rest is then the INSERT that fills it.
+	Creates *schema.Table `cbor:",omitempty"`
+
 	URL string
 	// URLs is set if the statement has several. URL then only describes them.
 	URLs []string `cbor:",omitempty"`

@@ -35,6 +35,8 @@ type Task struct {
 	Table string `cbor:",omitempty"`
 	// Slice is some rows of the recipe's backup, in place of both.
 	Slice *backup.Slice `cbor:",omitempty"`
+	// Span is a part of the file of ApplyChanges.
+	Span source.Span `cbor:",omitzero"`
 	// Short tasks are kept for the end, where they even out the nodes.
 	Short bool `cbor:",omitempty"`
 }
@@ -47,7 +49,7 @@ func (t Task) Bytes() (n int64) {
 	for _, piece := range t.Pieces {
 		n += piece.End - piece.Start
 	}
-	return n
+	return n + t.Span.End - t.Span.Start
 }
 
 // Size estimates the task's work, as a share of the largest early one in a small cluster.

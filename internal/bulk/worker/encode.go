@@ -33,6 +33,8 @@ func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, 
 		return s.shuffle(ctx, req, (*task).addRows)
 	case plan.ScanIndexed:
 		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.scanIndexed(ctx, kind) })
+	case plan.ApplyChanges:
+		return s.shuffle(ctx, req, (*task).applyChanges)
 	case plan.RemoveRows:
 		return s.shuffle(ctx, req, (*task).removeRows)
 	case plan.RemoveCopied:
@@ -115,8 +117,12 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 // addRows partitions the rows of the job's input.
 func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 	testhook.Wait(ctx, "before-input")
+	return t.readTask(ctx, t.req.Assignment, t.adding(ctx))
+}
+
+func (t *task) adding(ctx context.Context) func(encode.Rows) error {
 	var count uint64
-	return t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
+	return func(rows encode.Rows) error {
 		count += uint64(len(rows.Places) + rows.Filtered)
 		t.meter.note(count, rows.Consumed)
 		if err := t.paceBy(ctx, t.shareOf(t.req.Order), rows.Size); err != nil {
@@ -125,7 +131,7 @@ func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 			return err
 		}
 		return t.partitioner.Add(rows.Batch, encode.AnyShard, t.out)
-	})
+	}
 }
 
 // scanIndexed is an index build's task. It reads the indexed columns of the rows that were committed before the

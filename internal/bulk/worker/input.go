@@ -26,6 +26,8 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 		}
 		defer release()
 		return encode.Restore(ctx, reader, s.recipe, a, visit)
+	case plan.ApplyChanges:
+		return s.readChanges(ctx, a, visit, func(*columns.Batch) error { return nil })
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error { return s.scanSource(ctx, kind, a.ID, visit) }
 		return encode.Copy(scan, kind, s.recipe, s.planned, a, visit)

@@ -12,11 +12,11 @@ import (
 
 // rivalsOf returns the running jobs that want one of a shared load's keys on a shard, or would remove one of its rows.
 func (s *session) rivalsOf(ctx context.Context, req StageRequest, load *store.Load) ([]uint64, error) {
-	if !load.Shared || req.Recipe.Removes != nil { // a DELETE adds no row
+	if !load.Shared || req.Recipe.Input.Kind == nil { // a DELETE adds no row
 		return nil, nil
 	}
 	rivals, err := s.Store.Rivals(ctx, req.Shard, load.Table, load.Version)
-	if err != nil || req.Spares == nil {
+	if err != nil || req.Spares == nil || req.Spares.OnlyStored {
 		return rivals, err
 	}
 	meets, err := s.meetsCondition(ctx, req.Shard, load, req.Spares.Condition)

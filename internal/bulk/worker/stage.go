@@ -197,6 +197,9 @@ func (s *session) checkKeys(ctx context.Context, req StageRequest) (built Built,
 	}
 	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files)}
 	testhook.Wait(ctx, "before-conflict-check")
+	if err := s.checkUnwritten(ctx, req, load); err != nil {
+		return built, err
+	}
 	if built.Rivals, err = s.rivalsOf(ctx, req, load); err != nil {
 		return built, err
 	}

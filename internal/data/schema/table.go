@@ -142,6 +142,8 @@ type Variable struct {
 // Removal is the condition of a job.
 type Removal struct {
 	Job uint64 `json:"job"`
+	// OnlyStored says that the job leaves alone the rows of the loads that are published while it runs.
+	OnlyStored bool `json:"only_stored,omitempty"`
 	Condition
 }
 

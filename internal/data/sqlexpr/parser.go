@@ -33,6 +33,19 @@ func (p Parser) ParseSimple(text string) (sqlparser.Statement, error) {
 func (p Parser) ParseWithOptions(
 	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
 ) (stmt sqlparser.Statement, parsed, rest string, err error) {
+	create, parsed, rest, err := p.parseCreateSelect(ctx, text, delimiter, multi, options)
+	switch {
+	case err != nil:
+		return nil, "", "", err
+	case create != nil:
+		return create, parsed, rest, nil
+	}
+	return p.parse(ctx, text, delimiter, multi, options)
+}
+
+func (p Parser) parse(
+	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
+) (stmt sqlparser.Statement, parsed, rest string, err error) {
 	if text, err = sqltext.Respell(text, options); err != nil {
 		return nil, "", "", err
 	}

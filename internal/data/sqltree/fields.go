@@ -85,10 +85,12 @@ var heeded = []struct {
 	{ast.When{}, "Cond Val"},
 
 	// Definitions.
+	{ast.OptSelect{}, "Select"},
 	{ast.DBDDL{}, "Action SchemaOrDatabase DBName CharsetCollate IfNotExists IfExists"},
 	{ast.CharsetAndCollate{}, "Type Value IsDefault"},
 	{ast.AlterTable{}, "Table Statements"},
 	{ast.DDL{}, `ColumnOrder AutoIncSpec IndexSpec DefaultSpec AlterCollationSpec AlterCommentSpec OptLike TableSpec Table ToColumn Column
+		OptSelect
 		Action ColumnAction ConstraintAction FromTables ToTables IfExists IfNotExists Temporary ConstraintIfExists SpecialCommentMode`},
 	{ast.ColumnOrder{}, "AfterColumn First"},
 	{ast.AutoIncSpec{}, "Value"},
@@ -131,7 +133,6 @@ var refusedFields = map[string]string{
 	"TableName.SchemaQualifier":          "a table's name of three parts",
 	"ForeignKeyDefinition":               "FOREIGN KEY (REFERENCES)",
 	"CheckConstraintDefinition.NotValid": "NOT VALID",
-	"DDL.OptSelect":                      "CREATE TABLE ... SELECT (use CREATE TABLE, then INSERT ... SELECT)",
 	"DDL":                                "this form of CREATE or ALTER",
 	"AutoIncSpec":                        "a sequence",
 	"ColumnType.ResolvedType":            "this type",

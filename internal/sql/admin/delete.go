@@ -94,10 +94,9 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		service := j.admin.Bulk
-		record, err := service.Delete(call, job.Deletion{Table: t, Where: j.where, Access: call.Access(), LockWait: session.LockWait(call.Context)})
+		record, err := j.admin.Bulk.Delete(call, job.Deletion{Table: t, Where: j.where, Access: call.Access(), LockWait: session.LockWait(call.Context)})
 		if err == nil {
-			record, err = statement.Await(call, j.admin.Catalog, record.ID, func() bool { return call.Killed() && !service.Stopping() })
+			record, err = j.admin.awaitWrite(call, record)
 		}
 		return []sql.Row{{types.OkResult{RowsAffected: uint64(record.Progress.DeletedRows)}}}, err
 	})

@@ -26,6 +26,9 @@ import (
 
 // SelectJob is an UPDATE or an INSERT ... SELECT in the form that it takes if it is too large for a transaction.
 type SelectJob struct {
+	// Creates, if set, is the table of an INSERT that belongs to a CREATE TABLE.
+	Creates *schema.Table
+
 	admin *Admin
 	// source is the table that is read, and known the name that the statement has for it.
 	source, known statement.Name
@@ -178,10 +181,9 @@ func (j *SelectJob) Statement() ast.Statement {
 		}
 		selection.Where, selection.Access, selection.LockWait = j.where, call.Access(), session.LockWait(call.Context)
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
-		service := j.admin.Bulk
-		record, err := service.Select(call, selection)
+		record, err := j.admin.Bulk.Select(call, selection)
 		if err == nil {
-			record, err = statement.Await(call, j.admin.Catalog, record.ID, func() bool { return call.Killed() && !service.Stopping() })
+			record, err = j.admin.awaitWrite(call, record)
 		}
 		if err != nil {
 			return nil, err
@@ -232,7 +234,10 @@ func (j *SelectJob) prepareInsert(call *statement.Call) (s job.Selection, err er
 	if err == nil {
 		err = call.Require(j.source, sql.PrivilegeType_Select)
 	}
-	if err == nil {
+	if err == nil && j.Creates != nil {
+		s.From, err = call.Table(j.source)
+		s.Table, err = j.Creates, cmp.Or(err, requireToWrite(call, j.Creates, sql.PrivilegeType_Insert))
+	} else if err == nil {
 		s.Table, s.From, err = findTables(call, target, &j.source)
 	}
 	if err != nil {

@@ -15,36 +15,40 @@ import (
 	"bulkhead/internal/sql/statement"
 )
 
-func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
-	name, err := call.Authorize(stmt.Table, sql.PrivilegeType_Create)
-	if err != nil {
-		return err
+// placeOf checks that the caller may create a table of that name, and finds its database.
+func placeOf(call *statement.Call, stmt *ast.DDL) (name statement.Name, view *catalog.View, _ catalog.Database, err error) {
+	if name, err = call.Authorize(stmt.Table, sql.PrivilegeType_Create); err == nil {
+		view, err = call.Latest()
 	}
-	view, err := call.Latest()
 	if err != nil {
-		return err
+		return name, nil, catalog.Database{}, err
 	}
 	database, ok := view.Database(name.Database)
 	if !ok {
-		return fault.New(fault.NotFound, "Unknown database '%s'", name.Database).WithCode(1049)
+		return name, nil, database, fault.New(fault.NotFound, "Unknown database '%s'", name.Database).WithCode(1049)
 	}
-	var def definition
+	return name, view, database, schema.CheckName(name.Table)
+}
+
+func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
+	name, view, database, err := placeOf(call, stmt)
+	if err != nil {
+		return err
+	}
+	var def Definition
 	if stmt.OptLike != nil && stmt.TableSpec == nil && len(stmt.OptLike.LikeTables) == 1 {
-		def.table, err = copyDefinition(call, view, stmt.OptLike.LikeTables[0])
+		def.Table, err = copyDefinition(call, view, stmt.OptLike.LikeTables[0])
 	} else {
 		def, err = readTable(call.Context, database, stmt)
 	}
 	if err != nil {
 		return err
 	}
-	def.table.Database, def.table.Name = database.Name, name.Table
-	if err := schema.CheckName(name.Table); err != nil {
-		return err
-	}
+	def.Table.Database, def.Table.Name = database.Name, name.Table
 	if session.Restores(call.Context) {
-		def.table.RestoredAt = time.Now().UnixNano()
+		def.Table.RestoredAt = time.Now().UnixNano()
 	}
-	created, err := r.Catalog.CreateTableFrom(call.UnderLocks(), def.table, def.firstID)
+	created, err := r.Catalog.CreateTableFrom(call.UnderLocks(), def.Table, def.FirstID)
 	if err == nil && session.Restores(call.Context) {
 		session.Of(call.Context).Restored = created.ID
 	}
@@ -69,20 +73,19 @@ func copyDefinition(call *statement.Call, view *catalog.View, like ast.TableName
 	return t, nil
 }
 
-// definition is what CREATE TABLE asks for.
-type definition struct {
-	table *schema.Table
-	// firstID is the AUTO_INCREMENT option, or 0.
-	firstID uint64
+// Definition is what CREATE TABLE asks for.
+type Definition struct {
+	Table *schema.Table
+	// FirstID is the AUTO_INCREMENT option, or 0.
+	FirstID uint64
 }
 
-func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def definition, err error) {
+func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL, selected ...schema.Column,
+) (def Definition, err error) {
 	spec := stmt.TableSpec
 	switch {
 	case stmt.Temporary:
 		return def, fault.NotSupported("CREATE TEMPORARY TABLE")
-	case stmt.OptSelect != nil:
-		return def, fault.NotSupported("CREATE TABLE ... SELECT (use CREATE TABLE, then INSERT ... SELECT)")
 	case stmt.OptLike != nil || spec == nil:
 		return def, fault.NotSupported("this form of CREATE TABLE")
 	case spec.PartitionOpt != nil:
@@ -94,7 +97,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 		options[strings.ToLower(option.Name)] = option.Value
 	}
 	if text, ok := options["auto_increment"]; ok {
-		if def.firstID, err = readAutoIncrement(text); err != nil {
+		if def.FirstID, err = readAutoIncrement(text); err != nil {
 			return def, err
 		}
 	}
@@ -113,7 +116,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 	if err != nil {
 		return def, err
 	}
-	t, err := schema.New(database.Name, stmt.Table.Name.String(), columns, primaryKey)
+	t, err := schema.New(database.Name, stmt.Table.Name.String(), withSelected(columns, selected), primaryKey)
 	if err != nil {
 		return def, err
 	}
@@ -125,10 +128,10 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL) (def 
 		}
 		clauses = append(clauses, check)
 	}
-	if def.table, err = apply(schema.Change{Clauses: clauses}, t); err != nil {
+	if def.Table, err = apply(schema.Change{Clauses: clauses}, t); err != nil {
 		return def, err
 	}
-	return def, checkExpressions(ctx, &schema.Table{}, def.table)
+	return def, checkExpressions(ctx, &schema.Table{}, def.Table)
 }
 
 func readAutoIncrement(text string) (uint64, error) {

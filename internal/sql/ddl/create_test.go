@@ -18,7 +18,7 @@ func define(t *testing.T, body string) (*schema.Table, error) {
 	stmt, err := ast.Parse("CREATE TABLE t " + body)
 	require.NoError(t, err, body)
 	def, err := readTable(sql.NewEmptyContext(), catalog.Database{Name: "db"}, stmt.(*ast.DDL))
-	return def.table, err
+	return def.Table, err
 }
 
 func TestTypes(t *testing.T) {

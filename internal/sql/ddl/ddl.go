@@ -39,6 +39,8 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 	case *ast.DDL:
 		if stmt.Temporary { // which commits nothing in MySQL
 			return statement.As(session.Joins, exec(stmt, r.changeTables))
+		} else if stmt.OptSelect != nil {
+			return &CreateSelect{tree: stmt}
 		} else if stmt.User.IsEmpty() { // the parser counts ALTER USER as DDL
 			return exec(stmt, r.changeTables)
 		}

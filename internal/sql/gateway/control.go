@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -21,6 +22,8 @@ func kindOf(stmt Statement) (session.Kind, error) {
 		return session.Reads, nil
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *admin.LoadData:
 		return session.Writes, nil
+	case *ddl.CreateSelect:
+		return session.Defines, nil
 	case *sqlparser.Set:
 		return session.Sets, nil
 	case *sqlparser.Begin, *sqlparser.Use, *sqlparser.Kill, nil:

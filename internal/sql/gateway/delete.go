@@ -40,7 +40,7 @@ func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Del
 	case !starved && !tooLarge(err) && !isNeeded:
 		return nil, nil, err
 	case noJob != nil:
-		return nil, nil, cannotBeJob(err, noJob)
+		return g.divertAfter(ctx, stmt, err)
 	}
 	return g.runAsJob(ctx, stmt, job.Statement())
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bulkhead/internal/data/sqltext"
+	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/session"
 )
 
@@ -38,7 +39,7 @@ var denials = []int{mysql.ERDBAccessDenied, mysql.ERAccessDeniedError, erTableAc
 // isAudited is true of all of Bulkhead's own statements but those that only look, so that a new one is audited unless it is listed here.
 func (s Statement) isAudited() bool {
 	switch s.Parsed.(type) {
-	case *sqlparser.Kill:
+	case *sqlparser.Kill, *ddl.CreateSelect:
 		return true
 	case sqlparser.InjectedStatement:
 		return !slices.Contains([]string{"show", "check", "start", "explain"}, sqltext.FirstWord(s.Text))

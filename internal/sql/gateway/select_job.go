@@ -53,8 +53,8 @@ func (g *Gateway) writeSelection(ctx *sql.Context, stmt Statement, deadline time
 			return schema, rows, noJob
 		}
 	}
-	if overLimit {
-		err = cannotBeJob(err, noJob)
+	if noJob != nil {
+		return g.divertAfter(ctx, stmt, err)
 	}
 	return nil, nil, err
 }

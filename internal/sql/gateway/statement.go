@@ -13,10 +13,12 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
@@ -56,13 +58,17 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	s.NewStatement()
 	if load, ok := target.(*admin.LoadData); ok {
 		return g.load(ctx, stmt, load)
+	} else if create, ok := target.(*ddl.CreateSelect); ok {
+		return g.createAndFill(ctx, stmt, create)
 	} else if kind != session.Reads && kind != session.Writes {
 		return g.try(ctx, stmt, kind, false)
 	} else if !session.Autocommit(ctx) {
 		return g.tryInTurn(ctx, stmt, kind)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
-	if deletion, ok := target.(*sqlparser.Delete); ok {
+	if (isA[*sqlparser.Delete](target) || writesSelection(target)) && testhook.On("divert-writes") {
+		return g.divert(ctx, stmt, ddl.Definition{})
+	} else if deletion, ok := target.(*sqlparser.Delete); ok {
 		return g.delete(ctx, stmt, deletion, deadline)
 	} else if writesSelection(target) {
 		return g.writeSelection(ctx, stmt, deadline)

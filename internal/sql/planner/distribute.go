@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
@@ -53,11 +52,9 @@ func (b *binder) newDistribution(q *query, from executor.Operator, sorted bool) 
 	d.scan, _ = from.(*backend.Scan)
 	merges := q.isGrouped() || q.distinct && !sorted && len(q.windows) == 0
 	d.eager = d.scan != nil && merges && !d.joinsQuery() && d.carriesOnlyKeys()
-	_, updates := b.tree.(*ast.Update)
-	_, deletes := b.tree.(*ast.Delete)
 	switch {
 	case d.eager:
-	case updates || deletes || len(q.outer) > 0:
+	case b.scansHere || len(q.outer) > 0:
 		return nil
 	case d.scan != nil && !merges && len(q.windows) == 0 && (sorted || len(q.order) == 0) && !d.joinsQuery():
 		return nil

@@ -59,12 +59,17 @@ func Plans(stmt ast.Statement) bool {
 // Plan returns a node for the engine to run once. It leaves stmt as it is, which has been through sqlexpr.CorrectTree.
 // The parameters are the values of its placeholders. Without them, only the node's schema is of use.
 func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) (node sql.Node, err error) {
-	b := &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
+	b := p.newBinder(ctx, stmt)
 	if len(parameters) > 0 {
 		b.builder.SetBindings(parameters)
 	}
 	defer recoverFailure(&err)
 	return b.statement(stmt), nil
+}
+
+func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement) *binder {
+	builder := planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)
+	return &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), builder: builder}
 }
 
 // recoverFailure is deferred by what calls the binder's methods.
@@ -92,6 +97,8 @@ type binder struct {
 	read []*source
 	// ignore is set for a write with IGNORE.
 	ignore bool
+	// scansHere is set for an UPDATE or DELETE that needs the gateway's own scans, for their order or their rows' keys.
+	scansHere bool
 	// changeable are the tables that an UPDATE or DELETE lists.
 	changeable []*ast.AliasedTableExpr
 	// subqueries has what each was planned from.

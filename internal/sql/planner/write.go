@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
@@ -65,6 +66,9 @@ func stored(r *relation) (tables ast.TableExprs) {
 
 // found closes the query that finds a write's rows. They have the columns that the values read, and then all those of the stored tables.
 func (b *binder) found(q *query, s *scope, values []sql.Expression, order ast.OrderBy, limit *ast.Limit) *rowsNode {
+	b.scansHere = b.scansHere || limit != nil || slices.ContainsFunc(q.from.tables, func(t *source) bool {
+		return t.table != nil && !t.table.KeysTellRows()
+	})
 	for _, slot := range distinct(executor.Slots(values...)) {
 		if c := b.columns[slot]; c.source.reference == nil {
 			b.keep(q, c)
@@ -84,6 +88,24 @@ func (b *binder) found(q *query, s *scope, values []sql.Expression, order ast.Or
 		refuse(mysql.ERInvalidGroupFuncUse, "Invalid use of group function")
 	}
 	return b.rows(b.plan(q), q.slots())
+}
+
+// orderOfWrite sorts a diverted write by its target's key. A join then need not remember the rows that it has met,
+// and the rows of a batch share their pages.
+func (b *binder) orderOfWrite(q *query, target *source, order ast.OrderBy, limit *ast.Limit) ast.OrderBy {
+	ordered := len(order) > 0 || limit != nil
+	if !backend.Diverts(b.ctx) || len(q.from.tables) == 1 && ordered || target == nil {
+		return order
+	} else if ordered {
+		fail(fault.NotSupported("a job with a join and ORDER BY or LIMIT"))
+	}
+	for _, c := range target.columns {
+		if c.PrimaryKey {
+			b.giveSlot(c)
+			order = append(order, &ast.Order{Expr: built(c.getField()), Direction: ast.AscScr})
+		}
+	}
+	return order
 }
 
 // keep adds a column to a query's result, as it is.
@@ -145,7 +167,13 @@ func (b *binder) update(e *ast.Update) sql.Node {
 	q, s := b.open(b.with(&scope{}, e.With), e.TableExprs, e.Where)
 	values := b.assignments(s, e.Exprs)
 	b.checkAssigned(s, e.Exprs, values)
-	rows := b.found(q, s, values, e.OrderBy, e.Limit)
+	// A transaction checks a row's new keys at once, so a single table's rows must come in MySQL's order.
+	b.scansHere = len(q.from.tables) == 1 && !backend.Diverts(b.ctx)
+	var first *source
+	if c := s.column(e.Exprs[0].Name); c != nil {
+		first = c.source
+	}
+	rows := b.found(q, s, values, b.orderOfWrite(q, first, e.OrderBy, e.Limit), e.Limit)
 	bare := &ast.Update{Ignore: e.Ignore, TableExprs: stored(q.from), Exprs: b.over(rows.slots, e.Exprs, values)}
 	var changed []*source
 	for _, assignment := range bare.Exprs {
@@ -199,7 +227,7 @@ func (b *binder) delete(e *ast.Delete) sql.Node {
 		checkWritable(q.from.tables[0], q.from)
 		changed = q.from.tables
 	}
-	rows := b.found(q, s, nil, e.OrderBy, e.Limit)
+	rows := b.found(q, s, nil, b.orderOfWrite(q, changed[0], e.OrderBy, e.Limit), e.Limit)
 	b.authorize(q.from.tables, changed, ast.AuthType_DELETE)
 	node := b.enginePlan(bare)
 	return must(node.WithChildren(b.ctx, b.standIn(rows, node.Children()[0])))

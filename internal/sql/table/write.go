@@ -31,6 +31,9 @@ func (d *Duplicate) Error() string { return d.message }
 // write the same key, so one of them fails when it commits.
 type Writer struct {
 	Table
+	// Divert, if set, gets the rows that each change removes and adds, in the transaction's place.
+	// Whoever applies those changes must find the duplicates.
+	Divert func(removed, added []Record) error
 	// checkOrder lists the published unique indexes as MySQL checks them, those that allow NULL last.
 	checkOrder []int
 	// unfinished lists those that are being built. Their build may fail, so they decide nothing: a write that meets one must wait.
@@ -64,6 +67,9 @@ func (w *Writer) Expect(ctx context.Context, rows [][]codec.Value) error {
 
 // ExpectToo is Expect, but keeps what was read ahead before.
 func (w *Writer) ExpectToo(ctx context.Context, rows [][]codec.Value) error {
+	if w.Divert != nil {
+		return nil
+	}
 	var keys [][]byte
 	for _, row := range rows {
 		for index, record := range w.records(row) {
@@ -131,6 +137,9 @@ func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error 
 		if err != nil {
 			return w.refusedBy(ctx, index, err)
 		}
+	}
+	if w.Divert != nil {
+		return w.Divert(old[:min(len(old), 1)], fresh[:min(len(fresh), 1)])
 	}
 	var claimed []int
 	var keys [][]byte

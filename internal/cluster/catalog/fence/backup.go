@@ -66,7 +66,7 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 			RemovePin(tx, hold.SnapshotPin())
 			RemovePin(tx, hold.BasePin())
 		}
-	case job.Kind == Restore && job.State != Succeeded:
+	case (job.Kind == Restore || job.Kind == Create) && job.State != Succeeded:
 		dropStaged(tx, job, now)
 	}
 }

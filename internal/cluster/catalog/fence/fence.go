@@ -79,7 +79,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return waiting, err
 	}
 	ticket := job.ticket(now)
-	ticket.Brief = claim.IsBrief() && ticket.Shares && !ticket.Removes
+	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind == Import
 	if blocker := ticket.blocker(tx); blocker != nil {
 		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}
@@ -117,7 +117,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		job.Build = &Build{Ranges: max(claim.Ranges, 1), Step: Step{Kind: Slice, Until: 1}}
 	}
 	if claim.Removes != nil {
-		table.Removing = &schema.Removal{Job: job.ID, Condition: *claim.Removes}
+		table.Removing = &schema.Removal{Job: job.ID, OnlyStored: job.Kind == Update, Condition: *claim.Removes}
 		putTable(tx, table)
 	}
 	tx.Delete(ticketPrefix + ticket.ID)

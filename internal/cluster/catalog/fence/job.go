@@ -20,6 +20,8 @@ const (
 	Delete     Kind = "delete"
 	Update     Kind = "update"
 	Insert     Kind = "insert"
+	// Create is a CREATE TABLE ... SELECT. It stages its table as a restore does.
+	Create Kind = "create"
 )
 
 // JobState is Running until one write ends the job, and never changes after that.

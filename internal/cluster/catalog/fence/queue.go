@@ -31,7 +31,7 @@ type Ticket struct {
 	Shares bool `cbor:",omitempty"`
 	// Brief marks a sharer that has little to load, and so would keep nobody waiting for long.
 	Brief bool `cbor:",omitempty"`
-	// Removes marks a DELETE, and Corrects is as in Job.
+	// Removes marks a DELETE or an UPDATE, and Corrects is as in Job.
 	Removes  bool `cbor:",omitempty"`
 	Corrects bool `cbor:",omitempty"`
 	// Patient marks a waiter that lets brief loads pass while one of the jobs in Behind still shares the table. Those
@@ -78,7 +78,7 @@ func jobTicket(job uint64) string { return "job-" + number(job) }
 func (j Job) ticket(since time.Time) Ticket {
 	passes := j.ReservesTable() || j.Kind != IndexBuild && j.Kind != Rewrite && !j.GaveWay
 	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
-	t.Shares, t.Removes, t.Corrects = j.Shared, j.Kind == Delete, j.Corrects
+	t.Shares, t.Removes, t.Corrects = j.Shared, j.Kind == Delete || j.Kind == Update, j.Corrects
 	t.Patient = j.AdmitsLoads || j.Kind != IndexBuild
 	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
 	if j.ReservesTable() {

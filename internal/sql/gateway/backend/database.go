@@ -47,7 +47,10 @@ func (d database) table(ctx *sql.Context, name string, how access) (sql.Table, b
 	if err != nil {
 		return nil, false, err
 	}
-	stored, ok := view.Table(d.Name(), name)
+	stored, ok := diversionOf(ctx).created(d.Name(), name)
+	if !ok {
+		stored, ok = view.Table(d.Name(), name)
+	}
 	if !ok {
 		return nil, false, nil
 	}

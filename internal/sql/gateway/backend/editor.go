@@ -36,7 +36,8 @@ type editor struct {
 	// copies is set if the new rows come from a query.
 	copies bool
 	// noted has what the statement has told the table's history of loaded files.
-	noted []loaded.Note
+	noted     []loaded.Note
+	diversion *Diversion // or nil
 }
 
 func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
@@ -50,6 +51,9 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 	}
 	e := &editor{Table: t, ignore: ignore}
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
+	if d := diversionOf(ctx); d != nil {
+		return e, d.attach(e)
+	}
 	return e, nil
 }
 
@@ -81,6 +85,10 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 
 // noteNewKeys keeps a file from loading again because its rows have left their keys.
 func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) error {
+	if e.diversion != nil {
+		e.diversion.note(before, after, e.copies)
+		return nil
+	}
 	note := loaded.NoteFor(e.stored, before, after, e.copies)
 	if note == loaded.Unchanged || slices.Contains(e.noted, note) {
 		return nil

@@ -181,7 +181,7 @@ func (i *insertion) flush(ctx *sql.Context) error {
 		}
 	}
 	i.batch = nil
-	return session.RaiseIDs(ctx, i.stored, i.ids.above)
+	return i.raiseIDs(ctx, i.ids.above)
 }
 
 func (i *insertion) add(ctx *sql.Context, row newRow) error {

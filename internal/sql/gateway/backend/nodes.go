@@ -22,6 +22,11 @@ func Settings(ctx *sql.Context) *pushdown.Settings {
 	return pushdown.SettingsOf(ctx, session.TimeZone(ctx))
 }
 
+// StoredColumn returns a visible column's definition.
+func (t *Table) StoredColumn(ordinal int) schema.Column {
+	return t.stored.Columns[t.stored.Visible[ordinal]]
+}
+
 // StoredType returns that of a visible column, unless the session sees other values in it than are stored.
 func (t *Table) StoredType(ordinal int) (_ schema.Type, ok bool) {
 	position := t.stored.Visible[ordinal]

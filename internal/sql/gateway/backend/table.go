@@ -44,6 +44,9 @@ func newTable(ctx *sql.Context, p *Provider, l *layout, how access) (t *Table, e
 		return nil, err
 	}
 	t.access.Lock = session.Locks(ctx, how.Lock)
+	if t.access.Lock && Diverts(ctx) && diversionOf(ctx).Creates == nil { // a new table comes before any later write
+		return nil, fault.NotSupported("a job with a locking read, or under SERIALIZABLE,")
+	}
 	t.zone, err = session.Zone(ctx)
 	return t, err
 }
@@ -75,7 +78,19 @@ func (t *Table) DataLength(*sql.Context) (uint64, error) { return 0, nil }
 
 // reserveIDs returns the first of count AUTO_INCREMENT values, all greater than above.
 func (t *Table) reserveIDs(ctx *sql.Context, count, above uint64) (uint64, error) {
+	if t.stored.ID == 0 {
+		return diversionOf(ctx).reserveIDs(count, above)
+	}
 	return session.ReserveIDs(ctx, session.IDRequest{Table: t.stored, Count: count, Above: above})
+}
+
+// raiseIDs has later AUTO_INCREMENT values pass id.
+func (t *Table) raiseIDs(ctx *sql.Context, id uint64) error {
+	if t.stored.ID == 0 {
+		_, err := t.reserveIDs(ctx, 0, id)
+		return err
+	}
+	return session.RaiseIDs(ctx, t.stored, id)
 }
 
 // PeekNextAutoIncrementValue implements sql.AutoIncrementTable.

@@ -91,6 +91,14 @@ func (t *target) keyOf(ctx *sql.Context, row sql.Row) (key []byte, err error) {
 	} else if t.given[string(key)] {
 		return nil, nil
 	}
+	if t.diversion != nil { // its rows come in the order of their keys
+		clear(t.given)
+		t.given[string(key)] = true
+		return key, nil
+	}
 	t.given[string(key)] = true
 	return key, session.Reserve(ctx, len(key)+valueBytes)
 }
+
+// KeysTellRows reports whether a write finds a row by its values alone, wherever those were read.
+func (t *Table) KeysTellRows() bool { return !t.losesIdentity() }

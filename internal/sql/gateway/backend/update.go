@@ -130,7 +130,7 @@ func (e *editor) replace(ctx *sql.Context, before, after []codec.Value, all assi
 		return false, e.warnIfIgnored(ctx, duplicateEntry(duplicate))
 	}
 	if position, ok := e.stored.AutoIncrementColumn(); err == nil && ok && after[position].Int != before[position].Int {
-		err = session.RaiseIDs(ctx, e.stored, e.idOf(position, after[position]))
+		err = e.raiseIDs(ctx, e.idOf(position, after[position]))
 	}
 	return err == nil, err
 }

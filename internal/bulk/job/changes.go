@@ -1,0 +1,74 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store"
+)
+
+// Changes is a statement that has left the rows which it removes and adds in a file.
+type Changes struct {
+	plan.Changes
+	File source.Object
+	// Kind is the statement's. Target is its table, and has no ID if it is to be created.
+	Kind     fence.Kind
+	Target   *schema.Table
+	Access   catalog.Access
+	LockWait time.Duration
+}
+
+// Apply starts a job as Import does. Like a commit, that is fault.Conflict if one of the removed rows, or the table's
+// schema, has changed since the statement's snapshot.
+func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
+	c.Table, c.Generation = c.Target.ID, c.Target.Generation
+	spec := plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, LockWait: c.LockWait, Rules: rules()}
+	if c.Kind != fence.Insert {
+		// No condition picks its rows. This one holds up no writer, but keeps out other jobs that remove rows.
+		spec.Removes = &schema.Condition{Expression: "false", TimeZone: "UTC"}
+	}
+	job := catalog.Job{Kind: c.Kind, Access: c.Access, Source: "QUERY", Shared: len(c.Notes) == 0}
+	return s.submitWrite(ctx, job, c.Target, spec)
+}
+
+// runChanges is an import of rows that need no conversion, beside deletions that need no search.
+func (c *coordinator) runChanges(ctx context.Context) error {
+	p, err := c.claimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
+		return plan.Changing(c.spec, t, origin)
+	})
+	if err != nil {
+		return err
+	}
+	l, err := c.stageWrite(ctx, p)
+	if fault.Is(err, fault.Corrupt) && fault.From(err).Code == shard.CodeRowChanged {
+		return store.ErrRowWritten
+	} else if err != nil {
+		return err
+	}
+	want := c.spec.Changes
+	added, removed := int64(l.totals.Rows.Count), int64(l.totals.Corrected.Removed.Have[schema.PrimaryID].Count)
+	if added != want.Added || removed != want.Removed {
+		return notVerified(fmt.Errorf("the statement adds %d rows and removes %d, but %d and %d are staged",
+			want.Added, want.Removed, added, removed))
+	}
+	for _, note := range want.Notes {
+		if err := c.leaveNote(ctx, loaded.Note(note)); err != nil {
+			return err
+		}
+	}
+	c.progress.update(func(p *catalog.Progress) {
+		p.Rows, p.ReplacedRows, p.DeletedRows = added, min(added, removed), max(removed-added, 0)
+	})
+	provenance := fence.Provenance{NoChange: added+removed == 0}
+	return l.publishWrite(ctx, catalog.Publication{MaxID: want.MaxID, Provenance: provenance})
+}

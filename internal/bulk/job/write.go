@@ -1,0 +1,107 @@
+package job
+
+import (
+	"context"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// This file has what the jobs of UPDATE, INSERT and DELETE share, whoever works out their rows.
+//
+// Such a job shares its table with imports, unless it must leave a loaded.Note. An import could otherwise judge the
+// table's history before the note, and check its keys after they have moved.
+
+func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
+	if t.ID == 0 {
+		spec.Creates, spec.URL = t, job.Source
+		return s.submitUnclaimed(ctx, fence.Create, fence.NameOf(t), job.Access, spec)
+	}
+	return s.submit(ctx, job, t, spec)
+}
+
+// stageWrite is stageAndVerify beside a job that may be removing rows like the new ones.
+func (c *coordinator) stageWrite(ctx context.Context, p *plan.Plan) (*load, error) {
+	if c.job.Shared {
+		if err := c.noteRemoval(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return c.stageAndVerify(ctx, p)
+}
+
+func (c *coordinator) leaveNote(ctx context.Context, note loaded.Note) error {
+	if note == loaded.Unchanged {
+		return nil
+	} else if c.job.Shared {
+		return fault.New(fault.SchemaChanged, "the keys of table %s changed while the job waited", c.name)
+	}
+	table, err := c.table(ctx)
+	if err != nil || table.LastLoad == 0 {
+		return err
+	}
+	return c.historyOf(table.ID).Note(ctx, note)
+}
+
+// publishWrite is publishAmongRivals for a job that has no files in the table's history.
+func (l *load) publishWrite(ctx context.Context, p catalog.Publication) error {
+	for {
+		if err := l.outwaitRivals(ctx); err != nil {
+			return err
+		}
+		if l.order.Spares != nil {
+			p.Spares = l.order.Spares.Job
+		}
+		if err := l.publish(ctx, p); !fault.Is(err, fault.Conflict) {
+			return err
+		}
+		if err := l.checkKeysAgain(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// runCreate stages a table under a hidden name, has an INSERT fill it, and names it in the write that ends the job.
+func (c *coordinator) runCreate(ctx context.Context) error {
+	c.progress.enter(phaseEncode)
+	staged, err := c.Catalog.StageTable(ctx, c.hold, c.spec.Creates, 0)
+	if err != nil {
+		return err
+	}
+	filling := c.spec
+	filling.Creates = nil
+	if filling.Changes != nil {
+		filling.Changes.Table, filling.Changes.Generation = staged.ID, staged.Generation
+	}
+	part := catalog.Job{Kind: fence.Insert, Database: staged.Database, TableName: staged.Name, Source: c.job.Source}
+	part, err = c.start(part, filling, func(part catalog.Job) (catalog.Job, bool, error) {
+		return c.Catalog.SubmitPart(ctx, c.hold, part)
+	})
+	for err == nil && !part.Ended() {
+		c.progress.finish(int(100 * part.Progress.Fraction))
+		c.progress.reach(part.Progress.Fraction)
+		part, err = c.followPart(ctx, part)
+	}
+	if err != nil {
+		return err
+	} else if part.State != catalog.Succeeded {
+		return part.Error
+	}
+	rows := part.Progress.Rows
+	if part.ID == 0 { // it was filled under an earlier coordinator
+		if rows, err = c.countRows(ctx, staged.ID); err != nil {
+			return err
+		}
+	}
+	c.progress.update(func(p *catalog.Progress) { p.Rows = rows })
+	c.progress.enter(phasePublish)
+	testhook.Wait(ctx, "before-naming")
+	created := fence.Restored{Tables: []catalog.Name{c.name}, Permit: fence.Granted(c.permit)}
+	return c.succeed(ctx, func(tx *kv.Tx) error { return fence.NameRestored(tx, c.hold.Job, created) })
+}

@@ -1,0 +1,90 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/changes"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/table"
+)
+
+// Diversion takes the changes of a statement that is too large for its transaction. The statement runs as ever,
+// but changes only one table, and never meets a duplicate or a row that it has written.
+type Diversion struct {
+	To *changes.Writer
+	// Creates, if set, is a table that only this statement sees. It has no ID.
+	Creates *schema.Table
+
+	// These are filled in as the statement runs. MaxID may begin above 0.
+	Target *schema.Table
+	plan.Changes
+
+	// asLoaded is Target for the notes.
+	asLoaded *schema.Table
+}
+
+type diversionKey struct{}
+
+// With returns the context for the statement.
+func (d *Diversion) With(ctx context.Context) context.Context {
+	return context.WithValue(ctx, diversionKey{}, d)
+}
+
+func diversionOf(ctx context.Context) *Diversion {
+	d, _ := ctx.Value(diversionKey{}).(*Diversion)
+	return d
+}
+
+// Diverts reports whether the statement has a Diversion. A join must then give all that it has of one row together.
+func Diverts(ctx context.Context) bool { return diversionOf(ctx) != nil }
+
+// created returns the table that the statement creates, if that has the name. d may be nil.
+func (d *Diversion) created(database, name string) (_ *schema.Table, ok bool) {
+	if d == nil || d.Creates == nil || d.Creates.Database != database || !strings.EqualFold(d.Creates.Name, name) {
+		return nil, false
+	}
+	return d.Creates.WithShards(1), true
+}
+
+func (d *Diversion) attach(e *editor) error {
+	if d.Target != nil {
+		return fault.NotSupported("a job that changes more than one table")
+	}
+	d.Target, d.asLoaded, d.Snapshot = e.stored, loaded.AsLoaded(e.stored), e.writer.Txn.Snapshot(e.stored)
+	e.diversion, e.writer.Divert = d, d.write
+	return nil
+}
+
+func (d *Diversion) write(removed, added []table.Record) (err error) {
+	for _, row := range removed {
+		err = cmp.Or(err, d.To.Write(changes.Remove, row.Key, row.Value))
+	}
+	for _, row := range added {
+		err = cmp.Or(err, d.To.Write(changes.Add, row.Key, row.Value))
+	}
+	return err
+}
+
+func (d *Diversion) note(before, after []codec.Value, fromQuery bool) {
+	note := loaded.NoteFor(d.asLoaded, before, after, fromQuery)
+	if note != loaded.Unchanged && !slices.Contains(d.Notes, byte(note)) {
+		d.Notes = append(d.Notes, byte(note))
+	}
+}
+
+// reserveIDs is the AUTO_INCREMENT counter of the table that the statement creates.
+func (d *Diversion) reserveIDs(count, above uint64) (first uint64, _ error) {
+	last := max(d.MaxID, above)
+	if last+count < last {
+		return 0, fault.New(fault.BadInput, "the AUTO_INCREMENT values are used up").WithCode(1467)
+	}
+	d.MaxID = last + count
+	return last + 1, nil
+}
