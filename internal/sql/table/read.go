@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/storage/store/remote"
 	"bulkhead/internal/storage/txn"
 )
@@ -114,12 +115,14 @@ type Rows struct {
 	table   Table
 	read    Read
 	covered bool
-	lookup  *txn.Lookup
-	scan    *txn.Iterator // nil at its end
-	ready   []Record
-	batch   int
-	last    Record
-	one     [1]Record // spares a plain scan an allocation for each row
+	// fields are the wanted ones of a row's payload, or nil for all.
+	fields pages.Fields
+	lookup *txn.Lookup
+	scan   *txn.Iterator // nil at its end
+	ready  []Record
+	batch  int
+	last   Record
+	one    [1]Record // spares a plain scan an allocation for each row
 	// taken is the bytes read so far, and held what Hold was last told.
 	taken, held int
 }
@@ -135,6 +138,12 @@ func (t Table) Open(read Read) *Rows {
 	r.covered = Covers(t.Codec, read.Index, read.Want)
 	if !r.covered {
 		read.Filter = nil
+	}
+	if fields := t.Codec.Fields(0, read.Want); slices.Contains(fields, false) {
+		r.fields = fields
+	}
+	if read.Index == 0 {
+		r.lookup.Fields = r.fields
 	}
 	if read.Index != 0 && t.Txn.Moving && t.Codec.Schema.Indexes[read.Index].Unique {
 		r.lookup.Hidden = r.checkHidden
@@ -236,7 +245,7 @@ func (r *Rows) fill(ctx context.Context) (err error) {
 		r.ready = slices.DeleteFunc(r.ready, func(entry Record) bool { return r.table.overtaken(r.read.Index, entry) })
 	}
 	if err == nil && !r.covered && len(r.ready) > 0 {
-		r.ready, err = r.table.rowsOf(ctx, r.read.Index, r.ready)
+		r.ready, err = r.table.rowsOf(ctx, r.read.Index, r.ready, r.fields)
 		r.batch = nextBatch(r.batch, r.ready)
 	}
 	return err
@@ -302,7 +311,7 @@ func existing(ctx context.Context, lookup *txn.Lookup, count int) ([]Record, err
 }
 
 // rowsOf returns the rows that the entries of a secondary index point at.
-func (t Table) rowsOf(ctx context.Context, index int, entries []Record) ([]Record, error) {
+func (t Table) rowsOf(ctx context.Context, index int, entries []Record, fields pages.Fields) ([]Record, error) {
 	keys := make([][]byte, len(entries))
 	for i, entry := range entries {
 		var err error
@@ -310,7 +319,9 @@ func (t Table) rowsOf(ctx context.Context, index int, entries []Record) ([]Recor
 			return nil, err
 		}
 	}
-	rows, err := existing(ctx, t.Txn.Lookup(keys), len(keys))
+	lookup := t.Txn.Lookup(keys)
+	lookup.Fields = fields
+	rows, err := existing(ctx, lookup, len(keys))
 	if err == nil && len(rows) < len(entries) {
 		s := t.Codec.Schema
 		return nil, fault.New(fault.Corrupt, "index %s of table %s points at a missing row: run CHECK TABLE", s.Indexes[index].Name, s.Name)

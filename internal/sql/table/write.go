@@ -258,7 +258,7 @@ func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []
 	} else if index != 0 && w.Txn.Moving && w.overtaken(index, holder) {
 		return fault.New(fault.Conflict, "another transaction wrote the same row first")
 	} else if index != 0 {
-		rows, err := w.rowsOf(ctx, index, []Record{holder})
+		rows, err := w.rowsOf(ctx, index, []Record{holder}, nil)
 		if err != nil {
 			return err
 		}

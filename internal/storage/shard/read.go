@@ -127,23 +127,6 @@ func (s *state) present() error {
 	return nil
 }
 
-// Get returns a key's payload in the snapshot. It is blocked like Open.
-func (m *Machine) Get(ctx context.Context, snapshot mvcc.Snapshot, key []byte) (payload []byte, found bool, err error) {
-	c, err := m.Open(Read{Snapshot: snapshot, Spans: []Span{keySpan(key)}})
-	if err != nil {
-		return nil, false, err
-	}
-	done, err := c.TakeTurn(ctx)
-	if err != nil {
-		return nil, false, errors.Join(err, c.Close())
-	}
-	defer done()
-	c.iter.Within(key, keySpan(key).Hi)
-	found = c.settle(c.iter.Newest(snapshot))
-	payload = bytes.Clone(c.payload)
-	return payload, found, c.Close()
-}
-
 // Next moves to the next live key. Once it returns false, Close tells a failure from the end.
 func (c *Cursor) Next() bool {
 	for c.err == nil {

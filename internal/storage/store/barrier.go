@@ -129,8 +129,11 @@ func (s *Store) GetHere(ctx context.Context, key remote.Key) (item remote.Item, 
 	met, pass := s.barriers.check(s.catalog.Era(), id, incarnation, n)
 	if met {
 		s.noteStatement(codec.IndexOf(key.Key))
-		value, found, err := s.machine.Get(ctx, key.Snapshot, key.Key)
-		return remote.Item{Value: value, Found: found}, err == nil && admitRow(ctx, value) == nil
+		values, err := s.machine.GetSome(ctx, key.Snapshot, key.Fields, [][]byte{key.Key})
+		if err != nil { // the usual route waits for a lock, and reports a failure
+			return item, false
+		}
+		return remote.Item{Value: values[0], Found: values[0] != nil}, admitRow(ctx, values[0]) == nil
 	}
 	if done, ok := s.barriers.startWarming(id, n); ok {
 		s.users.Go(func() {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,27 +63,53 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 		return nil, err
 	}
 	items := make([]remote.Item, len(keys))
-	read := func(from, to int) error {
-		for i := from; i < to; i++ {
-			err := s.replica(shards[i]).Retry(ctx, 0, func() (err error) {
-				items[i].Value, items[i].Found, err = s.machine.Get(ctx, keys[i].Snapshot, keys[i].Key)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-			if err := admitRow(ctx, items[i].Value); err != nil {
-				return err
-			}
-		}
-		return nil
+	lookups := make([]lookup, len(keys))
+	for i := range keys {
+		lookups[i] = lookup{&keys[i], &items[i]}
 	}
+	slices.SortFunc(lookups, func(a, b lookup) int { return bytes.Compare(a.key.Key, b.key.Key) })
 	var others errgroup.Group
-	share := max(len(keys)/s.ScansAtOnce(), keysPerCore)
-	for from := share; from < len(keys); from += share {
-		others.Go(func() error { return read(from, min(from+share, len(keys))) })
+	share := min(max(len(keys)/s.ScansAtOnce(), keysPerCore), len(keys))
+	for part := range slices.Chunk(lookups[share:], share) {
+		others.Go(func() error { return s.lookUp(ctx, part) })
 	}
-	return items, cmp.Or(read(0, min(share, len(keys))), others.Wait())
+	return items, cmp.Or(s.lookUp(ctx, lookups[:share]), others.Wait())
+}
+
+// lookup is a key, and the place for its answer.
+type lookup struct {
+	key  *remote.Key
+	item *remote.Item
+}
+
+// keysPerCursor bounds the keys whose locks are checked in vain if a cursor stops early.
+const keysPerCursor = 64
+
+// lookUp answers ascending lookups, on replicas that have caught up.
+func (s *Store) lookUp(ctx context.Context, lookups []lookup) error {
+	for len(lookups) > 0 {
+		first := lookups[0].key
+		var keys, payloads [][]byte
+		for _, l := range lookups[:min(len(lookups), keysPerCursor)] {
+			sameIndex := bytes.HasPrefix(l.key.Key, first.Key[:codec.PrefixLen])
+			if !sameIndex || l.key.Snapshot != first.Snapshot || !slices.Equal(l.key.Fields, first.Fields) {
+				break
+			}
+			keys = append(keys, l.key.Key)
+		}
+		err := s.replica(codec.ShardOf(first.Key)).Retry(ctx, 0, func() (err error) {
+			payloads, err = s.machine.GetSome(ctx, first.Snapshot, first.Fields, keys)
+			return err
+		})
+		for i := 0; err == nil && i < len(payloads); i++ {
+			*lookups[i].item, err = remote.Item{Value: payloads[i], Found: payloads[i] != nil}, admitRow(ctx, payloads[i])
+		}
+		if err != nil {
+			return err
+		}
+		lookups = lookups[len(payloads):]
+	}
+	return nil
 }
 
 // admitRow waits for the memory to pass on a value that has been read.

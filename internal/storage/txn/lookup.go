@@ -1,6 +1,10 @@
 package txn
 
-import "context"
+import (
+	"context"
+
+	"bulkhead/internal/data/pages"
+)
 
 // Hidden is told of a stored key that a read leaves out for an own write from an earlier snapshot. Its error ends the read.
 type Hidden func(key, value []byte) error
@@ -13,6 +17,8 @@ type Lookup struct {
 	own  []*write
 	// Hidden may be nil, which saves fetching such keys.
 	Hidden Hidden
+	// Fields, unless nil, are those of the payloads that will be read.
+	Fields pages.Fields
 }
 
 // Lookup does no I/O.
@@ -35,7 +41,7 @@ func (l *Lookup) Next(ctx context.Context, count int) ([]Item, error) {
 			return nil, err
 		}
 	}
-	return l.txn.getBeside(ctx, keys, own)
+	return l.txn.getBeside(ctx, keys, own, l.Fields)
 }
 
 func (l *Lookup) showHidden(ctx context.Context, own []*write) error {
@@ -48,7 +54,7 @@ func (l *Lookup) showHidden(ctx context.Context, own []*write) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	stored, err := l.txn.getBeside(ctx, keys, make([]*write, len(keys)))
+	stored, err := l.txn.getBeside(ctx, keys, make([]*write, len(keys)), nil)
 	for i, item := range stored {
 		if item.Found && err == nil {
 			err = l.Hidden(keys[i], item.Value)

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -210,7 +211,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([]Item, error) {
 }
 
 // getBeside fetches the keys for which own has no write.
-func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write) ([]Item, error) {
+func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write, fields pages.Fields) ([]Item, error) {
 	items := make([]Item, len(keys))
 	var asked []remote.Key
 	var positions []int
@@ -226,7 +227,7 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write) ([]Ite
 		}
 		t.tracked.noteKey(key)
 		lastChange := t.lastChange(snapshot.At, codec.TableOf(key), codec.ShardOf(key))
-		asked = append(asked, remote.Key{Key: key, Snapshot: snapshot, LastChange: lastChange})
+		asked = append(asked, remote.Key{Key: key, Snapshot: snapshot, LastChange: lastChange, Fields: fields})
 		positions = append(positions, i)
 	}
 	answers, err := t.fetch(ctx, asked)
@@ -250,7 +251,7 @@ func (t *Txn) fetch(ctx context.Context, keys []remote.Key) ([]Item, error) {
 		return []Item{last.item}, nil
 	}
 	items, err := t.stored.Get(ctx, keys)
-	if err == nil && len(keys) == 1 && len(items[0].Value) <= longestKept {
+	if err == nil && len(keys) == 1 && keys[0].Fields == nil && len(items[0].Value) <= longestKept {
 		t.last.Store(&fetched{string(keys[0].Key), t.readAt, items[0]})
 	}
 	return items, err

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -57,6 +58,8 @@ type Key struct {
 	Snapshot mvcc.Snapshot
 	// LastChange is that of catalog.Catalog, or 0 if it is not known.
 	LastChange mvcc.Timestamp
+	// Fields are as in shard.Read.
+	Fields pages.Fields
 }
 
 // Item is what a key holds.
