@@ -157,6 +157,9 @@ func (s *Subquery) load(ctx *sql.Context) error {
 	table, rows := newHashTable(s.Columns), 0
 	err := runWhile(ctx, s.Plan, s.frame, func() (bool, error) {
 		rows++
+		if err := SpendOnRow(ctx, rows); err != nil {
+			return false, err
+		}
 		s.many = s.Probing != nil && rows > mostLoaded
 		return !s.many, table.add(ctx, s.Keys.Inner, s.frame)
 	})

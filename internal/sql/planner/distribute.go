@@ -37,6 +37,8 @@ type distribution struct {
 	scan *backend.Scan
 	// eager is set if the nodes need only one stage, and are no worse unless the scan is short.
 	eager bool
+	// sorted is set if the gateway's plan has the rows in order from the start.
+	sorted bool
 	// most is the highest level that the nodes may try in the present run.
 	most level
 	// stages describes what they did in their last.
@@ -48,7 +50,7 @@ func (b *binder) newDistribution(q *query, from executor.Operator, sorted bool) 
 	if b.Naive || b.Nodes == nil || q.volatile || len(q.from.tables) == 0 {
 		return nil
 	}
-	d := &distribution{binder: b, q: q}
+	d := &distribution{binder: b, q: q, sorted: sorted}
 	d.scan, _ = from.(*backend.Scan)
 	merges := q.isGrouped() || q.distinct && !sorted && len(q.windows) == 0
 	d.eager = d.scan != nil && merges && !d.joinsQuery() && d.carriesOnlyKeys()
@@ -192,7 +194,7 @@ func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error
 	}
 	t := &trial{distribution: d.distribution, ctx: ctx}
 	err = d.Operator.Run(executor.WithMeter(ctx, t.spend), frame, func() error {
-		streams := !d.q.isGrouped() && len(d.q.windows)+len(d.q.order) == 0
+		streams := !d.q.isGrouped() && len(d.q.windows) == 0 && (len(d.q.order) == 0 || d.sorted)
 		if streams && d.q.isResult && d.q.limit == nil {
 			_ = t.spend(0) // its verdict stays
 		}

@@ -87,6 +87,7 @@ func (b *binder) found(q *query, s *scope, values []sql.Expression, order ast.Or
 	if q.outputs = outputs; q.isGrouped() || len(q.windows) > 0 {
 		refuse(mysql.ERInvalidGroupFuncUse, "Invalid use of group function")
 	}
+	q.isResult = true
 	return b.rows(b.plan(q), q.slots())
 }
 

@@ -239,6 +239,13 @@ func (s *Scan) open(ctx *sql.Context, frame sql.Row, whole bool) (storedRows, er
 		return nil, err
 	}
 	read := table.Read{Path: s.path(ctx, frame), Want: make([]bool, len(t.stored.Columns))}
+	if s.Narrowed && len(read.Spans) == 1 && len(read.Spans[0].Lo)+len(read.Spans[0].Hi) == 0 {
+		// There were too many values to look up. An error comes again with the read.
+		rows, _ := t.EstimateRows(ctx)
+		if err := executor.Spend(ctx, int(rows)); err != nil {
+			return nil, err
+		}
+	}
 	if s.top != nil && len(read.Spans) > 0 {
 		if read.Path, err = s.firstRows(ctx, stored, read.Path, frame); err != nil {
 			return nil, err
