@@ -34,8 +34,7 @@ func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
 	c.Table, c.Generation = c.Target.ID, c.Target.Generation
 	spec := plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, LockWait: c.LockWait, Rules: rules()}
 	if c.Kind != fence.Insert {
-		// No condition picks its rows. This one holds up no writer, but keeps out other jobs that remove rows.
-		spec.Removes = &schema.Condition{Expression: "false", TimeZone: "UTC"}
+		spec.Removes = schema.NoRow()
 	}
 	job := catalog.Job{Kind: c.Kind, Access: c.Access, Source: "QUERY", Shared: len(c.Notes) == 0}
 	return s.submitWrite(ctx, job, c.Target, spec)

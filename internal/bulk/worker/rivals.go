@@ -16,7 +16,7 @@ func (s *session) rivalsOf(ctx context.Context, req StageRequest, load *store.Lo
 		return nil, nil
 	}
 	rivals, err := s.Store.Rivals(ctx, req.Shard, load.Table, load.Version)
-	if err != nil || req.Spares == nil || req.Spares.OnlyStored {
+	if err != nil || req.Spares == nil || req.Spares.OnlyStored || req.Spares.PicksNoRow() {
 		return rivals, err
 	}
 	meets, err := s.meetsCondition(ctx, req.Shard, load, req.Spares.Condition)

@@ -119,6 +119,12 @@ type Condition struct {
 	Shown string `json:"shown,omitempty"`
 }
 
+// NoRow is the condition of a job whose rows are listed. It holds up no writer, but keeps out other jobs that remove rows.
+func NoRow() *Condition { return &Condition{Expression: "false", TimeZone: "UTC"} }
+
+// PicksNoRow reports whether the condition is that one.
+func (c Condition) PicksNoRow() bool { return c.Expression == NoRow().Expression }
+
 // Text is the condition as people and labels know it.
 func (c Condition) Text() string { return cmp.Or(c.Shown, c.Expression) }
 

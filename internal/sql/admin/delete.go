@@ -71,16 +71,19 @@ func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
+// TableHasJob is that of Admin, for the statement's table.
+func (j *DeleteJob) TableHasJob() bool { return j.admin.TableHasJob(j.table) }
+
 // TableHasJob reports whether this node knows of an unsettled job on the table that a DELETE may have to wait for.
-func (j *DeleteJob) TableHasJob() bool {
-	jobs, _ := j.admin.Catalog.Unsettled()
+func (a *Admin) TableHasJob(table statement.Name) bool {
+	jobs, _ := a.Catalog.Unsettled()
 	return slices.ContainsFunc(jobs, func(other catalog.Job) bool {
-		return !letsDeletesPass(other) && strings.EqualFold(other.Database, j.table.Database) && strings.EqualFold(other.TableName, j.table.Table)
+		return !letsDeletesPass(other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
 	})
 }
 
 func letsDeletesPass(job catalog.Job) bool {
-	onlyAdds := job.Shared && job.Kind == catalog.Import && !job.Corrects
+	onlyAdds := job.Shared && (job.Kind == catalog.Import || job.Kind == fence.Insert) && !job.Corrects
 	return onlyAdds || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
 }
 

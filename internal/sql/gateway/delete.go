@@ -28,19 +28,19 @@ var errJobNeeded = errors.New("the statement is too large for a transaction")
 // Reading up to the limit takes seconds, so a sample may end the transaction early.
 func (g *Gateway) delete(ctx *sql.Context, stmt Statement, target *sqlparser.Delete, deadline time.Time) (sql.Schema, sql.RowIter, error) {
 	job, noJob := g.admin.DeleteJob(ctx, target, stmt.Bindings)
-	if noJob == nil && testhook.On("delete-as-job") {
+	if noJob != nil {
+		return g.repeatOrDivert(ctx, stmt, deadline)
+	} else if testhook.On("delete-as-job") {
 		return g.runAsJob(ctx, stmt, job.Statement())
 	}
-	attempt, stopSampling := untilJobIsNeeded(ctx, func(ctx context.Context) bool { return noJob == nil && job.IsNeeded(ctx) })
-	schema, rows, starved, err := g.repeatUnlessStarved(attempt, stmt, job, noJob == nil, deadline)
+	attempt, stopSampling := untilJobIsNeeded(ctx, job.IsNeeded)
+	schema, rows, starved, err := g.repeatUnlessStarved(attempt, stmt, job, deadline)
 	isNeeded := stopSampling()
 	switch {
 	case !mayRunAgain(ctx, err):
 		return schema, rows, err
 	case !starved && !tooLarge(err) && !isNeeded:
 		return nil, nil, err
-	case noJob != nil:
-		return g.divertAfter(ctx, stmt, err)
 	}
 	return g.runAsJob(ctx, stmt, job.Statement())
 }
@@ -76,9 +76,9 @@ func cannotBeJob(failure, reason error) error {
 }
 
 // repeatUnlessStarved is repeat for a DELETE. One that loses to a job is not starved, and waits for that as any write does.
-func (g *Gateway) repeatUnlessStarved(ctx *sql.Context, stmt Statement, job *admin.DeleteJob, mayBeJob bool, deadline time.Time,
+func (g *Gateway) repeatUnlessStarved(ctx *sql.Context, stmt Statement, job *admin.DeleteJob, deadline time.Time,
 ) (_ sql.Schema, _ sql.RowIter, starved bool, _ error) {
-	for mayBeJob && time.Until(deadline) > starvedAfter {
+	for time.Until(deadline) > starvedAfter {
 		hadJob := job.TableHasJob()
 		schema, rows, err := g.repeat(ctx, stmt, session.Writes, time.Now().Add(starvedAfter))
 		if !lost(err) && !mayWait(stmt, err) || ctx.Err() != nil {

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
@@ -41,6 +42,27 @@ func kindOfDiverted(stmt sqlparser.Statement) (fence.Kind, error) {
 	}
 	return "", fault.NotSupported(
 		"a job with REPLACE, IGNORE, ON DUPLICATE KEY or RETURNING (IMPORT INTO ... FROM TABLE has on_duplicate)")
+}
+
+// repeatOrDivert runs an autocommit write that a job's workers could not run: as a transaction, unless it proves large.
+func (g *Gateway) repeatOrDivert(ctx *sql.Context, stmt Statement, deadline time.Time) (sql.Schema, sql.RowIter, error) {
+	giveUp := backend.Outgrown(func(t *schema.Table) error {
+		if g.admin.TableHasJob(fence.NameOf(t)) { // which a transaction need not wait for
+			return nil
+		}
+		return errJobNeeded
+	})
+	heading, rows, err := g.repeat(ctx.WithContext(giveUp.With(ctx.Context)), stmt, session.Writes, deadline)
+	if errors.Is(err, errJobNeeded) {
+		if heading, rows, err = g.divert(ctx, stmt, ddl.Definition{}); !fault.Is(err, fault.Unsupported) {
+			return heading, rows, err
+		}
+		heading, rows, err = g.repeat(ctx, stmt, session.Writes, deadline) // it may fit after all
+	}
+	if mayRunAgain(ctx, err) && tooLarge(err) {
+		return g.divertAfter(ctx, stmt, err)
+	}
+	return heading, rows, err
 }
 
 // divertAfter is divert for a statement that has proved too large for a transaction.

@@ -33,28 +33,19 @@ func writesSelection(stmt sqlparser.Statement) bool {
 // writeSelection runs such a statement, in autocommit, as a transaction and, if it is too large for one, as a job.
 func (g *Gateway) writeSelection(ctx *sql.Context, stmt Statement, deadline time.Time) (sql.Schema, sql.RowIter, error) {
 	job, noJob := g.admin.SelectJob(ctx, stmt.Parsed, stmt.Bindings)
-	if noJob == nil && testhook.On("write-as-job") {
+	if noJob != nil {
+		return g.repeatOrDivert(ctx, stmt, deadline)
+	} else if testhook.On("write-as-job") {
 		return g.runAsJob(ctx, stmt, job.Statement())
 	}
-	attempt, stopSampling := untilJobIsNeeded(ctx, func(ctx context.Context) bool { return noJob == nil && job.HasRows(ctx, tooManyRows) })
+	attempt, stopSampling := untilJobIsNeeded(ctx, func(ctx context.Context) bool { return job.HasRows(ctx, tooManyRows) })
 	schema, rows, err := g.repeat(attempt, stmt, session.Writes, deadline)
-	if stopSampling() && mayRunAgain(ctx, err) {
-		if schema, rows, noJob = g.runAsJob(ctx, stmt, job.Statement()); !fault.Is(noJob, fault.Unsupported) {
-			return schema, rows, noJob
-		}
-		schema, rows, err = g.repeat(ctx, stmt, session.Writes, deadline) // it may fit after all
-	}
-	if !mayRunAgain(ctx, err) || !tooLarge(err) {
+	isNeeded := stopSampling() || codeOf(err) == txn.CodeTooLarge
+	if !mayRunAgain(ctx, err) || !isNeeded && (!tooLarge(err) || !job.HasRows(ctx, manyRows)) {
 		return schema, rows, err
 	}
-	overLimit := codeOf(err) == txn.CodeTooLarge
-	if noJob == nil && (overLimit || job.HasRows(ctx, manyRows)) {
-		if schema, rows, noJob = g.runAsJob(ctx, stmt, job.Statement()); !fault.Is(noJob, fault.Unsupported) {
-			return schema, rows, noJob
-		}
+	if schema, rows, err = g.runAsJob(ctx, stmt, job.Statement()); fault.Is(err, fault.Unsupported) {
+		return g.repeatOrDivert(ctx, stmt, deadline)
 	}
-	if noJob != nil {
-		return g.divertAfter(ctx, stmt, err)
-	}
-	return nil, nil, err
+	return schema, rows, err
 }

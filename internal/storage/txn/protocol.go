@@ -163,7 +163,7 @@ func unchanged(was, is *schema.Table) error {
 		return schemaChanged(was)
 	case is.FrozenBy != "":
 		return fault.New(fault.Conflict, "a migration is putting a copy in the place of table %q", was.Name)
-	case is.Removing != nil && (was.Removing == nil || was.Removing.Job != is.Removing.Job):
+	case is.Removing != nil && !is.Removing.PicksNoRow() && (was.Removing == nil || was.Removing.Job != is.Removing.Job):
 		return fault.New(fault.Conflict, "job %d began to remove rows of table %q during the transaction", is.Removing.Job, was.Name)
 	}
 	return nil

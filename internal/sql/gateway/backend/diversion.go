@@ -88,3 +88,25 @@ func (d *Diversion) reserveIDs(count, above uint64) (first uint64, _ error) {
 	d.MaxID = last + count
 	return last + 1, nil
 }
+
+// worthDiverting is from how many changed rows on a write is clearly quicker if it begins again with a Diversion.
+const worthDiverting = 50_000
+
+// Outgrown is told that a write has changed so many stored rows of a table. Its error ends the write.
+type Outgrown func(*schema.Table) error
+
+type outgrownKey struct{}
+
+// With returns the context for a statement.
+func (o Outgrown) With(ctx context.Context) context.Context {
+	return context.WithValue(ctx, outgrownKey{}, o)
+}
+
+func (e *editor) countStoredRow(ctx context.Context) error {
+	if e.storedRows++; e.storedRows != worthDiverting {
+		return nil
+	} else if outgrown, ok := ctx.Value(outgrownKey{}).(Outgrown); ok {
+		return outgrown(e.stored)
+	}
+	return nil
+}

@@ -38,6 +38,8 @@ type editor struct {
 	// noted has what the statement has told the table's history of loaded files.
 	noted     []loaded.Note
 	diversion *Diversion // or nil
+	// storedRows counts those that it has changed or deleted.
+	storedRows int
 }
 
 func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
@@ -73,6 +75,9 @@ func duplicateEntry(d *table.Duplicate) error {
 func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	if before != nil {
 		session.Of(ctx).NoteRow(e.codec.AppendRowKey(nil, before))
+		if err := e.countStoredRow(ctx); err != nil {
+			return err
+		}
 	}
 	if err := e.writer.Change(ctx, before, after); err != nil {
 		return err
