@@ -183,3 +183,16 @@ func TestOneDeleteRemovesMoreDuplicatesThanATransactionHolds(t *testing.T) {
 	require.Equal(t, []string{"0", "60000"}, f.lines("SELECT id FROM t ORDER BY id"))
 	f.check()
 }
+
+func TestAJobFromAQueryComputesGeneratedColumns(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, diverting(t), parcels+", twice INT AS (2 * night) STORED, KEY (twice), UNIQUE ((UPPER(code)))")
+	f.load("", night(1, 0, 10, "a"))
+	f.exec("INSERT INTO t (id, night, code) SELECT 10, COUNT(*), 'new' FROM t")
+	f.exec("UPDATE t a JOIN t b ON b.id = a.id + 10 SET a.night = b.twice, a.code = 'first'")
+	require.Equal(t, 1062, testcluster.ErrorCode(f.try("UPDATE t SET code = 'NEW' WHERE id = 1")))
+	f.exec("DELETE FROM t WHERE twice = 2")
+	f.exec("CREATE TABLE u (half INT AS (twice / 2)) SELECT id, twice FROM t")
+	require.Equal(t, []string{"20,0,40", "10,10,20"}, f.lines("SELECT * FROM u ORDER BY id"))
+	f.check()
+}

@@ -128,5 +128,8 @@ func TestAnInsertOfGroupsDoesNotWaitForItsOwnWrites(t *testing.T) {
 	w := startWith(t, 256, 1, 4)
 	w.fillShort(200_000)
 	w.do("CREATE TABLE summary (id INT PRIMARY KEY, total INT)")
-	w.isTooLarge(w.ctx, "INSERT INTO summary SELECT id, COUNT(*) FROM t GROUP BY id, id + 1")
+	const groups = " INTO summary SELECT id, COUNT(*) FROM t GROUP BY id, id + 1"
+	w.isTooLarge(w.ctx, "INSERT IGNORE"+groups) // which cannot be a job
+	w.do("INSERT" + groups)
+	require.Less(t, w.peak(), 256.0)
 }

@@ -33,7 +33,7 @@ func TestLongValuesAreCounted(t *testing.T) {
 		"variables":   numbered(120, "SET @v%[1]d = "+long),
 		"INTO":        numbered(120, "SELECT "+long+" INTO @v%[1]d"),
 		"one SET":     {"SET " + listOf(120, "@v%[1]d = "+long)},
-		"UPDATE":      {"UPDATE t SET s = '" + strings.Repeat("x", 1_000_000) + "'"},
+		"UPDATE":      {"BEGIN", "UPDATE t SET s = '" + strings.Repeat("x", 1_000_000) + "'"},
 		"VALUES":      {"INSERT INTO t VALUES " + listOf(120, "(1000 + %[1]d, 0, "+long+", NULL)")},
 		"a list":      {"SELECT " + listOf(120, long)},
 		"arguments":   {"SET @v = REPEAT('x', 4000000)", "SELECT GREATEST(" + listOf(120, "UPPER(SUBSTR(@v, 1 + %d))") + ")"},

@@ -79,7 +79,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return waiting, err
 	}
 	ticket := job.ticket(now)
-	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind == Import
+	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind != Insert && !ticket.Removes
 	if blocker := ticket.blocker(tx); blocker != nil {
 		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}
