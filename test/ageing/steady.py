@@ -3,9 +3,10 @@
 
 It loads --kept nights. Then each of --nights further nights is imported, may correct 1% of a night's rows, and
 deletes the oldest day. It prints the node's CPU for each part, the disk in use and the time of cold reads, and
-checks the count and a sum against the files.
+checks the count and a sum against the files. Every third night is also imported into an empty table, so that the two
+costs are compared under the same load.
 """
-import argparse, collections, datetime, json, os, random, re, shutil, subprocess, sys, tempfile, time
+import argparse, collections, datetime, json, multiprocessing, os, random, re, shutil, subprocess, sys, tempfile, time
 
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument("--binary", default="bin/bulkhead")
@@ -30,7 +31,7 @@ cluster, data = work + "/cluster", work + "/data"
 rnd = random.Random(1)
 rows_of_day, cents_of_day = collections.Counter(), collections.Counter()
 samples = {}  # some rows of each night, as lists of fields
-spent = collections.Counter()
+spent, first_imports = collections.Counter(), []
 
 
 def run(*args):
@@ -96,22 +97,39 @@ def day(night):
     return str(datetime.date(2026, 1, 1) + datetime.timedelta(night - 1))
 
 
+def survey(path, night):
+    """Makes some of a file's rows late. Returns its rows and cents by day, and a sample."""
+    text = open(path).read()
+    if a.late:
+        first, *rest = text.split(day(night))
+        own = random.Random(f"{night} {os.path.basename(path)}")
+        days = own.choices([day(night - back) for back in range(8)], [693] + [1] * 7, k=len(rest))
+        text = first + "".join(map(str.__add__, days, rest))
+        open(path, "w").write(text)
+    rows, cents = collections.Counter(), collections.Counter()
+    for whole, fraction, date in re.findall(r",(\d+)\.(\d\d),(20\d\d-\d\d-\d\d) ", text):
+        rows[date] += 1
+        cents[date] += int(whole + fraction)
+    plain = [line for line in text.split("\n")[1::300] if line.endswith(",") and line.count(",") == 10 and '"' not in line]
+    return rows, cents, [line.split(",") for line in plain]
+
+
 def load(night):
     shutil.rmtree(data, ignore_errors=True)
     run("bench", "data", data, "--rows", a.rows, "--files", max(a.rows // 18750, 1), "--night", night)
     samples[night] = []
-    for name in sorted(os.listdir(data)):
-        text = open(f"{data}/{name}").read()
-        if a.late:
-            first, *rest = text.split(day(night))
-            days = rnd.choices([day(night - back) for back in range(8)], [693] + [1] * 7, k=len(rest))
-            text = first + "".join(map(str.__add__, days, rest))
-            open(f"{data}/{name}", "w").write(text)
-        for whole, cents, date in re.findall(r",(\d+)\.(\d\d),(20\d\d-\d\d-\d\d) ", text):
-            rows_of_day[date] += 1
-            cents_of_day[date] += int(whole + cents)
-        samples[night] += [line.split(",") for line in text.split("\n")[1::50] if line.endswith(",") and line.count(",") == 10 and '"' not in line]
+    with multiprocessing.get_context("fork").Pool(4) as pool:
+        for rows, cents, sample in pool.starmap(survey, [(f"{data}/{name}", night) for name in sorted(os.listdir(data))]):
+            rows_of_day.update(rows)
+            cents_of_day.update(cents)
+            samples[night] += sample
     charge("import", sql, f"IMPORT INTO shipments FROM 'file://{data}/*.csv'")
+
+
+def load_as_first():
+    sql("CREATE TABLE fresh LIKE shipments")
+    first_imports.append(measure(sql, f"IMPORT INTO fresh FROM 'file://{data}/*.csv'")["cpu"])
+    sql("DROP TABLE fresh")
 
 
 def correct(night):
@@ -120,7 +138,7 @@ def correct(night):
         cents = int(row[8].replace(".", "")) + 1
         row[8] = f"{cents // 100}.{cents % 100:02}"
         cents_of_day[row[9][:10]] += 1
-    with open(f"{data}/correction-{night}.csv", "w") as f:
+    with open(f"{work}/correction-{night}.csv", "w") as f:
         f.write(HEADER + "".join(",".join(row) + "\n" for row in rows))
     charge("correction", sql, f"IMPORT INTO shipments FROM 'file://{f.name}' WITH on_duplicate = 'replace'")
 
@@ -172,16 +190,22 @@ try:
         sizes.append(disk() / full)
         if night % 3 == 0:
             reads.update(cold_reads(oldest, night))
+            load_as_first()
             probes += 1
     report("a night under expiry", spent, a.nights)
+    first = sum(first_imports) / probes
+    nightly = (spent["import CPU s"] + spent["expiry CPU s"] + spent["upkeep CPU s"]) / a.nights
+    print(f"import, expiry and upkeep: {nightly / first:.2f} times a first import of {first:.3g} CPU s")
     report("reads", reads, probes)
     print(f"disk: {full / 1e6:.0f} MB before expiry, then {sum(sizes) / len(sizes):.2f} times that, and {max(sizes):.2f} at most")
     kept = [date for date in rows_of_day if date >= day(oldest)]
     want = f"{sum(rows_of_day[d] for d in kept)} {sum(cents_of_day[d] for d in kept)}"
     got = sql("SELECT CONCAT(COUNT(*), ' ', CAST(SUM(charge) * 100 AS SIGNED)) FROM shipments")
+    before = usage()["cpu"]
     if f'"{want}"' not in got or '"OK"' not in sql("CHECK TABLE shipments"):
         sys.exit(f"WRONG: got {got}, want {want}")
-    print("the count, the sum and CHECK TABLE are right")
+    per_row = (usage()["cpu"] - before) * 1e9 / sum(rows_of_day[d] for d in kept)
+    print(f"the count, the sum and CHECK TABLE are right; the check took {per_row:.0f} ns of CPU a row")
 finally:
     run("down", "--dir", cluster)
     shutil.rmtree(work)

@@ -310,7 +310,11 @@ const (
 	// leastUnited is the overlapping runs that get a union filter.
 	leastUnited = 4
 	// unionRatio is how many times larger than the rest a union must be, to stay when another is made.
-	unionRatio = 4
+	unionRatio = 2
+	// maxUnions bounds those of an index, whatever their sizes.
+	maxUnions = 6
+	// largeShare is the inverse of the share of the covered keys from which what a merge leaves does not wait for company.
+	largeShare = 16
 )
 
 // cover is a union filter, the keys that it was made of, and the runs that are asked through it.
@@ -327,14 +331,13 @@ func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, repl
 	for _, c := range covers {
 		covered += entries(c.runs)
 	}
-	// What a large merge leaves does not wait for company.
-	large := covered > 0 && 4*unionRatio*entries(uncovered) > covered && slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Made().IsLoad() })
+	large := covered > 0 && largeShare*entries(uncovered) > covered && slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Made().IsLoad() })
 	if depth(slices.Clone(uncovered)) < leastUnited && !large && !slices.ContainsFunc(covers, stale) {
 		return nil, nil
 	}
 	due = slices.Clone(uncovered)
 	for _, c := range slices.SortedFunc(slices.Values(covers), func(a, b cover) int { return cmp.Compare(entries(a.runs), entries(b.runs)) }) {
-		if stale(c) || entries(c.runs) <= unionRatio*entries(due) {
+		if stale(c) || entries(c.runs) <= unionRatio*entries(due) || len(covers)-len(replaced) >= maxUnions {
 			due, replaced = append(due, c.runs...), append(replaced, c)
 		}
 	}
