@@ -19,6 +19,8 @@ type weather struct {
 	writes, reads, imports, builds, migrations, interrupts, nodeFaults, safePoints, upkeeps int
 	// These are 0 in a schedule that has none.
 	corrections, twins int
+	// retention is how many revisions the table's safe point lies below the floor.
+	retention int64
 }
 
 // someWeather takes its weak steps at random or, in half of the schedules, from around one part of the protocol.
@@ -64,6 +66,10 @@ func someWeather(r *rand.Rand) weather {
 		w.twins, w.imports, w.interrupts, w.builds, w.migrations = 400, 300, 200, 1500, 2500
 	case 10: // and many imports beside deletions, builds and any other faults
 		w.twins, w.imports, w.corrections, w.builds, w.safePoints, w.upkeeps = 900, 200, 500, 700, 60, 30
+	case 11: // commits that straggle while their records are collected, though old versions are kept, as is usual
+		around("prewrite", "prewrite is late", "decide is late")
+		w.retention, w.writes, w.safePoints, w.upkeeps = 100, 25, 50, 30
+		w.imports, w.builds, w.migrations = 900, 2500, 2500
 	}
 	return w
 }

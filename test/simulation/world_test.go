@@ -145,7 +145,7 @@ func (a *actor) storm() {
 	every(2*pollEvery, (*actor).supervise)
 	every(w.nodeFaults, (*actor).breakNode)
 	every(rewriteEvery, func(a *actor) { a.rewriteRuns(pick(a.rand, a.nodes...), 6) })
-	every(w.safePoints, func(a *actor) { a.keepHouse(pick[int64](a.rand, 0, 0, 6)) })
+	every(w.safePoints, func(a *actor) { a.keepHouse(pick[int64](a.rand, 0, 0, 6), w.retention) })
 	every(stormLasts/4, (*actor).holdAnotherTable)
 	every(w.upkeeps, func(a *actor) {
 		a.expect(a.onAnyNode().upkeep(a.rand.IntN(shards)), fault.Conflict, fault.Unavailable, fault.NotLeader)
@@ -153,11 +153,11 @@ func (a *actor) storm() {
 	a.sleepUntil(stormLasts)
 }
 
-// keepHouse plays the elected meta, with hardly any retention: it keeps so many revisions, and no history.
-func (a *actor) keepHouse(revisions int64) {
+// keepHouse plays the elected meta, but keeps only so many revisions, old versions for some more, and no history.
+func (a *actor) keepHouse(revisions, retention int64) {
 	a.apply("rewriteRuns", func(tx *kv.Tx) { tx.Put("tidied", true) })
-	limit := mvcc.At(max(a.fence.revision-revisions, 0), 0)
-	limits := fence.Limits{Floor: limit, Tables: limit}
+	before := func(revisions int64) mvcc.Timestamp { return mvcc.At(max(a.fence.revision-revisions, 0), 0) }
+	limits := fence.Limits{Floor: before(revisions), Tables: before(revisions + retention)}
 	a.apply("advance the safe point", func(tx *kv.Tx) { fence.AdvanceSafePoint(tx, limits, new(placement.Map)) })
 	a.apply("forget jobs", func(tx *kv.Tx) {
 		for _, job := range fence.Surplus(tx, 0) {
@@ -181,7 +181,7 @@ func (a *actor) checkRecovery() {
 		a.fail("liveness: an import of new keys into the quiet table has %s", state)
 	}
 
-	a.keepHouse(0)
+	a.keepHouse(0, 0)
 	for id := range shards {
 		s := a.onAnyNode()
 		a.catchUp(s.node, id)
