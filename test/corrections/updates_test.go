@@ -145,12 +145,23 @@ func TestAWriteThatIsTooLargeForATransactionBecomesAJob(t *testing.T) {
 
 func TestAFileWhoseRowsAJobGaveOtherKeysIsNotLoadedTwice(t *testing.T) {
 	t.Parallel()
-	c := asJobs(t)
+	checkRekeyedFilesAreRefused(t, asJobs(t))
+}
+
+func TestAFileWhoseRowsAJobFromAQueryGaveOtherKeysIsNotLoadedTwice(t *testing.T) {
+	t.Parallel()
+	checkRekeyedFilesAreRefused(t, diverting(t))
+}
+
+func checkRekeyedFilesAreRefused(t *testing.T, c *testcluster.Cluster) {
 	const rest = "night INT NOT NULL, code VARCHAR(40), note VARCHAR(40)"
 	for columns, statements := range map[string][]string{
 		"id BIGINT PRIMARY KEY, " + rest:     {"UPDATE t SET id = id + 1000"},
 		"id BIGINT NOT NULL UNIQUE, " + rest: {"UPDATE t SET id = id + 1000"},
 		"id BIGINT, " + rest:                 {"UPDATE t SET note = 'new'"},
+		"id BIGINT NOT NULL, " + rest + ", a BIGINT AS (id + 1), b BIGINT AS (a + 1) STORED PRIMARY KEY": {
+			"UPDATE t SET id = id + 1000",
+		},
 		"id BIGINT AUTO_INCREMENT PRIMARY KEY, " + rest: {
 			"INSERT INTO t (night, code) SELECT night, code FROM t", "DELETE FROM t WHERE id < 100",
 		},

@@ -63,6 +63,10 @@ func NoteForUpdate(t *schema.Table, changes func(schema.Column) bool) Note {
 	for position, column := range t.Columns {
 		after[position].Null = changes(column) || column.Type.Kind == schema.RowID
 	}
+	for _, position := range t.GeneratedColumns() {
+		sources := t.Columns[position].Generated.Columns
+		after[position].Null = slices.ContainsFunc(sources, func(source int) bool { return after[source].Null })
+	}
 	return NoteFor(t, before, after, false)
 }
 
