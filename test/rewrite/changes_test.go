@@ -168,3 +168,24 @@ func TestForceMovesATableToAllShards(t *testing.T) {
 	require.Equal(t, "1", w.record(second + " WITH skip_loaded")["skipped_files"])
 	w.check()
 }
+
+// Small changes reach the hidden table as plain entries, larger ones as runs through the logs, and the largest as files.
+func TestChangesOfEverySizeAreCaughtUp(t *testing.T) {
+	for _, c := range []struct {
+		rows  int
+		files bool
+	}{{200, false}, {60_000, false}, {60_000, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := newWorld(t)
+			w.createParcels(c.rows)
+			if c.files {
+				w.Hook("few-inline-loads")
+			}
+			finish := w.hold("before-rewrite-turn", "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)")
+			w.exec(w.parcels("again", c.rows/2+1, 2*c.rows) + " WITH replace_where = 'id > 10'")
+			require.NoError(t, finish())
+			w.want("SELECT COUNT(*), SUM(id <= 100) FROM t", fmt.Sprint(10+c.rows*3/2, " 10"))
+			w.check()
+		})
+	}
+}

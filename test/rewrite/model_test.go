@@ -124,6 +124,7 @@ func runModel(w *world, seed uint64) {
 		UNIQUE KEY by_id (id), UNIQUE KEY by_code (code), KEY by_amount (amount))`)
 	if seed%2 == 1 {
 		w.Hook("small-slices")
+		w.Hook("few-inline-loads")
 	}
 	nodes := []*sql.DB{w.Open(1, w.database), w.Open(2, w.database), w.Open(3, w.database)}
 	group, ctx := errgroup.WithContext(w.t.Context())

@@ -61,3 +61,6 @@ func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 	_, err := p.Converter()
 	return p, err
 }
+
+// IsRewritePass reports whether the recipe is that of one.
+func (r *Recipe) IsRewritePass() bool { return r.Source() != nil && r.Source().Rewrites != nil }

@@ -88,7 +88,7 @@ func (f *inlineFile) File() replica.File {
 	return replica.File{Hash: xxh3.Hash128(f.Bytes()).Bytes(), Size: int64(f.Len())}
 }
 
-// A shared import is inline if its tasks' outputs take at most so many bytes in all, and on each shard.
+// A shared import or a rewrite's pass is inline if its tasks' outputs take at most so many bytes in all, and on each shard.
 const inlineBytes, inlineShardBytes = 12 << 20, 1 << 20
 
 // IsInline reports whether the load's files go through the shards' logs.
@@ -97,7 +97,8 @@ func (r BuildRequest) IsInline() bool {
 	if testhook.On("few-inline-loads") {
 		limit = 96 << 10
 	}
-	return r.Shared && r.Recipe.Removes == nil && r.Recipe.Options.OnDuplicate == "" && r.Bytes <= limit
+	onlyAdds := r.Shared && r.Recipe.Removes == nil && r.Recipe.Options.OnDuplicate == ""
+	return (onlyAdds || r.Recipe.IsRewritePass()) && r.Bytes <= limit
 }
 
 // pacedFile holds a file's bytes to the rate limit.

@@ -130,7 +130,7 @@ type Load struct {
 	Report []byte
 	// Shared marks a load that is prepared beside others of its table. Its End gives the version of its entries.
 	Shared bool `cbor:",omitempty"`
-	// Inline marks a load that only adds rows, and whose prepare has the Contents of its Files: see inline.go.
+	// Inline marks a load that is no draft, and whose prepare has the Contents of its Files: see inline.go.
 	Inline   bool     `cbor:",omitempty"`
 	Contents [][]byte `cbor:",omitempty"`
 	inline   *inlineFiles

@@ -92,13 +92,13 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	if err := v.m.repair(shard, load.Attached()); err != nil {
 		return err
 	}
-	var deletions []string
+	var deletions []opener
 	for _, f := range load.Files {
 		if f.unique() && f.Deletes {
-			deletions = append(deletions, v.m.filePath(shard, f.File))
+			deletions = append(deletions, func() (*packed.Iter, error) { return v.m.openLoadFile(shard, load, f) })
 		}
 	}
-	deleted, err := v.m.openDeletions(deletions)
+	deleted, err := openDeletions(deletions)
 	defer func() { err = errors.Join(err, deleted.close()) }()
 	if err == nil && len(deleted) > 0 {
 		err = v.checkUntouched(load, deleted)
@@ -140,7 +140,11 @@ func (m *Machine) SpanOf(path string) (span Span, err error) {
 // cursor's snapshot, and not in its files of deletions. The cursor must be new, and have the file's index as its span.
 func (c *Cursor) Taken(ctx context.Context, path string, deletions []string, limit int) ([][]byte, error) {
 	found := &findings{limit: limit}
-	deleted, err := c.m.openDeletions(deletions)
+	var files []opener
+	for _, path := range deletions {
+		files = append(files, c.m.opener(path))
+	}
+	deleted, err := openDeletions(files)
 	if err == nil {
 		err = c.intersect(ctx, c.m.opener(path), c.read.Spans[0], deleted, found, verdict{c.sees, c.read.Snapshot.Sees})
 	}

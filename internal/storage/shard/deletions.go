@@ -41,9 +41,9 @@ func (s *keySet) has(key []byte) bool {
 // deletedKeys are a load's files of deletions. Only close reports a failure to read them.
 type deletedKeys []*keySet
 
-func (m *Machine) openDeletions(paths []string) (deleted deletedKeys, err error) {
-	for _, path := range paths {
-		f, err := m.openStaged(path)
+func openDeletions(files []opener) (deleted deletedKeys, err error) {
+	for _, open := range files {
+		f, err := open()
 		if err != nil {
 			return deleted, err
 		}

@@ -157,14 +157,14 @@ func (c *change) end(e *End) error {
 // applied index, so a marker goes in with the files and tells a replay of this
 // entry that they are there. It also deletes its inputs, so it gets hard links.
 func (c *change) link(load *Load) (err error) {
-	if load.Inline {
-		return c.linkInline(load)
-	}
 	if small, err := c.isSmallCorrection(load); err != nil {
 		return err
 	} else if small {
 		c.keepRewritesOut()
 		return c.linkUnpacked(load)
+	}
+	if load.Inline {
+		return c.linkInline(load)
 	}
 	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
 	c.delete(marker)

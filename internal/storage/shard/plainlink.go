@@ -24,7 +24,7 @@ func (c *change) isSmallCorrection(load *Load) (bool, error) {
 		return false, err
 	}
 	for _, f := range load.Files { // a page can hold hundreds of entries in a few bytes
-		file, err := c.m.openStaged(c.m.filePath(c.state.id, f.File))
+		file, err := c.m.openLoadFile(c.state.id, load, f)
 		if err != nil {
 			return false, err
 		}
@@ -50,13 +50,11 @@ func (c *change) linkUnpacked(load *Load) error {
 }
 
 func (c *change) unpackFile(load *Load, f LoadFile) (err error) {
-	file, err := c.m.openStaged(c.m.filePath(c.state.id, f.File))
+	file, err := c.m.openLoadFile(c.state.id, load, f)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	index := IndexSpan(c.state.id, load.Table, f.Index)
-	file.Within(index.Lo, index.Hi)
 	var key, value []byte
 	for valid := file.First(); valid; valid = file.Next() {
 		tag, payload, err := file.Value()
