@@ -26,9 +26,10 @@ const (
 	// longestFreeze is how long a rewrite may keep writers and loads waiting. If its last pass takes longer, it lets
 	// them in and tries again. With their own retries they then wait under a second.
 	longestFreeze = 700 * time.Millisecond
-	// patientTries is how often it tries that way. After those it keeps loads out while it catches up, and writers for
-	// twice as long as a pass takes, so that it ends on any cluster.
-	patientTries = 8
+	// patientTurns is how often it tries that way, and patientRounds how often it may find its passes too slow for that.
+	// It then insists, so that it ends on any cluster: it keeps loads out while it catches up, and writers for twice as
+	// long as a pass takes. Each further miss doubles that.
+	patientTurns, patientRounds = 5, 2
 	// copyShare is the usual part of a rewrite's time that the copying of its ranges takes.
 	copyShare = 0.95
 	// indexesPerRewrite is about how many index builds a rewrite costs.
@@ -46,6 +47,8 @@ type rewriting struct {
 	*coordinator
 	plan   *plan.Plan
 	hidden *schema.Table
+	// turns and slowRounds count the tries at the swap, and insistence those since patience ran out.
+	turns, slowRounds, insistence int
 }
 
 // runRewrite takes these steps. A coordinator that takes over goes on from the last pass. See fence/rewrite.go.
@@ -73,12 +76,12 @@ func (c *coordinator) runRewrite(ctx context.Context) error {
 	if err := r.compareCounts(ctx, copied); err != nil {
 		return err
 	}
-	for try := 1; ; try++ {
-		err := r.catchUpAndSwap(ctx, try > patientTries)
+	for {
+		err := r.catchUpAndSwap(ctx)
 		if !fault.Is(err, fault.Conflict) {
 			return err
 		}
-		c.log.Info("the rewrite has not caught up yet", "try", try)
+		c.log.Info("the rewrite has not caught up yet", "turns", r.turns)
 	}
 }
 
@@ -285,14 +288,14 @@ func (r *rewriting) catchUp(ctx context.Context) (mvcc.Timestamp, error) {
 	return state.Copied.Snapshot.At, err
 }
 
-// closeIn catches up until that is quick or gets no quicker, and returns how long it took the last time.
-func (r *rewriting) closeIn(ctx context.Context) (time.Duration, error) {
-	var last time.Duration
-	for {
+// closeIn catches up until that is quick, or takes about as long as the last time. It returns how long that is.
+func (r *rewriting) closeIn(ctx context.Context, last time.Duration) (time.Duration, error) {
+	const mostPasses = 8
+	for passes := 1; ; passes++ {
 		began := time.Now()
 		_, err := r.catchUp(ctx)
 		took := time.Since(began)
-		if err != nil || took < longestFreeze/2 || last != 0 && took > last*3/4 {
+		if err != nil || took < longestFreeze/2 || took > last*3/4 && took < 2*last || passes == mostPasses {
 			return took, err
 		}
 		last = took
@@ -302,16 +305,21 @@ func (r *rewriting) closeIn(ctx context.Context) (time.Duration, error) {
 var errBehind = fault.New(fault.Conflict, "the rewrite has not caught up with its table")
 
 // catchUpAndSwap is steps 4 and 5. It is fault.Conflict if they must be taken again.
-func (r *rewriting) catchUpAndSwap(ctx context.Context, insists bool) error {
+func (r *rewriting) catchUpAndSwap(ctx context.Context) error {
 	r.progress.enter(phaseCatchUp)
-	took, err := r.closeIn(ctx)
+	took, err := r.closeIn(ctx, 0)
 	if err != nil {
 		return err
 	}
+	if took > longestFreeze {
+		r.slowRounds++
+	}
+	insists := r.turns >= patientTurns || r.slowRounds >= patientRounds
 	if took > longestFreeze && !insists {
 		return errBehind
 	}
 	testhook.Wait(ctx, "before-rewrite-turn")
+	r.turns++
 	queued := time.Now()
 	turn, leave, err := r.Catalog.TakeLastTurn(ctx, r.hold)
 	defer leave()
@@ -320,10 +328,11 @@ func (r *rewriting) catchUpAndSwap(ctx context.Context, insists bool) error {
 	}
 	limit := longestFreeze
 	if insists {
-		if took, err = r.closeIn(ctx); err != nil {
+		if took, err = r.closeIn(ctx, took); err != nil {
 			return err
 		}
-		limit = max(limit, 2*took)
+		limit = max(limit, 2*took) << r.insistence
+		r.insistence++
 	} else if time.Since(queued) > 2*longestFreeze { // a long load has just ended, and its rows will take as long
 		return errBehind
 	}
