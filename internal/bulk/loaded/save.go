@@ -148,7 +148,7 @@ type Outcome struct {
 	Declares bool
 }
 
-// Seal writes the record of a job that has claimed the table, and confirms those of the table's recent imports.
+// Seal writes the record of a job that has claimed the table, and marks those that it Confirms as published.
 // It may be repeated, and is fault.Fenced once the job's epoch is over.
 func (h History) Seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
 	return h.update(ctx, func(r *reader) error {
@@ -178,7 +178,9 @@ func (h History) checkEpoch(ctx context.Context, job catalog.Job) error {
 func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) error {
 	var recent []mark
 	for _, earlier := range r.table.RecentImports() {
-		recent = append(recent, mark{Job: earlier.Job})
+		if slices.Contains(job.Confirms, earlier.Job) {
+			recent = append(recent, mark{Job: earlier.Job})
+		}
 	}
 	if err := r.readRecords(ctx, append(recent, mark{Job: job.ID})); err != nil {
 		return err

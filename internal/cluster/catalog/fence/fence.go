@@ -107,10 +107,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	}
 
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
-	job.Confirms = nil
-	for _, earlier := range table.RecentImports() {
-		job.Confirms = append(job.Confirms, earlier.Job)
-	}
+	job.Confirms = leftToConfirm(tx, table)
 	if claim.During != nil {
 		table = nextGeneration(tx, table, claim.During)
 		job.Generation = table.Generation

@@ -93,7 +93,7 @@ type Job struct {
 	Staged placement.ShardSet `cbor:",omitempty"`
 	// Rivals are the sharers that must leave the table before this one checks its keys again and publishes.
 	Rivals []uint64 `cbor:",omitempty"`
-	// Confirms are the table's recent imports at the claim. If the job seals a record, it marks theirs as published.
+	// Confirms are some of the table's recent imports. If the job seals a record, it marks theirs as published.
 	Confirms []uint64 `cbor:",omitempty"`
 	// Paused is set from Pause until Resume. The State stays Running.
 	Paused bool `cbor:",omitempty"`

@@ -133,7 +133,7 @@ func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
 			table, _ := getTable(tx, id)
 			// The index of a build that has failed goes with the last sharer, so there must be a last.
 			draining := o.builder == 0 && table.IsUnfinished()
-			o.closed = len(o.sharers) >= maxSharers || draining || t.readsRowsBeside(tx, table, o.sharers)
+			o.closed = len(o.sharers) >= maxSharers(table.Shards) || draining || t.readsRowsBeside(tx, table, o.sharers)
 		}
 	}
 	return o

@@ -18,8 +18,32 @@ import (
 // Two sharers that want the same key or the same file are rivals. Each first leaves its own claim to it on a shard,
 // and then looks for others', so at least one of the two finds the other. Contend then decides which goes first.
 
-// maxSharers bounds the prepared loads that a write to the table must be checked against.
-const maxSharers = 16
+// maxSharers bounds the prepared loads that a write to a table must be checked against, and that a node has in memory.
+// With more shards a batch takes longer, and each node has less of it.
+func maxSharers(shards int) int { return min(max(shards/6, 16), 64) }
+
+// leftToConfirm returns the table's recent imports that no sharer is to confirm. Two that confirmed the same one would
+// write one key, so that one of them had to begin again. That is all, so the commit need not depend on the sharers.
+func leftToConfirm(tx *kv.Tx, table *schema.Table) (jobs []uint64) {
+	var keys []string
+	for _, sharer := range Sharers(tx, table.ID) {
+		keys = append(keys, activeKey(sharer))
+	}
+	var taken []uint64
+	for _, entry := range tx.Peek(activePrefix) {
+		if slices.Contains(keys, entry.Key) {
+			var sharer Job
+			tx.Decode(entry, &sharer)
+			taken = append(taken, sharer.Confirms...)
+		}
+	}
+	for _, earlier := range table.RecentImports() {
+		if !slices.Contains(taken, earlier.Job) {
+			jobs = append(jobs, earlier.Job)
+		}
+	}
+	return jobs
+}
 
 func sharersKey(id schema.TableID) string { return "sharers/" + number(id) }
 

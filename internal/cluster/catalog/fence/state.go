@@ -245,7 +245,7 @@ func (s *State) SureBlocker(hold Hold) *Blocker {
 		return nil
 	}
 	o := s.occupancy(s.Queue[i].Names...)
-	o.closed = len(o.sharers) >= maxSharers
+	o.closed = len(o.sharers) >= maxSharers(len(s.Map.Shards))
 	return s.Queue[i].blockerIn(s.Queue, o)
 }
 
