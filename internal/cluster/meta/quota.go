@@ -52,7 +52,7 @@ func (t *term) commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
 		return kv.Committed{}, nil
 	}
 	c.Guards = append(c.Guards, kv.Guard{Span: kv.Span{Key: electedKey}, Revision: t.oracle.elected.Load()})
-	done, err := t.store.Commit(ctx, c)
+	done, err := t.contention.commit(ctx, t.store, c)
 	if done.OK && slices.ContainsFunc(c.Writes, func(w kv.Write) bool { return w.Key == fence.SchemaStamp }) {
 		t.oracle.moments.note(mvcc.At(done.Revision, 0), true)
 	}

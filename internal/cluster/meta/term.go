@@ -50,7 +50,8 @@ type term struct {
 	// horizon is the catalog's fence.Horizon, or more.
 	horizon atomic.Int64
 
-	rows rowqueue.Queues
+	rows       rowqueue.Queues
+	contention contention
 
 	idsMu sync.Mutex
 	ids   map[schema.TableID]*fence.IDBlock

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -88,6 +89,9 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 	}
 	// The commit need not fail whenever some job moves on. A new one fails it anyway, by taking the next id.
 	for _, entry := range tx.Peek(activePrefix) {
+		if !bytes.Contains(entry.Value, []byte(job.Label)) { // to decode a backlog would take each job milliseconds
+			continue
+		}
 		var other Job
 		tx.Decode(entry, &other)
 		if !other.Ended() && other.labelled() && other.Label == job.Label && other.Name().overlaps(job.Name()) {
