@@ -29,6 +29,7 @@ type Iter struct {
 	denied         func(error)
 	unions         unionChecks
 	files          Files
+	unionsOf       func(key []byte) []*Union
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
@@ -188,13 +189,6 @@ func (it *Iter) First() bool {
 		seek = it.keySeeker()
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), seek)
-}
-
-// keySeeker is for a span of one key, which most lanes lack. A filter costs less than a page.
-func (it *Iter) keySeeker() func(*place) bool {
-	it.key = append(it.key[:codec.PrefixLen], it.hi...)
-	hash := mvcc.Filter{}.Hash(it.key)
-	return func(p *place) bool { return p.seekKey(it.lo, it.hi, hash) }
 }
 
 // SeekGE is like First, from a user key of the span on.

@@ -367,30 +367,6 @@ func (l laneProber) close() (err error) {
 	return err
 }
 
-// seekKey is seekGE for a span of one key, and asks the filter first.
-func (p *place) seekKey(key, after []byte, hash uint64) bool {
-	i := p.lane.reaching(key)
-	if p.err != nil || i == len(p.lane) || bytes.Compare(key, p.lane[i].First) < 0 {
-		return false
-	}
-	if p.covers(key) {
-		return p.seekGE(key, after)
-	}
-	run := p.lane[i]
-	passes := func() bool {
-		filter, _ := p.filter(run, key)
-		return len(filter) == 0 || mvcc.Filter{}.Has(filter, hash)
-	}
-	if run.heldFilters() != nil && !passes() {
-		return false
-	}
-	// Without an end, each seek would open the next file in every level of the store.
-	own := run.Records()
-	p.records.SetBounds(own.Start, own.End)
-	defer p.records.SetBounds(firstRecord, nil)
-	return passes() && p.seekGE(key, after)
-}
-
 // filter returns the run's filter for key, or nil if it has none, and the last key that this covers. Both are valid until a seek.
 // An empty filter denies nothing.
 func (p *place) filter(r *Run, key []byte) (filter, bound []byte) {

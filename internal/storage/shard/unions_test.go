@@ -166,3 +166,16 @@ func TestABuildsSlicesAreUnitedOnlyWithLaterLoads(t *testing.T) {
 	r.unite(1)
 	require.EqualValues(t, 2*(leastUnited+8), r.unions.of(key(""))[0].Keys)
 }
+
+func TestSingleKeysAreFoundThroughAUnionAndWithoutItsFile(t *testing.T) {
+	const below = 8000
+	r := unitedNights(t, below)
+	for range 2 {
+		for n := 0; n < below; n += 37 {
+			_, found, err := r.Get(t.Context(), r.snapshot(), key(fmt.Sprintf("%07d", n)))
+			require.NoError(t, err)
+			require.Equal(t, n%8 < 4, found, n)
+		}
+		require.NoError(t, r.fs.RemoveAll(r.unions.of(key(""))[0].Path()))
+	}
+}
