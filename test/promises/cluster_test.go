@@ -28,13 +28,13 @@ type cluster struct {
 	hosts     map[string]*netns.Host
 	pools     []*sql.DB
 	bucket    bucket
-	remembers bool          // the past, for longer than a round lasts
-	pace      time.Duration // the longest rest between two readings of meters on one node
+	remembers bool // the past, for longer than a round lasts
+	quiet     bool // it has few jobs, and so time for many reads
 }
 
 func startCluster(t *testing.T, remembers bool) *cluster {
 	c := &cluster{binary: testcluster.Binary(t), hosts: map[string]*netns.Host{}, remembers: remembers}
-	c.bucket, c.pace = startBucket(t), 200*time.Millisecond
+	c.bucket = startBucket(t)
 	c.Cluster = testcluster.Start(t, testcluster.Options{
 		Nodes: nodes, Metas: 3, Zones: 3, Shards: firstShards, Memory: "400MiB",
 		FileRoot: c.bucket.folder, Env: append(testcluster.S3Env(c.bucket.endpoint), "GOMAXPROCS=2"),

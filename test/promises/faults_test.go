@@ -161,6 +161,8 @@ func (s striker) strikeUntil(end time.Time) {
 			s.restartInTurn()
 		case way < 6:
 			s.strikeTwo()
+		case way < 7 || way < 14 && s.quiet:
+			s.flicker()
 		default:
 			fault := pick(s.random, faults...)
 			s.hold(fault, s.choose(fault, func(*local.Member) bool { return true }))()
@@ -208,6 +210,28 @@ func (s striker) strikeTwo() {
 	s.t.Log(time.Now().Format(clock), first.Name, "comes back")
 	comeBack()
 	s.awaitSafety(s.t)
+}
+
+// flicker has one node's replicas after another fall behind, for less time than it takes them to notice.
+// Now and then a meta goes just then, so that its successor does not know of the commits which they have missed.
+func (s striker) flicker() {
+	for range 8 {
+		victim, meta := pick(s.random, s.Local.Nodes()...).Name, fmt.Sprint("meta-", 1+s.random.IntN(3))
+		s.t.Log(time.Now().Format(clock), "brief cut of", victim)
+		s.report.count("fault: brief cut of a node")
+		heal := s.cut(s.t, victim, netns.All, local.RoleNode)
+		time.Sleep(upTo(s.random, 500*time.Millisecond))
+		if s.random.IntN(4) == 0 {
+			s.t.Log(time.Now().Format(clock), "stop of", meta)
+			s.report.count("fault: stop of a meta")
+			s.Stop(meta)
+			s.Launch(meta)
+			time.Sleep(upTo(s.random, 500*time.Millisecond))
+		}
+		heal()
+		s.awaitSafety(s.t)
+		time.Sleep(upTo(s.random, time.Second))
+	}
 }
 
 // restartInTurn is a rolling restart, as quick as the status allows.

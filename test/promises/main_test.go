@@ -56,7 +56,7 @@ func TestPromisesHold(t *testing.T) {
 	t.Run("quiet", func(t *testing.T) {
 		t.Parallel()
 		c := startCluster(t, true)
-		c.pace = 30 * time.Millisecond
+		c.quiet = true
 		check(t, c, ^*seed, playTickets, playMeters)
 	})
 }

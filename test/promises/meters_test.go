@@ -114,7 +114,11 @@ func (m *metering) raise(random *rand.Rand, meter int) {
 func (m *metering) watch(random *rand.Rand, node int) {
 	prepared := &preparing{m.pools[node], map[string]*sql.Stmt{}}
 	defer prepared.Close()
-	for m.rest(random, m.pace) {
+	pace := 200 * time.Millisecond
+	if m.quiet {
+		pace = 30 * time.Millisecond
+	}
+	for m.rest(random, pace) {
 		meter, s := random.IntN(meters), session{nodeName(node), pick[connection](random, m.pools[node], prepared)}
 		m.keepReading(meter, s.send(fmt.Sprintf(pick(random, readings...), m.name, meter)))
 	}
