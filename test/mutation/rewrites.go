@@ -1,6 +1,6 @@
 package mutation
 
-// test/rewrite shows that each of these guards is needed, and that verification notices each of the bugs.
+// test/rewrite and the fence's scripts show that each of these guards is needed, and that verification notices the bugs.
 var rewrites = []Mutation{
 	{"no-freeze-for-a-rewrite", "storage/txn/protocol.go", `is.FrozenBy != ""`, `is.FrozenBy != "" && !MUTATED`},
 	{"no-thaw-check-at-the-swap", fenceDir + "rewrite.go", "!hasCommits ||", "!hasCommits && !MUTATED ||"},
@@ -8,6 +8,11 @@ var rewrites = []Mutation{
 	{"no-load-check-in-a-catch-up", "bulk/job/rewrite.go", "== copied.LastLoad {", "== copied.LastLoad || MUTATED {"},
 	{"no-running-load-below-settled", fenceDir + "rewrite.go", "!job.AdmitsLoads {", "!job.AdmitsLoads && !MUTATED {"},
 	{"no-note-of-new-keys", "bulk/loaded/mirror.go", "note == Unchanged ||", "note == Unchanged || MUTATED ||"},
+	{"no-catch-up-under-the-freeze", fenceDir + "rewrite.go", "swap.CaughtUp.Revision() >= frozenAt",
+		"(swap.CaughtUp.Revision() >= frozenAt || MUTATED)"},
+	{"no-order-of-passes", fenceDir + "rewrite.go", "r.Copied != from", "r.Copied != from && !MUTATED"},
+	{"no-loss-check-in-a-rewrite", fenceDir + "rewrite.go", "(pastCutKey) {", "(pastCutKey) && !MUTATED {"},
+	{"no-pin-for-a-rewrite", fenceDir + "rewrite.go", "return pinPrefix +", "if MUTATED { pin.At = 1 << 62 }\nreturn pinPrefix +"},
 	{"long-passes", fenceDir + "rewrite.go", "r.Passes++", "r.Passes++\nif MUTATED { job.Build.Took += time.Hour }"},
 	{"rewrite-misses-deletions", "storage/store/changes.go", "err != nil || !row.Live", "err != nil || !row.Live || MUTATED"},
 	{"rewrite-misplaces-deletions", "bulk/worker/rewrite.go", "return t.partitioner.Add(",

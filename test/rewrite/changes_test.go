@@ -1,10 +1,13 @@
 package rewrite
 
 import (
+	"database/sql"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -137,6 +140,8 @@ func TestMistakesMakeNoJob(t *testing.T) {
 	w.refuse("ALTER TABLE t DROP PRIMARY KEY", "1075")
 	w.refuse("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (k, v)", "1170")
 	w.refuse("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (x)", "1072")
+	w.refuse("ALTER TABLE t MODIFY v INT, ALGORITHM = INSTANT", "1846")
+	w.exec("ALTER TABLE t MODIFY v LONGTEXT, ALGORITHM INSTANT")
 	w.refuse("ALTER TABLE t FORCE FORCE", "1064")
 	w.refuse("ALTER TABLE heap CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_0900_ai_ci", "1291")
 	w.refuse("ALTER TABLE heap DROP PRIMARY KEY", "1091")
@@ -187,5 +192,28 @@ func TestChangesOfEverySizeAreCaughtUp(t *testing.T) {
 			w.want("SELECT COUNT(*), SUM(id <= 100) FROM t", fmt.Sprint(10+c.rows*3/2, " 10"))
 			w.check()
 		})
+	}
+}
+
+func TestOnlyThoseWhoMayReadTheTableSeeItsBadRows(t *testing.T) {
+	w := newWorld(t)
+	w.exec("CREATE TABLE t (k INT PRIMARY KEY, v TEXT)", "INSERT INTO t VALUES (1, 'CARD-4111')",
+		"CREATE USER "+w.database, "GRANT PROCESS ON *.* TO "+w.database, "GRANT ALTER ON t TO "+w.database)
+	config, err := mysql.ParseDSN(w.DSN(1, w.database))
+	require.NoError(t, err)
+	config.User, config.Passwd = w.database, ""
+	migrator := *w
+	migrator.db, err = sql.Open("mysql", config.FormatDSN())
+	require.NoError(t, err)
+	defer migrator.db.Close()
+
+	migrator.refuse("ALTER TABLE t MODIFY v INT", "SELECT privilege")
+	id, err := strconv.Atoi(w.lastRewrite()["job_id"])
+	require.NoError(t, err)
+	for _, show := range []string{"SHOW IMPORT JOB ", "SHOW IMPORT ERRORS "} {
+		for _, job := range []int{id, id + 1} { // the second is its pass
+			require.Contains(t, w.lines(fmt.Sprint(show, job))[0], "CARD")
+			require.NotContains(t, migrator.lines(fmt.Sprint(show, job))[0], "CARD")
+		}
 	}
 }

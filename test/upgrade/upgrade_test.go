@@ -50,6 +50,7 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			db = c.DB(3)
 			sameAnswers(t, before, answers(t, db, questions))
 			checkTables(t, db)
+			oldTablesCanBeRewritten(t, db)
 		})
 	}
 }
@@ -272,4 +273,12 @@ func workGoesOn(t *testing.T, db *sql.DB) {
 	expect(t, db, "SELECT COUNT(*) FROM unlinked", 2*rowsPerNight)
 	expect(t, db, "SELECT y FROM types ORDER BY id DESC LIMIT 1", 2027)
 	refused(t, db, "INSERT INTO types (y) VALUES (1940)", 3819)
+}
+
+func oldTablesCanBeRewritten(t *testing.T, db *sql.DB) {
+	before := query(t, db, "SELECT * FROM keyless").Lines("|", "NULL")
+	query(t, db, "ALTER TABLE keyless FORCE")
+	assert.ElementsMatch(t, before, query(t, db, "SELECT * FROM keyless").Lines("|", "NULL"))
+	_, err := db.Exec("IMPORT INTO keyless FROM 's3://nights/1.csv'")
+	assert.ErrorContains(t, err, "reload")
 }

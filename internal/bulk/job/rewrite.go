@@ -49,6 +49,7 @@ type rewriting struct {
 	hidden *schema.Table
 	// turns and slowRounds count the tries at the swap, and insistence those since patience ran out.
 	turns, slowRounds, insistence int
+	hasTurn                       bool
 }
 
 // runRewrite takes these steps. A coordinator that takes over goes on from the last pass. See fence/rewrite.go.
@@ -159,7 +160,7 @@ func (r *rewriting) runPass(ctx context.Context, from fence.Extent, ranges int) 
 		return state, err
 	}
 	next := *r.plan.Source().Rewrites
-	next.From, next.To, next.Bounds = from, to, r.plan.Bounds
+	next.From, next.To, next.Bounds, next.Urgent = from, to, r.plan.Bounds, r.hasTurn
 	pass := catalog.Job{Database: r.hidden.Database, TableName: r.hidden.Name}
 	_, err = r.start(pass, r.specOf(next), func(pass catalog.Job) (catalog.Job, bool, error) {
 		return r.Catalog.SubmitPass(ctx, r.hold, pass, from, to)
@@ -224,7 +225,7 @@ func (r *rewriting) failureOf(ctx context.Context, id uint64) error {
 		return cmp.Or[error](err, pass.Error)
 	}
 	for i := range rows {
-		rows[i].File, rows[i].Redacted = r.name.String(), "the cause needs the SELECT privilege to be shown"
+		rows[i].File = r.name.String()
 	}
 	if err := r.Catalog.SaveBadRows(ctx, r.hold, rows); err != nil {
 		return err
@@ -326,6 +327,8 @@ func (r *rewriting) catchUpAndSwap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.hasTurn = true
+	defer func() { r.hasTurn = false }()
 	limit := longestFreeze
 	if insists {
 		if took, err = r.closeIn(ctx, took); err != nil {

@@ -19,6 +19,8 @@ type RewritePass struct {
 	// MadeUp is as in schema.Change. Secret is as in Recipe, and is each pass's own, or two would draw the same values.
 	MadeUp []int `cbor:",omitempty"`
 	Secret string
+	// Urgent says that loads or writers wait for the pass, so that it must not give way to statements.
+	Urgent bool `cbor:",omitempty"`
 }
 
 // IsFirst reports whether the hidden table is empty.

@@ -4,8 +4,8 @@ import "github.com/dolthub/vitess/go/vt/sqlparser"
 
 // AlterWords are the clauses of an ALTER TABLE that the engine's parser takes for others.
 type AlterWords struct {
-	// Force is FORCE, and Convert is CONVERT TO CHARACTER SET.
-	Force, Convert bool
+	// Force is FORCE, Convert is CONVERT TO CHARACTER SET, and Instant is ALGORITHM = INSTANT.
+	Force, Convert, Instant bool
 }
 
 // FindAlterWords looks at the first statement of a text, and returns where that ends if it is an ALTER.
@@ -13,7 +13,7 @@ func FindAlterWords(text string, options sqlparser.ParserOptions) (words AlterWo
 	var last Token
 	for t := range StatementTokens(text, options) {
 		switch {
-		case t.Kind == CommentToken:
+		case t.Kind == CommentToken, t.Text == "=":
 			continue
 		case last.Text == "" && !t.Is("alter"):
 			return words, 0
@@ -22,6 +22,7 @@ func FindAlterWords(text string, options sqlparser.ParserOptions) (words AlterWo
 		}
 		words.Force = words.Force || t.Is("force") && last.Text != "."
 		words.Convert = words.Convert || t.Is("to") && last.Is("convert")
+		words.Instant = words.Instant || t.Is("instant") && last.Is("algorithm")
 		last = t
 	}
 	return words, len(text)

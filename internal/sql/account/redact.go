@@ -66,7 +66,7 @@ func (c *Caller) RedactRow(job catalog.Job, row catalog.BadRow) catalog.BadRow {
 	case !c.readsSource(job):
 		return catalog.BadRow{File: job.Source, Column: row.Column, Cause: withheld}
 	case c.Has(job.Name(), sql.PrivilegeType_Select):
-	case !c.Owns(job) && (row.Taken || !job.MarksStored):
+	case job.Kind == fence.Rewrite, job.Kind == fence.RewritePass, !c.Owns(job) && (row.Taken || !job.MarksStored):
 		row.Cause = withheld
 	default:
 		row.Cause = cmp.Or(row.Redacted, row.Cause)

@@ -24,7 +24,7 @@ func (r *Runner) readHinted(text string, options ast.ParserOptions) (stmt ast.St
 	return r.replace(stmt), end
 }
 
-// readRewriting parses an ALTER TABLE with FORCE or CONVERT TO, of which the engine's grammar keeps no sign.
+// readRewriting parses an ALTER TABLE with words of which the engine's grammar keeps no sign.
 func (r *Runner) readRewriting(text string, options ast.ParserOptions) (_ ast.Statement, end int) {
 	words, end := sqltext.FindAlterWords(text, options)
 	if words == (sqltext.AlterWords{}) {

@@ -130,6 +130,10 @@ func checkedChange(
 		return change, "", err
 	}
 	if change.Rewrites(t, final) {
+		if stmt.Instant {
+			return change, "", fault.New(fault.BadInput, "ALGORITHM=INSTANT is not supported. Reason: "+
+				"the change rewrites the table, while reads and writes go on. Try ALGORITHM=INPLACE.").WithCode(1846)
+		}
 		return change, fence.Rewrite, checkRewritten(ctx, t, final)
 	}
 	if _, needsBuild := change.Building(t, final); needsBuild {
