@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,7 +106,38 @@ func TestMetasThatStoppedForAFullDiskStartWhereADropStillFreesIt(t *testing.T) {
 		require.Contains(t, c.Log(metas[0]), "until its disk has room")
 		taken, err := hog.Stat()
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(hog.Truncate(taken.Size()-50<<20), hog.Sync()))
+		require.NoError(t, errors.Join(hog.Truncate(max(0, taken.Size()-50<<20)), hog.Sync()))
+	})
+}
+
+// Whoever fills the disk may pause, so that the metas start in between on the room that they had held for that.
+func TestMetasStartAgainAfterTheirDiskHasFilledTwice(t *testing.T) {
+	restartMetasOnAFilledDisk(t, func(c *cluster, dir string) {
+		hog, err := os.OpenFile(filepath.Join(dir, "hog"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+		require.NoError(t, err)
+		defer hog.Close()
+		allLogged := func(later, earlier string) bool {
+			return !slices.ContainsFunc(metas, func(name string) bool {
+				return strings.LastIndex(c.Log(name), later) <= strings.LastIndex(c.Log(name), earlier)
+			})
+		}
+		lacksBallast := func(name string) bool {
+			file, err := os.Stat(filepath.Join(dir, name, "catalog", "ballast"))
+			return err != nil || file.Size() < 40<<20
+		}
+		for range 2 {
+			require.Eventually(t, func() bool {
+				return allLogged("has caught up", "until its disk has room") && !slices.ContainsFunc(metas, lacksBallast)
+			}, time.Minute, 50*time.Millisecond, "they run, and have taken back what they spent")
+			for began, refused := time.Now(), false; !refused || !allLogged("waiting for room", "has caught up"); {
+				require.Less(t, time.Since(began), time.Minute)
+				_, err := hog.Write(make([]byte, 256<<10))
+				refused = err != nil
+			}
+			taken, err := hog.Stat()
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(hog.Truncate(max(0, taken.Size()-50<<20)), hog.Sync()))
+		}
 	})
 }
 

@@ -59,7 +59,6 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 	if own.Damage != "" {
 		slog.Error("this meta's copy of the catalog is damaged, and will not be used", "error", own.Damage)
 	}
-	s.releaseRoom()
 	foreign, spares, silence := false, s.status().Spares, missed{}
 	if own.Damage != "" || slices.ContainsFunc(spares, func(name string) bool { return own.Members[s.raftURLs()[name]] != 0 }) {
 		spares = nil // one of them was being admitted as the session ended

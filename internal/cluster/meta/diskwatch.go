@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -14,6 +16,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
 // etcd ends the process when a write fails. So a meta stops it while the disk is nearly
@@ -46,48 +49,80 @@ const roomBesideBallast = 48 << 20
 
 func (s *server) ballastPath() string { return filepath.Join(s.Dir, "ballast") }
 
-// roomToStart counts the ballast as room.
+// nextSegments are the files that etcd has allocated for its log to grow into.
+func (s *server) nextSegments() []string {
+	paths, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(s.etcdDir()), "*.tmp"))
+	return paths
+}
+
+// heldRoom is what releaseRoom would give back.
+func (s *server) heldRoom() uint64 {
+	held := sizeOf(s.ballastPath())
+	for _, path := range s.nextSegments() {
+		held += sizeOf(path)
+	}
+	if file, err := os.Stat(datadir.ToBackendFileName(s.etcdDir())); err == nil {
+		held += uint64(max(0, 512*file.Sys().(*syscall.Stat_t).Blocks-file.Size()))
+	}
+	return held
+}
+
+// roomToStart counts what a stopped meta holds as room.
 func (s *server) roomToStart() headroom.Reserve {
 	needed := s.neededToStart()
-	return headroom.Fixed(needed - min(needed, sizeOf(s.ballastPath())))
+	return headroom.Fixed(needed - min(needed, s.heldRoom()))
 }
 
 // roomToSpare is enough for this meta to start without its ballast, and for another on the same disk after it.
 func (s *server) roomToSpare() uint64 { return s.neededToStart() + leastRoom }
 
-// takeBallast makes or grows the file if the disk has room to spare. A meta can do without it.
-func (s *server) takeBallast() {
-	size := s.neededToStart() - roomBesideBallast
-	if sizeOf(s.ballastPath()) >= size || headroom.Fixed(s.roomToSpare()+size).Check(s.Dir) != nil {
-		return
-	}
-	if file, err := os.OpenFile(s.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = cmp.Or(fileutil.Preallocate(file, int64(size), true), file.Close())
+// keepBallast takes what the disk can spare. That is more once no meta is starting, which may be on the same disk.
+func (s *session) keepBallast(ctx context.Context) {
+	starts := func(m metarpc.Status) bool { return !m.Quorate && !slices.Contains(s.excused(), m.Name) }
+	for ; ctx.Err() == nil; wait.Sleep(ctx, pollEvery) {
+		size, full := sizeOf(s.ballastPath()), s.neededToStart()-roomBesideBallast
+		free, spare, _ := headroom.Fixed(roomBesideBallast).Room(s.Dir) // a disk that cannot be asked has none
+		if size >= full || spare == 0 || free < s.roomToSpare()+full && slices.ContainsFunc(s.survey(ctx), starts) {
+			continue
+		}
+		if file, err := os.OpenFile(s.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+			_ = cmp.Or(fileutil.Preallocate(file, int64(min(size+spare, full)), true), file.Close()) // it can do without
+		}
 	}
 }
+
+// steadyRoom is how long the room for a start must last before the ballast is spent, since that can be done only once.
+const steadyRoom = 2 * time.Second
 
 // awaitRoom returns once etcd has room to start. It deletes the ballast only when that is both needed and enough.
 // A meta that kept its own, and started on the room that another had just freed, would leave that one waiting.
 func (s *server) awaitRoom(ctx context.Context) error {
-	err := s.roomToStart().Await(ctx, s.Dir)
-	if err == nil && headroom.Fixed(s.roomToSpare()).Check(s.Dir) != nil {
-		err = os.RemoveAll(s.ballastPath())
+	for {
+		if err := s.roomToStart().Await(ctx, s.Dir); err != nil {
+			return err
+		}
+		needsBallast := sizeOf(s.ballastPath()) > 0 && headroom.Fixed(s.roomToSpare()).Check(s.Dir) != nil
+		if needsBallast && !wait.Sleep(ctx, steadyRoom) {
+			return ctx.Err()
+		}
+		if !s.lacksRoom() {
+			s.releaseRoom(needsBallast)
+			return nil
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return s.roomToStart().Await(ctx, s.Dir)
 }
 
-// releaseRoom gives back the unwritten blocks that a stopped etcd holds, which the next takes again. If it fails they only stay.
-func (s *server) releaseRoom() {
-	nextSegments, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(s.etcdDir()), "*.tmp"))
-	for _, path := range nextSegments {
+// releaseRoom gives back the unwritten blocks of a stopped etcd, which the next takes again. If it fails they only stay.
+func (s *server) releaseRoom(withBallast bool) {
+	for _, path := range s.nextSegments() {
 		_ = os.Remove(path)
 	}
 	path := datadir.ToBackendFileName(s.etcdDir())
 	if file, err := os.Stat(path); err == nil {
 		_ = os.Truncate(path, file.Size())
+	}
+	if withBallast {
+		_ = os.Remove(s.ballastPath())
 	}
 }
 
@@ -101,7 +136,6 @@ func (s *session) watchRoom(ctx context.Context) {
 	path := datadir.ToBackendFileName(s.etcdDir())
 	var held os.FileInfo
 	for {
-		s.takeBallast()
 		err := headroom.ForMember().Check(s.Dir)
 		// A snapshot or a defragmentation replaces the file.
 		if file, missing := os.Stat(path); err == nil && missing == nil && (!os.SameFile(file, held) || file.Size() != held.Size()) {
@@ -109,6 +143,9 @@ func (s *session) watchRoom(ctx context.Context) {
 		}
 		if fault.Is(err, fault.NoSpace) || headroom.Exhausted(err) {
 			slog.Error("this meta leaves the catalog to the others until its disk has room", "error", err)
+			for _, segment := range s.nextSegments() {
+				_ = os.Link(segment, segment+".tmp") // etcd deletes it as it stops
+			}
 			return
 		}
 		if !wait.Sleep(ctx, pollEvery) {

@@ -74,6 +74,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) er
 		session.watchRoom(ctx)
 		end()
 	})
+	tasks.Go(func() { session.keepBallast(ctx) })
 	tasks.Go(func() { session.watchLeader(ctx) })
 	for ctx.Err() == nil && (!session.becomeVoter(ctx) || !session.clearAlarms(ctx)) {
 		wait.Sleep(ctx, retrySoon)
