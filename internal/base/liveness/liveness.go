@@ -8,7 +8,9 @@
 package liveness
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -69,7 +71,7 @@ type Peer struct {
 	addr     string
 	// These count from the detector's birth, and zero is never. Answers has asked, and Overdue has doubted.
 	heardAt, askedAt, doubtedAt atomic.Int64
-	silent                      atomic.Bool
+	silent, suspect             atomic.Bool
 	// nextSign is closed by the next sign of life. It is nil unless somebody waits for that.
 	nextSign atomic.Pointer[chan struct{}]
 
@@ -106,6 +108,10 @@ func (p *Peer) Refused(cause error) {
 	}
 }
 
+// Suspect says whether others have found the peer gone. One probe that it misses then makes it silent,
+// and nobody waits for it until it is heard again.
+func (p *Peer) Suspect(is bool) { p.suspect.Store(is) }
+
 // Silent reports whether the peer was found silent in the last minute, and has not been heard since.
 func (p *Peer) Silent() bool { return p.silent.Load() }
 
@@ -123,6 +129,9 @@ func (p *Peer) WhenSilent(extra time.Duration, tell func(cause error)) (stop fun
 	defer d.mu.Unlock()
 	p.watches[w], p.unwatched = struct{}{}, 0
 	d.active[p] = struct{}{}
+	if p.Silent() && p.suspect.Load() {
+		p.condemn(w, errors.New("it is silent, and others have found it gone"))
+	}
 	if !d.ticking {
 		d.ticking = true
 		go d.keepTime()
@@ -234,10 +243,12 @@ func (p *Peer) advance(limit time.Duration) (probe bool) {
 		return false
 	}
 	p.quiet += tick
+	slack, shortest := p.detector.slack, time.Duration(0)
 	if p.counted == 0 {
 		limit += firstContact
+	} else if p.suspect.Load() {
+		limit, slack = cmp.Or(p.firstProbed, p.quiet)+tick, 0
 	}
-	slack, shortest := p.detector.slack, time.Duration(0)
 	for w := range p.watches {
 		if shortest == 0 || limit+w.extra < shortest {
 			shortest = limit + w.extra

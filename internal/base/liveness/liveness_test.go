@@ -129,3 +129,15 @@ func TestPeerIsOverdueOnlyAfterAProbe(t *testing.T) {
 		require.True(t, p.Overdue())
 	})
 }
+
+func TestASuspectIsSilentOnceItMissesOneProbe(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, p *liveness.Peer) {
+		p.Suspect(true)
+		w.delay.Store(int64(100 * time.Millisecond))
+		require.Zero(t, verdict(p, 0), "it answers")
+		w.delay.Store(0)
+		took := verdict(p, 0)
+		require.Positive(t, took)
+		require.LessOrEqual(t, took, time.Second)
+	})
+}

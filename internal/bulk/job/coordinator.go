@@ -116,8 +116,7 @@ func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) 
 	}
 }
 
-// runWatched gives errCutOff once this node's link is slow or cut, since every step would
-// wait for it, and errOutage once a shard has been out of service for too long.
+// runWatched gives errCutOff once this node is cut off, since every step would wait for it.
 func (c *coordinator) runWatched(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -126,9 +125,8 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 			cancel(errCutOff)
 		}
 	}
-	defer c.Store.Host().Link().WhenSlow(stepAside)()
 	go c.watchReach(ctx, stepAside)
-	go c.watchShards(ctx, c.resumed, func() { cancel(errOutage) })
+	go c.watchShards(ctx, c.resumed)
 	go c.watchPulse(ctx)
 	go c.watchDelays(ctx)
 	err := c.run(yield.WithProgress(ctx, c.progress.beat))
@@ -183,7 +181,7 @@ func (c *coordinator) handOver(ctx context.Context) {
 		last := c.progress.now()
 		last.HandOvers++
 		err := c.Catalog.HandOver(ctx, c.hold, last, successors[0])
-		c.log.Warn("cut off from most nodes or from the source, or on a slow link; handing over", "to", layout.Nodes[successors[0]].Name, "error", err)
+		c.log.Warn("cut off from most nodes or from the source; handing over", "to", layout.Nodes[successors[0]].Name, "error", err)
 	}
 }
 

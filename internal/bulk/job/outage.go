@@ -7,39 +7,19 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/store/remote"
 )
 
-const (
-	probeEvery = 10 * time.Second
-	// outageLimit is how long a shard may be out of service before the jobs that wait give up.
-	outageLimit = 45 * time.Second
-	// leastProbe is what a new coordinator tries in any case, since the last may have been cut off.
-	leastProbe = 8 * time.Second
-)
-
 var errOutage = fault.New(fault.Unavailable, "a shard has had no leader for too long: see SHOW CLUSTER STATUS")
 
-// watchShards calls giveUp once some shard has been out of service for outageLimit. It probes whatever the job
-// does: reading files needs no shard, and the jobs of a queue should wait out an outage together and not in turn.
-func (c *coordinator) watchShards(ctx context.Context, takenOver bool, giveUp func()) {
+// watchShards tells the stall clock while some shard is out of service. It probes whatever the job does:
+// reading files needs no shard, and the jobs of a queue should wait out an outage together and not in turn.
+func (c *coordinator) watchShards(ctx context.Context, takenOver bool) {
 	shards := remote.NewClient(c.Catalog, c.Client)
-	for due := takenOver; due || wait.Sleep(ctx, probeEvery); due = false {
-		if !c.shardsServe(ctx, shards) {
-			giveUp()
-			return
-		}
-	}
-}
-
-// shardsServe keeps the outage's length with the job's progress, so that the next coordinator goes on counting.
-func (c *coordinator) shardsServe(ctx context.Context, shards *remote.Client) bool {
-	began := time.Now().Add(-min(c.progress.now().Outage, outageLimit-leastProbe))
-	ctx, cancel := context.WithDeadline(ctx, began.Add(outageLimit))
-	defer cancel()
 	probe := func(ctx context.Context, addr string, ids []int) (err error) {
 		for i := 0; i < len(ids) && err == nil; i++ {
 			_, err = remote.LeaderCall.Call(ctx, c.Client, addr, ids[i])
@@ -47,24 +27,21 @@ func (c *coordinator) shardsServe(ctx context.Context, shards *remote.Client) bo
 		c.noteReach(addr, err)
 		return err
 	}
-	served := make(chan struct{})
-	go func() {
-		for c.lacksLeases() || shards.OnShards(ctx, nil, probe) != nil {
-			if !wait.Sleep(ctx, time.Second) {
-				return
+	for due := takenOver; due || wait.Sleep(ctx, deadline.Probe); due = false {
+		out, served := context.WithCancel(ctx)
+		go func() {
+			defer served()
+			for (c.lacksLeases() || shards.OnShards(ctx, nil, probe) != nil) && ctx.Err() == nil {
+				wait.Sleep(ctx, time.Second)
 			}
+		}()
+		for pause := time.Second; wait.Sleep(out, pause); pause = deadline.Probe {
+			layout, _ := c.Catalog.Map()
+			cause := fault.From(explainOutage(layout, c.blameFullDisks(out, errOutage)))
+			c.progress.noteOutage(cause.Kind, cause.Message)
 		}
-		close(served)
-	}()
-	for {
-		select {
-		case <-served:
-			c.progress.noteOutage(0)
-			return true
-		case <-ctx.Done():
-			return false
-		case <-time.After(time.Second):
-			c.progress.noteOutage(time.Since(began))
+		if ctx.Err() == nil {
+			c.progress.noteOutage("", "")
 		}
 	}
 }

@@ -99,10 +99,10 @@ func (p *progress) update(change func(*catalog.Progress)) {
 	p.current.Mark, p.current.HandOvers = p.current.Mark+1, 0
 }
 
-func (p *progress) noteOutage(length time.Duration) {
+func (p *progress) noteOutage(kind fault.Kind, cause string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.current.Outage = length
+	p.current.OutageKind, p.current.OutageCause = kind, cause
 }
 
 // finish records that so many of the tasks and shards are done.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -18,8 +19,7 @@ import (
 
 const (
 	// Of the nodes that see a job without a coordinator, only a few try to adopt it, one after another.
-	successors = 3
-	heirDelay  = 2 * time.Second
+	successors, heirDelay = deadline.Successors, deadline.Takeover
 	// maxSlowCoordinators bounds how often a job is taken from one, since the job may be what slows each down.
 	maxSlowCoordinators = 3
 )

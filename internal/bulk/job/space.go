@@ -81,8 +81,12 @@ func (c *coordinator) blameDisks(ctx context.Context, cause error) error {
 	if !c.job.Claimed || !fault.Is(cause, fault.Unavailable, fault.NotLeader, fault.NoSpace) {
 		return cause
 	}
-	layout, _ := c.Catalog.Map()
-	disks := askAll(ctx, c.Service, worker.Space, struct{}{})
+	return c.blameFullDisks(ctx, cause)
+}
+
+func (s *Service) blameFullDisks(ctx context.Context, cause error) error {
+	layout, _ := s.Catalog.Map()
+	disks := askAll(ctx, s, worker.Space, struct{}{})
 	id, full := shortOfRoom(layout, disks, func(placement.NodeID) uint64 { return 1 })
 	if !full {
 		return cause

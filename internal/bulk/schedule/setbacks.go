@@ -4,16 +4,15 @@ import (
 	"errors"
 	"time"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 )
 
 const (
 	// tries bounds the attempts of a unit whose failure may or may not be its node's.
-	tries = 3
-	// patience is how long a unit waits for unreachable members. With a lease and
-	// a last attempt on top, it stays well inside the promised two minutes.
-	patience = 40 * time.Second
+	tries    = 3
+	patience = deadline.Task
 	// An attempt whose node was lost after gotGoing had been at work.
 	gotGoing = 2 * time.Second
 	// freshStarts bounds how often such attempts are forgiven, since a unit may be what kills its nodes.

@@ -114,6 +114,8 @@ func (c *collector) collectNew(ctx context.Context, id placement.NodeID) {
 	p := c.peer(id)
 	select {
 	case p.turn <- struct{}{}:
+		ctx, stop := c.whilePrompt(ctx, true, id)
+		defer stop()
 		n, _ := c.collect(ctx, id, pullRequest{After: p.collected}) // a build will meet the fault again, and name it
 		p.collected += n
 		<-p.turn

@@ -21,7 +21,6 @@ import (
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/storage/slowlink"
 )
 
 // pullsAtOnce hides round trips without calling every worker at the same moment.
@@ -85,7 +84,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error {
-			pulling, stop := s.whilePrompt(ctx, req, sources[i].Producer.Node)
+			pulling, stop := s.whilePrompt(ctx, req.ShunsSlow, sources[i].Producer.Node)
 			defer stop()
 			err := blameSlowness(pulling, g.from(pulling, sources[i]))
 			if err == nil || ctx.Err() != nil {
@@ -159,10 +158,6 @@ func (s *session) pull(ctx context.Context, from placement.NodeID, req pullReque
 	if recent := s.lastMissing.Load(); recent != nil && recent.Node == from && time.Since(recent.at) < missingFor {
 		return &recent.Missing
 	}
-	// The source cannot end the pull itself, since all its bytes may be in its socket already.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer func() { err = blameSlowness(ctx, err); cancel(nil) }()
-	defer s.link.WhenPeerIsSlow(ctx, from, func() { cancel(slowlink.ErrSlow) })()
 	layout, _ := s.Catalog.Map()
 	req.Job, req.Encoding = s.job, s.encoding
 	stream, err := pull.Open(ctx, s.Client, layout.Nodes[from].Addr, req)

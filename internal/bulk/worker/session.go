@@ -222,7 +222,7 @@ func (s *session) drop() {
 
 // Run drops the sessions of jobs that have ended or moved on, until ctx does.
 func (w *Worker) Run(ctx context.Context) {
-	go w.link.Run(ctx, w.jobMayRun)
+	go w.link.Run(ctx, w.jobMayRun, w.Catalog.TellLink)
 	for {
 		jobs, changed := w.Catalog.Unsettled()
 		var again <-chan time.Time

@@ -31,9 +31,9 @@ func unlessSlow[Req, Resp any](handle func(*session, context.Context, Req) (Resp
 	}
 }
 
-// whilePrompt ends a build's long pull from a node that the metas find slow. That node's own word may take a minute to get through.
-func (s *session) whilePrompt(ctx context.Context, req BuildRequest, source placement.NodeID) (_ context.Context, stop func()) {
-	if !req.ShunsSlow || source == s.Node {
+// whilePrompt ends a long pull from a node that the metas find slow.
+func (s *session) whilePrompt(ctx context.Context, shunsSlow bool, source placement.NodeID) (_ context.Context, stop func()) {
+	if !shunsSlow || source == s.Node {
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -95,6 +95,7 @@ type Catalog struct {
 	// member is this process, once it has joined.
 	member       atomic.Pointer[placement.Node]
 	leaseDropped atomic.Bool
+	slowLink     atomic.Bool
 	disk         atomic.Pointer[placement.Disk]
 	// recollection is what commitRehearsed goes by.
 	recollection kv.Recollection

@@ -54,6 +54,12 @@ func (c *Catalog) join(ctx context.Context, node *placement.Node) (err error) {
 // DropLease lets the node's lease lapse for good, so that it gets no work. It keeps its name.
 func (c *Catalog) DropLease() { c.leaseDropped.Store(true) }
 
+// TellLink has the node's polls say whether its link is slow, beginning with a new one.
+func (c *Catalog) TellLink(slow bool) {
+	c.slowLink.Store(slow)
+	c.metas.moved.Notify()
+}
+
 func (c *Catalog) lease() fence.Lease {
 	if node := c.member.Load(); node != nil && !c.leaseDropped.Load() {
 		return fence.Lease{Node: node.ID, Incarnation: node.Incarnation}

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -110,7 +111,7 @@ func (c *Catalog) follow() {
 func (c *Catalog) pollCurrentMeta() error {
 	ctx, cancel := wait.Until(c.life, c.metas.moved.Receive())
 	defer cancel()
-	overdue := time.AfterFunc(metarpc.PollTime+hedgeAfter+2*metarpc.Leeway(c.mirror.nodes()), func() { c.mirror.behind.Store(true) })
+	overdue := time.AfterFunc(metarpc.PollTime+hedgeAfter+2*deadline.Leeway(c.mirror.nodes()), func() { c.mirror.behind.Store(true) })
 	defer func() { c.mirror.behind.Store(!overdue.Stop()) }()
 	if err := c.poll(ctx); ctx.Err() == nil {
 		return err
@@ -120,13 +121,13 @@ func (c *Catalog) pollCurrentMeta() error {
 
 func (c *Catalog) poll(ctx context.Context) error {
 	state := c.mirror.state.Load()
-	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load()}
+	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load(), SlowLink: c.slowLink.Load()}
 	attended := c.mirror.attended.Receive()
 	attending := c.mirror.attending.Load() > 0
 	// The loss of a job that is far back in the queue holds up nobody.
 	poll.Brief = slices.ContainsFunc(state.Jobs, func(job Job) bool {
 		return !job.Ended() && job.Lease() == poll.Lease && (attending || !state.IsQueued(job.ID))
-	})
+	}) || state.JobRuns() && state.Map.IsSentry(poll.Lease.Node)
 	if attending {
 		return c.fetchDelta(ctx, poll, poll.Hold()+hedgeAfter)
 	}

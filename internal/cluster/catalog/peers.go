@@ -29,6 +29,7 @@ func (c *Catalog) Introduce(server *wire.Server) {
 	})
 	metarpc.AnswerSightings(server, c.metas.client)
 	askToNote.Handle(server, c.noteForAnother)
+	c.tasks.Go(c.suspectLostZones)
 	me := c.member.Load()
 	c.metas.client.Identify(
 		func() wire.Identity {
@@ -36,6 +37,25 @@ func (c *Catalog) Introduce(server *wire.Server) {
 		},
 		func(node uint32) uint64 { return c.mirror.state.Load().Map.Nodes[placement.NodeID(node)].Starts },
 	)
+}
+
+// suspectLostZones spares the calls to a zone that has lost all its leases from each waiting out a silence.
+func (c *Catalog) suspectLostZones() {
+	var suspects map[placement.NodeID]string
+	for c.life.Err() == nil {
+		m, changed := c.Map()
+		for _, addr := range suspects {
+			c.metas.client.Liveness(addr).Suspect(false)
+		}
+		suspects = m.InLostZones()
+		for _, addr := range suspects {
+			c.metas.client.Liveness(addr).Suspect(true)
+		}
+		select {
+		case <-changed:
+		case <-c.life.Done():
+		}
+	}
 }
 
 // ReachedMetas tries this node's link to each meta, since it uses only one at a time and notices no cut in the others.

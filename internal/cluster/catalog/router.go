@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
@@ -21,10 +22,10 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a call waits for one meta, beyond metarpc.Leeway, before it also asks the next.
+	// hedgeAfter is how long a call waits for one meta, beyond deadline.Leeway, before it also asks the next.
 	hedgeAfter = 500 * time.Millisecond
 	// patience is how long a call looks for a meta that can serve it.
-	patience = 30 * time.Second
+	patience = deadline.Call
 	// shunFor is how long a meta that failed is reached through the others, even if it is elected.
 	shunFor    = 10 * time.Second
 	maxBackoff = 500 * time.Millisecond
@@ -85,7 +86,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	addrs, next := r.preferred()
 	asked := make([]bool, len(addrs))
 	nodes, backoff := r.crowd()
-	client, leeway := r.client.Patient(metarpc.ExtraSilence(nodes)), metarpc.Leeway(nodes)
+	client, leeway := r.client.Patient(metarpc.ExtraSilence(nodes)), deadline.Leeway(nodes)
 	hedge += leeway
 	answers := make(chan answer, len(addrs))
 	askNext := func() {
@@ -140,7 +141,7 @@ func (r *router) crowd() (nodes int, backoff time.Duration) {
 	if nodes = int(max(r.expected.Load(), r.joined.Load())); nodes == 0 {
 		return math.MaxInt16, time.Millisecond
 	}
-	return nodes, time.Millisecond + metarpc.Leeway(nodes)/16
+	return nodes, time.Millisecond + deadline.Leeway(nodes)/16
 }
 
 // preferred returns the metas' addresses, and which to ask first.

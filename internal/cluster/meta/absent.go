@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -155,7 +156,7 @@ func sparingFounder(metas []metarpc.Status, missing []string) string {
 }
 
 // How long metas wait for one that they can do without: if all have restarted, and if they have marks.
-const missedFor, markedWait = 15 * time.Second, 5 * time.Second
+const missedFor, markedWait = deadline.MissingMeta, 5 * time.Second
 
 // missed remembers since when each meta has not answered this one's surveys.
 type missed map[string]time.Time

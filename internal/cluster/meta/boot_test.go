@@ -61,30 +61,36 @@ func TestQuorumLost(t *testing.T) {
 }
 
 func TestLeases(t *testing.T) {
-	var l leases
+	var l chart
+	renew := func(process fence.Lease, now time.Duration, brief bool) uint64 {
+		number, _ := l.polled(metarpc.Poll{Lease: process, Brief: brief}, now, time.Time{})
+		return number
+	}
 	node := placement.Node{ID: 1, Incarnation: 7, Live: true}
 	key := fence.Lease{Node: 1, Incarnation: 7}
 	at := func(seconds int) [2]bool {
-		l.judge(&node, time.Duration(seconds)*time.Second, time.Minute)
+		nodes := map[placement.NodeID]placement.Node{1: node}
+		verdict := l.examine(examination{nodes: nodes, now: time.Duration(seconds) * time.Second, rebuildAfter: time.Minute})[1]
+		node.Live, node.Away = verdict.live, verdict.away
 		return [2]bool{node.Live, node.Away}
 	}
 	live, lost, away := [2]bool{true, false}, [2]bool{}, [2]bool{false, true}
 	require.Equal(t, live, at(0))
-	l.renew(fence.Lease{Node: 1, Incarnation: 6}, 5*time.Second, metarpc.PollTime)
+	renew(fence.Lease{Node: 1, Incarnation: 6}, 5*time.Second, false)
 	require.Equal(t, [][2]bool{live, lost, lost, away}, [][2]bool{at(3), at(4), at(63), at(64)})
 
-	first := l.renew(key, 100*time.Second, metarpc.PollTime)
-	second := l.renew(key, 101*time.Second, metarpc.PollTime)
+	first := renew(key, 100*time.Second, false)
+	second := renew(key, 101*time.Second, false)
 	l.hungUp(key, first, 101*time.Second)
 	require.Equal(t, live, at(103), "it had polled again")
 	l.hungUp(key, second, 103*time.Second)
 	require.Equal(t, lost, at(104))
 
-	l.renew(key, 150*time.Second, metarpc.Poll{Brief: true}.Hold())
+	renew(key, 150*time.Second, true)
 	require.Equal(t, [][2]bool{live, lost}, [][2]bool{at(152), at(153)}, "a coordinator is missed sooner")
 
-	l.nodes.Store(400)
-	l.renew(key, 200*time.Second, metarpc.PollTime)
+	l.nodes = 400
+	renew(key, 200*time.Second, false)
 	require.Equal(t, [][2]bool{live, lost}, [][2]bool{at(209), at(210)}, "a crowd gets longer")
 }
 

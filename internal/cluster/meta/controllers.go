@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -52,16 +52,19 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 	}
 }
 
-// judgeNodes finds out which are live and which are slow. Only a job is reason enough to call one slow.
+// judgeNodes stores the verdicts that have changed.
 func (t *term) judgeNodes(state *fence.State) error {
-	t.leases.nodes.Store(int64(max(t.ExpectNodes, len(state.Map.Nodes))))
-	slow, needed := t.lags.slow(state.Map.Nodes), slices.ContainsFunc(state.Jobs, func(job fence.Job) bool { return !job.Ended() })
+	nodes := state.Map.Nodes
+	verdicts := t.chart.examine(examination{
+		nodes: nodes, size: max(t.ExpectNodes, len(nodes)),
+		now: t.clock.now(), jobRuns: state.JobRuns(), ignoresLags: testhook.On("no-slow-verdict"),
+		rebuildAfter: cmp.Or(state.Settings.RebuildAfter, fence.DefaultRebuildAfter),
+	})
 	judge := func(node *placement.Node) {
-		node.Slow = slow[node.ID] && (needed || node.Slow) && !testhook.On("no-slow-verdict")
-		if !node.Live && t.polls.of(*node).After != 0 && !t.knowsAllShards(*node) {
-			return
+		unaware := !node.Live && t.chart.lastPollOf(*node).After != 0 && !t.knowsAllShards(*node)
+		if verdict := verdicts[node.ID]; leaseOf(*node) == leaseOf(nodes[node.ID]) && !unaware {
+			node.Live, node.Away, node.Slow = verdict.live && !node.GivenUp, verdict.away, verdict.slow
 		}
-		t.leases.judge(node, t.clock.now(), cmp.Or(state.Settings.RebuildAfter, fence.DefaultRebuildAfter))
 	}
 	due := false
 	for _, old := range state.Map.Nodes {
@@ -72,7 +75,6 @@ func (t *term) judgeNodes(state *fence.State) error {
 	if !due {
 		return nil
 	}
-	// The clock goes on, so the transition may find more than the look did.
 	changed, err := result(t, func(tx *kv.Tx) []placement.Node { return fence.ChangeNodes(tx, judge) })
 	if err != nil {
 		return err
@@ -98,46 +100,35 @@ func (t *term) dropLapsedWaiters(state *fence.State) error {
 type stallWatch struct {
 	*term
 	looked time.Duration
-	seen   map[uint64]lastProgress
-}
-
-type lastProgress struct {
-	mark    uint64
-	claimed bool
-	since   time.Duration
+	clocks map[uint64]fence.Stall
 }
 
 func (w *stallWatch) abortStalled(state *fence.State) error {
 	now, limit := w.clock.now(), cmp.Or(state.Settings.StallLimit, fence.DefaultStallLimit)
-	if len(state.Jobs) == 0 || now < w.looked+limit/30 {
+	if len(state.Jobs) == 0 || now < w.looked+min(deadline.Look, limit/30) {
 		return nil
 	}
 	jobs, err := result(w.term, fence.ActiveJobs)
 	if err != nil {
 		return err
 	}
-	seen := map[uint64]lastProgress{}
-	for _, job := range jobs {
-		last, known := w.seen[job.ID]
-		if !known {
-			last = lastProgress{job.Progress.Mark, job.Claimed, now - job.Stalled()}
+	clocks := map[uint64]fence.Stall{}
+	for _, job := range slices.DeleteFunc(jobs, fence.Job.Ended) {
+		stored := job.Stall
+		if last, seen := w.clocks[job.ID]; seen {
+			job.Stall = state.Advanced(last, job, now-w.looked)
+		} else {
+			job.Stall = state.Advanced(stored, job, 0)
 		}
-		waits := job.Paused || state.Blocker(job.ID) != nil
-		if last.mark != job.Progress.Mark || last.claimed != job.Claimed || waits {
-			last = lastProgress{job.Progress.Mark, job.Claimed, now}
-		}
-		seen[job.ID] = last
-		switch stalled := now - last.since; {
-		case job.Ended():
-		case stalled >= limit:
-			cause := fault.New(fault.Unavailable, "job %d was aborted: it made no progress for %s in phase %q", job.ID, limit, job.Progress.Phase)
+		clocks[job.ID] = job.Stall
+		if cause := job.Stall.Expired(job.Progress, limit); cause != nil {
 			slog.Warn("aborting a stalled job", "job", job.ID, "phase", job.Progress.Phase)
 			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.AbortStalled(tx, job, cause, time.Now()) }))
-		case stalled != job.Stalled():
-			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.NoteStall(tx, job, stalled) }))
+		} else if job.Stall.For != stored.For || job.Stall.Outage != stored.Outage {
+			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.NoteStall(tx, job.Stall) }))
 		}
 	}
-	w.looked, w.seen = now, seen
+	w.looked, w.clocks = now, clocks
 	return err
 }
 

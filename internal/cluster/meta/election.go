@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
@@ -19,7 +20,7 @@ import (
 // is long, and elections are started early by a sign that needs no disk: the leader's process is silent.
 
 const (
-	raftTimeout = 3 * time.Second
+	raftTimeout = deadline.Election
 	// Losing the elected meta stalls timestamps for one silence if it is paused or cut off.
 	baseSilence = 500 * time.Millisecond
 	// In a large cluster a needless election costs more: every node moves to the new meta at once,

@@ -5,12 +5,10 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -66,33 +64,11 @@ func (t *term) amend(transition func(*kv.Tx)) error {
 	}), t.feed.catchUp(t.ctx))
 }
 
-// lastPolls has each node's last poll.
-type lastPolls struct {
-	mu   sync.Mutex
-	last map[fence.Lease]metarpc.Poll
-}
-
-func (p *lastPolls) note(poll metarpc.Poll) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.last == nil {
-		p.last = map[fence.Lease]metarpc.Poll{}
-	}
-	p.last[poll.Lease] = poll
-}
-
-// of is zero for a process that has not polled in this term.
-func (p *lastPolls) of(node placement.Node) metarpc.Poll {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.last[fence.Lease{Node: node.ID, Incarnation: node.Incarnation}]
-}
-
 // shareOutRoom limits the nodes whose disks fill ahead of the others.
 func (t *term) shareOutRoom(state *fence.State) error {
 	disks := map[placement.NodeID]placement.Disk{}
 	for id, node := range state.Map.Nodes {
-		if disk := t.polls.of(node).Disk; disk != nil {
+		if disk := t.chart.lastPollOf(node).Disk; disk != nil {
 			disks[id] = *disk
 		}
 	}
@@ -128,7 +104,7 @@ type grower struct {
 
 // knowsAllShards reports whether a node's map has the shards that were last added. Until then it can take no work.
 func (t *term) knowsAllShards(node placement.Node) bool {
-	return t.polls.of(node).After >= t.addedAt.Load()
+	return t.chart.lastPollOf(node).After >= t.addedAt.Load()
 }
 
 func (g *grower) grow(state *fence.State) error {

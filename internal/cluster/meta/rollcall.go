@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -29,12 +30,8 @@ import (
 //  2. If the metas that were given up could be a majority, every node must answer, and must then have heard of the new
 //     era. Those metas refuse such a node, so they have nobody left to serve.
 
-const (
-	// rollCallTime, and metarpc.Leeway, is how long silent nodes are waited for if not all are needed.
-	rollCallTime = 3 * time.Second
-	// presenceTime lets a node that is starting, and so answers nobody, call each of the metas in turn.
-	presenceTime = 12 * time.Second
-)
+// presenceTime lets a node that is starting, and so answers nobody, call each of the metas in turn.
+const presenceTime = 12 * time.Second
 
 // answer is the last that a meta has heard of a node.
 type answer struct {
@@ -217,7 +214,7 @@ func (t *term) callRoll() error {
 			return err
 		}
 		maps.DeleteFunc(nodes, func(name, _ string) bool { return !allNeeded && !state.Map.Named(name).Live })
-		round, cancel := context.WithTimeout(t.ctx, rollCallTime+metarpc.Leeway(len(nodes)))
+		round, cancel := context.WithTimeout(t.ctx, deadline.RollCall+deadline.Leeway(len(nodes)))
 		t.callNodes(round, nodes, !allNeeded)
 		cancel()
 

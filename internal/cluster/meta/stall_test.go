@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/deadline"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -41,4 +44,23 @@ func TestAStallIsCountedAcrossElections(t *testing.T) {
 	serve()
 	require.Equal(t, fence.Failed, job.State)
 	require.ErrorContains(t, job.Error, "no progress")
+}
+
+func TestAnOutageIsCountedWhateverTheJobDoes(t *testing.T) {
+	state, job := fence.NewState(), fence.Job{ID: 1, Coordinator: 1}
+	state.Map.Nodes = map[placement.NodeID]placement.Node{1: {ID: 1, Live: true}}
+	job.Progress.OutageKind, job.Progress.OutageCause = fault.NoSpace, "full"
+	var clock fence.Stall
+	work := func(length time.Duration) error {
+		job.Progress.Mark++
+		clock = state.Advanced(clock, job, length)
+		return clock.Expired(job.Progress, time.Hour)
+	}
+	require.NoError(t, work(deadline.Outage/2))
+	job.Coordinator = 2
+	require.NoError(t, work(deadline.Outage), "no coordinator tries the shards")
+	job.Coordinator = 1
+	require.True(t, fault.Is(work(deadline.Outage/2), fault.NoSpace))
+	job.Progress.OutageCause = ""
+	require.NoError(t, work(time.Second))
 }

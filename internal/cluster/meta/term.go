@@ -42,9 +42,7 @@ type term struct {
 	gatherings batch.Batcher[struct{}, placement.Positions]
 	roll       rollCall
 	clock      clock
-	leases     leases
-	lags       lags
-	polls      lastPolls
+	chart      chart
 	// addedAt is a revision by which the map had all its shards, if it has ever grown.
 	addedAt atomic.Int64
 	// horizon is the catalog's fence.Horizon, or more.
@@ -77,7 +75,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 
 	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*fence.IDBlock{}}
 	t.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, requests) }
-	t.leases.nodes.Store(int64(s.ExpectNodes))
+	t.chart.nodes = s.ExpectNodes
 	t.joins.Serve, t.births.Serve, t.markings.Serve = t.recordJoins, t.recordBirths, t.serveMarkings
 	t.gatherings.Serve = t.serveGatherings
 	t.joins.Rest = time.Duration(s.ExpectNodes) * restPerNode
@@ -160,20 +158,17 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 		err := t.feed.catchUp(ctx)
 		return t.feed.since(poll.After), err
 	}
-	t.polls.note(poll)
-	renewal := t.leases.renew(poll.Lease, t.clock.now(), poll.Hold())
-	if t.lags.polled(poll.Lease, time.Now()) {
-		poll.Brief = true
-	}
+	number, suspect := t.chart.polled(poll, t.clock.now(), time.Now())
+	poll.Brief = poll.Brief || suspect
 	// A fixed hold could keep step with a node that runs in bursts, and hide its lag.
 	held, cancel := context.WithTimeout(ctx, poll.Hold()-rand.N(poll.Hold()/4))
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
 	changes := t.feed.await(held, poll)
 	if errors.Is(context.Cause(ctx), wire.ErrDisconnected) {
-		t.leases.hungUp(poll.Lease, renewal, t.clock.now())
+		t.chart.hungUp(poll.Lease, number, t.clock.now())
 	} else if ctx.Err() == nil {
-		t.lags.answered(poll.Lease, time.Now())
+		t.chart.answered(poll.Lease, time.Now())
 	}
 	return changes, nil
 }

@@ -105,23 +105,8 @@ func (m *Monitor) Slow() bool { return m.current().Err() != nil }
 // WhenSlow runs f once the link is slow, which may be at once, unless stop comes first.
 func (m *Monitor) WhenSlow(f func()) (stop func() bool) { return context.AfterFunc(m.current(), f) }
 
-// WhenPeerIsSlow is WhenSlow for another node. It asks nothing during a short wait.
-func (m *Monitor) WhenPeerIsSlow(ctx context.Context, peer placement.NodeID, f func()) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(checkEvery, func() {
-		for ctx.Err() == nil {
-			if slow, err := verdictCall.Call(ctx, m.config.Client, m.addr(peer), struct{}{}); err == nil && slow {
-				f()
-				return
-			}
-			wait.Sleep(ctx, checkEvery/2)
-		}
-	})
-	return func() { timer.Stop(); cancel() }
-}
-
-// Run measures while the link is needed or slow, until ctx ends. An idle node sends nothing.
-func (m *Monitor) Run(ctx context.Context, needed func() (now bool, changed <-chan struct{})) {
+// Run measures while the link is needed or slow, until ctx ends, and tells each new verdict. An idle node sends nothing.
+func (m *Monitor) Run(ctx context.Context, needed func() (now bool, changed <-chan struct{}), tell func(slow bool)) {
 	for ctx.Err() == nil {
 		if now, changed := needed(); !now && !m.Slow() {
 			select {
@@ -133,12 +118,12 @@ func (m *Monitor) Run(ctx context.Context, needed func() (now bool, changed <-ch
 		}
 		wait.Sleep(ctx, checkEvery)
 		if now, _ := needed(); now || m.Slow() {
-			m.check(ctx, now)
+			m.check(ctx, now, tell)
 		}
 	}
 }
 
-func (m *Monitor) check(ctx context.Context, needed bool) {
+func (m *Monitor) check(ctx context.Context, needed bool, tell func(slow bool)) {
 	layout, _ := m.config.Map()
 	pairs := standIns(layout, m.config.Node)
 	var took time.Duration
@@ -154,6 +139,7 @@ func (m *Monitor) check(ctx context.Context, needed bool) {
 	case m.Slow():
 		if m.verdict.outdatedBy(took, needed) {
 			slog.Info("this node takes part in jobs and leading again")
+			tell(false)
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			m.healthy, m.condemn = context.WithCancel(context.Background())
@@ -168,6 +154,7 @@ func (m *Monitor) check(ctx context.Context, needed bool) {
 				"echo", t.own.String(), "peers_echo", t.others.String(), "bytes_per_second", int64(t.carried))
 			m.verdict = t
 			m.condemn()
+			tell(true)
 		} else if t.own >= lostEcho {
 			slog.Info("this node's echoes are lost, but its link may not be to blame",
 				"loopback", t.loopback.String(), "peers_echo", t.others.String(), "bytes_per_second", int64(t.carried))

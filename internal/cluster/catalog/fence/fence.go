@@ -272,16 +272,6 @@ func Cancel(tx *kv.Tx, id uint64, now time.Time) error {
 	return nil
 }
 
-// AbortStalled is Abort for the elected meta, which has no hold. It does nothing if the job
-// has ended, or has claimed its table or raised its mark since the record that was seen.
-func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
-	job, err := FindJob(tx, seen.ID)
-	if err == nil && !job.Ended() && job.Progress.Mark == seen.Progress.Mark && job.Claimed == seen.Claimed {
-		fail(tx, job, cause, now)
-	}
-	return err
-}
-
 // finish records a job's outcome and lets go of all that it held.
 func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
 	job.State, job.Error, job.Finished, job.MarksStored = state, cause, now, true

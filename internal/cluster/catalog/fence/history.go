@@ -133,15 +133,6 @@ func Report(tx *kv.Tx, hold Hold, p Progress, now time.Time, phases ...PhaseStar
 	return nil
 }
 
-// NoteStall records how long a job has stood at the point at which it was seen.
-func NoteStall(tx *kv.Tx, seen Job, length time.Duration) error {
-	job, err := FindJob(tx, seen.ID)
-	if err == nil && !job.Ended() {
-		tx.Put(stallKey(job.ID), Stall{job.ID, seen.Progress.Mark, seen.Claimed, length})
-	}
-	return err
-}
-
 // addPhases leaves out those that the timeline has.
 func (j *Job) addPhases(phases []PhaseStart) {
 	for _, start := range phases {

@@ -141,7 +141,10 @@ type Progress struct {
 	SkippedFiles, IgnoredFiles int64
 	// Stored rows were replaced or deleted, and DuplicateRows of the input were left out.
 	ReplacedRows, DuplicateRows, DeletedRows int64
-	// Outage is how long the job's coordinators have found some shard out of service.
+	// OutageKind and OutageCause are the job's error if the shard that is now out of service stays so.
+	OutageKind  fault.Kind `cbor:",omitempty"`
+	OutageCause string     `cbor:",omitempty"`
+	// Outage was used by 0.5.0.
 	Outage time.Duration `cbor:",omitempty"`
 	// HandOvers counts those since the Mark last rose.
 	HandOvers int `cbor:",omitempty"`
@@ -149,23 +152,6 @@ type Progress struct {
 	Redoers int `cbor:",omitempty"`
 	// SlowedBy says which waits and which nodes have held the job's work up, if any have.
 	SlowedBy string `cbor:",omitempty"`
-}
-
-// Stall is how long the metas have seen a job stand at one point. It is stored, so that an election does not start it again.
-// It has a key of its own, which no node reads: each new count would undo the write that a slow node has under way.
-type Stall struct {
-	Job     uint64
-	Mark    uint64
-	Claimed bool
-	For     time.Duration
-}
-
-// Stalled is how long the job is known to have stood where it is.
-func (j Job) Stalled() time.Duration {
-	if j.Stall.Mark != j.Progress.Mark || j.Stall.Claimed != j.Claimed {
-		return 0
-	}
-	return j.Stall.For
 }
 
 // PhaseStart is when a job entered a phase.

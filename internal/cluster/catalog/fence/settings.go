@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 )
@@ -32,7 +33,7 @@ const (
 	DefaultRetention    = 24 * time.Hour
 	DefaultEraseAfter   = 28 * 24 * time.Hour
 	DefaultRebuildAfter = 5 * time.Minute
-	DefaultStallLimit   = time.Minute
+	DefaultStallLimit   = deadline.Stall
 )
 
 // longestFloorLag bounds the catalog's own history, which holds every write of every record.

@@ -35,7 +35,9 @@ func TestCountingAStallUndoesNoWriteOfASlowNode(t *testing.T) {
 			link := slowLink{w.store, func() {
 				commits++
 				require.Less(t, commits, 3, "the write never lands")
-				_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error { return NoteStall(tx, job, time.Duration(commits)*time.Second) })
+				_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error {
+					return NoteStall(tx, Stall{Job: job.ID, For: time.Duration(commits) * time.Second})
+				})
 				require.NoError(t, err)
 			}}
 			_, err := kv.Update(t.Context(), link, func(tx *kv.Tx) error { return write(tx, hold) })

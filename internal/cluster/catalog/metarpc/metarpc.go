@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -119,7 +120,7 @@ type Stamps struct {
 }
 
 // PollTime is the longest that a meta holds a Poll.
-const PollTime = 2 * time.Second
+const PollTime = deadline.Poll
 
 // Poll renews a lease, and waits for the watched keys to change after a revision.
 type Poll struct {
@@ -127,10 +128,13 @@ type Poll struct {
 	Lease fence.Lease
 	// Fresh asks for no wait, and for every write that finished before the call.
 	Fresh bool
-	// Brief is set by a node that coordinates a job. It polls more often, so that its loss shows sooner.
+	// Brief is set by a node that coordinates a job, or is a sentry during one.
+	// It polls more often, so that its loss shows sooner.
 	Brief bool
 	// NewsAfter is how long a change of the jobs or the queue alone is no reason to answer.
 	NewsAfter time.Duration `cbor:",omitempty"`
+	// SlowLink says that the node has measured its link to be far slower than its peers'.
+	SlowLink bool `cbor:",omitempty"`
 	// Disk is nil until the node's store is open.
 	Disk *placement.Disk `cbor:",omitempty"`
 }

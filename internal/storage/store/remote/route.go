@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -21,7 +22,7 @@ import (
 const (
 	// patience is how long a call looks for a replica that will serve it. It
 	// outlasts a node's lease and the election that follows.
-	patience = 30 * time.Second
+	patience = deadline.Call
 	// shunned is how long a node that could not be reached is tried last.
 	shunned = 5 * time.Second
 	// callsAtOnce bounds the memory of a statement that asks every node.

@@ -30,6 +30,7 @@ func TestEveryLapseThatIsStoredIsLoggedOnce(t *testing.T) {
 	c.clock.elapsed.Add(int64(time.Minute))
 	require.NoError(t, c.judgeNodes(looked))
 	require.NoError(t, c.judgeNodes(looked))
+	require.NoError(t, c.judgeNodes(c.state()))
 
 	logged, err := os.ReadFile(file.Name())
 	require.NoError(t, err)

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/test/knownbug"
 )
@@ -15,7 +17,7 @@ import (
 const ms = time.Millisecond
 
 type polls struct {
-	lags
+	chart
 	nodes map[placement.NodeID]placement.Node
 }
 
@@ -28,12 +30,15 @@ func (p *polls) round(times int, lags ...time.Duration) (slow []placement.NodeID
 		id, now := placement.NodeID(i+1), time.Now()
 		p.nodes[id] = placement.Node{ID: id, Live: true, Slow: p.nodes[id].Slow}
 		for n := 0; n < times && lag > 0; n++ {
-			p.answered(fence.Lease{Node: id}, now)
-			p.polled(fence.Lease{Node: id}, now.Add(lag))
+			poll := metarpc.Poll{Lease: fence.Lease{Node: id}}
+			p.polled(poll, 0, now)
+			p.answered(poll.Lease, now)
+			p.polled(poll, 0, now.Add(lag))
 		}
 	}
-	for id, is := range p.slow(p.nodes) {
-		if p.nodes[id] = (placement.Node{ID: id, Live: true, Slow: is}); is {
+	for id, verdict := range p.examine(examination{nodes: p.nodes, jobRuns: true}) {
+		p.nodes[id] = placement.Node{ID: id, Live: true, Slow: verdict.slow}
+		if verdict.slow {
 			slow = append(slow, id)
 		}
 	}
@@ -82,4 +87,55 @@ func TestAVerdictOfSlownessDoesNotFlutter(t *testing.T) {
 	require.NotEmpty(t, p.round(9, ms, 140*ms, ms))
 	require.NotEmpty(t, p.round(1, time.Second, 140*ms, ms), "another's one pause")
 	require.Empty(t, p.round(5, ms, ms, ms))
+}
+
+// during returns a job's cluster with a node for each letter, which names its zone. Capitals have been silent for 1 s.
+func during(zones string) examination {
+	e := examination{
+		nodes: map[placement.NodeID]placement.Node{}, vitals: map[placement.NodeID]vitals{},
+		listened: time.Minute, rebuildAfter: time.Minute, jobRuns: true,
+	}
+	for i, letter := range zones {
+		id, v := placement.NodeID(i+1), vitals{poll: metarpc.Poll{Brief: true}, expires: time.Second, heardAt: e.listened}
+		if unicode.IsUpper(letter) {
+			v.heardAt -= time.Second
+		}
+		e.nodes[id], e.vitals[id] = placement.Node{ID: id, Live: true, Zone: string(unicode.ToLower(letter))}, v
+	}
+	return e
+}
+
+func lapsed(e examination) (nodes int) {
+	verdicts, _ := diagnose(e)
+	for _, verdict := range verdicts {
+		if !verdict.live {
+			nodes++
+		}
+	}
+	return nodes
+}
+
+func TestOnlyAWholeZoneLosesItsLeasesEarly(t *testing.T) {
+	require.Equal(t, 2, lapsed(during("aabbCC")))
+	require.Zero(t, lapsed(during("aabbCCc")), "one of its nodes is heard")
+	require.Zero(t, lapsed(during("abC")), "one node may only pause")
+	require.Zero(t, lapsed(during("aaBBCC")), "the meta may be the one that is cut off")
+
+	idle := during("aabbCC")
+	idle.jobRuns = false
+	require.Zero(t, lapsed(idle))
+
+	crowded := during("aabbCC")
+	for id, v := range crowded.vitals {
+		v.lags[0] = 200 * ms
+		crowded.vitals[id] = v
+	}
+	require.Zero(t, lapsed(crowded))
+}
+
+func TestANodesOwnWordOnItsLinkMakesItSlow(t *testing.T) {
+	e := during("abc")
+	e.vitals[2] = vitals{poll: metarpc.Poll{SlowLink: true}, expires: time.Second}
+	verdicts, _ := diagnose(e)
+	require.Equal(t, map[placement.NodeID]health{1: {live: true}, 2: {live: true, slow: true}, 3: {live: true}}, verdicts)
 }
