@@ -22,6 +22,9 @@ const (
 	readPast = 16 << 10
 	// copyRoom follows a window, for copies of a batch's fields.
 	copyRoom = 3 * batchBytes
+	// A window begins one cacheLine into its memory. AMD's processors copy several times slower
+	// to a place that lies just a few bytes further into its page than the file's bytes do in theirs.
+	cacheLine = 64
 )
 
 // window is the part of a text that is in memory.
@@ -44,11 +47,11 @@ var errRecordTooLong = errors.New("the row is longer than " + humanize.IBytes(Ma
 
 func (w *window) reset(in io.Reader, offset, wanted int64) {
 	if w.small == nil {
-		w.small = pool.Get(windowSize + copyRoom)[:windowSize+2*columns.Slack]
-		clear(w.small[:columns.Slack]) // a cell with no text points here, and must find no digits
+		w.small = pool.Get(windowSize + copyRoom)[:cacheLine+windowSize+columns.Slack]
+		clear(w.small[:cacheLine]) // a cell with no text points here, and must find no digits
 	}
 	*w = window{in: in, offset: offset, wanted: wanted, small: w.small, lease: w.lease}
-	w.use(w.small)
+	w.use(w.small[cacheLine-columns.Slack:])
 }
 
 func newText(size int) []byte { return make([]byte, size+2*columns.Slack, size+copyRoom) }
