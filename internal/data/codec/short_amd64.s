@@ -15,26 +15,37 @@ TEXT ·copyShort(SB), NOSPLIT, $0-116
 	CMPQ AX, R11
 	JAE  done
 
+	// Stores bound this loop, so it makes as few as it can.
 cell:
-	MOVL  (SI)(AX*8), BX
-	MOVL  4(SI)(AX*8), CX
-	CMPL  CX, $const_shortString
-	JA    done
-	CMPQ  BX, R10
-	JG    done
+	MOVL (SI)(AX*8), BX
+	MOVL 4(SI)(AX*8), CX
+	CMPQ BX, R10
+	JG   done
+	CMPL CX, $16
+	JA   long
+
+first:
 	MOVOU (R8)(BX*1), X0
-	MOVOU 16(R8)(BX*1), X1
 	LEAL  const_zeroTag(CX), BX
 	INCL  CX
 	MOVB  BX, (DI)(DX*1)
 	MOVOU X0, 1(DI)(DX*1)
-	MOVOU X1, 17(DI)(DX*1)
-	MOVL  DX, (R9)(AX*8)
-	MOVL  CX, 4(R9)(AX*8)
+	MOVQ  CX, BX
+	SHLQ  $32, BX
+	ORQ   DX, BX
+	MOVQ  BX, (R9)(AX*8)
 	ADDL  CX, DX
 	INCQ  AX
 	CMPQ  AX, R11
 	JB    cell
+	JMP   done
+
+long:
+	CMPL  CX, $const_shortString
+	JA    done
+	MOVOU 16(R8)(BX*1), X1
+	MOVOU X1, 17(DI)(DX*1)
+	JMP   first
 
 done:
 	MOVQ AX, done+104(FP)
