@@ -62,6 +62,11 @@ func (s *Store) newPartialFile(shard int, lasting bool) (*partialFile, error) {
 
 // write appends through the page cache, for a file that will be read at once.
 func (pf *partialFile) write(p []byte) error {
+	_, _ = pf.hash.Write(p) // it never fails
+	return pf.writeCached(p)
+}
+
+func (pf *partialFile) writeCached(p []byte) error {
 	if err := pf.append(p); err != nil {
 		return err
 	}
@@ -80,7 +85,6 @@ func (pf *partialFile) append(p []byte) error {
 	if err := pf.store.checkRoom(reserve); err != nil {
 		return err
 	}
-	_, _ = pf.hash.Write(p)
 	n, err := pf.file.Write(p)
 	pf.size += int64(n)
 	return headroom.Classify(err)
@@ -94,6 +98,7 @@ func (pf *partialFile) queueRest() {
 // readFrom writes all of r past the page cache, where the file system allows. Most
 // copies are not read for long, and a fresh page costs several times the copy into it.
 func (pf *partialFile) readFrom(r io.Reader) error {
+	r = io.TeeReader(r, pf.hash) // after the wait for the disk, the bytes would have left this core's cache
 	buffer := pf.store.direct.get()
 	if buffer != nil {
 		defer pf.store.direct.put(buffer)
@@ -101,7 +106,7 @@ func (pf *partialFile) readFrom(r io.Reader) error {
 	if buffer == nil || direct.Set(pf.writeback.fd, true) != nil {
 		cached := pool.Get(bufferSize)
 		defer pool.Put(cached)
-		return drain(r, cached, pf.write, pf.write)
+		return drain(r, cached, pf.writeCached, pf.writeCached)
 	}
 	return drain(r, buffer, pf.writeDirect, pf.writeLast)
 }
@@ -147,7 +152,7 @@ func (pf *partialFile) writeLast(p []byte) error {
 	if err := direct.Set(pf.writeback.fd, false); err != nil {
 		return err
 	}
-	return pf.write(p[whole:])
+	return pf.writeCached(p[whole:])
 }
 
 func (pf *partialFile) content() File { return File{pf.hash.Sum128().Bytes(), pf.size} }
