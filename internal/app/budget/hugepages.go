@@ -3,6 +3,7 @@ package budget
 import (
 	"os"
 	"runtime/debug"
+	"strconv"
 	"strings"
 
 	"bulkhead/internal/base/direct"
@@ -10,30 +11,35 @@ import (
 
 const (
 	// leastForHugePages spares small nodes, since Go does not count the unused part of a huge page.
-	leastForHugePages = 2 << 30
-	// mostHugePages bounds the runtime's records of the stretch, which take a 700th of it.
-	mostHugePages = 8 << 30
+	leastForHugePages = 8 << 30
+	// mostInHugePages bounds the runtime's records of that memory, which are made at the start.
+	mostInHugePages = 8 << 30
 )
 
-// reportingOrder is Linux's setting for free page reporting. It is -1 until a driver asks for such reports.
-const reportingOrder = "/sys/module/page_reporting/parameters/page_reporting_order"
-
-// hugePageBytes is how much of the heap should lie in huge pages, given the text of reportingOrder, or none.
-//
-// They spare a job nearly all its page faults, many of which interrupt every core. But a virtual machine that reports
-// free pages gives just the huge ones back to its host, and pays more than that to get them again. See journal/huge-pages.md.
-func (b Budget) hugePageBytes(order string) int64 {
-	order = strings.TrimSpace(order)
-	if b.Total < leastForHugePages || order != "" && order != "-1" {
+// hugePageBytes is how much of the heap should lie in huge pages. They spare a job nearly all its page faults,
+// many of which interrupt every core. See journal/whole-system-profile.md.
+func (b Budget) hugePageBytes() int64 {
+	const usualPage = 4 << 10                                                             // with larger ones, a huge page has up to 512 MiB
+	order, _ := os.ReadFile("/sys/module/page_reporting/parameters/page_reporting_order") // or nothing is reported
+	total := min(b.Total, Default(1))
+	if total < leastForHugePages || os.Getpagesize() != usualPage || reportsFreePages(string(order)) {
 		return 0
 	}
-	return min(b.Runtime/2, mostHugePages)
+	return min(total/3, mostInHugePages)
 }
 
-// preferHugePages grows the heap without touching it, and marks that stretch. Go keeps what it has mapped, and uses it first.
-func (b Budget) preferHugePages() {
-	order, _ := os.ReadFile(reportingOrder) // a kernel without it reports nothing
-	if size := b.hugePageBytes(string(order)); size > 0 {
+// reportsFreePages tells a virtual machine that gives free memory back to its host, by the least order of pages that
+// Linux reports. Those are just the huge ones, and getting one again costs more than all the faults that it spares.
+func reportsFreePages(leastOrder string) bool {
+	const largestOrder = 10
+	order, err := strconv.ParseUint(strings.TrimSpace(leastOrder), 10, 32)
+	return err == nil && order <= largestOrder
+}
+
+// preferHugePages grows the heap without touching it, and marks that stretch.
+// Go keeps what it has mapped, and uses it first.
+func preferHugePages(size int64) {
+	if size > 0 {
 		direct.PreferHugePages(make([]byte, size))
 		debug.FreeOSMemory()
 	}
