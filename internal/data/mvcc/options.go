@@ -103,12 +103,14 @@ const (
 	IndexKeyLen = len(PackedStart) + 10
 	RunKeyLen   = IndexKeyLen + 12
 	// The kinds from FirstNoteKind to LastNoteKind describe a run, and may be written long after its pages.
-	FirstNoteKind, LastNoteKind = 'h', 'x'
+	FirstNoteKind, LastNoteKind = 'h', 'v'
+	// MaskArea is above the first byte of every version. After it lie the masks of all of an index's runs.
+	MaskArea = 0xFE
 )
 
 // fileLimit is where a file that begins with a key must end, or nil. Compacting a file rewrites all that lies between
-// its first key and its last. So no file spans two areas or the runs of two indexes, and a note about one run does not
-// share a file with later runs.
+// its first key and its last. So no file spans two areas, the runs of two indexes, or runs and masks. And a note about
+// one run does not share a file with later runs.
 func fileLimit(first []byte) []byte {
 	key, _ := Decode(first)
 	switch {
@@ -116,10 +118,12 @@ func fileLimit(first []byte) []byte {
 		return Bare([]byte(DataEnd))
 	case string(key) < PackedStart:
 		return Bare([]byte(PackedStart))
+	case len(key) > IndexKeyLen && key[IndexKeyLen] == MaskArea:
+		return Bare(append(key[:IndexKeyLen:IndexKeyLen], MaskArea+1))
 	case len(key) > RunKeyLen && FirstNoteKind <= key[RunKeyLen] && key[RunKeyLen] <= LastNoteKind:
 		return Bare(append(key[:RunKeyLen:RunKeyLen], LastNoteKind+1))
-	case len(key) > IndexKeyLen && key[IndexKeyLen] < 0xFF: // as the first byte of every version is
-		return Bare(append(key[:IndexKeyLen:IndexKeyLen], 0xFF))
+	case len(key) > IndexKeyLen && key[IndexKeyLen] < MaskArea:
+		return Bare(append(key[:IndexKeyLen:IndexKeyLen], MaskArea))
 	}
 	// A range deletion begins here. Cutting it at each index would never end, since there are 2^64 of them.
 	if shard, packed := bytes.CutPrefix(key, []byte(PackedStart)); packed && len(shard) >= 2 && shard[0] < 0xFF {

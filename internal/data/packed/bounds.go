@@ -16,7 +16,7 @@ import (
 func (it *Iter) Measure(ctx context.Context, run *Run) (*columns.Bounds, error) {
 	var bounds *columns.Bounds
 	var unpacker pages.Unpacker
-	err := it.eachRecord(run, run.PagesFrom(nil), func(key, encoded []byte) error {
+	err := it.eachRecord(run.Records(), func(key, encoded []byte) error {
 		if _, isPage := run.id.keyOf(key, kindPage); !isPage {
 			return nil
 		}

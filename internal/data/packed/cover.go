@@ -215,8 +215,5 @@ func (c *Cover) checkEmptied() error {
 
 var errOvermasked error = fault.New(fault.Internal, "a run is kept, since a purge would take other entries than were deleted")
 
-// Pages returns how many get a mask, and whether any others lose all their entries.
-func (c *Cover) Pages() (masked int, emptied bool) { return len(c.masked), len(c.emptied) > 0 }
-
 // Close releases it.
 func (c *Cover) Close() error { return c.iter.Close() }

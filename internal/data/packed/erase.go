@@ -14,8 +14,13 @@ import (
 	"bulkhead/internal/data/pages"
 )
 
-// Eraser takes entries out of their runs, and rewrites each page once. Its zero value is ready.
+// Eraser takes entries out of their runs, and rewrites or masks each page once. Its zero value is ready.
 type Eraser struct {
+	// MaskFrom, unless 0, is the entries from which an Intact run keeps its pages, and is masked as of Now. A rewritten
+	// page would have Pebble compact the run's file, and all others that the page's flush spans.
+	MaskFrom, Now int64
+
+	masks map[string]*mask    // by stored key
 	pages map[string]*erasure // by stored key
 	runs  map[runID]*Run
 	err   error
@@ -36,29 +41,45 @@ type erasure struct {
 // Erase notes the packed entry that it is at. All calls must see the store at one moment.
 func (e *Eraser) Erase(it *Iter) {
 	p := it.sources[0].place
+	if run := p.lane[p.run]; e.keepsPages(run) {
+		key := string(run.id.appendMaskKey(nil, kindMask, p.bound))
+		e.noteRun(run).addMasked(1, uint64(p.storedSize/p.page.StoredLen()), e.Now)
+		e.masks[key] = cmp.Or(e.masks[key], new(p.mask))
+		e.masks[key].add(p.kept[p.at])
+		return
+	}
 	e.notePage(p).gone.add(p.kept[p.at])
 	e.runs[p.lane[p.run].id].Erased++
 }
 
+func (e *Eraser) keepsPages(run *Run) bool {
+	return e.MaskFrom > 0 && run.Entries >= e.MaskFrom && run.Intact()
+}
+
+// noteRun returns the run as it will be.
+func (e *Eraser) noteRun(run *Run) *Run {
+	if e.runs == nil {
+		e.pages, e.masks, e.runs = map[string]*erasure{}, map[string]*mask{}, map[runID]*Run{}
+	}
+	if e.runs[run.id] == nil {
+		e.runs[run.id] = new(*run)
+	}
+	return e.runs[run.id]
+}
+
 // notePage has a place's page rewritten.
 func (e *Eraser) notePage(p *place) *erasure {
-	if e.pages == nil {
-		e.pages, e.runs = map[string]*erasure{}, map[runID]*Run{}
-	}
-	run := *p.lane[p.run]
+	run := e.noteRun(p.lane[p.run])
 	key := string(run.id.appendKey(nil, kindPage, p.bound))
 	if e.pages[key] == nil {
 		e.pages[key] = &erasure{stored: p.page.StoredLen(), gone: p.mask}
 		if p.mask != (mask{}) {
-			e.pages[key].maskKey = run.id.appendKey(nil, kindMask, p.bound)
+			e.pages[key].maskKey = run.id.appendMaskKey(nil, kindMask, p.bound)
 		}
 		if p.page.StoredLen() > 1 { // a page whose mask leaves one entry may have to keep it
 			e.pages[key].encoded = bytes.Clone(p.stored())
 			e.err = cmp.Or(e.err, p.err)
 		}
-	}
-	if e.runs[run.id] == nil {
-		e.runs[run.id] = &run
 	}
 	return e.pages[key]
 }
@@ -85,8 +106,17 @@ func (e *Eraser) Write(batch *pebble.Batch) ([]*Run, error) {
 			return nil, err
 		}
 	}
+	for key, gone := range e.masks {
+		if err := batch.Set([]byte(key), gone.encoded(), nil); err != nil {
+			return nil, err
+		}
+	}
 	for _, run := range e.runs {
-		key, value, err := run.head()
+		changed := run.head
+		if e.keepsPages(run) {
+			changed = run.masksRecord
+		}
+		key, value, err := changed()
 		if err = errors.Join(err, batch.Set(key, value, nil)); err != nil {
 			return nil, err
 		}

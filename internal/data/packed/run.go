@@ -26,9 +26,7 @@ const (
 	kindPage   = 'd'                // + a key at or above the page's last, and below the next page's first
 	kindFilter = 'f'                // + the last key that it covers
 	kindHead   = mvcc.FirstNoteKind // the Run
-	kindStamp  = 'v'                // its version, if that is not the one in its id
-	kindMasks  = 'w'                // its Masks, if it has any
-	kindMask   = mvcc.LastNoteKind  // + the key of a page: its mask
+	kindStamp  = mvcc.LastNoteKind  // its version, if that is not the one in its id
 )
 
 // runID is mvcc.PackedStart, the index's prefix, the load's version and the file's number.
@@ -136,9 +134,9 @@ func (r *Run) Deletes() bool { return r.File()&Deletions != 0 }
 // Is reports whether other is the same run, perhaps with more or fewer entries erased.
 func (r *Run) Is(other *Run) bool { return r.id == other.id }
 
-// Records returns the stored keys that it takes up.
+// Records returns the stored keys that it takes up, apart from its masks.
 func (r *Run) Records() pebble.KeyRange {
-	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindMask+1, nil)}
+	return pebble.KeyRange{Start: mvcc.Bare(r.id[:]), End: r.id.appendKey(nil, kindStamp+1, nil)}
 }
 
 // PagesAndFilters returns the stored keys of its records up to its head.
@@ -160,38 +158,44 @@ func damaged(format string, args ...any) error { return fault.New(fault.Corrupt,
 
 // Find returns the runs within iter's bounds. It goes backwards, from head to head, so that damage among the pages does not stop it.
 func Find(iter *pebble.Iterator) (found []*Run, err error) {
+	masks := map[runID]Masks{}
 	for valid := iter.Last(); valid && bytes.HasPrefix(iter.Key(), Area(nil)); {
+		if id, isMask := maskedRun(iter.Key()); isMask {
+			if masks[id], err = seekMasks(iter, &id); err != nil {
+				return nil, err
+			}
+			valid = iter.SeekLT(id.maskRecords().Start)
+			continue
+		}
 		last := bytes.Clone(iter.Key())
 		r, err := seekHead(iter)
-		for err == nil && !bytes.Equal(iter.Key(), last) && r.Masks.Entries == 0 {
-			err = r.readNextRecord(iter)
+		if err == nil && !bytes.Equal(iter.Key(), last) {
+			err = r.readStamp(iter, last)
 		}
 		if err != nil {
 			return nil, err
 		}
+		r.Masks = masks[r.id]
+		r.Erased += r.Masks.Entries
 		found, valid = append(found, r), iter.SeekLT(r.Records().Start)
 	}
 	slices.Reverse(found)
 	return found, iter.Error()
 }
 
-// readNextRecord reads one of the two records that may follow the head.
-func (r *Run) readNextRecord(iter *pebble.Iterator) error {
+// readStamp reads the one record that may follow the head, which is the run's last.
+func (r *Run) readStamp(iter *pebble.Iterator, last []byte) error {
 	if !iter.Next() {
 		return cmp.Or(iter.Error(), damaged("run %x ends early", r.id))
 	}
 	value, err := iter.ValueAndErr()
-	switch {
-	case err != nil:
-	case bytes.Equal(iter.Key(), r.id.appendKey(nil, kindStamp, nil)) && len(value) == 8:
-		r.stamp = mvcc.Timestamp(binary.BigEndian.Uint64(value))
-	case bytes.Equal(iter.Key(), r.id.appendKey(nil, kindMasks, nil)):
-		err = wire.Unmarshal(value, &r.Masks)
-		r.Erased += r.Masks.Entries
-	default:
-		err = damaged("run %x has neither a whole version nor a sum of masks after its head", r.id)
+	if err != nil {
+		return err
+	} else if !bytes.Equal(iter.Key(), last) || !bytes.Equal(last, r.id.appendKey(nil, kindStamp, nil)) || len(value) != 8 {
+		return damaged("run %x has something other than a whole version after its head", r.id)
 	}
-	return err
+	r.stamp = mvcc.Timestamp(binary.BigEndian.Uint64(value))
+	return nil
 }
 
 // seekHead moves from any record of a run to its head, and reads that.

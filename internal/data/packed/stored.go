@@ -48,13 +48,15 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 		}
 		age := age(run.Version())
 		add := func(key, value []byte) error {
-			// The stamp is not in the file, and counts through the age. The sum of masks has this replica's own time.
-			if kind := key[len(run.id)]; kind == kindStamp || kind == kindMasks {
+			if key[len(run.id)] == kindStamp { // it counts through the age
 				return nil
 			}
 			return h.add(ctx, age, key[len(run.id):], value)
 		}
 		if err := it.eachStored(run, fileOf, add); err != nil {
+			return 0, err
+		}
+		if err := it.eachMask(run, func(key, value []byte) error { return add(key[1:], value) }); err != nil {
 			return 0, err
 		}
 	}
@@ -81,26 +83,40 @@ func (it *Iter) eachStored(run *Run, fileOf func(*Run) sstable.ReadableFile, vis
 	}
 	unchanged := run.PagesAndFilters()
 	if file == nil {
-		return it.eachRecord(run, unchanged.Start, visit)
+		return it.eachRecord(run.Records(), visit)
 	}
 	if err := eachInFile(file, unchanged, visit); err != nil {
 		return err
 	}
-	return it.eachRecord(run, unchanged.End, visit)
+	return it.eachRecord(pebble.KeyRange{Start: unchanged.End, End: run.Records().End}, visit)
 }
 
-// eachRecord visits those of a run from a stored key on.
-func (it *Iter) eachRecord(run *Run, from []byte, visit func(key, value []byte) error) error {
-	if !it.openRecords() { // a reader needs none, if all runs are unpacked
-		return it.err
+// eachMask leaves out their sum, which has this replica's own time. Their keys are a byte longer than a run's others.
+func (it *Iter) eachMask(run *Run, visit func(key, value []byte) error) error {
+	if run.Masks.Entries == 0 {
+		return nil
 	}
-	for more := it.records.SeekGE(from); more && bytes.HasPrefix(it.records.Key(), run.id[:]); more = it.records.Next() {
-		value, err := it.records.ValueAndErr()
-		if err = cmp.Or(err, visit(it.records.Key(), value)); err != nil {
-			return err
+	return it.eachRecord(pebble.KeyRange{Start: run.id.appendMaskKey(nil, kindMask, nil), End: run.id.maskRecords().End}, visit)
+}
+
+func (it *Iter) eachRecord(keys pebble.KeyRange, visit func(key, value []byte) error) error {
+	store := cmp.Or(it.records, it.plain) // a reader needs no records, if all runs are unpacked
+	iter, err := store.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End}})
+	if err != nil {
+		return err
+	}
+	return visitAll(iter, visit)
+}
+
+// visitAll closes iter.
+func visitAll(iter *pebble.Iterator, visit func(key, value []byte) error) (err error) {
+	for more := iter.First(); more && err == nil; more = iter.Next() {
+		var value []byte
+		if value, err = iter.ValueAndErr(); err == nil {
+			err = visit(iter.Key(), value)
 		}
 	}
-	return it.records.Error()
+	return errors.Join(err, iter.Close())
 }
 
 func eachInFile(f sstable.ReadableFile, keys pebble.KeyRange, visit func(key, value []byte) error) (err error) {
@@ -111,13 +127,7 @@ func eachInFile(f sstable.ReadableFile, keys pebble.KeyRange, visit func(key, va
 		_ = f.Close() // unless Pebble has
 		return corrupt(err)
 	}
-	for more := iter.First(); more && err == nil; more = iter.Next() {
-		var value []byte
-		if value, err = iter.ValueAndErr(); err == nil {
-			err = visit(iter.Key(), value)
-		}
-	}
-	return corrupt(errors.Join(err, iter.Close()))
+	return corrupt(visitAll(iter, visit))
 }
 
 type recordHash struct {

@@ -167,7 +167,7 @@ func (c *change) collect(command *Collect) error {
 		return err
 	}
 	iter.EveryCopy()
-	var eraser packed.Eraser
+	eraser := packed.Eraser{MaskFrom: c.m.leastMasked, Now: c.m.now().Unix()}
 	freed := c.pruneAll(iter, &eraser, due.entries, safe, command.Drop)
 	erased, eraseErr := eraser.Write(c.batch)
 	c.setHeader(h)

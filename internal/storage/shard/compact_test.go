@@ -32,6 +32,35 @@ func TestScatteredDeletionsLeaveNoCopiesOfPages(t *testing.T) {
 	require.Len(t, left, rows-len(deletions))
 }
 
+func TestCollectionRewritesNoFileOfALargeRunUntilItsMasksAreDue(t *testing.T) {
+	const below, nights = 2 * smallLoad, 2
+	r, now := newRig(t), time.Unix(1e9, 0)
+	for night := range nights {
+		r.linkKeys(below, below, func(n int) bool { return n%nights == night })
+	}
+	var deletions []Mutation
+	for n := 0; n < below; n += 251 {
+		deletions = append(deletions, del(fmt.Sprintf("%07d", n), ""))
+	}
+	r.write(deletions...)
+	r.Machine.now = func() time.Time { return now }
+	r.collectAll(r.now())
+	require.NoError(t, r.compactDeleted(t.Context()))
+	written := r.Metrics().Total()
+	require.Less(t, written.TableBytesCompacted, r.diskUsage()/10)
+
+	r.crash()
+	r.Machine.now, r.eraseAfter = func() time.Time { return now }, func() time.Duration { return time.Hour }
+	for _, masked := range []int{nights, 0} {
+		r.rewriteRuns(PickRewrites)
+		require.Len(t, withMasks(Stack{Settled: r.runs()}), masked)
+		left, err := r.scan(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+		require.NoError(t, err)
+		require.Len(t, left, below-len(deletions))
+		now = now.Add(time.Hour)
+	}
+}
+
 func TestReclaimLeavesLoadsAlone(t *testing.T) {
 	r := newRig(t)
 	r.importRandom(20000)

@@ -58,7 +58,9 @@ type Machine struct {
 	room       func() (uint64, error)
 	now        func() time.Time
 	eraseAfter func() time.Duration
-	dataDir    string
+	// leastMasked is the entries from which collection masks a run, and leaves its pages.
+	leastMasked int64
+	dataDir     string
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
@@ -142,7 +144,7 @@ func Open(c Config) (*Machine, error) {
 	fs := c.Options.FS
 	m := &Machine{
 		node: c.Node, db: db, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
-		now: c.Now, eraseAfter: c.EraseAfter, memoryFS: vfs.NewMem(),
+		now: c.Now, eraseAfter: c.EraseAfter, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
 		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks

@@ -189,9 +189,26 @@ type model struct {
 	kept   []moment
 }
 
+// From firstMaskingSeed on, collection masks nearly all runs. Before it, none is large enough.
+const firstMaskingSeed = 1 << 20
+
+// bothKindsOfSeeds returns so many seeds that rewrite pages, and half as many that mask them.
+func bothKindsOfSeeds(n uint64) (seeds []uint64) {
+	for seed := range n {
+		seeds = append(seeds, seed)
+		if seed%2 == 0 {
+			seeds = append(seeds, firstMaskingSeed+seed)
+		}
+	}
+	return seeds
+}
+
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 1)), latest: map[string]string{}}
 	m.payloadLayout = []columns.Field{columns.Number, columns.Counted}
+	if seed >= firstMaskingSeed {
+		m.masksFrom, m.leastMasked = 8, 8
+	}
 	m.remember()
 	return m
 }
@@ -335,7 +352,7 @@ func (m *model) endsClean(r *rig) {
 }
 
 func TestRunsMatchAModelWhileErasedAndRewritten(t *testing.T) {
-	for seed := range *modelSeeds {
+	for _, seed := range bothKindsOfSeeds(*modelSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
@@ -371,7 +388,7 @@ func TestRunsMatchAModelWhileErasedAndRewritten(t *testing.T) {
 
 // Rewriting, reclaiming and a reader run beside the log, and the power fails at any write of any of them.
 func TestRunsSurviveRacesAndPowerLoss(t *testing.T) {
-	for seed := range uint64(4) {
+	for _, seed := range bothKindsOfSeeds(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)

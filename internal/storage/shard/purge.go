@@ -24,7 +24,7 @@ import (
 
 // The purge only masks the entries of runs, which costs little. A run is rewritten later, when that is worth it.
 
-// fewPages have masks that are not worth a file of their own.
+// fewPages make a step that fits between two collections.
 const fewPages = 32
 
 // sees reports whether every reader sees a load.
@@ -244,32 +244,24 @@ func (c cleaning) takeOut() (done bool, err error) {
 	if err := c.checkRoom(0); err != nil {
 		return false, err
 	}
-	if masked, emptied := c.cover.Pages(); masked <= fewPages && !emptied {
+	if len(c.cover.Emptied()) == 0 {
 		return c.maskInBatch()
 	}
 	return c.maskInFile()
 }
 
-// batchWriter makes a batch a packed.RecordWriter.
-type batchWriter struct{ *pebble.Batch }
-
-func (w batchWriter) Set(key, value []byte) error { return w.Batch.Set(key, value, nil) }
-
-func (w batchWriter) DeleteRange(start, end []byte) error {
-	return w.Batch.DeleteRange(start, end, nil)
-}
-
 func (c cleaning) maskInBatch() (done bool, err error) {
 	batch := c.m.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	masked, err := c.cover.WriteMasks(batchWriter{batch}, c.m.now().Unix())
+	set := func(key, value []byte) error { return batch.Set(key, value, nil) }
+	masked, err := c.cover.WriteMasks(set, c.m.now().Unix())
 	if err != nil {
 		return false, err
 	}
 	return c.ifUnchanged(masked, func() error { return batch.Commit(pebble.NoSync) })
 }
 
-// maskInFile keeps the masks out of the memtable. Its flush would span other runs, which Pebble would then compact.
+// maskInFile keeps the deletion of pages out of the memtable. Its flush would span other runs, which Pebble would then compact.
 func (c cleaning) maskInFile() (done bool, err error) {
 	files := scratchFiles{m: c.m}
 	defer func() { err = errors.Join(err, files.remove()) }()
@@ -277,7 +269,16 @@ func (c cleaning) maskInFile() (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	masked, err := c.cover.WriteMasks(sst, c.m.now().Unix())
+	for _, pages := range c.cover.Emptied() {
+		err = errors.Join(err, sst.DeleteRange(pages.Start, pages.End))
+	}
+	if err = errors.Join(err, sst.Close()); err != nil {
+		return false, err
+	}
+	if sst, err = files.create(); err != nil {
+		return false, err
+	}
+	masked, err := c.cover.WriteMasks(sst.Set, c.m.now().Unix())
 	// Ingest is durable at once, so the entries that allow the purge must be.
 	if err = errors.Join(err, sst.Close(), c.m.Sync()); err != nil {
 		return false, err

@@ -65,7 +65,7 @@ func (r *rewrite) checkWhole(ctx context.Context) (err error) {
 	if r.mergesLists() {
 		open = packed.NewRunIter
 	}
-	stored, storedErr := open(r.m.db, packed.Runs{}.With(r.made...))
+	stored, storedErr := open(r.m.db, packed.Runs{}.With(s.runs.Current(r.made)...))
 	s.mu.RUnlock()
 	defer func() { err = errors.Join(err, sources.Close(), stored.Close()) }()
 	if err := errors.Join(sourcesErr, storedErr); err != nil {

@@ -87,13 +87,13 @@ func (m *Machine) checkRoom(shard int, need uint64) error {
 	return err
 }
 
-// erased counts the entries that the index's runs have lost, unless the index or the replica is gone.
+// erased counts the entries that its runs have lost, unless the index or the replica is gone.
 func (r *rewrite) erased() (n int64, gone bool) {
 	s := r.state
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	lanes := s.runs.Of(r.due[0].Prefix())
-	for _, run := range slices.Concat(lanes...) {
+	for _, run := range s.runs.Current(r.due) {
 		n += run.Erased
 	}
 	return n, s.installs != r.installs || lanes == nil
@@ -160,7 +160,9 @@ func (r *rewrite) checkRoomForRest(path string, keys int64, next []byte) error {
 
 // copySlice writes and checks a file, and returns the runs in it, how many keys it has, and the key that the next begins at, or nil.
 func (r *rewrite) copySlice(ctx context.Context, files *scratchFiles) (made []*packed.Run, entries int64, next []byte, err error) {
-	iter, err := r.m.readRuns(r.state, r.due...)
+	r.state.mu.RLock()
+	iter, err := r.m.readRuns(r.state, r.state.runs.Current(r.due)...) // which know of their masks
+	r.state.mu.RUnlock()
 	if err != nil {
 		return nil, 0, nil, err
 	}
@@ -235,7 +237,7 @@ func (r *rewrite) remove(runs []*packed.Run) (err error) {
 			marked, failure := run.MarkUnpacked(batch)
 			unpacked, err = append(unpacked, marked), errors.Join(err, failure)
 		default:
-			gone = append(gone, run)
+			gone, err = append(gone, run), errors.Join(err, run.DeleteMasks(batch))
 		}
 	}
 	dead := s.runs.Records(gone)

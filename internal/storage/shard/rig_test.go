@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type rig struct {
 	index schema.IndexID
 	// small has staged files claim to be so.
 	small bool
+	// masksFrom, unless 0, replaces leastMasked.
+	masksFrom int64
 	// keyLayout and payloadLayout are those of staged files.
 	keyLayout, payloadLayout []columns.Field
 	// damage counts the reports of damaged files.
@@ -97,6 +100,7 @@ func (r *rig) open() {
 	var err error
 	r.Machine, err = Open(Config{Dir: r.dir, Options: options, FilePath: r.path})
 	require.NoError(r.t, err)
+	r.leastMasked = cmp.Or(r.masksFrom, r.leastMasked)
 }
 
 func (r *rig) path(_ int, f replica.File) string {

@@ -65,6 +65,7 @@ func (l longRun) pass() (blocks int64, _ error) {
 func TestAPassReadsARunsFileOnlyWhileThatHasItsPages(t *testing.T) {
 	for name, change := range map[string]func(longRun){
 		"collected": func(l longRun) {
+			l.leastMasked = 0
 			l.write(del(l.names[30_001], ""))
 			delete(l.entries, l.names[30_001])
 			l.collectAll(l.now())

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/data/columns"
 )
 
 // The widest spacing leaves pages with exactly one entry that is not masked.
@@ -35,4 +37,21 @@ func TestShrinkingInPlaceKeepsEveryEntryThatIsNotMasked(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, before, after)
 	}
+}
+
+func TestShrinkingInPlaceDeletesThePagesThatCollectionHasWhollyMasked(t *testing.T) {
+	l := newLongRun(t)
+	var deletions []Mutation
+	for _, name := range l.names[:fewPages*columns.BatchLen+1] {
+		deletions = append(deletions, del(name, ""))
+		delete(l.entries, name)
+	}
+	l.write(deletions...)
+	l.collectAll(l.now())
+	records := l.count(wholeIndex()[0].packed())
+	shrink := l.rewrites(func(s Stack) Rewrites { return Rewrites{Shrink: withMasks(s)} })[0]
+	require.NoError(t, shrink.shrinkInPlace(t.Context()))
+	require.Equal(t, records-2*fewPages-1, l.count(wholeIndex()[0].packed()), "those pages, and all masks")
+	_, err := l.pass()
+	require.NoError(t, err)
 }
