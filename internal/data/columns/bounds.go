@@ -175,6 +175,20 @@ func (b *Bounds) MayShareKeys(other *Bounds) bool {
 	return true
 }
 
+// MayHaveKey reports whether an entry within the bounds could have the key of a batch's first, which has their KeyLayout.
+func (b *Bounds) MayHaveKey(entry *Batch) bool {
+	for i, kind := range b.KeyLayout {
+		if kind == Terminated { // which may be a collated field that 0.3 cut short
+			break
+		}
+		field := &entry.Columns[i]
+		if field.Numbers != nil && field.Cells == nil && !field.Rank(0).Overlaps(intervalAt(b.Key, i)) {
+			return false
+		}
+	}
+	return true
+}
+
 // Constraint says that a reader wants only the entries in which a field has a rank within an interval.
 type Constraint struct {
 	// Field is a position among the key's fields if InKey is set, and otherwise among the payload's.

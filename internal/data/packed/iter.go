@@ -29,7 +29,7 @@ type Iter struct {
 	denied         func(error)
 	unions         unionChecks
 	files          Files
-	unionsOf       func(key []byte) []*Union
+	lookups        Unions
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
@@ -46,6 +46,7 @@ type Iter struct {
 	// sources are those with an entry left, in the order of their entries.
 	sources []source
 	key     []byte
+	cutter  columns.Cutter
 	err     error
 }
 

@@ -5,73 +5,112 @@ import (
 	"slices"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 )
 
-// Every write seeks its keys on every replica, and an old table that takes batches has dozens of lanes.
+// Most lanes lack a given key, and a filter costs less than a page. A union filter answers for many lanes at once, in
+// two blocks that are each a fifth of a run's own filter.
 
-// LookUpThrough lets the seeks of single keys ask an index's union filters, as an import's check does.
-func (it *Iter) LookUpThrough(unionsOf func(key []byte) []*Union) { it.unionsOf = unionsOf }
-
-// keySeeker is for a span of one key, which most lanes lack. A filter costs less than a page.
-func (it *Iter) keySeeker() func(*place) bool {
-	it.key = append(it.key[:codec.PrefixLen], it.hi...)
-	hash := mvcc.Filter{}.Hash(it.key)
-	denied := it.deniedByUnions(hash)
-	return func(p *place) bool { return !slices.Contains(denied, p) && p.seekKey(it.lo, it.hi, hash) }
+// Unions has the union filters of a store.
+type Unions interface {
+	// Of returns those of the index that a key belongs to, the newest first.
+	Of(key []byte) []*Union
 }
 
-// deniedByUnions returns places that lack the span's key. A union that cannot be read is left for an import to discard.
-func (it *Iter) deniedByUnions(hash uint64) (denied []*place) {
-	const worthARead = 3 // runs
-	if it.unionsOf == nil || len(it.places) < worthARead {
-		return nil
-	}
-	for _, union := range it.unionsOf(it.prefix) {
-		covered := slices.DeleteFunc(slices.Clone(it.places), func(p *place) bool {
-			run := p.lane.around(it.lo)
-			return run == nil || !union.Covers(run)
-		})
-		if len(covered) < worthARead {
-			continue
-		}
-		groups, err := union.Groups(hash, it.lo)
-		for _, p := range covered {
-			if err == nil && groups>>union.groupOf(p.lane.around(it.lo))&1 == 0 {
-				denied = append(denied, p)
+// LookUpThrough lets a read of one key ask union filters.
+func (it *Iter) LookUpThrough(unions Unions) { it.lookups = unions }
+
+// worthAUnion is the groups from which opening a union's file costs less than asking their own filters.
+const worthAUnion = 3
+
+// keySeeker is for a span of one key.
+func (it *Iter) keySeeker() func(*place) bool {
+	it.key = append(it.key[:codec.PrefixLen], it.hi...)
+	l := lookup{cutter: &it.cutter, key: it.lo, after: it.hi, hash: mvcc.Filter{}.Hash(it.key)}
+	if it.lookups != nil && len(it.places) >= worthAUnion {
+		for _, union := range it.lookups.Of(it.prefix) {
+			if union.GroupCount() >= worthAUnion {
+				l.unions = append(l.unions, askedUnion{Union: union})
 			}
 		}
 	}
-	return denied
+	return l.seek
 }
 
-// seekKey is seekGE for a span of one key, and asks the filter first.
-func (p *place) seekKey(key, after []byte, hash uint64) bool {
-	run := p.lane.around(key)
-	if p.err != nil || run == nil {
+// lookup seeks one key in one lane after another.
+type lookup struct {
+	key, after []byte
+	hash       uint64
+	unions     []askedUnion
+	// fields is the key, as cutter has cut it by layout.
+	cutter *columns.Cutter
+	layout []columns.Field
+	fields *columns.Batch
+}
+
+// askedUnion has, once it has been asked, a bit for each group that may have the key.
+type askedUnion struct {
+	*Union
+	asked  bool
+	groups uint64
+	err    error
+}
+
+// seek is seekGE, but asks a filter first.
+func (l *lookup) seek(p *place) bool {
+	i := p.lane.reaching(l.key)
+	if p.err != nil || i == len(p.lane) || bytes.Compare(l.key, p.lane[i].First) < 0 {
 		return false
 	}
-	if p.covers(key) {
-		return p.seekGE(key, after)
+	if p.covers(l.key) {
+		return p.seekGE(l.key, l.after)
 	}
-	passes := func() bool {
-		filter, _ := p.filter(run, key)
-		return len(filter) == 0 || mvcc.Filter{}.Has(filter, hash)
+	run := p.lane[i]
+	if run.KeySum == 0 && !l.isWithin(run.Bounds) { // it has no filter
+		return false
 	}
-	if run.heldFilters() != nil && !passes() {
+	passes, known := l.askUnion(run)
+	if !known && run.heldFilters() != nil {
+		passes, known = l.askFilter(p, run), true
+	}
+	if known && !passes {
 		return false
 	}
 	// Without an end, each seek would open the next file in every level of the store.
 	own := run.Records()
 	p.records.SetBounds(own.Start, own.End)
 	defer p.records.SetBounds(firstRecord, nil)
-	return passes() && p.seekGE(key, after)
+	return (known || l.askFilter(p, run)) && p.seekGE(l.key, l.after)
 }
 
-// around returns the run whose range has the key, or nil.
-func (l Lane) around(key []byte) *Run {
-	if i := l.reaching(key); i < len(l) && bytes.Compare(l[i].First, key) <= 0 {
-		return l[i]
+// isWithin goes by the key's later fields, such as the time and the id after a customer, which tell nights apart.
+func (l *lookup) isWithin(bounds *columns.Bounds) bool {
+	if bounds == nil || len(bounds.KeyLayout) < 2 {
+		return true
 	}
-	return nil
+	if !bytes.Equal(l.layout, bounds.KeyLayout) {
+		l.cutter.Add(l.key, nil)
+		l.layout, l.fields = bounds.KeyLayout, l.cutter.Cut(columns.Layout{Key: bounds.KeyLayout})
+	}
+	return bounds.MayHaveKey(l.fields)
+}
+
+func (l *lookup) askFilter(p *place, run *Run) bool {
+	filter, _ := p.filter(run, l.key)
+	return len(filter) == 0 || mvcc.Filter{}.Has(filter, l.hash)
+}
+
+// askUnion knows nothing if the union cannot be read. The next import discards it.
+func (l *lookup) askUnion(run *Run) (passes, known bool) {
+	i := slices.IndexFunc(l.unions, func(u askedUnion) bool { return u.Covers(run) })
+	if i < 0 {
+		return false, false
+	}
+	u := &l.unions[i]
+	if !u.asked {
+		u.asked = true
+		u.groups, u.err = u.Groups(l.hash, l.key)
+	}
+	return u.groups>>u.groupOf(run)&1 == 1, u.err == nil
 }

@@ -70,6 +70,9 @@ func (f *Filter) Path() string { return f.path }
 // Label is what its Writer was given.
 func (f *Filter) Label() []byte { return f.footer.Label }
 
+// GroupCount is how many groups its Writer was given.
+func (f *Filter) GroupCount() int { return f.footer.LastGroup + 1 }
+
 // Bounds returns the last key of each segment.
 func (f *Filter) Bounds() (bounds [][]byte) {
 	for _, s := range f.footer.Segments {

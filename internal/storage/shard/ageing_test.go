@@ -258,7 +258,7 @@ func TestALongMergeHoldsUpNoFilterAndNoOtherIndex(t *testing.T) {
 	r.rewriteRuns(PickRewrites)
 	require.NoError(t, r.UniteFilters(t.Context(), 1))
 	require.Len(t, r.shard(testShard).runs.Of(IndexSpan(testShard, testTable, unique+1).Lo), 2)
-	require.Len(t, r.unions.of(key("")), 1)
+	require.Len(t, r.unions.Of(key("")), 1)
 	require.Len(t, r.lanes(), fanIn+1)
 
 	close(goOn)

@@ -56,6 +56,28 @@ func TestTheLatestEntriesAreReadFromTheNewestRunAlone(t *testing.T) {
 	require.Less(t, 4*blocksRead(5), blocksRead(10*nights))
 }
 
+func TestAKeyWithoutFiltersIsSoughtOnlyInTheNightsThatItsFieldsAllow(t *testing.T) {
+	const nights, customers = 12, 100
+	r := newCustomersRig(t)
+	r.unfiltered = true
+	var names []string
+	for night := range nights {
+		entries := map[string]string{}
+		for id := range customers {
+			names = append(names, byCustomer(id, (night-1)*customers+id, id))
+			entries[names[len(names)-1]] = "x"
+		}
+		r.importAll(entries)
+	}
+	before := r.Metrics().BlockCache.Hits
+	for _, name := range names {
+		_, found, err := r.Get(t.Context(), r.snapshot(), key(name))
+		require.NoError(t, err)
+		require.True(t, found)
+	}
+	require.Less(t, r.Metrics().BlockCache.Hits-before, int64(4*len(names)))
+}
+
 func TestAReadBackwardsMissesNoEntryOfALaneThatWaits(t *testing.T) {
 	const customers = 4
 	for seed := range uint64(20) {

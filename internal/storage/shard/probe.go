@@ -48,7 +48,7 @@ func (v *storeView) storedFiles(span Span) ([]*storedFile, error) {
 }
 
 func (v *storeView) newProber(index Span) (*packed.Prober, error) {
-	return v.iter.NewProber(index.Lo, index.Hi, v.m.unions.of(index.Lo), v.m.unions.discard)
+	return v.iter.NewProber(index.Lo, index.Hi, v.m.unions.Of(index.Lo), v.m.unions.discard)
 }
 
 // probe judges the keys of f that the store has, with some exceptions. f must be within the index.

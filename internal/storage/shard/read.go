@@ -45,7 +45,7 @@ type storeView struct {
 // view returns the shard's data. The caller holds mu, so that the store has the runs that s lists.
 func (m *Machine) view(s *state) (storeView, error) {
 	iter, err := packed.NewIter(m.db, s.runs)
-	iter.LookUpThrough(m.unions.of)
+	iter.LookUpThrough(&m.unions)
 	return storeView{m, s, iter, s.installs}, err
 }
 

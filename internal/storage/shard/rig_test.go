@@ -47,6 +47,8 @@ type rig struct {
 	index schema.IndexID
 	// small has staged files claim to be so.
 	small bool
+	// unfiltered has staged files lack filters, as those of an index that is not unique do.
+	unfiltered bool
 	// masksFrom, unless 0, replaces leastMasked.
 	masksFrom int64
 	// keyLayout and payloadLayout are those of staged files.
@@ -215,7 +217,7 @@ func (r *rig) stageFile(load *Load, kind int, fill func(add func(name, payload s
 	f, err := r.fs.Create(r.path(testShard, file.File), vfs.WriteCategoryUnspecified)
 	require.NoError(r.t, err)
 	w := packed.NewWriter(synced{f}, packed.Target{
-		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version, File: kind + len(load.Files), Filtered: true,
+		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version, File: kind + len(load.Files), Filtered: !r.unfiltered,
 		Layout: columns.Layout{Key: r.keyLayout, Payload: r.payloadLayout},
 	})
 	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })

@@ -50,7 +50,8 @@ func (u *unions) open(fs vfs.FS, dir string) error {
 	return err
 }
 
-func (u *unions) of(key []byte) []*packed.Union {
+// Of implements packed.Unions.
+func (u *unions) Of(key []byte) []*packed.Union {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.all[string(key[:codec.PrefixLen])]
@@ -95,7 +96,7 @@ func (u *unions) discard(union *packed.Union, cause error) {
 func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...schema.TableID) (err error) {
 	for _, prefix := range m.unions.prefixes() {
 		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
-		for _, union := range m.unions.of([]byte(prefix)) {
+		for _, union := range m.unions.Of([]byte(prefix)) {
 			if !slices.ContainsFunc(runs, union.Covers) {
 				err = errors.Join(err, m.unions.remove(union))
 			}
@@ -135,11 +136,11 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 		rest = loads
 	}
 	// A build's slices count as one load. Uniting them costs each replica more than asking their filters does a few nights.
-	if entries(rest) < least || len(loads) < len(rest) && depth(loads)+1 < leastUnited && len(m.unions.of([]byte(prefix))) == 0 {
+	if entries(rest) < least || len(loads) < len(rest) && depth(loads)+1 < leastUnited && len(m.unions.Of([]byte(prefix))) == 0 {
 		return nil
 	}
 	var covers []cover
-	for _, union := range m.unions.of([]byte(prefix)) {
+	for _, union := range m.unions.Of([]byte(prefix)) {
 		c := cover{union: union, keys: union.Keys}
 		c.runs, rest = union.Split(rest)
 		covers = append(covers, c)
@@ -201,7 +202,7 @@ func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, p
 
 // askUnions has a scan by column tell Denied of each union filter that would hide one of its keys, and remove that.
 func (c *Cursor) askUnions() {
-	c.iter.AskUnions(c.m.unions.of(c.spans[0].Lo), func(union *packed.Union, err error) {
+	c.iter.AskUnions(c.m.unions.Of(c.spans[0].Lo), func(union *packed.Union, err error) {
 		if errors.Is(err, packed.ErrFilter) {
 			c.read.Denied(err)
 		}

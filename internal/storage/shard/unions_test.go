@@ -28,7 +28,7 @@ func unitedNights(t *testing.T, below int) *rig {
 
 func (r *rig) unite(want int) {
 	require.NoError(r.t, r.UniteFilters(context.Background(), 1))
-	require.Len(r.t, r.unions.of(key("")), want)
+	require.Len(r.t, r.unions.Of(key("")), want)
 	names, err := r.fs.List(r.unions.dir)
 	require.NoError(r.t, err)
 	require.Len(r.t, names, want)
@@ -67,7 +67,7 @@ func inFourNights(n int) bool { return n%8 < 4 }
 func TestAUnionFindsEveryKeyAcrossSegmentsAndSparesTheRuns(t *testing.T) {
 	const below = 5 * unionfilter.SegmentKeys / 2
 	r := unitedNights(t, below)
-	require.Len(t, r.unions.of(key(""))[0].Bounds(), 2)
+	require.Len(t, r.unions.Of(key(""))[0].Bounds(), 2)
 	r.requireFound(below, inFourNights)
 	require.NoError(t, r.checkUnions())
 
@@ -77,6 +77,31 @@ func TestAUnionFindsEveryKeyAcrossSegmentsAndSparesTheRuns(t *testing.T) {
 	reads := r.countReads()
 	require.Empty(t, r.conflicts(load))
 	require.Less(t, reads.Load(), int64(10), "the runs have 80 filters")
+}
+
+// requireRead reads every 1,001st number by itself.
+func (r *rig) requireRead(below int, stored func(n int) bool) {
+	for n := 0; n < below; n += 1001 {
+		_, found, err := r.Get(context.Background(), r.snapshot(), key(fmt.Sprintf("%07d", n)))
+		require.NoError(r.t, err)
+		require.Equal(r.t, stored(n), found, n)
+	}
+}
+
+func TestAReadOfOneKeyOpensOnlyTheRunThatTheUnionNames(t *testing.T) {
+	const below = 160_000
+	r := unitedNights(t, below)
+	require.NoError(t, r.Sync())
+	r.crash() // for empty caches
+	require.Eventually(t, func() bool { return r.Metrics().Table.InitialStatsCollectionComplete }, time.Minute, time.Millisecond)
+	reads := r.countReads()
+	for n := 4; n < below; n += 1000 {
+		_, found, err := r.Get(t.Context(), r.snapshot(), key(fmt.Sprintf("%07d", n)))
+		require.NoError(t, err)
+		require.False(t, found)
+	}
+	require.Zero(t, reads.Load())
+	r.requireRead(below, inFourNights)
 }
 
 func TestRunsThatChangeUnderAUnionAreStillFound(t *testing.T) {
@@ -119,12 +144,13 @@ func TestADamagedUnionHidesNoKeyAndIsMadeAgain(t *testing.T) {
 		func(b []byte) []byte { b[2000] ^= 1; return b },
 		func(b []byte) []byte { return b[:5000] },
 	} {
-		r.overwrite(r.unions.of(key(""))[0].Path(), harm)
+		r.overwrite(r.unions.Of(key(""))[0].Path(), harm)
+		r.requireRead(below, inFourNights)
 		r.requireFound(below, inFourNights)
-		require.Empty(t, r.unions.of(key("")))
+		require.Empty(t, r.unions.Of(key("")))
 		r.unite(1)
 	}
-	r.overwrite(r.unions.of(key(""))[0].Path(), func(b []byte) []byte { return b[:len(b)-1] })
+	r.overwrite(r.unions.Of(key(""))[0].Path(), func(b []byte) []byte { return b[:len(b)-1] })
 	r.crash()
 	r.requireFound(below, inFourNights)
 	r.unite(1)
@@ -132,7 +158,7 @@ func TestADamagedUnionHidesNoKeyAndIsMadeAgain(t *testing.T) {
 
 func TestAUnionThatIsWholeButWrongIsFoundByTheCheck(t *testing.T) {
 	r := unitedNights(t, 40_000)
-	union := r.unions.of(key(""))[0]
+	union := r.unions.Of(key(""))[0]
 	r.overwrite(union.Path(), func([]byte) []byte {
 		var file bytes.Buffer
 		w := unionfilter.NewWriter(&file, union.Label(), 4)
@@ -162,9 +188,9 @@ func TestABuildsSlicesAreUnitedOnlyWithLaterLoads(t *testing.T) {
 		r.end(load, true)
 	}
 	require.NoError(t, r.UniteFilters(t.Context(), 1, testTable))
-	require.EqualValues(t, 2*leastUnited, r.unions.of(key(""))[0].Keys, "while the build runs")
+	require.EqualValues(t, 2*leastUnited, r.unions.Of(key(""))[0].Keys, "while the build runs")
 	r.unite(1)
-	require.EqualValues(t, 2*(leastUnited+8), r.unions.of(key(""))[0].Keys)
+	require.EqualValues(t, 2*(leastUnited+8), r.unions.Of(key(""))[0].Keys)
 }
 
 func TestSingleKeysAreFoundThroughAUnionAndWithoutItsFile(t *testing.T) {
@@ -176,6 +202,6 @@ func TestSingleKeysAreFoundThroughAUnionAndWithoutItsFile(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, n%8 < 4, found, n)
 		}
-		require.NoError(t, r.fs.RemoveAll(r.unions.of(key(""))[0].Path()))
+		require.NoError(t, r.fs.RemoveAll(r.unions.Of(key(""))[0].Path()))
 	}
 }
