@@ -34,10 +34,10 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 
 // rowsForJob returns how many of a DELETE's rows one shard must have for a job to be the better way. On a busy table
 // a job would wait for its turn, so only what is clearly too large for a transaction becomes one.
-func rowsForJob(indexes, shards int, busy bool) int {
+func rowsForJob(indexes, shards, fasterFrom int, busy bool) int {
 	const (
 		// A job takes about as long as a transaction of fasterFrom rows, and longer with many shards.
-		fasterFrom, fasterFromOnShard = 10_000, 25
+		fasterFromOnShard = 25
 
 		leastPerEntry = 44 // bytes of a transaction
 		leastSample   = 1000
@@ -52,17 +52,22 @@ func rowsForJob(indexes, shards int, busy bool) int {
 
 // SuitsJob reports whether a job should delete the rows that meet a condition.
 func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.Condition, busy bool) (bool, error) {
-	return s.sample(ctx, name, where, func(t *schema.Table) int { return rowsForJob(len(t.Indexes), t.Shards, busy) })
+	const fasterFrom, fasterFromIfLarge = 10_000, 2000
+	return s.sample(ctx, name, where, func(req *worker.SampleRequest) {
+		indexes, shards := len(req.Table.Indexes), req.Table.Shards
+		req.Enough = rowsForJob(indexes, shards, fasterFrom, busy)
+		req.EnoughIfLarge = rowsForJob(indexes, shards, fasterFromIfLarge, busy)
+	})
 }
 
 // HasRows reports whether about so many rows, or more, meet a condition.
 func (s *Service) HasRows(ctx context.Context, name catalog.Name, where schema.Condition, rows int) (bool, error) {
 	const leastSample = 25
-	return s.sample(ctx, name, where, func(t *schema.Table) int { return max(rows/t.Shards, leastSample) })
+	return s.sample(ctx, name, where, func(req *worker.SampleRequest) { req.Enough = max(rows/req.Table.Shards, leastSample) })
 }
 
 // sample reports whether one shard has enough rows that meet a condition. Rows are placed by hash, so it stands for all.
-func (s *Service) sample(ctx context.Context, name catalog.Name, where schema.Condition, enough func(*schema.Table) int) (bool, error) {
+func (s *Service) sample(ctx context.Context, name catalog.Name, where schema.Condition, setEnough func(*worker.SampleRequest)) (bool, error) {
 	now, view, err := s.Catalog.Now(ctx)
 	if err != nil {
 		return false, err
@@ -72,7 +77,8 @@ func (s *Service) sample(ctx context.Context, name catalog.Name, where schema.Co
 		return false, err
 	}
 	layout, _ := s.Catalog.Map()
-	req := worker.SampleRequest{Table: table, At: now, Where: where, Enough: enough(table)}
+	req := worker.SampleRequest{Table: table, At: now, Where: where}
+	setEnough(&req)
 	node := s.Node
 	if req.Shard = slices.IndexFunc(layout.Shards[:table.Shards], func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }); req.Shard < 0 {
 		req.Shard, node = 0, layout.Shards[0].Holders()[0]

@@ -198,6 +198,8 @@ type SampleRequest struct {
 	Shard  int
 	Where  schema.Condition
 	Enough int
+	// EnoughIfLarge, unless 0, is for a table so large that each row which a transaction changes lies on other pages.
+	EnoughIfLarge int
 }
 
 // Checked answers a CheckRequest.

@@ -348,6 +348,15 @@ func (w *Worker) sample(ctx context.Context, req SampleRequest) (enough bool, er
 	if scan.Lo, scan.Hi = selection.Span(req.Shard); bytes.Compare(scan.Lo, scan.Hi) >= 0 {
 		return false, nil
 	}
+	if req.EnoughIfLarge > 0 {
+		const largeTable = 256 << 20
+		size, err := w.Store.IndexBytes(ctx, scan)
+		if err != nil {
+			return false, err
+		} else if size*uint64(req.Table.Shards) >= largeTable {
+			req.Enough = req.EnoughIfLarge
+		}
+	}
 	err = w.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
 		return selection.Each(rows, func(matches *columns.Batch, _ int) error {
 			if req.Enough -= matches.Len; req.Enough <= 0 {
