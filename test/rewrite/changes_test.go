@@ -27,6 +27,8 @@ func TestEveryKindOfChange(t *testing.T) {
 		{"k BIGINT PRIMARY KEY, v DATETIME(3)", "(1, '2027-01-05 10:00:00.6')", "MODIFY k TINYINT UNSIGNED, MODIFY v DATETIME",
 			"1 2027-01-05 10:00:01"},
 		{"k INT PRIMARY KEY, v ENUM('a', 'b', 'c')", "(1, 'a'), (2, 'c')", "MODIFY v ENUM('c', 'a')", "1 a|2 c"},
+		{"k INT PRIMARY KEY, v FLOAT", "(1, 0.1)", "MODIFY v VARCHAR(40)", "1 0.1"},
+		{"k INT PRIMARY KEY, v DECIMAL(3,1)", "(1, 2.0)", "MODIFY v ENUM('a', 'b')", "1 b"},
 		{"k INT PRIMARY KEY, v TEXT", `(1, '{"a":1}')`, "MODIFY v JSON", `1 {"a": 1}`},
 		{"k VARCHAR(5) PRIMARY KEY, v INT UNIQUE", "('a', 1), ('B', 2), ('c', NULL)",
 			"CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_0900_ai_ci", "a 1|B 2|c NULL"},
@@ -70,6 +72,7 @@ func TestARowThatDoesNotFitFailsTheJobAndChangesNothing(t *testing.T) {
 		{"('z', 'many', 2)", "MODIFY n INT", []string{"column n", "many", "primary key 'z'"}},
 		{"('z', '300', 2)", "MODIFY n TINYINT", []string{"out of range", "primary key 'z'"}},
 		{"('z', '12345', 2)", "MODIFY n VARCHAR(3)", []string{"too long", "primary key 'z'"}},
+		{"('z', '2', 1.5)", "MODIFY d ENUM('a', 'b')", []string{"1.50 is not one", "primary key 'z'"}},
 		{"('z', NULL, 2)", "DROP PRIMARY KEY, ADD PRIMARY KEY (n)", []string{"NULL", "primary key 'z'"}},
 		{"('z', '50', 2)", "MODIFY n INT, ADD CHECK (n < 10)", []string{"t_chk_1", "primary key 'z'"}},
 		{"('A', '2', 2)", "MODIFY k VARCHAR(5) COLLATE utf8mb4_0900_ai_ci", []string{"1062", "t.PRIMARY", "primary key", "'A'"}},
@@ -157,6 +160,7 @@ func TestTimesAreConvertedInTheZoneOfTheMigration(t *testing.T) {
 	w.exec("CREATE TABLE t (at DATETIME PRIMARY KEY)", "INSERT INTO t VALUES ('2027-01-05 10:00:00')",
 		"SET time_zone = '+02:00'", "ALTER TABLE t MODIFY at TIMESTAMP", "SET time_zone = '+00:00'")
 	w.want("SELECT at FROM t", "2027-01-05 08:00:00")
+	w.refuse("ALTER TABLE t MODIFY at YEAR", "more than a YEAR can hold")
 }
 
 func TestForceMovesATableToAllShards(t *testing.T) {

@@ -1,7 +1,13 @@
 package convert
 
 import (
+	"fmt"
+	"math"
+	"strconv"
+
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	engine "github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
@@ -23,6 +29,8 @@ type copiedColumn struct {
 	from schema.Type
 	// assignable gives the value, as a row of one, the form in which INSERT takes it.
 	assignable sql.Expression
+	// altered is set by AsAlter.
+	altered bool
 }
 
 // NewCopier returns one for values of the given types, which stand in for the Converter's fields.
@@ -31,10 +39,19 @@ func NewCopier(converter *Converter, from []schema.Type) *Copier {
 	for _, col := range c.all {
 		if col.field != NoField {
 			assignable := sqlexpr.Assignable(e.session, sqltype.Field(0, schema.Column{Type: from[col.field]}), sqltype.ToEngine(col.Type))
-			c.copied[col] = &copiedColumn{col, NewAssigner(col.Type, e.zone), from[col.field], assignable}
+			c.copied[col] = &copiedColumn{
+				column: col, Assigner: NewAssigner(col.Type, e.zone), from: from[col.field], assignable: assignable,
+			}
 		}
 	}
 	return c
+}
+
+// AsAlter has it convert as MySQL's ALTER TABLE does, which differs for a few pairs of types.
+func (c *Copier) AsAlter() {
+	for _, col := range c.copied {
+		col.altered = true
+	}
 }
 
 // Batch is Converter.Batch, for values that read puts in a vector, given their field's number.
@@ -103,11 +120,41 @@ func (c *copiedColumn) rescales(number *int64) bool {
 
 func (c *copiedColumn) convert(ctx *sql.Context, stored codec.Value) (codec.Value, error) {
 	value, err := sqltype.Load(c.from, stored, c.zone)
+	if err == nil && c.altered {
+		err = c.checkAltered(value)
+	}
 	if err != nil {
 		return codec.Value{}, err
 	}
+	if number, is := value.(float32); is && c.altered && (c.Type.Kind == schema.Text || c.Type.Kind == schema.Binary) {
+		return c.printFloat(ctx, number)
+	}
 	converted, err := c.evaluate(ctx, c.assignable, sql.Row{value})
 	return converted, sqltype.Judge(ctx, err)
+}
+
+// checkAltered refuses the values of which an INSERT would keep only a part.
+func (c *copiedColumn) checkAltered(value any) error {
+	mayHaveFraction := c.from.Kind == schema.Decimal || c.from.Kind == schema.Float
+	if c.Type.Kind == schema.Year && c.from.Kind.HasDate() {
+		return fmt.Errorf("a %s is more than a YEAR can hold", c.from)
+	}
+	if c.Type.Kind != schema.Enum || !mayHaveFraction {
+		return nil
+	}
+	if number, err := strconv.ParseFloat(fmt.Sprint(value), 64); err != nil || number != math.Trunc(number) {
+		return fmt.Errorf("%v is not one of the labels", value)
+	}
+	return nil
+}
+
+// printFloat stores a FLOAT as a SELECT shows it. An INSERT would give it all the digits of a DOUBLE.
+func (c *copiedColumn) printFloat(ctx *sql.Context, number float32) (codec.Value, error) {
+	printed, err := sqlexpr.Printable(engine.Float32).SQL(ctx, nil, number)
+	if err != nil {
+		return codec.Value{}, err
+	}
+	return c.evaluate(ctx, expression.NewLiteral(printed.ToString(), engine.LongText), nil)
 }
 
 // checkNulls also leaves Null the ids that are to be generated.

@@ -34,6 +34,7 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 	}
 	if from.Rewrites != nil {
 		c.derivedID, c.rowID = c.rowID, -1
+		c.copier.AsAlter()
 	}
 	c.begin(0)
 	err = scan(c.addBatch)
