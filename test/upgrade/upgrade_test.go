@@ -281,4 +281,8 @@ func oldTablesCanBeRewritten(t *testing.T, db *sql.DB) {
 	assert.ElementsMatch(t, before, query(t, db, "SELECT * FROM keyless").Lines("|", "NULL"))
 	_, err := db.Exec("IMPORT INTO keyless FROM 's3://nights/1.csv'")
 	assert.ErrorContains(t, err, "reload")
+
+	query(t, db, "ALTER TABLE collated FORCE")
+	query(t, db, "INSERT INTO collated (tracking, id) VALUES ('x\U0001f16c', -11), ('xMR', -12)") // under MySQL's weights
+	checkTables(t, db)
 }
