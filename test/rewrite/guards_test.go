@@ -63,8 +63,10 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			publishing.Release()
 			require.NoError(w.t, corrected())
 			w.want("SELECT COUNT(*) FROM t", "8000")
-			w.Stop("node-1", "node-2", "node-3")
-			w.restartAll(caughtUp) // only entries in files are ever skipped
+			successor := w.Hook("before-plan")
+			w.Stop("node-1", "node-2", "node-3") // only entries in files are ever skipped
+			caughtUp.Release()
+			w.restartAll(successor)
 			w.await("the rewrite has ended", func() bool { return w.lastRewrite()["state"] != "running" })
 			return w.sumIs("10000.000")
 		},
