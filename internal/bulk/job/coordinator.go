@@ -40,6 +40,8 @@ type coordinator struct {
 	abandoned uint64
 	// removal is what a DELETE was removing when an import that shares the table last looked.
 	removal *schema.Removal
+	// generation is the one that the catalog had then. Workers verify against it, and so not on the word of the plan.
+	generation uint64
 	// guard is an import's, from its claim on.
 	guard *reloadGuard
 	// drafting is the results of the draft's tasks, if this coordinator has run them.

@@ -43,8 +43,8 @@ func (c *coordinator) startLoad(p *plan.Plan, version mvcc.Timestamp) *load {
 	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
 	l.order.Shared, l.order.Spares = c.job.Shared, c.removal
 	l.order.Batch = c.isBatch(p) || p.IsRewritePass() && p.Source().Rewrites.Urgent
-	if c.mayBeBatch() && c.job.Claimed {
-		l.order.Generation = c.job.Generation
+	if c.mayBeBatch() {
+		l.order.Generation = c.generation
 	}
 	return l
 }

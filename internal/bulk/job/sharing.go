@@ -75,7 +75,7 @@ func (c *coordinator) contend(ctx context.Context, rivals []uint64) (again bool,
 func (c *coordinator) noteRemoval(ctx context.Context) error {
 	table, err := c.table(ctx)
 	if err == nil {
-		c.removal = table.Removing
+		c.removal, c.generation = table.Removing, table.Generation
 	}
 	return err
 }

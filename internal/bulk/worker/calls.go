@@ -54,7 +54,7 @@ type Order struct {
 	// Shared is as in store.Load. Spares is a DELETE that runs beside such a load, if the coordinator knows of one.
 	Shared bool            `cbor:",omitempty"`
 	Spares *schema.Removal `cbor:",omitempty"`
-	// Generation is that of the job's claim, if the job shares its table and reads none of its rows. A node then need
+	// Generation is the table's under the claim, if the job shares it and reads none of its rows. A node then need
 	// not ask the metas about the job, which on a fleet would be hundreds of calls for each batch.
 	Generation uint64 `cbor:",omitempty"`
 	// Batch marks such a job with so little to do that it need not give way to statements.
