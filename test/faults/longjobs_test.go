@@ -236,24 +236,29 @@ func TestDryRunGoesOnAtOnceWithoutTheNodeThatKeptItsDraft(t *testing.T) {
 func TestJobThatWaitsForAnotherJobsMemoryHasNotStalled(t *testing.T) {
 	t.Parallel()
 	const stallLimit = 10 * time.Second
-	// Each long row takes all of the readers' shared memory, and nine tasks take all of the worker's.
-	for name, hog := range map[string]struct{ files, firstRow int }{"a reader's": {1, 1_500_000}, "a task's": {9, 1}} {
+	// Each long row takes all of the readers' shared memory, and the tasks of nine jobs take all of the worker's.
+	for name, hog := range map[string]struct{ jobs, firstRow int }{"a reader's": {1, 1_500_000}, "a task's": {9, 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 48, Memory: "256MiB", Env: []string{"GOMAXPROCS=8"}})
 			db := c.DB(1)
-			execAll(t, db, "CREATE TABLE letters (body LONGTEXT)", "CREATE TABLE notes (body LONGTEXT)",
+			execAll(t, db, "CREATE TABLE notes (body LONGTEXT)",
 				"SET GLOBAL bulk_rate_limit = 1000000", fmt.Sprint("SET GLOBAL bulk_stall_seconds = ", stallLimit.Seconds()))
 			var packed bytes.Buffer
 			w := gzip.NewWriter(&packed)
 			_, err := w.Write([]byte("body\n" + strings.Repeat("x", hog.firstRow) + strings.Repeat("\n"+strings.Repeat("y", 99), 600_000)))
 			require.NoError(t, err)
 			require.NoError(t, w.Close())
-			for file := range hog.files {
-				c.WriteFile(fmt.Sprint(file, ".csv.gz"), packed.Bytes())
+			url := c.WriteFile("long.csv.gz", packed.Bytes())
+			var long []string
+			for n := range hog.jobs {
+				execAll(t, db, fmt.Sprintf("CREATE TABLE letters%d (body LONGTEXT)", n))
+				long = append(long, record(t, db, fmt.Sprintf("IMPORT INTO letters%d FROM '%s' WITH detached", n, url))["job_id"])
+				for record(t, db, "SHOW IMPORT JOB "+long[n])["phase"] != "encode" {
+					briefly()
+				}
 			}
-			long := record(t, db, "IMPORT INTO letters FROM 'file://*.csv.gz' WITH detached")["job_id"]
-			for slices.Contains([]string{"", "0"}, record(t, db, "SHOW IMPORT JOB "+long)["rows"]) {
+			for slices.Contains([]string{"", "0"}, record(t, db, "SHOW IMPORT JOB "+long[0])["rows"]) {
 				briefly()
 			}
 
@@ -261,7 +266,9 @@ func TestJobThatWaitsForAnotherJobsMemoryHasNotStalled(t *testing.T) {
 			time.Sleep(2 * stallLimit)
 			job := record(t, db, "SHOW IMPORT JOB "+small)
 			require.Equal(t, "running", job["state"], job["error"])
-			execAll(t, db, "CANCEL IMPORT JOB "+long)
+			for _, id := range long {
+				execAll(t, db, "CANCEL IMPORT JOB "+id)
+			}
 			job = awaitEnd(t, db, small, time.Now().Add(promised), briefly)
 			require.Equal(t, "succeeded", job["state"], job["error"])
 		})

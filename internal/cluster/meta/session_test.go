@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -184,8 +185,10 @@ func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {
 		require.NoError(t, err)
 		return delta
 	}
-	for range logSlack / len(keys) * 2 {
-		since(write(t, store, []byte{2}, keys...))
+	rounds := logSlack / len(keys) * 2
+	for n := range rounds { // each revision begins and ends with a key that no later one overwrites
+		own := func(end string) []string { return []string{fmt.Sprint(fence.Watched, end, n)} }
+		since(write(t, store, []byte{2}, slices.Concat(own("first"), keys, own("last"))...))
 	}
 	deleted := write(t, store, nil, keys[0])
 	last := write(t, store, []byte{3}, "unwatched")
@@ -193,9 +196,10 @@ func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {
 	require.Equal(t, kv.Delta{Revision: last, Entries: []kv.Entry{{Key: keys[0], Revision: deleted}}}, since(deleted-1))
 	for after := first; after < deleted; after++ {
 		if delta := since(after); delta.Full {
-			require.Len(t, delta.Entries, len(keys)-1)
+			require.Len(t, delta.Entries, len(keys)-1+2*rounds)
 		} else {
-			require.Len(t, delta.Entries, min(int(deleted-1-after), 1)*len(keys)+1, "the latest revision of each key, whole")
+			missed := int(deleted - 1 - after)
+			require.Len(t, delta.Entries, 2*missed+min(missed, 1)*len(keys)+1, "no revision is cut in two")
 		}
 	}
 	require.True(t, since(first).Full)
