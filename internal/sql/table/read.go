@@ -16,11 +16,12 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// Rows are fetched for a secondary index's entries in batches that double between these sizes,
+// Rows are fetched for a secondary index's entries in batches that grow between these sizes,
 // and hold about batchBytes at most.
 const (
 	firstBatch   = 16
-	largestBatch = 1024
+	largestBatch = 4096
+	batchGrowth  = 4
 	batchBytes   = 4 << 20
 	// holdStep is the least growth that Table.Hold is told of.
 	holdStep = 256 << 10
@@ -273,7 +274,7 @@ func nextBatch(batch int, last []Record) int {
 	for _, row := range last {
 		longest = max(longest, len(row.Value))
 	}
-	return min(2*batch, largestBatch, fitting(longest))
+	return min(batchGrowth*batch, largestBatch, fitting(longest))
 }
 
 // fitting is how many rows of a length make a batch.
