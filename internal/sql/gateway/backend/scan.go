@@ -260,7 +260,8 @@ func (s *Scan) open(ctx *sql.Context, frame sql.Row, whole bool) (storedRows, er
 	var filter pushdown.Filter
 	var filtersAll bool
 	if len(read.Spans) > 0 && len(s.Conditions) > 0 {
-		if filter, filtersAll = s.pushed(ctx, frame); len(filter.Conditions) > 0 {
+		filter, filtersAll = s.pushed(ctx, frame)
+		if s.isWorthSending(ctx, filter, frame) {
 			if read.Filter, err = filter.Encode(); err != nil {
 				return nil, err
 			}
@@ -274,6 +275,16 @@ func (s *Scan) open(ctx *sql.Context, frame sql.Row, whole bool) (storedRows, er
 	default:
 		return stored.Open(read), nil
 	}
+}
+
+// isWorthSending reports whether a filter may save more than it costs each node to compile.
+// One that only repeats the bounds of a short scan does not.
+func (s *Scan) isWorthSending(ctx *sql.Context, filter pushdown.Filter, frame sql.Row) bool {
+	if len(filter.Conditions) == 0 {
+		return false
+	}
+	outsideKey := func(position int) bool { return !slices.Contains(s.index.stored.Columns, position) }
+	return slices.ContainsFunc(pushdown.Columns(filter.Conditions...), outsideKey) || !s.IsShort(ctx, frame)
 }
 
 // partition is all of a table: the transaction's scan already merges the shards.
