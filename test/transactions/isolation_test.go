@@ -175,7 +175,11 @@ func TestTransactionPastTheLimitIsRefusedAndOneWithinItCommits(t *testing.T) {
 	const erTooLarge = 1197
 	f := on(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, code MEDIUMTEXT)")
 	f.exec(f.importOf(1000))
-	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(f.dbs[0], "UPDATE t SET code = REPEAT('x', 70000) LIMIT 1000"))) // which no job takes
+	const noJob = "UPDATE IGNORE t SET code = REPEAT('x', 70000) LIMIT 1000"
+	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(f.dbs[0], noJob)))
+	tx := f.begin(0)
+	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(tx, "UPDATE t SET code = REPEAT('x', 70000) LIMIT 1000")))
+	require.NoError(t, tx.Commit())
 	f.gives("SELECT MAX(LENGTH(code)) FROM t", "5")
 	f.exec("UPDATE t SET code = REPEAT('x', 60000)")
 	f.gives("SELECT SUM(LENGTH(code)) FROM t", "60000000")
