@@ -199,7 +199,7 @@ func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {
 			require.Len(t, delta.Entries, len(keys)-1+2*rounds)
 		} else {
 			missed := int(deleted - 1 - after)
-			require.Len(t, delta.Entries, 2*missed+min(missed, 1)*len(keys)+1, "no revision is cut in two")
+			require.Len(t, delta.Entries, missed*(len(keys)+2)+1, "no revision is cut in two")
 		}
 	}
 	require.True(t, since(first).Full)
