@@ -5,7 +5,7 @@ var rewrites = []Mutation{
 	{"no-freeze-for-a-rewrite", "storage/txn/protocol.go", `is.FrozenBy != ""`, `is.FrozenBy != "" && !MUTATED`},
 	{"no-thaw-check-at-the-swap", fenceDir + "rewrite.go", "!hasCommits ||", "!hasCommits && !MUTATED ||"},
 	{"no-load-check-in-a-catch-up", fenceDir + "rewrite.go", "!hasLoads ||", "!hasLoads && !MUTATED ||"},
-	{"no-load-check-in-a-catch-up", "bulk/job/rewrite.go", "== copied.LastLoad {", "== copied.LastLoad || MUTATED {"},
+	{"no-load-check-in-a-catch-up", "bulk/job/rewrite.go", "== copied.LastLoad", "== copied.LastLoad || MUTATED"},
 	{"no-running-load-below-settled", fenceDir + "rewrite.go", "!job.AdmitsLoads {", "!job.AdmitsLoads && !MUTATED {"},
 	{"no-note-of-new-keys", "bulk/loaded/mirror.go", "note == Unchanged ||", "note == Unchanged || MUTATED ||"},
 	{"no-catch-up-under-the-freeze", fenceDir + "rewrite.go", "swap.CaughtUp.Revision() >= frozenAt",

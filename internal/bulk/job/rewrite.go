@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -142,28 +143,45 @@ func (r *rewriting) copyRanges(ctx context.Context) (fence.Extent, error) {
 	for width := 1; err == nil && state.Copied.Ranges < r.plan.Ranges(); {
 		from, began := state.Copied, time.Now()
 		until := min(from.Ranges+width, r.plan.Ranges())
-		state, err = r.runPass(ctx, from, until)
+		state, _, err = r.advance(ctx, state, until)
 		width = nextWidth(until-from.Ranges, time.Since(began))
 		testhook.Wait(ctx, "after-rewrite-pass")
 	}
 	return state.Copied, err
 }
 
-// runPass takes the hidden table to the first so many ranges as they are now.
-func (r *rewriting) runPass(ctx context.Context, from fence.Extent, ranges int) (state fence.Rewriting, _ error) {
+// advance takes the hidden table to the first so many ranges as they are now, and returns when that was.
+func (r *rewriting) advance(
+	ctx context.Context, state fence.Rewriting, ranges int,
+) (fence.Rewriting, mvcc.Timestamp, error) {
 	at, table, err := r.tableNow(ctx, r.job.Table)
 	if err != nil {
-		return state, err
-	}
-	to := fence.Extent{Ranges: ranges, Snapshot: table.Snapshot(at)}
-	if to.Settled, err = r.Catalog.SettledAt(ctx, table.ID, at); err != nil {
-		return state, err
+		return state, 0, err
 	}
 	next := *r.plan.Source().Rewrites
-	next.From, next.To, next.Bounds, next.Urgent = from, to, r.plan.Bounds, r.hasTurn
+	next.From, next.To = state.Copied, fence.Extent{Ranges: ranges, Snapshot: table.Snapshot(at)}
+	next.Bounds, next.Urgent = r.plan.Bounds, r.hasTurn
+	copied := next.From.Snapshot
+	hasLoads := table.LastLoad == copied.LastLoad
+	if hasLoads && ranges == next.From.Ranges {
+		next.Written, err = outlast(ctx, func() (placement.ShardSet, error) {
+			return r.txns.WrittenSince(ctx, table.ID, next.To.Snapshot, copied.At)
+		})
+		if err != nil || len(next.Written) == 0 {
+			return state, at, err
+		}
+	}
+	state, err = r.runPass(ctx, next)
+	return state, state.Copied.Snapshot.At, err // a pass that was cancelled has not got there
+}
+
+func (r *rewriting) runPass(ctx context.Context, next plan.RewritePass) (state fence.Rewriting, err error) {
+	if next.To.Settled, err = r.Catalog.SettledAt(ctx, next.Source, next.To.Snapshot.At); err != nil {
+		return state, err
+	}
 	pass := catalog.Job{Database: r.hidden.Database, TableName: r.hidden.Name}
 	_, err = r.start(pass, r.specOf(next), func(pass catalog.Job) (catalog.Job, bool, error) {
-		return r.Catalog.SubmitPass(ctx, r.hold, pass, from, to)
+		return r.Catalog.SubmitPass(ctx, r.hold, pass, next.From, next.To)
 	})
 	if err != nil {
 		return state, err
@@ -269,24 +287,14 @@ func outlast[T any](ctx context.Context, ask func() (T, error)) (T, error) {
 	}
 }
 
-// catchUp returns a timestamp from after the call, up to which the hidden table has every change.
+// catchUp returns the timestamp up to which the hidden table has every change.
 func (r *rewriting) catchUp(ctx context.Context) (mvcc.Timestamp, error) {
 	state, err := r.awaitPass(ctx)
 	if err != nil {
 		return 0, err
 	}
-	at, table, err := r.tableNow(ctx, r.job.Table)
-	if err != nil {
-		return 0, err
-	}
-	if copied := state.Copied.Snapshot; table.LastLoad == copied.LastLoad {
-		changed, err := outlast(ctx, func() (bool, error) { return r.ChangedSince(ctx, table.ID, copied) })
-		if err != nil || !changed {
-			return at, err
-		}
-	}
-	state, err = r.runPass(ctx, state.Copied, state.Copied.Ranges)
-	return state.Copied.Snapshot.At, err
+	_, at, err := r.advance(ctx, state, state.Copied.Ranges)
+	return at, err
 }
 
 // closeIn catches up until that is quick, or takes about as long as the last time. It returns how long that is.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -12,6 +13,8 @@ import (
 type RewritePass struct {
 	Source   schema.TableID
 	From, To fence.Extent
+	// Written, unless it is empty, has the only shards of the source on which the two differ.
+	Written placement.ShardSet `cbor:",omitempty"`
 	// Bounds are as in Plan.
 	Bounds [][]byte `cbor:",omitempty"`
 	// Now is the same in every pass, since each must convert a row to the same values. A TIME takes its date from it.
@@ -53,6 +56,9 @@ func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 	})
 	p.Input.Kind = CopyRows{Table: source, At: p.Origin, Columns: p.Columns, Rewrites: pass}
 	p.Tasks = shardTasks(fence.NameOf(source).String(), source.Shards)
+	if len(pass.Written) > 0 {
+		p.Tasks = slices.DeleteFunc(p.Tasks, func(task Task) bool { return !pass.Written.Has(task.ID) })
+	}
 	if !pass.IsFirst() {
 		p.Correction.Kind = RemoveCopied{}
 		for _, task := range slices.Clone(p.Tasks) {

@@ -39,6 +39,9 @@ func (s *Store) statShard(ctx context.Context, id int, req remote.StatRequest) (
 	}
 	defer func() { err = errors.Join(err, cursor.Close()) }()
 	stat.LastCommit, err = cursor.LastCommit()
+	if req.Since != 0 && stat.LastCommit > req.Since {
+		stat.Written.Add(id)
+	}
 	if err == nil && req.Count {
 		stat.Rows, err = s.CountLocal(ctx, LocalScan{Snapshot: req.Snapshot, Lo: rows.Lo, Hi: rows.Hi})
 	}

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -29,6 +30,15 @@ func (c *Client) ChangedSince(ctx context.Context, id schema.TableID, snapshot m
 	}
 	stat, err := c.shards.Stat(ctx, remote.StatRequest{Table: id, Snapshot: table.Snapshot(now)})
 	return stat.LastCommit > snapshot.At, err
+}
+
+// WrittenSince returns the shards on which a transaction has changed a table's rows after a timestamp.
+// It misses no commit that the snapshot sees.
+func (c *Client) WrittenSince(
+	ctx context.Context, id schema.TableID, snapshot mvcc.Snapshot, since mvcc.Timestamp,
+) (placement.ShardSet, error) {
+	stat, err := c.shards.Stat(ctx, remote.StatRequest{Table: id, Snapshot: snapshot, Since: since})
+	return stat.Written, err
 }
 
 // CountRows counts a table's rows in a snapshot that the safe point has not passed.

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -19,6 +20,8 @@ type StatRequest struct {
 	Shards   []int
 	// Count asks for Rows, which takes a pass over the table's pages.
 	Count bool
+	// Since, unless 0, asks for Written.
+	Since mvcc.Timestamp `cbor:",omitempty"`
 }
 
 // Stat is the answer to a StatRequest.
@@ -26,12 +29,15 @@ type Stat struct {
 	// LastCommit is when a transaction last changed a row, or 0. It may be later than the snapshot.
 	LastCommit mvcc.Timestamp
 	Rows       int64
+	// Written are the shards whose own LastCommit is after Since.
+	Written placement.ShardSet `cbor:",omitempty"`
 }
 
 // Merge adds the answer of other shards.
 func (s *Stat) Merge(other Stat) {
 	s.LastCommit = max(s.LastCommit, other.LastCommit)
 	s.Rows += other.Rows
+	s.Written.AddAll(other.Written)
 }
 
 // Stat asks one replica of each shard. Like a read, it waits for the commits that the snapshot may see.
