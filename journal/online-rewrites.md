@@ -1,0 +1,56 @@
+# Rewriting a table while it serves
+
+## The problem
+
+Another DECIMAL scale, collation or primary key needed a copy with every writer and import stopped. So did moving a table to the shards of a cluster that had grown.
+
+## Dual writes, or catching up
+
+Only the second design was built. The first was weighed by reading the code.
+
+| | Writers and imports write both tables | Copy at a snapshot, then catch up (chosen, 1b1aa5e0) |
+|---|---|---|
+| Code that must know of it | The table writer, and every kind of load: imports, corrections, DELETE, UPDATE and UNDO | None of them |
+| A write meanwhile | Commits on twice as many shards, for hours | Costs what it did |
+| A night meanwhile | Takes twice as long | Takes its own time, and is converted afterwards |
+| Two keys that become one | Every row needs an owner, which each prewrite and deletion compares | The check of keys that every load has |
+| A written value that does not convert | The write waits or fails, for a migration that may never be published | The migration fails |
+| At the end | No wait | Writers wait for one small pass |
+| If writers outrun it | They cannot | It must hold them up in the end |
+
+The last two rows are the price. They seemed smaller than a second path through everything that writes, where a forgotten case loses rows silently.
+
+## Smaller choices
+
+- **A pass is a job of its own**, as a restore's part is. So it has an import's verification, takeover and commit point, and the shards learnt nothing new.
+- **The freeze is a try with a deadline.** To guess the last pass's length would need the size of the changes, and would still be wrong when a node dies. A timer thaws the table after 0.7 s, and the swap is then refused.
+- **A changed row's earlier copy is found by converting its earlier values again.** To read it would need its new key, which is that same conversion. So every pass must convert alike, and has the first one's clock and zone.
+- **The loaded files' records are copied as they are.** A copy's inheritance would have lost their jobs' key ranges and undos. Labels stay under the table's first id, since thousands would not fit in the swap's one write.
+- **Tables are not spread over new shards by themselves.** That would double a table's room, end the undoing of last night and force a full backup, at a time that nobody chose.
+
+## What went wrong
+
+- **Made-up values.** Making a nullable column AUTO_INCREMENT numbered its NULLs anew in each conversion, so a changed row could have stayed twice. Reading the code showed it, once Django had asked for `ADD COLUMN id … AUTO_INCREMENT`.
+  Such a rewrite now keeps the source's key in a temporary index (9e6445df). The dropped column's bytes stay until the next rewrite.
+- **Eight patient tries.** On a saturated cluster every pass took 1 to 3 s, whatever its size. A rewrite of 40 million rows beside five batches and 1,000 writes a second copied for 15 s, and then tried for 52 s.
+  It now insists after two rounds of slow passes (4b2b0f72).
+- **INSERT's conversions are not ALTER's.** A tester, which is a model, compared 864 pairs with MySQL 8.4, and 12 differed. A FLOAT got a DOUBLE's digits as text, and a date became a YEAR with no error (fb0fd95d).
+- **A pass's bad rows** could be read under its own job number without the SELECT privilege (3d0b7390).
+- The test of `Settled` passed without its guard, twice. Entries are skipped only once they are in files, and a killed node replays them into memory.
+
+## What each change gained
+
+| Change | By itself |
+|---|---|
+| A DECIMAL is rescaled without the engine (c273baca) | A new scale cost 1.45 times the CPU of FORCE on 4 million rows before, and 1.09 and 1.11 times on 40 million after. |
+| Small passes go through the logs (0a230a6f) | Beside 500 writes and two batches a second, the last pass took 0.25 s before and 0.21 s after, one run each. The whole second run was about that much quicker, so this shows no gain. |
+
+[The manual](../docs/performance.md#rewrites) has the current figures.
+
+## Left open
+
+- A pass makes two calls for each shard that was written, or for every shard after an import. On thousands of shards under heavy writes, the last one will take seconds. One call for each node would fix that.
+- The changes of a large import are read a row at a time. A night and an expiry of 10 million rows each took 3.8 s to catch up, after 8.2 s for the copy of 40 million.
+- The rows are counted once, after the copy. Later passes are verified only by their digests and by the second count of each scan.
+- `UNDO IMPORT JOB` does not reach across a rewrite.
+- The simulation has no rewrites. The seeded model in `test/rewrite` runs on real processes, so a seed fixes its statements but not their timing.
