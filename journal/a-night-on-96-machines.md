@@ -73,3 +73,7 @@ With that, short tasks matter less (c254e5ba). These are from [the model](idle-e
 - **Tasks that shrink steadily** (guided self-scheduling). With three at once on a node and machines that differ by two times, it needs 18 tasks a node where there are 20.
 - **Sending the recipe once.** Encoding requests is 8% of the coordinator's time while tasks run, and the files' names are part of that.
 - **A shorter end of the build.** The median machine still idles for 1 s there, which is one build. Only [smaller units](idle-ends-of-a-night.md#not-built) would cut it.
+
+## On 24 machines
+
+Calls cost a tunnelled machine ten times what they cost on loopback. So the next question is whether a season now keeps its pace on 24 machines, and what the cheaper rows gain there against 0.5.0.
