@@ -37,11 +37,11 @@ type encoded struct {
 // encode takes the steps of a worker's tasks.
 func (c *coordinator) encode() (e encoded, err error) {
 	planned, shuffled := codec.New(c.plan.Table), c.plan.Shuffled()
-	cut := func(key, value []byte) *columns.Batch {
+	cut := func(a *actor, key, value []byte) *columns.Batch {
 		var cutter columns.Cutter
 		cutter.Add(key[codec.PrefixLen:], value)
 		rows := cutter.Cut(planned.Layout(0))
-		planned.NewBackfiller(nil).Fill(rows)
+		a.must(planned.NewBackfiller(nil).Fill(rows))
 		return rows
 	}
 	send := func(a *actor, rows *columns.Batch, shard int, into *[shards][]entry) *columns.Batch {
@@ -53,10 +53,10 @@ func (c *coordinator) encode() (e encoded, err error) {
 		return rows
 	}
 	add := func(a *actor, key, value []byte, shard int) *columns.Batch {
-		return send(a, cut(key, value), shard, &e.entries)
+		return send(a, cut(a, key, value), shard, &e.entries)
 	}
 	added, err := c.correct(&e.keeps, func(a *actor, table *codec.Table, stored entry, shard int) {
-		rows, removal := cut(stored.key, stored.value), encode.NewRemoval(table, shard)
+		rows, removal := cut(a, stored.key, stored.value), encode.NewRemoval(table, shard)
 		a.must(removal.Reduce(rows))
 		send(a, rows, shard, &e.deletions)
 		e.removed.Merge(removal.Report())
