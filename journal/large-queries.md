@@ -70,7 +70,7 @@ Against MySQL 8.4.2, 9 of 50,000 statements differed: 4 of 10,000 with ordinary 
 
 ## Left
 
-- A read of 10,000 rows through an index takes four times PostgreSQL's time, nearly all of it in the scan. An entry lies on its row's shard, so the nodes could fetch the rows themselves.
+- A read of 10,000 rows through an index takes 0.13 to 0.18 s, about three times PostgreSQL's time, against a goal of twice. It took 0.22 s before 4dc59b9c, and 0.16 to 0.20 s in turn without the larger batches of b1651d93. The client's start is 0.06 s of each. An entry lies on its row's shard, so the nodes could fetch the rows themselves.
 - A small side could filter the scan of a large one before it is exchanged. Tables with the same key could be joined shard by shard.
 - A later stage uses at most 256 nodes. Nothing has been timed on more than three.
 - A spilled output is read in pieces of about 2 KiB on the smallest nodes. Those runs had them in the page cache, and a cold disk would be much slower.

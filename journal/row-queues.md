@@ -43,3 +43,5 @@ The counter's slowest hundredth fell from 1.5 to 1.7 s to 0.27 to 0.39, and its 
 
 `oltp_write_only` got slower. sysbench draws new keys for a retry, so without queues the transactions that get through are mostly those that miss the hot rows.
 With them, each hot row passes one transaction for about a dozen round trips. Fewer round trips in a commit would raise that.
+
+[Later changes](small-statements.md) brought it to 0.74 of 0.5.0's rate, and timed retries that keep their keys.
