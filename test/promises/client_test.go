@@ -196,6 +196,15 @@ func (c *cluster) insist(text string) answer {
 	}
 }
 
+// checkSound runs CHECK TABLE, which must find nothing.
+func (c *cluster) checkSound(table string) answer {
+	a := c.insist("CHECK TABLE " + table)
+	if a.Outcome == Done && (len(a.records) != 1 || a.records[0]["Msg_text"] != "OK") {
+		a.Outcome, a.Error = Surprise, fmt.Sprint(a.records)
+	}
+	return a
+}
+
 // follow polls a detached job to its end, through any node.
 func (c *cluster) follow(a answer) answer {
 	attached := a.Job != "" && a.records[0]["attached"] == "1"

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -81,6 +82,12 @@ func (c *cluster) command(ctx context.Context, args ...string) *exec.Cmd {
 func (c *cluster) awaitSafety(t *testing.T) {
 	out, err := c.command(t.Context(), "status", "--wait", Deadline.String()).CombinedOutput()
 	require.NoError(t, err, "%s: the cluster did not recover: %s", Late, out)
+}
+
+func appendUnder[T any](mu *sync.Mutex, list *[]T, item T) {
+	mu.Lock()
+	defer mu.Unlock()
+	*list = append(*list, item)
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

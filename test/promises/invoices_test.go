@@ -45,10 +45,7 @@ func playInvoices(c *cluster, name string, random *rand.Rand) Record {
 	b.count(random)
 	for _, table := range b.tables {
 		b.requireUnique(table, "code")
-		check := b.note(c.insist("CHECK TABLE " + table))
-		if check.Outcome == Done && check.records[0]["Msg_text"] != "OK" {
-			b.flaw("CHECK TABLE %s gave %v", table, check.records)
-		}
+		b.note(c.checkSound(table))
 		b.note(c.insist("DROP TABLE IF EXISTS " + table))
 	}
 	must(os.RemoveAll(filepath.Join(c.Local.FileRoot, name)))

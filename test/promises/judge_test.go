@@ -199,3 +199,20 @@ func TestDoctoredMetersAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestDoctoredTrailsAreCaught(t *testing.T) {
+	ending := func(first, second string, others ...string) *Trails {
+		return &Trails{
+			Marks: []Mark{
+				{during(1, 9, Done), everyGroup, "a", false}, {during(2, 3, Done), 0, "b", false},
+				{during(2, 3, Done), 1, "c", true}, {during(2, 3, Retry), everyGroup, "d", false},
+			},
+			Looks: []Look{{during(10, 11, Done), [groups][]string{{first}, {second}, {"a"}, others}}},
+		}
+	}
+	require.Empty(t, ending("ba", "c", "a").Judge())
+	requireVerdict(t, ending("a", "ca", "a"), LostUpdate)
+	requireVerdict(t, ending("ba", "a", "a"), LostUpdate)
+	requireVerdict(t, ending("ba", "c", "aa"), LostUpdate)
+	requireVerdict(t, ending("ba", "c", "a", ""), Partial)
+}

@@ -46,7 +46,8 @@ func TestPromisesHold(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("runs only with -promises DURATION")
 	}
-	busy := slices.Concat([]game{playTickets}, slices.Repeat([]game{playTable}, *lanes), []game{playInvoices, playMeters})
+	busy := slices.Concat([]game{playTickets}, slices.Repeat([]game{playTable}, *lanes),
+		[]game{playInvoices, playMeters, playTrails})
 	for i, name := range []string{"remembering", "forgetting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

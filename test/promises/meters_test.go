@@ -67,24 +67,14 @@ func (m *metering) rest(random *rand.Rand, limit time.Duration) bool {
 	return time.Now().Before(m.end)
 }
 
-func (m *metering) note(a answer) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.record.Others = append(m.record.Others, a.Request)
-}
-
-func (m *metering) keep(list *[]Reading, reading Reading) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	*list = append(*list, reading)
-}
+func (m *metering) note(a answer) { appendUnder(&m.mu, &m.record.Others, a.Request) }
 
 func (m *metering) keepReading(meter int, a answer) {
 	value := -1
 	if len(a.records) == 1 {
 		value = number(a.records[0]["n"])
 	}
-	m.keep(&m.record.Readings, Reading{a.Request, meter, value})
+	appendUnder(&m.mu, &m.record.Readings, Reading{a.Request, meter, value})
 }
 
 // raise is a meter's only writer. A statement whose outcome is unknown cannot lower it, however late it acts.
@@ -106,7 +96,7 @@ func (m *metering) raise(random *rand.Rand, meter int) {
 		default:
 			a = m.send(text)
 		}
-		m.keep(&m.record.Raises, Reading{a.Request, meter, value})
+		appendUnder(&m.mu, &m.record.Raises, Reading{a.Request, meter, value})
 	}
 }
 
@@ -127,11 +117,11 @@ func (m *metering) watch(random *rand.Rand, node int) {
 func (m *metering) takeIDs(random *rand.Rand) {
 	for m.rest(random, 300*time.Millisecond) {
 		a := m.send("INSERT INTO " + m.name + "_ids VALUES (NULL)")
-		m.keep(&m.record.IDs, Reading{Request: a.Request, Value: a.id})
+		appendUnder(&m.mu, &m.record.IDs, Reading{Request: a.Request, Value: a.id})
 		if a.Outcome == Done && random.IntN(3) == 0 {
 			id := a.id + 1 + random.IntN(9)
 			a = m.send(fmt.Sprintf("INSERT INTO %s_ids VALUES (%d)", m.name, id))
-			m.keep(&m.record.Chosen, Reading{Request: a.Request, Value: id})
+			appendUnder(&m.mu, &m.record.Chosen, Reading{Request: a.Request, Value: id})
 		}
 	}
 }

@@ -66,6 +66,8 @@ func (r *round) read(random *rand.Rand) {
 		r.readPast(random)
 	case way == 2 && random.IntN(4) == 0:
 		r.export(random)
+	case way == 3 && random.IntN(6) == 0:
+		r.readCopy(random)
 	default:
 		a := r.send(fmt.Sprintf(query, r.name))
 		r.keepSnapshot(Snapshot{Request: a.Request, Batches: talliesOf(a)})
@@ -94,6 +96,19 @@ func (r *round) readFields(table string, backup Request) {
 		a.Sent, a.Back = backup.Sent, backup.Back
 	}
 	r.keepFields(a)
+}
+
+// readCopy takes a snapshot by CREATE TABLE … SELECT.
+func (r *round) readCopy(random *rand.Rand) {
+	table := fmt.Sprint(r.name, "_copy", random.IntN(span))
+	source := pick(random, r.name, "(SELECT DISTINCT "+columns+" FROM "+r.name+") d")
+	a := r.send("CREATE TABLE " + table + " (UNIQUE KEY (note)) SELECT " + columns + " FROM " + source)
+	a.Text = "copy " + a.Text
+	r.note(a)
+	if a.Outcome == Done {
+		r.readFields(table, a.Request)
+	}
+	r.must("DROP TABLE IF EXISTS " + table)
 }
 
 // export reads the files of an export as a client would.
@@ -178,7 +193,7 @@ func (r *round) restore(random *rand.Rand, chain []Request) {
 	r.note(a)
 	if a.Outcome == Done {
 		r.readFields(table, chain[i])
-		r.checkTable(table)
+		r.note(r.checkSound(table))
 		r.must("DROP TABLE IF EXISTS " + table)
 	}
 }

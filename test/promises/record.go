@@ -4,7 +4,10 @@ package promises
 
 import (
 	"fmt"
+	"math"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 )
 
 // Outcome is what a client may conclude from an answer.
@@ -38,6 +41,15 @@ const clock = "15:04:05.000"
 func (r Request) String() string {
 	return fmt.Sprintf("%s to %s on %s: %s: %s (job %q, %d rows) %s",
 		r.Sent.Format(clock), r.Back.Format(clock), r.Node, r.Text, r.Outcome, r.Job, r.Rows, r.Error)
+}
+
+// operation is an event that took effect during the request or, if its outcome is not known, at any later time.
+func (r Request) operation(event any) porcupine.Operation {
+	back := r.Back.UnixNano()
+	if r.Outcome == Unknown || r.Outcome == Surprise {
+		back = math.MaxInt64
+	}
+	return porcupine.Operation{Input: event, Call: r.Sent.UnixNano(), Return: back}
 }
 
 // Verdict is a kind of finding.

@@ -216,7 +216,7 @@ func (r *round) inspect(random *rand.Rand) {
 		r.note(undrop)
 	}
 	r.readFields(r.name, Request{})
-	r.checkTable(r.name)
+	r.note(r.checkSound(r.name))
 	for _, story := range r.record.Stories {
 		succeeded := func(s Step) bool { return s.Verb == Constrain && s.Outcome == Done }
 		if story.Rivalry == OneTag && slices.ContainsFunc(story.Steps, succeeded) {
@@ -227,12 +227,5 @@ func (r *round) inspect(random *rand.Rand) {
 				r.flaw("the new unique index did not refuse %s", insert.Request)
 			}
 		}
-	}
-}
-
-func (r *round) checkTable(table string) {
-	check := r.must("CHECK TABLE " + table)
-	if check.Outcome == Done && (len(check.records) != 1 || check.records[0]["Msg_text"] != "OK") {
-		r.flaw("CHECK TABLE %s gave %v", table, check.records)
 	}
 }

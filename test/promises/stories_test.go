@@ -89,7 +89,7 @@ func expire(r *round, random *rand.Rand) {
 	if !r.keyless {
 		rivalry = pick(random, NoRivalry, OneCode, AllKeys)
 	}
-	t := r.newStory(random, rivalry, 3, pick(random, 900, 12_000, 30_000))
+	t := r.newStory(random, rivalry, 3, pick(random, 900, 12_000, 30_000, 60_000))
 	t.load(0)
 	t.together(3, func(t *teller, i int) {
 		if i == 0 {
@@ -157,6 +157,7 @@ func derive(r *round, random *rand.Rand) {
 		verb, text = Replace, "UPDATE %[1]s SET code = IF(MOD(hub, 2), CONCAT('C', tag + %[2]d), code), note = "+note+
 			", tag = tag + %[2]d, kg = MOD(kg + 1, 1000), batch = batch + 1 WHERE batch = %[3]d"
 	}
+	text += pick(random, "", " AND story IN (SELECT %[3]d)") // which makes it a job from a query
 	t.keep(Step{Verb: verb, Batch: 1 << 1}, t.send(fmt.Sprintf(text, t.name, step, t.id)))
 }
 

@@ -3,7 +3,6 @@ package promises
 import (
 	"fmt"
 	"maps"
-	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -274,13 +273,6 @@ func (s *Story) missableBy(deletion Step) (set Set) {
 func (s *Story) judge(snapshots []Snapshot, found *findings) {
 	var events []porcupine.Operation
 	var lines []string
-	note := func(r Request, event any) {
-		back := r.Back.UnixNano()
-		if r.Outcome == Unknown || r.Outcome == Surprise {
-			back = math.MaxInt64
-		}
-		events = append(events, porcupine.Operation{Input: event, Call: r.Sent.UnixNano(), Return: back})
-	}
 	for _, step := range s.Steps {
 		lines = append(lines, step.String())
 		broken := step.Batch != 0 && s.Batches[bits.TrailingZeros(uint(step.Batch))].Broken
@@ -288,11 +280,11 @@ func (s *Story) judge(snapshots []Snapshot, found *findings) {
 			found.add(Miscounted, "%s", step.Request)
 		}
 		if step.Outcome != Retry && step.Outcome != Aborted && !broken {
-			note(step.Request, step)
+			events = append(events, step.operation(step))
 		}
 	}
 	for _, snapshot := range snapshots {
-		note(snapshot.Request, s.in(snapshot))
+		events = append(events, snapshot.operation(s.in(snapshot)))
 	}
 	model := porcupine.NondeterministicModel{Init: func() []any { return []any{state{}} }, Step: s.next}
 	if porcupine.CheckOperationsTimeout(model.ToModel(), events, time.Minute) != porcupine.Ok {
