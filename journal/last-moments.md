@@ -17,6 +17,7 @@ Any meta takes the news, so it adds no sync and no work for etcd. A commit that 
 
 **What is left.** The leader, the client's node and one meta know of a commit when it is confirmed. If all three lose their memory at once, and every disk with the entry is lost, then
 the survivors are in exactly the state of a run in which the client never got an answer. That run must recover by itself, so no rule can stop this one.
+A meta that is away as the shard restarts is not waited for, since a lost zone would then stop every restart.
 
 ## A catalog that is a moment old
 
@@ -40,6 +41,6 @@ So no rule can allow the second and prevent the first, unless somebody says whic
 | **Giving up a majority needs every node** | Chosen. A catalog that serves needs at least one node, so the two sets always meet, and normal running pays nothing. |
 
 The give-up is refused first, and changes nothing then. That check alone would miss a node that is cut off just after it. So the new era also serves nobody until each node has named it, and the old metas refuse such a node.
-A node with an empty folder has nothing to name. It waits while it reaches no other node and a meta is missing too.
+A founder whose changed flags leave most metas out does the same. A node with an empty folder has nothing to name. It waits while it reaches no other node and a meta is missing too.
 
 **What is left** is the operator's word that the silent nodes are off.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/local"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/test/testcluster"
@@ -103,6 +104,21 @@ func TestTheLastMetaServesNobodyWhileANodeMayFollowTheOthers(t *testing.T) {
 	})
 	require.ErrorContains(t, c.touch(), "waits for node-1")
 	c.Resume("node-1")
+	require.Eventually(t, func() bool { return c.touch() == nil }, patience, 50*time.Millisecond)
+}
+
+func TestAMetaWhoseFlagsLeaveTheOthersOutWaitsForEveryNode(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	c.cutOffTheOthers()
+	c.Kill("meta-1")
+	all := c.Local.Members
+	c.Local.Members = []*local.Member{c.Member("meta-1"), c.Member("node-1")}
+	c.Launch("meta-1")
+	c.Local.Members = all
+	c.await("it waits for the node", func(metas []catalog.MetaStatus) bool { return metas[0].AwaitsNodes })
+	require.ErrorContains(t, c.touch(), "waits for node-1")
+	c.mustChange("give-up-meta", "meta-3", "--yes", "--silent-nodes-are-off")
 	require.Eventually(t, func() bool { return c.touch() == nil }, patience, 50*time.Millisecond)
 }
 

@@ -139,15 +139,15 @@ func (c *Catalog) tell(ctx context.Context, addr string) error {
 }
 
 func (c *Catalog) keepMetasTold() {
-	for {
+	for c.life.Err() == nil {
 		select {
 		case <-c.life.Done():
-			return
 		case <-c.herald.news:
 		}
 		wait.Sleep(c.life, max(heraldEvery, time.Duration(c.mirror.nodes())*heraldPerNode))
 		testhook.Wait(c.life, "before-telling-all-metas")
-		ctx, cancel := context.WithTimeout(c.life, heraldLimit)
+		// A node that is stopping tells them too.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.life), heraldLimit)
 		var calls sync.WaitGroup
 		for _, addr := range c.metas.all() {
 			calls.Go(func() {

@@ -44,6 +44,8 @@ const (
 type start struct {
 	// found is set for the one that founds the catalog: from its disk if that has a log, or else anew.
 	found, hasLog bool
+	// forsakes is as in fence.RollCall.
+	forsakes bool
 	// members names the members that a joining meta will find, itself among them.
 	members []string
 	// countedOn has the processes by whose marks a founder does without the others, by name.
@@ -127,6 +129,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
 			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
 				how, err := s.found(own.Log, metas)
+				how.forsakes = s.forsakes(own, metas)
 				if byMarks {
 					how.countedOn = processes(metas)
 				}

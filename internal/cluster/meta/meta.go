@@ -224,8 +224,9 @@ func (s *server) status() metarpc.Status {
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
 		if t := session.term.Load(); t != nil {
-			if err := t.roll.state.Load().refusal(); err != nil {
-				status.Refusal = err.Error()
+			roll := t.roll.state.Load()
+			if err := roll.refusal(); err != nil {
+				status.Refusal, status.AwaitsNodes = err.Error(), roll.Check() == nil && len(roll.awaited) > 0
 			}
 		}
 		status.Outsiders = session.outsiders()

@@ -57,6 +57,14 @@ func (s *server) checkNodesPresent(ctx context.Context, name string) error {
 	return nil
 }
 
+// forsakes reports whether changed flags leave out most members of a founder's copy, whose disks have not come along.
+func (s *server) forsakes(own metarpc.Copy, metas []metarpc.Status) bool {
+	listed := slices.Collect(maps.Values(s.raftURLs()))
+	dropped := slices.DeleteFunc(slices.Collect(maps.Keys(own.Members)), func(url string) bool { return slices.Contains(listed, url) })
+	disks := slices.DeleteFunc(slices.Clone(metas), func(m metarpc.Status) bool { return m.Origin != own.Origin })
+	return len(dropped) >= majority(len(own.Members)) && len(own.Members)-len(disks) >= majority(len(own.Members))
+}
+
 func (s *server) hasMajority(ctx context.Context) bool {
 	session, err := s.running()
 	if err == nil {
@@ -116,6 +124,9 @@ func (s *session) watchRivals(ctx context.Context) {
 		unjoined := len(s.voters()) == 1 && !s.suffice(1)
 		metas := s.survey(ctx)
 		s.updateRosters(ctx, metas)
+		if slices.ContainsFunc(metas, func(m metarpc.Status) bool { return m.Elected && m.Refusal == "" }) {
+			s.stoppedNodes.Clear() // the operator's word was for one roll call
+		}
 		if slices.ContainsFunc(metas, func(m metarpc.Status) bool {
 			return s.isRival(m) && (unjoined || slices.Contains(m.GivenUp, s.Name) || m.Peers[s.Name] != s.Peers[s.Name])
 		}) {

@@ -27,8 +27,8 @@ import (
 //
 //  1. Nothing is served until the nodes have said what they have seen. If one has seen more, then or later, the
 //     catalog serves nobody until that node says otherwise.
-//  2. If the metas that were given up could be a majority, every node must answer, and must then have heard of the new
-//     era. Those metas refuse such a node, so they have nobody left to serve.
+//  2. If the metas that were left behind could be a majority, every node must answer, and must then have heard of the
+//     new era. Those metas refuse such a node, so they have nobody left to serve.
 
 // presenceTime lets a node that is starting, and so answers nobody, call each of the metas in turn.
 const presenceTime = 12 * time.Second
@@ -124,8 +124,8 @@ func (r *rollState) refusal() error {
 	case err != nil || r.open:
 		return err
 	case len(r.awaited) > 0:
-		return fault.New(fault.Unavailable, "the catalog waits for %s, which may still follow the metas that were given up: "+
-			"start them, or repeat give-up-meta with --%s", listNodes(r.awaited), metarpc.SilentNodesFlag)
+		return fault.New(fault.Unavailable, "the catalog waits for %s, which may still follow the metas that were left behind: "+
+			"start them, or run give-up-meta for one of those with --%s", listNodes(r.awaited), metarpc.SilentNodesFlag)
 	}
 	return fault.New(fault.Unavailable, "the catalog is asking the nodes what they have seen")
 }
@@ -238,7 +238,7 @@ func (t *term) callRoll() error {
 			}
 			r.open = r.Check() == nil && (!allNeeded || len(untold) == 0)
 			if r.open && allNeeded {
-				r.Deserted = givenUp
+				r.Deserted, r.Forsaken = givenUp, false
 			}
 			return r.open && allNeeded
 		})
@@ -249,7 +249,6 @@ func (t *term) callRoll() error {
 			wait.Sleep(t.ctx, retryEvery)
 		}
 	}
-	t.stoppedNodes.Clear() // the operator's word was for this once
 	return nil
 }
 

@@ -140,6 +140,11 @@ func (s *session) open(ctx context.Context, how start) error {
 					return err
 				}
 			}
+			if how.forsakes {
+				roll := fence.ReadRollCall(tx)
+				roll.Forsaken = true
+				roll.Store(tx)
+			}
 			roster = s.openRoster(tx, how.found)
 			s.cluster, err = fence.ReadCluster(tx)
 			return err

@@ -16,6 +16,8 @@ type RollCall struct {
 	Accepted string `cbor:",omitempty"`
 	// Deserted names the metas that were given up, and that no node can follow any more.
 	Deserted []string `cbor:",omitempty"`
+	// Forsaken says that most metas were left behind by a change of flags, and that nodes may still follow them.
+	Forsaken bool `cbor:",omitempty"`
 	// Objections has, by node, a revision that it has seen and that the catalog lacks.
 	Objections map[string]int64 `cbor:",omitempty"`
 }
@@ -57,5 +59,5 @@ func (r RollCall) Check() error {
 // MayHaveRival reports whether those that were given up, of so many metas, could serve a catalog of their own.
 func (r RollCall) MayHaveRival(metas int, givenUp []string) bool {
 	unsure := len(slices.DeleteFunc(slices.Clone(givenUp), func(name string) bool { return slices.Contains(r.Deserted, name) }))
-	return unsure > metas-len(givenUp)
+	return r.Forsaken || unsure > metas-len(givenUp)
 }

@@ -183,8 +183,9 @@ type Status struct {
 	Phase Phase
 	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.
 	Quorate, Elected bool
-	// Refusal says why an elected meta serves nobody yet.
-	Refusal string `cbor:",omitempty"`
+	// Refusal says why an elected meta serves nobody. AwaitsNodes is set if it needs some that are silent.
+	Refusal     string `cbor:",omitempty"`
+	AwaitsNodes bool   `cbor:",omitempty"`
 	// Full says that it waits for room on its disk.
 	Full bool
 	// Foreign says that it waits because it holds a catalog that the others' does not continue.

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
@@ -163,25 +165,42 @@ func Abandon(ctx context.Context, client *wire.Client, addrs []string, name stri
 		return err
 	}
 	i := slices.IndexFunc(metas, func(s Status) bool { return s.Name == name })
+	leftBehind := (i < 0 || metas[i].Live) && slices.ContainsFunc(metas, func(m Status) bool { return m.AwaitsNodes })
+	if leftBehind && silentNodesAreOff { // by a change of flags, so its name is gone or is another's
+		return excuseSilentNodes(ctx, client, metas)
+	}
 	if i < 0 {
 		return fault.New(fault.NotFound, "there is no meta named '%s'", name)
 	}
 	if metas[i].Live {
 		return fault.New(fault.BadInput, "meta '%s' is running: stop it for good before you give it up", name)
 	}
+	if silentNodesAreOff {
+		if err := excuseSilentNodes(ctx, client, metas); err != nil {
+			return err
+		}
+	}
 	for _, meta := range metas {
 		if !meta.Live || meta.Peers[name] == "" {
 			continue
-		}
-		if silentNodesAreOff {
-			if _, err := ExcuseSilentNodes.Call(ctx, client, meta.Addr, struct{}{}); err != nil {
-				return err
-			}
 		}
 		_, refusal := GiveUp.Call(ctx, client, meta.Addr, name)
 		err = errors.Join(err, refusal)
 	}
 	return err
+}
+
+func excuseSilentNodes(ctx context.Context, client *wire.Client, metas []Status) error {
+	var calls errgroup.Group
+	for _, meta := range metas {
+		if meta.Live {
+			calls.Go(func() error {
+				_, err := ExcuseSilentNodes.Call(ctx, client, meta.Addr, struct{}{})
+				return err
+			})
+		}
+	}
+	return calls.Wait()
 }
 
 // GivenUp names the metas that nobody waits for. The elected one knows best, since another may have been away.
