@@ -92,4 +92,4 @@ The smaller ran at `7c004974` with `--memory 512MiB`, on eight cores of a machin
 | Restore of the full backup | 38.6 | | | | |
 | Restore of the chain | 37.1 | | | | |
 
-Undoing an import costs as much as the import. Undoing a DELETE costs over five times as much, and has not been profiled.
+Undoing an import costs as much as the import. Undoing a DELETE cost over five times as much, for [a lookup of each key](union-filters.md#a-night-that-was-deleted).

@@ -19,17 +19,40 @@ So the progress is in SHOW PROCESSLIST. It leaves out the comparison of replicas
 
 ## Speed
 
-The goal of 400 ns a row is missed. This is a profile of 40 million rows in 100 nights, on one node, before the change.
+The goal is 400 ns of CPU a row. The table had 40 million rows in 100 nights, on one node of 256 MiB. The machine had three to six times more work than cores, and each figure is one run.
 
-| Step | ns a row |
-|---|--:|
-| Merging and hashing the entries of two indexes | 298 |
-| Asking the union filters for every key | 162 |
-| Deriving and hashing what the rows call for | 100 |
-| Reading the rows, and counting them apart | 75 |
-| Hashing the stored bytes; the collector | 28; 40 |
-| All | 705 |
+| ns a row | Rising ids | A random primary key |
+|---|--:|--:|
+| `3ddbd9a1` | 980 | 1,910 |
+| [Merging by column](merging-by-column.md), and summing columns where it had hashed joined entries (`516037b5`) | 567, from a cold cache | 844 cold, 719 warm |
+| Reading runs from their own files (`3c7efe7e`) | | 663 |
+| Asking the union filters in the same pass, a block at a time (`1806ef84`) | 295, and 286 cold | @RND@ |
 
-The filters are now asked a whole segment at a time, which took that step from 23% of the profile to 15%. Whole runs took from 700 to 880 ns before and after, by the machine's load.
+**The roofline**, by estimate. A row has 50 stored bytes. Copying them from the page cache and checking them takes about 15 ns, and they are read between two and three times: to check, to recount the rows and to compare replicas.
+Decoding nine columns takes about 40, and two filters 15. That is about 100 ns on an idle core. Ordering the entries of two indexes, which only serves to find equal keys, and spelling the tracking numbers as INSERT does, add about 80.
 
-Finding equal keys by a hash table, and not by a merge, should save about 100 ns more. It was not built: the check would no longer read as a query does. Even with no merge at all, the other steps add up to about 400.
+| Option | Verdict |
+|---|---|
+| Find equal keys by a hash table, with no merge | It would save about a tenth. But the check would no longer read as a query does. The recount works that way, and so is an independent witness. |
+| Spell keys with the loads' vector code | About a tenth too. Not built, since the check shares no derivation with a load. |
+| Decode all of a union's segment, and ask it for each key as that comes | 2.5 MB missed the cache: 65 ns a key, against 70 before. The hashes now wait by block, and take about 10. |
+
+A wrong guess: the last version of this page said that the other steps add up to 400 even with no merge. Most of those costs were also the price of going entry by entry.
+
+## Slower than 0.5.0 on a fleet
+
+On 24 one-core machines the check took 15.7 s, against 9.3 in 0.5.0. Six node processes with `GOMAXPROCS=1` showed the same, with 15 million rows and three indexes. Each line is one run.
+
+| | Seconds | User CPU s | Kernel CPU s | Page faults |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 1.6 | 8.4 | 1.0 | 117,000 |
+| `3ddbd9a1` | 3.0 | 9.4 | 6.7 | 394,000 |
+| `1806ef84` | 1.2 | 5.0 | 2.0 | 450,000 |
+| `bd7ecebc` | 1.4 | 4.9 | 1.0 | 108,000 |
+
+Replicas are compared by hashing each run's own file, past all caches. Since imports share a table, every run has a stamp, in a second small file. So no file was all of a run any more, and all three replicas
+were read through Pebble, with a fresh buffer for each block. Nothing failed, and no test noticed. One does now. The fleet's run has not been repeated.
+
+## What is left
+
+Replicas that have merged batches at different moments store an index differently. All three then decode it, entry by entry, which costs more than the rest of the check.

@@ -69,6 +69,15 @@ and bulk work rests while statements are late. Small imports have since gone thr
 Two earlier runs of 0.5.0 are warnings. With nights of 500,000 rows its expiry took 124 s, probably as a transaction and not a job, so the size of a night can change what is measured.
 And when the load average was 130 to 200, each of its jobs took 17 to 22 s.
 
+## The upkeep of batches
+
+Three nodes with 24 shards took three batches a second, on a heavily shared machine. Upkeep was a third of their profile: merges 10%, flushes 8%, excises 8%, union filters 3%, and compacting and deleting files 4%.
+One node made 14,000 files in 80 s, and wrote 2.5 GB for about 0.3 GB of data. Each merge of a few hundred entries paid for a file, an ingest, a flush and an excise.
+
+- Small merges now go through the memtable, and small runs stay out of union filters (`e10958e5`).
+- Reclaiming then took those runs for rewritten pages, and compacted shard after shard. Each such call flushes the memtable into a file for every index, which gave the next round more to do.
+  A node compacted 1.1 GB in four minutes. While batches come, Pebble is now left to compact by itself (`a76a47c5`).
+
 ## On a fleet
 
 329e8067 ran on 24 one-core nodes and three one-core metas, with four nights of 90 million rows, five batches a second, and 250 reads and 250 writes a second. **It did not end in 400 s.**

@@ -56,7 +56,35 @@ Unions took 3.6 GB beside 9.0 of runs. Making one of 1.29 billion keys took abou
 A new one is due at four uncovered runs, and absorbs those up to four times its size. In `TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow` a key then enters 9.2 unions in a year,
 and a check asks 3.3 filters on average and 6 at most. That is 0.8 µs a key on each of three replicas, so a cluster spends more CPU than its imports save. It buys time.
 
+## Naming the lane (`f972b669`)
+
+With [windows](ageing.md), 100 nights are 12 to 16 lanes, where 0.5.0 had about five. A cold read by tracking number fetched 172 kB against 60, nearly all of it filters.
+
+| Option | Verdict |
+|---|---|
+| Ask the union first, and then the runs' filters | It helps only for keys that are absent. |
+| Smaller filters in each run | Fewer bytes, but as many reads. Not built. |
+| A third plane, with each key's lane | A third more disk. Not built. |
+| **Add the lane's number to the key's byte in the second plane** | No room at all. |
+
+With 16 lanes, 16 times as many absent keys pass. But each then costs one lane and not 16, so nothing is lost. The read now fetches 34 kB (`4e0a0b3c`). The unions of 0.5.0 still serve, as one group.
+
+## Making them for less
+
+Asking each new block for all its keys took a third of the time, since finding a bucket among a block's bits takes a branch that is often guessed wrong. The block is now decoded once.
+
+| A union absorbs those up to | Unions that a key enters in a year | Filters that a check asks: mean, most |
+|---|--:|--:|
+| Four times its size | 8.6 | 3.3, 6 |
+| **Twice, and any beyond six** (`d26b0ea4`) | 5.4 | 3.8, 7 |
+| Its own size | 3.8 | 4.6, 9 |
+
+## A night that was deleted
+
+All of its keys pass every filter, and each was then looked up in all runs: 28 µs or more. Undoing a DELETE of 400,000 rows took 23 s of CPU, or 31 times their import, and importing them again goes the same way.
+The prober now keeps the newest entry that it has met, and drops the key if that is a deletion (`6fc21ad1`). The undo took 1.85 s, or 2.1 imports. With a random key it took 4.3 imports. Undoing an import took 0.4.
+
 ## What is left
 
 - Hashes from the builder would save decoding the staged keys.
-- Reads of one key don't ask unions, and the scrub doesn't read them. Every use checks its blocks, and CHECK TABLE asks them for every key.
+- The scrub doesn't read unions. Every use checks its blocks, and CHECK TABLE asks them for every key.

@@ -40,6 +40,5 @@ The seeded model of runs passed with 150 seeds. It now also merges recent runs a
 
 ## What is left
 
-- An index has one merge at a time. During a long one, new batches pile up as runs.
 - Loads with deletions and over a million entries on a shard stay two runs each until they are purged.
 - Replicas merge batches at different moments, so a comparison must decode them more often.
