@@ -63,11 +63,15 @@ func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.
 // HasRows reports whether about so many rows, or more, meet a condition.
 func (s *Service) HasRows(ctx context.Context, name catalog.Name, where schema.Condition, rows int) (bool, error) {
 	const leastSample = 25
-	return s.sample(ctx, name, where, func(req *worker.SampleRequest) { req.Enough = max(rows/req.Table.Shards, leastSample) })
+	return s.sample(ctx, name, where, func(req *worker.SampleRequest) {
+		req.Enough = max(rows/req.Table.Shards, leastSample)
+	})
 }
 
 // sample reports whether one shard has enough rows that meet a condition. Rows are placed by hash, so it stands for all.
-func (s *Service) sample(ctx context.Context, name catalog.Name, where schema.Condition, setEnough func(*worker.SampleRequest)) (bool, error) {
+func (s *Service) sample(
+	ctx context.Context, name catalog.Name, where schema.Condition, setEnough func(*worker.SampleRequest),
+) (bool, error) {
 	now, view, err := s.Catalog.Now(ctx)
 	if err != nil {
 		return false, err

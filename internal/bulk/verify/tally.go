@@ -14,7 +14,9 @@ import (
 type Scan func(index schema.IndexID, visit func(key, payload []byte) error) error
 
 // ScanBatches is Scan in batches of a layout. They need only the given fields of the payload, or all if that is nil.
-type ScanBatches func(index schema.IndexID, layout columns.Layout, fields pages.Fields, visit func(*columns.Batch) error) error
+type ScanBatches func(
+	index schema.IndexID, layout columns.Layout, fields pages.Fields, visit func(*columns.Batch) error,
+) error
 
 // Stored reports on one shard of a live table, for the given index positions. Nil stands for all of
 // the table's. It shares no derivation with a load or with its verification, and its digests differ from a LoadTally's.

@@ -130,8 +130,11 @@ func (c *checker) scan(id schema.IndexID, visit func(key, payload []byte) error)
 	return c.store.ScanLocal(c.ctx, c.whole(id), visit)
 }
 
-// scanBatches also counts the rows apart, since an index build reads them the same way, and would have lost the same ones.
-func (c *checker) scanBatches(id schema.IndexID, layout columns.Layout, fields pages.Fields, visit func(*columns.Batch) error) error {
+// scanBatches also counts the rows apart, since an index build reads them the same way, and would have lost the same
+// ones.
+func (c *checker) scanBatches(
+	id schema.IndexID, layout columns.Layout, fields pages.Fields, visit func(*columns.Batch) error,
+) error {
 	if !c.covers(id) {
 		return nil
 	}

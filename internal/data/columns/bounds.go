@@ -175,7 +175,8 @@ func (b *Bounds) MayShareKeys(other *Bounds) bool {
 	return true
 }
 
-// MayHaveKey reports whether an entry within the bounds could have the key of a batch's first, which has their KeyLayout.
+// MayHaveKey reports whether an entry within the bounds could have the key of a batch's first, which has their
+// KeyLayout.
 func (b *Bounds) MayHaveKey(entry *Batch) bool {
 	for i, kind := range b.KeyLayout {
 		if kind == Terminated { // which may be a collated field that 0.3 cut short

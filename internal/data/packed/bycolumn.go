@@ -23,7 +23,9 @@ const longLane = 8 * columns.BatchLen
 // seenLanes returns its lanes without the runs that its snapshot sees nothing of.
 func (it *Iter) seenLanes() (lanes []Lane) {
 	for _, p := range it.places {
-		lanes = append(lanes, slices.DeleteFunc(slices.Clone(p.lane), func(run *Run) bool { return !it.sees(run.Oldest()) }))
+		lanes = append(lanes, slices.DeleteFunc(slices.Clone(p.lane), func(run *Run) bool {
+			return !it.sees(run.Oldest())
+		}))
 	}
 	return lanes
 }
@@ -31,14 +33,17 @@ func (it *Iter) seenLanes() (lanes []Lane) {
 // newBulkPlaces returns a place in each lane that reaches into its span. They last until the next Within.
 func (it *Iter) newBulkPlaces(lanes []Lane) (made []*place) {
 	for _, lane := range lanes {
-		lane = slices.DeleteFunc(lane, func(run *Run) bool { return bytes.Compare(run.Last, it.lo) < 0 || !below(run.First, it.hi) })
+		lane = slices.DeleteFunc(lane, func(run *Run) bool {
+			return bytes.Compare(run.Last, it.lo) < 0 || !below(run.First, it.hi)
+		})
 		if len(lane) == 0 {
 			continue
 		}
 		p := newPlace(lane, it.records, it.only)
 		p.reader, p.files = it, it.files
 		isLong := func(run *Run) bool { return run.Longest > longPage }
-		if lane.entries() >= longLane && !slices.ContainsFunc(lane, isLong) { // an iterator keeps its block, however long that is
+		// An iterator keeps its block, however long that is.
+		if lane.entries() >= longLane && !slices.ContainsFunc(lane, isLong) {
 			p.cloneRecords()
 		}
 		made = append(made, p)

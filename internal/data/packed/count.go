@@ -14,8 +14,9 @@ import (
 	"bulkhead/internal/data/mvcc"
 )
 
-// Counter counts the live keys that an Iter's snapshot sees in its span. It is the witness of a scan that must be whole,
-// so it shares no step with one: it reads pages backwards, and finds equal keys by their hashes and not by their order.
+// Counter counts the live keys that an Iter's snapshot sees in its span. It is the witness of a scan that must be
+// whole, so it shares no step with one: it reads pages backwards, and finds equal keys by their hashes and not by their
+// order.
 type Counter struct {
 	reader *Iter
 	decode PlainDecoder

@@ -98,7 +98,8 @@ func OpenFile(options *pebble.Options, f sstable.ReadableFile) (*Iter, error) {
 // AddPlain takes over the entries of a file that is all plain, and reads them together with its own file's run.
 func (it *Iter) AddPlain(file *Iter) { it.plain, file.plain = file.plain, nil }
 
-// NewRunIter reads just some of a store's runs. It may visit entries that have been masked since their heads were taken.
+// NewRunIter reads just some of a store's runs. It may visit entries that have been masked since their heads were
+// taken.
 func NewRunIter(db *pebble.DB, runs Runs) (*Iter, error) {
 	records, err := db.NewIter(recordBounds())
 	return &Iter{records: records, runs: runs}, err

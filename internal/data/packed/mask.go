@@ -160,7 +160,9 @@ func (c *Cover) WriteMasks(set func(key, value []byte) error, now int64) (*Run, 
 func (c *Cover) Emptied() (ranges []pebble.KeyRange) {
 	run := c.run.lane[0]
 	for _, pages := range c.emptied {
-		ranges = append(ranges, pebble.KeyRange{Start: run.PagesFrom(pages.first), End: run.PagesFrom(append(slices.Clip(pages.last), 0))})
+		ranges = append(ranges, pebble.KeyRange{
+			Start: run.PagesFrom(pages.first), End: run.PagesFrom(append(slices.Clip(pages.last), 0)),
+		})
 	}
 	return ranges
 }
@@ -189,7 +191,8 @@ func (it *Iter) EraseMasked(batch *pebble.Batch, most int) (next []byte, err err
 	return next, it.deleteWhollyMasked(batch, next)
 }
 
-// deleteWhollyMasked deletes the pages of its span, up to a user key, that no reader meets since all their entries are masked.
+// deleteWhollyMasked deletes the pages of its span, up to a user key, that no reader meets since all their entries are
+// masked.
 func (it *Iter) deleteWhollyMasked(batch *pebble.Batch, upTo []byte) error {
 	run := it.places[0].lane[0]
 	masks := pebble.KeyRange{Start: run.id.appendMaskKey(nil, kindMask, it.lo), End: run.id.maskRecords().End}

@@ -20,8 +20,8 @@ const (
 // Merger visits the live entries that an Iter's snapshot sees in its span, in batches and in key order.
 //
 // It goes a stretch at a time: all that the lanes have up to the first end of one of their pages. It orders only the
-// keys of a stretch, and then gathers each column. No payload is ever joined, and a page that nothing overlaps is passed
-// on as it was decoded.
+// keys of a stretch, and then gathers each column. No payload is ever joined, and a page that nothing overlaps is
+// passed on as it was decoded.
 type Merger struct {
 	reader *Iter
 	layout columns.Layout
@@ -31,7 +31,8 @@ type Merger struct {
 	copies bool
 
 	stretch stretchSorter
-	// picks are the entries of the stretch that are yet to be visited. sources has the batch of each lane that they name.
+	// picks are the entries of the stretch that are yet to be visited. sources has the batch of each lane that they
+	// name.
 	picks, allPicks []columns.Pick
 	sources         []*columns.Batch
 	// alone says that they are neighbours in one page.
@@ -54,13 +55,16 @@ func (it *Iter) NewMerger(layout columns.Layout, decode PlainDecoder) *Merger {
 	}
 	if it.plain != nil {
 		from := mvcc.Bare(slices.Concat(it.prefix, it.lo))
-		m.lanes = append(m.lanes, &columnLane{plain: &plainPages{reader: it, layout: layout, decode: decode, from: from}})
+		m.lanes = append(m.lanes, &columnLane{
+			plain: &plainPages{reader: it, layout: layout, decode: decode, from: from},
+		})
 	}
 	m.gatherer.Only(it.only)
 	return m
 }
 
-// Next returns a batch that is valid until the next call, or nil at the end. Size is about the bytes of its whole entries.
+// Next returns a batch that is valid until the next call, or nil at the end. Size is about the bytes of its whole
+// entries.
 func (m *Merger) Next(ctx context.Context) (_ *columns.Batch, size int, _ error) {
 	batch, size, err := m.next(ctx, batchBytes)
 	if err != nil {

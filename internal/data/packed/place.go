@@ -178,7 +178,8 @@ func (p *place) load(run int, records *pebble.Iterator) bool {
 		return false
 	case p.long:
 		p.err = p.page.OpenKeys(value)
-	case p.layout != nil && p.lane[run].Deletes() && !p.lane[run].Unpacked: // only a merge of lists needs their payloads
+	// Only a merge of lists needs their payloads.
+	case p.layout != nil && p.lane[run].Deletes() && !p.lane[run].Unpacked:
 		p.batch, p.err = p.unpacker.Unpack(value, *p.layout, pages.Fields{})
 	case p.layout != nil:
 		p.batch, p.err = p.unpacker.Unpack(value, *p.layout, p.only)

@@ -221,7 +221,9 @@ func (e packedEntry) age() age { return age{e.version, e.run.Deletes()} }
 //
 // A version that decides hides all older ones from the caller. If that is a key's newest, and a deletion, the key is
 // left out. So loading a deleted night again looks up none of its keys.
-func (p *Prober) Hits(ctx context.Context, keys *Keys, plain [][]byte, decides func(mvcc.Timestamp) bool) ([]Hit, error) {
+func (p *Prober) Hits(
+	ctx context.Context, keys *Keys, plain [][]byte, decides func(mvcc.Timestamp) bool,
+) ([]Hit, error) {
 	p.newest, p.hits = p.newest[:0], p.hits[:0]
 	for i := range p.groups {
 		if err := p.findNewest(ctx, &p.groups[i], keys); err != nil {
@@ -272,7 +274,8 @@ func (p *Prober) findIn(lanes []laneProber, keys *Keys, matches []unionfilter.Ma
 		asked = &p.passed
 		asked.Bare, asked.Hashes = asked.Bare[:0], asked.Hashes[:0]
 		for _, match := range matches {
-			asked.Bare, asked.Hashes = append(asked.Bare, keys.Bare[match.Key]), append(asked.Hashes, keys.Hashes[match.Key])
+			asked.Bare = append(asked.Bare, keys.Bare[match.Key])
+			asked.Hashes = append(asked.Hashes, keys.Hashes[match.Key])
 		}
 	}
 	for k := 0; k < len(lanes) && err == nil; k++ {

@@ -191,7 +191,8 @@ func (r *Run) readStamp(iter *pebble.Iterator, last []byte) error {
 	value, err := iter.ValueAndErr()
 	if err != nil {
 		return err
-	} else if !bytes.Equal(iter.Key(), last) || !bytes.Equal(last, r.id.appendKey(nil, kindStamp, nil)) || len(value) != 8 {
+	} else if !bytes.Equal(iter.Key(), last) || !bytes.Equal(last, r.id.appendKey(nil, kindStamp, nil)) ||
+		len(value) != 8 {
 		return damaged("run %x has something other than a whole version after its head", r.id)
 	}
 	r.stamp = mvcc.Timestamp(binary.BigEndian.Uint64(value))

@@ -7,8 +7,8 @@ import (
 	"bulkhead/internal/data/columns"
 )
 
-// atWholePage returns the place that it is at, going forwards, if that is at the first entry of a page. It returns nil if
-// another entry lies among the page's, or the span ends within it.
+// atWholePage returns the place that it is at, going forwards, if that is at the first entry of a page. It returns nil
+// if another entry lies among the page's, or the span ends within it.
 func (it *Iter) atWholePage() *place {
 	p := it.sources[0].place
 	if p == nil || p.at != 0 {

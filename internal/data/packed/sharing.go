@@ -104,8 +104,8 @@ func (m *Merger) readKeys(ctx context.Context, k *Keys) error {
 	return nil
 }
 
-// OnlyDeletedBy is for a snapshot just before a load. It leaves out the runs of an index that have none of the keys which
-// the load has deleted. As with Where, that uncovers no older value. It must come before Within.
+// OnlyDeletedBy is for a snapshot just before a load. It leaves out the runs of an index that have none of the keys
+// which the load has deleted. As with Where, that uncovers no older value. It must come before Within.
 func (it *Iter) OnlyDeletedBy(ctx context.Context, index []byte, load mvcc.Timestamp) error {
 	var own, kept, candidates []*Run
 	for _, run := range slices.Concat(it.runs.Of(index)...) {
@@ -118,7 +118,9 @@ func (it *Iter) OnlyDeletedBy(ctx context.Context, index []byte, load mvcc.Times
 			candidates = append(candidates, run)
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(run *Run) bool { return !slices.ContainsFunc(own, run.MayShareKeys) })
+	candidates = slices.DeleteFunc(candidates, func(run *Run) bool {
+		return !slices.ContainsFunc(own, run.MayShareKeys)
+	})
 	sharing, err := it.Sharing(ctx, own, candidates)
 	it.runs = Runs{}.With(append(kept, sharing...)...)
 	return err

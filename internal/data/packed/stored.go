@@ -76,7 +76,9 @@ func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf f
 }
 
 // eachStored visits a run's records. Its head and those that follow may have changed, and so come from the store.
-func (it *Iter) eachStored(run *Run, fileOf func(*Run) sstable.ReadableFile, visit func(key, value []byte) error) error {
+func (it *Iter) eachStored(
+	run *Run, fileOf func(*Run) sstable.ReadableFile, visit func(key, value []byte) error,
+) error {
 	var file sstable.ReadableFile
 	if run.worthItsFile() {
 		file = fileOf(run)
@@ -96,12 +98,16 @@ func (it *Iter) eachMask(run *Run, visit func(key, value []byte) error) error {
 	if run.Masks.Entries == 0 {
 		return nil
 	}
-	return it.eachRecord(pebble.KeyRange{Start: run.id.appendMaskKey(nil, kindMask, nil), End: run.id.maskRecords().End}, visit)
+	return it.eachRecord(pebble.KeyRange{
+		Start: run.id.appendMaskKey(nil, kindMask, nil), End: run.id.maskRecords().End,
+	}, visit)
 }
 
 func (it *Iter) eachRecord(keys pebble.KeyRange, visit func(key, value []byte) error) error {
 	store := cmp.Or(it.records, it.plain) // a reader needs no records, if all runs are unpacked
-	iter, err := store.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End}})
+	iter, err := store.Clone(pebble.CloneOptions{
+		IterOptions: &pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End},
+	})
 	if err != nil {
 		return err
 	}

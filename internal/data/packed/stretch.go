@@ -118,7 +118,8 @@ func (s *stretchSorter) mergeWords() []uint64 {
 	return from
 }
 
-// mergeTwo takes lists of distinct words. It works from both ends at once, since each step must wait for the last at its end.
+// mergeTwo takes lists of distinct words. It works from both ends at once, since each step must wait for the last at
+// its end.
 func mergeTwo(dst, a, b []uint64) {
 	for len(a) > 0 && len(b) > 0 {
 		steps := min(len(a), len(b))

@@ -20,7 +20,8 @@ type unionCheck struct {
 	*unionfilter.Check
 }
 
-// AskUnions has a Merger do for some unions what AskFilters has it do for the runs' own filters. It must come before Within.
+// AskUnions has a Merger do for some unions what AskFilters has it do for the runs' own filters. It must come before
+// Within.
 func (it *Iter) AskUnions(unions []*Union, failed func(*Union, error)) {
 	it.unions = unionChecks{failed: failed}
 	for _, union := range unions {

@@ -76,7 +76,9 @@ func (it *Iter) FirstIn(run *Run) bool {
 			return i < len(p.lane) && p.lane[i] == run
 		})
 	}
-	return it.start(false, it.plain.First(), func(p *place) bool { return p.number == it.holder.lane && p.seekGE(it.lo, it.hi) })
+	return it.start(false, it.plain.First(), func(p *place) bool {
+		return p.number == it.holder.lane && p.seekGE(it.lo, it.hi)
+	})
 }
 
 // surfaceEvery is about how many pages a reader passes over in one step.

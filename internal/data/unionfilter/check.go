@@ -107,6 +107,8 @@ func (f *Filter) denies(ctx context.Context, s segment, byBlock [][]uint32) (den
 
 // segmentOf returns the position of the segment that covers a key, or their number.
 func (f *Filter) segmentOf(key []byte) int {
-	i, _ := slices.BinarySearchFunc(f.footer.Segments, key, func(s segment, key []byte) int { return bytes.Compare(s.Last, key) })
+	i, _ := slices.BinarySearchFunc(f.footer.Segments, key, func(s segment, key []byte) int {
+		return bytes.Compare(s.Last, key)
+	})
 	return i
 }

@@ -55,7 +55,8 @@ func Open(fs vfs.FS, path string) (_ *Filter, err error) {
 	hash, section := xxh3.New(), func() io.Reader { return io.NewSectionReader(file, end-int64(size), int64(size)) }
 	if _, err := io.Copy(hash, section()); err != nil {
 		return nil, err
-	} else if hash.Sum64() != binary.LittleEndian.Uint64(trailer) || cbor.NewDecoder(section()).Decode(&f.footer) != nil || f.footer.Format > format {
+	} else if hash.Sum64() != binary.LittleEndian.Uint64(trailer) || cbor.NewDecoder(section()).Decode(&f.footer) != nil ||
+		f.footer.Format > format {
 		return nil, f.damaged()
 	}
 	f.salt = f.footer.salt()

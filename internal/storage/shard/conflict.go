@@ -107,7 +107,8 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
 		if f.unique() && !f.Deletes && err == nil {
 			open := func() (*packed.Iter, error) { return v.m.openLoadFile(shard, load, f) }
-			err = v.intersect(ctx, open, IndexSpan(shard, load.Table, f.Index), deleted, found, verdict{load.collides, load.follows})
+			err = v.intersect(ctx, open, IndexSpan(shard, load.Table, f.Index), deleted, found,
+				verdict{load.collides, load.follows})
 		}
 	}
 	return err
@@ -159,7 +160,9 @@ func (c *Cursor) Shared(ctx context.Context, path string, visit func(key, payloa
 		}
 		return false, visit(c.key, c.payload)
 	}
-	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{limit: 1}, verdict{visitLive, c.read.Snapshot.Sees})
+	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{
+		limit: 1,
+	}, verdict{visitLive, c.read.Snapshot.Sees})
 }
 
 func (c *Cursor) sees(iter *packed.Iter) (bool, error) {
@@ -193,7 +196,9 @@ func (m *Machine) opener(path string) opener {
 }
 
 // intersect finds the keys of a load's file, of the given index, that collide with the store's. Those that it also deletes don't.
-func (v *storeView) intersect(ctx context.Context, open opener, index Span, deleted deletedKeys, found *findings, by verdict) (err error) {
+func (v *storeView) intersect(
+	ctx context.Context, open opener, index Span, deleted deletedKeys, found *findings, by verdict,
+) (err error) {
 	f, err := open()
 	if err != nil {
 		return err

@@ -58,7 +58,8 @@ const countEvery, countEveryPerLane = 4 << 20, 512 << 10
 // Next is that of packed.Merger.
 func (b *Batches) Next(ctx context.Context) (batch *columns.Batch, size int, err error) {
 	batch, size, err = b.merger.Next(ctx)
-	if batch != nil && b.counter != nil && b.merger.Loaded()-b.countedAt >= countEvery+countEveryPerLane*b.counter.Lanes() {
+	if batch != nil && b.counter != nil &&
+		b.merger.Loaded()-b.countedAt >= countEvery+countEveryPerLane*b.counter.Lanes() {
 		err = b.countUpTo(ctx, columns.AppendEntry([]byte{}, batch.Key(), batch.Len-1))
 	}
 	return batch, size, err

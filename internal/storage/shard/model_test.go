@@ -120,7 +120,8 @@ func (r *rig) checkBatches(read Read, want []string) (err error) {
 			break
 		}
 		for i := range batch.Len {
-			got = append(got, string(columns.AppendEntry(append(columns.AppendEntry(nil, batch.Key(), i), '='), batch.Payload(), i)))
+			got = append(got,
+				string(columns.AppendEntry(append(columns.AppendEntry(nil, batch.Key(), i), '='), batch.Payload(), i)))
 		}
 		if len(got)%3 > 0 {
 			batches.countedAt = math.MinInt32
@@ -131,7 +132,8 @@ func (r *rig) checkBatches(read Read, want []string) (err error) {
 		want = append(want, string(c.Key()[codec.PrefixLen:])+"="+string(c.Payload()))
 	}
 	if err == nil && (!slices.Equal(want, got) || count != int64(len(want))) {
-		return fmt.Errorf("batches gave %d entries and counted %d, which are not the %d wanted", len(got), count, len(want))
+		return fmt.Errorf("batches gave %d entries and counted %d, which are not the %d wanted",
+			len(got), count, len(want))
 	}
 	return err
 }

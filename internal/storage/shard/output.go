@@ -130,7 +130,9 @@ func (m *merging) create(iter *packed.Iter, files *scratchFiles) (sliceFile, err
 	if err != nil {
 		return nil, err
 	}
-	return &runFile{source: iter, copier: iter.NewCopier(*m.last), w: packed.NewStoreWriter(f, *m.last), files: files}, nil
+	return &runFile{
+		source: iter, copier: iter.NewCopier(*m.last), w: packed.NewStoreWriter(f, *m.last), files: files,
+	}, nil
 }
 
 // alike compares digests, which takes a fraction of the time that merging the runs again would.

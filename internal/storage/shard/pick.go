@@ -126,7 +126,9 @@ const unfilteredFanIn = 4
 // once that has begun to expire.
 func likeWindows(settled []*packed.Run) []*packed.Run {
 	windows, _ := splitWindows(settled)
-	if len(windows) > 0 && slices.ContainsFunc(windows[0], func(run *packed.Run) bool { return run.Masks.Entries > 0 }) {
+	if len(windows) > 0 && slices.ContainsFunc(windows[0], func(run *packed.Run) bool {
+		return run.Masks.Entries > 0
+	}) {
 		windows = windows[1:]
 	}
 	for ; len(windows) >= unfilteredFanIn; windows = windows[1:] {
@@ -313,7 +315,8 @@ const (
 	unionRatio = 2
 	// maxUnions bounds those of an index, whatever their sizes.
 	maxUnions = 6
-	// largeShare is the inverse of the share of the covered keys from which what a merge leaves does not wait for company.
+	// largeShare is the inverse of the share of the covered keys from which what a merge leaves does not wait for
+	// company.
 	largeShare = 16
 )
 
@@ -331,7 +334,8 @@ func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, repl
 	for _, c := range covers {
 		covered += entries(c.runs)
 	}
-	large := covered > 0 && largeShare*entries(uncovered) > covered && slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Made().IsLoad() })
+	large := covered > 0 && largeShare*entries(uncovered) > covered &&
+		slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Made().IsLoad() })
 	if depth(slices.Clone(uncovered)) < leastUnited && !large && !slices.ContainsFunc(covers, stale) {
 		return nil, nil
 	}

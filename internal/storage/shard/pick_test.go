@@ -81,7 +81,8 @@ func TestAYearOfLoadsIsRewrittenSeldomAndStaysShallow(t *testing.T) {
 	}
 }
 
-// mergeNights adds so many nights at once, and returns the runs after all merges that are due and how many nights those wrote.
+// mergeNights adds so many nights at once, and returns the runs after all merges that are due and how many nights those
+// wrote.
 func mergeNights(t *testing.T, stack Stack, nights int) (_ []*packed.Run, written int64) {
 	const night = 1_000_000
 	for range nights {
@@ -93,7 +94,9 @@ func mergeNights(t *testing.T, stack Stack, nights int) (_ []*packed.Run, writte
 		version++
 		merged := claimedRun(t, version, []byte{0}, []byte{0xFF}, entries(due))
 		merged.Merged, written = new(packed.PeriodOf(due)), written+merged.Entries/night
-		stack.Settled = append(slices.DeleteFunc(stack.Settled, func(r *packed.Run) bool { return slices.Contains(due, r) }), merged)
+		stack.Settled = append(slices.DeleteFunc(stack.Settled, func(r *packed.Run) bool {
+			return slices.Contains(due, r)
+		}), merged)
 	}
 	return stack.Settled, written
 }

@@ -52,7 +52,9 @@ func (v *storeView) newProber(index Span) (*packed.Prober, error) {
 }
 
 // probe judges the keys of f that the store has, with some exceptions. f must be within the index.
-func (v *storeView) probe(ctx context.Context, f *packed.Iter, index Span, except deletedKeys, found *findings, by verdict) (err error) {
+func (v *storeView) probe(
+	ctx context.Context, f *packed.Iter, index Span, except deletedKeys, found *findings, by verdict,
+) (err error) {
 	prober, err := v.newProber(index)
 	if err != nil {
 		return err

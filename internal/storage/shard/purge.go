@@ -200,7 +200,9 @@ func (p purge) newCleaning(ctx context.Context, run *packed.Run, covering []*pac
 	p.state.mu.RLock()
 	defer p.state.mu.RUnlock()
 	if c.run, err = p.current(run); err == nil {
-		c.cover, err = packed.NewCover(p.m.db, p.m.newRunFiles(p.state), c.run, covering, func() error { return yield.Pause(ctx) })
+		c.cover, err = packed.NewCover(p.m.db, p.m.newRunFiles(p.state), c.run, covering, func() error {
+			return yield.Pause(ctx)
+		})
 	}
 	return c, err
 }
@@ -261,7 +263,8 @@ func (c cleaning) maskInBatch() (done bool, err error) {
 	return c.ifUnchanged(masked, func() error { return batch.Commit(pebble.NoSync) })
 }
 
-// maskInFile keeps the deletion of pages out of the memtable. Its flush would span other runs, which Pebble would then compact.
+// maskInFile keeps the deletion of pages out of the memtable. Its flush would span other runs, which Pebble would then
+// compact.
 func (c cleaning) maskInFile() (done bool, err error) {
 	files := scratchFiles{m: c.m}
 	defer func() { err = errors.Join(err, files.remove()) }()

@@ -27,7 +27,8 @@ type Read struct {
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
 	// Payload may then fail: it gives nothing, and Close says why.
 	Lazy bool
-	// Recurs says that like reads may soon follow, as with queries. An index that fits the cache is then read through it.
+	// Recurs says that like reads may soon follow, as with queries. An index that fits the cache is then read through
+	// it.
 	Recurs bool
 	// Denied, unless nil, is told of filters that deny a key of their run. The read must be of one span, forwards.
 	// Batches also asks the union filters.

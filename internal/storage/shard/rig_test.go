@@ -217,7 +217,8 @@ func (r *rig) stageFile(load *Load, kind int, fill func(add func(name, payload s
 	f, err := r.fs.Create(r.path(testShard, file.File), vfs.WriteCategoryUnspecified)
 	require.NoError(r.t, err)
 	w := packed.NewWriter(synced{f}, packed.Target{
-		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version, File: kind + len(load.Files), Filtered: !r.unfiltered,
+		Prefix: codec.AppendPrefix(nil, testShard, testTable, r.index), Version: load.Version,
+		File: kind + len(load.Files), Filtered: !r.unfiltered,
 		Layout: columns.Layout{Key: r.keyLayout, Payload: r.payloadLayout},
 	})
 	fill(func(name, payload string) { err = errors.Join(err, w.Add([]byte(name), []byte(payload))) })

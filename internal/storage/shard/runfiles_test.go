@@ -108,7 +108,9 @@ func TestAPassReportsDamageInARunsFile(t *testing.T) {
 	l := newLongRun(t)
 	levels, err := l.db.SSTables()
 	require.NoError(t, err)
-	table := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return int(a.Size) - int(b.Size) })
+	table := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int {
+		return int(a.Size) - int(b.Size)
+	})
 	f, err := l.fs.OpenReadWrite(l.pathOf(table), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = f.WriteAt([]byte("xxxxxxxx"), int64(table.Size/2))

@@ -87,7 +87,9 @@ func TestSmallDeadPartsGoIfTheyAreMuchOfTheStore(t *testing.T) {
 	r := newRig(t)
 	noise := make([]byte, reclaimFloor/8)
 	_, _ = rand.Read(noise)
-	r.write(put("kept", "1"), Mutation{Op: Put, Key: codec.AppendPrefix(nil, testShard, testTable, unique-1), Value: noise})
+	r.write(put("kept", "1"), Mutation{
+		Op: Put, Key: codec.AppendPrefix(nil, testShard, testTable, unique-1), Value: noise,
+	})
 	require.NoError(t, errors.Join(r.compact(t.Context(), dataSpan(testShard)), r.compact(t.Context(), allState())))
 	full := r.fileBytes()
 	r.do(Command{Collect: &Collect{Safe: r.now(), Drop: []Index{{testTable, unique - 1}}}})

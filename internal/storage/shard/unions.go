@@ -136,7 +136,8 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 		rest = loads
 	}
 	// A build's slices count as one load. Uniting them costs each replica more than asking their filters does a few nights.
-	if entries(rest) < least || len(loads) < len(rest) && depth(loads)+1 < leastUnited && len(m.unions.Of([]byte(prefix))) == 0 {
+	if entries(rest) < least || len(loads) < len(rest) && depth(loads)+1 < leastUnited &&
+		len(m.unions.Of([]byte(prefix))) == 0 {
 		return nil
 	}
 	var covers []cover

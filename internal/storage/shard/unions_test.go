@@ -93,7 +93,8 @@ func TestAReadOfOneKeyOpensOnlyTheRunThatTheUnionNames(t *testing.T) {
 	r := unitedNights(t, below)
 	require.NoError(t, r.Sync())
 	r.crash() // for empty caches
-	require.Eventually(t, func() bool { return r.Metrics().Table.InitialStatsCollectionComplete }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return r.Metrics().Table.InitialStatsCollectionComplete },
+		time.Minute, time.Millisecond)
 	reads := r.countReads()
 	for n := 4; n < below; n += 1000 {
 		_, found, err := r.Get(t.Context(), r.snapshot(), key(fmt.Sprintf("%07d", n)))
