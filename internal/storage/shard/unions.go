@@ -129,8 +129,8 @@ func isSlice(run *packed.Run) bool {
 
 func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64, building bool) (err error) {
 	rest := m.tending.withoutUnfinished(prefix, slices.DeleteFunc(s.runsOf(prefix), (*packed.Run).Deletes))
-	// Small runs are soon merged, and their own filters are in memory.
-	rest = slices.DeleteFunc(rest, func(run *packed.Run) bool { return run.Entries < min(least, smallLoad) })
+	// The runs of batches are soon merged, and their own filters are in memory.
+	rest = slices.DeleteFunc(rest, func(run *packed.Run) bool { return run.Entries < min(least, smallLoad/2) })
 	loads := slices.DeleteFunc(slices.Clone(rest), isSlice)
 	if building {
 		rest = loads
