@@ -1,11 +1,11 @@
 package packed
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,63 +16,152 @@ import (
 	"bulkhead/internal/data/mvcc"
 )
 
-// HashStored hashes all that decides what a snapshot reads of the index that it is within, and decodes no page.
-// Stores with the same hash read the same. Others may too, since each merges and collects by itself.
-//
-// fileOf returns a file that Holds an Intact run, or nil. That is read past the store and its cache.
-func (it *Iter) HashStored(ctx context.Context, snapshot mvcc.Snapshot, fileOf func(*Run) sstable.ReadableFile) (uint64, error) {
-	if it.sources = it.sources[:0]; it.Error() != nil {
-		return 0, it.Error()
+// StoredHash stands for all that decides what a snapshot reads of an index. Stores with the same Sum read the same.
+// Others may too, since each merges and collects by itself.
+type StoredHash struct {
+	Sum uint64
+	// Runs are those that are not small.
+	Runs []StoredRun
+}
+
+// StoredRun is a run's part of a StoredHash.
+type StoredRun struct {
+	// Name stands for the run as it now is in its own store, and Hash for its records in any.
+	Name, Hash uint64
+	Entries    int64
+}
+
+// Hashing says how HashStored goes about it.
+type Hashing struct {
+	// FileOf returns a file that Holds an Intact run, or nil. That is read past the store and its cache.
+	FileOf func(*Run) sstable.ReadableFile
+	Decode PlainDecoder
+	// Common, unless nil, has the runs of an earlier StoredHash that the other stores have too. They are not read again.
+	// All others count entry by entry, so it does not matter how each store has merged them.
+	Common []StoredRun
+}
+
+// HashStored is for the index that it is within, and must come after SeenBy.
+func (it *Iter) HashStored(ctx context.Context, how Hashing) (hash StoredHash, _ error) {
+	it.sources = it.sources[:0]
+	if err := it.Error(); err != nil {
+		return hash, err
 	}
-	h := &recordHash{Hasher: xxh3.New()}
-	runs := slices.DeleteFunc(slices.Concat(it.runs.Of(it.prefix)...), func(r *Run) bool { return !snapshot.Sees(r.Oldest()) })
-	slices.SortFunc(runs, func(a, b *Run) int {
-		return cmp.Or(cmp.Compare(a.Version(), b.Version()), bytes.Compare(a.id[:], b.id[:]))
-	})
-	// Each replica gives a merge its own version, and only the order of versions matters. But the order of
-	// runs does not tell where a version lies among those of a Versioned one.
-	versioned := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return !r.Versioned })
-	age := func(version mvcc.Timestamp) int {
-		if slices.ContainsFunc(versioned, func(r *Run) bool { return r.Oldest() <= version && version <= r.Version() }) {
+	known := map[uint64]uint64{}
+	for _, run := range how.Common {
+		known[run.Name] = run.Hash
+	}
+	var whole, decoded []*Run
+	for _, run := range slices.Concat(it.runs.Of(it.prefix)...) {
+		_, isCommon := known[run.name()]
+		if !isCommon && how.Common != nil {
+			decoded = append(decoded, run)
+		} else if it.sees(run.Oldest()) {
+			whole = append(whole, run)
+		}
+	}
+	ageOf := agesAmong(whole)
+	for _, run := range whole {
+		sum, err := known[run.name()], error(nil)
+		if how.Common == nil {
+			sum, err = it.hashRun(ctx, run, how.FileOf)
+		}
+		if err != nil {
+			return hash, err
+		}
+		hash.Sum += xxh3.HashSeed(binary.AppendVarint(nil, int64(ageOf(run.Version()))), sum)
+		if run.Entries >= SmallRun {
+			hash.Runs = append(hash.Runs, StoredRun{run.name(), sum, run.Entries})
+		}
+	}
+	rest, err := it.hashEntries(ctx, decoded, how.Decode, ageOf)
+	hash.Sum += rest
+	return hash, err
+}
+
+func (r *Run) name() uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%x %x %x %d %d %d", r.id, r.First, r.Last, r.Entries, r.Erased, r.KeySum))
+}
+
+// agesAmong returns where any version lies among those of some runs. Each replica gives a merge its own version, and
+// only their order matters. But the order of runs does not tell where a version lies among those of a Versioned one.
+func agesAmong(runs []*Run) func(mvcc.Timestamp) int {
+	var versions []mvcc.Timestamp
+	var periods []Period
+	for _, run := range runs {
+		versions = append(versions, run.Version())
+		if run.Versioned && !slices.Contains(periods, *run.Merged) {
+			periods = append(periods, *run.Merged)
+		}
+	}
+	slices.Sort(versions)
+	return func(version mvcc.Timestamp) int {
+		if slices.ContainsFunc(periods, func(p Period) bool { return p.Oldest <= version && version <= p.Newest }) {
 			return 2*len(runs) + int(version)
 		}
-		older, tied := slices.BinarySearchFunc(runs, version, func(r *Run, v mvcc.Timestamp) int { return cmp.Compare(r.Version(), v) })
+		older, tied := slices.BinarySearch(versions, version)
 		if tied {
 			return 2*older + 1
 		}
 		return 2 * older
 	}
-	for _, run := range runs {
-		if err := h.add(ctx, run.File(), run.First, run.Last); err != nil {
-			return 0, err
+}
+
+// hashRun decodes no page.
+func (it *Iter) hashRun(ctx context.Context, run *Run, fileOf func(*Run) sstable.ReadableFile) (uint64, error) {
+	h := &recordHash{Hasher: xxh3.New()}
+	add := func(key, value []byte) error {
+		if key[len(run.id)] == kindStamp { // it counts through the age
+			return nil
 		}
-		age := age(run.Version())
-		add := func(key, value []byte) error {
-			if key[len(run.id)] == kindStamp { // it counts through the age
-				return nil
-			}
-			return h.add(ctx, age, key[len(run.id):], value)
-		}
-		if err := it.eachStored(run, fileOf, add); err != nil {
-			return 0, err
-		}
-		if err := it.eachMask(run, func(key, value []byte) error { return add(key[1:], value) }); err != nil {
-			return 0, err
-		}
+		return h.add(ctx, run.File(), key[len(run.id):], value)
 	}
-	for more := it.plain.First(); more; {
-		key, version := mvcc.Decode(it.plain.Key())
-		if !snapshot.Sees(version) {
-			more = it.plain.Next()
+	if err := it.eachStored(run, fileOf, add); err != nil {
+		return 0, err
+	}
+	err := it.eachMask(run, func(key, value []byte) error { return add(key[1:], value) })
+	return h.Sum64(), err
+}
+
+// hashEntries takes the newest version that it sees of each key, live or not, in some runs and the plain entries.
+func (it *Iter) hashEntries(
+	ctx context.Context, runs []*Run, decode PlainDecoder, ageOf func(mvcc.Timestamp) int,
+) (uint64, error) {
+	if len(runs) > 0 && !it.openRecords() {
+		return 0, it.err
+	}
+	rest := &Iter{plain: it.plain, records: it.records, runs: Runs{}.With(runs...), snapshot: it.snapshot}
+	defer rest.leave()
+	rest.Within(it.prefix, indexEnd(it.prefix))
+	h := &recordHash{Hasher: xxh3.New()}
+	for more := rest.First(); more; {
+		if !it.sees(rest.Version()) {
+			more = rest.Next()
 			continue
 		}
-		value, err := it.plain.ValueAndErr()
-		if err = cmp.Or(err, h.add(ctx, -1-age(version), key, value)); err != nil {
+		payload, live, err := rest.payload(decode)
+		label := ageOf(rest.Version())
+		if !live {
+			label = -1 - label
+		}
+		if err = cmp.Or(err, h.add(ctx, label, rest.Key(), payload)); err != nil {
 			return 0, err
 		}
-		more = it.plain.NextPrefix()
+		more = rest.NextKey()
 	}
-	return h.Sum64(), it.Error()
+	return h.Sum64(), rest.Error()
+}
+
+func (it *Iter) payload(decode PlainDecoder) (payload []byte, live bool, err error) {
+	if it.Packed() {
+		_, payload, err = it.Value()
+		return payload, !it.Deleted(), err
+	}
+	value, err := it.plain.ValueAndErr()
+	if err == nil {
+		payload, live = decode(value)
+	}
+	return payload, live, err
 }
 
 // eachStored visits a run's records. Its head and those that follow may have changed, and so come from the store.

@@ -15,9 +15,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/storage/shard"
 )
 
 // Findings are what a comparison of replicas has found, a sentence for each. All are empty if every replica agrees.
@@ -151,21 +149,6 @@ type comparison struct {
 func (s *Scrubber) newComparison(checkIndexes IndexCheck) *comparison {
 	layout, _ := s.Catalog.Map()
 	return &comparison{Scrubber: s, layout: layout, checkIndexes: checkIndexes}
-}
-
-// storedAlike reports whether the replicas hold an index in the same bytes, which saves decoding it. It leaves out a
-// minority whose nodes are silent, and returns those.
-func (c *comparison) storedAlike(
-	ctx context.Context, snapshot mvcc.Snapshot, index shard.Span,
-) (alike bool, silent map[placement.NodeID]error) {
-	e, hashes := extent{snapshot, []shard.Span{index}, true}, map[placement.NodeID]digest{}
-	failures := c.gather(ctx, e, c.layout.Shards[e.shard()].Replicas, hashes)
-	for _, err := range failures {
-		if !errors.Is(err, errSilent) {
-			return false, nil
-		}
-	}
-	return len(failures) < len(hashes) && len(slices.Compact(slices.Collect(maps.Values(hashes)))) == 1, failures
 }
 
 // compare completes the digests that are known of an extent, and judges them. sound is nil until a check of the indexes has been asked.

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
@@ -25,6 +26,8 @@ type extent struct {
 	Spans []shard.Span
 	// AsStored asks for a hash of one whole index's undecoded records. It can show that replicas agree, never that they differ.
 	AsStored bool
+	// Common may go with AsStored. It has, for each replica, those of its runs that all have.
+	Common map[placement.NodeID][]packed.StoredRun
 }
 
 // wholeShard is a shard's part of all the indexes that readers use.
@@ -66,6 +69,8 @@ func (e extent) split(key []byte) (below, rest extent) {
 type digest struct {
 	Entries, Bytes int64
 	Hash           uint64
+	// Stored is all that answers AsStored.
+	Stored *packed.StoredHash
 }
 
 func (d *digest) add(key, payload []byte) {
@@ -87,8 +92,9 @@ func (s *Scrubber) answer(ctx context.Context, req digestRequest) (digest, error
 		return digest{}, fault.New(fault.Unavailable, "this is node %d, not node %d", s.Node, req.To)
 	}
 	if e := req.Extent; e.AsStored {
-		hash, err := s.Store.HashStored(s.Store.Gate().Enter(ctx), store.LocalScan{Snapshot: e.Snapshot, Lo: e.Spans[0].Lo, Hi: e.Spans[0].Hi})
-		return digest{Hash: hash}, err
+		scan := store.LocalScan{Snapshot: e.Snapshot, Lo: e.Spans[0].Lo, Hi: e.Spans[0].Hi}
+		hash, err := s.Store.HashStored(s.Store.Gate().Enter(ctx), scan, e.Common[s.Node])
+		return digest{Stored: &hash}, err
 	}
 	d, _, err := s.digest(ctx, req.Extent, 0)
 	if err == nil && req.Majority != nil && d != *req.Majority {

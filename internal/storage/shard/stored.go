@@ -11,15 +11,18 @@ import (
 )
 
 // HashStored is packed.Iter's, for the index of a new cursor's one span.
-func (c *Cursor) HashStored(ctx context.Context) (uint64, error) {
+func (c *Cursor) HashStored(ctx context.Context, common []packed.StoredRun) (packed.StoredHash, error) {
 	index := c.read.Spans[0]
 	c.iter.Within(index.Lo, index.Hi)
 	files := c.m.newRunFiles(c.state)
-	hash, err := c.iter.HashStored(ctx, c.read.Snapshot, func(run *packed.Run) sstable.ReadableFile {
-		return files.openDirect(ctx, run)
-	})
+	how := packed.Hashing{
+		FileOf: func(run *packed.Run) sstable.ReadableFile { return files.openDirect(ctx, run) },
+		Decode: decodePlain, Common: common,
+	}
+	hash, err := c.iter.HashStored(ctx, how)
 	if fault.Is(err, fault.Corrupt) { // the store must meet the damage itself, to report it
-		return c.iter.HashStored(ctx, c.read.Snapshot, func(*packed.Run) sstable.ReadableFile { return nil })
+		how.FileOf = func(*packed.Run) sstable.ReadableFile { return nil }
+		return c.iter.HashStored(ctx, how)
 	}
 	return hash, err
 }

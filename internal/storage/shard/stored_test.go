@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 func TestReplicasThatReadDifferentlyHashDifferently(t *testing.T) {
@@ -13,10 +16,10 @@ func TestReplicasThatReadDifferentlyHashDifferently(t *testing.T) {
 	hash := func(r *rig, s mvcc.Snapshot) uint64 {
 		c, err := r.Open(Read{Snapshot: s, Spans: wholeIndex()})
 		require.NoError(t, err)
-		h, err := c.HashStored(t.Context())
+		h, err := c.HashStored(t.Context(), nil)
 		require.NoError(t, err)
 		require.NoError(t, c.Close())
-		return h
+		return h.Sum
 	}
 	seen := map[uint64]string{}
 	for name, history := range map[string]func(*rig){
@@ -60,10 +63,50 @@ func TestAnIndexWithOnlyUnpackedDeletionsHasAHash(t *testing.T) {
 		c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, c.Close()) }()
-		h, err := c.HashStored(t.Context())
+		h, err := c.HashStored(t.Context(), nil)
 		require.NoError(t, err)
-		return h
+		return h.Sum
 	}
 	require.Equal(t, hash("a"), hash("a"))
 	require.NotEqual(t, hash("a"), hash("b"))
+}
+
+func TestReplicasThatMergeBatchesDifferentlyHashAlikeBesideTheirCommonRuns(t *testing.T) {
+	type rows = map[string]string
+	hashes := func(history func(*rig), choose func(Stack) Rewrites) (sums [2]uint64) {
+		r := newRig(t)
+		history(r)
+		r.rewriteRuns(func(s Stack) Rewrites {
+			s.Recent = slices.DeleteFunc(s.Recent, func(run *packed.Run) bool { return run.Entries >= smallLoad })
+			return choose(s)
+		})
+		var last packed.StoredHash
+		for round := range sums {
+			c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
+			require.NoError(t, err)
+			last, err = c.HashStored(t.Context(), last.Runs)
+			require.NoError(t, errors.Join(err, c.Close()))
+			require.Len(t, last.Runs, 1)
+			sums[round] = last.Sum
+		}
+		return sums
+	}
+	night := func(r *rig) { r.linkKeys(smallLoad, smallLoad, func(int) bool { return true }) }
+	batches := func(r *rig, value string) { r.importAll(rows{"a": "1"}); r.importAll(rows{"b": value}) }
+	seen := map[uint64]string{}
+	for name, history := range map[string]func(*rig){
+		"two batches":            func(r *rig) { night(r); batches(r, "2") },
+		"another value":          func(r *rig) { night(r); batches(r, "3") },
+		"a batch's row deleted":  func(r *rig) { night(r); batches(r, "2"); r.write(del("b", "")) },
+		"a night's row deleted":  func(r *rig) { night(r); r.write(del("0000007", "")); batches(r, "2") },
+		"deleted before it came": func(r *rig) { r.write(del("0000007", "")); night(r); batches(r, "2") },
+		"a night's row is empty": func(r *rig) { night(r); r.write(put("0000007", "")); batches(r, "2") },
+	} {
+		kept, merged := hashes(history, func(Stack) Rewrites { return Rewrites{} }), hashes(history, mergeRecent)
+		require.NotEqual(t, kept[0], merged[0], name)
+		require.Equal(t, kept[1], merged[1], name)
+		require.Equal(t, kept[1], hashes(history, unpackEvery)[1], name)
+		require.Empty(t, seen[kept[1]], name)
+		seen[kept[1]] = name
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/pages"
 	"bulkhead/internal/storage/shard"
 )
@@ -118,10 +119,12 @@ func (s *Store) CountLocal(ctx context.Context, scan LocalScan) (keys int64, err
 	return keys, err
 }
 
-// HashStored hashes this node's replica of an index without decoding it. Replicas with the same hash read the same.
-func (s *Store) HashStored(ctx context.Context, scan LocalScan) (hash uint64, err error) {
+// HashStored is that of packed.Iter, for this node's replica of an index.
+func (s *Store) HashStored(
+	ctx context.Context, scan LocalScan, common []packed.StoredRun,
+) (hash packed.StoredHash, err error) {
 	err = s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
-		hash, err = cursor.HashStored(ctx)
+		hash, err = cursor.HashStored(ctx, common)
 		return err
 	})
 	return hash, err
