@@ -28,3 +28,14 @@ The price is room. New rows store the value twice, in the row and in the index, 
 
 `test/sql/testdata/generated.txt` has MySQL 8.4's answers. Three statements were left out of it. MySQL has a code of its own, 3751, for a value that an index's expression cuts.
 And after a column is widened, it refuses values that are longer than the index's old hidden type (3907), which are accepted here.
+
+## Figures
+
+A unique index on `LOWER(invoice_ref)`, against one on the column, for rows that are all older than the expression:
+
+| | The column | The expression |
+|---|--:|--:|
+| 24 million rows in eight slices, eight crowded cores: CPU s | 7.2 | 10.3, 9.2 |
+| 40 million rows, 32 cores on a contended host: CPU s | 19.3, 19.2, 19.5 | 22.5 |
+
+The formula takes 60 ns a row, one row at a time. An expression without a kernel goes through the engine, which was not timed. Nor was an import into such a table.

@@ -72,6 +72,32 @@ The kills there came after 80% of the time, which is probably in the last slice 
 The count at the end is 17% of what is left. Half of it unpacks keys, so counting hashes in place of merging would save about 5%, and was not built.
 Cutting slices by the entry's key would need no count, but each slice would read the whole table.
 
+## Two slices at a time
+
+The roofline is the build's CPU over the cores: about 71 CPU s for 200 million rows in 0.5.0, or 2.2 s on 32 cores. 0.5.0 takes 3.8 s at best, since 48 shards fill 30 slots in two uneven waves, twice.
+A sliced build had those idle ends, and a wait for disks and logs, in each slice. On 96 one-core machines the nodes were idle for 31% of it.
+
+| Design | |
+|---|---|
+| One version for all slices | It needs no catalog write between them, but holds the safe point for the whole build. Not built. |
+| Slices by the entry's shard, from one scan kept on disk | Runs would not overlap, so the count would be free. But it writes and syncs twice the index as scratch. Not built. |
+| Only the next slice's scan runs ahead | It hides a third of the work. Not built. |
+| The next slice does all but stage its files (chosen, d6017ed8) | Shards still see one slice at a time. A fault costs up to two. |
+
+The next slice's version lies in the current step's record, so pausing or failing drops both. The row `no-turn-for-the-next-slice` shows that it may not be taken under a load that holds the table.
+
+On 24 million rows, three nodes of 512 MiB and eight crowded cores, where 0.5.0 with 2 GiB takes 6.0 to 7.4 CPU s:
+
+| Change | Gain by itself, from profiles of one run |
+|---|---|
+| A slice is never widened to 4 s. One of seven ranges had spilled to disk. | About 3.5 of 12.0 CPU s |
+| Slices no longer count their rows again. The closing count is an independent witness of all their scans, and the search after a failure still counts. | 0.8 CPU s |
+| The closing count puts hashes in a set, a page at a time, in place of merging keys. I had guessed 5%. | 1.45 CPU s became 0.57 |
+| All three and the overlap | 12.7 and 12.9 CPU s became 7.2 |
+
+On a large fleet a slice costs the coordinator about 3 ms a shard. So a build has slices only if each of eight would take longer than 0.1 s, plus that, plus 30 ms a node, or if its entries would spill.
+No fleet has been timed with that rule for this entry.
+
 ## A lost shard
 
 A long build first waited for a shard that had lost its majority. That broke the fourth promise, by which a job ends in two minutes and frees its table.

@@ -119,3 +119,12 @@ func TestARewriteGivesAGeneratedKeyItsNewValues(t *testing.T) {
 	w.refuse("ALTER TABLE t MODIFY k INT AS (a DIV 2) STORED", "Duplicate entry '1'")
 	w.check()
 }
+
+func TestJobsFromQueriesKeepGeneratedColumnsRight(t *testing.T) {
+	w := withGenerated(t)
+	defer w.Hook("divert-writes").Release()
+	w.exec("UPDATE t JOIN t other ON other.id = t.id + 1 SET t.amount = other.number",
+		"DELETE t FROM t JOIN t other ON other.id = t.id + 3900",
+		"INSERT INTO t (code, amount) SELECT CONCAT('c', MAX(number) + 5000), 2 FROM t GROUP BY id % 10")
+	w.wantGenerated("t", 3910)
+}
