@@ -171,12 +171,8 @@ func (l *columnLane) entries() (*columns.Batch, error) {
 		return l.batch, nil
 	}
 	p := l.place
-	batch, err := new(pages.Unpacker).Unpack(p.stored(), *p.layout, p.only)
-	if err = cmp.Or(p.err, err); err != nil {
-		return nil, err
-	}
-	batch.Keep(p.kept)
-	return batch, nil
+	batch, err := new(pages.Unpacker).UnpackSome(p.stored(), *p.layout, p.only, p.kept)
+	return batch, cmp.Or(p.err, err)
 }
 
 // plainPages reads the plain entries of a span: of each key, the newest that the snapshot sees.

@@ -176,13 +176,13 @@ func (p *place) load(run int, records *pebble.Iterator) bool {
 	switch {
 	case p.err != nil || len(p.kept) == 0:
 		return false
-	case p.long:
+	case p.long, p.layout != nil && !p.reader.sees(p.versionOf(0)): // an unseen entry may not fit the layout
 		p.err = p.page.OpenKeys(value)
 	// Only a merge of lists needs their payloads.
 	case p.layout != nil && p.lane[run].Deletes() && !p.lane[run].Unpacked:
-		p.batch, p.err = p.unpacker.Unpack(value, *p.layout, pages.Fields{})
+		p.batch, p.err = p.unpacker.UnpackSome(value, *p.layout, pages.Fields{}, p.kept)
 	case p.layout != nil:
-		p.batch, p.err = p.unpacker.Unpack(value, *p.layout, p.only)
+		p.batch, p.err = p.unpacker.UnpackSome(value, *p.layout, p.only, p.kept)
 	default:
 		p.encoded = append(p.encoded[:0], value...)
 		p.err = p.page.Open(p.encoded)
@@ -191,9 +191,7 @@ func (p *place) load(run int, records *pebble.Iterator) bool {
 		return false
 	}
 	p.run = run
-	if p.batch != nil {
-		p.batch.Keep(p.kept)
-	} else {
+	if p.batch == nil {
 		p.page.Keep(p.kept)
 		p.page.Only(p.only)
 	}

@@ -25,6 +25,14 @@ type Unpacker struct {
 // Unpack returns a page's entries in the given layout, which are valid until the next call.
 // The payloads' fields that only leaves out may come as Absent, or as NULLs.
 func (u *Unpacker) Unpack(encoded []byte, layout columns.Layout, only Fields) (*columns.Batch, error) {
+	return u.UnpackSome(encoded, layout, only, allPositions[:LenOf(encoded)])
+}
+
+// UnpackSome is Unpack for the entries at some positions, which ascend. The others need not fit the layout: they may be
+// rows from after an ADD COLUMN that the reader does not see.
+func (u *Unpacker) UnpackSome(
+	encoded []byte, layout columns.Layout, only Fields, kept []uint32,
+) (*columns.Batch, error) {
 	h, err := parseHeader(encoded)
 	if err != nil {
 		return nil, err
@@ -35,10 +43,11 @@ func (u *Unpacker) Unpack(encoded []byte, layout columns.Layout, only Fields) (*
 		u.batch.Reset(layout, h.entries)
 		if u.section(&u.keys, h.packedKeys, u.batch.Key()[:len(h.layout.Key)], nil) &&
 			u.section(&u.payloads, h.packedPayloads, u.batch.Payload()[:len(h.layout.Payload)], only) {
+			u.batch.Keep(kept)
 			return &u.batch, nil
 		}
 	}
-	return u.recut(encoded, layout)
+	return u.recut(encoded, layout, kept)
 }
 
 // section reports false if it is damaged, or has more fields than the columns.
@@ -112,10 +121,11 @@ func (u *Unpacker) setNumbers(c *columns.Column, values []int64) bool {
 	return true
 }
 
-func (u *Unpacker) recut(encoded []byte, layout columns.Layout) (*columns.Batch, error) {
+func (u *Unpacker) recut(encoded []byte, layout columns.Layout, kept []uint32) (*columns.Batch, error) {
 	if err := u.page.Open(encoded); err != nil {
 		return nil, err
 	}
+	u.page.Keep(kept)
 	for i := range u.page.Len() {
 		payload, err := u.page.Payload(i)
 		if err != nil {

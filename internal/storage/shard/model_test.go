@@ -103,14 +103,18 @@ func (m moment) check(r *rig, random *rand.Rand) error {
 
 // checkBatches reads a span by column, while a count follows in steps. Unless it is told what to want, it compares
 // with what the same cursor then gives entry by entry.
-func (r *rig) checkBatches(read Read, want []string) (err error) {
+func (r *rig) checkBatches(read Read, want []string) error {
+	return r.checkBatchesOf(r.layout(), read, want)
+}
+
+func (r *rig) checkBatchesOf(layout columns.Layout, read Read, want []string) (err error) {
 	read.Reverse = false
 	c, err := r.Open(read)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
-	batches := c.Batches(r.layout(), true)
+	batches := c.Batches(layout, true)
 	var got []string
 	for {
 		batch, _, err := batches.Next(context.Background())

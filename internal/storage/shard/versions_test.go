@@ -2,12 +2,15 @@ package shard
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
@@ -135,5 +138,31 @@ func TestADayOfBatchesStaysPackedAndShallow(t *testing.T) {
 			t.Logf("%.2f rewrites of an entry", float64(rewritten)/float64(loaded))
 			require.LessOrEqual(t, float64(rewritten)/float64(loaded), c.rewrites)
 		})
+	}
+}
+
+// A transaction that began before ADD COLUMN has the table's old layout, and its pages may since have taken in newer rows.
+func TestAnOldLayoutReadsPagesWhoseUnseenRowsHaveMoreFields(t *testing.T) {
+	for name, pad := range map[string]string{"short": "", "long": strings.Repeat("x", 100)} {
+		r := newRig(t)
+		load := func(first int, payload string) (rows []string) {
+			entries := map[string]string{}
+			for n := first; n < 1000+2000*first; n += 2 { // the later load also has pages to itself
+				name := fmt.Sprintf("%04d%s\x01", n, pad)
+				entries[name], rows = payload, append(rows, name+"="+payload)
+			}
+			r.importAll(entries)
+			return rows
+		}
+		old := columns.Layout{Key: r.keyLayout, Payload: []columns.Field{columns.Number}}
+		r.payloadLayout = old.Payload
+		want := load(0, smallNumber(1))
+		before := r.snapshot()
+		r.payloadLayout = []columns.Field{columns.Number, columns.Number}
+		load(1, smallNumber(2)+smallNumber(3))
+		r.rewriteRuns(mergeRecent)
+		for _, span := range []Span{wholeIndex()[0], {key(""), key("2900")}} {
+			require.NoError(t, r.checkBatchesOf(old, Read{Snapshot: before, Spans: []Span{span}}, want), name)
+		}
 	}
 }
