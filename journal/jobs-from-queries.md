@@ -57,3 +57,4 @@ An UPDATE job that changed the source of a generated key left no note in the tab
 - The client's node limits a job from a query to some tens of thousands of updated rows a second. Shards could fetch the old rows themselves, in the job.
 - IGNORE, REPLACE, ON DUPLICATE KEY, locking reads, SERIALIZABLE and changes to two tables still get 1197.
 - An UPDATE that changes keys, or a table without one, still makes imports wait.
+- The try as a transaction raises the AUTO_INCREMENT counter. If the statement mixes given and generated ids, the next try can generate one that a later row gives, and get 1062 where MySQL succeeds. It could reuse the first try's reservations.
