@@ -59,7 +59,7 @@ The last two also fetched up to 1 MiB from a source for all of a node's shards a
 Asking the owner gained nothing here. A guest's 96 pulls of 220 KB took 0.35 s, and one from the busy owner 0.43 s. It now applies below 128 KiB a pull, as on 400 machines or in a slice of an index.
 
 Larger tasks cost something too: one of them on a slow machine kept the others idle for 0.5 to 1.0 s. An idle machine now repeats a task that has taken longer than the fleet usually needs (73a434e8).
-With that, short tasks matter less (c254e5ba). These are from [the model](idle-ends-of-a-night.md#the-model) of 399 machines:
+With that, short tasks matter less (c254e5ba). They are now a third of a task and not a quarter, and their test follows the new sizes. These are from [the model](idle-ends-of-a-night.md#the-model) of 399 machines:
 
 | | Calls | Seconds lost | With lapses |
 |---|--:|--:|--:|
@@ -77,3 +77,17 @@ With that, short tasks matter less (c254e5ba). These are from [the model](idle-e
 ## On 24 machines
 
 Calls cost a tunnelled machine ten times what they cost on loopback. So the next question is whether a season now keeps its pace on 24 machines, and what the cheaper rows gain there against 0.5.0.
+
+The floor was 9.1 s. Each row is a new cluster on the same machines, in this order. Sums and CHECK TABLE passed.
+
+| | Nights, s | A node's idle seconds | Index, s | CHECK TABLE, s |
+|---|---|---|--:|--:|
+| 0.5.0 | 18.2, 16.8, 17.4 | 1.9 to 2.3 | 10.6 | 11.4 |
+| 54d19435 | 16.3, 16.0, 16.5 | 1.1 to 1.4 | 9.2 | 7.7 |
+| The same, in three zones | 16.0, 15.7, 15.9 | | | |
+
+The last cluster went on to a season with five batches and 500 statements a second, all sent through eight nodes. It ended with right answers, but the night took 114 s, 99% of batches 82 s,
+and 1,068 writes ran out of their minute. Those eight nodes were never idle. The others idled for a quarter of the time, while [their rests](statements-on-a-fleet.md) left the night 12% of a core.
+CHECK TABLE then took 77 s.
+
+Only such machines stand still for a hypervisor. So the next questions are how short the rests may be there, and how a season does when its clients use all nodes.
