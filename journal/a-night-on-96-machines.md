@@ -91,3 +91,18 @@ and 1,068 writes ran out of their minute. Those eight nodes were never idle. The
 CHECK TABLE then took 77 s.
 
 Only such machines stand still for a hypervisor. So the next questions are how short the rests may be there, and how a season does when its clients use all nodes.
+
+Each row is a new cluster of 320ae304 on another 24 machines, with 500 statements a second through eight nodes. The first cluster also met cold machines: its night alone took 17.3 s, and the others' 14.3 and 14.6.
+
+| Bulk work runs for at least | Two nights beside the statements, s | Their inserts' p99, ms | Index, s |
+|---|---|---|--:|
+| 15% of the time, as before | 30.1, 29.9 | 303, 295 | 17.9 |
+| **55%** | 24.8, 25.0 | 315, 313 | 16.2 |
+| All of it | 21.9, 22.0 | 362, 425 | 14.0 |
+
+Some rest stays, since an earlier fleet had inserts of 9 s without any. With no job at all the p99 was 190 to 450 ms here, so no setting reaches the goal of 50.
+The night takes 1.7 times as long beside the statements, against a goal of 1.3. They take two fifths of these machines by themselves.
+
+The season's first three nights took 14.3, 13.8 and 14.4 s. With its clients on all 24 nodes and rests as above, the fourth took 93 s, 99% of batches 46 s, and 191 writes ran out of their minute. The answers were right.
+The batches and statements alone kept the machines 95% busy, so this fleet is too small for those rates. A batch costs each node about 0.1 s, since it prepares, checks, links and merges on every shard that it reaches.
+Loading all waiting batches as one is what to try next.

@@ -15,8 +15,9 @@ const (
 	// A round that was late takes cut off the running time, up to mostCuts times. Any other adds regain.
 	cut, mostCuts = frame / 20, 4
 	regain        = frame * 3 / 100
-	// leastRunning keeps a job going on a machine that is late for other reasons.
-	leastRunning = frame * 15 / 100
+	// leastRunning keeps a job going on a machine that is late for other reasons. Longer rests
+	// made a night a fifth slower, and statements no quicker (journal/a-night-on-96-machines.md).
+	leastRunning = frame * 55 / 100
 	// sampleFor is how long after the last bulk work the timer runs on.
 	sampleFor = 500 * time.Millisecond
 )

@@ -34,7 +34,7 @@ func TestBulkWorkRestsWhileTimersAreLate(t *testing.T) {
 		gate := NewGate()
 		assert.InDelta(t, 1, running(t, gate, 0, true), 0.01)
 		running(t, gate, 4*tooLate, true)
-		assert.InDelta(t, 0.17, running(t, gate, time.Second, true), 0.03, "it never stops")
+		assert.InDelta(t, 0.57, running(t, gate, time.Second, true), 0.03, "it never stops")
 		for range 3 {
 			running(t, gate, 0, true)
 		}
