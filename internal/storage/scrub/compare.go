@@ -70,7 +70,7 @@ type judge func(context.Context, *schema.Table, extent) (Findings, error)
 // unlessAlike spares a judge the indexes that all replicas store alike. While some are away, a majority will do.
 func (c *comparison) unlessAlike(next judge) judge {
 	return func(ctx context.Context, table *schema.Table, e extent) (Findings, error) {
-		rest, away := extent{Snapshot: e.Snapshot}, map[placement.NodeID]error{}
+		rest, away := e.withoutSpans(), map[placement.NodeID]error{}
 		for _, index := range e.Spans {
 			if alike, failures := c.storedAlike(ctx, e.Snapshot, index); alike {
 				maps.Copy(away, failures)

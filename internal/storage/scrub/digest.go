@@ -5,12 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -24,6 +23,8 @@ type extent struct {
 	Snapshot mvcc.Snapshot
 	// Spans ascend, and each lies within an index.
 	Spans []shard.Span
+	// Layouts only make reading faster.
+	Layouts map[schema.IndexID]columns.Layout
 	// AsStored asks for a hash of one whole index's undecoded records. It can show that replicas agree, never that they differ.
 	AsStored bool
 	// Common may go with AsStored. It has, for each replica, those of its runs that all have.
@@ -33,13 +34,14 @@ type extent struct {
 // wholeShard is a shard's part of all the indexes that readers use.
 func wholeShard(table *schema.Table, id int, at mvcc.Timestamp) extent {
 	var indexes []schema.IndexID
-	for _, index := range table.Indexes {
+	layouts, tableCodec := map[schema.IndexID]columns.Layout{}, codec.New(table)
+	for position, index := range table.Indexes {
 		if !index.WriteOnly {
-			indexes = append(indexes, index.ID)
+			indexes, layouts[index.ID] = append(indexes, index.ID), tableCodec.Layout(position)
 		}
 	}
 	slices.Sort(indexes)
-	e := extent{Snapshot: table.Snapshot(at)}
+	e := extent{Snapshot: table.Snapshot(at), Layouts: layouts}
 	for _, index := range indexes {
 		e.Spans = append(e.Spans, shard.IndexSpan(id, table.ID, index))
 	}
@@ -48,9 +50,11 @@ func wholeShard(table *schema.Table, id int, at mvcc.Timestamp) extent {
 
 func (e extent) shard() int { return codec.ShardOf(e.Spans[0].Lo) }
 
+func (e extent) withoutSpans() extent { return extent{Snapshot: e.Snapshot, Layouts: e.Layouts} }
+
 // split returns the parts below a key, and from it on.
 func (e extent) split(key []byte) (below, rest extent) {
-	below.Snapshot, rest.Snapshot = e.Snapshot, e.Snapshot
+	below, rest = e.withoutSpans(), e.withoutSpans()
 	for _, span := range e.Spans {
 		switch {
 		case slices.Compare(span.Hi, key) <= 0:
@@ -73,9 +77,20 @@ type digest struct {
 	Stored *packed.StoredHash
 }
 
-func (d *digest) add(key, payload []byte) {
-	d.Entries, d.Bytes = d.Entries+1, d.Bytes+int64(len(key)+len(payload))
-	d.Hash += xxh3.HashSeed(payload, xxh3.Hash(key))
+// digester joins each entry's key and value, so its digest does not depend on the layout.
+type digester struct {
+	digest
+	joiner columns.Joiner
+	hashes []uint64
+}
+
+func (d *digester) add(prefix []byte, entries *columns.Batch) {
+	joined := d.joiner.Join(prefix, entries.Columns, nil, entries.Len)
+	d.hashes = columns.AppendHashes(d.hashes[:0], joined.Text, joined.Cells)
+	for _, hash := range d.hashes {
+		d.Hash += hash
+	}
+	d.Entries, d.Bytes = d.Entries+int64(entries.Len), d.Bytes+int64(columns.LensOf(joined.Cells).Total)
 }
 
 const digestCall = wire.Method[digestRequest, digest]("scrub.digest")
@@ -104,15 +119,18 @@ func (s *Scrubber) answer(ctx context.Context, req digestRequest) (digest, error
 }
 
 // digest reads this node's replica. Unless limit is 0 it stops after that many bytes, and returns the next key.
-func (s *Scrubber) digest(ctx context.Context, e extent, limit int64) (d digest, next []byte, err error) {
+func (s *Scrubber) digest(ctx context.Context, e extent, limit int64) (_ digest, next []byte, err error) {
 	ctx = s.Store.Gate().Enter(ctx)
+	var d digester
 	for _, span := range e.Spans {
-		err := s.Store.ScanLocal(ctx, store.LocalScan{Snapshot: e.Snapshot, Lo: span.Lo, Hi: span.Hi}, func(key, payload []byte) error {
+		scan, prefix := store.LocalScan{Snapshot: e.Snapshot, Lo: span.Lo, Hi: span.Hi}, span.Lo[:codec.PrefixLen]
+		layout := e.Layouts[codec.IndexOf(prefix)].WithRest()
+		err := s.Store.ScanBatches(ctx, scan, layout, func(entries *columns.Batch) error {
 			if limit > 0 && d.Bytes >= limit {
-				next = slices.Clone(key)
+				next = columns.AppendEntry(slices.Clone(prefix), entries.Key(), 0)
 				return errLimit
 			}
-			d.add(key, payload)
+			d.add(prefix, entries)
 			return nil
 		})
 		if errors.Is(err, errLimit) {
@@ -121,7 +139,7 @@ func (s *Scrubber) digest(ctx context.Context, e extent, limit int64) (d digest,
 			return digest{}, nil, err
 		}
 	}
-	return d, next, nil
+	return d.digest, next, nil
 }
 
 var errLimit = errors.New("the limit is reached")
