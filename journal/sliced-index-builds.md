@@ -95,6 +95,20 @@ On 24 million rows, three nodes of 512 MiB and eight crowded cores, where 0.5.0 
 | The closing count puts hashes in a set, a page at a time, in place of merging keys. I had guessed 5%. | 1.45 CPU s became 0.57 |
 | All three and the overlap | 12.7 and 12.9 CPU s became 7.2 |
 
+An early form of d6017ed8, whose count took 0.9 CPU s in that profile, ran against 0.5.0 on an otherwise idle 32-core machine. There were three nodes and 200 million rows, and three runs of each in turn:
+
+| | 0.5.0 | Two slices at a time |
+|---|---|---|
+| The first unique index, seconds after the imports, s | 6.0, 3.8, 4.0 | 10.7, 5.9, 12.3 |
+| The second, s | 4.1, 5.7, 7.1 | 4.4, 4.3, 3.9 |
+| The second, CPU s | 86, 71, 71 | 94, 87, 83 |
+| Extra CPU with all members killed after 80% of that time, their start included | 81%, 88%, 139% | 18%, 13%, 3% |
+| Peak extra disk over the index's size | 1.00 | 1.00 |
+
+The slow builds of both had idle processors, so they probably waited for the disk, which had just taken the table. That is a guess: **the first build was slower than 0.5.0's in every pair.**
+A script also walked the data folders during it, to find the peak. The closing count took 0.7 to 1.1 s of the second.
+A later run, with a sync before each build, was void: its host gave the machine about half of the CPU time that it asked for.
+
 On a large fleet a slice costs the coordinator about 3 ms a shard. So a build has slices only if each of eight would take longer than 0.1 s, plus that, plus 30 ms a node, or if its entries would spill.
 No fleet has been timed with that rule for this entry.
 
