@@ -2,7 +2,9 @@ package job
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -27,7 +29,8 @@ func (c *coordinator) watchShards(ctx context.Context, takenOver bool) {
 		c.noteReach(addr, err)
 		return err
 	}
-	for due := takenOver; due || wait.Sleep(ctx, deadline.Probe); due = false {
+	for due := takenOver; due || c.probes.awaitDue(ctx); due = false {
+		began := time.Now()
 		out, served := context.WithCancel(ctx)
 		go func() {
 			defer served()
@@ -42,8 +45,31 @@ func (c *coordinator) watchShards(ctx context.Context, takenOver bool) {
 		}
 		if ctx.Err() == nil {
 			c.progress.noteOutage("", "")
+			c.probes.passedAt.Store(&began)
 		}
 	}
+}
+
+// probes lets one job's probe count for all that the node coordinates. A backlog of batches would each call every shard.
+type probes struct {
+	// passedAt is when the last probe began that found all shards in service.
+	passedAt atomic.Pointer[time.Time]
+}
+
+// awaitDue returns at most a deadline.Probe after the call or after passedAt. Each caller returns at another moment of
+// that time's second half, so that the first one's probe has usually passed before the others are due.
+func (p *probes) awaitDue(ctx context.Context) bool {
+	for pause := deadline.Probe; pause > 0; {
+		if !wait.Sleep(ctx, pause) {
+			return false
+		}
+		passed := p.passedAt.Load()
+		if passed == nil {
+			break
+		}
+		pause = deadline.Probe - rand.N(deadline.Probe/2) - time.Since(*passed)
+	}
+	return true
 }
 
 // lacksLeases reports whether most holders of some shard have no lease. They may well answer, but they get neither work nor files.

@@ -39,6 +39,7 @@ type Service struct {
 	txns   *txn.Client
 	life   context.Context
 	stop   context.CancelFunc
+	probes probes
 
 	// submitting is held while a job of this node may be in the catalog but not yet in driving.
 	submitting sync.RWMutex

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,23 +18,33 @@ type InlineRequest struct {
 	Shards []int
 }
 
+// buildInline stages no shard before it has built all, so that their entries share the log's syncs and packets.
 func (s *session) buildInline(ctx context.Context, req InlineRequest) ([]Built, error) {
 	all := make([]Built, len(req.Shards))
-	layout, _ := s.Catalog.Map()
-	building := make(chan struct{}, min(layout.OwnCores(s.Node)+1, runtime.GOMAXPROCS(0)))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, shard := range req.Shards {
-		one, ctx := req.BuildRequest, yield.Fork(ctx)
-		one.Shard = shard
-		building <- struct{}{}
-		group.Go(func() (err error) {
-			all[i], err = s.build(ctx, one)
-			<-building
-			if err == nil && all[i].Draft != 0 {
-				all[i], err = s.stage(ctx, StageRequest{Order: one.Order, Shard: shard, Draft: all[i].Draft})
-			}
-			return err
-		})
+	forEach := func(atOnce int, step func(ctx context.Context, shard int, last Built) (Built, error)) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(atOnce)
+		for i, shard := range req.Shards {
+			group.Go(func() (err error) {
+				all[i], err = step(yield.Fork(ctx), shard, all[i])
+				return err
+			})
+		}
+		return group.Wait()
 	}
-	return all, group.Wait()
+	layout, _ := s.Catalog.Map()
+	err := forEach(layout.OwnCores(s.Node)+1, func(ctx context.Context, shard int, _ Built) (Built, error) {
+		one := req.BuildRequest
+		one.Shard = shard
+		return s.build(ctx, one)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return all, forEach(len(all), func(ctx context.Context, shard int, built Built) (Built, error) {
+		if built.Draft == 0 {
+			return built, nil
+		}
+		return s.stage(ctx, StageRequest{Order: req.Order, Shard: shard, Draft: built.Draft})
+	})
 }
