@@ -36,3 +36,18 @@ func TestNoFlippedBitOrCutTailChangesTheValue(t *testing.T) {
 		}
 	}
 }
+
+func TestOverwriteKeepsTheFileWhileTheValueKeepsItsLength(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "value.json")
+	var last os.FileInfo
+	for n := 950; n < 1050; n++ {
+		require.NoError(t, Overwrite(path, map[string]int{"n": n}))
+		got, err := Read[map[string]int](path)
+		require.NoError(t, err)
+		require.Equal(t, n, got["n"])
+		file, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, n != 950 && n != 1000, os.SameFile(last, file), n)
+		last = file
+	}
+}

@@ -27,9 +27,10 @@ const (
 // witness is the newest state of the catalog that this node has seen. Every call
 // carries it, and it is kept on disk for the node's next start.
 type witness struct {
-	path   string
-	news   chan struct{}
-	saving sync.Mutex
+	path         string
+	news         chan struct{}
+	saving       sync.Mutex
+	folderSynced bool
 
 	mu   sync.Mutex
 	seen fence.Witness
@@ -79,14 +80,20 @@ func (w *witness) keepSaved(ctx context.Context, nodes func() int) {
 	}
 }
 
+// save outlasts a power cut.
 func (w *witness) save() error {
 	w.saving.Lock()
 	defer w.saving.Unlock()
-	return jsonfile.Write(w.path, w.get())
+	err := jsonfile.Overwrite(w.path, w.get())
+	if err == nil && !w.folderSynced { // whoever made the file may have failed before that
+		err = durable.SyncDir(filepath.Dir(w.path))
+	}
+	w.folderSynced = err == nil
+	return err
 }
 
-// saveDurably also outlasts a power cut, after which save may leave the earlier note.
+// saveDurably is a save that somebody waits for.
 func (w *witness) saveDurably() error {
 	testhook.Wait(context.Background(), "before-durable-note")
-	return errors.Join(w.save(), durable.SyncDir(filepath.Dir(w.path)))
+	return w.save()
 }
