@@ -4,8 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -63,8 +65,17 @@ func (s *session) expect(ctx context.Context, name, addr string) error {
 	return s.storeRoster(ctx, now.With(name, addr))
 }
 
-// checkRemoval refuses to leave the metas without a majority that works.
+// checkRemoval refuses to leave the metas without a majority that works. It waits out the end of an election.
 func (s *session) checkRemoval(ctx context.Context, name string) error {
+	for began := time.Now(); ; {
+		err := s.checkRest(ctx, name)
+		if !fault.Is(err, fault.Conflict) || time.Since(began) > raftTimeout || !wait.Sleep(ctx, pollEvery) {
+			return err
+		}
+	}
+}
+
+func (s *session) checkRest(ctx context.Context, name string) error {
 	excused := s.excused()
 	rest := slices.DeleteFunc(s.survey(ctx), func(m metarpc.Status) bool {
 		return m.Name == name || slices.Contains(excused, m.Name)
