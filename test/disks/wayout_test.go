@@ -5,7 +5,6 @@ package disks
 import (
 	"bytes"
 	"database/sql"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -21,6 +20,7 @@ import (
 	"bulkhead/internal/app/local"
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/headroom"
+	"bulkhead/test/disks/loopdisk"
 	"bulkhead/test/testcluster"
 )
 
@@ -89,13 +89,13 @@ func addNodeToFullDisks(t *testing.T, freeOnSecond int64) *cluster {
 
 // Rows stop at 51 MiB of this disk, and a restart must not close the way out.
 func TestRestartedMetasStartWhereADropStillFreesTheDisk(t *testing.T) {
-	restartMetasOnAFilledDisk(t, func(*cluster, string) {})
+	restartMetasOnAFilledDisk(t, func(*cluster, *loopdisk.Disk) {})
 }
 
 // Another program fills the disk for a while, and keeps the room that the metas give back as they stop.
 func TestMetasThatStoppedForAFullDiskStartWhereADropStillFreesIt(t *testing.T) {
-	restartMetasOnAFilledDisk(t, func(c *cluster, dir string) {
-		hog, err := os.Create(filepath.Join(dir, "hog"))
+	restartMetasOnAFilledDisk(t, func(c *cluster, disk *loopdisk.Disk) {
+		hog, err := os.Create(filepath.Join(disk.Dir, "hog"))
 		require.NoError(t, err)
 		defer hog.Close()
 		for until := time.Now().Add(5 * time.Second); time.Now().Before(until); {
@@ -104,16 +104,14 @@ func TestMetasThatStoppedForAFullDiskStartWhereADropStillFreesIt(t *testing.T) {
 			}
 		}
 		require.Contains(t, c.Log(metas[0]), "until its disk has room")
-		taken, err := hog.Stat()
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(hog.Truncate(max(0, taken.Size()-50<<20)), hog.Sync()))
+		require.NoError(t, disk.GiveBack(50<<20))
 	})
 }
 
 // Whoever fills the disk may pause, so that the metas start in between on the room that they had held for that.
 func TestMetasStartAgainAfterTheirDiskHasFilledTwice(t *testing.T) {
-	restartMetasOnAFilledDisk(t, func(c *cluster, dir string) {
-		hog, err := os.OpenFile(filepath.Join(dir, "hog"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	restartMetasOnAFilledDisk(t, func(c *cluster, disk *loopdisk.Disk) {
+		hog, err := os.OpenFile(filepath.Join(disk.Dir, "hog"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 		require.NoError(t, err)
 		defer hog.Close()
 		allLogged := func(later, earlier string) bool {
@@ -122,26 +120,27 @@ func TestMetasStartAgainAfterTheirDiskHasFilledTwice(t *testing.T) {
 			})
 		}
 		lacksBallast := func(name string) bool {
-			file, err := os.Stat(filepath.Join(dir, name, "catalog", "ballast"))
-			return err != nil || file.Size() < 40<<20
+			ballast, err := os.Stat(filepath.Join(disk.Dir, name, "catalog/ballast"))
+			catalog, missing := os.Stat(filepath.Join(disk.Dir, name, "catalog/etcd/member/snap/db"))
+			return err != nil || missing != nil || ballast.Size() < 16<<20+2*catalog.Size()
 		}
 		for range 2 {
 			require.Eventually(t, func() bool {
-				return allLogged("has caught up", "until its disk has room") && !slices.ContainsFunc(metas, lacksBallast)
-			}, time.Minute, 50*time.Millisecond, "they run, and have taken back what they spent")
+				run := allLogged("has caught up", "until its disk has room")
+				free, _, err := headroom.ForMember().Room(disk.Dir)
+				return run && err == nil && (free < 49<<20 || !slices.ContainsFunc(metas, lacksBallast))
+			}, time.Minute, 50*time.Millisecond, "they run, and have taken back what the disk can spare")
 			for began, refused := time.Now(), false; !refused || !allLogged("waiting for room", "has caught up"); {
 				require.Less(t, time.Since(began), time.Minute)
 				_, err := hog.Write(make([]byte, 256<<10))
 				refused = err != nil
 			}
-			taken, err := hog.Stat()
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(hog.Truncate(max(0, taken.Size()-50<<20)), hog.Sync()))
+			require.NoError(t, disk.GiveBack(50<<20))
 		}
 	})
 }
 
-func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, dir string)) {
+func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, disk *loopdisk.Disk)) {
 	needDisks(t)
 	disk := newDisk(t)
 	c := &cluster{Cluster: testcluster.Start(t, testcluster.Options{
@@ -153,7 +152,7 @@ func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, dir stri
 	c.exec(t, "SET GLOBAL version_retention_seconds = 2")
 	c.loadNoise(t, "old", 150_000)
 	require.NoError(t, disk.Fill(50<<20))
-	meanwhile(c, disk.Dir)
+	meanwhile(c, disk)
 	c.Kill(metas...)
 	c.Launch(metas...)
 

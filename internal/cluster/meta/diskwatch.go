@@ -77,12 +77,18 @@ func (s *server) roomToStart() headroom.Reserve {
 func (s *server) roomToSpare() uint64 { return s.neededToStart() + leastRoom }
 
 // keepBallast takes what the disk can spare. That is more once no meta is starting, which may be on the same disk.
+// It takes scarce room in steps, so that the last meta of a disk does not bear all of a shortfall.
 func (s *session) keepBallast(ctx context.Context) {
+	const step = 4 << 20
 	starts := func(m metarpc.Status) bool { return !m.Quorate && !slices.Contains(s.excused(), m.Name) }
 	for ; ctx.Err() == nil; wait.Sleep(ctx, pollEvery) {
 		size, full := sizeOf(s.ballastPath()), s.neededToStart()-roomBesideBallast
 		free, spare, _ := headroom.Fixed(roomBesideBallast).Room(s.Dir) // a disk that cannot be asked has none
-		if size >= full || spare == 0 || free < s.roomToSpare()+full && slices.ContainsFunc(s.survey(ctx), starts) {
+		scarce := free < s.roomToSpare()+full*uint64(len(s.peers()))
+		if scarce {
+			spare = min(spare, step)
+		}
+		if size >= full || spare == 0 || scarce && slices.ContainsFunc(s.survey(ctx), starts) {
 			continue
 		}
 		if file, err := os.OpenFile(s.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {

@@ -160,7 +160,21 @@ func (d *Disk) Fill(spare int64) error {
 	if spare == 0 {
 		return nil
 	}
-	return errors.Join(file.Truncate(size-spare), file.Sync())
+	return d.GiveBack(spare)
+}
+
+// GiveBack frees so many of the bytes that Fill has taken.
+func (d *Disk) GiveBack(bytes int64) error {
+	file, err := os.OpenFile(d.ballast(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	taken, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(taken.Size()-bytes), file.Sync())
 }
 
 // Free undoes Fill. Removing the file is not enough: ext4 uses freed blocks again only after a commit, and frees none
