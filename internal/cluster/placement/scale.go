@@ -38,12 +38,13 @@ func (m *Map) sizes() []int {
 }
 
 // Outgrown returns the shard count that a cluster should be raised to, or 0. That is once it has more than doubled,
-// and some nodes would build twice as much as others.
+// and some nodes would build twice as much as others. It gets a new cluster's count, if that is half as many again.
 func (m *Map) Outgrown(firstNodes int) int {
 	nodes := slices.DeleteFunc(m.SortedNodes(), func(n Node) bool { return !n.Eligible() })
 	shards := max(len(m.Shards), m.Scale.Wanted)
-	if len(nodes) > 2*firstNodes && shards < 2*len(nodes) {
-		return min(max(DefaultShards(nodes), 4*len(nodes)), MostShards)
+	wanted := min(DefaultShards(nodes), MostShards)
+	if len(nodes) > 2*firstNodes && shards < 2*len(nodes) && 2*wanted >= 3*shards {
+		return wanted
 	}
 	return 0
 }
