@@ -44,8 +44,19 @@ The last two rows are the price. They seemed smaller than a second path through 
 |---|---|
 | A DECIMAL is rescaled without the engine (c273baca) | A new scale cost 1.45 times the CPU of FORCE on 4 million rows before, and 1.09 and 1.11 times on 40 million after. |
 | Small passes go through the logs (0a230a6f) | Beside 500 writes and two batches a second, the last pass took 0.25 s before and 0.21 s after, one run each. The whole second run was about that much quicker, so this shows no gain. |
+| Passes in the turn do not give way to statements (3d0b7390), and visit only the shards that were written (cc81e356) | Not timed by themselves |
 
-[The manual](../docs/performance.md#rewrites) has the current figures.
+## Earlier and worse runs
+
+[The manual](../docs/performance.md#rewrites) has the current figures. Its 12.7 s for a new scale is twice what its CPU explains, and the cause was not found.
+These ran on 40 million rows and 32 cores, the first two just before 0a230a6f and the others at it:
+
+| Run | Seconds |
+|---|---|
+| `time.sh` | Import 3.1, FORCE 3.5, scale 3.9, key 5.0. It was cut off before the collation. |
+| The same with 1 GiB a node | 4.6, 5.5, 5.6 and 7.2 |
+| Beside a night, its corrections and an expiry | 14.0. During the expiry, reads and writes took up to 1.8 s and a batch 1.9 s. That was before any freeze, and was not profiled. |
+| Beside five batches and 1,000 writes a second | 68, and the season did not end in time to report its waits. It was not repeated after 4b2b0f72. |
 
 ## Left open
 

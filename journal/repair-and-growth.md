@@ -61,7 +61,7 @@ Three nodes grew under a batch a second and an inserting connection, and one nod
 
 The last two columns are for a new table, three nights a run. The machine's noise is larger than any difference between them.
 
-**Left.** An existing table keeps its shards until it is copied, since nothing rewrites a table under writes.
+An existing table keeps its shards until it is [rewritten](online-rewrites.md).
 
 ## The roster of metas
 
