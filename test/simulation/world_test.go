@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -106,7 +107,7 @@ func (a *actor) setUp() {
 		a.must(err)
 	}
 	a.apply("create", func(tx *kv.Tx) {
-		fence.CreateShards(tx, make([][]placement.NodeID, shards))
+		topology.CreateShards(tx, make([][]placement.NodeID, shards))
 		a.must(fence.CreateDatabase(tx, fence.Database{Name: "db"}))
 		for _, t.Name = range []string{theName.Table, otherName.Table} {
 			_, err := fence.CreateTable(tx, t)

@@ -11,7 +11,7 @@ import (
 
 	"bulkhead/internal/app/budget"
 	"bulkhead/internal/app/node"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // memberCommand gives cmd the flags of both roles. It sets up logging, and then calls run.
@@ -58,7 +58,7 @@ func metaCommand() *cobra.Command {
 		switch n := len(config.Peers); {
 		case !listed:
 			return usagef("--peers does not list this meta, %q", config.Name)
-		case n == 2 && !config.Existing || n > fence.MostMetas: // even numbers occur while metas are added or removed
+		case n == 2 && !config.Existing || n > topology.MostMetas: // even numbers occur while metas are added or removed
 			return usagef("a cluster has 1, 3 or 5 metas, and --peers lists %d; a second that joins a lone one needs --existing", n)
 		case config.Nodes < 1 || config.Shards < 0:
 			return usagef("--nodes and --shards must be at least 1")

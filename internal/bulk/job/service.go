@@ -12,7 +12,7 @@ import (
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/txn"
 )
@@ -122,7 +122,7 @@ func successorsOf(job catalog.Job, layout *placement.Map) []placement.NodeID {
 		case !node.Live || node.ID == job.Coordinator:
 		case node.Slow:
 			slow = append(slow, node.ID)
-		case returns(job, fence.Lease{Node: node.ID, Incarnation: node.Incarnation}):
+		case returns(job, topology.Lease{Node: node.ID, Incarnation: node.Incarnation}):
 			back = append(back, node.ID)
 		case node.ID > job.Coordinator:
 			after = append(after, node.ID)
@@ -135,8 +135,8 @@ func successorsOf(job catalog.Job, layout *placement.Map) []placement.NodeID {
 }
 
 // returns reports whether a process is the restart of a node that has lost the job once. One that has lost it twice may keep crashing.
-func returns(job catalog.Job, process fence.Lease) bool {
-	losses := slices.DeleteFunc(slices.Clone(job.Former), func(former fence.Lease) bool { return former.Node != process.Node })
+func returns(job catalog.Job, process topology.Lease) bool {
+	losses := slices.DeleteFunc(slices.Clone(job.Former), func(former topology.Lease) bool { return former.Node != process.Node })
 	return len(losses) == 1 && losses[0] != process
 }
 

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 	"bulkhead/test/knownbug"
@@ -79,7 +80,7 @@ func TestAJobThatSlowsEachCoordinatorDownComesToRest(t *testing.T) {
 		for id := range r.layout.Nodes {
 			nodes = append(nodes, placement.Node{Name: fmt.Sprint(id)})
 		}
-		fence.Join(tx, nodes)
+		topology.Join(tx, nodes)
 		require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
 		_, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
 		require.NoError(t, err)
@@ -89,7 +90,7 @@ func TestAJobThatSlowsEachCoordinatorDownComesToRest(t *testing.T) {
 	require.False(t, orphaned(r.job, &r.layout))
 	for range 20 {
 		apply(func(tx *kv.Tx) error {
-			fence.ChangeNodes(tx, func(n *placement.Node) {
+			topology.ChangeNodes(tx, func(n *placement.Node) {
 				n.Slow = n.ID == r.job.Coordinator
 				r.layout.Nodes[n.ID] = *n
 			})

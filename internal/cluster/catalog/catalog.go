@@ -26,6 +26,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -130,7 +131,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 		return nil, err
 	}
 	compat.Reach(c.mirror.state.Load().Map.Version)
-	if noted == (fence.Witness{}) {
+	if noted == (topology.Witness{}) {
 		if err := untilReached(ctx, func() error { return c.consultNodes(ctx) }); err != nil {
 			return nil, err
 		}

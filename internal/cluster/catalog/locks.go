@@ -48,10 +48,10 @@ func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32
 		fence.EndWait(tx, r)
 		return releaseLock(r.Name, r.Token)(tx) // after an error, only the reply may have been lost
 	}
-	var last fence.LockTurn
+	var last fence.LockAttempt
 	var queued bool
 	for started, moved := time.Now(), time.Now(); ; {
-		turn, err := result(ctx, c, func(tx *kv.Tx) (fence.LockTurn, error) { return fence.AwaitLock(tx, r, me, time.Now()) })
+		turn, err := result(ctx, c, func(tx *kv.Tx) (fence.LockAttempt, error) { return fence.AwaitLock(tx, r, me, time.Now()) })
 		if queued = queued || turn.Queued; turn != last {
 			last, moved = turn, time.Now()
 		}

@@ -7,9 +7,9 @@ import (
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -60,11 +60,11 @@ func (c *Catalog) TellLink(slow bool) {
 	c.metas.moved.Notify()
 }
 
-func (c *Catalog) lease() fence.Lease {
+func (c *Catalog) lease() topology.Lease {
 	if node := c.member.Load(); node != nil && !c.leaseDropped.Load() {
-		return fence.Lease{Node: node.ID, Incarnation: node.Incarnation}
+		return topology.Lease{Node: node.ID, Incarnation: node.Incarnation}
 	}
-	return fence.Lease{}
+	return topology.Lease{}
 }
 
 // AwaitReplacement returns when ctx ends, or once a later process has joined under this one's name. This one must
@@ -97,7 +97,7 @@ func (c *Catalog) MarkBorn(ctx context.Context, shards ...int) error {
 
 // RecordReplicas stores a shard's members as of a Raft index, unless later ones are stored.
 func (c *Catalog) RecordReplicas(ctx context.Context, shard int, replicas []placement.NodeID, confIndex uint64) error {
-	return c.update(ctx, func(tx *kv.Tx) error { return fence.RecordReplicas(tx, shard, replicas, confIndex) })
+	return c.update(ctx, func(tx *kv.Tx) error { return topology.RecordReplicas(tx, shard, replicas, confIndex) })
 }
 
 // Drain has a node's replicas moved to the others, while it goes on serving.
@@ -117,7 +117,7 @@ func (c *Catalog) GiveUp(ctx context.Context, name string) error {
 }
 
 func (c *Catalog) markNode(ctx context.Context, name string, mark func(*placement.Node)) error {
-	return c.change(ctx, func(tx *kv.Tx) error { return fence.Retire(tx, name, mark) })
+	return c.change(ctx, func(tx *kv.Tx) error { return topology.Retire(tx, name, mark) })
 }
 
 // Metas asks every meta how it is. It needs no majority.

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // pacePerNode spaces a node's polls while the map is changing, so that meta
@@ -165,7 +166,7 @@ func (c *Catalog) takeChanges(changes metarpc.Changes) (kv.Delta, error) {
 	if err != nil {
 		return delta, err
 	}
-	if err := fence.CheckVersionIn(delta); err != nil {
+	if err := topology.CheckVersionIn(delta); err != nil {
 		return delta, err
 	}
 	err = c.mirror.apply(delta)

@@ -9,9 +9,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -93,7 +93,7 @@ func (c *Catalog) consultNodes(ctx context.Context) error {
 		}
 	}
 	return c.update(ctx, func(tx *kv.Tx) error {
-		cluster, err := fence.ReadCluster(tx)
+		cluster, err := topology.ReadCluster(tx)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -31,7 +32,7 @@ func (c *Catalog) Reached(ctx context.Context) (positions map[int]placement.Posi
 	c.confirmed = confirmed.Open(filepath.Dir(c.metas.witness.path))
 	err = untilReached(ctx, func() error {
 		return c.update(ctx, func(tx *kv.Tx) error {
-			cluster, err := fence.ReadCluster(tx)
+			cluster, err := topology.ReadCluster(tx)
 			positions = fence.RaiseReached(tx, c.lease(), c.confirmed.All().In(cluster))
 			return err
 		})
@@ -93,7 +94,7 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 // Cutoffs returns the peers that this node's earlier processes have undertaken to ignore.
 func (c *Catalog) Cutoffs(ctx context.Context) (cutoffs placement.Cutoffs, err error) {
 	err = untilReached(ctx, func() error {
-		cutoffs, err = result(ctx, c, func(tx *kv.Tx) (placement.Cutoffs, error) { return fence.Cutoffs(tx, c.lease().Node), nil })
+		cutoffs, err = result(ctx, c, func(tx *kv.Tx) (placement.Cutoffs, error) { return topology.Cutoffs(tx, c.lease().Node), nil })
 		return err
 	})
 	return cutoffs, err
@@ -103,6 +104,6 @@ func (c *Catalog) Cutoffs(ctx context.Context) (cutoffs placement.Cutoffs, err e
 func (c *Catalog) RecordCutoffs(ctx context.Context, next func() placement.Cutoffs) error {
 	me := c.member.Load() // a node that has dropped its lease still runs its logs
 	return c.update(ctx, func(tx *kv.Tx) error {
-		return fence.RecordCutoffs(tx, fence.Lease{Node: me.ID, Incarnation: me.Incarnation}, next)
+		return topology.RecordCutoffs(tx, topology.Lease{Node: me.ID, Incarnation: me.Incarnation}, next)
 	})
 }

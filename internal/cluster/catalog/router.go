@@ -16,9 +16,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 const (
@@ -157,7 +157,7 @@ func (r *router) all() []string {
 }
 
 // follow goes by the catalog's roster instead of the node's flags, once the metas have changed.
-func (r *router) follow(roster fence.Roster) {
+func (r *router) follow(roster topology.Roster) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if roster.Version > r.rosterVersion {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -18,14 +18,14 @@ const growthTime = 4 * patience
 func (c *Catalog) Rescale(ctx context.Context, copies, shards int) error {
 	err := c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error {
 		if copies != 0 {
-			if err := fence.SetCopies(tx, copies); err != nil {
+			if err := topology.SetCopies(tx, copies); err != nil {
 				return err
 			}
 		}
 		if shards == 0 {
 			return nil
 		}
-		return fence.WantShards(tx, shards)
+		return topology.WantShards(tx, shards)
 	}))
 	if err != nil {
 		return err

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"bulkhead/internal/base/compat"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // Permit is compat.Permit for what another node has sent, which may have heard of a later version.
@@ -49,5 +49,5 @@ func (c *Catalog) FinishUpgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, func(tx *kv.Tx) error { return fence.FinishUpgrade(tx, metarpc.NewestVersions(statuses)) })
+	return c.change(ctx, func(tx *kv.Tx) error { return topology.FinishUpgrade(tx, metarpc.NewestVersions(statuses)) })
 }

@@ -15,7 +15,7 @@ import (
 	"bulkhead/internal/base/jsonfile"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // A node saves at most once a second, and all nodes together 40 times, since many may share a disk.
@@ -33,13 +33,13 @@ type witness struct {
 	folderSynced bool
 
 	mu   sync.Mutex
-	seen fence.Witness
+	seen topology.Witness
 }
 
 func loadWitness(dir string) (*witness, error) {
 	w := &witness{path: filepath.Join(dir, "catalog.json"), news: make(chan struct{}, 1)}
 	var err error
-	switch w.seen, err = jsonfile.Read[fence.Witness](w.path); {
+	switch w.seen, err = jsonfile.Read[topology.Witness](w.path); {
 	case errors.Is(err, fs.ErrNotExist):
 		err = os.MkdirAll(dir, 0o700)
 	case fault.Is(err, fault.Corrupt): // the other nodes have seen as much
@@ -49,13 +49,13 @@ func loadWitness(dir string) (*witness, error) {
 	return w, err
 }
 
-func (w *witness) get() fence.Witness {
+func (w *witness) get() topology.Witness {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.seen
 }
 
-func (w *witness) note(seen fence.Witness) (newEra bool) {
+func (w *witness) note(seen topology.Witness) (newEra bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if seen.Revision > w.seen.Revision {

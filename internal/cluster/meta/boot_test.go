@@ -11,8 +11,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/wire/wiretest"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -62,12 +62,12 @@ func TestQuorumLost(t *testing.T) {
 
 func TestLeases(t *testing.T) {
 	var l chart
-	renew := func(process fence.Lease, now time.Duration, brief bool) uint64 {
+	renew := func(process topology.Lease, now time.Duration, brief bool) uint64 {
 		number, _ := l.polled(metarpc.Poll{Lease: process, Brief: brief}, now, time.Time{})
 		return number
 	}
 	node := placement.Node{ID: 1, Incarnation: 7, Live: true}
-	key := fence.Lease{Node: 1, Incarnation: 7}
+	key := topology.Lease{Node: 1, Incarnation: 7}
 	at := func(seconds int) [2]bool {
 		nodes := map[placement.NodeID]placement.Node{1: node}
 		verdict := l.examine(examination{nodes: nodes, now: time.Duration(seconds) * time.Second, rebuildAfter: time.Minute})[1]
@@ -76,7 +76,7 @@ func TestLeases(t *testing.T) {
 	}
 	live, lost, away := [2]bool{true, false}, [2]bool{}, [2]bool{false, true}
 	require.Equal(t, live, at(0))
-	renew(fence.Lease{Node: 1, Incarnation: 6}, 5*time.Second, false)
+	renew(topology.Lease{Node: 1, Incarnation: 6}, 5*time.Second, false)
 	require.Equal(t, [][2]bool{live, lost, lost, away}, [][2]bool{at(3), at(4), at(63), at(64)})
 
 	first := renew(key, 100*time.Second, false)

@@ -10,9 +10,9 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/confirmed"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // holdCall is how long a call waits here for an election, so that it is served the moment that one ends.
@@ -38,7 +38,7 @@ func (s *server) handle(calls *wire.Server) {
 	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
 		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
 	})
-	tellRoster.Handle(calls, func(_ context.Context, r fence.Roster) (struct{}, error) { return struct{}{}, s.adopt(r) })
+	tellRoster.Handle(calls, func(_ context.Context, r topology.Roster) (struct{}, error) { return struct{}{}, s.adopt(r) })
 	takeMark.Handle(calls, s.marker.raise)
 	metarpc.AnswerSightings(calls, s.client)
 	metarpc.TryLinks.Handle(calls, s.tryLinks)

@@ -8,18 +8,18 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // changeMetas adds a meta, moves one that nobody waits for, or removes one. It is safe to repeat.
-func (s *session) changeMetas(ctx context.Context, change metarpc.Change) (fence.Roster, error) {
+func (s *session) changeMetas(ctx context.Context, change metarpc.Change) (topology.Roster, error) {
 	if change.Addr == "" && change.Name == s.Name {
 		if err := s.checkRemoval(ctx, s.Name); err != nil {
-			return fence.Roster{}, err
+			return topology.Roster{}, err
 		}
-		return fence.Roster{}, s.handOver(ctx)
+		return topology.Roster{}, s.handOver(ctx)
 	}
 	err := s.reconfigure(ctx, func(ctx context.Context) error {
 		if err := s.settleRoster(ctx); err != nil {
@@ -59,7 +59,7 @@ func (s *session) expect(ctx context.Context, name, addr string) error {
 		return fault.New(fault.BadInput, "a meta needs a name")
 	case old != "" && !slices.Contains(s.excused(), name):
 		return fault.New(fault.BadInput, "meta '%s' is at %s: to move it, first remove it or give it up", name, old)
-	case old == "" && len(now.Peers) >= fence.MostMetas:
+	case old == "" && len(now.Peers) >= topology.MostMetas:
 		return fault.New(fault.BadInput, "a cluster has at most five metas, and a sixth that replaces one: remove one first")
 	}
 	return s.storeRoster(ctx, now.With(name, addr))
@@ -106,8 +106,8 @@ func (s *session) handOver(ctx context.Context) error {
 	return fault.New(fault.Unavailable, "meta '%s' has handed its lead over", s.Name)
 }
 
-func (s *session) storeRoster(ctx context.Context, next fence.Roster) error {
-	if _, err := kv.Update(ctx, s.store, func(tx *kv.Tx) error { return fence.PutRoster(tx, next) }); err != nil {
+func (s *session) storeRoster(ctx context.Context, next topology.Roster) error {
+	if _, err := kv.Update(ctx, s.store, func(tx *kv.Tx) error { return topology.PutRoster(tx, next) }); err != nil {
 		return err
 	}
 	return s.settleRoster(ctx)
@@ -115,9 +115,9 @@ func (s *session) storeRoster(ctx context.Context, next fence.Roster) error {
 
 // settleRoster brings this meta's roster up to date, and takes those that it lacks out of etcd.
 func (s *session) settleRoster(ctx context.Context) error {
-	var stored fence.Roster
+	var stored topology.Roster
 	_, err := kv.Update(ctx, s.store, func(tx *kv.Tx) error {
-		stored = fence.ReadRoster(tx)
+		stored = topology.ReadRoster(tx)
 		return nil
 	})
 	if err == nil {

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -75,7 +76,7 @@ func (t *term) judgeNodes(state *fence.State) error {
 	if !due {
 		return nil
 	}
-	changed, err := result(t, func(tx *kv.Tx) []placement.Node { return fence.ChangeNodes(tx, judge) })
+	changed, err := result(t, func(tx *kv.Tx) []placement.Node { return topology.ChangeNodes(tx, judge) })
 	if err != nil {
 		return err
 	}

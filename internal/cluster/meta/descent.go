@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -37,7 +37,7 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 	var revision int64
 	found.Unused = true
 	note := func(key, value []byte) error {
-		if fence.IsNodeKey(string(key)) {
+		if topology.IsNodeKey(string(key)) {
 			if found.Unused {
 				found.Nodes = map[string]string{}
 			}
@@ -49,10 +49,10 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 			}
 			return err
 		}
-		if !fence.IsClusterKey(string(key)) {
+		if !topology.IsClusterKey(string(key)) {
 			return nil
 		}
-		found.Cluster = fence.Cluster{}
+		found.Cluster = topology.Cluster{}
 		return wire.Unmarshal(value, &found.Cluster)
 	}
 	err := tx.UnsafeForEach(schema.Key, func(key, value []byte) error {
@@ -108,12 +108,12 @@ func readMembers(tx backend.UnsafeReader, unapplied []*raftpb.Entry) map[string]
 }
 
 // lastWrite leaves out the foundings after which nothing was written, of which the other metas may never have heard.
-func lastWrite(c fence.Cluster, revision int64) fence.Witness {
+func lastWrite(c topology.Cluster, revision int64) topology.Witness {
 	for n := len(c.Eras); n > 0; n-- {
 		if c.Eras = c.Eras[:n]; revision > c.Eras[n-1].From+1 {
 			return c.Witness(revision)
 		}
 		revision = c.Eras[n-1].From
 	}
-	return fence.Witness{}
+	return topology.Witness{}
 }

@@ -25,8 +25,8 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 const (
@@ -61,7 +61,7 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 	config.ElectionMs = uint(raftTimeout.Milliseconds())
 	config.QuotaBackendBytes = -1 // see quota.go
 	config.MaxRequestBytes, config.MaxTxnOps = maxWriteBytes, maxWriteKeys
-	config.MaxLearners = fence.MostMetas
+	config.MaxLearners = topology.MostMetas
 	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
 	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls = nil, nil, nil
 	config.PeerTLSInfo = transport.TLSInfo{

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // feed answers every node's polls from one watch on etcd.
@@ -162,7 +163,7 @@ func (f *feed) state() (*fence.State, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := fence.CheckVersionIn(delta); err != nil {
+		if err := topology.CheckVersionIn(delta); err != nil {
 			return nil, err
 		}
 		next, err := f.decoded.Apply(delta)

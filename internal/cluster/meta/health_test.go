@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/test/knownbug"
 )
@@ -30,7 +30,7 @@ func (p *polls) round(times int, lags ...time.Duration) (slow []placement.NodeID
 		id, now := placement.NodeID(i+1), time.Now()
 		p.nodes[id] = placement.Node{ID: id, Live: true, Slow: p.nodes[id].Slow}
 		for n := 0; n < times && lag > 0; n++ {
-			poll := metarpc.Poll{Lease: fence.Lease{Node: id}}
+			poll := metarpc.Poll{Lease: topology.Lease{Node: id}}
 			p.polled(poll, 0, now)
 			p.answered(poll.Lease, now)
 			p.polled(poll, 0, now.Add(lag))

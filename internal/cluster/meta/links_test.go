@@ -11,8 +11,8 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/wire/wiretest"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 func TestNoRestartIsSafeWhileTwoMetasAreCutApart(t *testing.T) {
@@ -34,7 +34,7 @@ func TestNoRestartIsSafeWhileTwoMetasAreCutApart(t *testing.T) {
 			}
 			for name, listener := range listeners {
 				s := &server{Config: Config{Name: name, Peers: map[string]string{}}, client: client}
-				s.roster.Store(&roster{fence.Roster{Peers: s.Peers}, map[string]string{}})
+				s.roster.Store(&roster{topology.Roster{Peers: s.Peers}, map[string]string{}})
 				for peer, addr := range peers {
 					s.Peers[peer], s.raftURLs()[peer] = addr, "https://"+addr
 				}

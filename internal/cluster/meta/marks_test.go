@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 func TestMarksProveALogOnlyIfMostAreCurrentAndItReachesThem(t *testing.T) {
@@ -31,7 +31,7 @@ func TestMarksProveALogOnlyIfMostAreCurrentAndItReachesThem(t *testing.T) {
 	} {
 		disk := metarpc.Copy{
 			Log: at(2, 10), Members: map[string]uint64{"url-a": 1, "url-b": 2, "url-c": 3},
-			Cluster: fence.Cluster{Eras: []fence.Era{{ID: "era"}}},
+			Cluster: topology.Cluster{Eras: []topology.Era{{ID: "era"}}},
 		}
 		metas := []metarpc.Status{
 			{Name: "a"},

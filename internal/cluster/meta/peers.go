@@ -15,8 +15,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 const (
@@ -33,7 +33,7 @@ type applicant struct {
 
 type admission struct {
 	Members, GivenUp []string
-	Roster           fence.Roster
+	Roster           topology.Roster
 }
 
 const (

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -40,7 +41,7 @@ func (p *placer) place(state *fence.State) error {
 	}
 	slog.Info("placing shards anew", "shards", len(changes))
 	err := inBatches(p.term, slices.Sorted(maps.Keys(changes)), func(tx *kv.Tx, shard int) error {
-		return fence.SetTarget(tx, shard, changes[shard])
+		return topology.SetTarget(tx, shard, changes[shard])
 	})
 	return cmp.Or(err, p.feed.catchUp(p.ctx))
 }
@@ -53,7 +54,7 @@ func (p *placer) placeFirst(m *placement.Map) error {
 	shards := cmp.Or(p.Shards, min(placement.DefaultShards(open[:p.ExpectNodes]), placement.MostShards))
 	slog.Info("making the shard map", "shards", shards, "nodes", len(m.Nodes))
 	targets := placement.First(m.Nodes, shards)
-	return p.amend(func(tx *kv.Tx) { fence.CreateShards(tx, targets) })
+	return p.amend(func(tx *kv.Tx) { topology.CreateShards(tx, targets) })
 }
 
 // amend applies a transition that cannot fail, and waits until the controllers see it.
@@ -81,7 +82,7 @@ func (t *term) shareOutRoom(state *fence.State) error {
 	}
 	slog.Info("limiting nodes' replicas by their disks' room", "millionths_of_a_copy", shares)
 	return t.amend(func(tx *kv.Tx) {
-		fence.ChangeNodes(tx, func(node *placement.Node) {
+		topology.ChangeNodes(tx, func(node *placement.Node) {
 			if share, changed := shares[node.ID]; changed {
 				node.Share = share
 			}
@@ -127,15 +128,15 @@ func (g *grower) grow(state *fence.State) error {
 			return nil
 		}
 		slog.Info("opening the added shards to new tables", "shards", g.shards)
-		return g.amend(func(tx *kv.Tx) { fence.OpenShards(tx, g.shards) })
+		return g.amend(func(tx *kv.Tx) { topology.OpenShards(tx, g.shards) })
 	case g.shards < m.Scale.Wanted:
 		if targets := placement.Added(m, m.Scale.Wanted); targets != nil {
 			slog.Info("adding shards", "from", g.shards, "to", m.Scale.Wanted)
-			return g.amend(func(tx *kv.Tx) { fence.AddShards(tx, g.shards, targets) })
+			return g.amend(func(tx *kv.Tx) { topology.AddShards(tx, g.shards, targets) })
 		}
 	case g.clock.now()-g.joinedAt > joiningTime:
 		if wanted := m.Outgrown(g.ExpectNodes); wanted > g.shards {
-			return cmp.Or(g.update(func(tx *kv.Tx) error { return fence.WantShards(tx, wanted) }), g.feed.catchUp(g.ctx))
+			return cmp.Or(g.update(func(tx *kv.Tx) error { return topology.WantShards(tx, wanted) }), g.feed.catchUp(g.ctx))
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -27,9 +28,11 @@ func newDrainedCluster(t *testing.T) drainedCluster {
 		c.feed.follow(t.Context())
 	}()
 	t.Cleanup(func() { <-followed })
-	c.change(func(tx *kv.Tx) { fence.Join(tx, []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}) })
+	c.change(func(tx *kv.Tx) {
+		topology.Join(tx, []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}})
+	})
 	c.look()
-	c.change(func(tx *kv.Tx) { fence.MarkBorn(tx, []int{0, 1, 2, 3}) })
+	c.change(func(tx *kv.Tx) { topology.MarkBorn(tx, []int{0, 1, 2, 3}) })
 	c.drain(true)
 	for range 3 {
 		c.look()
@@ -47,7 +50,7 @@ func (c drainedCluster) change(transition func(*kv.Tx)) {
 
 func (c drainedCluster) drain(on bool) {
 	c.change(func(tx *kv.Tx) {
-		require.NoError(c.t, fence.Retire(tx, "d", func(n *placement.Node) { n.Draining = on }))
+		require.NoError(c.t, topology.Retire(tx, "d", func(n *placement.Node) { n.Draining = on }))
 	})
 }
 

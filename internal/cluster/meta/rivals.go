@@ -10,8 +10,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // Metas that are given up while they run behind a cut cannot know it, and serve on if they are a majority. So a give-up
@@ -46,7 +46,7 @@ func (s *server) checkUnseen(ctx context.Context, name string) error {
 // checkNodesPresent refuses to give up what may be a majority of the metas, unless every node is on this side of any cut.
 func (s *server) checkNodesPresent(ctx context.Context, name string) error {
 	givenUp := s.givenUp.list()
-	if slices.Contains(givenUp, name) || !s.mayHaveRival(fence.RollCall{}, append(givenUp, name)) || s.hasMajority(ctx) {
+	if slices.Contains(givenUp, name) || !s.mayHaveRival(topology.RollCall{}, append(givenUp, name)) || s.hasMajority(ctx) {
 		return nil
 	}
 	if silent := s.silentNodes(ctx); len(silent) > 0 {

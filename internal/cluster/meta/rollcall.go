@@ -17,9 +17,9 @@ import (
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // Metas that found the catalog again cannot tell that all their disks are old, nor that those which were given up serve
@@ -35,7 +35,7 @@ const presenceTime = 12 * time.Second
 
 // answer is the last that a meta has heard of a node.
 type answer struct {
-	seen fence.Witness
+	seen topology.Witness
 	at   time.Time
 }
 
@@ -45,7 +45,7 @@ type answers struct {
 	last map[string]answer
 }
 
-func (a *answers) note(node string, seen fence.Witness) {
+func (a *answers) note(node string, seen topology.Witness) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.last == nil {
@@ -54,10 +54,10 @@ func (a *answers) note(node string, seen fence.Witness) {
 	a.last[node] = answer{seen, time.Now()}
 }
 
-func (a *answers) since(began time.Time) map[string]fence.Witness {
+func (a *answers) since(began time.Time) map[string]topology.Witness {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	recent := map[string]fence.Witness{}
+	recent := map[string]topology.Witness{}
 	for node, last := range a.last {
 		if !last.at.Before(began) {
 			recent[node] = last.seen
@@ -112,7 +112,7 @@ type rollCall struct {
 
 // rollState is never modified.
 type rollState struct {
-	fence.RollCall
+	topology.RollCall
 	// polls says that the nodes may hear of the era, and open that they are served.
 	polls, open bool
 	awaited     []string
@@ -136,7 +136,7 @@ func (t *term) changeRoll(edit func(*rollState) bool) error {
 	defer t.roll.changing.Unlock()
 	next := *t.roll.state.Load()
 	err := t.update(func(tx *kv.Tx) error {
-		next.RollCall = fence.ReadRollCall(tx)
+		next.RollCall = topology.ReadRollCall(tx)
 		if edit(&next) {
 			next.Store(tx)
 		}
@@ -159,13 +159,13 @@ func (t *term) openRoll() error {
 	})
 }
 
-func (s *server) mayHaveRival(r fence.RollCall, givenUp []string) bool {
+func (s *server) mayHaveRival(r topology.RollCall, givenUp []string) bool {
 	roster := s.roster.Load()
 	return r.MayHaveRival(len(roster.Peers)-len(roster.Added), givenUp)
 }
 
 // admitCaller returns once a call may be served.
-func (t *term) admitCaller(ctx context.Context, node string, seen fence.Witness, isPoll bool) error {
+func (t *term) admitCaller(ctx context.Context, node string, seen topology.Witness, isPoll bool) error {
 	if err := t.weigh(node, seen); err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (t *term) admitCaller(ctx context.Context, node string, seen fence.Witness,
 }
 
 // weigh records a node's objection, or that it no longer has one.
-func (t *term) weigh(node string, seen fence.Witness) error {
+func (t *term) weigh(node string, seen topology.Witness) error {
 	r := t.roll.state.Load()
 	if node == "" || r.Objection(t.cluster, node, seen) == r.Objections[node] {
 		return nil
@@ -259,7 +259,7 @@ func (t *term) keepRoll() {
 		accepted := r.Accepted
 		if !r.Accepts(t.cluster) {
 			following := t.answers.since(time.Time{})
-			maps.DeleteFunc(following, func(_ string, seen fence.Witness) bool { return seen.Era != era })
+			maps.DeleteFunc(following, func(_ string, seen topology.Witness) bool { return seen.Era != era })
 			if len(following) >= majority(len(t.knownNodes())) {
 				accepted = era
 			}

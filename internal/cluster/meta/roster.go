@@ -14,24 +14,24 @@ import (
 	"bulkhead/internal/base/jsonfile"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // The catalog has the roster, but a meta needs it before etcd runs. So each keeps a copy beside etcd's files, and takes
 // any later version that another meta shows it. Only a committed version is ever shown.
 
 // tellRoster is for a meta whose flags are so old that it asks none of those that know better.
-const tellRoster = wire.Method[fence.Roster, struct{}]("meta.tell-roster")
+const tellRoster = wire.Method[topology.Roster, struct{}]("meta.tell-roster")
 
 // roster is never modified.
 type roster struct {
-	fence.Roster
+	topology.Roster
 	raftURLs map[string]string // by name
 }
 
-func newRoster(r fence.Roster) (_ *roster, err error) {
+func newRoster(r topology.Roster) (_ *roster, err error) {
 	urls := map[string]string{emptySeat: nowhere}
 	for name, addr := range r.Peers {
 		if urls[name], err = raftURL(addr); err != nil {
@@ -43,7 +43,7 @@ func newRoster(r fence.Roster) (_ *roster, err error) {
 
 // rosterFile has the flags too, since an operator who has changed those means them.
 type rosterFile struct {
-	Roster fence.Roster      `json:"roster"`
+	Roster topology.Roster   `json:"roster"`
 	Flags  map[string]string `json:"flags"`
 }
 
@@ -55,7 +55,7 @@ func (s *server) loadRoster() error {
 		return err
 	}
 	if !maps.Equal(s.Peers, stored.Flags) && !maps.Equal(s.Peers, stored.Roster.Peers) {
-		stored.Roster = fence.Roster{Peers: s.Peers}
+		stored.Roster = topology.Roster{Peers: s.Peers}
 	}
 	first, err := newRoster(stored.Roster)
 	s.roster.Store(first)
@@ -77,7 +77,7 @@ func (s *server) excused() []string {
 }
 
 // adopt takes a roster if it is later than this meta's.
-func (s *server) adopt(later fence.Roster) error {
+func (s *server) adopt(later topology.Roster) error {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
 	if later.Version <= s.roster.Load().Version {
@@ -99,8 +99,8 @@ func (s *server) adoptNewest(metas []metarpc.Status, surveyed uint64) (bool, err
 }
 
 // openRoster is part of a session's start. A founder whose flags were changed, as after a full stop, stores those.
-func (s *session) openRoster(tx *kv.Tx, founds bool) fence.Roster {
-	stored, own := fence.ReadRoster(tx), s.roster.Load()
+func (s *session) openRoster(tx *kv.Tx, founds bool) topology.Roster {
+	stored, own := topology.ReadRoster(tx), s.roster.Load()
 	flagsChanged := own.Version == 0 && stored.Version > 0 && !maps.Equal(own.Peers, stored.Peers)
 	lostWithOthers := own.Version > stored.Version
 	if !founds || !flagsChanged && !lostWithOthers {
@@ -108,7 +108,7 @@ func (s *session) openRoster(tx *kv.Tx, founds bool) fence.Roster {
 	}
 	next := own.Roster
 	next.Version = max(own.Version, stored.Version+1)
-	fence.ReplaceRoster(tx, next)
+	topology.ReplaceRoster(tx, next)
 	return next
 }
 

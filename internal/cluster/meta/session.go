@@ -16,9 +16,9 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // pollEvery is how often a session checks for what etcd doesn't announce, such as having no leader.
@@ -30,7 +30,7 @@ type session struct {
 	etcd  *etcdserver.EtcdServer
 	store etcdStore
 	// cluster's eras cannot change during a session: an era begins only when no meta runs etcd.
-	cluster fence.Cluster
+	cluster topology.Cluster
 	feed    *feed
 	// end stops etcd, after which this meta waits as one that has restarted.
 	end func()
@@ -133,20 +133,20 @@ func (s *session) open(ctx context.Context, how start) error {
 	}
 	era := rand.Text()
 	for {
-		var roster fence.Roster
+		var roster topology.Roster
 		_, err := kv.Update(ctx, s.store, func(tx *kv.Tx) (err error) {
 			if how.found {
-				if err := fence.BeginEra(tx, era); err != nil {
+				if err := topology.BeginEra(tx, era); err != nil {
 					return err
 				}
 			}
 			if how.forsakes {
-				roll := fence.ReadRollCall(tx)
+				roll := topology.ReadRollCall(tx)
 				roll.Forsaken = true
 				roll.Store(tx)
 			}
 			roster = s.openRoster(tx, how.found)
-			s.cluster, err = fence.ReadCluster(tx)
+			s.cluster, err = topology.ReadCluster(tx)
 			return err
 		})
 		if err == nil {

@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/rowqueue"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -135,7 +136,7 @@ func (t *term) join(ctx context.Context, node placement.Node) (placement.NodeID,
 
 func (t *term) recordJoins(nodes []placement.Node) (ids []placement.NodeID, err error) {
 	err = t.update(func(tx *kv.Tx) error {
-		ids = fence.Join(tx, nodes)
+		ids = topology.Join(tx, nodes)
 		return nil
 	})
 	return ids, err
@@ -147,7 +148,7 @@ func (t *term) markBorn(ctx context.Context, shards []int) (struct{}, error) {
 
 func (t *term) recordBirths(requests [][]int) ([]struct{}, error) {
 	return make([]struct{}, len(requests)), t.update(func(tx *kv.Tx) error {
-		fence.MarkBorn(tx, slices.Concat(requests...))
+		topology.MarkBorn(tx, slices.Concat(requests...))
 		return nil
 	})
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"bulkhead/internal/base/deadline"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -42,7 +42,7 @@ func (v vitals) usualLag() time.Duration {
 // chart keeps the vitals in memory. Only a changed verdict is written to the catalog.
 type chart struct {
 	mu sync.Mutex
-	of map[fence.Lease]*vitals
+	of map[topology.Lease]*vitals
 	// listened is a clock that runs only while polls arrive, so a silence by it is one beside other nodes.
 	listened time.Duration
 	lastPoll time.Time
@@ -51,9 +51,9 @@ type chart struct {
 	bar   time.Duration
 }
 
-func (c *chart) entry(process fence.Lease) (_ *vitals, known bool) {
+func (c *chart) entry(process topology.Lease) (_ *vitals, known bool) {
 	if c.of == nil {
-		c.of = map[fence.Lease]*vitals{}
+		c.of = map[topology.Lease]*vitals{}
 	}
 	if known = c.of[process] != nil; !known {
 		c.of[process] = new(vitals)
@@ -76,14 +76,14 @@ func (c *chart) polled(poll metarpc.Poll, now time.Duration, at time.Time) (numb
 	return v.polls, c.bar > 0 && v.lags[0] >= c.bar
 }
 
-func (c *chart) answered(process fence.Lease, at time.Time) {
+func (c *chart) answered(process topology.Lease, at time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.of[process].answeredAt = at
 }
 
 // hungUp shortens a lease whose connection has closed under its latest poll. A node that lives polls again at once.
-func (c *chart) hungUp(process fence.Lease, number uint64, now time.Duration) {
+func (c *chart) hungUp(process topology.Lease, number uint64, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if v := c.of[process]; v.polls == number {
@@ -101,8 +101,8 @@ func (c *chart) lastPollOf(node placement.Node) metarpc.Poll {
 	return metarpc.Poll{}
 }
 
-func leaseOf(node placement.Node) fence.Lease {
-	return fence.Lease{Node: node.ID, Incarnation: node.Incarnation}
+func leaseOf(node placement.Node) topology.Lease {
+	return topology.Lease{Node: node.ID, Incarnation: node.Incarnation}
 }
 
 // examine adds the vitals, and diagnoses. A live node that this term has not heard from starts with a whole lease.

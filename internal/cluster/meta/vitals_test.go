@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -25,7 +25,7 @@ func TestEveryLapseThatIsStoredIsLoggedOnce(t *testing.T) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(file, nil)))
 
 	looked := c.state()
-	c.change(func(tx *kv.Tx) { fence.Join(tx, []placement.Node{{Name: "e"}}) }) // its lapse is one that the look misses
+	c.change(func(tx *kv.Tx) { topology.Join(tx, []placement.Node{{Name: "e"}}) }) // its lapse is one that the look misses
 	require.NoError(t, c.judgeNodes(c.state()))
 	c.clock.elapsed.Add(int64(time.Minute))
 	require.NoError(t, c.judgeNodes(looked))

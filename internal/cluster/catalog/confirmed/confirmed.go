@@ -12,19 +12,19 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/volatile"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
 // News is some committed positions, and a state of the catalog to whose history they belong.
 type News struct {
-	Seen      fence.Witness
+	Seen      topology.Witness
 	Positions placement.Positions
 }
 
 // In returns no positions if the catalog was set back too, as when all members' folders are restored together.
-func (n News) In(cluster fence.Cluster) placement.Positions {
-	if n.Seen == (fence.Witness{}) || cluster.Admit(n.Seen) != nil {
+func (n News) In(cluster topology.Cluster) placement.Positions {
+	if n.Seen == (topology.Witness{}) || cluster.Admit(n.Seen) != nil {
 		return nil
 	}
 	return n.Positions
@@ -82,7 +82,7 @@ func (m *Marks) Raise(shard int, entry placement.Position) {
 }
 
 // See notes a later state of the same catalog.
-func (m *Marks) See(seen fence.Witness) {
+func (m *Marks) See(seen topology.Witness) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if seen.Revision > m.all.Seen.Revision {

@@ -32,11 +32,11 @@ type Upload struct {
 	Chunks int
 }
 
-func (b Blob) prefix() string                  { return Blobs + number(b.Job) + "/" + b.Name + "/" }
+func (b Blob) prefix() string                  { return Blobs + kv.Number(b.Job) + "/" + b.Name + "/" }
 func (b Blob) droppedKey() string              { return b.prefix() + "dropped" }
 func (b Blob) headKey() string                 { return b.prefix() + "head" }
 func (b Blob) chunksOf(d Upload) string        { return b.prefix() + d.Token + "/" }
-func (b Blob) chunkKey(d Upload, i int) string { return b.chunksOf(d) + number(i) }
+func (b Blob) chunkKey(d Upload, i int) string { return b.chunksOf(d) + kv.Number(i) }
 
 // PutChunk writes an upload's chunks, which must come in order. The last replaces the blob's value.
 func (b Blob) PutChunk(tx *kv.Tx, epoch uint64, d Upload, i int, chunk []byte) error {
@@ -89,7 +89,7 @@ func BlobOf(key string) (b Blob, ok bool) {
 	if len(parts) < 4 || !strings.HasPrefix(key, Blobs) {
 		return b, false
 	}
-	job, err := parseNumber(parts[1])
+	job, err := kv.ParseNumber(parts[1])
 	return Blob{job, parts[2]}, err == nil
 }
 

@@ -24,7 +24,7 @@ type Tick struct {
 	Revision int64
 }
 
-func (t Tick) key() string { return tickPrefix + number(uint64(t.Revision)) }
+func (t Tick) key() string { return tickPrefix + kv.Number(uint64(t.Revision)) }
 
 // Clock maps times to revisions. It lists its ticks oldest first. Each is a record of its own, so that adding one is
 // a small write however far back the clock reaches.

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -336,7 +337,7 @@ func Adopt(tx *kv.Tx, seen Hold, by placement.NodeID) (Job, error) {
 	if by != job.Coordinator {
 		job.Former = append(job.Former[max(0, len(job.Former)+1-maxFormer):], job.Lease())
 		var old placement.Node
-		if tx.Get(nodeKey(job.Coordinator), &old); old.Slow {
+		if tx.Get(topology.NodeKey(job.Coordinator), &old); old.Slow {
 			job.SlowCoordinators++
 		}
 	}
@@ -348,7 +349,7 @@ func Adopt(tx *kv.Tx, seen Hold, by placement.NodeID) (Job, error) {
 // assign gives the job to the process that is the node now.
 func (j *Job) assign(tx *kv.Tx, coordinator placement.NodeID) {
 	var node placement.Node
-	tx.Get(nodeKey(coordinator), &node)
+	tx.Get(topology.NodeKey(coordinator), &node)
 	j.Coordinator, j.Incarnation = coordinator, node.Incarnation
 }
 

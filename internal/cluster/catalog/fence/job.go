@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -64,7 +65,7 @@ type Job struct {
 	// Incarnation is that of the Coordinator's process. A node that restarts has lost its jobs.
 	Incarnation uint64
 	// Former are the last processes from which the job has gone to another node.
-	Former []Lease `cbor:",omitempty"`
+	Former []topology.Lease `cbor:",omitempty"`
 	// SlowCoordinators counts those of them that were slow.
 	SlowCoordinators int `cbor:",omitempty"`
 	// Generation is the table's, as the job last saw it. Under the claim it is the one to publish on.
@@ -170,7 +171,9 @@ func (j Job) Hold() Hold { return Hold{Job: j.ID, Epoch: j.Epoch} }
 func (j Job) Name() Name { return Name{j.Database, j.TableName} }
 
 // Lease lapses when the job's coordinator is out of touch or has restarted.
-func (j Job) Lease() Lease { return Lease{j.Coordinator, j.Incarnation} }
+func (j Job) Lease() topology.Lease {
+	return topology.Lease{Node: j.Coordinator, Incarnation: j.Incarnation}
+}
 
 // Ended reports whether the job has its outcome.
 func (j Job) Ended() bool { return j.State != Running }

@@ -46,7 +46,7 @@ func (j Job) IsJoint() bool { return len(j.Joint.Jobs) > 0 }
 
 func (j Job) hasOffered() bool { return j.Joint.OfferedIn == j.Epoch }
 
-func offerKey(job uint64) string { return "offer/" + number(job) }
+func offerKey(job uint64) string { return "offer/" + kv.Number(job) }
 
 // partners returns the other jobs of a running job's joint load. They are running too.
 func (j Job) partners(tx *kv.Tx) (partners []Job) {

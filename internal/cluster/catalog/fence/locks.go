@@ -7,12 +7,13 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
 // LockHolder is the connection that holds a named lock, or the zero value. It holds it as long as its node's lease.
 type LockHolder struct {
-	Lease      Lease
+	Lease      topology.Lease
 	Connection uint32
 	// Token tells one taking of the lock from the next.
 	Token string
@@ -47,8 +48,8 @@ func (h HeldLocks) Check(tx *kv.Tx) error {
 
 const codeLockDeadlock = 3058
 
-// LockTurn is what came of a request.
-type LockTurn struct {
+// LockAttempt is what came of a request.
+type LockAttempt struct {
 	Taken bool
 	// Ahead counts the waiters that are served before it.
 	Ahead int
@@ -60,7 +61,7 @@ type LockTurn struct {
 const longestLockQueue = 8
 
 // AwaitLock is TakeLock in the order of arrival. It refuses a request whose wait could never end.
-func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder, now time.Time) (LockTurn, error) {
+func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder, now time.Time) (LockAttempt, error) {
 	var last LockHolder
 	tx.Get(namedLockKey(r.Name), &last)
 	queue := lockQueue(tx, r.Name)
@@ -71,18 +72,18 @@ func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder, now time.Time) (LockTurn
 	if (ahead == 0 || last == me) && TakeLock(tx, r.Name, me) {
 		EndWait(tx, r)
 		if last.Token == "" || last.Token == me.Token {
-			return LockTurn{Taken: true}, nil
+			return LockAttempt{Taken: true}, nil
 		}
-		return LockTurn{Taken: true}, abortJobsUnder(tx, r.Name, last, now)
+		return LockAttempt{Taken: true}, abortJobsUnder(tx, r.Name, last, now)
 	}
 	if _, withdrawn := receipt(tx, r.Token); withdrawn || !r.Waits {
-		return LockTurn{}, nil
+		return LockAttempt{}, nil
 	}
 	if ahead == len(queue) && ahead < longestLockQueue && !me.lapsed(tx) {
 		queue = append(queue, me)
 		tx.Put(lockQueueKey(r.Name), queue)
 	}
-	return LockTurn{Ahead: ahead, Queued: ahead < len(queue)}, noteWait(tx, r)
+	return LockAttempt{Ahead: ahead, Queued: ahead < len(queue)}, noteWait(tx, r)
 }
 
 // lockQueue returns the waiters for a lock whose nodes are in touch.
@@ -93,8 +94,8 @@ func lockQueue(tx *kv.Tx, name string) (queue []LockHolder) {
 
 func (h LockHolder) lapsed(tx *kv.Tx) bool {
 	var node placement.Node
-	tx.Get(nodeKey(h.Lease.Node), &node)
-	return h.Lease.lapsedFor(node)
+	tx.Get(topology.NodeKey(h.Lease.Node), &node)
+	return h.Lease.LapsedFor(node)
 }
 
 // noteWait records with each lock of a connection what that waits for, unless it closes a cycle.
@@ -123,7 +124,7 @@ func noteWait(tx *kv.Tx, r LockRequest) error {
 // under the next holder. If its node has restarted, the connection has ended, and a job outlives that.
 func abortJobsUnder(tx *kv.Tx, name string, loser LockHolder, now time.Time) error {
 	var node placement.Node
-	if tx.Get(nodeKey(loser.Lease.Node), &node); node.Incarnation != loser.Lease.Incarnation {
+	if tx.Get(topology.NodeKey(loser.Lease.Node), &node); node.Incarnation != loser.Lease.Incarnation {
 		return nil
 	}
 	for _, listed := range kv.List[Job](tx, activePrefix) {

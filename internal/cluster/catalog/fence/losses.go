@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -219,9 +220,9 @@ func (loss TableLoss) accept(t *schema.Table, jobs LostJobs, now time.Time, inDo
 func findHeir(tx *kv.Tx, shard int) (place placement.Shard, err error) {
 	remains := func(id placement.NodeID) bool {
 		var node placement.Node
-		return tx.Get(nodeKey(id), &node) && !node.GivenUp
+		return tx.Get(topology.NodeKey(id), &node) && !node.GivenUp
 	}
-	err = changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+	err = topology.ChangeShard(tx, shard, func(s *placement.Shard) (bool, error) {
 		place = *s
 		if slices.ContainsFunc(s.Replicas, remains) {
 			return false, nil
@@ -239,7 +240,7 @@ func findHeir(tx *kv.Tx, shard int) (place placement.Shard, err error) {
 // TakeBack undoes a give-up, so that a node which has the only current copy of a shard can join again. It is
 // refused once every shard has gone on without the node.
 func TakeBack(tx *kv.Tx, name string) error {
-	nodes := kv.List[placement.Node](tx, nodePrefix)
+	nodes := kv.List[placement.Node](tx, topology.NodePrefix)
 	i := slices.IndexFunc(nodes, func(n placement.Node) bool { return n.Name == name })
 	if i < 0 {
 		return fault.New(fault.NotFound, "there is no node named '%s'", name)
@@ -249,11 +250,11 @@ func TakeBack(tx *kv.Tx, name string) error {
 		return nil
 	}
 	lists := func(s placement.Shard) bool { return slices.Contains(s.Replicas, node.ID) }
-	if !slices.ContainsFunc(kv.List[placement.Shard](tx, shardPrefix), lists) {
+	if !slices.ContainsFunc(kv.List[placement.Shard](tx, topology.ShardPrefix), lists) {
 		return fault.New(fault.BadInput, "every shard has gone on without '%s': start a node under a new name", name)
 	}
 	// A process that still runs ends when its incarnation does, so the node's disk is compared with the others' first.
 	node.GivenUp, node.Incarnation = false, 0
-	tx.Put(nodeKey(node.ID), node)
+	tx.Put(topology.NodeKey(node.ID), node)
 	return nil
 }

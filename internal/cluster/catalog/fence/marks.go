@@ -30,7 +30,7 @@ func tableLabels(tx *kv.Tx, id schema.TableID) string {
 
 // bucketKey takes what labelsOf or listingsOf gives.
 func bucketKey(marks, name string) string {
-	return archivePrefix + marks + number(crc32.ChecksumIEEE([]byte(name))%archiveBuckets)
+	return archivePrefix + marks + kv.Number(crc32.ChecksumIEEE([]byte(name))%archiveBuckets)
 }
 
 func archived(tx *kv.Tx, marks, name string) (job uint64) {

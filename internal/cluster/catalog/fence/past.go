@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -37,13 +38,13 @@ type pastState struct {
 	Overtaken  mvcc.Jobs
 }
 
-func statesOf(id schema.TableID) string { return statePrefix + number(id) + "/" }
+func statesOf(id schema.TableID) string { return statePrefix + kv.Number(id) + "/" }
 
 // inverted makes later revisions sort first, so that a seek finds the latest state that had begun by a revision.
-func inverted(revision int64) string { return number(uint64(math.MaxInt64 - revision)) }
+func inverted(revision int64) string { return kv.Number(uint64(math.MaxInt64 - revision)) }
 
 func definitionKey(id schema.TableID, generation uint64) string {
-	return definitionPrefix + number(id) + "/" + number(generation)
+	return definitionPrefix + kv.Number(id) + "/" + kv.Number(generation)
 }
 
 // logChange comes before every write of a table's record. The next generation is 0 if the record is deleted.
@@ -79,7 +80,7 @@ func decodeDefinition(tx *kv.Tx, entry kv.Entry) *schema.Table {
 	t := new(schema.Table)
 	tx.Decode(kv.Entry{Key: entry.Key, Value: encoded}, t)
 	if t.Shards == 0 {
-		t.Shards = firstShards(tx)
+		t.Shards = topology.FirstShards(tx)
 	}
 	return t
 }
@@ -138,7 +139,7 @@ func cutPast(tx *kv.Tx) { tx.Put(pastCutKey, true) }
 
 // tableOfEntry returns the table that an entry of the log is about.
 func tableOfEntry(tx *kv.Tx, entry kv.Entry) schema.TableID {
-	id, err := parseNumber(strings.Split(entry.Key, "/")[2])
+	id, err := kv.ParseNumber(strings.Split(entry.Key, "/")[2])
 	tx.Fail(err)
 	return schema.TableID(id)
 }

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -15,7 +16,7 @@ import (
 type Pin struct {
 	ID    string
 	At    mvcc.Timestamp
-	Lease Lease
+	Lease topology.Lease
 	// Tables are those whose safe points it holds. None means all.
 	Tables []schema.TableID `cbor:",omitempty"`
 	// Job is set for the pin on a copy's source, which needs no Lease.
@@ -35,7 +36,7 @@ func (p Pin) abandoned(members *placement.Map, jobs []Job) bool {
 		return !slices.ContainsFunc(jobs, p.isSourceOf)
 	}
 	node := members.Nodes[p.Lease.Node]
-	return p.Lease.lapsedFor(node) && (node.Incarnation != p.Lease.Incarnation || node.Away || node.GivenUp)
+	return p.Lease.LapsedFor(node) && (node.Incarnation != p.Lease.Incarnation || node.Away || node.GivenUp)
 }
 
 func (p Pin) isSourceOf(job Job) bool {
@@ -44,7 +45,7 @@ func (p Pin) isSourceOf(job Job) bool {
 
 // SourcePin names the table that a copy reads at its version. Until it is added, the copy holds every table.
 func SourcePin(job uint64, version mvcc.Timestamp, source schema.TableID) Pin {
-	return Pin{ID: "source-" + number(version), At: version, Tables: []schema.TableID{source}, Job: job}
+	return Pin{ID: "source-" + kv.Number(version), At: version, Tables: []schema.TableID{source}, Job: job}
 }
 
 // AddPin is TooOld if a safe point that the pin needs has passed its snapshot. It does nothing if the pin was

@@ -8,7 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
 
@@ -18,7 +18,7 @@ type Ticket struct {
 	ID string
 	// A job's ticket lasts as long as the job, whoever coordinates it. Any other lasts as long as its Lease.
 	Job   uint64
-	Lease Lease
+	Lease topology.Lease
 	// What names the statement, for people.
 	What  string
 	Since time.Time
@@ -42,19 +42,6 @@ type Ticket struct {
 	Queued bool `cbor:"-"`
 }
 
-// Lease ties a record to one run of a node's process. The zero Lease never lapses.
-type Lease struct {
-	Node        placement.NodeID
-	Incarnation uint64
-}
-
-// Lapsed reports whether the process has restarted or is out of touch.
-func (l Lease) Lapsed(m *placement.Map) bool { return l.lapsedFor(m.Nodes[l.Node]) }
-
-func (l Lease) lapsedFor(node placement.Node) bool {
-	return l != Lease{} && (!node.Live || node.Incarnation != l.Incarnation)
-}
-
 // Blocker is what a waiter waits for: the holder of a table, or else a waiter ahead of it.
 type Blocker struct {
 	Job  uint64
@@ -73,7 +60,7 @@ func (b Blocker) String() string {
 	return "an earlier " + b.What
 }
 
-func jobTicket(job uint64) string { return "job-" + number(job) }
+func jobTicket(job uint64) string { return "job-" + kv.Number(job) }
 
 func (j Job) ticket(since time.Time) Ticket {
 	passes := j.ReservesTable() || j.Kind != IndexBuild && j.Kind != Rewrite && !j.GaveWay

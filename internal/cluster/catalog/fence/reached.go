@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -21,9 +22,9 @@ func Reached(tx *kv.Tx, node placement.NodeID) map[int]placement.Position {
 }
 
 // RecordReached replaces those positions, unless a later process has taken the node's name.
-func RecordReached(tx *kv.Tx, lease Lease, positions map[int]placement.Position) {
+func RecordReached(tx *kv.Tx, lease topology.Lease, positions map[int]placement.Position) {
 	var node placement.Node
-	if !tx.Get(nodeKey(lease.Node), &node) || node.Incarnation != lease.Incarnation {
+	if !tx.Get(topology.NodeKey(lease.Node), &node) || node.Incarnation != lease.Incarnation {
 		return
 	}
 	indexes, terms := map[int]uint64{}, map[int]uint64{}
@@ -35,7 +36,7 @@ func RecordReached(tx *kv.Tx, lease Lease, positions map[int]placement.Position)
 }
 
 // RaiseReached adds what a node has found out at its start to its record, and returns the whole.
-func RaiseReached(tx *kv.Tx, lease Lease, found map[int]placement.Position) map[int]placement.Position {
+func RaiseReached(tx *kv.Tx, lease topology.Lease, found map[int]placement.Position) map[int]placement.Position {
 	positions, raised := Reached(tx, lease.Node), false
 	for shard, position := range found {
 		if position != positions[shard] && position.Covers(positions[shard]) {
@@ -73,7 +74,7 @@ func furthestReached(tx *kv.Tx, told placement.Positions) placement.Positions {
 // trail the logs by seconds, and these do not.
 const stagedPrefix = "staged/"
 
-func stagedKey(id schema.TableID) string { return stagedPrefix + number(id) }
+func stagedKey(id schema.TableID) string { return stagedPrefix + kv.Number(id) }
 
 // stagedSliceKey has the same for the last slice that an index build has committed.
 func stagedSliceKey(id schema.TableID) string { return stagedKey(id) + "/slice" }
@@ -93,11 +94,11 @@ func noteStagedLoad(tx *kv.Tx, job Job, shards placement.ShardSet) {
 	}
 	// The keys are used again, since a read of the prefix steps over each one that was deleted in the last minutes.
 	slot := 0
-	for kept[prefix+number(slot)] {
+	for kept[prefix+kv.Number(slot)] {
 		slot++
 	}
 	tx.Delete(stagedKey(job.Table)) // as 0.5.0 wrote it
-	noteStaged(tx, prefix+number(slot), job, shards)
+	noteStaged(tx, prefix+kv.Number(slot), job, shards)
 }
 
 // Load is the job's, as the shards know it.
@@ -119,7 +120,7 @@ func ReadEvidence(tx *kv.Tx, givenUp []placement.NodeID) placement.Evidence {
 		GivenUp: map[placement.NodeID]placement.NodeRecord{},
 	}
 	for _, node := range givenUp {
-		e.GivenUp[node] = placement.NodeRecord{Reached: Reached(tx, node), Cutoffs: Cutoffs(tx, node)}
+		e.GivenUp[node] = placement.NodeRecord{Reached: Reached(tx, node), Cutoffs: topology.Cutoffs(tx, node)}
 	}
 	return e
 }

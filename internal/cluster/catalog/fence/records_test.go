@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -136,7 +137,7 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 
 	pin := func(id string, at mvcc.Timestamp) error {
 		return w.apply(func(tx *kv.Tx) error {
-			return AddPin(tx, Pin{ID: id, At: at, Lease: Lease{1, 5}, Tables: []schema.TableID{w.id}})
+			return AddPin(tx, Pin{ID: id, At: at, Lease: topology.Lease{Node: 1, Incarnation: 5}, Tables: []schema.TableID{w.id}})
 		})
 	}
 	w.refused(pin("late", version-2), fault.TooOld)
@@ -215,19 +216,22 @@ func TestIDsAreUniqueAndAbovePublishedOnes(t *testing.T) {
 }
 
 func TestCatalogFromAnOldDiskIsRefusedForGood(t *testing.T) {
-	c := Cluster{ID: "c", Eras: []Era{{"one", 1}, {"two", 50}}}
-	for _, seen := range []Witness{{}, {"c", "one", 50}, {"c", "two", 900}} {
+	c := topology.Cluster{ID: "c", Eras: []topology.Era{{ID: "one", From: 1}, {ID: "two", From: 50}}}
+	for _, seen := range []topology.Witness{{}, {Cluster: "c", Era: "one", Revision: 50}, {Cluster: "c", Era: "two", Revision: 900}} {
 		require.NoError(t, c.Admit(seen))
 	}
-	require.ErrorContains(t, c.Admit(Witness{"c", "one", 51}), "behind")
-	require.ErrorContains(t, c.Admit(Witness{"c", "lost", 20}), "behind")
-	require.ErrorContains(t, c.Admit(Witness{"d", "one", 2}), "another cluster's")
+	require.ErrorContains(t, c.Admit(topology.Witness{Cluster: "c", Era: "one", Revision: 51}), "behind")
+	require.ErrorContains(t, c.Admit(topology.Witness{Cluster: "c", Era: "lost", Revision: 20}), "behind")
+	require.ErrorContains(t, c.Admit(topology.Witness{Cluster: "d", Era: "one", Revision: 2}), "another cluster's")
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	w := newWorld(t)
-	w.must(func(tx *kv.Tx) error { tx.Put(clusterKey, Cluster{Version: compat.Newest + 1}); return nil })
-	w.refused(w.apply(func(tx *kv.Tx) error { return BeginEra(tx, "era") }), fault.Unsupported)
+	w.must(func(tx *kv.Tx) error {
+		tx.Put(topology.ClusterKey, topology.Cluster{Version: compat.Newest + 1})
+		return nil
+	})
+	w.refused(w.apply(func(tx *kv.Tx) error { return topology.BeginEra(tx, "era") }), fault.Unsupported)
 }
 
 func TestMembersAndShards(t *testing.T) {
@@ -237,10 +241,10 @@ func TestMembersAndShards(t *testing.T) {
 		for i, name := range names {
 			nodes[i].Name = name
 		}
-		return get(w, func(tx *kv.Tx) []placement.NodeID { return Join(tx, nodes) })
+		return get(w, func(tx *kv.Tx) []placement.NodeID { return topology.Join(tx, nodes) })
 	}
 	retire := func(name string, mark func(*placement.Node)) error {
-		return w.apply(func(tx *kv.Tx) error { return Retire(tx, name, mark) })
+		return w.apply(func(tx *kv.Tx) error { return topology.Retire(tx, name, mark) })
 	}
 	drain, giveUp := func(n *placement.Node) { n.Draining = true }, func(n *placement.Node) { n.GivenUp = true }
 	require.Equal(t, []placement.NodeID{1, 2, 1, 3}, join("a", "b", "a", "c"))
@@ -248,16 +252,19 @@ func TestMembersAndShards(t *testing.T) {
 	w.refused(retire("a", giveUp), fault.Conflict)
 	join("d")
 	require.NoError(t, retire("a", drain))
-	w.must(func(tx *kv.Tx) error { ChangeNodes(tx, func(n *placement.Node) { n.Live = n.Name != "b" }); return nil })
+	w.must(func(tx *kv.Tx) error {
+		topology.ChangeNodes(tx, func(n *placement.Node) { n.Live = n.Name != "b" })
+		return nil
+	})
 	require.NoError(t, retire("b", giveUp))
 	require.Equal(t, []placement.NodeID{1, 0}, join("a", "b"))
 	require.True(t, w.state().Map.Nodes[1].Draining)
 
-	w.must(func(tx *kv.Tx) error { CreateShards(tx, [][]placement.NodeID{{1, 3}, {3, 4}}); return nil })
-	markBorn := func(tx *kv.Tx) error { MarkBorn(tx, []int{1}); return nil }
+	w.must(func(tx *kv.Tx) error { topology.CreateShards(tx, [][]placement.NodeID{{1, 3}, {3, 4}}); return nil })
+	markBorn := func(tx *kv.Tx) error { topology.MarkBorn(tx, []int{1}); return nil }
 	w.must(markBorn)
-	w.must(func(tx *kv.Tx) error { return RecordReplicas(tx, 1, []placement.NodeID{4}, 9) })
-	w.must(func(tx *kv.Tx) error { return RecordReplicas(tx, 1, []placement.NodeID{3}, 8) })
+	w.must(func(tx *kv.Tx) error { return topology.RecordReplicas(tx, 1, []placement.NodeID{4}, 9) })
+	w.must(func(tx *kv.Tx) error { return topology.RecordReplicas(tx, 1, []placement.NodeID{3}, 8) })
 	w.must(markBorn)
 	require.Equal(t, []placement.Shard{
 		{Target: []placement.NodeID{1, 3}},

@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -45,11 +46,11 @@ type Rewriting struct {
 	Failed uint64
 }
 
-func rewritingKey(id schema.TableID) string { return "rewrite/" + number(id) }
+func rewritingKey(id schema.TableID) string { return "rewrite/" + kv.Number(id) }
 
 // rewritePin keeps the versions by which the next pass finds what has changed.
 func rewritePin(table schema.TableID, at mvcc.Timestamp) (key string, pin Pin) {
-	pin = Pin{ID: "rewrite-" + number(table), At: at, Tables: []schema.TableID{table}, Durable: true}
+	pin = Pin{ID: "rewrite-" + kv.Number(table), At: at, Tables: []schema.TableID{table}, Durable: true}
 	return pinPrefix + pin.ID, pin
 }
 
@@ -195,7 +196,7 @@ func releaseRewriting(tx *kv.Tx, job Job) {
 
 // TakeLastTurn is TakeTurn for a rewrite that is ready to swap. The turn has a lease, so that the table is not left
 // frozen by a coordinator that is lost.
-func TakeLastTurn(tx *kv.Tx, hold Hold, turn Turn, lease Lease, now time.Time) (*Blocker, error) {
+func TakeLastTurn(tx *kv.Tx, hold Hold, turn Turn, lease topology.Lease, now time.Time) (*Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil {
 		return nil, err

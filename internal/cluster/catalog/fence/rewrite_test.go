@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -53,7 +54,7 @@ func (r rewrite) pass(from Extent) Extent {
 func (r rewrite) freeze() Turn {
 	turn := Turn(r.token())
 	r.must(func(tx *kv.Tx) error {
-		_, err := TakeLastTurn(tx, r.hold, turn, Lease{}, now)
+		_, err := TakeLastTurn(tx, r.hold, turn, topology.Lease{}, now)
 		return err
 	})
 	r.must(func(tx *kv.Tx) error { return FreezeRewritten(tx, r.hold, turn) })

@@ -45,7 +45,7 @@ func leftToConfirm(tx *kv.Tx, table *schema.Table) (jobs []uint64) {
 	return jobs
 }
 
-func sharersKey(id schema.TableID) string { return "sharers/" + number(id) }
+func sharersKey(id schema.TableID) string { return "sharers/" + kv.Number(id) }
 
 // Sharers lists the jobs that share a table, in the order of their claims.
 func Sharers(tx *kv.Tx, table schema.TableID) (jobs []uint64) {

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
@@ -24,7 +25,7 @@ type State struct {
 	Settings      Settings
 	Users         Users
 	SafePoints    SafePoints
-	Metas         Roster
+	Metas         topology.Roster
 
 	// stored has the entries of Jobs and Queue, by key, and claimed those of the Jobs that are.
 	stored  []kv.Entry
@@ -67,22 +68,22 @@ func (s *State) Apply(d kv.Delta) (*State, error) {
 func (s *State) apply(entry kv.Entry) error {
 	cut := strings.LastIndexByte(entry.Key, '/') + 1
 	switch prefix, name := entry.Key[:cut], entry.Key[cut:]; {
-	case prefix == nodePrefix:
+	case prefix == topology.NodePrefix:
 		var node placement.Node
 		err := kv.Decode(entry, &node)
 		s.ownMap().Nodes[node.ID] = node
 		return err
-	case prefix == shardPrefix:
+	case prefix == topology.ShardPrefix:
 		return s.applyShard(name, entry)
 	case IsNews(entry.Key):
 		return s.applyFence(prefix, name, entry)
-	case entry.Key == scaleKey:
+	case entry.Key == topology.ScaleKey:
 		s.ownMap().Scale = placement.Scale{}
 		return kv.Decode(entry, &s.Map.Scale)
-	case entry.Key == rosterKey:
-		s.Metas = Roster{}
+	case entry.Key == topology.RosterKey:
+		s.Metas = topology.Roster{}
 		return kv.Decode(entry, &s.Metas)
-	case entry.Key == versionKey:
+	case entry.Key == topology.VersionKey:
 		return kv.Decode(entry, &s.ownMap().Version)
 	case entry.Key == settingsKey:
 		s.Settings = Settings{}
@@ -110,7 +111,7 @@ func (s *State) ownMap() *placement.Map {
 }
 
 func (s *State) applyShard(name string, entry kv.Entry) error {
-	i, err := parseNumber(name)
+	i, err := kv.ParseNumber(name)
 	if err != nil {
 		return fault.New(fault.Corrupt, "catalog key %q: %w", entry.Key, err)
 	}
@@ -138,7 +139,7 @@ func (s *State) applyFence(prefix, name string, entry kv.Entry) (err error) {
 		s.Queue, err = replace(s.Queue, entry, func(t Ticket) bool { return t.ID == name })
 		return err
 	}
-	id, err := parseNumber(name)
+	id, err := kv.ParseNumber(name)
 	if err != nil {
 		return fault.New(fault.Corrupt, "catalog key %q: %w", entry.Key, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
 
@@ -62,16 +63,9 @@ func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 // ShardsOfNewTable is all that the cluster has opened.
 func ShardsOfNewTable(tx *kv.Tx) int {
 	if testhook.On("half-the-shards") {
-		return openShards(tx) / 2
+		return topology.ShardsForNewTables(tx) / 2
 	}
-	return openShards(tx)
-}
-
-// firstShards is the number of shards that the cluster began with, or 0 until it has its nodes.
-// A table whose record names no number, as none did until 0.5.0, lies on these.
-func firstShards(tx *kv.Tx) (shards int) {
-	tx.Get(shardCountKey, &shards)
-	return shards
+	return topology.ShardsForNewTables(tx)
 }
 
 // FirstGeneration is t without all that has happened to it, under the given id.
@@ -156,7 +150,7 @@ func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 	t := new(schema.Table)
 	found := tx.Get(tableKey(id), t)
 	if found && t.Shards == 0 {
-		t.Shards = firstShards(tx)
+		t.Shards = topology.FirstShards(tx)
 	}
 	return t, found
 }

@@ -31,7 +31,7 @@ type PastLoad struct {
 	Joint []uint64 `cbor:",omitempty"`
 }
 
-func (l PastLoad) key() string { return loadPrefix + number(l.Table) + "/" + number(l.Job) }
+func (l PastLoad) key() string { return loadPrefix + kv.Number(l.Table) + "/" + kv.Number(l.Job) }
 
 // Before is the timestamp at which the table had none of the load, and had all that the load removed.
 func (l PastLoad) Before() mvcc.Timestamp { return l.Version - 1 }
@@ -88,7 +88,7 @@ func CheckUndoable(tx *kv.Tx, load PastLoad) error {
 // FindLoad returns the load that a job has published. It is BadInput if the job is known to have none that can be
 // undone, and TooOld if it may have had one.
 func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
-	isOthers := func(entry kv.Entry) bool { return !strings.HasSuffix(entry.Key, "/"+number(id)) }
+	isOthers := func(entry kv.Entry) bool { return !strings.HasSuffix(entry.Key, "/"+kv.Number(id)) }
 	found := slices.DeleteFunc(tx.Peek(loadPrefix), isOthers)
 	if len(found) == 1 {
 		tx.Decode(found[0], &load)

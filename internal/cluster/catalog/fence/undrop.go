@@ -22,7 +22,7 @@ type dropped struct {
 	Rewritten bool `cbor:",omitempty"`
 }
 
-func droppedKey(id schema.TableID) string { return droppedPrefix + number(id) }
+func droppedKey(id schema.TableID) string { return droppedPrefix + kv.Number(id) }
 
 func dropTables(tx *kv.Tx, ids []schema.TableID) {
 	for _, id := range ids {

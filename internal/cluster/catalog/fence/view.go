@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
 
@@ -91,8 +92,8 @@ func viewOf(t *schema.Table, losses Losses) *View {
 func (v *View) completeShards(ctx context.Context, store kv.Store) error {
 	return kv.ReadAt(ctx, store, 0, func(tx *kv.Tx) {
 		for key, t := range v.tables {
-			if t.Shards == 0 && firstShards(tx) > 0 {
-				v.tables[key] = t.WithShards(firstShards(tx))
+			if t.Shards == 0 && topology.FirstShards(tx) > 0 {
+				v.tables[key] = t.WithShards(topology.FirstShards(tx))
 			}
 		}
 	})

@@ -8,11 +8,11 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // ChangeMetas is served by any meta that is part of a majority, and returns the roster afterwards.
-const ChangeMetas = wire.Method[Change, fence.Roster]("meta.change-metas")
+const ChangeMetas = wire.Method[Change, topology.Roster]("meta.change-metas")
 
 // Change adds a meta, or removes it if it has no address.
 type Change struct{ Name, Addr string }
@@ -21,7 +21,7 @@ type Change struct{ Name, Addr string }
 const changeTime = 30 * time.Second
 
 // Apply makes the change through whichever meta can.
-func (c Change) Apply(ctx context.Context, client *wire.Client, addrs []string) (roster fence.Roster, err error) {
+func (c Change) Apply(ctx context.Context, client *wire.Client, addrs []string) (roster topology.Roster, err error) {
 	metas, err := Survey(ctx, client, addrs)
 	if err != nil {
 		return roster, err
@@ -39,10 +39,10 @@ func (c Change) Apply(ctx context.Context, client *wire.Client, addrs []string) 
 }
 
 // NewestRoster is the latest that any of the metas knows.
-func NewestRoster(metas []Status) (newest fence.Roster) {
+func NewestRoster(metas []Status) (newest topology.Roster) {
 	for _, m := range metas {
 		if m.Live && (newest.Peers == nil || m.RosterVersion > newest.Version) {
-			newest = fence.Roster{Version: m.RosterVersion, Peers: m.Peers, Added: m.Added}
+			newest = topology.Roster{Version: m.RosterVersion, Peers: m.Peers, Added: m.Added}
 		}
 	}
 	return newest

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
@@ -21,14 +22,14 @@ import (
 type Request[T any] struct {
 	// From is the name of the node, if the caller is one.
 	From    string `cbor:",omitempty"`
-	Seen    fence.Witness
+	Seen    topology.Witness
 	Relayed bool
 	Body    T
 }
 
 // Reply wraps every answer.
 type Reply[T any] struct {
-	Seen fence.Witness
+	Seen topology.Witness
 	// Elected is the address of the meta that served the call.
 	Elected string
 	// Nodes is how many the cluster was made for.
@@ -78,7 +79,7 @@ const AskWitness = wire.Method[struct{}, Testimony]("catalog.witness")
 // Testimony is what a node has seen.
 type Testimony struct {
 	From string
-	Seen fence.Witness
+	Seen topology.Witness
 }
 
 // Sight is answered by every member, with the name of the meta that it reaches at an address, if any.
@@ -125,7 +126,7 @@ const PollTime = deadline.Poll
 // Poll renews a lease, and waits for the watched keys to change after a revision.
 type Poll struct {
 	After int64
-	Lease fence.Lease
+	Lease topology.Lease
 	// Fresh asks for no wait, and for every write that finished before the call.
 	Fresh bool
 	// Brief is set by a node that coordinates a job, or is a sentry during one.
@@ -241,8 +242,8 @@ type Copy struct {
 	// Unused says that no node has joined this catalog, as when metas have started without their disks.
 	Unused bool
 	// Cluster is the line of descent at the log's end. Seen is the state that the database has applied.
-	Cluster fence.Cluster
-	Seen    fence.Witness
+	Cluster topology.Cluster
+	Seen    topology.Witness
 }
 
 // LogPosition is the end of a Raft log. It is zero for an empty disk.

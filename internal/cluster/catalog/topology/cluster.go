@@ -1,4 +1,4 @@
-package fence
+package topology
 
 import (
 	"bulkhead/internal/base/compat"
@@ -32,7 +32,7 @@ type Witness struct {
 // All metas have restarted, so this is where an upgrade by a full stop raises the version.
 func BeginEra(tx *kv.Tx, id string) error {
 	c := Cluster{Version: compat.Newest, ID: id}
-	tx.Get(clusterKey, &c)
+	tx.Get(ClusterKey, &c)
 	if err := c.Version.Check("the catalog"); err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func BeginEra(tx *kv.Tx, id string) error {
 
 // ReadCluster reads the catalog's identity, and refuses a version that this binary does not know.
 func ReadCluster(tx *kv.Tx) (c Cluster, err error) {
-	tx.Get(clusterKey, &c)
+	tx.Get(ClusterKey, &c)
 	return c, c.Version.Check("the catalog")
 }
 

@@ -1,4 +1,4 @@
-package fence
+package topology
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 // the operator's marks. A node that was given up gets id 0, as does a process that another has overtaken.
 func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 	byName := map[string]placement.Node{}
-	for _, node := range kv.List[placement.Node](tx, nodePrefix) {
+	for _, node := range kv.List[placement.Node](tx, NodePrefix) {
 		byName[node.Name] = node
 	}
 	ids := make([]placement.NodeID, len(joining))
@@ -29,7 +29,7 @@ func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 		node.Share = old.Share
 		byName[node.Name], ids[i] = node, node.ID
 		if node != old {
-			tx.Put(nodeKey(node.ID), node)
+			tx.Put(NodeKey(node.ID), node)
 		}
 	}
 	return ids
@@ -37,10 +37,10 @@ func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 
 // ChangeNodes edits every node's record, and stores and returns those that differ afterwards.
 func ChangeNodes(tx *kv.Tx, edit func(*placement.Node)) (changed []placement.Node) {
-	for _, old := range kv.List[placement.Node](tx, nodePrefix) {
+	for _, old := range kv.List[placement.Node](tx, NodePrefix) {
 		node := old
 		if edit(&node); node != old {
-			tx.Put(nodeKey(node.ID), node)
+			tx.Put(NodeKey(node.ID), node)
 			changed = append(changed, node)
 		}
 	}
@@ -50,7 +50,7 @@ func ChangeNodes(tx *kv.Tx, edit func(*placement.Node)) (changed []placement.Nod
 // Retire marks a node by name as draining or given up. It refuses to leave a cluster
 // with fewer nodes than replicas by draining, or with none at all.
 func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
-	nodes := kv.List[placement.Node](tx, nodePrefix)
+	nodes := kv.List[placement.Node](tx, NodePrefix)
 	i := slices.IndexFunc(nodes, func(n placement.Node) bool { return n.Name == name })
 	if i < 0 {
 		return fault.New(fault.NotFound, "there is no node named '%s'", name)
@@ -68,7 +68,7 @@ func Retire(tx *kv.Tx, name string, mark func(*placement.Node)) error {
 	case node.Draining && !node.GivenUp && staying < needed:
 		return fault.New(fault.BadInput, "draining '%s' would leave %d nodes for %d replicas: add a node first", name, staying, needed)
 	case node != old:
-		tx.Put(nodeKey(node.ID), node)
+		tx.Put(NodeKey(node.ID), node)
 	}
 	return nil
 }
@@ -85,10 +85,10 @@ func CreateShards(tx *kv.Tx, targets [][]placement.NodeID) {
 // SetTarget records where meta wants a shard. It drops a target that adds a node
 // which has been drained since the plan was made, and may be switched off already.
 func SetTarget(tx *kv.Tx, shard int, target []placement.NodeID) error {
-	return changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+	return ChangeShard(tx, shard, func(s *placement.Shard) (bool, error) {
 		for _, id := range target {
 			var node placement.Node
-			if !slices.Contains(s.Target, id) && tx.Get(nodeKey(id), &node) && node.Draining {
+			if !slices.Contains(s.Target, id) && tx.Get(NodeKey(id), &node) && node.Draining {
 				return false, nil
 			}
 		}
@@ -104,7 +104,7 @@ func MarkBorn(tx *kv.Tx, shards []int) {
 	for _, shard := range shards {
 		named[shardKey(shard)] = true
 	}
-	for _, entry := range tx.Scan(shardPrefix) {
+	for _, entry := range tx.Scan(ShardPrefix) {
 		if !named[entry.Key] {
 			continue
 		}
@@ -118,14 +118,14 @@ func MarkBorn(tx *kv.Tx, shards []int) {
 
 // RecordReplicas stores a shard's members, unless later ones are stored.
 func RecordReplicas(tx *kv.Tx, shard int, replicas []placement.NodeID, confIndex uint64) error {
-	return changeShard(tx, shard, func(s *placement.Shard) (bool, error) {
+	return ChangeShard(tx, shard, func(s *placement.Shard) (bool, error) {
 		news := confIndex > s.ConfIndex || confIndex == s.ConfIndex && !slices.Equal(replicas, s.Replicas)
 		s.Replicas, s.ConfIndex = replicas, confIndex
 		return news, nil
 	})
 }
 
-func changeShard(tx *kv.Tx, shard int, edit func(*placement.Shard) (store bool, err error)) error {
+func ChangeShard(tx *kv.Tx, shard int, edit func(*placement.Shard) (store bool, err error)) error {
 	var s placement.Shard
 	if !tx.Get(shardKey(shard), &s) {
 		return fault.New(fault.NotFound, "there is no shard %d", shard)

@@ -1,4 +1,4 @@
-package fence
+package topology
 
 import (
 	"cmp"
@@ -9,8 +9,8 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// versionKey repeats the Cluster's version where every member watches it.
-const versionKey = "w/version"
+// VersionKey repeats the Cluster's version where every member watches it.
+const VersionKey = "w/version"
 
 // FinishUpgrade raises the active version to the newest that any member knows, if all of them do.
 // metas has the newest of each, which is 0 for one that does not answer.
@@ -18,12 +18,12 @@ const versionKey = "w/version"
 // A node that joins meanwhile changes a record that this reads. One that joins later finds the version, and ends.
 func FinishUpgrade(tx *kv.Tx, metas map[string]compat.Version) error {
 	var cluster Cluster
-	tx.Get(clusterKey, &cluster)
+	tx.Get(ClusterKey, &cluster)
 	m := &placement.Map{Version: cluster.Version, Nodes: map[placement.NodeID]placement.Node{}}
-	for _, node := range kv.List[placement.Node](tx, nodePrefix) {
+	for _, node := range kv.List[placement.Node](tx, NodePrefix) {
 		m.Nodes[node.ID] = node
 	}
-	for _, entry := range tx.Peek(shardPrefix) { // a node that is down is given no replica meanwhile
+	for _, entry := range tx.Peek(ShardPrefix) { // a node that is down is given no replica meanwhile
 		m.Shards = append(m.Shards, placement.Shard{})
 		tx.Decode(entry, &m.Shards[len(m.Shards)-1])
 	}
@@ -39,15 +39,15 @@ func FinishUpgrade(tx *kv.Tx, metas map[string]compat.Version) error {
 }
 
 func putCluster(tx *kv.Tx, c Cluster) {
-	tx.Put(clusterKey, c)
-	tx.Put(versionKey, c.Version)
+	tx.Put(ClusterKey, c)
+	tx.Put(VersionKey, c.Version)
 }
 
 // CheckVersionIn refuses changes that bring a version which this binary does not know, before their other records
 // fail to decode.
 func CheckVersionIn(d kv.Delta) error {
 	for _, entry := range d.Entries {
-		if entry.Key == versionKey {
+		if entry.Key == VersionKey {
 			var version compat.Version
 			if err := cmp.Or(kv.Decode(entry, &version), version.Check("the cluster")); err != nil {
 				return err

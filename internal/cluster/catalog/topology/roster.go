@@ -1,4 +1,4 @@
-package fence
+package topology
 
 import (
 	"maps"
@@ -8,7 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-const rosterKey = "w/metas"
+const RosterKey = "w/metas"
 
 // MostMetas is five, and one that is about to replace another.
 const MostMetas = 6
@@ -26,7 +26,7 @@ type Roster struct {
 
 // ReadRoster is zero if the metas have never changed.
 func ReadRoster(tx *kv.Tx) (r Roster) {
-	tx.Get(rosterKey, &r)
+	tx.Get(RosterKey, &r)
 	return r
 }
 
@@ -35,12 +35,12 @@ func PutRoster(tx *kv.Tx, next Roster) error {
 	if ReadRoster(tx).Version+1 != next.Version {
 		return fault.New(fault.Conflict, "the metas were changed at the same time")
 	}
-	tx.Put(rosterKey, next)
+	tx.Put(RosterKey, next)
 	return nil
 }
 
 // ReplaceRoster is for a founding, before which every meta had stopped.
-func ReplaceRoster(tx *kv.Tx, r Roster) { tx.Put(rosterKey, r) }
+func ReplaceRoster(tx *kv.Tx, r Roster) { tx.Put(RosterKey, r) }
 
 // Without is the next version, less one meta.
 func (r Roster) Without(name string) Roster {

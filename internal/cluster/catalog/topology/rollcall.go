@@ -1,4 +1,4 @@
-package fence
+package topology
 
 import (
 	"maps"

@@ -1,0 +1,12 @@
+package kv
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// Number spells one for a key. It has a fixed width, so that keys sort by it.
+func Number[T ~uint32 | ~uint64 | ~int](n T) string { return fmt.Sprintf("%016x", n) }
+
+// ParseNumber undoes Number.
+func ParseNumber(s string) (uint64, error) { return strconv.ParseUint(s, 16, 64) }
