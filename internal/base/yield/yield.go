@@ -63,25 +63,25 @@ func (g *Gate) Statement() { g.busyUntil.Store(int64(g.now() + lately)) }
 
 func (g *Gate) now() time.Duration { return time.Since(g.born) }
 
-// turn is the stretch of work since a goroutine last paid.
-type turn struct {
+// stretch is the work since a goroutine last paid.
+type stretch struct {
 	gate           *Gate
 	began, offered atomic.Int64
 }
 
-type turnKey struct{}
+type stretchKey struct{}
 
 // Enter returns the context for one goroutine of bulk work.
 func (g *Gate) Enter(ctx context.Context) context.Context {
-	t := &turn{gate: g}
+	t := &stretch{gate: g}
 	t.began.Store(int64(g.now()))
-	return context.WithValue(ctx, turnKey{}, t)
+	return context.WithValue(ctx, stretchKey{}, t)
 }
 
 // Fork returns the context for another goroutine of the same work. That must
 // pause on no other context, or each would be charged for the other's waiting.
 func Fork(ctx context.Context) context.Context {
-	if t, ok := ctx.Value(turnKey{}).(*turn); ok {
+	if t, ok := ctx.Value(stretchKey{}).(*stretch); ok {
 		return t.gate.Enter(ctx)
 	}
 	return ctx
@@ -89,7 +89,7 @@ func Fork(ctx context.Context) context.Context {
 
 // Exempt returns the context for work that never waits, since it is no more than a large statement's, or since
 // statements would only get slower meanwhile.
-func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, turnKey{}, nil) }
+func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, stretchKey{}, nil) }
 
 type progressKey struct{}
 
@@ -105,13 +105,13 @@ func Pause(ctx context.Context) error {
 	if moved, ok := ctx.Value(progressKey{}).(func()); ok {
 		moved()
 	}
-	if t, ok := ctx.Value(turnKey{}).(*turn); ok {
+	if t, ok := ctx.Value(stretchKey{}).(*stretch); ok {
 		t.pay(ctx)
 	}
 	return context.Cause(ctx)
 }
 
-func (t *turn) pay(ctx context.Context) {
+func (t *stretch) pay(ctx context.Context) {
 	now := t.gate.now()
 	ran := now - time.Duration(t.began.Load())
 	busy := int64(now) < t.gate.busyUntil.Load()

@@ -132,14 +132,14 @@ func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWo
 			return nil, built.Missing.Err()
 		}
 	}
-	if all[0].Draft == 0 {
+	if all[0].Unstaged == 0 {
 		return all, nil
 	}
 	release()
 	if err := o.awaitTurnToStage(ctx); err != nil {
 		return nil, err
 	}
-	stage.Draft = all[0].Draft
+	stage.Unstaged = all[0].Unstaged
 	return only(worker.Stage.Call(ctx, o.Client, node.Addr, stage))
 }
 

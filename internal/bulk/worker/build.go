@@ -41,7 +41,7 @@ type builder struct {
 	shard *build.Shard
 	// deletions is nil unless the load may have some.
 	deletions *build.Shard
-	draft     *draft
+	unstaged  *unstaged
 	// A dry run's files of unique keys.
 	scratch, scratchDeletions []string
 }
@@ -77,7 +77,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	}
 	defer leave()
 	b := s.newBuilder(ctx, req)
-	defer func() { b.close(built.Draft != 0) }()
+	defer func() { b.close(built.Unstaged != 0) }()
 
 	streams := req.Recipe.Shuffled()
 	width := int(max(s.Memory/2/(perShard+1), 1)) // how many pulls have room for the longest row
@@ -102,8 +102,8 @@ func (r BuildRequest) buildMemory() int64 {
 }
 
 func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
-	b := &builder{session: s, req: req, draft: s.newDraft(ctx), dir: filepath.Join(s.dir, fmt.Sprintf("shard-%d-%x", req.Shard, rand.Uint64()))}
-	b.draft.inline = req.IsInline()
+	b := &builder{session: s, req: req, unstaged: s.newUnstaged(ctx), dir: filepath.Join(s.dir, fmt.Sprintf("shard-%d-%x", req.Shard, rand.Uint64()))}
+	b.unstaged.inline = req.IsInline()
 	recipe := req.Recipe
 	config := build.Config{
 		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version,
@@ -161,9 +161,9 @@ func (b *builder) buildEntries(ctx context.Context, claimed *codec.Table) (repea
 	return repeated, err
 }
 
-func (b *builder) close(keepDraft bool) {
-	if !keepDraft {
-		b.draft.drop()
+func (b *builder) close(awaitsStage bool) {
+	if !awaitsStage {
+		b.unstaged.drop()
 	}
 	// The session's folder goes when the job ends, whatever stays here.
 	if _ = b.shard.Close(); b.deletions != nil {
@@ -209,23 +209,23 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	case options.DryRun:
 		taken, err := b.Store.Taken(ctx, b.req.Shard, b.req.Snapshot, b.scratch, plan.MaxDuplicates, b.scratchDeletions...)
 		return Built{Repeated: repeated, Taken: taken}, err
-	case len(repeated) == plan.MaxDuplicates || len(b.draft.files) == 0 && !b.req.KeepsDraft:
+	case len(repeated) == plan.MaxDuplicates || len(b.unstaged.files) == 0 && !b.req.KeepsDraft:
 		return Built{Repeated: repeated}, nil
 	}
 	var files []verify.File
-	for _, file := range b.draft.files {
+	for _, file := range b.unstaged.files {
 		if !file.as.Aside { // the next pass reads those back
 			written := file.written()
 			files = append(files, verify.File{Path: written.Path, Content: written.Content, Hash: file.File().Hash, Deletes: file.as.Deletes})
 		}
 	}
-	if b.draft.report.Report, err = verify.Files(ctx, claimed, b.req.Shard, b.req.Version, files); err != nil {
+	if b.unstaged.report.Report, err = verify.Files(ctx, claimed, b.req.Shard, b.req.Version, files); err != nil {
 		return Built{}, err
 	}
 	if err := b.keepToUnproven(ctx, claimed.Schema); err != nil {
 		return Built{}, err
 	}
-	b.draft.report.Dropped, b.draft.keeps = b.shard.Dropped(), b.req.KeepsDraft
-	b.draft.report.ByColumn, b.draft.report.Repeated = true, repeated
-	return Built{Draft: b.keepDraft(b.draft)}, nil
+	b.unstaged.report.Dropped, b.unstaged.keeps = b.shard.Dropped(), b.req.KeepsDraft
+	b.unstaged.report.ByColumn, b.unstaged.report.Repeated = true, repeated
+	return Built{Unstaged: b.keepForStage(b.unstaged)}, nil
 }

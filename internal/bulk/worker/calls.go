@@ -104,8 +104,8 @@ type BuildRequest struct {
 // StageRequest names a shard, and for Stage the files that this node has built for it.
 type StageRequest struct {
 	Order
-	Shard int
-	Draft uint64
+	Shard    int
+	Unstaged uint64
 }
 
 // Built is the outcome of a shard.
@@ -116,8 +116,8 @@ type Built struct {
 	Repeated, Taken [][]byte
 	// Rivals are the running jobs that want one of a shared load's keys, or would remove one of its rows.
 	Rivals []uint64 `cbor:",omitempty"`
-	// Draft, if set, names files that are yet to be staged, and Unchecked says that their keys are yet to be checked.
-	Draft     uint64
+	// Unstaged, if set, names files that are yet to be staged, and Unchecked says that their keys are yet to be checked.
+	Unstaged  uint64
 	Unchecked bool
 	// Missing, if set, says why nothing was built.
 	Missing *Missing

@@ -42,9 +42,9 @@ func (s *session) buildInline(ctx context.Context, req InlineRequest) ([]Built, 
 		return nil, err
 	}
 	return all, forEach(len(all), func(ctx context.Context, shard int, built Built) (Built, error) {
-		if built.Draft == 0 {
+		if built.Unstaged == 0 {
 			return built, nil
 		}
-		return s.stage(ctx, StageRequest{Order: req.Order, Shard: shard, Draft: built.Draft})
+		return s.stage(ctx, StageRequest{Order: req.Order, Shard: shard, Unstaged: built.Unstaged})
 	})
 }

@@ -51,16 +51,16 @@ type session struct {
 	end   context.CancelFunc
 	calls sync.WaitGroup
 
-	mu        sync.Mutex
-	epoch     uint64 // 0 until the job is known to run
-	claimed   *codec.Table
-	idle      []*encode.Partitioner
-	collector *collector
-	wave      *wave
-	finished  map[plan.OutputID]finishedTask
-	advances  map[*meter]Advance
-	manifests map[manifestKey][]plan.Source
-	drafts    map[uint64]*draft
+	mu            sync.Mutex
+	epoch         uint64 // 0 until the job is known to run
+	claimed       *codec.Table
+	idle          []*encode.Partitioner
+	collector     *collector
+	wave          *wave
+	finished      map[plan.OutputID]finishedTask
+	advances      map[*meter]Advance
+	manifests     map[manifestKey][]plan.Source
+	awaitingStage map[uint64]*unstaged
 	// dryDrafts has, by shard, the paths of the files that a dry run's DraftPass has built.
 	dryDrafts sync.Map
 }
@@ -100,15 +100,15 @@ func (w *Worker) enter(order Order) *session {
 	if w.sessions[key] == nil {
 		s := &session{
 			Worker: w, sessionKey: key, recipe: order.Recipe, version: order.Version, pulse: w.pulses.of(key.job),
-			generation: order.Generation,
-			producer:   plan.Producer{Node: w.Node, Session: rand.Uint64()},
-			planned:    codec.New(order.Recipe.Table),
-			shuffled:   order.Recipe.Shuffled(),
-			share:      w.limit.newShare(jobTurn),
-			drafts:     map[uint64]*draft{},
-			finished:   map[plan.OutputID]finishedTask{},
-			advances:   map[*meter]Advance{},
-			manifests:  map[manifestKey][]plan.Source{},
+			generation:    order.Generation,
+			producer:      plan.Producer{Node: w.Node, Session: rand.Uint64()},
+			planned:       codec.New(order.Recipe.Table),
+			shuffled:      order.Recipe.Shuffled(),
+			share:         w.limit.newShare(jobTurn),
+			awaitingStage: map[uint64]*unstaged{},
+			finished:      map[plan.OutputID]finishedTask{},
+			advances:      map[*meter]Advance{},
+			manifests:     map[manifestKey][]plan.Source{},
 		}
 		s.dir = filepath.Join(w.Dir, fmt.Sprintf("job-%d-%x", key.job, s.producer.Session))
 		s.outputs = exchange.NewOutputs(w.kept, s.dir+".outputs")

@@ -27,8 +27,8 @@ const (
 	catchUpPatience = 2 * time.Second
 )
 
-// draft is a shard's files between Build and Stage. They last as long as its context.
-type draft struct {
+// unstaged is a shard's files between Build and Stage. They last as long as its context.
+type unstaged struct {
 	ctx  context.Context
 	drop context.CancelFunc
 	// detach ends the tie to the call that builds.
@@ -39,20 +39,20 @@ type draft struct {
 	keeps, inline bool
 }
 
-func (s *session) newDraft(building context.Context) *draft {
-	d := new(draft)
+func (s *session) newUnstaged(building context.Context) *unstaged {
+	d := new(unstaged)
 	d.ctx, d.drop = context.WithCancel(s.ended)
 	d.detach = context.AfterFunc(building, d.drop)
 	return d
 }
 
-// keepDraft keeps one until Stage takes it, or the job ends.
-func (s *session) keepDraft(d *draft) (id uint64) {
+// keepForStage keeps one until Stage takes it, or the job ends.
+func (s *session) keepForStage(d *unstaged) (id uint64) {
 	d.detach()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	id = rand.Uint64() | 1
-	s.drafts[id] = d
+	s.awaitingStage[id] = d
 	return id
 }
 
@@ -131,10 +131,10 @@ func (b *builder) create(ctx context.Context, as store.LoadFile) (io.WriteCloser
 		return pacedFile{file, pace}, nil
 	}
 	var file fileWriter = new(inlineFile)
-	if !b.draft.inline {
-		file = b.Store.Host().CreateFile(b.draft.ctx, b.req.Shard)
+	if !b.unstaged.inline {
+		file = b.Store.Host().CreateFile(b.unstaged.ctx, b.req.Shard)
 	}
-	b.draft.files = append(b.draft.files, stagedFile{as, file})
+	b.unstaged.files = append(b.unstaged.files, stagedFile{as, file})
 	return pacedFile{file, pace}, nil
 }
 
@@ -146,8 +146,8 @@ func (b *builder) isUnique(index schema.IndexID) bool {
 // stage is step 5 of an import for one shard. It logs the files with what their reading back found.
 func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err error) {
 	s.mu.Lock()
-	d := s.drafts[req.Draft]
-	delete(s.drafts, req.Draft)
+	d := s.awaitingStage[req.Unstaged]
+	delete(s.awaitingStage, req.Unstaged)
 	s.mu.Unlock()
 	if d == nil {
 		return built, fault.New(fault.Unavailable, "this node no longer has the files that it built")

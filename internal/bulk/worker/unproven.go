@@ -79,7 +79,7 @@ func (b *builder) keepToUnproven(ctx context.Context, claimed *schema.Table) err
 			}
 			return yield.Pause(ctx)
 		}
-		for _, file := range b.draft.files {
+		for _, file := range b.unstaged.files {
 			if file.as.Index == schema.PrimaryID && !file.as.Deletes {
 				err = cmp.Or(err, packed.ReadColumns(file.written(), table.Layout(0), breaking.Fields(nil), judge))
 			}
