@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -125,12 +126,17 @@ func (r *report) count(what string) {
 	r.counts[what]++
 }
 
+var digits = regexp.MustCompile(`\d[\d.:-]*`)
+
 func (r *report) judge(name string, record Record) {
 	r.count("rounds")
 	for _, request := range record.Requests() {
 		verb, _, _ := strings.Cut(request.Text, " ")
 		r.count("requests")
 		r.count(fmt.Sprintf("request %s: %s", verb, request.Outcome))
+		if request.Outcome == Retry || request.Outcome == Unknown || request.Outcome == Aborted {
+			r.count(fmt.Sprintf("cause of %s: %.130s", request.Outcome, digits.ReplaceAllString(request.Error, "N")))
+		}
 		r.mu.Lock()
 		if request.Back.Sub(request.Sent) > r.longest.Back.Sub(r.longest.Sent) {
 			r.longest = request
