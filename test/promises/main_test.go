@@ -27,7 +27,7 @@ import (
 var (
 	duration = flag.Duration("promises", 0, "begin new rounds and faults for this long")
 	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
-	lanes    = flag.Int("lanes", 2, "tables that are loaded at once in each cluster")
+	plays    = flag.String("games", "tickets,table,table,invoices,meters,trails", "what a busy cluster plays at once")
 	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
 )
 
@@ -47,8 +47,11 @@ func TestPromisesHold(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("runs only with -promises DURATION")
 	}
-	busy := slices.Concat([]game{playTickets}, slices.Repeat([]game{playTable}, *lanes),
-		[]game{playInvoices, playMeters, playTrails})
+	var busy []game
+	for name := range strings.SplitSeq(*plays, ",") {
+		require.Contains(t, games, name)
+		busy = append(busy, games[name])
+	}
 	for i, name := range []string{"remembering", "forgetting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +69,11 @@ func TestPromisesHold(t *testing.T) {
 // A game plays one round on tables of its own.
 type game func(c *cluster, name string, random *rand.Rand) Record
 
-func check(t *testing.T, c *cluster, seed uint64, games ...game) {
+var games = map[string]game{
+	"table": playTable, "invoices": playInvoices, "trails": playTrails, "tickets": playTickets, "meters": playMeters,
+}
+
+func check(t *testing.T, c *cluster, seed uint64, lanes ...game) {
 	folder, err := os.MkdirTemp("", "promises-")
 	require.NoError(t, err)
 	report := &report{t: t, folder: folder, counts: map[string]int{}}
@@ -75,7 +82,7 @@ func check(t *testing.T, c *cluster, seed uint64, games ...game) {
 	end := time.Now().Add(*duration)
 	var clients sync.WaitGroup
 	defer clients.Wait()
-	for lane, play := range games {
+	for lane, play := range lanes {
 		clients.Go(func() {
 			for round := 0; time.Now().Before(end); round++ {
 				name := fmt.Sprintf("lane%d_round%d", lane, round)
