@@ -218,6 +218,13 @@ func (r *round) inspect(random *rand.Rand) {
 	r.readFields(r.name, Request{})
 	r.note(r.checkSound(r.name))
 	for _, story := range r.record.Stories {
+		generates := func(s Step) bool { return s.Outcome == Done && strings.Contains(s.Text, "ADD twice") }
+		if slices.ContainsFunc(story.Steps, generates) {
+			wrong := r.must("SELECT tag, twice FROM " + r.name + " WHERE NOT twice - tag <=> tag LIMIT 3")
+			if len(wrong.records) > 0 {
+				r.flaw("%s gave %v", wrong.Request, wrong.records)
+			}
+		}
 		succeeded := func(s Step) bool { return s.Verb == Constrain && s.Outcome == Done }
 		if story.Rivalry == OneTag && slices.ContainsFunc(story.Steps, succeeded) {
 			tag := r.row(1, r.batches[1], random.IntN(r.batches[1].rows))[4]
