@@ -12,10 +12,14 @@ import (
 	"time"
 )
 
+// fewTrails are just enough for an UPDATE to become a job.
+const fewTrails = 60_000
+
 // marking is the clients of a table of trails.
 type marking struct {
 	*cluster
 	name  string
+	rows  int
 	marks atomic.Int64
 
 	mu     sync.Mutex
@@ -25,11 +29,11 @@ type marking struct {
 // playTrails races UPDATE jobs with small UPDATEs, corrections, index builds and rewrites.
 // The smaller table's jobs come from a query, and the larger one's can run on all nodes.
 func playTrails(c *cluster, name string, random *rand.Rand) Record {
-	m := &marking{cluster: c, name: name}
+	m := &marking{cluster: c, name: name, rows: pick(random, fewTrails, fewTrails, 10*fewTrails)}
 	m.note(c.insist("CREATE TABLE IF NOT EXISTS " + name +
 		" (id INT PRIMARY KEY, trail VARCHAR(700) NOT NULL DEFAULT '')"))
 	ids := []byte("id\n")
-	for id := range pick(random, 60_000, 60_000, 600_000) {
+	for id := range m.rows {
 		ids = fmt.Appendln(ids, id)
 	}
 	m.note(m.correct("first", ids))
@@ -46,7 +50,10 @@ func playTrails(c *cluster, name string, random *rand.Rand) Record {
 	repeat(2*time.Second, m.markAll)
 	repeat(8*time.Second, m.markAll)
 	repeat(3*time.Second, m.markOne)
-	repeat(12*time.Second, m.migrate)
+	// A migration makes a job start again, so with one in every round most jobs would end after the last small write.
+	if random.IntN(2) == 0 {
+		repeat(12*time.Second, m.migrate)
+	}
 	repeat(2*time.Second, m.look)
 	clients.Wait()
 	m.look(random)
@@ -66,10 +73,11 @@ func (m *marking) correct(label string, rows []byte) answer {
 }
 
 func (m *marking) markAll(random *rand.Rand) {
-	mark := m.nextMark()
-	a := m.send(fmt.Sprintf(pick(random,
-		"UPDATE %s SET trail = CONCAT(trail, '%s')",
-		"UPDATE %s JOIN (SELECT '%s' mark) m SET trail = CONCAT(trail, mark)"), m.name, mark))
+	mark, update := m.nextMark(), "UPDATE %s SET trail = CONCAT(trail, '%s')"
+	if m.rows == fewTrails && random.IntN(2) == 0 {
+		update = "UPDATE %s JOIN (SELECT '%s' mark) m SET trail = CONCAT(trail, mark)"
+	}
+	a := m.send(fmt.Sprintf(update, m.name, mark))
 	a.Text = "large " + a.Text
 	appendUnder(&m.mu, &m.record.Marks, Mark{a.Request, everyGroup, mark, false})
 }
