@@ -119,6 +119,44 @@ The 4.6 is no better than the 4.3 to 4.5 from before the purge changed, though t
 The script that measured 0.5.0's ageing was run at `52051434` with 100 nights of a million rows, which is 19 times the node's memory. A first import took 1.6 s of CPU, and the last 25 nights took 5.1 each with their upkeep.
 A DELETE by date took 1.4 s. A purge took 3.8, and CHECK TABLE 974 ns a row. Cold reads took 5.8, 12 and 40 ms, of which 2.3, 4.4 and 14 were CPU. The count and three sums were right.
 
+## By column
+
+[Merging by column](merging-by-column.md) and [cheaper unions](union-filters.md#making-them-for-less) came next, with these changes.
+
+| Change | Why | Effect |
+|---|---|---|
+| A window takes the oldest eight nights, however many wait. The purge finds keys by words, and masks apply with no branch (`1806ef84`). | With a random key, each DELETE reads its whole window twice. | With `6fc21ad1`, on a table aged anew: DELETE from 1.44 to 1.07 s, upkeep from 1.48 to 1.35 |
+| Four like windows of an index without filters are merged (`f972b669`). | A read by customer opens a page in each. | From 592 to 417 kB a read. 0.5.0 reads 293. |
+| Collection masks a large run (`a9bd1b02`). | A flush of rewritten pages spans most of an index, which Pebble then compacts. | Collecting 5,000 rows of 40 million wrote 5 MB, against 328. |
+| In a large table, a DELETE is a job from 2,000 rows (`e33e2a35`). | Each row of a transaction lies on other pages. | 5,000 rows took 0.3 s, against 1.8. |
+
+Masks had to move for the third change. Beside their runs, each flush would have written a file for every run that an update had touched. They now lie together, after the index's runs.
+The model of runs then found that a merge brought collected rows back: it read its sources by heads from before their first mask.
+
+| Cold reads of 100 nights of 400,000 rows, three runs in turn | By id | By tracking number | By customer |
+|---|--:|--:|--:|
+| 0.5.0: ms | 5.3, 4.4, 3.4 | 9.9, 5.8, 6.7 | 16.4, 15.3, 16.7 |
+| Nearly `4e0a0b3c`: ms | 3.7, 3.0, 3.7 | 5.1, 3.8, 4.6 | 13.5, 12.2, 14.9 |
+| kB: 0.5.0, and then now | 15, 15 | 60, 34 | 293, 399 |
+
+In three earlier pairs on a quieter machine, reads by customer were a little slower than in 0.5.0: 8.7 and 7.6 ms against 8.4 and 7.4 in the first two.
+
+| `steady.py --rows 500000 --nights 32`: CPU s a night | Rising ids, at `cab60198` | `--random-key --late`, at `e33e2a35` |
+|---|--:|--:|
+| A first import, timed in turn | 0.88 | 1.00 |
+| Import, DELETE, upkeep | 1.30, 0.51, 1.35 | 2.28, 1.39, 2.19 |
+| Those, in first imports | 3.6 | 5.8 |
+
+**The goal of 3 is missed.** The earlier 4.6 and 17 are not strictly comparable: they were against a first import from the start of the run, and the second had corrections.
+A like pair of runs, with a random key and 16 nights of 400,000 rows, took 6.3 s a night at `3ddbd9a1` and 3.8 at `6fc21ad1`.
+Upkeep includes the node's idling, and probably the scrub, which a compressed night does not shorten. One run was given up: on a node of 200 MiB, the collector took 40% of the CPU.
+
+**The roofline**, by estimate, in first imports with a random key: the import 1, building its deletions 0.5, one merge 0.25, reading the oldest window twice 0.3, and streaming the filters
+for the check and the purge 0.3. That is 2.35, before any union is made or garbage collected. So this design cannot come much below 3.
+
+The script that measured 0.5.0's ageing was run at `5b09a946` with 100 nights of 1.6 million rows, which is 30 times the node's memory. A first import took 2.6 s of CPU, and the last 50 nights took 6.8 each with their upkeep.
+The hundredth import itself took 9.1 s from a cold cache, and its reads took 8.6, 2.4 and 18.7 ms, with background reading beside them. A DELETE by date took 1.6 s, and its purge 2.5. The count and three sums were right.
+
 ## 2,500 nights
 
 A fleet's node stores 11.25 million rows a night in 24 replicas. On night 2,500 a shard has 1.17 billion rows, and the node 1.4 TB.
@@ -127,8 +165,8 @@ A fleet's node stores 11.25 million rows a night in 24 replicas. On night 2,500 
 |---|---|---|
 | Files of a copy, a DELETE or a build's slice | 1.17 G × 95 B is 830 files of 128 MiB. The bound was 64. | 1,024, which lasts 2,900 nights |
 | Filters in memory | They wait for their file's end: 128 MiB ÷ 20 B × 2.5 B is 17 MB. | Bounded with the files. It was 2.2 GB. |
-| Open files | 24 × (2,500 + 2 × 1,800) is 146,000. | 8,192 is only a cache's size. |
-| Heads and Pebble's list of files | 146,000 × about 1 kB, by estimate | 150 MB, outside any budget |
+| Open files | 24 × (2,500 + 2 × 1,800) is 146,000, and the stamps of unmerged nights add 60,000. | 8,192 is only a cache's size. |
+| Heads and Pebble's list of files | 206,000 × about 1 kB, by estimate | 200 MB, outside any budget |
 | An idle round of upkeep | 5 ms for an index of 2,500 runs (`BenchmarkIdleLook`), × 72 × 4 goroutines in 3 s, is half a core. | An unchanged index is judged once a minute. |
 | The scrub | 1.4 TB at 16 MiB/s is 23 hours, and comparing takes as long. A restart begins it again. | Its pace rises so that the files take six hours. |
 | CHECK TABLE | A shard is 14 minutes. | [Pieces](check-table.md) of seconds |
@@ -141,9 +179,10 @@ But a night with its upkeep rose from 0.15 to 0.37 s, and reads 140 MB to check 
 
 ## What is left
 
-- The goal was three imports' CPU for a night with its expiry and upkeep. With a random key, the DELETE's scan and the purge go through the oldest window's rows entry by entry.
+- To come below three imports, expiry would have to drop a night by its load, with no deletion for each entry. Merged runs would then need each entry's load, and undo and backups would need to know such a deletion.
+- On a small node, the check of an import's keys and upkeep hold memory outside any budget, and the collector then works hard.
 - The check of an import's keys and the purge both read filters in proportion to the table. On night 2,500 a fleet's node would read 70 GB for each purge.
 - Beyond 112 nights windows grow to 64 nights or more. One that is expiring is rewritten every 17 days, so that deleted rows leave in time: about 15 rewrites of each entry at 512.
   Corrections all over a table likewise rewrite all of it every 17 days.
-- Collecting an updated row still rewrites its page, and the flushed file spans the runs between the pages. Masks could serve there too.
+- Once a run has lost a whole page to a purge, or has been shrunk in place, collection rewrites its pages again.
 - MIN, MAX and COUNT do not use the heads. CHECK TABLE does not check bounds.

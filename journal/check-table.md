@@ -26,7 +26,10 @@ The goal is 400 ns of CPU a row. The table had 40 million rows in 100 nights, on
 | `3ddbd9a1` | 980 | 1,910 |
 | [Merging by column](merging-by-column.md), and summing columns where it had hashed joined entries (`516037b5`) | 567, from a cold cache | 844 cold, 719 warm |
 | Reading runs from their own files (`3c7efe7e`) | | 663 |
-| Asking the union filters in the same pass, a block at a time (`1806ef84`) | 295, and 286 cold | @RND@ |
+| Asking the union filters in the same pass, a block at a time (`1806ef84`) | 295, and 286 cold | |
+
+At the end of a run of `test/ageing/steady.py`, with masks and deletions waiting, it took 265 and 511. On 160 million rows with rising ids, from a cold cache, it took 259.
+One run with a random key took 1,890 at `6fc21ad1`, with eight times more work than cores and a quarter of it in the collector. A small node has since run half as many pieces at once.
 
 **The roofline**, by estimate. A row has 50 stored bytes. Copying them from the page cache and checking them takes about 15 ns, and they are read between two and three times: to check, to recount the rows and to compare replicas.
 Decoding nine columns takes about 40, and two filters 15. That is about 100 ns on an idle core. Ordering the entries of two indexes, which only serves to find equal keys, and spelling the tracking numbers as INSERT does, add about 80.
@@ -51,8 +54,21 @@ On 24 one-core machines the check took 15.7 s, against 9.3 in 0.5.0. Six node pr
 | `bd7ecebc` | 1.4 | 4.9 | 1.0 | 108,000 |
 
 Replicas are compared by hashing each run's own file, past all caches. Since imports share a table, every run has a stamp, in a second small file. So no file was all of a run any more, and all three replicas
-were read through Pebble, with a fresh buffer for each block. Nothing failed, and no test noticed. One does now. The fleet's run has not been repeated.
+were read through Pebble, with a fresh buffer for each block. Nothing failed, and no test noticed. One does now. On 24 machines the check has since taken 7.7 s, against 11.4 in 0.5.0.
+
+## After a season
+
+On the same fleet it took 77 s once the table had taken batches. Each replica merges those at its own moments, so no index was stored alike, and all three decoded everything entry by entry.
+Three nodes showed the same with 10 million rows after `bench season`. Each change was run in turn with the first line, on the folder of one season.
+
+| | CPU s |
+|---|--:|
+| `e33e2a35` | 28.8, 27.8 |
+| A second round that decodes only the runs in which the replicas differ (`cab60198`) | 19.1 |
+| Digesting by column where that fails (`352b2d56`) | 14.6 |
+
+The first change was expected to remove nearly all of it. But most indexes still went the long way, probably since a merge had taken the nights together with whichever batches were there.
 
 ## What is left
 
-Replicas that have merged batches at different moments store an index differently. All three then decode it, entry by entry, which costs more than the rest of the check.
+The comparison is still 60% of such a check. Replicas would keep equal bytes if the leader logged which loads a large merge takes.

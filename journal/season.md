@@ -78,6 +78,8 @@ One node made 14,000 files in 80 s, and wrote 2.5 GB for about 0.3 GB of data. E
 - Reclaiming then took those runs for rewritten pages, and compacted shard after shard. Each such call flushes the memtable into a file for every index, which gave the next round more to do.
   A node compacted 1.1 GB in four minutes. While batches come, Pebble is now left to compact by itself (`a76a47c5`).
 
+A later, shorter season with 12 shards and larger nights is no like comparison. In it, flushes took 2.7% of the profile, compactions 2.1%, reclaiming 0.3% and small merges 4.6%, and a node made 1,500 files.
+
 ## On a fleet
 
 329e8067 ran on 24 one-core nodes and three one-core metas, with four nights of 90 million rows, five batches a second, and 250 reads and 250 writes a second. **It did not end in 400 s.**
