@@ -65,7 +65,9 @@ at a load average of 100 to 190, so only large differences mean anything.
 The run of 0.5.0 on 3,200 shards did not end within 130 s. The figures there include about 800 ms for each second that the cluster idles.
 So a batch costs by the shards that its rows reach, much as a transaction does, on top of about 170 ms that no one function explains. A large batch costs more than in 0.5.0, probably because merges now begin at once.
 
-## What is left
+## What was left
+
+[What a batch costs](what-a-batch-costs.md) takes these up.
 
 - **The goal of 2 s for 99% of batches is not shown.** On 32 idle cores the season saturated at 16dc7cfc. On 24 one-core machines at 329e8067 the elected meta ran at 98%, and only 155 of 450 batches were published in five minutes.
   One cause was that every queued job ran its claim again at every change of any job. It now goes by its node's copy of the queue. That has not been timed on a fleet.

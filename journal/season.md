@@ -92,3 +92,5 @@ and all 400 batches were published in 49 s, where 164 had not been when the earl
 
 That only damps the collapse, and has not been run on a fleet. The queue still drains at about ten batches a second, since a transition makes a call for each key that it reads,
 and starts again whenever another job has written one. The next step is to serve those reads from the node's copy of the catalog, or to run the transitions on the meta, one after the other.
+
+[What a batch costs](what-a-batch-costs.md) has what was done about both, and the later runs.
