@@ -103,6 +103,8 @@ The wrong guess was that instructions held most of the time, so that a quarter o
 
 ## Next to try
 
+[The next round](whole-system-profile.md) took these up.
+
 - Sum a local file in the task that reads it. That is 39 ns, and 0.1 s before any task starts.
 - Seal whole frames with one call of AES-GCM, in place. `crypto/tls` forces four of the nine copies.
 - Make the SQL engine's session only for a task that evaluates something: 8 ns with tasks of 40,000 rows.
