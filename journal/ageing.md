@@ -139,7 +139,7 @@ The model of runs then found that a merge brought collected rows back: it read i
 | Nearly `4e0a0b3c`: ms | 3.7, 3.0, 3.7 | 5.1, 3.8, 4.6 | 13.5, 12.2, 14.9 |
 | kB: 0.5.0, and then now | 15, 15 | 60, 34 | 293, 399 |
 
-In three earlier pairs on a quieter machine, reads by customer were a little slower than in 0.5.0: 8.7 and 7.6 ms against 8.4 and 7.4 in the first two.
+In two earlier pairs on a quieter machine, reads by customer were a little slower than in 0.5.0: 8.7 and 7.6 ms against 8.4 and 7.4.
 
 | `steady.py --rows 500000 --nights 32`: CPU s a night | Rising ids, at `cab60198` | `--random-key --late`, at `e33e2a35` |
 |---|--:|--:|
