@@ -14,6 +14,8 @@ A leader's marks go with its power, and the catalog's record is up to 2 s old.
 | **The client's node tells the metas, which mark it in memory** | Chosen. All hear within a second, which is less than a reboot or a lease takes. The commit waits for one of them only if its node shares a computer with a replica, so a large cluster hardly ever waits. |
 
 Any meta takes the news, so it adds no sync and no work for etcd. A commit that no meta hears of within a second is confirmed all the same, and its node keeps trying.
+On three nodes, where every commit waits, 16 connections made 4 to 14% fewer inserts than without the wait, for 2 to 12% more CPU each. Those are three pairs run side by side on a very busy machine.
+Three pairs in turn were too noisy to tell: they ranged from 26% fewer to nearly three times as many.
 
 **What is left.** The leader, the client's node and one meta know of a commit when it is confirmed. If all three lose their memory at once, and every disk with the entry is lost, then
 the survivors are in exactly the state of a run in which the client never got an answer. That run must recover by itself, so no rule can stop this one.

@@ -63,6 +63,15 @@ The last two columns are for a new table, three nights a run. The machine's nois
 
 An existing table keeps its shards until it is [rewritten](online-rewrites.md).
 
+A later trial grew to 200 under the same traffic, and then moved the table of 2 million rows with `ALTER TABLE … FORCE`. One node was killed before the shards were added, and one during the move.
+In two runs the move took 11 and 13 s, and no statement failed. The longest write took 1.3 and 1.5 s, and the longest batch 9 to 10 s, both while 197 processes started on the 8 cores.
+
+| Three nights of 2 million rows | Shards | CPU s |
+|---|--:|--:|
+| Grown, with at least four shards a node | 800 | 28 to 32 |
+| Grown, with a new cluster's count (efd94c18) | 400 | 20 to 21 |
+| Made at that size, twice | 400 | 18 to 24 |
+
 ## The roster of metas
 
 A restarted meta must know the others before etcd runs, and its disk may be old. So the roster is a catalog record, of which each meta keeps a copy and shows the version.
