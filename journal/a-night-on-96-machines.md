@@ -106,3 +106,7 @@ The night takes 1.7 times as long beside the statements, against a goal of 1.3. 
 The season's first three nights took 14.3, 13.8 and 14.4 s. With its clients on all 24 nodes and rests as above, the fourth took 93 s, 99% of batches 46 s, and 191 writes ran out of their minute. The answers were right.
 The batches and statements alone kept the machines 95% busy, so this fleet is too small for those rates. A batch costs each node about 0.1 s, since it prepares, checks, links and merges on every shard that it reaches.
 Loading all waiting batches as one is what to try next.
+
+## All changes together
+
+Guests ask an owner only among 32 workers or more, and no run with that has had its sums checked. The last question for 96 machines is whether they are right, and how far the night now is from its floor and from 0.5.0.
