@@ -226,3 +226,27 @@ func TestTotalLossIsAnError(t *testing.T) {
 	}, patience, 50*time.Millisecond)
 	c.requireStopped()
 }
+
+func TestANodeThatSleptWhileAnOldCatalogOvertookItRefusesThat(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	restore := c.oldCopies(c.names...)
+	c.NewDatabase()
+	require.NoError(t, c.catalog.Close())
+	restore()
+	c.Freeze("node-1")
+	c.Launch(c.names...)
+
+	// A newcomer that no node can warn takes the catalog past every revision that the nodes have seen.
+	old := c.config
+	c.config.Dir = t.TempDir()
+	c.catalog = c.connect(c.config)
+	for range 50 {
+		c.mustWrite()
+	}
+	c.Resume("node-1")
+	_, err := c.DB(1).Exec("CREATE DATABASE later")
+	require.ErrorContains(t, err, "the catalog is behind")
+	_, err = c.tryConnect(old)
+	require.ErrorContains(t, err, "the catalog is behind")
+}
