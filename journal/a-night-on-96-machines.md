@@ -110,3 +110,15 @@ Loading all waiting batches as one is what to try next.
 ## All changes together
 
 Guests ask an owner only among 32 workers or more, and no run with that has had its sums checked. The last question for 96 machines is whether they are right, and how far the night now is from its floor and from 0.5.0.
+
+The floor was 11.3 s. Each row is a new cluster, in this order, and its first night raced an index. Sums and CHECK TABLE passed.
+
+| | Nights, s | A node's user, kernel, stolen and idle seconds in the third | Index, s | CHECK TABLE, s |
+|---|---|---|--:|--:|
+| e299cab7, in three zones | 22.0, 18.3, 18.7 | 5.6, 7.6, 3.1, 2.4 | 11.7 | 7.7 |
+| 0.5.0 | 19.3, 18.9, 20.3 | 6.5, 7.4, 2.9, 3.5 | 12.7 | 12.3 |
+
+The first night on new machines has been 1 to 3 s slower with either release, and here that fell on the new one. The later nights take 1.6 to 1.7 floors, against 0.5.0's 1.7 to 1.8 and a goal of 1.5.
+The 7 s above the floor are mostly user code, and then idle time.
+
+That an owner is quicker than the sources below 128 KiB a pull is still only arithmetic. It needs a comparison on 400 machines.
