@@ -93,3 +93,8 @@ The smaller ran at `7c004974` with `--memory 512MiB`, on eight cores of a machin
 | Restore of the chain | 37.1 | | | | |
 
 Undoing an import costs as much as the import. Undoing a DELETE cost over five times as much, for [a lookup of each key](union-filters.md#a-night-that-was-deleted).
+
+## 200 million rows
+
+One run of `time.sh` at 1aa04526, with nodes of 2 GiB on 32 cores. The import spilled, and took 83 s and 905 CPU s. The full backup took 4.5 s and 68 CPU s, and wrote 5.0 GiB.
+A limit of 200 s on the whole script cut off the Parquet export, so neither that nor the restore was timed.

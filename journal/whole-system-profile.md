@@ -140,3 +140,20 @@ The wrong guess was that copies were most of the cost of sending. Their cache mi
 - Two keys in the history for each local file, not three: about 15 ns.
 - Sum a file in the task that reads it: up to 25 ns. But the history would then be written while the disk is full of files, and a sync waits longest.
 - AES-GCM with the wide AES instructions, once Go's library has it: about 40 ns.
+
+## All changes together
+
+Three runs of each in turn, on 32 otherwise idle cores, with seed 907. The last two rows are of 60 million rows on nodes of 640 MiB, on a contended host.
+
+| Each run | 0592e59 | 1aa04526 |
+|---|---|---|
+| First night, s | 1.75, 1.99, 2.01 | 1.75, 1.66, 1.73 |
+| Second night, s | 1.84, 2.14, 2.06 | 1.73, 1.72, 1.85 |
+| Their CPU, s | 69.9, 72.4, 72.1 | 59.7, 59.4, 61.3 |
+| Index, s | 0.83, 0.91, 0.96 | 1.06, 0.96, 1.27 |
+| Of that, its plan | 0.004 | 0.19, 0.11, 0.27 |
+| CHECK TABLE, s | 1.90, 2.23, 1.99 | 1.30, 1.36, 1.53 |
+| A night that spills, s | 17.1, 9.0, 8.3 | 8.8, 8.8, 8.9 |
+| Its index, s | 5.6, 2.9, 2.7 | 1.7, 2.6, 2.3 |
+
+So the small index is slower by about its plan, which has not been traced. A night that spills costs 2.6 µs a row in both releases, against 1.5 in memory. That path has not been profiled.
