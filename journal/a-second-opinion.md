@@ -51,7 +51,10 @@ Each ran on 8 cores that other tests shared, at load averages of 35 to 280. The 
 | 108 | `352b2d56` | 6,380 | 36 | 3 | None |
 | 109 | `83d6f8dd` | 7,989 | 38 | 5 | None |
 | 110 | `2bb2352a` | 8,912 | 36 | 7 | None |
-| All | | 121,434 | 432 | 41 | |
+| 111 | `27d82c8a` | 55,520 | 89 | 4 | None |
+| 112 | `133b3d1c` | 19,380 | 76 | 9 | None |
+| 113 | `1aa04526` | 27,733 | 99 | 8 | One rewrite late, at 128 s |
+| All | | 224,067 | 696 | 62 | |
 
 ## Findings
 
@@ -60,7 +63,7 @@ None was a lost write or a wrong row in the recorded runs.
 | Finding | State |
 |---|---|
 | A transaction or an AS OF from before ADD COLUMN failed once later batches had been merged in. `0592e59` answers such a transaction. | Fixed in `5b09a946`, and checked |
-| A rewrite of a small table took 137 s beside batches, since no pass was quick enough for a freeze | Changed in `4b2b0f72` |
+| A rewrite of a small table took 137 s beside batches, since no pass was quick enough for a freeze | Changed in `4b2b0f72`, and still open: in the last run one ALTER took 128 s, of which it waited 81 s for two earlier migrations. The logs show an index build behind it that ended after 129 s, when its client had gone. |
 | ALTER turned the FLOAT 0.1 into the text `0.10000000149011612`, a date into its YEAR, and 1.5 into an ENUM's first label | Fixed in `fb0fd95d`, and checked |
 | `remove-meta` of the elected meta was refused during the election that it had caused | Changed in `5c599e3a`. It showed only once, so later runs prove little. |
 | A large INSERT … SELECT that mixes generated and chosen ids gets 1062 | [A known issue](../docs/known-issues.md) |
@@ -73,7 +76,7 @@ with reads of the present, the past and restored backups. These found the third 
 No promise was weakened, and no fault test's limit or seed was eased.
 
 - `TestJobThatWaitsForAnotherJobsMemoryHasNotStalled` fills the memory with nine jobs instead of nine files, and asserts the same.
-- `TestCatalogFromOldCopiesIsRefused` is stricter at first. But it no longer wakes a running node after the old catalog has passed that node's revision.
+- `TestCatalogFromOldCopiesIsRefused` is stricter, but lost the case of a node that sleeps while the old catalog overtakes it. `814d4230` tests that again.
 - Two tests follow a change of design. The last tasks of a night may be 2/5 of the first, not 1/3, and bulk work that gives way runs 57% of the time, not 17%.
 
 Of the [three losses that no member can know of](../docs/recovery.md#what-no-member-can-know), only the last is beyond any design. The first could be noticed more often for a round trip in each commit,
