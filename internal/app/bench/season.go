@@ -151,17 +151,20 @@ func (s *season) age(ctx context.Context) error {
 // play runs the jobs beside the timetable.
 func (s *season) play(ctx context.Context) error {
 	// Each kind has its own connections, so that writes which wait for a job cannot make the reads look late.
-	readers, err := connectToNodes(s.Target, connections)
+	readers, err := connectToNodes(s.Target)
 	if err != nil {
 		return err
 	}
 	defer readers.close()
-	partners, err := connectToNodes(s.Target, 0)
+	partners, err := connectToNodes(s.Target)
 	if err != nil {
 		return err
 	}
 	defer partners.close()
-	writers, err := connectToNodes(s.Target, connections)
+	for _, db := range partners {
+		db.SetMaxOpenConns(0) // no batch waits for another's connection
+	}
+	writers, err := connectToNodes(s.Target)
 	if err != nil {
 		return err
 	}
@@ -238,6 +241,7 @@ func (s *season) step(ctx context.Context, name string, run func(context.Context
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	fmt.Fprintf(s.Log, "%s ended after %.2f s\n", name, (s.timetable.elapsed() - due).Seconds())
 	s.outcome.Steps = append(s.outcome.Steps, Step{Name: name, Rows: job.Rows, Phases: phasesOf(job), period: period{due, s.timetable.elapsed()}})
 	return nil
 }

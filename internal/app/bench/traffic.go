@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	firstLiveID    = 1 << 50 // above every night's ids
-	trafficNodes   = 16
-	connections    = 128 // in all
-	skew           = 1.1 // Zipf's exponent
-	statementLimit = time.Minute
+	firstLiveID = 1 << 50 // above every night's ids
+	// A kind of statement has so many connections in all, or leastConnections to each node of a large cluster.
+	connections      = 128
+	leastConnections = 8
+	skew             = 1.1 // Zipf's exponent
+	statementLimit   = time.Minute
 	// aftermath covers the linking of a load's files, which follows the job's reply and holds writers up.
 	aftermath = 250 * time.Millisecond
 )
@@ -36,20 +37,20 @@ func (l *Latency) String() string {
 	return fmt.Sprintf("inserts %+v, reads %+v", l.Inserts, l.Reads)
 }
 
-// nodes has a pool of connections to each of some nodes.
+// nodes has a pool of connections to each node.
 type nodes []*sql.DB
 
-// connectToNodes shares a number of connections among the pools. With 0 there is no limit.
-func connectToNodes(target sqlclient.Target, limit int) (pools nodes, err error) {
-	addrs := target.Addrs[:min(len(target.Addrs), trafficNodes)]
-	for _, addr := range addrs {
+// connectToNodes uses every address, since a few nodes that carry all of a fleet's clients are all that is measured.
+func connectToNodes(target sqlclient.Target) (pools nodes, err error) {
+	each := max(connections/len(target.Addrs), leastConnections)
+	for _, addr := range target.Addrs {
 		target.Addrs = []string{addr}
 		db, err := target.Open()
 		if err != nil {
 			return nil, err
 		}
-		db.SetMaxOpenConns(limit / len(addrs))
-		db.SetMaxIdleConns(connections / len(addrs))
+		db.SetMaxOpenConns(each)
+		db.SetMaxIdleConns(each)
 		pools = append(pools, db)
 	}
 	return pools, nil
@@ -92,7 +93,7 @@ type traffic struct {
 }
 
 func newTraffic(ctx context.Context, config Config, rows int64) (*traffic, error) {
-	pools, err := connectToNodes(config.Target, connections)
+	pools, err := connectToNodes(config.Target)
 	if err != nil {
 		return nil, err
 	}
