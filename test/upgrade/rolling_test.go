@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/compat"
 	"bulkhead/test/testcluster"
+	"bulkhead/test/upgrade/nextrelease"
 )
 
 // rolling is a cluster whose members run one of two releases, and that is loading a night whenever one restarts.
@@ -84,7 +85,7 @@ func (c *rolling) logs() (all string) {
 
 func TestMembersAreUpgradedOneAtATimeAndCanGoBackUntilTheFinish(t *testing.T) {
 	t.Parallel()
-	this, next := testcluster.Binary(t), buildNextRelease(t)
+	this, next := testcluster.Binary(t), nextrelease.Build(t)
 	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Metas: 3, Shards: 3}), t: t}
 	var err error
 	c.db, err = c.Local.Target(c.Local.Nodes()...).Open()
@@ -118,7 +119,7 @@ func TestMembersAreUpgradedOneAtATimeAndCanGoBackUntilTheFinish(t *testing.T) {
 
 	c.restart("meta-1", next)
 	c.restart("node-1", next)
-	ungated := []string{"SET GLOBAL bulk_rate_limit = " + ungatedLimit, "REPLACE INTO test.parcels VALUES (0, '" + ungatedValue + "')"}
+	ungated := []string{"SET GLOBAL bulk_rate_limit = " + nextrelease.UngatedLimit, "REPLACE INTO test.parcels VALUES (0, '" + nextrelease.UngatedValue + "')"}
 	for _, statement := range ungated {
 		_, err := c.DB(1).Exec(statement)
 		require.ErrorContains(t, err, "run bulkhead upgrade finish first")

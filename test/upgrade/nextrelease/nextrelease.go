@@ -1,4 +1,5 @@
-package upgrade
+// Package nextrelease builds an imagined next release from this one, for tests of rolling upgrades.
+package nextrelease
 
 import (
 	"encoding/json"
@@ -22,7 +23,7 @@ var (
 const importCompat = "import (\nversions \"bulkhead/internal/base/compat\""
 
 // The next release sets its new field for this rate limit, and its new command for this value, without asking the version.
-const ungatedLimit, ungatedValue = "7777777", "ungated"
+const UngatedLimit, UngatedValue = "7777777", "ungated"
 
 // nextRelease is how the next release's source differs, in files of internal/. From its cluster version on it writes
 // a log command, a catalog field, a store and snapshots that this release refuses, and its imports have other rules.
@@ -36,7 +37,7 @@ var nextRelease = []struct{ file, old, new string }{
 	{"storage/shard/command.go", "import (", importCompat + "\ntext \"bytes\""},
 	{"storage/shard/command.go", "type Command struct {", "type Command struct {\nNext bool " + nextTag},
 	{"storage/shard/command.go", "// Encode returns", `
-		func (c Command) IsNext() bool { return ` + isNext + ` || text.Contains(c.Encode(), []byte("` + ungatedValue + `")) }
+		func (c Command) IsNext() bool { return ` + isNext + ` || text.Contains(c.Encode(), []byte("` + UngatedValue + `")) }
 		// Encode returns`},
 	{"storage/store/store.go", "if err := s.catalog.Permit(", `
 		if p.Command.Next = p.Command.IsNext(); p.Command.Next {
@@ -48,13 +49,14 @@ var nextRelease = []struct{ file, old, new string }{
 	{"cluster/catalog/settings.go", "fence.ChangeSettings(tx, edit)", `
 		fence.ChangeSettings(tx, func(s *Settings) {
 			edit(s)
-			if s.Next = ` + isNext + ` || s.RateLimit == ` + ungatedLimit + `; s.Next {
+			if s.Next = ` + isNext + ` || s.RateLimit == ` + UngatedLimit + `; s.Next {
 				println("next release: a new field")
 			}
 		})`},
 }
 
-func buildNextRelease(t *testing.T) string {
+// Build returns the path of the next release's binary.
+func Build(t *testing.T) string {
 	root, err := testcluster.Root()
 	require.NoError(t, err)
 	dir, replace := t.TempDir(), map[string]string{}
