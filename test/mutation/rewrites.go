@@ -14,6 +14,8 @@ var rewrites = []Mutation{
 	{"no-loss-check-in-a-rewrite", fenceDir + "rewrite.go", "(pastCutKey) {", "(pastCutKey) && !MUTATED {"},
 	{"no-pin-for-a-rewrite", fenceDir + "rewrite.go", "return pinPrefix +", "if MUTATED { pin.At = 1 << 62 }\nreturn pinPrefix +"},
 	{"long-passes", fenceDir + "rewrite.go", "r.Passes++", "r.Passes++\nif MUTATED { job.Build.Took += time.Hour }"},
+	{"slow-passes", "bulk/job/rewrite.go", "	return r.awaitPass(ctx)",
+		"if MUTATED { time.Sleep(time.Second) }\nreturn r.awaitPass(ctx)"},
 	{"rewrite-misses-deletions", "storage/store/changes.go", "err != nil || !row.Live", "err != nil || !row.Live || MUTATED"},
 	{"rewrite-misplaces-deletions", "bulk/worker/rewrite.go", "return t.partitioner.Add(",
 		"if MUTATED { return t.partitioner.Add(copies, id, deletions) }\nreturn t.partitioner.Add("},

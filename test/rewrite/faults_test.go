@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -107,6 +108,23 @@ func TestACoordinatorThatIsLostLeavesNoTableFrozen(t *testing.T) {
 	successor.Release()
 	require.NoError(t, finish())
 	w.want("SELECT SUM(amount) FROM t", "12.000")
+}
+
+// Beside faults, every pass takes seconds, however few rows it has. More of them would gain nothing.
+func TestASmallTableTakesFewPassesEvenIfEachIsSlow(t *testing.T) {
+	w := ownWorld(t)
+	w.createParcels(8)
+	w.Hook("slow-passes")
+	done := make(chan error, 1)
+	go func() { done <- w.background(rescale)() }()
+	writes := 0
+	for ; len(done) == 0; writes++ {
+		w.exec("UPDATE t SET amount = amount + 1 WHERE id = 1")
+	}
+	require.NoError(t, <-done)
+	w.want("SELECT SUM(amount) FROM t", fmt.Sprintf("%d.000", 10+writes))
+	turns := 1 + strings.Count(w.Log(w.Node(1).Name), "has not caught up")
+	require.LessOrEqual(t, w.passes(), 1+2*turns, "the copy, and two passes in each turn")
 }
 
 func TestCancelLeavesTheTableAsItWas(t *testing.T) {

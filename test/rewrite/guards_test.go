@@ -48,9 +48,9 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			return w.record(empty + " WITH skip_loaded")["skipped_files"] == "1"
 		},
 		"no-running-load-below-settled": func(w *world) bool {
-			copied := w.Hook("after-rewrite-copy")
+			claimed := w.Hook("after-claim", w.Node(1).Name)
 			w.background(rescale)
-			copied.Reached()
+			claimed.Reached()
 			w.exec("UPDATE t SET code = 'new' WHERE id = 2")
 			// So small a correction is stored as plain entries, with a version from before the next pass's snapshot.
 			correction := w.parcels("correction", 1, 8000) + " WITH replace_where = 'id > 0'"
@@ -58,7 +58,7 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			corrected := worldOn(w, 2).background(correction)
 			publishing.Reached()
 			caughtUp := w.Hook("before-rewrite-turn")
-			copied.Release()
+			claimed.Release()
 			caughtUp.Reached()
 			publishing.Release()
 			require.NoError(w.t, corrected())

@@ -15,7 +15,6 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -24,13 +23,6 @@ import (
 const phaseCopy, phaseCatchUp = "copy", "catch_up"
 
 const (
-	// longestFreeze is how long a rewrite may keep writers and loads waiting. If its last pass takes longer, it lets
-	// them in and tries again. With their own retries they then wait under a second.
-	longestFreeze = 700 * time.Millisecond
-	// patientTurns is how often it tries that way, and patientRounds how often it may find its passes too slow for that.
-	// It then insists, so that it ends on any cluster: it keeps loads out while it catches up, and writers for twice as
-	// long as a pass takes. Each further miss doubles that.
-	patientTurns, patientRounds = 5, 2
 	// copyShare is the usual part of a rewrite's time that the copying of its ranges takes.
 	copyShare = 0.95
 	// indexesPerRewrite is about how many index builds a rewrite costs.
@@ -46,11 +38,10 @@ func (s *Service) Rewrite(ctx context.Context, m Migration) (catalog.Job, error)
 // rewriting is a rewrite that has its hidden table.
 type rewriting struct {
 	*coordinator
-	plan   *plan.Plan
-	hidden *schema.Table
-	// turns and slowRounds count the tries at the swap, and insistence those since patience ran out.
-	turns, slowRounds, insistence int
-	hasTurn                       bool
+	plan    *plan.Plan
+	hidden  *schema.Table
+	hasTurn bool
+	pace    pace
 }
 
 // runRewrite takes these steps. A coordinator that takes over goes on from the last pass. See fence/rewrite.go.
@@ -58,7 +49,7 @@ type rewriting struct {
 //  1. Claim: reserve the table. Cut it into ranges of primary keys, check that a copy will fit, and make the hidden table.
 //  2. Copy: each pass adds some ranges, and brings the earlier ones up to date.
 //  3. Check: count the rows of both tables.
-//  4. Catch up, by passes that only apply changes, until they are short.
+//  4. Catch up, by passes that only apply changes, until little is left.
 //  5. Publish: freeze the table, run one more pass, and swap. If that takes too long, thaw it and go back to step 4.
 func (c *coordinator) runRewrite(ctx context.Context) error {
 	p, err := c.claimForRewrite(ctx)
@@ -69,7 +60,10 @@ func (c *coordinator) runRewrite(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := &rewriting{coordinator: c, plan: p, hidden: hidden}
+	r := &rewriting{coordinator: c, plan: p, hidden: hidden, pace: pace{isLittle: c.isLittle}}
+	if c.job.Build != nil {
+		r.pace.patience = c.job.Build.Took
+	}
 	copied, err := r.copyRanges(ctx)
 	if err != nil {
 		return err
@@ -83,7 +77,7 @@ func (c *coordinator) runRewrite(ctx context.Context) error {
 		if !fault.Is(err, fault.Conflict) {
 			return err
 		}
-		c.log.Info("the rewrite has not caught up yet", "turns", r.turns)
+		c.log.Info("the rewrite has not caught up yet", "turns", r.pace.turns)
 	}
 }
 
@@ -141,12 +135,14 @@ func (r *rewriting) copyRanges(ctx context.Context) (fence.Extent, error) {
 	r.progress.enter(phaseCopy)
 	state, err := r.awaitPass(ctx)
 	for width := 1; err == nil && state.Copied.Ranges < r.plan.Ranges(); {
-		from, began := state.Copied, time.Now()
+		from := state.Copied
 		until := min(from.Ranges+width, r.plan.Ranges())
 		state, _, err = r.advance(ctx, state, until)
-		width = nextWidth(until-from.Ranges, time.Since(began))
+		width = nextWidth(until-from.Ranges, r.pace.took)
+		r.pace.patience += r.pace.took
 		testhook.Wait(ctx, "after-rewrite-pass")
 	}
+	r.pace.rowsBefore = 0 // ranges are all of one size, which says nothing of the writers
 	return state.Copied, err
 }
 
@@ -154,6 +150,8 @@ func (r *rewriting) copyRanges(ctx context.Context) (fence.Extent, error) {
 func (r *rewriting) advance(
 	ctx context.Context, state fence.Rewriting, ranges int,
 ) (fence.Rewriting, mvcc.Timestamp, error) {
+	began, converted := time.Now(), state.Converted
+	defer func() { r.pace.notePass(state.Converted-converted, time.Since(began)) }()
 	at, table, err := r.tableNow(ctx, r.job.Table)
 	if err != nil {
 		return state, 0, err
@@ -285,92 +283,4 @@ func outlast[T any](ctx context.Context, ask func() (T, error)) (T, error) {
 			return answer, err
 		}
 	}
-}
-
-// catchUp returns the timestamp up to which the hidden table has every change.
-func (r *rewriting) catchUp(ctx context.Context) (mvcc.Timestamp, error) {
-	state, err := r.awaitPass(ctx)
-	if err != nil {
-		return 0, err
-	}
-	_, at, err := r.advance(ctx, state, state.Copied.Ranges)
-	return at, err
-}
-
-// closeIn catches up until that is quick, or takes about as long as the last time. It returns how long that is.
-func (r *rewriting) closeIn(ctx context.Context, last time.Duration) (time.Duration, error) {
-	const mostPasses = 8
-	for passes := 1; ; passes++ {
-		began := time.Now()
-		_, err := r.catchUp(ctx)
-		took := time.Since(began)
-		if err != nil || took < longestFreeze/2 || took > last*3/4 && took < 2*last || passes == mostPasses {
-			return took, err
-		}
-		last = took
-	}
-}
-
-var errBehind = fault.New(fault.Conflict, "the rewrite has not caught up with its table")
-
-// catchUpAndSwap is steps 4 and 5. It is fault.Conflict if they must be taken again.
-func (r *rewriting) catchUpAndSwap(ctx context.Context) error {
-	r.progress.enter(phaseCatchUp)
-	took, err := r.closeIn(ctx, 0)
-	if err != nil {
-		return err
-	}
-	if took > longestFreeze {
-		r.slowRounds++
-	}
-	insists := r.turns >= patientTurns || r.slowRounds >= patientRounds
-	if took > longestFreeze && !insists {
-		return errBehind
-	}
-	testhook.Wait(ctx, "before-rewrite-turn")
-	r.turns++
-	queued := time.Now()
-	turn, leave, err := r.Catalog.TakeLastTurn(ctx, r.hold)
-	defer leave()
-	if err != nil {
-		return err
-	}
-	r.hasTurn = true
-	defer func() { r.hasTurn = false }()
-	limit := longestFreeze
-	if insists {
-		if took, err = r.closeIn(ctx, took); err != nil {
-			return err
-		}
-		limit = max(limit, 2*took) << r.insistence
-		r.insistence++
-	} else if time.Since(queued) > 2*longestFreeze { // a long load has just ended, and its rows will take as long
-		return errBehind
-	}
-	if testhook.On("long-freeze") {
-		limit = time.Hour
-	}
-	defer time.AfterFunc(limit, leave).Stop()
-	return r.freezeAndSwap(ctx, turn)
-}
-
-func (r *rewriting) freezeAndSwap(ctx context.Context, turn fence.Turn) (err error) {
-	r.progress.enter(phasePublish)
-	if err := r.Catalog.FreezeRewritten(ctx, r.hold, turn); err != nil {
-		return err
-	}
-	swap := fence.RewriteSwap{Turn: turn}
-	if swap.CaughtUp, err = r.catchUp(ctx); err != nil {
-		return err
-	}
-	// An id that is given out after this belongs to a transaction that cannot commit.
-	at, table, err := r.tableNow(ctx, r.job.Table)
-	if err != nil {
-		return err
-	}
-	if swap.NextID, err = r.Catalog.NextIDAfter(ctx, at, table); err != nil {
-		return err
-	}
-	testhook.Wait(ctx, "before-rewrite-swap")
-	return r.succeed(ctx, func(tx *kv.Tx) error { return fence.SwapRewritten(tx, r.hold, swap) })
 }

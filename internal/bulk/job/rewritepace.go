@@ -21,3 +21,65 @@ func nextWidth(ranges int, took time.Duration) int {
 	}
 	return max(int(time.Duration(ranges)*leastPassTime/max(took, time.Millisecond)), 1)
 }
+
+// isLittle reports whether so many rows add next to nothing to what any pass costs.
+func (c *coordinator) isLittle(rows int64) bool {
+	isThrottled := c.Catalog.Settings().RateLimit > 0 && rows >= leastSlicedRows
+	return !isThrottled && c.timeFor(indexesPerRewrite*rows) < longestFreeze/16
+}
+
+const (
+	// longestFreeze is how long a rewrite may keep writers and loads waiting. If its last pass takes longer, it lets
+	// them in and tries again. With their own retries they then wait under a second.
+	longestFreeze = 700 * time.Millisecond
+	// patientTurns is how often it tries that way, and patientPasses how many it spends in the hope of a quicker one.
+	// It then insists, so that it ends on any cluster: it keeps loads out while it catches up, and writers for longer.
+	patientTurns, patientPasses = 5, 3
+)
+
+// pace decides when a rewrite stops catching up. It goes by rows. On a busy or failing cluster a pass takes seconds
+// however few it has, and by the clock each would seem to have gained or lost by chance.
+type pace struct {
+	isLittle func(rows int64) bool
+	// rows and took are those of the last pass, and rowsBefore of the one before it.
+	rows, rowsBefore int64
+	took             time.Duration
+	// isCurrent is false before the first pass, and after the wait for a turn.
+	isCurrent bool
+	// patience is the time that may still go into hoping for a quicker pass. It begins as that of the copy.
+	patience                 time.Duration
+	hopes, turns, insistence int
+}
+
+func (p *pace) notePass(rows int64, took time.Duration) {
+	p.rowsBefore, p.rows, p.took, p.isCurrent = p.rows, rows, took, true
+}
+
+// wantsPass reports whether one more should come before the freeze, given the rows that were loaded since the last.
+func (p *pace) wantsPass(loaded int64) bool {
+	isOutrun := p.rows > p.rowsBefore*3/4 && p.rows < 2*p.rowsBefore
+	wasLarge := !p.isLittle(p.rows) && p.took > longestFreeze/2 // so writes have piled up behind it
+	if !p.isCurrent || wasLarge && !isOutrun || !wasLarge && !p.isLittle(loaded) {
+		return true
+	}
+	if p.took <= longestFreeze || p.hopes == patientPasses || p.patience < 2*p.took {
+		return false
+	}
+	p.hopes++
+	p.patience -= p.took
+	return true
+}
+
+// takeTurn reports whether the rewrite must insist in that turn.
+func (p *pace) takeTurn() (insists bool) {
+	p.turns++
+	p.isCurrent = false
+	return p.took > longestFreeze || p.turns > patientTurns
+}
+
+// insist returns how long the freeze may last. Each miss doubles that.
+func (p *pace) insist() time.Duration {
+	const spread = 3 // between passes of one size
+	p.insistence++
+	return max(longestFreeze, spread*p.took) << (p.insistence - 1)
+}

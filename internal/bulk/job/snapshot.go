@@ -27,9 +27,13 @@ func (s *Service) submitUnclaimed(ctx context.Context, kind fence.Kind, name cat
 }
 
 func (c *coordinator) succeed(ctx context.Context, change func(*kv.Tx) error) error {
+	return c.Catalog.Succeed(ctx, c.hold, c.finalProgress(), change)
+}
+
+func (c *coordinator) finalProgress() catalog.Progress {
 	last := c.progress.now()
 	last.Phase, last.Fraction = phaseDone, 1
-	return c.Catalog.Succeed(ctx, c.hold, last, change)
+	return last
 }
 
 // resolve returns the databases and the tables that a name stands for.

@@ -39,7 +39,13 @@ func (c *Catalog) submit(ctx context.Context, record func(tx *kv.Tx, token strin
 
 // Succeed ends a backup, a restore or an export. The same write makes the change, unless that is nil.
 func (c *Catalog) Succeed(ctx context.Context, hold Hold, last Progress, change func(*kv.Tx) error) error {
-	err := c.update(ctx, func(tx *kv.Tx) error { return fence.Succeed(tx, hold, last, time.Now(), change) })
+	return c.succeedBy(ctx, c.update, hold, last, change)
+}
+
+func (c *Catalog) succeedBy(
+	ctx context.Context, update updater, hold Hold, last Progress, change func(*kv.Tx) error,
+) error {
+	err := update(ctx, func(tx *kv.Tx) error { return fence.Succeed(tx, hold, last, time.Now(), change) })
 	if err == nil {
 		_ = c.keepAllSeen(ctx) // it has succeeded either way, and Await tries again
 	}

@@ -25,7 +25,7 @@ func (c *Catalog) BeginRewrite(
 
 // Rewriting is fence.RewritingOf.
 func (c *Catalog) Rewriting(ctx context.Context, hold Hold) (fence.Rewriting, error) {
-	return result(ctx, c, func(tx *kv.Tx) (fence.Rewriting, error) { return fence.RewritingOf(tx, hold) })
+	return rehearsedResult(ctx, c, func(tx *kv.Tx) (fence.Rewriting, error) { return fence.RewritingOf(tx, hold) })
 }
 
 // SettledAt is fence.SettledAt, for a timestamp that the Floor has not passed.
@@ -50,7 +50,7 @@ func (c *Catalog) SubmitPass(
 func (c *Catalog) TakeLastTurn(ctx context.Context, hold Hold) (turn fence.Turn, leave func(), err error) {
 	turn, lease := fence.Turn(rand.Text()), c.lease()
 	err = c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
+		return rehearsedResult(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
 			return fence.TakeLastTurn(tx, hold, turn, lease, time.Now())
 		})
 	})
@@ -64,5 +64,12 @@ func (c *Catalog) TakeLastTurn(ctx context.Context, hold Hold) (turn fence.Turn,
 
 // FreezeRewritten is fence.FreezeRewritten.
 func (c *Catalog) FreezeRewritten(ctx context.Context, hold Hold, turn fence.Turn) error {
-	return c.update(ctx, func(tx *kv.Tx) error { return fence.FreezeRewritten(tx, hold, turn) })
+	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.FreezeRewritten(tx, hold, turn) })
+}
+
+// SwapRewritten ends a rewrite with fence.SwapRewritten. Writers wait for it, so it takes few calls.
+func (c *Catalog) SwapRewritten(ctx context.Context, hold Hold, last Progress, swap fence.RewriteSwap) error {
+	return c.succeedBy(ctx, c.updateRehearsed, hold, last, func(tx *kv.Tx) error {
+		return fence.SwapRewritten(tx, hold, swap)
+	})
 }

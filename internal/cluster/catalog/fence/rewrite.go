@@ -39,6 +39,9 @@ type Rewriting struct {
 	// Rows counts those, and Passes the jobs that have been published.
 	Rows   int64
 	Passes int
+	// Converted counts the rows that passes have added or removed. Loaded counts those that large loads have added to
+	// the table, or removed from it, since the last pass began. Both only pace the rewrite.
+	Converted, Loaded int64
 	// Pass is the job that is taking the hidden table to Next, or 0.
 	Pass uint64
 	Next Extent
@@ -116,8 +119,12 @@ func SubmitPass(
 	if r.Pass != 0 || r.Copied != from {
 		return Job{}, false, fault.New(fault.Conflict, "job %d has begun another pass meanwhile", job.ID)
 	}
-	if _, err := r.source(tx, job); err != nil {
+	source, err := r.source(tx, job)
+	if err != nil {
 		return Job{}, false, err
+	}
+	if source.LastLoad == to.Snapshot.LastLoad {
+		r.Loaded = 0
 	}
 	pass.Kind, pass.Parent = RewritePass, job.ID
 	pass, attached, err = Submit(tx, token, pass, now)
@@ -146,6 +153,19 @@ func finishRewrite(tx *kv.Tx, job Job, now time.Time) {
 	case job.Kind == Rewrite && job.Claimed:
 		cancelPass(tx, job, now)
 		releaseRewriting(tx, job)
+	case job.Claimed && job.State == Succeeded:
+		countLoaded(tx, job)
+	}
+}
+
+// countLoaded leaves out batches, which come as steadily as writes, and would keep a pass's own write from committing.
+func countLoaded(tx *kv.Tx, load Job) {
+	const batchRows = 50_000
+	var r Rewriting
+	rows := load.Progress.Rows + load.Progress.DeletedRows
+	if rows > batchRows && tx.Get(rewritingKey(load.Table), &r) {
+		r.Loaded += rows
+		tx.Put(rewritingKey(load.Table), r)
 	}
 }
 
@@ -159,6 +179,7 @@ func finishPass(tx *kv.Tx, pass Job) {
 		r.Passes++
 		tx.Put(rewritePin(job.Table, r.Copied.Snapshot.At))
 		r.Rows += pass.Progress.Rows - pass.Progress.DeletedRows
+		r.Converted += pass.Progress.Rows + pass.Progress.DeletedRows
 		job.Build.Done, job.Build.Rows = r.Copied.Ranges, r.Rows
 		job.Build.Took += pass.Finished.Sub(pass.Created)
 		tx.Put(activeKey(job.ID), job)
@@ -218,7 +239,10 @@ func FreezeRewritten(tx *kv.Tx, hold Hold, turn Turn) error {
 	if err != nil {
 		return err
 	}
-	table, _ := getTable(tx, job.Table)
+	table, err := job.claimedTable(tx)
+	if err != nil {
+		return err
+	}
 	if !tx.Get(ticketPrefix+string(turn), nil) || table.FrozenBy != "" && table.FrozenBy != string(turn) {
 		return errTurnIsOver
 	}
@@ -248,10 +272,11 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	frozenAt := tx.WrittenAt(frozenPrefix + string(swap.Turn))
 	hasCommits := old.FrozenBy == string(swap.Turn) && swap.CaughtUp.Revision() >= frozenAt
 	hasLoads := old.LastLoad == r.Copied.Snapshot.LastLoad && len(holdersOf(tx, old.ID)) == 1
-	if !hasCommits || !hasLoads || r.Pass != 0 || r.Copied.Ranges < job.Build.Ranges {
+	hidden, found := getTable(tx, r.Into)
+	hasRanges := found && job.Build != nil && r.Copied.Ranges >= job.Build.Ranges
+	if !hasCommits || !hasLoads || !hasRanges || r.Pass != 0 {
 		return errTurnIsOver
 	}
-	hidden, _ := getTable(tx, r.Into)
 	if err := checkJob(tx, job, hidden); err != nil {
 		return err
 	}
