@@ -16,6 +16,12 @@ type urgentKey struct{}
 // Urgent marks the streams under ctx as carrying small messages that somebody waits for. They go ahead of bulk, and keep off its connections.
 func Urgent(ctx context.Context) context.Context { return context.WithValue(ctx, urgentKey{}, true) }
 
+type greedyKey struct{}
+
+// Greedy marks the downloads under ctx as being read at once. They begin with a full window, which spares
+// one of a few hundred KiB its credits and their round trips.
+func Greedy(ctx context.Context) context.Context { return context.WithValue(ctx, greedyKey{}, true) }
+
 // call is the caller's end of a stream.
 type call struct {
 	*stream
@@ -56,10 +62,17 @@ func (c *call) connect(k kind, name string, req any) ([]byte, error) {
 
 func (c *call) start(k kind, name string, req any) error {
 	message, err := c.connect(k, name, req)
-	if err == nil && c.session.sendMessage(c.ctx, k, c.id, message) != nil {
+	switch {
+	case err != nil:
+		return err
+	case k == kindDownload && len(message) <= smallFrame && c.caller.Value(greedyKey{}) != nil:
+		c.session.queue(k, c.id, message)
+		c.queueCredit()
+		c.session.socket.flush(false)
+	case c.session.sendMessage(c.ctx, k, c.id, message) != nil:
 		return c.outcome()
 	}
-	return err
+	return nil
 }
 
 // upload returns once body is sent, or the call has ended.

@@ -76,6 +76,13 @@ func (c *Client) Separate() *Client {
 // Liveness returns what is known of the member at addr, from all calls to it and from it.
 func (c *Client) Liveness(addr string) *liveness.Peer { return c.peer(addr).life }
 
+// Connect waits for a connection to the member at addr. It sends nothing if there is one.
+func (c *Client) Connect(ctx context.Context, addr string) error {
+	p := c.peer(addr)
+	_, err := p.connect(ctx, &p.main)
+	return err
+}
+
 // Close drops the connections that the client has dialled, and fails their calls. It dials no more.
 func (c *Client) Close() { c.close() }
 

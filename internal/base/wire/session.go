@@ -161,14 +161,11 @@ func (s *session) send(k kind, call uint64, payload []byte) {
 	s.socket.flush(false)
 }
 
-// sendInTurn lets one frame of bulk at a time into the queue, so that any other waits for no more than that.
+// sendInTurn is send for a frame that may be bulk.
 func (s *session) sendInTurn(ctx context.Context, k kind, call uint64, payload []byte, bulk bool) error {
-	if bulk = bulk || len(payload) > smallFrame; bulk {
-		select {
-		case s.socket.turn <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	bulk = bulk || len(payload) > smallFrame
+	if bulk && s.socket.awaitTurn(ctx) != nil {
+		return ctx.Err()
 	}
 	s.queue(k, call, payload)
 	s.socket.flush(bulk)

@@ -188,3 +188,45 @@ func TestCallOnACutConnectionEndsThoughItsPeerIsHeardOnAnother(t *testing.T) {
 	require.ErrorIs(t, err, wire.ErrUnreachable)
 	requireEcho(t, m[0].client, m[1].link.Addr)
 }
+
+func TestConnectDialsOnlyWhereThereIsNoConnection(t *testing.T) {
+	m := pairOfMembers(t)
+	require.NoError(t, m[0].client.Connect(t.Context(), m[1].link.Addr))
+	require.EqualValues(t, 1, m[1].link.Dials.Load())
+	requireEcho(t, m[0].client, m[1].link.Addr)
+	require.NoError(t, m[1].client.Connect(t.Context(), m[0].link.Addr))
+	require.EqualValues(t, 1, m[0].link.Dials.Load()+m[1].link.Dials.Load())
+}
+
+func TestGreedyDownloadWaitsForNoCredit(t *testing.T) {
+	server, client, addr := start(t)
+	written := make(chan error)
+	down.Handle(server, func(_ context.Context, n int, w io.Writer) error {
+		_, err := w.Write(make([]byte, n))
+		written <- err
+		return err
+	})
+	unread, err := down.Open(wire.Greedy(t.Context()), client, addr, 2<<20)
+	require.NoError(t, err)
+	defer unread.Close()
+	require.NoError(t, <-written)
+}
+
+func TestDownloadThatEndsWithItsLastWriteArrivesWhole(t *testing.T) {
+	server, client, addr := start(t)
+	down.Handle(server, func(_ context.Context, n int, w io.Writer) error {
+		wire.EndAfterNextWrite(w)
+		_, err := w.Write(bytes.Repeat([]byte{7}, n))
+		if n > 0 {
+			<-t.Context().Done() // the caller does not wait for the handler
+		}
+		return err
+	})
+	for _, n := range []int{0, 10, 256 << 10, 9 << 20} {
+		r, err := down.Open(t.Context(), client, addr, n)
+		require.NoError(t, err)
+		got, err := io.ReadAll(r)
+		require.NoError(t, err)
+		require.Equal(t, n, bytes.Count(got, []byte{7}))
+	}
+}

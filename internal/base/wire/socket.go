@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -128,6 +129,16 @@ func (s *socket) Write(record []byte) (int, error) {
 
 // congested reports whether more waits than one frame of bulk explains.
 func (s *socket) congested() bool { return s.backlog.Load() > s.burst.Load()+2*smallFrame }
+
+// awaitTurn lets one frame of bulk at a time into the queue, so that any other waits for no more than that.
+func (s *socket) awaitTurn(ctx context.Context) error {
+	select {
+	case s.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // flush hands the queue to the kernel. What that won't take at once, or is queued meanwhile, is left to a goroutine.
 func (s *socket) flush(hasTurn bool) {

@@ -131,13 +131,19 @@ func (st *stream) read(p []byte) (n int) {
 	ended := st.ended
 	st.mu.Unlock()
 	if st.unpaid += n; st.unpaid >= st.window/2 && !ended && st.ctx.Err() == nil {
-		left := st.window - st.unpaid
-		st.window, st.unpaid = max(st.session.windows.share(), left), 0
-		if st.window > left {
-			st.session.send(kindCredit, st.id, binary.BigEndian.AppendUint32(nil, uint32(st.window-left)))
-		}
+		st.queueCredit()
+		st.session.socket.flush(false)
 	}
 	return n
+}
+
+// queueCredit opens the window to the stream's share.
+func (st *stream) queueCredit() {
+	left := st.window - st.unpaid
+	st.window, st.unpaid = max(st.session.windows.share(), left), 0
+	if st.window > left {
+		st.session.queue(kindCredit, st.id, binary.BigEndian.AppendUint32(nil, uint32(st.window-left)))
+	}
 }
 
 // takeCredit waits for some, and returns 0 once the call has ended.
@@ -181,6 +187,16 @@ type streamWriter struct {
 	// left counts down an upload whose size is known, so that its last frame can end it.
 	left     int
 	finished bool
+	// replies is set by EndAfterNextWrite.
+	replies bool
+}
+
+// EndAfterNextWrite has a download succeed with its handler's next write, so that its end needs no packet of its own.
+// It does nothing to any other writer.
+func EndAfterNextWrite(w io.Writer) {
+	if download, ok := w.(*streamWriter); ok && download.serving {
+		download.replies = true
+	}
 }
 
 func (w *streamWriter) Write(p []byte) (written int, _ error) {
@@ -190,11 +206,17 @@ func (w *streamWriter) Write(p []byte) (written int, _ error) {
 			k = kindLastData
 		}
 		// An urgent stream that outruns the link would queue its whole window ahead of every call.
-		bulk := !w.urgent || w.session.socket.congested()
-		if n == 0 || w.session.sendInTurn(w.ctx, k, w.id, p[written:written+n], bulk) != nil {
+		bulk := !w.urgent || n > smallFrame || w.session.socket.congested()
+		if n == 0 || bulk && w.session.socket.awaitTurn(w.ctx) != nil {
 			return written, errCut()
 		}
+		w.session.queue(k, w.id, p[written:written+n])
 		written, w.finished = written+n, k == kindLastData
+		if w.replies && written == len(p) {
+			w.session.queue(kindReply, w.id, nil)
+			w.cancel(nil) // so that the server sends no other
+		}
+		w.session.socket.flush(bulk)
 	}
 	return written, nil
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
@@ -25,6 +25,8 @@ const (
 	leastRound, mostRound = 8 << 20, 96 << 20
 	// spareShare is how much of its time a machine must have been idle for a round.
 	spareShare = 0.25
+	// After longDial a dial goes on by itself, and the next one begins.
+	longDial = 2 * time.Second
 )
 
 // collector fills a session's inbox from the other workers. While tasks run it does so in rounds, whenever this
@@ -91,7 +93,10 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 	isFleet := round > leastRound
 	if isFleet { // its handshakes take seconds, and the build should not begin with them
 		callAll(func(ctx context.Context, id placement.NodeID) {
-			_, _ = c.collect(ctx, id, pullRequest{After: math.MaxInt32})
+			layout, _ := c.Catalog.Map()
+			ctx, cancel := context.WithTimeout(ctx, longDial)
+			defer cancel()
+			_ = c.Client.Connect(ctx, layout.Nodes[id].Addr) // a pull will try again
 		})
 	}
 	for last, meter := int64(0), newIdleMeter(); !c.stopped.Load() && !c.inbox.Full(); {
