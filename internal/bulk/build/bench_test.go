@@ -2,7 +2,10 @@ package build
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,9 +50,9 @@ func BenchmarkShard(b *testing.B) {
 }
 
 // BenchmarkNode is one node's part of a night on 400, from batches of rows on: it partitions them among
-// 1,600 shards, and then builds and verifies one shard from as many small parts.
+// 3,200 shards, and then builds and verifies one shard from as many small parts, of 1,200 writers.
 func BenchmarkNode(b *testing.B) {
-	const shards, rowsOfShard, segmentMemory = 1600, 940_000, 12 << 20
+	const shards, rowsOfShard, segmentMemory, writers = 3200, 470_000, 9 << 20, 1200
 	one := shipments(b)
 	var batches []*columns.Batch
 	for _, frame := range makeInput(one, 1, rowsOfShard).frames[rows] {
@@ -64,12 +67,14 @@ func BenchmarkNode(b *testing.B) {
 			require.NoError(b, p.Add(batch, encode.AnyShard, parts))
 		}
 		require.NoError(b, p.Flush(parts))
+		partitioning += time.Since(start)
+		parts.dealTo(writers)
 		partitioned, out := time.Now(), newBuild(b, one, 1<<30, 2)
 		out.runParts(b, parts.of)
 		built := time.Now()
 		_, err := verify.Files(b.Context(), one, 0, version, out.files)
 		require.NoError(b, err)
-		partitioning, building, verifying = partitioning+partitioned.Sub(start), building+built.Sub(partitioned), verifying+time.Since(built)
+		building, verifying = building+built.Sub(partitioned), verifying+time.Since(built)
 		b.ReportMetric(float64(parts.bytes)/rowsOfShard, "sent-B/row")
 		b.ReportMetric(float64(out.bytes)/rowsOfShard, "stored-B/row")
 		for _, file := range out.files {
@@ -93,4 +98,17 @@ func (a *allParts) Add(stream int, s *segments.Segment) error {
 		a.of[stream] = append(a.of[stream], s.Part(shard))
 	}
 	return nil
+}
+
+// dealTo makes the parts look as if they had come from so many writers.
+func (a *allParts) dealTo(writers int) {
+	for _, parts := range a.of {
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(parts), reflect.Swapper(parts))
+		for own := range slices.Chunk(parts, len(parts)/writers) {
+			codebook := segments.NewCodebook(slices.Clone(own[0].Codebook.Bytes()))
+			for i := range own {
+				own[i].Codebook, own[i].Frame = codebook, slices.Clone(own[i].Frame)
+			}
+		}
+	}
 }

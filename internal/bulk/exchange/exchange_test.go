@@ -163,3 +163,17 @@ func TestAnInboxForwardsOnlyTheShardsThatItCollected(t *testing.T) {
 	}
 	require.Equal(t, want, got)
 }
+
+func TestInboxKeepsACodebookThatComesAgainOnce(t *testing.T) {
+	o, _ := fill(t, 1<<30)
+	inbox, ids := NewInbox(&Budget{Limit: 1 << 30}, allShards), []plan.OutputID{0, 1, 2}
+	for _, id := range ids {
+		_, err := inbox.Collect(send(t, o, id), func(int) error { return nil })
+		require.NoError(t, err)
+	}
+	codebooks := map[*segments.Codebook]bool{}
+	_, err := inbox.Deliver(ids, 0, func(e Entries) error { codebooks[e.Codebook] = true; return nil })
+	require.NoError(t, err)
+	require.NotEmpty(t, codebooks)
+	require.LessOrEqual(t, len(codebooks), 2, "one for each writer")
+}

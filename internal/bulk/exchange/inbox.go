@@ -1,14 +1,18 @@
 package exchange
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
 	"sync"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/segments"
 )
 
 // ErrFull ends a transfer into an Inbox that has used its share of the budget. What it has stays.
@@ -25,11 +29,16 @@ type Inbox struct {
 	used    int64
 	full    bool
 	outputs map[plan.OutputID][]Entries
+	// codebooks come again with each pull, and every shard's sort has work for each that it takes for another.
+	codebooks map[uint64]*segments.Codebook
 }
 
 // NewInbox returns an empty one.
 func NewInbox(budget *Budget, shards []int) *Inbox {
-	return &Inbox{budget: budget, shards: shards, outputs: map[plan.OutputID][]Entries{}}
+	return &Inbox{
+		budget: budget, shards: shards,
+		outputs: map[plan.OutputID][]Entries{}, codebooks: map[uint64]*segments.Codebook{},
+	}
 }
 
 // Shards are those that it collects for.
@@ -46,8 +55,9 @@ func (in *Inbox) Full() bool {
 func (in *Inbox) Collect(r io.Reader, pause func(bytes int) error) (outputs int, err error) {
 	var entries []Entries
 	err = sink{
-		room:    in.room,
-		entries: func(e Entries) error { entries = append(entries, e); return pause(len(e.Data)) },
+		room:     in.room,
+		codebook: in.codebook,
+		entries:  func(e Entries) error { entries = append(entries, e); return pause(len(e.Data)) },
 		whole: func(id plan.OutputID) {
 			in.mu.Lock()
 			defer in.mu.Unlock()
@@ -56,6 +66,16 @@ func (in *Inbox) Collect(r io.Reader, pause func(bytes int) error) (outputs int,
 		},
 	}.receive(r, in.shards)
 	return outputs, err
+}
+
+func (in *Inbox) codebook(encoded []byte) *segments.Codebook {
+	hash := xxh3.Hash(encoded)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if known := in.codebooks[hash]; known == nil || !bytes.Equal(known.Bytes(), encoded) {
+		in.codebooks[hash] = segments.NewCodebook(slices.Clone(encoded))
+	}
+	return in.codebooks[hash]
 }
 
 // room refuses a part that is over the budget, which can wait where it is.
@@ -108,4 +128,5 @@ func (in *Inbox) Close() {
 	in.budget.used.Add(-in.used)
 	in.arena.Release()
 	clear(in.outputs)
+	clear(in.codebooks)
 }

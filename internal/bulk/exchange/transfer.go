@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/segments"
 )
@@ -30,13 +31,19 @@ var (
 // sender writes one transfer. Its bufio.Writer keeps the first error for Flush.
 type sender struct {
 	*bufio.Writer
+	to        io.Writer
 	codebooks map[*segments.Codebook]int
 }
 
 func newSender(w io.Writer) sender {
 	out := senders.Get().(*bufio.Writer)
 	out.Reset(w)
-	return sender{out, map[*segments.Codebook]int{}}
+	return sender{out, w, map[*segments.Codebook]int{}}
+}
+
+func (s sender) finish() error {
+	wire.EndAfterNextWrite(s.to)
+	return s.Flush()
 }
 
 func (s sender) release() {
@@ -91,7 +98,7 @@ func (o *Outputs) Send(w io.Writer, ids []plan.OutputID, shards []int) error {
 			}
 		}
 	}
-	return out.Flush()
+	return out.finish()
 }
 
 // Forward sends all that the inbox has of one shard, as Send would.
@@ -112,7 +119,7 @@ func (in *Inbox) Forward(w io.Writer, shard int) error {
 			out.counted(e.Data)
 		}
 	}
-	return out.Flush()
+	return out.finish()
 }
 
 // sink takes what a transfer brings.
@@ -120,6 +127,8 @@ type sink struct {
 	// room returns the memory for a part.
 	room    func(n int) ([]byte, error)
 	entries Receiver
+	// codebook gets bytes that it must not keep.
+	codebook func(encoded []byte) *segments.Codebook
 	// whole follows an output's last entries.
 	whole func(plan.OutputID)
 }
@@ -136,15 +145,22 @@ func Receive(in io.Reader, shards []int, receive Receiver) error {
 			}
 			return buffer[:n], nil
 		},
-		entries: func(e Entries) error { e.Borrowed = true; return receive(e) },
-		whole:   func(plan.OutputID) {},
+		entries:  func(e Entries) error { e.Borrowed = true; return receive(e) },
+		whole:    func(plan.OutputID) {},
+		codebook: func(encoded []byte) *segments.Codebook { return segments.NewCodebook(slices.Clone(encoded)) },
 	}.receive(in, shards)
 }
 
 // reader takes a transfer apart. Once it has failed it gives zeros.
 type reader struct {
 	*bufio.Reader
-	err error
+	err     error
+	scratch []byte
+}
+
+func (r *reader) borrow(n int) ([]byte, error) {
+	r.scratch = slices.Grow(r.scratch[:0], n)
+	return r.scratch[:n], nil
 }
 
 func (r *reader) number() (n int) {
@@ -180,7 +196,7 @@ func (s sink) receive(in io.Reader, shards []int) error {
 		for left := r.number(); left > 0 && r.err == nil; left-- {
 			e, codebook := Entries{Stream: r.number()}, r.number()
 			if codebook >= len(codebooks) {
-				codebook, codebooks = len(codebooks), append(codebooks, segments.NewCodebook(r.counted(fresh)))
+				codebook, codebooks = len(codebooks), append(codebooks, s.codebook(r.counted(r.borrow)))
 			}
 			e.Codebook, e.Frame = codebooks[codebook], r.counted(fresh)
 			for _, e.Shard = range shards {

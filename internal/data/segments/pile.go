@@ -26,6 +26,15 @@ type pile struct {
 
 	values []block // by lane
 	words  records
+
+	// last is the frame of the last part, which most others share, and lastEncoded its bytes.
+	last        frame
+	lastEncoded []byte
+	// spelled is where intern lays out a codebook's words.
+	spelled struct {
+		text  []byte
+		cells []columns.Cell
+	}
 }
 
 // pileColumn is a column in one shape. Parts that have it in another are spelled out, and taken as odd.
@@ -59,17 +68,15 @@ type source struct {
 	foreign []foreignColumn
 	count   int // of entries
 	spans   []span
-	// frame is that of the last part, which most others share.
-	frame   frame
-	encoded []byte
 }
 
 // parse reports whether the part's frame differs from the last.
-func (s *source) parse(part Part) (changed bool, err error) {
-	if changed = s.encoded == nil || !bytes.Equal(s.encoded, part.Frame); changed && !s.frame.parse(part.Frame) {
+func (p *pile) parse(part Part) (changed bool, err error) {
+	changed = p.lastEncoded == nil || !bytes.Equal(p.lastEncoded, part.Frame)
+	if changed && !p.last.parse(part.Frame) {
 		return false, errDamaged
 	}
-	s.encoded = part.Frame
+	p.lastEncoded = part.Frame
 	return changed, nil
 }
 
@@ -193,24 +200,32 @@ func (p *pile) survey(parts []Part) (sources map[*Codebook]*source, order []*sou
 			}
 			sources[part.Codebook], order = s, append(order, s)
 		}
-		changed, err := s.parse(part)
+		changed, err := p.parse(part)
 		if err != nil {
 			return nil, nil, 0, err
 		}
-		for k := 0; changed && k < len(s.frame.fields); k++ {
-			if x := s.frame.fields[k].span; k == len(s.spans) {
-				s.spans = append(s.spans, x)
-			} else {
-				s.spans[k] = s.spans[k].join(x)
-			}
+		if changed || part.Codebook != parts[i-1].Codebook {
+			s.widen(&p.last)
 		}
-		n, text, _, err := part.split(&s.frame)
+		n, text, _, err := part.split(&p.last)
 		if err != nil {
 			return nil, nil, 0, err
 		}
 		s.count, p.entries, literals = s.count+n, p.entries+n, literals+len(text)
 	}
 	return sources, order, literals, nil
+}
+
+func (s *source) widen(f *frame) {
+	known := len(s.spans)
+	s.spans = slices.Grow(s.spans, max(len(f.fields)-known, 0))
+	for k := range f.fields {
+		if x := f.fields[k].span; k >= known {
+			s.spans = append(s.spans, x)
+		} else if x != s.spans[k] {
+			s.spans[k] = s.spans[k].join(x)
+		}
+	}
 }
 
 // words calls visit with each word of a lane.
@@ -261,7 +276,7 @@ func chooseShape(sources []*source, column int, key bool) (best shape) {
 
 // connect maps a source's lanes and codes to the pile's, and returns how many blocks reading it takes.
 func (p *pile) connect(s *source) (blocks int) {
-	blocks = len(p.lanes)
+	blocks, s.lanes = len(p.lanes), make([]sourceLane, 0, len(s.spans))
 	for i := range s.entries {
 		e, c := &s.entries[i], &p.columns[i]
 		if !slices.Equal(e.Shape, c.shape) {
@@ -277,7 +292,7 @@ func (p *pile) connect(s *source) (blocks int) {
 		for k, l := range c.lanes {
 			from, to := s.spans[len(s.lanes)], sourceLane{to: l, position: c.first + k}
 			if l.dictionary != nil {
-				to.codes = l.intern(e, k)
+				to.codes = p.intern(l, e, k)
 				if from.least < none {
 					l.literals += s.count
 					l.widen(span{none, 1, 0})
@@ -291,9 +306,11 @@ func (p *pile) connect(s *source) (blocks int) {
 	return blocks
 }
 
-func (l *pileLane) intern(e *entry, lane int) []int64 {
-	text, cells := make([]byte, 0, len(e.Words[lane])+columns.Slack), []columns.Cell(nil)
+// intern returns the codes that a lane of the pile has for the words of a codebook's.
+func (p *pile) intern(l *pileLane, e *entry, lane int) []int64 {
+	text, cells := slices.Grow(p.spelled.text[:0], len(e.Words[lane])+columns.Slack), p.spelled.cells[:0]
 	e.words(lane, func(word []byte) { cells = append(cells, appendCell(&text, word)) })
+	p.spelled.text, p.spelled.cells = text, cells
 	codes := make([]int64, 1+len(cells))
 	l.dictionary.code(codes[1:], text[:cap(text)], cells, nil, 0)
 	return codes
@@ -311,8 +328,8 @@ func (p *pile) fill(parts []Part, sources map[*Codebook]*source, pause func() er
 			lanes.PrefetchAll(next[:min(len(next), 8*cachedWords)])
 		}
 		s := sources[part.Codebook]
-		_, _ = s.parse(part) // survey has checked it
-		f, size := &s.frame, s.frame.bytes()
+		_, _ = p.parse(part) // survey has checked it
+		f, size := &p.last, p.last.bytes()
 		left, text, data, _ := part.split(f)
 		words.cut(columns.Resize(&memory, f.words()*columns.BatchLen), columns.BatchLen)
 		literals := appendCell(&p.text, text)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pool"
@@ -79,6 +80,9 @@ func (s *Sorter) add(ctx context.Context, part segments.Part, borrowed bool) err
 		part.Data = s.copies.Copy(part.Data)
 	}
 	s.longest = max(s.longest, len(part.Data)/part.Len())
+	if len(s.parts) == cap(s.parts) { // append alone would copy a fleet's parts five times over
+		s.parts = slices.Grow(s.parts, len(s.parts)+1)
+	}
 	s.parts, s.used, s.total = append(s.parts, part), s.used+need, s.total+int64(part.Len())
 	return nil
 }
