@@ -296,3 +296,16 @@ func TestOneLoadedFileIsFoundAmongThousands(t *testing.T) {
 	c.write("new.csv", numbered(files, files+1))
 	require.Equal(t, "1 files, 1500 skipped, 0 ignored, 1 rows", fileCounts(c.load(all, "skip_loaded")))
 }
+
+// A table with a key is searched only after the job's own digests are written, and not for those that were vacant.
+func TestOneLoadedFileWhoseKeysHaveChangedIsFoundAmongThousands(t *testing.T) {
+	const files = 4096 // whose digests fill whole batches
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(200))")
+	for i := range files {
+		c.write(fmt.Sprint(i, ".csv"), numbered(i, i+1))
+	}
+	c.load(c.url("700.csv"), "")
+	c.run("UPDATE t SET id = -id")
+	c.refused(importOf(c.url("*.csv"), ""), "700.csv")
+	c.requireCount(1)
+}

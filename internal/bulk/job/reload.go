@@ -62,14 +62,14 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	}
 	// Where no key can notice a row, the verdict need not wait for the rows.
 	if p.Repeats(true) == plan.RepeatsLoad {
-		if err := g.find(ctx, nil); err != nil {
+		if err := g.find(ctx, g.history, nil); err != nil {
 			return nil, err
 		}
 		if err := g.judge(ctx, false); err != nil {
 			return nil, err
 		}
 	} else if !c.job.Shared {
-		g.background.Go(func() error { return g.find(ctx, nil) })
+		g.background.Go(func() error { return g.find(ctx, g.history, nil) })
 	}
 	if p.Options.DryRun {
 		return g, nil
@@ -82,10 +82,11 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	}
 	job := c.job
 	g.background.Go(func() error {
-		if err := g.history.Save(ctx, job.ID, g.input); err != nil || !job.Shared {
+		saved, err := g.history.Save(ctx, job.ID, g.input)
+		if err != nil || !job.Shared {
 			return err
 		}
-		return g.findBesideSharers(ctx)
+		return g.findBesideSharers(ctx, saved)
 	})
 	if len(g.input.Files) > 0 { // a copy must first see which keys it generates
 		g.background.Go(func() error { return g.history.Seal(ctx, job, loaded.Outcome{Declares: p.Options.MarkLoaded}) })
@@ -93,10 +94,10 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	return g, nil
 }
 
-func (g *reloadGuard) find(ctx context.Context, sharers []uint64) (err error) {
+func (g *reloadGuard) find(ctx context.Context, history loaded.History, sharers []uint64) (err error) {
 	p := g.plan
 	if !p.Options.Reload && !p.Options.MarkLoaded && p.Removes == nil {
-		g.found, err = g.history.Find(ctx, g.input, sharers...)
+		g.found, err = history.Find(ctx, g.input, sharers...)
 	}
 	// A night may come again by way of another table.
 	from := g.found.From
@@ -107,17 +108,17 @@ func (g *reloadGuard) find(ctx context.Context, sharers []uint64) (err error) {
 }
 
 // findBesideSharers comes after the job's own marks are saved. Any job that claims the table later will find those.
-func (g *reloadGuard) findBesideSharers(ctx context.Context) error {
+func (g *reloadGuard) findBesideSharers(ctx context.Context, history loaded.History) error {
 	sharers, err := g.Catalog.Sharers(ctx, g.plan.Table.ID)
 	if err != nil {
 		return err
 	}
-	return g.find(ctx, slices.DeleteFunc(sharers, func(job uint64) bool { return job == g.hold.Job }))
+	return g.find(ctx, history, slices.DeleteFunc(sharers, func(job uint64) bool { return job == g.hold.Job }))
 }
 
 // judgeAgain is for a sharer whose rivals have left.
 func (g *reloadGuard) judgeAgain(ctx context.Context, l *load) error {
-	if err := g.findBesideSharers(ctx); err != nil {
+	if err := g.findBesideSharers(ctx, g.history); err != nil {
 		return err
 	}
 	return g.finish(ctx, l)

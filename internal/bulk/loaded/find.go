@@ -105,7 +105,9 @@ func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []
 	var all []sought
 	for i := range count {
 		for _, d := range digestsOf(i) {
-			all = append(all, sought{d, i})
+			if !h.vacant.has(d) {
+				all = append(all, sought{d, i})
+			}
 		}
 	}
 	// In their order, each batch asks few shards, and those read each stored block only once.

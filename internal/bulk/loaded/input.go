@@ -119,7 +119,7 @@ func (in Input) readings() map[Digest]uint64 {
 	if in.From != nil {
 		return map[Digest]uint64{byTable(in.From): in.Reading}
 	}
-	readings := map[Digest]uint64{}
+	readings := make(map[Digest]uint64, 2*len(in.Files))
 	for _, o := range in.Files {
 		for _, d := range append(byName(o), in.byHead(o, o.NeedsSum())...) {
 			readings[d] = 0

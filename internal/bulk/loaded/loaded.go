@@ -66,6 +66,8 @@ type History struct {
 
 	// rivals is set during Find.
 	rivals *rivals
+	// vacant is set by Save.
+	vacant *vacancies
 }
 
 // record is what the history knows of a job.
@@ -103,7 +105,8 @@ type keyspace struct {
 func (k keyspace) shard(offset int) int { return (int(k.id) + offset) % k.shards }
 
 func (k keyspace) key(offset int, kind byte) []byte {
-	return append(codec.AppendPrefix(nil, k.shard(offset), k.id, schema.LoadedFilesID), kind)
+	room := make([]byte, 0, codec.PrefixLen+1+len(Digest{}))
+	return append(codec.AppendPrefix(room, k.shard(offset), k.id, schema.LoadedFilesID), kind)
 }
 
 func (k keyspace) digestKey(d Digest) []byte {

@@ -5,20 +5,25 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 )
 
 // maxMarks bounds the marks that count under one digest, however often the same bytes are loaded.
 const maxMarks = 8
 
-// Save marks the input with a job. It may be repeated.
-func (h History) Save(ctx context.Context, job uint64, in Input) error {
+// Save marks the input with a job. It may be repeated. The History that it returns is for the Find that follows at
+// once, which need not read the digests that were vacant until now: whoever marks one later will find this job.
+func (h History) Save(ctx context.Context, job uint64, in Input) (History, error) {
 	readings := in.readings()
-	return h.write(ctx, job, func(add func(Digest, mark) error) error {
+	h.vacant = new(vacancies)
+	return h, h.write(ctx, job, func(add func(Digest, mark) error) error {
 		// In their order, each transaction commits to few shards.
 		for _, d := range slices.SortedFunc(maps.Keys(readings), compareDigests) {
 			if err := add(d, mark{Job: job, Reading: readings[d], Filter: in.Filter}); err != nil {
@@ -27,6 +32,38 @@ func (h History) Save(ctx context.Context, job uint64, in Input) error {
 		}
 		return nil
 	})
+}
+
+// vacancies are the digests that had no mark before a Save. It may be nil.
+type vacancies struct {
+	mu sync.Mutex
+	// batches are sorted, and do not overlap.
+	batches [][]Digest
+}
+
+func (v *vacancies) note(batch []Digest) {
+	if v == nil {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.batches = slices.Insert(v.batches, v.batchOf(batch[0]), batch)
+}
+
+// batchOf returns the position of the first batch that does not end below a digest.
+func (v *vacancies) batchOf(d Digest) int {
+	return sort.Search(len(v.batches), func(i int) bool { return compareDigests(v.batches[i][digestsAtOnce-1], d) >= 0 })
+}
+
+// has is for after the Save.
+func (v *vacancies) has(d Digest) (found bool) {
+	if v == nil {
+		return false
+	}
+	if i := v.batchOf(d); i < len(v.batches) {
+		_, found = slices.BinarySearchFunc(v.batches[i], d, compareDigests)
+	}
+	return found
 }
 
 // write stores, in batches, the marks that produce passes to add. The job is the one that writes, or 0.
@@ -43,6 +80,7 @@ func (h History) write(ctx context.Context, job uint64, produce func(add func(Di
 			defer h.progressed()
 			add := func(r *reader) error { return r.addMarks(ctx, batch, added, hasEnded) }
 			if len(batch) == digestsAtOnce && h.updateUnread(ctx, add) == nil {
+				h.vacant.note(batch)
 				return nil
 			}
 			return h.update(ctx, add)
@@ -78,7 +116,7 @@ func (r *reader) addMarks(ctx context.Context, digests []Digest, added []mark, h
 	if err != nil {
 		return err
 	}
-	changed := map[Digest][]mark{}
+	changed := make(map[Digest][]mark, len(digests))
 	for i, d := range digests {
 		marks, again := changed[d]
 		if !again {
@@ -90,8 +128,28 @@ func (r *reader) addMarks(ctx context.Context, digests []Digest, added []mark, h
 			return err
 		}
 	}
-	for d, marks := range changed {
-		if err := r.put(r.digestKey(d), marks); err != nil {
+	return r.putMarks(digests, changed)
+}
+
+// putMarks empties changed, in the order of the digests. Nearly all of a night's get one of two values.
+func (r *reader) putMarks(digests []Digest, changed map[Digest][]mark) (err error) {
+	alone := map[mark][]byte{}
+	for _, d := range digests {
+		marks := changed[d]
+		if marks == nil {
+			continue
+		}
+		delete(changed, d)
+		encoded := alone[marks[0]]
+		if len(marks) > 1 || encoded == nil {
+			if encoded, err = wire.Marshal(marks); err != nil {
+				return err
+			}
+		}
+		if len(marks) == 1 {
+			alone[marks[0]] = encoded
+		}
+		if err := r.tx.Put(r.digestKey(d), encoded); err != nil {
 			return err
 		}
 	}
