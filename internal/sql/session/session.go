@@ -65,6 +65,9 @@ type Session struct {
 	caughtUp bool
 	// next is what SET TRANSACTION chose for the transaction to come.
 	next Characteristics
+	// usedIDs are as in UsedIDs, and of one table.
+	usedIDs   []IDSpan
+	usedIDsOf schema.TableID
 	// ids are what a blind try of the running statement reserved, and the next has yet to use.
 	ids      []reservation
 	zoneName string

@@ -52,7 +52,7 @@ type origin struct {
 func (s *Session) NewStatement() {
 	info := s.GetLastQueryInfo()
 	s.origin = origin{s.next, info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load(), s.listedWarnings()}
-	s.ids, s.taken, s.caughtUp = nil, nil, false
+	s.ids, s.usedIDs, s.taken, s.caughtUp = nil, nil, nil, false
 }
 
 // StartStatement begins a try, which sees no trace of an earlier one. FinishStatement must follow, even after an error.

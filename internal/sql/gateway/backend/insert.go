@@ -32,6 +32,8 @@ type insertion struct {
 	// unread counts the rows of VALUES that have yet to join a batch.
 	unread int
 	ids    idSupply
+	// spareIDs are left from the statement's earlier tries.
+	spareIDs []session.IDSpan
 	// idAssigner refuses a generated value that its column cannot hold, even under IGNORE.
 	idAssigner assigner
 
@@ -90,6 +92,9 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
+	}
+	if i.reusesIDs() {
+		i.spareIDs = session.Of(ctx).UsedIDs(t.stored.ID)
 	}
 	err = b.inBatches(ctx, source.Child, outer, func(row sql.Row) (int, error) { return i.take(ctx, row) }, func(bool) error { return i.flush(ctx) })
 	return written(ctx, types.OkResult{RowsAffected: uint64(i.affected), InsertID: i.insertID(ctx), Info: i.info(ctx)}), err

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/sql/session"
 )
 
 // idSupply is an insertion's AUTO_INCREMENT values. Only a row that is stored moves it.
@@ -33,6 +34,11 @@ func (i *insertion) wantsID(ctx *sql.Context, row []codec.Value) bool {
 // number gives the first of the batch's remaining rows the next value. It reserves for all that the
 // statement is known to need, since drivers take one statement's values for consecutive.
 func (i *insertion) number(ctx *sql.Context, remaining []newRow) (err error) {
+	for ; i.ids.left == 0 && len(i.spareIDs) > 0; i.spareIDs = i.spareIDs[1:] {
+		given := i.ids.above
+		i.ids = idSupply{next: i.spareIDs[0].First, left: i.spareIDs[0].Count}
+		i.ids.pass(given)
+	}
 	if i.ids.left == 0 {
 		count := uint64(i.unread)
 		for _, row := range remaining {
@@ -45,11 +51,21 @@ func (i *insertion) number(ctx *sql.Context, remaining []newRow) (err error) {
 			return err
 		}
 		i.ids = idSupply{next: first, left: count}
+		if i.reusesIDs() {
+			session.Of(ctx).NoteUsedIDs(session.IDSpan{First: first, Count: count})
+		}
 	}
 	position, _ := i.stored.AutoIncrementColumn()
 	remaining[0].values[position] = codec.Value{Int: int64(i.ids.next)}
 	_, err = i.idAssigner.assign(ctx, i.ids.next)
 	return err
+}
+
+// reusesIDs reports whether each try of the statement begins with the values of the earlier ones. Those have raised the
+// counter, so new values could be the very ones that later rows give. Another writer may have taken an old value
+// meanwhile, so this is only for a statement that would then fail, and not replace or skip a row.
+func (i *insertion) reusesIDs() bool {
+	return i.copies && i.stored.ID != 0 && !i.plan.IsReplace && !i.plan.Ignore && i.onDuplicate == nil
 }
 
 // foresee returns the remaining rows as they will be stored if none is refused, as far as the reserved values last.
