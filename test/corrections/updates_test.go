@@ -24,12 +24,13 @@ func asJobs(t *testing.T) *testcluster.Cluster {
 
 // outcome is what a client can tell of a statement.
 func outcome(t *testing.T, db *sql.DB, statement string, args []any) []string {
-	answer := "refused"
+	var answer string
 	if result, err := db.Exec(statement, args...); err == nil {
 		affected, _ := result.RowsAffected()
 		answer = fmt.Sprint(affected, " rows")
 	} else {
 		t.Log(err)
+		answer = fmt.Sprint("error ", testcluster.ErrorCode(err))
 	}
 	seen := []string{answer}
 	for _, query := range []string{
@@ -141,6 +142,17 @@ func TestAWriteThatIsTooLargeForATransactionBecomesAJob(t *testing.T) {
 	require.Equal(t, []string{"1000"}, f.lines(inOrder))
 	kinds := f.query("SHOW IMPORT JOBS WHERE database_name = '" + f.database + "' ORDER BY job_id").Records("")
 	require.Equal(t, "update insert", strings.Join([]string{kinds[1]["kind"], kinds[2]["kind"]}, " "))
+}
+
+// The try as a transaction raises the counter. If the job drew new values, they would be those that later rows give.
+func TestALargeInsertThatGivesSomeIDsNumbersTheOthersAsMySQLWould(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, parcels)
+	f.load("", night(1, 1, 1501, "short"))
+	f.exec("CREATE TABLE u (n INT AUTO_INCREMENT PRIMARY KEY, id BIGINT, note MEDIUMTEXT)")
+	f.exec("INSERT INTO u SELECT IF(id > 1400 OR id % 100 = 0, id, NULL), id, REPEAT('x', 70000) FROM t ORDER BY id")
+	require.Equal(t, []string{"1500"}, f.lines("SELECT COUNT(*) FROM u WHERE n = id"))
+	require.Len(t, f.lines("SHOW IMPORT JOBS WHERE kind = 'insert' AND database_name = '"+f.database+"'"), 1)
 }
 
 func TestAFileWhoseRowsAJobGaveOtherKeysIsNotLoadedTwice(t *testing.T) {

@@ -69,12 +69,14 @@ func TestARowThatDoesNotFitFailsTheJobAndChangesNothing(t *testing.T) {
 		row, change string
 		texts       []string
 	}{
-		{"('z', 'many', 2)", "MODIFY n INT", []string{"column n", "many", "primary key 'z'"}},
-		{"('z', '300', 2)", "MODIFY n TINYINT", []string{"out of range", "primary key 'z'"}},
-		{"('z', '12345', 2)", "MODIFY n VARCHAR(3)", []string{"too long", "primary key 'z'"}},
-		{"('z', '2', 1.5)", "MODIFY d ENUM('a', 'b')", []string{"1.50 is not one", "primary key 'z'"}},
-		{"('z', NULL, 2)", "DROP PRIMARY KEY, ADD PRIMARY KEY (n)", []string{"NULL", "primary key 'z'"}},
-		{"('z', '50', 2)", "MODIFY n INT, ADD CHECK (n < 10)", []string{"t_chk_1", "primary key 'z'"}},
+		{"('z', 'many', 2)", "MODIFY n INT", []string{"Error 1366", "column n", "many", "primary key 'z'"}},
+		{"('z', '300', 2)", "MODIFY n TINYINT", []string{"Error 1264", "out of range", "primary key 'z'"}},
+		{"('z', '12345', 2)", "MODIFY n VARCHAR(3)", []string{"Error 1265", "too long", "primary key 'z'"}},
+		{"('z', '12345', 2)", "MODIFY n CHAR(3)", []string{"Error 1406", "too long", "primary key 'z'"}},
+		{"('z', NULL, 2)", "MODIFY n INT NOT NULL", []string{"Error 1265", "NULL", "primary key 'z'"}},
+		{"('z', '2', 1.5)", "MODIFY d ENUM('a', 'b')", []string{"Error 1265", "1.50 is not one", "primary key 'z'"}},
+		{"('z', NULL, 2)", "DROP PRIMARY KEY, ADD PRIMARY KEY (n)", []string{"Error 1138", "NULL", "primary key 'z'"}},
+		{"('z', '50', 2)", "MODIFY n INT, ADD CHECK (n < 10)", []string{"Error 3819", "t_chk_1", "primary key 'z'"}},
 		{"('A', '2', 2)", "MODIFY k VARCHAR(5) COLLATE utf8mb4_0900_ai_ci", []string{"1062", "t.PRIMARY", "primary key", "'A'"}},
 		{"('z', '2', 1.04)", "MODIFY d DECIMAL(4,1)", []string{"1062", "'1.0' for key 't.d'", "'a'", "'z'"}},
 	} {

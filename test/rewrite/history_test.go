@@ -89,7 +89,7 @@ func TestThePastAndBackupsReachAcrossARewrite(t *testing.T) {
 	sums("t AS OF TIMESTAMP '"+before+"'", "20 25.00")
 	sums("t AS OF TIMESTAMP '"+during+"'", "16 20.00")
 	sums("t AS OF TIMESTAMP '"+now()+"'", "16 20.000")
-	w.refuse("UNDO IMPORT JOB "+earlier, "rewritten")
+	w.refuse("UNDO IMPORT JOB "+earlier, "Error 1105", "since ALTER TABLE has rewritten its table")
 	w.refuse("UNDROP TABLE t AS old", "no dropped table")
 	for i, want := range []string{"20 25.00", "16 20.00", "20 25.000", "16 20.000"} {
 		w.exec(fmt.Sprintf("RESTORE TABLE %s.t AS %[1]s.r%d FROM %s WITH backup = %[2]d", w.database, i+1, place))

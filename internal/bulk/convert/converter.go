@@ -45,7 +45,11 @@ type Settings struct {
 const NoColumn, NoField = -1, -1
 
 // BadValue says why a row cannot be stored.
-type BadValue struct{ Column, Cause string }
+type BadValue struct {
+	Column, Cause string
+	// Code is the number of MySQL's error for such a row in a statement, or 0.
+	Code int
+}
 
 // Converter makes the rows of one table. It belongs to one goroutine.
 type Converter struct {
@@ -81,10 +85,12 @@ func (f parserFunc) parse(v *codec.Value, field *format.Field) error { return f(
 
 // column is where a field goes.
 type column struct {
-	parser  parser
-	scanner scanner // or nil
-	taker   taker   // or nil
-	clues   *clues  // or nil
+	// alterNullCode is set by Copier.AsAlter.
+	alterNullCode int
+	parser        parser
+	scanner       scanner // or nil
+	taker         taker   // or nil
+	clues         *clues  // or nil
 	// sighted has a bit for each convention that the piece being read has shown.
 	sighted         uint16
 	position, field int
@@ -203,12 +209,12 @@ func (c *column) read(v *codec.Value, field *format.Field) *BadValue {
 	case field.Absent:
 		return c.fill(v)
 	case field.Null && !c.Nullable && !c.AutoIncrement:
-		return &BadValue{c.Name, "the value is NULL, and the column is NOT NULL"}
+		return &BadValue{c.Name, "the value is NULL, and the column is NOT NULL", c.nullCode()}
 	case field.Null:
 		return nil
 	}
 	if err := c.parser.parse(v, field); err != nil {
-		return &BadValue{c.Name, fmt.Sprintf("%s %v", quote(field.Text), err)}
+		return &BadValue{c.Name, fmt.Sprintf("%s %v", quote(field.Text), err), c.codeOf(err)}
 	}
 	v.Null = c.zeroIsNull && v.Int == 0
 	return nil
@@ -217,14 +223,14 @@ func (c *column) read(v *codec.Value, field *format.Field) *BadValue {
 // fill gives the column its default.
 func (c *column) fill(v *codec.Value) *BadValue {
 	if c.byDefault == nil {
-		return &BadValue{c.Name, "the input has no value for it, and it is NOT NULL with no default"}
+		return &BadValue{c.Name, "the input has no value for it, and it is NOT NULL with no default", erNoDefault}
 	}
 	var err error
 	if *v, err = c.byDefault(); err != nil {
-		return &BadValue{c.Name, "its default fails: " + err.Error()}
+		return &BadValue{c.Name, "its default fails: " + err.Error(), c.codeOf(err)}
 	}
 	if v.Null && !c.Nullable && !c.AutoIncrement {
-		return &BadValue{c.Name, "its default is NULL, and the column is NOT NULL"}
+		return &BadValue{c.Name, "its default is NULL, and the column is NOT NULL", c.nullCode()}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	engine "github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
@@ -50,7 +51,10 @@ func NewCopier(converter *Converter, from []schema.Type) *Copier {
 // AsAlter has it convert as MySQL's ALTER TABLE does, which differs for a few pairs of types.
 func (c *Copier) AsAlter() {
 	for _, col := range c.copied {
-		col.altered = true
+		col.altered, col.alterNullCode = true, mysql.ERWarnDataTruncated
+		if col.Type.Widens(col.from) {
+			col.alterNullCode = mysql.ERInvalidUseOfNull
+		}
 	}
 }
 
@@ -79,7 +83,7 @@ func (c *Copier) assignAll(col *copiedColumn, to, from *codec.Vector, bad []*Bad
 		if !value.Null && !col.keeps(&value) {
 			var err error
 			if value, err = col.convert(c.expressions.session, value); err != nil {
-				refuse(bad, i, &BadValue{col.Name, err.Error()})
+				refuse(bad, i, &BadValue{col.Name, err.Error(), col.copyCode(err)})
 				continue
 			}
 		}

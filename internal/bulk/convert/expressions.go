@@ -155,7 +155,9 @@ func (e *expressions) judge(row []codec.Value) *BadValue {
 		}
 		violated, err := sqltype.Violates(e.session, c.condition, e.row)
 		if err = sqltype.Judge(e.session, err); violated {
-			return badIn(e.table, c.Columns, "the CHECK constraint %s is violated: %s", c.Name, c.Expression)
+			bad := badIn(e.table, c.Columns, "the CHECK constraint %s is violated: %s", c.Name, c.Expression)
+			bad.Code = erCheckViolated
+			return bad
 		} else if err != nil {
 			return badIn(e.table, c.Columns, "the CHECK constraint %s fails: %v", c.Name, err)
 		}
@@ -176,5 +178,5 @@ func badIn(t *schema.Table, columns []int, cause string, args ...any) *BadValue 
 	for _, position := range columns {
 		names = append(names, t.Columns[position].Name)
 	}
-	return &BadValue{strings.Join(names, ", "), fmt.Sprintf(cause, args...)}
+	return &BadValue{Column: strings.Join(names, ", "), Cause: fmt.Sprintf(cause, args...)}
 }

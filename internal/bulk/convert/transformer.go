@@ -248,7 +248,7 @@ func (t *transformer) compute(s step, bad []*BadValue, room int) int {
 				continue
 			}
 			if err := f.evaluate(value, i); err != nil {
-				faults[i] = &BadValue{s.Name, "its expression in SET fails: " + err.Error()}
+				faults[i] = &BadValue{s.Name, "its expression in SET fails: " + err.Error(), s.codeOf(err)}
 				continue
 			}
 			v.Set(i, value)

@@ -217,7 +217,7 @@ func (r *rows) notePlaces(lines []int64, bad []*convert.BadValue) (refused []int
 		}
 		if bad[i] == convert.Filtered {
 			r.filtered++
-		} else if err := r.BadRow(r.piece, line, bad[i].Column, bad[i].Cause); err != nil {
+		} else if err := r.refuseRow(r.piece, line, *bad[i]); err != nil {
 			return nil, err
 		}
 		refused, bad[i] = append(refused, i), nil
@@ -301,9 +301,13 @@ func rowNumber(task int, row uint64) int64 {
 }
 
 func (r *rows) BadRow(piece int, line int64, column, cause string) error {
-	bad := format.Error{Piece: piece, Line: line, Column: column, Cause: cause}
+	return r.refuseRow(piece, line, convert.BadValue{Column: column, Cause: cause})
+}
+
+func (r *rows) refuseRow(piece int, line int64, value convert.BadValue) error {
+	bad := format.Error{Piece: piece, Line: line, Column: value.Column, Cause: value.Cause, Code: value.Code}
 	if r.reader != nil {
-		if refusal := r.reader.CheckSkip(line, column, cause); refusal != nil && !r.recipe.Options.DryRun {
+		if refusal := r.reader.CheckSkip(line, bad.Column, bad.Cause); refusal != nil && !r.recipe.Options.DryRun {
 			return refusal
 		} else if refusal != nil {
 			bad, r.result.Unskippable = *refusal, cmp.Or(r.result.Unskippable, refusal)

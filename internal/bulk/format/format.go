@@ -119,6 +119,8 @@ type Error struct {
 	Line   int64
 	Column string
 	Cause  string
+	// Code is the number of MySQL's error for such a row in a statement, or 0.
+	Code int `cbor:",omitempty"`
 }
 
 func (e *Error) Error() string {

@@ -32,6 +32,8 @@ func (l *load) refuseInput(ctx context.Context, t plan.Totals) error {
 		return fault.New(fault.BadInput, "%s; the dry run stopped after %d bad rows: see SHOW IMPORT ERRORS %d", listSome(found), len(found), l.job.ID)
 	case tooMany && options.MaxBadRows > 0:
 		return fault.New(fault.BadInput, "%s; that is one more bad row than max_bad_rows = %d allows: see SHOW IMPORT ERRORS %d", last, options.MaxBadRows, l.job.ID)
+	case l.spec.Selects != nil || l.spec.RewritePass != nil: // MySQL has these statements too
+		return fault.New(fault.BadInput, "%s", last).WithCode(last.Code)
 	}
 	return fault.New(fault.BadInput, "%s", last)
 }

@@ -49,11 +49,14 @@ func (s *Service) findLoad(ctx context.Context, job uint64) (none Undoable, _ er
 	if err != nil {
 		return none, err
 	}
-	table, found := view.TableByID(load.Table)
-	if !found {
-		return none, fault.New(fault.NotFound, "the table of job %d has been dropped, truncated or rewritten since", job).WithCode(1146)
+	if table, found := view.TableByID(load.Table); found {
+		return Undoable{load, table}, nil
 	}
-	return Undoable{load, table}, nil
+	if _, found := view.SuccessorOf(load.Table); found {
+		return none, fault.New(fault.BadInput, "job %d cannot be undone, since ALTER TABLE has rewritten its table: "+
+			"delete the wrong rows, load the right files over them, or copy the earlier rows back with AS OF TIMESTAMP", job)
+	}
+	return none, fault.New(fault.NotFound, "the table of job %d has been dropped or truncated since", job).WithCode(1146)
 }
 
 // explainAge names the earliest time, if a job is too old to be undone.

@@ -226,6 +226,8 @@ type Place struct {
 	Line   int64 // 0 for the whole file
 	Column string
 	Cause  string
+	// Code is as in format.Error, for a row of a table.
+	Code int `cbor:",omitempty"`
 }
 
 // Where names the file and the line, or the row of a Parquet or Avro file.
@@ -313,7 +315,7 @@ func (l *Results) Place(id int, at format.Error) Place {
 
 func (l *Results) place(task int, linesBefore int64, at format.Error) Place {
 	if t := l.tasks[task]; len(t.Pieces) == 0 {
-		return Place{File: t.Table, Column: at.Column, Cause: at.Cause}
+		return Place{File: t.Table, Column: at.Column, Cause: at.Cause, Code: at.Code}
 	}
 	if at.Line > 0 {
 		at.Line += linesBefore

@@ -150,6 +150,16 @@ func (v *View) TableByID(id schema.TableID) (*schema.Table, bool) {
 	return t, found
 }
 
+// SuccessorOf finds the table that had an id before it was rewritten.
+func (v *View) SuccessorOf(id schema.TableID) (*schema.Table, bool) {
+	for _, t := range v.byID {
+		if slices.Contains(t.Lineage.FormerIDs, id) {
+			return t, true
+		}
+	}
+	return nil, false
+}
+
 // Tables lists a database's tables by name.
 func (v *View) Tables(database string) (tables []*schema.Table) {
 	database = fold(database)
