@@ -113,7 +113,8 @@ func TestACoordinatorThatIsLostLeavesNoTableFrozen(t *testing.T) {
 // Beside faults, every pass takes seconds, however few rows it has. More of them would gain nothing.
 func TestASmallTableTakesFewPassesEvenIfEachIsSlow(t *testing.T) {
 	w := ownWorld(t)
-	w.createParcels(8)
+	w.createParcels(10_000)
+	w.exec("SET GLOBAL bulk_rate_limit = 4000000") // which so few rows do not feel
 	w.Hook("slow-passes")
 	done := make(chan error, 1)
 	go func() { done <- w.background(rescale)() }()
@@ -122,7 +123,7 @@ func TestASmallTableTakesFewPassesEvenIfEachIsSlow(t *testing.T) {
 		w.exec("UPDATE t SET amount = amount + 1 WHERE id = 1")
 	}
 	require.NoError(t, <-done)
-	w.want("SELECT SUM(amount) FROM t", fmt.Sprintf("%d.000", 10+writes))
+	w.want("SELECT SUM(amount) FROM t", fmt.Sprintf("%d.000", 12_500+writes))
 	turns := 1 + strings.Count(w.Log(w.Node(1).Name), "has not caught up")
 	require.LessOrEqual(t, w.passes(), 1+2*turns, "the copy, and two passes in each turn")
 }

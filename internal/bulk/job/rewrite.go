@@ -103,7 +103,7 @@ func (c *coordinator) claimForRewrite(ctx context.Context) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.isWorthSlicing(indexesPerRewrite * shard.Keys * int64(table.Shards)) {
+	if c.rangesPerPass(shard.Keys*int64(table.Shards)) < maxRanges {
 		p.Bounds = shard.Bounds
 	}
 	if err := c.checkCopySpace(ctx, p); err != nil {
@@ -138,7 +138,8 @@ func (r *rewriting) copyRanges(ctx context.Context) (fence.Extent, error) {
 		from := state.Copied
 		until := min(from.Ranges+width, r.plan.Ranges())
 		state, _, err = r.advance(ctx, state, until)
-		width = nextWidth(until-from.Ranges, r.pace.took)
+		// A fault may have held the pass up. Narrow passes would then only pay for more of those.
+		width = max(nextWidth(until-from.Ranges, r.pace.took), r.rangesPerPass(state.Rows*maxRanges/int64(until)))
 		r.pace.patience += r.pace.took
 		testhook.Wait(ctx, "after-rewrite-pass")
 	}

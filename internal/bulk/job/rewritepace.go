@@ -9,12 +9,24 @@ import (
 // leastPassTime keeps the fixed cost of a rewrite's pass small beside its work. Unlike slices, passes do not overlap.
 const leastPassTime = 4 * time.Second
 
-// isWorthSlicing is false for a rewrite that should be over within one pass's time, and so has no progress worth keeping.
-func (c *coordinator) isWorthSlicing(entries int64) bool {
-	return c.isSlowedDown(entries) || c.timeFor(entries) > leastPassTime
+// rangesPerPass estimates how many of a table's ranges take leastPassTime. If all do, the rewrite has no progress worth
+// keeping.
+func (c *coordinator) rangesPerPass(rows int64) int {
+	return nextWidth(maxRanges, max(c.timeFor(indexesPerRewrite*rows), c.throttledTime(rows)))
 }
 
-// nextWidth is how many ranges fit in leastPassTime, at the pace of the last pass.
+// throttledTime estimates how long the rate limit, if there is one, draws out the reading of so many rows.
+func (c *coordinator) throttledTime(rows int64) time.Duration {
+	const bytesPerRow = 100
+	perSecond := c.Catalog.Settings().RateLimit * int64(len(c.participants.active))
+	if perSecond <= 0 {
+		return 0
+	}
+	seconds := float64(rows) * bytesPerRow / float64(perSecond)
+	return time.Duration(min(seconds, time.Hour.Seconds()) * float64(time.Second))
+}
+
+// nextWidth is how many ranges fit in leastPassTime, if so many take so long.
 func nextWidth(ranges int, took time.Duration) int {
 	if testhook.On("small-slices") {
 		return 1
@@ -22,10 +34,9 @@ func nextWidth(ranges int, took time.Duration) int {
 	return max(int(time.Duration(ranges)*leastPassTime/max(took, time.Millisecond)), 1)
 }
 
-// isLittle reports whether so many rows add next to nothing to what any pass costs.
+// isLittle reports whether so many rows should fit in a freeze. It leaves timeFor a wide margin.
 func (c *coordinator) isLittle(rows int64) bool {
-	isThrottled := c.Catalog.Settings().RateLimit > 0 && rows >= leastSlicedRows
-	return !isThrottled && c.timeFor(indexesPerRewrite*rows) < longestFreeze/16
+	return max(16*c.timeFor(indexesPerRewrite*rows), c.throttledTime(rows)) < longestFreeze
 }
 
 const (

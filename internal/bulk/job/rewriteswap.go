@@ -46,7 +46,7 @@ func (r *rewriting) catchUpAndSwap(ctx context.Context) error {
 
 // closeIn catches up for as long as that shortens the freeze.
 func (r *rewriting) closeIn(ctx context.Context) error {
-	const mostPasses = 8
+	const mostPasses = 4
 	state, err := r.awaitPass(ctx)
 	for passes := 0; err == nil && passes < mostPasses && r.pace.wantsPass(state.Loaded); passes++ {
 		state, _, err = r.advance(ctx, state, state.Copied.Ranges)
