@@ -43,6 +43,7 @@ type Gate struct {
 	born   time.Time
 	// busyUntil, like all times here, counts from born, so that setting the clock changes nothing.
 	busyUntil atomic.Int64
+	jobsUntil atomic.Int64
 }
 
 // NewGate returns a gate for one core, which is open until there is a statement.
@@ -67,13 +68,16 @@ func (g *Gate) now() time.Duration { return time.Since(g.born) }
 type stretch struct {
 	gate           *Gate
 	began, offered atomic.Int64
+	ofJob          bool
 }
 
 type stretchKey struct{}
 
 // Enter returns the context for one goroutine of bulk work.
-func (g *Gate) Enter(ctx context.Context) context.Context {
-	t := &stretch{gate: g}
+func (g *Gate) Enter(ctx context.Context) context.Context { return g.enter(ctx, false) }
+
+func (g *Gate) enter(ctx context.Context, ofJob bool) context.Context {
+	t := &stretch{gate: g, ofJob: ofJob}
 	t.began.Store(int64(g.now()))
 	return context.WithValue(ctx, stretchKey{}, t)
 }
@@ -82,7 +86,7 @@ func (g *Gate) Enter(ctx context.Context) context.Context {
 // pause on no other context, or each would be charged for the other's waiting.
 func Fork(ctx context.Context) context.Context {
 	if t, ok := ctx.Value(stretchKey{}).(*stretch); ok {
-		return t.gate.Enter(ctx)
+		return t.gate.enter(ctx, t.ofJob)
 	}
 	return ctx
 }
@@ -127,6 +131,9 @@ func (t *stretch) pay(ctx context.Context) {
 	}
 	if ran < leastCharge {
 		return
+	}
+	if t.ofJob {
+		t.gate.noteJob(ran)
 	}
 	if busy {
 		if debt := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); debt > 0 {

@@ -113,7 +113,7 @@ func (s *session) reserve(ctx context.Context, bytes int64) (release func(), err
 func (w *Worker) yielding(ctx context.Context) context.Context {
 	layout, _ := w.Catalog.Map()
 	w.Store.Gate().SetCores(layout.OwnCores(w.Node), runtime.GOMAXPROCS(0))
-	return w.Store.Gate().Enter(ctx)
+	return w.Store.Gate().EnterJob(ctx)
 }
 
 func (w *Worker) space(context.Context, struct{}) (Disk, error) {

@@ -353,6 +353,11 @@ func (p *place) stopReadingAhead() {
 
 // Close releases it.
 func (p *Prober) Close() error {
+	for _, g := range p.groups {
+		if g.asker != nil {
+			g.asker.Release()
+		}
+	}
 	err := p.Plain.Close()
 	for _, l := range p.lanes {
 		err = errors.Join(err, l.close())

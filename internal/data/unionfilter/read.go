@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/direct"
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 )
 
@@ -93,10 +94,27 @@ type Prober struct {
 	kept   map[int]int
 	copies []block
 
+	matches []Match
+	// asking is set only during Ask, so that the probers of an index's filters share its memory.
+	*asking
+}
+
+var (
+	askings     = sync.Pool{New: func() any { return new(asking) }}
+	blockCopies pool.Slices[block]
+)
+
+// Release ends its use.
+func (p *Prober) Release() {
+	blockCopies.Put(p.copies)
+	p.copies, p.kept = nil, nil
+}
+
+// asking is the work on one batch of keys.
+type asking struct {
 	probes, twins []probe
 	// found has each match as a word, which sorts faster.
-	found   []uint64
-	matches []Match
+	found []uint64
 	// sorted has probes by block. Those of the block lowest+i are from starts[i] up to starts[i+1].
 	sorted []probe
 	starts []int32
@@ -118,6 +136,11 @@ type Match struct{ Key, Group int }
 // Keys ascend, and key is only
 // compared with the segments' bounds. Every block is checked as it is read: a damaged one gives ErrUnreadable, never an answer.
 func (p *Prober) Ask(ctx context.Context, hashes []uint64, key func(int) []byte) (_ []Match, err error) {
+	p.asking = askings.Get().(*asking)
+	defer func() {
+		askings.Put(p.asking)
+		p.asking = nil
+	}()
 	p.probes, p.twins, p.found = p.probes[:0], p.twins[:0], p.found[:0]
 	for from := 0; from < len(hashes); {
 		i := p.segmentOf(key(from))
@@ -228,7 +251,7 @@ func (p *Prober) visit(ctx context.Context, probes []probe, visit func(*block, *
 			return p.damaged()
 		}
 		if visitAll(number, b); number >= p.last.First {
-			p.kept[number], p.copies = len(p.copies), append(p.copies, *b)
+			p.kept[number], p.copies = len(p.copies), append(blockCopies.Grow(p.copies, 1), *b)
 		}
 		return nil
 	})

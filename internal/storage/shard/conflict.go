@@ -87,10 +87,23 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 	return found.keys, err
 }
 
+// keyChecksFor returns how many large loads may be checked at once beside a cache of some size. A check holds a chunk of
+// keys, their probes, and a segment of each union filter.
+func keyChecksFor(cache int64) int64 {
+	const memoryPerCheck, fewest = 12 << 20, 2
+	return max(cache/memoryPerCheck, fewest)
+}
+
 func (v *storeView) collisions(ctx context.Context, load *Load, found *findings) (err error) {
 	shard := v.state.id
 	if err := v.m.repair(shard, load.Attached()); err != nil {
 		return err
+	}
+	if !load.Inline {
+		if err := v.m.keyChecks.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer v.m.keyChecks.Release(1)
 	}
 	var deletions []opener
 	for _, f := range load.Files {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/wire"
@@ -45,6 +46,8 @@ type Config struct {
 	// Now and EraseAfter, if set, give the time, and how long masked entries may stay on the disk.
 	Now        func() time.Time
 	EraseAfter func() time.Duration
+	// JobsAtWork, if set, says when long upkeep should give way.
+	JobsAtWork func() bool
 }
 
 // Machine holds all of a node's shards. It implements replica.Machine.
@@ -58,6 +61,9 @@ type Machine struct {
 	room       func() (uint64, error)
 	now        func() time.Time
 	eraseAfter func() time.Duration
+	jobsAtWork func() bool
+	// keyChecks bounds those of large loads.
+	keyChecks *semaphore.Weighted
 	// leastMasked is the entries from which collection masks a run, and leaves its pages.
 	leastMasked int64
 	dataDir     string
@@ -133,6 +139,9 @@ func Open(c Config) (*Machine, error) {
 	if c.Room == nil {
 		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
 	}
+	if c.JobsAtWork == nil {
+		c.JobsAtWork = func() bool { return false }
+	}
 	if c.Now == nil {
 		c.Now, c.EraseAfter = func() time.Time { return time.Time{} }, func() time.Duration { return math.MaxInt64 }
 	}
@@ -145,6 +154,7 @@ func Open(c Config) (*Machine, error) {
 	m := &Machine{
 		node: c.Node, db: db, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
 		now: c.Now, eraseAfter: c.EraseAfter, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
+		jobsAtWork: c.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
 		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks

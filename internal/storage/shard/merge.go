@@ -82,7 +82,7 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 	var smallErr error
 	for _, r := range rewrites {
 		r.between = func() { smallErr = m.survey(s, prefix).mergeSmall(ctx, slices.Concat(due, r.made)) }
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !r.shouldWait() {
 			err = errors.Join(err, r.run(ctx))
 		}
 	}
@@ -129,7 +129,11 @@ func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 	merge := func(due []*packed.Run) {
 		if len(due) > 0 {
 			into := o.newMerging(due, slices.Contains(stack.Settled, due[0]), taken)
-			rewrites = append(rewrites, o.newRewrite(due, into))
+			r := o.newRewrite(due, into)
+			r.overdue = slices.ContainsFunc(stack.Overdue, func(run *packed.Run) bool {
+				return slices.Contains(due, run)
+			})
+			rewrites = append(rewrites, r)
 		}
 	}
 	merge(picked.MergeRecent)

@@ -328,7 +328,8 @@ type cover struct {
 }
 
 // pickUnion returns the runs that a new union filter should cover, if one is due, and those that it replaces.
-func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, replaced []cover) {
+// It absorbs those of up to ratio times its size.
+func pickUnion(uncovered []*packed.Run, covers []cover, ratio int64) (due []*packed.Run, replaced []cover) {
 	stale := func(c cover) bool { return 2*entries(c.runs) < c.keys }
 	var covered int64
 	for _, c := range covers {
@@ -341,7 +342,7 @@ func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, repl
 	}
 	due = slices.Clone(uncovered)
 	for _, c := range slices.SortedFunc(slices.Values(covers), func(a, b cover) int { return cmp.Compare(entries(a.runs), entries(b.runs)) }) {
-		if stale(c) || entries(c.runs) <= unionRatio*entries(due) || len(covers)-len(replaced) >= maxUnions {
+		if stale(c) || entries(c.runs) <= ratio*entries(due) || len(covers)-len(replaced) >= maxUnions {
 			due, replaced = append(due, c.runs...), append(replaced, c)
 		}
 	}

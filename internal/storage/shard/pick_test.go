@@ -139,7 +139,7 @@ func (u *unionsInMemory) follow(runs []*packed.Run) {
 	}
 	u.covers = slices.DeleteFunc(u.covers, func(c cover) bool { return len(c.runs) == 0 })
 	uncovered := slices.Collect(maps.Keys(rest))
-	if due, replaced := pickUnion(uncovered, u.covers); due != nil {
+	if due, replaced := pickUnion(uncovered, u.covers, unionRatio); due != nil {
 		u.covers = slices.DeleteFunc(u.covers, func(c cover) bool {
 			return slices.ContainsFunc(replaced, func(r cover) bool { return r.union == c.union })
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,6 +38,9 @@ type rewrite struct {
 	copied int64
 	// between, unless nil, is called between two slices.
 	between func()
+	// overdue says that it removes masked entries whose time is up. waited is how long it has given way to jobs.
+	overdue bool
+	waited  time.Duration
 }
 
 func (o *overview) newRewrite(due []*packed.Run, into output) *rewrite {
@@ -58,6 +62,12 @@ func (r *rewrite) run(ctx context.Context) error {
 		need += r.into.growth() * size / uint64(run.Entries) * uint64(run.Entries-run.Erased)
 	}
 	prefix, own := string(r.due[0].Prefix()), tended{room: need, made: r.into.made()}
+	mergeSmall := func() {
+		if r.between != nil {
+			r.between()
+			r.m.tending.begin(prefix, own)
+		}
+	}
 	for need += r.m.tending.begin(prefix, own); ; need = 0 {
 		if err := r.checkRoom(need); err != nil {
 			return err
@@ -65,9 +75,9 @@ func (r *rewrite) run(ctx context.Context) error {
 		if over, err := r.step(ctx); over || err != nil {
 			return err
 		}
-		if r.between != nil && r.left.Lo != nil {
-			r.between()
-			r.m.tending.begin(prefix, own)
+		if r.left.Lo != nil {
+			mergeSmall()
+			r.awaitJobs(ctx, mergeSmall)
 		}
 	}
 }

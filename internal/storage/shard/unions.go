@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -94,6 +95,7 @@ func (u *unions) discard(union *packed.Union, cause error) {
 // many packed entries, and removes those that cover nothing. It must not run beside itself.
 // It leaves out the slices of the tables that an index build is at work on, or each slice would make it all again.
 func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...schema.TableID) (err error) {
+	ctx = yield.Trail(ctx, m.givesWay)
 	for _, prefix := range m.unions.prefixes() {
 		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
 		for _, union := range m.unions.Of([]byte(prefix)) {
@@ -146,7 +148,11 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 		c.runs, rest = union.Split(rest)
 		covers = append(covers, c)
 	}
-	due, replaced := pickUnion(rest, covers)
+	ratio := int64(unionRatio)
+	if m.givesWay() {
+		ratio = 0
+	}
+	due, replaced := pickUnion(rest, covers, ratio)
 	if len(due) == 0 {
 		return nil
 	}

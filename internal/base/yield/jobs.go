@@ -1,0 +1,46 @@
+package yield
+
+import (
+	"context"
+	"time"
+
+	"bulkhead/internal/base/wait"
+)
+
+// Jobs give way to statements, and upkeep gives way to jobs.
+
+const (
+	// A job counts as being at work for jobEcho times as long as it has run, but for at most longestEcho after it last
+	// did. So the gaps between the steps of a large job count too, and a small job holds up next to nothing.
+	jobEcho, longestEcho = 4, 2 * time.Second
+	// trailingRest is how many times as long as it has run trailing work rests.
+	trailingRest = 7
+)
+
+// EnterJob is Enter for the work of a job.
+func (g *Gate) EnterJob(ctx context.Context) context.Context { return g.enter(ctx, true) }
+
+// noteJob takes a stretch of a job's work. Of two calls at once one may be lost, which only ends the echo sooner.
+func (g *Gate) noteJob(ran time.Duration) {
+	now := g.now()
+	until := max(time.Duration(g.jobsUntil.Load()), now) + jobEcho*min(ran, mostCharge)
+	g.jobsUntil.Store(int64(min(until, now+longestEcho)))
+}
+
+// JobsAtWork reports whether jobs keep the node busy. One that only waits does not.
+func (g *Gate) JobsAtWork() bool { return int64(g.now()) < g.jobsUntil.Load() }
+
+// Trail returns the context for one goroutine of work that takes only a small share of the time while busy says so.
+func Trail(ctx context.Context, busy func() bool) context.Context {
+	began := time.Now()
+	return WithProgress(ctx, func() {
+		ran := time.Since(began)
+		if ran < mostCharge {
+			return
+		}
+		if busy() {
+			wait.Sleep(ctx, trailingRest*min(ran, 2*mostCharge))
+		}
+		began = time.Now()
+	})
+}

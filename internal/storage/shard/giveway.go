@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/wait"
+)
+
+// Every replica merges all that it holds, which on a node with one core halves the speed of a job beside it. No reader
+// needs a long merge soon, and one that has waited takes more loads at once. So those wait for jobs.
+
+const (
+	// longMerge is the entries from which a merge waits. They take about a twentieth of a second.
+	longMerge = 16 * smallLoad
+	// mostWaitingLanes is how many large runs may overlap in an index before upkeep stops giving way.
+	mostWaitingLanes = 3 * maxRecentLanes
+	// longestWait is for a merge that has begun, since purges may be queued behind it.
+	longestWait = 30 * time.Minute
+	waitStep    = 250 * time.Millisecond
+)
+
+// givesWay reports whether long upkeep should leave the node to jobs.
+func (m *Machine) givesWay() bool {
+	return m.jobsAtWork() && !slices.ContainsFunc(m.held(), (*state).hasDeepIndex)
+}
+
+func (s *state) hasDeepIndex() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, lanes := range s.runs {
+		large := 0
+		for _, lane := range lanes {
+			if len(lanes) > mostWaitingLanes && entries(lane) >= smallLoad {
+				large++
+			}
+		}
+		if large > mostWaitingLanes {
+			return true
+		}
+	}
+	return false
+}
+
+// shouldWait is never true of shrinking, which frees disk space and has a deadline.
+func (r *rewrite) shouldWait() bool {
+	return r.merges() && len(r.due) > 1 && entries(r.due) >= longMerge && !r.overdue && r.m.givesWay()
+}
+
+// awaitJobs comes between two slices. Small runs are merged meanwhile.
+func (r *rewrite) awaitJobs(ctx context.Context, mergeSmall func()) {
+	for ; r.waited < longestWait && r.shouldWait() && wait.Sleep(ctx, waitStep); r.waited += waitStep {
+		mergeSmall()
+	}
+}

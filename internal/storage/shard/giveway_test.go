@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// busyRig has so many overlapping nights, and a job at work.
+func busyRig(t *testing.T, nights int) *rig {
+	r := newRig(t)
+	r.jobsAtWork = func() bool { return true }
+	for night := range nights {
+		r.addWideNight(night)
+	}
+	return r
+}
+
+func (r *rig) addWideNight(night int) {
+	load := r.claim(false)
+	r.stageWith(load, func(add func(name, payload string)) {
+		for n := range smallLoad {
+			add(fmt.Sprintf("%05d%02d", n, night), "1")
+		}
+	})
+	r.prepare(load)
+	r.publish(load)
+	r.end(load, true)
+}
+
+func TestALongMergeWaitsForJobsUntilReadsWouldSuffer(t *testing.T) {
+	r := busyRig(t, mostWaitingLanes)
+	r.rewriteRuns(PickRewrites)
+	require.Len(t, r.lanes(), mostWaitingLanes)
+
+	r.addWideNight(mostWaitingLanes)
+	r.rewriteRuns(PickRewrites)
+	require.Len(t, r.lanes(), 1)
+}
+
+func TestAMergeThatAJobInterruptsGoesOnAfterIt(t *testing.T) {
+	const nights = mostWaitingLanes / 2
+	r, asked := busyRig(t, nights), 0
+	merge := r.rewrites(PickRewrites)[0]
+	merge.slice = leastSlice
+	r.jobsAtWork = func() bool {
+		asked++
+		return asked == 1
+	}
+	require.NoError(t, merge.run(t.Context()))
+	require.Equal(t, waitStep, merge.waited)
+	require.Len(t, r.lanes(), 1)
+	r.requireEntries(r.snapshot(), nights*smallLoad)
+}
+
+func TestAUnionBesideAJobTakesOnlyTheNewRuns(t *testing.T) {
+	r := busyRig(t, leastUnited)
+	r.unite(1)
+	for night := range leastUnited {
+		r.addWideNight(leastUnited + night)
+	}
+	r.unite(2)
+
+	r.jobsAtWork = func() bool { return false }
+	for night := range leastUnited {
+		r.addWideNight(2*leastUnited + night)
+	}
+	r.unite(1)
+}
