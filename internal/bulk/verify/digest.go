@@ -14,6 +14,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/fieldsum"
 	"bulkhead/internal/data/schema"
 )
 
@@ -120,4 +122,14 @@ func secondary(t *schema.Table, indexes []int) []int {
 		}
 	}
 	return positions
+}
+
+// Hasher digests batches. Its zero value is ready, for one goroutine.
+type Hasher struct{ sums fieldsum.Sums }
+
+// Rows returns the digest of some rows, as Files will find it again.
+func (h *Hasher) Rows(rows *columns.Batch) Digest {
+	h.sums.Reset(rows.Len, 0)
+	h.sums.AddAll(rows.Columns, 0)
+	return Digest(h.sums.Total())
 }

@@ -3,6 +3,7 @@ package verify
 import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/fieldsum"
 	"bulkhead/internal/data/schema"
 )
 
@@ -17,7 +18,7 @@ type LoadTally struct {
 	places bool
 
 	hasher         Hasher
-	sums, ofRowKey sums
+	sums, ofRowKey fieldsum.Sums
 	// nulls marks the entries of a unique index that have a NULL, and so stay with their rows. It is empty if there are none.
 	nulls  []bool
 	inKey  columns.Scratch
@@ -55,7 +56,7 @@ func (t *LoadTally) Have(index int, b *columns.Batch) error {
 	}
 	definition := t.table.Schema.Indexes[index]
 	t.sumEntries(definition, b)
-	mergeInto(&t.report.Have, definition.ID, t.sums.digest())
+	mergeInto(&t.report.Have, definition.ID, Digest(t.sums.Total()))
 	if !definition.Unique {
 		return nil
 	}
@@ -81,7 +82,7 @@ func (t *LoadTally) checkPlaces(key []columns.Column, n int, except []bool) erro
 func (t *LoadTally) sumEntries(index schema.Index, b *columns.Batch) {
 	t.begin(index, b.Len)
 	for i := range b.Columns {
-		if t.sums.add(&b.Columns[i], i); i < len(index.Columns) {
+		if t.sums.Add(&b.Columns[i], i); i < len(index.Columns) {
 			t.noteNulls(index, &b.Columns[i])
 		}
 	}
@@ -94,7 +95,7 @@ func (t *LoadTally) sumEntries(index schema.Index, b *columns.Batch) {
 
 func (t *LoadTally) shardTerm() uint64 { return termOf(t.shard) }
 
-func termOf(shard int) uint64 { return mix(uint64(shard)^k1, k2) }
+func termOf(shard int) uint64 { return fieldsum.TermOf(shard) }
 
 // tieToOwnShards moves the entries that stay with their rows from the first row's shard to their own.
 func (t *LoadTally) tieToOwnShards(index schema.Index) {
@@ -110,7 +111,7 @@ func (t *LoadTally) begin(index schema.Index, n int) {
 	if !index.Unique {
 		term = t.shardTerm()
 	}
-	t.sums.reset(n, term)
+	t.sums.Reset(n, term)
 	t.nulls = t.nulls[:0]
 }
 
@@ -143,7 +144,7 @@ func (t *LoadTally) Want(rows *columns.Batch) error {
 		t.begin(index, rows.Len)
 		for place, column := range index.Columns {
 			c := t.keyColumn(rows, column)
-			t.sums.add(&c, place)
+			t.sums.Add(&c, place)
 			t.noteNulls(index, &c)
 		}
 		t.addRowKeys(index, rows)
@@ -153,7 +154,7 @@ func (t *LoadTally) Want(rows *columns.Batch) error {
 		if t.sums[0] != expected[k] {
 			return damaged("the check of index %s disagrees with INSERT about the row with key %.64x", index.Name, t.key)
 		}
-		mergeInto(&t.report.Want, index.ID, t.sums.digest())
+		mergeInto(&t.report.Want, index.ID, Digest(t.sums.Total()))
 	}
 	return nil
 }
@@ -161,14 +162,14 @@ func (t *LoadTally) Want(rows *columns.Batch) error {
 // addRowKeys puts the primary key after the values of an entry that stays with its row, and in a unique entry's payload.
 func (t *LoadTally) addRowKeys(index schema.Index, rows *columns.Batch) {
 	if !index.Unique {
-		t.sums.addAll(rows.Key(), len(index.Columns))
+		t.sums.AddAll(rows.Key(), len(index.Columns))
 		return
 	}
-	if t.sums.addAll(rows.Key(), len(index.Columns)+rows.Keys); len(t.nulls) == 0 {
+	if t.sums.AddAll(rows.Key(), len(index.Columns)+rows.Keys); len(t.nulls) == 0 {
 		return
 	}
-	t.ofRowKey.reset(rows.Len, t.shardTerm())
-	t.ofRowKey.addAll(rows.Key(), len(index.Columns))
+	t.ofRowKey.Reset(rows.Len, t.shardTerm())
+	t.ofRowKey.AddAll(rows.Key(), len(index.Columns))
 	for i, null := range t.nulls {
 		if null {
 			t.sums[i] += t.ofRowKey[i]

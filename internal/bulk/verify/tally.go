@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/fieldsum"
 	"bulkhead/internal/data/pages"
 	"bulkhead/internal/data/schema"
 )
@@ -29,9 +30,9 @@ func Stored(c *codec.Table, shard int, scan ScanBatches, indexes []int) (r Repor
 		var have Digest
 		id := c.Schema.Indexes[position].ID
 		err := scan(id, t.layouts[position], nil, func(entries *columns.Batch) error {
-			t.sums.reset(entries.Len, termOfShard(shard))
-			t.sums.addAll(entries.Columns, 0)
-			have.Merge(t.sums.digest())
+			t.sums.Reset(entries.Len, termOfShard(shard))
+			t.sums.AddAll(entries.Columns, 0)
+			have.Merge(Digest(t.sums.Total()))
 			return nil
 		})
 		if err != nil {
@@ -44,7 +45,7 @@ func Stored(c *codec.Table, shard int, scan ScanBatches, indexes []int) (r Repor
 }
 
 // termOfShard makes an entry's sum depend on where it lies.
-func termOfShard(shard int) uint64 { return mix(uint64(shard)^k1, k2) }
+func termOfShard(shard int) uint64 { return fieldsum.TermOf(shard) }
 
 // rowTally digests the entries that batches of rows call for. INSERT's way, a row at a time, decides what those are.
 // It sums whole columns instead, which is many times as fast, wherever that gives the same for a batch's first row.
@@ -63,14 +64,14 @@ type rowTally struct {
 	spelled    []columns.Scratch
 	parts      []columns.Column
 	keys       columns.Joiner
-	sums       sums
+	sums       fieldsum.Sums
 	key, value []byte
 }
 
 // insertedEntries are some entries of one index, and the termOfShard of each.
 type insertedEntries struct {
 	columns.Cutter
-	sums sums
+	sums fieldsum.Sums
 }
 
 func (e *insertedEntries) add(key, payload []byte) {
@@ -82,8 +83,8 @@ func (e *insertedEntries) add(key, payload []byte) {
 func (e *insertedEntries) digest(layout columns.Layout) Digest {
 	all := e.sums
 	e.sums = e.sums[:0]
-	all.addAll(e.Cut(layout).Columns, 0)
-	return all.digest()
+	all.AddAll(e.Cut(layout).Columns, 0)
+	return Digest(all.Total())
 }
 
 func newRowTally(c *codec.Table, shard int, indexes []int) *rowTally {
@@ -181,8 +182,8 @@ func (t *rowTally) addByColumn(position int, rows *columns.Batch) (first Digest)
 	for _, column := range index.Columns {
 		t.parts = append(t.parts, t.inKey[column])
 	}
-	t.sums.reset(rows.Len, termOfShard(t.shard))
-	t.sums.addAll(rows.Key(), len(t.parts))
+	t.sums.Reset(rows.Len, termOfShard(t.shard))
+	t.sums.AddAll(rows.Key(), len(t.parts))
 	if index.Unique {
 		// Only an entry with a NULL lies on its row's shard, and has the row's key in its own.
 		keys := t.keys.Join(nil, t.parts, nil, rows.Len)
@@ -191,11 +192,11 @@ func (t *rowTally) addByColumn(position int, rows *columns.Batch) (first Digest)
 				t.sums[i] = termOfShard(int(t.table.ShardFor(cell.In(keys.Text))))
 			}
 		}
-		t.sums.addAll(rows.Key(), len(t.layouts[position].Key))
+		t.sums.AddAll(rows.Key(), len(t.layouts[position].Key))
 	}
-	t.sums.addAll(t.parts, 0)
-	t.want[position].Merge(t.sums.digest())
-	return t.sums[:1].digest()
+	t.sums.AddAll(t.parts, 0)
+	t.want[position].Merge(Digest(t.sums.Total()))
+	return Digest(t.sums[:1].Total())
 }
 
 func (t *rowTally) hasNull(row int) bool {

@@ -1,4 +1,5 @@
-package verify
+// Package fieldsum hashes entries a column at a time, for digests that add up in any order.
+package fieldsum
 
 import (
 	"encoding/binary"
@@ -10,9 +11,9 @@ import (
 	"bulkhead/internal/data/lanes"
 )
 
-// sums hashes the entries of a batch a column at a time. An entry's sum has a term for each field that it has,
+// Sums hashes the entries of a batch a column at a time. An entry's sum has a term for each field that it has,
 // which depends on the field's place in the entry and on its bytes, and not on how the batch holds them.
-type sums []uint64
+type Sums []uint64
 
 func mix(a, b uint64) uint64 {
 	hi, lo := bits.Mul64(a, b)
@@ -22,17 +23,21 @@ func mix(a, b uint64) uint64 {
 // Any odd constants with about as many ones as zeros would do.
 const k0, k1, k2, k3 = 0x9E3779B97F4A7C15, 0xC2B2AE3D27D4EB4F, 0xD6E8FEB86659FD93, 0xA3B195354A39B70D
 
-// reset makes n sums of one term.
-func (s *sums) reset(n int, term uint64) { lanes.Fill(columns.Resize((*[]uint64)(s), n), term) }
+// TermOf makes a sum depend on a number that is no field, such as where its entry lies.
+func TermOf(n int) uint64 { return mix(uint64(n)^k1, k2) }
 
-// addAll adds the terms of columns that stand from the given place on.
-func (s sums) addAll(all []columns.Column, place int) {
+// Reset makes n sums of one term.
+func (s *Sums) Reset(n int, term uint64) { lanes.Fill(columns.Resize((*[]uint64)(s), n), term) }
+
+// AddAll adds the terms of columns that stand from the given place on.
+func (s Sums) AddAll(all []columns.Column, place int) {
 	for i := range all {
-		s.add(&all[i], place+i)
+		s.Add(&all[i], place+i)
 	}
 }
 
-func (s sums) add(c *columns.Column, place int) {
+// Add adds the terms of one column.
+func (s Sums) Add(c *columns.Column, place int) {
 	a, b := mix(uint64(place+1)*k0, k1), mix(uint64(place+1)*k2, k3)|1
 	switch {
 	case c.Absent():
@@ -51,7 +56,7 @@ func (s sums) add(c *columns.Column, place int) {
 	}
 }
 
-func (s sums) addNumbers(numbers []int64, a, b uint64) {
+func (s Sums) addNumbers(numbers []int64, a, b uint64) {
 	numbers = numbers[:len(s)]
 	if many := lanes.Eights(len(s)); many > 0 {
 		addNumbers512(s[:many], numbers, a, b)
@@ -63,7 +68,7 @@ func (s sums) addNumbers(numbers []int64, a, b uint64) {
 }
 
 // addText takes a cell's length and first Slack bytes, then its last if it has more, and then all if those leave any out.
-func (s sums) addText(text []byte, cells []columns.Cell, a, b uint64) {
+func (s Sums) addText(text []byte, cells []columns.Cell, a, b uint64) {
 	done, lens := 0, columns.LensOf(cells)
 	if many := lanes.Eights(len(cells)); many > 0 {
 		done = addEnds512(s[:many], text, cells[:many], a, b)
@@ -98,10 +103,13 @@ var firstMasks = func() (masks [columns.Slack + 1][2]uint64) {
 	return masks
 }()
 
-// digest mixes each sum once more, or two entries could swap a field unnoticed.
+// Total stands for a multiset of entries: their number, and the sum of their 128-bit hashes.
+type Total struct{ Count, Hi, Lo uint64 }
+
+// Total mixes each sum once more, or two entries could swap a field unnoticed.
 //
 //go:noinline
-func (s sums) digest() Digest {
+func (s Sums) Total() Total {
 	var hi, lo, carry uint64
 	many := lanes.Eights(len(s))
 	if many > 0 {
@@ -112,15 +120,5 @@ func (s sums) digest() Digest {
 		lo, carry = bits.Add64(lo, first, 0)
 		hi, _ = bits.Add64(hi, second, carry)
 	}
-	return Digest{uint64(len(s)), hi, lo}
-}
-
-// Hasher digests batches. Its zero value is ready, for one goroutine.
-type Hasher struct{ sums sums }
-
-// Rows returns the digest of some rows, as Files will find it again.
-func (h *Hasher) Rows(rows *columns.Batch) Digest {
-	h.sums.reset(rows.Len, 0)
-	h.sums.addAll(rows.Columns, 0)
-	return h.sums.digest()
+	return Total{uint64(len(s)), hi, lo}
 }

@@ -1,6 +1,6 @@
 #include "textflag.h"
 #include "go_asm.h"
-#include "../../data/lanes/avx512.h"
+#include "../lanes/avx512.h"
 
 // func addEnds512(s sums, text []byte, cells []columns.Cell, a, b uint64) (done int)
 TEXT ·addEnds512(SB), NOSPLIT, $128-96

@@ -1,4 +1,4 @@
-package verify
+package fieldsum
 
 import (
 	"bytes"
@@ -18,10 +18,10 @@ func TestATermDependsOnEveryByteOfItsCellAndOnNothingElse(t *testing.T) {
 		for _, b := range [][]byte{before, cell, after} {
 			scratch.Add(append(scratch.Text, b...))
 		}
-		c, s, inGo := scratch.Column(columns.Rest), make(sums, 3), make(sums, 3)
-		s.add(&c, 0)
+		c, s, inGo := scratch.Column(columns.Rest), make(Sums, 3), make(Sums, 3)
+		s.Add(&c, 0)
 		c.Text = c.Text[:0] // the assembly leaves what lies past the length to plain Go
-		inGo.add(&c, 0)
+		inGo.Add(&c, 0)
 		require.Equal(t, inGo, s)
 		return s[1]
 	}
@@ -57,7 +57,11 @@ func TestADigestIsTheSameOnAnyProcessor(t *testing.T) {
 			numbers[i] = int64(r.Uint64()) >> r.IntN(64)
 		}
 		rows := columns.Batch{Len: len(numbers), Columns: []columns.Column{{Numbers: numbers}, texts.Column(columns.Rest)}}
-		digest := func() Digest { return new(Hasher).Rows(&rows) }
+		digest := func() Total {
+			s := make(Sums, rows.Len)
+			s.AddAll(rows.Columns, 0)
+			return s.Total()
+		}
 		lanestest.Agree(t, digest, seed)
 		want := digest()
 		rows.Columns[1].Text = rows.Columns[1].Text[:0] // which leaves every cell to plain Go
