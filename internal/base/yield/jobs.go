@@ -27,8 +27,11 @@ func (g *Gate) noteJob(ran time.Duration) {
 	g.jobsUntil.Store(int64(min(until, now+longestEcho)))
 }
 
-// JobsAtWork reports whether jobs keep the node busy. One that only waits does not.
-func (g *Gate) JobsAtWork() bool { return int64(g.now()) < g.jobsUntil.Load() }
+// JobsAtWork reports whether jobs keep busy the node whose gate ctx has entered. One that only waits does not.
+func JobsAtWork(ctx context.Context) bool {
+	t, entered := ctx.Value(stretchKey{}).(*stretch)
+	return entered && int64(t.gate.now()) < t.gate.jobsUntil.Load()
+}
 
 // Trail returns the context for one goroutine of work that takes only a small share of the time while busy says so.
 func Trail(ctx context.Context, busy func() bool) context.Context {

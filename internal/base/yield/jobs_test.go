@@ -24,17 +24,17 @@ func TestOnlyAJobThatWorksKeepsTheNodeBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate()
 		workFor(gate.Enter(t.Context()), t, time.Second)
-		assert.False(t, gate.JobsAtWork(), "after upkeep")
+		assert.False(t, JobsAtWork(gate.Enter(t.Context())), "after upkeep")
 
 		workFor(gate.EnterJob(t.Context()), t, 10*time.Millisecond)
 		time.Sleep(50 * time.Millisecond)
-		assert.False(t, gate.JobsAtWork(), "soon after a small job")
+		assert.False(t, JobsAtWork(gate.Enter(t.Context())), "soon after a small job")
 
 		workFor(Fork(gate.EnterJob(t.Context())), t, 10*time.Second)
 		time.Sleep(longestEcho / 2)
-		assert.True(t, gate.JobsAtWork(), "between the steps of a large job")
+		assert.True(t, JobsAtWork(gate.Enter(t.Context())), "between the steps of a large job")
 		time.Sleep(longestEcho)
-		assert.False(t, gate.JobsAtWork(), "while it waits")
+		assert.False(t, JobsAtWork(gate.Enter(t.Context())), "while it waits")
 	})
 }
 

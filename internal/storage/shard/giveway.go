@@ -22,8 +22,8 @@ const (
 )
 
 // givesWay reports whether long upkeep should leave the node to jobs.
-func (m *Machine) givesWay() bool {
-	return m.jobsAtWork() && !slices.ContainsFunc(m.held(), (*state).hasDeepIndex)
+func (m *Machine) givesWay(ctx context.Context) bool {
+	return m.jobsAtWork(ctx) && !slices.ContainsFunc(m.held(), (*state).hasDeepIndex)
 }
 
 func (s *state) hasDeepIndex() bool {
@@ -44,13 +44,13 @@ func (s *state) hasDeepIndex() bool {
 }
 
 // shouldWait is never true of shrinking, which frees disk space and has a deadline.
-func (r *rewrite) shouldWait() bool {
-	return r.merges() && len(r.due) > 1 && entries(r.due) >= longMerge && !r.overdue && r.m.givesWay()
+func (r *rewrite) shouldWait(ctx context.Context) bool {
+	return r.merges() && len(r.due) > 1 && entries(r.due) >= longMerge && !r.overdue && r.m.givesWay(ctx)
 }
 
 // awaitJobs comes between two slices. Small runs are merged meanwhile.
 func (r *rewrite) awaitJobs(ctx context.Context, mergeSmall func()) {
-	for ; r.waited < longestWait && r.shouldWait() && wait.Sleep(ctx, waitStep); r.waited += waitStep {
+	for ; r.waited < longestWait && r.shouldWait(ctx) && wait.Sleep(ctx, waitStep); r.waited += waitStep {
 		mergeSmall()
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 // busyRig has so many overlapping nights, and a job at work.
 func busyRig(t *testing.T, nights int) *rig {
 	r := newRig(t)
-	r.jobsAtWork = func() bool { return true }
+	r.jobsAtWork = func(context.Context) bool { return true }
 	for night := range nights {
 		r.addWideNight(night)
 	}
@@ -44,7 +45,7 @@ func TestAMergeThatAJobInterruptsGoesOnAfterIt(t *testing.T) {
 	r, asked := busyRig(t, nights), 0
 	merge := r.rewrites(PickRewrites)[0]
 	merge.slice = leastSlice
-	r.jobsAtWork = func() bool {
+	r.jobsAtWork = func(context.Context) bool {
 		asked++
 		return asked == 1
 	}
@@ -62,7 +63,7 @@ func TestAUnionBesideAJobTakesOnlyTheNewRuns(t *testing.T) {
 	}
 	r.unite(2)
 
-	r.jobsAtWork = func() bool { return false }
+	r.jobsAtWork = func(context.Context) bool { return false }
 	for night := range leastUnited {
 		r.addWideNight(2*leastUnited + night)
 	}

@@ -6,6 +6,7 @@
 package shard
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -46,8 +48,6 @@ type Config struct {
 	// Now and EraseAfter, if set, give the time, and how long masked entries may stay on the disk.
 	Now        func() time.Time
 	EraseAfter func() time.Duration
-	// JobsAtWork, if set, says when long upkeep should give way.
-	JobsAtWork func() bool
 }
 
 // Machine holds all of a node's shards. It implements replica.Machine.
@@ -61,7 +61,7 @@ type Machine struct {
 	room       func() (uint64, error)
 	now        func() time.Time
 	eraseAfter func() time.Duration
-	jobsAtWork func() bool
+	jobsAtWork func(context.Context) bool
 	// keyChecks bounds those of large loads.
 	keyChecks *semaphore.Weighted
 	// leastMasked is the entries from which collection masks a run, and leaves its pages.
@@ -139,9 +139,6 @@ func Open(c Config) (*Machine, error) {
 	if c.Room == nil {
 		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
 	}
-	if c.JobsAtWork == nil {
-		c.JobsAtWork = func() bool { return false }
-	}
 	if c.Now == nil {
 		c.Now, c.EraseAfter = func() time.Time { return time.Time{} }, func() time.Duration { return math.MaxInt64 }
 	}
@@ -154,7 +151,7 @@ func Open(c Config) (*Machine, error) {
 	m := &Machine{
 		node: c.Node, db: db, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
 		now: c.Now, eraseAfter: c.EraseAfter, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
-		jobsAtWork: c.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
+		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
 		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
 	}
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks

@@ -82,7 +82,7 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 	var smallErr error
 	for _, r := range rewrites {
 		r.between = func() { smallErr = m.survey(s, prefix).mergeSmall(ctx, slices.Concat(due, r.made)) }
-		if ctx.Err() == nil && !r.shouldWait() {
+		if ctx.Err() == nil && !r.shouldWait(ctx) {
 			err = errors.Join(err, r.run(ctx))
 		}
 	}

@@ -95,7 +95,7 @@ func (u *unions) discard(union *packed.Union, cause error) {
 // many packed entries, and removes those that cover nothing. It must not run beside itself.
 // It leaves out the slices of the tables that an index build is at work on, or each slice would make it all again.
 func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...schema.TableID) (err error) {
-	ctx = yield.Trail(ctx, m.givesWay)
+	ctx = yield.Trail(ctx, func() bool { return m.givesWay(ctx) })
 	for _, prefix := range m.unions.prefixes() {
 		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
 		for _, union := range m.unions.Of([]byte(prefix)) {
@@ -149,7 +149,7 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 		covers = append(covers, c)
 	}
 	ratio := int64(unionRatio)
-	if m.givesWay() {
+	if m.givesWay(ctx) {
 		ratio = 0
 	}
 	due, replaced := pickUnion(rest, covers, ratio)

@@ -108,7 +108,6 @@ func Open(c Config) (*Store, error) {
 			_, usable, err := headroom.ForFiles().Room(c.Dir)
 			return usable, err
 		},
-		JobsAtWork: s.gate.JobsAtWork,
 		Now:        time.Now,
 		EraseAfter: func() time.Duration { return cmp.Or(c.Catalog.Settings().EraseAfter, fence.DefaultEraseAfter) },
 		Repair: func(id int, files []replica.File) error {
