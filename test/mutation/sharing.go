@@ -24,6 +24,10 @@ var sharing = []Mutation{
 	{"no-restamp-at-link", "storage/shard/shared.go", ".Kept = true", ".Kept = !MUTATED"},
 	{"no-hashes-of-inline-keys", "storage/shard/inline.go", "return found, err", "return found && !MUTATED, err"},
 	{"no-overlap-of-inline-keys", "storage/shard/inline.go", "return len(ours) > 0", "return !MUTATED && len(ours) > 0"},
+	{"no-link-before-a-scan", "storage/shard/inline.go", "if !span.isKey() ||", "if !span.isKey() && !MUTATED ||"},
+	{"no-link-before-a-get", "storage/shard/inline.go", "return may || err != nil", "return may && !MUTATED || err != nil"},
+	{"no-check-of-inline-keys", "storage/shard/conflict.go", "return v.probeInline(", "if MUTATED { return nil }\nreturn v.probeInline("},
+	{"no-record-of-inline-loads", "storage/shard/inline.go", "\tc.set(inlineKey(", "if MUTATED { return }\n\tc.set(inlineKey("},
 	{"no-search-for-rivals", "storage/shard/shared.go", "if overlaps {", "if overlaps && !MUTATED {"},
 }
 

@@ -123,6 +123,9 @@ func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 		s.must(wire.Unmarshal(winner.DraftReport, &kept))
 		b.report.Merge(kept)
 	}
+	if err := s.ReadBarrier(s.ctx, id); err != nil {
+		return b, err
+	}
 	if b.rivals, err = c.rivalsOn(s, id, winner, e.spares); err != nil {
 		return b, err
 	}
@@ -149,8 +152,8 @@ func (c *coordinator) stage(s server, id int, entries, deletions []entry, load *
 	if len(deletions) > 1 && s.strikes("an entry is lost") {
 		deletions, c.statement.damaged = deletions[1:], true
 	}
-	files, duplicates := c.sort(s.actor, id, entries, false)
-	deleting, deletedTwice := c.sort(s.actor, id, deletions, true)
+	files, duplicates := c.sort(s.actor, id, entries, false, load.Inline)
+	deleting, deletedTwice := c.sort(s.actor, id, deletions, true, load.Inline)
 	files = append(files, deleting...)
 	if err := c.blame(slices.Concat(duplicates, deletedTwice)); err != nil || len(duplicates) > 0 {
 		return built{duplicates: len(duplicates)}, err
@@ -158,28 +161,28 @@ func (c *coordinator) stage(s server, id int, entries, deletions []entry, load *
 	var staged []shard.LoadFile
 	var written []verify.File
 	for i, f := range files {
-		// The verifier reads only real files.
 		file := replica.File{Hash: xxh3.Hash128(f.Bytes()).Bytes(), Size: int64(f.Len())}
 		if c.job.ID%2 == 0 { // or every load with deletions would be linked unpacked
 			file.Size += 1 << 20
 		}
-		path := filepath.Join(s.dir, string(rune('a'+i)))
-		s.must(os.WriteFile(path, f.Bytes(), 0o600))
+		var path string
 		if load.Inline {
 			load.Contents = append(load.Contents, f.Bytes())
 		} else {
+			path = filepath.Join(s.dir, string(rune('a'+i))) // the verifier reads only real files
+			s.must(os.WriteFile(path, f.Bytes(), 0o600))
 			for _, n := range s.nodes {
 				s.must(n.keep(file, f.Bytes()))
 			}
 		}
 		position, _ := c.plan.Table.Index(f.index)
 		staged = append(staged, shard.LoadFile{Index: f.index, Unique: c.plan.Table.Indexes[position].Unique, Deletes: f.deletes, File: file})
-		written = append(written, verify.File{Path: path, Hash: file.Hash, Deletes: f.deletes})
+		written = append(written, verify.File{Path: path, Content: f.Bytes(), Hash: file.Hash, Deletes: f.deletes})
 	}
 	claimed := codec.New(table)
 	b.report, err = verify.Files(s.ctx, claimed, id, load.Version, written)
 	for _, f := range written {
-		s.must(os.Remove(f.Path))
+		s.must(os.RemoveAll(f.Path))
 	}
 	if err != nil {
 		return b, err
@@ -197,14 +200,14 @@ type sst struct {
 
 func (*sst) Close() error { return nil }
 
-func (c *coordinator) sort(a *actor, id int, entries []entry, deletes bool) (files []*sst, duplicates [][]byte) {
+func (c *coordinator) sort(a *actor, id int, entries []entry, deletes, inline bool) (files []*sst, duplicates [][]byte) {
 	indexes := c.plan.Fills(c.plan.Table)
 	if c.plan.Pass == plan.DraftPass {
 		indexes = c.plan.DraftIndexes()
 	}
 	sorter := build.NewShard(build.Config{
 		Codec: codec.New(c.plan.Table), Shard: id, Version: c.job.Version,
-		Indexes: indexes, Deletes: deletes,
+		Indexes: indexes, Deletes: deletes, Inline: inline,
 		Sort:     sorting.Config{Memory: func() int64 { return 1 << 20 }, MaxOpen: func() int { return 2 }},
 		FileSize: a.fileSize, MaxFiles: 2,
 		Create: func(index schema.IndexID) (io.WriteCloser, error) {

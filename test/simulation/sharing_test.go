@@ -48,9 +48,6 @@ func (c *coordinator) rivalsOn(s server, id int, load *shard.Load, spares *schem
 	if !load.Shared || c.statement.removes != nil {
 		return nil, nil
 	}
-	if err := s.ReadBarrier(s.ctx, id); err != nil {
-		return nil, err
-	}
 	rivals, err := s.replica(id).Rivals(s.ctx, load.ID())
 	if err != nil || spares == nil {
 		return rivals, err

@@ -39,7 +39,11 @@ func (f *files) add(batch *columns.Batch) error {
 		if err != nil {
 			return err
 		}
-		f.run, f.size = packed.NewWriter(w, f.target), 0
+		newWriter := packed.NewWriter
+		if f.config.Inline {
+			newWriter = packed.NewInlineWriter
+		}
+		f.run, f.size = newWriter(w, f.target), 0
 		f.target.File++
 	}
 	if err := f.run.AddBatch(batch); err != nil {

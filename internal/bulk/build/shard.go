@@ -37,6 +37,8 @@ type Config struct {
 	// Create opens the next file of an index. Each
 	// is closed. If Build fails, they are all to be thrown away.
 	Create func(schema.IndexID) (io.WriteCloser, error)
+	// Inline makes each file a packed.Inline, and not an SST.
+	Inline bool
 	// MaxDuplicates is how many duplicates Build names; at least one.
 	MaxDuplicates int
 	// Deletes makes runs of deletions. Draft takes ranked rows, and keeps one for each key.

@@ -1,9 +1,11 @@
 package job
 
 import (
+	"slices"
 	"time"
 
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 )
@@ -26,11 +28,34 @@ func (c *coordinator) batchReportEvery() time.Duration {
 	return min(time.Second+time.Duration(len(c.participants.active))*perNode, c.stallLimit()/8)
 }
 
+// readsItself reports whether the coordinator's own node reads an input. Its calls then bring the builders their rows,
+// where each would otherwise pull a few from each reader.
+func (c *coordinator) readsItself(weight int64) bool {
+	const perNode = 512 << 10
+	return c.mayBeBatch() && c.ahead == nil && weight <= min(batchBytes, perNode*int64(len(c.participants.active)))
+}
+
+// cutForBatch has a small input cut into no more tasks than the coordinator's node runs at once.
+func (c *coordinator) cutForBatch(cutter *plan.Cutter, objects []source.Object) {
+	weight := cutter.Weigh(objects)
+	if !c.readsItself(weight) {
+		return
+	}
+	layout, _ := c.Catalog.Map()
+	c.isReader, cutter.Least = true, weight/int64(max(layout.OwnCores(c.Node), 1))+1
+	if c.fleet.Enlist(layout, time.Now()) {
+		c.participants = c.participantsOf(c.fleet)
+	}
+}
+
 // readerOf picks the node for one of a job's few reads, or returns 0 if there are enough for all nodes.
 // The scheduler would give those of every job to the same first nodes.
 func (c *coordinator) readerOf(read, reads int) placement.NodeID {
 	active := c.participants.active
-	if !c.mayBeBatch() || reads >= len(active) {
+	switch {
+	case c.isReader && slices.Contains(active, c.Node):
+		return c.Node
+	case !c.mayBeBatch() || reads >= len(active):
 		return 0
 	}
 	return active[(c.hold.Job+uint64(read))%uint64(len(active))]

@@ -1,12 +1,14 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
@@ -19,6 +21,7 @@ func (s *Service) buildsAtOnce(cores int) int { return max(s.workers(cores)-1, 1
 // shardWork is the building of a shard or, once that is prepared, the check of its keys.
 type shardWork struct {
 	shard    int
+	owner    placement.NodeID
 	prepared bool
 	// others are built in the same call, if the load is inline.
 	others []int
@@ -26,15 +29,15 @@ type shardWork struct {
 
 func (w shardWork) shards() []int { return append([]int{w.shard}, w.others...) }
 
-// byOwner joins the work of the shards that have one owner.
-func (l *load) byOwner(todo []shardWork) (joined []shardWork) {
+// byLeader joins the work of the shards that one node probably leads, since that can log and check them without a call.
+func (l *load) byLeader(todo []shardWork) (joined []shardWork) {
 	positions := map[placement.NodeID]int{}
 	for _, work := range todo {
-		owner := l.participants.owners[work.shard]
-		if i, found := positions[owner]; found {
+		work.owner = cmp.Or(l.fleet.Hosted(work.shard).Owner, work.owner)
+		if i, found := positions[work.owner]; found {
 			joined[i].others = append(joined[i].others, work.shard)
 		} else {
-			positions[owner], joined = len(joined), append(joined, work)
+			positions[work.owner], joined = len(joined), append(joined, work)
 		}
 	}
 	return joined
@@ -51,18 +54,20 @@ func (l *load) build(ctx context.Context) error {
 	var todo []shardWork
 	for shard, staged := range l.staged {
 		if l.staged[shard] = staged || !mayFill(shard) && !l.keepsDraft(shard); !l.staged[shard] {
-			todo = append(todo, shardWork{shard: shard, prepared: l.rechecking})
+			todo = append(todo, shardWork{shard: shard, owner: l.participants.owners[shard], prepared: l.rechecking})
 		}
 	}
+	l.unstaged = len(todo)
 	manifest, err := wire.Marshal(sources)
 	if err != nil {
 		return err
 	}
 	isTiedToKeepers := l.plan.Drafted != nil && len(l.keepers) > 0 // to run those tasks again would take as much from them
-	orders := &buildOrders{load: l, manifest: manifest, round: l.rounds, shunsSlow: len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers}
+	orders := &buildOrders{load: l, sources: sources, manifest: manifest, round: l.rounds}
+	orders.shunsSlow = len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers
 	l.rounds++
 	if orders.request().IsInline() && !l.rechecking {
-		todo = l.byOwner(todo)
+		todo = l.byLeader(todo)
 	}
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)
@@ -88,10 +93,10 @@ func (l *load) build(ctx context.Context) error {
 func (l *load) placeShards(todo []shardWork) (units []schedule.Unit) {
 	for _, work := range todo {
 		unit := l.fleet.Hosted(work.shard)
-		if owner := l.participants.owners[work.shard]; work.prepared {
+		if work.prepared {
 			unit.Light = true
-		} else if unit.Portable = !l.plan.Options.DryRun && !l.plan.SetsAside(); unit.Portable || slices.Contains(unit.Hosts, owner) {
-			unit.Owner = owner
+		} else if unit.Portable = !l.plan.Options.DryRun && !l.plan.SetsAside(); unit.Portable || slices.Contains(unit.Hosts, work.owner) {
+			unit.Owner = work.owner
 		}
 		units = append(units, unit)
 	}
@@ -101,6 +106,7 @@ func (l *load) placeShards(todo []shardWork) (units []schedule.Unit) {
 // buildOrders sends one round's work. The manifest is large, so each node gets it once.
 type buildOrders struct {
 	*load
+	sources   []plan.Source
 	manifest  []byte
 	round     int
 	shunsSlow bool
@@ -151,7 +157,11 @@ func (o *buildOrders) send(ctx context.Context, node placement.Node, work shardW
 		req.Manifest = o.manifest
 	}
 	if req.IsInline() {
-		return worker.BuildInline.Call(ctx, o.Client, node.Addr, worker.InlineRequest{BuildRequest: req, Shards: work.shards()})
+		inline := worker.InlineRequest{BuildRequest: req, Shards: work.shards()}
+		if node.ID != o.Node {
+			o.worker.Enclose(ctx, &inline, o.sources)
+		}
+		return worker.BuildInline.Call(ctx, o.Client, node.Addr, inline)
 	}
 	return only(worker.Build.Call(ctx, o.Client, node.Addr, req))
 }
@@ -180,12 +190,8 @@ func (l *load) accept(shard int, built worker.Built) error {
 	if built.Files > 0 {
 		l.withFiles.Add(shard)
 	}
-	staged := 0
-	for _, is := range l.staged {
-		if is {
-			staged++
-		}
-	}
+	l.unstaged--
+	staged := len(l.staged) - l.unstaged
 	l.duplicates.add(l.plan, built)
 	if l.built.Merge(built); built.KeptBy != 0 {
 		l.keepers[shard] = built.KeptBy

@@ -27,7 +27,9 @@ type load struct {
 	totals  plan.Totals
 	firstID uint64 // of the generated ids, once they are known to be needed
 	staged  []bool // by shard
-	built   worker.Built
+	// unstaged counts the shards that the round under way has left.
+	unstaged int
+	built    worker.Built
 	// rechecking is set once every shard has been staged and verified, and only their keys are checked again.
 	rechecking bool
 	// lost has the nodes whose outputs were given up since a shard was last staged.

@@ -22,10 +22,8 @@ var errOutage = fault.New(fault.Unavailable, "a shard has had no leader for too 
 // reading files needs no shard, and the jobs of a queue should wait out an outage together and not in turn.
 func (c *coordinator) watchShards(ctx context.Context, takenOver bool) {
 	shards := remote.NewClient(c.Catalog, c.Client)
-	probe := func(ctx context.Context, addr string, ids []int) (err error) {
-		for i := 0; i < len(ids) && err == nil; i++ {
-			_, err = remote.LeaderCall.Call(ctx, c.Client, addr, ids[i])
-		}
+	probe := func(ctx context.Context, addr string, ids []int) error {
+		_, err := remote.ProbeCall.Call(ctx, c.Client, addr, ids)
 		c.noteReach(addr, err)
 		return err
 	}

@@ -84,6 +84,7 @@ func (c *coordinator) planFor(ctx context.Context, table *schema.Table) (*plan.P
 	if err != nil {
 		return nil, err
 	}
+	c.cutForBatch(cutter, objects)
 	tasks, fresh, err := cutter.All(objects)
 	if err != nil {
 		return nil, err

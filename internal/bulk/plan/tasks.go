@@ -61,6 +61,8 @@ func (t Task) Size() float64 {
 type Cutter struct {
 	Dialect format.Dialect
 	Workers int
+	// Least is the weight below which no task is made, if that is more than usual.
+	Least int64
 
 	early  []Task
 	pages  [][]source.Object // that are listed and not yet cut
@@ -68,7 +70,8 @@ type Cutter struct {
 	next   int
 }
 
-func (c *Cutter) weigh(objects []source.Object) (total int64) {
+// Weigh estimates the work of reading some files, in bytes.
+func (c *Cutter) Weigh(objects []source.Object) (total int64) {
 	for _, o := range objects {
 		total += format.Weight(o, c.Dialect) + fileCost
 	}
@@ -78,13 +81,13 @@ func (c *Cutter) weigh(objects []source.Object) (total int64) {
 // size picks the format.Weight of one task.
 func (c *Cutter) size(total, largest int64) int64 {
 	workers := int64(max(c.Workers, 1))
-	return min(max(total/(tasksPerWorker*workers), smallestTask), max(largest, workers*growthPerWorker))
+	return min(max(total/(tasksPerWorker*workers), smallestTask, c.Least), max(largest, workers*growthPerWorker))
 }
 
 // Listed takes one page of a listing that is under way.
 func (c *Cutter) Listed(page []source.Object) {
 	page = slices.SortedFunc(slices.Values(page), func(a, b source.Object) int { return strings.Compare(a.URL, b.URL) })
-	c.pages, c.weight = append(c.pages, page), c.weight+c.weigh(page)
+	c.pages, c.weight = append(c.pages, page), c.weight+c.Weigh(page)
 }
 
 // Early cuts listed pages until it has as many tasks as are wanted. The rest wait for All, which knows what size suits.
@@ -110,7 +113,7 @@ func (c *Cutter) All(objects []source.Object) (all, fresh []Task, err error) {
 		url := task.Pieces[0].Object.URL
 		beginning[url] = append(beginning[url], task)
 	}
-	size, from := c.size(c.weigh(objects), largestTask), 0
+	size, from := c.size(c.Weigh(objects), largestTask), 0
 	for at := 0; at <= len(objects); {
 		var early []Task
 		if at < len(objects) {
@@ -120,7 +123,7 @@ func (c *Cutter) All(objects []source.Object) (all, fresh []Task, err error) {
 				continue
 			}
 		}
-		between, err := c.cut(objects[from:at], size, c.weigh(objects[from:at])/shortShare)
+		between, err := c.cut(objects[from:at], size, c.Weigh(objects[from:at])/shortShare)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -145,7 +148,7 @@ func (c *Cutter) cut(objects []source.Object, size, shortFrom int64) (tasks []Ta
 		tasks = append(tasks, Task{ID: c.next, Short: short})
 		c.next++
 	}
-	left, room := c.weigh(objects), int64(0) // room is what the last task has, if that holds whole files
+	left, room := c.Weigh(objects), int64(0) // room is what the last task has, if that holds whole files
 	for _, object := range objects {
 		cost, short := format.Weight(object, c.Dialect)+fileCost, left <= shortFrom && size/shortBy >= smallestTask
 		left -= cost

@@ -100,6 +100,16 @@ func (f *Fleet) Update(layout *placement.Map, now time.Time) {
 	}
 }
 
+// Enlist is for a job so small that its coordinator can work too. It reports whether that was kept from it.
+func (f *Fleet) Enlist(layout *placement.Map, now time.Time) bool {
+	if f.active[f.Coordinator] || f.Coordinator == 0 {
+		return false
+	}
+	f.active, f.Coordinator, f.layout = map[placement.NodeID]bool{f.Coordinator: true}, 0, nil
+	f.Update(layout, now)
+	return true
+}
+
 // machines lists the live nodes by the processors that they share.
 func (f *Fleet) machines(now time.Time) (machines [][]placement.Node) {
 	if f.incarnations == nil {

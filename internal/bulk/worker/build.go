@@ -71,10 +71,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 		s.building.Add(1)
 		defer s.building.Add(-1)
 	}
-	wave, leave := s.joinWave(req)
-	if req.Owner != s.Node && wave == nil {
-		wave, leave = s.collectFromOwner(ctx, req, len(sources))
-	}
+	wave, leave := s.waveFor(ctx, req, len(sources))
 	defer leave()
 	b := s.newBuilder(ctx, req)
 	defer func() { b.close(built.Unstaged != 0) }()
@@ -93,6 +90,18 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	return b.finish(ctx, claimed)
 }
 
+// waveFor returns a collector that shares the shard's pulls with other shards', or nil.
+func (s *session) waveFor(ctx context.Context, req BuildRequest, sources int) (wave *collector, leave func()) {
+	if req.collector != nil {
+		return req.collector, func() {}
+	}
+	wave, leave = s.joinWave(req)
+	if req.Owner != s.Node && wave == nil {
+		return s.collectFromOwner(ctx, req, sources)
+	}
+	return wave, leave
+}
+
 func (r BuildRequest) buildMemory() int64 {
 	const buffers = 1 << 20
 	if r.IsInline() {
@@ -106,7 +115,7 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 	b.unstaged.inline = req.IsInline()
 	recipe := req.Recipe
 	config := build.Config{
-		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version,
+		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version, Inline: b.unstaged.inline,
 		Indexes:       recipe.Fills(recipe.Table),
 		Sort:          sorting.Config{Dir: b.dir, Memory: s.sortMemory, MaxOpen: s.maxOpenRuns},
 		FileSize:      plan.FileSize,
@@ -169,7 +178,7 @@ func (b *builder) close(awaitsStage bool) {
 	if _ = b.shard.Close(); b.deletions != nil {
 		_ = b.deletions.Close()
 	}
-	if recipe := b.req.Recipe; recipe.Pass != plan.DraftPass || !recipe.Options.DryRun {
+	if recipe := b.req.Recipe; !b.unstaged.inline && (recipe.Pass != plan.DraftPass || !recipe.Options.DryRun) {
 		_ = os.RemoveAll(b.dir)
 	}
 }

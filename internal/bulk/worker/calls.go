@@ -99,6 +99,9 @@ type BuildRequest struct {
 	KeepsDraft bool
 	// ShunsSlow has the builder give up the outputs of a node that the metas find slow.
 	ShunsSlow bool
+
+	// collector is set by buildInline, whose shards share their pulls.
+	collector *collector
 }
 
 // StageRequest names a shard, and for Stage the files that this node has built for it.
@@ -110,17 +113,17 @@ type StageRequest struct {
 
 // Built is the outcome of a shard.
 type Built struct {
-	Report verify.Report
+	Report verify.Report `cbor:",omitzero"`
 	Files  int
 	// Repeated keys came twice in the input; Taken keys are in the table already.
-	Repeated, Taken [][]byte
+	Repeated, Taken [][]byte `cbor:",omitempty"`
 	// Rivals are the running jobs that want one of a shared load's keys, or would remove one of its rows.
 	Rivals []uint64 `cbor:",omitempty"`
 	// Unstaged, if set, names files that are yet to be staged, and Unchecked says that their keys are yet to be checked.
-	Unstaged  uint64
-	Unchecked bool
+	Unstaged  uint64 `cbor:",omitempty"`
+	Unchecked bool   `cbor:",omitempty"`
 	// Missing, if set, says why nothing was built.
-	Missing *Missing
+	Missing *Missing `cbor:",omitempty"`
 	// KeptBy is the node that has the files of a dry run's DraftPass.
 	KeptBy placement.NodeID `cbor:",omitempty"`
 }

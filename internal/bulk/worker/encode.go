@@ -70,7 +70,9 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 		return result, err
 	}
 	defer release()
-	defer s.collectorOf(req.Owned).duringTask(req.Peers)()
+	if !req.Batch { // or each of its readers would call every node
+		defer s.collectorOf(req.Owned).duringTask(req.Peers)()
+	}
 	partitioner, out, a := s.takePartitioner(), s.outputs.NewDraft(), req.Assignment
 	meter := &meter{s, a.ID}
 	defer meter.close()

@@ -1,50 +1,148 @@
 package worker
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/exchange"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/storage/store"
 )
 
 // BuildInline is Build and Stage for several shards of an inline load, each of which has too few rows to be worth a call.
+// The first shard that is checked has the Report of all that are.
 const BuildInline = wire.Method[InlineRequest, []Built]("bulk.buildinline")
 
 // InlineRequest stands for a BuildRequest for each of the Shards.
 type InlineRequest struct {
 	BuildRequest
 	Shards []int
+	// Enclosed is what pulling the outputs of the caller's own node would bring, or nil.
+	Enclosed []byte
+}
+
+// Enclose saves the receiver of a request a small pull from this node.
+func (w *Worker) Enclose(ctx context.Context, req *InlineRequest, sources []plan.Source) {
+	if req.Bytes*int64(len(req.Shards)) >= smallPull*int64(req.Recipe.Table.Shards) {
+		return
+	}
+	own := pullRequest{Job: req.Hold.Job, Encoding: req.Encoding, Shards: req.Shards}
+	for _, source := range sources {
+		if source.Producer.Node == w.Node {
+			own.Outputs = append(own.Outputs, source.Outputs...)
+		}
+	}
+	var entries bytes.Buffer
+	if len(own.Outputs) > 0 && w.servePull(ctx, own, &entries) == nil { // or the pull will say why
+		req.Enclosed = entries.Bytes()
+	}
 }
 
 // buildInline stages no shard before it has built all, so that their entries share the log's syncs and packets.
 func (s *session) buildInline(ctx context.Context, req InlineRequest) ([]Built, error) {
-	all := make([]Built, len(req.Shards))
-	forEach := func(atOnce int, step func(ctx context.Context, shard int, last Built) (Built, error)) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(atOnce)
-		for i, shard := range req.Shards {
-			group.Go(func() (err error) {
-				all[i], err = step(yield.Fork(ctx), shard, all[i])
-				return err
-			})
-		}
-		return group.Wait()
+	all, err := s.buildAll(ctx, req)
+	if err == nil {
+		err = s.stageAll(ctx, req, all)
 	}
-	layout, _ := s.Catalog.Map()
-	err := forEach(layout.OwnCores(s.Node)+1, func(ctx context.Context, shard int, _ Built) (Built, error) {
-		one := req.BuildRequest
-		one.Shard = shard
-		return s.build(ctx, one)
-	})
 	if err != nil {
 		return nil, err
 	}
-	return all, forEach(len(all), func(ctx context.Context, shard int, built Built) (Built, error) {
-		if built.Unstaged == 0 {
-			return built, nil
+	if first := slices.IndexFunc(all, func(b Built) bool { return b.Files > 0 }); first >= 0 {
+		for i := first + 1; i < len(all); i++ {
+			all[first].Report.Merge(all[i].Report)
+			all[i].Report = verify.Report{}
 		}
-		return s.stage(ctx, StageRequest{Order: req.Order, Shard: shard, Unstaged: built.Unstaged})
+	}
+	return all, nil
+}
+
+func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, error) {
+	inbox := exchange.NewInbox(s.kept, req.Shards)
+	defer inbox.Close()
+	_, err := inbox.Collect(bytes.NewReader(req.Enclosed), func(int) error { return nil })
+	if err != nil && !errors.Is(err, exchange.ErrFull) {
+		return nil, err
+	}
+	req.collector = &collector{session: s, inbox: inbox}
+	all := make([]Built, len(req.Shards))
+	return all, s.onCores(ctx, len(all), func(ctx context.Context, i int) (err error) {
+		one := req.BuildRequest
+		one.Shard = req.Shards[i]
+		all[i], err = s.build(ctx, one)
+		return err
 	})
+}
+
+// stageAll replaces each outcome that is Unstaged by that of Stage.
+func (s *session) stageAll(ctx context.Context, req InlineRequest, all []Built) error {
+	var positions, shards []int
+	var loads []store.Load
+	for i, built := range all {
+		if built.Unstaged == 0 {
+			continue
+		}
+		files, err := s.takeUnstaged(built.Unstaged)
+		if err != nil {
+			return err
+		}
+		load, err := files.load(ctx, req.Order)
+		files.drop()
+		if err != nil {
+			return err
+		}
+		positions, shards, loads = append(positions, i), append(shards, req.Shards[i]), append(loads, load)
+	}
+	if len(loads) == 0 {
+		return nil
+	}
+	testhook.Wait(ctx, "before-prepare")
+	applied, err := withShard(ctx, shardPatience, func(ctx context.Context) ([]bool, error) {
+		return s.Store.PrepareAll(ctx, shards, loads)
+	})
+	if err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "after-prepare")
+	return s.onCores(ctx, len(loads), func(ctx context.Context, i int) error {
+		one := StageRequest{Order: req.Order, Shard: shards[i]}
+		load := s.Store.PreparedHere(one.Shard, loads[i].Table, loads[i].Version)
+		if !applied[i] || load == nil {
+			all[positions[i]] = leaveUnchecked(ctx)
+			return nil
+		}
+		built, err := s.checkLoad(ctx, one, load)
+		if isBehind(err) {
+			built, err = leaveUnchecked(ctx), nil
+		}
+		all[positions[i]] = built
+		return err
+	})
+}
+
+// onCores takes so many steps, as many at once as the node has cores.
+func (s *session) onCores(ctx context.Context, steps int, step func(ctx context.Context, i int) error) error {
+	layout, _ := s.Catalog.Map()
+	cores := max(min(layout.OwnCores(s.Node), steps), 1)
+	work := func(ctx context.Context, first int) (err error) {
+		for i := first; i < steps && err == nil; i += cores {
+			err = step(ctx, i)
+		}
+		return err
+	}
+	if cores == 1 { // the caller's stack has already grown
+		return work(ctx, 0)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for first := range cores {
+		group.Go(func() error { return work(yield.Fork(ctx), first) })
+	}
+	return group.Wait()
 }

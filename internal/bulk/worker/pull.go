@@ -76,22 +76,30 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 		outputs += len(source.Outputs)
 	}
 	g := &shardPull{session: s, collectors: []*collector{c}, shard: req.Shard, receive: receive, perOutput: req.Bytes / int64(max(outputs, 1)*s.recipe.Table.Shards)}
+	if req.collector != nil {
+		g.collectors = nil
+	}
 	if wave != nil {
 		g.collectors = append(g.collectors, wave)
+	}
+	pull := func(ctx context.Context, source plan.Source) error {
+		pulling, stop := s.whilePrompt(ctx, req.ShunsSlow, source.Producer.Node)
+		defer stop()
+		err := blameSlowness(pulling, g.from(pulling, source))
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return s.blame(source.Producer.Node, err)
+	}
+	if len(sources) == 1 {
+		err := pull(ctx, sources[0])
+		return cmp.Or(err, g.err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(width, pullsAtOnce))
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
-		group.Go(func() error {
-			pulling, stop := s.whilePrompt(ctx, req.ShunsSlow, sources[i].Producer.Node)
-			defer stop()
-			err := blameSlowness(pulling, g.from(pulling, sources[i]))
-			if err == nil || ctx.Err() != nil {
-				return ctx.Err()
-			}
-			return s.blame(sources[i].Producer.Node, err)
-		})
+		group.Go(func() error { return pull(ctx, sources[i]) })
 	}
 	return cmp.Or(group.Wait(), g.err)
 }

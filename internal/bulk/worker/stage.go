@@ -143,24 +143,27 @@ func (b *builder) isUnique(index schema.IndexID) bool {
 	return b.req.Recipe.Table.Indexes[position].Unique
 }
 
-// stage is step 5 of an import for one shard. It logs the files with what their reading back found.
-func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err error) {
+func (s *session) takeUnstaged(id uint64) (*unstaged, error) {
 	s.mu.Lock()
-	d := s.awaitingStage[req.Unstaged]
-	delete(s.awaitingStage, req.Unstaged)
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	d := s.awaitingStage[id]
 	if d == nil {
-		return built, fault.New(fault.Unavailable, "this node no longer has the files that it built")
+		return nil, fault.New(fault.Unavailable, "this node no longer has the files that it built")
 	}
-	defer d.drop()
-	load := store.Load{Job: s.job, Epoch: req.Hold.Epoch, Table: req.Recipe.Table.ID, Version: req.Version, IndexBuild: !req.Recipe.WritesRows()}
-	load.Shared, load.Draft, load.KeepsDraft = req.Shared, req.Recipe.Pass == plan.DraftPass, d.keeps
-	if load.Report, err = wire.Marshal(d.report); err != nil {
-		return built, err
+	delete(s.awaitingStage, id)
+	return d, nil
+}
+
+// load returns what a prepare logs, once the files are durable.
+func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err error) {
+	load = store.Load{
+		Job: order.Hold.Job, Epoch: order.Hold.Epoch, Table: order.Recipe.Table.ID, Version: order.Version,
+		IndexBuild: !order.Recipe.WritesRows(), Shared: order.Shared,
+		Draft: order.Recipe.Pass == plan.DraftPass, KeepsDraft: d.keeps,
 	}
 	for _, file := range d.files {
 		if err := file.Durable(ctx); err != nil {
-			return built, err
+			return load, err
 		}
 		file.as.File = file.File()
 		load.Files = append(load.Files, file.as)
@@ -168,28 +171,56 @@ func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err
 			load.Inline, load.Contents = true, append(load.Contents, file.written().Content)
 		}
 	}
+	load.Report, err = wire.Marshal(d.report)
+	return load, err
+}
+
+// stage is step 5 of an import for one shard. It logs the files with what their reading back found.
+func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err error) {
+	d, err := s.takeUnstaged(req.Unstaged)
+	if err != nil {
+		return built, err
+	}
+	defer d.drop()
+	load, err := d.load(ctx, req.Order)
+	if err != nil {
+		return built, err
+	}
 	testhook.Wait(ctx, "before-prepare")
 	if _, err := withShard(ctx, shardPatience, func(ctx context.Context) (store.Load, error) { return s.Store.Prepare(ctx, req.Shard, load) }); err != nil {
 		return built, err
 	}
 	testhook.Wait(ctx, "after-prepare")
-	if built, err = s.checkKeys(ctx, req); fault.Is(err, fault.NotLeader, fault.Unavailable) {
-		testhook.Wait(ctx, "after-foreign-prepare")
-		return Built{Unchecked: true}, nil // it holds no replica, or one that is behind
+	if built, err = s.checkKeys(ctx, req); isBehind(err) {
+		return leaveUnchecked(ctx), nil
 	}
 	return built, err
 }
 
+// isBehind reports whether a check of keys failed because this node holds no replica that can serve it.
+func isBehind(err error) bool { return fault.Is(err, fault.NotLeader, fault.Unavailable) }
+
+func leaveUnchecked(ctx context.Context) Built {
+	testhook.Wait(ctx, "after-foreign-prepare")
+	return Built{Unchecked: true}
+}
+
 // checkKeys reports on the load that the shard logged, which an earlier attempt may have built.
 // Only now is the check final, since from the prepare on the shard guards the staged keys.
-func (s *session) checkKeys(ctx context.Context, req StageRequest) (built Built, err error) {
-	table := req.Recipe.Table.ID
+func (s *session) checkKeys(ctx context.Context, req StageRequest) (Built, error) {
 	load, err := withShard(ctx, catchUpPatience, func(ctx context.Context) (*store.Load, error) {
-		return s.Store.Prepared(ctx, req.Shard, table, req.Version)
+		return s.Store.Prepared(ctx, req.Shard, req.Recipe.Table.ID, req.Version)
 	})
 	if err != nil {
-		return built, err
-	} else if load == nil {
+		return Built{}, err
+	}
+	return s.checkLoad(ctx, req, load)
+}
+
+// checkLoad is checkKeys on a replica that has caught up. The load is nil if that no longer has it.
+func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.Load) (built Built, err error) {
+	table := req.Recipe.Table.ID
+	if load == nil {
 		return built, fault.New(fault.Fenced, "job %d has ended on shard %d", s.job, req.Shard)
 	}
 	logged, err := s.reportOf(ctx, req.Shard, load)

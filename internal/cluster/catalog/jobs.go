@@ -253,3 +253,10 @@ func (c *Catalog) HasEnded(id uint64, claimed mvcc.Timestamp) bool {
 	job, unsettled := state.Job(id)
 	return unsettled && job.Ended() || !unsettled && state.Revision >= claimed.Revision()
 }
+
+// MayStage is false once this node knows that a job is done with one of its loads.
+func (c *Catalog) MayStage(id uint64, version mvcc.Timestamp) bool {
+	state := c.mirror.state.Load()
+	job, unsettled := state.Job(id)
+	return state.Revision < version.Revision() || unsettled && job.Stages(version)
+}

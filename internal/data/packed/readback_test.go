@@ -1,11 +1,13 @@
 package packed
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
@@ -26,13 +28,16 @@ var testTarget = Target{
 func writeRun(t *testing.T, spoil func(*Writer)) string {
 	file, err := os.Create(filepath.Join(t.TempDir(), "run.sst"))
 	require.NoError(t, err)
-	w := NewWriter(file, testTarget)
+	fillRun(t, NewWriter(file, testTarget), spoil)
+	return file.Name()
+}
+
+func fillRun(t *testing.T, w *Writer, spoil func(*Writer)) {
 	for i := range testEntries {
 		require.NoError(t, w.Add(fmt.Appendf(nil, "key%05d", i), fmt.Append(nil, i)))
 	}
 	spoil(w)
 	require.NoError(t, w.Close())
-	return file.Name()
 }
 
 func readBack(path string) (entries int, run *Run, hash [16]byte, err error) {
@@ -61,7 +66,9 @@ func TestRunIsReadBackWithItsHash(t *testing.T) {
 
 func TestRunThatWouldMisleadAReaderIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*Writer) error{
-		"a range deletion":   func(w *Writer) error { return w.sst.DeleteRange(mvcc.Bare([]byte("a")), mvcc.Bare([]byte("z"))) },
+		"a range deletion": func(w *Writer) error {
+			return w.sst.(*sstable.Writer).DeleteRange(mvcc.Bare([]byte("a")), mvcc.Bare([]byte("z")))
+		},
 		"a key out of order": func(w *Writer) error { return w.Add([]byte("key19999"), nil) },
 		"a narrow head":      func(w *Writer) error { w.run.First = []byte("key1"); return nil },
 		"a misplaced page": func(w *Writer) error {
@@ -75,6 +82,37 @@ func TestRunThatWouldMisleadAReaderIsRefused(t *testing.T) {
 			_, _, _, err := readBack(writeRun(t, func(w *Writer) { require.NoError(t, spoil(w)) }))
 			require.True(t, fault.Is(err, fault.Corrupt), err)
 		})
+	}
+}
+
+type inMemoryFile struct{ bytes.Buffer }
+
+func (*inMemoryFile) Close() error { return nil }
+
+func TestAnInlineRunIsReadBackLikeItsSST(t *testing.T) {
+	write := func(spoil func(*Writer)) (Inline, [16]byte, error) {
+		var file inMemoryFile
+		fillRun(t, NewInlineWriter(&file, testTarget), spoil)
+		layout := func(*Run) (columns.Layout, error) { return testTarget.Layout, nil }
+		_, hash, err := ReadBack(File{Content: file.Bytes()}, layout, func(*columns.Batch) error { return nil })
+		return file.Bytes(), hash, err
+	}
+	inline, hash, err := write(func(*Writer) {})
+	require.NoError(t, err)
+	require.Equal(t, xxh3.Hash128(inline).Bytes(), hash)
+	want, err := os.ReadFile(writeRun(t, func(*Writer) {}))
+	require.NoError(t, err)
+	got, err := inline.SST()
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+
+	for name, spoil := range map[string]func(*Writer){
+		"a narrow head":   func(w *Writer) { w.run.First = []byte("key1") },
+		"an empty filter": func(w *Writer) { clear(w.filters[1].value) },
+		"a record twice":  func(w *Writer) { w.filters = append(w.filters, w.filters[1]) },
+	} {
+		_, _, err := write(spoil)
+		require.True(t, fault.Is(err, fault.Corrupt), "%s: %v", name, err)
 	}
 }
 

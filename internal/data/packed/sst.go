@@ -35,21 +35,26 @@ type loneSST struct {
 	err         error
 }
 
-// File is a load's file: the one at Path, or else its Content.
+// File is a load's file: the SST at Path, or else its Content.
 type File struct {
 	Path    string
-	Content []byte
+	Content Inline
 }
 
-func (f File) open() (vfs.File, error) {
-	if f.Path == "" {
-		return vfs.NewMemFile(f.Content), nil
+// recordReader reads either kind of File, as a hashedSST does.
+type recordReader interface {
+	Next() (key, value []byte, ok bool)
+	nextFilter(*runID) (filter, bound []byte, err error)
+	Err() error
+	Hash() ([16]byte, error)
+	Close() error
+}
+
+func openHashed(file File) (recordReader, error) {
+	if file.Path == "" {
+		return file.Content.read(), nil
 	}
-	return vfs.Default.Open(f.Path)
-}
-
-func openHashed(file File) (*hashedSST, error) {
-	f, err := file.open()
+	f, err := vfs.Default.Open(file.Path)
 	if err != nil {
 		return nil, err
 	}

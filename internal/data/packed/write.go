@@ -44,7 +44,7 @@ type Target struct {
 // Writer makes an SST that holds one run.
 type Writer struct {
 	run      Run
-	sst      *sstable.Writer
+	sst      recordWriter
 	page     *pages.Builder
 	filtered bool
 	shards   int
@@ -61,21 +61,33 @@ type Writer struct {
 	kept pool.Arena
 }
 
+// recordWriter makes an SST or an Inline.
+type recordWriter interface {
+	Set(key, value []byte) error
+	Close() error
+}
+
 type record struct{ key, value []byte }
 
 // NewWriter writes to w. Closing the writer closes w, also after an error.
 func NewWriter(w io.WriteCloser, t Target) *Writer { return NewStoreWriter(writable{w}, t) }
 
 // NewStoreWriter is NewWriter for a file of Pebble's.
-func NewStoreWriter(w objstorage.Writable, t Target) *Writer {
+func NewStoreWriter(w objstorage.Writable, t Target) *Writer { return newWriter(newSST(w), t) }
+
+func newSST(w objstorage.Writable) *sstable.Writer {
 	options := mvcc.WriterOptions()
 	options.BlockSize, options.Compression, options.FilterPolicy = mvcc.RunBlockSize, sstable.NoCompression, nil
+	return sstable.NewWriter(w, options)
+}
+
+func newWriter(records recordWriter, t Target) *Writer {
 	return &Writer{
 		run: Run{
 			id: newRunID(t.Prefix, t.Version, t.File), filters: new(filterSlot),
 			Merged: t.merged, Versioned: t.versioned, Unpacked: t.unpacked,
 		},
-		sst:  sstable.NewWriter(w, options),
+		sst:  records,
 		page: pages.NewBuilder(t.Layout), filtered: t.Filtered, shards: t.Shards, bare: bytes.Clone(t.Prefix),
 	}
 }

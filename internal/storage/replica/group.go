@@ -92,7 +92,7 @@ type group struct {
 	// quarantined says that the Machine's state is wrong. The replica then only logs and votes.
 	quarantined bool
 
-	proposals map[uint64]*proposal
+	proposals map[uint64]*Proposal
 	reads     reads
 
 	truncation truncation
@@ -100,7 +100,7 @@ type group struct {
 
 func (h *Host) newGroup(shard int) *group {
 	g := &group{
-		host: h, shard: shard, quarantined: h.logsOnly(), reached: h.config.Reached[shard], proposals: map[uint64]*proposal{},
+		host: h, shard: shard, quarantined: h.logsOnly(), reached: h.config.Reached[shard], proposals: map[uint64]*Proposal{},
 		followers: map[membership.ID]follower{}, lagsSince: map[membership.ID]int{}, sending: map[membership.ID]bool{},
 	}
 	g.reads.lastID = rand.Uint64()

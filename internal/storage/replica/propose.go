@@ -10,7 +10,8 @@ import (
 	"bulkhead/internal/storage/replica/staging"
 )
 
-type proposal struct {
+// Proposal is a command that has been offered to the log.
+type Proposal struct {
 	term  uint64
 	since int // tick
 	done  chan outcome
@@ -46,21 +47,59 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 	if err != nil {
 		return nil, err
 	}
-	p := &proposal{done: make(chan outcome, 1)}
+	var p *Proposal
 	err = g.asLeader(ctx, func() bool {
-		if g.applyErr != nil || g.raft.Propose(data) != nil {
-			return false // it would get no result, or the leadership is being handed over
-		}
-		g.advance()
-		if overwritten := g.proposals[g.log.Last.Index]; overwritten != nil {
-			overwritten.done <- outcome{err: g.outcomeUnknown()}
-		}
-		p.term, p.since, g.proposals[g.log.Last.Index] = g.log.Last.Term, g.now, p
-		return true
+		p = g.propose(data)
+		return p != nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	return p.Await(ctx)
+}
+
+// Command is one for a shard's Machine, without files.
+type Command struct {
+	Shard int
+	Data  []byte
+}
+
+// ProposeAll begins Propose for several shards, with one write of the log and one packet to each peer.
+// It waits for no election: a command that this node cannot log at once gets nil, and will never be applied.
+func (h *Host) ProposeAll(commands []Command) []*Proposal {
+	h.logs.Cork.Hold()
+	defer h.logs.Cork.Release()
+	proposals := make([]*Proposal, len(commands))
+	for i, command := range commands {
+		data, err := payload{Command: command.Data}.encode()
+		if g := h.group(command.Shard); g != nil && err == nil {
+			g.mu.Lock()
+			if g.leads() && g.serves() {
+				g.wake()
+				proposals[i] = g.propose(data)
+			}
+			g.mu.Unlock()
+		}
+	}
+	return proposals
+}
+
+// propose is for a leader. It gives nil if the entry would get no result, or the leadership is being handed over.
+func (g *group) propose(data []byte) *Proposal {
+	if g.applyErr != nil || g.raft.Propose(data) != nil {
+		return nil
+	}
+	g.advance()
+	if overwritten := g.proposals[g.log.Last.Index]; overwritten != nil {
+		overwritten.done <- outcome{err: g.outcomeUnknown()}
+	}
+	p := &Proposal{term: g.log.Last.Term, since: g.now, done: make(chan outcome, 1)}
+	g.proposals[g.log.Last.Index] = p
+	return p
+}
+
+// Await returns what Propose does. Call it once.
+func (p *Proposal) Await(ctx context.Context) (any, error) {
 	select {
 	case result := <-p.done:
 		return result.value, result.err

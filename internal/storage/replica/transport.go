@@ -145,7 +145,7 @@ func (t *transport) send(e envelope) {
 	}
 	box.queued = queued
 	if !unhurried(e) {
-		wait.Nudge(box.filled)
+		t.host.logs.Cork.Nudge(box.filled)
 	} else if box.due == nil {
 		box.due = time.AfterFunc(t.host.config.Tick/4, func() { wait.Nudge(box.filled) })
 	}
@@ -235,22 +235,51 @@ func (r *outboxReader) Close() error {
 func (t *transport) receive(_ context.Context, header streamHeader, body io.Reader) (none struct{}, err error) {
 	h := t.host
 	var scratch []byte
+	var arrived []envelope
 	reader := bufio.NewReaderSize(body, 32<<10)
 	for err = h.checkAddressee(header.To); err == nil; err = h.checkOpen() {
-		e, err := readEnvelope(reader, &scratch)
+		arrived, err = readArrived(arrived[:0], reader, &scratch)
+		t.step(header.From, arrived)
+		clear(arrived)
 		if errors.Is(err, io.EOF) {
 			return none, nil
 		} else if err != nil {
 			return none, err
 		}
-		if h.layout.Load().Nodes[header.From].GivenUp {
-			continue
+	}
+	return none, err
+}
+
+// readArrived appends the next envelope, and those after it for which it need not wait.
+func readArrived(arrived []envelope, r *bufio.Reader, scratch *[]byte) ([]envelope, error) {
+	for {
+		e, err := readEnvelope(r, scratch)
+		if err != nil {
+			return arrived, err
 		}
-		h.noteRoom(header.From, e.flags)
+		arrived = append(arrived, e)
+		next, _ := r.Peek(r.Buffered())
+		if len(next) < envelopeHeader || len(next) < envelopeHeader+int(binary.BigEndian.Uint32(next)) {
+			return arrived, nil
+		}
+	}
+}
+
+// step gives messages that came together one write of the log, and one answer.
+func (t *transport) step(from placement.NodeID, arrived []envelope) {
+	h := t.host
+	if h.layout.Load().Nodes[from].GivenUp {
+		return
+	}
+	if len(arrived) > 1 {
+		h.logs.Cork.Hold()
+		defer h.logs.Cork.Release()
+	}
+	for _, e := range arrived {
+		h.noteRoom(from, e.flags)
 		// A group may count on this node before the map says so.
 		if g := h.ensureGroup(e.shard); g != nil {
 			g.receive(e)
 		}
 	}
-	return none, err
 }

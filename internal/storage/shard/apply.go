@@ -111,7 +111,7 @@ func (c *change) set(userKey, value []byte) { c.note(c.batch.Set(mvcc.Bare(userK
 func (c *change) delete(userKey []byte) { c.note(c.batch.Delete(mvcc.Bare(userKey), nil)) }
 
 func (c *change) setHeader(h header) {
-	c.set(stateKey(c.state.id, kindHeader), encode(h))
+	c.set(stateKey(c.state.id, kindHeader), encode(h.stored()))
 	c.mirror = append(c.mirror, func() { c.state.header = h })
 }
 

@@ -119,12 +119,19 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
 		if f.unique() && !f.Deletes && err == nil {
-			open := func() (*packed.Iter, error) { return v.m.openLoadFile(shard, load, f) }
-			err = v.intersect(ctx, open, IndexSpan(shard, load.Table, f.Index), deleted, found,
-				verdict{load.collides, load.follows})
+			err = v.collisionsOf(ctx, load, f, deleted, found)
 		}
 	}
 	return err
+}
+
+func (v *storeView) collisionsOf(ctx context.Context, load *Load, f LoadFile, deleted deletedKeys, found *findings) error {
+	if load.Inline && len(deleted) == 0 {
+		return v.probeInline(ctx, load, f, found)
+	}
+	open := func() (*packed.Iter, error) { return v.m.openLoadFile(v.state.id, load, f) }
+	index := IndexSpan(v.state.id, load.Table, f.Index)
+	return v.intersect(ctx, open, index, deleted, found, verdict{load.collides, load.follows})
 }
 
 // collides judges a staged key by the newest version in the store. Even a

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -9,9 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
-	"bulkhead/internal/storage/replica"
 )
 
 // A small load's files come inside its prepare. The shard keeps them with its state, and links them by copying their
@@ -19,7 +22,10 @@ import (
 
 // inlineFiles are those of one prepared load.
 type inlineFiles struct {
-	contents map[replica.File][]byte
+	// contents has a packed.Inline for each of its Files.
+	contents [][]byte
+	// ssts has the same runs as files, for the few readers that must seek in them.
+	ssts func() ([][]byte, error)
 	// hashes has those of the unique keys, in order. Nearly every write is told by them that it meets no staged key.
 	hashes func() ([]uint64, error)
 }
@@ -28,59 +34,102 @@ func inlineKey(shard int, version mvcc.Timestamp) []byte {
 	return stateKey(shard, kindInline, uint64(version))
 }
 
-// keepInline moves the contents out of a load that has just been prepared, since the header is written often.
-func (c *change) keepInline(load *Load) {
-	c.set(inlineKey(c.state.id, load.Version), encode(load.Contents))
-	c.m.takeInline(c.state.id, load, load.Contents)
+// keepInline gives a load that has just been prepared a record of its own, since the header is written often.
+func (c *change) keepInline(p *prepared) {
+	if p.Load.inline == nil {
+		p.Load.inline = newInlineFiles(&p.Load)
+	}
+	stored := *p
+	stored.Load.Contents, p.Load.Contents = p.Load.inline.contents, nil
+	c.set(inlineKey(c.state.id, p.Load.Version), encode(stored))
 }
 
-// loadInline gives a header that was read from the store its loads' files.
+// stored is the header without the loads that have records of their own.
+func (h header) stored() header {
+	var others []prepared
+	for _, p := range h.Prepared {
+		if !p.Load.Inline {
+			others = append(others, p)
+		}
+	}
+	h.Prepared = others
+	return h
+}
+
+// loadInline adds those to a header that was read from the store.
 func (m *Machine) loadInline(s *state) error {
-	for i := range s.header.Prepared {
-		load := &s.header.Prepared[i].Load
-		if !load.Inline {
-			continue
+	return walk(m.db, kindSpan(s.id, kindInline), func(_, value []byte) (bool, error) {
+		var p prepared
+		if err := wire.Unmarshal(value, &p); err != nil {
+			return false, err
 		}
-		stored, err := m.get(inlineKey(s.id, load.Version))
-		if err != nil {
-			return err
-		}
-		var contents [][]byte
-		if err := wire.Unmarshal(stored, &contents); err != nil {
-			return err
-		}
-		m.takeInline(s.id, load, contents)
-	}
-	return nil
+		p.Load.inline = newInlineFiles(&p.Load)
+		p.Load.Contents = nil
+		s.header.Prepared = byVersion(append(s.header.Prepared, p))
+		return true, nil
+	})
 }
 
-func (m *Machine) takeInline(shard int, load *Load, contents [][]byte) {
-	load.Contents, load.inline = nil, &inlineFiles{contents: map[replica.File][]byte{}}
-	for i, f := range load.Files {
-		load.inline.contents[f.File] = contents[i]
-	}
-	own := *load
-	load.inline.hashes = sync.OnceValues(func() ([]uint64, error) { return m.hashKeys(shard, &own) })
+// byVersion gives prepared loads one order on all replicas, whichever have restarted.
+func byVersion(loads []prepared) []prepared {
+	slices.SortStableFunc(loads, func(a, b prepared) int { return cmp.Compare(a.Load.Version, b.Load.Version) })
+	return loads
 }
 
-func (m *Machine) hashKeys(shard int, load *Load) (hashes []uint64, _ error) {
-	for _, f := range load.Files {
-		if !f.unique() {
-			continue
+func newInlineFiles(load *Load) *inlineFiles {
+	files, contents := load.Files, load.Contents
+	inline := &inlineFiles{contents: contents}
+	inline.hashes = sync.OnceValues(func() ([]uint64, error) { return hashKeys(files, contents) })
+	inline.ssts = sync.OnceValues(func() (ssts [][]byte, err error) {
+		for _, content := range contents {
+			sst, failure := packed.Inline(content).SST()
+			ssts, err = append(ssts, sst), errors.Join(err, failure)
 		}
-		file, err := m.openLoadFile(shard, load, f)
-		if err != nil {
-			return nil, err
+		return ssts, err
+	})
+	return inline
+}
+
+func hashKeys(files []LoadFile, contents [][]byte) (hashes []uint64, err error) {
+	keys := keyChunks.Get().(*packed.Keys)
+	defer keyChunks.Put(keys)
+	add := func() (bool, error) {
+		for _, bare := range keys.Bare {
+			hashes = append(hashes, xxh3.Hash(bare[:len(bare)-1]))
 		}
-		for valid := file.First(); valid; valid = file.Next() {
-			hashes = append(hashes, xxh3.Hash(file.Key()))
-		}
-		if err := errors.Join(file.Error(), file.Close()); err != nil {
-			return nil, err
+		return true, nil
+	}
+	for i, f := range files {
+		if f.unique() {
+			err = errors.Join(err, packed.Inline(contents[i]).ReadKeys(keys, probeChunk, add))
 		}
 	}
 	slices.Sort(hashes)
-	return hashes, nil
+	return hashes, err
+}
+
+// positionOf finds one of the load's Files.
+func (l *Load) positionOf(f LoadFile) int {
+	return slices.IndexFunc(l.Files, func(own LoadFile) bool { return own.File == f.File })
+}
+
+// misses is true only if some spans are single keys that the load lacks. A read of those need not wait for its outcome.
+func (l *Load) misses(spans []Span) bool {
+	meets := func(span Span) bool {
+		unhashed := func(f LoadFile) bool { return f.Index == codec.IndexOf(span.Lo) && !f.unique() }
+		if !span.isKey() || slices.ContainsFunc(l.Files, unhashed) {
+			return true
+		}
+		may, err := l.mayHave(span.Lo)
+		return may || err != nil
+	}
+	return !slices.ContainsFunc(spans, meets)
+}
+
+// isKey reports whether the span is the keySpan of its Lo.
+func (s Span) isKey() bool {
+	rest, extends := bytes.CutPrefix(s.Hi, s.Lo)
+	return extends && string(rest) == "\x00"
 }
 
 // mayHave is false only if the load has no such unique key.
@@ -113,7 +162,7 @@ func mayOverlap(a, b *Load) (bool, error) {
 // openLoadFile reads a file of a prepared load, within its index. The caller has repaired those that are attached.
 func (m *Machine) openLoadFile(shard int, load *Load, f LoadFile) (file *packed.Iter, err error) {
 	if load.Inline {
-		file, err = packed.OpenFile(m.options, vfs.NewMemFile(load.inline.contents[f.File]))
+		file, err = m.openInline(load, f)
 	} else {
 		file, err = m.openStaged(m.filePath(shard, f.File))
 	}
@@ -124,22 +173,46 @@ func (m *Machine) openLoadFile(shard int, load *Load, f LoadFile) (file *packed.
 	return file, err
 }
 
+func (m *Machine) openInline(load *Load, f LoadFile) (*packed.Iter, error) {
+	ssts, err := load.inline.ssts()
+	if err != nil {
+		return nil, err
+	}
+	return packed.OpenFile(m.options, vfs.NewMemFile(ssts[load.positionOf(f)]))
+}
+
+// probeInline is intersect for a file of an inline load that deletes nothing.
+func (v *storeView) probeInline(ctx context.Context, load *Load, f LoadFile, found *findings) (err error) {
+	index := IndexSpan(v.state.id, load.Table, f.Index)
+	prober, err := v.newProber(index)
+	if err != nil {
+		return err
+	}
+	plain := plainProber{view: v, index: index, all: prober.Plain}
+	keys := keyChunks.Get().(*packed.Keys)
+	defer keyChunks.Put(keys)
+	err = packed.Inline(load.inline.contents[load.positionOf(f)]).ReadKeys(keys, probeChunk, func() (bool, error) {
+		shared, err := plain.shared(keys)
+		if err == nil {
+			err = v.judgeHits(ctx, prober, keys, shared, found, verdict{load.collides, load.follows})
+		}
+		return !found.full(), err
+	})
+	return errors.Join(err, plain.closeFiles(), prober.Close(), v.iter.Error())
+}
+
 // linkInline leaves the store with the records that ingesting the files would.
 func (c *change) linkInline(load *Load) error {
 	c.keepRewritesOut() // as in link
 	c.m.inflow.seen.Store(true)
 	var runs []*packed.Run
-	for _, f := range load.Files {
-		file, err := c.m.openLoadFile(c.state.id, load, f)
-		if err != nil {
-			return err
-		}
-		run, err := file.Store(c.batch)
+	for i, f := range load.Files {
+		run, err := packed.Inline(load.inline.contents[i]).Store(c.batch)
 		if err == nil && f.Kept {
 			key, value := run.Restamp(load.Version)
 			err = c.batch.Set(key, value, nil)
 		}
-		if err := errors.Join(err, file.Close()); err != nil {
+		if err != nil {
 			return err
 		}
 		runs = append(runs, run)

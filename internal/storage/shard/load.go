@@ -65,11 +65,13 @@ func (h *header) hasEnded(id LoadID) bool {
 	})
 }
 
-// unlinked returns a prepared load that must end before the snapshot can be served.
+// unlinked returns a prepared load that must end before some spans of the snapshot can be served.
 // A newer load needs no such care: it was not published when the snapshot was taken. Nor was one that was overtaken.
 // Nor does a slice, since its index becomes readable only after all shards have linked it.
-func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot) *Blocked {
-	return h.unlinkedExcept(table, snapshot, func(l *Load) bool { return snapshot.Overtaken.Has(l.Job) })
+func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot, spans []Span) *Blocked {
+	return h.unlinkedExcept(table, snapshot, func(l *Load) bool {
+		return snapshot.Overtaken.Has(l.Job) || l.misses(spans)
+	})
 }
 
 // unlinkedExcept is unlinked, where the caller says which shared loads it can do without.
@@ -95,6 +97,17 @@ func (m *Machine) Prepared(shard int) []Load {
 	return loads
 }
 
+// PreparedAs returns one of them, or nil. It must not be modified.
+func (m *Machine) PreparedAs(shard int, id LoadID) *Load {
+	s := m.shard(shard)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if p := s.header.preparedAs(id); p != nil {
+		return &p.Load
+	}
+	return nil
+}
+
 // prepare stages a load. The first prepare wins and never changes.
 func (c *change) prepare(load *Load) (Result, error) {
 	h := c.state.header
@@ -111,9 +124,6 @@ func (c *change) prepare(load *Load) (Result, error) {
 	winner := prepared{Load: *load, Epoch: load.Epoch}
 	switch {
 	case first == nil:
-		if load.Inline {
-			c.keepInline(&winner.Load)
-		}
 	case first.Load.Version == load.Version:
 		winner.Load = first.Load
 	case first.Load.Draft && first.Load.Job == load.Job:
@@ -121,7 +131,10 @@ func (c *change) prepare(load *Load) (Result, error) {
 	default:
 		return Result{Err: &Blocked{Load: new(first.Load.ID())}}, nil
 	}
-	h.Prepared = append(h.preparedExcept(first), winner)
+	if winner.Load.Inline {
+		c.keepInline(&winner)
+	}
+	h.Prepared = byVersion(append(h.preparedExcept(first), winner))
 	c.setHeader(h)
 	return Result{Load: &winner.Load}, nil
 }

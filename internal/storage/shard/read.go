@@ -95,7 +95,7 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	if err := s.safe.checkAge(codec.TableOf(first.Lo), oldest); err != nil {
 		return nil, err
 	}
-	if blocked := s.header.unlinked(codec.TableOf(first.Lo), read.Snapshot); blocked != nil {
+	if blocked := s.header.unlinked(codec.TableOf(first.Lo), read.Snapshot, read.Spans); blocked != nil {
 		return nil, blocked
 	}
 	var locks []lock

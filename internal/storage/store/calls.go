@@ -39,6 +39,9 @@ func (s *Store) serve(server *wire.Server) {
 		err := s.host.ReadBarrier(ctx, id)
 		return s.host.Leader(id), err
 	})
+	handle(s, server, remote.ProbeCall, func(ctx context.Context, ids []int) (struct{}, error) {
+		return struct{}{}, s.catchUp(ctx, ids)
+	})
 	s.remote.Forward(server)
 }
 

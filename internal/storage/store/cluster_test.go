@@ -163,5 +163,6 @@ func (c *cluster) prepare(value string, n int) catalog.Job {
 }
 
 func (c *cluster) conflicts(ctx context.Context, job catalog.Job, n int) ([][]byte, error) {
+	require.NoError(c, c.stores[1].Host().ReadBarrier(ctx, codec.ShardOf(c.key(n))))
 	return c.stores[1].Conflicts(ctx, codec.ShardOf(c.key(n)), c.table.ID, job.Version, 10)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -49,15 +50,16 @@ func (s *Store) LinkAll(ctx context.Context, ids []int, table schema.TableID, ve
 
 // endAll passes on the outcome for the shards that this node does not lead.
 func (s *Store) endAll(ctx context.Context, req endRequest) (struct{}, error) {
-	var group errgroup.Group
+	s.outcomes.remember(req.End)
+	var others errgroup.Group
+	var prepared []remote.Proposal
 	for _, id := range req.Shards {
-		group.Go(func() error {
-			if s.host.Leads(id) {
-				return s.end(ctx, id, req.End)
-			}
-			_, err := s.remote.Propose(ctx, remote.Proposal{Shard: id, Command: shard.Command{End: &req.End}})
-			return err
-		})
+		if s.host.Leads(id) && !s.HasPrepared(id, req.End.Load.Table, req.End.Load.Version) {
+			others.Go(func() error { return s.end(ctx, id, req.End) })
+		} else {
+			prepared = append(prepared, remote.Proposal{Shard: id, Command: shard.Command{End: &req.End}})
+		}
 	}
-	return struct{}{}, group.Wait()
+	_, err := s.logAll(ctx, prepared)
+	return struct{}{}, cmp.Or(err, others.Wait())
 }

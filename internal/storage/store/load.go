@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -34,25 +33,40 @@ func (s *Store) Prepare(ctx context.Context, id int, load Load) (winner Load, er
 	return *result.Load, nil
 }
 
-// Prepared returns a load that is prepared on this node's replica, or nil.
+// PrepareAll is Prepare for an inline load on several shards. It reports which of this node's replicas have applied
+// the new entry, and so all that was committed before the call.
+func (s *Store) PrepareAll(ctx context.Context, ids []int, loads []Load) (applied []bool, err error) {
+	proposals := make([]remote.Proposal, len(ids))
+	for i, id := range ids {
+		proposals[i] = remote.Proposal{Shard: id, Command: shard.Command{Prepare: &loads[i]}}
+	}
+	err = s.use(ctx, func(ctx context.Context) error {
+		applied, err = s.logAll(ctx, proposals)
+		return err
+	})
+	return applied, err
+}
+
+// Prepared has this node's replica catch up, and returns a load that is prepared there, or nil.
 func (s *Store) Prepared(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp) (*Load, error) {
 	if err := s.host.ReadBarrier(ctx, id); err != nil {
 		return nil, err
 	}
-	for _, load := range s.machine.Prepared(id) {
-		if load.Table == table && load.Version == version {
-			return &load, nil
-		}
-	}
-	return nil, nil
+	return s.PreparedHere(id, table, version), nil
 }
 
-// HasPrepared is a look at this node's replica that waits for nothing. It may miss a load, and is right about one that it finds.
+// PreparedHere is a look at this node's replica that waits for nothing. It may miss a load, and is right about one
+// that it finds.
+func (s *Store) PreparedHere(id int, table schema.TableID, version mvcc.Timestamp) *Load {
+	return s.machine.PreparedAs(id, shard.LoadID{Table: table, Version: version})
+}
+
+// HasPrepared reports whether PreparedHere finds the load.
 func (s *Store) HasPrepared(id int, table schema.TableID, version mvcc.Timestamp) bool {
-	return slices.ContainsFunc(s.machine.Prepared(id), func(load Load) bool { return load.Table == table && load.Version == version })
+	return s.PreparedHere(id, table, version) != nil
 }
 
-// Conflicts returns up to limit keys that forbid publishing a prepared load.
+// Conflicts returns up to limit keys that forbid publishing a prepared load. The replica must have caught up.
 func (s *Store) Conflicts(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp, limit int) (userKeys [][]byte, err error) {
 	err = s.use(ctx, func(ctx context.Context) error {
 		userKeys, err = s.replica(id).Conflicts(ctx, shard.LoadID{Table: table, Version: version}, limit)
@@ -144,13 +158,17 @@ func (s *Store) outcome(ctx context.Context, load shard.LoadID) (shard.End, erro
 		return end, fault.New(fault.Conflict, "a running import or index build has the same key")
 	}
 	end = shard.EndOf(load, ending)
+	o.remember(end)
+	return end, nil
+}
+
+func (o *loadOutcomes) remember(end shard.End) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ended == nil || len(o.ended) >= rememberedOutcomes {
 		o.ended = map[shard.LoadID]shard.End{}
 	}
-	o.ended[load] = end
-	return end, nil
+	o.ended[end.Load] = end
 }
 
 // shared joins or starts a call that outlives any one of its callers.

@@ -227,13 +227,17 @@ func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Re
 				return err
 			}
 			testhook.Wait(ctx, "after-rehearsal")
-			applied, err := s.host.Propose(ctx, p.Shard, encoded, files)
-			if err != nil {
-				return err
-			}
-			result = applied.(shard.Result)
-			return result.Err
+			result, err = resultOf(s.host.Propose(ctx, p.Shard, encoded, files))
+			return err
 		})
 	})
 	return result, err
+}
+
+// resultOf makes a command's refusal an error too.
+func resultOf(applied any, err error) (shard.Result, error) {
+	if err != nil {
+		return shard.Result{}, err
+	}
+	return applied.(shard.Result), applied.(shard.Result).Err
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
-	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -105,9 +103,8 @@ func (s *Store) repeat(every time.Duration, failure string, round func(context.C
 // linkEnded goes by this node's copy of the jobs first, or every shard would keep asking meta while one runs.
 func (s *Store) linkEnded(ctx context.Context, id int) error {
 	testhook.Wait(ctx, "before-upkeep-link")
-	jobs, _ := s.catalog.Unsettled()
 	for _, load := range s.machine.Prepared(id) {
-		if slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID == load.Job && j.Stages(load.Version) }) {
+		if s.catalog.MayStage(load.Job, load.Version) {
 			continue
 		}
 		if err := s.Link(ctx, id, load.Table, load.Version); err != nil && !fault.Is(err, fault.Conflict) {

@@ -53,6 +53,8 @@ type Store struct {
 	pending chan struct{}
 	// overdrawn counts the bytes that were offered since the disk came down to the reserve.
 	overdrawn atomic.Int64
+	// Cork holds back its writer. The writer in turn holds it while it reports what has been written.
+	Cork wait.Cork
 
 	mu    sync.Mutex
 	queue []write
@@ -172,7 +174,7 @@ func (s *Store) enqueue(w write) {
 	s.mu.Lock()
 	s.queue = append(s.queue, w)
 	s.mu.Unlock()
-	wait.Nudge(s.pending)
+	s.Cork.Nudge(s.pending)
 }
 
 func (s *Store) run(ctx context.Context) {
@@ -194,9 +196,11 @@ func (s *Store) run(ctx context.Context) {
 				return
 			}
 		}
+		s.Cork.Hold()
 		for _, w := range writes {
 			w.done()
 		}
+		s.Cork.Release()
 	}
 }
 

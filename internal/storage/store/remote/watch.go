@@ -15,6 +15,9 @@ import (
 // LeaderCall names a shard's leader once that has a majority behind it. Asking starts an election if one is due.
 const LeaderCall = wire.Method[int, placement.NodeID]("shard.leader")
 
+// ProbeCall returns once each of some shards has such a leader.
+const ProbeCall = wire.Method[[]int, struct{}]("shard.probe")
+
 // slow is how long a call runs before its node is doubted, and how long that then has to answer a ping.
 const slow = 250 * time.Millisecond
 

@@ -118,12 +118,9 @@ func (r Replica) Validate(ctx context.Context, v remote.Validation, compile func
 	return nil
 }
 
-// Conflicts returns up to limit keys that forbid publishing a prepared load.
+// Conflicts returns up to limit keys that forbid publishing a prepared load. The replica must have caught up.
 // Since the shard guards staged keys from the prepare on, an empty answer holds for good.
 func (r Replica) Conflicts(ctx context.Context, load shard.LoadID, limit int) (userKeys [][]byte, err error) {
-	if err := r.Peers.ReadBarrier(ctx, r.Shard); err != nil {
-		return nil, err
-	}
 	contenders, err := r.Machine.Contenders(r.Shard, load)
 	if err == nil {
 		err = r.awaitLocks(ctx, 0, contenders)
