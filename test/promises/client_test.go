@@ -213,6 +213,7 @@ func (c *cluster) follow(a answer) answer {
 		poll := c.send("SHOW IMPORT JOB " + a.Job)
 		a.Back = poll.Back
 		if poll.Job != "" {
+			a.records = poll.records
 			a.readJob(poll.records[0])
 		}
 	}

@@ -25,7 +25,7 @@ const nodes, firstShards = 6, 8
 // cluster has three metas and three zones of two nodes, each in a network namespace of its own.
 type cluster struct {
 	*testcluster.Cluster
-	binary    string
+	binary    string // of the release that it runs, or is being upgraded to
 	hosts     map[string]*netns.Host
 	pools     []*sql.DB
 	bucket    bucket
@@ -69,7 +69,11 @@ func (c *cluster) giveHost(t *testing.T, m *local.Member) {
 }
 
 func (c *cluster) set(t *testing.T, name string, value any) {
-	answer := c.insist(fmt.Sprintf("SET GLOBAL %s = %v", name, value))
+	c.require(t, fmt.Sprintf("SET GLOBAL %s = %v", name, value))
+}
+
+func (c *cluster) require(t *testing.T, text string) {
+	answer := c.insist(text)
 	require.Equal(t, Done, answer.Outcome, "%s", answer.Request)
 }
 

@@ -83,16 +83,23 @@ func cutting(packets netns.Packets, role string) func(*cluster, *testing.T, stri
 
 // cut drops packets between the victim and the other members, or those of one role. Clients still reach it.
 func (c *cluster) cut(t *testing.T, victim string, packets netns.Packets, role string) func() {
+	return c.separate(t, packets, []string{victim}, func(m *local.Member) bool { return role == "" || m.Role == role })
+}
+
+// separate drops packets between the victims and those of the other members that fit.
+func (c *cluster) separate(t *testing.T, packets netns.Packets, victims []string, fits func(*local.Member) bool) func() {
 	var undos []netns.Undo
 	drop := func(from, to string) {
 		undo, err := netns.Drop(packets, c.hosts[from], c.hosts[to])
 		require.NoError(t, err)
 		undos = append(undos, undo)
 	}
-	for other := range c.hosts {
-		if other != victim && (role == "" || c.Member(other).Role == role) {
-			drop(victim, other)
-			drop(other, victim)
+	for _, victim := range victims {
+		for _, other := range c.named(fits) {
+			if !slices.Contains(victims, other) {
+				drop(victim, other)
+				drop(other, victim)
+			}
 		}
 	}
 	return func() {
@@ -117,12 +124,7 @@ func (c *cluster) removeMeta(t *testing.T, victim string) func() {
 }
 
 func (c *cluster) killZone(_ *testing.T, victim string) func() {
-	var lost []string
-	for _, node := range c.Local.Nodes() {
-		if node.Zone == c.Member(victim).Zone {
-			lost = append(lost, node.Name)
-		}
-	}
+	lost := c.named(func(m *local.Member) bool { return m.Role == local.RoleNode && m.Zone == c.Member(victim).Zone })
 	c.Kill(lost...)
 	return func() { c.Launch(lost...) }
 }
@@ -164,11 +166,27 @@ func (s striker) strikeUntil(end time.Time) {
 		case way < 7 || way < 14 && s.quiet:
 			s.flicker()
 		default:
-			fault := pick(s.random, faults...)
-			s.hold(fault, s.choose(fault, func(*local.Member) bool { return true }))()
+			s.strikeOne()
 		}
 	}
 	s.awaitSafety(s.t)
+}
+
+func anyMember(*local.Member) bool { return true }
+
+// named returns the names of the members that fit.
+func (c *cluster) named(fits func(*local.Member) bool) (names []string) {
+	for _, member := range c.Local.Members {
+		if fits(member) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+func (s striker) strikeOne() {
+	fault := pick(s.random, faults...)
+	s.hold(fault, s.choose(fault, anyMember))()
 }
 
 // choose finds a victim that fits, and gets it ready for the fault.
@@ -196,7 +214,7 @@ func (s striker) hold(fault fault, victim *local.Member) (heal func()) {
 // strikeTwo keeps a member or a zone away while another member restarts. Most often the two are of one group.
 func (s striker) strikeTwo() {
 	absence, restart := pick(s.random, slices.Concat(absences, restarts[:2])...), pick(s.random, restarts...)
-	first, alike := s.choose(absence, func(*local.Member) bool { return true }), s.random.IntN(4) > 0
+	first, alike := s.choose(absence, anyMember), s.random.IntN(4) > 0
 	second := s.choose(restart, func(m *local.Member) bool {
 		sameZone := m.Role == local.RoleNode && first.Role == local.RoleNode && m.Zone == first.Zone
 		return m != first && !sameZone && (m.Role == first.Role) == alike

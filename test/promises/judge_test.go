@@ -216,3 +216,49 @@ func TestDoctoredTrailsAreCaught(t *testing.T) {
 	requireVerdict(t, ending("ba", "c", "aa"), LostUpdate)
 	requireVerdict(t, ending("ba", "c", "a", ""), Partial)
 }
+
+func soundInvoices() *Invoices {
+	both, second := [2]Tally{{2, 20}, {3, 30}}, [2]Tally{{}, {5, 51}}
+	return &Invoices{
+		Bills: map[int]*Bill{
+			1: {Request: during(1, 2, Done), Tallies: [2][]Tally{{{2, 20}}, {{3, 30}}}, Reported: [2]int{2, 3}},
+			2: {Request: during(1, 5, Done), Tallies: [2][]Tally{{{}}, {{5, 50}, {5, 51}}}, Reported: [2]int{0, 5}},
+			3: {Request: during(1, 2, Violation), Tallies: [2][]Tally{{{2, 20}}, {{3, 30}}}, Contested: true},
+		},
+		Counts: []Count{
+			{during(3, 4, Done), map[int][2]Tally{1: both, 2: second}},
+			{during(6, 7, Done), map[int][2]Tally{1: both, 2: second}},
+		},
+	}
+}
+
+func TestDoctoredInvoicesAreCaught(t *testing.T) {
+	require.Empty(t, soundInvoices().Judge())
+	read := func(bill int, first, second Tally) func(*Invoices) {
+		return func(r *Invoices) { r.Counts[1].Of[bill] = [2]Tally{first, second} }
+	}
+	for verdict, doctorings := range map[Verdict]map[string]func(*Invoices){
+		Partial: {
+			"one table lacks its rows":   read(1, Tally{2, 20}, Tally{}),
+			"the tables swap their rows": read(1, Tally{3, 30}, Tally{2, 20}),
+			"no version of the lake":     read(2, Tally{}, Tally{5, 52}),
+			"rows that nobody sent":      read(9, Tally{1, 1}, Tally{}),
+		},
+		Impossible: {
+			"a bill is gone":           read(1, Tally{}, Tally{}),
+			"a refused bill is stored": read(3, Tally{2, 20}, Tally{3, 30}),
+			"a bill changes version":   read(2, Tally{}, Tally{5, 50}),
+			"an undone bill stays":     func(r *Invoices) { r.Bills[1].Undo = during(4, 5, Done) },
+			"a false duplicate":        func(r *Invoices) { r.Bills[3].Contested = false },
+		},
+		Miscounted: {"an import miscounts": func(r *Invoices) { r.Bills[1].Reported[1]++ }},
+	} {
+		for name, doctor := range doctorings {
+			t.Run(name, func(t *testing.T) {
+				record := soundInvoices()
+				doctor(record)
+				requireVerdict(t, record, verdict)
+			})
+		}
+	}
+}

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -22,12 +23,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/faults/netns"
+	"bulkhead/test/upgrade/nextrelease"
 )
 
 var (
 	duration = flag.Duration("promises", 0, "begin new rounds and faults for this long")
 	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
-	plays    = flag.String("games", "tickets,table,table,invoices,meters,trails", "what a busy cluster plays at once")
+	plays    = flag.String("games", "", "what a busy cluster plays at once, with commas, in place of its usual games")
 	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
 )
 
@@ -47,23 +49,46 @@ func TestPromisesHold(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("runs only with -promises DURATION")
 	}
-	var busy []game
-	for name := range strings.SplitSeq(*plays, ",") {
-		require.Contains(t, games, name)
-		busy = append(busy, games[name])
-	}
+	busy := chosenGames(t, "tickets,table,table,invoices,meters,trails")
 	for i, name := range []string{"remembering", "forgetting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			check(t, startCluster(t, name == "remembering"), 2**seed+uint64(i), busy...)
+			check(t, startCluster(t, name == "remembering"), 2**seed+uint64(i), striker.strikeUntil, busy...)
 		})
 	}
 	t.Run("quiet", func(t *testing.T) {
 		t.Parallel()
 		c := startCluster(t, true)
 		c.quiet = true
-		check(t, c, ^*seed, playTickets, playMeters)
+		check(t, c, ^*seed, striker.strikeUntil, playTickets, playMeters)
 	})
+}
+
+// TestPromisesOutlastUpheavals runs two clusters. One is upgraded while it serves, and one loses whole zones.
+func TestPromisesOutlastUpheavals(t *testing.T) {
+	if *duration == 0 {
+		t.Skip("runs only with -promises DURATION")
+	}
+	busy := chosenGames(t, "tickets,table,lakes,invoices,swaps")
+	t.Run("upgrade", func(t *testing.T) {
+		t.Parallel()
+		next, c := nextrelease.Build(t), startCluster(t, *seed%2 == 0)
+		c.binary = next
+		check(t, c, 2**seed, striker.upgradeUntil, busy...)
+	})
+	t.Run("zones", func(t *testing.T) {
+		t.Parallel()
+		check(t, startCluster(t, *seed%2 == 1), 2**seed+1, striker.strikeZonesUntil, busy...)
+	})
+}
+
+// chosenGames returns those of the flag, or else the usual ones.
+func chosenGames(t *testing.T, usual string) (chosen []game) {
+	for name := range strings.SplitSeq(cmp.Or(*plays, usual), ",") {
+		require.Contains(t, games, name)
+		chosen = append(chosen, games[name])
+	}
+	return chosen
 }
 
 // A game plays one round on tables of its own.
@@ -71,9 +96,10 @@ type game func(c *cluster, name string, random *rand.Rand) Record
 
 var games = map[string]game{
 	"table": playTable, "invoices": playInvoices, "trails": playTrails, "tickets": playTickets, "meters": playMeters,
+	"lakes": playLakes, "swaps": playSwaps,
 }
 
-func check(t *testing.T, c *cluster, seed uint64, lanes ...game) {
+func check(t *testing.T, c *cluster, seed uint64, strikeUntil func(striker, time.Time), lanes ...game) {
 	folder, err := os.MkdirTemp("", "promises-")
 	require.NoError(t, err)
 	report := &report{t: t, folder: folder, counts: map[string]int{}}
@@ -90,7 +116,7 @@ func check(t *testing.T, c *cluster, seed uint64, lanes ...game) {
 			}
 		})
 	}
-	striker{c, t, rand.New(rand.NewPCG(seed, seed)), report}.strikeUntil(end)
+	strikeUntil(striker{c, t, rand.New(rand.NewPCG(seed, seed)), report}, end)
 }
 
 // report judges each round as it ends, and keeps the evidence of those that break a promise.
@@ -174,6 +200,12 @@ func (r *report) finish(c *cluster) {
 	r.t.Logf("\n%s\nlongest: %s", strings.Join(lines, "\n"), r.longest)
 	for _, verb := range []string{"IMPORT", "SELECT"} {
 		assert.Positive(r.t, r.counts["request "+verb+": done"], "no %s succeeded, so the run shows nothing", verb)
+	}
+	for _, kind := range []string{"joint", "delta", "iceberg"} {
+		sent := func(line string) bool { return strings.Contains(line, "request "+kind) }
+		if slices.ContainsFunc(lines, sent) {
+			assert.Positive(r.t, r.counts["request "+kind+": done"], "every %s import was refused", kind)
+		}
 	}
 	if !r.t.Failed() {
 		assert.NoError(r.t, os.Remove(r.folder))

@@ -35,10 +35,21 @@ type metering struct {
 // playMeters looks for stale reads. Each meter rests now and then, so that replicas answer without asking the others.
 func playMeters(c *cluster, name string, random *rand.Rand) Record {
 	m := &metering{cluster: c, name: name}
+	return m.play(random, m.rewrite)
+}
+
+// playSwaps keeps putting copies in the place of the meters' table, which must lose no write.
+func playSwaps(c *cluster, name string, random *rand.Rand) Record {
+	m := &metering{cluster: c, name: name}
+	return m.play(random, m.swap)
+}
+
+func (m *metering) play(random *rand.Rand, migrate func(*rand.Rand)) Record {
+	c, name := m.cluster, m.name
 	m.note(c.insist("CREATE TABLE IF NOT EXISTS " + name +
 		" (k INT PRIMARY KEY, code INT NOT NULL UNIQUE, n BIGINT NOT NULL, KEY by_value (n))"))
 	m.note(c.insist("CREATE TABLE IF NOT EXISTS " + name + "_ids (id BIGINT AUTO_INCREMENT PRIMARY KEY)"))
-	clients := []func(*rand.Rand){m.takeIDs, m.takeIDs, m.rewrite}
+	clients := []func(*rand.Rand){m.takeIDs, m.takeIDs, migrate}
 	for meter := range meters {
 		m.note(c.insist(fmt.Sprintf("INSERT IGNORE INTO %s VALUES (%d, %[2]d, 0)", name, meter)))
 		clients = append(clients, func(random *rand.Rand) { m.raise(random, meter) })
@@ -123,6 +134,22 @@ func (m *metering) takeIDs(random *rand.Rand) {
 			a = m.send(fmt.Sprintf("INSERT INTO %s_ids VALUES (%d)", m.name, id))
 			appendUnder(&m.mu, &m.record.Chosen, Reading{Request: a.Request, Value: id})
 		}
+	}
+}
+
+// swap may be refused, since the meters go on rising.
+func (m *metering) swap(random *rand.Rand) {
+	for attempt := 0; m.rest(random, 2*time.Second); attempt++ {
+		copied := fmt.Sprint(m.name, "_copy", attempt)
+		m.note(m.insist("CREATE TABLE IF NOT EXISTS " + copied + " LIKE " + m.name))
+		filled := m.send("IMPORT INTO " + copied + " FROM TABLE " + m.name)
+		m.note(filled)
+		if filled.Outcome == Done {
+			a := m.send(fmt.Sprintf("RENAME TABLE %s TO %s_old, %[2]s TO %[1]s", m.name, copied))
+			a.tolerate("allow_stale_copy")
+			m.note(a)
+		}
+		m.note(m.insist("DROP TABLE IF EXISTS " + copied + ", " + copied + "_old"))
 	}
 }
 
