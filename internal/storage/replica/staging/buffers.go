@@ -67,3 +67,9 @@ func (b *directBuffers) release() {
 		_ = unix.Madvise(b.memory, unix.MADV_DONTNEED) // at worst the memory stays
 	}
 }
+
+// wholeSectors returns the part of b that a direct write can take.
+func wholeSectors(b []byte) []byte {
+	b = b[-uintptr(unsafe.Pointer(&b[0]))%sector:]
+	return b[:len(b)/sector*sector]
+}

@@ -102,11 +102,13 @@ func (pf *partialFile) readFrom(r io.Reader) error {
 	buffer := pf.store.direct.get()
 	if buffer != nil {
 		defer pf.store.direct.put(buffer)
+	} else {
+		spare := pool.Get(bufferSize)
+		defer pool.Put(spare)
+		buffer = wholeSectors(spare)
 	}
-	if buffer == nil || direct.Set(pf.writeback.fd, true) != nil {
-		cached := pool.Get(bufferSize)
-		defer pool.Put(cached)
-		return drain(r, cached, pf.writeCached, pf.writeCached)
+	if direct.Set(pf.writeback.fd, true) != nil {
+		return drain(r, buffer[:min(len(buffer), bufferSize)], pf.writeCached, pf.writeCached)
 	}
 	return drain(r, buffer, pf.writeDirect, pf.writeLast)
 }

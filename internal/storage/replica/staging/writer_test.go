@@ -188,3 +188,18 @@ func TestSendingToSlowReplicasCountsAsProgress(t *testing.T) {
 	})))
 	require.Positive(t, beats.Load())
 }
+
+func TestFilesArriveWholeWhileAllDirectBuffersAreInUse(t *testing.T) {
+	t.Parallel()
+	nodes := openNodes(t)
+	for _, n := range nodes {
+		n.direct.free = nil
+	}
+	for _, size := range []int{1, cachedTail + sector, bufferSize - 1, bufferSize, 3*bufferSize + sector + 1} {
+		w, data := nodes[outsider].stage(t.Context(), t, size)
+		for _, n := range nodes[1:] {
+			require.NoError(t, n.Secure(t.Context(), 0, []File{w.File()}))
+			requireContent(t, n.path(key{0, w.File()}), data)
+		}
+	}
+}
