@@ -20,6 +20,8 @@ const (
 	tasksPerWorker = 8
 	// A listing that is under way is taken to be so many times as large as it is so far.
 	listingGrowth = 4
+	// In a fleet, an early task is also one of earlyTasks parts of the listing so far, up to earlyPerWorker.
+	earlyTasks, earlyPerWorker = 200, 50 << 10
 	// One part in shortShare of the input goes into tasks that are shortBy times smaller.
 	shortShare, shortBy = 12, 3
 	// fileCost weighs opening a file, in bytes read.
@@ -91,9 +93,10 @@ func (c *Cutter) Listed(page []source.Object) {
 }
 
 // Early cuts listed pages until it has as many tasks as are wanted. The rest wait for All, which knows what size suits.
-// In a fleet its tasks are no smaller than short ones, or the calls for them would hold up the listing.
+// In a fleet its tasks begin as large as short ones and soon grow, or their calls would fill the coordinator's core.
 func (c *Cutter) Early(wanted int) (tasks []Task, _ error) {
 	size := max(c.size(c.weight*listingGrowth, largestEarlyTask), int64(c.Workers)*growthPerWorker/shortBy)
+	size = max(size, min(c.weight/earlyTasks, int64(c.Workers)*earlyPerWorker))
 	for ; len(c.pages) > 0 && len(tasks) < wanted; c.pages = c.pages[1:] {
 		more, err := c.cut(c.pages[0], size, 0)
 		if err != nil {

@@ -24,6 +24,11 @@ const (
 	// A node's share of the shards takes buildSeconds where they are built, and copySeconds on each other holder.
 	buildSeconds, copySeconds = 8.0, 2.0
 
+	// The coordinator's core takes so long for each end of a call, and for each page of the listing.
+	messageSeconds, pageSeconds = 0.00035, 0.015
+	// The first page takes the store pageTime, and all others together as long again.
+	pageTime = 200 * time.Millisecond
+
 	modelStep = 10 * time.Millisecond
 )
 
@@ -41,6 +46,8 @@ type night struct {
 	// lapses is the share of machines and stores that are slow for five seconds of each phase.
 	lapses float64
 	seed   uint64
+	// coordinated adds the listing and the coordinator's core to the encoding.
+	coordinated bool
 
 	*Scheduler
 	elapsed time.Duration
@@ -89,6 +96,54 @@ type reading struct {
 	files float64 // that it has read
 }
 
+// listing gives the scheduler its tasks as a coordinator does that reads ahead.
+type listing struct {
+	*night
+	t       testing.TB
+	cutter  plan.Cutter
+	objects []source.Object
+	tasks   []plan.Task
+	listed  int
+	spent   float64
+	ended   bool
+}
+
+// advance returns the seconds of this step that it leaves to calls, which get half if any wait.
+func (l *listing) advance(callsWait bool) (left float64) {
+	const page, readAheadDepth = 1000, 4
+	if l.ended || l.elapsed < pageTime || l.listed > 0 && l.elapsed < 2*pageTime {
+		return modelStep.Seconds()
+	}
+	if callsWait {
+		left = modelStep.Seconds() / 2
+	}
+	l.spent += modelStep.Seconds() - left
+	switch {
+	case l.listed == len(l.objects):
+		l.end()
+	case l.spent >= pageSeconds:
+		from := l.listed
+		l.listed, l.spent = min(from+page, len(l.objects)), l.spent-pageSeconds
+		l.cutter.Listed(l.objects[from:l.listed])
+		l.take(l.cutter.Early(readAheadDepth*l.cutter.Workers - l.Left()))
+	}
+	return left
+}
+
+func (l *listing) end() {
+	_, fresh, err := l.cutter.All(l.objects)
+	l.take(fresh, err)
+	l.ended = true
+}
+
+func (l *listing) take(tasks []plan.Task, err error) {
+	require.NoError(l.t, err)
+	l.tasks = append(l.tasks, tasks...)
+	for _, task := range tasks {
+		l.Add(Unit{Short: task.Short, Size: task.Size()})
+	}
+}
+
 func (n *night) encode(t testing.TB) (p phase) {
 	n.beginPhase(3)
 	cores, stores := n.machines(n.nodes+1), n.machines(n.nodes/2+1)
@@ -96,30 +151,44 @@ func (n *night) encode(t testing.TB) (p phase) {
 	for i := range objects {
 		objects[i] = source.Object{URL: fmt.Sprintf("s3://night/%06d.csv", i), Size: fileBytes}
 	}
-	tasks, _, err := (&plan.Cutter{Workers: 2 * n.nodes}).All(objects)
-	require.NoError(t, err)
-	for _, task := range tasks {
-		n.Add(Unit{Short: task.Short, Size: task.Size()})
+	input := &listing{night: n, t: t, cutter: plan.Cutter{Workers: 2 * n.nodes}, objects: objects}
+	if !n.coordinated {
+		input.end()
+	}
+	var messages []func()
+	message := func(arrive func()) {
+		if n.coordinated {
+			messages = append(messages, arrive)
+		} else {
+			arrive()
+		}
 	}
 
 	var running []*reading
 	start := func(attempts []Attempt) {
 		for _, a := range attempts {
-			running = append(running, &reading{Attempt: a})
-			cores[a.Node].users++
-			stores[a.Node/2].users++
+			message(func() {
+				running = append(running, &reading{Attempt: a})
+				cores[a.Node].users++
+				stores[a.Node/2].users++
+			})
 			p.calls++
 		}
 	}
 	read, possible := 0, 0.0
-	for ; n.Left() > 0; n.elapsed += modelStep {
+	for ; n.Left() > 0 || !input.ended; n.elapsed += modelStep {
 		if n.elapsed%tick == 0 {
 			start(n.Start(n.now()))
+		}
+		for left := input.advance(len(messages) > 0); left > 0 && len(messages) > 0; left -= messageSeconds {
+			arrive := messages[0]
+			messages = messages[1:]
+			arrive()
 		}
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {
 			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
-			stops := int(r.files) == len(tasks[r.Unit].Pieces) || n.Done(r.Unit)
+			stops := int(r.files) == len(input.tasks[r.Unit].Pieces) || n.Done(r.Unit)
 			if stops {
 				ended = append(ended, r)
 			}
@@ -128,13 +197,15 @@ func (n *night) encode(t testing.TB) (p phase) {
 		for _, r := range ended {
 			cores[r.Node].users--
 			stores[r.Node/2].users--
-			if n.Done(r.Unit) {
-				n.Drop(r.Attempt)
-			} else {
-				read += int(r.files)
-				n.Succeed(r.Attempt, n.now())
-			}
-			start(n.StartOn(r.Node, n.now()))
+			message(func() {
+				if n.Done(r.Unit) {
+					n.Drop(r.Attempt)
+				} else {
+					read += int(r.files)
+					n.Succeed(r.Attempt, n.now())
+				}
+				start(n.StartOn(r.Node, n.now()))
+			})
 		}
 		if possible < float64(n.nodes) {
 			p.least += modelStep.Seconds()
@@ -269,6 +340,12 @@ func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {
 	require.Less(t, encoding.took-encoding.least, 0.9, "in virtual seconds")
 }
 
+func TestOneCoreCoordinatesAFleetsTasks(t *testing.T) {
+	fleet := night{nodes: 399, shardsPerNode: 1, coordinated: true}
+	encoding := meanOf(3, fleet, func(n *night) phase { return n.encode(t) })
+	require.Less(t, encoding.took-encoding.least, 1.8, "in virtual seconds")
+}
+
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
 func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {
@@ -283,6 +360,8 @@ func BenchmarkModelledNight(b *testing.B) {
 	}
 	for _, lapses := range []float64{0, 0.03} {
 		report("encode", night{nodes: 399, shardsPerNode: 1, lapses: lapses}, func(n *night) phase { return n.encode(b) })
+		coordinated := night{nodes: 399, shardsPerNode: 1, lapses: lapses, coordinated: true}
+		report("coordinated", coordinated, func(n *night) phase { return n.encode(b) })
 		for _, shards := range []int{2, 8, 16, 32} {
 			report(fmt.Sprint("build/shardsPerNode=", shards), night{nodes: 399, shardsPerNode: shards, lapses: lapses}, (*night).build)
 		}
