@@ -52,10 +52,6 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	if err != nil {
 		return built, err
 	}
-	claimed, err := s.claimedTable(ctx)
-	if err != nil {
-		return built, err
-	}
 	layout, _ := s.Catalog.Map()
 	if !req.Recipe.Options.DryRun && slices.Contains(layout.Shards[req.Shard].Holders(), s.Node) && s.Store.HasPrepared(req.Shard, req.Recipe.Table.ID, req.Version) { // by an earlier attempt
 		return Built{Unchecked: true}, nil
@@ -84,6 +80,11 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	if missing, ok := errors.AsType[*Missing](err); ok {
 		return Built{Missing: missing}, nil
 	} else if err != nil {
+		return built, err
+	}
+	// Before the gather, all of a fleet's nodes would ask the metas at the same moment.
+	claimed, err := s.claimedTable(ctx)
+	if err != nil {
 		return built, err
 	}
 	testhook.Wait(ctx, "after-gather")

@@ -26,6 +26,9 @@ import (
 // pullsAtOnce hides round trips without calling every worker at the same moment.
 const pullsAtOnce = 8
 
+// mostRoundTrips is how many a build waits for in turn, however many workers there are.
+const mostRoundTrips = 16
+
 // missingFor is how long a failed pull speaks for those that were queued behind
 // it, so that each of them doesn't wait in turn for the same silent worker.
 const missingFor = time.Second
@@ -96,7 +99,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 		return cmp.Or(err, g.err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(width, pullsAtOnce))
+	group.SetLimit(min(width, max(pullsAtOnce, len(sources)/mostRoundTrips)))
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error { return pull(ctx, sources[i]) })
@@ -168,7 +171,7 @@ func (s *session) pull(ctx context.Context, from placement.NodeID, req pullReque
 	}
 	layout, _ := s.Catalog.Map()
 	req.Job, req.Encoding = s.job, s.encoding
-	stream, err := pull.Open(ctx, s.Client, layout.Nodes[from].Addr, req)
+	stream, err := pull.Open(wire.Greedy(ctx), s.Client, layout.Nodes[from].Addr, req)
 	if err == nil {
 		defer stream.Close()
 		err = read(stream)
