@@ -100,7 +100,8 @@ func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before
 				since = time.Now()
 			}
 			orphanedAt[job.ID] = since
-			if rank := slices.Index(append(successorsOf(job, layout), job.Coordinator), s.Node); rank >= 0 && time.Since(since) >= time.Duration(rank)*heirDelay {
+			rank := slices.Index(append(successorsOf(job, layout), job.Coordinator), s.Node)
+			if rank >= 0 && time.Since(since) >= respite(job, layout)+time.Duration(rank)*heirDelay {
 				s.drive(job, true)
 			}
 		}
@@ -111,6 +112,14 @@ func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before
 // orphaned does not wait for a slow coordinator to hand its job over, which would go at that node's pace.
 func orphaned(job catalog.Job, layout *placement.Map) bool {
 	return job.Lease().Lapsed(layout) || layout.Nodes[job.Coordinator].Slow && !job.Ended() && job.SlowCoordinators < maxSlowCoordinators
+}
+
+// respite is how long a slow coordinator keeps its job. In a fleet, the listing and the first tasks fill any core.
+func respite(job catalog.Job, layout *placement.Map) time.Duration {
+	if job.Lease().Lapsed(layout) {
+		return 0
+	}
+	return deadline.Leeway(len(layout.Nodes)).Truncate(time.Second)
 }
 
 // successorsOf lists the live nodes that follow the job's coordinator. One that has had the job and has restarted

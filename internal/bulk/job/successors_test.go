@@ -123,3 +123,11 @@ func TestASlowNodeIsTheLastSuccessor(t *testing.T) {
 	r.layout.Nodes[2] = placement.Node{ID: 2, Live: true, Slow: true}
 	require.Equal(t, []placement.NodeID{3, 2}, successorsOf(r.job, &r.layout))
 }
+
+func TestOnlyTheSlowCoordinatorOfAFleetGetsRespite(t *testing.T) {
+	small, fleet := newRestarts(24), newRestarts(400)
+	require.Zero(t, respite(small.job, &small.layout))
+	require.Equal(t, 3*time.Second, respite(fleet.job, &fleet.layout))
+	fleet.layout.Nodes[1] = placement.Node{ID: 1}
+	require.Zero(t, respite(fleet.job, &fleet.layout), "it has no lease")
+}
