@@ -56,7 +56,8 @@ func Main(version string) int {
 	addGroup(root, "On one machine", demoCommand(), upCommand(), downCommand(), benchCommand())
 	addGroup(root, "Clients", importCommand(), exportCommand(), backupCommand(), restoreCommand(), undoCommand(),
 		jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
-		drainCommand(), giveUpCommand(), giveUpMetaCommand(), addMetaCommand(), removeMetaCommand(), acceptLossCommand())
+		drainCommand(), giveUpCommand(), giveUpMetaCommand(), addMetaCommand(), removeMetaCommand(),
+		acceptLossCommand(), acceptCatalogCommand())
 	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand(), upgradeCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/app/local"
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -29,7 +30,7 @@ func metasCommand(cmd *cobra.Command, run func(c metasClient, arg string) error)
 	cmd.MarkFlagsOneRequired("dir", "metas")
 	cmd.MarkFlagsMutuallyExclusive("dir", "metas")
 	cmd.MarkFlagsRequiredTogether("metas", "certs")
-	cmd.Args = cobra.ExactArgs(1)
+	cmd.Args = cobra.ExactArgs(len(strings.Fields(cmd.Use)) - 1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *dir != "" {
 			c, err := local.Load(*dir)
@@ -44,7 +45,7 @@ func metasCommand(cmd *cobra.Command, run func(c metasClient, arg string) error)
 		}
 		client := wire.NewClient(config)
 		defer client.Close()
-		return run(metasClient{cmd, client, *metas, *dir}, args[0])
+		return run(metasClient{cmd, client, *metas, *dir}, strings.Join(args, ""))
 	}
 	return cmd
 }
@@ -59,6 +60,18 @@ func giveUpMetaCommand() *cobra.Command {
 			return err
 		}
 		c.PrintErrf("%s is given up.\n", plain(name))
+		return nil
+	})
+}
+
+func acceptCatalogCommand() *cobra.Command {
+	cmd := confirm(&cobra.Command{Use: "accept-catalog", Short: "Let restarted metas serve without the nodes that they wait for"},
+		"If the metas' disks are old copies, the changes to the catalog since then are lost, imports too.")
+	return metasCommand(cmd, func(c metasClient, _ string) error {
+		if err := catalog.Accept(c.Context(), c.wire, c.addrs); err != nil {
+			return err
+		}
+		c.PrintErrln("The catalog is accepted as it is.")
 		return nil
 	})
 }

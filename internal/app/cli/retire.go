@@ -30,7 +30,7 @@ func giveUpCommand() *cobra.Command {
 		Use:   "give-up NODE",
 		Short: "Declare a node lost for good",
 		Args:  cobra.ExactArgs(1),
-	}, "Its shards stop waiting for it, and once they have all gone on it can never join again under its name. "+
+	}, "The node's shards stop waiting for it. Once they have all gone on, --undo no longer brings it back. "+
 		"If another replica of those shards is lost too, so may be the writes that were confirmed in its last seconds.")
 	undo := cmd.Flags().Bool("undo", false, "let a node that was given up join again, if a shard still needs its disk")
 	needsYes := cmd.PreRunE

@@ -115,7 +115,11 @@ type Catalog struct {
 // Connect waits until the metas answer or ctx ends. It is fault.Corrupt if their
 // catalog is another cluster's, or behind what this node has seen. A new node goes by the others.
 func Connect(ctx context.Context, config Config) (*Catalog, error) {
-	metas, err := newRouter(config)
+	w, err := loadWitness(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	metas, err := newRouter(config, w)
 	if err != nil {
 		return nil, err
 	}

@@ -266,6 +266,7 @@ func TestMapIsMadeOnceTheNodesHaveJoinedAndFollowsADrain(t *testing.T) {
 		_, err := c.Join(t.Context(), placement.Node{Name: strconv.Itoa(i + 1)})
 		require.NoError(t, err)
 	}
+	c = meta.Connect(t) // those nodes have no ports, so none could have another take a note
 	awaitHeld := func(want int) {
 		for {
 			m, changed := c.Map()

@@ -31,7 +31,7 @@ func TestBusyMetaOfALargeClusterIsAskedOnce(t *testing.T) {
 				return metarpc.Reply[kv.Result]{}, nil
 			})
 		}
-		r, err := newRouter(config)
+		r, err := newRouter(config, &witness{})
 		require.NoError(t, err)
 		r.joined.Store(nodes)
 		_, err = r.Read(t.Context(), kv.Query{})

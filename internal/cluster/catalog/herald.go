@@ -2,15 +2,14 @@ package catalog
 
 import (
 	"context"
-	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"bulkhead/internal/base/batch"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -19,125 +18,146 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// Before a commit is confirmed, a member outside its shards knows where it lies in their logs. That is the client's
-// node if it shares no computer with their replicas, and otherwise a meta. All metas hear of it a moment later.
+// No commit is confirmed until most metas know where it lies in its shards' logs. A shard whose replicas have all
+// restarted asks most metas too, so it meets one that knows. The others hear of it a moment later.
 
 const (
-	// A commit leaves its news to one meta for heraldHedge, and then tells the others too.
-	heraldHedge = 10 * time.Millisecond
-	// After heraldLimit it is confirmed all the same, since it is on a majority's disks.
-	heraldLimit = time.Second
-	// A node tells each meta this often, and all nodes together at most 500 times a second.
-	heraldEvery, heraldPerNode = 200 * time.Millisecond, 2 * time.Millisecond
+	// A commit leaves its news to a bare majority for heraldHedge, and then tells the others too.
+	heraldHedge = 20 * time.Millisecond
+	// After heraldDetour it asks a meta that has answered to tell those that this node may not reach.
+	// If that ends the round, the rounds of the next detourFor begin with it.
+	heraldDetour, detourFor = 100 * time.Millisecond, 5 * time.Second
+	// A node tells each meta this often, and all nodes together at most 200 times a second.
+	heraldEvery, heraldPerNode = 200 * time.Millisecond, 5 * time.Millisecond
 )
 
-// herald has what this node has yet to tell each meta.
+var errUnheard = fault.New(fault.Unavailable, "most metas have not heard of the commit")
+
+// herald has what this node has yet to tell the metas.
 type herald struct {
 	rounds batch.Batcher[struct{}, struct{}]
-	// quickest is the meta that ended the last round.
-	quickest string
-	news     chan struct{}
+	// quickest are the metas that ended the last round.
+	quickest    []string
+	detourUntil time.Time
+	news        chan struct{}
 
-	mu     sync.Mutex
-	untold map[string]placement.Positions // by address
+	mu sync.Mutex
+	// Most metas may lack what is fresh, and some may lack what is recent.
+	fresh, recent placement.Positions
 }
 
 func (c *Catalog) startHerald() {
-	c.herald.untold, c.herald.news = map[string]placement.Positions{}, make(chan struct{}, 1)
-	c.herald.rounds.Serve = func(callers []struct{}) ([]struct{}, error) {
-		c.tellOneMeta()
-		return callers, nil
+	h := &c.herald
+	h.fresh, h.recent, h.news = placement.Positions{}, placement.Positions{}, make(chan struct{}, 1)
+	h.rounds.Serve = func(callers []struct{}) ([]struct{}, error) {
+		news := c.takeNews(&h.fresh)
+		if len(news.Positions) == 0 {
+			return callers, nil
+		}
+		err := c.tellMostMetas(news)
+		if err != nil {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.fresh.RaiseAll(news.Positions)
+		}
+		return callers, err
 	}
+}
+
+func (c *Catalog) takeNews(from *placement.Positions) confirmed.News {
+	c.herald.mu.Lock()
+	defer c.herald.mu.Unlock()
+	news := confirmed.News{Seen: c.metas.witness.get(), Positions: *from}
+	*from = placement.Positions{}
+	return news
 }
 
 // HearCommitted takes a replica's word that a shard's log is committed up to an entry.
 func (c *Catalog) HearCommitted(shard int, entry placement.Position) {
-	h, addrs := &c.herald, c.metas.all()
+	h := &c.herald
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, addr := range addrs {
-		if h.untold[addr] == nil {
-			h.untold[addr] = placement.Positions{}
-		}
-		h.untold[addr].Raise(shard, entry)
-	}
+	h.fresh.Raise(shard, entry)
+	h.recent.Raise(shard, entry)
 	wait.Nudge(h.news)
 }
 
-// Announce returns once a member outside the shards has what HearCommitted was told, or no meta answers.
-func (c *Catalog) Announce(shards []int) {
-	m, _ := c.Map()
-	me := c.member.Load()
-	sharesFate := func(id placement.NodeID) bool { return me == nil || m.Nodes[id].BootID == me.BootID }
-	if slices.ContainsFunc(shards, func(shard int) bool { return slices.ContainsFunc(m.Shards[shard].Replicas, sharesFate) }) {
-		_, _ = c.herald.rounds.Do(c.life, struct{}{}) // it fails only if the node stops
-	}
+// Announce returns once most metas have what HearCommitted was told. After an error, nothing may be confirmed.
+func (c *Catalog) Announce() error {
+	_, err := c.herald.rounds.Do(c.life, struct{}{})
+	return err
 }
 
-func (c *Catalog) tellOneMeta() {
-	ctx, cancel := context.WithTimeout(c.life, heraldLimit)
+func (c *Catalog) tellMostMetas(news confirmed.News) error {
+	// A commit may first wait for the round before its own.
+	ctx, cancel := context.WithTimeoutCause(wire.Urgent(c.life), patience/2, errUnheard)
 	defer cancel()
-	h, addrs := &c.herald, c.metasElsewhere()
-	if !slices.Contains(addrs, h.quickest) {
-		h.quickest = addrs[rand.N(len(addrs))]
+	type answer struct {
+		addr    string
+		method  metarpc.Telling
+		missing int
+		err     error
 	}
-	told := make(chan string, len(addrs))
-	insist := func(addr string) {
-		for pause := heraldHedge; c.tell(ctx, addr) != nil; pause *= 2 {
-			if !wait.Sleep(ctx, pause) {
-				return
+	h, addrs := &c.herald, c.metas.all()
+	answers := make(chan answer, len(addrs))
+	var asking, told []string
+	ask := func(addr string, method metarpc.Telling) {
+		if slices.Contains(addrs, addr) && !slices.Contains(asking, addr) {
+			asking = append(asking, addr)
+			goroutines.Go(func() {
+				missing, err := method.Call(ctx, c.metas.client, addr, news)
+				answers <- answer{addr, method, missing, err}
+			})
+		}
+	}
+	began, pause := time.Now(), heraldHedge
+	detours := began.Before(h.detourUntil)
+	if detours {
+		ask(h.quickest[0], metarpc.SpreadConfirmed)
+	}
+	for _, addr := range h.quickest {
+		ask(addr, metarpc.TellConfirmed)
+	}
+	hedge := time.NewTimer(pause)
+	defer hedge.Stop()
+	if len(asking) == 0 {
+		hedge.Reset(0)
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-hedge.C:
+			for _, i := range rand.Perm(len(addrs)) {
+				if !slices.Contains(told, addrs[i]) {
+					ask(addrs[i], metarpc.TellConfirmed)
+				}
+			}
+			if len(told) > 0 && time.Since(began) >= heraldDetour {
+				ask(told[rand.N(len(told))], metarpc.SpreadConfirmed)
+			}
+			pause = min(2*pause, maxBackoff)
+			hedge.Reset(pause)
+		case a := <-answers:
+			asking = slices.DeleteFunc(asking, func(addr string) bool { return addr == a.addr })
+			if a.err != nil {
+				continue
+			}
+			if !slices.Contains(told, a.addr) {
+				told = append(told, a.addr)
+			}
+			if len(told) > a.missing {
+				h.quickest = told
+				if a.method == metarpc.SpreadConfirmed && !detours {
+					h.detourUntil = time.Now().Add(detourFor)
+				}
+				return nil
 			}
 		}
-		told <- addr
-	}
-	first := h.quickest
-	go insist(first)
-	defer time.AfterFunc(heraldHedge, func() {
-		for _, addr := range addrs {
-			if addr != first {
-				go insist(addr)
-			}
-		}
-	}).Stop()
-	select {
-	case h.quickest = <-told:
-	case <-ctx.Done():
-		slog.Warn("no meta has heard of a commit yet")
 	}
 }
 
-// metasElsewhere leaves out a meta on this node's host, which would lose power with it, unless all are there.
-func (c *Catalog) metasElsewhere() []string {
-	hostOf := func(addr string) string {
-		host, _, _ := net.SplitHostPort(addr)
-		return host
-	}
-	all, me := c.metas.all(), c.member.Load()
-	others := slices.DeleteFunc(slices.Clone(all), func(addr string) bool { return me != nil && hostOf(addr) == hostOf(me.Addr) })
-	if 2*len(others) <= len(all) || c.metas.alone.Load() { // the catalog can serve without any of them
-		return all
-	}
-	return others
-}
-
-func (c *Catalog) tell(ctx context.Context, addr string) error {
-	h := &c.herald
-	h.mu.Lock()
-	sent := maps.Clone(h.untold[addr])
-	h.mu.Unlock()
-	if len(sent) == 0 {
-		return nil
-	}
-	news := confirmed.News{Seen: c.metas.witness.get(), Positions: sent}
-	if _, err := metarpc.TellConfirmed.Call(wire.Urgent(ctx), c.metas.client, addr, news); err != nil {
-		return err
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	maps.DeleteFunc(h.untold[addr], func(shard int, entry placement.Position) bool { return entry == sent[shard] })
-	return nil
-}
-
+// keepMetasTold is slack, for when one of the majority loses its memory.
 func (c *Catalog) keepMetasTold() {
 	for c.life.Err() == nil {
 		select {
@@ -146,15 +166,11 @@ func (c *Catalog) keepMetasTold() {
 		}
 		wait.Sleep(c.life, max(heraldEvery, time.Duration(c.mirror.nodes())*heraldPerNode))
 		testhook.Wait(c.life, "before-telling-all-metas")
-		// A node that is stopping tells them too.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.life), heraldLimit)
+		news := c.takeNews(&c.herald.recent)
+		ctx, cancel := context.WithTimeout(c.life, metarpc.LinkTimeout)
 		var calls sync.WaitGroup
 		for _, addr := range c.metas.all() {
-			calls.Go(func() {
-				if c.tell(ctx, addr) != nil {
-					wait.Nudge(c.herald.news)
-				}
-			})
+			calls.Go(func() { _, _ = metarpc.TellConfirmed.Call(ctx, c.metas.client, addr, news) })
 		}
 		calls.Wait()
 		cancel()

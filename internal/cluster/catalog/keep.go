@@ -1,50 +1,46 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/base/batch"
-	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/deadline"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/notary"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
 
-// Only the nodes can tell that every meta has started from an old copy. So nothing
-// is confirmed that rests on a revision until some node's disk has noted that revision.
-
-// askToNote has a node note a revision for one whose own disk does not.
-const askToNote = wire.Method[int64, struct{}]("catalog.note")
-
-const (
-	// ownNoteTime is how long a node leaves a note to its own disk, before it also asks noteHelpers others.
-	ownNoteTime = 250 * time.Millisecond
-	noteHelpers = 2
-)
-
-var errUnnoted = fault.New(fault.Unavailable, "neither this node's disk nor another node has noted the catalog's revision")
+// Nothing is confirmed that rests on a revision until that revision is noted: see package notary.
 
 // keeper knows up to which revision the catalog is noted.
 type keeper struct {
 	kept atomic.Int64
-	// rounds have a revision noted somewhere, and saves do so on this node's disk.
-	rounds, saves batch.Batcher[struct{}, struct{}]
-	saving        atomic.Bool
+	// rounds have a revision noted on enough disks, and saves do so on this node's.
+	rounds batch.Batcher[int64, struct{}]
+	saves  batch.Batcher[struct{}, struct{}]
 }
 
 func (c *Catalog) startKeeper() {
-	c.keeper.rounds.Serve = func(callers []struct{}) ([]struct{}, error) { return callers, c.noteSomewhere() }
+	c.keeper.rounds.Serve = func(revisions []int64) ([]struct{}, error) {
+		callers := make([]struct{}, len(revisions))
+		if slices.Max(revisions) <= c.keeper.kept.Load() {
+			return callers, nil
+		}
+		return callers, c.noteAllSeen()
+	}
 	c.keeper.saves.Serve = func(callers []struct{}) ([]struct{}, error) {
 		if err := c.life.Err(); err != nil {
 			return nil, err
 		}
-		c.keeper.saving.Store(true)
-		defer c.keeper.saving.Store(false)
 		return callers, c.metas.witness.saveDurably()
 	}
 }
@@ -54,7 +50,7 @@ func (c *Catalog) keep(ctx context.Context, revision int64) error {
 	if revision <= c.keeper.kept.Load() {
 		return nil
 	}
-	_, err := c.keeper.rounds.Do(ctx, struct{}{})
+	_, err := c.keeper.rounds.Do(ctx, revision)
 	return err
 }
 
@@ -62,77 +58,82 @@ func (c *Catalog) keepAllSeen(ctx context.Context) error {
 	return c.keep(ctx, c.metas.witness.get().Revision)
 }
 
-func (c *Catalog) noteSomewhere() error {
-	revision := c.metas.witness.get().Revision
-	if revision <= c.keeper.kept.Load() {
+// noteAllSeen asks the nodes. If that takes long, the elected meta does so too, since it may reach more of them.
+func (c *Catalog) noteAllSeen() error {
+	seen := c.metas.witness.get()
+	ctx, cancel := context.WithTimeoutCause(c.life, patience, notary.ErrUnnoted)
+	defer cancel()
+	noted := make(chan struct{}, 2)
+	insist := func(try func() error) {
+		for try() != nil {
+			if !wait.Sleep(ctx, notary.Hedge) {
+				return
+			}
+		}
+		noted <- struct{}{}
+	}
+	go insist(func() error {
+		m, _ := c.Map()
+		me := c.member.Load()
+		if me == nil {
+			_, err := c.note(ctx, seen)
+			return err
+		}
+		return notary.Gather(ctx, m, me.ID, func(ctx context.Context, node placement.NodeID) (bool, error) {
+			if node == me.ID {
+				return c.note(ctx, seen)
+			}
+			return metarpc.Note.Call(ctx, c.metas.client, m.Nodes[node].Addr, seen)
+		})
+	})
+	defer time.AfterFunc(hedgeAfter+deadline.Leeway(c.mirror.nodes()), func() {
+		insist(func() error {
+			_, err := call(ctx, c.metas, metarpc.HaveNoted, seen.Revision, metarpc.PollTime)
+			return err
+		})
+	}).Stop()
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-noted:
+		c.keeper.kept.Store(seen.Revision)
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(c.life, patience, errUnnoted)
-	defer cancel()
-	own, others := make(chan error, 1), make(chan error, noteHelpers)
-	hedge := time.NewTimer(ownNoteTime)
-	defer hedge.Stop()
-	if c.keeper.saving.Load() {
-		hedge.Reset(0)
-	}
-	go func() {
-		_, err := c.keeper.saves.Do(ctx, struct{}{})
-		own <- err
-	}()
-
-	var ownErr error
-	for asking := 0; ; {
-		var err error
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-hedge.C:
-			asking = c.askOthersToNote(ctx, revision, others)
-			if asking > 0 || ownErr == nil {
-				continue
-			}
-			err = ownErr
-		case ownErr = <-own:
-			if err = ownErr; err != nil && asking == 0 {
-				hedge.Reset(0)
-				continue
-			}
-		case err = <-others:
-			asking--
-		}
-		switch {
-		case err == nil:
-			c.keeper.kept.Store(revision)
-			return nil
-		case ctx.Err() != nil || asking > 0:
-		case ownErr != nil: // a full disk must not stop DROP TABLE
-			slog.Warn("could not note the catalog's revision", "error", ownErr)
-			return nil
-		default:
-			hedge.Reset(ownNoteTime)
-		}
-	}
 }
 
-func (c *Catalog) askOthersToNote(ctx context.Context, revision int64, results chan<- error) (asked int) {
-	m, _ := c.Map()
-	me := c.lease().Node
-	addrs := slices.Collect(maps.Values(m.Addrs(func(n placement.Node) bool { return me != 0 && n.ID != me && n.Live })))
-	for _, i := range rand.Perm(len(addrs))[:min(len(addrs), noteHelpers)] {
-		asked++
-		go func() {
-			_, err := askToNote.Call(ctx, c.metas.client, addrs[i], revision)
-			results <- err
-		}()
+// note reports whether this node's disk has a state of the catalog, and not only its memory.
+func (c *Catalog) note(ctx context.Context, seen topology.Witness) (bool, error) {
+	w := c.metas.witness
+	if w.get().Era == seen.Era {
+		w.note(seen)
+	} else if err := c.refresh(ctx); err != nil { // only the metas can say that one era continues another
+		return false, err
 	}
-	return asked
+	if w.saved.Load() >= seen.Revision {
+		return true, nil
+	}
+	_, err := c.keeper.saves.Do(ctx, struct{}{})
+	if stopped := cmp.Or(ctx.Err(), c.life.Err()); stopped != nil {
+		return false, stopped
+	}
+	if err != nil {
+		slog.Warn("could not note the catalog's revision", "error", err)
+	}
+	return err == nil, nil
 }
 
-func (c *Catalog) noteForAnother(ctx context.Context, revision int64) (struct{}, error) {
-	if c.metas.witness.get().Revision < revision {
-		if err := c.refresh(ctx); err != nil {
-			return struct{}{}, err
-		}
+// Accept takes the operator's word for a catalog that waits for silent nodes. It still gives way to one that objects.
+func Accept(ctx context.Context, client *wire.Client, addrs []string) error {
+	metas, err := newRouter(Config{Metas: addrs, Client: client}, &witness{})
+	if err != nil {
+		return err
 	}
-	return c.keeper.saves.Do(ctx, struct{}{})
+	_, err = commitTo(ctx, metas, func(tx *kv.Tx) error {
+		if roll := topology.ReadRollCall(tx); roll.Doubt != topology.Current {
+			roll.Doubt = topology.Current
+			roll.Store(tx)
+		}
+		return nil
+	})
+	return err
 }

@@ -28,7 +28,7 @@ func (c *Catalog) Introduce(server *wire.Server) {
 		return metarpc.Testimony{From: c.member.Load().Name, Seen: c.metas.witness.get()}, nil
 	})
 	metarpc.AnswerSightings(server, c.metas.client)
-	askToNote.Handle(server, c.noteForAnother)
+	metarpc.Note.Handle(server, c.note)
 	c.tasks.Go(c.suspectLostZones)
 	me := c.member.Load()
 	c.metas.client.Identify(

@@ -53,15 +53,14 @@ type router struct {
 	moved *notify.Notifier
 }
 
-func newRouter(config Config) (*router, error) {
+func newRouter(config Config, w *witness) (*router, error) {
 	if len(config.Metas) == 0 {
 		return nil, fault.New(fault.BadInput, "no meta address was given")
 	}
-	w, err := loadWitness(config.Dir)
 	return &router{
 		client: config.Client, addrs: config.Metas, witness: w, name: config.Name,
 		current: config.Metas[0], failed: map[string]time.Time{}, moved: notify.NewNotifier(),
-	}, err
+	}, nil
 }
 
 func (r *router) Read(ctx context.Context, q kv.Query) (kv.Result, error) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/base/durable"
@@ -31,6 +32,8 @@ type witness struct {
 	news         chan struct{}
 	saving       sync.Mutex
 	folderSynced bool
+	// saved is the revision that this process has put on the disk.
+	saved atomic.Int64
 
 	mu   sync.Mutex
 	seen topology.Witness
@@ -84,11 +87,15 @@ func (w *witness) keepSaved(ctx context.Context, nodes func() int) {
 func (w *witness) save() error {
 	w.saving.Lock()
 	defer w.saving.Unlock()
-	err := jsonfile.Overwrite(w.path, w.get())
+	seen := w.get()
+	err := jsonfile.Overwrite(w.path, seen)
 	if err == nil && !w.folderSynced { // whoever made the file may have failed before that
 		err = durable.SyncDir(filepath.Dir(w.path))
 	}
 	w.folderSynced = err == nil
+	if err == nil {
+		w.saved.Store(seen.Revision)
+	}
 	return err
 }
 

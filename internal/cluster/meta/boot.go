@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // Raft assumes that a disk remembers, and a process cannot tell that its own is old.
@@ -44,8 +45,9 @@ const (
 type start struct {
 	// found is set for the one that founds the catalog: from its disk if that has a log, or else anew.
 	found, hasLog bool
-	// forsakes is as in fence.RollCall.
+	// forsakes and doubt are as in topology.RollCall.
 	forsakes bool
+	doubt    topology.Doubt
 	// members names the members that a joining meta will find, itself among them.
 	members []string
 	// countedOn has the processes by whose marks a founder does without the others, by name.
@@ -132,6 +134,8 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 				how.forsakes = s.forsakes(own, metas)
 				if byMarks {
 					how.countedOn = processes(metas)
+				} else if len(missing) == 0 { // otherwise this meta has run on, and has every write
+					how.doubt = doubt(own, metas, s.raftURLs())
 				}
 				return how, err
 			}

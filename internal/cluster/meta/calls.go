@@ -34,6 +34,7 @@ func (s *server) handle(calls *wire.Server) {
 	})
 	metarpc.ExcuseSilentNodes.Handle(calls, s.excuseSilentNodes)
 	metarpc.TellConfirmed.Handle(calls, s.hearConfirmed)
+	metarpc.SpreadConfirmed.Handle(calls, s.spreadConfirmed)
 	askConfirmed.Handle(calls, func(context.Context, struct{}) (confirmed.News, error) { return s.confirmed.All(), nil })
 	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
 		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
@@ -55,6 +56,7 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.Sync, (*term).sync)
 	elected(s, calls, metarpc.MomentAt, (*term).momentAt)
 	elected(s, calls, metarpc.GatherConfirmed, (*term).gatherConfirmed)
+	elected(s, calls, metarpc.HaveNoted, (*term).haveNoted)
 	elected(s, calls, metarpc.Join, (*term).join)
 	elected(s, calls, metarpc.MarkBorn, (*term).markBorn)
 	elected(s, calls, metarpc.TakeIDs, (*term).takeIDs)

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // No node hears of a revision until most metas have marked its place in the log, outside their folders. A mark outlasts
@@ -97,6 +98,14 @@ func (s *session) spreadMark(ctx context.Context) error {
 	if _, err := s.marker.raise(ctx, mark); err != nil {
 		return err
 	}
+	return s.tellOthers(ctx, s.quorum()-1, func(ctx context.Context, addr string) error {
+		_, err := takeMark.Call(ctx, s.client, addr, mark)
+		return err
+	})
+}
+
+// tellOthers returns once so many of the other metas have been told.
+func (s *server) tellOthers(ctx context.Context, needed int, tell func(ctx context.Context, addr string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
 	defer cancel()
 	peers := s.peers()
@@ -107,21 +116,25 @@ func (s *session) spreadMark(ctx context.Context) error {
 		}
 		go func() {
 			for ; ctx.Err() == nil; wait.Sleep(ctx, retrySoon) {
-				if _, err := takeMark.Call(wire.Urgent(ctx), s.client, addr, mark); err == nil {
+				if tell(wire.Urgent(ctx), addr) == nil {
 					taken <- struct{}{}
 					return
 				}
 			}
 		}()
 	}
-	for range s.quorum() - 1 {
+	for range needed {
 		select {
 		case <-taken:
 		case <-ctx.Done():
-			return fault.New(fault.Unavailable, "meta '%s' does not reach most of the others", s.Name)
+			return s.errOutnumbered()
 		}
 	}
 	return nil
+}
+
+func (s *server) errOutnumbered() error {
+	return fault.New(fault.Unavailable, "meta '%s' does not reach most of the others", s.Name)
 }
 
 // markRevision returns once a revision that this meta has applied may be shown.
@@ -155,8 +168,7 @@ func provenByMarks(best metarpc.Status, metas []metarpc.Status, urls map[string]
 		if len(m.GivenUp) > 0 || best.Log.LastIndex == 0 {
 			return false
 		}
-		// A mark of another era or member says nothing of what its meta has promised since.
-		if m.Mark.Member == 0 || m.Mark.Member != best.Members[urls[m.Name]] || m.Mark.Era != best.Cluster.Witness(0).Era {
+		if !bearsOn(m.Mark, best.Copy, urls[m.Name]) {
 			continue
 		}
 		if best.Log.Compare(m.Mark.Log) < 0 {
@@ -165,6 +177,30 @@ func provenByMarks(best metarpc.Status, metas []metarpc.Status, urls map[string]
 		marks, ranOn = marks+1, ranOn || m.Mark.RanOn
 	}
 	return ranOn && marks >= majority(len(metas))
+}
+
+// bearsOn is false for a mark of another era or member, which says nothing of what its meta has promised since.
+func bearsOn(mark metarpc.Mark, own metarpc.Copy, url string) bool {
+	return mark.Member != 0 && mark.Member == own.Members[url] && mark.Era == own.Cluster.Witness(0).Era
+}
+
+// doubt weighs a founder's copy against the marks of the metas that answer.
+func doubt(own metarpc.Copy, metas []metarpc.Status, urls map[string]string) topology.Doubt {
+	if len(own.Cluster.Eras) == 0 {
+		return topology.Current
+	}
+	found := topology.Current
+	for _, m := range metas {
+		knownEra := slices.ContainsFunc(own.Cluster.Eras, func(era topology.Era) bool { return era.ID == m.Mark.Era })
+		switch bears := bearsOn(m.Mark, own, urls[m.Name]); {
+		case !m.Live:
+		case bears && own.Log.Compare(m.Mark.Log) < 0, m.Mark.Era != "" && !knownEra:
+			return topology.SetBack
+		case !bears || len(m.GivenUp) > 0:
+			found = topology.Unproven
+		}
+	}
+	return found
 }
 
 // markedFounder is founder for metas that have missed the others for long enough, if their marks make up for those.

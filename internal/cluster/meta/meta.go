@@ -226,7 +226,7 @@ func (s *server) status() metarpc.Status {
 		if t := session.term.Load(); t != nil {
 			roll := t.roll.state.Load()
 			if err := roll.refusal(); err != nil {
-				status.Refusal, status.AwaitsNodes = err.Error(), roll.Check() == nil && len(roll.awaited) > 0
+				status.Refusal, status.AwaitsNodes = err.Error(), roll.Check() == nil && len(roll.awaited) > 0 && !roll.doubted
 			}
 		}
 		status.Outsiders = session.outsiders()

@@ -19,7 +19,9 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/notary"
 	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/cluster/placement"
 )
 
 // Metas that found the catalog again cannot tell that all their disks are old, nor that those which were given up serve
@@ -27,7 +29,8 @@ import (
 //
 //  1. Nothing is served until the nodes have said what they have seen. If one has seen more, then or later, the
 //     catalog serves nobody until that node says otherwise.
-//  2. If the metas that were left behind could be a majority, every node must answer, and must then have heard of the
+//  2. A silent node is waited for if it could have the only note of a later revision: see topology.Doubt.
+//  3. If the metas that were left behind could be a majority, every node must answer, and must then have heard of the
 //     new era. Those metas refuse such a node, so they have nobody left to serve.
 
 // presenceTime lets a node that is starting, and so answers nobody, call each of the metas in turn.
@@ -116,6 +119,8 @@ type rollState struct {
 	// polls says that the nodes may hear of the era, and open that they are served.
 	polls, open bool
 	awaited     []string
+	// doubted says that only Doubt keeps the catalog closed. The operator's command may then write to it.
+	doubted bool
 }
 
 // refusal says why the catalog serves nobody, or is nil.
@@ -123,6 +128,10 @@ func (r *rollState) refusal() error {
 	switch err := r.Check(); {
 	case err != nil || r.open:
 		return err
+	case r.doubted:
+		return fault.New(fault.Unavailable, "the catalog may be an old copy, and waits for %s, which may have seen a later one: "+
+			"start them. If they are lost for good, run bulkhead accept-catalog, which loses any change that only they know of",
+			listNodes(r.awaited))
 	case len(r.awaited) > 0:
 		return fault.New(fault.Unavailable, "the catalog waits for %s, which may still follow the metas that were left behind: "+
 			"start them, or run give-up-meta for one of those with --%s", listNodes(r.awaited), metarpc.SilentNodesFlag)
@@ -175,7 +184,7 @@ func (t *term) admitCaller(ctx context.Context, node string, seen topology.Witne
 	for held := time.After(holdCall); ; {
 		changed := t.roll.changed.Receive()
 		r := t.roll.state.Load()
-		if r.open || r.polls && isPoll || len(r.Objections) > 0 {
+		if r.open || r.polls && isPoll || r.doubted && node == "" || len(r.Objections) > 0 {
 			return r.Check()
 		}
 		select {
@@ -213,34 +222,48 @@ func (t *term) callRoll() error {
 		if err != nil {
 			return err
 		}
-		maps.DeleteFunc(nodes, func(name, _ string) bool { return !allNeeded && !state.Map.Named(name).Live })
-		round, cancel := context.WithTimeout(t.ctx, deadline.RollCall+deadline.Leeway(len(nodes)))
-		t.callNodes(round, nodes, !allNeeded)
+		asked := maps.Clone(nodes) // any other that runs keeps calling the metas
+		maps.DeleteFunc(asked, func(name, _ string) bool { return !allNeeded && !state.Map.Named(name).Live })
+		round, cancel := context.WithTimeout(t.ctx, deadline.RollCall+deadline.Leeway(len(asked)))
+		t.callNodes(round, asked, !allNeeded)
 		cancel()
 
 		heard := t.answers.since(began)
-		var silent, untold []string
+		var silent, blank, untold []string
 		for _, name := range slices.Sorted(maps.Keys(nodes)) {
 			seen, answered := heard[name]
 			if !answered {
 				silent = append(silent, name)
 			} else if err := t.weigh(name, seen); err != nil {
 				return err
+			} else if seen == (topology.Witness{}) {
+				blank = append(blank, name)
 			}
 			if seen.Era != t.cluster.Witness(0).Era {
 				untold = append(untold, name)
 			}
 		}
 		err = t.changeRoll(func(r *rollState) bool {
-			r.polls, r.awaited = len(silent) == 0, silent
-			if r.polls {
+			r.polls = len(silent) == 0
+			switch {
+			case allNeeded && r.polls:
 				r.awaited = untold
+			case allNeeded || r.Doubt == topology.SetBack:
+				r.awaited = silent
+			case r.Doubt == topology.Unproven:
+				r.awaited = notary.Awaited(state.Map, silent, blank)
+			default:
+				r.awaited = nil
 			}
-			r.open = r.Check() == nil && (!allNeeded || len(untold) == 0)
-			if r.open && allNeeded {
+			r.open, r.doubted = r.Check() == nil && len(r.awaited) == 0, !allNeeded && len(r.awaited) > 0
+			if !r.open || !allNeeded && r.Doubt == topology.Current {
+				return false
+			}
+			r.Doubt = topology.Current
+			if allNeeded {
 				r.Deserted, r.Forsaken = givenUp, false
 			}
-			return r.open && allNeeded
+			return true
 		})
 		if err != nil {
 			return err
@@ -272,4 +295,25 @@ func (t *term) keepRoll() {
 			return true
 		})
 	}
+}
+
+func (t *term) haveNoted(ctx context.Context, revision int64) (struct{}, error) {
+	return t.notes.Do(ctx, revision)
+}
+
+func (t *term) serveNotes(revisions []int64) ([]struct{}, error) {
+	state, err := t.feed.state()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(t.ctx, deadline.Call/2, notary.ErrUnnoted)
+	defer cancel()
+	seen := t.cluster.Witness(slices.Max(revisions))
+	err = notary.Gather(ctx, state.Map, 0, func(ctx context.Context, node placement.NodeID) (bool, error) {
+		return metarpc.Note.Call(ctx, t.client, state.Map.Nodes[node].Addr, seen)
+	})
+	if err != nil {
+		return nil, notary.ErrUnnoted
+	}
+	return make([]struct{}, len(revisions)), nil
 }

@@ -140,9 +140,9 @@ func (s *session) open(ctx context.Context, how start) error {
 					return err
 				}
 			}
-			if how.forsakes {
+			if how.forsakes || how.doubt != topology.Current {
 				roll := topology.ReadRollCall(tx)
-				roll.Forsaken = true
+				roll.Forsaken, roll.Doubt = roll.Forsaken || how.forsakes, max(roll.Doubt, how.doubt)
 				roll.Store(tx)
 			}
 			roster = s.openRoster(tx, how.found)

@@ -41,6 +41,7 @@ type term struct {
 	markings   batch.Batcher[int64, struct{}]
 	marked     atomic.Int64
 	gatherings batch.Batcher[struct{}, placement.Positions]
+	notes      batch.Batcher[int64, struct{}]
 	roll       rollCall
 	clock      clock
 	chart      chart
@@ -78,7 +79,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 	t.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, requests) }
 	t.chart.nodes = s.ExpectNodes
 	t.joins.Serve, t.births.Serve, t.markings.Serve = t.recordJoins, t.recordBirths, t.serveMarkings
-	t.gatherings.Serve = t.serveGatherings
+	t.gatherings.Serve, t.notes.Serve = t.serveGatherings, t.serveNotes
 	t.joins.Rest = time.Duration(s.ExpectNodes) * restPerNode
 	t.births.Rest = t.joins.Rest
 	err := t.oracle.elect(ctx)

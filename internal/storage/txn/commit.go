@@ -61,11 +61,10 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 	testhook.Wait(ctx, "before-decision")
 	defer testhook.Wait(ctx, "after-decision")
-	err = p.Decided(c.shards.Propose(detached, decision))
-	if err == nil {
-		c.catalog.Announce(p.shards)
+	if err := p.Decided(c.shards.Propose(detached, decision)); err != nil {
+		return err
 	}
-	return err
+	return unknown(c.catalog.Announce())
 }
 
 // Stamp tells a step of BeforeDecision when the writes will become visible.

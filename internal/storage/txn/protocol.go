@@ -184,12 +184,20 @@ func (p *Protocol) secondaries() []int {
 // Decided takes the primary's answer to the decision, and returns what to tell the client.
 func (p *Protocol) Decided(result shard.Result, err error) error {
 	if err != nil {
-		return fault.New(fault.Internal, "%w: %s", ErrUnknown, err.Error())
+		return unknown(err)
 	}
 	if p.outcome = result.Outcome; p.outcome.Commit == 0 {
 		return fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")
 	}
 	return nil
+}
+
+// unknown is for an error, if any, after which the transaction may have committed.
+func unknown(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fault.New(fault.Internal, "%w: %s", ErrUnknown, err.Error())
 }
 
 // Cleanup returns the commands that release the locks, in any order. While the

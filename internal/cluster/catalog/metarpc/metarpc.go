@@ -53,7 +53,9 @@ var (
 	Join       = Method[placement.Node, placement.NodeID]{"meta.join"}
 	MarkBorn   = Method[[]int, struct{}]{"meta.born"}
 	TakeIDs    = Method[fence.IDRequest, uint64]{"meta.ids"}
-	// GatherConfirmed returns what any meta that answers has been told by TellConfirmed.
+	// HaveNoted has a revision noted, for a node that cannot reach enough others.
+	HaveNoted = Method[int64, struct{}]{"meta.have-noted"}
+	// GatherConfirmed returns what most metas, and any other that answers, have been told by TellConfirmed.
 	GatherConfirmed = Method[struct{}, placement.Positions]{"meta.gather-confirmed"}
 )
 
@@ -63,12 +65,19 @@ var (
 	GiveUp   = wire.Method[string, struct{}]("meta.give-up")
 	// ExcuseSilentNodes takes the operator's word that the nodes which the meta does not hear from are stopped.
 	ExcuseSilentNodes = wire.Method[struct{}, struct{}]("meta.excuse-silent-nodes")
-	TellConfirmed     = wire.Method[confirmed.News, struct{}]("meta.tell-confirmed")
+	// TellConfirmed has one meta mark the news. With SpreadConfirmed, that meta also tells the others.
+	TellConfirmed, SpreadConfirmed = Telling("meta.tell-confirmed"), Telling("meta.spread-confirmed")
 	// TryLinks returns those of the named metas that this one cannot reach.
 	TryLinks = wire.Method[[]string, []string]("meta.try-links")
 	// RunsSteadily reports whether the meta gets its processor.
 	RunsSteadily = wire.Method[struct{}, bool]("meta.runs-steadily")
 )
+
+// Telling returns how many other metas must be told too.
+type Telling = wire.Method[confirmed.News, int]
+
+// Note has a node note a state of the catalog, and reports whether its disk has taken that.
+const Note = wire.Method[topology.Witness, bool]("catalog.note")
 
 // SilentNodesFlag is the option of give-up-meta that calls ExcuseSilentNodes.
 const SilentNodesFlag = "silent-nodes-are-off"

@@ -10,6 +10,18 @@ import (
 
 const rollCallKey = "roll-call"
 
+// Doubt is what the metas' marks say of the disk on which the catalog was founded.
+type Doubt int
+
+const (
+	// Current has all that was confirmed, so no node is waited for.
+	Current Doubt = iota
+	// Unproven is any disk after a power cut. It needs the word of most replicas of every shard.
+	Unproven
+	// SetBack lacks something that was marked. It needs the word of every node.
+	SetBack
+)
+
 // RollCall is what the nodes have said of the catalog. Only they can tell that it was founded on old disks.
 type RollCall struct {
 	// Accepted is the last era that most nodes have found to continue what they had seen.
@@ -18,6 +30,8 @@ type RollCall struct {
 	Deserted []string `cbor:",omitempty"`
 	// Forsaken says that most metas were left behind by a change of flags, and that nodes may still follow them.
 	Forsaken bool `cbor:",omitempty"`
+	// Doubt lasts from a founding until enough nodes have answered, or the operator has accepted the catalog.
+	Doubt Doubt `cbor:",omitempty"`
 	// Objections has, by node, a revision that it has seen and that the catalog lacks.
 	Objections map[string]int64 `cbor:",omitempty"`
 }
