@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 const (
 	// long is the least that a piece of work must allocate to take a turn.
 	long = 512 << 10
-	// longestTurn is how long work waits for its turn. Whoever has one may be waiting for it, by way of a lock.
+	// longestTurn is how long one turn holds up other work. Whoever has it may be waiting for that, by way of a lock.
 	longestTurn = 2 * time.Second
 )
 
@@ -22,7 +23,13 @@ const (
 type turns struct {
 	sync.Mutex
 	taken int
+	held  []*turn
 	ended chan struct{} // nil if nobody waits
+}
+
+type turn struct {
+	bytes int
+	began time.Time
 }
 
 // A proposal waits for its own applying, so they take their turns apart.
@@ -34,8 +41,8 @@ var steps, proposals turns
 // So the store's share of the memory is what statements and jobs leave. It is never refused, since a log must be applied.
 func TakeTurn(bytes int) (done func()) { return steps.take(bytes) }
 
-// TakeTurnToRead is for a client's read, which holds no lock. Reads wait one behind another, or on a
-// busy machine their waits would run out together. The log waits for none of those that queue here.
+// TakeTurnToRead is for a client's read, which holds no lock. Reads wait one behind another,
+// so the log waits for none of those that queue here.
 func TakeTurnToRead(ctx context.Context, bytes int) (done func(), err error) {
 	return steps.takeInLine(ctx, reads, bytes)
 }
@@ -79,7 +86,11 @@ func (t *turns) take(bytes int) (done func()) {
 		return func() {}
 	}
 	t.Lock()
-	for deadline := time.Now().Add(longestTurn); t.taken > 0 && !fits(t.taken+bytes) && time.Now().Before(deadline); t.Lock() {
+	for began := time.Now(); t.taken > 0 && !fits(t.taken+bytes); t.Lock() {
+		left := longestTurn - min(time.Since(began), t.ageOfLast(bytes))
+		if left <= 0 {
+			break
+		}
 		if t.ended == nil {
 			t.ended = make(chan struct{})
 		}
@@ -87,9 +98,11 @@ func (t *turns) take(bytes int) (done func()) {
 		t.Unlock()
 		select {
 		case <-ended:
-		case <-time.After(time.Until(deadline)):
+		case <-time.After(left):
 		}
 	}
+	own := &turn{bytes, time.Now()}
+	t.held = append(t.held, own)
 	t.taken += bytes
 	taken := t.taken
 	t.Unlock()
@@ -97,9 +110,23 @@ func (t *turns) take(bytes int) (done func()) {
 	return func() {
 		t.Lock()
 		defer t.Unlock()
-		if t.taken -= bytes; t.ended != nil {
+		t.taken -= bytes
+		t.held = slices.DeleteFunc(t.held, func(other *turn) bool { return other == own })
+		if t.ended != nil {
 			close(t.ended)
 			t.ended = nil
 		}
 	}
+}
+
+// ageOfLast is the time in which the latest turns have come to hold so many bytes. Work waits for those as well as for
+// its own time, or on a busy machine all that queued together would run together.
+func (t *turns) ageOfLast(bytes int) time.Duration {
+	for _, other := range slices.Backward(t.held) {
+		bytes -= other.bytes
+		if bytes <= 0 {
+			return time.Since(other.began)
+		}
+	}
+	return longestTurn
 }

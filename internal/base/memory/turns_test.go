@@ -64,3 +64,25 @@ func TestAReadLeavesTheLineWhenItsContextEnds(t *testing.T) {
 		assert.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestWorkThatQueuesTogetherDoesNotRunTogether(t *testing.T) {
+	const limit, shards = 1 << 30, 12
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	for stuck := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			var all turns
+			var group sync.WaitGroup
+			defer all.take(stuck * limit / 2)()
+			for range shards {
+				group.Go(func() {
+					defer all.take(limit / 2)()
+					all.Lock()
+					assert.Equal(t, (1+stuck)*limit/2, all.taken)
+					all.Unlock()
+					time.Sleep(longestTurn / 3)
+				})
+			}
+			group.Wait()
+		})
+	}
+}
