@@ -39,8 +39,8 @@ func Added(old *Map, shards int) (targets [][]NodeID) {
 	return targets
 }
 
-// Plan returns new targets, by shard, for those that should change. It reads only the map's
-// nodes, targets and scale, changes nothing, and gives the same answer for the same map.
+// Plan returns new targets, by shard, for those that should change. It changes nothing, and
+// gives the same answer for the same map.
 //
 // It first brings every shard to Copies replicas in different zones and machines, as far as
 // Eligible nodes allow. A leaving node that nothing can replace keeps its place, unless it
@@ -55,6 +55,9 @@ func Plan(m *Map) map[int][]NodeID {
 		for i := p.fixed; i < size; i++ {
 			p.targets = append(p.targets, nil)
 			p.set(i, m.Shards[i].Target)
+		}
+		for i := p.fixed; i < size; i++ {
+			p.recall(i, m.Shards[i].Replicas)
 		}
 		for i := p.fixed; i < size; i++ {
 			p.repair(i)
@@ -72,7 +75,7 @@ func Plan(m *Map) map[int][]NodeID {
 	return changes
 }
 
-// SamePlan reports whether two maps agree in all that Plan reads.
+// SamePlan reports whether two maps agree in all that can give Plan more to do.
 func SamePlan(a, b *Map) bool {
 	return maps.Equal(a.Nodes, b.Nodes) && a.Copies() == b.Copies() &&
 		slices.EqualFunc(a.Shards, b.Shards, func(a, b Shard) bool { return slices.Equal(a.Target, b.Target) })
