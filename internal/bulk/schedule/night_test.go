@@ -346,6 +346,23 @@ func TestOneCoreCoordinatesAFleetsTasks(t *testing.T) {
 	require.Less(t, encoding.took-encoding.least, 1.8, "in virtual seconds")
 }
 
+func TestAStallOfAllDisksHasFewShardsBuiltAgain(t *testing.T) {
+	n := night{nodes: 100, shardsPerNode: 8}
+	fleet, layout := n.beginPhase(1)
+	for _, unit := range builds(fleet) {
+		n.Add(unit)
+	}
+	built := 0
+	for range 60 {
+		started := n.Start(n.now())
+		n.elapsed, built = n.elapsed+time.Second, built+len(started)
+		for _, a := range started {
+			n.Release(a, n.now())
+		}
+	}
+	require.Equal(t, len(layout.Shards)+48, built)
+}
+
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
 func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {

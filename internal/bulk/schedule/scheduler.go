@@ -403,7 +403,33 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	slices.SortFunc(ids, func(a, b int) int {
 		return cmp.Or(s.units[a].attempts[0].since.Compare(s.units[b].attempts[0].since), a-b)
 	})
-	return ids
+	return s.limitRebuilds(ids)
+}
+
+// limitRebuilds leaves out the overdue units that only wait for their disks, beyond mostRebuilds. If so many wait, the
+// cause is common to all nodes, and more copies would only add to it.
+func (s *Scheduler) limitRebuilds(overdue []int) []int {
+	const mostRebuilds = 48
+	waits := func(id int) bool {
+		u := &s.units[id]
+		return !u.Light && u.attempts[0].released && !s.node(u.attempts[0].node).Slow
+	}
+	if !slices.ContainsFunc(overdue, waits) {
+		return overdue
+	}
+	room := mostRebuilds
+	for id := range s.running {
+		if len(s.units[id].attempts) > 1 && waits(id) {
+			room--
+		}
+	}
+	return slices.DeleteFunc(overdue, func(id int) bool {
+		if !waits(id) {
+			return false
+		}
+		room--
+		return room < 0
+	})
 }
 
 // hasLapsed reports whether the unit's only attempt is late both for the fleet and for its own node, whose machine

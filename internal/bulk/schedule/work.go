@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -173,6 +174,7 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 		r.Fleet.use(a.Node)
 		node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
 		go func() {
+			goroutines.Grow()
 			result, err := r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })
 			send(event[R]{Attempt: a, result: result, err: err})
 		}()
