@@ -15,11 +15,12 @@ func TestDuplicatesKeepTheirLinesWhenAWorkerIsLost(t *testing.T) {
 	const files, perFile = 20, 2000
 	for name, options := range map[string]string{
 		"import":             "",
+		"staged import":      "",
 		"dry run":            " WITH dry_run",
 		"correcting dry run": " WITH dry_run, on_duplicate = 'replace'",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := start(t, testcluster.Options{}, files*perFile)
+			f := start(t, testcluster.Options{StagesFiles: name == "staged import"}, files*perFile)
 			for file := range files { // whichever node reads a file has a duplicate
 				f.rows[file*perFile+5].code = f.rows[file*perFile].code
 			}

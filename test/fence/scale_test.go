@@ -170,25 +170,27 @@ func TestFilesCutPerWorker(t *testing.T) {
 }
 
 func TestDamagedFilesAreNotPublished(t *testing.T) {
-	f := start(t, testcluster.Options{}, 5000)
-	statement := "IMPORT INTO t FROM '" + f.write(100, f.WriteFile) + "'"
-	for _, hooks := range [][]string{
-		{"damage-drop"}, {"damage-double"}, {"damage-alter"}, {"damage-wrong-row"}, {"damage-task"},
-		{"damage-rows", "damage-drop"}, {"damage-rows", "damage-double"}, {"damage-rows", "damage-wrong-row"},
-	} {
-		var set []*testcluster.Hook
-		for _, hook := range hooks {
-			set = append(set, f.Hook(hook))
+	inlineAndStaged(t, func(t *testing.T, options testcluster.Options) {
+		f := start(t, options, 5000)
+		statement := "IMPORT INTO t FROM '" + f.write(100, f.WriteFile) + "'"
+		for _, hooks := range [][]string{
+			{"damage-drop"}, {"damage-double"}, {"damage-alter"}, {"damage-wrong-row"}, {"damage-task"},
+			{"damage-rows", "damage-drop"}, {"damage-rows", "damage-double"}, {"damage-rows", "damage-wrong-row"},
+		} {
+			var set []*testcluster.Hook
+			for _, hook := range hooks {
+				set = append(set, f.Hook(hook))
+			}
+			_, err := f.job(statement)
+			require.ErrorContains(t, err, refused, hooks)
+			f.requireEmptyAndFree()
+			for _, hook := range set {
+				hook.Release()
+			}
 		}
-		_, err := f.job(statement)
-		require.ErrorContains(t, err, refused, hooks)
-		f.requireEmptyAndFree()
-		for _, hook := range set {
-			hook.Release()
-		}
-	}
-	f.exec(statement)
-	f.requireLoaded()
+		f.exec(statement)
+		f.requireLoaded()
+	})
 }
 
 func TestIndexAddedWhileTheImportReadsAhead(t *testing.T) {

@@ -8,8 +8,19 @@ import (
 	"bulkhead/test/testcluster"
 )
 
+// inlineAndStaged runs a test with its import's files in the shards' logs, and again with them staged as a night's are.
+func inlineAndStaged(t *testing.T, test func(*testing.T, testcluster.Options)) {
+	t.Parallel()
+	t.Run("inline", func(t *testing.T) { test(t, testcluster.Options{}) })
+	t.Run("staged", func(t *testing.T) { test(t, testcluster.Options{StagesFiles: true}) })
+}
+
 func startMutant(t *testing.T) (f *fixture, load string) {
-	f = start(t, testcluster.Options{}, 5000)
+	return startMutantWith(t, testcluster.Options{})
+}
+
+func startMutantWith(t *testing.T, options testcluster.Options) (f *fixture, load string) {
+	f = start(t, options, 5000)
 	return f, "IMPORT INTO t FROM '" + f.write(10, f.WriteFile) + "'"
 }
 
@@ -87,13 +98,15 @@ func TestCheckTableDoesNotTrustTheScanOfABuild(t *testing.T) {
 }
 
 func TestEmptyFiltersAreFound(t *testing.T) {
-	f, load := startMutant(t)
-	f.Hook("empty-filters")
-	_, err := f.job(load)
-	require.ErrorContains(t, err, refused)
-	f.requireEmptyAndFree()
+	inlineAndStaged(t, func(t *testing.T, options testcluster.Options) {
+		f, load := startMutantWith(t, options)
+		f.Hook("empty-filters")
+		_, err := f.job(load)
+		require.ErrorContains(t, err, refused)
+		f.requireEmptyAndFree()
 
-	f.Hook("unread-filters")
-	f.exec(load)
-	require.Contains(t, f.checkTable(), "a filter denies a key")
+		f.Hook("unread-filters")
+		f.exec(load)
+		require.Contains(t, f.checkTable(), "a filter denies a key")
+	})
 }

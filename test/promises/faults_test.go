@@ -87,7 +87,9 @@ func (c *cluster) cut(t *testing.T, victim string, packets netns.Packets, role s
 }
 
 // separate drops packets between the victims and those of the other members that fit.
-func (c *cluster) separate(t *testing.T, packets netns.Packets, victims []string, fits func(*local.Member) bool) func() {
+func (c *cluster) separate(
+	t *testing.T, packets netns.Packets, victims []string, fits func(*local.Member) bool,
+) (heal func()) {
 	var undos []netns.Undo
 	drop := func(from, to string) {
 		undo, err := netns.Drop(packets, c.hosts[from], c.hosts[to])

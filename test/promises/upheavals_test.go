@@ -76,7 +76,8 @@ func (s striker) strikeZonesUntil(end time.Time) {
 func (s striker) restartWithoutAZone() {
 	zone := pick(s.random, s.Local.Members...).Zone
 	var turns []func()
-	for _, role := range pick(s.random, []string{local.RoleNode, local.RoleMeta}, []string{local.RoleMeta, local.RoleNode}) {
+	roles := pick(s.random, []string{local.RoleNode, local.RoleMeta}, []string{local.RoleMeta, local.RoleNode})
+	for _, role := range roles {
 		restart := pick(s.random, restarts...)
 		victim := s.choose(restart, func(m *local.Member) bool { return m.Role == role && m.Zone != zone })
 		turns = append(turns, func() {

@@ -3,6 +3,7 @@ package transactions
 import (
 	"database/sql"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,66 +37,88 @@ func (f *fixture) requireOneWinner(write, load error) {
 	require.Equal(f.t, "OK", f.verdict("t"))
 }
 
-func TestWriteAgainstImport(t *testing.T) {
-	for step, writeWins := range map[string]bool{"after-claim": true, "before-prepare": true, "before-publish": false, "before-link": false} {
-		for name, rival := range rivals {
-			t.Run(step+"/"+name, func(t *testing.T) {
-				f := on(t, shared.Get(t), createTable)
-				hook := f.Hook(step)
-				load := f.background(f.importOf(100))
-				hook.Reached()
-				f.exec("INSERT INTO t VALUES (2000, 'other')")
-				tx := f.begin(1) // unlike an autocommit statement, it is not retried
-				write := run(tx, rival)
-				if write == nil {
-					write = tx.Commit()
-				}
-				hook.Release()
-				require.Equal(t, writeWins, write == nil, "%v", write)
-				f.requireOneWinner(write, <-load)
-				f.gives("SELECT code FROM t WHERE id = 2000", "other")
-			})
-		}
+// inlineAndStaged runs a test with its import's files in the shards' logs, and again with them staged as a night's are.
+func inlineAndStaged(t *testing.T, test func(t *testing.T, importOf func(*fixture, int) string)) {
+	t.Run("inline", func(t *testing.T) { test(t, (*fixture).importOf) })
+	t.Run("staged", func(t *testing.T) { test(t, (*fixture).stagedImportOf) })
+}
+
+// stagedImportOf is importOf with a second file, whose rows have high ids and are too many for the logs.
+func (f *fixture) stagedImportOf(n int) string {
+	f.Hook("few-inline-loads")
+	text, noise := []byte("id,code\n"), rand.New(rand.NewPCG(1, 2))
+	for id := 1_000_000; id < 1_020_000; id++ {
+		text = fmt.Appendf(text, "%d,%016x\n", id, noise.Uint64())
 	}
+	return f.importOf(n) + ", '" + f.WriteFile(f.database+"-more.csv", text) + "'"
+}
+
+func TestWriteAgainstImport(t *testing.T) {
+	inlineAndStaged(t, func(t *testing.T, importOf func(*fixture, int) string) {
+		for step, writeWins := range map[string]bool{"after-claim": true, "before-prepare": true, "before-publish": false, "before-link": false} {
+			for name, rival := range rivals {
+				t.Run(step+"/"+name, func(t *testing.T) {
+					f := on(t, shared.Get(t), createTable)
+					hook := f.Hook(step)
+					load := f.background(importOf(f, 100))
+					hook.Reached()
+					f.exec("INSERT INTO t VALUES (2000, 'other')")
+					tx := f.begin(1) // unlike an autocommit statement, it is not retried
+					write := run(tx, rival)
+					if write == nil {
+						write = tx.Commit()
+					}
+					hook.Release()
+					require.Equal(t, writeWins, write == nil, "%v", write)
+					f.requireOneWinner(write, <-load)
+					f.gives("SELECT code FROM t WHERE id = 2000", "other")
+				})
+			}
+		}
+	})
 }
 
 func TestLockFromBeforePrepareHoldsTheImport(t *testing.T) {
-	f := on(t, shared.Get(t), createTable)
-	tx, write := f.begin(1), make(chan error)
-	require.NoError(t, run(tx, rivals["unique key"]))
-	committing := f.Hook("after-prewrite")
-	go func() { write <- tx.Commit() }()
-	committing.Reached()
-	prepared := f.Hook("after-prepare")
-	load := f.background(f.importOf(100))
-	prepared.Reached()
-	prepared.Release()
-	committing.Release()
-	require.NoError(t, <-write)
-	f.requireOneWinner(nil, <-load)
+	inlineAndStaged(t, func(t *testing.T, importOf func(*fixture, int) string) {
+		f := on(t, shared.Get(t), createTable)
+		tx, write := f.begin(1), make(chan error)
+		require.NoError(t, run(tx, rivals["unique key"]))
+		committing := f.Hook("after-prewrite")
+		go func() { write <- tx.Commit() }()
+		committing.Reached()
+		prepared := f.Hook("after-prepare")
+		load := f.background(importOf(f, 100))
+		prepared.Reached()
+		prepared.Release()
+		committing.Release()
+		require.NoError(t, <-write)
+		f.requireOneWinner(nil, <-load)
+	})
 }
 
 func TestTransactionStraddlesPublish(t *testing.T) {
-	for name, rival := range rivals {
-		t.Run(name, func(t *testing.T) {
-			f := on(t, shared.Get(t), createTable)
-			hook := f.Hook("before-publish")
-			load := f.background(f.importOf(100))
-			hook.Reached()
-			reader, writer := f.begin(1), f.begin(2)
-			require.Equal(t, []string{"0"}, f.column(reader, "SELECT COUNT(*) FROM t"))
-			require.NoError(t, run(writer, rival))
-			hook.Release()
-			require.NoError(t, <-load)
+	inlineAndStaged(t, func(t *testing.T, importOf func(*fixture, int) string) {
+		for name, rival := range rivals {
+			t.Run(name, func(t *testing.T) {
+				f := on(t, shared.Get(t), createTable)
+				hook := f.Hook("before-publish")
+				load := f.background(importOf(f, 100))
+				hook.Reached()
+				reader, writer := f.begin(1), f.begin(2)
+				require.Equal(t, []string{"0"}, f.column(reader, "SELECT COUNT(*) FROM t"))
+				require.NoError(t, run(writer, rival))
+				hook.Release()
+				require.NoError(t, <-load)
 
-			write := writer.Commit()
-			require.Equal(t, erRetry, testcluster.ErrorCode(write))
-			f.requireOneWinner(write, nil)
-			require.Empty(t, f.column(reader, "SELECT id FROM t"))
-			require.Empty(t, f.column(reader, "SELECT id FROM t WHERE code = 'c7'"))
-			require.NoError(t, reader.Commit())
-		})
-	}
+				write := writer.Commit()
+				require.Equal(t, erRetry, testcluster.ErrorCode(write))
+				f.requireOneWinner(write, nil)
+				require.Empty(t, f.column(reader, "SELECT id FROM t"))
+				require.Empty(t, f.column(reader, "SELECT id FROM t WHERE code = 'c7'"))
+				require.NoError(t, reader.Commit())
+			})
+		}
+	})
 }
 
 // The rows of a copy have the version of its claim, so the key's deletion would bury one. An import's come after it.

@@ -259,6 +259,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		},
 		check.ChangesWait: {
 			"a migration passed the holder": with(at(15, h.Op{Kind: h.Migrate, Value: "extra"})),
+			"two builds held the table": with(
+				poll(12, base, h.Job{ID: 3, State: h.Running, Phase: "encode"}),
+				poll(13, base, h.Job{ID: 3, State: h.Running, Phase: "encode"}, h.Job{ID: 4, State: h.Running, Phase: "encode"}),
+				poll(16, base, h.Job{ID: 3, State: h.Running, Phase: "encode"}, h.Job{ID: 4, State: h.Running, Phase: "encode"})),
 			"a correction held the table beside an import": func(s *h.History) {
 				s.Corrections.Jobs = []h.Correction{{Removes: &h.Condition{}}}
 				correcting := h.Job{ID: 9, Night: h.FirstCorrection, State: h.Running, Phase: "encode"}
