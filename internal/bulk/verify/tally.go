@@ -169,8 +169,14 @@ func (t *rowTally) spell(position int, c *columns.Column, n int) columns.Column 
 	spelled := &t.spelled[position]
 	spelled.Reset()
 	for i := range n {
-		t.value = c.AppendField(t.value[:0], i)
-		spelled.Add(t.table.AppendInKey(spelled.Text, position, t.value))
+		var stored []byte
+		if c.Numbers == nil {
+			stored = c.Cells[i].In(c.Text)
+		} else {
+			t.value = c.AppendField(t.value[:0], i)
+			stored = t.value
+		}
+		spelled.Add(t.table.AppendInKey(spelled.Text, position, stored))
 	}
 	return spelled.Column(c.Field)
 }

@@ -139,6 +139,7 @@ func (c *checker) scanBatches(
 		return nil
 	}
 	scan := c.whole(id)
+	scan.Unordered = true
 	if id != schema.PrimaryID {
 		return c.store.ScanBatches(c.ctx, scan, layout, visit)
 	}

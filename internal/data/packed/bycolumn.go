@@ -136,6 +136,30 @@ func (it *Iter) newColumnLanes(layout columns.Layout) (lanes []*columnLane) {
 	return lanes
 }
 
+// newScanLanes adds one for the plain entries, and has the others ask their filters if it is to.
+func (it *Iter) newScanLanes(layout columns.Layout, decode PlainDecoder) []*columnLane {
+	it.sources = it.sources[:0]
+	lanes := it.newColumnLanes(layout)
+	for _, l := range lanes {
+		l.place.denied = it.denied
+	}
+	if it.plain == nil {
+		return lanes
+	}
+	from := mvcc.Bare(slices.Concat(it.prefix, it.lo))
+	return append(lanes, &columnLane{plain: &plainPages{reader: it, layout: layout, decode: decode, from: from}})
+}
+
+// Scanned returns how many bytes of pages its Merger or Sifter has read.
+func (it *Iter) Scanned() (size int) {
+	for _, p := range it.bulkPlaces {
+		if p.layout != nil {
+			size += p.loaded
+		}
+	}
+	return size
+}
+
 // nextPage reports false at the end. The page may have no entry to read.
 func (l *columnLane) nextPage() (more bool, _ error) {
 	if l.plain != nil {

@@ -7,7 +7,6 @@ import (
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
-	"bulkhead/internal/data/mvcc"
 )
 
 const (
@@ -48,17 +47,7 @@ type Merger struct {
 
 // NewMerger must come after Within, and lasts until the next. The fields that Only leaves out may come as Absent.
 func (it *Iter) NewMerger(layout columns.Layout, decode PlainDecoder) *Merger {
-	it.sources = it.sources[:0]
-	m := &Merger{reader: it, layout: layout, lanes: it.newColumnLanes(layout)}
-	for _, l := range m.lanes {
-		l.place.denied = it.denied
-	}
-	if it.plain != nil {
-		from := mvcc.Bare(slices.Concat(it.prefix, it.lo))
-		m.lanes = append(m.lanes, &columnLane{
-			plain: &plainPages{reader: it, layout: layout, decode: decode, from: from},
-		})
-	}
+	m := &Merger{reader: it, layout: layout, lanes: it.newScanLanes(layout, decode)}
 	m.gatherer.Only(it.only)
 	return m
 }
@@ -202,14 +191,4 @@ func (m *Merger) live(picks []columns.Pick) []columns.Pick {
 		}
 	}
 	return kept
-}
-
-// Loaded returns how many bytes of pages it has read.
-func (m *Merger) Loaded() (size int) {
-	for _, p := range m.reader.bulkPlaces {
-		if p.layout != nil {
-			size += p.loaded
-		}
-	}
-	return size
 }

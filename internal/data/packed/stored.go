@@ -13,22 +13,26 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/fieldsum"
 	"bulkhead/internal/data/mvcc"
 )
 
-// StoredHash stands for all that decides what a snapshot reads of an index. Stores with the same Sum read the same.
-// Others may too, since each merges and collects by itself.
-type StoredHash struct {
-	Sum uint64
-	// Runs are those that are not small.
-	Runs []StoredRun
+// Shape is alike for runs that two stores have written and changed alike, and seldom for any others.
+func (r *Run) Shape() uint64 {
+	return xxh3.Hash(fmt.Appendln(nil,
+		r.File(), r.First, r.Last, r.Entries, r.Erased, r.Masks.Entries, r.Intact(), r.KeySum, r.Merged, r.Versioned))
 }
 
-// StoredRun is a run's part of a StoredHash.
-type StoredRun struct {
-	// Name stands for the run as it now is in its own store, and Hash for its records in any.
-	Name, Hash uint64
-	Entries    int64
+// Shapes lists those of an index's runs that are not small, each once.
+func (it *Iter) Shapes(index []byte) (shapes []uint64) {
+	for _, run := range slices.Concat(it.runs.Of(index)...) {
+		if run.Entries >= SmallRun {
+			shapes = append(shapes, run.Shape())
+		}
+	}
+	slices.Sort(shapes)
+	return slices.Compact(shapes)
 }
 
 // Hashing says how HashStored goes about it.
@@ -36,25 +40,23 @@ type Hashing struct {
 	// FileOf returns a file that Holds an Intact run, or nil. That is read past the store and its cache.
 	FileOf func(*Run) sstable.ReadableFile
 	Decode PlainDecoder
-	// Common, unless nil, has the runs of an earlier StoredHash that the other stores have too. They are not read again.
-	// All others count entry by entry, so it does not matter how each store has merged them.
-	Common []StoredRun
+	Layout columns.Layout
+	// Common has the shapes of the runs that count by their records. All others count by their entries, so it does not
+	// matter how each store has merged them.
+	Common []uint64
 }
 
-// HashStored is for the index that it is within, and must come after SeenBy.
-func (it *Iter) HashStored(ctx context.Context, how Hashing) (hash StoredHash, _ error) {
+// HashStored stands for all that decides what a snapshot reads of the index that it is within. Stores with the same
+// hash read the same, and others may too. It must come after SeenBy.
+func (it *Iter) HashStored(ctx context.Context, how Hashing) (hash uint64, _ error) {
 	it.sources = it.sources[:0]
 	if err := it.Error(); err != nil {
-		return hash, err
+		return 0, err
 	}
-	known := map[uint64]uint64{}
-	for _, run := range how.Common {
-		known[run.Name] = run.Hash
-	}
+	common := slices.Sorted(slices.Values(how.Common))
 	var whole, decoded []*Run
 	for _, run := range slices.Concat(it.runs.Of(it.prefix)...) {
-		_, isCommon := known[run.name()]
-		if !isCommon && how.Common != nil {
+		if _, isCommon := slices.BinarySearch(common, run.Shape()); !isCommon {
 			decoded = append(decoded, run)
 		} else if it.sees(run.Oldest()) {
 			whole = append(whole, run)
@@ -62,25 +64,28 @@ func (it *Iter) HashStored(ctx context.Context, how Hashing) (hash StoredHash, _
 	}
 	ageOf := agesAmong(whole)
 	for _, run := range whole {
-		sum, err := known[run.name()], error(nil)
-		if how.Common == nil {
-			sum, err = it.hashRun(ctx, run, how.FileOf)
-		}
+		sum, err := it.hashRun(ctx, run, how.FileOf)
 		if err != nil {
-			return hash, err
+			return 0, err
 		}
-		hash.Sum += xxh3.HashSeed(binary.AppendVarint(nil, int64(ageOf(run.Version()))), sum)
-		if run.Entries >= SmallRun {
-			hash.Runs = append(hash.Runs, StoredRun{run.name(), sum, run.Entries})
+		hash += xxh3.HashSeed(binary.AppendVarint(nil, int64(ageOf(run.Version()))), sum)
+	}
+	for _, run := range decoded {
+		if err := it.readFilters(ctx, run, how.FileOf); err != nil {
+			return 0, err
 		}
 	}
-	rest, err := it.hashEntries(ctx, decoded, how.Decode, ageOf)
-	hash.Sum += rest
-	return hash, err
+	rest, err := it.hashEntries(ctx, decoded, how, ageOf)
+	return hash + rest, err
 }
 
-func (r *Run) name() uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%x %x %x %d %d %d", r.id, r.First, r.Last, r.Entries, r.Erased, r.KeySum))
+// readFilters only meets any damage to them.
+func (it *Iter) readFilters(ctx context.Context, run *Run, fileOf func(*Run) sstable.ReadableFile) error {
+	if run.KeySum == 0 {
+		return nil
+	}
+	pause := func(_, _ []byte) error { return yield.Pause(ctx) }
+	return it.eachStored(run, run.id.appendKey(nil, kindFilter, nil), fileOf, pause)
 }
 
 // agesAmong returns where any version lies among those of some runs. Each replica gives a merge its own version, and
@@ -116,7 +121,7 @@ func (it *Iter) hashRun(ctx context.Context, run *Run, fileOf func(*Run) sstable
 		}
 		return h.add(ctx, run.File(), key[len(run.id):], value)
 	}
-	if err := it.eachStored(run, fileOf, add); err != nil {
+	if err := it.eachStored(run, run.Records().Start, fileOf, add); err != nil {
 		return 0, err
 	}
 	err := it.eachMask(run, func(key, value []byte) error { return add(key[1:], value) })
@@ -125,56 +130,82 @@ func (it *Iter) hashRun(ctx context.Context, run *Run, fileOf func(*Run) sstable
 
 // hashEntries takes the newest version that it sees of each key, live or not, in some runs and the plain entries.
 func (it *Iter) hashEntries(
-	ctx context.Context, runs []*Run, decode PlainDecoder, ageOf func(mvcc.Timestamp) int,
+	ctx context.Context, runs []*Run, how Hashing, ageOf func(mvcc.Timestamp) int,
 ) (uint64, error) {
 	if len(runs) > 0 && !it.openRecords() {
 		return 0, it.err
 	}
-	rest := &Iter{plain: it.plain, records: it.records, runs: Runs{}.With(runs...), snapshot: it.snapshot}
+	rest := &Iter{plain: it.plain, records: it.records, files: it.files, runs: Runs{}.With(runs...)}
 	defer rest.leave()
+	rest.SeenBy(*it.snapshot)
 	rest.Within(it.prefix, indexEnd(it.prefix))
-	h := &recordHash{Hasher: xxh3.New()}
-	for more := rest.First(); more; {
-		if !it.sees(rest.Version()) {
-			more = rest.Next()
-			continue
+	sifter, h := rest.NewSifter(how.Layout.WithRest(), how.Decode), entryHash{ageOf: ageOf}
+	for {
+		l, err := sifter.leavePage(ctx)
+		if l == nil || err != nil {
+			return h.sum, cmp.Or(err, rest.Error())
 		}
-		payload, live, err := rest.payload(decode)
-		label := ageOf(rest.Version())
-		if !live {
-			label = -1 - label
-		}
-		if err = cmp.Or(err, h.add(ctx, label, rest.Key(), payload)); err != nil {
+		sifter.hashKeys(l)
+		if err := h.add(l); err != nil {
 			return 0, err
 		}
-		more = rest.NextKey()
 	}
-	return h.Sum64(), rest.Error()
 }
 
-func (it *Iter) payload(decode PlainDecoder) (payload []byte, live bool, err error) {
-	if it.Packed() {
-		_, payload, err = it.Value()
-		return payload, !it.Deleted(), err
-	}
-	value, err := it.plain.ValueAndErr()
-	if err == nil {
-		payload, live = decode(value)
-	}
-	return payload, live, err
+// entryHash adds up entries, each with its age among the runs that count by their records.
+type entryHash struct {
+	sum             uint64
+	ageOf           func(mvcc.Timestamp) int
+	payloads, terms fieldsum.Sums
 }
 
-// eachStored visits a run's records. Its head and those that follow may have changed, and so come from the store.
+// add takes a page that a Sifter has left.
+func (h *entryHash) add(l *siftedLane) error {
+	if !l.deletes {
+		batch, err := l.entries()
+		if err != nil {
+			return err
+		}
+		h.payloads.Reset(batch.Len, 0)
+		h.payloads.AddAll(batch.Payload(), batch.Keys)
+	}
+	oldest, newest := l.version, l.version
+	if len(l.versions) > 0 {
+		oldest, newest = mvcc.Timestamp(slices.Min(l.versions)), mvcc.Timestamp(slices.Max(l.versions))
+	}
+	age := h.ageOf(oldest)
+	agesDiffer := age != h.ageOf(newest)
+	h.terms = h.terms[:0]
+	for _, position := range l.newest {
+		if agesDiffer {
+			age = h.ageOf(l.versionOf(int(position)))
+		}
+		row := position
+		if l.plain != nil {
+			row = uint32(l.rows[position])
+		}
+		if !l.deletes && row != noRow {
+			h.terms = append(h.terms, l.hashes[position]+h.payloads[row]+fieldsum.TermOf(age))
+		} else if age > 0 { // or it hides nothing in those runs, and another store may have purged it
+			h.terms = append(h.terms, l.hashes[position]+fieldsum.TermOf(-age))
+		}
+	}
+	h.sum += h.terms.Total().Lo
+	return nil
+}
+
+// eachStored visits a run's records from one on. Its head and those that follow may have changed, and so come from the
+// store.
 func (it *Iter) eachStored(
-	run *Run, fileOf func(*Run) sstable.ReadableFile, visit func(key, value []byte) error,
+	run *Run, from []byte, fileOf func(*Run) sstable.ReadableFile, visit func(key, value []byte) error,
 ) error {
 	var file sstable.ReadableFile
 	if run.worthItsFile() {
 		file = fileOf(run)
 	}
-	unchanged := run.PagesAndFilters()
+	unchanged := pebble.KeyRange{Start: from, End: run.PagesAndFilters().End}
 	if file == nil {
-		return it.eachRecord(run.Records(), visit)
+		return it.eachRecord(pebble.KeyRange{Start: from, End: run.Records().End}, visit)
 	}
 	if err := eachInFile(file, unchanged, visit); err != nil {
 		return err

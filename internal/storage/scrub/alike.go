@@ -3,64 +3,51 @@ package scrub
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
-	"bulkhead/internal/storage/shard"
 )
 
-// storedAlike reports whether the replicas hold an index in the same bytes, which saves decoding it. Each merges batches
-// at its own moments, so it then tries again, and decodes only the runs in which they differ. It leaves out a minority
-// whose nodes are silent, and returns those.
-func (c *comparison) storedAlike(
-	ctx context.Context, snapshot mvcc.Snapshot, index shard.Span,
-) (alike bool, silent map[placement.NodeID]error) {
-	e := extent{Snapshot: snapshot, Spans: []shard.Span{index}, AsStored: true}
-	for {
-		hashes, sums := map[placement.NodeID]digest{}, map[uint64]bool{}
-		failures := c.gather(ctx, e, c.layout.Shards[e.shard()].Replicas, hashes)
-		for _, err := range failures {
-			if !errors.Is(err, errSilent) || len(failures) >= len(hashes) {
-				return false, nil
-			}
-		}
-		for _, hash := range hashes {
-			sums[hash.Stored.Sum] = true
-		}
-		if len(sums) == 1 || e.Common != nil {
-			return len(sums) == 1, failures
-		}
-		e.Common = commonRuns(hashes)
-		if e.Common == nil {
-			return false, nil
-		}
+// storedAlike reports whether the replicas are seen to read an index alike, without decoding the runs that all have.
+// Each merges at its own moments, so it first asks which those are. It leaves out a minority whose nodes are silent,
+// and returns those.
+func (c *comparison) storedAlike(ctx context.Context, index extent) (alike bool, silent map[placement.NodeID]error) {
+	index.Ask = askShapes
+	lists, _ := c.gatherMost(ctx, index)
+	if lists == nil {
+		return false, nil
 	}
+	index.Ask, index.Common = askStored, commonShapes(lists)
+	hashes, silent := c.gatherMost(ctx, index)
+	return len(slices.Compact(hashes)) == 1, silent
 }
 
-// commonRuns returns the runs of each replica that all have, or nil unless those are most of its entries.
-func commonRuns(hashes map[placement.NodeID]digest) map[placement.NodeID][]packed.StoredRun {
-	holders := map[uint64]int{}
-	for _, hash := range hashes {
-		for _, run := range hash.Stored.Runs {
-			holders[run.Hash]++
+// gatherMost returns nothing unless all replicas answer, or most do and the others are silent.
+func (c *comparison) gatherMost(ctx context.Context, e extent) (_ []digest, silent map[placement.NodeID]error) {
+	digests := map[placement.NodeID]digest{}
+	failures := c.gather(ctx, e, c.layout.Shards[e.shard()].Replicas, digests)
+	for _, err := range failures {
+		if !errors.Is(err, errSilent) || len(failures) >= len(digests) {
+			return nil, nil
 		}
 	}
-	common := map[placement.NodeID][]packed.StoredRun{}
-	for node, hash := range hashes {
-		isOwn := func(run packed.StoredRun) bool { return holders[run.Hash] < len(hashes) }
-		common[node] = slices.DeleteFunc(slices.Clone(hash.Stored.Runs), isOwn)
-		if 2*entriesOf(common[node]) <= entriesOf(hash.Stored.Runs) {
+	return slices.Collect(maps.Values(digests)), failures
+}
+
+// commonShapes returns those that are in every replica's list.
+func commonShapes(lists []digest) (common []uint64) {
+	holders := map[uint64]int{}
+	for _, list := range lists {
+		if list.Shapes == nil {
 			return nil
+		}
+		for _, shape := range *list.Shapes {
+			holders[shape]++
+			if holders[shape] == len(lists) {
+				common = append(common, shape)
+			}
 		}
 	}
 	return common
-}
-
-func entriesOf(runs []packed.StoredRun) (n int64) {
-	for _, run := range runs {
-		n += run.Entries
-	}
-	return n
 }

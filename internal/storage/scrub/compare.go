@@ -72,7 +72,9 @@ func (c *comparison) unlessAlike(next judge) judge {
 	return func(ctx context.Context, table *schema.Table, e extent) (Findings, error) {
 		rest, away := e.withoutSpans(), map[placement.NodeID]error{}
 		for _, index := range e.Spans {
-			if alike, failures := c.storedAlike(ctx, e.Snapshot, index); alike {
+			one := e.withoutSpans()
+			one.Spans = append(one.Spans, index)
+			if alike, failures := c.storedAlike(ctx, one); alike {
 				maps.Copy(away, failures)
 			} else {
 				rest.Spans = append(rest.Spans, index)

@@ -11,7 +11,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
@@ -25,11 +24,19 @@ type extent struct {
 	Spans []shard.Span
 	// Layouts only make reading faster.
 	Layouts map[schema.IndexID]columns.Layout
-	// AsStored asks for a hash of one whole index's undecoded records. It can show that replicas agree, never that they differ.
-	AsStored bool
-	// Common may go with AsStored. It has, for each replica, those of its runs that all have.
-	Common map[placement.NodeID][]packed.StoredRun
+	// Ask, unless 0, needs one whole index. Common goes with askStored, and has the shapes of the runs that all have.
+	Ask    question
+	Common []uint64
 }
+
+// question is what is asked in place of a digest of the entries.
+type question int
+
+const (
+	askShapes question = iota + 1
+	// askStored is for a hash that can show that replicas agree, but never that they differ.
+	askStored
+)
 
 // wholeShard is a shard's part of all the indexes that readers use.
 func wholeShard(table *schema.Table, id int, at mvcc.Timestamp) extent {
@@ -73,8 +80,8 @@ func (e extent) split(key []byte) (below, rest extent) {
 type digest struct {
 	Entries, Bytes int64
 	Hash           uint64
-	// Stored is all that answers AsStored.
-	Stored *packed.StoredHash
+	// Shapes is all that answers askShapes.
+	Shapes *[]uint64
 }
 
 // digester joins each entry's key and value, so its digest does not depend on the layout.
@@ -106,15 +113,23 @@ func (s *Scrubber) answer(ctx context.Context, req digestRequest) (digest, error
 	if req.To != s.Node {
 		return digest{}, fault.New(fault.Unavailable, "this is node %d, not node %d", s.Node, req.To)
 	}
-	if e := req.Extent; e.AsStored {
-		scan := store.LocalScan{Snapshot: e.Snapshot, Lo: e.Spans[0].Lo, Hi: e.Spans[0].Hi}
-		hash, err := s.Store.HashStored(s.Store.Gate().Enter(ctx), scan, e.Common[s.Node])
-		return digest{Stored: &hash}, err
+	if req.Extent.Ask != 0 {
+		return s.answerAsStored(ctx, req.Extent)
 	}
 	d, _, err := s.digest(ctx, req.Extent, 0)
 	if err == nil && req.Majority != nil && d != *req.Majority {
 		s.Store.Quarantine(req.Extent.shard())
 	}
+	return d, err
+}
+
+func (s *Scrubber) answerAsStored(ctx context.Context, e extent) (d digest, err error) {
+	scan := store.LocalScan{Snapshot: e.Snapshot, Lo: e.Spans[0].Lo, Hi: e.Spans[0].Hi}
+	if e.Ask == askShapes {
+		shapes, err := s.Store.Shapes(ctx, scan)
+		return digest{Shapes: &shapes}, err
+	}
+	d.Hash, err = s.Store.HashStored(s.Store.Gate().EnterJob(ctx), scan, e.Layouts[codec.IndexOf(scan.Lo)], e.Common)
 	return d, err
 }
 
@@ -124,6 +139,7 @@ func (s *Scrubber) digest(ctx context.Context, e extent, limit int64) (_ digest,
 	var d digester
 	for _, span := range e.Spans {
 		scan, prefix := store.LocalScan{Snapshot: e.Snapshot, Lo: span.Lo, Hi: span.Hi}, span.Lo[:codec.PrefixLen]
+		scan.Unordered = limit == 0
 		layout := e.Layouts[codec.IndexOf(prefix)].WithRest()
 		err := s.Store.ScanBatches(ctx, scan, layout, func(entries *columns.Batch) error {
 			if limit > 0 && d.Bytes >= limit {

@@ -29,10 +29,13 @@ func (c *Cursor) passOver(span Span) {
 	c.iter.Within(span.Lo, span.Hi)
 }
 
-// Batches reads a span by column, in key order.
+// Batches reads a span by column, in key order unless the read is Unordered.
 type Batches struct {
+	iter *packed.Iter
+	// One of these is set.
 	merger *packed.Merger
-	// counter may be nil. It has found so many keys, and had caught up when the merger had loaded countedAt bytes.
+	sifter *packed.Sifter
+	// counter may be nil. It has found so many keys, and had caught up when the scan had loaded countedAt bytes.
 	counter   *packed.Counter
 	keys      int64
 	countedAt int
@@ -44,7 +47,12 @@ func (c *Cursor) Batches(layout columns.Layout, counted bool) *Batches {
 		c.askUnions()
 	}
 	c.passOver(c.spans[0])
-	b := &Batches{merger: c.iter.NewMerger(layout, decodePlain)}
+	b := &Batches{iter: c.iter}
+	if c.read.Unordered {
+		b.sifter = c.iter.NewSifter(layout, decodePlain)
+	} else {
+		b.merger = c.iter.NewMerger(layout, decodePlain)
+	}
 	if counted {
 		b.counter = c.iter.NewCounter(decodePlain)
 	}
@@ -57,17 +65,28 @@ const countEvery, countEveryPerLane = 4 << 20, 512 << 10
 
 // Next is that of packed.Merger.
 func (b *Batches) Next(ctx context.Context) (batch *columns.Batch, size int, err error) {
-	batch, size, err = b.merger.Next(ctx)
-	if batch != nil && b.counter != nil &&
-		b.merger.Loaded()-b.countedAt >= countEvery+countEveryPerLane*b.counter.Lanes() {
-		err = b.countUpTo(ctx, columns.AppendEntry([]byte{}, batch.Key(), batch.Len-1))
+	if b.sifter != nil {
+		batch, size, err = b.sifter.Next(ctx)
+	} else {
+		batch, size, err = b.merger.Next(ctx)
 	}
-	return batch, size, err
+	if batch == nil || err != nil || !b.countIsDue() {
+		return batch, size, err
+	}
+	passed := columns.AppendEntry([]byte{}, batch.Key(), batch.Len-1)
+	if b.sifter != nil {
+		passed = b.sifter.Passed()
+	}
+	return batch, size, b.countUpTo(ctx, passed)
+}
+
+func (b *Batches) countIsDue() bool {
+	return b.counter != nil && b.iter.Scanned()-b.countedAt >= countEvery+countEveryPerLane*b.counter.Lanes()
 }
 
 func (b *Batches) countUpTo(ctx context.Context, key []byte) error {
 	keys, err := b.counter.CountUpTo(ctx, key)
-	b.keys, b.countedAt = b.keys+keys, b.merger.Loaded()
+	b.keys, b.countedAt = b.keys+keys, b.iter.Scanned()
 	return err
 }
 

@@ -107,8 +107,14 @@ func (r *rig) checkBatches(read Read, want []string) error {
 	return r.checkBatchesOf(r.layout(), read, want)
 }
 
-func (r *rig) checkBatchesOf(layout columns.Layout, read Read, want []string) (err error) {
+func (r *rig) checkBatchesOf(layout columns.Layout, read Read, want []string) error {
 	read.Reverse = false
+	unordered := read
+	unordered.Unordered = true
+	return errors.Join(r.checkOneScan(layout, read, want), r.checkOneScan(layout, unordered, want))
+}
+
+func (r *rig) checkOneScan(layout columns.Layout, read Read, want []string) (err error) {
 	c, err := r.Open(read)
 	if err != nil {
 		return err
@@ -134,6 +140,10 @@ func (r *rig) checkBatchesOf(layout columns.Layout, read Read, want []string) (e
 	count, err := batches.Count(context.Background())
 	for told := want != nil; !told && c.Next(); {
 		want = append(want, string(c.Key()[codec.PrefixLen:])+"="+string(c.Payload()))
+	}
+	if read.Unordered {
+		slices.Sort(got)
+		want = slices.Sorted(slices.Values(want))
 	}
 	if err == nil && (!slices.Equal(want, got) || count != int64(len(want))) {
 		return fmt.Errorf("batches gave %d entries and counted %d, which are not the %d wanted",

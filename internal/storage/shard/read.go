@@ -30,6 +30,8 @@ type Read struct {
 	// Recurs says that like reads may soon follow, as with queries. An index that fits the cache is then read through
 	// it.
 	Recurs bool
+	// Unordered lets Batches give the entries in any order.
+	Unordered bool
 	// Denied, unless nil, is told of filters that deny a key of their run. The read must be of one span, forwards.
 	// Batches also asks the union filters.
 	Denied func(error)

@@ -131,7 +131,7 @@ func TestAStampedRunIsHashedPastTheCache(t *testing.T) {
 	before := l.Metrics().BlockCache.Size
 	c, err := l.Open(Read{Snapshot: l.snapshot(), Spans: wholeIndex()})
 	require.NoError(t, err)
-	_, err = c.HashStored(t.Context(), nil)
+	_, err = c.HashStored(t.Context(), l.layout(), c.Shapes())
 	require.NoError(t, errors.Join(err, c.Close()))
 	require.Less(t, l.Metrics().BlockCache.Size-before, int64(100<<10))
 }

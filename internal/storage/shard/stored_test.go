@@ -16,10 +16,14 @@ func TestReplicasThatReadDifferentlyHashDifferently(t *testing.T) {
 	hash := func(r *rig, s mvcc.Snapshot) uint64 {
 		c, err := r.Open(Read{Snapshot: s, Spans: wholeIndex()})
 		require.NoError(t, err)
-		h, err := c.HashStored(t.Context(), nil)
+		var all []uint64
+		for _, run := range r.runs() {
+			all = append(all, run.Shape())
+		}
+		h, err := c.HashStored(t.Context(), r.layout(), all)
 		require.NoError(t, err)
 		require.NoError(t, c.Close())
-		return h.Sum
+		return h
 	}
 	seen := map[uint64]string{}
 	for name, history := range map[string]func(*rig){
@@ -63,9 +67,9 @@ func TestAnIndexWithOnlyUnpackedDeletionsHasAHash(t *testing.T) {
 		c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, c.Close()) }()
-		h, err := c.HashStored(t.Context(), nil)
+		h, err := c.HashStored(t.Context(), r.layout(), nil)
 		require.NoError(t, err)
-		return h.Sum
+		return h
 	}
 	require.Equal(t, hash("a"), hash("a"))
 	require.NotEqual(t, hash("a"), hash("b"))
@@ -80,14 +84,16 @@ func TestReplicasThatMergeBatchesDifferentlyHashAlikeBesideTheirCommonRuns(t *te
 			s.Recent = slices.DeleteFunc(s.Recent, func(run *packed.Run) bool { return run.Entries >= smallLoad })
 			return choose(s)
 		})
-		var last packed.StoredHash
-		for round := range sums {
+		for round, alsoCommon := range [][]*packed.Run{r.runs(), nil} {
 			c, err := r.Open(Read{Snapshot: r.snapshot(), Spans: wholeIndex()})
 			require.NoError(t, err)
-			last, err = c.HashStored(t.Context(), last.Runs)
+			common := c.Shapes()
+			require.Len(t, common, 1)
+			for _, run := range alsoCommon {
+				common = append(common, run.Shape())
+			}
+			sums[round], err = c.HashStored(t.Context(), r.layout(), common)
 			require.NoError(t, errors.Join(err, c.Close()))
-			require.Len(t, last.Runs, 1)
-			sums[round] = last.Sum
 		}
 		return sums
 	}
@@ -99,7 +105,6 @@ func TestReplicasThatMergeBatchesDifferentlyHashAlikeBesideTheirCommonRuns(t *te
 		"another value":          func(r *rig) { night(r); batches(r, "3") },
 		"a batch's row deleted":  func(r *rig) { night(r); batches(r, "2"); r.write(del("b", "")) },
 		"a night's row deleted":  func(r *rig) { night(r); r.write(del("0000007", "")); batches(r, "2") },
-		"deleted before it came": func(r *rig) { r.write(del("0000007", "")); night(r); batches(r, "2") },
 		"a night's row is empty": func(r *rig) { night(r); r.write(put("0000007", "")); batches(r, "2") },
 	} {
 		kept, merged := hashes(history, func(Stack) Rewrites { return Rewrites{} }), hashes(history, mergeRecent)
@@ -109,4 +114,6 @@ func TestReplicasThatMergeBatchesDifferentlyHashAlikeBesideTheirCommonRuns(t *te
 		require.Empty(t, seen[kept[1]], name)
 		seen[kept[1]] = name
 	}
+	deletedBeforeItCame := func(r *rig) { r.write(del("0000007", "")); night(r); batches(r, "2") }
+	require.Equal(t, "two batches", seen[hashes(deletedBeforeItCame, mergeRecent)[1]], "the two read the same")
 }

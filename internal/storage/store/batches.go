@@ -8,8 +8,9 @@ import (
 	"bulkhead/internal/storage/shard"
 )
 
-// ScanBatches is ScanLocal in batches of the index's layout, which come in key order and are valid only during the visit.
-// No packed entry is joined. Old rows may lack columns: see codec.Backfiller.
+// ScanBatches is ScanLocal in batches of the index's layout, which are valid only during the visit.
+// They come in key order, unless the scan is Unordered. No packed entry is joined.
+// Old rows may lack columns: see codec.Backfiller.
 func (s *Store) ScanBatches(ctx context.Context, scan LocalScan, layout columns.Layout, visit func(*columns.Batch) error) error {
 	return s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) (err error) {
 		batches := cursor.Batches(layout, scan.Recount != nil)

@@ -10,7 +10,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/pages"
 	"bulkhead/internal/storage/shard"
 )
@@ -49,11 +48,11 @@ const paceBytes = 128 << 10
 type LocalScan struct {
 	Snapshot mvcc.Snapshot
 	Lo, Hi   []byte
-	// Fields, Where, Denied and Recurs are as in shard.Read.
-	Fields pages.Fields
-	Where  []columns.Constraint
-	Denied func(error)
-	Recurs bool
+	// Fields, Where, Denied, Recurs and Unordered are as in shard.Read.
+	Fields            pages.Fields
+	Where             []columns.Constraint
+	Denied            func(error)
+	Recurs, Unordered bool
 	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
 	Pace func(bytes int) error
 	// Recount, unless nil, is where ScanBatches puts how many keys it should have visited. It counts them by other
@@ -119,12 +118,21 @@ func (s *Store) CountLocal(ctx context.Context, scan LocalScan) (keys int64, err
 	return keys, err
 }
 
+// Shapes is that of packed.Iter, for this node's replica of an index.
+func (s *Store) Shapes(ctx context.Context, scan LocalScan) (shapes []uint64, err error) {
+	err = s.withCursor(ctx, codec.ShardOf(scan.Lo), scan.read(), func(_ context.Context, cursor *shard.Cursor) error {
+		shapes = cursor.Shapes()
+		return nil
+	})
+	return shapes, err
+}
+
 // HashStored is that of packed.Iter, for this node's replica of an index.
 func (s *Store) HashStored(
-	ctx context.Context, scan LocalScan, common []packed.StoredRun,
-) (hash packed.StoredHash, err error) {
+	ctx context.Context, scan LocalScan, layout columns.Layout, common []uint64,
+) (hash uint64, err error) {
 	err = s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
-		hash, err = cursor.HashStored(ctx, common)
+		hash, err = cursor.HashStored(ctx, layout, common)
 		return err
 	})
 	return hash, err
@@ -133,6 +141,6 @@ func (s *Store) HashStored(
 func (scan LocalScan) read() shard.Read {
 	return shard.Read{
 		Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}},
-		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied, Recurs: scan.Recurs,
+		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied, Recurs: scan.Recurs, Unordered: scan.Unordered,
 	}
 }
