@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"bulkhead/internal/data/lanes"
 )
@@ -140,6 +141,18 @@ func widen(intervals []Interval, fields []Column, n int) []Interval {
 		intervals[i] = known
 	}
 	return intervals
+}
+
+// WidenKey returns an interval for each field of its KeyLayout that also covers b, and may change those given. Nil
+// covers no keys.
+func (b *Bounds) WidenKey(fields []Interval) []Interval {
+	if fields == nil {
+		fields = slices.Repeat([]Interval{Nothing}, len(b.KeyLayout))
+	}
+	for i := range fields {
+		fields[i] = fields[i].union(intervalAt(b.Key, i))
+	}
+	return fields
 }
 
 // Covers reports whether every entry that other allows lies within b.

@@ -19,7 +19,10 @@ type Cover struct {
 	deletions []*place
 	pause     func() error
 	finder    keyFinder
-	// masked has the pages that lose some of their entries, and emptied the stretches of pages that lose all.
+	// fields has an interval for each field of the deletions' keys, or is nil. candidates are a page's entries within.
+	fields     []columns.Interval
+	candidates []uint32
+	// masked has the pages that lose entries, and emptied the stretches of those that lose all.
 	masked         []maskedPage
 	emptied        []pageRange
 	emptiedEntries int
@@ -31,7 +34,10 @@ type Cover struct {
 	deleted, hidden Digest
 }
 
-type maskedPage struct{ bound, mask []byte }
+type maskedPage struct {
+	bound, mask []byte
+	whole       bool
+}
 
 // pageRange is the pages that are stored under keys from first to last.
 type pageRange struct{ first, last []byte }
@@ -43,18 +49,62 @@ func NewCover(db *pebble.DB, files Files, run *Run, deletions []*Run, pause func
 		return nil, err
 	}
 	iter.enter(run.Prefix())
-	c := &Cover{iter: iter, run: iter.places[0], pause: pause}
+	c := &Cover{iter: iter, run: iter.places[0], pause: pause, fields: keyIntervals(run, deletions)}
 	c.run.files = files
 	for _, lane := range Arrange(deletions) {
-		c.deletions = append(c.deletions, newPlace(lane, iter.records, nil))
+		d := newPlace(lane, iter.records, nil)
+		d.files = files
+		c.deletions = append(c.deletions, d)
 	}
 	iter.places = append(iter.places, c.deletions...) // for their errors and their memory
 	return c, nil
 }
 
+// keyIntervals returns nil unless all the deletions have bounds, and cut their keys as the run does.
+func keyIntervals(run *Run, deletions []*Run) (fields []columns.Interval) {
+	for _, d := range deletions {
+		if run.Bounds == nil || d.Bounds == nil || !bytes.Equal(d.Bounds.KeyLayout, run.Bounds.KeyLayout) {
+			return nil
+		}
+		fields = d.Bounds.WidenKey(fields)
+	}
+	return fields
+}
+
+// readByColumn has the run's keys unpacked, so that only the candidates among them are joined.
+func (c *Cover) readByColumn() {
+	if c.run.layout == nil && c.run.open(0, nil) {
+		stored := c.run.page.Layout()
+		if c.fields != nil && !bytes.HasPrefix(stored.Key, c.run.lane[0].Bounds.KeyLayout) {
+			c.fields = nil
+		}
+		c.run.layout, c.run.only = new(stored.WithRest()), pages.Fields{}
+	}
+}
+
+// keepCandidates leaves out the entries of the open page that lie outside the deletions' bounds. In an index by
+// customer and time, those are all but the nights that have expired.
+func (c *Cover) keepCandidates() {
+	p := c.run
+	if p.batch == nil {
+		return
+	}
+	for i := range columns.Resize(&c.candidates, p.batch.Len) {
+		c.candidates[i] = uint32(i)
+	}
+	for i, interval := range c.fields {
+		if field := &p.batch.Columns[i]; field.Numbers != nil && field.Cells == nil {
+			c.candidates = field.Within(interval, c.candidates)
+		}
+	}
+	p.batch.Keep(c.candidates)
+	p.kept = columns.KeepValues(p.kept, c.candidates)
+}
+
 // FindFrom finds the covered entries from a key on, in at most so many pages. It reads only the pages that a deletion
 // may fall in. It returns the key to go on from, or nil.
 func (c *Cover) FindFrom(key []byte, most int) (next []byte, _ error) {
+	c.readByColumn()
 	var whole bool
 	for from, more := c.next(key); more && c.run.open(0, from); most-- {
 		if most == 0 {
@@ -89,12 +139,16 @@ func (p *place) skipTo(key []byte) bool {
 // markPage reports whether all of the open page is covered. Most pages of a night that is removed
 // are so by one lane, which it then tries first, and leaves the others unread.
 func (c *Cover) markPage(followsWhole bool) (whole bool) {
-	page, gone, found := &c.run.page, c.run.mask, 0
-	c.finder.reset(page)
+	entries, gone, found := len(c.run.kept), c.run.mask, 0
+	c.keepCandidates()
+	if len(c.run.kept) == 0 {
+		return false
+	}
+	c.finder.reset(c.run.keyColumns(), len(c.run.kept))
 	for k := 0; k < len(c.deletions) && !whole; k++ {
 		d := c.deletions[k]
 		found += c.markDeleted(d, &gone)
-		if whole = found == page.Len(); whole {
+		if whole = found == entries; whole {
 			c.deletions[0], c.deletions[k] = d, c.deletions[0]
 		}
 	}
@@ -109,13 +163,14 @@ func (c *Cover) markPage(followsWhole bool) (whole bool) {
 		}
 	}
 	c.Entries += int64(found)
-	c.bytes += uint64(found * c.run.storedSize / c.run.page.StoredLen())
+	c.bytes += uint64(found * c.run.storedSize / (entries + c.run.mask.count()))
 	if whole {
 		c.emptiedEntries += found
 	}
-	switch bound := bytes.Clone(c.run.bound); {
+	bound := bytes.Clone(c.run.bound)
+	c.masked = append(c.masked, maskedPage{bound, bytes.Clone(gone.encoded()), whole})
+	switch {
 	case !whole:
-		c.masked = append(c.masked, maskedPage{bound, bytes.Clone(gone.encoded())})
 	case followsWhole:
 		c.emptied[len(c.emptied)-1].last = bound
 	default:
@@ -163,10 +218,10 @@ type keyFinder struct {
 	words  []uint64
 }
 
-func (f *keyFinder) reset(page *pages.Page) {
-	f.keys = f.joiner.Join(nil, page.Keys(), nil, page.Len())
-	f.shared = uint32(len(commonPrefix(f.key(0), f.key(page.Len()-1))))
-	words := columns.Resize(&f.words, page.Len())
+func (f *keyFinder) reset(keys []columns.Column, n int) {
+	f.keys = f.joiner.Join(nil, keys, nil, n)
+	f.shared = uint32(len(commonPrefix(f.key(0), f.key(n-1))))
+	words := columns.Resize(&f.words, n)
 	for i, cell := range f.keys.Cells {
 		words[i] = wordAfter(f.keys.Text, cell, f.shared)
 	}
@@ -195,12 +250,19 @@ func (c *Cover) Check() error {
 	return nil
 }
 
+// deletesPages reports whether the pages that lose all their entries are deleted. A few among many that lose some, such
+// as a large customer's, are only masked, so that the run's file stays as it is.
+func (c *Cover) deletesPages() bool { return 2*int64(c.emptiedEntries) > c.Entries }
+
 // checkEmptied counts anew the entries on the pages that are to be deleted, which WriteMasks names by ranges.
 func (c *Cover) checkEmptied() error {
+	if !c.deletesPages() {
+		return nil
+	}
 	left := c.emptiedEntries
 	for _, emptied := range c.emptied {
 		for more := c.run.open(0, emptied.first); more && bytes.Compare(c.run.bound, emptied.last) <= 0; {
-			left -= c.run.page.Len()
+			left -= len(c.run.kept)
 			if err := c.pause(); err != nil {
 				return err
 			}

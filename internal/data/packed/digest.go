@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/fieldsum"
 )
 
 // Digest stands for a set of entries, in whatever order and pages they lie.
@@ -22,8 +23,7 @@ func (d *Digest) addKey(key []byte) { d.Entries, d.Sum = d.Entries+1, d.Sum+xxh3
 
 type digester struct {
 	Digest
-	joiner columns.Joiner
-	hashes []uint64
+	sums fieldsum.Sums
 }
 
 // add takes a version for each entry, or none.
@@ -31,14 +31,12 @@ func (d *digester) add(batch *columns.Batch, versions []int64) {
 	if batch.Len == 0 {
 		return
 	}
-	joined := d.joiner.Join(nil, batch.Columns, nil, batch.Len)
-	d.hashes = columns.AppendHashes(d.hashes[:0], joined.Text, joined.Cells)
-	for i, version := range versions {
-		d.hashes[i] *= uint64(2*version + 1)
+	d.sums.Reset(batch.Len, 0)
+	d.sums.AddAll(batch.Columns, 0)
+	if len(versions) > 0 {
+		d.sums.Add(&columns.Column{Numbers: versions}, len(batch.Columns))
 	}
-	for _, hash := range d.hashes {
-		d.Sum += hash
-	}
+	d.Sum += d.sums.Total().Lo
 	d.Entries += int64(batch.Len)
 }
 

@@ -153,6 +153,7 @@ func (it *Iter) enter(prefix []byte) {
 		it.err = cmp.Or(it.err, lane.Err())
 		p := newPlace(lane, it.records, it.only)
 		p.reader, p.number, p.denied, p.spare = it, len(it.places), it.denied, &it.spare
+		p.files = it.files
 		it.places = append(it.places, p)
 	}
 }

@@ -145,11 +145,11 @@ func (c *Cover) WriteMasks(set func(key, value []byte) error, now int64) (*Run, 
 	}
 	run := *c.run.lane[0]
 	run.addMasked(c.Entries, c.bytes, now)
-	run.Masks.PagesIntact = run.Masks.PagesIntact && len(c.emptied) == 0
+	run.Masks.PagesIntact = run.Masks.PagesIntact && !c.deletesPages()
 	key, value, err := run.masksRecord()
 	err = errors.Join(err, set(key, value))
 	for _, page := range c.masked {
-		if err == nil {
+		if err == nil && (!page.whole || !c.deletesPages()) {
 			err = set(run.id.appendMaskKey(nil, kindMask, page.bound), page.mask)
 		}
 	}
@@ -158,6 +158,9 @@ func (c *Cover) WriteMasks(set func(key, value []byte) error, now int64) (*Run, 
 
 // Emptied returns the stored keys of the pages that lose all their entries.
 func (c *Cover) Emptied() (ranges []pebble.KeyRange) {
+	if !c.deletesPages() {
+		return nil
+	}
 	run := c.run.lane[0]
 	for _, pages := range c.emptied {
 		ranges = append(ranges, pebble.KeyRange{

@@ -108,6 +108,9 @@ type Prober struct {
 	// unreadable is told of a union, which is then not asked again.
 	unreadable func(*Union, error)
 	passed     Keys
+	// open are the keys that a group could have a newer entry of, and positions has where each is among all.
+	open      Keys
+	positions []int
 	// newest has, for each key, the newest packed entry that has been found.
 	newest []packedEntry
 	hits   []Hit
@@ -119,6 +122,8 @@ type laneGroup struct {
 	asker *unionfilter.Prober
 	// lanes has those of each of the union's own groups.
 	lanes [][]laneProber
+	// newest is the latest version in its runs.
+	newest mvcc.Timestamp
 }
 
 // laneProber has an iterator for pages and one for filters, so that each can read ahead.
@@ -126,6 +131,27 @@ type laneGroup struct {
 type laneProber struct {
 	pages, filters *place
 	store          *pebble.Iterator
+	// unions, if any, are asked before a page is read for a key that has passed its run's filter.
+	unions []*Union
+}
+
+func newLaneProber(lane Lane, store *pebble.Iterator) laneProber {
+	return laneProber{pages: newPlace(lane, nil, nil), filters: newPlace(lane, nil, nil), store: store}
+}
+
+// has leaves pages at a key that has passed the run's filter, if it is there.
+func (l laneProber) has(run *Run, keys *Keys, i int) bool {
+	p, key := l.pages, keys.key(i)
+	if p.run >= 0 && p.at+1 < p.page.Len() && bytes.Equal(p.page.Key(p.at+1), key) { // as when a night comes again
+		p.at++
+		return true
+	}
+	for _, union := range l.unions {
+		if union.Covers(run) && union.denies(run, keys.Hashes[i], key) {
+			return false
+		}
+	}
+	return l.equip(p) && p.seekGE(key, keys.Bare[i][codec.PrefixLen:])
 }
 
 // equip reports whether one of its places has an iterator.
@@ -160,11 +186,11 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 			for len(grouped) <= i {
 				grouped, g.lanes = append(grouped, nil), append(g.lanes, nil)
 			}
-			grouped[i] = append(grouped[i], run)
+			grouped[i], g.newest = append(grouped[i], run), max(g.newest, run.Version())
 		}
 		for i, runs := range grouped {
 			for _, lane := range Arrange(runs) {
-				g.lanes[i] = append(g.lanes[i], laneProber{newPlace(lane, nil, nil), newPlace(lane, nil, nil), p.Plain})
+				g.lanes[i] = append(g.lanes[i], newLaneProber(lane, p.Plain))
 			}
 			p.lanes = append(p.lanes, g.lanes[i]...)
 		}
@@ -173,6 +199,9 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 		}
 	}
 	rest := slices.Concat(it.runs.Read(lo)...)
+	// Deletions come first, since older runs need not be asked for the keys that those have.
+	group(nil, slices.DeleteFunc(slices.Clone(rest), func(run *Run) bool { return !run.Deletes() }))
+	rest = slices.DeleteFunc(rest, (*Run).Deletes)
 	for _, union := range unions {
 		var covered []*Run
 		covered, rest = union.Split(rest)
@@ -248,27 +277,59 @@ func (p *Prober) Hits(
 	return p.hits, nil
 }
 
-func (p *Prober) findNewest(ctx context.Context, g *laneGroup, keys *Keys) error {
+// undecided returns those of the keys whose newest entry so far is not later than a version, and sets positions unless
+// those are all.
+func (p *Prober) undecided(keys *Keys, version mvcc.Timestamp) *Keys {
+	p.positions = p.positions[:0]
+	if len(p.newest) == 0 {
+		return keys
+	}
+	open := &p.open
+	open.Bare, open.Hashes = open.Bare[:0], open.Hashes[:0]
+	for i, found := range p.newest {
+		if found.version <= version {
+			open.Bare, open.Hashes = append(open.Bare, keys.Bare[i]), append(open.Hashes, keys.Hashes[i])
+			p.positions = append(p.positions, i)
+		}
+	}
+	return open
+}
+
+func (p *Prober) findNewest(ctx context.Context, g *laneGroup, all *Keys) error {
+	keys := p.undecided(all, g.newest)
+	note := func(i int, found packedEntry) {
+		if keys != all {
+			i = p.positions[i]
+		}
+		if len(p.newest) == 0 { // most imports never get here
+			clear(columns.Resize(&p.newest, len(all.Bare)))
+		}
+		if p.newest[i].run == nil || found.age().compare(p.newest[i].age()) < 0 {
+			p.newest[i] = found
+		}
+	}
 	if g.union == nil {
-		return p.findIn(slices.Concat(g.lanes...), keys, nil)
+		return p.findIn(slices.Concat(g.lanes...), keys, nil, note)
 	}
 	matches, err := g.asker.Ask(ctx, keys.Hashes, keys.key)
 	if errors.Is(err, unionfilter.ErrUnreadable) {
 		p.unreadable(g.union, err)
 		g.union = nil
-		return p.findNewest(ctx, g, keys)
+		return p.findNewest(ctx, g, all)
 	}
 	for i := 0; i < len(g.lanes) && err == nil; i++ {
 		n := sort.Search(len(matches), func(k int) bool { return matches[k].Group > i })
 		if n > 0 {
-			err, matches = p.findIn(g.lanes[i], keys, matches[:n]), matches[n:]
+			err, matches = p.findIn(g.lanes[i], keys, matches[:n], note), matches[n:]
 		}
 	}
 	return err
 }
 
 // findIn asks some lanes for the keys that have matched, or for all if that is nil.
-func (p *Prober) findIn(lanes []laneProber, keys *Keys, matches []unionfilter.Match) (err error) {
+func (p *Prober) findIn(
+	lanes []laneProber, keys *Keys, matches []unionfilter.Match, note func(int, packedEntry),
+) (err error) {
 	asked := keys
 	if matches != nil {
 		asked = &p.passed
@@ -283,13 +344,7 @@ func (p *Prober) findIn(lanes []laneProber, keys *Keys, matches []unionfilter.Ma
 			if matches != nil {
 				i = matches[i].Key
 			}
-			if len(p.newest) == 0 { // most imports never get here
-				clear(columns.Resize(&p.newest, len(keys.Bare)))
-			}
-			found := packedEntry{run, lanes[k].pages.version()}
-			if p.newest[i].run == nil || found.age().compare(p.newest[i].age()) < 0 {
-				p.newest[i] = found
-			}
+			note(i, packedEntry{run, lanes[k].pages.version()})
 			return true
 		})
 	}
@@ -320,7 +375,7 @@ func (l laneProber) eachShared(keys *Keys, visit func(i int, in *Run) (more bool
 			if len(filter) > 0 && !(mvcc.Filter{}).Has(filter, keys.Hashes[from]) {
 				continue
 			}
-			if l.equip(l.pages) && l.pages.seekGE(keys.key(from), keys.Bare[from][codec.PrefixLen:]) {
+			if l.has(lane[run], keys, from) {
 				if !visit(from, lane[run]) {
 					from = upTo(lane[run].Last, 1)
 					break

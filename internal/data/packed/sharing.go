@@ -36,7 +36,10 @@ func (it *Iter) Sharing(ctx context.Context, deletions, candidates []*Run) (shar
 			sharing = append(sharing, lane...)
 			continue
 		}
-		l := laneProber{newPlace(lane, nil, nil), newPlace(lane, nil, nil), it.records}
+		l := newLaneProber(lane, it.records)
+		if it.lookups != nil {
+			l.unions = it.lookups.Of(lane[0].Prefix())
+		}
 		if Lane(deletions).entries()*filterKeys > lane.entries() { // it will read most of the filters
 			l.filters.files = it.files
 		}

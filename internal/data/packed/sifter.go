@@ -174,7 +174,6 @@ func (s *Sifter) hashKeys(l *siftedLane) {
 
 // list puts a page in the table, unless it is there.
 func (s *Sifter) list(l *siftedLane) {
-	// A search that meets a filled slot takes a branch that is guessed wrong.
 	const slotsPerFilled, slotsPerOpen = 4, 8
 	if l.listed {
 		return
@@ -193,11 +192,21 @@ func (s *Sifter) list(l *siftedLane) {
 	l.listed = true
 }
 
+// insert first takes the entries whose own slots are free, with no branch, which would be guessed wrong.
 func (s *Sifter) insert(l *siftedLane) {
 	const spread = 0x9E3779B97F4A7C15
 	slots, shift := s.slots, bits.LeadingZeros64(uint64(len(s.slots)-1))&63
-	ref := entryRef(l.number*pages.MaxEntries + l.at + 1)
-	for _, hash := range l.hashes[l.at:l.end] {
+	first := entryRef(l.number*pages.MaxEntries + 1)
+	var crowded [pages.MaxEntries]uint16
+	n := 0
+	for i, hash := range l.hashes[l.at:l.end] {
+		slot := &slots[hash*spread>>shift]
+		ifFree := (int64(*slot) - 1) >> 63 // all ones, or none
+		*slot |= (first + entryRef(l.at+i)) & entryRef(ifFree)
+		crowded[n], n = uint16(l.at+i), n+1+int(ifFree)
+	}
+	for _, i := range crowded[:n] {
+		hash, ref := l.hashes[i], first+entryRef(i)
 		slot := hash * spread >> shift
 		for ; slots[slot] != 0; slot = (slot + 1) & uint64(len(slots)-1) {
 			lane, position := slots[slot].split()
@@ -207,7 +216,6 @@ func (s *Sifter) insert(l *siftedLane) {
 			}
 		}
 		slots[slot] = ref
-		ref++
 	}
 	s.filled += l.end - l.at
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
@@ -70,6 +71,12 @@ func (u *Union) groupOf(r *Run) int {
 	return u.members[r.id].Group
 }
 
+// denies is for a run that it Covers. It denies nothing if it cannot be read.
+func (u *Union) denies(r *Run, hash uint64, key []byte) bool {
+	groups, err := u.Groups(hash, key)
+	return err == nil && groups>>u.groupOf(r)&1 == 0
+}
+
 // Split parts runs into those that it covers and the rest.
 func (u *Union) Split(runs []*Run) (covered, rest []*Run) {
 	for _, r := range runs {
@@ -99,6 +106,8 @@ func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err 
 	if err = cmp.Or(err, walkErr); err != nil {
 		return nil, err
 	}
+	walk.hashes = pool.Slices[uint64]{}.Get(int(min(missing, unionfilter.SegmentKeys)) + len(lanes)*columns.BatchLen)
+	defer pool.Slices[uint64]{}.Put(walk.hashes)
 	edges = new(Keys)
 	note := func(key []byte) { edges.Bare = append(edges.Bare, slices.Concat(it.prefix, key, bareSuffix)) }
 	w := unionfilter.NewWriter(to, label, min(len(lanes), unionfilter.MaxGroups))

@@ -97,7 +97,8 @@ func (p *Page) Size() int { return p.size }
 func (p *Page) Key(i int) []byte { return p.keys.entry(i) }
 
 // Keys returns columns whose cells, joined, are the keys.
-func (p *Page) Keys() (strips []columns.Column) {
+func (p *Page) Keys() []columns.Column {
+	strips := make([]columns.Column, 0, len(p.keys.strips)/max(p.entries, 1))
 	for cells := range slices.Chunk(p.keys.strips, max(p.entries, 1)) {
 		strips = append(strips, columns.Column{Cells: cells, Text: p.keys.text})
 	}

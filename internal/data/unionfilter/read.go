@@ -141,7 +141,7 @@ func (p *Prober) Ask(ctx context.Context, hashes []uint64, key func(int) []byte)
 		askings.Put(p.asking)
 		p.asking = nil
 	}()
-	p.probes, p.twins, p.found = p.probes[:0], p.twins[:0], p.found[:0]
+	p.probes, p.twins, p.found = slices.Grow(p.probes[:0], len(hashes)), p.twins[:0], p.found[:0]
 	for from := 0; from < len(hashes); {
 		i := p.segmentOf(key(from))
 		if i == len(p.footer.Segments) {

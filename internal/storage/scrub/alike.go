@@ -15,8 +15,8 @@ import (
 func (c *comparison) storedAlike(ctx context.Context, index extent) (alike bool, silent map[placement.NodeID]error) {
 	index.Ask = askShapes
 	lists, _ := c.gatherMost(ctx, index)
-	if lists == nil {
-		return false, nil
+	if len(lists) < 2 { // a shard's only replica has none to differ from
+		return len(lists) == 1, nil
 	}
 	index.Ask, index.Common = askStored, commonShapes(lists)
 	hashes, silent := c.gatherMost(ctx, index)

@@ -168,6 +168,7 @@ func (p purge) findCovering(ctx context.Context, runs []*packed.Run) (map[*packe
 		if err != nil {
 			return nil, err
 		}
+		iter.LookUpThrough(&p.m.unions)
 		covered, err := iter.Sharing(ctx, deletions, candidates)
 		if err = errors.Join(err, iter.Close()); err != nil {
 			return nil, err

@@ -143,3 +143,35 @@ func TestAPassMissesAPageThatTheStoreHasLost(t *testing.T) {
 	_, err := l.pass()
 	require.ErrorContains(t, err, "which are not the 40000 wanted")
 }
+
+// The largest customer has whole pages of each night.
+func TestExpiryFromAnIndexByCustomerMasksJustTheNightAndKeepsTheFile(t *testing.T) {
+	const nights, rows = 4, 6000
+	r := newCustomersRig(t)
+	names := make([][]string, nights)
+	for night := range nights {
+		entries := map[string]string{}
+		for i := range rows {
+			entries[byCustomer(max(i%150-50, 0), night*rows+i, i)] = "x"
+		}
+		names[night] = slices.Sorted(maps.Keys(entries))
+		r.importAll(entries)
+	}
+	r.rewriteRuns(mergeRecent)
+	r.removeAll(names[0]...)
+	r.removeAll(names[2]...)
+	r.rewriteRuns(func(Stack) Rewrites { return Rewrites{} })
+
+	require.Len(t, r.runs(), 1)
+	require.True(t, r.runs()[0].Intact())
+	var want []string
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(names[1], names[3]))) {
+		want = append(want, name+"=x")
+	}
+	for range 2 {
+		r.sees(r.snapshot(), want...)
+		require.NoError(t, r.checkBatches(Read{Snapshot: r.snapshot(), Spans: wholeIndex()}, want))
+		r.rewriteRuns(func(s Stack) Rewrites { return Rewrites{Shrink: withMasks(s)} })
+	}
+	require.EqualValues(t, len(want), r.runs()[0].Entries)
+}

@@ -206,3 +206,21 @@ func TestSingleKeysAreFoundThroughAUnionAndWithoutItsFile(t *testing.T) {
 		require.NoError(t, r.fs.RemoveAll(r.unions.Of(key(""))[0].Path()))
 	}
 }
+
+func TestADeletedNightIsCheckedWithoutTheOlderRunsButWithTheNewer(t *testing.T) {
+	const below = 8000
+	r := unitedNights(t, below)
+	inFirstNight := func(n int) bool { return n%8 == 0 }
+	var names []string
+	for n := 0; n < below; n += 8 {
+		names = append(names, fmt.Sprintf("%07d", n))
+	}
+	deletion := r.claim(false)
+	r.stageDeletions(deletion, names...)
+	r.publishAll(deletion)
+	r.importAll(map[string]string{names[7]: "again"})
+
+	require.NoError(t, r.fs.Remove(r.unions.Of(key(""))[0].Path()))
+	require.Equal(t, names[7:8], r.conflicts(r.prepareKeys(below, below, inFirstNight)))
+	require.Len(t, r.unions.Of(key("")), 1, "a check that had asked it would have missed its file")
+}
