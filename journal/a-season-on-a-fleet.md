@@ -6,3 +6,21 @@ The release must play `bench season` on 400 machines in three zones, over about 
 
 No node has yet held its share of 30 nights: 15 GB on one core with 4 GiB. Nine such nodes need more disk than one machine here has.
 So the first question is whether nights stay flat there, and whether the index, a lost zone, the sums and CHECK TABLE end. Nine is the least that gives each zone several nodes.
+
+That was 940c448c, with one batch and 90 statements a second. A zone was killed 57 s into the index build, and stayed away for 11 minutes. A node and a meta were then killed and restarted in turn.
+
+| | s | 99% of batches, s |
+|---|--:|--:|
+| Nights 1 to 16 | 14.2 to 18.5, median 14.4 | |
+| Nights 17 to 29 | 16.3 to 20.8 | |
+| The 30th, beside the traffic | 30 | 1.0 |
+| Corrections; expiry | 4.7; 17 | 0.5; 0.8 |
+| The index | 699 | 34, and 6 failed for lack of space |
+
+The sums were right, after about 230 s. CHECK TABLE was four fifths done after 218 s, when the machines were given up. Three faults showed that no smaller run had:
+
+- **Flattening compacted the whole store.** Batches' flushes form a chain in L0 of each index. The rule against chains, written for collection, then asked Pebble for one compaction of all runs:
+  5 GB from L0 at once, with 14 GB to follow. It filled the disk, failed, and began again. The first guess had been merges after the past was given up; a goroutine dump and the MANIFEST showed otherwise.
+  Each chain is now compacted by itself, by naming one key of it, and only if it has room. The largest there held about 120 MB.
+- **Replicas moved between equally full disks**, following those dips, while their shards had two copies.
+- **The returning zone received several whole replicas at once**, which left it 0.6 GB.

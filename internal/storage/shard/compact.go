@@ -6,24 +6,15 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 )
 
-// Pebble compacts L0 once many files overlap at one key. Collection goes from shard to
-// shard, so its files overlap only their neighbours, and Pebble sees nothing to do.
-// These two rules read only the list of files, and so hold after a restart too.
-
-const (
-	// rewrittenShare is the inverse of the share of rewritten pages at which a shard's runs are compacted.
-	rewrittenShare = 10
-	// maxSublevels is above any stack that Pebble itself leaves in L0.
-	maxSublevels = 20
-)
+// rewrittenShare is the inverse of the share of rewritten pages at which a shard's runs are compacted.
+const rewrittenShare = 10
 
 // compactRewritten gives back the space of the pages that collection has replaced.
+// It reads only the list of files, and so holds after a restart too.
 func (m *Machine) compactRewritten(ctx context.Context) error {
 	levels, err := m.db.SSTables()
 	if err != nil {
@@ -67,24 +58,4 @@ func (m *Machine) compactRuns(ctx context.Context, s *state, size uint64) error 
 		return nil
 	}
 	return m.compact(ctx, dataSpan(s.id).packed())
-}
-
-// flatten compacts a chain of files of which each overlaps the next. Every link is a sublevel, which all reads pay for.
-func (m *Machine) flatten(ctx context.Context) error {
-	runs := Span{[]byte(mvcc.PackedStart), []byte{0xFF, 0xFF}}
-	for _, area := range []Span{allState(), {[]byte{0}, []byte(mvcc.DataEnd)}, runs} {
-		if !isChained(m.db.Metrics()) {
-			break
-		}
-		if err := m.compact(ctx, area); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isChained is false while Pebble is merely behind.
-func isChained(metrics *pebble.Metrics) bool {
-	l0 := metrics.Levels[0]
-	return l0.Sublevels > maxSublevels && l0.FillFactor < 1 && metrics.Compact.NumInProgress == 0
 }

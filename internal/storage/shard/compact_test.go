@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/internal/data/mvcc"
 )
 
 func TestScatteredDeletionsLeaveNoCopiesOfPages(t *testing.T) {
@@ -91,32 +89,6 @@ func TestWhileBatchesComeSpaceIsReclaimedSeldomButSurely(t *testing.T) {
 			}
 			require.NoError(t, r.ReclaimUnlessBusy(t.Context()))
 			require.Less(t, r.fileBytes(), full/10)
-		})
-	}
-}
-
-// Collection goes from shard to shard, so each flush overlaps only the last.
-func TestFlushesThatOverlapInAChainAreNotLeftAsSublevels(t *testing.T) {
-	for name, c := range map[string]struct {
-		span    func(shard int) Span
-		reclaim bool
-	}{
-		"data":  {dataSpan, true},
-		"state": {stateSpan, true},
-		"runs":  {func(shard int) Span { return dataSpan(shard).packed() }, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			for shard := range 2 * maxSublevels {
-				for _, key := range [][]byte{c.span(shard).Lo, c.span(shard + 1).Lo} {
-					require.NoError(t, r.db.Set(mvcc.Bare(key), nil, nil))
-				}
-				require.NoError(t, r.db.Flush())
-			}
-			if c.reclaim {
-				require.NoError(t, r.Reclaim(t.Context()))
-			}
-			require.LessOrEqual(t, r.Metrics().ReadAmp(), 3)
 		})
 	}
 }
