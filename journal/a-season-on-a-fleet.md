@@ -24,3 +24,8 @@ The sums were right, after about 230 s. CHECK TABLE was four fifths done after 2
   Each chain is now compacted by itself, by naming one key of it, and only if it has room. The largest there held about 120 MB.
 - **Replicas moved between equally full disks**, following those dips, while their shards had two copies.
 - **The returning zone received several whole replicas at once**, which left it 0.6 GB.
+
+## Batches and statements on 96 machines
+
+Five batches a second filled 24 machines. Each batch also changes a catalog that every node fetches, and every commit now calls the metas. Loopback hides what those calls cost.
+So the next question is how the load on the metas and on each node grows from 24 machines to 96, and what that foretells for 400. Small nights will do for it.
