@@ -23,13 +23,15 @@ const (
 
 // givesWay reports whether long upkeep should leave the node to jobs.
 func (m *Machine) givesWay(ctx context.Context) bool {
-	return m.jobsAtWork(ctx) && !slices.ContainsFunc(m.held(), (*state).hasDeepIndex)
+	isDeep := func(s *state) bool { return s.deepIndexes() != nil }
+	return m.jobsAtWork(ctx) && !slices.ContainsFunc(m.held(), isDeep)
 }
 
-func (s *state) hasDeepIndex() bool {
+// deepIndexes returns the prefixes of those with more than mostWaitingLanes.
+func (s *state) deepIndexes() (prefixes []string) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, lanes := range s.runs {
+	for prefix, lanes := range s.runs {
 		large := 0
 		for _, lane := range lanes {
 			if len(lanes) > mostWaitingLanes && entries(lane) >= smallLoad {
@@ -37,10 +39,11 @@ func (s *state) hasDeepIndex() bool {
 			}
 		}
 		if large > mostWaitingLanes {
-			return true
+			prefixes = append(prefixes, prefix)
 		}
 	}
-	return false
+	slices.Sort(prefixes)
+	return prefixes
 }
 
 // shouldWait is never true of shrinking, which frees disk space and has a deadline.

@@ -22,7 +22,7 @@ func (r *rig) addWideNight(night int) {
 	load := r.claim(false)
 	r.stageWith(load, func(add func(name, payload string)) {
 		for n := range smallLoad {
-			add(fmt.Sprintf("%05d%02d", n, night), "1")
+			add(fmt.Sprintf("%05d%02d", n, night), "enough for 17 nights to be two slices")
 		}
 	})
 	r.prepare(load)
@@ -68,4 +68,28 @@ func TestAUnionBesideAJobTakesOnlyTheNewRuns(t *testing.T) {
 		r.addWideNight(2*leastUnited + night)
 	}
 	r.unite(1)
+}
+
+func TestLoadsThatPileUpBesideALongMergeAreMergedBetweenItsSlices(t *testing.T) {
+	const before, all = maxRecentLanes + 1, mostWaitingLanes + 1
+	r := busyRig(t, before)
+	r.jobsAtWork = func(context.Context) bool { return false }
+	r.rewriteRuns(func(stack Stack) Rewrites {
+		for night := before; night < all; night++ {
+			r.addWideNight(night)
+		}
+		return PickRewrites(stack)
+	})
+	require.Len(t, r.lanes(), 2)
+	r.requireEntries(r.snapshot(), all*smallLoad)
+}
+
+func TestAUnionTakesOnlySoManyLanes(t *testing.T) {
+	r := newRig(t)
+	for night := range mostUnited + leastUnited {
+		r.importAll(map[string]string{fmt.Sprint("a", night): "1", fmt.Sprint("z", night): "1"})
+	}
+	r.unite(1)
+	require.Equal(t, mostUnited, r.unions.Of(key(""))[0].GroupCount())
+	r.unite(2)
 }

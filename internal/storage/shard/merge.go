@@ -79,14 +79,17 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 	for _, r := range rewrites {
 		due = append(due, r.due...)
 	}
-	var smallErr error
+	var betweenErr error
 	for _, r := range rewrites {
-		r.between = func() { smallErr = m.survey(s, prefix).mergeSmall(ctx, slices.Concat(due, r.made)) }
+		r.between = func() {
+			inUse := slices.Concat(due, r.made)
+			betweenErr = errors.Join(m.survey(s, prefix).mergeSmall(ctx, inUse), m.mergePiles(ctx, prefix, inUse))
+		}
 		if ctx.Err() == nil && !r.shouldWait(ctx) {
 			err = errors.Join(err, r.run(ctx))
 		}
 	}
-	return errors.Join(err, smallErr)
+	return errors.Join(err, betweenErr)
 }
 
 // prefixes lists the indexes that have runs.
@@ -122,10 +125,7 @@ func (m *Machine) survey(s *state, prefix string) *overview {
 func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 	stack := o.describe()
 	picked := choose(stack)
-	taken := map[mvcc.Timestamp]bool{}
-	for _, run := range o.runs {
-		taken[run.Made()] = true
-	}
+	taken := o.takenNames()
 	merge := func(due []*packed.Run) {
 		if len(due) > 0 {
 			into := o.newMerging(due, slices.Contains(stack.Settled, due[0]), taken)

@@ -207,9 +207,11 @@ func mostAlike(width int, lists ...[]packed.Lane) []*packed.Run {
 
 // alike returns the most of the smallest loads that together are fanIn times their largest.
 func alike(loads []packed.Lane) []*packed.Run {
+	// A merge holds a few hundred kilobytes for each load.
+	const mostLoads = maxTinyRuns + fanIn
 	var total int64
 	var n int
-	for i, load := range loads {
+	for i, load := range loads[:min(len(loads), mostLoads)] {
 		if total += entries(load); total >= fanIn*entries(load) {
 			n = i + 1
 		}
@@ -311,6 +313,8 @@ const (
 	LeastUnitedEntries = 1 << 16
 	// leastUnited is the overlapping runs that get a union filter.
 	leastUnited = 4
+	// mostUnited bounds the lanes that get one at a time, since it holds a page of each. It may absorb as many more.
+	mostUnited = 32
 	// unionRatio is how many times larger than the rest a union must be, to stay when another is made.
 	unionRatio = 2
 	// maxUnions bounds those of an index, whatever their sizes.
@@ -340,8 +344,12 @@ func pickUnion(uncovered []*packed.Run, covers []cover, ratio int64) (due []*pac
 	if depth(slices.Clone(uncovered)) < leastUnited && !large && !slices.ContainsFunc(covers, stale) {
 		return nil, nil
 	}
-	due = slices.Clone(uncovered)
+	lanes := packed.Arrange(slices.Clone(uncovered))
+	due = slices.Concat(lanes[:min(len(lanes), mostUnited)]...)
 	for _, c := range slices.SortedFunc(slices.Values(covers), func(a, b cover) int { return cmp.Compare(entries(a.runs), entries(b.runs)) }) {
+		if depth(slices.Concat(due, c.runs)) > 2*mostUnited && !stale(c) {
+			continue
+		}
 		if stale(c) || entries(c.runs) <= ratio*entries(due) || len(covers)-len(replaced) >= maxUnions {
 			due, replaced = append(due, c.runs...), append(replaced, c)
 		}
