@@ -90,7 +90,8 @@ func (p *pace) takeTurn() (insists bool) {
 
 // insist returns how long the freeze may last. Each miss doubles that.
 func (p *pace) insist() time.Duration {
-	const spread = 3 // between passes of one size
+	// A pass may take three times as long as the last, or meet a failover. After a miss, writers only wait again.
+	const spread, failover = 3, 10 * time.Second
 	p.insistence++
-	return max(longestFreeze, spread*p.took) << (p.insistence - 1)
+	return max(failover, spread*p.took) << (p.insistence - 1)
 }
