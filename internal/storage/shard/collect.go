@@ -153,6 +153,10 @@ func (c *change) collect(command *Collect) error {
 	dropped := slices.DeleteFunc(slices.Clone(command.Drop), func(index Index) bool { return behind(index.Table) })
 	seen := slices.DeleteFunc(slices.Clone(command.Seen), func(load LoadID) bool { return behind(load.Table) })
 	h.Seen = h.seeing(seen, dropped)
+	dropped, err := c.withOtherIndexes(dropped)
+	if err != nil {
+		return err
+	}
 	due, err := c.m.readQueues(s.id, s.dueHeads(safe.of), safe.of)
 	if err != nil {
 		return err
@@ -183,6 +187,21 @@ func (c *change) collect(command *Collect) error {
 		c.drop(index)
 	}
 	return errors.Join(eraseErr, iter.Close())
+}
+
+// withOtherIndexes adds those that this replica has of the tables whose rows are dropped. The leader does not list an
+// index that it has purged of all entries, and nothing would let the others do so once the table is gone.
+func (c *change) withOtherIndexes(dropped []Index) ([]Index, error) {
+	if len(dropped) == 0 {
+		return nil, nil
+	}
+	stored, err := c.m.indexes(c.state.id, c.state.runs)
+	for _, index := range stored {
+		if slices.Contains(dropped, Index{index.Table, schema.PrimaryID}) && !slices.Contains(dropped, index) {
+			dropped = append(dropped, index)
+		}
+	}
+	return dropped, err
 }
 
 // pruneAll takes entries off their queues, and prunes their keys. It reads nothing of a dead index, which may be damaged.
