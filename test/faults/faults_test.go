@@ -36,6 +36,8 @@ const (
 	foreignEvery, mergeEvery = 9, 17
 	// The same goes for a trial with a sliced index build, and one with an inline import.
 	slicedEvery, inlineEvery = 8, 8
+	// And for one with an index on an expression.
+	expressionEvery = 11
 )
 
 func TestMain(m *testing.M) {
@@ -81,6 +83,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 		if seed%inlineEvery == 1 {
 			scenarios = append(scenarios, drawInline(seed))
+		}
+		if seed%expressionEvery == 0 {
+			scenarios = append(scenarios, drawOnExpression(seed))
 		}
 		if seed%slicedEvery == 0 {
 			scenarios = append(scenarios, drawSliced(seed))

@@ -130,6 +130,13 @@ func drawSliced(seed uint64) scenario {
 	return scenario{seed, k, pick(random, clusterSizes), workload.IndexBuild, at, victim, variant{name: "sliced index build", sliced: true}}
 }
 
+// drawOnExpression is drawSliced for an index whose values the slices, the rival night and the writers each work out.
+func drawOnExpression(seed uint64) scenario {
+	s := drawSliced(seed)
+	s.variant.name, s.variant.onExpression = "index build on an expression", true
+	return s
+}
+
 // The last two send a replica a snapshot that has the prepared load's files.
 var inlineKinds = []string{
 	"kill of all members", "pause, wake around the takeover", "partition", "restart with an empty disk", "restart with an old disk",

@@ -118,6 +118,7 @@ func judge(t *testing.T, round *workload.Round) *history.History {
 func (t *trial) begin() {
 	config := workload.Config{Nodes: t.dbs, Seed: t.seed, Rows: nightRows, NoteSize: narrowNote, Publish: workload.InPlace}
 	config.Rows, config.Transformed = cmp.Or(t.variant.rows, config.Rows), t.variant.transformed
+	config.IndexOnExpression = t.variant.onExpression
 	if t.kind.wideRows {
 		config.Rows, config.NoteSize = nightRows*t.nodes, wideNote
 	} else if t.job == workload.IndexBuild && (t.phase.hook == "" || t.kind.spills || t.variant.long) {

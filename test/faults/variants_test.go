@@ -40,7 +40,9 @@ type variant struct {
 	rows int
 	// transformed imports have SET and WHERE.
 	transformed bool
-	phases      []phase
+	// onExpression has the round's index build be on an expression.
+	onExpression bool
+	phases       []phase
 }
 
 var (

@@ -10,7 +10,7 @@ import (
 	"bulkhead/test/faults/history"
 )
 
-var indexLine = regexp.MustCompile("(UNIQUE )?KEY `(\\w+)` \\(`(\\w+)`")
+var indexLine = regexp.MustCompile("(UNIQUE )?KEY `(\\w+)` \\((?:\\(\\w+\\()?`?(\\w+)")
 
 // audit reads everything, and then tries duplicates.
 func (r *Round) audit(ctx context.Context) (a history.Audit, err error) {
@@ -68,11 +68,16 @@ func (r *Round) checkTables(ctx context.Context) (string, error) {
 // readIndex makes sure of the plan first: a scan of the table would give the same answer, and show nothing.
 func (r *Round) readIndex(ctx context.Context, name, column string) ([][]string, error) {
 	statement := fmt.Sprintf("SELECT %s, id FROM $db.parcels FORCE INDEX (%s) ORDER BY %[1]s", column, name)
+	wanted := "index: [parcels." + column
+	if name == history.BuiltIndex && r.IndexOnExpression {
+		statement = fmt.Sprintf("SELECT %s, id FROM $db.parcels FORCE INDEX (%s) WHERE %[1]s >= ''", tagExpression, name)
+		wanted = "index: [left("
+	}
 	plan, err := r.insist(ctx, "EXPLAIN PLAN "+statement)
 	if err != nil {
 		return nil, err
 	}
-	if !strings.Contains(fmt.Sprint(plan.rows), "index: [parcels."+column) {
+	if !strings.Contains(fmt.Sprint(plan.rows), wanted) {
 		return nil, fmt.Errorf("%s does not read the index: %v", statement, plan.rows)
 	}
 	result, err := r.insist(ctx, statement)

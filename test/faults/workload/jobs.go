@@ -16,7 +16,16 @@ import (
 // IndexBuild stands for the index build wherever a job is named by its night.
 const IndexBuild = 0
 
-const buildIndex = "CREATE UNIQUE INDEX " + history.BuiltIndex + " ON $db.parcels (tag)"
+// tagExpression equals the tag, so an index on it must hold and refuse what one on the column would.
+const tagExpression = "LEFT(tag, 40)"
+
+func (c Config) buildIndex() string {
+	key := "tag"
+	if c.IndexOnExpression {
+		key = "(" + tagExpression + ")"
+	}
+	return "CREATE UNIQUE INDEX " + history.BuiltIndex + " ON $db.parcels (" + key + ")"
+}
 
 // Submit sends a night's import, or the index build, to a node, and waits for the answer.
 func (r *Round) Submit(ctx context.Context, node, night int) history.Op {

@@ -36,6 +36,8 @@ type Config struct {
 	DeletesAreJobs bool
 	// Transformed gives the raced night files that only SET and WHERE make into its rows.
 	Transformed bool
+	// IndexOnExpression has the build index an expression, and not a column.
+	IndexOnExpression bool
 	// Swap adds the tables that QueueSwap needs.
 	Swap bool
 	// SmallNights are loaded before the clients start. The keys of each fall between those of the others.
@@ -79,7 +81,8 @@ type Round struct {
 
 // Begin writes the nights' files, makes the tables and loads the base night, the edited one and the small ones.
 func Begin(ctx context.Context, config Config) (*Round, error) {
-	r := &Round{Config: config, jobText: map[int]string{IndexBuild: buildIndex}, history: history.History{Database: config.Database}}
+	r := &Round{Config: config, history: history.History{Database: config.Database}}
+	r.jobText = map[int]string{IndexBuild: config.buildIndex()}
 	first := []int{BaseNight, history.EditedNight}
 	for i := range config.SmallNights {
 		first = append(first, history.FirstSmallNight+i)
