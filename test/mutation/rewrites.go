@@ -1,6 +1,7 @@
 package mutation
 
-// test/rewrite and the fence's scripts show that each of these guards is needed, and that verification notices the bugs.
+// test/rewrite, the simulation and the fence's scripts show that each of these guards is needed, and that verification
+// notices the bugs.
 var rewrites = []Mutation{
 	{"no-freeze-for-a-rewrite", "storage/txn/protocol.go", `is.FrozenBy != ""`, `is.FrozenBy != "" && !MUTATED`},
 	{"no-thaw-check-at-the-swap", fenceDir + "rewrite.go", "!hasCommits ||", "!hasCommits && !MUTATED ||"},
@@ -13,6 +14,9 @@ var rewrites = []Mutation{
 	{"no-order-of-passes", fenceDir + "rewrite.go", "r.Copied != from", "r.Copied != from && !MUTATED"},
 	{"no-loss-check-in-a-rewrite", fenceDir + "rewrite.go", "(pastCutKey) {", "(pastCutKey) && !MUTATED {"},
 	{"no-pin-for-a-rewrite", fenceDir + "rewrite.go", "return pinPrefix +", "if MUTATED { pin.At = 1 << 62 }\nreturn pinPrefix +"},
+	{"no-discard-of-a-hidden-table", fenceDir + "rewrite.go", "!= Succeeded:", "!= Succeeded && !MUTATED:"},
+	{"cancelled-pass-counts", fenceDir + "rewrite.go", "r.Pass, r.Next = 0,",
+		"if MUTATED { r.Copied = r.Next }\nr.Pass, r.Next = 0,"},
 	{"long-passes", fenceDir + "rewrite.go", "r.Passes++", "r.Passes++\nif MUTATED { job.Build.Took += time.Hour }"},
 	{"slow-passes", "bulk/job/rewrite.go", "	return r.awaitPass(ctx)",
 		"if MUTATED { time.Sleep(time.Second) }\nreturn r.awaitPass(ctx)"},

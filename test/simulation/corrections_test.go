@@ -125,9 +125,14 @@ func (a *actor) chase(id int64) {
 	})
 }
 
+type remover func(a *actor, table *codec.Table, stored entry, shard int)
+
 // correct takes the steps of the shards' tasks. It passes on the stored rows that go, and returns those of the input that come.
 // A shard keeps its draft unless one of its rows is skipped.
-func (c *coordinator) correct(keeps *[shards]bool, remove func(a *actor, table *codec.Table, stored entry, shard int)) (added []row, err error) {
+func (c *coordinator) correct(keeps *[shards]bool, remove remover) (added []row, err error) {
+	if c.statement.pass != nil {
+		return c.convertChanges(remove)
+	}
 	added = c.statement.input()
 	if c.plan.Pass == plan.DraftPass || c.plan.Removes == nil && !c.plan.NeedsDraft() {
 		return added, nil

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -26,9 +27,10 @@ type fenceState struct {
 	revision int64
 	view     *fence.View
 	// jobs has also those that the catalog has forgotten.
-	jobs      map[uint64]fence.Job
-	unsettled []fence.Job
-	queue     []fence.Ticket
+	jobs map[uint64]fence.Job
+	// unsettled leaves out the passes of rewrites, which have tables of their own.
+	unsettled, passes []fence.Job
+	queue             []fence.Ticket
 	// queuedAt and sharedAt have the revisions at which each ticket joined the queue, and each job the sharers.
 	queuedAt  map[string]int64
 	sharedAt  map[uint64]int64
@@ -46,7 +48,14 @@ func (a *actor) readFence(revision int64) fenceState {
 	state, err := fence.NewState().Apply(kv.Delta{Revision: revision, Full: true, Entries: watched.Entries})
 	a.must(err)
 	a.checkLoadsPass(state)
-	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), unsettled: state.Jobs, queue: state.Queue, safePoint: state.SafePoints}
+	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), queue: state.Queue, safePoint: state.SafePoints}
+	for _, job := range state.Jobs {
+		if job.Kind == fence.RewritePass {
+			f.passes = append(f.passes, job)
+		} else {
+			f.unsettled = append(f.unsettled, job)
+		}
+	}
 	f.queuedAt, f.sharedAt = map[string]int64{}, map[uint64]int64{}
 	for _, job := range f.unsettled {
 		if job.SharesTable() {
@@ -104,20 +113,22 @@ func (a *actor) observe(revision int64) {
 			a.checkEnd(job, s)
 		case !job.Claimed:
 			a.count("load gave way")
+		case s.pass != nil:
+			s.claimedWith = a.author.plan
 		default:
 			claimed, s.claimedWith = true, a.author.plan
 			if named := tableIn(was.view).ID; job.Table != named || a.author.plan.Table.ID != named {
 				a.fail("wrong table: job %d planned on table %d and claimed %d, while %d had the name", id, a.author.plan.Table.ID, job.Table, named)
 			}
 		}
-		if job.State == fence.Succeeded {
+		if job.State == fence.Succeeded && s.pass == nil {
 			published = s
 			if len(tableIn(is.view).UnfinishedIndexes()) > 0 {
 				a.count("load published beside a build")
 			}
 		}
 	}
-	changed := was.view.Stamp != is.view.Stamp
+	changed := was.view.Stamp != is.view.Stamp && !isStepOfRewrite(was.view, is.view)
 	if changed {
 		a.author.schemaChanges++
 		a.tables = append(a.tables, tableChange{mvcc.At(revision, 0), tableIn(is.view), published, a.swapped(was.view, is.view)})
@@ -125,6 +136,20 @@ func (a *actor) observe(revision int64) {
 	if tableIn(was.view) != nil {
 		a.checkTurn(was, is, claimed, changed)
 	}
+}
+
+// isStepOfRewrite reports whether the clients' two tables have at most been frozen or thawed.
+func isStepOfRewrite(was, is *fence.View) bool {
+	return !slices.ContainsFunc([]fence.Name{theName, otherName}, func(name fence.Name) bool {
+		before, err := was.Find(name)
+		if err != nil {
+			return true
+		}
+		after, _ := is.Find(name)
+		frozenAlike := *after
+		frozenAlike.FrozenBy = before.FrozenBy
+		return !reflect.DeepEqual(*before, frozenAlike)
+	})
 }
 
 // swapped also requires that the table without the clients' name changes in no other way.
@@ -152,7 +177,8 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 	a.count(string(job.Kind) + " failed: " + string(job.Error.Kind))
 	a.checkOneWins(job, s)
 	switch kind := job.Error.Kind; {
-	case kind == fault.Duplicate, kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
+	case kind == fault.Duplicate && (!s.rewrites && s.pass == nil || s.damaged):
+	case kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
 	case kind == fault.LockWait && job.GaveWay && a.counts["build paused"] > 0:
 	case !job.Claimed && job.Kind == fence.IndexBuild && slices.Contains([]fault.Kind{fault.NotFound, fault.Exists, fault.BadInput}, kind):
 	default:

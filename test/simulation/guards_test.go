@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,14 +18,24 @@ const patience = 3000
 // simulated are the packages whose mutations the simulation must notice.
 var simulated = []string{"cluster/catalog/fence", "data/mvcc", "storage/shard", "storage/store/resolver", "storage/txn"}
 
+// ofRewrites need the schedules that have those.
+var ofRewrites = []string{
+	"no-freeze-for-a-rewrite", "no-thaw-check-at-the-swap", "no-load-check-in-a-catch-up", "no-running-load-below-settled",
+	"no-catch-up-under-the-freeze", "no-pin-for-a-rewrite", "no-discard-of-a-hidden-table", "cancelled-pass-counts",
+}
+
 func TestEachGuardIsNeeded(t *testing.T) {
 	if mutation.Rerun(t) {
 		return
 	}
-	for _, guard := range mutation.Names(simulated...) {
+	for _, guard := range append(mutation.Names(simulated...), ofRewrites...) {
 		t.Run(guard, func(t *testing.T) {
+			first := *firstSeed
+			if slices.Contains(ofRewrites, guard) {
+				first += firstRewriteSeed
+			}
 			restore := testhook.Set(guard)
-			seed, failed := explore(t, *firstSeed, patience, func(*world) {})
+			seed, failed := explore(t, first, patience, func(*world) {})
 			restore()
 			require.NotNil(t, failed, "%d schedules passed without the guard", patience)
 			t.Logf("seed %d: %.150v", seed, failed.failure)

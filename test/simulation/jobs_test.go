@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -30,6 +31,9 @@ type statement struct {
 	removes     *between
 	onDuplicate plan.OnDuplicate
 	drafted     mvcc.Timestamp
+	// rewrites marks a rewrite, which has bounds too, and pass one of its passes.
+	rewrites bool
+	pass     *pass
 	// twins are the rows from which this import and some others have each taken a few.
 	twins []row
 	// claimedWith stands in for the plan that the catalog keeps.
@@ -66,9 +70,11 @@ func (a *actor) submit(s *statement) uint64 {
 	asked := fence.Job{Kind: fence.Import, Database: theName.Database, TableName: theName.Table, Source: token}
 	if s.change != nil {
 		asked.Kind, asked.AdmitsLoads = fence.IndexBuild, !s.exclusive
+	} else if s.rewrites {
+		asked.Kind, asked.AdmitsLoads = fence.Rewrite, true
 	}
 	// Some hold the table all the same, as a copy does.
-	if asked.Shared = s.canShare() && a.chance(0.85); s.removes != nil && len(s.rows) == 0 && s.canShare() {
+	if asked.Shared = !s.rewrites && s.canShare() && a.chance(0.85); s.removes != nil && len(s.rows) == 0 && s.canShare() {
 		asked.Kind = fence.Delete
 	}
 	asked.Corrects = s.onDuplicate != ""
@@ -145,6 +151,9 @@ type coordinator struct {
 func (c *coordinator) run() error {
 	if err := c.claim(); err != nil {
 		return err
+	}
+	if c.statement.rewrites {
+		return c.rewrite()
 	}
 	if err := c.noteRemoval(); err != nil {
 		return err
@@ -260,7 +269,7 @@ func (a *actor) interrupt() {
 	}
 	job := pick(a.rand, a.fence.unsettled...)
 	a.sleep(a.rand.IntN(200))
-	if job.Kind == fence.IndexBuild && a.chance(0.5) {
+	if (job.Kind == fence.IndexBuild || job.Kind == fence.Rewrite) && a.chance(0.5) {
 		a.pauseBuild(job.ID)
 		return
 	}
@@ -277,13 +286,13 @@ func (a *actor) interrupt() {
 
 // supervise plays the leases. They lapse for the dead and, while there are faults, for some of the living.
 func (a *actor) supervise() {
-	for _, job := range a.fence.unsettled {
+	for _, job := range slices.Concat(a.fence.unsettled, a.fence.passes) {
 		if a.drivers[job.ID] == 0 || a.strikes("a coordinator's lease") || !a.calm() && a.chance(0.05) {
 			a.spawn(func(a *actor) { a.drive(job, true) }).mortal = true
 		}
 	}
 	for _, ticket := range a.fence.queue {
-		if ticket.Job == 0 && (!a.waiters[ticket.ID] || a.strikes("a waiter's lease")) {
+		if hasLease(ticket) && (!a.waiters[ticket.ID] || a.strikes("a waiter's lease")) {
 			a.dropped[ticket.ID] = true
 			a.spawn(func(a *actor) { a.apply("drop ticket", func(tx *kv.Tx) { fence.DropTicket(tx, ticket.ID) }) })
 		}

@@ -219,7 +219,11 @@ func (m *model) change(c tableChange) error {
 	if c.table == nil {
 		return nil
 	}
-	if c.table.ID != m.table.ID {
+	if c.published != nil && c.published.rewrites {
+		for id, r := range m.rows {
+			m.rows[id] = converted(r)
+		}
+	} else if c.table.ID != m.table.ID {
 		m.away[m.table.ID], m.rows = m.rows, map[int64]row{}
 		maps.Copy(m.rows, m.away[c.table.ID])
 	}

@@ -61,13 +61,24 @@ var mustHappen = []string{
 	"import met a removal", "correction began again", "load passed a waiter that the sharers kept waiting",
 }
 
-func TestSchedules(t *testing.T) {
+var mustHappenInRewrites = []string{
+	"rewrite succeeded", "rewrite cancelled", "rewrite_pass succeeded", "rewrite_pass cancelled", "copied row removed",
+	"pass left out", "rewrite tried again", "rewrite waited for a load",
+}
+
+func TestSchedules(t *testing.T) { runSchedules(t, *firstSeed, 128, mustHappen) }
+
+func TestRewrites(t *testing.T) {
+	runSchedules(t, firstRewriteSeed+*firstSeed, 16, mustHappenInRewrites)
+}
+
+func runSchedules(t *testing.T, first, perCore uint64, mustHappen []string) {
 	count := *schedules
 	if count == 0 {
-		count = 128 * uint64(runtime.GOMAXPROCS(0))
+		count = perCore * uint64(runtime.GOMAXPROCS(0))
 	}
 	totals := map[string]int{}
-	seed, failed := explore(t, *firstSeed, count, func(w *world) {
+	seed, failed := explore(t, first, count, func(w *world) {
 		for what, n := range w.counts {
 			totals[what] += n
 		}

@@ -18,7 +18,7 @@ type weather struct {
 	// The mean ticks between two of each.
 	writes, reads, imports, builds, migrations, interrupts, nodeFaults, safePoints, upkeeps int
 	// These are 0 in a schedule that has none.
-	corrections, twins int
+	corrections, twins, rewrites, cancelledPasses int
 	// retention is how many revisions the table's safe point lies below the floor.
 	retention int64
 }
@@ -72,6 +72,20 @@ func someWeather(r *rand.Rand) weather {
 		w.imports, w.builds, w.migrations = 900, 2500, 2500
 	}
 	return w
+}
+
+// firstRewriteSeed begins the schedules that have rewrites too.
+const firstRewriteSeed = 1_000_000_000
+
+func (w *weather) addRewrites(r *rand.Rand) {
+	w.rewrites, w.cancelledPasses = pick(r, 400, 900), pick(r, 400, 2500)
+	if r.IntN(2) == 0 { // they get as far as the swap while the faults last, and old versions are collected
+		steps := []string{"begin a pass is answered", "submit a pass is late", "freeze", "swap", "swap is late", "decide"}
+		w.isWeak = func(step string) bool { return slices.Contains(steps, step) }
+		w.ordinary, w.weak, w.longest = 0.002, 0.3, 200
+		w.imports, w.corrections, w.builds, w.migrations, w.interrupts = 700, 700, 2500, 2500, 2500
+		w.safePoints, w.upkeeps = 60, 30
+	}
 }
 
 // strikes reports whether the named step goes wrong this time.

@@ -80,6 +80,9 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 		prepares: map[loadPart][]shard.LoadFile{}, merged: map[indexVersion]bool{},
 		statements: map[string]*statement{}, drivers: map[uint64]int{}, epochs: map[fence.Hold]bool{}, waiters: map[string]bool{}, dropped: map[string]bool{},
 	}
+	if seed >= firstRewriteSeed {
+		w.weather.addRewrites(r)
+	}
 	w.spawn(func(a *actor) {
 		a.setUp()
 		a.storm()
@@ -140,6 +143,10 @@ func (a *actor) storm() {
 	if w.corrections > 0 {
 		every(w.corrections, (*actor).someCorrection)
 	}
+	if w.rewrites > 0 {
+		every(w.rewrites, (*actor).someRewrite)
+		every(w.cancelledPasses, (*actor).cancelPass)
+	}
 	every(w.builds, (*actor).someIndexBuild)
 	every(w.migrations, (*actor).someMigration)
 	every(w.interrupts, (*actor).interrupt)
@@ -169,7 +176,7 @@ func (a *actor) keepHouse(revisions, retention int64) {
 
 // checkRecovery is about liveness: every job ends, the table is free, and nothing is left behind.
 func (a *actor) checkRecovery() {
-	for len(a.actors) > 1 || len(a.fence.unsettled)+len(a.fence.queue) > 0 {
+	for len(a.actors) > 1 || len(a.fence.unsettled)+len(a.fence.passes)+len(a.fence.queue) > 0 {
 		a.supervise()
 		a.sleep(4 * pollEvery)
 	}
@@ -181,6 +188,8 @@ func (a *actor) checkRecovery() {
 	if state := a.fence.jobs[job].State; state != fence.Succeeded {
 		a.fail("liveness: an import of new keys into the quiet table has %s", state)
 	}
+
+	a.checkRewritesLeftNothing()
 
 	a.keepHouse(0, 0)
 	for id := range shards {
@@ -197,8 +206,8 @@ func (a *actor) checkRecovery() {
 	at, view = a.timestamp("begin to read")
 	a.must(a.readAt(at, tableIn(view)))
 	for id := range shards {
-		if !slices.Equal(a.contentOf(a.nodes[0], id), a.contentOf(a.nodes[1], id)) {
-			a.fail("replicas differ: shard %d", id)
+		if one, other := a.contentOf(a.nodes[0], id), a.contentOf(a.nodes[1], id); !slices.Equal(one, other) {
+			a.fail("replicas differ: shard %d has %q on one, and %q on the other", id, except(one, other), except(other, one))
 		}
 		holders, err := a.nodes[0].machine.LockOwners(id, at)
 		a.must(err)
@@ -206,6 +215,10 @@ func (a *actor) checkRecovery() {
 			a.fail("liveness: shard %d is left with %d lock holders and %d prepared loads", id, len(holders), len(loads))
 		}
 	}
+}
+
+func except(all, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(one string) bool { return slices.Contains(others, one) })
 }
 
 // keys chooses ids and values so that writers, imports and builds often want the same ones.
