@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
+	"bulkhead/internal/storage/replica/raftlog"
 )
 
 // call asks a replica to end a term with an election, until some tick.
@@ -37,7 +38,7 @@ func (g *group) shareMembers() {
 	place := g.host.layout.Load().Shards[g.shard]
 	g.record(place)
 	if step := g.log.Config.RecordedRemoval(place); step.Action != membership.None {
-		if change, err := encodeChange(step); err == nil {
+		if change, err := raftlog.ConfChange(step); err == nil {
 			g.changeMembers(payload{change: change, config: &step.Next})
 		}
 	}

@@ -35,25 +35,6 @@ func (p payload) encode() ([]byte, error) {
 	return append([]byte{commandWithFiles}, encoded...), err
 }
 
-func encodeChange(step membership.Step) (pb.ConfChangeI, error) {
-	next, err := wire.Marshal(step.Next)
-	kind := pb.ConfChangeRemoveNode
-	switch step.Action {
-	case membership.BeginSwap:
-		return &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Context: next, Changes: []*pb.ConfChangeSingle{
-			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(step.Next.Joining))},
-			{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(step.Next.Leaving))},
-		}}, err
-	case membership.EndSwap:
-		return &pb.ConfChangeV2{Context: next}, err
-	case membership.AddLearner:
-		kind = pb.ConfChangeAddLearnerNode
-	case membership.Promote:
-		kind = pb.ConfChangeAddNode
-	}
-	return &pb.ConfChange{Type: &kind, NodeId: new(uint64(step.Member)), Context: next}, err
-}
-
 func isBareCommand(entry *pb.Entry) bool {
 	return entry.GetType() == pb.EntryNormal && len(entry.GetData()) > 0 && entry.GetData()[0] == bareCommand
 }

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
+	"bulkhead/internal/storage/replica/raftlog"
 )
 
 // follower is what the leader last heard from a member.
@@ -122,7 +123,7 @@ func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool, reli
 			g.transferTo(uint64(step.Member))
 		}
 	case g.termApplied():
-		change, err := encodeChange(step)
+		change, err := raftlog.ConfChange(step)
 		if err == nil {
 			err = g.raft.ProposeConfChange(change)
 		}

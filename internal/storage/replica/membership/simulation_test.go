@@ -17,11 +17,12 @@ import (
 
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
+	"bulkhead/internal/storage/replica/raftlog"
 )
 
 // This simulation runs one shard's real Raft nodes and the real Survey.Decide under a seeded schedule of crashes,
-// old and empty disks, cuts, and lost and late messages. It plays the part of package replica itself, without changes
-// of members or snapshots. The catalog's positions are left out, so that they cannot hide a wrong verdict.
+// old and empty disks, cuts, and lost and late messages. It plays the part of package replica itself, without
+// snapshots. The catalog's positions are left out, so that they cannot hide a wrong verdict.
 
 var schedules = flag.Int("schedules", 300, "how many seeds the simulation of restarts tries")
 
@@ -39,6 +40,9 @@ const (
 type disk struct {
 	term, vote uint64
 	entries    []*pb.Entry // after membership.Birth, and never modified
+	config     membership.Config
+	// commit is stored only with a change of members, which is the least that Raft needs.
+	commit uint64
 }
 
 func (d disk) last() membership.Position {
@@ -57,7 +61,8 @@ type process struct {
 	storage *raft.MemoryStorage
 	verdict membership.Verdict
 	trusted bool
-	heard   reports // the survey under way
+	heard   reports         // the survey under way
+	place   placement.Shard // as it was when that began
 	ignored map[nodeID]bool
 }
 
@@ -73,7 +78,7 @@ type simulatedNode struct {
 type world struct {
 	*rand.Rand
 	flaw      flaw
-	config    membership.Config
+	place     placement.Shard
 	nodes     []*simulatedNode
 	cut       map[[2]nodeID]bool
 	network   []*pb.Message
@@ -83,11 +88,17 @@ type world struct {
 	forgetful nodeID
 }
 
-func newWorld(seed uint64, replicas int, flaw flaw) *world {
+func newWorld(seed uint64, replicas, spares int, flaw flaw) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), flaw: flaw, cut: map[[2]nodeID]bool{}, committed: map[uint64]string{}}
-	for i := range replicas {
+	for i := range replicas + spares {
 		n := &simulatedNode{id: nodeID(i + 1), disk: disk{term: 1}, copies: []disk{{term: 1}}, recorded: cutoffs{}}
-		w.nodes, w.config.Voters = append(w.nodes, n), append(w.config.Voters, membership.ID(n.id))
+		w.nodes = append(w.nodes, n)
+		if i < replicas {
+			w.place.Replicas = append(w.place.Replicas, n.id)
+		}
+	}
+	w.place.Target = w.place.Replicas
+	for _, n := range w.nodes {
 		w.start(n)
 	}
 	return w
@@ -97,7 +108,7 @@ func (w *world) start(n *simulatedNode) {
 	if n.process != nil {
 		return
 	}
-	n.process = &process{heard: reports{}, ignored: map[nodeID]bool{}}
+	n.process = &process{heard: reports{}, place: w.place, ignored: map[nodeID]bool{}}
 	for peer := range n.recorded {
 		n.ignored[peer] = true
 	}
@@ -111,7 +122,7 @@ func (w *world) stop(n *simulatedNode, clean bool) {
 		}
 	}
 	n.process, n.copies = nil, append(n.copies, n.disk)
-	w.network = slices.DeleteFunc(w.network, func(m *pb.Message) bool { return m.GetTo() == uint64(n.id) })
+	w.network = slices.DeleteFunc(w.network, func(m *pb.Message) bool { return nodeID(m.GetTo()) == n.id })
 }
 
 // spoil gives a stopped node an earlier disk. The first of them is empty.
@@ -154,7 +165,8 @@ func (w *world) isolate(n *simulatedNode) {
 
 func (w *world) report(n *simulatedNode) membership.Report {
 	r := membership.Report{
-		ID: n.verdict.ID, Trusted: n.trusted, Term: n.disk.term, Last: n.disk.last(), Config: w.config, Cutoffs: maps.Clone(n.recorded),
+		ID: n.verdict.ID, Trusted: n.trusted, Term: n.disk.term, Last: n.disk.last(),
+		Config: n.disk.config, Pending: n.disk.pending(), Cutoffs: maps.Clone(n.recorded),
 	}
 	for _, peer := range w.nodes {
 		if w.flaw == trustsItsDisk {
@@ -176,12 +188,14 @@ func (w *world) decide(n *simulatedNode) {
 		return
 	}
 	n.heard[n.id] = w.report(n)
-	place := placement.Shard{Replicas: membership.Nodes(w.config.Voters)}
-	verdict := membership.Survey{Self: n.id, Place: place, Reports: n.heard, Earlier: n.verdict}.Decide()
-	n.heard = reports{}
-	if verdict.Outcome == membership.Wait {
+	verdict := membership.Survey{Self: n.id, Place: n.place, Reports: n.heard, Earlier: n.verdict}.Decide()
+	n.heard, n.place = reports{}, w.place
+	if verdict.Outcome != membership.Follow && verdict.Outcome != membership.Recover {
 		n.raft = nil
 		return
+	}
+	if !verdict.Continues(n.verdict) {
+		n.raft = nil
 	}
 	n.verdict = verdict
 	if n.raft != nil {
@@ -190,21 +204,19 @@ func (w *world) decide(n *simulatedNode) {
 	if verdict.Term > n.disk.term {
 		n.disk.term, n.disk.vote = verdict.Term, 0
 	}
-	members := new(pb.ConfState)
-	for _, id := range w.config.Voters {
-		members.Voters = append(members.Voters, uint64(id))
-	}
-	birth := membership.Birth
+	n.disk.config = verdict.Config
+	birth, members := membership.Birth, raftlog.ConfState(verdict.Config)
+	commit := max(birth.Index, n.disk.commit)
 	n.storage = raft.NewMemoryStorage()
 	must(n.storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &birth.Term, Index: &birth.Index, ConfState: members}}))
-	must(n.storage.SetHardState(&pb.HardState{Term: new(n.disk.term), Vote: new(n.disk.vote), Commit: &birth.Index}))
+	must(n.storage.SetHardState(&pb.HardState{Term: new(n.disk.term), Vote: new(n.disk.vote), Commit: &commit}))
 	must(n.storage.Append(n.disk.entries))
 	var err error
 	// Only the schedule starts elections, since Raft's own timeouts are not seeded.
 	n.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(n.id), ElectionTick: math.MaxInt32, HeartbeatTick: 1, Storage: n.storage, PreVote: true,
+		ID: uint64(verdict.ID), ElectionTick: math.MaxInt32, HeartbeatTick: 1, Storage: n.storage, PreVote: true,
 		MaxSizePerMsg: 40, MaxInflightMsgs: 8, MaxCommittedSizePerReady: 1 << 20, DisableProposalForwarding: true,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		StepDownOnRemoval: true, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	must(err)
 }
@@ -229,6 +241,9 @@ func (w *world) act(n *simulatedNode, input func(*raft.RawNode) error) {
 			n.disk.entries = slices.Concat(n.disk.entries[:ready.Entries[0].GetIndex()-membership.Birth.Index-1], ready.Entries)
 			must(n.storage.Append(ready.Entries))
 		}
+		if slices.ContainsFunc(slices.Concat(ready.Entries, ready.CommittedEntries), changesMembers) {
+			n.disk.commit = status.GetCommit()
+		}
 		n.trusted = n.trusted || n.disk.last().Term >= n.verdict.Term
 		if n.trusted && w.forgetful == n.id {
 			w.forgetful = 0
@@ -239,6 +254,9 @@ func (w *world) act(n *simulatedNode, input func(*raft.RawNode) error) {
 				panic(fmt.Sprintf("node %d commits %s in place of %s", n.id, content, earlier))
 			}
 			w.committed[entry.GetIndex()] = content
+			if changesMembers(entry) {
+				n.changeMembers(decodeChange(entry))
+			}
 		}
 		w.network = append(w.network, ready.Messages...)
 		n.raft.Advance(ready)
@@ -252,11 +270,14 @@ func (n *simulatedNode) mayElect(last membership.Position) bool {
 func (w *world) deliver(i int) {
 	m := w.network[i]
 	w.network = slices.Delete(w.network, i, i+1)
-	from, n := nodeID(m.GetFrom()), w.nodes[m.GetTo()-1]
+	from, n := nodeID(m.GetFrom()), w.nodes[nodeID(m.GetTo())-1]
 	asksVote := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
 	switch {
 	case n.process == nil || w.cut[[2]nodeID{from, n.id}]:
 	case n.ignored[from] && w.flaw != keepsListening:
+	case n.raft != nil && membership.ID(m.GetTo()).Added() > n.verdict.ID.Added():
+		n.withdraw()
+	case membership.ID(m.GetTo()) != n.verdict.ID:
 	case asksVote && !n.mayElect(membership.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}):
 	default:
 		w.act(n, func(node *raft.RawNode) error { return node.Step(m) })
@@ -311,7 +332,9 @@ func (w *world) settle() bool {
 
 func (w *world) recovers() bool {
 	for range 2 * len(w.nodes) {
-		if w.settle() && !slices.ContainsFunc(w.nodes, func(n *simulatedNode) bool { return n.process != nil && !n.trusted }) {
+		if w.settle() && !slices.ContainsFunc(w.nodes, func(n *simulatedNode) bool {
+			return n.process != nil && !n.trusted && slices.Contains(w.place.Replicas, n.id)
+		}) {
 			return true
 		}
 	}
@@ -360,7 +383,7 @@ func (w *world) step() {
 // simulate runs one schedule, and returns what went wrong in it, if anything.
 func simulate(seed int, flaw flaw) (failure any) {
 	defer func() { failure = recover() }()
-	w := newWorld(uint64(seed), []int{3, 3, 3, 5}[seed%4], flaw)
+	w := newWorld(uint64(seed), []int{3, 3, 3, 5}[seed%4], 0, flaw)
 	w.settle()
 	for range 600 {
 		w.step()
@@ -396,7 +419,7 @@ func TestTheSimulationNeedsEachRule(t *testing.T) {
 func TestSimulatedSurvivorsRestartInTurnBesideAnAbsentReplica(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
-		w := newWorld(seed, 3, "")
+		w := newWorld(seed, 3, 0, "")
 		require.True(t, w.recovers())
 		absent, survivors := w.nodes[0], w.nodes[1:]
 		w.isolate(absent)

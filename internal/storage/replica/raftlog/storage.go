@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/storage/replica/membership"
 )
 
@@ -24,6 +25,26 @@ func ConfState(config membership.Config) *pb.ConfState {
 		state.Learners = append(state.Learners, uint64(id))
 	}
 	return state
+}
+
+// ConfChange is a step as Raft takes it. Its context has the next members.
+func ConfChange(step membership.Step) (pb.ConfChangeI, error) {
+	next, err := wire.Marshal(step.Next)
+	kind := pb.ConfChangeRemoveNode
+	switch step.Action {
+	case membership.BeginSwap:
+		return &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Context: next, Changes: []*pb.ConfChangeSingle{
+			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(step.Next.Joining))},
+			{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(step.Next.Leaving))},
+		}}, err
+	case membership.EndSwap:
+		return &pb.ConfChangeV2{Context: next}, err
+	case membership.AddLearner:
+		kind = pb.ConfChangeAddLearnerNode
+	case membership.Promote:
+		kind = pb.ConfChangeAddNode
+	}
+	return &pb.ConfChange{Type: &kind, NodeId: new(uint64(step.Member)), Context: next}, err
 }
 
 // Storage returns the log as Raft reads it.
