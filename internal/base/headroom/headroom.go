@@ -58,6 +58,13 @@ func (r Reserve) Room(dir string) (free, usable uint64, err error) {
 	return free, free - min(free, r.bytes, size/r.oneIn), nil
 }
 
+// Negligible is a fiftieth of dir's disk, which is too little to be worth a great cost to free. It is 0 if unknown.
+func Negligible(dir string) uint64 {
+	var disk unix.Statfs_t
+	_ = unix.Statfs(dir, &disk)
+	return disk.Blocks * uint64(disk.Bsize) / 50
+}
+
 // Check gives fault.NoSpace if dir's disk is down to the reserve.
 func (r Reserve) Check(dir string) error {
 	free, usable, err := r.Room(dir)

@@ -34,7 +34,7 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 		"leases":       t.judgeNodes,
 		"queue":        t.dropLapsedWaiters,
 		"placement":    (&placer{term: t}).place,
-		"room":         t.shareOutRoom,
+		"room":         (&roomKeeper{t, map[placement.NodeID]diskReadings{}}).shareOut,
 		"growth":       (&grower{term: t}).grow,
 		"stalled jobs": (&stallWatch{term: t}).abortStalled,
 		"housekeeping": (&housekeeper{term: t}).collectGarbage,

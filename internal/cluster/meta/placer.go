@@ -65,31 +65,6 @@ func (t *term) amend(transition func(*kv.Tx)) error {
 	}), t.feed.catchUp(t.ctx))
 }
 
-// shareOutRoom limits the nodes whose disks fill ahead of the others.
-func (t *term) shareOutRoom(state *fence.State) error {
-	disks := map[placement.NodeID]placement.Disk{}
-	for id, node := range state.Map.Nodes {
-		if disk := t.chart.lastPollOf(node).Disk; disk != nil {
-			disks[id] = *disk
-		}
-	}
-	shares := placement.Shares(state.Map, disks)
-	maps.DeleteFunc(shares, func(id placement.NodeID, share placement.Share) bool {
-		return share == state.Map.Nodes[id].Share
-	})
-	if len(shares) == 0 {
-		return nil
-	}
-	slog.Info("limiting nodes' replicas by their disks' room", "millionths_of_a_copy", shares)
-	return t.amend(func(tx *kv.Tx) {
-		topology.ChangeNodes(tx, func(node *placement.Node) {
-			if share, changed := shares[node.ID]; changed {
-				node.Share = share
-			}
-		})
-	})
-}
-
 // joiningTime is how long no node must have joined before a cluster grows by itself, so that it does so once for
 // them all.
 const joiningTime = 10 * time.Second

@@ -44,6 +44,8 @@ type Node struct {
 	Away bool
 	// Share limits its replicas once its disk fills.
 	Share Share `cbor:",omitempty"`
+	// Intake is the lower limit up to which it is given more.
+	Intake Share `cbor:",omitempty"`
 	// Draining and GivenUp are the operator's words. Nobody waits for a node that was given up.
 	Draining bool
 	GivenUp  bool

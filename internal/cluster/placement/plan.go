@@ -225,7 +225,7 @@ func (p *plan) trim(target []NodeID) []NodeID {
 // are rebuilt on many nodes at once. It returns nil if no node gives the least diversity that is asked for.
 // A node without room is taken only if no other will do, and the replica is needed for good.
 func (p *plan) addLeastLoaded(rest []NodeID, least diversity, needed bool) []NodeID {
-	if best := p.addAmong(rest, least, func(id NodeID) bool { return p.room(id) > 0 }); best != nil || !needed {
+	if best := p.addAmong(rest, least, p.takesCopy); best != nil || !needed {
 		return best
 	}
 	return p.addAmong(rest, least, func(NodeID) bool { return true })
@@ -258,7 +258,7 @@ func (p *plan) load(id NodeID) int {
 func (p *plan) balanceReplicas() {
 	receivers := slices.Clone(p.eligible)
 	for moves := 0; moves < movesPerPlan; {
-		if receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return p.room(id) <= 0 }); len(receivers) == 0 {
+		if receivers = slices.DeleteFunc(receivers, func(id NodeID) bool { return !p.takesCopy(id) }); len(receivers) == 0 {
 			return
 		}
 		receiver := slices.MinFunc(receivers, func(a, b NodeID) int { return p.holds[a] - p.holds[b] })
@@ -299,7 +299,7 @@ func (p *plan) moveOneTo(receiver NodeID, donors map[NodeID]int) bool {
 			target := slices.Clone(old)
 			target[i] = receiver
 			score := [3]int{load, p.shardsOf[groupOf(target)], -p.shardsOf[groupOf(old)]}
-			if slices.Compare(score[:], best.score[:]) > 0 && p.spread(target) {
+			if slices.Compare(score[:], best.score[:]) > 0 && p.spread(target) && p.allLive(old) {
 				best.shard, best.target, best.score = shard, target, score
 			}
 		}
@@ -308,6 +308,11 @@ func (p *plan) moveOneTo(receiver NodeID, donors map[NodeID]int) bool {
 		p.set(best.shard, best.target)
 	}
 	return best.target != nil
+}
+
+// allLive is false for a shard that is a replica short already, which is not moved for balance.
+func (p *plan) allLive(target []NodeID) bool {
+	return !slices.ContainsFunc(target, func(id NodeID) bool { return !p.nodes[id].Live })
 }
 
 // balanceLeaders makes one pass, and reports whether it changed anything.

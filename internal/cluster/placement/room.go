@@ -7,6 +7,8 @@ const (
 	// A disk takes no more once it is fuller than the cluster by aheadBy, but never before leastFill, and always at
 	// mostFill.
 	leastFill, aheadBy, mostFill = 0.5, 0.1, 0.85
+	// No copy takes a disk past intakeFill, which leaves jobs and merges their room, and is well short of mostFill.
+	intakeFill = 0.75
 	// A Share is changed only by more than this part, so that an import's passing files move no replica back and forth.
 	shareSlack = 0.1
 )
@@ -22,9 +24,18 @@ const wholeCopy = 1_000_000
 
 // Shares returns the Share that each Eligible node should have, or nil until all have said what their disks hold.
 func Shares(m *Map, disks map[NodeID]Disk) map[NodeID]Share {
+	return sharesUpTo(mostFill, m, disks, func(n Node) Share { return n.Share })
+}
+
+// Intakes is Shares for their Intake.
+func Intakes(m *Map, disks map[NodeID]Disk) map[NodeID]Share {
+	return sharesUpTo(intakeFill, m, disks, func(n Node) Share { return n.Intake })
+}
+
+func sharesUpTo(most float64, m *Map, disks map[NodeID]Disk, current func(Node) Share) map[NodeID]Share {
 	capacities, holds := capacitiesOf(m, disks), map[NodeID]int{}
 	for _, shard := range m.Shards {
-		for _, id := range shard.Replicas {
+		for _, id := range shard.Replicas[:min(len(shard.Replicas), m.Copies())] { // any other awaits its copy
 			holds[id]++
 		}
 	}
@@ -37,16 +48,16 @@ func Shares(m *Map, disks map[NodeID]Disk) map[NodeID]Share {
 	}
 	copies, shards := float64(m.Copies()), float64(len(m.Shards))
 	oneCopy := used / replicas * shards
-	fill := min(max(copies*oneCopy/capacity+aheadBy, leastFill), mostFill)
+	fill := min(max(copies*oneCopy/capacity+aheadBy, leastFill), most)
 
 	shares := map[NodeID]Share{}
 	for id := range capacities {
-		share, old := fill*capacities[id]/oneCopy, float64(m.Nodes[id].Share)/wholeCopy
+		share, old := fill*capacities[id]/oneCopy, float64(current(m.Nodes[id]))/wholeCopy
 		// No plan gives a node that much at once, so a roomy cluster records nothing.
 		ample := min(2*max(copies/float64(len(capacities)), float64(holds[id])/shards)+1/shards, 1)
 		switch {
 		case share > old*(1-shareSlack) && share < old*(1+2*shareSlack):
-			shares[id] = m.Nodes[id].Share
+			shares[id] = current(m.Nodes[id])
 		case share >= ample:
 			shares[id] = 0
 		default:
@@ -87,9 +98,15 @@ func capacitiesOf(m *Map, disks map[NodeID]Disk) map[NodeID]float64 {
 	return capacities
 }
 
-// room is how many more replicas of the shards so far a node can take. It is negative if it has too many.
-func (p *plan) room(id NodeID) int {
-	share := int(p.nodes[id].Share)
+// room is how many more replicas of the shards so far a node could hold. It is negative if it has too many.
+func (p *plan) room(id NodeID) int { return p.roomWithin(int(p.nodes[id].Share), id) }
+
+// takesCopy reports whether a node may be sent one more replica.
+func (p *plan) takesCopy(id NodeID) bool {
+	return p.room(id) > 0 && p.roomWithin(int(p.nodes[id].Intake), id) > 0
+}
+
+func (p *plan) roomWithin(share int, id NodeID) int {
 	switch {
 	case share == 0:
 		return len(p.targets) + 1

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,10 @@ func store(t *testing.T, m *Map, perReplica uint64, sizes ...uint64) (copied int
 		for id, share := range Shares(m, disks) {
 			changed = changed || share != m.Nodes[id].Share
 			edit(m, id, func(n *Node) { n.Share = share })
+		}
+		for id, intake := range Intakes(m, disks) {
+			changed = changed || intake != m.Nodes[id].Intake
+			edit(m, id, func(n *Node) { n.Intake = intake })
 		}
 		moved := settle(t, m)
 		if copied += moved; !changed && moved == 0 {
@@ -45,6 +50,34 @@ func TestLikeDisksMoveNothingAsTheyFill(t *testing.T) {
 	m := firstMap(6, 6, 48)
 	for perReplica := uint64(1); perReplica <= 100; perReplica++ {
 		require.Zero(t, store(t, m, perReplica, 2400, 2400, 2400, 2400, 2400, 2400), perReplica)
+	}
+}
+
+func TestADiskIsNotRelievedOntoOnesThatAreNearlyAsFull(t *testing.T) {
+	m := firstMap(6, 6, 48)
+	require.Zero(t, store(t, m, 75, 2000, 2400, 2400, 2400, 2400, 2400))
+}
+
+func TestAShardThatLacksAReplicaIsNotMovedForRoom(t *testing.T) {
+	m := zonedMap(48, 2, 2, 2)
+	for _, id := range []NodeID{5, 6} {
+		edit(m, id, func(n *Node) { n.Live = false })
+	}
+	require.Zero(t, store(t, m, 75, 2000, 9000, 9000, 9000))
+}
+
+func TestCopiesThatAreUnderWayMakeRoomForNoMore(t *testing.T) {
+	m := zonedMap(48, 2, 2, 2)
+	whole, disks := slices.Clone(m.Shards), map[NodeID]Disk{}
+	loseZone(m, "zone-2", true)
+	for id := NodeID(1); id <= 4; id++ {
+		disks[id] = Disk{Device: uint64(id), Used: 24 * 100, Free: 1500}
+	}
+	for range 3 {
+		for id, intake := range Intakes(m, disks) {
+			edit(m, id, func(n *Node) { n.Intake = intake })
+		}
+		require.Equal(t, 4*(29-24), begin(t, m, whole))
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"bulkhead/internal/base/headroom"
 )
 
@@ -50,7 +52,8 @@ func (h *Host) truncateLogs() error {
 		index, needs uint64
 	}
 	var cuts, done []cut
-	affordable := h.canKeepLogs()
+	_, room, _ := headroom.ForFiles().Room(h.config.Dir) // a disk that cannot be asked has none
+	affordable := h.canKeepLogs(int64(max(room/2, headroom.Negligible(h.config.Dir))))
 	for _, g := range h.allGroups() {
 		g.mu.Lock()
 		if index := g.truncatable(affordable); index > 0 {
@@ -88,22 +91,35 @@ func (h *Host) truncateLogs() error {
 	return nil
 }
 
-// canKeepLogs reports whether the node can afford to keep its logs for members that are away, which spares
-// those a copy of all their data. The logs' files mostly share their blocks with the store, but they outlast
-// merges and dropped tables, so they may come to at most half of the disk's remaining room.
-func (h *Host) canKeepLogs() bool {
+// canKeepLogs reports whether the node can afford to keep its logs for members that are away, which spares those a
+// copy of all their data.
+func (h *Host) canKeepLogs(allowed int64) bool {
 	var logBytes, fileBytes int64
-	entries := 0
+	entries, files := 0, map[int][]File{}
 	for _, g := range h.allGroups() {
 		g.mu.Lock()
 		logBytes, entries = logBytes+g.log.Bytes(), entries+len(g.notable)
-		for _, file := range g.loggedFiles(math.MaxUint64) {
+		files[g.shard] = g.loggedFiles(math.MaxUint64)
+		g.mu.Unlock()
+		for _, file := range files[g.shard] {
 			fileBytes += file.Size
 		}
-		g.mu.Unlock()
 	}
-	_, room, _ := headroom.ForFiles().Room(h.config.Dir) // a disk that cannot be asked has none
-	return logBytes <= mostKeptBytes && entries <= mostKeptEntries && uint64(logBytes+fileBytes) < room/2
+	excess := logBytes + fileBytes - allowed
+	for shard, logged := range files {
+		for _, file := range logged {
+			// Until a merge or a drop, a file shares its blocks with the store's link to it.
+			if excess > 0 && isLinked(h.FilePath(shard, file)) {
+				excess -= file.Size
+			}
+		}
+	}
+	return logBytes <= mostKeptBytes && entries <= mostKeptEntries && excess <= 0
+}
+
+func isLinked(path string) bool {
+	var file unix.Stat_t
+	return unix.Stat(path, &file) == nil && file.Nlink > 1
 }
 
 // truncatable returns the index up to which the log should go now, or 0.

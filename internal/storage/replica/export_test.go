@@ -77,3 +77,6 @@ func (h *Host) Age() (held bool) {
 	}
 	return held
 }
+
+// CanKeepLogs reports whether the logs take no more than so many bytes of the disk.
+func (h *Host) CanKeepLogs(allowed int64) bool { return h.canKeepLogs(allowed) }

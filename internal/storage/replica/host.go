@@ -78,6 +78,8 @@ type Config struct {
 	Urgent func(command []byte) bool
 	// CopyLimit, if set, gives the bytes a second that the node may spend on snapshots, or 0 for no limit.
 	CopyLimit func() int64
+	// SnapshotBytes, if set, says about how much room a snapshot of a shard takes.
+	SnapshotBytes func(shard int) int64
 	// Tick is the unit of every timeout here. The default is 100 ms.
 	Tick time.Duration
 }
@@ -124,6 +126,7 @@ type Host struct {
 	clock       chan struct{} // a group woke
 	unsurveyed  chan struct{} // a group has reason to ask its peers
 	snapshotOut chan struct{} // bounds the snapshots being sent
+	arrivals    arrivals
 	copies      *rate.Limiter
 	scavenger   *scavenger.Scavenger
 

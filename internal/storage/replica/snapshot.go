@@ -33,6 +33,8 @@ type snapshotHeader struct {
 	Empty bool
 	// Urgent says that the shard has no majority without the receiver, so no limit applies.
 	Urgent bool `cbor:",omitempty"`
+	// Bytes is about what the Machine's stream will take on the disk.
+	Bytes int64 `cbor:",omitempty"`
 }
 
 // CopyCheck runs before a replica is copied to another node, and puts the copy off by an error.
@@ -99,6 +101,9 @@ func (g *group) sendSnapshot(header snapshotHeader) error {
 	if header.Empty {
 		_, err = sendSnapshot.Send(ctx, h.config.Client, addr, header, nil)
 		return err
+	}
+	if h.config.SnapshotBytes != nil {
+		header.Bytes = h.config.SnapshotBytes(g.shard)
 	}
 	body, sink := io.Pipe()
 	written := make(chan error)
@@ -193,7 +198,16 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 	if err := h.files.Secure(ctx, g.shard, header.Files); err != nil {
 		return err
 	}
-	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, snapshotBody{ctx, h, g.shard, h.paced(ctx, header, body)})
+	own, err := h.admitSnapshot(ctx, header)
+	if err != nil {
+		return err
+	}
+	defer h.arrivals.end(own)
+	if err := h.checkFits(header); err != nil {
+		return err
+	}
+	body = snapshotBody{ctx, h, g.shard, own, h.paced(ctx, header, body)}
+	incoming, err := h.config.Machine.Receive(g.shard, header.At.Index, body)
 	if err != nil {
 		return err
 	}
@@ -216,9 +230,10 @@ func (g *group) install(ctx context.Context, header snapshotHeader, body io.Read
 
 // snapshotBody ends a long snapshot when the Host closes, or before it fills the disk.
 type snapshotBody struct {
-	ctx   context.Context
-	host  *Host
-	shard int
+	ctx     context.Context
+	host    *Host
+	shard   int
+	arrival *arrival
 	io.Reader
 }
 
@@ -226,5 +241,7 @@ func (r snapshotBody) Read(p []byte) (int, error) {
 	if err := cmp.Or(r.ctx.Err(), r.host.reserve(r.shard).Check(r.host.config.Dir)); err != nil {
 		return 0, err
 	}
-	return r.Reader.Read(p)
+	n, err := r.Reader.Read(p)
+	r.arrival.advance(n)
+	return n, err
 }

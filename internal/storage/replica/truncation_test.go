@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -74,4 +76,17 @@ func TestAMemberThatWasLongAwayGetsOnlyWhatItMissed(t *testing.T) {
 	c.start(3)
 	c.expect([]string{history, "tonight"}, 3)
 	require.Less(t, sent()-before, 1<<20)
+}
+
+func TestALoggedFileThatTheStoreSharesCostsNoRoom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.kill(3)
+	file := c.stage(1, large)
+	c.mustWrite(0, "tonight", file)
+	c.expect([]string{"a", "tonight"}, 1)
+	require.False(t, c.node(1).CanKeepLogs(file.Size/2))
+	require.NoError(t, os.Link(c.node(1).FilePath(0, file), filepath.Join(t.TempDir(), "linked")))
+	require.True(t, c.node(1).CanKeepLogs(file.Size/2))
 }

@@ -124,6 +124,7 @@ func Open(c Config) (*Store, error) {
 	}
 	host := hostConfig(c, watch)
 	host.Machine, host.MissingLoads, host.SetAside = s.machine, s.machine.MissingLoads, s.setAside
+	host.SnapshotBytes = s.machine.SnapshotBytes
 	if s.host, err = replica.Open(host); err != nil {
 		return nil, errors.Join(unopened(err), s.machine.Close())
 	}

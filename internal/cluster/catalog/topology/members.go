@@ -26,7 +26,7 @@ func Join(tx *kv.Tx, joining []placement.Node) []placement.NodeID {
 			old.ID = placement.NodeID(len(byName) + 1) // no record is ever deleted
 		}
 		node.ID, node.Live, node.Away, node.Draining, node.GivenUp = old.ID, true, false, old.Draining, false
-		node.Share = old.Share
+		node.Share, node.Intake = old.Share, old.Intake
 		byName[node.Name], ids[i] = node, node.ID
 		if node != old {
 			tx.Put(NodeKey(node.ID), node)
