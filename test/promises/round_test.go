@@ -29,6 +29,7 @@ type round struct {
 	interleaved bool // the batches' keys alternate, instead of lying in ranges
 	inBucket    bool // its inputs, backups and exports go through the S3 server
 	rewrites    bool
+	flooded     bool // by so many small imports that they wait for each other
 
 	mu      sync.Mutex
 	record  Table
@@ -42,16 +43,29 @@ type origin struct {
 }
 
 func playTable(c *cluster, name string, random *rand.Rand) Record {
-	r := &round{
+	return newRound(c, name, random).play(random)
+}
+
+func playFlood(c *cluster, name string, random *rand.Rand) Record {
+	r := newRound(c, name, random)
+	r.flooded = true
+	return r.play(random)
+}
+
+func newRound(c *cluster, name string, random *rand.Rand) *round {
+	return &round{
 		cluster: c, name: name, keyless: random.IntN(6) == 0, interleaved: random.IntN(2) == 0,
 		inBucket: random.IntN(2) == 0, rewrites: random.IntN(2) == 0,
 		record: Table{Name: name}, batches: map[int]origin{},
 	}
+}
+
+func (r *round) play(random *rand.Rand) Record {
 	keys := ", PRIMARY KEY (id), UNIQUE KEY by_code (code)"
 	if r.keyless {
 		keys = ""
 	}
-	r.must("CREATE TABLE IF NOT EXISTS " + name + " (id BIGINT NOT NULL, story INT NOT NULL, batch INT NOT NULL, " +
+	r.must("CREATE TABLE IF NOT EXISTS " + r.name + " (id BIGINT NOT NULL, story INT NOT NULL, batch INT NOT NULL, " +
 		"code VARCHAR(24) NOT NULL, tag BIGINT, kg INT NOT NULL, hub INT, note VARCHAR(64), " +
 		"KEY by_batch (batch, kg)" + keys + ")")
 	night := r.newStory(random, NoRivalry, 1, pick(random, 100, 40_000, 120_000))
@@ -87,7 +101,7 @@ func playTable(c *cluster, name string, random *rand.Rand) Record {
 
 	r.inspect(random)
 	r.restore(random, backups)
-	r.must("DROP TABLE IF EXISTS " + name)
+	r.must("DROP TABLE IF EXISTS " + r.name)
 	must(os.RemoveAll(r.path("")))
 	return &r.record
 }

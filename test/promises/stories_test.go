@@ -5,6 +5,7 @@ package promises
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -40,11 +41,44 @@ func (r *round) plots(random *rand.Rand) (plots []plot) {
 	if r.rewrites {
 		plots = append(plots, rewrite, rewrite)
 	}
+	if r.flooded {
+		plots = append(plots, slices.Repeat([]plot{flood}, floodClients)...)
+	}
 	return plots
 }
 
 // size is on either side of the limits between a transaction and a job, and between a small job and a large one.
-func size(random *rand.Rand) int { return pick(random, 1, 60, 900, 3000, 12_000, 30_000) }
+func (r *round) size(random *rand.Rand) int {
+	if r.flooded {
+		return pick(random, 1, 60, 300)
+	}
+	return pick(random, 1, 60, 900, 3000, 12_000, 30_000)
+}
+
+// floodClients are more than the imports that may share a table.
+const floodClients = 20
+
+// flood is one of many clients that tell small stories with no rest.
+func flood(r *round, random *rand.Rand) {
+	kinds := []plot{(*round).sendBatch, (*round).sendBatch, (*round).sendBatch, (*round).sendBatch, sendTwice}
+	if !r.keyless {
+		kinds = append(kinds, contest)
+	}
+	if r.remembers && !r.keyless {
+		kinds = append(kinds, undoBatch)
+	}
+	for range 8 {
+		pick(random, kinds...)(r, random)
+	}
+}
+
+// undoBatch must take back only its own rows, whichever others were loaded with them.
+func undoBatch(r *round, random *rand.Rand) {
+	t := r.newStory(random, NoRivalry, 1, r.size(random))
+	if load := t.importFiles(0, Add, "label"); load.Outcome == Done {
+		t.undo(load.Job, 1<<0, 0)
+	}
+}
 
 func (r *round) sendBatch(random *rand.Rand) {
 	r.newStory(random, NoRivalry, 1, 1+random.IntN(300)).load(0)
@@ -61,7 +95,7 @@ func burst(r *round, random *rand.Rand) {
 
 // contest has three inputs want one value. One of them may fail by itself, and must then not cost another its turn.
 func contest(r *round, random *rand.Rand) {
-	t := r.newStory(random, pick(random, OneKey, OneCode, OneCode, AllKeys), 3, size(random))
+	t := r.newStory(random, pick(random, OneKey, OneCode, OneCode, AllKeys), 3, r.size(random))
 	spoiled := random.IntN(2) == 0
 	if spoiled {
 		t.story.Batches[0].Broken = true
@@ -78,7 +112,7 @@ func contest(r *round, random *rand.Rand) {
 
 // sendTwice sends the same files at once, as two schedulers might.
 func sendTwice(r *round, random *rand.Rand) {
-	t := r.newStory(random, NoRivalry, 1, size(random))
+	t := r.newStory(random, NoRivalry, 1, r.size(random))
 	option := pick(random, "", "label", "skip_loaded")
 	t.together(3, func(t *teller, _ int) { t.importFiles(0, Add, option) })
 }
@@ -102,7 +136,7 @@ func expire(r *round, random *rand.Rand) {
 
 // correct races corrections of the same rows with each other, and with a plain import and a DELETE.
 func correct(r *round, random *rand.Rand) {
-	t := r.newStory(random, AllKeys, 4, size(random))
+	t := r.newStory(random, AllKeys, 4, r.size(random))
 	if random.IntN(3) > 0 {
 		t.load(0)
 	}
@@ -121,7 +155,7 @@ func correct(r *round, random *rand.Rand) {
 
 // regret undoes a correction and the import before it, and then uses that import's label again.
 func regret(r *round, random *rand.Rand) {
-	t := r.newStory(random, AllKeys, 2, size(random))
+	t := r.newStory(random, AllKeys, 2, r.size(random))
 	first := t.importFiles(0, Add, "label")
 	if first.Outcome != Done {
 		return
@@ -176,7 +210,7 @@ func rewrite(r *round, random *rand.Rand) {
 // migrate races a migration with inputs that it would forbid.
 func migrate(rivalry Rivalry, clause string) plot {
 	return func(r *round, random *rand.Rand) {
-		t := r.newStory(random, rivalry, 2, size(random))
+		t := r.newStory(random, rivalry, 2, r.size(random))
 		if r.rewrites && random.IntN(2) == 0 {
 			clause += ", FORCE"
 		}
