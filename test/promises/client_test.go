@@ -133,7 +133,7 @@ func (a *answer) conclude(code int, message string) {
 		a.Outcome = Retry
 	case code == -1 || code == 1180:
 		a.Outcome = Unknown
-	case strings.Contains(message, "skip_loaded"):
+	case strings.Contains(message, "skip_loaded"), strings.Contains(message, "already loaded a file"):
 		a.Outcome = Reloaded
 	default:
 		a.Outcome = Surprise

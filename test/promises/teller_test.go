@@ -187,11 +187,11 @@ func (t *teller) delete() answer {
 }
 
 // rewritten is how UNDO refuses a job from before a rewrite.
-var rewritten = []string{"the table of job", "another table has taken the name"}
+var rewritten = []string{"the table of job", "another table has taken the name", "has rewritten its table"}
 
 func (t *teller) undo(job string, batch, restores Set) answer {
 	a := t.follow(t.send("UNDO IMPORT JOB " + job + " WITH detached"))
-	a.tolerate("CHECK", "NOT NULL")
+	a.tolerate("CHECK", "NOT NULL", "may not meet the expression")
 	if t.rewrites {
 		a.tolerate(rewritten...)
 	}
