@@ -66,6 +66,7 @@ func TestAJobWritesWhatATransactionWould(t *testing.T) {
 			{"UPDATE t SET doc = JSON_OBJECT('kg', kg), seen = '2027-03-01 12:00:00', note = DEFAULT WHERE kg > 100", nil},
 			{"UPDATE t SET code = UPPER(code), late = late + 1 WHERE code IN ('e', 'C5')", nil},
 			{"UPDATE t SET id = id + 100000, touched = '2020-05-05' WHERE id < 50", nil},
+			{"UPDATE t SET late = late, note = note", nil},
 			{"UPDATE t SET late = NULL", nil},
 			{"UPDATE t SET note = 'x' WHERE FALSE", nil},
 			{"UPDATE t SET code = 'c701' WHERE night = 1", nil},

@@ -40,6 +40,7 @@ func (u *Updater) Finish(vectors []codec.Vector, read func(position int, v *code
 	changed := columns.Resize(&u.changed, len(bad))
 	clear(changed)
 	for _, position := range u.assigned {
+		clear(u.before.Ints[:cap(u.before.Ints)]) // a column of text would keep the last one's numbers
 		read(position, &u.before)
 		for i := range bad {
 			if bad[i] == nil && !changed[i] && differ(u.before.Value(i), vectors[position].Value(i)) {
