@@ -29,3 +29,15 @@ The sums were right, after about 230 s. CHECK TABLE was four fifths done after 2
 
 Five batches a second filled 24 machines. Each batch also changes a catalog that every node fetches, and every commit now calls the metas. Loopback hides what those calls cost.
 So the next question is how the load on the metas and on each node grows from 24 machines to 96, and what that foretells for 400. Small nights will do for it.
+
+At 97b9cc3b, with five batches and 1,000 statements a second and nights of 90 million rows, the season passed its sums and CHECK TABLE with no failed request.
+With no job, most nodes were 30% to 50% busy, the elected meta used 0.8 of a core and the others 0.4. So 400 machines need metas of about four cores.
+
+| | s | 99% of batches, s | Of inserts, s |
+|---|--:|--:|--:|
+| No job | | 1.2 | 0.25 |
+| The night, which takes 8.4 s alone | 16.1 | 4.0 | 0.82 |
+| Corrections; expiry | 6.4; 8.4 | 2.6; 4.9 | 0.53; 0.79 |
+| The index | 16.6 | 2.8 | 0.71 |
+
+A node's profile was flat. Applying the logs took 13%, building batches 11%, and merging them 10%.
