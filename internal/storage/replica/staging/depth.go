@@ -7,6 +7,9 @@ import "time"
 const (
 	depthAlone = 32
 	firstDepth = 4
+	// writeTarget is how long a buffer may wait at the device even while no rows are logged. Batches and the catalog
+	// need a dozen syncs in a row, and a queue of that length keeps any disk busy.
+	writeTarget = 20 * time.Millisecond
 	// logTarget is how long an append to the log should take.
 	logTarget = 5 * time.Millisecond
 	// Below one buffer the disk rests between writes. That costs a job much, so it takes an append of logLimit.
@@ -20,13 +23,26 @@ const (
 type depth struct {
 	buffers        float64
 	rowsAt, turnAt time.Time
+	// excess is the part of depthAlone that would only queue at the device.
+	excess float64
 }
 
 func (d *depth) limit(now time.Time) int {
+	alone := depthAlone - int(d.excess)
 	if now.Sub(d.rowsAt) > rowsLately {
-		return depthAlone
+		return alone
 	}
-	return max(int(d.buffers), 1)
+	return min(max(int(d.buffers), 1), alone)
+}
+
+// wrote takes the time of one buffer's write. Three in four must be slow for the
+// queue to shorten, since on a busy node some have only waited for a core.
+func (d *depth) wrote(took time.Duration) {
+	if took > writeTarget {
+		d.excess = min(d.excess+0.25, depthAlone-firstDepth)
+	} else {
+		d.excess = max(d.excess-0.75, 0)
+	}
 }
 
 // rest is the pause after a write, as a multiple of the time that the write took.

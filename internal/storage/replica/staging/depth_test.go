@@ -30,3 +30,22 @@ func TestDepthFollowsTheDisk(t *testing.T) {
 	assert.Equal(t, 1, settle(2*logLimit, true))
 	assert.Equal(t, depthAlone, d.limit(now.Add(2*rowsLately)))
 }
+
+func TestDepthKeepsASlowDisksQueueShort(t *testing.T) {
+	var d depth
+	now := time.Unix(1e9, 0)
+	settle := func(took func(write, queued int) time.Duration) int {
+		for write := range 500 {
+			d.wrote(took(write, d.limit(now)))
+		}
+		return d.limit(now)
+	}
+	disk := func(perBuffer time.Duration) func(int, int) time.Duration {
+		return func(_, queued int) time.Duration { return perBuffer * time.Duration(queued) }
+	}
+	assert.InDelta(t, 10, settle(disk(writeTarget/10)), 1)
+	assert.Equal(t, firstDepth, settle(disk(2*writeTarget)))
+	assert.Equal(t, depthAlone, settle(disk(writeTarget/100)))
+	busyCore := func(write, _ int) time.Duration { return time.Duration(write%2) * time.Second }
+	assert.Equal(t, depthAlone, settle(busyCore))
+}

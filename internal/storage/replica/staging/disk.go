@@ -63,7 +63,7 @@ func (s *Store) Full() bool {
 	return at != nil && time.Since(*at) < lately
 }
 
-// rationed reports whether statements need a share of the disk.
+// rationed reports whether statements need a share of the disk, or it cannot keep up.
 func (d *disk) rationed() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -110,6 +110,7 @@ func (d *disk) take(write func()) {
 	write()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.depth.wrote(time.Since(began))
 	if rest := d.depth.rest(time.Now()); rest > 0 {
 		d.mu.Unlock()
 		time.Sleep(min(time.Duration(rest*float64(time.Since(began))), rowsLately))
