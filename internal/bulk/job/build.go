@@ -76,7 +76,7 @@ func (l *load) build(ctx context.Context) error {
 	err = schedule.Work[shardWork, []worker.Built]{
 		Fleet: l.fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce,
 		Items: todo, Place: l.placeShards, Run: orders.run, Failed: l.pullFailed(layout),
-		Done: l.acceptAll,
+		Done: l.acceptAll, Held: l.mayStage,
 	}.Do(ctx)
 	// Whatever else went wrong, a duplicate is final.
 	if l.duplicates.total > 0 && !l.plan.Options.DryRun && ctx.Err() == nil && (err != nil || !slices.Contains(l.staged, false)) {

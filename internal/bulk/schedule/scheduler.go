@@ -78,6 +78,8 @@ type attempt struct {
 	node     placement.NodeID
 	since    time.Time
 	released bool
+	// worked is how long it had a slot, once it is released.
+	worked time.Duration
 }
 
 type node struct {
@@ -108,6 +110,8 @@ type Scheduler struct {
 	// unbegun is the size of the units that wait for a slot.
 	unbegun  float64
 	forecast forecast
+	// holding says that released attempts are kept waiting on purpose, so that none of them is overdue.
+	holding bool
 }
 
 // New returns a Scheduler with no units and no workers.
@@ -393,7 +397,7 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	due := now.Add(-max(mean*5/2, min(s.longest, 5*mean)) - overdueSlack)
 	for id := range s.running {
 		u := &s.units[id]
-		if u.done || len(u.attempts) != 1 {
+		if u.done || len(u.attempts) != 1 || s.holding && u.attempts[0].released {
 			continue
 		}
 		if a := u.attempts[0]; a.since.Before(due) || s.node(a.node).Slow || s.hasLapsed(u, mean, now) || s.trails(u, now) {
@@ -460,7 +464,8 @@ func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
 
 func (s *Scheduler) begin(id int, n *node, now time.Time) Attempt {
 	u := &s.units[id]
-	u.attempts, s.running[id] = append(u.attempts, attempt{n.ID, now, u.Light}), struct{}{}
+	u.attempts = append(u.attempts, attempt{node: n.ID, since: now, released: u.Light})
+	s.running[id] = struct{}{}
 	if !u.Light {
 		n.running = append(n.running, id)
 		s.free[n.Machine]--
@@ -472,9 +477,22 @@ func (s *Scheduler) begin(id int, n *node, now time.Time) Attempt {
 func (s *Scheduler) Release(a Attempt, now time.Time) {
 	if t := s.attempt(a); !t.released {
 		n := s.node(a.Node)
-		n.pace.learn(now.Sub(t.since), s.units[a.Unit].size())
+		t.worked = now.Sub(t.since)
+		n.pace.learn(t.worked, s.units[a.Unit].size())
 		n.released++
 		s.vacate(a)
+	}
+}
+
+// letGo ends the holding. What the attempts have waited so far counts for nothing.
+func (s *Scheduler) letGo(now time.Time) {
+	s.holding = false
+	for id := range s.running {
+		for i, t := range s.units[id].attempts {
+			if t.released {
+				s.units[id].attempts[i].since = now.Add(-t.worked)
+			}
+		}
 	}
 }
 

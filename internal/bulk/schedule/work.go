@@ -35,6 +35,8 @@ type Work[T, R any] struct {
 
 	// Run makes one attempt. It may call release once, when all that is left is to wait.
 	Run func(ctx context.Context, node placement.Node, value T, release func()) (R, error)
+	// Held, unless nil, is what each attempt waits for after its release. It is closed once.
+	Held <-chan struct{}
 	// Done gets each unit's one result, and returns the items that follow from it. Calls of Place, Done and Failed never overlap.
 	Done func(value T, result R) ([]T, error)
 	// Failed, if set, sees each failure that would be retried.
@@ -70,6 +72,7 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	lastBusy := time.Now()
+	r.holding = w.Held != nil
 	r.startAll() // Place may ask the fleet
 	r.add(w.Items)
 	for r.startAll(); (r.Left() > 0 || r.More != nil) && !r.drained(); {
@@ -82,6 +85,9 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 			}
 			r.add(items)
 			r.startAll()
+		case <-r.Held:
+			r.Held = nil
+			r.letGo(time.Now())
 		case e := <-r.events:
 			if err := r.settle(e); errors.Is(err, Drain) {
 				r.drain(errors.Is(err, Abandon))

@@ -432,3 +432,31 @@ func TestReplicaThatIsCutOffFromItsLeaderCostsAJobOnlyOnce(t *testing.T) {
 		require.Less(t, round(func(id placement.NodeID) bool { return id != cutOff }), 2*overdueSlack, "it is still a last resort")
 	})
 }
+
+func TestHeldUnitsRunOnceUnlessTheyThenHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {ID: 1, Live: true}, 2: {ID: 2, Live: true}}}
+		held, began := make(chan struct{}), time.Now()
+		time.AfterFunc(time.Minute, func() { close(held) })
+		var attempts atomic.Int64
+		require.NoError(t, Work[int, int]{
+			Fleet: new(Fleet), Items: make([]int, 6), Held: held,
+			Map:   func() (*placement.Map, <-chan struct{}) { return layout, nil },
+			Slots: func(int) int { return 1 },
+			Place: func(items []int) []Unit { return slices.Repeat([]Unit{{Owner: 1, Portable: true}}, len(items)) },
+			Run: func(ctx context.Context, _ placement.Node, _ int, release func()) (int, error) {
+				hangs := attempts.Add(1) == 1
+				time.Sleep(time.Second)
+				release()
+				<-held
+				if hangs {
+					<-ctx.Done()
+				}
+				return 0, ctx.Err()
+			},
+			Done: func(int, int) ([]int, error) { return nil, nil },
+		}.Do(t.Context()))
+		require.EqualValues(t, 7, attempts.Load())
+		require.Less(t, time.Since(began), time.Minute+10*time.Second, "in virtual time")
+	})
+}
