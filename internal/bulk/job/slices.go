@@ -83,12 +83,15 @@ func (b *indexBuild) commitSlices(ctx context.Context) (err error) {
 	return awaitLinks()
 }
 
-// fork returns a coordinator for one slice, which has the version of the job given.
+// fork returns a coordinator for one slice, which has the version of the job given. It deals out the shards anew,
+// since nodes come and go during a long build, and a shard whose owner is away takes a pull from every worker.
 func (c *coordinator) fork(job catalog.Job, fleet *schedule.Fleet) *coordinator {
 	progress := newProgress(catalog.Job{}, 0)
+	layout, _ := c.Catalog.Map()
+	fleet.Update(layout, time.Now())
 	return &coordinator{
 		Service: c.Service, job: job, hold: c.hold, name: c.name, spec: c.spec, log: c.log, resumed: c.resumed,
-		participants: c.participants, unreached: c.unreached, missed: c.missed,
+		participants: c.participantsOf(fleet), unreached: c.unreached, missed: c.missed,
 		fleet: fleet, progress: progress, meter: &taskMeter{progress: progress},
 		slowRounds: map[int]bool{}, mayStage: make(chan struct{}),
 	}
