@@ -18,12 +18,14 @@ const (
 	Memory
 	RateLimit
 	Statements
+	Loads
 	causes
 )
 
 func (c Cause) String() string {
 	return [causes]string{
 		"its input files", "data from other nodes", "the replicas' disks and links", "memory", "bulk_rate_limit", "statements, which go first",
+		"imports, which go first",
 	}[c]
 }
 
@@ -68,6 +70,13 @@ func Begin(ctx context.Context, cause Cause) (ended func()) {
 func (l *Ledger) Totals() (totals Totals) {
 	l.change(func() { totals = l.totals })
 	return totals
+}
+
+// Running counts the calls that are under way.
+func (l *Ledger) Running() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.running
 }
 
 // Waiting counts the waits for a cause that are under way.

@@ -102,6 +102,14 @@ func WithProgress(ctx context.Context, moved func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, moved)
 }
 
+type restKey struct{}
+
+// WithRest returns a context whose every Pause calls rest, from any goroutine. That may wait, and reports whether it
+// has. Such time is not charged to the bucket, which the work that goes first needs.
+func WithRest(ctx context.Context, rest func(context.Context) bool) context.Context {
+	return context.WithValue(ctx, restKey{}, rest)
+}
+
 // Pause is the one call that a long loop owes, after about each millisecond of work. It counts that work as progress
 // of the job that ctx belongs to, waits if ctx is bulk work that has had its share, and returns the cause if ctx has
 // ended. A loop that only waits or retries must not call it, or it would keep a stuck job alive.
@@ -111,6 +119,9 @@ func Pause(ctx context.Context) error {
 	}
 	if t, ok := ctx.Value(stretchKey{}).(*stretch); ok {
 		t.pay(ctx)
+		if rest, ok := ctx.Value(restKey{}).(func(context.Context) bool); ok && rest(ctx) {
+			t.began.Store(int64(t.gate.now()))
+		}
 	}
 	return context.Cause(ctx)
 }

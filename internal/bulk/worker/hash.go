@@ -17,7 +17,7 @@ type HashRequest struct {
 
 func (w *Worker) hash(ctx context.Context, req HashRequest) (hashes []uint64, err error) {
 	pulse := w.pulses.of(req.Job)
-	ctx, ended := w.workingFor(ctx, pulse)
+	ctx, ended := w.workingFor(ctx, pulse, unranked)
 	defer ended()
 	hashes = make([]uint64, len(req.Blocks))
 	pace := func(bytes int) error {

@@ -21,6 +21,8 @@ const Delays = wire.Method[uint64, delay.Totals]("bulk.delays")
 type pulse struct {
 	work   atomic.Uint64
 	delays delay.Ledger
+	// loadSteppedAt is nil unless the job has had work of rankLoad.
+	loadSteppedAt atomic.Pointer[time.Time]
 	// allWork is that of all the node's jobs, and allWorkSeen its value at this job's last heartbeat.
 	allWork     *atomic.Uint64
 	allWorkSeen atomic.Uint64
@@ -33,12 +35,18 @@ func (p *pulse) advance(work uint64) {
 
 // workingFor returns the context for a call of a job, which lasts until ended is called. Each yield.Pause under it
 // counts as progress, in whatever package, so a step that gives way to statements need do nothing more to be seen alive.
-func (w *Worker) workingFor(ctx context.Context, p *pulse) (_ context.Context, ended func()) {
+func (w *Worker) workingFor(ctx context.Context, p *pulse, r rank) (_ context.Context, ended func()) {
 	slowdown := testhook.Duration("slow-work")
 	ctx = yield.WithProgress(w.yielding(ctx), func() {
 		time.Sleep(slowdown)
 		p.advance(1)
+		if r == rankLoad {
+			p.loadSteppedAt.Store(new(time.Now()))
+		}
 	})
+	if r == rankMigration {
+		ctx = yield.WithRest(ctx, w.precedence.giveWay)
+	}
 	layout, _ := w.Catalog.Map()
 	return p.delays.Run(ctx, layout.OwnCores(w.Node))
 }

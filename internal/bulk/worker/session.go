@@ -81,7 +81,7 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ended, cancel)()
-		ctx, ended := w.workingFor(ctx, s.pulse)
+		ctx, ended := w.workingFor(ctx, s.pulse, req.order().rank())
 		defer ended()
 		if req.order().Batch {
 			ctx = yield.Exempt(ctx)

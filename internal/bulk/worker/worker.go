@@ -52,6 +52,8 @@ type Worker struct {
 	link      *slowlink.Monitor
 	pulses    pulses
 
+	precedence *precedence
+
 	mu       sync.Mutex
 	sessions map[sessionKey]*session
 }
@@ -71,6 +73,7 @@ func New(config Config) (*Worker, error) {
 		link:     config.Store.Host().Link(),
 		sessions: map[sessionKey]*session{},
 	}
+	w.precedence = newPrecedence(w.pulses.loadsAtWork)
 	w.unclaimed = w.limit.newShare(unclaimedTurn)
 	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).runTask)))
 	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))

@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"bulkhead/internal/base/delay"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/plan"
+)
+
+// shareRun returns in how much of some virtual time a loop has worked.
+func shareRun(ctx context.Context, length time.Duration) float64 {
+	var ran time.Duration
+	for end := time.Now().Add(length); time.Now().Before(end) && yield.Pause(ctx) == nil; ran += time.Millisecond {
+		time.Sleep(time.Millisecond)
+	}
+	return ran.Seconds() / length.Seconds()
+}
+
+func TestAMigrationRestsForALoadButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loading := false
+		ctx := yield.WithRest(yield.NewGate().Enter(t.Context()), newPrecedence(func() bool { return loading }).giveWay)
+		assert.InDelta(t, 1, shareRun(ctx, time.Second), 0.01, "alone")
+		loading = true
+		assert.InDelta(t, 0.125, shareRun(ctx, longestRest), 0.04, "beside a night")
+		shareRun(ctx, longestRest)
+		assert.InDelta(t, 0.875, shareRun(ctx, 10*time.Second), 0.04, "beside loads that never stop")
+		loading = false
+		time.Sleep(restShare * longestRest)
+		loading = true
+		assert.InDelta(t, 0.125, shareRun(ctx, longestRest), 0.04, "beside the next night")
+	})
+}
+
+func TestOnlyALoadThatWouldGainIsAtWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		waits  []delay.Cause
+		still  time.Duration
+		atWork bool
+	}{
+		"running":                      {atWork: true},
+		"one of two calls lacks input": {waits: []delay.Cause{delay.Input}, atWork: true},
+		"both lack input":              {waits: []delay.Cause{delay.Input, delay.Input}},
+		"one lacks memory":             {waits: []delay.Cause{delay.Memory}},
+		"at the rate limit":            {waits: []delay.Cause{delay.RateLimit}},
+		"stuck":                        {still: time.Second},
+		"waiting for disks":            {waits: []delay.Cause{delay.Replicas}, still: time.Second, atWork: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var ps pulses
+			p := ps.of(1)
+			p.delays.Run(t.Context(), 1)
+			ctx, _ := p.delays.Run(t.Context(), 1)
+			for _, cause := range c.waits {
+				delay.Begin(ctx, cause)
+			}
+			assert.False(t, ps.loadsAtWork(), "%s, but no load", name)
+			p.loadSteppedAt.Store(new(time.Now()))
+			time.Sleep(c.still)
+			assert.Equal(t, c.atWork, ps.loadsAtWork(), name)
+		})
+	}
+}
+
+func TestRanks(t *testing.T) {
+	of := func(kind plan.Kind, urgent bool) rank {
+		return Order{Recipe: &plan.Recipe{Input: plan.AnyKind{Kind: kind}}, Batch: urgent}.rank()
+	}
+	pass := plan.CopyRows{Rewrites: new(plan.RewritePass)}
+	assert.Equal(t, rankLoad, of(plan.ReadFiles{}, false))
+	assert.Equal(t, rankLoad, of(plan.CopyRows{}, false))
+	assert.Equal(t, rankMigration, of(plan.ScanIndexed{}, false))
+	assert.Equal(t, rankMigration, of(pass, false))
+	assert.Equal(t, unranked, of(pass, true), "loads wait for that pass")
+	assert.Equal(t, unranked, of(plan.ReadFiles{}, true), "batches never stop coming")
+	assert.Equal(t, unranked, of(plan.OnlyRead{}, false))
+}
