@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -15,31 +16,64 @@ const lookupCost = 2048
 
 // Tally returns how many keys a new, lazy cursor visits in its one span, which is a whole index.
 // It is often much faster than Count, and like it shares no step with a scan. An index build relies on that.
-func (c *Cursor) Tally(ctx context.Context) (keys int64, _ error) {
-	if keys, known, err := c.tallyByHeads(ctx); known || err != nil {
-		return keys, err
+func (c *Cursor) Tally(ctx context.Context) (total int64, _ error) {
+	left := c.read.Spans[0]
+	var uncounted []Span
+	for _, runs := range c.loneRuns() {
+		span := Span{
+			Lo: slices.Concat(runs[0].Prefix(), runs[0].First),
+			Hi: keySpan(slices.Concat(runs[0].Prefix(), runs[len(runs)-1].Last)).Hi,
+		}
+		keys, known, err := c.tallyByHeads(ctx, span, runs)
+		if err != nil {
+			return 0, err
+		}
+		if known {
+			total, uncounted, left.Lo = total+keys, append(uncounted, Span{left.Lo, span.Lo}), span.Hi
+		}
 	}
-	return c.Count(ctx)
+	c.spans = append(uncounted, left)
+	keys, err := c.Count(ctx)
+	return total + keys, err
 }
 
-// tallyByHeads adds up the sizes of the index's runs, and corrects that for each key that has plain entries.
-// It gives no answer if runs overlap or delete, or if there are many such keys.
-func (c *Cursor) tallyByHeads(ctx context.Context) (keys int64, known bool, err error) {
-	index := c.read.Spans[0]
-	lanes := c.iter.Runs().Of(index.Lo)
-	unfit := func(run *packed.Run) bool { return run.Deletes() || !c.read.Snapshot.Sees(run.Version()) }
-	if len(lanes) != 1 || lanes[0].Err() != nil || slices.ContainsFunc(lanes[0], unfit) {
-		return 0, false, nil
+// loneRuns returns the series of neighbouring runs that the snapshot sees, that don't delete, and that overlap no other.
+func (c *Cursor) loneRuns() (series []packed.Lane) {
+	lanes := c.iter.Runs().Of(c.read.Spans[0].Lo)
+	if slices.ContainsFunc(lanes, func(lane packed.Lane) bool { return lane.Err() != nil }) {
+		return nil
 	}
-	prober, err := c.newProber(index)
+	runs := slices.Concat(lanes...)
+	slices.SortFunc(runs, func(a, b *packed.Run) int { return bytes.Compare(a.First, b.First) })
+	var reached []byte
+	series = []packed.Lane{nil}
+	for i, run := range runs {
+		overlaps := i > 0 && bytes.Compare(run.First, reached) <= 0 ||
+			i+1 < len(runs) && bytes.Compare(runs[i+1].First, run.Last) <= 0
+		if overlaps || run.Deletes() || !c.read.Snapshot.Sees(run.Version()) {
+			series = append(series, nil)
+		} else {
+			series[len(series)-1] = append(series[len(series)-1], run)
+		}
+		if bytes.Compare(run.Last, reached) > 0 {
+			reached = run.Last
+		}
+	}
+	return slices.DeleteFunc(series, func(runs packed.Lane) bool { return len(runs) == 0 })
+}
+
+// tallyByHeads adds up the sizes of a span's runs, and corrects that for each key that has plain entries.
+// It gives no answer if there are many such keys.
+func (c *Cursor) tallyByHeads(ctx context.Context, span Span, runs packed.Lane) (keys int64, known bool, err error) {
+	prober, err := c.newProber(span)
 	if err != nil {
 		return 0, false, err
 	}
 	defer func() { err = errors.Join(err, prober.Plain.Error(), c.iter.Error(), prober.Close()) }()
 
-	keys = entries(lanes[0])
+	keys = entries(runs)
 	lookups := keys / lookupCost
-	for from := index.Lo; prober.Plain.SeekGE(mvcc.Bare(from)); lookups-- {
+	for from := span.Lo; prober.Plain.SeekGE(mvcc.Bare(from)); lookups-- {
 		if err := yield.Pause(ctx); err != nil || lookups == 0 {
 			return 0, false, err
 		}

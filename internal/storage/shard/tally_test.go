@@ -79,3 +79,34 @@ func (r *rig) requireTallies(snapshots []mvcc.Snapshot) {
 		require.EqualValues(r.t, len(visited), keys)
 	}
 }
+
+func TestTallyCountsLoneRunsAmongThoseThatOverlap(t *testing.T) {
+	const nights, night = 8, 4500
+	name := func(id int) string { return fmt.Sprintf("%06d", id) }
+	for seed := range uint64(6) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		// Faults would show where one run ends and the next begins, and in the gap between two.
+		nearAnEdge := func() string { return name((1+random.IntN(nights))*night + random.IntN(4) - 2) }
+		var snapshots []mvcc.Snapshot
+		for step := range nights + 4 {
+			entries, load := map[string]string{}, r.claim(false)
+			for id := step * night; step < nights && id < (step+1)*night-step%2; id++ {
+				entries[name(id)] = "1"
+			}
+			switch {
+			case step < nights:
+				r.stage(load, entries)
+			case step%2 == 0:
+				r.stageDeletions(load, nearAnEdge())
+			default:
+				r.stage(load, map[string]string{nearAnEdge(): "1"})
+			}
+			r.prepare(load)
+			r.publish(load)
+			r.end(load, true)
+			r.write(put(fmt.Sprint(nearAnEdge(), "+", step), "2"), del(nearAnEdge(), "1"))
+			snapshots = append(snapshots, r.snapshot())
+		}
+		r.requireTallies(snapshots)
+	}
+}
