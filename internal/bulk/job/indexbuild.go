@@ -114,7 +114,8 @@ func (c *coordinator) planIndexes(ctx context.Context) (*plan.Plan, error) {
 		return nil, err
 	}
 	p.Bounds = thinned(shard.Bounds, c.rangesFor(shard, t.Shards))
-	return p, c.checkRoom(ctx, "index build", t.Shards, shard.IndexBytes*uint64(t.Shards))
+	p.IndexBytes = int64(shard.IndexBytes) * int64(t.Shards)
+	return p, c.checkRoom(ctx, "index build", t.Shards, uint64(p.IndexBytes))
 }
 
 // survey sizes up the first shard of a table.

@@ -131,14 +131,19 @@ func leastSliceTime(nodes, shards int) time.Duration {
 	return least + time.Duration(nodes)*perNode + time.Duration(shards)*perShard
 }
 
-// endOfSlice gives a slice as many ranges as fit in leastSliceTime, at the pace so far.
+// endOfSlice gives a slice as many ranges as fit in leastSliceTime, at the pace so far, and in the nodes' memory.
 func (b *indexBuild) endOfSlice(from int) int {
 	at, width := b.job.Build, 1
 	if at.Took > 0 && !testhook.On("small-slices") {
-		least := leastSliceTime(len(b.participants.active), b.plan.Table.Shards)
-		width = max(int(time.Duration(at.Done)*least/at.Took), 1)
+		nodes := len(b.participants.active)
+		fewest := rangesThatFit(b.plan.IndexBytes, b.Memory*int64(nodes))
+		width = sliceWidth(at, leastSliceTime(nodes, b.plan.Table.Shards), fewest)
 	}
 	return min(from+width, at.Ranges)
+}
+
+func sliceWidth(at *fence.Build, leastTime time.Duration, fewestSlices int) int {
+	return max(min(int(time.Duration(at.Done)*leastTime/at.Took), at.Ranges/fewestSlices), 1)
 }
 
 // stageEntries runs the steps of a load at the job's version, and returns how many rows it has read.

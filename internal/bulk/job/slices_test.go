@@ -3,10 +3,13 @@ package job
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog"
+
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 func TestThinnedBoundsMakeEvenRanges(t *testing.T) {
@@ -30,4 +33,15 @@ func TestASliceThatStandsStillDoesNotKeepItsJobAlive(t *testing.T) {
 	require.Equal(t, catalog.Progress{Phase: phaseBuild, Mark: 1, Furthest: 13, Fraction: 0.625, Rows: 1020}, shown)
 	job.adopt(slice)
 	require.Equal(t, shown, job.now())
+}
+
+func TestAQuickSliceGrowsOnlyAsFarAsMemoryAllows(t *testing.T) {
+	const nodes, memory = 400, 400 << 30
+	at := &fence.Build{Ranges: maxRanges, Done: 1, Took: 7 * time.Second}
+	width := func(indexBytes int64) int {
+		return sliceWidth(at, leastSliceTime(nodes, 8*nodes), rangesThatFit(indexBytes, memory))
+	}
+	require.Equal(t, 3, width(memory/8))
+	require.Equal(t, 2, width(memory/3))
+	require.Equal(t, 1, width(memory))
 }

@@ -115,6 +115,8 @@ type Plan struct {
 	Generation uint64
 	// Bounds are the primary keys at which an index build cuts its table into ranges.
 	Bounds [][]byte `cbor:",omitempty"`
+	// IndexBytes is about the room that one copy of an index build's entries takes.
+	IndexBytes int64 `cbor:",omitempty"`
 	// Drafted is set once every shard has prepared the DraftPass.
 	Drafted *Drafted `cbor:",omitempty"`
 }
