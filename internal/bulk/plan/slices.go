@@ -19,6 +19,12 @@ func (p *Plan) Slice(from, until int, version mvcc.Timestamp) *Plan {
 	return &slice
 }
 
+// IsSlice reports whether the recipe is that of a step of an index build.
+func (r *Recipe) IsSlice() bool {
+	_, is := r.Input.Kind.(ScanIndexed)
+	return is
+}
+
 func keysBetween(bounds [][]byte, from, until int) KeyRange {
 	edges := slices.Concat([][]byte{nil}, bounds, [][]byte{nil})
 	return KeyRange{edges[from], edges[until]}

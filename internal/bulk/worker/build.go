@@ -57,6 +57,11 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 		return Built{Unchecked: true}, nil
 	}
 	testhook.Wait(ctx, "before-build")
+	sorted, err := s.awaitRoomToSort(ctx, req)
+	if err != nil {
+		return built, err
+	}
+	defer sorted()
 	perShard := rowCopies * int64(req.Longest)
 	release, err := s.reserve(ctx, max(req.buildMemory(), perShard))
 	if err != nil {

@@ -9,17 +9,20 @@ import (
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 )
 
 // Somebody waits for a night, whereas an index build or a rewrite takes long anyway. So while a load is at work on a
-// node, such migrations rest there, and leave it the cores, the disk and the link. See journal/loads-go-first.md.
+// node, such migrations rest there, and leave it the cores, the memory and the disk. See journal/loads-go-first.md.
 
 const (
-	// Migrations still run at the start of each frame, so that they keep moving and give back what they hold.
+	// A call that has begun runs on for shortCall, since most then end and give back their memory.
+	shortCall = 3 * time.Second
+	// A longer one runs at the start of each frame, since it may hold something that a load needs.
 	// Frames follow the wall clock, so that the nodes which exchange their entries run together.
 	precedenceFrame, migrationsPart = 200 * time.Millisecond, 25 * time.Millisecond
-	// lookEvery is how often a node decides anew whether they rest.
+	// lookEvery is how often a node decides anew who rests.
 	lookEvery = 10 * time.Millisecond
 	// stillAfter is how long after its last step a load counts as held up by something else.
 	stillAfter = 200 * time.Millisecond
@@ -39,75 +42,112 @@ const (
 )
 
 func (o Order) rank() rank {
-	_, isSlice := o.Recipe.Input.Kind.(plan.ScanIndexed)
 	_, onlyReads := o.Recipe.Input.Kind.(plan.OnlyRead)
 	switch {
 	case o.Batch || onlyReads || o.Recipe.Options.DryRun:
 		return unranked
-	case isSlice || o.Recipe.IsRewritePass():
+	case o.Recipe.IsSlice() || o.Recipe.IsRewritePass():
 		return rankMigration
 	}
 	return rankLoad
 }
 
+// afterLoads is for the calls that do most of a migration's work.
+func afterLoads[Req interface{ rank() rank }, Resp any](
+	handle func(*session, context.Context, Req) (Resp, error),
+) func(*session, context.Context, Req) (Resp, error) {
+	return func(s *session, ctx context.Context, req Req) (Resp, error) {
+		if req.rank() == rankMigration {
+			ctx = yield.Fork(s.precedence.admit(ctx)) // so that its wait is not charged as work
+		}
+		return handle(s, ctx, req)
+	}
+}
+
+// demand is what loads ask of migrations.
+type demand int
+
+const (
+	carryOn demand = iota
+	// rest stops long calls too.
+	rest
+	// finish is for a load that waits for memory, which the calls under way may have.
+	finish
+)
+
 // precedence decides when one node's migrations rest. It is safe for concurrent use.
 type precedence struct {
-	// loadsAtWork reports whether some load would be quicker for it.
-	loadsAtWork func() bool
-	allowance   *rate.Limiter // of looks that end in a rest
+	askLoads  func() demand
+	allowance *rate.Limiter // of looks that grant a demand
 
 	mu       sync.Mutex
 	lookedAt time.Time
-	resting  bool
+	granted  demand
 }
 
-func newPrecedence(loadsAtWork func() bool) *precedence {
+func newPrecedence(askLoads func() demand) *precedence {
 	allowance := rate.NewLimiter(rate.Every(restShare*lookEvery), int(longestRest/lookEvery))
-	return &precedence{loadsAtWork: loadsAtWork, allowance: allowance}
+	return &precedence{askLoads: askLoads, allowance: allowance}
 }
 
-// giveWay is for a migration, between two steps.
-func (p *precedence) giveWay(ctx context.Context) (rested bool) {
-	if !p.mustRest() {
+// admit waits until a migration's call may begin, and returns its context.
+func (p *precedence) admit(ctx context.Context) context.Context {
+	restWhile(ctx, func() bool { return p.demand() != carryOn })
+	began := time.Now()
+	mustRest := func() bool {
+		now := time.Now()
+		inFrame := time.Duration(now.UnixNano()) % precedenceFrame
+		return now.Sub(began) >= shortCall && inFrame >= migrationsPart && p.demand() == rest
+	}
+	return yield.WithRest(ctx, func(ctx context.Context) bool { return restWhile(ctx, mustRest) })
+}
+
+func restWhile(ctx context.Context, must func() bool) (rested bool) {
+	if !must() {
 		return false
 	}
 	defer delay.Begin(ctx, delay.Loads)()
-	for wait.Sleep(ctx, lookEvery) {
-		if !p.mustRest() {
-			break
-		}
+	for again := true; again; {
+		again = wait.Sleep(ctx, lookEvery) && must()
 	}
 	return true
 }
 
-func (p *precedence) mustRest() bool {
+func (p *precedence) demand() demand {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now := time.Now(); now.Sub(p.lookedAt) >= lookEvery {
-		inFrame := time.Duration(now.UnixNano()) % precedenceFrame
-		p.lookedAt, p.resting = now, inFrame >= migrationsPart && p.loadsAtWork() && p.allowance.Allow()
+	if time.Since(p.lookedAt) < lookEvery {
+		return p.granted
 	}
-	return p.resting
+	p.lookedAt, p.granted = time.Now(), p.askLoads()
+	if p.granted != carryOn && !p.allowance.Allow() {
+		p.granted = carryOn
+	}
+	return p.granted
 }
 
-// loadsAtWork is that of precedence.
-func (ps *pulses) loadsAtWork() bool {
+// demand is the greatest that a load has.
+func (ps *pulses) demand() (most demand) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.byJob {
-		if p.isLoadAtWork() {
-			return true
-		}
+		most = max(most, p.demand())
 	}
-	return false
+	return most
 }
 
-// isLoadAtWork is false of a load that waits for memory, since a migration may have that.
-func (p *pulse) isLoadAtWork() bool {
-	stepped := p.loadSteppedAt.Load()
-	if stepped == nil || p.delays.Waiting(delay.Memory)+p.delays.Waiting(delay.RateLimit) > 0 {
-		return false
+// demand asks for nothing if the load would be no quicker for it.
+func (p *pulse) demand() demand {
+	stepped, withoutInput := p.loadSteppedAt.Load(), p.delays.Waiting(delay.Input)
+	switch {
+	case stepped == nil || p.delays.Waiting(delay.RateLimit) > 0:
+		return carryOn
+	case withoutInput > 0 && withoutInput+p.delays.Waiting(delay.Memory) >= p.delays.Running():
+		return carryOn
+	case p.delays.Waiting(delay.Memory) > 0:
+		return finish
+	case time.Since(*stepped) < stillAfter || p.delays.Waiting(delay.Replicas) > 0:
+		return rest
 	}
-	moves := time.Since(*stepped) < stillAfter && p.delays.Running() > p.delays.Waiting(delay.Input)
-	return moves || p.delays.Waiting(delay.Replicas) > 0
+	return carryOn
 }

@@ -22,35 +22,61 @@ func shareRun(ctx context.Context, length time.Duration) float64 {
 	return ran.Seconds() / length.Seconds()
 }
 
-func TestAMigrationRestsForALoadButNotForEver(t *testing.T) {
+func TestALongCallRestsForALoadButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		loading := false
-		ctx := yield.WithRest(yield.NewGate().Enter(t.Context()), newPrecedence(func() bool { return loading }).giveWay)
-		assert.InDelta(t, 1, shareRun(ctx, time.Second), 0.01, "alone")
-		loading = true
+		asked := carryOn
+		ctx := newPrecedence(func() demand { return asked }).admit(yield.NewGate().Enter(t.Context()))
+		asked = rest
+		assert.InDelta(t, 1, shareRun(ctx, shortCall), 0.01, "while it may be about to end")
+		asked = finish
+		assert.InDelta(t, 1, shareRun(ctx, time.Second), 0.01, "while the load lacks memory")
+		asked = rest
 		assert.InDelta(t, 0.125, shareRun(ctx, longestRest), 0.04, "beside a night")
 		shareRun(ctx, longestRest)
 		assert.InDelta(t, 0.875, shareRun(ctx, 10*time.Second), 0.04, "beside loads that never stop")
-		loading = false
-		time.Sleep(restShare * longestRest)
-		loading = true
-		assert.InDelta(t, 0.125, shareRun(ctx, longestRest), 0.04, "beside the next night")
+		asked = carryOn
+		assert.InDelta(t, 1, shareRun(ctx, time.Second), 0.02, "alone")
 	})
 }
 
-func TestOnlyALoadThatWouldGainIsAtWork(t *testing.T) {
+func TestANewCallWaitsForALoadButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loadsEnd := time.Now().Add(time.Second)
+		p := newPrecedence(func() demand {
+			if time.Now().Before(loadsEnd) {
+				return finish
+			}
+			return carryOn
+		})
+		waited := func() float64 {
+			began := time.Now()
+			p.admit(t.Context())
+			return time.Since(began).Seconds()
+		}
+		assert.InDelta(t, 1, waited(), 0.02)
+		assert.Zero(t, waited())
+		loadsEnd = time.Now().Add(time.Hour)
+		time.Sleep(time.Minute)
+		assert.InDelta(t, longestRest.Seconds()*restShare/(restShare-1), waited(), 1)
+		time.Sleep((restShare - 1) * time.Second)
+		assert.InDelta(t, 1, waited(), 0.1)
+	})
+}
+
+func TestOnlyALoadThatWouldGainDemandsAnything(t *testing.T) {
 	for name, c := range map[string]struct {
-		waits  []delay.Cause
-		still  time.Duration
-		atWork bool
+		waits []delay.Cause
+		still time.Duration
+		want  demand
 	}{
-		"running":                      {atWork: true},
-		"one of two calls lacks input": {waits: []delay.Cause{delay.Input}, atWork: true},
+		"running":                      {want: rest},
+		"one of two calls lacks input": {waits: []delay.Cause{delay.Input}, want: rest},
 		"both lack input":              {waits: []delay.Cause{delay.Input, delay.Input}},
-		"one lacks memory":             {waits: []delay.Cause{delay.Memory}},
+		"one lacks memory":             {waits: []delay.Cause{delay.Memory}, want: finish},
+		"and the other input":          {waits: []delay.Cause{delay.Memory, delay.Input}},
 		"at the rate limit":            {waits: []delay.Cause{delay.RateLimit}},
 		"stuck":                        {still: time.Second},
-		"waiting for disks":            {waits: []delay.Cause{delay.Replicas}, still: time.Second, atWork: true},
+		"waiting for disks":            {waits: []delay.Cause{delay.Replicas}, still: time.Second, want: rest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var ps pulses
@@ -60,10 +86,10 @@ func TestOnlyALoadThatWouldGainIsAtWork(t *testing.T) {
 			for _, cause := range c.waits {
 				delay.Begin(ctx, cause)
 			}
-			assert.False(t, ps.loadsAtWork(), "%s, but no load", name)
+			assert.Equal(t, carryOn, ps.demand(), "%s, but no load", name)
 			p.loadSteppedAt.Store(new(time.Now()))
 			time.Sleep(c.still)
-			assert.Equal(t, c.atWork, ps.loadsAtWork(), name)
+			assert.Equal(t, c.want, ps.demand(), name)
 		})
 	}
 }

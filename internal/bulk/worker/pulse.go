@@ -21,6 +21,9 @@ const Delays = wire.Method[uint64, delay.Totals]("bulk.delays")
 type pulse struct {
 	work   atomic.Uint64
 	delays delay.Ledger
+	// largeSorts has a place for each of an index build's that is under way. See awaitRoomToSort.
+	largeSorts     chan struct{}
+	makeLargeSorts sync.Once
 	// loadSteppedAt is nil unless the job has had work of rankLoad.
 	loadSteppedAt atomic.Pointer[time.Time]
 	// allWork is that of all the node's jobs, and allWorkSeen its value at this job's last heartbeat.
@@ -44,9 +47,6 @@ func (w *Worker) workingFor(ctx context.Context, p *pulse, r rank) (_ context.Co
 			p.loadSteppedAt.Store(new(time.Now()))
 		}
 	})
-	if r == rankMigration {
-		ctx = yield.WithRest(ctx, w.precedence.giveWay)
-	}
 	layout, _ := w.Catalog.Map()
 	return p.delays.Run(ctx, layout.OwnCores(w.Node))
 }
@@ -82,10 +82,10 @@ func (ps *pulses) forget(job uint64) {
 	delete(ps.byJob, job)
 }
 
-// heartbeat also moves while the job waits for memory on a node whose other jobs move, since they will give it back.
+// heartbeat also moves while the job waits for memory or for loads, on a node whose other jobs move.
 func (ps *pulses) heartbeat(_ context.Context, job uint64) (uint64, error) {
 	p, all := ps.of(job), ps.allWork.Load()
-	if p.allWorkSeen.Swap(all) != all && p.delays.Waiting(delay.Memory) > 0 {
+	if p.allWorkSeen.Swap(all) != all && p.delays.Waiting(delay.Memory)+p.delays.Waiting(delay.Loads) > 0 {
 		p.work.Add(1)
 	}
 	return p.work.Load(), nil

@@ -192,8 +192,8 @@ func (s *session) dropOthers() {
 	s.Worker.mu.Unlock()
 	for _, other := range others {
 		needed := other.recipe.Pass > s.recipe.Pass || other.recipe.Pass == plan.DraftPass && other.recipe.Options.DryRun
-		_, isSlice := other.recipe.Input.Kind.(plan.ScanIndexed) // it goes once its build has left it
-		later := s.version != 0 && other.version > s.version     // this request has come late
+		isSlice := other.recipe.IsSlice()                    // it goes once its build has left it
+		later := s.version != 0 && other.version > s.version // this request has come late
 		if other != s && other.job == s.job && !needed && !later && !isSlice {
 			other.drop()
 		}

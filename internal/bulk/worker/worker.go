@@ -73,10 +73,10 @@ func New(config Config) (*Worker, error) {
 		link:     config.Store.Host().Link(),
 		sessions: map[sessionKey]*session{},
 	}
-	w.precedence = newPrecedence(w.pulses.loadsAtWork)
+	w.precedence = newPrecedence(w.pulses.demand)
 	w.unclaimed = w.limit.newShare(unclaimedTurn)
-	Encode.Handle(w.Server, inSession(w, unlessSlow((*session).runTask)))
-	Build.Handle(w.Server, inSession(w, unlessSlow((*session).build)))
+	Encode.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).runTask))))
+	Build.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).build))))
 	Stage.Handle(w.Server, inSession(w, unlessSlow((*session).stage)))
 	BuildInline.Handle(w.Server, inSession(w, unlessSlow((*session).buildInline)))
 	CheckKeys.Handle(w.Server, inSession(w, (*session).checkKeys))
@@ -93,7 +93,7 @@ func New(config Config) (*Worker, error) {
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
 	Survey.Handle(w.Server, w.survey)
-	CountEntries.Handle(w.Server, inSession(w, unlessSlow((*session).countEntries)))
+	CountEntries.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).countEntries))))
 	ProbeIndex.Handle(w.Server, inSession(w, unlessSlow((*session).probeIndex)))
 	Sample.Handle(w.Server, w.sample)
 	Weigh.Handle(w.Server, w.weigh)
