@@ -89,7 +89,7 @@ func (m *Machine) openExternal(path string) (*pebble.Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pebble.NewExternalIter(m.options, nil, [][]sstable.ReadableFile{{file}})
+	return pebble.NewExternalIter(m.options, nil, [][]sstable.ReadableFile{{&readBehind{File: file}}})
 }
 
 // fitsCache reports whether the store's cache could keep an index, if that is as large on each of the node's shards.
