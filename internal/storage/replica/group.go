@@ -352,9 +352,10 @@ func (g *group) append(m *pb.Message) {
 	g.noteEntries(m.GetEntries()...)
 	g.lacksFiles = g.lacksFiles && len(m.GetEntries()) == 0 && m.GetSnapshot() == nil
 	node, began, rows := g.raft, time.Now(), slices.ContainsFunc(m.GetEntries(), g.host.isUrgent)
+	bare := slices.ContainsFunc(m.GetEntries(), isBareCommand)
 	g.log.Append(m, func() {
-		if rows {
-			g.host.files.RowsLogged(began)
+		if bare {
+			g.host.files.Logged(began, rows)
 		}
 		g.writtenAt = g.now
 		if g.raft != node {

@@ -2,71 +2,67 @@ package staging
 
 import "time"
 
-// How many buffers a node has at the device at once. A deeper queue moves more
-// bytes, but the Raft log's fsync waits behind it, and a statement waits for two of those.
+// How many buffers a node has at the device at once. A deeper queue moves more bytes, but the
+// Raft log's fsync waits behind it. A statement waits for two of those, and a batch for about ten.
 const (
 	depthAlone = 32
-	firstDepth = 4
-	// writeTarget is how long a buffer may wait at the device even while no rows are logged. Batches and the catalog
-	// need a dozen syncs in a row, and a queue of that length keeps any disk busy.
-	writeTarget = 20 * time.Millisecond
-	// logTarget is how long an append to the log should take.
-	logTarget = 5 * time.Millisecond
-	// Below one buffer the disk rests between writes. That costs a job much, so it takes an append of logLimit.
+	// Below one buffer the disk rests between writes.
 	leastDepth = 0.2
-	logLimit   = 20 * time.Millisecond
-	// rowsLately is how long after rows were logged more are expected.
-	rowsLately = time.Second
+)
+
+// urgency is what one kind of append to the log asks of the disk.
+type urgency struct {
+	firstDepth float64
+	// target is how long an append should take. Rests cost a job much, so they take an append of tooSlow.
+	target, tooSlow time.Duration
+	// lately is how long after one more are expected.
+	lately time.Duration
+}
+
+var (
+	ofRows = urgency{firstDepth: 4, target: 5 * time.Millisecond, tooSlow: 20 * time.Millisecond, lately: time.Second}
+	// A job that runs alone logs too little to lose much of its depth.
+	ofJobs = urgency{
+		firstDepth: depthAlone, target: 40 * time.Millisecond, tooSlow: 120 * time.Millisecond, lately: 3 * time.Second,
+	}
 )
 
 // depth follows the log's latency as TCP follows loss, so it suits any disk, and one that others share.
 type depth struct {
-	buffers        float64
-	rowsAt, turnAt time.Time
-	// excess is the part of depthAlone that would only queue at the device.
-	excess float64
+	urgency
+	buffers          float64
+	loggedAt, turnAt time.Time
 }
 
 func (d *depth) limit(now time.Time) int {
-	alone := depthAlone - int(d.excess)
-	if now.Sub(d.rowsAt) > rowsLately {
-		return alone
+	if now.Sub(d.loggedAt) > d.lately {
+		return depthAlone
 	}
-	return min(max(int(d.buffers), 1), alone)
-}
-
-// wrote takes the time of one buffer's write. Three in four must be slow for the
-// queue to shorten, since on a busy node some have only waited for a core.
-func (d *depth) wrote(took time.Duration) {
-	if took > writeTarget {
-		d.excess = min(d.excess+0.25, depthAlone-firstDepth)
-	} else {
-		d.excess = max(d.excess-0.75, 0)
-	}
+	return max(int(d.buffers), 1)
 }
 
 // rest is the pause after a write, as a multiple of the time that the write took.
 func (d *depth) rest(now time.Time) float64 {
-	if now.Sub(d.rowsAt) > rowsLately {
+	if now.Sub(d.loggedAt) > d.lately {
 		return 0
 	}
 	return max(1/d.buffers-1, 0)
 }
 
-// logged takes the times of one append of rows. busy says that files were using the whole depth.
+// logged takes the times of one append. busy says that files were using the whole depth.
 func (d *depth) logged(began, now time.Time, busy bool) {
-	if now.Sub(d.rowsAt) > rowsLately {
-		d.buffers = firstDepth
+	if now.Sub(d.loggedAt) > d.lately {
+		d.buffers = d.firstDepth
 	}
-	d.rowsAt = now
+	d.loggedAt = now
 	switch {
 	case !busy || began.Before(d.turnAt): // it says nothing about this depth
 		return
-	case now.Sub(began) > logLimit:
+	case now.Sub(began) > d.tooSlow:
 		d.buffers = max(d.buffers*0.7, leastDepth)
 	case d.buffers < 1:
 		d.buffers = min(d.buffers*1.1, 1)
-	case now.Sub(began) > logTarget:
+	case now.Sub(began) > d.target:
 		d.buffers = max(d.buffers*0.7, 1)
 	default:
 		d.buffers = min(d.buffers+0.5, depthAlone)

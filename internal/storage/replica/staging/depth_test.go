@@ -2,13 +2,14 @@ package staging
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 )
 
 func TestDepthFollowsTheDisk(t *testing.T) {
-	var d depth
+	d := depth{urgency: ofRows}
 	now := time.Unix(1e9, 0)
 	assert.Equal(t, depthAlone, d.limit(now))
 	// An append waits behind every buffer at the device.
@@ -20,32 +21,33 @@ func TestDepthFollowsTheDisk(t *testing.T) {
 		}
 		return d.limit(now)
 	}
-	assert.Equal(t, firstDepth, settle(time.Microsecond, false), "an idle disk shows nothing")
-	assert.InDelta(t, 7, settle(logTarget/7, true), 2)
-	assert.Equal(t, 1, settle(2*logLimit, true), "files never stop")
+	assert.Equal(t, int(d.firstDepth), settle(time.Microsecond, false), "an idle disk shows nothing")
+	assert.InDelta(t, 7, settle(d.target/7, true), 2)
+	assert.Equal(t, 1, settle(2*d.tooSlow, true), "files never stop")
 	assert.InDelta(t, 4, d.rest(now), 0.01)
-	assert.Equal(t, 1, settle(logLimit-1, true))
+	assert.Equal(t, 1, settle(d.tooSlow-1, true))
 	assert.Zero(t, d.rest(now))
-	assert.Equal(t, depthAlone, settle(logTarget/100, true))
-	assert.Equal(t, 1, settle(2*logLimit, true))
-	assert.Equal(t, depthAlone, d.limit(now.Add(2*rowsLately)))
+	assert.Equal(t, depthAlone, settle(d.target/100, true))
+	assert.Equal(t, 1, settle(2*d.tooSlow, true))
+	assert.Equal(t, depthAlone, d.limit(now.Add(2*d.lately)))
 }
 
-func TestDepthKeepsASlowDisksQueueShort(t *testing.T) {
-	var d depth
-	now := time.Unix(1e9, 0)
-	settle := func(took func(write, queued int) time.Duration) int {
-		for write := range 500 {
-			d.wrote(took(write, d.limit(now)))
+func TestBatchesShortenTheQueueOnlyOfASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDisk(1)
+		d.dirty <- extent{}
+		settle := func(perBuffer time.Duration, rows bool) int {
+			for range 100 {
+				began := time.Now()
+				time.Sleep(perBuffer * time.Duration(d.limit()))
+				d.logged(began, rows)
+			}
+			return d.limit()
 		}
-		return d.limit(now)
-	}
-	disk := func(perBuffer time.Duration) func(int, int) time.Duration {
-		return func(_, queued int) time.Duration { return perBuffer * time.Duration(queued) }
-	}
-	assert.InDelta(t, 10, settle(disk(writeTarget/10)), 1)
-	assert.Equal(t, firstDepth, settle(disk(2*writeTarget)))
-	assert.Equal(t, depthAlone, settle(disk(writeTarget/100)))
-	busyCore := func(write, _ int) time.Duration { return time.Duration(write%2) * time.Second }
-	assert.Equal(t, depthAlone, settle(busyCore))
+		assert.Equal(t, depthAlone, settle(time.Millisecond, false))
+		assert.InDelta(t, 4, settle(10*time.Millisecond, false), 1)
+		assert.Equal(t, 1, settle(10*time.Millisecond, true), "statements ask for more")
+		time.Sleep(2 * ofJobs.lately)
+		assert.Equal(t, depthAlone, d.limit())
+	})
 }

@@ -17,10 +17,11 @@ type disk struct {
 	syncs  chan struct{}
 	fullAt atomic.Pointer[time.Time] // when a file last did not fit
 
-	mu      sync.Mutex
-	depth   depth
-	writing int
-	direct  []chan struct{} // the direct writes that wait for their turn
+	mu sync.Mutex
+	// The lesser of these holds.
+	forRows, forJobs depth
+	writing          int
+	direct           []chan struct{} // the direct writes that wait for their turn
 }
 
 type extent struct {
@@ -37,16 +38,28 @@ type writeback struct {
 }
 
 func newDisk(buffersAhead int) *disk {
-	return &disk{dirty: make(chan extent, buffersAhead), syncs: make(chan struct{}, parallelSyncs)}
+	return &disk{
+		dirty: make(chan extent, buffersAhead), syncs: make(chan struct{}, parallelSyncs),
+		forRows: depth{urgency: ofRows}, forJobs: depth{urgency: ofJobs},
+	}
 }
 
-// RowsLogged says that an append of rows to the Raft log has ended. Files leave it as much of the disk as it needs.
-func (s *Store) RowsLogged(began time.Time) {
-	d := s.disk
+// Logged says that an append to the Raft log has ended, and whether it had a statement's rows.
+// Files leave the log as much of the disk as it needs.
+func (s *Store) Logged(began time.Time, rows bool) { s.disk.logged(began, rows) }
+
+func (d *disk) logged(began time.Time, rows bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.depth.logged(began, time.Now(), d.busy())
+	follower := &d.forJobs
+	if rows {
+		follower = &d.forRows
+	}
+	follower.logged(began, time.Now(), d.busy())
 }
+
+// limit needs mu.
+func (d *disk) limit() int { return min(d.forRows.limit(time.Now()), d.forJobs.limit(time.Now())) }
 
 func (s *Store) checkRoom(reserve headroom.Reserve) error {
 	err := reserve.Check(s.config.Dir)
@@ -63,11 +76,11 @@ func (s *Store) Full() bool {
 	return at != nil && time.Since(*at) < lately
 }
 
-// rationed reports whether statements need a share of the disk, or it cannot keep up.
+// rationed reports whether statements or batches need a share of the disk.
 func (d *disk) rationed() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.depth.limit(time.Now()) < depthAlone
+	return d.limit() < depthAlone
 }
 
 // enqueue blocks while too much is dirty.
@@ -92,7 +105,7 @@ func (d *disk) inTurn(write func()) {
 
 // dispatch starts the oldest writes, as far as the depth allows. It needs mu.
 func (d *disk) dispatch() {
-	for limit := d.depth.limit(time.Now()); d.writing < limit && d.busy(); d.writing++ {
+	for limit := d.limit(); d.writing < limit && d.busy(); d.writing++ {
 		if len(d.direct) > 0 {
 			close(d.direct[0])
 			d.direct = d.direct[1:]
@@ -110,10 +123,9 @@ func (d *disk) take(write func()) {
 	write()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.depth.wrote(time.Since(began))
-	if rest := d.depth.rest(time.Now()); rest > 0 {
+	if rest := max(d.forRows.rest(time.Now()), d.forJobs.rest(time.Now())); rest > 0 {
 		d.mu.Unlock()
-		time.Sleep(min(time.Duration(rest*float64(time.Since(began))), rowsLately))
+		time.Sleep(min(time.Duration(rest*float64(time.Since(began))), ofRows.lately))
 		d.mu.Lock()
 	}
 	d.writing--
