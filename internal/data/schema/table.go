@@ -4,6 +4,7 @@ package schema
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -156,6 +157,18 @@ type Removal struct {
 // Snapshot is what a reader at the given timestamp sees of t, which must be the table as of then.
 func (t *Table) Snapshot(at mvcc.Timestamp) mvcc.Snapshot {
 	return mvcc.Snapshot{At: at, LastLoad: t.LastLoad, Overtaken: t.Overtaken}
+}
+
+// SameButForLoads reports whether publishing loads could have turned one table into the other.
+func (t *Table) SameButForLoads(other *Table) bool {
+	return t == other || reflect.DeepEqual(t.withoutLoads(), other.withoutLoads())
+}
+
+func (t *Table) withoutLoads() Table {
+	bare := *t
+	bare.LastLoad, bare.Overtaken, bare.Lineage.LastChange = 0, "", 0
+	bare.LastImport, bare.LastImportKeys, bare.EarlierImports = 0, KeySpan{}, nil
+	return bare
 }
 
 // Import is a published job that has a record in a table's history of loaded files, with what completes that record.

@@ -50,9 +50,12 @@ func RaiseIDs(ctx *sql.Context, table *schema.Table, id uint64) error {
 	if id == 0 || s.catalog.HasPassedID(table, id) {
 		return nil
 	}
-	view := s.txn.UnconfirmedView() // the grant may be gone
+	t, view := s.txn, s.txn.UnconfirmedView() // the grant may be gone
 	raise := func(ctx context.Context) error {
 		_, err := s.catalog.ReserveAutoIncrementIn(ctx, view, table, 0, id)
+		if view != 0 && fault.Is(err, fault.Conflict) && t.ConfirmDefinitions(ctx) == nil {
+			_, err = s.catalog.ReserveAutoIncrement(ctx, table, 0, id)
+		}
 		return err
 	}
 	if !s.statement.blind {

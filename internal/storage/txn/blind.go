@@ -51,6 +51,15 @@ func (vacancy) Get(_ context.Context, keys []remote.Key) ([]Item, error) {
 // ConfirmView must come before any effect that a rollback would not undo.
 // It fails if the View was out of date when the transaction began.
 func (t *Txn) ConfirmView(ctx context.Context) error {
+	err := t.ConfirmDefinitions(ctx)
+	if err == nil && t.stale {
+		return fault.New(fault.Conflict, "a load has been published")
+	}
+	return err
+}
+
+// ConfirmDefinitions is ConfirmView for an effect that does not depend on the tables' loads.
+func (t *Txn) ConfirmDefinitions(ctx context.Context) error {
 	if !t.stale {
 		return nil
 	}
@@ -69,12 +78,13 @@ func (t *Txn) UnconfirmedView() int64 {
 	return t.view.Stamp
 }
 
-// confirmBy compares whole views, since the statement also relied on names and grants.
+// confirmBy compares all definitions, since the statement also relied on names and grants.
+// Loads need no such care, since the prewrites meet any key of theirs.
 func (t *Txn) confirmBy(now *catalog.View) error {
-	if t.stale && now.Stamp != t.view.Stamp {
+	if t.stale && now.Defined != t.view.Defined {
 		return fault.New(fault.Conflict, "the schema or the accounts have changed")
 	}
-	t.stale = false
+	t.stale = t.stale && now.Stamp != t.view.Stamp
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -18,6 +19,8 @@ import (
 type View struct {
 	// Stamp is the revision of the last change to anything in the view.
 	Stamp int64
+	// Defined is the Stamp of a view that differs from this one only by the loads that were published since.
+	Defined int64
 	// UsersVersion is the Version of the Users.
 	UsersVersion uint64
 	Losses       Losses
@@ -75,7 +78,17 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 	for _, t := range v.tables {
 		v.byID[t.ID], v.byName[[2]string{fold(t.Database), fold(t.Name)}] = t, t
 	}
+	v.Defined = v.Stamp
+	if v.definesAlike(known) {
+		v.Defined = known.Defined
+	}
 	return v, nil
+}
+
+func (v *View) definesAlike(other *View) bool {
+	return v.UsersVersion == other.UsersVersion && reflect.DeepEqual(v.Losses, other.Losses) &&
+		reflect.DeepEqual(v.databases, other.databases) &&
+		maps.EqualFunc(v.tables, other.tables, (*schema.Table).SameButForLoads)
 }
 
 // viewOf returns a view of one table, or of none.
