@@ -105,6 +105,11 @@ func (s server) lead(p remote.Proposal) (result shard.Result, err error) {
 		if load, err := s.prepared(p.Shard, end.Load); load == nil {
 			return result, err
 		}
+		if end.Published {
+			if err := s.machine.Place(p.Shard, end.Load); err != nil {
+				return result, err
+			}
+		}
 	}
 	err = s.replica(p.Shard).Retry(s.ctx, writer, func() error {
 		result = s.appendToLog(s.node, p.Shard, p.Command)

@@ -144,6 +144,9 @@ func (r *Run) PagesAndFilters() pebble.KeyRange {
 	return pebble.KeyRange{Start: r.PagesFrom(nil), End: r.id.appendKey(nil, kindHead, nil)}
 }
 
+// HeadKey returns the user key of the one record that it has for as long as it is stored.
+func (r *Run) HeadKey() []byte { return append(slices.Clone(r.id[:]), kindHead) }
+
 // PagesFrom returns the stored key at which its pages for a key, without its prefix, and all later ones begin.
 func (r *Run) PagesFrom(key []byte) []byte { return r.id.appendKey(nil, kindPage, key) }
 

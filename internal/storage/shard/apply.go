@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -32,7 +33,7 @@ func (m *Machine) Apply(shard int, entries []replica.Entry) ([]any, error) {
 	s := m.shard(shard)
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		c := change{m: m, state: s, index: entry.Index, batch: m.db.NewBatch(), done: func() {}}
+		c := change{m: m, state: s, index: entry.Index, batch: m.db.NewBatch()}
 		c.endTurn = memory.TakeTurn(commandCopies * len(entry.Command))
 		result, err := c.run(entry.Command)
 		if c.endTurn(); err == nil { // since the commit may wait for a flush, and that for its turn
@@ -55,8 +56,8 @@ type change struct {
 	batch *pebble.Batch
 	// mirror repeats in memory what batch does to the store.
 	mirror []func()
-	// done follows the commit, or the failure.
-	done func()
+	// held are unlocked after the commit, or the failure.
+	held []*sync.Mutex
 	// endTurn gives up its turn at the memory.
 	endTurn func()
 	err     error
@@ -98,11 +99,19 @@ func (c *change) turnToResolve(start mvcc.Timestamp) {
 	}
 }
 
-// keepRewritesOut lasts until the change is committed.
-func (c *change) keepRewritesOut() {
-	c.state.erasing.Lock()
-	c.done = c.state.erasing.Unlock
+// hold takes a lock until the change is committed.
+func (c *change) hold(lock *sync.Mutex) {
+	lock.Lock()
+	c.held = append(c.held, lock)
 }
+
+func (c *change) done() {
+	for _, lock := range c.held {
+		lock.Unlock()
+	}
+}
+
+func (c *change) keepRewritesOut() { c.hold(&c.state.erasing) }
 
 func (c *change) note(err error) { c.err = errors.Join(c.err, err) }
 

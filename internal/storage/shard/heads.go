@@ -18,6 +18,9 @@ func (m *Machine) loadRuns(s *state) error {
 		runs, err = m.findRunsByIndex(s.id)
 	}
 	if err == nil {
+		runs, err = m.withoutPlaced(s, runs)
+	}
+	if err == nil {
 		s.runs = packed.Runs{}.With(runs...)
 	}
 	return err

@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
@@ -111,19 +110,6 @@ func hashKeys(files []LoadFile, contents [][]byte) (hashes []uint64, err error) 
 // positionOf finds one of the load's Files.
 func (l *Load) positionOf(f LoadFile) int {
 	return slices.IndexFunc(l.Files, func(own LoadFile) bool { return own.File == f.File })
-}
-
-// misses is true only if some spans are single keys that the load lacks. A read of those need not wait for its outcome.
-func (l *Load) misses(spans []Span) bool {
-	meets := func(span Span) bool {
-		unhashed := func(f LoadFile) bool { return f.Index == codec.IndexOf(span.Lo) && !f.unique() }
-		if !span.isKey() || slices.ContainsFunc(l.Files, unhashed) {
-			return true
-		}
-		may, err := l.mayHave(span.Lo)
-		return may || err != nil
-	}
-	return !slices.ContainsFunc(spans, meets)
 }
 
 // isKey reports whether the span is the keySpan of its Lo.

@@ -22,7 +22,8 @@ const (
 	kindHeader  = 'h' // the header
 	kindInline  = 'i' // + version: the files of that inline load
 	kindLocks   = 'l' // + start timestamp + entry index: the locks of one prewrite
-	kindLinked  = 'm' // + load version: the load's files are in the store
+	kindLinked  = 'm' // + load version: the load's files are in the store. Only plain ones still get it.
+	kindPlaced  = 'n' // + load version + run: that run is not linked yet. Replicas differ in these.
 	kindGarbage = 'q' // + table + commit timestamp + user key: that version made older ones garbage
 	kindRecord  = 'r' // + start timestamp: the outcome of a transaction whose primary this is
 	kindLineage = 's' // the nodes of this replica's Lineage, which alone is not replicated. It must be the last kind.

@@ -27,7 +27,7 @@ func TestARewriteSparesARunThatIsBeingLinked(t *testing.T) {
 	unpack := r.rewrites(unpackEvery)[0]
 	r.publish(load)
 
-	c := change{m: r.Machine, state: r.shard(testShard), index: uint64(len(r.log) + 1), batch: r.db.NewBatch(), done: func() {}}
+	c := change{m: r.Machine, state: r.shard(testShard), index: uint64(len(r.log) + 1), batch: r.db.NewBatch()}
 	require.NoError(t, c.end(&End{Load: load.ID(), Published: true}))
 	rewritten := make(chan error, 1)
 	go func() { rewritten <- unpack.run(t.Context()) }()

@@ -14,7 +14,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
 
@@ -65,12 +64,12 @@ func (h *header) hasEnded(id LoadID) bool {
 	})
 }
 
-// unlinked returns a prepared load that must end before some spans of the snapshot can be served.
+// unlinked returns a prepared load that must end before the snapshot can be served, unless the read misses it.
 // A newer load needs no such care: it was not published when the snapshot was taken. Nor was one that was overtaken.
 // Nor does a slice, since its index becomes readable only after all shards have linked it.
-func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot, spans []Span) *Blocked {
+func (h *header) unlinked(table schema.TableID, snapshot mvcc.Snapshot, misses func(*Load) bool) *Blocked {
 	return h.unlinkedExcept(table, snapshot, func(l *Load) bool {
-		return snapshot.Overtaken.Has(l.Job) || l.misses(spans)
+		return snapshot.Overtaken.Has(l.Job) || misses(l)
 	})
 }
 
@@ -146,15 +145,20 @@ func (c *change) end(e *End) error {
 		load := &p.Load
 		if load.Inline {
 			c.delete(inlineKey(c.state.id, load.Version))
+		} else {
+			c.hold(&c.state.placing)
 		}
 		if load.Shared {
 			c.set(endedKey(c.state.id, load.Version), nil)
 			load = load.publishedAs(e.Version)
 		}
 		if e.Published && len(load.Files) > 0 {
-			if err := c.link(load); err != nil {
+			if err := c.link(e.Load.Version, load); err != nil {
 				return err
 			}
+		}
+		if !load.Inline {
+			c.endPlacing(e.Load.Version, e.Published)
 		}
 		h.Prepared = h.preparedExcept(p)
 	}
@@ -166,11 +170,9 @@ func (c *change) end(e *End) error {
 	return nil
 }
 
-// link puts a load's files into the store. Ingest is not atomic with the
-// applied index, so a marker goes in with the files and tells a replay of this
-// entry that they are there. It also deletes its inputs, so it gets hard links.
-func (c *change) link(load *Load) (err error) {
-	if small, err := c.isSmallCorrection(load); err != nil {
+// link lists a load's runs, after placing those that are not yet in the store.
+func (c *change) link(preparedAt mvcc.Timestamp, load *Load) error {
+	if small, err := c.m.isSmallCorrection(c.state.id, load); err != nil {
 		return err
 	} else if small {
 		c.keepRewritesOut()
@@ -179,38 +181,41 @@ func (c *change) link(load *Load) (err error) {
 	if load.Inline {
 		return c.linkInline(load)
 	}
-	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(load.Version))
-	c.delete(marker)
-	if linked, err := m.get(marker); err != nil {
-		return err
-	} else if linked != nil { // perhaps by an attempt that failed afterwards, and so listed no run
-		c.state.mu.Lock()
-		defer c.state.mu.Unlock()
-		return m.loadRuns(c.state)
-	}
-	if err := m.repair(c.state.id, load.Attached()); err != nil {
+	runs, err := c.m.place(c.state, preparedAt, load)
+	if err != nil {
 		return err
 	}
-	// Until the commit lists the new runs, a rewrite would take their keys for a gap between the runs that it removes.
 	c.keepRewritesOut()
+	var plain []LoadFile
+	for i, run := range runs {
+		if run == nil {
+			plain = append(plain, load.Files[i])
+			continue
+		}
+		if load.Files[i].Kept {
+			key, value := run.Restamp(load.Version)
+			c.note(c.batch.Set(key, value, nil))
+		}
+		c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(run) })
+	}
+	return c.linkPlain(load.Version, plain)
+}
+
+// linkPlain ingests files that readers see at once. Ingest is not atomic with the applied
+// index, so a marker goes in with the files and tells a replay of this entry that they are there.
+func (c *change) linkPlain(version mvcc.Timestamp, files []LoadFile) (err error) {
+	m, marker := c.m, stateKey(c.state.id, kindLinked, uint64(version))
+	c.delete(marker) // releases before 0.6 wrote it for runs too
+	if linked, err := m.get(marker); linked != nil || err != nil || len(files) == 0 {
+		return err
+	}
 	inputs := scratchFiles{m: m}
 	defer func() { err = errors.Join(err, inputs.remove()) }()
-	var runs []packed.Lane
-	for _, f := range load.Files {
-		path := m.filePath(c.state.id, f.File)
-		file, err := m.openStaged(path)
-		if err != nil {
-			return err
-		}
-		lanes := file.Runs().Of(IndexSpan(c.state.id, load.Table, f.Index).Lo)
-		if err = errors.Join(file.Close(), m.fs.Link(path, inputs.newPath())); err == nil && f.Kept {
-			err = inputs.addRecord(lanes[0][0].Restamp(load.Version))
-		}
-		if runs = append(runs, lanes...); err != nil {
+	for _, f := range files {
+		if err := m.fs.Link(m.filePath(c.state.id, f.File), inputs.newPath()); err != nil {
 			return err
 		}
 	}
-	c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(slices.Concat(runs...)...) })
 	if err := inputs.addRecord(mvcc.Bare(marker), nil); err != nil {
 		return err
 	}
@@ -219,6 +224,7 @@ func (c *change) link(load *Load) (err error) {
 }
 
 // ingestLinks gives the shards that link at one time one Ingest, and so one set of syncs.
+// It deletes its inputs, so it gets hard links.
 func (m *Machine) ingestLinks(inputs [][]string) ([]struct{}, error) {
 	// Ingest is durable at once. Were earlier entries not, a crash would replay
 	// them against rows from their future.

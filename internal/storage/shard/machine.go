@@ -118,6 +118,10 @@ type state struct {
 	queueHeads map[schema.TableID]queueEntry
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
+	// placed has the runs that prepared loads have put into the store, or are about to: see place.go.
+	placed map[mvcc.Timestamp][]*packed.Run
+	// placing is held, before erasing, by whoever places or ends a load that has files, or replaces all data.
+	placing sync.Mutex
 	// erasing is held, before mu, by whoever takes entries away, stores copies of them or links a load.
 	erasing sync.Mutex
 	// installs counts the times that all its data was replaced. It changes under both locks.
@@ -218,6 +222,7 @@ func (m *Machine) eachStored(visit func(shard int) error) error {
 func (m *Machine) load(s *state) error {
 	s.locks.discard()
 	s.applied, s.header, s.dead, s.lastCommits = 0, header{}, nil, nil
+	clear(s.placed)
 	if err := m.loadRuns(s); err != nil {
 		return err
 	}
@@ -252,6 +257,7 @@ func (m *Machine) shard(id int) *state {
 	s := m.shards[id]
 	if s == nil {
 		s = &state{id: id, locks: newLockTable(), freed: map[Index]uint64{}, queueHeads: map[schema.TableID]queueEntry{}}
+		s.placed = map[mvcc.Timestamp][]*packed.Run{}
 		m.shards[id] = s
 	}
 	return s

@@ -12,7 +12,7 @@ import (
 // Its runs would lie among the keys of others, so every read would open them, and they cannot be merged until they are purged.
 const smallCorrection, smallUnpacked = 128 << 10, 512 << 10
 
-func (c *change) isSmallCorrection(load *Load) (bool, error) {
+func (m *Machine) isSmallCorrection(shard int, load *Load) (bool, error) {
 	const keyOverhead = 32
 	var size, unpacked int64
 	for _, f := range load.Files {
@@ -20,19 +20,15 @@ func (c *change) isSmallCorrection(load *Load) (bool, error) {
 	}
 	if size > smallCorrection || !slices.ContainsFunc(load.Files, func(f LoadFile) bool { return f.Deletes }) {
 		return false, nil
-	} else if err := c.m.repair(c.state.id, load.Attached()); err != nil {
+	} else if err := m.repair(shard, load.Attached()); err != nil {
 		return false, err
 	}
 	for _, f := range load.Files { // a page can hold hundreds of entries in a few bytes
-		file, err := c.m.openLoadFile(c.state.id, load, f)
+		run, err := m.runOf(shard, load, f)
 		if err != nil {
 			return false, err
 		}
-		run := file.Runs().Of(IndexSpan(c.state.id, load.Table, f.Index).Lo)[0][0]
 		unpacked += run.Entries * int64(keyOverhead+run.Longest)
-		if err := file.Close(); err != nil {
-			return false, err
-		}
 	}
 	return unpacked <= smallUnpacked, nil
 }

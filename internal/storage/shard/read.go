@@ -97,7 +97,8 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	if err := s.safe.checkAge(codec.TableOf(first.Lo), oldest); err != nil {
 		return nil, err
 	}
-	if blocked := s.header.unlinked(codec.TableOf(first.Lo), read.Snapshot, read.Spans); blocked != nil {
+	misses := func(load *Load) bool { return m.misses(load, read.Spans) }
+	if blocked := s.header.unlinked(codec.TableOf(first.Lo), read.Snapshot, misses); blocked != nil {
 		return nil, blocked
 	}
 	var locks []lock

@@ -77,7 +77,7 @@ func (m *Machine) excise(ctx context.Context, s *state) error {
 	for i := 0; i < len(dead) && err == nil; i++ {
 		s.erasing.Lock()
 		s.mu.RLock()
-		reused := s.installs != installs || s.runs.AnyWithin(dead[i]) // by a snapshot, or by a merge
+		reused := s.installs != installs || s.occupied().AnyWithin(dead[i]) // by a snapshot, a load or a merge
 		s.mu.RUnlock()
 		if !reused {
 			err = m.cutOut(ctx, dead[i])

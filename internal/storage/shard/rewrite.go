@@ -236,9 +236,12 @@ func (r *rewrite) remove(runs []*packed.Run) (err error) {
 	if _, gone := r.erased(); gone {
 		return nil
 	}
+	batch := r.m.db.NewBatch()
+	if r.isSmall() { // they are in memtables, or in files that are soon compacted
+		err = r.m.deleteEach(batch, runs)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	batch := r.m.db.NewBatch()
 	var gone, unpacked []*packed.Run
 	for _, run := range slices.Concat(s.runs.Of(runs[0].Prefix())...) {
 		switch {
@@ -250,15 +253,15 @@ func (r *rewrite) remove(runs []*packed.Run) (err error) {
 			gone, err = append(gone, run), errors.Join(err, run.DeleteMasks(batch))
 		}
 	}
-	dead := s.runs.Records(gone)
+	var dead []pebble.KeyRange
+	if !r.isSmall() {
+		dead = s.occupied().Records(gone)
+	}
 	for _, records := range dead {
 		err = errors.Join(err, batch.DeleteRange(records.Start, records.End, nil))
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
-	}
-	if r.isSmall() { // they are in memtables, or in files that are soon compacted
-		dead = nil
 	}
 	if err == nil {
 		s.runs, s.dead = s.runs.Without(gone...).With(unpacked...), append(s.dead, dead...)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
 
@@ -105,6 +106,25 @@ func (r *rewrite) storeSmall(path string, made []*packed.Run) (err error) {
 	}
 	s.runs = s.runs.With(made...)
 	return nil
+}
+
+// deleteEach deletes runs and nothing between them. A longer load may yet be ingested there, and if the memtable had
+// a deletion of that range, all writes would wait while it is flushed. Each such range also slows every read.
+func (m *Machine) deleteEach(batch *pebble.Batch, runs []*packed.Run) (err error) {
+	const fewEntries = 4096
+	for _, run := range runs {
+		records := run.Records()
+		if run.Entries > fewEntries {
+			err = errors.Join(err, batch.DeleteRange(records.Start, records.End, nil))
+			continue
+		}
+		lo, _ := mvcc.Decode(records.Start)
+		hi, _ := mvcc.Decode(records.End)
+		err = errors.Join(err, walk(m.db, Span{lo, hi}, func(stored, _ []byte) (bool, error) {
+			return true, batch.Delete(stored, nil)
+		}))
+	}
+	return err
 }
 
 // inMemory begins the paths of the scratch files that are only read back.

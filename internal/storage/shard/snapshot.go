@@ -215,6 +215,8 @@ func (in *incoming) finishFile(end []byte) error {
 // Install implements replica.Incoming.
 func (in *incoming) Install() error {
 	m, s := in.files.m, in.state
+	s.placing.Lock()
+	defer s.placing.Unlock()
 	s.erasing.Lock()
 	defer s.erasing.Unlock()
 	runs := dataSpan(s.id).packed().stored()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -33,6 +34,8 @@ type staged struct {
 	m     *Machine
 	shard int
 	open  map[replica.File]*packed.Iter
+	// unrepaired makes a lost file an error.
+	unrepaired bool
 }
 
 func (m *Machine) newStaged(shard int) *staged { return &staged{m: m, shard: shard} }
@@ -55,7 +58,11 @@ func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err e
 		}
 		f := s.open[lf.File]
 		if f == nil {
-			if f, err = s.m.openRepaired(s.shard, load, lf); err != nil {
+			open := s.m.openRepaired
+			if s.unrepaired {
+				open = s.m.openLoadFile
+			}
+			if f, err = open(s.shard, load, lf); err != nil {
 				return nil, false, err
 			}
 			if s.open == nil {
@@ -71,6 +78,22 @@ func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err e
 		}
 	}
 	return nil, false, nil
+}
+
+// misses is true only if some spans are single keys that a load lacks. A read of those need not wait for its outcome.
+func (m *Machine) misses(load *Load, spans []Span) bool {
+	files := m.newStaged(codec.ShardOf(spans[0].Lo))
+	files.unrepaired = true // the reader would wait for that too, and linking does it
+	meets := func(span Span) bool {
+		unguarded := func(f LoadFile) bool { return f.Index == codec.IndexOf(span.Lo) && !f.unique() }
+		if !span.isKey() || slices.ContainsFunc(load.Files, unguarded) {
+			return true
+		}
+		_, found, err := files.find(load, span.Lo)
+		return found || err != nil
+	}
+	met := slices.ContainsFunc(spans, meets)
+	return files.close() == nil && !met
 }
 
 // refuses reports whether a prepared load stands in a mutation's way. An import

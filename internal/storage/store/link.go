@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,13 +49,33 @@ func (s *Store) LinkAll(ctx context.Context, ids []int, table schema.TableID, ve
 	}), err
 }
 
+// placeLimit is the longest that a leader puts off an outcome for the sake of place. The others may have better disks.
+const placeLimit = 2 * time.Second
+
+// place starts the slow part of a link, so that the shard's writes will not wait for it.
+func (s *Store) place(id int, end shard.End) (await func()) {
+	if load := s.machine.PreparedAs(id, end.Load); load == nil || load.Inline || !end.Published || !s.enter() {
+		return func() {}
+	}
+	placing, done := context.WithTimeout(s.life, placeLimit)
+	go func() {
+		defer s.users.Done()
+		defer done()
+		_ = s.machine.Place(id, end.Load) // applying the outcome tries again, and reports a failure
+	}()
+	return func() { <-placing.Done() }
+}
+
 // endAll passes on the outcome for the shards that this node does not lead.
 func (s *Store) endAll(ctx context.Context, req endRequest) (struct{}, error) {
 	s.outcomes.remember(req.End)
 	var others errgroup.Group
 	var prepared []remote.Proposal
+	for _, id := range s.host.Shards() { // so that its followers share the leaders' ingest
+		s.place(id, req.End)
+	}
 	for _, id := range req.Shards {
-		if s.host.Leads(id) && !s.HasPrepared(id, req.End.Load.Table, req.End.Load.Version) {
+		if load := s.machine.PreparedAs(id, req.End.Load); s.host.Leads(id) && (load == nil || !load.Inline) {
 			others.Go(func() error { return s.end(ctx, id, req.End) })
 		} else {
 			prepared = append(prepared, remote.Proposal{Shard: id, Command: shard.Command{End: &req.End}})

@@ -121,6 +121,7 @@ func (s *Store) end(ctx context.Context, id int, end shard.End) error {
 				return nil, err
 			}
 		}
+		s.place(id, end)()
 		return s.host.Propose(s.life, id, shard.Command{End: &end}.Encode(), nil)
 	})
 	return err

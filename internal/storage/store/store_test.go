@@ -191,3 +191,25 @@ func BenchmarkGet(b *testing.B) {
 		tx.Rollback()
 	}
 }
+
+func TestABlindInsertPassesALoadButNoNewDefinition(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	insertAcross := func(n int, change func()) error {
+		require.NoError(t, c.put("spare", 0)) // the next one starts at this commit's timestamp
+		tx, err := c.txns.BeginBlind(ctx)
+		require.NoError(t, err)
+		change()
+		require.NoError(t, tx.Put(c.key(n), []byte("blind")))
+		return tx.Commit(ctx)
+	}
+	load := func(n int) func() {
+		return func() {
+			require.NoError(t, c.catalog.Publish(ctx, c.prepare("loaded", n).Hold(), catalog.Publication{}))
+		}
+	}
+	require.NoError(t, insertAcross(1, load(2)))
+	require.True(t, fault.Is(insertAcross(3, load(3)), fault.Conflict))
+	define := func() { require.NoError(t, c.catalog.CreateDatabase(ctx, catalog.Database{Name: "e"})) }
+	require.True(t, fault.Is(insertAcross(4, define), fault.Conflict))
+	c.holds("00000=spare", "00001=blind", "00002=loaded", "00003=loaded")
+}
