@@ -133,7 +133,9 @@ func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 	if fault.Is(err, fault.Corrupt) && len(c.plan.Table.UnfinishedIndexes()) > 0 || c.blame(taken) != nil {
 		return b, errUnfinishedIndex
 	}
-	resolves := c.plan.NeedsDraft() && !c.statement.damaged && !s.fence.jobs[c.job.ID].Ended()
+	now := s.fence.jobs[c.job.ID] // an answer fails no job that has ended, been taken over or begun again
+	resolves := c.plan.NeedsDraft() && !c.statement.damaged && !now.Ended() && now.Epoch == load.Epoch &&
+		!slices.Contains(now.Abandoned, load.Version)
 	if b.duplicates = len(taken); b.duplicates > 0 && resolves && codec.IndexOf(taken[0]) == schema.PrimaryID {
 		s.fail("needless failure: job %d has on_duplicate, and met a primary key", c.job.ID)
 	}
