@@ -41,6 +41,7 @@ func (s *server) handle(calls *wire.Server) {
 	})
 	tellRoster.Handle(calls, func(_ context.Context, r topology.Roster) (struct{}, error) { return struct{}{}, s.adopt(r) })
 	takeMark.Handle(calls, s.marker.raise)
+	askAllegiance.Handle(calls, s.allegiance)
 	metarpc.AnswerSightings(calls, s.client)
 	metarpc.TryLinks.Handle(calls, s.tryLinks)
 	metarpc.RunsSteadily.Handle(calls, runsSteadily)
@@ -110,7 +111,7 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 					return reply, err
 				}
 				reply.Body, err = serve(t, ctx, req.Body)
-				reply.Seen, reply.Elected = session.cluster.Witness(session.etcd.KV().Rev()), s.peers()[s.Name]
+				reply.Seen, reply.Elected = session.cluster.Witness(t.revisionIn(reply.Body)), s.peers()[s.Name]
 				reply.Nodes, reply.Alone = s.ExpectNodes, len(s.givenUp.list()) > 0
 				return reply, cmp.Or(t.markRevision(ctx, reply.Seen.Revision), err)
 			}

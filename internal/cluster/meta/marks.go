@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/cluster/catalog/topology"
 )
 
@@ -45,6 +46,12 @@ func (m *marker) get() metarpc.Mark {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.mark
+}
+
+func (m *marker) isTaken() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.taken
 }
 
 // begin is for a session that has caught up.
@@ -144,6 +151,18 @@ func (t *term) markRevision(ctx context.Context, revision int64) error {
 	}
 	_, err := t.markings.Do(ctx, revision)
 	return err
+}
+
+// revisionIn returns one that is no older than any that a reply shows. It spares statements the
+// question to etcd, which waits whenever etcd commits its database.
+func (t *term) revisionIn(reply any) int64 {
+	switch reply := reply.(type) {
+	case metarpc.Stamps:
+		return max(reply.First.Revision(), t.marked.Load(), t.oracle.elected.Load())
+	case rowqueue.Outcome:
+		return max(t.marked.Load(), t.oracle.elected.Load())
+	}
+	return t.etcd.KV().Rev()
 }
 
 func (t *term) serveMarkings(revisions []int64) ([]struct{}, error) {

@@ -24,12 +24,17 @@ const lockSlots = 1 << 18
 
 // oracle hands out timestamps, one batch at a time.
 //
-// Each batch reads the catalog's revision and the election in one linearizable step. A
+// Each batch reads the catalog's revision and the election in one step that is up to date. A
 // successor's first act is to write the election, so every revision at which the old
 // oracle found itself elected is lower than every one that the new one will use.
 type oracle struct {
 	store   etcdStore
 	deposed func()
+	// confirm is that of a leadCheck, and applied says how far etcd has applied its log. Without them, each
+	// batch makes a linearizable read. With them, it reuses known until the catalog changes.
+	confirm func(context.Context) (marked uint64, ok bool)
+	applied func() uint64
+	known   reading
 	elected atomic.Int64
 	last    mvcc.Timestamp
 	// lockedAt has the last commit timestamp of a lock, by its hash.
@@ -49,43 +54,79 @@ func (o *oracle) elect(ctx context.Context) error {
 	return err
 }
 
-func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]metarpc.Stamps, error) {
-	got, err := o.store.Txn(ctx).Then(clientv3.OpGet(electedKey), clientv3.OpGet(fence.SchemaStamp)).Commit()
+// reading is what the oracle needs of the catalog.
+type reading struct {
+	revision, elected, schema int64
+	// applied is a place in the log up to which it has every write.
+	applied uint64
+}
+
+// current returns a reading that has every write which any node had heard of before the call.
+func (o *oracle) current(ctx context.Context) (reading, error) {
+	if o.confirm == nil {
+		return o.read(ctx)
+	}
+	marked, leads := o.confirm(ctx)
+	applied := o.applied()
+	switch {
+	case !leads || marked > applied:
+		return o.read(ctx)
+	case o.known.applied == applied && o.known.revision >= o.last.Revision() && o.known.elected == o.elected.Load():
+		return o.known, nil
+	}
+	got, err := o.read(ctx, clientv3.WithSerializable())
+	if err == nil {
+		got.applied = applied
+		o.known = got
+	}
+	return got, err
+}
+
+func (o *oracle) read(ctx context.Context, options ...clientv3.OpOption) (reading, error) {
+	keys := []clientv3.Op{clientv3.OpGet(electedKey, options...), clientv3.OpGet(fence.SchemaStamp, options...)}
+	got, err := o.store.Txn(ctx).Then(keys...).Commit()
 	if err != nil {
-		return nil, classify(err)
+		return reading{}, classify(err)
 	}
-	for _, response := range got.Responses {
-		if err := o.store.verifier.verifyRead(ctx, response.GetResponseRange().Kvs, got.Header.Revision); err != nil {
-			return nil, err
+	var writtenAt [2]int64
+	for i, response := range got.Responses {
+		found := response.GetResponseRange().Kvs
+		if err := o.store.verifier.verifyRead(ctx, found, got.Header.Revision); err != nil {
+			return reading{}, err
+		}
+		if len(found) > 0 {
+			writtenAt[i] = found[0].ModRevision
 		}
 	}
-	writtenAt := func(i int) int64 {
-		if found := got.Responses[i].GetResponseRange().Kvs; len(found) > 0 {
-			return found[0].ModRevision
-		}
-		return 0
+	return reading{revision: got.Header.Revision, elected: writtenAt[0], schema: writtenAt[1]}, nil
+}
+
+func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]metarpc.Stamps, error) {
+	now, err := o.current(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if writtenAt(0) != o.elected.Load() {
+	if now.elected != o.elected.Load() {
 		o.deposed()
 		return nil, errNotElected
 	}
 
-	last := max(o.last, mvcc.At(got.Header.Revision, 0))
+	last := max(o.last, mvcc.At(now.revision, 0))
 	stamps := make([]metarpc.Stamps, len(requests))
 	for i, request := range requests {
-		stamps[i] = metarpc.Stamps{First: last + 1, Schema: writtenAt(1)}
+		stamps[i] = metarpc.Stamps{First: last + 1, Schema: now.schema}
 		last += mvcc.Timestamp(request.Count)
 		stamps[i].Changed = o.commits.Exchange(request, last)
 	}
-	if last.Revision() != got.Header.Revision {
+	if last.Revision() != now.revision {
 		// The counter has run out. The callers ask again, at the next revision.
-		return nil, cmp.Or[error](o.elect(ctx), fault.New(fault.Unavailable, "the timestamps of revision %d are used up", got.Header.Revision))
+		return nil, cmp.Or[error](o.elect(ctx), fault.New(fault.Unavailable, "the timestamps of revision %d are used up", now.revision))
 	}
 	o.last = last
 	if slices.ContainsFunc(requests, func(r metarpc.StampRequest) bool { return r.Commits }) {
 		o.moments.note(last, true)
 	} else {
-		o.moments.note(mvcc.At(writtenAt(1), 0), true) // in case the write's own call has not come to that
+		o.moments.note(mvcc.At(now.schema, 0), true) // in case the write's own call has not come to that
 	}
 	for i, request := range requests {
 		for n, locks := range request.Locks {
