@@ -30,6 +30,7 @@ var (
 	duration = flag.Duration("promises", 0, "begin new rounds and faults for this long")
 	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
 	plays    = flag.String("games", "", "what a busy cluster plays at once, with commas, in place of its usual games")
+	keep     = flag.Bool("keep", false, "keep the logs of a run that passes too")
 	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
 )
 
@@ -207,7 +208,7 @@ func (r *report) finish(c *cluster) {
 			assert.Positive(r.t, r.counts["request "+kind+": done"], "every %s import was refused", kind)
 		}
 	}
-	if !r.t.Failed() {
+	if !r.t.Failed() && !*keep {
 		assert.NoError(r.t, os.Remove(r.folder))
 		return
 	}

@@ -187,7 +187,7 @@ func (t *teller) delete() answer {
 }
 
 // rewritten is how UNDO refuses a job from before a rewrite.
-var rewritten = []string{"the table of job", "another table has taken the name", "has rewritten its table"}
+var rewritten = []string{"no longer has the name", "another table has taken the name", "has rewritten its table"}
 
 func (t *teller) undo(job string, batch, restores Set) answer {
 	a := t.follow(t.send("UNDO IMPORT JOB " + job + " WITH detached"))
