@@ -117,6 +117,9 @@ func spell(cells []columns.Cell, c *pileColumn, values []block, text []byte, at 
 	odd := words(oddLane)
 	if len(s) == 0 {
 		lanes.Gather(cells, odd, values[oddLane][:n])
+		if c.lanes[oddLane].literals > 0 {
+			touchLiterals(text, cells)
+		}
 		return
 	}
 	// Each head ends at the same place in its stride, so that the pieces do too. They are written in order, since each overwrites what follows it.
@@ -141,6 +144,23 @@ func spell(cells []columns.Cell, c *pileColumn, values []block, text []byte, at 
 			cells[i] = odd[code]
 		}
 	}
+}
+
+// touchLiterals loads the ends of cells that lie all over a pile's text. Their reader would wait for each in turn,
+// and prefetch instructions gain nothing here. The sum only keeps the loads from being optimised away.
+//
+//go:noinline
+func touchLiterals(text []byte, cells []columns.Cell) (sum byte) {
+	var long [columns.BatchLen + 1]columns.Cell
+	n := 0
+	for _, c := range cells { // with no branch, since NULLs come at random
+		long[n] = c
+		n += int(min(c.Len>>1, 1))
+	}
+	for _, c := range long[:n] {
+		sum += text[c.At] + text[c.End()-1]
+	}
+	return sum
 }
 
 // parts describes the cells that spell makes of values, if each is a word, digits and perhaps a tail.
