@@ -43,6 +43,30 @@ func TestABuildEndsWhileALongImportReadsItsFiles(t *testing.T) {
 	}
 }
 
+func TestAnImportOfManyFilesClaimsItsTableOnceTheBuildHasEnded(t *testing.T) {
+	const files = 600 // enough to be read ahead
+	b := startBuild(t, 2, addIndex)
+	var statement string
+	for id := 5000; id < 5000+files; id++ {
+		b.rows = append(b.rows, row{id, fmt.Sprint("code", id), fmt.Sprint("ref", id), 1})
+		statement = strings.Replace(b.batch(*b.row(id)), b.row(id).code, "*", 1)
+	}
+	b.exec("SET GLOBAL bulk_rate_limit = 2000")
+	reading, claimed := b.Hook("before-input"), b.Hook("after-claim")
+	job, err := b.job(statement + " WITH detached")
+	require.NoError(t, err)
+	reading.Reached()
+	b.awaitJob(job["job_id"], func(job map[string]string) bool { return job["phase"] == "read" })
+	b.exec("SET GLOBAL bulk_rate_limit = DEFAULT")
+	require.Equal(t, "succeeded", b.finish()["state"])
+	claimed.Reached()
+	claimed.Release()
+	reading.Release()
+	job = b.awaitJob(job["job_id"], hasEnded)
+	require.Equal(t, fmt.Sprint(files), job["rows"], job["error"])
+	b.requireExact()
+}
+
 func TestALongImportReadsAgainIfTheBuildBesideItFails(t *testing.T) {
 	b := startBuild(t, 2, addIndex)
 	reading, read := b.Hook("before-input"), b.Hook("before-claim")

@@ -36,6 +36,9 @@ func (c *coordinator) readBesideBuild(ctx context.Context, p *plan.Plan) error {
 	}
 	c.progress.enter(phaseRead)
 	l := c.startLoad(reading, 0)
+	if c.ahead.goesWellWhile(c.isBesideBuild) { // the rest of it then overlaps the claim
+		return nil
+	}
 	if err = l.acceptEarlierResults(ctx); err == nil {
 		err = l.readUntilBuildEnds(ctx)
 	}

@@ -26,7 +26,7 @@ const (
 // so a migration can get in meanwhile. Outputs are kept under the recipe's Encoding, and a migration that changes
 // it starts the reading again. The results count only if the job then claims a table with that very encoding.
 //
-// Its methods add and finish do nothing on a nil readAhead.
+// Its methods add, goesWellWhile and finish do nothing on a nil readAhead.
 type readAhead struct {
 	*coordinator
 	ctx     context.Context
@@ -47,6 +47,8 @@ type reading struct {
 	results  []plan.Result
 	done     atomic.Int64 // as many as those, for use before it has ended
 	err      error
+	// discarded is set before it is stopped.
+	discarded atomic.Bool
 }
 
 // startReadAhead returns nil for an import that will wait for another, which would have to share the nodes with it.
@@ -112,6 +114,7 @@ func badInputWatch(options plan.Options) func(plan.Result) bool {
 
 func (r *readAhead) discard() {
 	if r.reading != nil {
+		r.reading.discarded.Store(true)
 		r.reading.stop()
 		<-r.reading.ended
 		r.reading = nil
@@ -150,6 +153,29 @@ func (r *readAhead) add(tasks []plan.Task, listed bool) {
 	if r.tasks, r.listed = append(r.tasks, tasks...), listed; r.reading != nil {
 		r.reading.add(tasks, listed)
 	}
+}
+
+// goesWellWhile waits for as long as a condition holds and the reading goes on. It is false if that has stopped short.
+func (r *readAhead) goesWellWhile(holds func() bool) bool {
+	for r != nil {
+		r.mu.Lock()
+		pass, tasks := r.reading, len(r.tasks)
+		r.mu.Unlock()
+		if pass == nil {
+			break
+		}
+		select {
+		case <-pass.ended:
+			if !pass.discarded.Load() {
+				return pass.err == nil && len(pass.results) == tasks
+			}
+		case <-time.After(tableWatch):
+		}
+		if !holds() {
+			return true
+		}
+	}
+	return false
 }
 
 // finish waits for the results, if they suit the plan that the job goes on with.
