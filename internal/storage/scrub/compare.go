@@ -71,10 +71,14 @@ type judge func(context.Context, *schema.Table, extent) (Findings, error)
 func (c *comparison) unlessAlike(next judge) judge {
 	return func(ctx context.Context, table *schema.Table, e extent) (Findings, error) {
 		rest, away := e.withoutSpans(), map[placement.NodeID]error{}
-		for _, index := range e.Spans {
-			one := e.withoutSpans()
-			one.Spans = append(one.Spans, index)
-			if alike, failures := c.storedAlike(ctx, one); alike {
+		verdicts := c.askAlike(ctx, e)
+		for i, index := range e.Spans {
+			var failures map[placement.NodeID]error
+			alike, judged := verdicts[i]
+			if !judged {
+				alike, failures = c.storedAlike(ctx, e.only(i))
+			}
+			if alike {
 				maps.Copy(away, failures)
 			} else {
 				rest.Spans = append(rest.Spans, index)
@@ -280,16 +284,17 @@ func (c *comparison) gather(ctx context.Context, e extent, replicas []placement.
 
 var errSilent = errors.New("its node does not answer")
 
-// ask gives up once the node has lost its lease.
-func (c *comparison) ask(ctx context.Context, req digestRequest) (digest, error) {
+func (c *comparison) isSilent(node placement.NodeID) bool {
 	layout, _ := c.Catalog.Map()
-	if _, silent := c.silent.Load(req.To); silent || !layout.Nodes[req.To].Live {
-		return digest{}, errSilent
-	}
+	_, silent := c.silent.Load(node)
+	return silent || !layout.Nodes[node].Live
+}
+
+// whileLive returns a context that ends with errSilent once the node has lost its lease.
+func (c *comparison) whileLive(ctx context.Context, node placement.NodeID) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	go func() {
-		for layout, changed := c.Catalog.Map(); layout.Nodes[req.To].Live; layout, changed = c.Catalog.Map() {
+		for layout, changed := c.Catalog.Map(); layout.Nodes[node].Live; layout, changed = c.Catalog.Map() {
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -298,6 +303,15 @@ func (c *comparison) ask(ctx context.Context, req digestRequest) (digest, error)
 		}
 		cancel(errSilent)
 	}()
+	return ctx, func() { cancel(nil) }
+}
+
+func (c *comparison) ask(ctx context.Context, req digestRequest) (digest, error) {
+	if c.isSilent(req.To) {
+		return digest{}, errSilent
+	}
+	ctx, cancel := c.whileLive(ctx, req.To)
+	defer cancel()
 	d, err := digestCall.Call(ctx, c.Client, c.layout.Nodes[req.To].Addr, req)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)

@@ -59,6 +59,12 @@ func (e extent) shard() int { return codec.ShardOf(e.Spans[0].Lo) }
 
 func (e extent) withoutSpans() extent { return extent{Snapshot: e.Snapshot, Layouts: e.Layouts} }
 
+func (e extent) only(span int) extent {
+	one := e.withoutSpans()
+	one.Spans = e.Spans[span : span+1]
+	return one
+}
+
 // split returns the parts below a key, and from it on.
 func (e extent) split(key []byte) (below, rest extent) {
 	below, rest = e.withoutSpans(), e.withoutSpans()

@@ -83,6 +83,7 @@ func New(config Config) *Scrubber {
 		disputeFound: make(chan struct{}, 1), sourceComparedAt: map[int]time.Time{},
 	}
 	digestCall.Handle(config.Server, s.answer)
+	alikeCall.Handle(config.Server, s.answerAlike)
 	lineageCall.Handle(config.Server, s.answerLineage)
 	config.Store.Host().BeforeCopy(s.checkSource)
 	return s
