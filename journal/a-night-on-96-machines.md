@@ -122,3 +122,4 @@ The first night on new machines has been 1 to 3 s slower with either release, an
 The 7 s above the floor are mostly user code, and then idle time.
 
 That an owner is quicker than the sources below 128 KiB a pull is still only arithmetic. It needs a comparison on 400 machines.
+[What else grows with the fleet](one-core-for-400-nodes.md) was counted next.

@@ -107,3 +107,18 @@ Pull and sort took 16.9 and 15.8 CPU seconds with them, and 14.6 and 16.2 withou
 At `73d8860` job A took 71 to 76 CPU seconds on one quiet machine, against a goal of 71. On another, at `b88575d`, six runs took 63 to 72, so the
 goal lies within the difference between hosts. No step stands out any more. Next to try: start fewer sorts at once, so that later ones reuse the
 pages of earlier ones (fresh memory is 0.17 µs a row); and derive the digests from a page's columns, without joining each entry first (reading back is 0.4 µs).
+
+## Misses in the sort
+
+In 0.6 the profile is still flat: only `memmove` has over 3% of the program's own time. Three places waited for memory. Figures are milliseconds of whole imports, one for each run on a busy machine.
+
+| Tried | Where it waited | What the change itself took | |
+|---|---|---|---|
+| As it was, on 11 million of the fleet's rows | A page's dictionary: 378, 434, 464 | Spelling: 170, 214, 192 | |
+| Prefetch instructions for a batch's free text | 310, 406, 372 | 252, 240, 266 | Dropped |
+| **Plain loads of it** (b1fbe374) | 190, 170 | 296, 242 | Kept: about 14 ns a row |
+| As it was, on 14 million of `bench data` | Reading keys: 148 to 206 | Prefetching: 110 to 168 | |
+| Prefetching the next bucket while one is emitted | 288, 210, 258 | 94, 86, 110 | Dropped |
+| Plain loads of each bucket | 44, 50, 44 | 344, 366, 330 | Dropped |
+
+The files of `bench data` never had the first wait, and gain nothing.

@@ -126,3 +126,43 @@ each row and derives its entries as INSERT does, so as to share no code with a l
 With rows of 15 MB, nodes of 256 MiB peaked at 255 to 274 MiB in six runs, always in the index build. The count that confirms its scan read pages on every core,
 without the share of memory for which scans take turns. With that share, eight runs peaked at 214 to 257, the highest now in CHECK TABLE. The share was being returned before the
 cursor had let go of its pages. With both mended (`2197417`), 15 runs peaked at 194 to 242.
+
+## What the idle cores wait for in 0.6
+
+A night of 20 million rows uses 30 CPU seconds in 1.7 s, so half of the cores seem free. Each step wrote a trace line (e24ffcb4). These are seconds from the job's start, as ranges of five runs.
+A first run on the new machine took 1.87 and 1.53 s.
+
+| | A | B |
+|---|---|---|
+| The files are listed and summed | 0.10 to 0.14 | 0.10 to 0.11 |
+| The tasks are done | 0.49 to 0.54 | 0.46 to 0.47 |
+| The last shard is read back | 1.31 to 1.44 | 1.26 to 1.40 |
+| Its files are durable | 1.62 to 1.74 | 1.51 to 1.71 |
+| The job has ended | 1.67 to 1.78 | 1.64 to 1.86 |
+
+From the first build to the last durable file is 1.1 to 1.2 s, and 32 direct streams of `dd` took 1.13 and 1.29 s for the same 2.6 GB. No byte can be written before the tasks end.
+**So this disk allows about 1.6 s, and the goals of 1.25 and 1.55 s lie below that.** On tmpfs A took 1.32 and 1.29 s, and B 1.79 and 1.26.
+
+| Tried, in turn with those runs | A | B |
+|---|---|---|
+| The builder's own copy goes to the disk first | 1.63, 1.57, 1.77, 1.70 | 1.92, 1.47, 1.80, 1.71 |
+| 16 builds at once on a node | 2.39, 1.56, 1.72, 1.70 | 2.25, 1.51, 1.82, 1.70 |
+
+Neither was kept. The first run of each met a host that withheld CPU time. Two more were not built:
+
+- Checking keys while the disk writes would give B 0.08 s. It needs a second rule for what a check has already covered.
+- Holding the third copy back would let a majority end 0.35 s sooner. That only moves work past the reply, and leaves a new night with two copies for longer.
+
+## A night that outgrows memory
+
+14 million rows on three nodes and eight cores took 14.5 CPU seconds with 3 GiB a node, and 23.4 with 220 MiB. Spilling and merging the sorts took about 7 of those 9 more:
+2 for the files, which hold plain entries, 3 for joining and merging those, and 1 for cutting them into columns again.
+
+With 400 MiB and ten builds at once, the direct buffers ran out too, and the other copies filled fresh pages of the cache. They now bypass it from any buffer (486c8ed2).
+
+| CPU seconds, in turn on a busy machine | Receiving copies | All |
+|---|---|---|
+| Before | 3.2, 4.1, 3.8 | 25.4, 29.3, 26.8 |
+| After | 1.0, 1.1, 1.3 | 19.9, 26.0, 23.6 |
+
+Next to try: fewer builds at once where that avoids the spill, since a build that spills costs 2.3 times as much; and spilling segments, which are a third of the size.
