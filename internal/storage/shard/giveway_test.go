@@ -93,3 +93,14 @@ func TestAUnionTakesOnlySoManyLanes(t *testing.T) {
 	require.Equal(t, mostUnited, r.unions.Of(key(""))[0].GroupCount())
 	r.unite(2)
 }
+
+func TestOneRoundCatchesUpWithManySettledNights(t *testing.T) {
+	const nights = maxSettledLanes + 2*fanIn
+	r := newRig(t)
+	for night := range nights {
+		r.addWideNight(night)
+	}
+	r.collectAll(r.now())
+	r.rewriteRuns(PickRewrites)
+	require.LessOrEqual(t, len(r.lanes()), maxSettledLanes)
+}

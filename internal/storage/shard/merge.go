@@ -56,12 +56,30 @@ func (m *Machine) RewriteRuns(ctx context.Context, choose func(Stack) Rewrites) 
 	for _, s := range m.held() {
 		for _, prefix := range s.prefixes() {
 			if ctx.Err() == nil && m.tending.take(prefix) {
-				err = errors.Join(err, m.rewriteIndex(ctx, s, prefix, choose))
+				err = errors.Join(err, m.catchUp(ctx, s, prefix, choose))
 				m.tending.release(prefix)
 			}
 		}
 	}
 	return err
+}
+
+// catchUp goes on while an index is too deep and gets shallower. A merge takes only the oldest few of the loads that
+// wait, and more than those may come between two rounds.
+func (m *Machine) catchUp(ctx context.Context, s *state, prefix string, choose func(Stack) Rewrites) error {
+	for {
+		before := s.depthOf(prefix)
+		err := m.rewriteIndex(ctx, s, prefix, choose)
+		if after := s.depthOf(prefix); err != nil || after >= before || after <= maxSettledLanes {
+			return err
+		}
+	}
+}
+
+func (s *state) depthOf(prefix string) int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.runs[prefix])
 }
 
 func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, choose func(Stack) Rewrites) error {
