@@ -31,6 +31,14 @@ var sharing = []Mutation{
 	{"no-search-for-rivals", "storage/shard/shared.go", "if overlaps {", "if overlaps && !MUTATED {"},
 }
 
+// These let a group publish its members. Only the simulation's schedules with groups notice them.
+var groups = []Mutation{
+	{"group-outlives-a-member", fenceDir + "group.go", "if err != nil { // which", "if err != nil && MUTATED { continue }\nif err != nil { // which"},
+	{"group-mixes-keys", fenceDir + "group.go", "return other.Keys()", "return !MUTATED && other.Keys()"},
+	{"group-leaves-members-running", fenceDir + "group.go", "succeed(tx, member, m.Publication, now)", "if !MUTATED { succeed(tx, member, m.Publication, now) }"},
+	{"group-holds-no-table", fenceDir + "group.go", "group.lock(tx)", "if !MUTATED { group.lock(tx) }"},
+}
+
 // These are for tests on real processes, since the simulation has no files and plays the coordinator itself.
 var coordination = []Mutation{
 	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.

@@ -92,6 +92,7 @@ func (a *actor) observe(revision int64) {
 	was, is := a.fence, a.readFence(revision)
 	a.fence = is
 	var published *statement
+	var members []*statement
 	var claimed bool
 	for _, id := range slices.Sorted(maps.Keys(is.jobs)) {
 		before, known := was.jobs[id]
@@ -126,6 +127,9 @@ func (a *actor) observe(revision int64) {
 			if len(tableIn(is.view).UnfinishedIndexes()) > 0 {
 				a.count("load published beside a build")
 			}
+			if job.Group != 0 {
+				members = append(members, s)
+			}
 		}
 	}
 	changed := was.view.Stamp != is.view.Stamp && !isStepOfRewrite(was.view, is.view)
@@ -133,6 +137,7 @@ func (a *actor) observe(revision int64) {
 		a.author.schemaChanges++
 		a.tables = append(a.tables, tableChange{mvcc.At(revision, 0), tableIn(is.view), published, a.swapped(was.view, is.view)})
 	}
+	a.observeMembers(revision, members)
 	if tableIn(was.view) != nil {
 		a.checkTurn(was, is, claimed, changed)
 	}
@@ -180,6 +185,7 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 	case kind == fault.Duplicate && (!s.rewrites && s.pass == nil || s.damaged):
 	case kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
 	case kind == fault.LockWait && job.GaveWay && a.counts["build paused"] > 0:
+	case job.Kind == fence.Group:
 	case !job.Claimed && job.Kind == fence.IndexBuild && slices.Contains([]fault.Kind{fault.NotFound, fault.Exists, fault.BadInput}, kind):
 	default:
 		a.fail("needless failure: job %d ended with %s: %s", job.ID, kind, job.Error.Message)

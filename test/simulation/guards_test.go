@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,8 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			first := *firstSeed
 			if slices.Contains(ofRewrites, guard) {
 				first += firstRewriteSeed
+			} else if strings.HasPrefix(guard, "group-") {
+				first += firstGroupSeed
 			}
 			restore := testhook.Set(guard)
 			seed, failed := explore(t, first, patience, func(*world) {})

@@ -149,6 +149,9 @@ type coordinator struct {
 }
 
 func (c *coordinator) run() error {
+	if c.job.Kind == fence.Group {
+		return c.runGroup()
+	}
 	if err := c.claim(); err != nil {
 		return err
 	}
@@ -161,6 +164,7 @@ func (c *coordinator) run() error {
 	if err := c.stageDraft(); err != nil {
 		return err
 	}
+	c.tryInGroup()
 	work := c.stageAndVerify
 	if c.statement.change != nil {
 		work = c.buildIndexes

@@ -45,6 +45,7 @@ type world struct {
 	scheduler
 	history
 	keys
+	grouping
 	ctx      context.Context
 	dir      string
 	weather  weather
@@ -85,6 +86,7 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 	}
 	w.spawn(func(a *actor) {
 		a.setUp()
+		a.addGroups(seed)
 		a.storm()
 		a.checkRecovery()
 	})

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -17,7 +18,8 @@ import (
 const batchBytes = 16 << 20
 
 func (c *coordinator) mayBeBatch() bool {
-	return c.job.Kind == catalog.Import && c.job.Shared && !c.job.Corrects && c.Catalog.Settings().RateLimit <= 0
+	addsRows := c.job.Kind == catalog.Import || c.job.Kind == fence.Group
+	return addsRows && c.job.Shared && !c.job.Corrects && c.Catalog.Settings().RateLimit <= 0
 }
 
 func (c *coordinator) isBatch(p *plan.Plan) bool { return c.mayBeBatch() && p.Bytes <= batchBytes }
@@ -43,6 +45,12 @@ func (c *coordinator) cutForBatch(cutter *plan.Cutter, objects []source.Object) 
 	}
 	layout, _ := c.Catalog.Map()
 	c.isReader, cutter.Least = true, weight/int64(max(layout.OwnCores(c.Node), 1))+1
+	c.enlist()
+}
+
+// enlist lets the coordinator's own node work.
+func (c *coordinator) enlist() {
+	layout, _ := c.Catalog.Map()
 	if c.fleet.Enlist(layout, time.Now()) {
 		c.participants = c.participantsOf(c.fleet)
 	}

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -78,6 +79,9 @@ func (l *load) build(ctx context.Context) error {
 		Items: todo, Place: l.placeShards, Run: orders.run, Failed: l.pullFailed(layout),
 		Done: l.acceptAll, Held: l.mayStage,
 	}.Do(ctx)
+	if l.duplicates.total > 0 && l.job.Kind == fence.Group {
+		return errDissolved
+	}
 	// Whatever else went wrong, a duplicate is final.
 	if l.duplicates.total > 0 && !l.plan.Options.DryRun && ctx.Err() == nil && (err != nil || !slices.Contains(l.staged, false)) {
 		l.duplicates.more = l.duplicates.more || err != nil

@@ -141,6 +141,9 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 }
 
 func (c *coordinator) run(ctx context.Context) error {
+	if c.job.Kind == fence.Group {
+		return c.runGroup(ctx)
+	}
 	testhook.Wait(ctx, "before-plan")
 	if err := wire.UnmarshalStrict(c.job.Spec, &c.spec); err != nil {
 		return err

@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 )
@@ -21,6 +22,7 @@ import (
 //  8. Link: each shard logs the outcome, whatever that is. See Service.link.
 //
 // With on_duplicate, steps 3 to 6 run twice: see corrections.go. Most other imports share their table: see sharing.go.
+// Small ones may leave steps 4 to 8 to a group: see group.go.
 //
 // After a takeover the same steps run again, and find most of their work done.
 func (c *coordinator) runImport(ctx context.Context) error {
@@ -49,24 +51,36 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	if err := c.stageDraft(ctx, p); err != nil {
 		return err
 	}
-	l, err := c.stageAndVerify(ctx, p.Correcting())
-	if err != nil {
+	l := c.startLoad(p.Correcting(), c.job.Version)
+	if published, err := l.tryInGroup(ctx, guard); published || err != nil {
+		return err
+	}
+	if err := l.encodeBuildAndStage(ctx); err != nil {
+		return err
+	}
+	if err := l.verify(ctx); err != nil {
 		return err
 	}
 	l.countCorrections()
-	if err := c.checkSums(ctx, p); err != nil {
-		return err
-	}
-	if err := guard.finish(ctx, l); err != nil {
-		return err
-	}
-	if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
-		return err
-	}
-	provenance, err := l.provenance(ctx)
+	publication, err := l.conclude(ctx, guard, l.built.Report.Keys)
 	if err != nil {
 		return err
 	}
-	provenance.Sealed, provenance.Keys = guard.records(), guard.keysOf(l)
-	return l.publishAmongRivals(ctx, guard, catalog.Publication{MaxID: l.totals.MaxID, Provenance: provenance})
+	return l.publishAmongRivals(ctx, guard, publication)
+}
+
+// conclude makes an import's last checks of its input, whose rows have the given keys.
+func (l *load) conclude(ctx context.Context, guard *reloadGuard, keys verify.KeyRange) (p catalog.Publication, _ error) {
+	if err := l.checkSums(ctx, guard.plan); err != nil {
+		return p, err
+	}
+	if err := guard.finish(ctx, l); err != nil {
+		return p, err
+	}
+	if err := l.saveBadRows(ctx, l.totals.BadRows); err != nil {
+		return p, err
+	}
+	provenance, err := l.provenance(ctx)
+	provenance.Sealed, provenance.Keys = guard.records(), guard.keysOf(l, keys)
+	return catalog.Publication{MaxID: l.totals.MaxID, Provenance: provenance}, err
 }

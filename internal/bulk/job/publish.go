@@ -12,12 +12,18 @@ import (
 func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error {
 	c.progress.enter(phasePublish)
 	testhook.Wait(ctx, "before-publish")
-	p.Progress, p.Phases, p.Staged = c.progress.now(), c.progress.latestPhases(), c.withFiles
-	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
+	p = c.completed(p)
 	if c.job.IsJoint() {
 		return c.Catalog.PublishJointly(ctx, c.hold, p)
 	}
 	return c.Catalog.Publish(ctx, c.job.Hold(), p)
+}
+
+// completed adds what every publication has.
+func (c *coordinator) completed(p catalog.Publication) catalog.Publication {
+	p.Progress, p.Phases, p.Staged = c.progress.now(), c.progress.latestPhases(), c.withFiles
+	p.Progress.Phase, p.Progress.Fraction = phaseDone, 1
+	return p
 }
 
 // abort needs only the catalog. If even that is out of reach, the job is adopted later.

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
@@ -206,8 +207,8 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 func (g *reloadGuard) records() bool { return !g.plan.Options.DryRun && !g.input.IsEmpty() }
 
 // keysOf says where the rows of the job's input lie.
-func (g *reloadGuard) keysOf(l *load) schema.KeySpan {
-	rows, keys := l.totals.Rows.Count, l.built.Report.Keys
+func (g *reloadGuard) keysOf(l *load, keys verify.KeyRange) schema.KeySpan {
+	rows := l.totals.Rows.Count
 	switch {
 	case g.plan.Options.MarkLoaded || l.totals.Corrected.Skipped.Count > 0: // the table has rows of the input that the job did not stage
 		return schema.KeySpan{}

@@ -64,6 +64,8 @@ type Result struct {
 
 	// Rows digests the rows as the worker encoded them. An index build only counts them.
 	Rows verify.Digest
+	// Keys bounds the rows of a batch.
+	Keys verify.KeyRange `cbor:",omitzero"`
 	// Want digests the entries that an index build's rows call for.
 	Want map[schema.IndexID]verify.Digest `cbor:",omitempty"`
 	// Corrected belongs to the task of a shard.
@@ -206,6 +208,7 @@ type Totals struct {
 	// Tasks counts the confirmed ones.
 	Tasks int
 	Rows  verify.Digest
+	Keys  verify.KeyRange
 	// Scanned has what an index build's rows call for.
 	Scanned      verify.Report
 	Corrected    Corrected
@@ -270,6 +273,7 @@ func (l *Results) Totals() Totals {
 			t.Tasks++
 		}
 		t.Rows.Merge(r.Rows)
+		t.Keys.Merge(r.Keys)
 		t.Scanned.Merge(verify.Report{Want: r.Want})
 		t.Corrected.Merge(r.Corrected)
 		t.Bytes += r.Bytes

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
 
@@ -26,6 +27,22 @@ func keyRangeOf(spans []span, rows uint64) KeyRange {
 	}
 	bound := func(key []byte) []byte { return key[codec.PrefixLen:min(len(key), codec.PrefixLen+keptOfKey)] }
 	return KeyRange{bound(spans[0].first), bound(spans[len(spans)-1].last), rows}
+}
+
+// Widen adds some rows, in any order.
+func (k *KeyRange) Widen(rows *columns.Batch) {
+	var key []byte
+	for i := range rows.Len {
+		key = columns.AppendEntry(key[:0], rows.Key(), i)
+		bound := key[:min(len(key), keptOfKey)]
+		if k.Rows == 0 || bytes.Compare(bound, k.First) < 0 {
+			k.First = append(k.First[:0], bound...)
+		}
+		if bytes.Compare(bound, k.Last) > 0 {
+			k.Last = append(k.Last[:0], bound...)
+		}
+		k.Rows++
+	}
 }
 
 // Merge widens the range to the rows of another.

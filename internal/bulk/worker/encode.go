@@ -119,7 +119,16 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 // addRows partitions the rows of the job's input.
 func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 	testhook.Wait(ctx, "before-input")
-	return t.readTask(ctx, t.req.Assignment, t.adding(ctx))
+	var keys verify.KeyRange
+	add := t.adding(ctx)
+	result, err := t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
+		if t.req.Batch && rows.Len > 0 {
+			keys.Widen(rows.Batch)
+		}
+		return add(rows)
+	})
+	result.Keys = keys
+	return result, err
 }
 
 func (t *task) adding(ctx context.Context) func(encode.Rows) error {

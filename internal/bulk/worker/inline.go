@@ -65,7 +65,11 @@ func (s *session) buildInline(ctx context.Context, req InlineRequest) ([]Built, 
 }
 
 func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, error) {
-	inbox := exchange.NewInbox(s.kept, req.Shards)
+	budget := s.kept
+	if req.Enclosed != nil { // a night may have filled the usual one, and these bytes are here anyway
+		budget = &exchange.Budget{Limit: 2*int64(len(req.Enclosed)) + 4*smallPull}
+	}
+	inbox := exchange.NewInbox(budget, req.Shards)
 	defer inbox.Close()
 	_, err := inbox.Collect(bytes.NewReader(req.Enclosed), func(int) error { return nil })
 	if err != nil && !errors.Is(err, exchange.ErrFull) {

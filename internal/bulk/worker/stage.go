@@ -88,12 +88,15 @@ func (f *inlineFile) File() replica.File {
 	return replica.File{Hash: xxh3.Hash128(f.Bytes()).Bytes(), Size: int64(f.Len())}
 }
 
-// A shared import or a rewrite's pass is inline if its tasks' outputs take at most so many bytes in all, and on each shard.
-const inlineBytes, inlineShardBytes = 12 << 20, 1 << 20
+// InlineLimit is the size of its tasks' outputs up to which a shared import or a rewrite's pass is inline.
+func InlineLimit(shards int) int64 {
+	const inAll, leastPerShard, mostPerShard = 12 << 20, 16 << 10, 1 << 20
+	return min(max(inAll, leastPerShard*int64(shards)), mostPerShard*int64(shards))
+}
 
 // IsInline reports whether the load's files go through the shards' logs.
 func (r BuildRequest) IsInline() bool {
-	limit := min(inlineBytes, inlineShardBytes*int64(r.Recipe.Table.Shards))
+	limit := InlineLimit(r.Recipe.Table.Shards)
 	if testhook.On("few-inline-loads") {
 		limit = 96 << 10
 	}

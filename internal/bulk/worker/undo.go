@@ -33,10 +33,13 @@ func (t *task) undo(ctx context.Context, load fence.PastLoad) (plan.Result, erro
 		})
 		scan := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
 		err := c.Store.ScanLoad(ctx, scan, load.Version, load.Removed > 0, func(row store.LoadedRow) error {
+			key := row.Key[codec.PrefixLen:]
+			if !load.Keys.Has(key) { // it is of another job in the same group
+				return nil
+			}
 			if err := c.checkUnchanged(load, row); err != nil {
 				return err
 			}
-			key := row.Key[codec.PrefixLen:]
 			c.result.Longest = max(c.result.Longest, len(row.Before.Payload))
 			switch {
 			case row.Before.Live && row.Now.Live:

@@ -189,10 +189,10 @@ func (c *Catalog) Job(ctx context.Context, id uint64) (Job, error) {
 	return job, err
 }
 
-// Jobs lists the running jobs and the history, oldest first. A restore stands for its parts.
+// Jobs lists the running jobs and the history, oldest first. A restore stands for its parts, and members for their group.
 func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
 	jobs, err := result(ctx, c, func(tx *kv.Tx) ([]Job, error) { return fence.Jobs(tx), nil })
-	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 })
+	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 || job.Kind == fence.Group })
 	for i := range jobs {
 		c.addWaitingFor(&jobs[i])
 	}

@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -34,4 +36,18 @@ func (c *Catalog) Contend(ctx context.Context, hold Hold, rivals []uint64, limit
 	return true, c.takeTurn(ctx, func() time.Time { return deadline }, nil, func() (*fence.Blocker, error) {
 		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.Outwait(tx, hold) })
 	})
+}
+
+// OpenGroup is fence.OpenGroup, and returns the job with its Version.
+func (c *Catalog) OpenGroup(ctx context.Context, member Hold, coordinator placement.NodeID) (group Job, _ error) {
+	token := rand.Text()
+	revision, err := c.commitRehearsed(ctx, func(tx *kv.Tx) (err error) {
+		group, err = fence.OpenGroup(tx, token, member, coordinator, time.Now())
+		return err
+	})
+	if err != nil {
+		return Job{}, err
+	}
+	group.FillVersion(revision)
+	return group, c.keepAllSeen(ctx)
 }

@@ -1,6 +1,9 @@
 package schema
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // MayGenerateKey reports whether a new row may get a primary key that its writer did not give it.
 func (t *Table) MayGenerateKey() bool {
@@ -34,3 +37,11 @@ type KeySpan struct {
 	// NoRows is set if there are none.
 	NoRows bool `json:"no_rows,omitempty"`
 }
+
+// Has takes a key without its prefix. It and Overlaps go by the bounds alone, of which an empty Hi is none.
+func (s KeySpan) Has(key []byte) bool { return bytes.Compare(s.Lo, key) <= 0 && s.endsAfter(key) }
+
+// Overlaps reports whether some key could be in both.
+func (s KeySpan) Overlaps(other KeySpan) bool { return s.endsAfter(other.Lo) && other.endsAfter(s.Lo) }
+
+func (s KeySpan) endsAfter(key []byte) bool { return len(s.Hi) == 0 || bytes.Compare(key, s.Hi) < 0 }

@@ -84,7 +84,7 @@ func (a *Admin) TableHasJob(table statement.Name) bool {
 
 func letsDeletesPass(job catalog.Job) bool {
 	onlyAdds := job.Shared && (job.Kind == catalog.Import || job.Kind == fence.Insert) && !job.Corrects
-	return onlyAdds || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
+	return onlyAdds || job.Kind == fence.Group || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
 }
 
 // Statement runs the job, and gives its count.

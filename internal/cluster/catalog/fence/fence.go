@@ -153,6 +153,8 @@ type Publication struct {
 	Phases []PhaseStart
 	// Undoes is the load that a job of the kind Undo takes back.
 	Undoes *PastLoad
+	// Members are all the jobs whose rows a Group has staged.
+	Members []Member
 }
 
 // Publish is the commit point: readers at or after its revision see the load. The same write ends the job
@@ -178,15 +180,19 @@ func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	case job.Kind == IndexBuild:
 		err = commitIndexes(tx, &job, p.Final, now)
 	case job.Kind != DryRun:
-		err = commitLoad(tx, &job, p)
+		err = commitLoad(tx, &job, p, now)
 	}
 	if err != nil {
 		return err
 	}
+	succeed(tx, job, p, now)
+	return nil
+}
+
+func succeed(tx *kv.Tx, job Job, p Publication, now time.Time) {
 	job.addPhases(p.Phases)
 	job.advance(p.Progress, now)
 	finish(tx, job, Succeeded, nil, now)
-	return nil
 }
 
 // claimedTable returns the job's table, unless it is not as the job claimed it.
@@ -218,7 +224,7 @@ func commitIndexes(tx *kv.Tx, job *Job, final *schema.Table, now time.Time) erro
 	return checkJob(tx, *job, table)
 }
 
-func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
+func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 	table, err := job.claimedTable(tx)
 	if err != nil {
 		return err
@@ -235,11 +241,24 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication) error {
 	if err := checkJob(tx, *job, table); err != nil {
 		return err
 	}
+	if job.Kind == Group {
+		err = job.publishMembers(tx, table, p.Members, now)
+	} else {
+		err = recordLoad(tx, job, table, p)
+	}
+	if err != nil {
+		return err
+	}
 	noteStagedLoad(tx, *job, p.Staged)
 	table.LastLoad, table.Overtaken = job.Version, mvcc.JobsOf(sharersExcept(tx, *job))
-	p.Provenance.addTo(table, job)
 	putTable(tx, table)
 	tx.Put(publishedKey(job.StagedVersion()), job.ID)
+	return nil
+}
+
+// recordLoad notes what the table must remember of the job whose rows it gets.
+func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) error {
+	p.Provenance.addTo(table, job)
 	raiseIDs(tx, job.Table, p.MaxID)
 	return logLoad(tx, *job, p)
 }
@@ -290,10 +309,10 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, PlanBlob}.prefix())
 	tx.DeletePrefix(Blob{job.ID, CheckpointBlob}.prefix())
-	if job.Claimed {
+	if job.Claimed && job.Group == 0 {
 		tx.Put(activeKey(job.ID), job)
 	} else {
-		archive(tx, job) // no shard can hold anything of it
+		archive(tx, job) // no shard has anything of it to link
 	}
 }
 

@@ -88,6 +88,8 @@ type Job struct {
 	// is the version of its claim, and Version that of its entries.
 	Shared   bool           `cbor:",omitempty"`
 	StagedAs mvcc.Timestamp `cbor:",omitempty"`
+	// Group is the job that has staged and published its rows, or 0.
+	Group uint64 `cbor:",omitempty"`
 	// Corrects marks a sharer that reads the stored rows which have its keys, and so cannot run beside a DELETE.
 	Corrects bool `cbor:",omitempty"`
 	// Staged is as in the Publication of a sharer, until it is settled.

@@ -20,7 +20,7 @@ import (
 
 // maxSharers bounds the prepared loads that a write to a table must be checked against, and that a node has in memory.
 // With more shards a batch takes longer, and each node has less of it.
-func maxSharers(shards int) int { return min(max(shards/6, 16), 64) }
+func maxSharers(shards int) int { return min(max(shards/3, 16), 128) }
 
 // leftToConfirm returns the table's recent imports that no sharer is to confirm. Two that confirmed the same one would
 // write one key, so that one of them had to begin again. That is all, so the commit need not depend on the sharers.

@@ -27,6 +27,8 @@ type PastLoad struct {
 	// Sealed is as in Provenance.
 	Sealed   bool   `cbor:",omitempty"`
 	UndoneBy uint64 `cbor:",omitempty"`
+	// Keys bounds its rows if other loads have its Version. Otherwise it is no bound.
+	Keys schema.KeySpan `cbor:",omitzero"`
 	// Joint is Joint.Jobs. They are undone together.
 	Joint []uint64 `cbor:",omitempty"`
 }
@@ -48,6 +50,9 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 		load := PastLoad{
 			Job: job.ID, Table: job.Table, Version: job.Version, Label: job.Label, Sealed: p.Provenance.Sealed,
 			Added: p.Progress.Rows, Removed: p.Progress.ReplacedRows + p.Progress.DeletedRows, Joint: job.Joint.Jobs,
+		}
+		if job.Group != 0 {
+			load.Keys = p.Provenance.Keys
 		}
 		tx.Put(load.key(), load)
 	}

@@ -1,0 +1,132 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+)
+
+// A load costs each shard that it reaches much the same, however few rows it brings. So the batches of a busy table
+// are loaded in groups. Each is a job like any other until its rows are encoded, and its files are in the table's
+// history. It then applies to one node, which runs steps 4 to 8 for all that are waiting, as a job of the kind fence.Group.
+//
+// A group never decides a member's fate. It fails at any duplicate, rival or fault, and each member then goes on by itself.
+
+var errDissolved = fault.New(fault.Conflict, "the group's members must be loaded one by one")
+
+// copyPatience is how long a group waits for a member's rows. It goes without those that come later.
+const copyPatience = 3 * time.Second
+
+// group is what only its first coordinator knows of one.
+type group struct {
+	members []*waiter
+	// staged is called once the shards have no more to do for it, until it is linked.
+	staged func()
+}
+
+// startGroup opens a group for a waiter, and then takes its members. It is linked afterwards, like any job.
+func (s *Service) startGroup(first *waiter, take func() []*waiter) (staged <-chan struct{}) {
+	s.submitting.RLock()
+	job, err := s.Catalog.OpenGroup(s.life, first.Hold, s.Node)
+	taken := make(chan *group, 1)
+	isOurs := err == nil && job.Epoch == 1 && !job.Ended()
+	if isOurs {
+		s.groups.Store(job.Hold(), taken)
+		s.drive(job, false)
+	}
+	s.submitting.RUnlock()
+	done := make(chan struct{})
+	g := &group{members: take(), staged: sync.OnceFunc(func() { close(done) })}
+	taken <- g
+	if !isOurs {
+		g.end()
+	}
+	return done
+}
+
+func (g *group) end() {
+	g.staged()
+	for _, m := range g.members {
+		close(m.answered)
+	}
+}
+
+func (c *coordinator) runGroup(ctx context.Context) error {
+	taken, found := c.groups.LoadAndDelete(c.hold)
+	if !found {
+		return errDissolved
+	}
+	g := <-taken.(chan *group)
+	defer g.end()
+	l, members, err := c.collectMembers(ctx, g.members)
+	if err != nil {
+		return err
+	}
+	// One round, since it has no tasks to run again.
+	if err := l.build(ctx); err != nil {
+		return err
+	} else if slices.Contains(l.staged, false) || len(l.built.Rivals) > 0 {
+		return errDissolved
+	}
+	g.staged()
+	if err := l.verify(ctx); err != nil {
+		return err
+	}
+	var publication catalog.Publication
+	for _, m := range members {
+		publication.Members = append(publication.Members, m.Member)
+	}
+	if l.order.Spares != nil {
+		publication.Spares = l.order.Spares.Job
+	}
+	testhook.Wait(ctx, "before-group-publish")
+	if err := c.publish(ctx, publication); err != nil {
+		return err
+	}
+	for _, m := range members {
+		m.published = true
+	}
+	c.log.Info("loaded as one", "members", len(members))
+	return nil
+}
+
+// collectMembers takes the place of steps 1 to 3. It returns the members whose rows the load has.
+func (c *coordinator) collectMembers(ctx context.Context, waiting []*waiter) (_ *load, members []*waiter, _ error) {
+	table, err := c.table(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	c.removal, c.generation = table.Removing, table.Generation
+	c.enlist()
+	l := c.startLoad(plan.Group(table, len(waiting)), c.job.Version)
+
+	copying, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	results, failures := make([]plan.Result, len(waiting)), make([]error, len(waiting))
+	var copies sync.WaitGroup
+	for i, m := range waiting {
+		copies.Go(func() { results[i], failures[i] = c.worker.CopyOutputs(copying, l.order, i, m.Encoded) })
+	}
+	// This also brings the node's copy of the jobs up to date, which spares the publication a call for each member.
+	sharers, err := c.Catalog.Sharers(ctx, c.job.Table)
+	copies.Wait()
+	for i, m := range waiting {
+		if failures[i] == nil && slices.Contains(sharers, m.Hold.Job) {
+			results[i].Rows, results[i].Longest = m.Rows, m.Longest // so verification covers the copy
+			l.results.Accept(results[i])
+			members = append(members, m)
+		}
+	}
+	if len(members) == 0 {
+		return nil, nil, cmp.Or[error](err, errDissolved)
+	}
+	l.totals = l.results.Totals()
+	return l, members, nil
+}

@@ -1,0 +1,153 @@
+package job
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+)
+
+// joinGroup reports whether a group has published the applicant. After an error one may yet do so.
+const joinGroup = wire.Method[applicant, bool]("bulk.joingroup")
+
+// applicant is a batch that has only its staging and its publication left.
+type applicant struct {
+	fence.Member
+	Table   schema.TableID
+	Shards  int
+	Encoded worker.Encoded
+	// These are as in plan.Totals.
+	Rows    verify.Digest
+	Bytes   int64
+	Longest int
+}
+
+// waiter is an applicant in a queue. published is final once answered is closed.
+type waiter struct {
+	applicant
+	published bool
+	answered  chan struct{}
+}
+
+// groupQueues has the waiters of each table for which this node is forming groups.
+type groupQueues struct {
+	mu      sync.Mutex
+	waiting map[schema.TableID][]*waiter
+}
+
+// add turns a waiter away if it could not be in one group with the others. It tells the first to serve the queue.
+func (q *groupQueues) add(w *waiter) (added, first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	others, served := q.waiting[w.Table]
+	if slices.ContainsFunc(others, func(other *waiter) bool { return other.Keys().Overlaps(w.Keys()) }) {
+		return false, false
+	}
+	if q.waiting == nil {
+		q.waiting = map[schema.TableID][]*waiter{}
+	}
+	q.waiting[w.Table] = append(others, w)
+	return true, !served
+}
+
+func (q *groupQueues) remove(w *waiter) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.Index(q.waiting[w.Table], w); i >= 0 {
+		q.waiting[w.Table] = slices.Delete(q.waiting[w.Table], i, i+1)
+	}
+}
+
+func (q *groupQueues) isEmpty(table schema.TableID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting[table]) == 0
+}
+
+// firstOrClose gives nil if nobody waits. The queue is then no longer served.
+func (q *groupQueues) firstOrClose(table schema.TableID) *waiter {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting[table]) == 0 {
+		delete(q.waiting, table)
+		return nil
+	}
+	return q.waiting[table][0]
+}
+
+// take removes the first waiter, and as many more as fit.
+func (q *groupQueues) take(table schema.TableID, room int64) []*waiter {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	waiting, n := q.waiting[table], 0
+	for ; n < len(waiting) && (n == 0 || waiting[n].Bytes <= room); n++ {
+		room -= waiting[n].Bytes
+	}
+	q.waiting[table] = waiting[n:]
+	return waiting[:n]
+}
+
+func (s *Service) joinGroup(ctx context.Context, a applicant) (published bool, _ error) {
+	w := &waiter{applicant: a, answered: make(chan struct{})}
+	added, first := s.queues.add(w)
+	if !added {
+		return false, nil
+	} else if first {
+		go s.formGroups(a.Table, a.Shards)
+	}
+	slog.Info("waiting for a group", "job", a.Hold.Job)
+	select {
+	case <-w.answered:
+		return w.published, nil
+	case <-ctx.Done():
+		s.queues.remove(w)
+		return false, ctx.Err()
+	}
+}
+
+// formGroups stages one group at a time, so the longer that takes, the larger the next one is.
+// The catalog's writes for its neighbours go on meanwhile.
+func (s *Service) formGroups(table schema.TableID, shards int) {
+	const memoryShare = 16
+	var began time.Time
+	awaitLast := func() {}
+	take := func() []*waiter {
+		awaitLast()
+		began = time.Now()
+		return s.queues.take(table, min(worker.InlineLimit(shards), s.Memory/memoryShare))
+	}
+	for {
+		testhook.Wait(s.life, "before-group")
+		if s.queues.isEmpty(table) {
+			awaitLast()
+		}
+		first := s.queues.firstOrClose(table)
+		if first == nil {
+			return
+		}
+		staged := s.startGroup(first, take)
+		awaitLast = func() { <-staged }
+		wait.Sleep(s.life, s.groupEvery(shards)-time.Since(began))
+	}
+}
+
+// groupEvery is the least time between the starts of two groups. Beside a long job it trades some of the batches'
+// wait for that job's pace.
+func (s *Service) groupEvery(shards int) time.Duration {
+	const perShard, longest, long, whenQuiet = 6 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4
+	every := min(time.Duration(shards)*perShard, longest)
+	jobs, _ := s.Catalog.Unsettled()
+	if slices.ContainsFunc(jobs, func(job fence.Job) bool { return isAtWork(job) && time.Since(job.Created) > long }) {
+		return every
+	}
+	return every / whenQuiet
+}
