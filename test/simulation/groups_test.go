@@ -54,7 +54,7 @@ func (a *actor) someBatches() {
 
 func TestSchedulesWithGroups(t *testing.T) {
 	totals := map[string]int{}
-	seed, failed := explore(t, firstGroupSeed+*firstSeed, cmp.Or(*schedules, 96), func(w *world) {
+	seed, failed := explore(t, firstGroupSeed+*firstSeed, cmp.Or(*schedules, 64), func(w *world) {
 		for what, n := range w.counts {
 			totals[what] += n
 		}

@@ -34,7 +34,7 @@ func (w shardWork) shards() []int { return append([]int{w.shard}, w.others...) }
 func (l *load) byLeader(todo []shardWork) (joined []shardWork) {
 	positions := map[placement.NodeID]int{}
 	for _, work := range todo {
-		work.owner = cmp.Or(l.fleet.Hosted(work.shard).Owner, work.owner)
+		work.owner = cmp.Or(l.fleet.LikelyLeader(work.shard), work.owner)
 		if i, found := positions[work.owner]; found {
 			joined[i].others = append(joined[i].others, work.shard)
 		} else {

@@ -246,3 +246,14 @@ func (f *Fleet) Hosted(shard int) Unit {
 	}
 	return u
 }
+
+// LikelyLeader returns the first active holder of a shard, in the order in which they take its lead, or 0.
+func (f *Fleet) LikelyLeader(shard int) placement.NodeID {
+	place := f.layout.Shards[shard]
+	for _, id := range place.Target {
+		if f.active[id] && !f.layout.Nodes[id].Slow && slices.Contains(place.Holders(), id) {
+			return id
+		}
+	}
+	return 0
+}

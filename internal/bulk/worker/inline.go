@@ -77,7 +77,7 @@ func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, err
 	}
 	req.collector = &collector{session: s, inbox: inbox}
 	all := make([]Built, len(req.Shards))
-	return all, s.onCores(ctx, len(all), func(ctx context.Context, i int) (err error) {
+	return all, inParallel(ctx, s.ownCores(), len(all), func(ctx context.Context, i int) (err error) {
 		one := req.BuildRequest
 		one.Shard = req.Shards[i]
 		all[i], err = s.build(ctx, one)
@@ -115,37 +115,42 @@ func (s *session) stageAll(ctx context.Context, req InlineRequest, all []Built) 
 		return err
 	}
 	testhook.Wait(ctx, "after-prepare")
-	return s.onCores(ctx, len(loads), func(ctx context.Context, i int) error {
-		one := StageRequest{Order: req.Order, Shard: shards[i]}
-		load := s.Store.PreparedHere(one.Shard, loads[i].Table, loads[i].Version)
-		if !applied[i] || load == nil {
-			all[positions[i]] = leaveUnchecked(ctx)
-			return nil
+	check := func(ctx context.Context, i int) (err error) {
+		one, built := StageRequest{Order: req.Order, Shard: shards[i]}, &all[positions[i]]
+		if load := s.Store.PreparedHere(one.Shard, loads[i].Table, loads[i].Version); applied[i] && load != nil {
+			*built, err = s.checkLoad(ctx, one, load)
+		} else {
+			*built, err = s.checkKeys(ctx, one)
 		}
-		built, err := s.checkLoad(ctx, one, load)
 		if isBehind(err) {
-			built, err = leaveUnchecked(ctx), nil
+			*built, err = leaveUnchecked(ctx), nil
 		}
-		all[positions[i]] = built
 		return err
-	})
+	}
+	if slices.Contains(applied, false) { // those wait for their leaders
+		return inParallel(ctx, len(loads), len(loads), check)
+	}
+	return inParallel(ctx, s.ownCores(), len(loads), check)
 }
 
-// onCores takes so many steps, as many at once as the node has cores.
-func (s *session) onCores(ctx context.Context, steps int, step func(ctx context.Context, i int) error) error {
-	layout, _ := s.Catalog.Map()
-	cores := max(min(layout.OwnCores(s.Node), steps), 1)
+func (w *Worker) ownCores() int {
+	layout, _ := w.Catalog.Map()
+	return max(layout.OwnCores(w.Node), 1)
+}
+
+// inParallel takes some steps, up to width of them at once.
+func inParallel(ctx context.Context, width, steps int, step func(ctx context.Context, i int) error) error {
 	work := func(ctx context.Context, first int) (err error) {
-		for i := first; i < steps && err == nil; i += cores {
+		for i := first; i < steps && err == nil; i += width {
 			err = step(ctx, i)
 		}
 		return err
 	}
-	if cores == 1 { // the caller's stack has already grown
+	if min(width, steps) == 1 { // the caller's stack has already grown
 		return work(ctx, 0)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for first := range cores {
+	for first := range min(width, steps) {
 		group.Go(func() error { return work(yield.Fork(ctx), first) })
 	}
 	return group.Wait()
