@@ -32,7 +32,7 @@ type group struct {
 }
 
 // startGroup opens a group for a waiter, and then takes its members. It is linked afterwards, like any job.
-func (s *Service) startGroup(first *waiter, take func() []*waiter) (staged <-chan struct{}) {
+func (s *Service) startGroup(first *waiter, take func() (members []*waiter, staged func())) {
 	s.submitting.RLock()
 	job, err := s.Catalog.OpenGroup(s.life, first.Hold, s.Node)
 	taken := make(chan *group, 1)
@@ -42,13 +42,12 @@ func (s *Service) startGroup(first *waiter, take func() []*waiter) (staged <-cha
 		s.drive(job, false)
 	}
 	s.submitting.RUnlock()
-	done := make(chan struct{})
-	g := &group{members: take(), staged: sync.OnceFunc(func() { close(done) })}
+	g := new(group)
+	g.members, g.staged = take()
 	taken <- g
 	if !isOurs {
 		g.end()
 	}
-	return done
 }
 
 func (g *group) end() {

@@ -40,8 +40,18 @@ type waiter struct {
 
 // groupQueues has the waiters of each table for which this node is forming groups.
 type groupQueues struct {
+	// staging has a token for each group that the shards are working on.
+	staging chan struct{}
+
 	mu      sync.Mutex
 	waiting map[schema.TableID][]*waiter
+}
+
+// groupsAtOnce makes the next group larger whenever staging is slow. With one, a slow node would double each wait.
+const groupsAtOnce = 2
+
+func newGroupQueues() *groupQueues {
+	return &groupQueues{staging: make(chan struct{}, groupsAtOnce), waiting: map[schema.TableID][]*waiter{}}
 }
 
 // add turns a waiter away if it could not be in one group with the others. It tells the first to serve the queue.
@@ -51,9 +61,6 @@ func (q *groupQueues) add(w *waiter) (added, first bool) {
 	others, served := q.waiting[w.Table]
 	if slices.ContainsFunc(others, func(other *waiter) bool { return other.Keys().Overlaps(w.Keys()) }) {
 		return false, false
-	}
-	if q.waiting == nil {
-		q.waiting = map[schema.TableID][]*waiter{}
 	}
 	q.waiting[w.Table] = append(others, w)
 	return true, !served
@@ -65,12 +72,6 @@ func (q *groupQueues) remove(w *waiter) {
 	if i := slices.Index(q.waiting[w.Table], w); i >= 0 {
 		q.waiting[w.Table] = slices.Delete(q.waiting[w.Table], i, i+1)
 	}
-}
-
-func (q *groupQueues) isEmpty(table schema.TableID) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.waiting[table]) == 0
 }
 
 // firstOrClose gives nil if nobody waits. The queue is then no longer served.
@@ -114,28 +115,23 @@ func (s *Service) joinGroup(ctx context.Context, a applicant) (published bool, _
 	}
 }
 
-// formGroups stages one group at a time, so the longer that takes, the larger the next one is.
-// The catalog's writes for its neighbours go on meanwhile.
+// formGroups serves a queue until it is empty.
 func (s *Service) formGroups(table schema.TableID, shards int) {
-	const memoryShare = 16
+	const memoryShare = 32
 	var began time.Time
-	awaitLast := func() {}
-	take := func() []*waiter {
-		awaitLast()
+	take := func() (members []*waiter, staged func()) {
+		s.queues.staging <- struct{}{}
 		began = time.Now()
-		return s.queues.take(table, min(worker.InlineLimit(shards), s.Memory/memoryShare))
+		members = s.queues.take(table, min(worker.InlineLimit(shards), s.Memory/memoryShare))
+		return members, sync.OnceFunc(func() { <-s.queues.staging })
 	}
 	for {
 		testhook.Wait(s.life, "before-group")
-		if s.queues.isEmpty(table) {
-			awaitLast()
-		}
 		first := s.queues.firstOrClose(table)
 		if first == nil {
 			return
 		}
-		staged := s.startGroup(first, take)
-		awaitLast = func() { <-staged }
+		s.startGroup(first, take)
 		wait.Sleep(s.life, s.groupEvery(shards)-time.Since(began))
 	}
 }
@@ -143,7 +139,7 @@ func (s *Service) formGroups(table schema.TableID, shards int) {
 // groupEvery is the least time between the starts of two groups. Beside a long job it trades some of the batches'
 // wait for that job's pace.
 func (s *Service) groupEvery(shards int) time.Duration {
-	const perShard, longest, long, whenQuiet = 6 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4
+	const perShard, longest, long, whenQuiet = 6 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 2
 	every := min(time.Duration(shards)*perShard, longest)
 	jobs, _ := s.Catalog.Unsettled()
 	if slices.ContainsFunc(jobs, func(job fence.Job) bool { return isAtWork(job) && time.Since(job.Created) > long }) {

@@ -65,11 +65,14 @@ func (l *load) hasCompany() bool {
 func isAtWork(job fence.Job) bool { return job.Claimed && !job.Ended() && !job.Paused }
 
 // groupingAddr is that of the node which forms the table's groups. Nodes that disagree on it only make them smaller.
+// They take turns, or one of them would end its part of each night last.
 func (l *load) groupingAddr() string {
+	const jobsInATurn = 64
+	turn := uint64(l.job.Table)<<32 + l.job.ID/jobsInATurn
 	layout, _ := l.Catalog.Map()
 	chosen, highest := layout.Nodes[l.Node], uint64(0)
 	for id, node := range layout.Nodes {
-		rank := xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(id)), uint64(l.job.Table))
+		rank := xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(id)), turn)
 		if node.Prompt() && rank > highest {
 			chosen, highest = node, rank
 		}

@@ -40,7 +40,7 @@ type Service struct {
 	life   context.Context
 	stop   context.CancelFunc
 	probes probes
-	queues groupQueues
+	queues *groupQueues
 	// groups has, by Hold, the channel that brings each *group to its coordinator.
 	groups sync.Map
 
@@ -55,6 +55,7 @@ func New(config Config) (*Service, error) {
 	w, err := worker.New(config)
 	s := &Service{Config: config, worker: w, txns: txn.NewClient(config.Catalog, config.Client), driving: map[uint64]bool{}}
 	s.life, s.stop = context.WithCancel(context.Background())
+	s.queues = newGroupQueues()
 	joinGroup.Handle(config.Server, s.joinGroup)
 	return s, err
 }
