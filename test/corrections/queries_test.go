@@ -74,7 +74,7 @@ func TestAJobFromAnyQueryWritesWhatATransactionWould(t *testing.T) {
 		} {
 			want := outcome(t, plain.db, statement, nil)
 			require.Equal(t, want, outcome(t, byJob.db, statement, nil), statement)
-			if want[0] == "refused" {
+			if strings.HasPrefix(want[0], "error") {
 				refused++
 			}
 		}
