@@ -39,6 +39,8 @@ type Statement struct {
 	Bindings map[string]sqlparser.Expr // the values of its placeholders
 	prepared *session.Prepared         // or nil
 	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
+	// boundBytes is the length of the values in Bindings.
+	boundBytes int
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
@@ -63,7 +65,7 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	} else if kind != session.Reads && kind != session.Writes {
 		return g.try(ctx, stmt, kind, false)
 	} else if !session.Autocommit(ctx) {
-		return g.tryInTurn(ctx, stmt, kind)
+		return g.tryInTransaction(ctx, stmt, kind)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	if (isA[*sqlparser.Delete](target) || writesSelection(target)) && testhook.On("divert-writes") {

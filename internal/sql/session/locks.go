@@ -34,6 +34,7 @@ func Functions() []sql.Function {
 			if length := utf8.RuneCountInString(lock); err != nil || length == 0 || length > maxLockName {
 				return nil, fault.New(fault.BadInput, "Incorrect user-level lock name '%.100s'", lock).WithCode(erLockName)
 			}
+			Of(ctx).statement.usedNamedLock = true
 			return run(Of(ctx), ctx, strings.ToLower(lock), values[1:])
 		})
 	}
@@ -49,7 +50,10 @@ func Functions() []sql.Function {
 		named("release_lock", 1, (*Session).releaseLock),
 		holder("is_free_lock", func(h catalog.LockHolder) any { return bit(h.Token == "") }),
 		holder("is_used_lock", func(h catalog.LockHolder) any { return ifHeld(h, uint64(h.Connection)) }),
-		sqlexpr.Command("release_all_locks", 0, func(ctx *sql.Context, _ []any) (any, error) { return Of(ctx).releaseLocks(), nil }),
+		sqlexpr.Command("release_all_locks", 0, func(ctx *sql.Context, _ []any) (any, error) {
+			Of(ctx).statement.usedNamedLock = true
+			return Of(ctx).releaseLocks(), nil
+		}),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/data/mvcc"
 )
@@ -74,22 +75,29 @@ func (s *Session) queue(ctx *sql.Context, ended *statement) error {
 	if len(s.noted) == 0 { // a KILL must not fail a statement that has settled, such as RELEASE SAVEPOINT
 		return nil
 	}
-	outcome := s.takeNoted(ctx)
+	outcome := s.takeNoted(ctx, s.origin.mayPostpone && s.plainAnswer)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case outcome.Deadlock:
 		return errDeadlock
+	case outcome.Crowded:
+		s.postponed = &postponed{start: ended.start, readAt: t.ReadAt(), rows: slices.Clone(s.noted), contested: s.firstNoted}
+		return nil
 	case outcome.LastCommit <= t.ReadAt():
 		return nil
 	case !ended.sending && t.CatchUp(ctx, outcome.LastCommit) == nil:
 		s.caughtUp = true
 		return ErrOvertaken
 	}
-	// It will probably lose at COMMIT, and must not hold up those that would win.
+	s.giveUpWaiting()
+	return ctx.Err()
+}
+
+// giveUpWaiting is for a transaction that will probably lose at COMMIT, and must not hold up those that would win.
+func (s *Session) giveUpWaiting() {
 	s.LeaveQueues()
 	s.places.givenUp = true
-	return ctx.Err()
 }
 
 // AwaitRows is for an autocommit statement whose try has lost. It waits for that try's rows, and keeps them until LeaveQueues.
@@ -97,14 +105,14 @@ func AwaitRows(ctx *sql.Context) {
 	s := Of(ctx)
 	if !s.places.acrossTries {
 		s.places.acrossTries = true
-		if s.takeNoted(ctx).Deadlock {
+		if s.takeNoted(ctx, false).Deadlock {
 			s.LeaveQueues()
 		}
 	}
 }
 
 // takeNoted waits for the noted rows that the transaction lacks. They go in one order, so that two statements never deadlock.
-func (s *Session) takeNoted(ctx *sql.Context) rowqueue.Outcome {
+func (s *Session) takeNoted(ctx *sql.Context, unlessCrowded bool) rowqueue.Outcome {
 	if len(s.noted) > mostQueuedAtOnce || len(s.places.rows)+len(s.noted) > mostQueued {
 		return rowqueue.Outcome{}
 	}
@@ -113,6 +121,9 @@ func (s *Session) takeNoted(ctx *sql.Context) rowqueue.Outcome {
 	})
 	if len(rows) == 0 {
 		return rowqueue.Outcome{}
+	}
+	if unlessCrowded && testhook.On("crowded-rows") {
+		return rowqueue.Outcome{Crowded: true}
 	}
 	if s.places.rows == nil {
 		s.places.owner = rowqueue.Owner(rand.Uint64())
@@ -123,7 +134,10 @@ func (s *Session) takeNoted(ctx *sql.Context) rowqueue.Outcome {
 	s.account.SetIdle(true)
 	defer s.account.SetIdle(false)
 	began := time.Now()
-	outcome := s.catalog.TakeRows(limited, rowqueue.Request{Owner: s.places.owner, Rows: rows})
+	outcome := s.catalog.TakeRows(limited, rowqueue.Request{Owner: s.places.owner, Rows: rows, UnlessCrowded: unlessCrowded})
+	if outcome.Crowded {
+		s.places.rows = s.places.rows[:len(s.places.rows)-len(rows)]
+	}
 	if waited := time.Since(began); waited > s.places.waited {
 		s.places.contested, s.places.waited = s.firstNoted, waited
 	}

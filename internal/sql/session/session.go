@@ -56,6 +56,8 @@ type Session struct {
 	statement statement
 	origin    origin
 	undone    bool
+	// plainAnswer is onlyCounts of the latest try.
+	plainAnswer bool
 	// noted has the rows that NoteRow was given in the latest try.
 	noted []rowqueue.Row
 	// firstNoted is the key of the first of those.

@@ -34,6 +34,8 @@ type statement struct {
 	insertID uint64
 	// setInsertID is set by LAST_INSERT_ID(value).
 	setInsertID bool
+	// usedNamedLock is set by GET_LOCK and its kin.
+	usedNamedLock bool
 	// view stands for the snapshot of a statement that commits first, and may then wait for hours.
 	view *catalog.View
 	// assignments are a SET's, and forNext names those that are for the next transaction alone.
@@ -46,12 +48,16 @@ type origin struct {
 	next                          Characteristics
 	rowCount, foundRows, insertID int64
 	warnings                      uint16
+	mayPostpone                   bool
 }
 
 // NewStatement comes before a statement's first try.
 func (s *Session) NewStatement() {
 	info := s.GetLastQueryInfo()
-	s.origin = origin{s.next, info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load(), s.listedWarnings()}
+	s.origin = origin{
+		next: s.next, rowCount: info.RowCount.Load(), foundRows: info.FoundRows.Load(),
+		insertID: info.LastInsertId.Load(), warnings: s.listedWarnings(),
+	}
 	s.ids, s.usedIDs, s.taken, s.caughtUp = nil, nil, nil, false
 }
 
@@ -63,6 +69,10 @@ func StartStatement(ctx *sql.Context, kind Kind) error {
 	info.FoundRows.Store(s.origin.foundRows)
 	info.LastInsertId.Store(s.origin.insertID)
 	s.giveBackLocks()
+	if s.postponed != nil && !s.origin.mayPostpone { // it may show the client what those have written
+		s.postponed = nil
+		s.giveUpWaiting()
+	}
 	s.mark(ctx, kind)
 	s.statement.fresh, s.caughtUp = s.caughtUp, false
 
@@ -86,6 +96,8 @@ func (s *Session) mark(ctx *sql.Context, kind Kind) {
 	s.statement = statement{kind: kind, alone: Autocommit(ctx)}
 	if s.txn != nil {
 		s.statement.start = s.txn.Savepoint()
+	}
+	if s.txn != nil && s.postponed == nil {
 		s.txn.NextStatement()
 	}
 }
@@ -121,7 +133,10 @@ func FinishStatement(ctx *sql.Context, err error) error {
 	} else if err == nil && !ended.settled {
 		err = ctx.Err() // the engine may report a killed statement as complete
 	}
-	if err == nil {
+	s.plainAnswer = s.onlyCounts(&ended)
+	if s.postponed != nil {
+		err = s.postponeToo(ctx, sql.UnwrapError(err))
+	} else if err == nil {
 		err = s.queue(ctx, &ended)
 	}
 	err, s.locked = sql.UnwrapError(err), s.locked || ended.locked

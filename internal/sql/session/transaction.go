@@ -23,6 +23,7 @@ type transaction struct {
 	// chosen is fixed when the transaction opens.
 	chosen     Characteristics
 	savepoints []savepoint
+	postponed  *postponed // or nil
 }
 
 type savepoint struct {

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/store/remote"
 )
 
 // mostTracked is how many keys a transaction may have read and still catch up.
@@ -146,4 +147,46 @@ func (r *reads) renew(was, at mvcc.Timestamp, tables Tables) {
 			read.snapshot = renewed(read.snapshot)
 		}
 	}
+}
+
+// mostPrefetched bounds the memory of Prefetch.
+const mostPrefetched = 16
+
+// prefetched is what some keys hold in one snapshot.
+type prefetched struct {
+	at    mvcc.Timestamp
+	items map[string]Item
+}
+
+// Prefetch reads together the keys that some statements are about to read in turn. It leaves any error to them.
+// It must not run beside other calls.
+func (t *Txn) Prefetch(ctx context.Context, names []string) {
+	var keys [][]byte
+	for _, name := range names[:min(len(names), mostPrefetched)] {
+		keys = append(keys, []byte(name))
+	}
+	untracked := *t
+	untracked.tracked = nil
+	items, err := untracked.getBeside(ctx, keys, make([]*write, len(keys)), nil)
+	if err != nil {
+		return
+	}
+	t.prefetched = prefetched{t.readAt, map[string]Item{}}
+	for i, item := range items {
+		if len(item.Value) <= longestKept {
+			t.prefetched.items[names[i]] = item
+		}
+	}
+}
+
+// find returns nil unless it has all the keys.
+func (p prefetched) find(keys []remote.Key) (items []Item) {
+	for _, key := range keys {
+		item, found := p.items[string(key.Key)]
+		if !found || key.Snapshot.At != p.at {
+			return nil
+		}
+		items = append(items, item)
+	}
+	return items
 }

@@ -68,7 +68,8 @@ type Txn struct {
 	// recording is where this handle's reads go: locked after Locking, watched after Watching, or nil.
 	recording, locked, watched *reads
 	// last is the latest key that was fetched alone. A write reads its row once to find it, and again to change it.
-	last *atomic.Pointer[fetched]
+	last       *atomic.Pointer[fetched]
+	prefetched prefetched
 	// tracked is nil without TrackReads.
 	tracked *tracker
 	*progress
@@ -249,6 +250,9 @@ type fetched struct {
 func (t *Txn) fetch(ctx context.Context, keys []remote.Key) ([]Item, error) {
 	if last := t.last.Load(); len(keys) == 1 && last != nil && last.at == t.readAt && last.key == string(keys[0].Key) {
 		return []Item{last.item}, nil
+	}
+	if items := t.prefetched.find(keys); items != nil {
+		return items, nil
 	}
 	items, err := t.stored.Get(ctx, keys)
 	if err == nil && len(keys) == 1 && keys[0].Fields == nil && len(items[0].Value) <= longestKept {

@@ -18,6 +18,8 @@ const (
 	Lapse = 2 * time.Second
 	// pollTime is the longest that one request waits. It is short of the time after which a caller tries another meta.
 	pollTime = 250 * time.Millisecond
+	// crowd is how many transactions make a queue long, with its holder.
+	crowd = 4
 	// commitSlots keeps it rare that two rows share one, which makes a statement run again for nothing.
 	commitSlots = 1 << 16
 )
@@ -32,11 +34,13 @@ type Owner uint64
 type Request struct {
 	Owner Owner
 	Rows  []Row
+	// UnlessCrowded takes none of them if one has a long queue. The owner then asks again later.
+	UnlessCrowded bool `cbor:",omitempty"`
 }
 
-// Outcome is the answer to a Request. If it is neither Held nor Deadlock, the owner is still in a queue.
+// Outcome is the answer to a Request. If none of its flags is set, the owner is still in a queue.
 type Outcome struct {
-	Held, Deadlock bool
+	Held, Deadlock, Crowded bool
 	// LastCommit is when an earlier holder of any of the rows last committed.
 	LastCommit mvcc.Timestamp
 }
@@ -89,6 +93,11 @@ func (q *Queues) advance(r Request) (outcome Outcome, granted <-chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	t := q.renew(r.Owner)
+	crowded := func(row Row) bool { return len(q.rows[row]) >= crowd }
+	joined := func(row Row) bool { return slices.Contains(q.rows[row], t) }
+	if r.UnlessCrowded && slices.ContainsFunc(r.Rows, crowded) && !slices.ContainsFunc(r.Rows, joined) {
+		return Outcome{Crowded: true}, nil
+	}
 	for _, row := range r.Rows {
 		queue := q.rows[row]
 		switch {

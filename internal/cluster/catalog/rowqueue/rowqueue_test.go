@@ -20,7 +20,7 @@ var (
 func withQueues(t *testing.T, test func(t *testing.T, q *Queues, take func(Owner, ...Row) Outcome)) {
 	synctest.Test(t, func(t *testing.T) {
 		q := new(Queues)
-		test(t, q, func(owner Owner, rows ...Row) Outcome { return q.Take(t.Context(), Request{owner, rows}) })
+		test(t, q, func(owner Owner, rows ...Row) Outcome { return q.Take(t.Context(), Request{Owner: owner, Rows: rows}) })
 		time.Sleep(2 * Lapse)
 		synctest.Wait()
 		require.Empty(t, q.rows, "nothing outlasts its owners")
@@ -102,5 +102,20 @@ func TestNoRowHasTwoHoldersAndNobodyWaitsForALapse(t *testing.T) {
 		}
 		clients.Wait()
 		require.Positive(t, deadlocks.Load())
+	})
+}
+
+func TestALongQueueTurnsAwayOnlyThoseThatCanComeBack(t *testing.T) {
+	withQueues(t, func(t *testing.T, q *Queues, take func(Owner, ...Row) Outcome) {
+		try := func(owner Owner, rows ...Row) Outcome {
+			return q.Take(t.Context(), Request{Owner: owner, Rows: rows, UnlessCrowded: true})
+		}
+		for owner := range Owner(crowd) {
+			require.False(t, try(owner, 7).Crowded)
+		}
+		require.Equal(t, waiting, try(1, 7), "a waiter keeps its place")
+		require.Equal(t, Outcome{Crowded: true}, try(crowd, 6, 7))
+		require.Equal(t, held, take(99, 6), "it has taken none")
+		require.Equal(t, waiting, take(crowd, 7))
 	})
 }

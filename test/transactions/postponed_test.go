@@ -1,0 +1,106 @@
+package transactions
+
+import (
+	"database/sql"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// overtake runs statements in a transaction that postpones its wait, and then has a rival commit another.
+func (f *fixture) overtake(level sql.IsolationLevel, rivals string, statements ...string) *sql.Tx {
+	defer f.Hook("crowded-rows", "node-1").Release()
+	tx, err := f.dbs[0].BeginTx(f.t.Context(), &sql.TxOptions{Isolation: level})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = tx.Rollback() })
+	for _, statement := range statements {
+		require.NoError(f.t, run(tx, statement))
+	}
+	rival := f.begin(1)
+	require.NoError(f.t, run(rival, rivals))
+	require.NoError(f.t, rival.Commit())
+	return tx
+}
+
+const (
+	firstBalance = "SELECT balance FROM account WHERE id = 0"
+	copyBalance  = "INSERT INTO line SELECT 2, balance FROM account WHERE id = 0"
+)
+
+func bankWithLines(t *testing.T) *fixture {
+	f := bank(t, shared.Get(t))
+	f.exec("CREATE TABLE line (id INT PRIMARY KEY AUTO_INCREMENT, n INT UNIQUE)")
+	return f
+}
+
+func TestPostponedStatementsAreRepeatedAtTheirTurn(t *testing.T) {
+	for _, level := range []sql.IsolationLevel{sql.LevelReadCommitted, sql.LevelRepeatableRead, sql.LevelSerializable} {
+		f := bankWithLines(t)
+		tx := f.overtake(level, addOne, "INSERT INTO line VALUES (1, 1)", addOne, copyBalance, addOne)
+		prepared, err := tx.Prepare("UPDATE account SET balance = balance + ? WHERE id = ?")
+		require.NoError(t, err)
+		defer prepared.Close()
+		for id, amount := range []string{"10", "20"} {
+			_, err := prepared.Exec(amount, id)
+			require.NoError(t, err)
+		}
+		require.NoError(t, tx.Commit(), level)
+		f.gives("SELECT balance FROM account WHERE id < 2 ORDER BY id", "113", "120")
+		f.gives("SELECT n FROM line ORDER BY n", "1", "102")
+		require.Equal(t, "OK", f.verdict("line"))
+	}
+}
+
+func TestNothingOfAPostponedStatementShowsBeforeItsTurn(t *testing.T) {
+	for name, then := range map[string]func(*fixture, *sql.Tx){
+		"a read": func(f *fixture, tx *sql.Tx) {
+			require.Equal(f.t, []string{"102 1"}, f.column(tx, "SELECT CONCAT(balance, ' ', ROW_COUNT()) FROM account WHERE id = 0"))
+		},
+		"a variable": func(f *fixture, tx *sql.Tx) {
+			require.NoError(f.t, run(tx, "SET @b = ("+firstBalance+")"))
+			require.Equal(f.t, []string{"102"}, f.column(tx, "SELECT @b"))
+		},
+		"an insert id": func(f *fixture, tx *sql.Tx) {
+			result, err := tx.Exec("UPDATE account SET balance = LAST_INSERT_ID(balance) WHERE id = 0")
+			require.NoError(f.t, err)
+			id, _ := result.LastInsertId()
+			require.EqualValues(f.t, 102, id)
+		},
+		"a duplicate": func(f *fixture, tx *sql.Tx) { require.NoError(f.t, run(tx, copyBalance)) },
+		"a new id": func(f *fixture, tx *sql.Tx) {
+			require.NoError(f.t, run(tx, "INSERT INTO line (n) VALUES (1)"))
+			require.Equal(f.t, []string{"102"}, f.column(tx, "SELECT id FROM line WHERE n = 1"))
+		},
+		"a savepoint": func(f *fixture, tx *sql.Tx) {
+			for _, statement := range []string{"SAVEPOINT s", addOne, "ROLLBACK TO s"} {
+				require.NoError(f.t, run(tx, statement))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := bankWithLines(t)
+			f.exec("INSERT INTO line VALUES (101, 101)")
+			tx := f.overtake(sql.LevelRepeatableRead, addOne, addOne)
+			then(f, tx)
+			require.NoError(t, tx.Commit())
+			f.gives(firstBalance, "102")
+		})
+	}
+}
+
+func TestAPostponedTransactionCommitsOnlyWhatItsClientWasTold(t *testing.T) {
+	const empty = "UPDATE account SET balance = balance - 100 WHERE id = 0 AND balance >= 100"
+	for name, statements := range map[string][]string{
+		"another count":   {empty, "INSERT INTO line VALUES (1, 1)"},
+		"a later error":   {addOne, "INSERT INTO line VALUES (1, 1)", copyBalance},
+		"an earlier read": {firstBalance, "UPDATE account SET balance = 101 WHERE id = 0", "INSERT INTO line VALUES (1, 1)"},
+	} {
+		f := bankWithLines(t)
+		tx := f.overtake(sql.LevelRepeatableRead, empty, statements...)
+		require.Equal(t, erRetry, testcluster.ErrorCode(tx.Commit()), name)
+		f.gives(firstBalance, "0")
+		f.gives("SELECT COUNT(*) FROM line", "0")
+	}
+}
