@@ -39,7 +39,11 @@ func loadedWith(t *testing.T, options testcluster.Options) *cluster {
 	c := start(t, options)
 	c.exec(1, c.source())
 	for node := 1; node <= options.Nodes; node++ {
-		require.Eventually(t, func() bool { return len(c.files(node, dataFiles)) == 2*3 }, patience, 20*time.Millisecond)
+		// The store has the files before they are linked. Their staged names go only after that.
+		linked := func() bool {
+			return len(c.files(node, dataFiles)) == 2*3 && len(c.glob(node, "store/raft/files/*/*")) == 0
+		}
+		require.Eventually(t, linked, patience, 20*time.Millisecond)
 	}
 	return c
 }
