@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
@@ -70,6 +72,7 @@ func (l *load) build(ctx context.Context) error {
 	if orders.request().IsInline() && !l.rechecking {
 		todo = l.byLeader(todo)
 	}
+	orders.untilNearEnd.Store(int64(len(todo) - len(todo)/4))
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -115,6 +118,8 @@ type buildOrders struct {
 	round     int
 	shunsSlow bool
 	briefed   sync.Map // the nodes that are known to have it
+	// untilNearEnd is how many builds must yet begin before only a quarter are left.
+	untilNearEnd atomic.Int64
 }
 
 // request is what the round's builds have in common.
@@ -130,6 +135,9 @@ func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWo
 	stage := worker.StageRequest{Order: o.order, Shard: work.shard}
 	if work.prepared {
 		return only(worker.CheckKeys.Call(ctx, o.Client, node.Addr, stage))
+	}
+	if o.untilNearEnd.Add(-1) == 0 {
+		wait.Nudge(o.nearsEnd)
 	}
 	all, err := o.send(ctx, node, work)
 	if err != nil {

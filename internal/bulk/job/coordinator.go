@@ -56,6 +56,8 @@ type coordinator struct {
 	slowRounds map[int]bool
 	// mayStage, for a slice of an index build, is closed once the slice before it is committed.
 	mayStage chan struct{}
+	// nearsEnd, likewise only a slice's, is nudged once the next one may begin.
+	nearsEnd chan struct{}
 	// isReader is set for a batch that its own node reads.
 	isReader bool
 	// resumed is set if workers may hold finished tasks of an earlier try.

@@ -132,8 +132,8 @@ func (p *progress) continueFrom(units int, rows int64) {
 	p.unitsBefore, p.rowsBefore, p.units, p.current.Rows = units, rows, 0, 0
 }
 
-// adopt takes over the progress of the slice that is under way, and returns its phase.
-func (p *progress) adopt(slice *progress) (phase string) {
+// adopt takes over the progress of the slice that is under way.
+func (p *progress) adopt(slice *progress) {
 	slice.mu.Lock()
 	now, units := slice.current, slice.units
 	slice.current.Mark = 0
@@ -148,7 +148,6 @@ func (p *progress) adopt(slice *progress) (phase string) {
 	if now.Phase != "" && now.Phase != p.now().Phase {
 		p.enter(now.Phase)
 	}
-	return now.Phase
 }
 
 // show sets what has been read. A task that runs again would raise that for ever, so it leaves the mark alone.

@@ -13,7 +13,8 @@ import (
 )
 
 // A slice leaves most processors idle while it waits for its last task, its last shard, the disks and the logs.
-// So the next slice begins once this one has read its rows, and does all but stage its files beside it.
+// So the next slice begins once this one has begun to build most of its shards, and does all but stage its files
+// beside it. An earlier start would only put more work at risk.
 
 // slice is a load of the entries of some ranges. Its coordinator is its own, and shares nothing that a load changes.
 type slice struct {
@@ -57,7 +58,7 @@ func (b *indexBuild) commitSlices(ctx context.Context) (err error) {
 		b.progress.continueFrom(b.unitsIn(at.Done), at.Rows)
 
 		var ahead *slice
-		b.follow(current, phaseBuild)
+		b.follow(current, current.nearsEnd)
 		if at.Step.Until < at.Ranges {
 			if b.job, err = b.Catalog.BeginNextSlice(ctx, b.job, b.endOfSlice(at.Step.Until)); err != nil {
 				return err
@@ -68,7 +69,7 @@ func (b *indexBuild) commitSlices(ctx context.Context) (err error) {
 			ahead = start(b.plan.Slice(at.Step.Until, next.Until, next.Version), job)
 		}
 		b.resumed = false
-		b.follow(current, phaseDone)
+		b.follow(current, nil)
 		if current.err != nil {
 			return current.err
 		}
@@ -93,16 +94,19 @@ func (c *coordinator) fork(job catalog.Job, fleet *schedule.Fleet) *coordinator 
 		Service: c.Service, job: job, hold: c.hold, name: c.name, spec: c.spec, log: c.log, resumed: c.resumed,
 		participants: c.participantsOf(fleet), unreached: c.unreached, missed: c.missed,
 		fleet: fleet, progress: progress, meter: &taskMeter{progress: progress},
-		slowRounds: map[int]bool{}, mayStage: make(chan struct{}),
+		slowRounds: map[int]bool{}, mayStage: make(chan struct{}), nearsEnd: make(chan struct{}, 1),
 	}
 }
 
-// follow shows a slice's progress as the job's, until the slice is in the given phase or has ended.
-func (b *indexBuild) follow(s *slice, until string) {
+// follow shows a slice's progress as the job's, until the channel yields or the slice has ended.
+func (b *indexBuild) follow(s *slice, until <-chan struct{}) {
 	ticker := time.NewTicker(reportEvery / 5)
 	defer ticker.Stop()
-	for b.progress.adopt(s.progress) != until {
+	for {
+		b.progress.adopt(s.progress)
 		select {
+		case <-until:
+			return
 		case <-s.done:
 			b.progress.adopt(s.progress)
 			return
