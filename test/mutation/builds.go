@@ -26,6 +26,9 @@ var constraints = []Mutation{
 
 // These guards back up others, or need a rare order of steps. A scripted test beside each shows what it stops.
 var scripted = []Mutation{
+	{"tally-of-overlapping-heads", "storage/shard/tally.go", "if overlaps ||", "if overlaps && !MUTATED ||"},
+	{"tally-of-unseen-heads", "storage/shard/tally.go", "Sees(run.Version())", "Sees(run.Version()) && !MUTATED"},
+	{"no-tally-between-runs", "storage/shard/tally.go", "c.spans = append(", "if MUTATED { uncounted = nil }; c.spans = append("},
 	{"no-wait-for-a-rival-that-passed", fenceDir + "sharing.go", "rival.addRival(tx, job.ID)", "if !MUTATED { rival.addRival(tx, job.ID) }"},
 	{"no-restart-after-a-rival", fenceDir + "sharing.go", "job.Draft != 0", "job.Draft != 0 && !MUTATED"},
 	{"no-conflict-with-a-new-version", fenceDir + "sharing.go", "if j.SharesTable() {", "if j.SharesTable() && !MUTATED {"},

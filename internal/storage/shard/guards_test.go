@@ -20,6 +20,32 @@ func TestWhatGoesWrongWithoutAGuard(t *testing.T) {
 	t.Run("an older load is prepared after a newer has ended", olderLoadIsPrepared)
 	t.Run("stale files are linked without the epoch check", staleFilesAreLinked)
 	t.Run("a locking read misses a change without its validation", changeIsMissed)
+	t.Run("a build's count is wrong", tallyIsWrong)
+}
+
+func tallyIsWrong(t *testing.T) {
+	r := newRig(t)
+	load := func(names ...string) {
+		entries, load := map[string]string{}, r.claim(false)
+		for _, name := range names {
+			entries[name] = "1"
+		}
+		r.stage(load, entries)
+		r.prepare(load)
+		r.publish(load)
+		r.end(load, true)
+	}
+	load("a", "b")
+	load("b", "c")
+	load("m", "n")
+	snapshot := r.snapshot()
+	load("x", "y")
+	require.EqualValues(t, 5, r.tally(snapshot))
+	for _, guard := range []string{"tally-of-overlapping-heads", "tally-of-unseen-heads", "no-tally-between-runs"} {
+		restore := testhook.Set(guard)
+		require.NotEqualValues(t, 5, r.tally(snapshot), guard)
+		restore()
+	}
 }
 
 func writeAndImportBothWin(t *testing.T) {

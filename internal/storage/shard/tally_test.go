@@ -68,16 +68,19 @@ func TestTallyCountsTheKeysOfRunsThatOverlap(t *testing.T) {
 
 func (r *rig) requireTallies(snapshots []mvcc.Snapshot) {
 	for _, snapshot := range snapshots {
-		read := Read{Snapshot: snapshot, Spans: wholeIndex(), Lazy: true}
-		visited, err := r.scan(read)
+		visited, err := r.scan(Read{Snapshot: snapshot, Spans: wholeIndex(), Lazy: true})
 		require.NoError(r.t, err)
-		cursor, err := r.Open(read)
-		require.NoError(r.t, err)
-		keys, err := cursor.Tally(context.Background())
-		require.NoError(r.t, err)
-		require.NoError(r.t, cursor.Close())
-		require.EqualValues(r.t, len(visited), keys)
+		require.EqualValues(r.t, len(visited), r.tally(snapshot))
 	}
+}
+
+func (r *rig) tally(snapshot mvcc.Snapshot) int64 {
+	cursor, err := r.Open(Read{Snapshot: snapshot, Spans: wholeIndex(), Lazy: true})
+	require.NoError(r.t, err)
+	keys, err := cursor.Tally(context.Background())
+	require.NoError(r.t, err)
+	require.NoError(r.t, cursor.Close())
+	return keys
 }
 
 func TestTallyCountsLoneRunsAmongThoseThatOverlap(t *testing.T) {
