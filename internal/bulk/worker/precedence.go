@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/delay"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
@@ -17,6 +18,8 @@ import (
 // node, such migrations rest there, and leave it the cores, the memory and the disk. See journal/loads-go-first.md.
 
 const (
+	// smallMigration is the bytes that one may read and write on a node without a rest. No load would notice them.
+	smallMigration = 16 << 20
 	// A call that has begun runs on for shortCall, since most then end and give back their memory.
 	shortCall = 3 * time.Second
 	// A longer one runs at the start of each frame, since it may hold something that a load needs.
@@ -57,7 +60,8 @@ func afterLoads[Req interface{ rank() rank }, Resp any](
 	handle func(*session, context.Context, Req) (Resp, error),
 ) func(*session, context.Context, Req) (Resp, error) {
 	return func(s *session, ctx context.Context, req Req) (Resp, error) {
-		if req.rank() == rankMigration {
+		isLarge := s.work.Load() >= smallMigration || testhook.On("small-slices")
+		if req.rank() == rankMigration && isLarge {
 			ctx = yield.Fork(s.precedence.admit(ctx)) // so that its wait is not charged as work
 		}
 		return handle(s, ctx, req)

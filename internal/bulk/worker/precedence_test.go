@@ -94,6 +94,17 @@ func TestOnlyALoadThatWouldGainDemandsAnything(t *testing.T) {
 	}
 }
 
+func TestARestingMigrationHasNotStalledWhileTheLoadMoves(t *testing.T) {
+	var ps pulses
+	ctx, _ := ps.of(1).delays.Run(t.Context(), 1)
+	delay.Begin(ctx, delay.Loads)
+	beat, _ := ps.heartbeat(ctx, 1)
+	assert.Zero(t, beat)
+	ps.of(2).advance(1)
+	beat, _ = ps.heartbeat(ctx, 1)
+	assert.NotZero(t, beat)
+}
+
 func TestRanks(t *testing.T) {
 	of := func(kind plan.Kind, urgent bool) rank {
 		return Order{Recipe: &plan.Recipe{Input: plan.AnyKind{Kind: kind}}, Batch: urgent}.rank()
