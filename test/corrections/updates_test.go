@@ -46,8 +46,19 @@ func outcome(t *testing.T, db *sql.DB, statement string, args []any) []string {
 
 func TestAJobWritesWhatATransactionWould(t *testing.T) {
 	t.Parallel()
+	checkJobsAgainstTransactions(t, asJobs(t), ", PRIMARY KEY (id)", "")
+}
+
+func TestABackfillWritesWhatATransactionWould(t *testing.T) {
+	t.Parallel()
 	c := asJobs(t)
-	for _, key := range []string{", PRIMARY KEY (id)", ""} {
+	c.Hook("backfill-any-rows")
+	checkJobsAgainstTransactions(t, c, ", PRIMARY KEY (id)")
+	require.GreaterOrEqual(t, len(fixtureOn(t, c, parcels).lines("SHOW IMPORT JOBS WHERE kind = 'rewrite'")), 10)
+}
+
+func checkJobsAgainstTransactions(t *testing.T, c *testcluster.Cluster, keys ...string) {
+	for _, key := range keys {
 		byJob, plain := fixtureOn(t, c, mixed+key), fixtureOn(t, c, mixed+key)
 		plain.db = c.Open(2, plain.database)
 		for _, f := range []*fixture{byJob, plain} {
@@ -89,7 +100,7 @@ func TestAJobWritesWhatATransactionWould(t *testing.T) {
 			require.Equal(t, want, outcome(t, byJob.db, step.statement, step.args), step.statement)
 		}
 		byJob.check()
-		jobs := "SHOW IMPORT JOBS WHERE kind IN ('update', 'insert') AND database_name = '%s'"
+		jobs := "SHOW IMPORT JOBS WHERE kind IN ('update', 'rewrite', 'insert') AND database_name = '%s'"
 		require.Empty(t, plain.lines(fmt.Sprintf(jobs, plain.database)))
 		require.GreaterOrEqual(t, len(byJob.lines(fmt.Sprintf(jobs, byJob.database))), 18)
 	}

@@ -17,6 +17,7 @@ var rewrites = []Mutation{
 	{"no-discard-of-a-hidden-table", fenceDir + "rewrite.go", "!= Succeeded:", "!= Succeeded && !MUTATED:"},
 	{"cancelled-pass-counts", fenceDir + "rewrite.go", "r.Pass, r.Next = 0,",
 		"if MUTATED { r.Copied = r.Next }\nr.Pass, r.Next = 0,"},
+	{"no-draw-by-key", "bulk/convert/expressions.go", "e.keyOf != nil", "e.keyOf != nil && !MUTATED"},
 	{"long-passes", fenceDir + "rewrite.go", "r.Passes++", "r.Passes++\nif MUTATED { job.Build.Took += time.Hour }"},
 	{"slow-passes", "bulk/job/rewrite.go", "	return r.awaitPass(ctx)",
 		"if MUTATED { time.Sleep(time.Second) }\nreturn r.awaitPass(ctx)"},

@@ -111,15 +111,34 @@ func (c *client) migrate(ctx context.Context) error {
 	return nil
 }
 
+// backfill changes nothing that modelQuery gives, but CHECK TABLE notices any entry that a pass has left behind.
+func (c *client) backfill(ctx context.Context) error {
+	err := c.insist(ctx, "ALTER TABLE t ADD stamp CHAR(36), ADD KEY (stamp)")
+	if err != nil && testcluster.ErrorCode(err) != 1060 {
+		return err
+	}
+	return c.insist(ctx, fmt.Sprint("UPDATE t SET stamp = UUID(), amount = amount + 0 WHERE zone <> ", c.random.IntN(9)))
+}
+
+type step = func(*client, context.Context) error
+
 var seeds = flag.Uint64("seeds", 2, "how many seeds the model runs")
 
 func TestRewritesAmongWritersImportsAndFaultsMatchAModel(t *testing.T) {
 	for seed := range *seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runModel(ownWorld(t), seed) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runModel(ownWorld(t), seed, (*client).migrate) })
 	}
 }
 
-func runModel(w *world, seed uint64) {
+func TestBackfillsAmongWritersImportsAndFaultsMatchAModel(t *testing.T) {
+	w := ownWorld(t)
+	w.Hook("write-as-job")
+	w.Hook("backfill-any-rows")
+	runModel(w, 3, (*client).backfill)
+	require.Contains(t, w.lastRewrite()["source"], "SET stamp")
+}
+
+func runModel(w *world, seed uint64, migrate step) {
 	w.exec(`CREATE TABLE t (id BIGINT PRIMARY KEY, code VARCHAR(30), zone INT NOT NULL, amount DECIMAL(10,2) NOT NULL,
 		UNIQUE KEY by_id (id), UNIQUE KEY by_code (code), KEY by_amount (amount))`)
 	if seed%2 == 1 {
@@ -130,8 +149,7 @@ func runModel(w *world, seed uint64) {
 	group, ctx := errgroup.WithContext(w.t.Context())
 	var clients []*client
 	var stop atomic.Bool
-	type step = func(*client, context.Context) error
-	for i, step := range []step{(*client).write, (*client).load, (*client).write, (*client).load, (*client).migrate} {
+	for i, step := range []step{(*client).write, (*client).load, (*client).write, (*client).load, migrate} {
 		c := &client{world: w, nodes: nodes, first: i * idsOfAClient, rows: map[int]string{}}
 		c.random = rand.New(rand.NewPCG(seed, uint64(i)))
 		clients = append(clients, c)

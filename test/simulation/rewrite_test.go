@@ -51,7 +51,7 @@ func (c *coordinator) rewrite() error {
 	var hidden *schema.Table
 	hold, ranges := c.job.Hold(), len(c.statement.bounds)+1
 	_, err := c.update("begin a rewrite", func(tx *kv.Tx) (err error) {
-		hidden, err = fence.BeginRewrite(tx, hold, c.plan.Table, ranges)
+		hidden, err = fence.BeginRewrite(tx, hold, fence.RewriteTarget{Table: c.plan.Table, Ranges: ranges})
 		return err
 	})
 	for err == nil {

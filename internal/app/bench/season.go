@@ -39,6 +39,8 @@ type Season struct {
 	Overlap bool
 	// Alter, if set, has the clauses of an ALTER TABLE that takes the place of the index build.
 	Alter string
+	// Update, if set, has the SET of an UPDATE that does.
+	Update string
 }
 
 // SeasonResult is what a Season adds to a Result.
@@ -289,6 +291,8 @@ func (s *season) migrate(ctx context.Context) error {
 	name, statement := "index", shipments.CreateIndex
 	if s.Alter != "" {
 		name, statement = "alter", "ALTER TABLE shipments "+s.Alter
+	} else if s.Update != "" {
+		name, statement = "update", "UPDATE shipments SET "+s.Update
 	}
 	return s.step(ctx, name, func(ctx context.Context) (sqlclient.Job, error) {
 		return sqlclient.Job{}, sqlclient.Exec(ctx, s.db, statement)

@@ -45,7 +45,7 @@ func (r *run) verify(ctx context.Context) error {
 	r.result.CheckSeconds = round(time.Since(start).Seconds())
 	fmt.Fprintf(r.Log, "sums in %.2f s, CHECK TABLE in %.2f s\n", r.result.SumSeconds, r.result.CheckSeconds)
 
-	hasIndex := !r.Corrections && (r.Season == nil || r.Season.Alter == "")
+	hasIndex := !r.Corrections && (r.Season == nil || r.Season.Alter+r.Season.Update == "")
 	if err := refusesDuplicates(ctx, r.db, hasIndex); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ func benchSeasonCommand() *cobra.Command {
 	flags.Float64Var(&season.WriteRate, "writes", 2000, "single-row writes per second: half inserts, half updates")
 	flags.DurationVar(&season.Quiet, "quiet", 5*time.Second, "how long batches, reads and writes run before the first job")
 	flags.StringVar(&season.Alter, "alter", "", "the clauses of an ALTER TABLE to run in place of the index build")
+	flags.StringVar(&season.Update, "update", "", "the SET of an UPDATE to run in place of the index build")
 	flags.BoolVar(&season.Overlap, "overlap", false, "start the index first, and run the other jobs beside it")
 	flags.StringVar(&writeTo, "write-extras", "", "only write the batches and corrections into this new `folder`, for --extras")
 	flags.StringVar(&season.ExtrasURL, "extras", "", "the `URL` at which the nodes read the folder of --write-extras")

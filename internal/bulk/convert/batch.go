@@ -152,6 +152,9 @@ func (c *Converter) convert(col *column, v *codec.Vector, from *format.Column, b
 	for _, row := range left.rows[:left.n] {
 		i := int(row)
 		from.Field(&c.field, i)
+		if col.random {
+			c.expressions.drawFor(i)
+		}
 		if col.clues != nil {
 			col.clues.shown = 0
 		}

@@ -173,6 +173,10 @@ func (c *Converter) Begin(piece uint64, file string) {
 	}
 }
 
+// DrawByKey has UUID() and RAND() follow from the key of each row of a batch, and not from its place in a piece.
+// A row then gets the same values however often it is converted.
+func (c *Converter) DrawByKey(keyOf func(row int) []byte) { c.expressions.keyOf = keyOf }
+
 // DefaultBytes is about how long a row's defaults are together. It draws random ones, and so must come before Begin.
 func (c *Converter) DefaultBytes() (total int) {
 	for _, col := range c.all {

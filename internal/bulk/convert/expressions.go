@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/google/uuid"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
@@ -30,8 +31,10 @@ type expressions struct {
 	zone    *time.Location
 	// chances has a source for each function of chance, so that the order in which columns are filled means nothing.
 	chances []*rand.ChaCha8
-	row     sql.Row
-	checks  []check
+	// keyOf is as in Converter.DrawByKey, or nil.
+	keyOf  func(row int) []byte
+	row    sql.Row
+	checks []check
 	// required is the condition of replace_where, or nil.
 	required *sqltype.Matcher
 }
@@ -67,11 +70,21 @@ func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e 
 	return e, err
 }
 
-func (e *expressions) seed(piece uint64) {
+func (e *expressions) seed(piece uint64) { e.seedWith(uint64(e.now.UnixNano()), piece) }
+
+// drawFor comes before each value that chance decides.
+func (e *expressions) drawFor(row int) {
+	if e.keyOf != nil {
+		hash := xxh3.Hash128(e.keyOf(row))
+		e.seedWith(hash.Hi, hash.Lo)
+	}
+}
+
+func (e *expressions) seedWith(first, second uint64) {
 	var seed [32]byte
-	binary.BigEndian.PutUint64(seed[:], uint64(e.now.UnixNano()))
+	binary.BigEndian.PutUint64(seed[:], first)
 	binary.BigEndian.PutUint64(seed[8:], uint64(e.table.ID))
-	binary.BigEndian.PutUint64(seed[16:], piece)
+	binary.BigEndian.PutUint64(seed[16:], second)
 	for i, chance := range e.chances {
 		binary.BigEndian.PutUint64(seed[24:], uint64(i))
 		hidden := seed

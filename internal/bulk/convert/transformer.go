@@ -247,6 +247,9 @@ func (t *transformer) compute(s step, bad []*BadValue, room int) int {
 			if bad[i] != nil || faults[i] != nil {
 				continue
 			}
+			if f.random {
+				t.drawFor(i)
+			}
 			if err := f.evaluate(value, i); err != nil {
 				faults[i] = &BadValue{s.Name, "its expression in SET fails: " + err.Error(), s.codeOf(err)}
 				continue

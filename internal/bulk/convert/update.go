@@ -35,6 +35,7 @@ func NewUpdater(c *Converter, transform *Transform) *Updater {
 }
 
 // Finish applies ON UPDATE to the rows that SET has changed, and counts them. Read gives a column as it is stored.
+// Rows that were marked Filtered before SET become good again, with the values that they had.
 func (u *Updater) Finish(vectors []codec.Vector, read func(position int, v *codec.Vector), bad []*BadValue) (count int64) {
 	defer u.before.Reset(0)
 	changed := columns.Resize(&u.changed, len(bad))
@@ -43,7 +44,10 @@ func (u *Updater) Finish(vectors []codec.Vector, read func(position int, v *code
 		clear(u.before.Ints[:cap(u.before.Ints)]) // a column of text would keep the last one's numbers
 		read(position, &u.before)
 		for i := range bad {
-			if bad[i] == nil && !changed[i] && differ(u.before.Value(i), vectors[position].Value(i)) {
+			if bad[i] == Filtered {
+				stored := u.before.Value(i)
+				vectors[position].Set(i, &stored)
+			} else if bad[i] == nil && !changed[i] && Differ(u.before.Value(i), vectors[position].Value(i)) {
 				changed[i] = true
 				count++
 			}
@@ -59,9 +63,15 @@ func (u *Updater) Finish(vectors []codec.Vector, read func(position int, v *code
 			}
 		}
 	}
+	for i := range bad {
+		if bad[i] == Filtered {
+			bad[i] = nil
+		}
+	}
 	return count
 }
 
-func differ(a, b codec.Value) bool {
+// Differ reports whether an UPDATE from one value to the other counts as a change.
+func Differ(a, b codec.Value) bool {
 	return a.Null != b.Null || !a.Null && (a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes))
 }

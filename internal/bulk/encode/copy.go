@@ -32,7 +32,12 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 	if from.Updates {
 		c.updater = convert.NewUpdater(c.converter, recipe.Transform)
 	}
-	if from.Rewrites != nil {
+	if from.Backfills() {
+		c.converter.DrawByKey(c.keyOf)
+		if c.selection, err = NewSelection(c.source, *from.Where); err != nil {
+			return plan.Result{}, err
+		}
+	} else if from.Rewrites != nil {
 		c.derivedID, c.rowID = c.rowID, -1
 		c.copier.AsAlter()
 	}
@@ -52,11 +57,13 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 // copying feeds rows from another table's.
 type copying struct {
 	*rows
-	from     plan.CopyRows
-	source   *codec.Table
-	copier   *convert.Copier
-	updater  *convert.Updater // or nil
-	batchLen int
+	from    plan.CopyRows
+	source  *codec.Table
+	copier  *convert.Copier
+	updater *convert.Updater // or nil
+	// selection, for a backfill, picks the rows that SET applies to. The others are copied as they are.
+	selection *Selection
+	batchLen  int
 	// derivedID is the position of a hidden key that follows from the source's key, or -1.
 	derivedID int
 	// batch is the scan's current one, and before the number of rows that came before it.
@@ -64,6 +71,7 @@ type copying struct {
 	before int64
 	part   columns.Batch
 	lines  [format.BatchLen]int64
+	key    []byte
 }
 
 func (c *copying) addBatch(batch *columns.Batch) (err error) {
@@ -74,22 +82,7 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 		for i := range lines {
 			lines[i] = c.before + int64(from+i) + 1
 		}
-		err = c.add(lines, func(first int, bad []*convert.BadValue) bool {
-			batch.Slice(&c.part, from+first, from+first+len(bad))
-			fits := c.copier.Batch(c.vectors, c.readVector, bad)
-			var changed int64
-			if fits && c.updater != nil {
-				changed = c.updater.Finish(c.vectors, c.readColumn, bad)
-			}
-			if c.from.Rewrites != nil {
-				c.deriveFromKeys()
-			}
-			if !fits || !c.generate(bad) {
-				return false
-			}
-			c.result.Corrected.Replaced += changed
-			return true
-		})
+		err = c.addPart(from, lines)
 	}
 	for i := known; i < len(c.result.BadRows); i++ {
 		bad := &c.result.BadRows[i]
@@ -104,6 +97,50 @@ func (c *copying) addBatch(batch *columns.Batch) (err error) {
 	return err
 }
 
+// addPart takes the batch's rows from one on, one for each line.
+func (c *copying) addPart(from int, lines []int64) error {
+	var unpicked []int
+	if c.selection != nil {
+		c.batch.Slice(&c.part, from, from+len(lines))
+		if err := c.selection.findOthers(&c.part); err != nil {
+			return failsOnRow(err)
+		}
+		unpicked = c.selection.others
+		c.result.Corrected.Picked += int64(len(lines) - len(unpicked))
+	}
+	return c.add(lines, func(first int, bad []*convert.BadValue) bool {
+		c.batch.Slice(&c.part, from+first, from+first+len(bad))
+		for _, row := range unpicked {
+			if first <= row && row < first+len(bad) {
+				bad[row-first] = convert.Filtered
+			}
+		}
+		return c.convertPart(bad)
+	})
+}
+
+func (c *copying) convertPart(bad []*convert.BadValue) (fits bool) {
+	fits = c.copier.Batch(c.vectors, c.readVector, bad)
+	var changed int64
+	if fits && c.updater != nil {
+		changed = c.updater.Finish(c.vectors, c.readColumn, bad)
+	}
+	if c.from.Rewrites != nil {
+		c.deriveFromKeys()
+	}
+	if !fits || !c.generate(bad) {
+		return false
+	}
+	c.result.Corrected.Changed += changed
+	return true
+}
+
+// keyOf returns the source's key of one of the part's rows, without its prefix. It is valid until the next call.
+func (c *copying) keyOf(row int) []byte {
+	c.key = columns.AppendEntry(c.key[:0], c.part.Key(), row)
+	return c.key
+}
+
 // deriveFromKeys fills the columns of a rewrite's hidden table that follow from the source's primary key.
 func (c *copying) deriveFromKeys() {
 	if c.derivedID >= 0 {
@@ -113,10 +150,8 @@ func (c *copying) deriveFromKeys() {
 	if !traced {
 		return
 	}
-	var key []byte
 	for i := range c.part.Len {
-		key = columns.AppendEntry(key[:0], c.part.Key(), i)
-		c.vectors[position].Set(i, new(TraceOf(key)))
+		c.vectors[position].Set(i, new(TraceOf(c.keyOf(i))))
 	}
 }
 

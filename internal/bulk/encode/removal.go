@@ -84,7 +84,8 @@ func failsOnRow(cause error) error {
 	return err.WithCode(fault.From(cause).Code)
 }
 
-func (s *Selection) narrow(rows *columns.Batch) error {
+// findOthers lists the rows that do not meet the condition.
+func (s *Selection) findOthers(rows *columns.Batch) error {
 	s.others = s.others[:0]
 	for i := range rows.Len {
 		if matches, err := s.matcher.Matches(s.reader.Read(rows, i)); err != nil {
@@ -92,6 +93,13 @@ func (s *Selection) narrow(rows *columns.Batch) error {
 		} else if !matches {
 			s.others = append(s.others, i)
 		}
+	}
+	return nil
+}
+
+func (s *Selection) narrow(rows *columns.Batch) error {
+	if err := s.findOthers(rows); err != nil {
+		return err
 	}
 	if len(s.others) == rows.Len {
 		rows.Len = 0

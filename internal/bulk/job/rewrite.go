@@ -56,7 +56,9 @@ func (c *coordinator) runRewrite(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hidden, err := c.Catalog.BeginRewrite(ctx, c.hold, p.Table, p.Ranges())
+	hidden, err := c.Catalog.BeginRewrite(ctx, c.hold, fence.RewriteTarget{
+		Table: p.Table, Ranges: p.Ranges(), Backfill: c.isBackfill(),
+	})
 	if err != nil {
 		return err
 	}
@@ -83,7 +85,8 @@ func (c *coordinator) runRewrite(ctx context.Context) error {
 
 func (c *coordinator) claimForRewrite(ctx context.Context) (*plan.Plan, error) {
 	p, err := c.claimForStatement(ctx, func(t *schema.Table, _ mvcc.Timestamp) (*plan.Plan, error) {
-		if t.ID != c.job.Table || t.Generation != c.job.Generation {
+		hasChanged := t.ID != c.job.Table || t.Generation != c.job.Generation
+		if hasChanged && !c.isBackfill() {
 			return new(plan.Plan), fault.New(fault.SchemaChanged, "table %s has changed, so the statement must be read again", c.name)
 		}
 		return c.planRewrite(t, 0)
@@ -114,17 +117,25 @@ func (c *coordinator) claimForRewrite(ctx context.Context) (*plan.Plan, error) {
 
 // planRewrite returns the plan of a pass that would copy the whole table, as it is at a timestamp.
 func (c *coordinator) planRewrite(t *schema.Table, at mvcc.Timestamp) (*plan.Plan, error) {
+	whole := plan.RewritePass{Source: t.ID, To: fence.Extent{Ranges: 1, Snapshot: t.Snapshot(at)}, Now: time.Now()}
+	if c.isBackfill() {
+		return c.planBackfill(t, whole)
+	}
 	final, err := c.spec.Change.Apply(t)
 	if err != nil {
 		return new(plan.Plan), err
 	}
 	layout, _ := c.Catalog.Map()
-	whole := plan.RewritePass{Source: t.ID, To: fence.Extent{Ranges: 1, Snapshot: t.Snapshot(at)}, Now: time.Now()}
 	whole.MadeUp = c.spec.Change.MadeUp(final)
 	return plan.Rewrite(c.specOf(whole), t, c.spec.Change.Hidden(t, final).WithShards(layout.OpenShards()))
 }
 
 func (c *coordinator) specOf(pass plan.RewritePass) plan.Spec {
+	if c.isBackfill() {
+		spec := c.spec
+		spec.RewritePass, spec.LockWait = &pass, 0
+		return spec
+	}
 	change := c.spec.Change
 	pass.Secret = rand.Text()
 	return plan.Spec{RewritePass: &pass, TimeZone: cmp.Or(change.TimeZone, "UTC"), Connection: change.Connection}

@@ -58,6 +58,7 @@ func (c *coordinator) runRewritePass(ctx context.Context) error {
 		return err
 	}
 	l.countCorrections()
+	c.countUpdated(l.totals.Corrected.Picked, l.totals.Corrected.Changed)
 	return c.publish(ctx, catalog.Publication{MaxID: l.totals.MaxID})
 }
 
@@ -73,5 +74,9 @@ func (c *coordinator) mirrorHistory(ctx context.Context, source, hidden *schema.
 	if err := history.MirrorRecords(ctx, c.job, recent); err != nil {
 		return err
 	}
-	return history.NoteRewrite(ctx, source, hidden)
+	note := loaded.Unchanged
+	if c.isBackfill() {
+		note = noteFor(c.spec, source)
+	}
+	return history.NoteRewrite(ctx, source, hidden, note)
 }

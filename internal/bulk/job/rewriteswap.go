@@ -63,13 +63,16 @@ func (r *rewriting) checkNoLargeLoad(ctx context.Context) error {
 	return err
 }
 
-// catchUp returns the timestamp up to which the hidden table has every change.
+// catchUp runs the last pass. It returns the timestamp up to which the hidden table has every change.
 func (r *rewriting) catchUp(ctx context.Context) (mvcc.Timestamp, error) {
 	state, err := r.awaitPass(ctx)
 	if err != nil {
 		return 0, err
 	}
-	_, at, err := r.advance(ctx, state, state.Copied.Ranges)
+	state, at, err := r.advance(ctx, state, state.Copied.Ranges)
+	if state.Backfill {
+		r.countBackfilled(state)
+	}
 	return at, err
 }
 

@@ -50,6 +50,10 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	if err != nil {
 		return catalog.Job{}, err
 	}
+	if job.Kind == fence.Update && s.suitsBackfill(ctx, spec, w.Table) {
+		job.Kind, job.AdmitsLoads = fence.Rewrite, true
+		return s.submit(ctx, job, w.Table, spec)
+	}
 	job.Shared = noteFor(spec, w.Table) == loaded.Unchanged
 	return s.submitWrite(ctx, job, w.Table, spec)
 }
@@ -87,12 +91,15 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 			return err
 		}
 	}
-	c.progress.update(func(p *catalog.Progress) {
-		if p.Rows = int64(written); c.job.Kind == fence.Update {
-			p.ReplacedRows, p.DuplicateRows = p.Rows, p.Rows-found.Replaced
-		}
-	})
+	c.progress.update(func(p *catalog.Progress) { p.Rows = int64(written) })
+	if c.job.Kind == fence.Update {
+		c.countUpdated(int64(written), found.Changed)
+	}
 	return l.publishWrite(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
+}
+
+func (c *coordinator) countUpdated(picked, changed int64) {
+	c.progress.update(func(p *catalog.Progress) { p.ReplacedRows, p.DuplicateRows = picked, picked-changed })
 }
 
 // noteFor says whether the statement may give loaded rows other keys, after which their files could load again.

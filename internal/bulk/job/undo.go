@@ -52,7 +52,9 @@ func (s *Service) findLoad(ctx context.Context, job uint64) (none Undoable, _ er
 	if table, found := view.TableByID(load.Table); found {
 		return Undoable{load, table}, nil
 	}
-	if _, found := view.SuccessorOf(load.Table); found {
+	if table, found := view.SuccessorOf(load.Table); found && table.Continues(load.Table) {
+		return Undoable{load, table}, nil
+	} else if found {
 		return none, fault.New(fault.BadInput, "job %d cannot be undone, since ALTER TABLE has rewritten its table: "+
 			"delete the wrong rows, load the right files over them, or copy the earlier rows back with AS OF TIMESTAMP", job)
 	}
@@ -99,17 +101,30 @@ func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *sche
 	if err := s.Catalog.CheckUndoable(ctx, load); err != nil {
 		return nil, err
 	}
-	then, err := s.Catalog.TableAt(ctx, load.Table, load.Before())
+	then, err := s.tableBefore(ctx, load, load.Table)
 	if err != nil {
 		return nil, err
-	} else if then == nil {
-		return nil, fault.New(fault.Corrupt, "the catalog lacks the table of job %d as it was before that job", load.Job)
+	}
+	undo := plan.UndoLoad{Load: load}
+	if load.Replaced != 0 {
+		undo.New = then
+		if undo.Old, err = s.tableBefore(ctx, load, load.Replaced); err != nil {
+			return nil, err
+		}
 	}
 	origin, _, err := s.Catalog.Now(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return plan.Undo(table, then, load, origin)
+	return plan.Undo(table, then, undo, origin)
+}
+
+func (s *Service) tableBefore(ctx context.Context, load fence.PastLoad, id schema.TableID) (*schema.Table, error) {
+	then, err := s.Catalog.TableAt(ctx, id, load.Before())
+	if err == nil && then == nil {
+		err = fault.New(fault.Corrupt, "the catalog lacks the table of job %d as it was before that job", load.Job)
+	}
+	return then, err
 }
 
 // runUndo is an import that reads no files. Its tasks find what the earlier load added and removed.
@@ -125,7 +140,7 @@ func (c *coordinator) runUndo(ctx context.Context) error {
 
 func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error {
 	c.progress.enter(phasePlan)
-	if err := c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), undone.Before(), []schema.TableID{undone.Table}); err != nil {
+	if err := c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), undone.Before(), undone.Tables()); err != nil {
 		return err
 	}
 	p, err := c.claimForUndo(ctx, undone)
@@ -144,7 +159,7 @@ func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error
 	}
 	publication := catalog.Publication{Undoes: &undone}
 	if undone.Sealed {
-		history := c.historyOf(undone.Table)
+		history := c.historyOf(c.job.Table)
 		if err := history.Seal(ctx, c.job, loaded.Outcome{Undoes: undone.Job}); err != nil {
 			return err
 		}

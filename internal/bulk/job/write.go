@@ -40,7 +40,7 @@ func (c *coordinator) leaveNote(ctx context.Context, note loaded.Note) error {
 	if note == loaded.Unchanged {
 		return nil
 	} else if c.job.Shared {
-		return fault.New(fault.SchemaChanged, "the keys of table %s changed while the job waited", c.name)
+		return c.keysHaveChanged()
 	}
 	table, err := c.table(ctx)
 	if err != nil || table.LastLoad == 0 {

@@ -82,9 +82,9 @@ func (r *reader) mirror(record Record) error {
 	}
 }
 
-// NoteRewrite tells the hidden table if its source's loads have other keys there.
-func (h History) NoteRewrite(ctx context.Context, source, hidden *schema.Table) error {
-	note := Unchanged
+// NoteRewrite tells the hidden table if its source's loads have other keys there: by its definition, or by a
+// backfill that calls for the given note.
+func (h History) NoteRewrite(ctx context.Context, source, hidden *schema.Table, note Note) error {
 	for _, position := range source.IdentifyingColumns() {
 		isCopied := hidden.Columns[position].Type.CopiesWhole(source.Columns[position].Type)
 		if !isCopied || schema.MayRegenerate(source, hidden, position) {

@@ -22,9 +22,12 @@ type CopyRows struct {
 	// Where picks the rows of a statement, and is nil for an import. Updates is set if that writes them back in their place.
 	Where   *schema.Condition `cbor:",omitempty"`
 	Updates bool              `cbor:",omitempty"`
-	// Rewrites picks the rows of a rewrite's pass instead.
+	// Rewrites picks the rows of a rewrite's pass instead. Where then only says which of them a backfill updates.
 	Rewrites *RewritePass `cbor:",omitempty"`
 }
+
+// Backfills reports whether the copy is a pass of a rewrite that runs an UPDATE.
+func (s CopyRows) Backfills() bool { return s.Rewrites != nil && s.Updates }
 
 // copyOptions are those that do not speak of files.
 var copyOptions = []string{"detached", "dry_run", "ignore_unknown_columns", "label", "max_bad_rows", "on_duplicate", "reload", "replace_where"}

@@ -113,8 +113,11 @@ func (p *Plan) Correcting() *Plan {
 type Corrected struct {
 	// Removed has the digest of the rows that go, as their deletions hold them, and the entries that those rows call for.
 	Removed verify.Report
-	// Replaced of them make way for rows of the draft, or are changed by an UPDATE.
+	// Replaced of them make way for rows of the draft.
 	Replaced int64
+	// Picked counts the rows that meet a backfill's condition, and Changed those to which any UPDATE gives other values.
+	// A task that takes back earlier copies counts down.
+	Picked, Changed int64 `cbor:",omitempty"`
 	// Skipped digests the rows of the draft that are left out.
 	Skipped verify.Digest
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
@@ -125,6 +128,8 @@ type Corrected struct {
 func (c *Corrected) Merge(o Corrected) {
 	c.Removed.Merge(o.Removed)
 	c.Replaced += o.Replaced
+	c.Picked += o.Picked
+	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 }

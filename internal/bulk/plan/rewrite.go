@@ -20,6 +20,7 @@ type RewritePass struct {
 	// Now is the same in every pass, since each must convert a row to the same values. A TIME takes its date from it.
 	Now time.Time
 	// MadeUp is as in schema.Change. Secret is as in Recipe, and is each pass's own, or two would draw the same values.
+	// A backfill draws by each row's key, so its passes share one.
 	MadeUp []int `cbor:",omitempty"`
 	Secret string
 	// Urgent says that loads or writers wait for the pass, so that it must not give way to statements.
@@ -45,16 +46,14 @@ type RemoveCopied struct {
 
 // Rewrite plans the pass of a spec, given the source as it is in the pass's snapshot.
 func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
-	pass := spec.RewritePass
-	source = source.WithColumnsOf(hidden)
-	isMadeUp := func(position int) bool {
-		return position >= len(source.Columns) || slices.Contains(pass.MadeUp, position)
+	pass, planRows := spec.RewritePass, alteredRows
+	if spec.Selects != nil {
+		planRows = backfilledRows
 	}
-	p := Copy(Recipe{
-		Table: hidden, Origin: pass.To.Snapshot.At, Columns: slices.DeleteFunc(hidden.Writable(), isMadeUp),
-		TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: true, Now: pass.Now, Secret: pass.Secret,
-	})
-	p.Input.Kind = CopyRows{Table: source, At: p.Origin, Columns: p.Columns, Rewrites: pass}
+	p, err := planRows(spec, source, hidden)
+	if err != nil {
+		return p, err
+	}
 	p.Tasks = shardTasks(fence.NameOf(source).String(), source.Shards)
 	if len(pass.Written) > 0 {
 		p.Tasks = slices.DeleteFunc(p.Tasks, func(task Task) bool { return !pass.Written.Has(task.ID) })
@@ -66,8 +65,38 @@ func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 			p.Tasks = append(p.Tasks, task)
 		}
 	}
+	return p, nil
+}
+
+func alteredRows(spec Spec, source, hidden *schema.Table) (*Plan, error) {
+	pass := spec.RewritePass
+	source = source.WithColumnsOf(hidden)
+	isMadeUp := func(position int) bool {
+		return position >= len(source.Columns) || slices.Contains(pass.MadeUp, position)
+	}
+	p := Copy(Recipe{
+		Table: hidden, Origin: pass.To.Snapshot.At, Columns: slices.DeleteFunc(hidden.Writable(), isMadeUp),
+		TimeZone: spec.TimeZone, Connection: spec.Connection, KeepZeroID: true, Now: pass.Now, Secret: pass.Secret,
+	})
+	p.Input.Kind = CopyRows{Table: source, At: p.Origin, Columns: p.Columns, Rewrites: pass}
 	_, err := p.Converter()
 	return p, err
+}
+
+func backfilledRows(spec Spec, source, hidden *schema.Table) (*Plan, error) {
+	pass := spec.RewritePass
+	p, err := Selection(spec, hidden, pass.To.Snapshot.At)
+	if err == nil {
+		p.Removes, p.Secret = nil, pass.Secret
+		err = p.selectFrom(spec, source, p.Origin)
+	}
+	if err != nil {
+		return p, err
+	}
+	from := p.Source()
+	from.Rewrites = pass
+	p.Input.Kind = *from
+	return p, nil
 }
 
 // IsRewritePass reports whether the recipe is that of one.

@@ -67,6 +67,7 @@ type Spec struct {
 	Options    Options
 
 	// RewritePass, with TimeZone and Connection, is one of those. The rewrite itself has a Change.
+	// A backfill and its passes have an UPDATE's fields instead.
 	RewritePass *RewritePass `cbor:",omitempty"`
 
 	// Undoes is all that an undo has, beside LockWait and Rules.

@@ -14,18 +14,21 @@ type UndoLoad struct {
 	wholeRows
 	perShard
 	Load fence.PastLoad
+	// Old and New, for a backfill, are its two tables as they were at the swap.
+	Old, New *schema.Table `cbor:",omitempty"`
 }
 
 // Undo plans the taking back of a load, given its table as it is now and as it was before that load.
-func Undo(now, then *schema.Table, load fence.PastLoad, origin mvcc.Timestamp) (*Plan, error) {
-	if now.ID != load.Table {
+func Undo(now, then *schema.Table, undo UndoLoad, origin mvcc.Timestamp) (*Plan, error) {
+	load := undo.Load
+	if !now.Continues(load.Table) {
 		return nil, fault.New(fault.BadInput, "the table of job %d no longer has the name %s", load.Job, fence.NameOf(now))
 	}
 	if added := newConstraint(now, then); added != "" && load.Removed > 0 {
 		return nil, fault.New(fault.BadInput, "the rows that job %d removed may not meet %s, which is newer: "+
 			"drop that, undo the job, and add it again", load.Job, added)
 	}
-	recipe := Recipe{Table: now, Origin: origin, Correction: AnyKind{UndoLoad{Load: load}}, MaxFiles: unknownSizeFiles}
+	recipe := Recipe{Table: now, Origin: origin, Correction: AnyKind{undo}, MaxFiles: unknownSizeFiles}
 	p := &Plan{Format: formatVersion, Recipe: recipe, Generation: now.Generation}
 	for shard := range now.Shards {
 		p.Tasks = append(p.Tasks, Task{ID: firstCorrection + shard})

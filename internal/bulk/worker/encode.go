@@ -40,7 +40,7 @@ func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, 
 	case plan.RemoveCopied:
 		return s.shuffle(ctx, req, (*task).removeCopied)
 	case plan.UndoLoad:
-		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.undo(ctx, kind.Load) })
+		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.undo(ctx, kind) })
 	case plan.ApplyDraft:
 		return s.shuffle(ctx, req, func(t *task, ctx context.Context) (plan.Result, error) { return t.applyDraft(ctx, kind) })
 	default:

@@ -91,7 +91,9 @@ func (t *task) removeCopied(ctx context.Context) (result plan.Result, err error)
 	if err != nil {
 		return result, err
 	}
-	result.Rows, result.Corrected.Removed = verify.Digest{}, removal.Report()
+	found := &result.Corrected
+	result.Rows, found.Removed = verify.Digest{}, removal.Report()
+	found.Picked, found.Changed = -found.Picked, -found.Changed
 	return result, t.partitioner.Flush(deletions)
 }
 

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -18,11 +17,13 @@ import (
 
 // undo is the task of one shard. It fails if one of the load's rows has changed by the undo's own version. Nothing
 // keeps writers off those rows until the undo has staged its files, so the shard looks again after that.
-func (t *task) undo(ctx context.Context, load fence.PastLoad) (plan.Result, error) {
+func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error) {
+	load := undo.Load
 	testhook.Wait(ctx, "before-undo-scan")
 	t.partitioner.CheckKeys = true // an index may be newer than the rows that come back
 	return t.correct(ctx, func(c *corrector) error {
 		var hasher verify.Hasher
+		comparer := &rowComparer{table: c.table}
 		going := c.table.NewBatcher(func(rows *columns.Batch) error {
 			c.noteLongest(rows)
 			return c.remove(rows)
@@ -32,12 +33,12 @@ func (t *task) undo(ctx context.Context, load fence.PastLoad) (plan.Result, erro
 			return c.add(rows)
 		})
 		scan := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
-		err := c.Store.ScanLoad(ctx, scan, load.Version, load.Removed > 0, func(row store.LoadedRow) error {
+		err := c.scanUndone(ctx, scan, undo, func(row store.LoadedRow) error {
 			key := row.Key[codec.PrefixLen:]
 			if !load.Keys.Has(key) { // it is of another job in the same group
 				return nil
 			}
-			if err := c.checkUnchanged(load, row); err != nil {
+			if err := c.checkUnchanged(load, comparer, row); err != nil {
 				return err
 			}
 			c.result.Longest = max(c.result.Longest, len(row.Before.Payload))
@@ -60,22 +61,9 @@ func (t *task) undo(ctx context.Context, load fence.PastLoad) (plan.Result, erro
 }
 
 // checkUnchanged goes by values, so that a row which a later undo has brought back counts as the same.
-func (c *corrector) checkUnchanged(load fence.PastLoad, row store.LoadedRow) error {
-	same := row.Now.Live == row.After.Live
-	if same && row.Now.Live && !bytes.Equal(row.Now.Payload, row.After.Payload) {
-		columns := len(c.table.Schema.Columns)
-		now, after := make([]codec.Value, columns), make([]codec.Value, columns)
-		err := errors.Join(c.table.DecodeRow(now, row.Key, row.Now.Payload, nil), c.table.DecodeRow(after, row.Key, row.After.Payload, nil))
-		if err != nil {
-			return err
-		}
-		for _, position := range c.table.Schema.Visible {
-			a, b := now[position], after[position]
-			same = same && a.Null == b.Null && a.Int == b.Int && bytes.Equal(a.Bytes, b.Bytes)
-		}
-	}
-	if same {
-		return nil
+func (c *corrector) checkUnchanged(load fence.PastLoad, rows *rowComparer, row store.LoadedRow) error {
+	if same, err := rows.same(row.Key, row.Now, row.After); same || err != nil {
+		return err
 	}
 	which := "one of its rows"
 	if _, hidden := c.table.Schema.RowIDColumn(); !hidden {

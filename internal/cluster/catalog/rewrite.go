@@ -14,10 +14,10 @@ import (
 
 // BeginRewrite is fence.BeginRewrite.
 func (c *Catalog) BeginRewrite(
-	ctx context.Context, hold Hold, final *schema.Table, ranges int,
+	ctx context.Context, hold Hold, target fence.RewriteTarget,
 ) (hidden *schema.Table, err error) {
 	err = c.updateInLine(ctx, c.tableIDs, func(tx *kv.Tx) (err error) {
-		hidden, err = fence.BeginRewrite(tx, hold, final, ranges)
+		hidden, err = fence.BeginRewrite(tx, hold, target)
 		return err
 	})
 	return hidden, err

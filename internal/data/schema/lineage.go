@@ -23,11 +23,20 @@ type Lineage struct {
 	LastChange mvcc.Timestamp `json:"last_change,omitempty"`
 	// FormerIDs are those that the table had before each of its rewrites, oldest first.
 	FormerIDs []TableID `json:"former_ids,omitempty"`
+	// SameKeysSince is the oldest of those that only backfills have followed, or 0.
+	SameKeysSince TableID `json:"same_keys_since,omitempty"`
+}
+
+// Continues reports whether t is the table with an id, or what backfills have made of it. A row of that table then
+// has the same key, shard and types in t.
+func (t *Table) Continues(id TableID) bool {
+	since := t.Lineage.SameKeysSince
+	return id == t.ID || since != 0 && id >= since && slices.Contains(t.Lineage.FormerIDs, id)
 }
 
 // Rewriting returns the lineage of the table that a rewrite has made of the one with an id, with its last load.
 func (l Lineage) Rewriting(id TableID, lastLoad mvcc.Timestamp) Lineage {
-	l.FormerIDs, l.LastChange = append(slices.Clip(l.FormerIDs), id), lastLoad
+	l.FormerIDs, l.LastChange, l.SameKeysSince = append(slices.Clip(l.FormerIDs), id), lastLoad, 0
 	return l
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -59,14 +60,27 @@ func (s *Store) ScanSuperseded(
 ) error {
 	then := scan
 	then.Snapshot = since.Snapshot
-	return s.withCursor(ctx, codec.ShardOf(scan.Lo), then.read(), func(ctx context.Context, cursor *shard.Cursor) error {
-		earlier := cursor.Keys()
+	return s.WithFinder(ctx, then, func(ctx context.Context, findEarlier Finder) error {
 		return s.ScanChanges(ctx, scan, since, func(key, _ []byte, _ bool) error {
-			row, err := rowIn(earlier, key, Row{})
+			row, err := findEarlier(key)
 			if err != nil || !row.Live {
 				return err
 			}
 			return visit(key, row.Payload)
+		})
+	})
+}
+
+// Finder looks up keys, which must come in order. They may have the prefix of another table.
+type Finder func(key []byte) (Row, error)
+
+// WithFinder lends one for the index and the snapshot of a scan.
+func (s *Store) WithFinder(ctx context.Context, scan LocalScan, use func(context.Context, Finder) error) error {
+	return s.withCursor(ctx, codec.ShardOf(scan.Lo), scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
+		keys, own := cursor.Keys(), bytes.Clone(scan.Lo)
+		return use(ctx, func(key []byte) (Row, error) {
+			own = append(own[:codec.PrefixLen], key[codec.PrefixLen:]...)
+			return rowIn(keys, own, Row{})
 		})
 	})
 }

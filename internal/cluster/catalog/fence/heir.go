@@ -31,6 +31,9 @@ func (j Job) deservesHeir(tx *kv.Tx) bool {
 	if !j.ReservesTable() || j.Build == nil || j.Build.Took < longBuild || j.Build.Step.Kind == Search {
 		return false
 	}
+	if j.isBackfill(tx) { // an UPDATE that has failed must never take effect
+		return false
+	}
 	return !slices.ContainsFunc(readQueue(tx), func(t Ticket) bool {
 		return !t.PassesBuild && j.Name().overlaps(t.Names...)
 	})

@@ -42,6 +42,9 @@ type Rewriting struct {
 	// Converted counts the rows that passes have added or removed. Loaded counts those that large loads have added to
 	// the table, or removed from it, since the last pass began. Both only pace the rewrite.
 	Converted, Loaded int64
+	// Backfill is as in RewriteTarget. Of the Rows, its UPDATE has then Picked some, and Changed some of those.
+	Backfill        bool  `cbor:",omitempty"`
+	Picked, Changed int64 `cbor:",omitempty"`
 	// Pass is the job that is taking the hidden table to Next, or 0.
 	Pass uint64
 	Next Extent
@@ -57,9 +60,17 @@ func rewritePin(table schema.TableID, at mvcc.Timestamp) (key string, pin Pin) {
 	return pinPrefix + pin.ID, pin
 }
 
+// RewriteTarget is what a rewrite is to make.
+type RewriteTarget struct {
+	Table  *schema.Table
+	Ranges int
+	// Backfill marks an UPDATE, which changes neither the definition nor any row's key.
+	Backfill bool
+}
+
 // BeginRewrite makes the hidden table of a rewrite that has claimed its table, unless it has done so.
-// That lies on all the shards that the cluster has opened.
-func BeginRewrite(tx *kv.Tx, hold Hold, final *schema.Table, ranges int) (*schema.Table, error) {
+// That lies on all the shards that the cluster has opened, but a backfill's on those of its table.
+func BeginRewrite(tx *kv.Tx, hold Hold, target RewriteTarget) (*schema.Table, error) {
 	job, r, err := heldRewrite(tx, hold)
 	if err != nil {
 		return nil, err
@@ -67,16 +78,19 @@ func BeginRewrite(tx *kv.Tx, hold Hold, final *schema.Table, ranges int) (*schem
 	if hidden, found := getTable(tx, r.Into); found {
 		return hidden, nil
 	}
-	hidden, err := newTable(tx, final)
+	hidden, err := newTable(tx, target.Table)
 	if err != nil {
 		return nil, err
+	}
+	if target.Backfill {
+		hidden = hidden.WithShards(target.Table.Shards)
 	}
 	hidden.Database = fmt.Sprintf("rewrite %d ", job.ID) // no real database's name ends in a space
 	tx.Put(nameKey(NameOf(hidden)), hidden.ID)
 	putTable(tx, hidden)
-	tx.Put(rewritingKey(job.Table), Rewriting{Into: hidden.ID})
+	tx.Put(rewritingKey(job.Table), Rewriting{Into: hidden.ID, Backfill: target.Backfill})
 	tx.Put(rewritePin(job.Table, job.Version))
-	job.Build = &Build{Ranges: ranges}
+	job.Build = &Build{Ranges: target.Ranges}
 	tx.Put(activeKey(job.ID), job)
 	return hidden, nil
 }
@@ -180,6 +194,8 @@ func finishPass(tx *kv.Tx, pass Job) {
 		tx.Put(rewritePin(job.Table, r.Copied.Snapshot.At))
 		r.Rows += pass.Progress.Rows - pass.Progress.DeletedRows
 		r.Converted += pass.Progress.Rows + pass.Progress.DeletedRows
+		r.Picked += pass.Progress.ReplacedRows
+		r.Changed += pass.Progress.ReplacedRows - pass.Progress.DuplicateRows
 		job.Build.Done, job.Build.Rows = r.Copied.Ranges, r.Rows
 		job.Build.Took += pass.Finished.Sub(pass.Created)
 		tx.Put(activeKey(job.ID), job)
@@ -284,6 +300,10 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	// Its history of loaded files is a copy of the old one's, which these fields complete.
 	hidden.LastImport, hidden.LastImportKeys, hidden.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
 	hidden.Lineage = old.Lineage.Rewriting(old.ID, hidden.LastLoad)
+	if r.Backfill {
+		hidden.Lineage.SameKeysSince = cmp.Or(old.Lineage.SameKeysSince, old.ID)
+		r.logBackfill(tx, job)
+	}
 	named := hidden.Untraced()
 	named.Database = old.Database
 	tx.Delete(nameKey(NameOf(hidden)))
@@ -292,6 +312,20 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	StartIDs(tx, hidden.ID, swap.NextID)
 	inheritLoss(tx, old.ID, hidden.ID)
 	return takeName(tx, nextGeneration(tx, hidden, named))
+}
+
+// logBackfill is logLoad for one. Both tables are complete by the revision before the swap.
+func (r Rewriting) logBackfill(tx *kv.Tx, job Job) {
+	load := PastLoad{
+		Job: job.ID, Table: r.Into, Replaced: job.Table, Version: mvcc.At(tx.Revision()+1, 0),
+		Added: r.Changed, Removed: r.Changed,
+	}
+	tx.Put(load.key(), load)
+}
+
+func (j Job) isBackfill(tx *kv.Tx) bool {
+	var r Rewriting
+	return j.Kind == Rewrite && tx.Get(rewritingKey(j.Table), &r) && r.Backfill
 }
 
 // inheritLoss keeps the labels and files whose rows may have been lost from counting as whole after a rewrite.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -26,7 +27,7 @@ func (w *world) rewrite() rewrite {
 	require.NoError(w, err)
 	r, final := rewrite{world: w, hold: job.Hold()}, w.claim(job.Hold()).Table
 	w.must(func(tx *kv.Tx) (err error) {
-		r.hidden, err = BeginRewrite(tx, r.hold, final, 1)
+		r.hidden, err = BeginRewrite(tx, r.hold, RewriteTarget{Table: final, Ranges: 1})
 		return err
 	})
 	return r
@@ -146,4 +147,23 @@ func TestLabelsOutlastTheOldTableAndGoWithTheNewOne(t *testing.T) {
 	require.Len(t, labelsOnceThePastIsGone(), 1)
 	require.Nil(t, w.migrate("drop", DropTables([]Name{theName}, nil)))
 	require.Empty(t, labelsOnceThePastIsGone())
+}
+
+// Its client is told that the UPDATE failed, and may send it again.
+func TestABackfillThatAnOutageEndsLeavesNoHeir(t *testing.T) {
+	for _, backfill := range []bool{false, true} {
+		r := newWorld(t).rewrite()
+		r.must(func(tx *kv.Tx) error {
+			job, state, err := heldRewrite(tx, r.hold)
+			if job.Build.Took == longBuild { // every transition is repeated
+				return err
+			}
+			job.Build.Took, state.Backfill = longBuild, backfill
+			tx.Put(activeKey(job.ID), job)
+			tx.Put(rewritingKey(job.Table), state)
+			return err
+		})
+		r.must(func(tx *kv.Tx) error { return Abort(tx, r.hold, fault.New(fault.Unavailable, "an outage"), now) })
+		require.Equal(t, backfill, r.state().Jobs[0].Heir == 0)
+	}
 }

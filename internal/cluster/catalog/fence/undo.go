@@ -22,6 +22,8 @@ type PastLoad struct {
 	Table   schema.TableID
 	Version mvcc.Timestamp
 	Label   string `cbor:",omitempty"`
+	// Replaced, for a backfill, is the table whose place Table has taken.
+	Replaced schema.TableID `cbor:",omitempty"`
 	// Added and Removed count its rows. One that it replaced is among both.
 	Added, Removed int64 `cbor:",omitempty"`
 	// Sealed is as in Provenance.
@@ -38,13 +40,21 @@ func (l PastLoad) key() string { return loadPrefix + kv.Number(l.Table) + "/" + 
 // Before is the timestamp at which the table had none of the load, and had all that the load removed.
 func (l PastLoad) Before() mvcc.Timestamp { return l.Version - 1 }
 
+// Tables lists those that an undo reads as they were Before.
+func (l PastLoad) Tables() []schema.TableID {
+	if l.Replaced != 0 {
+		return []schema.TableID{l.Replaced, l.Table}
+	}
+	return []schema.TableID{l.Table}
+}
+
 // logLoad is part of a publication. That of an undo also frees the label of the job that it takes back.
 func logLoad(tx *kv.Tx, job Job, p Publication) error {
 	if p.Undoes != nil || len(job.Abandoned) > 0 {
 		tx.Put(historyChangedKey(job.Table), true)
 	}
 	if p.Undoes != nil {
-		return markUndone(tx, *p.Undoes, job.ID)
+		return markUndone(tx, *p.Undoes, job)
 	}
 	if job.Parent == 0 {
 		load := PastLoad{
@@ -59,16 +69,16 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 	return nil
 }
 
-func markUndone(tx *kv.Tx, load PastLoad, by uint64) error {
+func markUndone(tx *kv.Tx, load PastLoad, by Job) error {
 	if err := CheckUndoable(tx, load); err != nil {
 		return err
 	}
-	load.UndoneBy = by
+	load.UndoneBy = by.ID
 	tx.Put(load.key(), load)
 	if load.Label == "" {
 		return nil
 	}
-	labels := tableLabels(tx, load.Table)
+	labels := tableLabels(tx, by.Table)
 	tx.Delete(labels + load.Label)
 	var archived bucket
 	if key := bucketKey(labels, load.Label); tx.Get(key, &archived) && archived[load.Label] != 0 {
@@ -80,8 +90,10 @@ func markUndone(tx *kv.Tx, load PastLoad, by uint64) error {
 
 // CheckUndoable is BadInput if the load has been undone, and TooOld if the table is no longer kept as it was before.
 func CheckUndoable(tx *kv.Tx, load PastLoad) error {
-	if err := checkKept(tx, load.Table, load.Before()); err != nil {
-		return err
+	for _, table := range load.Tables() {
+		if err := checkKept(tx, table, load.Before()); err != nil {
+			return err
+		}
 	}
 	var stored PastLoad
 	if tx.Get(load.key(), &stored) && stored.UndoneBy != 0 {

@@ -1,0 +1,76 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/store"
+)
+
+// scanUndone visits the rows of the load that an undo takes back, given the scan of the shard as it is now.
+// Each backfill moves the rows to another table, under the same keys.
+func (c *corrector) scanUndone(
+	ctx context.Context, now store.LocalScan, undo plan.UndoLoad, visit func(store.LoadedRow) error,
+) error {
+	load := undo.Load
+	if load.Replaced == 0 && load.Table == c.table.Schema.ID {
+		return c.Store.ScanLoad(ctx, now, load.Version, load.Removed > 0, visit)
+	}
+	return c.Store.WithFinder(ctx, now, func(ctx context.Context, findNow store.Finder) error {
+		complete := func(row store.LoadedRow) (err error) {
+			if row.Now, err = findNow(row.Key); err != nil {
+				return err
+			}
+			return visit(row)
+		}
+		if load.Replaced != 0 {
+			return c.scanBackfilled(ctx, undo, complete)
+		}
+		then := c.wholeShard(ctx, &schema.Table{ID: load.Table, LastLoad: load.Version}, load.Version, c.shard)
+		return c.Store.ScanLoad(ctx, then, load.Version, load.Removed > 0, complete)
+	})
+}
+
+// scanBackfilled visits the rows in which a backfill's two tables differ.
+func (c *corrector) scanBackfilled(ctx context.Context, undo plan.UndoLoad, visit func(store.LoadedRow) error) error {
+	at, rows := undo.Load.Before(), rowComparer{table: codec.New(undo.New)}
+	before, after := c.wholeShard(ctx, undo.Old, at, c.shard), c.wholeShard(ctx, undo.New, at, c.shard)
+	return c.Store.WithFinder(ctx, before, func(ctx context.Context, findBefore store.Finder) error {
+		return c.Store.ScanLocal(ctx, after, func(key, payload []byte) (err error) {
+			row := store.LoadedRow{Key: key, After: store.Row{Payload: payload, Live: true}}
+			if row.Before, err = findBefore(key); err != nil {
+				return err
+			}
+			if same, err := rows.same(key, row.Before, row.After); same || err != nil {
+				return err
+			}
+			return visit(row)
+		})
+	})
+}
+
+// rowComparer belongs to one goroutine.
+type rowComparer struct {
+	table  *codec.Table
+	values []codec.Value
+}
+
+// same compares two states of a row. Their bytes may differ all the same, if columns have been added or dropped.
+func (c *rowComparer) same(key []byte, one, other store.Row) (bool, error) {
+	if !one.Live || !other.Live || bytes.Equal(one.Payload, other.Payload) {
+		return one.Live == other.Live, nil
+	}
+	width := len(c.table.Schema.Columns)
+	both := columns.Resize(&c.values, 2*width)
+	clear(both)
+	a, b := both[:width], both[width:]
+	err := errors.Join(c.table.DecodeRow(a, key, one.Payload, nil), c.table.DecodeRow(b, key, other.Payload, nil))
+	return !slices.ContainsFunc(c.table.Schema.Visible, func(i int) bool { return convert.Differ(a[i], b[i]) }), err
+}
