@@ -20,7 +20,7 @@ import (
 	"bulkhead/test/testcluster"
 )
 
-const nodes, firstShards = 6, 8
+const nodes = 6
 
 // cluster has three metas and three zones of two nodes, each in a network namespace of its own.
 type cluster struct {
@@ -37,7 +37,7 @@ func startCluster(t *testing.T, remembers bool) *cluster {
 	c := &cluster{binary: testcluster.Binary(t), hosts: map[string]*netns.Host{}, remembers: remembers}
 	c.bucket = startBucket(t)
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Nodes: nodes, Metas: 3, Zones: 3, Shards: firstShards, Memory: "400MiB",
+		Nodes: nodes, Metas: 3, Zones: 3, Shards: *firstShards, Memory: "400MiB",
 		FileRoot: c.bucket.folder, Env: append(testcluster.S3Env(c.bucket.endpoint), "GOMAXPROCS=2"),
 		Mutable: *without != "", Arrange: func(m *local.Member) { c.giveHost(t, m) },
 	})

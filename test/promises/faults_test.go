@@ -152,7 +152,7 @@ type striker struct {
 
 // strikeUntil mostly causes one fault at a time. Some end before any lease can lapse, and some after.
 func (s striker) strikeUntil(end time.Time) {
-	for shards := firstShards; time.Now().Before(end); {
+	for shards := *firstShards; time.Now().Before(end); {
 		s.awaitSafety(s.t)
 		if s.random.IntN(12) == 0 && shards < 20 { // tables that are made or restored from now on have more
 			shards += 3

@@ -32,6 +32,8 @@ var (
 	plays    = flag.String("games", "", "what a busy cluster plays at once, with commas, in place of its usual games")
 	keep     = flag.Bool("keep", false, "keep the logs of a run that passes too")
 	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
+
+	firstShards = flag.Int("shards", 8, "of each cluster; with 96, any batches that wait together are loaded as one")
 )
 
 func TestMain(m *testing.M) {
