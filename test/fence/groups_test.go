@@ -64,6 +64,10 @@ func TestBatchesThatAreLoadedAsOneStayJobsOfTheirOwn(t *testing.T) {
 
 	require.Equal(t, "3", succeeds(t, f.background(labelled))["job_id"])
 	require.Equal(t, "1", succeeds(t, f.background(middle+" WITH skip_loaded"))["skipped_files"])
+	unguarded := f.Hook("no-keys-of-an-undone-member")
+	_, err = f.job("UNDO IMPORT JOB 2")
+	require.ErrorContains(t, err, "added 3 rows and removed 0, but 8 and 0 were found")
+	unguarded.Release()
 	f.exec("UPDATE t SET zone = 2 WHERE id = 9")
 	first[1].zone = 2
 	f.exec("UNDO IMPORT JOB 2")
@@ -117,6 +121,16 @@ func TestAGroupLeavesARivalToItsMembers(t *testing.T) {
 	requireCode(t, 1062, err)
 	f.rows = append(f.rows, newRow(5001))
 	f.requireLoaded()
+}
+
+func TestAGroupThatIgnoredItsRivalsWouldLoadAValueTwice(t *testing.T) {
+	f, held, night := heldNight(t, "before-contend")
+	f.Hook("always-group")
+	f.Hook("no-rivals-of-a-group")
+	f.on(2).exec(f.batch(row{5000, f.rows[0].code, "rival", 1}))
+	held.Release()
+	succeeds(t, night)
+	require.Equal(t, len(f.rows)+1, f.rowsIn("t"))
 }
 
 func TestAMemberThatIsCancelledLeavesNoRow(t *testing.T) {

@@ -43,5 +43,7 @@ var groups = []Mutation{
 var coordination = []Mutation{
 	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.
 	{"no-sharing", "bulk/job/sharing.go", "return spec.From == nil", "return !MUTATED && spec.From == nil"},
+	{"no-rivals-of-a-group", "bulk/job/group.go", "len(l.built.Rivals) > 0", "len(l.built.Rivals) > 0 && !MUTATED"},
+	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "if !load.Keys.Has(key)", "if !MUTATED && !load.Keys.Has(key)"},
 	{"no-search-for-rival-files", "bulk/loaded/find.go", "if r != nil &&", "if r != nil && !MUTATED &&"},
 }

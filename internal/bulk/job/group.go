@@ -101,6 +101,8 @@ func (c *coordinator) collectMembers(ctx context.Context, waiting []*waiter) (_ 
 	table, err := c.table(ctx)
 	if err != nil {
 		return nil, nil, err
+	} else if table.ID != c.job.Table { // it has been cancelled
+		return nil, nil, errDissolved
 	}
 	c.removal, c.generation = table.Removing, table.Generation
 	c.enlist()

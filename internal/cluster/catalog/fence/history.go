@@ -222,11 +222,22 @@ func archive(tx *kv.Tx, job Job) {
 	tx.Put(historyKey(job.ID), job)
 }
 
-// Surplus lists the settled jobs beyond the given number that were settled last.
+// Surplus lists the settled jobs beyond the given number that were settled last. Groups don't count among those.
 func Surplus(tx *kv.Tx, keep int) []Job {
 	entries := tx.Scan(historyPrefix)
+	if len(entries) <= keep {
+		return nil
+	}
 	slices.SortFunc(entries, func(a, b kv.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
-	jobs := make([]Job, max(0, len(entries)-keep))
+	end := len(entries)
+	for ; end > 0 && keep > 0; end-- {
+		var job Job
+		tx.Decode(entries[end-1], &job)
+		if job.Kind != Group {
+			keep--
+		}
+	}
+	jobs := make([]Job, end)
 	for i := range jobs {
 		tx.Decode(entries[i], &jobs[i])
 	}
