@@ -45,3 +45,11 @@ Two faults would have cost more than all of these.
 - **Sending a node's next build ahead.** The guess was that nodes wait long for the coordinator. In the traces of 96 machines the median gap between two builds was 9 ms.
 - **Fewer pings.** The coordinator pings a node that has been quiet for a second, which is about once a build. Pinging later would leave a busy node less time to answer.
 - **Moving the history to another node.** Sending it the files would cost a good part of what is left.
+
+## A rehearsal
+
+399 processes with an address each, in three zones, shared 32 cores and one disk (6aa593a0, one run). They had 3,192 shards, and two nights of 100 million rows in 80,000 files, the first racing an index.
+Sums and CHECK TABLE passed, and no job changed its coordinator. The nights took 53 and 38 s, the index 22 and the check 29, which says nothing of real machines.
+
+The coordinator asked for 9,966 builds where 9,576 were needed, and 16 calls failed and were repeated. Pings were its commonest message, at 28,000, since every call took many times as long as it should.
+The first night's claim took a second while all nodes idled. It sent the plan that had already been saved, and no longer does. That gain was not measured.

@@ -3,6 +3,8 @@ package job
 import (
 	"context"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
@@ -30,7 +32,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}
-		job, table, err := c.Catalog.ClaimWithPlan(ctx, c.job.Hold(), claim, encoded)
+		job, table, err := c.claimWithPlan(ctx, claim, encoded)
 		if fault.Is(err, fault.SchemaChanged) {
 			c.log.Info("re-planning", "generation", table.Generation)
 			err = replan(table)
@@ -43,6 +45,17 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 	}
 	testhook.Wait(ctx, "after-claim")
 	return nil
+}
+
+// claimWithPlan sends no plan that the catalog has. After readBesideBuild, all nodes would idle meanwhile.
+func (c *coordinator) claimWithPlan(
+	ctx context.Context, claim catalog.Claim, encoded []byte,
+) (catalog.Job, *schema.Table, error) {
+	if xxh3.Hash128(encoded) == c.savedPlanHash {
+		return c.Catalog.Claim(ctx, c.job.Hold(), claim)
+	}
+	c.savedPlanHash = xxh3.Uint128{}
+	return c.Catalog.ClaimWithPlan(ctx, c.job.Hold(), claim, encoded)
 }
 
 // isBrief reports whether an import's input takes only a second or two.
@@ -60,7 +73,11 @@ func (c *coordinator) savePlan(ctx context.Context, p *plan.Plan) error {
 	if err != nil {
 		return err
 	}
-	return c.Catalog.SavePlan(ctx, c.hold, encoded)
+	if err := c.Catalog.SavePlan(ctx, c.hold, encoded); err != nil {
+		return err
+	}
+	c.savedPlanHash = xxh3.Hash128(encoded)
+	return nil
 }
 
 func (c *coordinator) permit(users catalog.Users) error {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
@@ -36,6 +38,8 @@ type coordinator struct {
 	participants participants
 	meter        *taskMeter
 	ahead        *readAhead
+	// savedPlanHash is that of the plan in the catalog, if savePlan has put it there.
+	savedPlanHash xxh3.Uint128
 	// abandoned counts the versions that the job has given up, so that no task's output outlasts one.
 	abandoned uint64
 	// removal is what a DELETE was removing when an import that shares the table last looked.
