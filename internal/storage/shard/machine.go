@@ -119,7 +119,7 @@ type state struct {
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
 	// placed has the runs that prepared loads have put into the store, or are about to: see place.go.
-	placed map[mvcc.Timestamp][]*packed.Run
+	placed []placedRun
 	// placing is held, before erasing, by whoever places or ends a load that has files, or replaces all data.
 	placing sync.Mutex
 	// erasing is held, before mu, by whoever takes entries away, stores copies of them or links a load.
@@ -222,7 +222,7 @@ func (m *Machine) eachStored(visit func(shard int) error) error {
 func (m *Machine) load(s *state) error {
 	s.locks.discard()
 	s.applied, s.header, s.dead, s.lastCommits = 0, header{}, nil, nil
-	clear(s.placed)
+	s.placed = nil
 	if err := m.loadRuns(s); err != nil {
 		return err
 	}
@@ -257,7 +257,6 @@ func (m *Machine) shard(id int) *state {
 	s := m.shards[id]
 	if s == nil {
 		s = &state{id: id, locks: newLockTable(), freed: map[Index]uint64{}, queueHeads: map[schema.TableID]queueEntry{}}
-		s.placed = map[mvcc.Timestamp][]*packed.Run{}
 		m.shards[id] = s
 	}
 	return s

@@ -41,6 +41,7 @@ func TestPlacedRunsAreListedOnlyByTheLink(t *testing.T) {
 			between(r)
 			require.Empty(t, r.lanes())
 
+			require.NoError(t, r.fs.Remove(r.path(testShard, load.Files[0].File)))
 			ingests := r.Metrics().Ingest.Count
 			r.end(load, true)
 			require.NoError(t, r.Place(testShard, load.ID()), "one that comes too late")
