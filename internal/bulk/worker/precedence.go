@@ -18,8 +18,8 @@ import (
 // node, such migrations rest there, and leave it the cores, the memory and the disk. See journal/loads-go-first.md.
 
 const (
-	// smallMigration is the bytes that one may read and write on a node without a rest. No load would notice them.
-	smallMigration = 16 << 20
+	// A job neither rests nor makes others rest until it has read and written largeJob bytes on the node.
+	largeJob = 16 << 20
 	// A call that has begun runs on for shortCall, since most then end and give back their memory.
 	shortCall = 3 * time.Second
 	// A longer one runs at the start of each frame, since it may hold something that a load needs.
@@ -60,13 +60,14 @@ func afterLoads[Req interface{ rank() rank }, Resp any](
 	handle func(*session, context.Context, Req) (Resp, error),
 ) func(*session, context.Context, Req) (Resp, error) {
 	return func(s *session, ctx context.Context, req Req) (Resp, error) {
-		isLarge := s.work.Load() >= smallMigration || testhook.On("small-slices")
-		if req.rank() == rankMigration && isLarge {
+		if req.rank() == rankMigration && s.isLarge("large-migrations") {
 			ctx = yield.Fork(s.precedence.admit(ctx)) // so that its wait is not charged as work
 		}
 		return handle(s, ctx, req)
 	}
 }
+
+func (p *pulse) isLarge(hook string) bool { return p.work.Load() >= largeJob || testhook.On(hook) }
 
 // demand is what loads ask of migrations.
 type demand int
@@ -144,7 +145,7 @@ func (ps *pulses) demand() (most demand) {
 func (p *pulse) demand() demand {
 	stepped, withoutInput := p.loadSteppedAt.Load(), p.delays.Waiting(delay.Input)
 	switch {
-	case stepped == nil || p.delays.Waiting(delay.RateLimit) > 0:
+	case stepped == nil || !p.isLarge("large-loads") || p.delays.Waiting(delay.RateLimit) > 0:
 		return carryOn
 	case withoutInput > 0 && withoutInput+p.delays.Waiting(delay.Memory) >= p.delays.Running():
 		return carryOn

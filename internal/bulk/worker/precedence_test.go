@@ -88,6 +88,8 @@ func TestOnlyALoadThatWouldGainDemandsAnything(t *testing.T) {
 			}
 			assert.Equal(t, carryOn, ps.demand(), "%s, but no load", name)
 			p.loadSteppedAt.Store(new(time.Now()))
+			assert.Equal(t, carryOn, ps.demand(), "%s, but small", name)
+			p.advance(largeJob)
 			time.Sleep(c.still)
 			assert.Equal(t, c.want, ps.demand(), name)
 		})
