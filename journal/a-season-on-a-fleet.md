@@ -41,3 +41,7 @@ With no job, most nodes were 30% to 50% busy, the elected meta used 0.8 of a cor
 | The index | 16.6 | 2.8 | 0.71 |
 
 A node's profile was flat. Applying the logs took 13%, building batches 11%, and merging them 10%.
+
+## Nine machines again
+
+The three faults have fixes, and long merges now wait for jobs. The question is whether the same season now passes whole, which it must before 400 machines are used.
