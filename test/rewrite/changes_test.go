@@ -180,6 +180,24 @@ func TestForceMovesATableToAllShards(t *testing.T) {
 	w.check()
 }
 
+func TestAnImportFollowsItsTableToShardsThatAreNewerThanItself(t *testing.T) {
+	w := ownWorld(t)
+	w.createParcels(1000)
+	held := w.Hook("before-claim", "node-2")
+	importer := *w
+	var err error
+	importer.db, err = sql.Open("mysql", w.DSN(2, w.database))
+	require.NoError(t, err)
+	defer importer.db.Close()
+	imported := importer.background(w.parcels("second", 1001, 2000))
+	held.Reached()
+	w.exec("SET GLOBAL shards = 9", "ALTER TABLE t FORCE")
+	held.Release()
+	require.NoError(t, imported())
+	w.want("SELECT COUNT(*) FROM t", "2000")
+	w.check()
+}
+
 // Small changes reach the hidden table as plain entries, larger ones as runs through the logs, and the largest as files.
 func TestChangesOfEverySizeAreCaughtUp(t *testing.T) {
 	for _, c := range []struct {

@@ -91,6 +91,9 @@ func (l *load) acceptEarlierResults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := l.coverShards(ctx, l.plan.Table.Shards); err != nil {
+		return err
+	}
 	if l.resumed {
 		for _, results := range askAll(ctx, l.Service, worker.Inventory, l.order) {
 			early = append(results, early...)

@@ -50,6 +50,21 @@ func (s *Service) participantsOf(fleet *schedule.Fleet) participants {
 	return c
 }
 
+// coverShards deals out the shards anew if the job's table has moved to some that the cluster lacked at its start.
+// No task may be running.
+func (c *coordinator) coverShards(ctx context.Context, shards int) error {
+	if shards <= len(c.participants.owners) {
+		return nil
+	}
+	if _, err := c.table(ctx); err != nil { // which brings the map up to the table's shards
+		return err
+	}
+	layout, _ := c.Catalog.Map()
+	c.fleet.Update(layout, time.Now())
+	c.participants = c.participantsOf(c.fleet)
+	return nil
+}
+
 // askAll calls every prompt node, and returns the answers that came soon. It is for what a job can do without.
 func askAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
 	layout, _ := s.Catalog.Map()

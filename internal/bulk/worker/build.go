@@ -53,6 +53,9 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 		return built, err
 	}
 	layout, _ := s.Catalog.Map()
+	if req.Shard >= len(layout.Shards) {
+		return built, fault.New(fault.Unavailable, "this node has not yet heard of shard %d", req.Shard)
+	}
 	if !req.Recipe.Options.DryRun && slices.Contains(layout.Shards[req.Shard].Holders(), s.Node) && s.Store.HasPrepared(req.Shard, req.Recipe.Table.ID, req.Version) { // by an earlier attempt
 		return Built{Unchecked: true}, nil
 	}
