@@ -91,10 +91,7 @@ func (c *Cursor) countPlain(ctx context.Context, span Span) (live, deleted int64
 }
 
 // SnapshotBytes is about what a shard takes on the disk. It leaves out what cannot be read.
-func (m *Machine) SnapshotBytes(shard int) (total int64) {
-	for _, span := range snapshotSpans(shard) {
-		size, _ := m.db.EstimateDiskUsage(span.stored().Start, span.stored().End)
-		total += int64(size)
-	}
-	return total
+func (m *Machine) SnapshotBytes(shard int) int64 {
+	size, _ := m.diskUsage(snapshotSpans(shard)...)
+	return int64(size)
 }
