@@ -14,7 +14,8 @@ The restarted member may have confirmed a write with the absent one, and may hav
 Only the third was built, in 5106f0ed. A clean stop cuts off every peer, which gives the seal's effect with no further rule.
 
 The rule went through a seeded simulation of real Raft nodes and `Survey.Decide`. 40,000 schedules of 600 steps, on three and five replicas, lost nothing.
-Taking out any of five rules loses a committed entry, at the latest by seed 616. The simulation plays the replica's glue itself and makes no change of members, so process tests cover those.
+Taking out any of five rules loses a committed entry, at the latest by seed 616. The simulation plays the replica's glue itself.
+It later also moved the shard among five nodes, by the real `Converge`. 8,000 such schedules, of about ten changes of members each, lost nothing and all reached their targets.
 
 ## Metas
 

@@ -11,25 +11,36 @@ A leader's marks go with its power, and the catalog's record is up to 2 s old.
 |---|---|
 | Send the prewrites' positions with the call for the commit's timestamp | Free, but that call comes before the decision. A third replica that lags by one entry would roll a confirmed commit back, and that is the likeliest case. |
 | Ask every node what it has heard, when a shard restarts | Free, but in a small cluster the client's node is often one of the two that were lost. |
-| **The client's node tells the metas, which mark it in memory** | Chosen. All hear within a second, which is less than a reboot or a lease takes. The commit waits for one of them only if its node shares a computer with a replica, so a large cluster hardly ever waits. |
+| The client's node tells one meta, if it shares a computer with a replica, and gives up after a second | Built first. A checker (a model) showed that the give-up was a choice, and so was the one meta: it may be the one that is away when the shard restarts. |
+| **The client's node tells most metas, which mark it in memory** | Chosen. The shard asks most metas too, so the two sets meet. A commit that they do not hear of in 15 s gets 1180. |
 
-Any meta takes the news, so it adds no sync and no work for etcd. A commit that no meta hears of within a second is confirmed all the same, and its node keeps trying.
-On three nodes, where every commit waits, 16 connections made 4 to 14% fewer inserts than without the wait, for 2 to 12% more CPU each. Those are three pairs run side by side on a very busy machine.
-Three pairs in turn were too noisy to tell: they ranged from 26% fewer to nearly three times as many.
+Any meta takes the news, so it adds no sync and no work for etcd. A node that reaches only one meta has that one tell the others.
+On three nodes, the first design made 4 to 14% fewer inserts than no wait at all, in three pairs run side by side on a very busy machine. COST
 
-**What is left.** The leader, the client's node and one meta know of a commit when it is confirmed. If all three lose their memory at once, and every disk with the entry is lost, then
+**What is left.** The leader and most metas know of a commit when it is confirmed. If they all lose their memory, and every disk with the entry is lost, then
 the survivors are in exactly the state of a run in which the client never got an answer. That run must recover by itself, so no rule can stop this one.
-A meta that is away as the shard restarts is not waited for, since a lost zone would then stop every restart.
 
 ## A catalog that is a moment old
 
-One node's disk has each revision before anything rests on it, but only that node refused an older catalog. Now the elected meta records its objection, and refuses everybody.
-A new era first asks the nodes that had leases, so that none that runs is overtaken. A closed port answers at once, and a silent node costs 3 s.
-
+At first one node's disk had each revision before anything rested on it. The elected meta recorded that node's objection, and then refused everybody.
 Remembering refusals had been rejected, since a node that had followed a wrong catalog would stop the right one. But a node of one of this catalog's own eras, at a later revision, is proof of a loss.
 Only a node of an unknown era may be the wrong one, so that stops no catalog which most nodes have accepted.
 
-**What is left.** While every node that has seen more is stopped, the others see a power cut after which those nodes stay down, and must go on.
+That left a gap: while the one node was silent, the old catalog served.
+
+| Option | |
+|---|---|
+| Wait for every node | One machine that does not boot would stop five replicas and five metas, which must go on by themselves. |
+| Note on two nodes, and spare one silent node or zone | After a power cut, 400 machines lose a few in different zones. |
+| Note on the replicas of one fixed shard | The loss of that shard would stop every other. |
+| **Note on most replicas of any one shard, and wait for most replicas of every shard** | Chosen. It waits only where some shard could not have served anyway. |
+
+The metas' marks narrow that further. After a crash they prove the catalog current, and no node is waited for. If they prove it old, every node is.
+The doubt is stored in the founding write, since the new era's marks would otherwise vouch for an old disk at the next restart.
+
+While the catalog waits, it serves no node. It does serve a caller that is no node, which is how `accept-catalog` ends the wait.
+
+**What is left.** While no shard has a majority, one node's note must do, or the operator could not give the others up. No row can be written then.
 
 ## A second catalog
 

@@ -29,3 +29,14 @@ overshoot came in the closing sums and check, not in a job. Less than 200 MiB is
 **A gap, closed in `dc13683`.** Each block of task output has an index with a place for every shard and stream, and those were outside the budget:
 128 KiB a block at 8,000 shards, even once the block had spilled. They now count. A sixteenth of the output's budget is left to the
 indexes of spilled blocks, and past that they spill too, at the price of a second read for each part.
+
+## Turns that ran out together
+
+`TestANodeCatchesUpWithCollectionsWithinItsMemory` once showed 273 MiB of 256. Huge pages were suspected, wrongly: a node under 8 GiB has none in its heap.
+Three copies of the test on two busy cores peaked at 276, 346 and 375 MiB, with up to twelve collections holding their turns at once. Each had waited its own 2 s, so all that had queued together ran together.
+A waiter now also waits until the latest turns are 2 s old (06e83bd3). The same three runs then peaked at 200, 204 and 206 MiB.
+
+## A node at its limit, with huge pages
+
+One node of 8 GiB ran dry runs, index builds, a grouping and a window over 30 million rows, side by side for 75 s. Huge pages were forced on, and their stretch was collapsed every 10 s, as the kernel would do in half an hour.
+Go's own count reached 7,679 MiB of its limit of 7,702, and 2,720 MiB lay in huge pages. The resident peak was 7,626 MiB of 8,192, and no sample was above Go's count. That is one run, and nothing was changed for it.

@@ -22,6 +22,32 @@ A zone counts as lost once most of its nodes are away, and not only when all are
 The price of the rebuild is that a write may be confirmed within one zone. Before it, every write was in both, but any further fault stopped the shard.
 One test asked that a lost machine's replicas are never doubled on another. Its successor asks that only until all of the machine's nodes are away.
 
+## A zone on full disks, and its return
+
+Nine machines with 17 of 24 GB used lost a zone during an index build. A fault in compaction made their free space swing, and showed five faults here. A model of 400 nodes showed a sixth.
+
+| Fault | Now |
+|---|---|
+| A node took replicas up to the very level at which it would give them away, so equally full nodes passed them round. | Copies stop at 75%, and replicas leave at 85%. A shard with a replica down stays. |
+| A passing dip in free space moved replicas. | The roomiest reading of 30 s counts. |
+| A replica that still awaited its copy counted as full, so a rebuild made the data seem a third smaller. | It does not count. |
+| Logs for the absent zone were dropped, though their files were mostly hard links that cost nothing. | Only unshared files count, and 2% of the disk is always allowed. |
+| Eight snapshots arrived at once, filled the disk, and failed together. | A tight disk takes one at a time. |
+| The plan read only the targets. A zone of 133 nodes that returned during its rebuild got 1,802 copies for 800 shards. | A member that still has its replica gets it back: 16 copies. |
+
+The first five are 8005ca17, and the last 0865f473. The room that a running job will need is not counted, other than by the quarter that copies leave free.
+
+`test/fleet/lostzone.py` rehearses a lost zone under a season, with the elected meta in that zone. Each row is one run on 8 busy cores, and ended with right sums and a clean CHECK TABLE.
+
+| Nodes | The zone | From another node's restart to a full scan | Copies |
+|--:|---|--:|---|
+| 36 | Frozen for 57 s | 10.0 s | None |
+| 36 | Killed, and rebuilt | 2.9 s | 73 for 72 shards |
+| 60, with the timers of 400 | Frozen, and back as its rebuild ran | 10.6 s | 113 for 120 shards |
+ROW
+
+In the third run the zone's loss cost 40 elections for the 40 shards that it led, and the restart 6. The rebuild and the return cost 242.
+
 ## Pacing
 
 No fixed limit suits both 200 Mbit/s and 25 Gbit/s, so copies follow the delay of pings, as LEDBAT does. The quickest of four pings counts, less twice the time by which the process wakes late, since a busy processor is no queue.
@@ -71,6 +97,9 @@ In two runs the move took 11 and 13 s, and no statement failed. The longest writ
 | Grown, with at least four shards a node | 800 | 28 to 32 |
 | Grown, with a new cluster's count (efd94c18) | 400 | 20 to 21 |
 | Made at that size, twice | 400 | 18 to 24 |
+
+Those nights were too small to time. So three grown clusters of 200 and three that were made at that size were started in turn, and each loaded 8 million rows three times, into tables that had been moved if it had grown.
+The grown ones took 5.7 s (4.4 to 6.4) and 40 CPU s, and the others 5.6 s (4.2 to 7.2) and 40 CPU s. Those are medians of nine, on 8 busy cores.
 
 ## The roster of metas
 

@@ -80,7 +80,7 @@ On the quiet host that is 2%, and each night took 0.1 s less. The other column i
 
 On the Zen 5 the same change cost **11% more**: zeroing huge pages took 237 ns a row. That machine reports free pages to its host, and only huge ones are large enough to be reported.
 This explains the earlier trials. Linux shows whether it does so, and such a machine keeps small pages. So do nodes under 8 GiB.
-The tests of memory use smaller nodes, so no node has been run at its limit with these huge pages.
+The tests of memory use smaller nodes, so [one was run at its limit](memory-budget.md#a-node-at-its-limit-with-huge-pages) separately.
 
 ## What lost
 
