@@ -97,6 +97,7 @@ type Catalog struct {
 	member       atomic.Pointer[placement.Node]
 	leaseDropped atomic.Bool
 	slowLink     atomic.Bool
+	catchingUp   atomic.Bool
 	disk         atomic.Pointer[placement.Disk]
 	// recollection is what commitRehearsed goes by.
 	recollection kv.Recollection

@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -58,6 +60,19 @@ func (c *Catalog) DropLease() { c.leaseDropped.Store(true) }
 func (c *Catalog) TellLink(slow bool) {
 	c.slowLink.Store(slow)
 	c.metas.moved.Notify()
+}
+
+// TellCatchingUp has the node's polls say so, until ctx ends. A moment's lag is not worth moving any work.
+func (c *Catalog) TellCatchingUp(ctx context.Context, catchingUp func() bool) {
+	const look, moment = 250 * time.Millisecond, time.Second
+	for since := time.Now(); wait.Sleep(ctx, look); {
+		if !catchingUp() {
+			since = time.Now()
+		}
+		if lasts := time.Since(since) > moment; c.catchingUp.Swap(lasts) != lasts {
+			c.metas.moved.Notify()
+		}
+	}
 }
 
 func (c *Catalog) lease() topology.Lease {

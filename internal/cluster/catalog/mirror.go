@@ -123,6 +123,7 @@ func (c *Catalog) pollCurrentMeta() error {
 func (c *Catalog) poll(ctx context.Context) error {
 	state := c.mirror.state.Load()
 	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load(), SlowLink: c.slowLink.Load()}
+	poll.CatchingUp = c.catchingUp.Load()
 	attended := c.mirror.attended.Receive()
 	attending := c.mirror.attending.Load() > 0
 	// The loss of a job that is far back in the queue holds up nobody.

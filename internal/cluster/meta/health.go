@@ -30,7 +30,7 @@ type examination struct {
 	// now and listened are the times by the term's clock and by the chart's.
 	now, listened time.Duration
 	rebuildAfter  time.Duration
-	// jobRuns is the only reason to call a node slow, or to cut a zone's leases short.
+	// jobRuns is the only reason to call a node slow for its lags, or to cut a zone's leases short.
 	jobRuns bool
 	// ignoresLags is for tests on crowded machines.
 	ignoresLags bool
@@ -57,7 +57,7 @@ func diagnose(e examination) (verdicts map[placement.NodeID]health, bar time.Dur
 		verdicts[id] = health{
 			live: live,
 			away: !live && (node.Away || e.now >= v.expires+e.rebuildAfter),
-			slow: (lags && !e.ignoresLags || v.poll.SlowLink) && (e.jobRuns || node.Slow),
+			slow: (lags && !e.ignoresLags || v.poll.SlowLink) && (e.jobRuns || node.Slow) || v.poll.CatchingUp,
 		}
 	}
 	return verdicts, bar

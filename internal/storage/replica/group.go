@@ -77,6 +77,7 @@ type group struct {
 	lacksFiles  bool // entries were refused for it
 	lacksSince  int
 	fetching    bool
+	catchUpTo   uint64
 	snapshotted membership.Config // of the snapshot that is being stepped
 
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
@@ -151,7 +152,7 @@ func (raftLogger) Infof(string, ...any) {}
 // withdraw stops taking part, until another survey allows it.
 func (g *group) withdraw() {
 	g.raft, g.verdict, g.trusted, g.leader, g.role = nil, membership.Verdict{}, false, 0, raft.StateFollower
-	g.earlier = membership.Verdict{}
+	g.earlier, g.catchUpTo = membership.Verdict{}, 0
 	g.failProposals()
 	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
 	g.announce()
@@ -176,7 +177,9 @@ func (g *group) leads() bool { return g.role == raft.StateLeader }
 func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.verdict.MayElect(last) }
 
 // fit reports whether this replica can be counted on, and could lead.
-func (g *group) fit() bool { return g.serves() && !g.host.degraded() && !g.refusesFiles() }
+func (g *group) fit() bool {
+	return g.serves() && !g.host.degraded() && !g.refusesFiles() && !g.catchingUp()
+}
 
 func (g *group) refusesFiles() bool {
 	return !g.refusesFilesUntil.IsZero() && time.Now().Before(g.refusesFilesUntil)
@@ -188,7 +191,8 @@ func (g *group) serves() bool { return g.trusted && !g.stuck() && !g.damaged() }
 // stuck reports whether this replica is held behind its leader or quarantined, so that a reader should ask another.
 func (g *group) stuck() bool {
 	const brief = 2
-	return g.applyErr != nil || g.quarantined || g.logStuck() || g.lacksFiles && g.now-g.lacksSince >= brief
+	return g.applyErr != nil || g.quarantined || g.logStuck() || g.lacksFiles && g.now-g.lacksSince >= brief ||
+		g.catchingUp() && !g.leads()
 }
 
 func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks || g.awaitsRoom() }
@@ -255,6 +259,9 @@ func (g *group) admit(e envelope) bool {
 	case pb.MsgApp:
 		if g.dropIfForked(m.GetTerm(), membership.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, m.GetEntries()...) {
 			return false
+		}
+		if m.GetTerm() >= g.log.Term {
+			g.noteCommit(m.GetCommit())
 		}
 		return !g.logStuck() && (m.GetTerm() < g.log.Term || g.hasFiles(e))
 	}

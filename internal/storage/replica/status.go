@@ -97,7 +97,7 @@ func (g *group) problem() string {
 		return "it cannot apply: " + g.applyErr.Error()
 	case g.leader == 0:
 		return "it has no leader"
-	case !g.trusted || g.lacksFiles:
+	case !g.trusted || g.lacksFiles || g.catchingUp():
 		return "it is catching up"
 	case g.logStuck():
 		return "it cannot write its log"

@@ -134,6 +134,7 @@ func Open(c Config) (*Store, error) {
 	s.startRewriting()
 	s.users.Go(s.reclaim)
 	s.users.Go(func() { s.catalog.TellDisk(s.life, s.disk) })
+	s.users.Go(func() { s.catalog.TellCatchingUp(s.life, s.host.CatchingUp) })
 	s.users.Go(s.resolveLingering)
 	s.users.Go(func() { s.catalog.RecordReached(s.life, s.host.Reached) })
 	return s, nil

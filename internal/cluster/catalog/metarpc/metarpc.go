@@ -145,6 +145,8 @@ type Poll struct {
 	NewsAfter time.Duration `cbor:",omitempty"`
 	// SlowLink says that the node has measured its link to be far slower than its peers'.
 	SlowLink bool `cbor:",omitempty"`
+	// CatchingUp says that some of its replicas are far behind.
+	CatchingUp bool `cbor:",omitempty"`
 	// Disk is nil until the node's store is open.
 	Disk *placement.Disk `cbor:",omitempty"`
 }
