@@ -1,7 +1,12 @@
 package transactions
 
 import (
+	"context"
 	"database/sql"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,4 +108,50 @@ func TestAPostponedTransactionCommitsOnlyWhatItsClientWasTold(t *testing.T) {
 		f.gives(firstBalance, "0")
 		f.gives("SELECT COUNT(*) FROM line", "0")
 	}
+}
+
+// The next writer is told of a holder's row before that is decided. Here such holders die.
+func TestACrowdedCounterCountsOnlyWhatWasCommitted(t *testing.T) {
+	const clients, each = 12, 12
+	t.Parallel()
+	f := bank(t, testcluster.Start(t, testcluster.Options{Hooks: true}))
+	var ids, confirmed atomic.Int64
+	count := func(db *sql.DB) {
+		tx, err := db.Begin()
+		if err != nil {
+			return
+		}
+		defer func() { _ = tx.Rollback() }()
+		if run(tx, addOne) == nil && run(tx, "INSERT INTO transfer (id) VALUES (?)", ids.Add(1)) == nil && tx.Commit() == nil {
+			confirmed.Add(1)
+		}
+	}
+	var running sync.WaitGroup
+	var goal atomic.Int64
+	goal.Store(math.MaxInt64)
+	for client := range clients {
+		running.Go(func() {
+			for confirmed.Load() < goal.Load() && t.Context().Err() == nil {
+				count(f.dbs[1+client%2])
+			}
+		})
+	}
+	for range 2 {
+		stamped := f.Hook("before-decision", "node-1")
+		dying, died := context.WithCancel(t.Context())
+		running.Go(func() {
+			for dying.Err() == nil {
+				count(f.dbs[0])
+			}
+		})
+		stamped.Reached()
+		died()
+		f.Kill("node-1")
+		stamped.Release()
+		f.Restart("node-1")
+	}
+	goal.Store(confirmed.Load() + each)
+	running.Wait()
+	f.gives("SELECT COUNT(*) + 100 FROM transfer", f.column(f.dbs[1], firstBalance)...)
+	f.gives(fmt.Sprint("SELECT COUNT(*) >= ", confirmed.Load(), " FROM transfer"), "1")
 }

@@ -23,7 +23,7 @@ func takeTurnBefore(ctx *sql.Context, stmt Statement) error {
 	if !session.Of(ctx).HasPostponed() || isA[*sqlparser.Rollback](stmt.Parsed) || mayPostpone(ctx, stmt) {
 		return nil
 	}
-	return session.TakeTurn(ctx)
+	return session.TakeTurn(ctx, isA[*sqlparser.Commit](stmt.Parsed) && stmt.is(session.Ends))
 }
 
 // tryInTransaction runs a read or a write that is not a transaction of its own.
@@ -35,7 +35,7 @@ func (g *Gateway) tryInTransaction(ctx *sql.Context, stmt Statement, kind sessio
 	session.Of(ctx).AllowPostponing()
 	schema, rows, err := g.tryInTurn(ctx, stmt, kind)
 	if errors.Is(err, session.ErrNeedsTurn) {
-		if err := session.TakeTurn(ctx); err != nil {
+		if err := session.TakeTurn(ctx, false); err != nil {
 			return nil, nil, err
 		}
 		schema, rows, err = g.tryInTurn(ctx, stmt, kind)

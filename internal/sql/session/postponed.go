@@ -85,18 +85,21 @@ func (s *Session) postponeToo(ctx *sql.Context, err error) error {
 
 // TakeTurn waits for the rows of the postponed statements, if any, and repeats those if another has written the rows.
 // It comes between two tries. After an error the transaction has been rolled back.
-func TakeTurn(ctx *sql.Context) error {
+// commits says that Commit comes next, so that the client can learn nothing more in between.
+func TakeTurn(ctx *sql.Context, commits bool) error {
 	s := Of(ctx)
 	p, origin := s.postponed, s.origin
 	if p == nil {
 		return nil
 	}
 	s.postponed = nil
-	rowCount := s.GetLastQueryInfo().RowCount.Load()
-	err := s.takeTurn(ctx, p)
+	info := s.GetLastQueryInfo()
+	rowCount, insertID := info.RowCount.Load(), info.LastInsertId.Load()
+	err := s.takeTurn(ctx, p, commits)
 	s.origin = origin
 	s.origin.mayPostpone = false
-	s.GetLastQueryInfo().RowCount.Store(rowCount)
+	info.RowCount.Store(rowCount)
+	info.LastInsertId.Store(insertID)
 	s.AgeWarnings()
 	if err == nil {
 		return nil
@@ -109,7 +112,7 @@ func TakeTurn(ctx *sql.Context) error {
 	return err
 }
 
-func (s *Session) takeTurn(ctx *sql.Context, p *postponed) error {
+func (s *Session) takeTurn(ctx *sql.Context, p *postponed, commits bool) error {
 	t := s.txn
 	s.noted, s.firstNoted = slices.Clone(p.rows), p.contested
 	outcome, keys := s.takeNoted(ctx, false), t.FetchedKeys()
@@ -124,15 +127,33 @@ func (s *Session) takeTurn(ctx *sql.Context, p *postponed) error {
 		s.giveUpWaiting()
 		return nil
 	}
+	tip := outcome.Tip
+	tipped := commits && tip != nil && tip.Row == rowOf(p.contested) && t.WroteKey(p.contested)
 	t.RollbackTo(p.start)
-	t.Prefetch(ctx, keys)
+	t.Prefetch(ctx, slices.DeleteFunc(keys, func(key string) bool { return tipped && key == string(p.contested) }))
+	if tipped { // a read would wait for the last holder's decision
+		t.Presume(p.contested, tip.Commit, txn.Item{Value: tip.Value, Found: tip.Found})
+	}
 	for _, repeat := range p.repeats {
 		s.caughtUp = true
-		if err := repeat(ctx); err != nil {
+		if err := repeat(ctx); err != nil && !tipped { // otherwise its text could show the tip
 			return err
-		} else if !s.plainAnswer {
+		} else if err != nil || !s.plainAnswer {
 			return ErrOtherAnswer
 		}
 	}
 	return nil
+}
+
+// tipFrom returns what a transaction is about to commit to its contested row, or nil.
+func (p *places) tipFrom(t *txn.Txn) *rowqueue.Tip {
+	const longest = 2 << 10
+	if p.contested == nil {
+		return nil
+	}
+	item, ok := t.Written(p.contested)
+	if !ok || len(item.Value) > longest {
+		return nil
+	}
+	return &rowqueue.Tip{Row: rowOf(p.contested), Value: item.Value, Found: item.Found}
 }

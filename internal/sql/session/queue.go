@@ -36,6 +36,7 @@ type places struct {
 	acrossTries bool
 	// committed is the transaction's commit timestamp, once it has one.
 	committed mvcc.Timestamp
+	tip       *rowqueue.Tip
 	// contested is the key of the statement that waited longest, and waited is how long.
 	contested []byte
 	waited    time.Duration
@@ -47,9 +48,11 @@ func (s *Session) NoteRow(key []byte) {
 		s.firstNoted = bytes.Clone(key)
 	}
 	if len(s.noted) <= mostQueuedAtOnce {
-		s.noted = append(s.noted, rowqueue.Row(xxh3.Hash(key)))
+		s.noted = append(s.noted, rowOf(key))
 	}
 }
+
+func rowOf(key []byte) rowqueue.Row { return rowqueue.Row(xxh3.Hash(key)) }
 
 // QueueForReads has the statement queue for the keys that it looks up, as FOR UPDATE asks.
 func (s *Session) QueueForReads() { s.statement.queuesForReads = true }
@@ -147,7 +150,7 @@ func (s *Session) takeNoted(ctx *sql.Context, unlessCrowded bool) rowqueue.Outco
 // LeaveQueues passes the session's rows to their next writers.
 func (s *Session) LeaveQueues() {
 	if p := s.places; p.rows != nil {
-		s.catalog.LeaveRows(rowqueue.Departure{Owner: p.owner, Rows: p.rows, Commit: p.committed})
+		s.catalog.LeaveRows(rowqueue.Departure{Owner: p.owner, Rows: p.rows, Commit: p.committed, Tip: p.tip})
 	}
 	s.places = places{}
 }

@@ -91,6 +91,14 @@ type Prewrite struct {
 	ReadAt mvcc.Timestamp `cbor:",omitempty"`
 	// Unfinished lists the unique indexes that are being built.
 	Unfinished []Index `cbor:",omitempty"`
+	// Follows, unless nil, must be the newest version of its key, if that is among the Mutations.
+	Follows *KeyVersion `cbor:",omitempty"`
+}
+
+// KeyVersion names what one commit wrote under a key.
+type KeyVersion struct {
+	Key    []byte
+	Commit mvcc.Timestamp
 }
 
 // Decide, on the primary, is the commit point of a transaction. The first one stands.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -58,6 +59,9 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		}
 		if newest != 0 && !snapshot.Sees(newest) {
 			return Result{Err: fault.New(fault.Conflict, "another transaction or an import wrote the same key first")}, nil
+		}
+		if p.Follows != nil && newest != p.Follows.Commit && bytes.Equal(m.Key, p.Follows.Key) {
+			return Result{Err: fault.New(fault.Conflict, "the row's last writer has not committed as it meant to")}, nil
 		}
 		if p.Vacant && live {
 			return Result{Err: fault.New(fault.Conflict, "a key that was taken for vacant is in use")}, nil

@@ -213,3 +213,42 @@ func TestABlindInsertPassesALoadButNoNewDefinition(t *testing.T) {
 	require.True(t, fault.Is(insertAcross(4, define), fault.Conflict))
 	c.holds("00000=spare", "00001=blind", "00002=loaded", "00003=loaded")
 }
+
+func TestAPresumedVersionMustHaveBeenCommitted(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	for n, test := range []struct{ commits, overwritten, writes, succeeds bool }{
+		{commits: true, writes: true, succeeds: true},
+		{commits: false, writes: true},
+		{commits: true, overwritten: true, writes: true},
+		{commits: false},
+	} {
+		require.NoError(t, c.put("old", n))
+		holder := c.prewrite("holder", n)
+		stamp, _, err := c.catalog.Now(ctx)
+		require.NoError(t, err)
+		end := holder.Cleanup()[0]
+		if test.commits {
+			end, err = holder.Decision(stamp, c.tables)
+			require.NoError(t, err)
+		}
+		_, err = c.remote.Propose(ctx, end)
+		require.NoError(t, err)
+		if test.overwritten {
+			require.NoError(t, c.put("other", n))
+		}
+
+		next := c.begin()
+		next.Prefetch(ctx, nil)
+		next.Presume(c.key(n), stamp, txn.Item{Value: []byte("holder"), Found: true})
+		value, _, err := next.Get(ctx, c.key(n))
+		require.NoError(t, err)
+		copied := c.key(100)
+		if test.writes {
+			copied = c.key(n)
+		}
+		require.NoError(t, next.Put(copied, []byte(string(value)+"+")))
+		err = next.Commit(ctx)
+		require.Equal(t, !test.succeeds, fault.Is(err, fault.Conflict), "%+v: %v", test, err)
+	}
+	c.holds("00000=holder+", "00001=old", "00002=other", "00003=old")
+}

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 )
 
@@ -178,6 +179,18 @@ func (t *Txn) Prefetch(ctx context.Context, names []string) {
 		}
 	}
 }
+
+// Presume follows Prefetch, and has a key read as a commit in the snapshot wrote it, though that may yet fail.
+// Commit then succeeds only if that one has, and if this transaction writes the key too. Nothing that it
+// reads may be shown to anybody before then.
+func (t *Txn) Presume(key []byte, commit mvcc.Timestamp, item Item) {
+	if t.prefetched.at == t.readAt && commit <= t.readAt {
+		t.prefetched.items[string(key)], t.presumed = item, &shard.KeyVersion{Key: key, Commit: commit}
+	}
+}
+
+// Presumes reports whether the transaction must go through Commit, even if it has written nothing.
+func (t *Txn) Presumes() bool { return t.presumed != nil }
 
 // find returns nil unless it has all the keys.
 func (p prefetched) find(keys []remote.Key) (items []Item) {

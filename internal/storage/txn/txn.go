@@ -88,6 +88,8 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
+	// presumed is set by Presume.
+	presumed *shard.KeyVersion
 	// passed is as in Protocol.
 	passed []passedLoad
 	// unstampedSteps and lastSteps are what BeforeStamp and BeforeDecision were given.
@@ -295,6 +297,16 @@ func (t *Txn) WroteKey(key []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.writes.get(key) != nil
+}
+
+// Written returns what the transaction has put or deleted under a key.
+func (t *Txn) Written(key []byte) (_ Item, ok bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if own := t.writes.get(key); own != nil {
+		return Item{Value: own.Value, Found: own.Op == shard.Put}, true
+	}
+	return Item{}, false
 }
 
 // Size is about how much memory the transaction's writes take.

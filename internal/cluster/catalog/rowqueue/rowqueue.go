@@ -43,6 +43,16 @@ type Outcome struct {
 	Held, Deadlock, Crowded bool
 	// LastCommit is when an earlier holder of any of the rows last committed.
 	LastCommit mvcc.Timestamp
+	// Tip is the last that an earlier holder has passed to the owner, or nil.
+	Tip *Tip `cbor:",omitempty"`
+}
+
+// Tip is the version that a row will have, if the commit of its last holder succeeds.
+type Tip struct {
+	Row    Row
+	Commit mvcc.Timestamp
+	Value  []byte
+	Found  bool
 }
 
 // Departure ends a transaction. It names the rows again, since the transaction may have lost its places.
@@ -51,6 +61,7 @@ type Departure struct {
 	Rows  []Row
 	// Commit is 0 after a rollback.
 	Commit mvcc.Timestamp
+	Tip    *Tip `cbor:",omitempty"`
 }
 
 // Queues has a queue for each row that is held. Its zero value is empty, and it is safe for concurrent use.
@@ -69,6 +80,7 @@ type transaction struct {
 	awaited Row
 	granted chan struct{}
 	lapse   *time.Timer
+	tip     *Tip
 }
 
 // Take returns once the owner holds all the rows, or would wait for itself, or has waited for a moment.
@@ -116,7 +128,7 @@ func (q *Queues) advance(r Request) (outcome Outcome, granted <-chan struct{}) {
 		}
 		outcome.LastCommit = max(outcome.LastCommit, q.committed[row%commitSlots])
 	}
-	outcome.Held = true
+	outcome.Held, outcome.Tip = true, t.tip
 	return outcome, nil
 }
 
@@ -171,6 +183,9 @@ func (q *Queues) Leave(d Departure) {
 			continue
 		}
 		next := waiters[0]
+		if d.Tip != nil && d.Tip.Row == row {
+			next.tip = d.Tip
+		}
 		close(next.granted)
 		q.rows[row], next.held, next.granted = waiters, append(next.held, row), nil
 	}

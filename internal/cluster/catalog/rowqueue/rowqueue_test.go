@@ -34,7 +34,7 @@ func TestWaitersGetARowInTheirOrder(t *testing.T) {
 		require.Equal(t, held, take(1, 7, 8), "a repeat changes nothing")
 		require.Equal(t, waiting, take(2, 7))
 		require.Equal(t, waiting, take(3, 7))
-		q.Leave(Departure{1, []Row{7, 8}, 50})
+		q.Leave(Departure{Owner: 1, Rows: []Row{7, 8}, Commit: 50})
 		require.Equal(t, waiting, take(3, 7))
 		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(2, 7))
 		q.Leave(Departure{Owner: 2, Rows: []Row{7}})
@@ -51,7 +51,7 @@ func TestAQuietHolderLosesItsRowButItsCommitCounts(t *testing.T) {
 			require.LessOrEqual(t, time.Since(began), Lapse)
 		}
 		require.Equal(t, Lapse, time.Since(began))
-		q.Leave(Departure{1, []Row{7}, 50})
+		q.Leave(Departure{Owner: 1, Rows: []Row{7}, Commit: 50})
 		require.Equal(t, waiting, take(3, 7), "the late one does not free what another holds")
 		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(2, 7))
 	})
@@ -117,5 +117,20 @@ func TestALongQueueTurnsAwayOnlyThoseThatCanComeBack(t *testing.T) {
 		require.Equal(t, Outcome{Crowded: true}, try(crowd, 6, 7))
 		require.Equal(t, held, take(99, 6), "it has taken none")
 		require.Equal(t, waiting, take(crowd, 7))
+	})
+}
+
+func TestATipGoesOnlyToTheNextHolderOfItsRow(t *testing.T) {
+	withQueues(t, func(t *testing.T, q *Queues, take func(Owner, ...Row) Outcome) {
+		take(1, 7, 8)
+		take(2, 7)
+		take(3, 7)
+		take(4, 8)
+		tip := &Tip{Row: 7, Commit: 50}
+		q.Leave(Departure{Owner: 1, Rows: []Row{7, 8}, Commit: 50, Tip: tip})
+		require.Equal(t, tip, take(2, 7).Tip)
+		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(4, 8))
+		q.Leave(Departure{Owner: 2, Rows: []Row{7}, Commit: 60})
+		require.Equal(t, Outcome{Held: true, LastCommit: 60}, take(3, 7))
 	})
 }
