@@ -47,3 +47,7 @@ One long poll both watches the small shared state and renews the node's lease, w
 leaves out the time for which the meta itself was paused. Joins are batched on the meta, and a node spaces its polls while the map is
 changing. 1,000 clients that start at once have 8,000 shards placed and marked born in 7.2 s, for 18 CPU-seconds on the meta, and
 then cost it 0.21 cores (`BenchmarkThousandNodes`, b066cda). The profile is flat: encoding the map for each client is 18%, and TLS handshakes 9%.
+
+## Later
+
+Five batches a second made the linearizable read wait for etcd's syncs after all. [Writes beside a season's jobs](writes-beside-jobs.md) says what replaced it.
