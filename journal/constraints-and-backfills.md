@@ -34,4 +34,4 @@ Both are `FROM TABLE` with a condition on the source, and an UPDATE also removes
 - An UPDATE holds its rows still until it ends, so a backfill of all rows makes every write wait. Slices would not be atomic. It needs the hidden table of an online rewrite, whose writers apply SET themselves.
 - An UPDATE of all rows takes 2.7 times their import, against a goal of 2. It shuffles and sorts rows that stay on their shard, and their deletions too, and writes indexes that it does not change.
 
-[Jobs from queries](jobs-from-queries.md) later added joins, grouping, CREATE TABLE … SELECT and sharing with batches, and timed the UPDATE again.
+[Jobs from queries](jobs-from-queries.md) later added joins, grouping, CREATE TABLE … SELECT and sharing with batches, and timed the UPDATE again. An UPDATE of most rows now [runs as a rewrite](backfills-as-rewrites.md).

@@ -52,9 +52,11 @@ Stacks from the second run show that the batch waited for the meta's timestamps,
 
 An UPDATE job that changed the source of a generated key left no note in the table's history, so the file of those rows could load twice. 54d19435 fixed that.
 
+The try as a transaction raises the AUTO_INCREMENT counter, so the job could generate an id that a later row gives. Later tries now begin with the first one's ids (b484b828).
+REPLACE, IGNORE and upserts don't, since another writer may have taken such an id meanwhile.
+
 ## Left
 
 - The client's node limits a job from a query to some tens of thousands of updated rows a second. Shards could fetch the old rows themselves, in the job.
 - IGNORE, REPLACE, ON DUPLICATE KEY, locking reads, SERIALIZABLE and changes to two tables still get 1197.
 - An UPDATE that changes keys, or a table without one, still makes imports wait.
-- The try as a transaction raises the AUTO_INCREMENT counter. If the statement mixes given and generated ids, the next try can generate one that a later row gives, and get 1062 where MySQL succeeds. It could reuse the first try's reservations.

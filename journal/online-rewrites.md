@@ -33,10 +33,33 @@ The last two rows are the price. They seemed smaller than a second path through 
 - **Made-up values.** Making a nullable column AUTO_INCREMENT numbered its NULLs anew in each conversion, so a changed row could have stayed twice. Reading the code showed it, once Django had asked for `ADD COLUMN id … AUTO_INCREMENT`.
   Such a rewrite now keeps the source's key in a temporary index (9e6445df). The dropped column's bytes stay until the next rewrite.
 - **Eight patient tries.** On a saturated cluster every pass took 1 to 3 s, whatever its size. A rewrite of 40 million rows beside five batches and 1,000 writes a second copied for 15 s, and then tried for 52 s.
-  It now insists after two rounds of slow passes (4b2b0f72).
+  It was made to insist after two rounds of slow passes (4b2b0f72), which was [not enough](#small-tables-beside-faults).
 - **INSERT's conversions are not ALTER's.** A tester, which is a model, compared 864 pairs with MySQL 8.4, and 12 differed. A FLOAT got a DOUBLE's digits as text, and a date became a YEAR with no error (fb0fd95d).
 - **A pass's bad rows** could be read under its own job number without the SELECT privilege (3d0b7390).
 - The test of `Settled` passed without its guard, twice. Entries are skipped only once they are in files, and a killed node replays them into memory.
+
+## Small tables beside faults
+
+In `test/promises` with seed 113, an ALTER ended after 128 s. The guess was that a pass makes too many calls, or starts over after a fault. The logs showed otherwise: a pass took 2.3 s at the median, and an import 2.4 s.
+But a rewrite ran up to 20 passes, for three reasons.
+
+- It judged its progress by the clock. Where every pass takes seconds whatever its rows, noise looked like gains. It now goes by rows, and spends on hoping for a quick pass at most what its copy took (82d25a2b).
+- Any rate limit cut the table into eight slices, as it does for a build. A build's slices overlap, but each pass is a whole job. The limit now counts by the time that it would cost (38944304).
+- A freeze that met a fault was given up, so the job queued and caught up again. Once it insists, it now allows 10 s (5df0e205). Writers may then wait that long.
+
+| Seed 113, one run each, at load averages of 100 to 240 but for the first | Passes a rewrite | Median rewrite, s | Longest, s | Median index build, s | Longest request, s |
+|---|--:|--:|--:|--:|--:|
+| Before | 10.1 | 32 | 62 | 14 | 128, which fails |
+| Paced by rows | 7.8 | 24 | 61 | 10 | 125, which fails |
+| Also one slice | 2.5 | 10 | 40 | 17 | 106 |
+| Also the longer freeze, with other changes (cd3bdcd5) | | | | | 101 |
+
+The longest request is still a build that queued behind several migrations. The first fix was taken for the whole cause until that run showed the second.
+
+## The simulation
+
+Its seeds from 1000000000 on have rewrites (6f20a01e), and it notices each of eight missing guards within 238 of them. It found no wrong row. It did find that a replica kept a dead table's index which the leader had purged of all entries (7b76ab9f).
+It runs the catalog's transitions and the shards' scans of changes, but plays the coordinator and the conversion itself.
 
 ## What each change gained
 
@@ -63,5 +86,4 @@ These ran on 40 million rows and 32 cores, the first two just before 0a230a6f an
 - A pass makes two calls for each shard that was written, or for every shard after an import. On thousands of shards under heavy writes, the last one will take seconds. One call for each node would fix that.
 - The changes of a large import are read a row at a time. A night and an expiry of 10 million rows each took 3.8 s to catch up, after 8.2 s for the copy of 40 million.
 - The rows are counted once, after the copy. Later passes are verified only by their digests and by the second count of each scan.
-- `UNDO IMPORT JOB` does not reach across a rewrite.
-- The simulation has no rewrites. The seeded model in `test/rewrite` runs on real processes, so a seed fixes its statements but not their timing.
+- `UNDO IMPORT JOB` does not reach across an ALTER that rewrites. It does across [a backfill](backfills-as-rewrites.md).
