@@ -72,7 +72,7 @@ func TestPromisesOutlastUpheavals(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("runs only with -promises DURATION")
 	}
-	busy := chosenGames(t, "tickets,table,lakes,invoices,swaps,flood")
+	busy := chosenGames(t, "tickets,table,lakes,invoices,swaps,flood,rush")
 	t.Run("upgrade", func(t *testing.T) {
 		t.Parallel()
 		next, c := nextrelease.Build(t), startCluster(t, *seed%2 == 0)
@@ -99,7 +99,7 @@ type game func(c *cluster, name string, random *rand.Rand) Record
 
 var games = map[string]game{
 	"table": playTable, "invoices": playInvoices, "trails": playTrails, "tickets": playTickets, "meters": playMeters,
-	"lakes": playLakes, "swaps": playSwaps, "flood": playFlood,
+	"lakes": playLakes, "swaps": playSwaps, "flood": playFlood, "rush": playRush,
 }
 
 func check(t *testing.T, c *cluster, seed uint64, strikeUntil func(striker, time.Time), lanes ...game) {

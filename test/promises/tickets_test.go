@@ -11,6 +11,17 @@ import (
 
 // playTickets has six clients take numbers for a while, and a seventh audit them.
 func playTickets(c *cluster, name string, random *rand.Rand) Record {
+	return c.handOutTickets(name, random, 6, c.take)
+}
+
+// playRush has so many clients want the row that their writes are answered before their turns, and then repeated.
+func playRush(c *cluster, name string, random *rand.Rand) Record {
+	return c.handOutTickets(name, random, 12, c.grab)
+}
+
+type taker func(table, name string, random *rand.Rand) Take
+
+func (c *cluster) handOutTickets(name string, random *rand.Rand, takers int, take taker) Record {
 	record := &Tickets{Ledger: map[string]int{}}
 	insist := func(text string) answer {
 		a := c.insist(fmt.Sprintf(text, name))
@@ -23,13 +34,13 @@ func playTickets(c *cluster, name string, random *rand.Rand) Record {
 	end := time.Now().Add(20 * time.Second)
 	var mu sync.Mutex
 	var clients sync.WaitGroup
-	for client := range 6 {
+	for client := range takers {
 		random := fork(random)
 		clients.Go(func() {
 			for i := 0; time.Now().Before(end); i++ {
-				take := c.take(name, fmt.Sprintf("take-%d-%d", client, i), random)
+				taken := take(name, fmt.Sprintf("take-%d-%d", client, i), random)
 				mu.Lock()
-				record.Takes = append(record.Takes, take)
+				record.Takes = append(record.Takes, taken)
 				mu.Unlock()
 				time.Sleep(upTo(random, 300*time.Millisecond))
 			}
@@ -79,6 +90,27 @@ func (c *cluster) take(table, name string, random *rand.Rand) Take {
 		take.Reads = nil // each has a snapshot of its own
 	}
 	take.Request = whole.Request
+	return take
+}
+
+// grab takes a number if an UPDATE's count says that it was free. It reads nothing inside its transaction.
+func (c *cluster) grab(table, name string, random *rand.Rand) Take {
+	const together = 400 * time.Millisecond
+	last := numbers(c.send("SELECT n FROM "+table+" WHERE name = 'counter'"), "n")
+	take, won := Take{Name: name, Number: append(last, 0)[0] + 1}, false
+	isolation := pick(random, "REPEATABLE READ", "REPEATABLE READ", "SERIALIZABLE", "READ COMMITTED")
+	take.Request = c.transact(isolation, func(send func(string) answer) {
+		time.Sleep(time.Until(time.Now().Truncate(together).Add(together)))
+		const raise = "UPDATE %s SET n = n + 1 WHERE name = 'counter' AND n + 1 = %d"
+		won = send(fmt.Sprintf(raise, table, take.Number)).Rows == 1
+		if won {
+			send(fmt.Sprintf("UPDATE %s SET n = n + 1 WHERE name = 'mirror'", table))
+			send(fmt.Sprintf("INSERT INTO %s VALUES ('%s', %d)", table, name, take.Number))
+		}
+	}).Request
+	if take.Outcome == Done && !won {
+		take.Outcome = Retry
+	}
 	return take
 }
 
