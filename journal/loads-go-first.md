@@ -45,3 +45,20 @@ With no statements, each node kept 32 MiB of staged files at the device. At 300 
 |---|---|
 | Shorten the queue until a write takes 20 ms (4139c102) | It also holds for a job alone. The main job's index took 0.87, 0.90 and 0.73 s, against 0.73, 0.81 and 0.77 without it. Batches still waited 6 s once the disk was slow. |
 | **Follow the time of jobs' appends to the log, with a target of 40 ms (d6dc6e8f)** | Chosen. It is the rule that statements already had, with 5 ms. It also sees what flushes and merges queue. |
+
+## Figures
+
+`bench season --nights 21 --rows 10000000 --files 2000 --batches 250 --quiet 3s --overlap --reads 0 --writes 0` ran once at each stage, on 32 idle cores. Each was stopped before its closing sums.
+The later two also have merges that wait for jobs, and cheaper batches. The last has links that no longer hold up a shard's log. No change was timed alone at this size.
+
+| s | 93a980fa | About 07911e8d | 87303de2 |
+|---|--:|--:|--:|
+| The night before, alone | 1.22 | 1.12 | 1.26 |
+| The night, beside the build and batches | 8.00 | 1.56 | 1.75 |
+| Its corrections | 11.1 | 1.3 | 1.9 |
+| The index | 24.3 | 20.3 | 18.6 |
+| 99% of batches, during the night | 10.8 | 0.6 | 0.6 |
+| During the whole build | 9.7 | 6.1 | 3.2 |
+
+**The batches' goal of 2 s is missed once the disk has slowed.** In the last run a small sync by another process took at most 0.2 s, so the disk's queue no longer explains it.
+The two slowest batches spent 2.3 and 2.8 s in their build phase. My guess is that their replica was waiting for a slice's files, ahead of them in its log, and that another checked their keys only after `catchUpPatience`, which is 2 s.

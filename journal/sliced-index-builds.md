@@ -112,6 +112,29 @@ A later run, with a sync before each build, was void: its host gave the machine 
 On a large fleet a slice costs the coordinator about 3 ms a shard. So a build has slices only if each of eight would take longer than 0.1 s, plus that, plus 30 ms a node, or if its entries would spill.
 No fleet has been timed with that rule for this entry.
 
+## Far more rows than memory
+
+These came from reading the path for 400 one-core nodes of 4 GiB with 110 million rows each. On nine such machines, beside traffic and with a zone lost, the slices had taken 260 s and the count 437 s. A compaction in a loop ran beside that count.
+
+| Fault | Change | Gain by itself |
+|---|---|---|
+| A slice of under 22 s was widened to two or three ranges, whose sorts would all have spilled. | Memory bounds the width too (0c882e53). | Not timed |
+| Two slices halved each other's sort memory. | They share one sort for each core, if more would spill (bf20f3c8). | Not timed |
+| The scheduler took a slice that waited to stage for overdue after 4 to 6 s, and built its shards again. | That wait does not count (2d2e4394). | Shown in virtual time only |
+| A lost zone's nodes owned a third of the shards in all later slices. | Each slice deals them out anew (8008646f). | Not timed |
+| One batch made the count read every row. | Runs that overlap no other are counted by their heads (3b6dbd32). | On 200 million rows it took 0.6 s in one run, and 0.6 to 2.0 in three before. |
+| The count reads backwards, for which the kernel reads nothing ahead. | It asks for 1 MiB at a time (07911e8d). | 8 million cold entries: 1.4 to 1.7 s became 0.2 to 0.9, and 0.47 CPU s became 0.20 |
+| A fault cost up to two slices. | The next begins only once three quarters of the shards have (b063df14). | Five kills of a build of 30 million rows cost 22% to 53%, against -2% to 70%. Starting was 20% of that. The machine was too busy to tell more. |
+
+One fear was wrong. With 3,200 shards a part has about a hundred entries, but a build forced to such parts still cost only 0.27 µs a row.
+
+At 87303de2, on 200 million rows and 32 idle cores, three builds took 3.8 to 4.2 s and 90 to 96 CPU s. Three more had all members killed, and cost 15%, 0% and 14% more, of which 6% to 9% went on starting them.
+The kills came after 70% to 80% of that time, but after only a quarter to a half of the CPU, probably because the disk had slowed. So the goal of 10% is still missed.
+
+The slow first builds were the disk's. It takes 1.7 GB/s after a rest, and about 300 MB/s after some gigabytes. Three copies of the index are 7 GB.
+At 93a980fa the same build took 5.1, 9.3 and 14.3 s when run three times in a row, and merges of the nights were using the disk up before the first. Those now wait for jobs (d00a6f2c).
+The main job's plan took 0.01 s in eleven runs out of eleven. It took 0.1 to 0.4 s only just after an expiry or on many runs, probably because its survey waits for the shard's link.
+
 ## A lost shard
 
 A long build first waited for a shard that had lost its majority. That broke the fourth promise, by which a job ends in two minutes and frees its table.
