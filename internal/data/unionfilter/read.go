@@ -89,7 +89,8 @@ func (f *Filter) NewProber() *Prober { return &Prober{Filter: f, kept: map[int]i
 // Prober asks a filter for batches of keys, best in ascending order.
 type Prober struct {
 	*Filter
-	// The next batch may go on in the last segment, so its blocks are kept: by their number, as places in copies.
+	// The next batch may go on in the last segment, so its blocks are kept, but not their twins: by their number, as
+	// places in copies.
 	last   segment
 	kept   map[int]int
 	copies []block
@@ -250,7 +251,8 @@ func (p *Prober) visit(ctx context.Context, probes []probe, visit func(*block, *
 		if !b.whole(p.salt, number) {
 			return p.damaged()
 		}
-		if visitAll(number, b); number >= p.last.First {
+		visitAll(number, b)
+		if number >= p.last.First && number < p.last.First+p.last.Blocks {
 			p.kept[number], p.copies = len(p.copies), append(blockCopies.Grow(p.copies, 1), *b)
 		}
 		return nil

@@ -90,8 +90,8 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 // keyChecksFor returns how many large loads may be checked at once beside a cache of some size. A check holds a chunk of
 // keys, their probes, and a segment of each union filter.
 func keyChecksFor(cache int64) int64 {
-	const memoryPerCheck, fewest = 12 << 20, 2
-	return max(cache/memoryPerCheck, fewest)
+	const memoryPerCheck = 12 << 20
+	return max(cache/memoryPerCheck, 1)
 }
 
 func (v *storeView) collisions(ctx context.Context, load *Load, found *findings) (err error) {

@@ -9,7 +9,7 @@ import (
 )
 
 // Every replica merges all that it holds, which on a node with one core halves the speed of a job beside it. No reader
-// needs a long merge soon, and one that has waited takes more loads at once. So those wait for jobs.
+// needs a long merge soon, so those wait for jobs.
 
 const (
 	// longMerge is the entries from which a merge waits. They take about a twentieth of a second.
@@ -48,7 +48,7 @@ func (s *state) deepIndexes() (prefixes []string) {
 
 // shouldWait is never true of shrinking, which frees disk space and has a deadline.
 func (r *rewrite) shouldWait(ctx context.Context) bool {
-	return r.merges() && len(r.due) > 1 && entries(r.due) >= longMerge && !r.overdue && r.m.givesWay(ctx)
+	return r.merges() && len(r.due) > 1 && entries(r.due) >= longMerge && !r.urgent && r.m.givesWay(ctx)
 }
 
 // awaitJobs comes between two slices. Small runs are merged meanwhile.

@@ -37,11 +37,11 @@ func TestALongMergeWaitsForJobsUntilReadsWouldSuffer(t *testing.T) {
 
 	r.addWideNight(mostWaitingLanes)
 	r.rewriteRuns(PickRewrites)
-	require.Len(t, r.lanes(), 1)
+	require.Len(t, r.lanes(), mostWaitingLanes+1-2*maxRecentLanes, "two merges, each as wide as a prompt one")
 }
 
 func TestAMergeThatAJobInterruptsGoesOnAfterIt(t *testing.T) {
-	const nights = mostWaitingLanes / 2
+	const nights = maxRecentLanes + 1
 	r, asked := busyRig(t, nights), 0
 	merge := r.rewrites(PickRewrites)[0]
 	merge.slice = leastSlice
@@ -80,7 +80,7 @@ func TestLoadsThatPileUpBesideALongMergeAreMergedBetweenItsSlices(t *testing.T) 
 		}
 		return PickRewrites(stack)
 	})
-	require.Len(t, r.lanes(), 2)
+	require.Len(t, r.lanes(), all-2*maxRecentLanes)
 	r.requireEntries(r.snapshot(), all*smallLoad)
 }
 

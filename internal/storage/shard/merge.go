@@ -104,6 +104,7 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 			betweenErr = errors.Join(m.survey(s, prefix).mergeSmall(ctx, inUse), m.mergePiles(ctx, prefix, inUse))
 		}
 		if ctx.Err() == nil && !r.shouldWait(ctx) {
+			r.urgent = r.urgent || m.jobsAtWork(ctx) // one that could not wait is not left half done
 			err = errors.Join(err, r.run(ctx))
 		}
 	}
@@ -148,7 +149,7 @@ func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 		if len(due) > 0 {
 			into := o.newMerging(due, slices.Contains(stack.Settled, due[0]), taken)
 			r := o.newRewrite(due, into)
-			r.overdue = slices.ContainsFunc(stack.Overdue, func(run *packed.Run) bool {
+			r.urgent = slices.ContainsFunc(stack.Overdue, func(run *packed.Run) bool {
 				return slices.Contains(due, run)
 			})
 			rewrites = append(rewrites, r)

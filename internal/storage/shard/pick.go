@@ -229,13 +229,24 @@ func tooMany(recent []*packed.Run) []*packed.Run {
 		return due
 	}
 	if depth(recent) > maxRecentLanes {
-		return fewer(recent)
+		return fewer(oldestTooDeep(recent))
 	}
 	loads := bySize(recent)
 	if small := loads[:countSmall(loads)]; len(small) > maxTinyRuns {
 		return fewer(slices.Concat(small...))
 	}
 	return nil
+}
+
+// oldestTooDeep returns the oldest loads, up to the one with which too many large ones overlap. A merge that has had to
+// wait so takes no more nights than a prompt one would have, and expiring one of them reads no more.
+func oldestTooDeep(runs []*packed.Run) []*packed.Run {
+	loads := byAge(runs)
+	isSmall := func(load packed.Lane) bool { return entries(load) < smallLoad }
+	n := sort.Search(len(loads), func(n int) bool {
+		return depth(slices.Concat(slices.DeleteFunc(slices.Clone(loads[:n]), isSmall)...)) > maxRecentLanes
+	})
+	return slices.Concat(loads[:n]...)
 }
 
 // tooManyLists is for small loads with deletions that come faster than they are purged.

@@ -40,11 +40,12 @@ func (o *overview) mergePile(ctx context.Context, inUse []*packed.Run) error {
 	if depth(pile) <= maxRecentLanes || interrupted(pile) != nil {
 		return nil
 	}
-	due := alike(bySize(pile))
+	due := alike(bySize(oldestTooDeep(pile)))
 	if due == nil {
 		return nil
 	}
 	r := o.newRewrite(due, o.newMerging(due, false, o.takenNames()))
+	r.urgent = true
 	var smallErr error
 	r.between = func() {
 		smallErr = o.m.survey(o.state, string(due[0].Prefix())).mergeSmall(ctx, slices.Concat(inUse, due, r.made))

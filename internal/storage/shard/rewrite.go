@@ -38,9 +38,9 @@ type rewrite struct {
 	copied int64
 	// between, unless nil, is called between two slices.
 	between func()
-	// overdue says that it removes masked entries whose time is up. waited is how long it has given way to jobs.
-	overdue bool
-	waited  time.Duration
+	// urgent says that it must not give way to jobs, and waited how long it has.
+	urgent bool
+	waited time.Duration
 }
 
 func (o *overview) newRewrite(due []*packed.Run, into output) *rewrite {
