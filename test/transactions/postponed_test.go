@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -61,7 +62,8 @@ func TestPostponedStatementsAreRepeatedAtTheirTurn(t *testing.T) {
 func TestNothingOfAPostponedStatementShowsBeforeItsTurn(t *testing.T) {
 	for name, then := range map[string]func(*fixture, *sql.Tx){
 		"a read": func(f *fixture, tx *sql.Tx) {
-			require.Equal(f.t, []string{"102 1"}, f.column(tx, "SELECT CONCAT(balance, ' ', ROW_COUNT()) FROM account WHERE id = 0"))
+			got := f.column(tx, "SELECT CONCAT(balance, ' ', ROW_COUNT()) FROM account WHERE id = 0")
+			require.Equal(f.t, []string{"102 1"}, got)
 		},
 		"a variable": func(f *fixture, tx *sql.Tx) {
 			require.NoError(f.t, run(tx, "SET @b = ("+firstBalance+")"))
@@ -110,6 +112,25 @@ func TestAPostponedTransactionCommitsOnlyWhatItsClientWasTold(t *testing.T) {
 	}
 }
 
+func TestWritersThatKeepOneOrderNeverDeadlock(t *testing.T) {
+	const clients, each, rows = 8, 6, 6
+	f := bank(t, shared.Get(t))
+	f.contend(clients, each, sql.LevelRepeatableRead, func(tx *sql.Tx, client int) (err error) {
+		if client%2 == 0 { // this one takes each row as it comes to it
+			err = run(tx, firstBalance+" FOR UPDATE")
+		}
+		for id := 0; id < rows && err == nil; id++ {
+			err = run(tx, "UPDATE account SET balance = balance + 1 WHERE id = ?", id)
+		}
+		if err == nil {
+			err = run(tx, "SELECT 1")
+		}
+		assert.NotContains(t, fmt.Sprint(err), "Deadlock")
+		return err
+	})
+	f.gives(firstBalance, fmt.Sprint(100+clients*each))
+}
+
 // The next writer is told of a holder's row before that is decided. Here such holders die.
 func TestACrowdedCounterCountsOnlyWhatWasCommitted(t *testing.T) {
 	const clients, each = 12, 12
@@ -122,7 +143,8 @@ func TestACrowdedCounterCountsOnlyWhatWasCommitted(t *testing.T) {
 			return
 		}
 		defer func() { _ = tx.Rollback() }()
-		if run(tx, addOne) == nil && run(tx, "INSERT INTO transfer (id) VALUES (?)", ids.Add(1)) == nil && tx.Commit() == nil {
+		const record = "INSERT INTO transfer (id) VALUES (?)"
+		if run(tx, addOne) == nil && run(tx, record, ids.Add(1)) == nil && tx.Commit() == nil {
 			confirmed.Add(1)
 		}
 	}

@@ -15,7 +15,8 @@ import (
 
 func TestALeadNeedsAMajorityOfItsOwnEra(t *testing.T) {
 	follows := func(leader uint64, era string, index uint64) allegiance {
-		return allegiance{Leader: leader, Mark: metarpc.Mark{Era: era, Member: 1, Log: metarpc.LogPosition{LastIndex: index}}}
+		mark := metarpc.Mark{Era: era, Member: 1, Log: metarpc.LogPosition{LastIndex: index}}
+		return allegiance{Leader: leader, Mark: mark}
 	}
 	silent := allegiance{}
 	for name, c := range map[string]struct {

@@ -30,7 +30,8 @@ var ErrOtherAnswer = fault.New(fault.Conflict, "another transaction has changed 
 type postponed struct {
 	start  txn.Savepoint
 	readAt mvcc.Timestamp
-	rows   []rowqueue.Row
+	// rows keep the order of the statements, by which a program avoids deadlocks.
+	rows []rowqueue.Row
 	// contested is a key of the first of them.
 	contested []byte
 	repeats   []func(*sql.Context) error
@@ -79,7 +80,7 @@ func (s *Session) postponeToo(ctx *sql.Context, err error) error {
 	case err != nil || !s.plainAnswer || len(p.rows)+len(s.noted) > mostQueuedAtOnce:
 		return ErrNeedsTurn
 	}
-	p.rows = append(p.rows, s.noted...)
+	p.rows = append(p.rows, s.notedRows()...)
 	return nil
 }
 
@@ -114,8 +115,8 @@ func TakeTurn(ctx *sql.Context, commits bool) error {
 
 func (s *Session) takeTurn(ctx *sql.Context, p *postponed, commits bool) error {
 	t := s.txn
-	s.noted, s.firstNoted = slices.Clone(p.rows), p.contested
-	outcome, keys := s.takeNoted(ctx, false), t.FetchedKeys()
+	s.firstNoted = p.contested
+	outcome, keys := s.take(ctx, p.rows, false), t.FetchedKeys()
 	switch {
 	case outcome.Deadlock:
 		return errDeadlock

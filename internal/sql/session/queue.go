@@ -78,14 +78,14 @@ func (s *Session) queue(ctx *sql.Context, ended *statement) error {
 	if len(s.noted) == 0 { // a KILL must not fail a statement that has settled, such as RELEASE SAVEPOINT
 		return nil
 	}
-	outcome := s.takeNoted(ctx, s.origin.mayPostpone && s.plainAnswer)
+	outcome := s.take(ctx, s.notedRows(), s.origin.mayPostpone && s.plainAnswer)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case outcome.Deadlock:
 		return errDeadlock
 	case outcome.Crowded:
-		s.postponed = &postponed{start: ended.start, readAt: t.ReadAt(), rows: slices.Clone(s.noted), contested: s.firstNoted}
+		s.postponed = &postponed{start: ended.start, readAt: t.ReadAt(), rows: s.notedRows(), contested: s.firstNoted}
 		return nil
 	case outcome.LastCommit <= t.ReadAt():
 		return nil
@@ -108,20 +108,26 @@ func AwaitRows(ctx *sql.Context) {
 	s := Of(ctx)
 	if !s.places.acrossTries {
 		s.places.acrossTries = true
-		if s.takeNoted(ctx, false).Deadlock {
+		if s.take(ctx, s.notedRows(), false).Deadlock {
 			s.LeaveQueues()
 		}
 	}
 }
 
-// takeNoted waits for the noted rows that the transaction lacks. They go in one order, so that two statements never deadlock.
-func (s *Session) takeNoted(ctx *sql.Context, unlessCrowded bool) rowqueue.Outcome {
-	if len(s.noted) > mostQueuedAtOnce || len(s.places.rows)+len(s.noted) > mostQueued {
+// notedRows are in one order, so that two statements never deadlock.
+func (s *Session) notedRows() []rowqueue.Row { return slices.Sorted(slices.Values(s.noted)) }
+
+// take waits for those of some rows that the transaction lacks, in their order.
+func (s *Session) take(ctx *sql.Context, wanted []rowqueue.Row, unlessCrowded bool) rowqueue.Outcome {
+	if len(wanted) > mostQueuedAtOnce || len(s.places.rows)+len(wanted) > mostQueued {
 		return rowqueue.Outcome{}
 	}
-	rows := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s.noted))), func(row rowqueue.Row) bool {
-		return slices.Contains(s.places.rows, row)
-	})
+	var rows []rowqueue.Row
+	for _, row := range wanted {
+		if !slices.Contains(rows, row) && !slices.Contains(s.places.rows, row) {
+			rows = append(rows, row)
+		}
+	}
 	if len(rows) == 0 {
 		return rowqueue.Outcome{}
 	}
@@ -137,7 +143,8 @@ func (s *Session) takeNoted(ctx *sql.Context, unlessCrowded bool) rowqueue.Outco
 	s.account.SetIdle(true)
 	defer s.account.SetIdle(false)
 	began := time.Now()
-	outcome := s.catalog.TakeRows(limited, rowqueue.Request{Owner: s.places.owner, Rows: rows, UnlessCrowded: unlessCrowded})
+	request := rowqueue.Request{Owner: s.places.owner, Rows: rows, UnlessCrowded: unlessCrowded}
+	outcome := s.catalog.TakeRows(limited, request)
 	if outcome.Crowded {
 		s.places.rows = s.places.rows[:len(s.places.rows)-len(rows)]
 	}

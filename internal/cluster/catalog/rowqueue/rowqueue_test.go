@@ -20,7 +20,9 @@ var (
 func withQueues(t *testing.T, test func(t *testing.T, q *Queues, take func(Owner, ...Row) Outcome)) {
 	synctest.Test(t, func(t *testing.T) {
 		q := new(Queues)
-		test(t, q, func(owner Owner, rows ...Row) Outcome { return q.Take(t.Context(), Request{Owner: owner, Rows: rows}) })
+		test(t, q, func(owner Owner, rows ...Row) Outcome {
+			return q.Take(t.Context(), Request{Owner: owner, Rows: rows})
+		})
 		time.Sleep(2 * Lapse)
 		synctest.Wait()
 		require.Empty(t, q.rows, "nothing outlasts its owners")
