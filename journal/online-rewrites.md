@@ -72,6 +72,8 @@ It runs the catalog's transitions and the shards' scans of changes, but plays th
 ## Earlier and worse runs
 
 [The manual](../docs/performance.md#rewrites) has the current figures. Its 12.7 s for a new scale is twice what its CPU explains, and the cause was not found.
+At cd3bdcd5 one took 14.9, 11.7 and 17.3 s just after a backfill, where the import took 4.2 to 4.4 s. The conversion is probably not the cause: on 6 million rows, FORCE, a new scale and FORCE again took 1.9, 2.0 and 2.0 s.
+Each of those slow runs was a table's second rewrite.
 These ran on 40 million rows and 32 cores, the first two just before 0a230a6f and the others at it:
 
 | Run | Seconds |
