@@ -50,17 +50,17 @@ func (l *Log) put(b *pebble.Batch, entries []*pb.Entry) error {
 	return nil
 }
 
-func (l *Log) read(index uint64) (entry *pb.Entry, size int, err error) {
+func (l *Log) read(get getter, index uint64) (entry *pb.Entry, size int, err error) {
 	entry = new(pb.Entry)
 	var length int
-	err = l.store.get(entryKey(l.shard, index), func(b []byte) error {
+	err = get(entryKey(l.shard, index), func(b []byte) error {
 		if size = len(b); b[0] == inPieces {
 			length, b = int(binary.BigEndian.Uint32(b[1:])), b[5:]
 		}
 		return proto.Unmarshal(b, entry)
 	})
 	for entry.Data = slices.Grow(entry.Data, length); err == nil && len(entry.Data) < length; {
-		err = l.store.get(pieceKey(l.shard, index, len(entry.Data)), func(b []byte) error {
+		err = get(pieceKey(l.shard, index, len(entry.Data)), func(b []byte) error {
 			entry.Data = append(entry.Data, b...)
 			return nil
 		})

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -54,8 +56,10 @@ func (l *Log) Load(visit func(*pb.Entry) error) error {
 		return err
 	}
 	l.base, l.last = l.Base, l.Base.Index
+	get, done := l.getterFor(l.last+1, l.Last.Index+1)
+	defer done()
 	for l.last < l.Last.Index {
-		entry, _, err := l.read(l.last + 1)
+		entry, _, err := l.read(get, l.last+1)
 		if err != nil {
 			return err
 		}
@@ -72,10 +76,39 @@ func (s *Store) get(key []byte, decode func([]byte) error) error {
 	if err == nil {
 		err = errors.Join(decode(value), closer.Close())
 	}
+	return unreadable(key, err)
+}
+
+func unreadable(key []byte, err error) error {
 	if err != nil {
 		return fault.New(fault.Corrupt, "read key %x of the Raft logs: %w", key, err)
 	}
 	return nil
+}
+
+type getter func(key []byte, decode func([]byte) error) error
+
+// getterFor is for the entries from lo to before hi. A log that was kept for an absent member is long, and a lookup
+// for each entry would hold up a start, or the leader that sends them, for seconds.
+func (l *Log) getterFor(lo, hi uint64) (get getter, done func()) {
+	const few = 16
+	if hi <= lo+few {
+		return l.store.get, func() {}
+	}
+	iter, err := l.store.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(l.shard, lo), UpperBound: entryKey(l.shard, hi)})
+	if err != nil {
+		return l.store.get, func() {}
+	}
+	return func(key []byte, decode func([]byte) error) error {
+		if !iter.SeekGE(key) || !bytes.Equal(iter.Key(), key) {
+			return unreadable(key, cmp.Or(iter.Error(), pebble.ErrNotFound))
+		}
+		value, err := iter.ValueAndErr()
+		if err == nil {
+			err = decode(value)
+		}
+		return unreadable(key, err)
+	}, func() { _ = iter.Close() } // get has returned any error
 }
 
 // OnlyCommit takes a MsgStorageAppend in place of Append, if all before it is written and it changes no more

@@ -75,8 +75,10 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	}
 	var entries []*pb.Entry
 	var total uint64
+	get, done := s.getterFor(lo, hi)
+	defer done()
 	for index := lo; index < hi; index++ {
-		entry, size, err := s.read(index)
+		entry, size, err := s.read(get, index)
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", s.shard, err)
 		}
