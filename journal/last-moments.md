@@ -15,7 +15,7 @@ A leader's marks go with its power, and the catalog's record is up to 2 s old.
 | **The client's node tells most metas, which mark it in memory** | Chosen. The shard asks most metas too, so the two sets meet. A commit that they do not hear of in 15 s gets 1180. |
 
 Any meta takes the news, so it adds no sync and no work for etcd. A node that reaches only one meta has that one tell the others.
-On three nodes, the first design made 4 to 14% fewer inserts than no wait at all, in three pairs run side by side on a very busy machine. COST
+On three nodes, the first design made 4 to 14% fewer inserts than no wait at all, in three pairs run side by side on a very busy machine. The second was not timed against it.
 
 **What is left.** The leader and most metas know of a commit when it is confirmed. If they all lose their memory, and every disk with the entry is lost, then
 the survivors are in exactly the state of a run in which the client never got an answer. That run must recover by itself, so no rule can stop this one.

@@ -15,7 +15,17 @@ This is eb55184e. The options were weighed on paper, and only the chosen ones we
 
 **The aim of less code was missed.** The product grew by about 130 lines, the rule for zones and the table included.
 Several detectors stay apart. The metas' suspicion of their leader must work when no meta serves. A node's verdicts on its own calls, disk and link concern one pair of nodes, or act sooner than a poll could.
-The notions of identity were not merged.
+
+Deleting `storage/slowlink` would have met the aim, so its verdicts were switched off, leaving only the lags of the polls. An import of 6 million rows beside one narrow link then took longer in three of four pairs of runs, so it stays.
+
+| The link | With it, s | Without, s |
+|---|--:|--:|
+| 10 Mbit/s | 7.5 | 18.8 |
+| 50 Mbit/s | 7.7, 10.1 | 14.0, 49.7 |
+| 200 Mbit/s | 8.2 | 5.7 |
+
+The notions of identity were not merged. The closest two are a node's count of starts, which orders its processes, and its random incarnation, by which a process knows its own join after a lost reply.
+On paper, one number would only pack the two, and would need a migration.
 
 The fault trials of slow nodes, cuts, full disks and lost majorities passed with the same seeds.
 

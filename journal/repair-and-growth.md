@@ -37,16 +37,26 @@ Nine machines with 17 of 24 GB used lost a zone during an index build. A fault i
 
 The first five are 8005ca17, and the last 0865f473. The room that a running job will need is not counted, other than by the quarter that copies leave free.
 
-`test/fleet/lostzone.py` rehearses a lost zone under a season, with the elected meta in that zone. Each row is one run on 8 busy cores, and ended with right sums and a clean CHECK TABLE.
+`test/fleet/lostzone.py` rehearses a lost zone under a season, with the elected meta in that zone. Each run had 8 busy cores, and ended with right sums and a clean CHECK TABLE.
 
 | Nodes | The zone | From another node's restart to a full scan | Copies |
 |--:|---|--:|---|
 | 36 | Frozen for 57 s | 10.0 s | None |
 | 36 | Killed, and rebuilt | 2.9 s | 73 for 72 shards |
 | 60, with the timers of 400 | Frozen, and back as its rebuild ran | 10.6 s | 113 for 120 shards |
-ROW
+| 9, three runs | Killed for six minutes, with no rebuild | 3.7, 6.0 and 13.7 s | None |
 
 In the third run the zone's loss cost 40 elections for the 40 shards that it led, and the restart 6. The rebuild and the return cost 242.
+
+The last row showed two more faults. A node that had received its log counted as fit, and got its shards' leadership and jobs' work a minute before it had applied that log (264de64e).
+And a long log was read with one lookup for each entry, at a start and under the leader's lock. Those seasons filled the cores even before the return, so they could not show what the fixes gain.
+
+A smaller trial did, with both fixes at once. One of three nodes missed about 150,000 inserts, and came back on one core beside 300 inserts a second. Each is one run, on a disk in memory.
+
+| | Another node's restart meanwhile | 99% of inserts, in the worst 2 s of the return | Caught up after |
+|---|--:|--:|--:|
+| Before | 11.6 s | 7.5 s | 19 s |
+| After | 1.6 s | 0.21 s | 16 s |
 
 ## Pacing
 
