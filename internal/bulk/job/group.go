@@ -105,6 +105,9 @@ func (c *coordinator) collectMembers(ctx context.Context, waiting []*waiter) (_ 
 		return nil, nil, errDissolved
 	}
 	c.removal, c.generation = table.Removing, table.Generation
+	if err := c.coverShards(ctx, table.Shards); err != nil {
+		return nil, nil, err
+	}
 	c.enlist()
 	l := c.startLoad(plan.Group(table, len(waiting)), c.job.Version)
 
