@@ -32,7 +32,7 @@ Figures are CPU milliseconds of three nodes with 12 shards, for one labelled bat
 | The next twenty | 1,070, 863, 814 | 967, 1,024, 982 |
 
 So a batch still costs about 7 ms for each shard that it reaches: 2 s on 288 shards, and 2.9 s for 100 rows on 3,200, a part of which was first handshakes.
-The profile is flat: merges take a sixth, and building, flushes and the collector about a tenth each. **That is not in proportion to its rows.** Only loading the waiting batches as one would change it.
+The profile is flat: merges take a sixth, and building, flushes and the collector about a tenth each. **That is not in proportion to its rows.** Only [loading the waiting batches as one](batches-as-one.md) would change it.
 
 ## The elected meta
 
