@@ -68,6 +68,10 @@ var mustHappenInRewrites = []string{
 
 func TestSchedules(t *testing.T) { runSchedules(t, *firstSeed, 128, mustHappen) }
 
+func TestBasicThemes(t *testing.T) {
+	runSchedules(t, firstBasicSeed+*firstSeed, 64, []string{"import succeeded", "index_build succeeded"})
+}
+
 func TestRewrites(t *testing.T) {
 	runSchedules(t, firstRewriteSeed+*firstSeed, 16, mustHappenInRewrites)
 }

@@ -23,8 +23,21 @@ type weather struct {
 	retention int64
 }
 
-// someWeather takes its weak steps at random or, in half of the schedules, from around one part of the protocol.
-func someWeather(r *rand.Rand) weather {
+// The schedules from firstBasicSeed to the groups' have only the first six themes, or in half of them none.
+// So new themes take no schedules from those.
+const firstBasicSeed = 250_000_000
+
+func someTheme(r *rand.Rand, seed uint64) int {
+	const themes, basic, none = 12, 6, -1
+	theme := r.IntN(themes)
+	if theme >= basic && seed >= firstBasicSeed && seed < firstGroupSeed {
+		return none
+	}
+	return theme
+}
+
+// someWeather takes its weak steps at random or, under most themes, from around one part of the protocol.
+func someWeather(r *rand.Rand, seed uint64) weather {
 	salt, oneIn := r.Uint64(), pick[uint64](r, 4, 10)
 	w := weather{
 		isWeak:   func(step string) bool { return xxh3.HashStringSeed(step, salt)%oneIn == 0 },
@@ -37,7 +50,7 @@ func someWeather(r *rand.Rand) weather {
 		w.isWeak = func(step string) bool { return slices.Contains(steps, step) }
 		w.ordinary, w.weak, w.longest = 0.002, 0.4, pick(r, 200, 600)
 	}
-	switch r.IntN(12) {
+	switch someTheme(r, seed) {
 	case 0: // the fence
 		around("claim", "claim is late", "claim is not answered", "publish", "publish is late", "publish is not answered", "a coordinator's lease")
 		w.interrupts = 300

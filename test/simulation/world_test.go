@@ -75,7 +75,7 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 		scheduler: scheduler{rand: r},
 		history:   history{transactions: map[mvcc.Timestamp]*transaction{}},
 		keys:      keys{clash: pick(r, 0.03, 0.15, 0.4), hot: pick(r, 3, 8)},
-		weather:   someWeather(r),
+		weather:   someWeather(r, seed),
 		ctx:       ctx, dir: dir, fileSize: pick[int64](r, 1, 1<<20), counts: map[string]int{},
 		catalog: new(kv.Memory), fence: fenceState{view: new(fence.View), jobs: map[uint64]fence.Job{}},
 		prepares: map[loadPart][]shard.LoadFile{}, merged: map[indexVersion]bool{},
