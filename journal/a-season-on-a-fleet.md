@@ -45,3 +45,21 @@ A node's profile was flat. Applying the logs took 13%, building batches 11%, and
 ## Nine machines again
 
 The three faults have fixes, and long merges now wait for jobs. The question is whether the same season now passes whole, which it must before 400 machines are used.
+
+It passed, at 8ed5dc4f, on machines that were about a fifth slower. The zone was killed 42 s into the build and stayed away for 150 s, with the same two restarts meanwhile.
+
+| | s | 99% of batches, s |
+|---|--:|--:|
+| Nights 1 to 16 | 16.1 to 18.7 | |
+| Nights 17 to 29 | 16.9 to 18.2 | |
+| The 30th, beside the traffic | 27 | 1.6 |
+| Corrections; expiry | 4.7; 12 | 0.7; 1.3 |
+| The index | 271 | 13 |
+| The sums; CHECK TABLE | 50; 121 | |
+
+No disk was seen under 3.6 GB free, no replica moved, and all shards were whole within a minute of the zone's return. No node passed 2,731 MiB of its 3,000.
+One batch and 84 statements failed, about as many as were sent to the restarted node while it was down. The zone was not away long enough to be rebuilt, so only tests on one machine cover that fix.
+
+## 400 machines
+
+What remains is the full size: whether a night stays flat and within 1.5 floors there, and whether batches stay within 10 s beside an index over 45 billion rows, with the target's 4,000 statements a second.
