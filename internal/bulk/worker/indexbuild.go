@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/verify"
@@ -86,24 +85,6 @@ func packedSize(layout columns.Layout, entries *columns.Batch) (size uint64) {
 		return nil
 	})
 	return size
-}
-
-// awaitRoomToSort has the two slices of a build share one sort for each core, if twice as many would spill.
-func (s *session) awaitRoomToSort(ctx context.Context, req BuildRequest) (sorted func(), _ error) {
-	const sortBytesPerByte = 6 // an index's entries are short
-	layout, _ := s.Catalog.Map()
-	cores, need := max(layout.OwnCores(s.Node), 1), sortBytesPerByte*req.Bytes/int64(req.Recipe.Table.Shards)
-	if !req.Recipe.IsSlice() || 2*int64(cores)*need <= s.Memory/2-s.waves.InboxRoom() {
-		return func() {}, nil
-	}
-	s.makeLargeSorts.Do(func() { s.largeSorts = make(chan struct{}, cores) })
-	defer delay.Begin(ctx, delay.Memory)()
-	select {
-	case s.largeSorts <- struct{}{}:
-		return func() { <-s.largeSorts }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (verify.Counts, error) {

@@ -21,7 +21,7 @@ const Delays = wire.Method[uint64, delay.Totals]("bulk.delays")
 type pulse struct {
 	work   atomic.Uint64
 	delays delay.Ledger
-	// largeSorts has a place for each of an index build's that is under way. See awaitRoomToSort.
+	// largeSorts has a place for each of the job's that is under way. See awaitRoomToSort.
 	largeSorts     chan struct{}
 	makeLargeSorts sync.Once
 	// loadSteppedAt is nil unless the job has had work of rankLoad.
