@@ -165,4 +165,11 @@ With 400 MiB and ten builds at once, the direct buffers ran out too, and the oth
 | Before | 3.2, 4.1, 3.8 | 25.4, 29.3, 26.8 |
 | After | 1.0, 1.1, 1.3 | 19.9, 26.0, 23.6 |
 
-Next to try: fewer builds at once where that avoids the spill, since a build that spills costs 2.3 times as much; and spilling segments, which are a third of the size.
+A build that spills costs 2.3 times as much, so a node now runs fewer at once if those then fit (fa9d3c2f). These are 20 million rows on an idle machine, in turn, with the job's own verification as the only check.
+
+| Seconds (the nodes' CPU seconds) | All at once, spilling | Fewer, in memory |
+|---|---|---|
+| 32 cores and 2,200 MiB a node: six builds of ten | 2.22 (43.8), 2.25 (42.5), 2.11 (40.0) | 1.98 (33.9), 1.95 (31.5), 2.21 (34.7) |
+| Eight cores and 600 MiB: one of two | 4.71 (33.4), 4.61 (32.1), 4.20 (29.3) | 5.06 (27.4), 4.43 (24.0), 4.83 (26.4) |
+
+At one of two it was slower in two runs of three, so the rule needs more than half to fit. A night far beyond memory gains nothing by it. Next to try: spilling segments, which are a third of the size.

@@ -194,3 +194,26 @@ Those runs hold other work on the pipeline too. The readers' own gains are from 
 - The stalls of free text and small files were first put down to deleting the earlier cases' tables. Those are kept for two minutes, longer than a run.
 - Every shape stores about as many bytes as in 0.3.0, and the three copies share a disk of about 2 GB/s. So the build, 0.5 to 0.9 s of each job, gains little from less CPU.
 - Free text gains nothing even on a tmpfs. Snappy, TLS and copying are its largest costs, and those are as they were. Wide tables need a fifth less CPU, spread evenly over the steps.
+
+## 0.6 against 0.5.0
+
+`SCALE=2 test/shapes/run.sh` ran three times for each release in turn, on 32 cores and a new seed. All checks passed. The host withheld 49 s from the new code's first run, and up to 14 s from the others.
+
+| Seconds (CPU seconds) | `0592e59` | `c1bb62be`, with the limit on sorts |
+|---|---|---|
+| `csv` | 0.55 (11.5), 0.50 (8.8), 0.46 (8.1) | 0.56 (8.9), 0.48 (8.2), 0.47 (7.8) |
+| `tsv` | 0.68 (13.9), 0.51 (9.2), 0.50 (8.7) | 0.65 (9.7), 0.55 (8.4), 0.49 (8.1) |
+| `gzip` | 0.65 (13.6), 0.62 (10.9), 0.52 (9.8) | 0.73 (10.5), 0.53 (9.4), 0.54 (9.2) |
+| `zstd` | 0.67 (14.1), 0.57 (10.6), 0.53 (10.0) | 0.61 (11.1), 0.51 (9.3), 0.54 (9.6) |
+| `parquet` | 0.52 (9.1), 0.53 (7.9), 0.55 (7.6) | 0.54 (8.9), 0.52 (7.8), 0.49 (7.8) |
+| `jsonl` | 0.48 (10.3), 0.61 (9.6), 0.51 (9.3) | 0.64 (10.2), 0.54 (9.3), 0.51 (9.0) |
+| `wide` | 0.65 (12.5), 0.61 (10.1), 0.54 (9.3) | 0.59 (9.3), 0.48 (8.4), 0.49 (8.6) |
+| `text-key` | 0.54 (10.7), 0.47 (8.7), 0.45 (8.3) | 0.48 (8.4), 0.48 (8.2), 0.55 (8.4) |
+| `uuid-key` | 0.72 (15.1), 0.72 (12.8), 0.64 (12.0) | 0.81 (12.3), 0.62 (11.5), 0.66 (11.6) |
+| `free-text` | 0.71 (14.5), 0.73 (11.0), 0.70 (10.4) | 0.82 (14.2), 0.59 (10.1), 0.72 (11.2) |
+| `small-files` | 0.56 (9.0), 0.47 (7.1), 0.42 (6.3) | 0.62 (7.3), 0.42 (6.5), 0.49 (6.8) |
+| `large-files` | 0.48 (9.5), 0.45 (8.1), 0.43 (7.5) | 0.47 (9.0), 0.41 (6.9), 0.44 (7.1) |
+| `100-rows`, 15 runs | 0.08 to 0.12 | 0.03 to 0.06 |
+
+No shape is slower by more than its runs differ, but only `wide` and `100-rows` are clearly faster. Five medians are 0.01 to 0.04 s higher: `tsv`, `jsonl`, `text-key`, `free-text` and `small-files`.
+Median CPU is 1 to 15% lower, except for `free-text`, where it is 2% higher.
