@@ -59,6 +59,18 @@ func TestPostponedStatementsAreRepeatedAtTheirTurn(t *testing.T) {
 	}
 }
 
+func TestARepeatedStatementKeepsItsTime(t *testing.T) {
+	f := bank(t, shared.Get(t))
+	f.exec("CREATE TABLE scan (id INT PRIMARY KEY, sent DATETIME(6), noted DATETIME(6) DEFAULT NOW(6))")
+	const scan = "INSERT INTO scan (id, sent) VALUES (%d, NOW(6))"
+	tx := f.overtake(sql.LevelRepeatableRead, addOne, addOne, fmt.Sprintf(scan, 1))
+	answered := f.column(f.dbs[0], "SELECT CONCAT(NOW(6))")[0]
+	require.Equal(t, []string{"1"}, f.column(tx, "SELECT NOW(6) > '"+answered+"'"))
+	require.NoError(t, run(tx, fmt.Sprintf(scan, 2)))
+	require.NoError(t, tx.Commit())
+	f.gives("SELECT GREATEST(sent, noted) < '"+answered+"' FROM scan ORDER BY id", "1", "0")
+}
+
 func TestNothingOfAPostponedStatementShowsBeforeItsTurn(t *testing.T) {
 	for name, then := range map[string]func(*fixture, *sql.Tx){
 		"a read": func(f *fixture, tx *sql.Tx) {

@@ -41,9 +41,10 @@ func (g *Gateway) tryInTransaction(ctx *sql.Context, stmt Statement, kind sessio
 		schema, rows, err = g.tryInTurn(ctx, stmt, kind)
 	}
 	if err == nil && session.Of(ctx).HasPostponed() {
-		answer := rows.(*result).held
+		answer, sent := rows.(*result).held, ctx.QueryTime()
 		session.KeepPostponed(ctx, stmt.size(), func(ctx *sql.Context) error {
 			ctx = ctx.WithContext(stmt.passage().With(ctx.Context)).WithQuery(stmt.Text)
+			ctx.SetQueryTime(sent) // for NOW(), since its turn may come on another day
 			_, again, err := g.tryInTurn(ctx, stmt, kind)
 			if err == nil && !reflect.DeepEqual(answer, again.(*result).held) {
 				return session.ErrOtherAnswer
