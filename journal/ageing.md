@@ -157,6 +157,63 @@ for the check and the purge 0.3. That is 2.35, before any union is made or garba
 The script that measured 0.5.0's ageing was run at `5b09a946` with 100 nights of 1.6 million rows, which is 30 times the node's memory. A first import took 2.6 s of CPU, and the last 50 nights took 6.8 each with their upkeep.
 The hundredth import itself took 9.1 s from a cold cache, and its reads took 8.6, 2.4 and 18.7 ms, with background reading beside them. A DELETE by date took 1.6 s, and its purge 2.5. The count and three sums were right.
 
+## Nights back to back
+
+Three nodes of 400 MiB, each held to one core, took 30 nights of 1.2 million rows in six shards. One was then killed. Each column is one run.
+
+| Seconds | `93a980fa` | `f683ce11` |
+|---|--:|--:|
+| Nights 1 to 7 | 0.59 to 0.66 | 0.54 to 0.71 |
+| Nights 8 to 20 | 0.66 to 1.13 | 0.59 to 0.77 |
+| Nights 21 to 30 | 0.95 to 1.59 | 0.65 to 0.85 |
+| Then an index, and CHECK TABLE | 8.1, 14.9 | 6.0, 5.5 |
+| Peak memory, MiB | 355 | 354 |
+
+Merges were 23% of the first profile, and union filters 13%. Long merges now wait while jobs work, and unions take an eighth of a core and absorb no other (`d00a6f2c`). Unions fell to 5% and merges out of sight,
+but checks of keys rose from 7% to 14%, since more runs are uncovered. The merges still have to be done afterwards.
+
+| Option | Verdict |
+|---|---|
+| Go by the catalog's list of jobs | A job that only waits would stop all merges. Not built. |
+| Have unions wait too | A batch would then read a filter of every night. Not built. |
+| Slow merges down as unions are | A slice would take seconds, and small merges of its index would wait for it. Not built. |
+
+A wrong guess: that a merge which has waited should take all the loads that came meanwhile. A hundred nights became windows of 41 and 50, and with a random key each DELETE then took 2.6 s against 1.4. It now takes the oldest 17 (`7dfbac0d`).
+
+## A cheaper purge (`2db5920c`)
+
+These are CPU seconds from profiles of eight nights of 500,000 rows, on copies of one table of 100 nights with rising ids. Each is one run, on a machine with four times more work than cores.
+
+| Change | Part | Before | After |
+|---|---|--:|--:|
+| Join only the keys within the deletions' bounds, and mask a few emptied pages instead of deleting them | Masking | 3.8 | 2.5 |
+| Ask a union before reading a page for a filter's hit | Finding the runs | 2.0 | 1.5 |
+| Digest a merge's copy by column | Merging | 1.4 | 1.0 |
+| All | A night, in first imports | 4.1 | 3.4 |
+
+Unions, which hardly changed, fell by a tenth between the two runs, so that much is noise. The purge is still a fifth of the whole. Much of it is reading windows of 32 nights in the index by customer.
+Keeping those at eight would save about a tenth of the whole, by estimate, but cold reads by customer would then be slower than in 0.5.0.
+
+## A season on a small node
+
+`bench season --nights 100 --rows 1700000` ran on one node of 256 MiB with two shards, whose nights took 30 times that.
+
+At `4ac9f2fd` the node reached 277 MiB by night 51, when 49 nights were due to be merged. Heap profiles showed two checks of keys holding up to 36 MB, a union 11 and a merge 14, beside a limit of 165 for all of Go's memory.
+Such a node now runs one check at a time, which keeps half as much of each union, and merges 17 nights (`7dfbac0d`). Its nights then peaked at 249 MiB in a run that was stopped at night 47, and at 255 in a whole one.
+
+That whole run also dropped the pool's unused buffers before each check, slice and union. It gained nothing, and was not kept. It had `--batch-rate 0.5 --batch-rows 10000 --reads 20 --writes 20`.
+
+| | |
+|---|--:|
+| Nights 1 to 10, and 91 to 99, with their upkeep: s | 1.9, 3.2 |
+| The same, CPU s | 3.1, 12.5 |
+| The timed night, its corrections and the expiry, s | 6.2, 0.13, 4.2 |
+| The index, and its slowest batches, s | 275, 104 |
+| Peak memory, during the index | **286 MiB** |
+
+Its sums and CHECK TABLE were right, and nothing failed. But the collector took half of a late profile. The build's filters held 19 MB outside the budget, and the program's own pages take 73 MiB where the budget allows for 64.
+The first run had two batches and 200 statements a second, on a starved machine. During its index 269 batches queued on 487 connections, the node reached 394 MiB, and the run was given up.
+
 ## 2,500 nights
 
 A fleet's node stores 11.25 million rows a night in 24 replicas. On night 2,500 a shard has 1.17 billion rows, and the node 1.4 TB.
@@ -177,10 +234,14 @@ One shard on a node of 256 MiB took 2,500 nights of 34,000 rows, which are too l
 An idle node took 0.8% of a core, as on night 100. Cold reads took 1.5, 3.1 and 7.0 ms of CPU.
 But a night with its upkeep rose from 0.15 to 0.37 s, and reads 140 MB to check its keys. A DELETE took 0.14 s, and its purge 0.74. That run was too small for the first six limits above.
 
+Sent at four a second, those nights later took the node to 300 MiB, and CHECK TABLE to 2,000 ns a row. A union filter in the making held 80 MB, which means about 200 overlapping runs.
+The first guess was that they had piled up beside a long merge, so such loads are now merged between its slices, and a union takes at most 32 new lanes (`f683ce11`).
+But the node had been nearly idle. A round merged only the oldest eight, and thirteen came in its three seconds (`4ac9f2fd`).
+
 ## What is left
 
 - To come below three imports, expiry would have to drop a night by its load, with no deletion for each entry. Merged runs would then need each entry's load, and undo and backups would need to know such a deletion.
-- On a small node, the check of an import's keys and upkeep hold memory outside any budget, and the collector then works hard.
+- Checks of keys, merges and unions each hold a bounded amount, but no share of the budget is set aside for them, nor for a build's filters, unused buffers or waiting jobs. On a node of 256 MiB that is too much.
 - The check of an import's keys and the purge both read filters in proportion to the table. On night 2,500 a fleet's node would read 70 GB for each purge.
 - Beyond 112 nights windows grow to 64 nights or more. One that is expiring is rewritten every 17 days, so that deleted rows leave in time: about 15 rewrites of each entry at 512.
   Corrections all over a table likewise rewrite all of it every 17 days.

@@ -69,6 +69,28 @@ Three nodes showed the same with 10 million rows after `bench season`. Each chan
 
 The first change was expected to remove nearly all of it. But most indexes still went the long way, probably since a merge had taken the nights together with whichever batches were there.
 
+## In no order (`5e8c3297`)
+
+Ordering and gathering entries were a quarter of such a check, and only served to find equal keys. A `Sifter` keeps one page of each lane open, always leaves the one that ends first, and finds equal keys by their hashes.
+This reverses the verdict above. The check no longer reads as a query does, but it thereby shares less with the index build that it checks. The recount still goes backwards, with other code and another hash.
+
+Replicas now first compare the heads of their runs. They hash the bytes of those that all have, and sift the others, so no run is read both ways.
+
+| Other option | Verdict |
+|---|---|
+| Add up every entry with its version, lane by lane | Cheaper still, but a settled merge gives each replica other versions. Leaving those out would miss a merge that lifts an old value above its update. Not built. |
+| Store that sum in a merged run's head | It has the same gap. Not built. |
+
+| CPU ns a row | Before | After |
+|---|--:|--:|
+| After a season: three replicas, four indexes, three checks of one folder | 990 to 1,080 | 620 to 760 |
+| Another season, at `0530e441` | | 710, 820 |
+| 30 nights back to back, four indexes, one of three nodes away | 770 | 290 |
+| 100 nights on one node, with rising ids | 261 | 173 to 230 |
+| The same with a random key | 508 | 370 to 430 |
+
+The third line also gains from [merges that wait](ageing.md#nights-back-to-back), since the replicas were then still alike.
+
 ## What is left
 
-The comparison is still 60% of such a check. Replicas would keep equal bytes if the leader logged which loads a large merge takes.
+**After a season the goal of 400 is missed.** The comparison is 43% of that check, and the rest alone takes about 400. Replicas would keep equal bytes if the leader logged which loads a large merge takes.

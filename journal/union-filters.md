@@ -84,6 +84,9 @@ Asking each new block for all its keys took a third of the time, since finding a
 All of its keys pass every filter, and each was then looked up in all runs: 28 µs or more. Undoing a DELETE of 400,000 rows took 23 s of CPU, or 31 times their import, and importing them again goes the same way.
 The prober now keeps the newest entry that it has met, and drops the key if that is a deletion (`6fc21ad1`). The undo took 1.85 s, or 2.1 imports. With a random key it took 4.3 imports. Undoing an import took 0.4.
 
+It still asked the unions for every key, and read the old window's pages. It now asks the deletions first, and then no older run for the keys that those have (`2db5920c`).
+For 500,000 rows that took the undo from 1.3 or 1.8 s of CPU to 0.76, or 1.1 first imports. With a random key it fell from 4.8 or 5.2 s to 2.35, and to 1.6 once the old rows were read past the cache, or about 1.8 first imports. Each is one run.
+
 ## What is left
 
 - Hashes from the builder would save decoding the staged keys.
