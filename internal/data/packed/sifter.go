@@ -51,6 +51,9 @@ type siftedLane struct {
 	hidden mask
 	// newest has the positions that are not hidden, once the page is left.
 	newest []uint32
+	// checkedTo is the last key that checkOrder has seen, or nil. disordered says that it has reported the lane.
+	checkedTo  []byte
+	disordered bool
 }
 
 // NewSifter is as NewMerger.
@@ -139,6 +142,7 @@ func (s *Sifter) turnPage(ctx context.Context, l *siftedLane) error {
 			return err
 		}
 	}
+	s.checkOrder(l)
 	overlaps := false
 	for _, other := range s.open {
 		if overlaps && other.listed {
@@ -154,6 +158,31 @@ func (s *Sifter) turnPage(ctx context.Context, l *siftedLane) error {
 	}
 	s.open = append(s.open, l)
 	return nil
+}
+
+// checkOrder reports a lane whose keys don't ascend, if the reader asks filters. Only keys of different lanes are
+// compared otherwise, so a key that one run has twice would pass for two keys.
+func (s *Sifter) checkOrder(l *siftedLane) {
+	if s.reader.denied == nil || l.plain != nil || l.disordered {
+		return
+	}
+	l.disordered = l.checkedTo != nil && bytes.Compare(l.first, l.checkedTo) <= 0 || !l.ascends()
+	if l.disordered {
+		s.reader.denied(damaged("a key from %.64x to %.64x is stored twice or out of order", l.first, l.last))
+	}
+	l.checkedTo = append(l.checkedTo[:0], l.last...)
+}
+
+func (l *siftedLane) ascends() bool {
+	if l.batch != nil {
+		return l.batch.Unordered() == 0
+	}
+	for i := 1; i < l.end; i++ {
+		if bytes.Compare(l.key(i-1), l.key(i)) >= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // hashKeys sets the hashes of a lane's page, which depend only on the keys' bytes.

@@ -33,7 +33,7 @@ type Read struct {
 	// Unordered lets Batches give the entries in any order.
 	Unordered bool
 	// Denied, unless nil, is told of filters that deny a key of their run. The read must be of one span, forwards.
-	// Batches also asks the union filters.
+	// Batches also asks the union filters and, if Unordered, reports a run whose keys don't ascend.
 	Denied func(error)
 }
 
