@@ -46,10 +46,44 @@ sysbench draws new keys for a retry, so under 0.5.0 it drops the hot work. A rea
 
 About 60% of the transactions are in the hottest row's chain, so the rate follows from how long each holds it: a read, the later statements, the prewrite and the stamp.
 
+## A shorter hold on a hot row
+
+Timers in the session gave the mean time for which one transaction of `oltp_write_only` held the hottest row, on the idle machine at eaf60cca:
+
+| Step | ms |
+|---|--:|
+| The last holder's decision, and the statement again | 2.4 |
+| The client's later statements, with their reads and their calls to the meta | 3.6 |
+| The prewrite | 2.9 |
+| The commit timestamp | 1.3 |
+
+| Change | Commit | Commits a second without and with it, on the crowded machine |
+|---|---|---|
+| Behind a queue of four, a write answers from its snapshot. The transaction waits at COMMIT, and the node repeats its statements there. Another answer than before is a 1213. | 29eb93f2 | 152 and 269, one run each, together with a quicker timestamp (a509ca04). An earlier run of the new code, beside tests, gave 71. |
+| The holder passes the row's new value through the queue. The next repeats its statements at once, and its prewrite requires that version. | 9b4d157c | 312, 322, 365 and 388, 411, 333 |
+
+Letting the next writer answer its client from an undecided value would have saved about as much as the second change, but that is a dirty read. At COMMIT the client is shown nothing more.
+The first version took the postponed rows in the order of their hashes, and so told programs that lock in one order of deadlocks (02b8bb5d).
+
+Both idle-machine comparisons follow, with three runs of each in turn. The first had 200,000 rows and 3 s a run. The second had 500,000 rows, 4 s and a slower host.
+In both, a commit also [waits for most metas](lost-data.md), which it did not in the table above.
+
+| A second | 0.5.0 | 29eb93f2 | Ratio | 0.5.0 | 02b8bb5d | Ratio |
+|---|---|---|--:|---|---|--:|
+| Point reads | 7,467, 8,058, 8,097 | 16,568, 16,802, 17,503 | 2.1 | 6,100, 5,855, 6,725 | 11,324, 11,272, 12,345 | 1.9 |
+| Inserts | 2,108, 2,108, 2,197 | 2,467, 2,530, 2,390 | 1.2 | 1,613, 1,652, 1,841 | 1,551, 1,905, 1,955 | 1.15 |
+| Skewed `oltp_read_write` | 78, 80, 84 | 166, 151, 170 | 2.1 | 51, 53, 63 | 111, 100, 108 | 2.1 |
+| Skewed `oltp_write_only` | 437, 431, 417 | 344, 406, 375 | **0.87** | 275, 330, 343 | 293, 254, 322 | **0.89** |
+
+So the idle machine does not confirm the second change's gain.
+
 ## What failed, or was not built
 
 - c64f271b tried every range on the gateway first, and gave up after 1,024 rows. Long ranges paid for those rows twice. bcba7c5f asks for a proof that the range is short.
 - Parsing and planning were guessed to be the largest cost. The barrier's calls were larger. Planning is now 21% of a point read, so a cache of plans would gain 1.25 times at most, and plans hold their parameters' values.
 - A commit with one sync needs another [commit point](commit-point.md). An insert's profile is otherwise flat, so that is the next step for inserts.
+  For one shard there is a design with no clock. The leader gives out a ticket, the node takes its timestamp, and one entry both checks and commits if the leader has confirmed no read since the ticket.
+  Later reads wait for that entry. Otherwise the entry is an ordinary prewrite. After any error the node must log a rollback before it may report a failure.
+- In a read of 10,000 rows through an index, 54% of the CPU finds and decodes the rows' pages, and calls take under a tenth. So having the nodes fetch the rows themselves would gain little.
 - The meta confirms its leadership for each batch of timestamps. A lease would save that, but would make a clock part of safety.
 - Failing at once in a long queue would bring back 0.5.0's figure for `oltp_write_only`, but only because sysbench then drops the work.
