@@ -66,7 +66,7 @@ Letting the next writer answer its client from an undecided value would have sav
 The first version took the postponed rows in the order of their hashes, and so told programs that lock in one order of deadlocks (02b8bb5d).
 
 Both idle-machine comparisons follow, with three runs of each in turn. The first had 200,000 rows and 3 s a run. The second had 500,000 rows, 4 s and a slower host.
-In both, a commit also [waits for most metas](lost-data.md), which it did not in the table above.
+In both, a commit also [waits for most metas](last-moments.md), which it did not in the table above.
 
 | A second | 0.5.0 | 29eb93f2 | Ratio | 0.5.0 | 02b8bb5d | Ratio |
 |---|---|---|--:|---|---|--:|
@@ -84,6 +84,6 @@ So the idle machine does not confirm the second change's gain.
 - A commit with one sync needs another [commit point](commit-point.md). An insert's profile is otherwise flat, so that is the next step for inserts.
   For one shard there is a design with no clock. The leader gives out a ticket, the node takes its timestamp, and one entry both checks and commits if the leader has confirmed no read since the ticket.
   Later reads wait for that entry. Otherwise the entry is an ordinary prewrite. After any error the node must log a rollback before it may report a failure.
-- In a read of 10,000 rows through an index, 54% of the CPU finds and decodes the rows' pages, and calls take under a tenth. So having the nodes fetch the rows themselves would gain little.
+- In a read of 10,000 rows through an index, 54% of the CPU finds and decodes the rows' pages, and calls take about 15%. So having the nodes fetch the rows themselves would gain little.
 - The meta confirms its leadership for each batch of timestamps. A lease would save that, but would make a clock part of safety.
 - Failing at once in a long queue would bring back 0.5.0's figure for `oltp_write_only`, but only because sysbench then drops the work.

@@ -17,7 +17,7 @@ A node's execution trace (`/debug/pprof/trace`, then `go tool trace -pprof=sync`
 | A link ingested its files while the shard applied it. All shards link at once, and so did each slice of a build. | Three quarters of all the time that applying was blocked. Reads had a p99 of 0.4 to 0.6 s. | The leader places the runs in the store first, and the entry only lists them. A read of other keys passes the load meanwhile (242873a1). |
 | A small merge deleted the whole range between its runs. A night's runs belong in that range, so their ingest overlapped the memtable and waited for a flush. | 97% of the time that an ingest was blocked. | Such a merge deletes each run alone, and a tiny one record by record (242873a1). |
 | Each publication changed the view, so a plain INSERT that straddled one rolled back and ran again with reads. The slower inserts were, the more of them did. | Second tries were 18% of the time that inserts spent committing. | An insert compares only definitions and grants (eaf60cca). |
-| A timestamp made a linearizable read, and etcd confirms its leader in the loop that syncs its log. Batches write the catalog 20 times a second. | Nearly all of a read's time, and a quarter of an update's. | The oracle asks the other metas for their leader and their mark, and reads only after a change (a509ca04). |
+| A timestamp made a linearizable read, and etcd confirms its leader in the loop that syncs its log. Batches write the catalog 20 times a second. | Most of a read's time, and a quarter of an update's. | The oracle asks the other metas for their leader and their mark, and reads only after a change (a509ca04). |
 
 The wrong guesses were hot rows, since the hottest gets under two updates a second, and unique checks, which were 9% of a node's CPU.
 
