@@ -71,9 +71,11 @@ It runs the catalog's transitions and the shards' scans of changes, but plays th
 
 ## Earlier and worse runs
 
-[The manual](../docs/performance.md#rewrites) has the current figures. Its 12.7 s for a new scale is twice what its CPU explains, and the cause was not found.
-At cd3bdcd5 one took 14.9, 11.7 and 17.3 s just after a backfill, where the import took 4.2 to 4.4 s. The conversion is probably not the cause: on 6 million rows, FORCE, a new scale and FORCE again took 1.9, 2.0 and 2.0 s.
-Each of those slow runs was a table's second rewrite.
+[The manual](../docs/performance.md#rewrites) has the current figures. Its 12.7 s for a new scale is twice what its CPU explains.
+At cd3bdcd5 one took 14.9, 11.7 and 17.3 s just after a backfill, where the import took 4.2 to 4.4 s.
+The conversion is not the cause. At b161dd06, six clusters ran both FORCE and a new scale, in either order. FORCE took 4.9, 5.1, 5.8, 6.4, 12.1 and 15.9 s, and the scale 5.0, 5.4, 5.6, 11.5, 14.2 and 14.9 s.
+In each slow run the cores idled for seconds after about 7 GB had been written, probably for the disk. In four of the five the job's timeline shows a second claim, as after a takeover, and it cost 40 CPU s more or over.
+Why the coordinator changed is not known. One import there took 18 s too.
 These ran on 40 million rows and 32 cores, the first two just before 0a230a6f and the others at it:
 
 | Run | Seconds |
