@@ -62,3 +62,7 @@ The later two also have merges that wait for jobs, and cheaper batches. The last
 
 **The batches' goal of 2 s is missed once the disk has slowed.** In the last run a small sync by another process took at most 0.2 s, so the disk's queue no longer explains it.
 The two slowest batches spent 2.3 and 2.8 s in their build phase. My guess is that their replica was waiting for a slice's files, ahead of them in its log, and that another checked their keys only after `catchUpPatience`, which is 2 s.
+One season of 40 million rows on eight busy cores logged those waits, and showed none of that kind. Its disk was not the limit.
+
+A job alone still keeps the deep queue. At acdf6199 an import of 100 million rows claimed its table a second time with no fault, and took 33 s where the next took 17. Its host was contended, so the cause is unknown.
+If it is a log write that waited 3 s behind that queue, the first design with a longer target would prevent it.

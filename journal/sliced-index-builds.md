@@ -126,6 +126,8 @@ These came from reading the path for 400 one-core nodes of 4 GiB with 110 millio
 | The count reads backwards, for which the kernel reads nothing ahead. | It asks for 1 MiB at a time (07911e8d). | 8 million cold entries: 1.4 to 1.7 s became 0.2 to 0.9, and 0.47 CPU s became 0.20 |
 | A fault cost up to two slices. | The next begins only once three quarters of the shards have (b063df14). | Five kills of a build of 30 million rows cost 22% to 53%, against -2% to 70%. Starting was 20% of that. The machine was too busy to tell more. |
 
+With all of these, and that compaction mended, the build on the nine machines took 271 s in place of 698. **The count still took 67 s of that**, and has not been profiled there.
+
 One fear was wrong. With 3,200 shards a part has about a hundred entries, but a build forced to such parts still cost only 0.27 µs a row.
 
 At 87303de2, on 200 million rows and 32 idle cores, three builds took 3.8 to 4.2 s and 90 to 96 CPU s. Three more had all members killed, and cost 15%, 0% and 14% more, of which 6% to 9% went on starting them.
@@ -133,6 +135,7 @@ The kills came after 70% to 80% of that time, but after only a quarter to a half
 
 The slow first builds were the disk's. It takes 1.7 GB/s after a rest, and about 300 MB/s after some gigabytes. Three copies of the index are 7 GB.
 At 93a980fa the same build took 5.1, 9.3 and 14.3 s when run three times in a row, and merges of the nights were using the disk up before the first. Those now wait for jobs (d00a6f2c).
+At acdf6199 a build just after two imports of 100 million rows took 5.0 s, in one run on a contended host. 0.5.0 did not run in turn, so that does not prove the goal.
 The main job's plan took 0.01 s in eleven runs out of eleven. It took 0.1 to 0.4 s only just after an expiry or on many runs, probably because its survey waits for the shard's link.
 
 ## A lost shard
