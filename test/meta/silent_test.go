@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/test/testcluster"
 )
 
@@ -91,4 +95,18 @@ func TestAfterACrashTheCatalogWaitsForNoNode(t *testing.T) {
 	c.Kill(append([]string{"node-1", "node-2", "node-3"}, c.names...)...)
 	c.Restart(append([]string{"node-1"}, c.names...)...)
 	c.requireWhole()
+}
+
+// To the elected meta, pausing the others looks like waking up after they have founded a new era.
+func TestAMetaThatHasLostTheOthersDoesNotCallTheCatalogBehind(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	elected, others := c.awaitSafe()
+	addr := c.Member(elected).Advertise
+	status, err := metarpc.Describe.Call(t.Context(), c.config.Client, addr, struct{}{})
+	require.NoError(t, err)
+	request := metarpc.Request[kv.Query]{Seen: topology.Witness{Cluster: status.Cluster.ID, Era: "later", Revision: 1000}}
+	c.Freeze(others...)
+	_, err = metarpc.Read.Call(t.Context(), c.config.Client, addr, request)
+	require.True(t, fault.Is(err, fault.Unavailable), "%v", err)
 }

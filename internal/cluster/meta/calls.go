@@ -108,7 +108,7 @@ func elected[Req, Resp any](s *server, calls *wire.Server, method metarpc.Method
 			changed := session.changed.Receive()
 			if t := session.term.Load(); t != nil {
 				if err := t.admitCaller(ctx, req.From, req.Seen, isPoll); err != nil {
-					return reply, err
+					return reply, t.standBehind(ctx, err)
 				}
 				reply.Body, err = serve(t, ctx, req.Body)
 				reply.Seen, reply.Elected = session.cluster.Witness(t.revisionIn(reply.Body)), s.peers()[s.Name]

@@ -197,6 +197,20 @@ func (t *term) admitCaller(ctx context.Context, node string, seen topology.Witne
 	}
 }
 
+// standBehind returns a final refusal only while most metas follow this one. One that was paused may not know of
+// the caller's era, and the caller must then try the others.
+func (t *term) standBehind(ctx context.Context, refusal error) error {
+	if !fault.Is(refusal, fault.Corrupt) {
+		return refusal
+	}
+	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
+	defer cancel()
+	if now, err := t.oracle.read(ctx); err != nil || now.elected != t.oracle.elected.Load() {
+		return errNotElected
+	}
+	return refusal
+}
+
 // weigh records a node's objection, or that it no longer has one.
 func (t *term) weigh(node string, seen topology.Witness) error {
 	r := t.roll.state.Load()
