@@ -58,6 +58,9 @@ A smaller trial did, with both fixes at once. One of three nodes missed about 15
 | Before | 11.6 s | 7.5 s | 19 s |
 | After | 1.6 s | 0.21 s | 16 s |
 
+**Still open.** A checker (a model) brought a zone back after 22 s, in the middle of its rebuild. It took 74 s to be whole, for a reason that was not found, and a backup stalled.
+Its nodes were never called slow, probably since they had missed under 256 entries of each log. Counting every restarted replica until it has caught up was written, but not run under the fault trials, so it is left out.
+
 ## Pacing
 
 No fixed limit suits both 200 Mbit/s and 25 Gbit/s, so copies follow the delay of pings, as LEDBAT does. The quickest of four pings counts, less twice the time by which the process wakes late, since a busy processor is no queue.
