@@ -194,6 +194,16 @@ These are CPU seconds from profiles of eight nights of 500,000 rows, on copies o
 Unions, which hardly changed, fell by a tenth between the two runs, so that much is noise. The purge is still a fifth of the whole. Much of it is reading windows of 32 nights in the index by customer.
 Keeping those at eight would save about a tenth of the whole, by estimate, but cold reads by customer would then be slower than in 0.5.0.
 
+| `steady.py --rows 500000 --nights 32`: CPU s a night | Import, DELETE, upkeep | A first import: in turn, and at the start | In first imports |
+|---|--:|--:|--:|
+| Rising ids, `f683ce11` | 0.97, 0.54, 1.15 | 0.93, 0.61 | 2.9, 4.4 |
+| Rising ids, `0530e441` | 1.02, 0.50, 1.16 | 0.93, 0.73 | 2.9, 3.7 |
+| `--random-key --late`, `f683ce11`, with overlong windows | 1.51, 2.57, 2.56 | 1.11, 0.68 | 6.0, 9.8 |
+| The same at `7dfbac0d`, with the dropping of buffers that is described below | 1.49, 1.56, 2.23 | 1.50, 0.66 | 3.5, 8.0 |
+
+**The goal of 3 is met only with rising ids, and only by the kinder baseline.** An import in turn also pays for the old node's collector and upkeep, and 1.50 is far above the usual 0.8 to 1.1.
+The totals fell from 3.2 to 2.7 s, and from 5.9 to 5.3.
+
 ## A season on a small node
 
 `bench season --nights 100 --rows 1700000` ran on one node of 256 MiB with two shards, whose nights took 30 times that.
@@ -237,6 +247,9 @@ But a night with its upkeep rose from 0.15 to 0.37 s, and reads 140 MB to check 
 Sent at four a second, those nights later took the node to 300 MiB, and CHECK TABLE to 2,000 ns a row. A union filter in the making held 80 MB, which means about 200 overlapping runs.
 The first guess was that they had piled up beside a long merge, so such loads are now merged between its slices, and a union takes at most 32 new lanes (`f683ce11`).
 But the node had been nearly idle. A round merged only the oldest eight, and thirteen came in its three seconds (`4ac9f2fd`).
+
+At `f683ce11` all 2,500 nights peaked at 221 MiB, in 5,450 files, with the right count and sum. A night with its upkeep rose from 0.12 to 0.18 s, CHECK TABLE took 220 ns a row, a DELETE 0.12 s and its purge 0.35.
+Its last nights came at under three a second, so only a unit test shows the second fix. A run at `0530e441` was stopped after 1,000 nights, at 218 MiB.
 
 ## What is left
 

@@ -87,7 +87,10 @@ Replicas now first compare the heads of their runs. They hash the bytes of those
 | Another season, at `0530e441` | | 710, 820 |
 | 30 nights back to back, four indexes, one of three nodes away | 770 | 290 |
 | 100 nights on one node, with rising ids | 261 | 173 to 230 |
-| The same with a random key | 508 | 370 to 430 |
+| The same with a random key | 508 | 300 to 485 |
+
+The 485 is from the end of a whole run of `steady.py`, as the 508 is, so a random key does not reliably meet the goal.
+Sifting at first missed a key that one run has twice, which ordering had found where runs overlap (`1bd37b6d`).
 
 The third line also gains from [merges that wait](ageing.md#nights-back-to-back), since the replicas were then still alike.
 
