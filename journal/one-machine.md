@@ -173,3 +173,18 @@ A build that spills costs 2.3 times as much, so a node now runs fewer at once if
 | Eight cores and 600 MiB: one of two | 4.71 (33.4), 4.61 (32.1), 4.20 (29.3) | 5.06 (27.4), 4.43 (24.0), 4.83 (26.4) |
 
 At one of two it was slower in two runs of three, so the rule needs more than half to fit. A night far beyond memory gains nothing by it. Next to try: spilling segments, which are a third of the size.
+
+## Release 0.6.0
+
+Seconds of each run, with CPU seconds in brackets. The first three rows ran in turn, after one untimed round, in which 0.5.0's B took 6.4 s. Their sums matched.
+
+| | A | B | C |
+|---|---|---|---|
+| `3f90e34a` | 1.68 (31), 1.84 (29), 1.84 (33) | 1.61 (31), 1.81 (30), 1.99 (34) | 0.80 (13), 0.80 (12), 0.89 (14) |
+| `0592e59` | 1.92 (34), 1.73 (32), 1.87 (36) | 1.91 (36), 1.82 (34), 2.07 (37) | 0.95 (17), 0.84 (16), 0.94 (17) |
+| PostgreSQL 18.6 | 12.8, 11.5, 13.1 | 23.3, 22.0, 22.1 | 12.8, 13.5, 13.5 |
+| `af58aeb0`, on a contended host | 2.00 (35), 1.93 (32), 2.57 (37) | 2.20 (36), 1.98 (34), 2.53 (39) | 0.95 (15), 0.94 (15), 1.19 (16) |
+| `01e5c9d`, in turn with that | 7.20 (167), 5.84 (120), 5.71 (107) | 7.22 (121), 14.22 (124), 6.91 (97) | 4.08 (85) |
+
+A limit of 28 s a run stopped `01e5c9d` twice during C, and once in its sums, so its answers were not checked.
+Against 0.5.0 the nights take 0.87 of the CPU, where the goal was 0.65. Their wall time is within its spread, since the shared disk sets it.
