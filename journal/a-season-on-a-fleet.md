@@ -63,3 +63,33 @@ One batch and 84 statements failed, about as many as were sent to the restarted 
 ## 400 machines
 
 What remains is the full size: whether a night stays flat and within 1.5 floors there, and whether batches stay within 10 s beside an index over 45 billion rows, with the target's 4,000 statements a second.
+
+**The season failed at its third fault.** It ran once, at 4904775f, with metas of eight cores and 96 stores of two. [The manual](../docs/performance.md#thirty-nights-on-400-machines) has the steps before the index.
+
+- **The floor is doubtful.** Its median was 19.8 s, on cold machines that were busy for 11.5 s of it. A second run gave no figure. By it the median night takes 1.54 floors, and by an earlier fleet's 12.9 s it takes 2.4.
+  Release 0.5.0 took 26 to 31 s on that earlier fleet, with a quarter of the shards. So no gain is shown at this size. The build is 17 s of a night, against 9.5 on nine machines.
+- **Nights 1 to 17 took 27 to 34 s, and the next twelve 29 to 46.** One machine was lost for good at about the 22nd. Planning and claiming grew from 5 s to 10, though tasks run meanwhile.
+- **Batches took a median of 7 s even with no job.** On 96 machines 99% had taken 1.2 s. The merges that the nights had put off were due then.
+- **The expiry waited for a few machines**, one for 154 s longer than most. Seven nodes that were profiled meanwhile spent two thirds of their CPU on merges and filters.
+
+| Seconds into the index build | Event | Effect |
+|--:|---|---|
+| 113 | A zone is killed, with its meta | The slowest inserts take 13 s, and batches up to 29 s |
+| 148 | A node restarts | It serves again after 8 s |
+| 183 | The elected meta restarts | Another is elected after 11 s. But from here on some statements of every second wait out their minute, and shards say that most replicas do not answer. |
+| 233 | The zone starts again | No relief |
+| 270 | The stall rule aborts the build, 87 s after the last fault | It keeps its 30%. The benchmark then stops its traffic. |
+| By 523 | | Every shard serves again, with no command given |
+
+472 of 2,992 batches failed, and 116,518 of 2.4 million statements. The same faults had passed on nine machines, and on 60 processes.
+The logs name a dozen nodes again and again. The guess is that the backlog of the metas' 11 s overloaded them, and that retries and batches that had left their groups kept them so.
+No profile or stack was taken in time, so a wait that never ends is not ruled out. The next step is to repeat the meta's restart on 96 machines at these rates, with both.
+
+The benchmark ended before its own checks, so they were made by hand. Four more nodes and a store lost their machines meanwhile, for unknown reasons. When the traffic had ended, no remaining node had passed 2,702 MiB of its 3,000.
+
+- The table had 2,520 batches, as many as were confirmed, and each was whole. The outcomes of 1,995 were still listed: each success was there, and no failure.
+- It had 560,882 inserted rows, for 560,801 confirmed inserts and 37,578 with an unknown outcome. They were counted, and not matched one by one.
+- The repeated CREATE UNIQUE INDEX went on from 30%, and ended in 158 s.
+- The 29 kept nights had 43,500,000,000 rows, with the files' sums of customers and of tracking numbers' checksums. That query took 149 s.
+- Their charges were 560,507 cents higher, for 560,436 confirmed updates of a cent and 37,943 with an unknown outcome.
+- CHECK TABLE passed in 262 s.

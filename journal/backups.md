@@ -98,3 +98,14 @@ Undoing an import costs as much as the import. Undoing a DELETE cost over five t
 
 One run of `time.sh` at 1aa04526, with nodes of 2 GiB on 32 cores. The import spilled, and took 83 s and 905 CPU s. The full backup took 4.5 s and 68 CPU s, and wrote 5.0 GiB.
 A limit of 200 s on the whole script cut off the Parquet export, so neither that nor the restore was timed.
+
+Two later runs had 32 idle cores and nodes of 4 GiB. The first, at 38944304, met a disk that had slowed, and a time limit cut off its restore. The second, at af58aeb0, kept every folder in memory.
+
+| s (CPU s) | On the disk | In memory |
+|---|--:|--:|
+| Import; third index | 133 (1,292); 13.6 (107) | 18.8 (504); 2.8 (76) |
+| Backup | 5.6 (73) | 3.1 (59) |
+| Export as CSV; as Parquet | 43.6 (177); 11.0 (155) | |
+| Restore | Unfinished | 24.2 (629) |
+
+So a restore takes 1.12 times the import and its index, against a goal of 1. Its sums and CHECK TABLE passed, and no member passed 3,597 MiB.

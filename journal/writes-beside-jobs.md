@@ -64,3 +64,7 @@ None of these was built.
 The first placing left a marker behind when the link itself did the ingest, so a restart hid the run. The shard's tests caught that.
 A link also opened the staged files again, and a node that had lost them after placing was rebuilt for nothing (314b9210).
 Tests that took files in the store for proof of a link now wait for the staged names to go.
+
+## 200 million rows
+
+One season at af58aeb0, on an idle machine, shows that these fixes are not enough at that size. The inserts' p99 was 2 to 3.6 s until the expiry, and 20 s from then on. It has not been traced.
