@@ -91,6 +91,7 @@ These ran `TestPromisesOutlastUpheavals`. "Nearly" marks a run from before that 
 | 204 | `9dab635a` | 15,128 | 46 | 7 | None |
 | 205 | `314b9210` | 12,565 | 37 | 3 | None |
 | 206 | `3934f551` | 21,205 | 38 | 9 | An import failed with a false "the catalog is behind" |
+| 207 | `c4b1c926` | 23,008 | 32 | 8 | None |
 
 Batches are grouped mostly on many shards, so two runs had `-run Hold/ing -shards 96 -games flood,table,invoices,lakes`. That overloads 8 cores.
 
@@ -98,6 +99,17 @@ Batches are grouped mostly on many shards, so two runs had `-run Hold/ing -shard
 |--:|---|--:|--:|--:|---|
 | 117 | `4a19a590`, nearly | 2,019 | 33 | 6 | A migration and an UPDATE late. 206 groups gave no wrong answer. |
 | 117 | `fb8521fb` | 2,171 | 36 | 6 | Three migrations and an UPDATE late, and a backup gave up |
+
+### On the final code
+
+Each of these ran once on `af58aeb0`. The last repeats the seed that had failed before `3f90e34a`. Seed 117 on 96 shards was not run again, since nothing had been changed for its findings.
+
+| Test | Seed | Requests | Faults | Pairs of faults | Longest request | Findings |
+|---|--:|--:|--:|--:|--:|---|
+| `Hold` | 113 | 40,240 | 120 | 9 | 79 s | None |
+| `Hold` | 121 | 47,992 | 177 | 11 | 82 s | None |
+| `Hold` | 122 | 46,708 | 132 | 6 | 64 s | None |
+| `Upheavals` | 206 | 23,399 | 38 | 9 | 46 s | None |
 
 ## Findings
 
@@ -112,7 +124,7 @@ None was a lost write or a wrong row in the recorded runs.
 | A large INSERT … SELECT that mixes generated and chosen ids gets 1062 | Changed in `b484b828`, and not checked again |
 | An UPDATE of 150,000 rows from a query had no answer after 130 s beside several migrations, on 96 shards | Open |
 | On 96 shards, a zone came back while its replicas were being rebuilt. The cluster took 74 s to be whole, and a backup was aborted as stalled meanwhile. | Open. It was seen once. |
-| A meta woke from a pause during which the others had begun an era. Just then nodes were told that the catalog was behind, and an import was aborted as corrupt, with no row visible. | Open. It was seen once. |
+| A meta woke from a pause during which the others had begun an era. Just then nodes were told that the catalog was behind, and an import was aborted as corrupt, with no row visible. | Fixed in `3f90e34a`, with a test. It showed only once, so later runs prove little. |
 | Writers that took two rows in one order got false deadlocks | Changed, with a test |
 
 Against MySQL, the checker ran 864 changes of type, 32 scripts of generated columns and keys, and 26 of jobs from queries. It also ran nine random series of 50 to 60 imports, statements and migrations,
@@ -143,6 +155,7 @@ These were not asked for, but assert as much as before:
 - `TestCatalogFromOldCopiesIsRefused` lost the case of a node that sleeps while the old catalog overtakes it. `814d4230` tests that again.
 - The test of metas behind a cut first lets the survivor catch up, that of logged lapses judges once more, and those of damaged files wait until the files are linked.
 - A store's test takes the read barrier that moved to the callers of `Conflicts`. The simulation excuses a deposed coordinator's late answer, which fails no job.
+- The script for `no-running-load-below-settled` holds its rewrite at the claim, since a small table no longer has a pass to catch up.
 
 Outside the fault tests, the last tasks of a night may be 2/5 of the first, not 1/3, and bulk work that gives way runs 57% of the time, not 17%.
 Two replicas that differ only by a deletion which hides nothing now hash alike.
