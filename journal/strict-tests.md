@@ -50,3 +50,8 @@ The queries that agree are in `test/sql/testdata/left-out.txt`. Of the other 31,
 
 `TestImportStoresWhatMySQLStores` needs a MySQL, and failed when it was given one. Some of its bad texts had lines that read as rows, which now rightly fail an import. Those get another delimiter.
 It also read Bulkhead's FLOATs as text, with six digits, and so did the comparison with INSERT that CI does run. Both now compare all digits, and pass.
+
+## A race in the test of an old disk
+
+`TestOldDiskWaitsForTheNodeThatRemembers` failed once under load, because two shards served without node 1. Between the test's two kills, node 2 had recorded a cutoff, which lets a shard go on if another log reaches it.
+In 160 runs side by side, 43 had such shards, and all 160 kept every confirmed row. The test now freezes node 2 first, with the same assertions. In 96 runs of that, all twelve shards waited.

@@ -59,6 +59,7 @@ func TestOldDiskWaitsForTheNodeThatRemembers(t *testing.T) {
 
 	c.Pause("node-3")
 	c.insertRows(1)
+	c.Freeze("node-2") // or it may record a cutoff, and the shards that node 3 has whole then rightly go on
 	c.Kill("node-1")
 	c.Wipe("node-2")
 	require.NoError(t, os.CopyFS(disk, os.DirFS(old)))
