@@ -146,3 +146,19 @@ func TestThePastGoesFirstWhenADiskIsShort(t *testing.T) {
 	c.Hook("disk-full", "node-2")
 	require.Eventually(t, func() bool { return strings.Contains(c.Log("meta-1"), "short of room") }, patience, 50*time.Millisecond)
 }
+
+func TestATimeWithAnOffsetIsTheSameInEveryZone(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.db.SetMaxOpenConns(1) // for the session's time zone
+	c.do("CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1)")
+	time.Sleep(50 * time.Millisecond) // a commit may count as 10 ms later than it was
+	then := time.Now()
+	time.Sleep(50 * time.Millisecond)
+	c.do("UPDATE t SET n = 2", "SET time_zone = '+02:00'")
+	for _, zone := range []*time.Location{time.UTC, time.FixedZone("", 2*3600), time.FixedZone("", -5*3600)} {
+		text := then.In(zone).Format("2006-01-02T15:04:05.000000Z07:00")
+		require.Equal(t, []string{"1"}, c.rowsOf(asOf("t", text)))
+		require.Equal(t, []string{"1"}, c.rowsOf(asOf("t", strings.Replace(text, "T", " ", 1))))
+	}
+}

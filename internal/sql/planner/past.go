@@ -1,14 +1,18 @@
 package planner
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
@@ -36,12 +40,37 @@ func (b *binder) instant(tree ast.Expr) time.Time {
 	if transform.InspectExpr(b.ctx, e, isPlaceholder) {
 		return time.Time{}
 	}
+	const refusal = "AS OF anything but a date and a time, such as '2027-01-05 01:00:00',"
+	zone := must(session.Zone(b.ctx))
+	if given := b.expr(&scope{}, tree); types.IsText(given.Type(b.ctx)) {
+		text, _, err := types.LongText.Convert(b.ctx, must(given.Eval(b.ctx, nil)))
+		then, ok := readInstant(fmt.Sprint(text), zone)
+		if err != nil || !ok {
+			fail(fault.NotSupported(refusal))
+		}
+		return then
+	}
 	warnings := b.ctx.WarningCount()
 	clock, isTime := must(e.Eval(b.ctx, nil)).(time.Time)
 	if !isTime || b.ctx.WarningCount() > warnings || clock.Year() <= 1 {
-		fail(fault.NotSupported("AS OF anything but a date and a time, such as '2027-01-05 01:00:00',"))
+		fail(fault.NotSupported(refusal))
 	}
-	return timezone.Instant(clock, must(session.Zone(b.ctx)))
+	return timezone.Instant(clock, zone)
+}
+
+// readInstant reads text in a zone, unless the text gives its own offset or ends in Z.
+func readInstant(text string, zone *time.Location) (_ time.Time, ok bool) {
+	text = strings.TrimSpace(text)
+	written, ok := sqlvalue.ReadClock(text)
+	if strings.HasSuffix(text, "Z") {
+		zone = time.UTC
+	} else if ok && written.Offset != "" {
+		zone, ok = timezone.Offset(written.Offset)
+	}
+	if !ok || written.Rest != "" || written.At.Year() <= 1 {
+		return time.Time{}, false
+	}
+	return timezone.Instant(written.At, zone), true
 }
 
 // refusePast is for a clause that would be ignored, since it follows no stored table.
