@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -142,4 +143,49 @@ func TestAWriteDuringAnUndoIsNeverLost(t *testing.T) {
 		_, err := c.db.Exec(undo(late))
 		return strings.Contains(err.Error(), "the earliest time is")
 	}, patience, 200*time.Millisecond)
+}
+
+func TestUndoLeavesTheEqualRowsOfALaterJob(t *testing.T) {
+	t.Parallel()
+	for _, later := range []struct{ before, options, after string }{
+		{before: "DELETE FROM t"},
+		{options: ", on_duplicate = 'replace'"},
+		{options: ", replace_where = 'id < 1000'"},
+		{options: ", on_duplicate = 'replace'", after: "UPDATE t SET kg = -kg"},
+	} {
+		c := connect(t, shared.Get(t))
+		load := func(rows int, options string) map[string]string {
+			url := c.WriteFile(fmt.Sprint(c.database, "/", rows, ".csv"), night(0, rows))
+			return c.row(fmt.Sprintf("IMPORT INTO t FROM '%s' WITH label = '%d'%s", url, rows, options))
+		}
+		c.do("CREATE TABLE t " + parcels)
+		first := load(90, "")
+		c.do(cmp.Or(later.before, "SELECT 1"))
+		second := load(100, later.options)
+		c.do(slices.Repeat([]string{cmp.Or(later.after, "SELECT 1")}, 2)...)
+		c.refuses(undo(first), "by job "+second["job_id"])
+		require.Len(t, c.rowsOf("t"), 100)
+		c.do(undo(second))
+		if later.before == "" {
+			c.do(undo(first))
+		}
+		require.Empty(t, c.rowsOf("t"))
+	}
+}
+
+func TestUndoTellsACheckFromItsNamesakeOnAnotherColumn(t *testing.T) {
+	t.Parallel()
+	for _, migration := range [][]string{
+		{"ALTER TABLE t DROP kg", "ALTER TABLE t RENAME COLUMN grams TO kg"},
+		{"ALTER TABLE t RENAME COLUMN kg TO old", "ALTER TABLE t RENAME COLUMN grams TO kg"},
+	} {
+		c := connect(t, shared.Get(t))
+		c.do("CREATE TABLE t (id INT PRIMARY KEY, code TEXT, kg DOUBLE, grams DOUBLE DEFAULT 0, CONSTRAINT heavy CHECK (kg > 0))",
+			"INSERT INTO t (id, kg) VALUES (1, 5)")
+		job := c.row("IMPORT INTO t FROM '" + c.WriteFile(c.database+".csv", []byte("id,code,kg,grams\n2,a,5,5\n")) + "' WITH replace_where = 'id < 9'")
+		c.do("ALTER TABLE t DROP CHECK heavy")
+		c.do(migration...)
+		c.do("ALTER TABLE t ADD CONSTRAINT heavy CHECK (kg > 0)")
+		c.refuses(undo(job), "CHECK heavy")
+	}
 }

@@ -121,8 +121,8 @@ func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *sche
 
 func (s *Service) tableBefore(ctx context.Context, load fence.PastLoad, id schema.TableID) (*schema.Table, error) {
 	then, err := s.Catalog.TableAt(ctx, id, load.Before())
-	if err == nil && then == nil {
-		err = fault.New(fault.Corrupt, "the catalog lacks the table of job %d as it was before that job", load.Job)
+	if err == nil && then == nil { // 0.5.0 kept no past, and the job began under it
+		err = fault.New(fault.BadInput, "job %d cannot be undone, since its table is no longer kept as it was before", load.Job)
 	}
 	return then, err
 }

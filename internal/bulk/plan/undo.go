@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -21,7 +22,9 @@ type UndoLoad struct {
 // Undo plans the taking back of a load, given its table as it is now and as it was before that load.
 func Undo(now, then *schema.Table, undo UndoLoad, origin mvcc.Timestamp) (*Plan, error) {
 	load := undo.Load
-	if !now.Continues(load.Table) {
+	if !now.Continues(load.Table) && slices.Contains(now.Lineage.FormerIDs, load.Table) {
+		return nil, fault.New(fault.BadInput, "job %d cannot be undone, since ALTER TABLE has rewritten its table", load.Job)
+	} else if !now.Continues(load.Table) {
 		return nil, fault.New(fault.BadInput, "the table of job %d no longer has the name %s", load.Job, fence.NameOf(now))
 	}
 	if added := newConstraint(now, then); added != "" && load.Removed > 0 {
@@ -38,17 +41,25 @@ func Undo(now, then *schema.Table, undo UndoLoad, origin mvcc.Timestamp) (*Plan,
 
 // newConstraint names one that the table has gained, or gives "". New unique indexes are checked as in any load.
 func newConstraint(now, then *schema.Table) string {
+	then = schema.Abandon(then) // the rows had not been proved to meet what was still being added
+	isOther := func(position int) bool {
+		is, was := now.Columns[position], then.Columns[position]
+		return !strings.EqualFold(is.Name, was.Name) || !is.Type.ComputesLike(was.Type)
+	}
 	for _, check := range now.Checks {
-		if !slices.ContainsFunc(then.Checks, func(old schema.Check) bool { return old.Expression == check.Expression }) {
+		if !slices.ContainsFunc(then.Checks, func(old schema.Check) bool {
+			return old.Expression == check.Expression && slices.Equal(old.Columns, check.Columns) && !slices.ContainsFunc(old.Columns, isOther)
+		}) {
 			return "the CHECK " + check.Name
 		}
 	}
 	for position, column := range now.Columns {
-		if position >= len(then.Columns) && column.Generated != nil && !column.Dropped {
+		isNew := position >= len(then.Columns) || then.Columns[position].Dropped
+		if isNew && column.Generated != nil && !column.Dropped {
 			return "the expression of " + column.Name
 		}
 		couldBeNull := column.Backfill == nil
-		if position < len(then.Columns) {
+		if !isNew {
 			couldBeNull = then.Columns[position].Nullable
 		}
 		if couldBeNull && !column.Nullable && !column.Dropped {

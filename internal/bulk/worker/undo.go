@@ -3,6 +3,9 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"sync"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
@@ -11,6 +14,8 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
 )
@@ -33,11 +38,8 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 			return c.add(rows)
 		})
 		scan := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
-		err := c.scanUndone(ctx, scan, undo, func(row store.LoadedRow) error {
+		err := c.scanOwnRows(ctx, scan, undo, func(row store.LoadedRow) error {
 			key := row.Key[codec.PrefixLen:]
-			if !load.Keys.Has(key) { // it is of another job in the same group
-				return nil
-			}
 			if err := c.checkUnchanged(load, comparer, row); err != nil {
 				return err
 			}
@@ -60,14 +62,58 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 	})
 }
 
-// checkUnchanged goes by values, so that a row which a later undo has brought back counts as the same.
+// scanOwnRows is scanUndone, and fails at a row that a later job has written, unless that job has been undone.
+// Such a row is the later job's, even if it has the same values.
+func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo plan.UndoLoad, visit func(store.LoadedRow) error) error {
+	load, table := undo.Load, c.table.Schema
+	tables, scans := []schema.TableID{table.ID}, []store.LocalScan{now}
+	for _, id := range slices.Backward(table.Lineage.FormerIDs) {
+		if id >= load.Table {
+			former := &schema.Table{ID: id, LastLoad: now.Snapshot.At}
+			tables, scans = append(tables, id), append(scans, c.wholeShard(ctx, former, now.Snapshot.At, c.shard))
+		}
+	}
+	standingLoads := sync.OnceValues(func() (map[mvcc.Timestamp][]fence.PastLoad, error) {
+		return c.Catalog.StandingLoads(ctx, tables, load.Version)
+	})
+	return c.Store.WithLaterLoads(ctx, scans, load.Version, func(ctx context.Context, laterLoads store.LaterLoads) error {
+		return c.scanUndone(ctx, now, undo, func(row store.LoadedRow) error {
+			key := row.Key[codec.PrefixLen:]
+			if !load.Keys.Has(key) { // it is of another job in the same group
+				return nil
+			}
+			versions, err := laterLoads(row.Key)
+			if err != nil {
+				return err
+			}
+			for _, version := range versions {
+				standing, err := standingLoads()
+				if err != nil {
+					return err
+				}
+				for _, later := range standing[version] {
+					if later.Keys.Has(key) {
+						return c.rowChanged(load, row, fmt.Sprintf(", by job %d: undo that first", later.Job))
+					}
+				}
+			}
+			return visit(row)
+		})
+	})
+}
+
+// checkUnchanged goes by values, so that a row which a user or a later undo has put back counts as the same.
 func (c *corrector) checkUnchanged(load fence.PastLoad, rows *rowComparer, row store.LoadedRow) error {
 	if same, err := rows.same(row.Key, row.Now, row.After); same || err != nil {
 		return err
 	}
+	return c.rowChanged(load, row, "")
+}
+
+func (c *corrector) rowChanged(load fence.PastLoad, row store.LoadedRow, how string) error {
 	which := "one of its rows"
 	if _, hidden := c.table.Schema.RowIDColumn(); !hidden {
 		which = "its row with primary key '" + c.table.Describe(0, row.Key) + "'"
 	}
-	return fault.New(fault.BadInput, "job %d cannot be undone: %s has changed since", load.Job, which).WithCode(shard.CodeRowChanged)
+	return fault.New(fault.BadInput, "job %d cannot be undone: %s has changed since%s", load.Job, which, how).WithCode(shard.CodeRowChanged)
 }

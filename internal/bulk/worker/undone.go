@@ -60,6 +60,7 @@ func (c *corrector) scanBackfilled(ctx context.Context, undo plan.UndoLoad, visi
 type rowComparer struct {
 	table  *codec.Table
 	values []codec.Value
+	given  []bool
 }
 
 // same compares two states of a row. Their bytes may differ all the same, if columns have been added or dropped.
@@ -71,6 +72,12 @@ func (c *rowComparer) same(key []byte, one, other store.Row) (bool, error) {
 	both := columns.Resize(&c.values, 2*width)
 	clear(both)
 	a, b := both[:width], both[width:]
-	err := errors.Join(c.table.DecodeRow(a, key, one.Payload, nil), c.table.DecodeRow(b, key, other.Payload, nil))
-	return !slices.ContainsFunc(c.table.Schema.Visible, func(i int) bool { return convert.Differ(a[i], b[i]) }), err
+	if c.given == nil { // generated columns follow from the others, and an old row may have no value for a new one
+		c.given = make([]bool, width)
+		for _, position := range c.table.Schema.Writable() {
+			c.given[position] = true
+		}
+	}
+	err := errors.Join(c.table.DecodeRow(a, key, one.Payload, c.given), c.table.DecodeRow(b, key, other.Payload, c.given))
+	return !slices.ContainsFunc(c.table.Schema.Visible, func(i int) bool { return c.given[i] && convert.Differ(a[i], b[i]) }), err
 }

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // PastView returns the timestamp that goes with a time, and fence.PastView at it. A time that cannot be read is
@@ -63,4 +64,13 @@ func (c *Catalog) PastLoad(ctx context.Context, job uint64) (fence.PastLoad, err
 // CheckUndoable is fence.CheckUndoable.
 func (c *Catalog) CheckUndoable(ctx context.Context, load fence.PastLoad) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.CheckUndoable(tx, load) })
+}
+
+// StandingLoads is fence.StandingLoads.
+func (c *Catalog) StandingLoads(
+	ctx context.Context, tables []schema.TableID, after mvcc.Timestamp,
+) (map[mvcc.Timestamp][]fence.PastLoad, error) {
+	return result(ctx, c, func(tx *kv.Tx) (map[mvcc.Timestamp][]fence.PastLoad, error) {
+		return fence.StandingLoads(tx, tables, after), nil
+	})
 }

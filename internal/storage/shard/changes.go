@@ -126,3 +126,21 @@ func (ch *Changes) Count(ctx context.Context) (total int64, _ error) {
 	}
 	return total, iter.Error()
 }
+
+// Versions visits those of the current key that the earlier snapshot does not see, newest first, for as long as visit
+// wants more. After it, only Find may be called.
+func (ch *Changes) Versions(visit func(version mvcc.Timestamp, live bool) (more bool)) error {
+	iter := ch.c.iter
+	key, valid, more := bytes.Clone(iter.Key()), true, true
+	for ; valid && bytes.Equal(iter.Key(), key); valid = iter.Next() {
+		if version := iter.Version(); more && ch.c.read.Snapshot.Sees(version) && !ch.since.Sees(version) {
+			_, live, err := ch.Value()
+			if err != nil {
+				return err
+			}
+			more = visit(version, live)
+		}
+	}
+	ch.settle(valid)
+	return iter.Error()
+}

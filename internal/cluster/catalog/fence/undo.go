@@ -128,3 +128,18 @@ func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
 	}
 	return load, errTooOld
 }
+
+// StandingLoads returns, by version, the loads of some tables that came after one and have not been undone.
+func StandingLoads(tx *kv.Tx, tables []schema.TableID, after mvcc.Timestamp) map[mvcc.Timestamp][]PastLoad {
+	standing := map[mvcc.Timestamp][]PastLoad{}
+	for _, table := range tables {
+		for _, entry := range tx.PeekSince(loadPrefix+kv.Number(table)+"/", after.Revision()) {
+			var load PastLoad
+			tx.Decode(entry, &load)
+			if load.Version > after && load.UndoneBy == 0 {
+				standing[load.Version] = append(standing[load.Version], load)
+			}
+		}
+	}
+	return standing
+}
